@@ -1,0 +1,58 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+)
+
+var (
+	// ErrLockUnavailable reports a conflicting lock under NoWait, or an expired lock timeout.
+	ErrLockUnavailable = errors.New("lock is not available")
+	// ErrInDoubt reports that this node cannot learn the outcome of a commit, because it is fenced or
+	// stopping. The outcome must be looked up; the transaction must never be rerun blindly.
+	ErrInDoubt = errors.New("transaction outcome is unknown")
+)
+
+// Cause classifies a RetryError.
+type Cause uint8
+
+// Causes of a RetryError.
+const (
+	Conflict Cause = iota
+	Deadlock
+	Move
+	Overload
+	SchemaChange
+)
+
+func (c Cause) String() string {
+	return [...]string{"conflict", "deadlock", "move", "overload", "schema change"}[c]
+}
+
+// RetryError reports that the transaction did not and will not commit, and that a retry may succeed.
+type RetryError struct {
+	Cause  Cause
+	Detail string
+}
+
+func (e *RetryError) Error() string { return fmt.Sprintf("%s: %s", e.Cause, e.Detail) }
+
+// RedirectError reports that the transaction has done nothing and should run at the owner of Route.
+type RedirectError struct{ Route []byte }
+
+func (e *RedirectError) Error() string { return fmt.Sprintf("another node owns route %x", e.Route) }
+
+// KeyExistsError reports that the mutation at Index required an absent key.
+type KeyExistsError struct{ Index int }
+
+func (e *KeyExistsError) Error() string { return fmt.Sprintf("key of mutation %d exists", e.Index) }
+
+// LimitError reports that a transaction exceeded a documented limit.
+type LimitError struct {
+	Name  string
+	Limit int64
+}
+
+func (e *LimitError) Error() string {
+	return fmt.Sprintf("%s exceeds the limit of %d bytes", e.Name, e.Limit)
+}

@@ -1,0 +1,220 @@
+// Package kv is the contract between the SQL layer and the transaction layer: serializable
+// transactions over ordered keys (package keys) whose values are rows (package row).
+//
+// Byte slices passed in are copied if they are retained. Byte slices returned are immutable and stay
+// valid. An absent row is nil; a present row is never nil, even if it is empty.
+package kv
+
+import (
+	"context"
+	"time"
+
+	"spate/internal/keys"
+	"spate/internal/row"
+)
+
+// DB starts transactions that this node coordinates.
+type DB interface {
+	Begin(ctx context.Context, options Options) (Txn, error)
+}
+
+// Options configures a transaction.
+type Options struct {
+	// Deferrable takes the snapshot from all nodes, so that a read-only transaction never restarts.
+	Deferrable bool
+	// LockReads turns every Snapshot read into a Shared read. Set it after repeated conflicts.
+	LockReads bool
+	// Priority is Txn.GetPriority of the first attempt, or 0 for the first attempt itself.
+	// The youngest transaction of a deadlock aborts, so a retry that keeps its priority cannot starve.
+	Priority uint64
+	// Redirect makes the first operation fail with *RedirectError if another node owns its key.
+	Redirect bool
+}
+
+// Txn is one transaction. It is used by one goroutine at a time and ends with Commit or Rollback.
+// After a *RetryError, only RestartFrom and Rollback are valid.
+type Txn interface {
+	// Get returns the row at key. With wait policy Skip, a locked row reads as absent.
+	Get(ctx context.Context, key []byte, options ReadOptions) ([]byte, error)
+	// GetBatch is Get for each key, with one message per node and parallel storage reads.
+	GetBatch(ctx context.Context, keys [][]byte, options ReadOptions) ([][]byte, error)
+	// Scan appends the next entries of request.Span to entries and shrinks request.Span to the unread
+	// part. It may append none; the scan is complete when request.Span.IsEmpty(). Only the part that was
+	// read is validated, so a small Limit also avoids conflicts.
+	Scan(ctx context.Context, request *ScanRequest, entries []Entry) ([]Entry, error)
+	// Write locks and applies mutations in order, with one message per node. After *KeyExistsError an
+	// unspecified subset is applied, and the caller must roll back to a savepoint or altogether.
+	Write(ctx context.Context, mutations []Mutation) error
+	// Add applies all of deltas (ascending by column) to the row at key, or none, without excluding
+	// other transactions' deltas on that row.
+	Add(ctx context.Context, key []byte, deltas []Delta) (AddResult, error)
+
+	// CreateSavepoint returns the current position in the transaction. It costs nothing.
+	CreateSavepoint() Savepoint
+	// RollbackTo undoes the writes, deltas and catalog changes made since savepoint. Reads stay
+	// validated and locks stay held.
+	RollbackTo(ctx context.Context, savepoint Savepoint) error
+	// RestartFrom is RollbackTo that also forgets the reads made since savepoint and takes a new
+	// snapshot. After a *RetryError it lets a statement whose results nobody has seen run again. If it
+	// fails, the whole transaction must be retried.
+	RestartFrom(ctx context.Context, savepoint Savepoint) error
+
+	// GetCatalog returns the catalog as this transaction sees it, its own changes included.
+	GetCatalog() *Catalog
+	// UseCatalog declares that the transaction depends on objects; it fails with *RetryError later if
+	// one of them changes first. The slice is retained and must not be modified.
+	UseCatalog(objects []ObjectID)
+	// LockCatalog excludes other schema changes until the transaction ends, and makes GetCatalog return
+	// the latest catalog. It must precede WriteCatalog and DropIndex.
+	LockCatalog(ctx context.Context) error
+	// WriteCatalog replaces an object, or deletes it if data is nil. Every node applies the change at commit.
+	WriteCatalog(ctx context.Context, object ObjectID, data []byte) error
+	// DropIndex lets compaction discard every key of index once the transaction has committed.
+	DropIndex(ctx context.Context, index keys.IndexID) error
+
+	// SetLockTimeout bounds each later lock wait, which then fails with ErrLockUnavailable. 0 is no bound.
+	SetLockTimeout(timeout time.Duration)
+	// GetPriority returns the value for Options.Priority of a retry.
+	GetPriority() uint64
+	// GetHomeRoute returns the route of the first key locked or written, else of the first key read,
+	// else nil. Its owner is the best coordinator for transactions like this one.
+	GetHomeRoute() []byte
+	// GetStatistics returns the counts so far.
+	GetStatistics() Statistics
+
+	// Confirm waits until everything read so far is durable and proved fresh. No row, row count or
+	// data-dependent error may reach a client before Confirm or Commit has succeeded.
+	Confirm(ctx context.Context) error
+	// Commit returns nil once the transaction is durable and confirmed. receipt is stored in the commit
+	// record of a transaction that wrote. Only ErrInDoubt leaves the outcome unknown; after any other
+	// error the transaction did not and will not commit. Cancelling ctx has no effect once a record is submitted.
+	Commit(ctx context.Context, receipt Receipt) error
+	// Rollback ends the transaction. It does nothing after Commit or Rollback.
+	Rollback()
+}
+
+// ReadMode selects the version that a read returns and how the read is protected.
+type ReadMode uint8
+
+// Read modes. Every mode sees the transaction's own writes.
+const (
+	// Snapshot reads the transaction's snapshot, takes no lock and is validated at commit.
+	Snapshot ReadMode = iota
+	// Shared reads the latest version and blocks conflicting writers until the transaction ends.
+	Shared
+	// Exclusive reads the latest version and locks the key, whether or not a row exists. It is valid
+	// for Get and GetBatch only; to lock a range, scan it and lock the rows that match.
+	Exclusive
+	// Unlocked finds candidates for SKIP LOCKED: it reads the latest versions, omits rows that others
+	// have locked, never waits and is not validated. Lock each candidate with wait policy Skip, and
+	// evaluate the predicate again.
+	Unlocked
+)
+
+// WaitPolicy says what a Shared or Exclusive read does about a conflicting lock.
+type WaitPolicy uint8
+
+// Wait policies.
+const (
+	Block WaitPolicy = iota
+	NoWait
+	Skip
+)
+
+// ReadOptions configures a read. The zero value is a snapshot read of all columns.
+type ReadOptions struct {
+	Mode ReadMode
+	Wait WaitPolicy
+	// Columns lists the columns that the caller uses; 0 means all, row.Existence alone means none.
+	// Writes to other columns do not conflict, and their returned values are unspecified.
+	// An Exclusive read always covers all columns.
+	Columns row.Mask
+	// Before hides the transaction's own writes made since that savepoint, so that a statement does not
+	// see its own changes. 0 hides nothing.
+	Before Savepoint
+}
+
+// ScanRequest is the state of a scan.
+type ScanRequest struct {
+	ReadOptions
+	// Span holds keys of one index; both bounds start with the index ID.
+	Span    keys.Span
+	Reverse bool
+	// Limit bounds the entries of one call; 0 leaves the batch size to the owner.
+	Limit int
+	// Conditions are evaluated at the owner, which returns only matching rows.
+	Conditions []row.Condition
+	// CountOnly adds the number of matching rows to Count and returns no entries.
+	CountOnly bool
+	Count     int64
+}
+
+// Entry is a key and its row.
+type Entry struct{ Key, Value []byte }
+
+// Mutation writes one key.
+type Mutation struct {
+	Key []byte
+	// Value is the whole new row; nil deletes the key.
+	Value []byte
+	// Columns lists the columns that an update of an existing row changes; 0 means all, and existence.
+	Columns row.Mask
+	// MustNotExist makes Write fail with *KeyExistsError if a row exists. Otherwise nothing is read.
+	MustNotExist bool
+}
+
+// Interval is a closed interval of integers.
+type Interval struct{ Min, Max int64 }
+
+// Delta adds Amount to an integer column.
+type Delta struct {
+	Column row.ColumnID
+	Amount int64
+	// Condition holds the old values for which the statement's WHERE clause is true.
+	Condition Interval
+	// Bounds holds the new values that the column's type and CHECK constraints allow.
+	Bounds Interval
+}
+
+// AddResult is the outcome of Add.
+type AddResult uint8
+
+// Outcomes of Add.
+const (
+	// Applied: the row exists, every condition holds and the deltas are applied.
+	Applied AddResult = iota
+	// NotMatched: the row is absent or a condition is false.
+	NotMatched
+	// NeedsLock: a column is NULL or absent, or a result leaves its bounds. Nothing is applied, and
+	// the caller performs an ordinary locked update.
+	NeedsLock
+)
+
+// Savepoint is a position in a transaction. Positions start at 1.
+type Savepoint uint32
+
+// ObjectID identifies a catalog object. The SQL layer allocates the IDs and defines the contents.
+type ObjectID uint32
+
+// Catalog is an immutable version of the catalog, which every node holds in memory.
+type Catalog struct {
+	Objects map[ObjectID][]byte
+	// Uncommitted is set if the version contains the calling transaction's own changes. The address
+	// of a committed version identifies it, so its decoded form can be cached.
+	Uncommitted bool
+}
+
+// Receipt lets a proxy that lost its coordinator find the outcome and the result of a request.
+type Receipt struct {
+	RequestID []byte
+	Result    []byte
+}
+
+// Statistics counts what a transaction has done.
+type Statistics struct {
+	// NodeCount includes the coordinator.
+	NodeCount      int
+	PartitionCount int
+	StorageReads   int
+	HasWrites      bool
+}
