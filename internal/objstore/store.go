@@ -12,13 +12,17 @@ var (
 	// ErrPreconditionFailed reports that a conditional PUT met another object. That object may be an
 	// earlier attempt of the same PUT, so the caller must read it back before concluding that it lost.
 	ErrPreconditionFailed = errors.New("precondition failed")
+	// ErrRejected reports that the store refused the request for a reason that a retry does not
+	// remove: wrong credentials, an absent bucket, a range outside the object, an oversized body.
+	ErrRejected = errors.New("request rejected")
 )
 
 // Condition guards a PUT. The zero value is unconditional.
 type Condition struct {
 	// IfAbsent sends If-None-Match: *.
 	IfAbsent bool
-	// IfMatch sends If-Match with this ETag.
+	// IfMatch sends If-Match with this ETag. An absent object fails the precondition. Equal contents
+	// have equal ETags, so an object updated this way must contain a version number.
 	IfMatch string
 }
 
@@ -42,4 +46,29 @@ type Store interface {
 	List(ctx context.Context, prefix string) ([]Object, error)
 	// Delete removes the named objects. An absent object is not an error.
 	Delete(ctx context.Context, names []string) error
+}
+
+// Operation identifies a method of Store.
+type Operation int
+
+// The methods of Store.
+const (
+	OpPut Operation = iota
+	OpGet
+	OpGetRange
+	OpHead
+	OpList
+	OpDelete
+	// OperationCount is the number of operations.
+	OperationCount
+)
+
+func (o Operation) String() string {
+	return [OperationCount]string{"put", "get", "get_range", "head", "list", "delete"}[o]
+}
+
+// IsTransient reports whether repeating the request that returned err can give another result.
+func IsTransient(err error) bool {
+	return err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrPreconditionFailed) &&
+		!errors.Is(err, ErrRejected)
 }

@@ -1,0 +1,83 @@
+package objstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+)
+
+// Create stores data under name unless the name exists. It returns nil when the stored bytes equal
+// data, whichever attempt wrote them, and otherwise the other writer's bytes (non-nil even if empty).
+// data must therefore identify its writer. After an error the object may exist or appear later.
+func Create(ctx context.Context, store Store, name string, data []byte) (existing []byte, err error) {
+	for {
+		_, err := store.Put(ctx, name, data, Condition{IfAbsent: true})
+		if !errors.Is(err, ErrPreconditionFailed) {
+			return nil, err
+		}
+		stored, _, err := store.Get(ctx, name)
+		switch {
+		case errors.Is(err, ErrNotFound):
+			continue // Deleted between the PUT and the GET.
+		case err != nil:
+			return nil, err
+		case bytes.Equal(stored, data):
+			return nil, nil
+		case stored == nil:
+			return []byte{}, nil
+		default:
+			return stored, nil
+		}
+	}
+}
+
+// ErrUnsupportedStore reports that Probe saw the store ignore or misapply a condition.
+var ErrUnsupportedStore = errors.New("the object store does not support conditional writes")
+
+// Probe returns ErrUnsupportedStore unless If-None-Match and If-Match work. It takes four sequential
+// rounds on one temporary object under "probe/". Pass a Reliable store to survive transient errors.
+func Probe(ctx context.Context, store Store) error {
+	name := "probe/" + rand.Text()
+	first, second, refused := []byte("first"), []byte("second"), []byte("refused")
+
+	etag, err := putOwnObject(ctx, store, name, first, Condition{IfAbsent: true})
+	if err == nil {
+		_, err = putOwnObject(ctx, store, name, second, Condition{IfMatch: etag})
+	}
+	if err == nil {
+		staleResult := make(chan error, 1)
+		go func() { staleResult <- expectRefusal(ctx, store, name, refused, Condition{IfMatch: etag}) }()
+		err = errors.Join(expectRefusal(ctx, store, name, refused, Condition{IfAbsent: true}), <-staleResult)
+	}
+	if err != nil && !errors.Is(err, ErrUnsupportedStore) {
+		return fmt.Errorf("probe object %q: %w", name, err)
+	}
+	return errors.Join(err, store.Delete(ctx, []string{name}))
+}
+
+// putOwnObject makes a PUT that has no competing writer, so its condition must hold.
+func putOwnObject(ctx context.Context, store Store, name string, data []byte, condition Condition) (string, error) {
+	etag, err := store.Put(ctx, name, data, condition)
+	if !errors.Is(err, ErrPreconditionFailed) {
+		return etag, err
+	}
+	stored, etag, err := store.Get(ctx, name)
+	if errors.Is(err, ErrNotFound) || (err == nil && !bytes.Equal(stored, data)) {
+		return "", fmt.Errorf("%w: it refused a PUT whose condition %+v held", ErrUnsupportedStore, condition)
+	}
+	return etag, err
+}
+
+func expectRefusal(ctx context.Context, store Store, name string, data []byte, condition Condition) error {
+	_, err := store.Put(ctx, name, data, condition)
+	switch {
+	case err == nil:
+		return fmt.Errorf("%w: it accepted a PUT whose condition %+v did not hold", ErrUnsupportedStore, condition)
+	case errors.Is(err, ErrPreconditionFailed):
+		return nil
+	default:
+		return err
+	}
+}

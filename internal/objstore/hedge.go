@@ -1,0 +1,73 @@
+package objstore
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	hedgePercentile = 98
+	// requestsPerHedge limits hedges to 5% of requests.
+	requestsPerHedge = 20
+	// maxSavedHedges limits the burst of hedges after a period without any.
+	maxSavedHedges = 32
+	minHedgeDelay  = 2 * time.Millisecond
+
+	latencyWindowSize = 512
+	// samplesPerEstimate is also the number of samples before the first hedge.
+	samplesPerEstimate = 64
+
+	sizeClassCount = 6
+)
+
+// getSizeClass groups sizes by factors of four: below 64 KiB, below 256 KiB, ..., 16 MiB and above.
+func getSizeClass(size int64) int {
+	return min((bits.Len64(uint64(size)>>16)+1)/2, sizeClassCount-1)
+}
+
+// latencyWindow estimates the hedge percentile from the latest requests of one operation and size class.
+type latencyWindow struct {
+	hedgeDelay atomic.Int64 // A time.Duration; 0 until the first estimate.
+
+	mu          sync.Mutex
+	samples     []time.Duration
+	sampleCount int
+}
+
+func (w *latencyWindow) addSample(latency time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.samples) < latencyWindowSize {
+		w.samples = append(w.samples, latency)
+	} else {
+		w.samples[w.sampleCount%latencyWindowSize] = latency
+	}
+	w.sampleCount++
+	if w.sampleCount%samplesPerEstimate == 0 {
+		sorted := slices.Clone(w.samples)
+		slices.Sort(sorted)
+		w.hedgeDelay.Store(int64(max(sorted[len(sorted)*hedgePercentile/100], minHedgeDelay)))
+	}
+}
+
+// hedgeBudget is a token bucket that each request adds one token to.
+type hedgeBudget struct {
+	tokens atomic.Int64
+}
+
+func (b *hedgeBudget) addRequest() {
+	if b.tokens.Load() < maxSavedHedges*requestsPerHedge {
+		b.tokens.Add(1)
+	}
+}
+
+func (b *hedgeBudget) takeHedge() bool {
+	if b.tokens.Add(-requestsPerHedge) < 0 {
+		b.tokens.Add(requestsPerHedge)
+		return false
+	}
+	return true
+}

@@ -1,0 +1,194 @@
+package objstore
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// baseAttemptTimeout bounds a first attempt, plus the transfer time at minBytesPerSecond. Each
+	// attempt that times out doubles the timeout, so a slow store still makes progress.
+	baseAttemptTimeout = time.Second
+	// unsizedAttemptTimeout is for requests whose transfer size is unknown in advance.
+	unsizedAttemptTimeout = 5 * time.Second
+	maxAttemptTimeout     = 5 * time.Minute
+	minBytesPerSecond     = 2 << 20
+
+	initialBackoff = 2 * time.Millisecond
+	maxBackoff     = time.Second
+)
+
+// Reliable is a Store that retries transient errors until the context ends, bounds each attempt
+// and hedges slow ones. One call may send a write several times, so a conditional PUT can return
+// ErrPreconditionFailed against itself (see Create), and a copy can take effect after the call returns.
+type Reliable struct {
+	store      Store
+	budget     hedgeBudget
+	operations [OperationCount]operationState
+
+	mu     sync.Mutex
+	jitter *rand.Rand
+}
+
+type operationState struct {
+	windows                          [sizeClassCount]latencyWindow
+	requests, retries, hedges, bytes atomic.Int64
+}
+
+// Counters holds the totals of one operation. The store saw Requests + Retries + Hedges attempts.
+type Counters struct {
+	Requests, Retries, Hedges int64
+	// Bytes counts the object bytes of successful requests.
+	Bytes int64
+}
+
+// NewReliable wraps store. It returns store itself if that is already a Reliable.
+func NewReliable(store Store) *Reliable {
+	if reliable, ok := store.(*Reliable); ok {
+		return reliable
+	}
+	// The clock is the seed so that a simulation in virtual time repeats exactly.
+	return &Reliable{store: store, jitter: rand.New(rand.NewPCG(uint64(time.Now().UnixNano()), 0))}
+}
+
+// GetCounters returns the totals so far, indexed by Operation.
+func (r *Reliable) GetCounters() (counters [OperationCount]Counters) {
+	for op := range r.operations {
+		state := &r.operations[op]
+		counters[op] = Counters{state.requests.Load(), state.retries.Load(), state.hedges.Load(), state.bytes.Load()}
+	}
+	return counters
+}
+
+// Put implements Store.
+func (r *Reliable) Put(ctx context.Context, name string, data []byte, condition Condition) (string, error) {
+	etag, err := runWithRetries(ctx, r, OpPut, int64(len(data)), func(ctx context.Context) (string, error) {
+		return r.store.Put(ctx, name, data, condition)
+	})
+	if err == nil {
+		r.operations[OpPut].bytes.Add(int64(len(data)))
+	}
+	return etag, err
+}
+
+// Get implements Store.
+func (r *Reliable) Get(ctx context.Context, name string) ([]byte, string, error) {
+	type contents struct {
+		data []byte
+		etag string
+	}
+	result, err := runWithRetries(ctx, r, OpGet, 0, func(ctx context.Context) (contents, error) {
+		data, etag, err := r.store.Get(ctx, name)
+		return contents{data, etag}, err
+	})
+	r.operations[OpGet].bytes.Add(int64(len(result.data)))
+	return result.data, result.etag, err
+}
+
+// GetRange implements Store.
+func (r *Reliable) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	data, err := runWithRetries(ctx, r, OpGetRange, max(length, 0), func(ctx context.Context) ([]byte, error) {
+		return r.store.GetRange(ctx, name, offset, length)
+	})
+	r.operations[OpGetRange].bytes.Add(int64(len(data)))
+	return data, err
+}
+
+// Head implements Store.
+func (r *Reliable) Head(ctx context.Context, name string) (Object, error) {
+	return runWithRetries(ctx, r, OpHead, 0, func(ctx context.Context) (Object, error) {
+		return r.store.Head(ctx, name)
+	})
+}
+
+// List implements Store.
+func (r *Reliable) List(ctx context.Context, prefix string) ([]Object, error) {
+	return runWithRetries(ctx, r, OpList, 0, func(ctx context.Context) ([]Object, error) {
+		return r.store.List(ctx, prefix)
+	})
+}
+
+// Delete implements Store.
+func (r *Reliable) Delete(ctx context.Context, names []string) error {
+	_, err := runWithRetries(ctx, r, OpDelete, 0, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, r.store.Delete(ctx, names)
+	})
+	return err
+}
+
+func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size int64,
+	attempt func(context.Context) (T, error),
+) (T, error) {
+	state := &r.operations[op]
+	state.requests.Add(1)
+	r.budget.addRequest()
+	timeout := baseAttemptTimeout + time.Duration(size/(minBytesPerSecond/1000))*time.Millisecond
+	if op == OpGet || op == OpList || op == OpDelete {
+		timeout = unsizedAttemptTimeout
+	}
+	window := &state.windows[getSizeClass(size)]
+	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		start := time.Now()
+		result, err := runWithHedge(ctx, r, op, time.Duration(window.hedgeDelay.Load()), timeout, attempt)
+		elapsed := time.Since(start)
+		if !IsTransient(err) {
+			window.addSample(elapsed)
+			return result, err
+		}
+		if elapsed >= timeout {
+			timeout = min(2*timeout, maxAttemptTimeout)
+		}
+		if ctx.Err() == nil {
+			select {
+			case <-time.After(r.addJitter(backoff)):
+				state.retries.Add(1)
+				continue
+			case <-ctx.Done():
+			}
+		}
+		return result, fmt.Errorf("object store %s: %w (last attempt: %w)", op, ctx.Err(), err)
+	}
+}
+
+// runWithHedge makes one attempt on the calling goroutine, and a second one if the first is still
+// running after hedgeDelay. The first definite result cancels the other attempt.
+func runWithHedge[T any](ctx context.Context, r *Reliable, op Operation, hedgeDelay, timeout time.Duration,
+	attempt func(context.Context) (T, error),
+) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if hedgeDelay == 0 || op == OpList || op == OpDelete {
+		return attempt(ctx)
+	}
+	type outcome struct {
+		result T
+		err    error
+	}
+	var hedgeOutcome atomic.Pointer[outcome]
+	timer := time.AfterFunc(hedgeDelay, func() {
+		if !r.budget.takeHedge() {
+			return
+		}
+		r.operations[op].hedges.Add(1)
+		if result, err := attempt(ctx); !IsTransient(err) {
+			hedgeOutcome.Store(&outcome{result, err})
+			cancel()
+		}
+	})
+	defer timer.Stop()
+	result, err := attempt(ctx)
+	if hedge := hedgeOutcome.Load(); hedge != nil && IsTransient(err) {
+		return hedge.result, hedge.err
+	}
+	return result, err
+}
+
+func (r *Reliable) addJitter(backoff time.Duration) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return backoff/2 + time.Duration(r.jitter.Int64N(int64(backoff/2)))
+}
