@@ -1,0 +1,236 @@
+// Package rpc carries requests and replies between nodes, multiplexed and coalesced on one stream
+// per peer. Messages on one connection are delivered in order, at most once.
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+)
+
+// Message is a Protocol Buffers message with vtprotobuf methods.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVT(data []byte) error
+}
+
+// Method identifies a request type. Package cluster uses 1 to 63, txn 64 to 95, session 96 to 127.
+type Method uint8
+
+// Size limits in bytes. A connection whose peer leaves maxQueuedBytes unread is closed.
+const (
+	MaxMessageBytes = 512 << 20
+	maxQueuedBytes  = 2 * MaxMessageBytes
+	bufferBytes     = 64 << 10
+)
+
+// A frame is the payload length (4 bytes), the kind, the method, the call ID (8 bytes) and the payload.
+const headerLength = 14
+
+type frameKind uint8
+
+const (
+	requestFrame frameKind = iota
+	replyFrame
+	errorFrame
+)
+
+// ErrClosed reports that the connection ended. A request may or may not have been delivered.
+var ErrClosed = errors.New("connection closed")
+
+// RemoteError is an error returned by the peer's handler.
+type RemoteError string
+
+func (e RemoteError) Error() string { return string(e) }
+
+type pendingCall struct {
+	response Message
+	done     func(error)
+}
+
+// Conn is one connection. Either end may send requests. Its methods never block on the network.
+type Conn struct {
+	stream   net.Conn
+	handlers *Handlers
+	wake     chan struct{}
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+
+	mu         sync.Mutex
+	queued     []byte
+	lastCallID uint64
+	pending    map[uint64]pendingCall // nil once closed
+}
+
+func newConn(stream net.Conn, handlers *Handlers) *Conn {
+	conn := &Conn{stream: stream, handlers: handlers, wake: make(chan struct{}, 1), pending: map[uint64]pendingCall{}}
+	conn.ctx, conn.cancel = context.WithCancelCause(context.Background())
+	go conn.runWriter()
+	go conn.runReader()
+	return conn
+}
+
+// Context is cancelled when the connection closes. No handler starts afterwards.
+func (c *Conn) Context() context.Context { return c.ctx }
+
+// Close ends the connection and fails its pending calls.
+func (c *Conn) Close() { _ = c.stream.SetDeadline(pastDeadline) }
+
+// Send sends a request that has no reply.
+func (c *Conn) Send(method Method, request Message) {
+	c.mu.Lock()
+	c.enqueue(requestFrame, method, 0, request)
+	c.mu.Unlock()
+}
+
+// Go sends a request and calls done exactly once: after decoding the reply into response (which may
+// be nil), or with an error. done runs on the connection's reader, or before Go returns if the
+// connection is closed, and must not block.
+func (c *Conn) Go(method Method, request, response Message, done func(error)) (callID uint64) {
+	c.mu.Lock()
+	if c.pending == nil {
+		c.mu.Unlock()
+		done(context.Cause(c.ctx))
+		return 0
+	}
+	c.lastCallID++
+	callID = c.lastCallID
+	c.pending[callID] = pendingCall{response, done}
+	c.enqueue(requestFrame, method, callID, request)
+	c.mu.Unlock()
+	return callID
+}
+
+// Call sends a request and waits for its reply. Cancelling ctx does not cancel the peer's handler.
+func (c *Conn) Call(ctx context.Context, method Method, request, response Message) error {
+	result := make(chan error, 1)
+	callID := c.Go(method, request, response, func(err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		if _, ok := c.takeCall(callID); ok {
+			return context.Cause(ctx)
+		}
+		return <-result
+	}
+}
+
+func (c *Conn) takeCall(callID uint64) (pendingCall, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	call, ok := c.pending[callID]
+	delete(c.pending, callID)
+	return call, ok
+}
+
+// enqueue requires c.mu.
+func (c *Conn) enqueue(kind frameKind, method Method, callID uint64, message Message) {
+	size := 0
+	if message != nil {
+		size = message.SizeVT()
+	}
+	if c.pending == nil || size > MaxMessageBytes || len(c.queued)+size > maxQueuedBytes {
+		c.Close()
+		return
+	}
+	offset := len(c.queued)
+	c.queued = slices.Grow(c.queued, headerLength+size)[:offset+headerLength+size]
+	frame := c.queued[offset:]
+	binary.LittleEndian.PutUint32(frame, uint32(size))
+	frame[4], frame[5] = byte(kind), byte(method)
+	binary.LittleEndian.PutUint64(frame[6:], callID)
+	if size > 0 {
+		_, _ = message.MarshalToSizedBufferVT(frame[headerLength:]) // proto3 marshalling cannot fail
+	}
+	if offset == 0 {
+		select {
+		case c.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *Conn) runWriter() {
+	var batch []byte
+	for {
+		select {
+		case <-c.wake:
+		case <-c.ctx.Done():
+			return
+		}
+		runtime.Gosched() // lets runnable senders join this write
+		c.mu.Lock()
+		batch, c.queued = c.queued, batch[:0]
+		c.mu.Unlock()
+		if _, err := c.stream.Write(batch); err != nil {
+			c.Close()
+			return
+		}
+		if cap(batch) > 16*bufferBytes {
+			batch = nil
+		}
+	}
+}
+
+func (c *Conn) runReader() {
+	reader := bufio.NewReaderSize(c.stream, bufferBytes)
+	var err error
+	for err == nil {
+		err = c.readFrame(reader)
+	}
+	c.cancel(fmt.Errorf("%w: %s", ErrClosed, err.Error()))
+	c.mu.Lock()
+	pending := c.pending
+	c.pending, c.queued = nil, nil
+	c.mu.Unlock()
+	for _, call := range pending {
+		call.done(context.Cause(c.ctx))
+	}
+	_ = c.stream.Close()
+}
+
+func (c *Conn) readFrame(reader *bufio.Reader) error {
+	header, err := reader.Peek(headerLength)
+	if err != nil {
+		return err
+	}
+	size, kind := int(binary.LittleEndian.Uint32(header)), frameKind(header[4])
+	request := Request{Conn: c, method: Method(header[5]), callID: binary.LittleEndian.Uint64(header[6:])}
+	_, _ = reader.Discard(headerLength)
+	var payload []byte
+	switch {
+	case size > MaxMessageBytes || kind > errorFrame:
+		return fmt.Errorf("invalid frame of kind %d and size %d", kind, size)
+	case size <= bufferBytes:
+		payload, err = reader.Peek(size)
+		_, _ = reader.Discard(len(payload))
+	default:
+		payload = make([]byte, size)
+		_, err = io.ReadFull(reader, payload)
+	}
+	if err != nil {
+		return err
+	}
+	if kind == requestFrame {
+		c.handlers.dispatch(request, payload)
+	} else if call, ok := c.takeCall(request.callID); ok {
+		switch {
+		case kind == errorFrame:
+			call.done(RemoteError(payload))
+		case call.response != nil:
+			call.done(call.response.UnmarshalVT(payload))
+		default:
+			call.done(nil)
+		}
+	}
+	return nil
+}

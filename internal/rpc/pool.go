@@ -1,0 +1,154 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+)
+
+// Network opens authenticated streams. The simulator supplies its own.
+type Network interface {
+	Dial(ctx context.Context, address string) (net.Conn, error)
+	Listen(address string) (net.Listener, error)
+}
+
+// TLSNetwork is TCP with mutual TLS. Config must require and verify certificates in both directions.
+type TLSNetwork struct{ Config *tls.Config }
+
+// Dial implements Network.
+func (n TLSNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return (&tls.Dialer{Config: n.Config}).DialContext(ctx, "tcp", address)
+}
+
+// Listen implements Network.
+func (n TLSNetwork) Listen(address string) (net.Listener, error) {
+	return tls.Listen("tcp", address, n.Config)
+}
+
+// Peer identifies a server. Node is its compute node ID, or 0 for any other role.
+type Peer struct {
+	Address string
+	Node    uint64
+}
+
+// ErrUnreachable reports that no connection could be made, so nothing was sent.
+var ErrUnreachable = errors.New("peer is unreachable")
+
+const (
+	dialTimeout = 2 * time.Second
+	// redialDelay is how long a failed dial answers for later attempts.
+	redialDelay = 20 * time.Millisecond
+)
+
+type poolEntry struct {
+	ready  chan struct{} // closed once conn or err is set
+	cancel context.CancelFunc
+	conn   *Conn
+	err    error
+}
+
+// Pool keeps one connection per peer.
+type Pool struct {
+	ctx      context.Context
+	network  Network
+	handlers *Handlers
+
+	mu      sync.Mutex
+	entries map[Peer]*poolEntry
+}
+
+// NewPool returns a pool whose connections close when ctx ends. handlers, which may be nil, serves
+// the requests that peers send back on these connections.
+func NewPool(ctx context.Context, network Network, handlers *Handlers) *Pool {
+	return &Pool{ctx: ctx, network: network, handlers: handlers, entries: map[Peer]*poolEntry{}}
+}
+
+// Connect returns the connection to peer, dialling it if necessary.
+func (p *Pool) Connect(ctx context.Context, peer Peer) (*Conn, error) {
+	entry := p.getEntry(peer)
+	select {
+	case <-entry.ready:
+		return entry.conn, entry.err
+	default:
+	}
+	select {
+	case <-entry.ready:
+		return entry.conn, entry.err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, context.Cause(ctx))
+	}
+}
+
+// Call is Connect followed by Conn.Call.
+func (p *Pool) Call(ctx context.Context, peer Peer, method Method, request, response Message) error {
+	conn, err := p.Connect(ctx, peer)
+	if err != nil {
+		return err
+	}
+	return conn.Call(ctx, method, request, response)
+}
+
+// Disconnect closes the connections to the peers for which matches returns true. A paused peer never
+// closes its own, so this is how calls to a sealed node end.
+func (p *Pool) Disconnect(matches func(Peer) bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for peer, entry := range p.entries {
+		if matches(peer) {
+			entry.cancel()
+		}
+	}
+}
+
+func (p *Pool) getEntry(peer Peer) *poolEntry {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	entry := p.entries[peer]
+	if entry == nil {
+		entry = &poolEntry{ready: make(chan struct{})}
+		var ctx context.Context
+		ctx, entry.cancel = context.WithCancel(p.ctx)
+		p.entries[peer] = entry
+		go p.runEntry(ctx, peer, entry)
+	}
+	return entry
+}
+
+// runEntry dials peer and removes the entry when its connection ends.
+func (p *Pool) runEntry(ctx context.Context, peer Peer, entry *poolEntry) {
+	defer entry.cancel()
+	if stream, err := p.dial(ctx, peer); err != nil {
+		entry.err = fmt.Errorf("%w: %s: %s", ErrUnreachable, peer.Address, err.Error())
+		close(entry.ready)
+		time.Sleep(redialDelay)
+	} else {
+		entry.conn = newConn(stream, p.handlers)
+		close(entry.ready)
+		context.AfterFunc(ctx, entry.conn.Close)
+		<-entry.conn.ctx.Done()
+	}
+	p.mu.Lock()
+	delete(p.entries, peer)
+	p.mu.Unlock()
+}
+
+func (p *Pool) dial(ctx context.Context, peer Peer) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	stream, err := p.network.Dial(ctx, peer.Address)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = stream.Close() })
+	if err = verifyGreeting(stream, peer); !stop() {
+		return nil, ctx.Err()
+	} else if err != nil {
+		_ = stream.Close()
+		return nil, err
+	}
+	return stream, nil
+}
