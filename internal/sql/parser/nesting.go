@@ -1,0 +1,153 @@
+package parser
+
+import (
+	"strings"
+
+	"spate/internal/sql/sqlerr"
+)
+
+// checkNesting bounds the recursion of the grammar before it runs. The library's scanner allocates
+// about 100 bytes per token before any limit could apply, so this pass tokenizes without allocation.
+// It leaves malformed text for the grammar to report.
+func checkNesting(text string) error {
+	var (
+		// enclosing holds the depth just inside each open bracket, to which a separator returns.
+		enclosing    = []int{0}
+		depth        int
+		betweenCount int
+	)
+	for tokenCount := 0; ; tokenCount++ {
+		var token string
+		if token, text = splitToken(text); token == "" {
+			return nil
+		}
+		switch {
+		case token == "(" || token == "[" || strings.EqualFold(token, "case"):
+			depth++
+			enclosing = append(enclosing, depth)
+		case (token == ")" || token == "]" || strings.EqualFold(token, "end")) && len(enclosing) > 1:
+			depth = enclosing[len(enclosing)-1]
+			enclosing = enclosing[:len(enclosing)-1]
+		case strings.EqualFold(token, "between"):
+			betweenCount++
+		case strings.EqualFold(token, "and") && betweenCount > 0:
+			betweenCount--
+			depth++
+		case isSeparator(token):
+			depth = enclosing[len(enclosing)-1]
+		default:
+			depth++
+		}
+		if depth > MaxDepth {
+			return sqlerr.New(sqlerr.StatementTooComplex, "statement nesting exceeds the limit of %d levels", MaxDepth)
+		}
+		if tokenCount >= MaxTokens {
+			return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement exceeds the limit of %d tokens", MaxTokens)
+		}
+	}
+}
+
+func isSeparator(token string) bool {
+	return token == "," || token == ";" ||
+		strings.EqualFold(token, "and") || strings.EqualFold(token, "or") || strings.EqualFold(token, "when")
+}
+
+// splitToken returns the first token of text, which is empty at the end, and the text after it.
+// Each operator character counts as a token.
+func splitToken(text string) (token, rest string) {
+	text = skipSpace(text)
+	length := measureWord(text, true)
+	switch {
+	case text == "":
+	case len(text) > 1 && (text[0] == 'e' || text[0] == 'E') && text[1] == '\'':
+		length = 1 + measureQuoted(text[1:], true)
+	case text[0] == '\'' || text[0] == '"':
+		length = measureQuoted(text, false)
+	case text[0] == '$':
+		length = measureDollarToken(text)
+	case length == 0:
+		length = 1
+	case text[0] <= '9':
+		length = measureWord(text, false)
+	}
+	return text[:length], text[length:]
+}
+
+func skipSpace(text string) string {
+	for {
+		text = strings.TrimLeft(text, " \t\n\r\f\v")
+		switch {
+		case strings.HasPrefix(text, "--"):
+			text = skipLine(text)
+		case strings.HasPrefix(text, "/*"):
+			text = skipBlockComment(text)
+		default:
+			return text
+		}
+	}
+}
+
+func skipLine(text string) string {
+	if end := strings.IndexAny(text, "\r\n"); end >= 0 {
+		return text[end:]
+	}
+	return ""
+}
+
+func skipBlockComment(text string) string {
+	for depth := 0; text != ""; {
+		switch {
+		case strings.HasPrefix(text, "/*"):
+			depth, text = depth+1, text[2:]
+		case strings.HasPrefix(text, "*/"):
+			if depth, text = depth-1, text[2:]; depth == 0 {
+				return text
+			}
+		default:
+			text = text[1:]
+		}
+	}
+	return ""
+}
+
+func measureWord(text string, allowsDollar bool) int {
+	for index := range len(text) {
+		character := text[index]
+		isLetter := character|0x20 >= 'a' && character|0x20 <= 'z' || character == '_' || character >= 0x80
+		if !isLetter && (character < '0' || character > '9') && (character != '$' || !allowsDollar) {
+			return index
+		}
+	}
+	return len(text)
+}
+
+// measureQuoted returns the length of the quoted token at the start of text. An escape string
+// continues, with its escapes, in a doubled quote or in a string on a following line.
+func measureQuoted(text string, hasEscapes bool) int {
+	for index := 1; index < len(text); index++ {
+		switch {
+		case text[index] == '\\' && hasEscapes:
+			index++
+		case text[index] == text[0]:
+			rest := skipSpace(text[index+1:])
+			if !hasEscapes || !strings.HasPrefix(rest, "'") {
+				return index + 1
+			}
+			index = len(text) - len(rest)
+		}
+	}
+	return len(text)
+}
+
+// measureDollarToken returns the length of a parameter or of a dollar-quoted string.
+func measureDollarToken(text string) int {
+	length := 1 + measureWord(text[1:], false)
+	if length == len(text) || text[length] != '$' || text[1] >= '0' && text[1] <= '9' {
+		return length
+	}
+	delimiter := text[:length+1]
+	if end := strings.Index(text[len(delimiter):], delimiter); end >= 0 {
+		return end + 2*len(delimiter)
+	}
+	return len(text)
+}

@@ -1,0 +1,77 @@
+// Package query compiles and runs SELECT, INSERT, UPDATE, DELETE and calls of stored routines.
+package query
+
+import (
+	"time"
+
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// Settings holds a session's run-time parameters. Names are in lower case.
+type Settings interface {
+	// GetSetting returns the value that SHOW prints. The engine reads search_path for every statement,
+	// and timezone, server_version and others on demand.
+	GetSetting(name string) (value string, found bool)
+	// SetSetting validates and applies set_config. The caller undoes the change on rollback.
+	SetSetting(name, value string, isLocal bool) error
+}
+
+// SequenceState holds the results of currval and lastval. The zero value is ready.
+type SequenceState struct {
+	// Values maps each sequence that the session has used to its currval.
+	Values map[types.OID]int64
+	// Last is the sequence of lastval, or 0.
+	Last types.OID
+	// IsChanged is set by the engine whenever it modifies the state.
+	IsChanged bool
+}
+
+// Session is the client state that a statement can reach. One statement uses it at a time.
+// It implements types.Environment.
+type Session struct {
+	User     string
+	Database string
+	// Settings may be nil, which gives the search path "public" and the time zone UTC.
+	Settings Settings
+	// TransactionTime is now(), and StatementTime is statement_timestamp().
+	TransactionTime time.Time
+	StatementTime   time.Time
+	// ReadOnly makes every write and row lock fail with 25006.
+	ReadOnly bool
+	// SendNotice receives notices and warnings. It may be nil.
+	SendNotice func(notice *sqlerr.Error)
+	Sequences  SequenceState
+}
+
+// GetSetting returns a run-time parameter. name must be in lower case.
+func (s *Session) GetSetting(name string) (value string, found bool) {
+	if name == "session_authorization" {
+		return s.User, true
+	}
+	if s.Settings == nil {
+		return "", false
+	}
+	return s.Settings.GetSetting(name)
+}
+
+// GetSearchPath returns the text of the search_path setting.
+func (s *Session) GetSearchPath() string {
+	if path, found := s.GetSetting("search_path"); found {
+		return path
+	}
+	return "public"
+}
+
+// GetTimeZone returns the TimeZone setting.
+func (s *Session) GetTimeZone() *time.Location {
+	if name, found := s.GetSetting("timezone"); found && name != "UTC" {
+		if location, err := types.LoadTimeZone(name); err == nil {
+			return location
+		}
+	}
+	return time.UTC
+}
+
+// GetTransactionTime returns the start of the transaction.
+func (s *Session) GetTransactionTime() time.Time { return s.TransactionTime }
