@@ -1,0 +1,225 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/sql/types"
+)
+
+// Catalog is one decoded version of the schema. It and its objects must not be modified.
+type Catalog struct {
+	source      *kv.Catalog
+	allocations Allocations
+	objects     map[types.OID]Object
+	sorted      []Object
+	schemas     map[string]*Schema
+	relations   map[qualifiedName]Object
+	functions   map[qualifiedName][]*Function
+	typeOwners  map[qualifiedName]Object
+	types       map[types.OID]*types.Type
+	references  map[types.OID][]*ForeignKey
+	derived     sync.Map
+}
+
+type qualifiedName struct {
+	schema types.OID
+	name   string
+}
+
+func newCatalog(source *kv.Catalog) *Catalog {
+	c := &Catalog{
+		source: source,
+		allocations: Allocations{
+			NextOID: FirstUserOID, NextIndexID: keys.FirstUserID, NextGroupID: keys.FirstUserID,
+			Groups: map[string]keys.GroupID{},
+		},
+		objects:    make(map[types.OID]Object, len(source.Objects)),
+		schemas:    map[string]*Schema{},
+		relations:  make(map[qualifiedName]Object, len(source.Objects)),
+		functions:  map[qualifiedName][]*Function{},
+		typeOwners: map[qualifiedName]Object{},
+		types:      map[types.OID]*types.Type{},
+		references: map[types.OID][]*ForeignKey{},
+	}
+	c.addObject(&Schema{Header{OID: SystemSchemaOID, Name: "pg_catalog", Comment: "system catalog schema"}})
+	c.addObject(&Schema{Header{OID: InformationSchemaOID, Name: "information_schema"}})
+	return c
+}
+
+func (c *Catalog) addObject(object Object) {
+	header := object.GetHeader()
+	name := qualifiedName{header.Schema, header.Name}
+	c.objects[header.OID] = object
+	c.sorted = append(c.sorted, object)
+	if definedType := GetDefinedType(object); definedType != nil {
+		c.typeOwners[name] = object
+		c.types[definedType.OID] = definedType
+		c.types[definedType.GetArrayType().OID] = definedType.GetArrayType()
+	}
+	switch object := object.(type) {
+	case *Schema:
+		c.schemas[header.Name] = object
+	case *Function, *Enum:
+	case *Table:
+		c.relations[name] = object
+		for _, index := range object.ListDeclaredIndexes() {
+			c.addObject(index)
+		}
+	default:
+		c.relations[name] = object
+	}
+}
+
+// sortObjects builds the lists whose order must be the same on every node.
+func (c *Catalog) sortObjects() {
+	slices.SortFunc(c.sorted, func(a, b Object) int { return cmp.Compare(a.GetHeader().OID, b.GetHeader().OID) })
+	for _, object := range c.sorted {
+		switch object := object.(type) {
+		case *Function:
+			name := qualifiedName{object.Schema, object.Name}
+			c.functions[name] = append(c.functions[name], object)
+		case *Table:
+			for _, foreignKey := range object.ForeignKeys {
+				c.references[foreignKey.Parent] = append(c.references[foreignKey.Parent], foreignKey)
+			}
+		}
+	}
+}
+
+// GetDefinedType returns the type that an enum, table or view defines, else nil.
+func GetDefinedType(object Object) *types.Type {
+	switch object := object.(type) {
+	case *Enum:
+		return object.Type
+	case *Table:
+		return object.RowType
+	case *View:
+		return object.RowType
+	}
+	return nil
+}
+
+// IsUncommitted reports whether c contains changes that only one transaction sees.
+func (c *Catalog) IsUncommitted() bool { return c.source.Uncommitted }
+
+// GetObject returns the object with oid, or nil.
+func (c *Catalog) GetObject(oid types.OID) Object { return c.objects[oid] }
+
+// GetTable returns the table with oid, or nil.
+func (c *Catalog) GetTable(oid types.OID) *Table {
+	table, _ := c.objects[oid].(*Table)
+	return table
+}
+
+// GetSchemaName returns the name of the schema with oid, or "".
+func (c *Catalog) GetSchemaName(oid types.OID) string {
+	if schema, ok := c.objects[oid].(*Schema); ok {
+		return schema.Name
+	}
+	return ""
+}
+
+// GetType returns the built-in or user-defined type with oid, or nil.
+func (c *Catalog) GetType(oid types.OID) *types.Type {
+	if oid < FirstUserOID {
+		return types.LookupOID(oid)
+	}
+	return c.types[oid]
+}
+
+// GetTypeOwner returns the enum, table or view that defines t or its element type, or nil.
+func (c *Catalog) GetTypeOwner(t *types.Type) Object {
+	if t.Element != nil {
+		t = t.Element
+	}
+	if t.Category == types.CategoryComposite {
+		return c.objects[t.OID-1]
+	}
+	if enum, ok := c.objects[t.OID].(*Enum); ok {
+		return enum
+	}
+	return nil
+}
+
+// ListReferences returns the foreign keys that reference the table with oid.
+func (c *Catalog) ListReferences(oid types.OID) []*ForeignKey { return c.references[oid] }
+
+// List returns the objects of type T in the order of their OIDs.
+func List[T Object](c *Catalog) []T {
+	var objects []T
+	for _, object := range c.sorted {
+		if typed, ok := object.(T); ok {
+			objects = append(objects, typed)
+		}
+	}
+	return objects
+}
+
+// Memoize returns the value that build derives from c, and keeps it under key for as long as c lives.
+// key must be comparable and of a type private to the caller.
+func Memoize[T any](c *Catalog, key any, build func() (T, error)) (T, error) {
+	if value, found := c.derived.Load(key); found {
+		return value.(T), nil
+	}
+	value, err := build()
+	if err != nil {
+		return value, err
+	}
+	stored, _ := c.derived.LoadOrStore(key, value)
+	return stored.(T), nil
+}
+
+// Cache holds the recently decoded versions. The zero value is ready and safe for concurrent use.
+type Cache struct {
+	committed, uncommitted versionRing
+	decoding               sync.Mutex
+}
+
+type versionRing struct {
+	versions [8]atomic.Pointer[Catalog]
+	newest   atomic.Uint32
+}
+
+func (r *versionRing) find(source *kv.Catalog) *Catalog {
+	newest := r.newest.Load()
+	for age := range uint32(len(r.versions)) {
+		if version := r.versions[(newest-age)%uint32(len(r.versions))].Load(); version != nil && version.source == source {
+			return version
+		}
+	}
+	return nil
+}
+
+func (r *versionRing) getNewest() *Catalog {
+	return r.versions[r.newest.Load()%uint32(len(r.versions))].Load()
+}
+
+// Load returns the decoded form of source, which comes from kv.Txn.GetCatalog. It does not allocate
+// or lock if that version is cached.
+func (c *Cache) Load(source *kv.Catalog) (*Catalog, error) {
+	ring := &c.committed
+	if source.Uncommitted {
+		ring = &c.uncommitted
+	}
+	if version := ring.find(source); version != nil {
+		return version, nil
+	}
+	c.decoding.Lock()
+	defer c.decoding.Unlock()
+	if version := ring.find(source); version != nil {
+		return version, nil
+	}
+	version, err := Decode(source, cmp.Or(ring.getNewest(), c.committed.getNewest()))
+	if err != nil {
+		return nil, err
+	}
+	next := ring.newest.Load() + 1
+	ring.versions[next%uint32(len(ring.versions))].Store(version)
+	ring.newest.Store(next)
+	return version, nil
+}

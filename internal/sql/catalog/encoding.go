@@ -1,0 +1,233 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+const formatVersion = 1
+
+// AllocationsID is the object that holds Allocations. No transaction depends on it.
+const AllocationsID kv.ObjectID = 1
+
+// Allocations holds the next unused IDs and the partition groups.
+type Allocations struct {
+	NextOID     types.OID
+	NextIndexID keys.IndexID
+	NextGroupID keys.GroupID
+	// Groups maps the name of each shared partition group to its ID.
+	Groups map[string]keys.GroupID
+	// PublicDropped is set if the schema public, which needs no object, has been dropped.
+	PublicDropped bool `json:",omitempty"`
+}
+
+// envelope is the stored form of an object. One field besides Version is set.
+type envelope struct {
+	Version     int
+	Allocations *Allocations `json:",omitempty"`
+	Schema      *Schema      `json:",omitempty"`
+	Enum        *Enum        `json:",omitempty"`
+	Table       *Table       `json:",omitempty"`
+	View        *View        `json:",omitempty"`
+	Sequence    *Sequence    `json:",omitempty"`
+	Function    *Function    `json:",omitempty"`
+}
+
+// Encode returns the stored form of an object that the caller owns, or of *Allocations.
+func Encode(object any) ([]byte, error) {
+	stored := envelope{Version: formatVersion}
+	switch object := object.(type) {
+	case *Allocations:
+		stored.Allocations = object
+	case *Schema:
+		stored.Schema = object
+	case *Enum:
+		stored.Enum = object
+	case *Table:
+		stored.Table = object
+	case *View:
+		stored.View = object
+	case *Sequence:
+		stored.Sequence = object
+	case *Function:
+		stored.Function = object
+	default:
+		return nil, sqlerr.New(sqlerr.InternalError, "%T is not a stored catalog object", object)
+	}
+	for _, typed := range ListTyped(stored.getObject()) {
+		typed.TypeOID, typed.TypeModifier = typed.Type.OID, typed.Type.Modifier
+	}
+	return json.Marshal(stored)
+}
+
+func (e *envelope) getObject() Object {
+	switch {
+	case e.Schema != nil:
+		return e.Schema
+	case e.Enum != nil:
+		return e.Enum
+	case e.Table != nil:
+		return e.Table
+	case e.View != nil:
+		return e.View
+	case e.Sequence != nil:
+		return e.Sequence
+	case e.Function != nil:
+		return e.Function
+	}
+	return nil
+}
+
+// ListTyped returns every use of a type in object.
+func ListTyped(object Object) []*Typed {
+	var uses []*Typed
+	switch object := object.(type) {
+	case *Table:
+		for _, column := range object.Columns {
+			uses = append(uses, &column.Typed)
+		}
+		for _, index := range object.ListIndexes() {
+			for _, key := range index.Keys {
+				uses = append(uses, &key.Typed)
+			}
+		}
+	case *View:
+		for _, column := range object.Columns {
+			uses = append(uses, &column.Typed)
+		}
+	case *Sequence:
+		uses = append(uses, &object.Typed)
+	case *Function:
+		for _, argument := range object.Arguments {
+			uses = append(uses, &argument.Typed)
+		}
+		uses = append(uses, &object.Result)
+	}
+	return uses
+}
+
+func decodeEnvelope(id kv.ObjectID, data []byte) (*envelope, error) {
+	var stored envelope
+	if err := json.Unmarshal(data, &stored); err != nil {
+		return nil, sqlerr.New(sqlerr.DataCorrupted, "catalog object %d is invalid: %v", id, err)
+	}
+	if stored.Version != formatVersion || stored.Allocations == nil && stored.getObject() == nil {
+		return nil, sqlerr.New(sqlerr.DataCorrupted, "catalog object %d has unknown format version %d", id, stored.Version).
+			WithHint("Upgrade this node.")
+	}
+	return &stored, nil
+}
+
+// Decode decodes source. It shares the unchanged objects of previous, which may be nil.
+func Decode(source *kv.Catalog, previous *Catalog) (*Catalog, error) {
+	c := newCatalog(source)
+	var decoded []Object
+	for id, data := range source.Objects {
+		if object := previous.findUnchanged(id, data); object != nil {
+			c.addObject(object)
+			continue
+		}
+		stored, err := decodeEnvelope(id, data)
+		if err != nil {
+			return nil, err
+		}
+		if stored.Allocations != nil {
+			c.allocations = *stored.Allocations
+		} else {
+			decoded = append(decoded, stored.getObject())
+		}
+	}
+	slices.SortFunc(decoded, func(a, b Object) int { return cmp.Compare(getLinkOrder(a), getLinkOrder(b)) })
+	for _, object := range decoded {
+		if err := c.linkObject(object); err != nil {
+			return nil, err
+		}
+		c.addObject(object)
+	}
+	if c.objects[PublicSchemaOID] == nil && !c.allocations.PublicDropped {
+		c.addObject(&Schema{Header{OID: PublicSchemaOID, Name: "public", Comment: "standard public schema"}})
+	}
+	c.sortObjects()
+	return c, nil
+}
+
+// findUnchanged returns the decoded form of data, unless it refers to a type that may have changed.
+func (c *Catalog) findUnchanged(id kv.ObjectID, data []byte) Object {
+	if c == nil || !bytes.Equal(c.source.Objects[id], data) {
+		return nil
+	}
+	object := c.objects[types.OID(id)]
+	if slices.ContainsFunc(ListTyped(object), func(typed *Typed) bool { return typed.TypeOID >= FirstUserOID }) {
+		return nil
+	}
+	return object
+}
+
+// getLinkOrder ranks the kinds so that an object uses only types of a lower rank.
+func getLinkOrder(object Object) int {
+	switch object.(type) {
+	case *Table:
+		return 1
+	case *View:
+		return 2
+	case *Function:
+		return 3
+	}
+	return 0
+}
+
+func (c *Catalog) linkObject(object Object) error {
+	for _, typed := range ListTyped(object) {
+		if typed.Type = c.GetType(typed.TypeOID); typed.Type == nil {
+			return sqlerr.New(sqlerr.DataCorrupted, "%s %q uses unknown type %d", object.GetKind(), object.GetHeader().Name, typed.TypeOID)
+		}
+		if typed.TypeModifier != typed.Type.Modifier {
+			typed.Type = typed.Type.WithModifier(typed.TypeModifier)
+		}
+	}
+	switch object := object.(type) {
+	case *Enum:
+		object.Type = types.NewEnumType(object.OID, object.OID+1, object.Name, object.Members)
+	case *Table:
+		object.Link()
+	case *View:
+		for position, column := range object.Columns {
+			column.Position = position
+		}
+		object.RowType = newRowType(&object.Header, object.Columns)
+	case *Function:
+		if outputs := object.GetOutputs(); len(outputs) > 0 && object.Result.Type.Is(types.AnyRecord) {
+			object.Result.Type = types.NewRecordType(outputs)
+		}
+	}
+	return nil
+}
+
+// Clone returns a copy of object, which is part of c and not an index, that the caller may modify.
+func Clone[T Object](c *Catalog, object T) (T, error) {
+	id := object.GetHeader().GetObjectID()
+	data, isStored := c.source.Objects[id]
+	if !isStored { // A predefined schema.
+		return any(&Schema{*object.GetHeader()}).(T), nil
+	}
+	stored, err := decodeEnvelope(id, data)
+	if err != nil {
+		return object, err
+	}
+	return stored.getObject().(T), c.linkObject(stored.getObject())
+}
+
+// GetAllocations returns a copy that the caller may modify.
+func (c *Catalog) GetAllocations() *Allocations {
+	allocations := c.allocations
+	allocations.Groups = maps.Clone(allocations.Groups)
+	return &allocations
+}

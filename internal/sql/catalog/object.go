@@ -1,0 +1,195 @@
+// Package catalog is the decoded, immutable form of the schema.
+//
+// Each schema, table, view, sequence, function and enum is one JSON object in kv.Catalog, with its OID
+// as the kv.ObjectID. Indexes and constraints are part of their table's object. Expressions are stored
+// as SQL text whose names resolve with StoredSearchPath.
+package catalog
+
+import (
+	"strconv"
+
+	"spate/internal/kv"
+	"spate/internal/row"
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/types"
+)
+
+// Fixed OIDs.
+const (
+	SystemSchemaOID      types.OID = 11
+	PublicSchemaOID      types.OID = 2200
+	InformationSchemaOID types.OID = 13000
+	FirstUserOID         types.OID = 16384
+)
+
+// Header identifies an object.
+type Header struct {
+	OID types.OID
+	// Schema is the OID of the containing schema, or 0 for a schema.
+	Schema  types.OID `json:",omitempty"`
+	Name    string
+	Comment string `json:",omitempty"`
+}
+
+// GetHeader implements Object.
+func (h *Header) GetHeader() *Header { return h }
+
+// GetObjectID returns the ID to pass to kv.Txn.UseCatalog. For an index, use that of its table.
+func (h *Header) GetObjectID() kv.ObjectID { return kv.ObjectID(h.OID) }
+
+// Object is a *Schema, *Table, *Index, *View, *Sequence, *Function or *Enum.
+type Object interface {
+	GetHeader() *Header
+	// GetKind returns the name of the kind in SQL, such as "table".
+	GetKind() string
+}
+
+// Schema is a namespace.
+type Schema struct{ Header }
+
+// GetKind implements Object.
+func (*Schema) GetKind() string { return "schema" }
+
+// Typed holds an SQL type together with its stored form.
+type Typed struct {
+	Type *types.Type `json:"-"`
+	// TypeOID and TypeModifier are set by Encode.
+	TypeOID      types.OID
+	TypeModifier int32
+}
+
+// Expression is stored SQL text.
+type Expression struct {
+	Text string
+	// Columns lists the columns of its table that Text reads.
+	Columns []row.ColumnID `json:",omitempty"`
+	// Dependencies lists the functions, sequences, types and relations that Text names.
+	Dependencies []types.OID `json:",omitempty"`
+}
+
+// View is a stored query.
+type View struct {
+	Header
+	Query Expression
+	// Columns names the result columns of Query.
+	Columns []*Column
+	// RowType is the composite type of a row. Its OID is OID+1, and that of its array type OID+2.
+	RowType *types.Type `json:"-"`
+}
+
+// GetKind implements Object.
+func (*View) GetKind() string { return "view" }
+
+// Sequence is the definition of a sequence. Its counter is a row outside the catalog.
+type Sequence struct {
+	Header
+	Typed
+	Start, Increment, Minimum, Maximum, Cache int64
+	Cycles                                    bool `json:",omitempty"`
+	// CounterID is the random key of the counter. A restart takes a new one, which makes it transactional.
+	CounterID int64
+	// Initial is the state of the counter before its row exists.
+	Initial SequenceState
+	// OwnerTable and OwnerColumn name the column with which the sequence is dropped, if any.
+	OwnerTable  types.OID `json:",omitempty"`
+	OwnerColumn uint32    `json:",omitempty"`
+}
+
+// SequenceState is the last value of a sequence, or its next value if IsCalled is false.
+type SequenceState struct {
+	Value    int64
+	IsCalled bool
+}
+
+// GetKind implements Object.
+func (*Sequence) GetKind() string { return "sequence" }
+
+// Enum is an enumerated type.
+type Enum struct {
+	Header
+	Members []types.EnumMember
+	// Type has the OID of the enum; its array type has OID+1.
+	Type *types.Type `json:"-"`
+}
+
+// GetKind implements Object.
+func (*Enum) GetKind() string { return "type" }
+
+// ArgumentMode is pg_proc.proargmodes.
+type ArgumentMode string
+
+// Argument modes.
+const (
+	In       ArgumentMode = "i"
+	Out      ArgumentMode = "o"
+	InOut    ArgumentMode = "b"
+	Variadic ArgumentMode = "v"
+	// TableColumn is a column of RETURNS TABLE.
+	TableColumn ArgumentMode = "t"
+)
+
+// Argument is a declared argument of a function. Name may be empty.
+type Argument struct {
+	Name string
+	Typed
+	Mode    ArgumentMode
+	Default *Expression `json:",omitempty"`
+}
+
+// IsInput reports whether a call passes a value for a.
+func (a *Argument) IsInput() bool { return a.Mode != Out && a.Mode != TableColumn }
+
+// IsOutput reports whether a is part of the result.
+func (a *Argument) IsOutput() bool { return a.Mode != In && a.Mode != Variadic }
+
+// Function is a user-defined function or procedure.
+type Function struct {
+	Header
+	Arguments []*Argument
+	// Result is the type of the value, or of each row of a set. With several output arguments (or any, in
+	// a procedure) it is a record type with Fields. It is types.Void for a procedure without any.
+	Result      Typed
+	ReturnsSet  bool `json:",omitempty"`
+	IsProcedure bool `json:",omitempty"`
+	// Language is "sql" or "plpgsql".
+	Language string
+	// Body resolves its names with SearchPath, or with the caller's search path if that is nil.
+	Body       string
+	SearchPath []string `json:",omitempty"`
+	Strict     bool     `json:",omitempty"`
+	Volatility builtin.Volatility
+}
+
+// GetKind implements Object.
+func (f *Function) GetKind() string {
+	if f.IsProcedure {
+		return "procedure"
+	}
+	return "function"
+}
+
+// GetInputTypes returns the types that identify f among its overloads.
+func (f *Function) GetInputTypes() []*types.Type {
+	var inputs []*types.Type
+	for _, argument := range f.Arguments {
+		if argument.IsInput() {
+			inputs = append(inputs, argument.Type)
+		}
+	}
+	return inputs
+}
+
+// GetOutputs returns the output arguments.
+func (f *Function) GetOutputs() []types.Field {
+	var outputs []types.Field
+	for _, argument := range f.Arguments {
+		if argument.IsOutput() {
+			name := argument.Name
+			if name == "" {
+				name = "column" + strconv.Itoa(len(outputs)+1)
+			}
+			outputs = append(outputs, types.Field{Name: name, Type: argument.Type})
+		}
+	}
+	return outputs
+}

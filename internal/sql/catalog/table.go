@@ -1,0 +1,273 @@
+package catalog
+
+import (
+	"slices"
+
+	"spate/internal/keys"
+	"spate/internal/row"
+	"spate/internal/sql/types"
+)
+
+// RowIDColumn is the ID of the hidden key column of a table without a primary key.
+const RowIDColumn row.ColumnID = 32767
+
+// Table is a stored table. A row in memory is a []types.Value with one value per entry of Columns.
+type Table struct {
+	Header
+	// Columns omits dropped columns. The hidden row ID, if there is one, comes last.
+	Columns      []*Column
+	NextColumnID row.ColumnID
+	// Primary holds the rows. Its key is the primary key, or else the hidden row ID.
+	Primary *Index
+	// Indexes lists the secondary indexes. Queries must not read those that are WriteOnly.
+	Indexes     []*Index      `json:",omitempty"`
+	Checks      []*Check      `json:",omitempty"`
+	ForeignKeys []*ForeignKey `json:",omitempty"`
+	// Options holds the storage parameters as name=value.
+	Options []string `json:",omitempty"`
+	// RowType is the composite type of the visible columns. Its OID is OID+1, and that of its array type OID+2.
+	RowType *types.Type `json:"-"`
+}
+
+// GetKind implements Object.
+func (*Table) GetKind() string { return "table" }
+
+// Identity is pg_attribute.attidentity.
+type Identity string
+
+// Kinds of identity column.
+const (
+	NoIdentity        Identity = ""
+	IdentityAlways    Identity = "a"
+	IdentityByDefault Identity = "d"
+)
+
+// Column is a column of a table or view.
+type Column struct {
+	// ID is the field number in stored rows, and pg_attribute.attnum.
+	ID   row.ColumnID
+	Name string
+	Typed
+	NotNull bool `json:",omitempty"`
+	// NotNullName is the name of the NOT NULL constraint.
+	NotNullName string `json:",omitempty"`
+	// At most one of Default, Sequence (serial and identity columns) and Generated is set.
+	Default   *Expression `json:",omitempty"`
+	Sequence  types.OID   `json:",omitempty"`
+	Generated *Expression `json:",omitempty"`
+	Identity  Identity    `json:",omitempty"`
+	// Missing is the encoded field that stands for an absent one: the default when the column was added.
+	Missing []byte `json:",omitempty"`
+	Comment string `json:",omitempty"`
+	// Position is the index in Table.Columns.
+	Position int `json:"-"`
+}
+
+// IsHidden reports whether c is the row ID, which SQL cannot name.
+func (c *Column) IsHidden() bool { return c.ID == RowIDColumn }
+
+// Index is a primary or secondary index.
+type Index struct {
+	Header
+	// ID and Group form the prefix of every key. ID changes when the table is truncated or rewritten.
+	ID    keys.IndexID
+	Group keys.GroupID
+	Keys  []*IndexKey
+	// Include lists the further columns that the entries of a secondary index hold.
+	Include          []row.ColumnID `json:",omitempty"`
+	Unique           bool           `json:",omitempty"`
+	NullsNotDistinct bool           `json:",omitempty"`
+	// Predicate is the WHERE clause of a partial index.
+	Predicate *Expression `json:",omitempty"`
+	// ConstraintOID is nonzero if the index implements a PRIMARY KEY or UNIQUE constraint of the same name.
+	ConstraintOID types.OID `json:",omitempty"`
+	// WriteOnly is set while the index is being built.
+	WriteOnly bool   `json:",omitempty"`
+	Table     *Table `json:"-"`
+}
+
+// GetKind implements Object.
+func (*Index) GetKind() string { return "index" }
+
+// IsPrimary reports whether i holds the rows of its table.
+func (i *Index) IsPrimary() bool { return i.Table.Primary == i }
+
+// IndexKey is one element of the key of an index: a column or an expression. NULL sorts last in an
+// ascending element and first in a descending one.
+type IndexKey struct {
+	// Column is 0 for an expression.
+	Column     row.ColumnID `json:",omitempty"`
+	Expression *Expression  `json:",omitempty"`
+	Typed
+	Descending bool `json:",omitempty"`
+	// Suffix holds the operator class and the NULLS clause as declared. It has no effect on storage.
+	Suffix string `json:",omitempty"`
+	// Position is the index of Column in Table.Columns, or -1 for an expression.
+	Position int `json:"-"`
+}
+
+// Check is a CHECK constraint.
+type Check struct {
+	OID        types.OID
+	Name       string
+	Expression Expression
+	// NotValid is set if existing rows may violate the constraint.
+	NotValid bool `json:",omitempty"`
+}
+
+// Action is pg_constraint.confdeltype.
+type Action string
+
+// Referential actions.
+const (
+	NoAction   Action = "a"
+	Restrict   Action = "r"
+	Cascade    Action = "c"
+	SetNull    Action = "n"
+	SetDefault Action = "d"
+)
+
+// ForeignKey is a FOREIGN KEY constraint of Table.
+type ForeignKey struct {
+	OID     types.OID
+	Name    string
+	Columns []row.ColumnID
+	// Parent is the referenced table, and ParentIndex its unique index on ParentColumns in some order.
+	Parent             types.OID
+	ParentIndex        types.OID
+	ParentColumns      []row.ColumnID
+	OnDelete, OnUpdate Action
+	MatchFull          bool   `json:",omitempty"`
+	Deferrable         bool   `json:",omitempty"`
+	InitiallyDeferred  bool   `json:",omitempty"`
+	NotValid           bool   `json:",omitempty"`
+	Table              *Table `json:"-"`
+}
+
+// GetVisibleColumns returns Columns without the hidden row ID.
+func (t *Table) GetVisibleColumns() []*Column {
+	if t.HasPrimaryKey() {
+		return t.Columns
+	}
+	return t.Columns[:len(t.Columns)-1]
+}
+
+// HasPrimaryKey reports whether the key of t is declared, as opposed to a hidden row ID.
+func (t *Table) HasPrimaryKey() bool {
+	return len(t.Columns) == 0 || !t.Columns[len(t.Columns)-1].IsHidden()
+}
+
+// FindColumn returns the visible column called name, or nil.
+func (t *Table) FindColumn(name string) *Column {
+	for _, column := range t.GetVisibleColumns() {
+		if column.Name == name {
+			return column
+		}
+	}
+	return nil
+}
+
+// GetColumn returns the column with id, or nil.
+func (t *Table) GetColumn(id row.ColumnID) *Column {
+	for _, column := range t.Columns {
+		if column.ID == id {
+			return column
+		}
+	}
+	return nil
+}
+
+// GetPositions returns the positions of the columns with ids.
+func (t *Table) GetPositions(ids []row.ColumnID) []int {
+	positions := make([]int, len(ids))
+	for index, id := range ids {
+		positions[index] = t.GetColumn(id).Position
+	}
+	return positions
+}
+
+// GetColumnNames returns the names of the columns with ids.
+func (t *Table) GetColumnNames(ids []row.ColumnID) []string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		names[index] = t.GetColumn(id).Name
+	}
+	return names
+}
+
+// ListIndexes returns Primary followed by Indexes.
+func (t *Table) ListIndexes() []*Index { return slices.Concat([]*Index{t.Primary}, t.Indexes) }
+
+// ListDeclaredIndexes is ListIndexes without the index of the hidden row ID.
+func (t *Table) ListDeclaredIndexes() []*Index {
+	if t.HasPrimaryKey() {
+		return t.ListIndexes()
+	}
+	return t.Indexes
+}
+
+// ListExpressions returns every expression of t.
+func (t *Table) ListExpressions() []*Expression {
+	var expressions []*Expression
+	for _, column := range t.Columns {
+		expressions = append(expressions, column.Default, column.Generated)
+	}
+	for _, check := range t.Checks {
+		expressions = append(expressions, &check.Expression)
+	}
+	for _, index := range t.Indexes {
+		expressions = append(expressions, index.ListExpressions()...)
+	}
+	return slices.DeleteFunc(expressions, func(expression *Expression) bool { return expression == nil })
+}
+
+// ListExpressions returns the key expressions and the predicate of i.
+func (i *Index) ListExpressions() []*Expression {
+	var expressions []*Expression
+	for _, key := range i.Keys {
+		if key.Expression != nil {
+			expressions = append(expressions, key.Expression)
+		}
+	}
+	if i.Predicate != nil {
+		expressions = append(expressions, i.Predicate)
+	}
+	return expressions
+}
+
+// GetKeyColumns returns the column of each key element, with 0 for an expression.
+func (i *Index) GetKeyColumns() []row.ColumnID {
+	ids := make([]row.ColumnID, len(i.Keys))
+	for index, key := range i.Keys {
+		ids[index] = key.Column
+	}
+	return ids
+}
+
+// Link sets the derived fields of t. Call it after changing a copy from Clone.
+func (t *Table) Link() {
+	for position, column := range t.Columns {
+		column.Position = position
+	}
+	t.RowType = newRowType(&t.Header, t.GetVisibleColumns())
+	for _, index := range t.ListIndexes() {
+		index.Table, index.Schema = t, t.Schema
+		for _, key := range index.Keys {
+			key.Position = -1
+			if column := t.GetColumn(key.Column); column != nil {
+				key.Position, key.Type = column.Position, column.Type
+			}
+		}
+	}
+	for _, foreignKey := range t.ForeignKeys {
+		foreignKey.Table = t
+	}
+}
+
+func newRowType(header *Header, columns []*Column) *types.Type {
+	fields := make([]types.Field, len(columns))
+	for index, column := range columns {
+		fields[index] = types.Field{Name: column.Name, Type: column.Type}
+	}
+	return types.NewCompositeType(header.OID+1, header.OID+2, header.Name, fields)
+}
