@@ -1,0 +1,342 @@
+package table
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"spate/internal/kv"
+	"spate/internal/row"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// Limits on one index entry.
+const (
+	MaxKeySize = 4 << 10
+	MaxRowSize = 4 << 20
+)
+
+// A Batch flushes itself when it reaches either bound.
+const (
+	flushMutationCount = 8192
+	flushSize          = 512 << 10
+)
+
+// Batch collects the row changes of one statement, on any number of tables, into few calls of
+// kv.Txn.Write. The zero value is ready for Start, and a reused Batch does not allocate.
+//
+// Its methods do not retain their row arguments. After an error the statement must be rolled back.
+type Batch struct {
+	host       Host
+	lastWriter *Writer
+	mutations  []kv.Mutation
+	// sources describes each entry of mutations.
+	sources []mutationSource
+	buffer  []byte
+	// rowCount counts the calls of Insert, Update and Delete.
+	rowCount, failedRow int64
+	references          referenceQueue
+}
+
+type mutationSource struct {
+	writer    *Writer
+	index     *indexEncoder
+	rowNumber int64
+}
+
+// Start begins a statement, and discards what an earlier one left.
+func (b *Batch) Start(host Host) {
+	b.host, b.lastWriter, b.rowCount, b.failedRow = host, nil, 0, 0
+	b.clearMutations()
+	b.references.reset()
+}
+
+func (b *Batch) clearMutations() {
+	b.mutations, b.sources, b.buffer = b.mutations[:0], b.sources[:0], b.buffer[:0]
+}
+
+func (b *Batch) useWriter(w *Writer) {
+	if b.lastWriter != w {
+		b.lastWriter = w
+		b.host.GetTransaction().UseCatalog(w.dependencies)
+	}
+}
+
+// Insert adds a row whose defaults the caller has evaluated. It sets the generated columns and the row ID
+// in values. A unique violation may be reported by a later call.
+func (b *Batch) Insert(w *Writer, values []types.Value) error {
+	b.useWriter(w)
+	b.rowCount++
+	if w.hasRowID {
+		values[len(w.Table.Columns)-1] = newRowID()
+	}
+	if err := w.completeRow(b.host, values); err != nil {
+		return b.preferEarlierError(err)
+	}
+	for _, index := range w.indexes {
+		if err := b.putEntry(w, index, values); err != nil {
+			return err
+		}
+	}
+	for _, parent := range w.parents {
+		if err := b.references.addChildRow(parent, values); err != nil {
+			return b.preferEarlierError(err)
+		}
+	}
+	return b.flushIfFull()
+}
+
+// Update replaces the row oldValues, of which the caller has read every column with a lock. It sets the
+// generated columns in newValues. Only the index entries that change are written.
+func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value) error {
+	b.useWriter(w)
+	b.rowCount++
+	if err := w.completeRow(b.host, newValues); err != nil {
+		return b.preferEarlierError(err)
+	}
+	changed := b.findChanges(w.Table, oldValues, newValues)
+	if changed&w.keyColumns == 0 && changed != 0 {
+		start := len(b.buffer)
+		b.buffer = AppendPrimaryKey(b.buffer, w.Table, newValues)
+		if err := b.addPut(w, w.indexes[0], start, newValues, kv.Mutation{Columns: changed}); err != nil {
+			return err
+		}
+	}
+	for position, index := range w.indexes {
+		if position == 0 && changed&w.keyColumns != 0 || position > 0 && changed&index.inputs != 0 {
+			if err := b.replaceEntry(w, index, oldValues, newValues, changed); err != nil {
+				return err
+			}
+		}
+	}
+	for _, child := range w.children {
+		if changed&child.parentMask != 0 {
+			b.references.addParentRow(child, oldValues, newValues)
+		}
+	}
+	for _, parent := range w.parents {
+		if changed&parent.childMask != 0 {
+			if err := b.references.addChildRow(parent, newValues); err != nil {
+				return b.preferEarlierError(err)
+			}
+		}
+	}
+	return b.flushIfFull()
+}
+
+// Delete removes a row, of which the caller has read every column with a lock.
+func (b *Batch) Delete(w *Writer, values []types.Value) error {
+	b.useWriter(w)
+	b.rowCount++
+	for _, index := range w.indexes {
+		if err := b.deleteEntry(w, index, values); err != nil {
+			return err
+		}
+	}
+	for _, child := range w.children {
+		b.references.addParentRow(child, values, nil)
+	}
+	return b.flushIfFull()
+}
+
+// preferEarlierError returns the unique violation of an earlier row if there is one, as PostgreSQL would.
+func (b *Batch) preferEarlierError(err error) error {
+	if earlier := b.Flush(); earlier != nil {
+		return earlier
+	}
+	return err
+}
+
+// findChanges returns the columns whose stored form differs.
+func (b *Batch) findChanges(table *catalog.Table, oldValues, newValues []types.Value) (changed row.Mask) {
+	for position, column := range table.Columns {
+		if !b.isIdentical(column, oldValues[position], newValues[position]) {
+			changed |= row.GetMask(column.ID)
+		}
+	}
+	return changed
+}
+
+func (b *Batch) isIdentical(column *catalog.Column, left, right types.Value) bool {
+	if left.Kind() != right.Kind() {
+		return false
+	}
+	switch left.Kind() {
+	case types.KindNull:
+		return true
+	case types.KindInt:
+		return left.Int() == right.Int()
+	case types.KindText, types.KindPaddedText, types.KindJSONB:
+		return left.Text() == right.Text()
+	}
+	start := len(b.buffer)
+	b.buffer = column.Type.AppendField(b.buffer, column.ID, left)
+	middle := len(b.buffer)
+	b.buffer = column.Type.AppendField(b.buffer, column.ID, right)
+	isEqual := bytes.Equal(b.buffer[start:middle], b.buffer[middle:])
+	b.buffer = b.buffer[:start]
+	return isEqual
+}
+
+// buildKey appends the key of a row in index to the buffer. It is empty if the row has no entry.
+func (b *Batch) buildKey(index *indexEncoder, values []types.Value) (key []byte, canCollide bool, err error) {
+	start := len(b.buffer)
+	b.buffer, canCollide, err = index.appendKey(b.host, b.buffer, values)
+	return slices.Clip(b.buffer[start:]), canCollide, err
+}
+
+func (b *Batch) putEntry(w *Writer, index *indexEncoder, values []types.Value) error {
+	key, canCollide, err := b.buildKey(index, values)
+	if err != nil || len(key) == 0 {
+		return err
+	}
+	isRowID := w.hasRowID && index == w.indexes[0]
+	return b.addPut(w, index, len(b.buffer)-len(key), values, kv.Mutation{MustNotExist: canCollide && !isRowID})
+}
+
+func (b *Batch) deleteEntry(w *Writer, index *indexEncoder, values []types.Value) error {
+	key, canCollide, err := b.buildKey(index, values)
+	if err != nil || len(key) == 0 {
+		return err
+	}
+	if canCollide && index.WriteOnly {
+		// The backfill may not have reached this row, so the key may belong to another one.
+		key = bytes.Clone(key)
+		if isOwner, err := b.ownsEntry(index, key, values); !isOwner || err != nil {
+			return err
+		}
+	}
+	b.addMutation(w, index, kv.Mutation{Key: key})
+	return nil
+}
+
+// ownsEntry locks key in a unique index and reports whether it holds the entry of the row values.
+func (b *Batch) ownsEntry(index *indexEncoder, key []byte, values []types.Value) (bool, error) {
+	if err := b.Flush(); err != nil {
+		return false, err
+	}
+	stored, err := b.host.GetTransaction().Get(b.host.GetContext(), key, kv.ReadOptions{Mode: kv.Exclusive})
+	return stored != nil && bytes.Equal(stored, index.appendValue(nil, values)), err
+}
+
+func (b *Batch) replaceEntry(w *Writer, index *indexEncoder, oldValues, newValues []types.Value, changed row.Mask) error {
+	oldKey, _, err := b.buildKey(index, oldValues)
+	if err != nil {
+		return err
+	}
+	newKey, _, err := b.buildKey(index, newValues)
+	switch {
+	case err != nil:
+		return err
+	case index.WriteOnly || !bytes.Equal(oldKey, newKey):
+		if err := b.deleteEntry(w, index, oldValues); err != nil {
+			return err
+		}
+		return b.putEntry(w, index, newValues)
+	case len(newKey) == 0 || changed&index.decoder.mask == 0:
+		return nil
+	}
+	return b.addPut(w, index, len(b.buffer)-len(newKey), newValues, kv.Mutation{Columns: changed})
+}
+
+// addPut completes mutation with the key that ends the buffer from keyStart, and with its value.
+func (b *Batch) addPut(w *Writer, index *indexEncoder, keyStart int, values []types.Value, mutation kv.Mutation) error {
+	keyEnd := len(b.buffer)
+	b.buffer = index.appendValue(b.buffer, values)
+	mutation.Key, mutation.Value = b.buffer[keyStart:keyEnd:keyEnd], slices.Clip(b.buffer[keyEnd:])
+	if len(mutation.Key) > MaxKeySize {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, `index row size %d exceeds maximum %d for index "%s"`, len(mutation.Key), MaxKeySize, index.Name)
+	}
+	if len(mutation.Value) > MaxRowSize {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", len(mutation.Value), MaxRowSize)
+	}
+	b.addMutation(w, index, mutation)
+	return nil
+}
+
+func (b *Batch) addMutation(w *Writer, index *indexEncoder, mutation kv.Mutation) {
+	b.mutations = append(b.mutations, mutation)
+	b.sources = append(b.sources, mutationSource{w, index, b.rowCount})
+}
+
+func (b *Batch) flushIfFull() error {
+	if len(b.mutations) < flushMutationCount && len(b.buffer) < flushSize {
+		return nil
+	}
+	if err := b.Flush(); err != nil {
+		return err
+	}
+	return b.references.discardSatisfied(b.host)
+}
+
+// Flush writes the collected changes, so that reads see them.
+func (b *Batch) Flush() error {
+	if len(b.mutations) == 0 {
+		b.clearMutations()
+		return nil
+	}
+	err := b.host.GetTransaction().Write(b.host.GetContext(), b.mutations)
+	if err != nil {
+		if exists, ok := errors.AsType[*kv.KeyExistsError](err); ok {
+			source, mutation := b.sources[exists.Index], b.mutations[exists.Index]
+			b.failedRow = source.rowNumber
+			err = source.writer.newUniqueError(b.host, source.index, mutation.Key, mutation.Value)
+		}
+	}
+	b.clearMutations()
+	return err
+}
+
+// GetFailedRow returns the number, counted from 1 since Start, of the row that had a unique violation, or 0.
+func (b *Batch) GetFailedRow() int64 { return b.failedRow }
+
+// Finish ends the statement: it flushes, runs referential actions and checks foreign keys.
+func (b *Batch) Finish() error {
+	if err := b.Flush(); err != nil || b.references.isEmpty() {
+		return err
+	}
+	return b.enforceReferences()
+}
+
+// FindConflict implements ON CONFLICT. It returns the existing row, locked, with which values collides in
+// one of arbiters (in any unique index if arbiters is nil). Otherwise it returns nil, and the keys stay
+// locked, so that Insert cannot fail on them. Like Insert, it checks values and sets generated columns.
+func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalog.Index) ([]types.Value, error) {
+	b.useWriter(w)
+	if err := b.Flush(); err != nil {
+		return nil, err
+	}
+	if err := w.completeRow(b.host, values); err != nil {
+		return nil, err
+	}
+	for position, index := range w.indexes {
+		if !index.Unique || index.WriteOnly || position == 0 && w.hasRowID || arbiters != nil && !slices.Contains(arbiters, index.Index) {
+			continue
+		}
+		key, canCollide, err := b.buildKey(index, values)
+		if err != nil {
+			return nil, err
+		}
+		if canCollide {
+			if existing, err := w.lockRow(b.host, index, key); existing != nil || err != nil {
+				return existing, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// lockRow locks key in index, and returns the locked row that it leads to, or nil.
+func (w *Writer) lockRow(host Host, index *indexEncoder, key []byte) ([]types.Value, error) {
+	value, err := host.GetTransaction().Get(host.GetContext(), key, kv.ReadOptions{Mode: kv.Exclusive})
+	if value == nil || err != nil {
+		return nil, err
+	}
+	values := make([]types.Value, len(w.Table.Columns))
+	if err := index.decoder.Decode(bytes.Clone(key), value, values); err != nil || index == w.indexes[0] {
+		return values, err
+	}
+	return w.lockRow(host, w.indexes[0], AppendPrimaryKey(nil, w.Table, values))
+}

@@ -1,0 +1,102 @@
+package table
+
+import (
+	"maps"
+	"slices"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/types"
+)
+
+// DeferredChecks holds a transaction's deferred foreign-key checks. The zero value is empty. A check
+// examines the rows as they are when it runs, so rolling back to a savepoint need not remove any.
+type DeferredChecks struct {
+	checks []referenceCheck
+	// modes holds the results of SET CONSTRAINTS by constraint OID, with 0 for ALL. True is DEFERRED.
+	modes map[types.OID]bool
+}
+
+// Reset prepares d for another transaction.
+func (d *DeferredChecks) Reset() { *d = DeferredChecks{} }
+
+// IsEmpty reports whether Run has nothing to do.
+func (d *DeferredChecks) IsEmpty() bool { return len(d.checks) == 0 }
+
+func (d *DeferredChecks) isDeferred(foreignKey *catalog.ForeignKey) bool {
+	for _, oid := range [...]types.OID{foreignKey.OID, 0} {
+		if isDeferred, isSet := d.modes[oid]; isSet {
+			return isDeferred
+		}
+	}
+	return foreignKey.InitiallyDeferred
+}
+
+// add keeps a copy of check if its constraint is deferred at present, and reports whether it is.
+func (d *DeferredChecks) add(check referenceCheck) bool {
+	if !d.isDeferred(check.reference.ForeignKey) {
+		return false
+	}
+	check.tuple, check.parentKey = slices.Clone(check.tuple), nil
+	d.checks = append(d.checks, check)
+	return true
+}
+
+// Run performs the checks. Call it before kv.Txn.Commit.
+func (d *DeferredChecks) Run(host Host) error {
+	if len(d.checks) == 0 {
+		return nil
+	}
+	return runDeferred(host, d.checks)
+}
+
+// SetMode is SET CONSTRAINTS for the constraints with oids, or for all if oids is nil.
+func (d *DeferredChecks) SetMode(host Host, oids []types.OID, isDeferred bool) error {
+	updated := DeferredChecks{modes: map[types.OID]bool{0: isDeferred}}
+	if oids != nil {
+		clear(updated.modes)
+		maps.Copy(updated.modes, d.modes)
+		for _, oid := range oids {
+			updated.modes[oid] = isDeferred
+		}
+	}
+	// The checks that run now are kept, because a rollback to a savepoint can undo what satisfied them.
+	due := slices.DeleteFunc(slices.Clone(d.checks), func(check referenceCheck) bool { return updated.isDeferred(check.reference.ForeignKey) })
+	if err := runDeferred(host, due); err != nil {
+		return err
+	}
+	d.modes = updated.modes
+	return nil
+}
+
+func runDeferred(host Host, checks []referenceCheck) error {
+	schema, err := host.LoadCatalog()
+	if err != nil {
+		return err
+	}
+	var queue referenceQueue
+	current := map[*reference]*reference{}
+	for _, check := range checks {
+		r, found := current[check.reference]
+		if !found {
+			r = findCurrentReference(schema, check.reference)
+			current[check.reference] = r
+		}
+		if r != nil {
+			queue.checks = append(queue.checks, referenceCheck{r, check.tuple, r.appendParentKey(nil, check.tuple), check.isParentChange})
+		}
+	}
+	return queue.runChecks(host, true)
+}
+
+// findCurrentReference returns the form that r has in schema, or nil if the constraint is gone.
+func findCurrentReference(schema *catalog.Catalog, r *reference) *reference {
+	if r.schema == schema {
+		return r
+	}
+	for _, foreignKey := range schema.ListReferences(r.Parent) {
+		if foreignKey.OID == r.OID && len(foreignKey.Columns) == len(r.Columns) {
+			return newReference(schema, foreignKey)
+		}
+	}
+	return nil
+}

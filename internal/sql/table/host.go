@@ -1,0 +1,45 @@
+// Package table maps the rows of a catalog.Table to keys and values, and enforces its constraints.
+//
+// A row in memory is a []types.Value with one value per entry of Table.Columns.
+//
+// The key of an index entry holds the index's key elements. In a secondary index the remaining
+// primary-key columns follow, unless the index is unique and the elements cannot collide with others.
+// The value holds the columns of the entry that the key cannot restore, in the format of package row.
+package table
+
+import (
+	"spate/internal/kv"
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/types"
+)
+
+// Expression is a compiled scalar expression over a row. It is safe for concurrent use.
+type Expression interface {
+	GetType() *types.Type
+	// GetVolatility returns the weakest volatility among the functions and casts in the expression.
+	GetVolatility() builtin.Volatility
+	// Evaluate must not retain or modify row. session is the Host of the running statement.
+	Evaluate(session builtin.Session, row []types.Value) (types.Value, error)
+}
+
+// Compiler compiles stored expressions.
+type Compiler interface {
+	// CompileStoredExpression compiles text with catalog.StoredSearchPath. It may read the columns of
+	// table, which is nil for a default and need not be part of schema. It contains no subquery,
+	// parameter or window function, and must contain no aggregate or set-returning function. If target
+	// is not nil, the result is converted to it as an assignment does.
+	CompileStoredExpression(schema *catalog.Catalog, table *catalog.Table, text string, target *types.Type) (Expression, error)
+}
+
+// Host is the SQL engine, as seen by one running statement.
+type Host interface {
+	builtin.Session
+	Compiler
+	GetTransaction() kv.Txn
+	// LoadCatalog returns the decoded form of GetTransaction().GetCatalog() at the time of the call.
+	LoadCatalog() (*catalog.Catalog, error)
+	GetSearchPath() catalog.SearchPath
+	// GetDeferredChecks returns the same value for the whole transaction.
+	GetDeferredChecks() *DeferredChecks
+}

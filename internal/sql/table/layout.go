@@ -1,0 +1,241 @@
+package table
+
+import (
+	"slices"
+
+	"spate/internal/keys"
+	"spate/internal/row"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// AppendPrefix appends the bytes that every key of index starts with.
+func AppendPrefix(buffer []byte, index *catalog.Index) []byte {
+	return keys.AppendPrefix(buffer, index.ID, index.Group)
+}
+
+// AppendKey appends the prefix of the keys of index whose first elements are elements. With one
+// non-NULL value per key element of a unique index, the result is a whole key.
+func AppendKey(buffer []byte, index *catalog.Index, elements []types.Value) []byte {
+	buffer = AppendPrefix(buffer, index)
+	for position, element := range elements {
+		buffer = types.AppendKey(buffer, element, index.Keys[position].Descending)
+	}
+	return buffer
+}
+
+// AppendPrimaryKey appends the key of a row of table. It reads only the primary-key columns of values.
+func AppendPrimaryKey(buffer []byte, table *catalog.Table, values []types.Value) []byte {
+	buffer = AppendPrefix(buffer, table.Primary)
+	for _, key := range table.Primary.Keys {
+		buffer = types.AppendKey(buffer, values[key.Position], key.Descending)
+	}
+	return buffer
+}
+
+// GetSpan returns the span of all keys of index.
+func GetSpan(index *catalog.Index) keys.Span { return getPrefixSpan(AppendPrefix(nil, index)) }
+
+func getPrefixSpan(prefix []byte) keys.Span {
+	return keys.Span{Start: prefix, End: keys.PrefixEnd(prefix)}
+}
+
+func hasKeyColumn(index *catalog.Index, column *catalog.Column) bool {
+	return slices.ContainsFunc(index.Keys, func(key *catalog.IndexKey) bool { return key.Column == column.ID })
+}
+
+// ListSuffixKeys returns the primary-key elements that are not key elements of index. In an index that
+// is not unique they follow the key elements, and so extend the order of a scan.
+func ListSuffixKeys(index *catalog.Index) []*catalog.IndexKey {
+	var suffix []*catalog.IndexKey
+	for _, key := range index.Table.Primary.Keys {
+		if !hasKeyColumn(index, index.Table.Columns[key.Position]) {
+			suffix = append(suffix, key)
+		}
+	}
+	return suffix
+}
+
+// listCertainKeys returns the elements that every key of index has.
+func listCertainKeys(index *catalog.Index) []*catalog.IndexKey {
+	if index.Unique {
+		return index.Keys
+	}
+	return slices.Concat(index.Keys, ListSuffixKeys(index))
+}
+
+// Covers reports whether the entries of index hold column. Every index covers the primary key.
+func Covers(index *catalog.Index, column *catalog.Column) bool {
+	return index.IsPrimary() || hasKeyColumn(index, column) || hasKeyColumn(index.Table.Primary, column) ||
+		slices.Contains(index.Include, column.ID)
+}
+
+// isField reports whether column is stored in the values of index.
+func isField(index *catalog.Index, column *catalog.Column) bool {
+	isInKey := hasKeyColumn(index, column) || !index.Unique && hasKeyColumn(index.Table.Primary, column)
+	return Covers(index, column) && (!isInKey || !column.Type.IsKeyDecodable())
+}
+
+// CanFilter reports whether a row.Condition on column is valid in a scan of index.
+func CanFilter(index *catalog.Index, column *catalog.Column) bool {
+	return isField(index, column) && column.Missing == nil && column.Type.IsFieldOrdered()
+}
+
+// Decoder decodes some columns of the entries of one index. It is safe for concurrent use.
+type Decoder struct {
+	// elements has one entry per key element up to the last one needed; nil skips the element.
+	elements []*catalog.Column
+	// fields ascends by column ID.
+	fields []*catalog.Column
+	mask   row.Mask
+}
+
+// NewDecoder returns a decoder for those columns at positions that index covers.
+func NewDecoder(index *catalog.Index, positions []int) *Decoder {
+	decoder := &Decoder{mask: row.Existence}
+	elements := listCertainKeys(index)
+	for _, column := range index.Table.Columns {
+		switch {
+		case !slices.Contains(positions, column.Position) || !Covers(index, column):
+		case isField(index, column):
+			decoder.fields = append(decoder.fields, column)
+			decoder.mask |= row.GetMask(column.ID)
+		default:
+			element := slices.IndexFunc(elements, func(key *catalog.IndexKey) bool { return key.Column == column.ID })
+			for len(decoder.elements) <= element {
+				decoder.elements = append(decoder.elements, nil)
+			}
+			decoder.elements[element] = column
+		}
+	}
+	return decoder
+}
+
+// NewFullDecoder returns a decoder for every column that index covers.
+func NewFullDecoder(index *catalog.Index) *Decoder {
+	positions := make([]int, len(index.Table.Columns))
+	for position := range positions {
+		positions[position] = position
+	}
+	return NewDecoder(index, positions)
+}
+
+// GetMask returns the kv.ReadOptions.Columns that cover what Decode reads.
+func (d *Decoder) GetMask() row.Mask { return d.mask }
+
+// Decode sets the decoder's columns in values, and leaves the others alone. The results may alias key
+// and value, which must never change.
+func (d *Decoder) Decode(key, value []byte, values []types.Value) (err error) {
+	if len(d.elements) > 0 {
+		tuple := key[keys.PrefixLength:]
+		for _, column := range d.elements {
+			if column == nil {
+				tuple = tuple[keys.GetElementLength(tuple):]
+			} else if values[column.Position], tuple, err = column.Type.DecodeKey(tuple); err != nil {
+				return err
+			}
+		}
+	}
+	var next row.Field
+	for _, column := range d.fields {
+		for next.Column < column.ID && len(value) > 0 {
+			if next, value = row.DecodeField(value); next.Kind == row.Absent {
+				return sqlerr.New(sqlerr.DataCorrupted, "row at key %x is truncated", key)
+			}
+		}
+		field := next
+		if field.Column != column.ID {
+			field, _ = row.DecodeField(column.Missing)
+		}
+		if values[column.Position], err = column.Type.DecodeField(field); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// indexEncoder builds the entries of one index.
+type indexEncoder struct {
+	*catalog.Index
+	// expressions has one entry per key element; it is nil for a column.
+	expressions []Expression
+	predicate   Expression
+	suffix      []*catalog.IndexKey
+	fields      []*catalog.Column
+	// inputs holds the columns on which an entry depends.
+	inputs  row.Mask
+	decoder *Decoder
+}
+
+func compileIndex(compiler Compiler, schema *catalog.Catalog, index *catalog.Index) (_ *indexEncoder, err error) {
+	encoder := &indexEncoder{
+		Index: index, expressions: make([]Expression, len(index.Keys)), suffix: ListSuffixKeys(index), decoder: NewFullDecoder(index),
+	}
+	for position, key := range index.Keys {
+		if key.Expression != nil {
+			if encoder.expressions[position], err = compiler.CompileStoredExpression(schema, index.Table, key.Expression.Text, key.Type); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if index.Predicate != nil {
+		if encoder.predicate, err = compiler.CompileStoredExpression(schema, index.Table, index.Predicate.Text, types.Bool); err != nil {
+			return nil, err
+		}
+	}
+	for _, column := range index.Table.Columns {
+		if isField(index, column) {
+			encoder.fields = append(encoder.fields, column)
+		}
+		if Covers(index, column) {
+			encoder.inputs |= row.GetMask(column.ID)
+		}
+	}
+	for _, expression := range index.ListExpressions() {
+		for _, id := range expression.Columns {
+			encoder.inputs |= row.GetMask(id)
+		}
+	}
+	return encoder, nil
+}
+
+// appendKey appends the key of the entry of a row, or nothing if the predicate excludes the row.
+// canCollide is set if another row could have the same key.
+func (e *indexEncoder) appendKey(host Host, buffer []byte, values []types.Value) (_ []byte, canCollide bool, err error) {
+	if e.predicate != nil {
+		if isIncluded, err := e.predicate.Evaluate(host, values); err != nil || !isIncluded.Bool() {
+			return buffer, false, err
+		}
+	}
+	buffer, canCollide = AppendPrefix(buffer, e.Index), e.Unique
+	for position, key := range e.Keys {
+		var element types.Value
+		if key.Position >= 0 {
+			element = values[key.Position]
+		} else if element, err = e.expressions[position].Evaluate(host, values); err != nil {
+			return buffer, false, err
+		}
+		if element.IsNull() && !e.NullsNotDistinct {
+			canCollide = false
+		}
+		buffer = types.AppendKey(buffer, element, key.Descending)
+	}
+	if !canCollide {
+		for _, key := range e.suffix {
+			buffer = types.AppendKey(buffer, values[key.Position], key.Descending)
+		}
+	}
+	return buffer, canCollide, nil
+}
+
+func (e *indexEncoder) appendValue(buffer []byte, values []types.Value) []byte {
+	for _, column := range e.fields {
+		if value := values[column.Position]; !value.IsNull() {
+			buffer = column.Type.AppendField(buffer, column.ID, value)
+		} else if column.Missing != nil {
+			buffer = row.AppendNull(buffer, column.ID)
+		}
+	}
+	return buffer
+}

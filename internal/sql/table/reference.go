@@ -1,0 +1,155 @@
+package table
+
+import (
+	"slices"
+	"strings"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/row"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// reference is a compiled foreign key. A tuple holds the values of its columns in declaration order.
+type reference struct {
+	*catalog.ForeignKey
+	schema                          *catalog.Catalog
+	parent                          *catalog.Table
+	parentIndex                     *catalog.Index
+	childPositions, parentPositions []int
+	childMask, parentMask           row.Mask
+	// parentOrder maps each key element of parentIndex to its index in a tuple.
+	parentOrder []int
+	// childIndex is the index whose keys start with the most referencing columns, and childOrder maps
+	// those elements to their indexes in a tuple.
+	childIndex *catalog.Index
+	childOrder []int
+}
+
+func newReference(schema *catalog.Catalog, foreignKey *catalog.ForeignKey) *reference {
+	child, parent := foreignKey.Table, schema.GetTable(foreignKey.Parent)
+	r := &reference{
+		ForeignKey: foreignKey, schema: schema, parent: parent, parentIndex: schema.GetObject(foreignKey.ParentIndex).(*catalog.Index),
+		childPositions: child.GetPositions(foreignKey.Columns), parentPositions: parent.GetPositions(foreignKey.ParentColumns),
+		childMask: getMask(foreignKey.Columns), parentMask: getMask(foreignKey.ParentColumns), childIndex: child.Primary,
+	}
+	r.parentOrder = matchKeyPrefix(r.parentIndex, foreignKey.ParentColumns)
+	for _, index := range child.ListIndexes() {
+		if order := matchKeyPrefix(index, foreignKey.Columns); len(order) > len(r.childOrder) && index.Predicate == nil && !index.WriteOnly {
+			r.childIndex, r.childOrder = index, order
+		}
+	}
+	return r
+}
+
+// matchKeyPrefix returns, for the leading key elements of index that are among columns, their indexes there.
+func matchKeyPrefix(index *catalog.Index, columns []row.ColumnID) []int {
+	var order []int
+	for _, key := range index.Keys {
+		match := slices.Index(columns, key.Column)
+		if match < 0 {
+			break
+		}
+		order = append(order, match)
+	}
+	return order
+}
+
+func appendOrderedKey(buffer []byte, index *catalog.Index, order []int, tuple []types.Value) []byte {
+	buffer = AppendPrefix(buffer, index)
+	for element, source := range order {
+		buffer = types.AppendKey(buffer, tuple[source], index.Keys[element].Descending)
+	}
+	return buffer
+}
+
+func (r *reference) appendParentKey(buffer []byte, tuple []types.Value) []byte {
+	return appendOrderedKey(buffer, r.parentIndex, r.parentOrder, tuple)
+}
+
+// appendTuple appends the values at positions, and returns how many are NULL.
+func appendTuple(buffer, values []types.Value, positions []int) (_ []types.Value, nullCount int) {
+	for _, position := range positions {
+		buffer = append(buffer, values[position])
+		if values[position].IsNull() {
+			nullCount++
+		}
+	}
+	return buffer, nullCount
+}
+
+// findChildren calls visit for each row that references one of tuples, with the index of that tuple.
+// Only the primary key and the referencing columns are set in values.
+func (r *reference) findChildren(host Host, tuples [][]types.Value, visit func(match int, values []types.Value) error) error {
+	child, transaction := r.Table, host.GetTransaction()
+	transaction.UseCatalog([]kv.ObjectID{child.GetObjectID()})
+	matches := make(map[string]int, len(tuples))
+	var prefixes []string
+	for index, tuple := range slices.Backward(tuples) {
+		matches[string(r.appendParentKey(nil, tuple))] = index
+		prefixes = append(prefixes, string(appendOrderedKey(nil, r.childIndex, r.childOrder, tuple)))
+	}
+	slices.Sort(prefixes)
+	positions := slices.Concat(r.childPositions, child.GetPositions(child.Primary.GetKeyColumns()))
+	isCovering := !slices.ContainsFunc(positions, func(position int) bool { return !Covers(r.childIndex, child.Columns[position]) })
+	indexDecoder, rowDecoder := NewDecoder(r.childIndex, positions), NewDecoder(child.Primary, positions)
+	var tuple []types.Value
+	var parentKey []byte
+	visitEntry := func(values []types.Value) error {
+		if !isCovering {
+			key := AppendPrimaryKey(nil, child, values)
+			value, err := transaction.Get(host.GetContext(), key, kv.ReadOptions{Columns: rowDecoder.GetMask()})
+			if value == nil || err != nil {
+				return err
+			}
+			if err := rowDecoder.Decode(key, value, values); err != nil {
+				return err
+			}
+		}
+		tuple, _ = appendTuple(tuple[:0], values, r.childPositions)
+		parentKey = r.appendParentKey(parentKey[:0], tuple)
+		if match, found := matches[string(parentKey)]; found {
+			return visit(match, values)
+		}
+		return nil
+	}
+	for _, prefix := range slices.Compact(prefixes) {
+		span := keys.Span{Start: []byte(prefix), End: keys.PrefixEnd([]byte(prefix))}
+		if err := scanSpan(host, child, indexDecoder, span, kv.Snapshot, visitEntry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func formatTuple(host Host, table *catalog.Table, positions []int, tuple []types.Value) string {
+	names, texts := make([]string, len(tuple)), make([]string, len(tuple))
+	for index, position := range positions {
+		column := table.Columns[position]
+		names[index], texts[index] = column.Name, column.Type.FormatText(tuple[index], host)
+	}
+	return "(" + strings.Join(names, ", ") + ")=(" + strings.Join(texts, ", ") + ")"
+}
+
+func (r *reference) newChildError() *sqlerr.Error {
+	return NewConstraintError(r.schema, r.Table, r.Name, sqlerr.ForeignKeyViolation,
+		`insert or update on table "%s" violates foreign key constraint "%s"`, r.Table.Name, r.Name)
+}
+
+func (r *reference) newMissingParentError(host Host, tuple []types.Value) error {
+	return r.newChildError().WithDetail(`Key %s is not present in table "%s".`, formatTuple(host, r.Table, r.childPositions, tuple), r.parent.Name)
+}
+
+func (r *reference) newReferencedError(host Host, tuple []types.Value) error {
+	return NewConstraintError(r.schema, r.Table, r.Name, sqlerr.ForeignKeyViolation,
+		`update or delete on table "%s" violates foreign key constraint "%s" on table "%s"`, r.parent.Name, r.Name, r.Table.Name).
+		WithDetail(`Key %s is still referenced from table "%s".`, formatTuple(host, r.parent, r.parentPositions, tuple), r.Table.Name)
+}
+
+func (r *reference) newRestrictError(host Host, tuple []types.Value) error {
+	return NewConstraintError(r.schema, r.Table, r.Name, sqlerr.RestrictViolation,
+		`update or delete on table "%s" violates RESTRICT setting of foreign key constraint "%s" on table "%s"`, r.parent.Name, r.Name, r.Table.Name).
+		WithDetail(`Key %s is referenced from table "%s".`, formatTuple(host, r.parent, r.parentPositions, tuple), r.Table.Name)
+}

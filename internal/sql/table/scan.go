@@ -1,0 +1,42 @@
+package table
+
+import (
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/types"
+)
+
+// Scan calls visit for each row of table in key order. values is valid only during the call. visit may
+// write; the scan does not see those writes.
+func Scan(host Host, table *catalog.Table, mode kv.ReadMode, visit func(values []types.Value) error) error {
+	host.GetTransaction().UseCatalog([]kv.ObjectID{table.GetObjectID()})
+	return scanSpan(host, table, NewFullDecoder(table.Primary), GetSpan(table.Primary), mode, visit)
+}
+
+func scanSpan(host Host, table *catalog.Table, decoder *Decoder, span keys.Span, mode kv.ReadMode, visit func(values []types.Value) error) (err error) {
+	transaction := host.GetTransaction()
+	request := kv.ScanRequest{
+		ReadOptions: kv.ReadOptions{Mode: mode, Columns: decoder.GetMask(), Before: transaction.CreateSavepoint()},
+		Span:        span,
+	}
+	values := make([]types.Value, len(table.Columns))
+	var entries []kv.Entry
+	for !request.Span.IsEmpty() {
+		if err := host.GetContext().Err(); err != nil {
+			return err
+		}
+		if entries, err = transaction.Scan(host.GetContext(), &request, entries[:0]); err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if err := decoder.Decode(entry.Key, entry.Value, values); err != nil {
+				return err
+			}
+			if err := visit(values); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

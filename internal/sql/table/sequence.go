@@ -1,0 +1,297 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/row"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+const (
+	// counterIndex holds one row per sequence counter: the last value given to any node.
+	counterIndex  keys.IndexID = 2
+	counterColumn row.ColumnID = 1
+
+	// A block is sized to last blockDuration, and is not used after blockLifetime, which bounds how far
+	// out of order the values of different nodes are.
+	blockDuration = 500 * time.Millisecond
+	blockLifetime = 2 * time.Second
+	blockGrowth   = 4
+	maxBlockSize  = 1 << 20
+	// From prefetchSize upward, the next block is allocated when half of the current one is left.
+	prefetchSize = 32
+
+	allocationTimeout  = 10 * time.Second
+	allocationAttempts = 8
+)
+
+// Sequences hands out sequence values from blocks that this node allocates in separate transactions.
+// It is safe for concurrent use.
+type Sequences struct {
+	db     kv.DB
+	mutex  sync.RWMutex
+	caches map[counterRules]*sequenceCache
+}
+
+// counterRules is the part of a sequence definition on which a block depends.
+type counterRules struct {
+	oid                                    types.OID
+	counterID, increment, minimum, maximum int64
+	cycles                                 bool
+}
+
+// block holds count values, from next in steps of the increment.
+type block struct{ next, count int64 }
+
+type sequenceCache struct {
+	dependencies []kv.ObjectID
+
+	mutex sync.Mutex
+	// spare is used after current.
+	current, spare block
+	// size was requested at allocatedAt, and usedCount values have been handed out since.
+	size, usedCount int64
+	allocatedAt     time.Time
+	pending         *allocation
+}
+
+type allocation struct {
+	done chan struct{}
+	err  error
+}
+
+// NewSequences returns the sequence state of a node.
+func NewSequences(db kv.DB) *Sequences {
+	return &Sequences{db: db, caches: map[counterRules]*sequenceCache{}}
+}
+
+func findSequence(host Host, oid types.OID) (*catalog.Catalog, *catalog.Sequence, error) {
+	schema, err := host.LoadCatalog()
+	if err != nil {
+		return nil, nil, err
+	}
+	switch object := schema.GetObject(oid).(type) {
+	case *catalog.Sequence:
+		return schema, object, nil
+	case nil:
+		return nil, nil, sqlerr.New(sqlerr.UndefinedTable, "could not open relation with OID %d", oid)
+	default:
+		return nil, nil, sqlerr.New(sqlerr.WrongObjectType, `cannot open relation "%s"`, object.GetHeader().Name).
+			WithDetail("This operation is supported only for sequences.")
+	}
+}
+
+// Advance is nextval.
+func (s *Sequences) Advance(host Host, oid types.OID) (int64, error) {
+	_, sequence, err := findSequence(host, oid)
+	if err != nil {
+		return 0, err
+	}
+	cache := s.getCache(sequence)
+	host.GetTransaction().UseCatalog(cache.dependencies)
+	for {
+		value, pending := s.takeValue(cache, sequence)
+		if pending == nil {
+			return value, nil
+		}
+		select {
+		case <-pending.done:
+			if pending.err != nil {
+				return 0, sqlerr.Convert(pending.err)
+			}
+		case <-host.GetContext().Done():
+			return 0, context.Cause(host.GetContext())
+		}
+	}
+}
+
+func (s *Sequences) getCache(sequence *catalog.Sequence) *sequenceCache {
+	rules := counterRules{sequence.OID, sequence.CounterID, sequence.Increment, sequence.Minimum, sequence.Maximum, sequence.Cycles}
+	s.mutex.RLock()
+	cache := s.caches[rules]
+	s.mutex.RUnlock()
+	if cache != nil {
+		return cache
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.caches[rules] == nil {
+		maps.DeleteFunc(s.caches, func(other counterRules, _ *sequenceCache) bool { return other.oid == rules.oid })
+		s.caches[rules] = &sequenceCache{dependencies: []kv.ObjectID{sequence.GetObjectID()}}
+	}
+	return s.caches[rules]
+}
+
+// takeValue returns the next value, or else the allocation to wait for.
+func (s *Sequences) takeValue(c *sequenceCache, sequence *catalog.Sequence) (int64, *allocation) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current.count == 0 {
+		c.current, c.spare = c.spare, block{}
+	}
+	age := time.Since(c.allocatedAt)
+	if c.current.count == 0 || age > blockLifetime {
+		if c.pending == nil {
+			unused := c.current
+			if c.spare.count > 0 {
+				unused = c.spare
+			}
+			c.current, c.spare = block{}, block{}
+			s.startAllocation(c, sequence, age, unused)
+		}
+		return 0, c.pending
+	}
+	value := c.current.next
+	c.current = block{value + sequence.Increment, c.current.count - 1}
+	c.usedCount++
+	if c.size >= prefetchSize && c.current.count == c.size/2 && c.spare.count == 0 && c.pending == nil {
+		s.startAllocation(c, sequence, age, block{})
+	}
+	return value, nil
+}
+
+func (s *Sequences) startAllocation(c *sequenceCache, sequence *catalog.Sequence, age time.Duration, unused block) {
+	size := c.usedCount * int64(blockDuration) / max(int64(age), 1)
+	size = min(max(min(size, c.size*blockGrowth), sequence.Cache, 1), maxBlockSize)
+	pending := &allocation{done: make(chan struct{})}
+	c.pending = pending
+	go func() {
+		var allocated block
+		pending.err = s.runTransaction(context.Background(), func(ctx context.Context, transaction kv.Txn) (err error) {
+			allocated, err = allocateBlock(ctx, transaction, sequence, size, unused)
+			return err
+		})
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if pending.err == nil {
+			c.size, c.usedCount, c.allocatedAt = size, 0, time.Now()
+			if c.current.count > 0 && c.current.next+c.current.count*sequence.Increment == allocated.next {
+				c.current.count += allocated.count
+			} else {
+				c.spare = allocated
+			}
+		}
+		c.pending = nil
+		close(pending.done)
+	}()
+}
+
+func (s *Sequences) runTransaction(ctx context.Context, run func(context.Context, kv.Txn) error) error {
+	ctx, cancel := context.WithTimeout(ctx, allocationTimeout)
+	defer cancel()
+	for attempt := 1; ; attempt++ {
+		transaction, err := s.db.Begin(ctx, kv.Options{})
+		if err == nil {
+			if err = run(ctx, transaction); err == nil {
+				err = transaction.Commit(ctx, kv.Receipt{})
+			}
+			transaction.Rollback()
+		}
+		if errors.Is(err, kv.ErrInDoubt) || errors.Is(err, context.DeadlineExceeded) {
+			// Only values are lost; the outcome of the caller's transaction is not in doubt.
+			return &kv.RetryError{Cause: kv.Overload, Detail: "sequence counter is unavailable: " + err.Error()}
+		}
+		if _, isRetryable := errors.AsType[*kv.RetryError](err); !isRetryable || attempt == allocationAttempts {
+			return err
+		}
+	}
+}
+
+func getCounterKey(sequence *catalog.Sequence) []byte {
+	return keys.AppendInteger(keys.AppendPrefix(nil, counterIndex, keys.SystemGroup), sequence.CounterID)
+}
+
+func readCounter(ctx context.Context, transaction kv.Txn, sequence *catalog.Sequence, mode kv.ReadMode) (catalog.SequenceState, error) {
+	stored, err := transaction.Get(ctx, getCounterKey(sequence), kv.ReadOptions{Mode: mode})
+	if stored == nil {
+		return sequence.Initial, err
+	}
+	return catalog.SequenceState{Value: row.FindField(stored, counterColumn).Integer, IsCalled: true}, err
+}
+
+// allocateBlock takes up to size values. If no node has allocated since this one took unused, it starts
+// with those, so that a sequence used on one node has no gaps.
+func allocateBlock(ctx context.Context, transaction kv.Txn, sequence *catalog.Sequence, size int64, unused block) (block, error) {
+	state, err := readCounter(ctx, transaction, sequence, kv.Exclusive)
+	if err != nil {
+		return block{}, err
+	}
+	first := state.Value
+	switch {
+	case !state.IsCalled:
+	case unused.count > 0 && unused.next+(unused.count-1)*sequence.Increment == state.Value:
+		first = unused.next
+	case countSteps(sequence, state.Value) > 0:
+		first += sequence.Increment
+	case sequence.Increment > 0 && sequence.Cycles:
+		first = sequence.Minimum
+	case sequence.Cycles:
+		first = sequence.Maximum
+	case sequence.Increment > 0:
+		return block{}, sqlerr.New(sqlerr.SequenceGeneratorLimitExceeded, `nextval: reached maximum value of sequence "%s" (%d)`, sequence.Name, sequence.Maximum)
+	default:
+		return block{}, sqlerr.New(sqlerr.SequenceGeneratorLimitExceeded, `nextval: reached minimum value of sequence "%s" (%d)`, sequence.Name, sequence.Minimum)
+	}
+	steps := int64(min(countSteps(sequence, first), uint64(size-1)))
+	counter := row.AppendInteger(nil, counterColumn, first+steps*sequence.Increment)
+	return block{first, steps + 1}, transaction.Write(ctx, []kv.Mutation{{Key: getCounterKey(sequence), Value: counter}})
+}
+
+// countSteps returns the number of values after value within the bounds of sequence.
+func countSteps(sequence *catalog.Sequence, value int64) uint64 {
+	switch {
+	case sequence.Increment > 0 && value < sequence.Maximum:
+		return uint64(sequence.Maximum-value) / uint64(sequence.Increment)
+	case sequence.Increment < 0 && value > sequence.Minimum:
+		return uint64(value-sequence.Minimum) / uint64(-sequence.Increment)
+	}
+	return 0
+}
+
+// GetState returns the state of sequence, in which the values of allocated blocks count as used.
+func (s *Sequences) GetState(ctx context.Context, sequence *catalog.Sequence) (state catalog.SequenceState, err error) {
+	err = s.runTransaction(ctx, func(ctx context.Context, transaction kv.Txn) (err error) {
+		state, err = readCounter(ctx, transaction, sequence, kv.Shared)
+		return err
+	})
+	return state, err
+}
+
+// RestartSequence gives sequence, which the caller owns, a new counter with the given state.
+func RestartSequence(sequence *catalog.Sequence, state catalog.SequenceState) {
+	sequence.CounterID, sequence.Initial = rand.Int64(), state
+}
+
+// SetSequenceValue is setval. It is a schema change, because every node must discard its block.
+func SetSequenceValue(host Host, oid types.OID, value int64, isCalled bool) error {
+	transaction := host.GetTransaction()
+	if err := transaction.LockCatalog(host.GetContext()); err != nil {
+		return err
+	}
+	schema, sequence, err := findSequence(host, oid)
+	if err != nil {
+		return err
+	}
+	if value < sequence.Minimum || value > sequence.Maximum {
+		return sqlerr.New(sqlerr.NumericValueOutOfRange, `setval: value %d is out of bounds for sequence "%s" (%d..%d)`,
+			value, sequence.Name, sequence.Minimum, sequence.Maximum)
+	}
+	if sequence, err = catalog.Clone(schema, sequence); err != nil {
+		return err
+	}
+	RestartSequence(sequence, catalog.SequenceState{Value: value, IsCalled: isCalled})
+	data, err := catalog.Encode(sequence)
+	if err != nil {
+		return err
+	}
+	return transaction.WriteCatalog(host.GetContext(), sequence.GetObjectID(), data)
+}

@@ -1,0 +1,203 @@
+package table
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/kv"
+	"spate/internal/row"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/types"
+)
+
+// Writer is what a Batch needs to change the rows of one version of a table. It is safe for concurrent use.
+type Writer struct {
+	Table *catalog.Table
+
+	schema       *catalog.Catalog
+	dependencies []kv.ObjectID
+	// indexes starts with the primary index.
+	indexes    []*indexEncoder
+	defaults   []Expression
+	generated  []generatedColumn
+	notNull    []int
+	checks     []compiledCheck
+	parents    []*reference
+	children   []*reference
+	keyColumns row.Mask
+	hasRowID   bool
+}
+
+type generatedColumn struct {
+	position   int
+	expression Expression
+}
+
+type compiledCheck struct {
+	name       string
+	expression Expression
+}
+
+type writerKey types.OID
+
+// GetWriter returns the writer of table, which is part of schema. It is compiled once per catalog version.
+func GetWriter(compiler Compiler, schema *catalog.Catalog, table *catalog.Table) (*Writer, error) {
+	return catalog.Memoize(schema, writerKey(table.OID), func() (*Writer, error) {
+		writer, err := CompileRowWriter(compiler, schema, table)
+		if err != nil {
+			return nil, err
+		}
+		for _, foreignKey := range table.ForeignKeys {
+			writer.parents = append(writer.parents, newReference(schema, foreignKey))
+			writer.addDependencies(foreignKey.Parent)
+		}
+		for _, foreignKey := range schema.ListReferences(table.OID) {
+			writer.children = append(writer.children, newReference(schema, foreignKey))
+		}
+		return writer, nil
+	})
+}
+
+// CompileRowWriter returns a writer that ignores foreign keys. table need not be part of schema.
+func CompileRowWriter(compiler Compiler, schema *catalog.Catalog, table *catalog.Table) (*Writer, error) {
+	w := &Writer{Table: table, schema: schema, defaults: make([]Expression, len(table.Columns)), hasRowID: !table.HasPrimaryKey()}
+	w.addDependencies(table.OID)
+	for _, expression := range table.ListExpressions() {
+		w.addDependencies(expression.Dependencies...)
+	}
+	for _, column := range table.GetVisibleColumns() {
+		if err := w.compileColumn(compiler, column); err != nil {
+			return nil, err
+		}
+	}
+	for _, check := range table.Checks {
+		expression, err := compiler.CompileStoredExpression(schema, table, check.Expression.Text, types.Bool)
+		if err != nil {
+			return nil, err
+		}
+		w.checks = append(w.checks, compiledCheck{check.Name, expression})
+	}
+	slices.SortFunc(w.checks, func(a, b compiledCheck) int { return cmp.Compare(a.name, b.name) })
+	for _, index := range table.ListIndexes() {
+		encoder, err := compileIndex(compiler, schema, index)
+		if err != nil {
+			return nil, err
+		}
+		w.indexes = append(w.indexes, encoder)
+	}
+	for _, key := range table.Primary.Keys {
+		w.keyColumns |= row.GetMask(key.Column)
+	}
+	return w, nil
+}
+
+func (w *Writer) compileColumn(compiler Compiler, column *catalog.Column) (err error) {
+	if column.NotNull {
+		w.notNull = append(w.notNull, column.Position)
+	}
+	if column.Default != nil {
+		w.defaults[column.Position], err = compiler.CompileStoredExpression(w.schema, nil, column.Default.Text, column.Type)
+	} else if column.Generated != nil {
+		generated := generatedColumn{position: column.Position}
+		generated.expression, err = compiler.CompileStoredExpression(w.schema, w.Table, column.Generated.Text, column.Type)
+		w.generated = append(w.generated, generated)
+	}
+	return err
+}
+
+func (w *Writer) addDependencies(oids ...types.OID) {
+	for _, oid := range oids {
+		if !slices.Contains(w.dependencies, kv.ObjectID(oid)) {
+			w.dependencies = append(w.dependencies, kv.ObjectID(oid))
+		}
+	}
+}
+
+// GetDependencies returns the catalog objects on which writes depend. A Batch declares them itself.
+func (w *Writer) GetDependencies() []kv.ObjectID { return w.dependencies }
+
+// EvaluateDefault returns the default of the column at position. It is NULL for a generated column and
+// for the row ID, which a Batch computes.
+func (w *Writer) EvaluateDefault(host Host, position int) (types.Value, error) {
+	if expression := w.defaults[position]; expression != nil {
+		return expression.Evaluate(host, nil)
+	}
+	column := w.Table.Columns[position]
+	if column.Sequence == 0 {
+		return types.Null, nil
+	}
+	value, err := host.AdvanceSequence(column.Sequence)
+	if err != nil {
+		return types.Null, err
+	}
+	return fitValue(column.Type, types.NewInt(value))
+}
+
+// AllowsDelta reports whether kv.Txn.Add may change column: no index, generated column or foreign key
+// depends on it. The caller must still turn the CHECK constraints on column into bounds.
+func (w *Writer) AllowsDelta(column *catalog.Column) bool {
+	used := w.keyColumns &^ row.GetMask(catalog.RowIDColumn)
+	for _, index := range w.indexes[1:] {
+		used |= index.inputs
+	}
+	for _, generated := range w.generated {
+		used |= getMask(w.Table.Columns[generated.position].Generated.Columns)
+	}
+	for _, parent := range w.parents {
+		used |= parent.childMask
+	}
+	return column.Type.IsInteger() && column.Generated == nil && used&row.GetMask(column.ID) == 0
+}
+
+func getMask(ids []row.ColumnID) (mask row.Mask) {
+	for _, id := range ids {
+		mask |= row.GetMask(id)
+	}
+	return mask
+}
+
+// completeRow computes the generated columns of values and checks the constraints that need no read.
+func (w *Writer) completeRow(host Host, values []types.Value) (err error) {
+	for _, generated := range w.generated {
+		if values[generated.position], err = generated.expression.Evaluate(host, values); err != nil {
+			return err
+		}
+	}
+	for _, position := range w.notNull {
+		if values[position].IsNull() {
+			return w.newNotNullError(host, position, values)
+		}
+	}
+	for _, check := range w.checks {
+		result, err := check.expression.Evaluate(host, values)
+		if err != nil {
+			return err
+		}
+		if !result.IsNull() && !result.Bool() {
+			return w.newCheckError(host, check.name, values)
+		}
+	}
+	return nil
+}
+
+var (
+	processID = rand.Uint64()
+	lastRowID atomic.Int64
+)
+
+// newRowID returns a counter that follows the clock, so that a scan returns rows in insertion order,
+// and the random ID of this process, so that no coordination or read is needed.
+func newRowID() types.Value {
+	now := time.Now().UnixNano()
+	for {
+		last := lastRowID.Load()
+		if next := max(now, last+1); lastRowID.CompareAndSwap(last, next) {
+			id := binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(next))
+			return types.NewBytes(binary.BigEndian.AppendUint64(id, processID))
+		}
+	}
+}
