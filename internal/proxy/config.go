@@ -1,0 +1,60 @@
+// Package proxy is the endpoint of PostgreSQL clients. It owns their connections, settings and prepared
+// statements, sends each transaction to the compute node that owns its first key, and looks up the
+// outcome of a commit whose reply was lost (I11). It holds nothing durable.
+package proxy
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync/atomic"
+
+	"spate/internal/objstore"
+	"spate/internal/rpc"
+)
+
+// DefaultMaxConnections is the default of Config.MaxConnections.
+const DefaultMaxConnections = 50_000
+
+// Config configures a proxy.
+type Config struct {
+	// Listener accepts plain client connections. Run closes it.
+	Listener net.Listener
+	// Store holds the cluster state.
+	Store objstore.Store
+	// Network reaches compute nodes and controllers.
+	Network rpc.Network
+	// TLS is offered to clients. Clients that are not on loopback must use it, so nil refuses them.
+	TLS *tls.Config
+	// User is the name of the only role.
+	User string
+	// Verifier is the result of NewVerifier for the password of User.
+	Verifier string
+	// MaxConnections bounds the client connections. 0 selects DefaultMaxConnections.
+	MaxConnections int
+	// Logger may be nil, which selects slog.Default.
+	Logger *slog.Logger
+	// Counters, if not nil, is updated while the proxy runs.
+	Counters *Counters
+}
+
+// Counters holds the metrics of a proxy. All but OpenConnections only rise.
+type Counters struct {
+	OpenConnections atomic.Int64
+	// RefusedConnections counts failed logins and connections past the limit.
+	RefusedConnections atomic.Int64
+	// Requests counts the requests sent to compute nodes, resent ones included.
+	Requests atomic.Int64
+	// Redirects counts the requests that a node handed back because another node owns their route.
+	Redirects atomic.Int64
+	// RetryableErrors counts the errors with SQLSTATE 40001 sent to clients.
+	RetryableErrors atomic.Int64
+	// UnavailableErrors counts those of them for which no node was available in time.
+	UnavailableErrors atomic.Int64
+	// Lookups counts the requests whose outcome was looked up.
+	Lookups atomic.Int64
+	// Reruns counts the requests that ran again, unnoticed by the client, after their node was lost.
+	Reruns atomic.Int64
+	// UnknownOutcomes counts the errors with SQLSTATE 40003 sent to clients.
+	UnknownOutcomes atomic.Int64
+}
