@@ -21,18 +21,20 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Descriptor is the flushed state of a partition. It is immutable once returned by this package.
+// Descriptor is the flushed state of a partition. It is immutable once this package has seen it.
 type Descriptor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The partition covers the routes [start, end) in every index.
 	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	// Newest first among references whose bounds overlap.
+	// The tables of each segment in turn, newest run first.
 	Files []*FileReference `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	// Reads below this timestamp cannot be served.
 	OldestSnapshot uint64 `protobuf:"varint,4,opt,name=oldest_snapshot,json=oldestSnapshot,proto3" json:"oldest_snapshot,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Ascending. Empty unless a merge has left route ranges with different files.
+	Boundaries    []*SegmentBoundary `protobuf:"bytes,5,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -93,18 +95,94 @@ func (x *Descriptor) GetOldestSnapshot() uint64 {
 	return 0
 }
 
-// FileReference names the part of one table of a sorted file that belongs to a partition.
+func (x *Descriptor) GetBoundaries() []*SegmentBoundary {
+	if x != nil {
+		return x.Boundaries
+	}
+	return nil
+}
+
+// SegmentBoundary ends one segment and starts the next.
+type SegmentBoundary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Route []byte                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	// Index in Descriptor.files of the first table above route.
+	FileIndex     uint32 `protobuf:"varint,2,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentBoundary) Reset() {
+	*x = SegmentBoundary{}
+	mi := &file_internal_partition_partition_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentBoundary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentBoundary) ProtoMessage() {}
+
+func (x *SegmentBoundary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_partition_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentBoundary.ProtoReflect.Descriptor instead.
+func (*SegmentBoundary) Descriptor() ([]byte, []int) {
+	return file_internal_partition_partition_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SegmentBoundary) GetRoute() []byte {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *SegmentBoundary) GetFileIndex() uint32 {
+	if x != nil {
+		return x.FileIndex
+	}
+	return 0
+}
+
+// FileReference names one table of a sorted file. Only the keys within the bounds of the segment
+// that holds the reference count.
 type FileReference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Node       uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Sequence   uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	TailOffset uint32                 `protobuf:"varint,3,opt,name=tail_offset,json=tailOffset,proto3" json:"tail_offset,omitempty"`
+	TailLength uint32                 `protobuf:"varint,4,opt,name=tail_length,json=tailLength,proto3" json:"tail_length,omitempty"`
+	TableBytes uint32                 `protobuf:"varint,5,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
+	FileBytes  uint32                 `protobuf:"varint,6,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	// The highest commit timestamp in the table. Every version of an ingested table has it.
+	NewestCommit uint64 `protobuf:"fixed64,7,opt,name=newest_commit,json=newestCommit,proto3" json:"newest_commit,omitempty"`
+	// The proposal of every version of an ingested table.
+	IngestProposal uint64 `protobuf:"fixed64,8,opt,name=ingest_proposal,json=ingestProposal,proto3" json:"ingest_proposal,omitempty"`
+	// Set if the table continues the run of the preceding reference, from this key upward.
+	LowerKey []byte `protobuf:"bytes,9,opt,name=lower_key,json=lowerKey,proto3" json:"lower_key,omitempty"`
+	// On the first table of a run: the estimated bytes of the run that lie outside the segment.
+	ExcludedBytes uint64 `protobuf:"varint,10,opt,name=excluded_bytes,json=excludedBytes,proto3" json:"excluded_bytes,omitempty"`
+	// Only between WriteBulk and Ingest: the lowest route, quantiles by size and the highest route.
+	RouteSamples  [][]byte `protobuf:"bytes,11,rep,name=route_samples,json=routeSamples,proto3" json:"route_samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileReference) Reset() {
 	*x = FileReference{}
-	mi := &file_internal_partition_partition_proto_msgTypes[1]
+	mi := &file_internal_partition_partition_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +194,7 @@ func (x *FileReference) String() string {
 func (*FileReference) ProtoMessage() {}
 
 func (x *FileReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partition_proto_msgTypes[1]
+	mi := &file_internal_partition_partition_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +207,7 @@ func (x *FileReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReference.ProtoReflect.Descriptor instead.
 func (*FileReference) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partition_proto_rawDescGZIP(), []int{1}
+	return file_internal_partition_partition_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FileReference) GetNode() uint64 {
@@ -146,11 +224,74 @@ func (x *FileReference) GetSequence() uint64 {
 	return 0
 }
 
+func (x *FileReference) GetTailOffset() uint32 {
+	if x != nil {
+		return x.TailOffset
+	}
+	return 0
+}
+
+func (x *FileReference) GetTailLength() uint32 {
+	if x != nil {
+		return x.TailLength
+	}
+	return 0
+}
+
+func (x *FileReference) GetTableBytes() uint32 {
+	if x != nil {
+		return x.TableBytes
+	}
+	return 0
+}
+
+func (x *FileReference) GetFileBytes() uint32 {
+	if x != nil {
+		return x.FileBytes
+	}
+	return 0
+}
+
+func (x *FileReference) GetNewestCommit() uint64 {
+	if x != nil {
+		return x.NewestCommit
+	}
+	return 0
+}
+
+func (x *FileReference) GetIngestProposal() uint64 {
+	if x != nil {
+		return x.IngestProposal
+	}
+	return 0
+}
+
+func (x *FileReference) GetLowerKey() []byte {
+	if x != nil {
+		return x.LowerKey
+	}
+	return nil
+}
+
+func (x *FileReference) GetExcludedBytes() uint64 {
+	if x != nil {
+		return x.ExcludedBytes
+	}
+	return 0
+}
+
+func (x *FileReference) GetRouteSamples() [][]byte {
+	if x != nil {
+		return x.RouteSamples
+	}
+	return nil
+}
+
 // Image is the whole state of a partition.
 type Image struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Layout *Descriptor            `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
-	// The unflushed versions, encoded.
+	// The unflushed versions: a Remainder with a block trailer, or empty.
 	Remainder     []byte `protobuf:"bytes,2,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -158,7 +299,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_internal_partition_partition_proto_msgTypes[2]
+	mi := &file_internal_partition_partition_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +311,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partition_proto_msgTypes[2]
+	mi := &file_internal_partition_partition_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +324,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partition_proto_rawDescGZIP(), []int{2}
+	return file_internal_partition_partition_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Image) GetLayout() *Descriptor {
@@ -200,20 +341,128 @@ func (x *Image) GetRemainder() []byte {
 	return nil
 }
 
-// BlockReference names a byte range of a sorted file.
+// Remainder holds the memtables of a partition.
+type Remainder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Layers        []*RemainderLayer      `protobuf:"bytes,1,rep,name=layers,proto3" json:"layers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remainder) Reset() {
+	*x = Remainder{}
+	mi := &file_internal_partition_partition_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remainder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remainder) ProtoMessage() {}
+
+func (x *Remainder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_partition_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remainder.ProtoReflect.Descriptor instead.
+func (*Remainder) Descriptor() ([]byte, []int) {
+	return file_internal_partition_partition_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Remainder) GetLayers() []*RemainderLayer {
+	if x != nil {
+		return x.Layers
+	}
+	return nil
+}
+
+// RemainderLayer is the part of one memtable within one segment.
+type RemainderLayer struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Segment uint32                 `protobuf:"varint,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	// The number of newer layers in the segment.
+	Depth uint32 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
+	// Pairs of a length-prefixed key and a record, in the order of application for each key.
+	Versions      []byte `protobuf:"bytes,3,opt,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemainderLayer) Reset() {
+	*x = RemainderLayer{}
+	mi := &file_internal_partition_partition_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemainderLayer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemainderLayer) ProtoMessage() {}
+
+func (x *RemainderLayer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_partition_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemainderLayer.ProtoReflect.Descriptor instead.
+func (*RemainderLayer) Descriptor() ([]byte, []int) {
+	return file_internal_partition_partition_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RemainderLayer) GetSegment() uint32 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *RemainderLayer) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *RemainderLayer) GetVersions() []byte {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+// BlockReference names a block of a sorted file.
 type BlockReference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint64                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	Offset        uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockReference) Reset() {
 	*x = BlockReference{}
-	mi := &file_internal_partition_partition_proto_msgTypes[3]
+	mi := &file_internal_partition_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +474,7 @@ func (x *BlockReference) String() string {
 func (*BlockReference) ProtoMessage() {}
 
 func (x *BlockReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partition_proto_msgTypes[3]
+	mi := &file_internal_partition_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +487,7 @@ func (x *BlockReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReference.ProtoReflect.Descriptor instead.
 func (*BlockReference) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partition_proto_rawDescGZIP(), []int{3}
+	return file_internal_partition_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BlockReference) GetNode() uint64 {
@@ -255,14 +504,14 @@ func (x *BlockReference) GetSequence() uint64 {
 	return 0
 }
 
-func (x *BlockReference) GetOffset() uint64 {
+func (x *BlockReference) GetOffset() uint32 {
 	if x != nil {
 		return x.Offset
 	}
 	return 0
 }
 
-func (x *BlockReference) GetLength() uint64 {
+func (x *BlockReference) GetLength() uint32 {
 	if x != nil {
 		return x.Length
 	}
@@ -273,24 +522,51 @@ var File_internal_partition_partition_proto protoreflect.FileDescriptor
 
 const file_internal_partition_partition_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/partition/partition.proto\x12\x0fspate.partition\"\x93\x01\n" +
+	"\"internal/partition/partition.proto\x12\x0fspate.partition\"\xd5\x01\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x124\n" +
 	"\x05files\x18\x03 \x03(\v2\x1e.spate.partition.FileReferenceR\x05files\x12'\n" +
-	"\x0foldest_snapshot\x18\x04 \x01(\x04R\x0eoldestSnapshot\"?\n" +
+	"\x0foldest_snapshot\x18\x04 \x01(\x04R\x0eoldestSnapshot\x12@\n" +
+	"\n" +
+	"boundaries\x18\x05 \x03(\v2 .spate.partition.SegmentBoundaryR\n" +
+	"boundaries\"F\n" +
+	"\x0fSegmentBoundary\x12\x14\n" +
+	"\x05route\x18\x01 \x01(\fR\x05route\x12\x1d\n" +
+	"\n" +
+	"file_index\x18\x02 \x01(\rR\tfileIndex\"\xf8\x02\n" +
 	"\rFileReference\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"Z\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vtail_offset\x18\x03 \x01(\rR\n" +
+	"tailOffset\x12\x1f\n" +
+	"\vtail_length\x18\x04 \x01(\rR\n" +
+	"tailLength\x12\x1f\n" +
+	"\vtable_bytes\x18\x05 \x01(\rR\n" +
+	"tableBytes\x12\x1d\n" +
+	"\n" +
+	"file_bytes\x18\x06 \x01(\rR\tfileBytes\x12#\n" +
+	"\rnewest_commit\x18\a \x01(\x06R\fnewestCommit\x12'\n" +
+	"\x0fingest_proposal\x18\b \x01(\x06R\x0eingestProposal\x12\x1b\n" +
+	"\tlower_key\x18\t \x01(\fR\blowerKey\x12%\n" +
+	"\x0eexcluded_bytes\x18\n" +
+	" \x01(\x04R\rexcludedBytes\x12#\n" +
+	"\rroute_samples\x18\v \x03(\fR\frouteSamples\"Z\n" +
 	"\x05Image\x123\n" +
 	"\x06layout\x18\x01 \x01(\v2\x1b.spate.partition.DescriptorR\x06layout\x12\x1c\n" +
-	"\tremainder\x18\x02 \x01(\fR\tremainder\"p\n" +
+	"\tremainder\x18\x02 \x01(\fR\tremainder\"D\n" +
+	"\tRemainder\x127\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1f.spate.partition.RemainderLayerR\x06layers\"\\\n" +
+	"\x0eRemainderLayer\x12\x18\n" +
+	"\asegment\x18\x01 \x01(\rR\asegment\x12\x14\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x1a\n" +
+	"\bversions\x18\x03 \x01(\fR\bversions\"p\n" +
 	"\x0eBlockReference\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x04R\x06lengthB\x1aZ\x18spate/internal/partitionb\x06proto3"
+	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
+	"\x06length\x18\x04 \x01(\rR\x06lengthB\x1aZ\x18spate/internal/partitionb\x06proto3"
 
 var (
 	file_internal_partition_partition_proto_rawDescOnce sync.Once
@@ -304,21 +580,26 @@ func file_internal_partition_partition_proto_rawDescGZIP() []byte {
 	return file_internal_partition_partition_proto_rawDescData
 }
 
-var file_internal_partition_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_partition_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_partition_partition_proto_goTypes = []any{
-	(*Descriptor)(nil),     // 0: spate.partition.Descriptor
-	(*FileReference)(nil),  // 1: spate.partition.FileReference
-	(*Image)(nil),          // 2: spate.partition.Image
-	(*BlockReference)(nil), // 3: spate.partition.BlockReference
+	(*Descriptor)(nil),      // 0: spate.partition.Descriptor
+	(*SegmentBoundary)(nil), // 1: spate.partition.SegmentBoundary
+	(*FileReference)(nil),   // 2: spate.partition.FileReference
+	(*Image)(nil),           // 3: spate.partition.Image
+	(*Remainder)(nil),       // 4: spate.partition.Remainder
+	(*RemainderLayer)(nil),  // 5: spate.partition.RemainderLayer
+	(*BlockReference)(nil),  // 6: spate.partition.BlockReference
 }
 var file_internal_partition_partition_proto_depIdxs = []int32{
-	1, // 0: spate.partition.Descriptor.files:type_name -> spate.partition.FileReference
-	0, // 1: spate.partition.Image.layout:type_name -> spate.partition.Descriptor
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: spate.partition.Descriptor.files:type_name -> spate.partition.FileReference
+	1, // 1: spate.partition.Descriptor.boundaries:type_name -> spate.partition.SegmentBoundary
+	0, // 2: spate.partition.Image.layout:type_name -> spate.partition.Descriptor
+	5, // 3: spate.partition.Remainder.layers:type_name -> spate.partition.RemainderLayer
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_partition_proto_init() }
@@ -332,7 +613,7 @@ func file_internal_partition_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_partition_proto_rawDesc), len(file_internal_partition_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

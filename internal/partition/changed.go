@@ -1,0 +1,121 @@
+package partition
+
+import (
+	"bytes"
+
+	"spate/internal/hlc"
+	"spate/internal/keys"
+)
+
+// changeQuery is one call of HasChanged.
+type changeQuery struct {
+	read           *Read
+	history        *history
+	after, through hlc.Timestamp
+	isMissing      bool
+}
+
+// HasChanged reports whether a key of span has a version with after < Commit <= through that changes
+// one of read.Columns. If span.End is nil, span is the single key span.Start. Versions up to
+// OldestSnapshot may have been discarded, so an interval that starts below it counts as changed. If
+// ok is false, call Store.Fetch and retry.
+func (p *Partition) HasChanged(read *Read, span keys.Span, after, through hlc.Timestamp) (changed, ok bool) {
+	if after >= through {
+		return false, true
+	}
+	if after < p.view.oldestSnapshot {
+		return true, true
+	}
+	read.cache = p.store.cache
+	w := &p.store.workspace
+	query := changeQuery{read: read, history: &w.history, after: after, through: through}
+	if p.active != nil && p.active.newestCommit > after && query.searchLayer(&layer{memory: p.active}, span) {
+		return true, true
+	}
+	segments := p.view.segments[p.view.findSegment(keys.GetRoute(span.Start)):]
+	for index := range segments {
+		current := &segments[index]
+		if index > 0 && (span.End == nil || bytes.Compare(current.routes.Start, keys.GetRoute(span.End)) >= 0) {
+			break
+		}
+		for depth := range current.layers {
+			if l := &current.layers[depth]; l.newestCommit > after && query.searchLayer(l, w.clipSpan(span, current.routes)) {
+				return true, true
+			}
+		}
+	}
+	return false, !query.isMissing
+}
+
+// searchLayer reports whether l has a matching version within span.
+func (q *changeQuery) searchLayer(l *layer, span keys.Span) bool {
+	switch {
+	case span.End == nil:
+		result := q.history.openKey(q.read, l, span.Start, hashKey(span.Start), q.after+1)
+		q.isMissing = q.isMissing || result == tailMissing || result == blockMissing
+		return result == keyFound && q.searchHistory()
+	case span.IsEmpty():
+		return false
+	case l.memory != nil:
+		for at := l.memory.seek(span.Start); l.memory.isValid(at); at = l.memory.getNext(at) {
+			rowIndex := l.memory.getRow(at)
+			if bytes.Compare(l.memory.getKey(rowIndex), span.End) >= 0 {
+				break
+			}
+			if q.history.openMemory(l.memory, rowIndex); q.searchHistory() {
+				return true
+			}
+		}
+		return false
+	}
+	for index, last := l.findTable(span.Start), l.findTable(span.End); index <= last; index++ {
+		if t := &l.tables[index]; t.reference.NewestCommit > q.after && q.searchTable(t, span) {
+			return true
+		}
+	}
+	return false
+}
+
+func (q *changeQuery) searchTable(t *table, span keys.Span) bool {
+	tail := q.read.findTail(t)
+	if tail == nil {
+		q.isMissing = true
+		return false
+	}
+	for blockIndex, end := tail.findBlocks(span); blockIndex < end; blockIndex++ {
+		if t.getNewestCommit(tail, blockIndex) <= q.after {
+			continue
+		}
+		data := q.read.findData(t, tail, blockIndex)
+		if data == nil {
+			q.isMissing = true
+			continue
+		}
+		for slot := data.search(span.Start); slot < data.getCount(); slot++ {
+			key, records := data.getEntry(slot)
+			if bytes.Compare(key, span.End) >= 0 {
+				break
+			}
+			if q.history.openRecords(t, records); q.searchHistory() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (q *changeQuery) searchHistory() bool {
+	h := q.history
+	for h.next(q.read) {
+		if h.Commit <= q.after {
+			// Only a single delta can be followed by a version with a higher commit.
+			if h.isSummary || h.Kind != Delta {
+				return false
+			}
+		} else if !h.isSummary && h.Commit <= q.through && h.Columns&normalizeColumns(q.read.Columns) != 0 {
+			return true
+		}
+	}
+	q.isMissing = q.isMissing || h.isMissing
+	return false
+}

@@ -1,0 +1,139 @@
+package partition
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"spate/internal/hlc"
+)
+
+// Rewrite is the uploaded result of a flush or compaction.
+type Rewrite struct {
+	// Descriptors describes each view of a flush completely. It is nil for a compaction.
+	Descriptors []*Descriptor
+
+	store *Store
+	files []FileID
+	// replacements ascend. Their routes are disjoint or equal.
+	replacements []*replacement
+	// flushed holds the result for each view of a flush, which saves Install from computing it again.
+	flushed map[*View]*View
+}
+
+// replacement says that within the routes of segment, its consecutive layers equal output.
+type replacement struct {
+	segment
+	// isBottom is set if the layers are the oldest, so that output omits tombstones.
+	isBottom bool
+	// output has no tables if nothing remains.
+	output         layer
+	oldestSnapshot hlc.Timestamp
+	writtenBytes   int64
+	isInstalled    atomic.Bool
+}
+
+// Install replaces the layers that rewrite has rewritten wherever p still has them all. It is valid
+// for any partition of the Store, whatever has happened since Freeze or PlanCompaction, but not
+// after Finish.
+func (p *Partition) Install(rewrite *Rewrite) {
+	if flushed := rewrite.flushed[p.view]; flushed != nil {
+		p.view = flushed
+	} else if rewrite.flushed == nil || p.view.memoryBytes > 0 {
+		p.view = p.store.applyReplacements(p.view, rewrite.replacements)
+	}
+}
+
+// Finish lets the upload watermark pass the files of r, and frees the cache of the tables that it
+// has replaced. Call it after Install, or when r is abandoned.
+func (r *Rewrite) Finish() {
+	r.store.finishFiles(r.files)
+	for _, piece := range r.replacements {
+		if !piece.isInstalled.Swap(false) {
+			continue
+		}
+		for _, l := range piece.layers {
+			for index := range l.tables {
+				r.store.evictTable(&l.tables[index], piece)
+			}
+		}
+	}
+}
+
+// evictTable removes t from the cache unless it has keys outside piece, which others may still read.
+func (s *Store) evictTable(t *table, piece *replacement) {
+	found := s.cache.find(t.tail, nil)
+	if found == nil || !found.tail.isWithin(piece.routes) {
+		return
+	}
+	for blockIndex := range found.tail.blocks {
+		s.cache.remove(found.tail.getAddress(t.tail.file, blockIndex))
+	}
+	s.cache.remove(t.tail)
+}
+
+// applyReplacements returns view itself if no replacement applies.
+func (s *Store) applyReplacements(view *View, replacements []*replacement) *View {
+	span := view.getSpan()
+	first := sort.Search(len(replacements), func(index int) bool {
+		return bytes.Compare(replacements[index].routes.End, span.Start) > 0
+	})
+	var segments []segment // a copy of view.segments from the first change onward
+	current, oldestSnapshot := view.segments, view.oldestSnapshot
+	for _, piece := range replacements[first:] {
+		if bytes.Compare(piece.routes.Start, span.End) >= 0 {
+			break
+		}
+		index := sort.Search(len(current), func(index int) bool {
+			return bytes.Compare(current[index].routes.End, piece.routes.Start) > 0
+		})
+		for ; index < len(current) && current[index].routes.Overlaps(piece.routes); index++ {
+			depth := piece.findInputs(current[index].layers)
+			if depth < 0 {
+				continue
+			}
+			if segments == nil {
+				segments = slices.Clone(current)
+			}
+			parts := s.replaceLayers(segments[index], piece, depth)
+			segments = slices.Replace(segments, index, index+1, parts...)
+			current, index = segments, index+len(parts)-1
+			oldestSnapshot = max(oldestSnapshot, piece.oldestSnapshot)
+			piece.isInstalled.Store(true)
+		}
+	}
+	if segments == nil {
+		return view
+	}
+	return newView(segments, oldestSnapshot)
+}
+
+// findInputs returns the depth at which layers has the inputs of r, or -1.
+func (r *replacement) findInputs(layers []layer) int {
+	for depth := len(layers) - len(r.layers); depth >= 0; depth-- {
+		if slices.EqualFunc(layers[depth:depth+len(r.layers)], r.layers, isSameLayer) {
+			return depth
+		}
+	}
+	return -1
+}
+
+// replaceLayers applies piece to whole, which it divides if piece covers only a part of it.
+func (s *Store) replaceLayers(whole segment, piece *replacement, depth int) []segment {
+	parts := s.cutSegment(whole, [][]byte{piece.routes.Start, piece.routes.End})
+	for index := range parts {
+		part := &parts[index]
+		if !part.routes.Overlaps(piece.routes) {
+			continue
+		}
+		var output []layer
+		end := depth + len(piece.layers)
+		if len(piece.output.tables) > 0 {
+			output = []layer{piece.output}
+			output[0].bytes = min(piece.output.bytes, scaleBytes(piece.output.bytes, sumBytes(part.layers[depth:end]), sumBytes(piece.layers)))
+		}
+		part.layers = slices.Concat(part.layers[:depth], output, part.layers[end:])
+	}
+	return parts
+}

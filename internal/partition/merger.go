@@ -1,0 +1,266 @@
+package partition
+
+import (
+	"bytes"
+
+	"spate/internal/keys"
+)
+
+// Bounds of the blocks that one miss of a scan requests.
+const (
+	minReadAheadBlocks = 4
+	maxReadAheadBlocks = 128
+)
+
+// cursor is a position in one layer.
+type cursor struct {
+	// key is nil once the cursor has left the span.
+	key []byte
+	// isCurrent is set if key is the merger's current key.
+	isCurrent bool
+
+	memory *memtable
+	at     position
+
+	layer                        *layer
+	tail                         *tableTail
+	data                         dataBlock
+	records                      []byte
+	tableIndex, blockIndex, slot int
+}
+
+// merger iterates over the keys that layers have within a span of one index. A method that returns
+// false has missed a block; the iteration then continues only with seek.
+type merger struct {
+	read    *Read
+	span    keys.Span
+	reverse bool
+	cursors []cursor // newest layer first
+}
+
+func (m *merger) addLayers(layers []layer) {
+	for index := range layers {
+		m.cursors = append(m.cursors, cursor{memory: layers[index].memory, layer: &layers[index]})
+	}
+}
+
+// seek moves every cursor to the first key of m.span in the direction of the iteration.
+func (m *merger) seek() bool {
+	ok := true
+	for index := range m.cursors {
+		ok = m.seekCursor(&m.cursors[index]) && ok
+	}
+	return ok
+}
+
+// skipTo moves a forward iteration to the keys at or above start.
+func (m *merger) skipTo(start []byte) bool {
+	m.span.Start = start
+	ok := true
+	for index := range m.cursors {
+		if c := &m.cursors[index]; c.key != nil && bytes.Compare(c.key, start) < 0 {
+			ok = m.seekCursor(c) && ok
+		}
+	}
+	return ok
+}
+
+// findKey returns the next key, or nil at the end, and marks the cursors that are on it.
+func (m *merger) findKey() []byte {
+	var key []byte
+	first := 0
+	for index := range m.cursors {
+		c := &m.cursors[index]
+		if c.isCurrent = c.key != nil; !c.isCurrent {
+			continue
+		}
+		order := -1
+		if key != nil {
+			order = bytes.Compare(c.key, key) * m.getStep()
+		}
+		if order < 0 {
+			for ; first < index; first++ {
+				m.cursors[first].isCurrent = false
+			}
+			key = c.key
+		}
+		c.isCurrent = order <= 0
+	}
+	return key
+}
+
+// advance moves past the key that findKey has returned.
+func (m *merger) advance() bool {
+	ok := true
+	for index := range m.cursors {
+		if c := &m.cursors[index]; c.isCurrent {
+			ok = m.advanceCursor(c) && ok
+		}
+	}
+	return ok
+}
+
+func (c *cursor) openHistory(h *history) {
+	if c.memory != nil {
+		h.openMemory(c.memory, c.memory.getRow(c.at))
+	} else {
+		h.openRecords(&c.layer.tables[c.tableIndex], c.records)
+	}
+}
+
+// isCached reports whether the cursor's entry is in memory for reasons other than this iteration.
+func (c *cursor) isCached() bool {
+	return c.memory != nil || c.tail.isInline() || c.tail.blocks[c.blockIndex].Load() != nil
+}
+
+func (m *merger) getStep() int {
+	if m.reverse {
+		return -1
+	}
+	return 1
+}
+
+// getOrigin returns the bound of the span at which the iteration starts.
+func (m *merger) getOrigin() []byte {
+	if m.reverse {
+		return m.span.End
+	}
+	return m.span.Start
+}
+
+func (m *merger) isPastEnd(key []byte) bool {
+	if m.reverse {
+		return bytes.Compare(key, m.span.Start) < 0
+	}
+	return bytes.Compare(key, m.span.End) >= 0
+}
+
+func (m *merger) setKey(c *cursor, key []byte) {
+	if c.key = key; m.isPastEnd(key) {
+		c.key = nil
+	}
+}
+
+func (m *merger) seekCursor(c *cursor) bool {
+	if c.memory == nil {
+		c.tableIndex, c.tail = c.layer.findTable(m.getOrigin()), nil
+		return m.enterBlock(c)
+	}
+	if c.at = c.memory.seek(m.getOrigin()); m.reverse {
+		c.at = c.memory.getPrevious(c.at)
+	}
+	m.loadRow(c)
+	return true
+}
+
+func (m *merger) advanceCursor(c *cursor) bool {
+	if c.memory != nil {
+		if m.reverse {
+			c.at = c.memory.getPrevious(c.at)
+		} else {
+			c.at = c.memory.getNext(c.at)
+		}
+		m.loadRow(c)
+		return true
+	}
+	if c.slot += m.getStep(); m.loadEntry(c) {
+		return true
+	}
+	c.blockIndex += m.getStep()
+	return m.enterBlock(c)
+}
+
+func (m *merger) loadRow(c *cursor) {
+	if c.key = nil; c.memory.isValid(c.at) {
+		m.setKey(c, c.memory.getKey(c.memory.getRow(c.at)))
+	}
+}
+
+// loadEntry reports whether c.slot lies within the block.
+func (m *merger) loadEntry(c *cursor) bool {
+	if c.slot < 0 || c.slot >= c.data.getCount() {
+		return false
+	}
+	var key []byte
+	key, c.records = c.data.getEntry(c.slot)
+	m.setKey(c, key)
+	return true
+}
+
+// enterBlock moves c to the first key of the span from its block onward; if c.tail is nil, from its table onward.
+func (m *merger) enterBlock(c *cursor) bool {
+	c.key = nil
+	for {
+		t := &c.layer.tables[c.tableIndex]
+		if c.tail == nil {
+			if c.tail = m.read.findTail(t); c.tail == nil {
+				return false
+			}
+			if !c.tail.hasIndex(keys.GetIndex(m.span.Start)) {
+				c.blockIndex = -1
+			} else if c.blockIndex = c.tail.search(m.getOrigin()); m.reverse {
+				c.blockIndex = min(c.blockIndex, c.tail.getBlockCount()-1)
+			}
+		}
+		if c.blockIndex < 0 || c.blockIndex >= c.tail.getBlockCount() {
+			if !m.leaveTable(c) {
+				return true
+			}
+			continue
+		}
+		if m.reverse && m.isPastEnd(c.tail.getLastKey(c.blockIndex)) {
+			return true
+		}
+		if c.data = m.read.findData(t, c.tail, c.blockIndex); c.data == nil {
+			m.readAhead(c)
+			return false
+		}
+		if c.slot = c.data.search(m.getOrigin()); m.reverse {
+			c.slot--
+		}
+		if m.loadEntry(c) {
+			return true
+		}
+		c.blockIndex += m.getStep()
+	}
+}
+
+// leaveTable moves c to the next table and reports whether that may have keys of the span.
+func (m *merger) leaveTable(c *cursor) bool {
+	next := c.tableIndex + m.getStep()
+	if next < 0 || next >= len(c.layer.tables) || m.isPastEnd(c.layer.tables[max(next, c.tableIndex)].reference.LowerKey) {
+		return false
+	}
+	c.tableIndex, c.tail = next, nil
+	return true
+}
+
+// readAhead requests the blocks of the span that follow the one that c has missed. The more cached
+// blocks precede it, the longer the scan has probably run, and the more are requested.
+func (m *merger) readAhead(c *cursor) {
+	step, file := m.getStep(), c.layer.tables[c.tableIndex].tail.file
+	isCached := func(blockIndex int) bool {
+		address := c.tail.getAddress(file, blockIndex)
+		return m.read.pins[address] != nil || m.read.cache.find(address, nil) != nil
+	}
+	count := minReadAheadBlocks
+	if m.read.isBackground {
+		count = maxReadAheadBlocks
+	}
+	for behind := c.blockIndex - step; count < maxReadAheadBlocks; behind -= step {
+		if behind < 0 || behind >= c.tail.getBlockCount() || !isCached(behind) {
+			break
+		}
+		count += 2
+	}
+	first, end := c.tail.findBlocks(m.span)
+	remainingBytes := maxRangeBytes
+	for ahead := c.blockIndex + step; count > 1 && ahead >= first && ahead < end && !isCached(ahead); ahead += step {
+		address := c.tail.getAddress(file, ahead)
+		if remainingBytes -= int(address.length); remainingBytes < 0 {
+			break
+		}
+		m.read.missing = append(m.read.missing, address)
+		count--
+	}
+}

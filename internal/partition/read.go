@@ -1,0 +1,187 @@
+package partition
+
+import (
+	"bytes"
+
+	"spate/internal/hlc"
+	"spate/internal/keys"
+	"spate/internal/row"
+)
+
+const slabBytes = 8 << 10
+
+// Read holds the parameters and results of reads, and the blocks fetched for them. One goroutine
+// may use it for any number of calls on the partitions of one Store.
+type Read struct {
+	// Snapshot must be at least the partition's OldestSnapshot.
+	Snapshot, Reading hlc.Timestamp
+	// Columns lists the columns that the reader uses; 0 means all.
+	Columns row.Mask
+
+	// Uncertain is raised to the Commit of each version met that changes one of Columns, with
+	// Commit > Snapshot and Proposal <= Reading.
+	Uncertain hlc.Timestamp
+	// NewestCommit and NewestProposal are raised to at least the timestamps of the visible versions
+	// that determined a result, tombstones included. NewestCommit is never raised above Snapshot.
+	NewestCommit, NewestProposal hlc.Timestamp
+
+	cache       *cache
+	missing     []blockAddress
+	pins        map[blockAddress]*pin
+	pinnedBytes int
+	attempt     int // counts fetches
+	// isBackground keeps the read from changing what the cache holds.
+	isBackground bool
+}
+
+// workspace is the scratch memory of reads, which therefore do not allocate.
+type workspace struct {
+	history history
+	sum     accumulator
+	// hasInvisible is set if the current key has a version above the snapshot.
+	hasInvisible bool
+	stepCount    int
+	cursors      []cursor
+	slab         []byte
+}
+
+// concatenate returns an immutable copy of first followed by second.
+func (w *workspace) concatenate(first, second []byte) []byte {
+	length := len(first) + len(second)
+	if w.slab == nil || cap(w.slab)-len(w.slab) < length {
+		w.slab = make([]byte, 0, max(length, slabBytes))
+	}
+	w.slab = append(append(w.slab, first...), second...)
+	return w.slab[len(w.slab)-length : len(w.slab) : len(w.slab)]
+}
+
+func (w *workspace) startKey() {
+	w.sum.reset()
+	w.hasInvisible = false
+}
+
+// addHistory adds the visible versions of w.history to the current key. It returns false if a block is missing.
+func (w *workspace) addHistory(read *Read) bool {
+	h := &w.history
+	for !w.sum.isComplete() && h.next(read) {
+		w.stepCount++
+		if h.Commit <= read.Snapshot {
+			w.sum.addOlder(&h.Version)
+			if h.isSummary {
+				h.skipSummarized()
+			}
+		} else if !h.isSummary {
+			w.hasInvisible = true
+			if h.Proposal <= read.Reading && h.Columns&normalizeColumns(read.Columns) != 0 {
+				read.Uncertain = max(read.Uncertain, h.Commit)
+			}
+		}
+	}
+	return !h.isMissing
+}
+
+// finishKey returns the row of the current key, or nil.
+func (w *workspace) finishKey(read *Read) []byte {
+	if !w.sum.isSet {
+		return nil
+	}
+	read.observe(w.sum.Commit, w.sum.Proposal)
+	switch {
+	case w.sum.Kind != Put:
+		return nil
+	case w.sum.isBuffered:
+		return w.concatenate(w.sum.Value, nil)
+	}
+	return w.sum.Value
+}
+
+func (r *Read) observe(commit, proposal hlc.Timestamp) {
+	r.NewestCommit, r.NewestProposal = max(r.NewestCommit, commit), max(r.NewestProposal, proposal)
+}
+
+// lookupResult is the outcome of a point lookup in one layer.
+type lookupResult uint8
+
+const (
+	keyAbsent lookupResult = iota
+	keyFound
+	tailMissing
+	blockMissing
+)
+
+// openKey opens the history of key in l. It may treat as absent a key with no commit at or above lowestCommit.
+func (h *history) openKey(read *Read, l *layer, key []byte, hash uint64, lowestCommit hlc.Timestamp) lookupResult {
+	if l.memory != nil {
+		rowIndex, found := l.memory.findRow(key, hash)
+		if !found {
+			return keyAbsent
+		}
+		h.openMemory(l.memory, rowIndex)
+		return keyFound
+	}
+	t := &l.tables[l.findTable(key)]
+	tail := read.findTail(t)
+	if tail == nil {
+		return tailMissing
+	}
+	if !tail.mayContain(hash) {
+		return keyAbsent
+	}
+	blockIndex := tail.search(key)
+	if blockIndex == tail.getBlockCount() || t.getNewestCommit(tail, blockIndex) < lowestCommit {
+		return keyAbsent
+	}
+	data := read.findData(t, tail, blockIndex)
+	if data == nil {
+		return blockMissing
+	}
+	if slot := data.search(key); slot < data.getCount() {
+		if storedKey, records := data.getEntry(slot); bytes.Equal(storedKey, key) {
+			h.openRecords(t, records)
+			return keyFound
+		}
+	}
+	return keyAbsent
+}
+
+// getNewestCommit returns the highest commit in a block. The index of an ingested table holds 0.
+func (t *table) getNewestCommit(tail *tableTail, blockIndex int) hlc.Timestamp {
+	if commit := tail.getNewestCommit(blockIndex); commit != 0 {
+		return commit
+	}
+	return t.reference.NewestCommit
+}
+
+// Get returns the row of key at read.Snapshot: nil if it is absent, otherwise non-nil and immutable.
+// The route of key must lie within p. If ok is false, call Store.Fetch and retry.
+func (p *Partition) Get(read *Read, key []byte) (value []byte, ok bool) {
+	read.cache = p.store.cache
+	w, hash := &p.store.workspace, hashKey(key)
+	w.startKey()
+	if p.active != nil {
+		if rowIndex, found := p.active.findRow(key, hash); found {
+			w.history.openMemory(p.active, rowIndex)
+			w.addHistory(read)
+		}
+	}
+	layers := p.view.segments[p.view.findSegment(keys.GetRoute(key))].layers
+	ok = true
+	for index := 0; index < len(layers) && !w.sum.isComplete(); index++ {
+		switch w.history.openKey(read, &layers[index], key, hash, 0) {
+		case keyAbsent:
+		case keyFound:
+			if !ok {
+				return nil, false
+			}
+			ok = w.addHistory(read)
+		case tailMissing:
+			ok = false // The loop continues, so that one Fetch loads all the tails.
+		case blockMissing:
+			return nil, false
+		}
+	}
+	if !ok {
+		return nil, false
+	}
+	return w.finishKey(read), true
+}

@@ -1,0 +1,279 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"spate/internal/hlc"
+	"spate/internal/keys"
+)
+
+// preloadBytes bounds the input of the small jobs whose blocks are read together.
+const preloadBytes = 8 << 20
+
+// Retention says what a flush or compaction may discard.
+type Retention struct {
+	// Horizon is the lowest snapshot that must stay readable. Versions up to it are folded, which
+	// raises the oldest snapshot of the partition to at most Horizon.
+	Horizon hlc.Timestamp
+	// IsDropped, if not nil, reports whether every key of an index may be discarded.
+	IsDropped func(keys.IndexID) bool
+}
+
+// job merges layers into one run.
+type job struct {
+	// pieces are disjoint and ascending.
+	pieces []*replacement
+	// oldestSnapshot is that of the partition. Versions up to it must be folded whatever the horizon,
+	// because a late delta may lie above a folded version with a higher commit.
+	oldestSnapshot hlc.Timestamp
+	inputBytes     int64
+	output         []*FileReference
+}
+
+func (j *job) addPiece(routes keys.Span, inputs []layer, isBottom bool) *replacement {
+	piece := &replacement{segment: segment{routes, inputs}, isBottom: isBottom}
+	j.pieces = append(j.pieces, piece)
+	j.inputBytes += sumBytes(inputs)
+	return piece
+}
+
+// Flush writes the memtables of views to one file, or to several if they exceed 64 MiB.
+func (s *Store) Flush(ctx context.Context, views []*View, retention Retention) (*Rewrite, error) {
+	var jobs []*job
+	pieces := make([][]*replacement, len(views))
+	for index, view := range views {
+		if view.memoryBytes > 0 {
+			var viewJobs []*job
+			viewJobs, pieces[index] = view.planFlush()
+			jobs = append(jobs, viewJobs...)
+		}
+	}
+	rewrite, err := s.runJobs(ctx, jobs, retention, s.limits.flushFileBytes, false)
+	if err != nil {
+		return nil, err
+	}
+	rewrite.Descriptors = make([]*Descriptor, len(views))
+	rewrite.flushed = make(map[*View]*View, len(jobs))
+	for index, view := range views {
+		if len(pieces[index]) > 0 {
+			flushed := s.applyReplacements(view, pieces[index])
+			rewrite.flushed[view], view = flushed, flushed
+		}
+		rewrite.Descriptors[index] = view.getDescriptor()
+	}
+	return rewrite, nil
+}
+
+// planFlush returns a job for the newest consecutive memtables of all segments, and further jobs for
+// memtables below ingested runs. It also returns the pieces of all jobs in route order.
+func (v *View) planFlush() (jobs []*job, pieces []*replacement) {
+	for _, current := range v.segments {
+		jobIndex := 0
+		for first := 0; first < len(current.layers); first++ {
+			end := first
+			for end < len(current.layers) && current.layers[end].memory != nil {
+				end++
+			}
+			if end == first {
+				continue
+			}
+			if jobIndex == len(jobs) {
+				jobs = append(jobs, &job{})
+			}
+			pieces = append(pieces, jobs[jobIndex].addPiece(current.routes, current.layers[first:end], end == len(current.layers)))
+			first, jobIndex = end, jobIndex+1
+		}
+	}
+	return jobs, pieces
+}
+
+// rewriter runs the jobs of one flush or compaction.
+type rewriter struct {
+	*writer
+	retention Retention
+	merger    merger
+	history   history
+	folder    folder
+	versions  []Version
+}
+
+func (s *Store) runJobs(ctx context.Context, jobs []*job, retention Retention, fileBytes int, isCompaction bool) (*Rewrite, error) {
+	var inputBytes int64
+	for _, current := range jobs {
+		inputBytes += current.inputBytes
+	}
+	r := rewriter{writer: s.newWriter(ctx, fileBytes, inputBytes), retention: retention}
+	r.folder.summaryBytes = s.limits.summaryBytes
+	var err error
+	for remaining := jobs; len(remaining) > 0 && err == nil; {
+		count, batchBytes := 1, remaining[0].inputBytes
+		for ; count < len(remaining) && batchBytes+remaining[count].inputBytes <= preloadBytes; count++ {
+			batchBytes += remaining[count].inputBytes
+		}
+		// A large run shares no file, or the death of its neighbours would get it rewritten.
+		isAlone := isCompaction && batchBytes > preloadBytes
+		if isAlone {
+			r.finishFile()
+		}
+		if err = r.runBatch(remaining[:count], !isAlone); err == nil && isAlone {
+			r.finishFile()
+		}
+		remaining = remaining[count:]
+	}
+	if err := r.finish(err); err != nil {
+		return nil, err
+	}
+
+	rewrite := &Rewrite{store: s, files: r.files}
+	for _, current := range jobs {
+		current.assignOutput()
+		rewrite.replacements = append(rewrite.replacements, current.pieces...)
+	}
+	slices.SortFunc(rewrite.replacements, func(a, b *replacement) int { return bytes.Compare(a.routes.Start, b.routes.Start) })
+	return rewrite, nil
+}
+
+// assignOutput gives each piece the output run and its share of the size.
+func (j *job) assignOutput() {
+	if len(j.output) == 0 {
+		return
+	}
+	run := newRun(j.output)
+	var writtenBytes int64
+	for _, piece := range j.pieces {
+		writtenBytes += piece.writtenBytes
+	}
+	for _, piece := range j.pieces {
+		piece.output = run
+		piece.output.bytes = scaleBytes(run.bytes, piece.writtenBytes, writtenBytes)
+	}
+}
+
+func listInputs(jobs ...*job) []segment {
+	var inputs []segment
+	for _, current := range jobs {
+		for _, piece := range current.pieces {
+			inputs = append(inputs, piece.segment)
+		}
+	}
+	return inputs
+}
+
+// runBatch runs jobs. With shouldPreload it first reads their input in two parallel rounds, instead
+// of two or more rounds for each job.
+func (r *rewriter) runBatch(jobs []*job, shouldPreload bool) error {
+	read := &Read{cache: r.store.cache, isBackground: true, pins: map[blockAddress]*pin{}}
+	r.merger.read = read
+	if shouldPreload {
+		// The sizes of the jobs are estimates, so the limit is enforced here.
+		remainingBytes := 2 * preloadBytes
+		var blocks []blockAddress
+		err := r.store.visitTails(r.ctx, read, listInputs(jobs...), func(routes keys.Span, t *table, tail *tableTail) {
+			if tail.isInline() {
+				return
+			}
+			tail.visitBlocks(routes, func(blockIndex int) {
+				address := tail.getAddress(t.tail.file, blockIndex)
+				if remainingBytes -= int(address.length); remainingBytes > 0 {
+					blocks = append(blocks, address)
+				}
+			})
+		})
+		if err != nil {
+			return err
+		}
+		read.missing = slices.DeleteFunc(blocks, func(address blockAddress) bool { return read.cache.find(address, nil) != nil })
+		if _, err := r.store.Fetch(r.ctx, read); err != nil {
+			return err
+		}
+	}
+	for _, current := range jobs {
+		if err := r.runJob(current); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rewriter) runJob(current *job) error {
+	var indexes []keys.IndexID
+	r.folder.horizon = max(r.retention.Horizon, current.oldestSnapshot)
+	for _, piece := range current.pieces {
+		for _, l := range piece.layers {
+			piece.oldestSnapshot = max(piece.oldestSnapshot, min(l.newestCommit, r.folder.horizon))
+			if l.memory != nil {
+				indexes = l.memory.appendIndexes(indexes)
+			}
+		}
+	}
+	err := r.store.visitTails(r.ctx, r.merger.read, listInputs(current), func(_ keys.Span, _ *table, tail *tableTail) {
+		indexes = tail.appendIndexes(indexes)
+	})
+	if err != nil {
+		return err
+	}
+	slices.Sort(indexes)
+	for _, index := range slices.Compact(indexes) {
+		if r.retention.IsDropped != nil && r.retention.IsDropped(index) {
+			continue
+		}
+		for _, piece := range current.pieces {
+			before := r.writtenBytes
+			if err := r.rewriteSpan(piece, getKeySpan(index, piece.routes)); err != nil {
+				return err
+			}
+			piece.writtenBytes += r.writtenBytes - before
+		}
+	}
+	current.output = r.finishRun()
+	return nil
+}
+
+// rewriteSpan writes the keys that the inputs of piece have within span.
+func (r *rewriter) rewriteSpan(piece *replacement, span keys.Span) error {
+	m := &r.merger
+	m.span, m.cursors = span, m.cursors[:0]
+	m.addLayers(piece.layers)
+	for {
+		var lastKey []byte
+		for ok := m.seek(); ok; ok = m.advance() {
+			key := m.findKey()
+			if key == nil {
+				return nil
+			}
+			wasCached, isComplete := r.collectVersions()
+			if !isComplete {
+				break
+			}
+			if records, newestCommit := r.folder.fold(r.versions, piece.isBottom); len(records) > 0 {
+				if err := r.addEntry(key, records, newestCommit, wasCached); err != nil {
+					return err
+				}
+			}
+			lastKey = key
+		}
+		if lastKey != nil {
+			m.span.Start = keys.Next(lastKey)
+		}
+		if _, err := r.store.Fetch(r.ctx, m.read); err != nil {
+			return err
+		}
+	}
+}
+
+// collectVersions gathers the versions of the merger's current key, last applied first.
+func (r *rewriter) collectVersions() (wasCached, isComplete bool) {
+	r.versions = r.versions[:0]
+	for index := range r.merger.cursors {
+		if c := &r.merger.cursors[index]; c.isCurrent {
+			c.openHistory(&r.history)
+			if r.versions = r.history.appendVersions(r.merger.read, r.versions); r.history.isMissing {
+				return false, false
+			}
+			wasCached = wasCached || c.isCached()
+		}
+	}
+	return wasCached, true
+}

@@ -1,0 +1,196 @@
+package partition
+
+import (
+	"bytes"
+
+	"spate/internal/keys"
+)
+
+// Scan calls visit for each row of span that exists at read.Snapshot, in key order or its reverse.
+// span must lie within one index and within p. Keys and values are immutable. visit may read from
+// any partition but must not change one.
+//
+// Scan stops early when visit returns false, after a bounded number of steps, or with ok false when
+// Store.Fetch must be called. unread is the part of span that is left; it is empty at the end.
+func (p *Partition) Scan(read *Read, span keys.Span, reverse bool, visit func(key, value []byte) bool) (unread keys.Span, ok bool) {
+	read.cache = p.store.cache
+	w := &p.store.workspace
+	s := scan{partition: p, unread: span, remainingSteps: p.store.limits.scanSteps}
+	s.merger = merger{read: read, reverse: reverse, cursors: w.cursors}
+	w.cursors = nil // A nested Scan must not share them.
+
+	outcome := segmentDone
+	for outcome == segmentDone && !s.unread.IsEmpty() {
+		outcome = s.scanSegment(visit)
+	}
+	w.cursors = s.cursors[:0]
+	return s.unread, outcome != scanMissed
+}
+
+type scanOutcome uint8
+
+const (
+	segmentDone scanOutcome = iota
+	scanStopped
+	scanMissed
+)
+
+// scan is one call of Scan.
+type scan struct {
+	merger
+	partition      *Partition
+	unread         keys.Span
+	remainingSteps int
+	// lastKey is the last key that was read, if unread does not exclude it yet.
+	lastKey []byte
+
+	// empty covers the keys without a row that a forward scan has just passed. Its end is not set.
+	empty      emptyRange
+	emptySteps int
+}
+
+// clipSpan restricts span, which holds keys of one index or is a single key, to routes.
+func (w *workspace) clipSpan(span, routes keys.Span) keys.Span {
+	if span.End == nil {
+		return span
+	}
+	index := span.Start[:keys.IndexLength]
+	if bytes.Compare(keys.GetRoute(span.Start), routes.Start) < 0 {
+		span.Start = w.concatenate(index, routes.Start)
+	}
+	if bytes.Compare(keys.GetRoute(span.End), routes.End) > 0 {
+		span.End = w.concatenate(index, routes.End)
+	}
+	return span
+}
+
+// scanSegment reads the part of s.unread that lies in its first segment.
+func (s *scan) scanSegment(visit func(key, value []byte) bool) scanOutcome {
+	p, w := s.partition, &s.partition.store.workspace
+	s.span = s.unread
+	route := keys.GetRoute(s.getOrigin())
+	index := p.view.findSegment(route)
+	if s.reverse && index > 0 && bytes.Equal(p.view.segments[index].routes.Start, route) {
+		index--
+	}
+	current := &p.view.segments[index]
+	if s.span = w.clipSpan(s.unread, current.routes); s.span.IsEmpty() {
+		s.unread.Start = s.unread.End
+		return segmentDone
+	}
+	s.cursors = s.cursors[:0]
+	if p.active != nil {
+		s.cursors = append(s.cursors, cursor{memory: p.active})
+	}
+	s.addLayers(current.layers)
+
+	outcome := s.visitRows(visit)
+	clear(s.cursors)
+	switch {
+	case outcome == segmentDone && s.reverse:
+		s.unread.End = s.span.Start
+	case outcome == segmentDone:
+		s.unread.Start = s.span.End
+	case s.lastKey != nil && s.reverse:
+		s.unread.End = s.lastKey
+	case s.lastKey != nil:
+		s.unread.Start = w.concatenate(s.lastKey, []byte{0})
+	}
+	s.lastKey = nil
+	s.closeEmptyRange(s.unread.Start)
+	return outcome
+}
+
+func (s *scan) visitRows(visit func(key, value []byte) bool) scanOutcome {
+	w := &s.partition.store.workspace
+	if !s.reverse {
+		s.empty = emptyRange{start: s.span.Start}
+		if s.skipEmptyRange(s.span.Start) {
+			s.span.Start = s.unread.Start
+		}
+	}
+	if s.span.IsEmpty() {
+		return segmentDone
+	}
+	for ok := s.seek(); ok; {
+		key := s.findKey()
+		if key == nil {
+			return segmentDone
+		}
+		if s.remainingSteps <= 0 {
+			return scanStopped
+		}
+		value, isResolved := s.resolveKey()
+		if !isResolved {
+			break
+		}
+		s.lastKey = key
+		if value != nil || w.hasInvisible {
+			s.closeEmptyRange(key)
+		} else if !s.reverse && s.extendEmptyRange(key) {
+			if bytes.Equal(s.unread.Start, s.span.End) {
+				return segmentDone
+			}
+			ok = s.skipTo(s.unread.Start)
+			continue
+		}
+		if value != nil && !visit(key, value) {
+			return scanStopped
+		}
+		ok = s.advance()
+	}
+	return scanMissed
+}
+
+// resolveKey returns the row of the merger's current key. ok is false if a block is missing.
+func (s *scan) resolveKey() (value []byte, ok bool) {
+	w := &s.partition.store.workspace
+	w.startKey()
+	w.stepCount = 0
+	for index := 0; index < len(s.cursors) && !w.sum.isComplete(); index++ {
+		if c := &s.cursors[index]; c.isCurrent {
+			if c.openHistory(&w.history); !w.addHistory(s.read) {
+				return nil, false
+			}
+		}
+	}
+	s.remainingSteps -= w.stepCount
+	return w.finishKey(s.read), true
+}
+
+// extendEmptyRange notes that key, just resolved, has no row at or above the snapshot. It reports
+// whether s.unread has skipped further keys.
+func (s *scan) extendEmptyRange(key []byte) bool {
+	if s.empty.start == nil {
+		s.empty = emptyRange{start: key}
+	}
+	sum := &s.partition.store.workspace.sum
+	s.empty.commit, s.empty.proposal = max(s.empty.commit, sum.Commit), max(s.empty.proposal, sum.Proposal)
+	s.emptySteps++
+	if !s.skipEmptyRange(key) {
+		return false
+	}
+	s.emptySteps += s.partition.store.limits.emptyRangeSteps // The seek is worth saving next time.
+	return true
+}
+
+// skipEmptyRange moves s.unread to the end of the known empty range that contains key, if there is one.
+func (s *scan) skipEmptyRange(key []byte) bool {
+	known := s.partition.emptyRanges.find(key)
+	if known == nil || known.commit > s.read.Snapshot {
+		return false
+	}
+	s.read.observe(known.commit, known.proposal)
+	s.empty.commit, s.empty.proposal = max(s.empty.commit, known.commit), max(s.empty.proposal, known.proposal)
+	s.unread.Start, s.lastKey = s.span.Intersect(keys.Span{End: known.end}).End, nil
+	return true
+}
+
+// closeEmptyRange remembers the keys just passed, up to end, if that saves later scans enough steps.
+func (s *scan) closeEmptyRange(end []byte) {
+	if s.emptySteps >= s.partition.store.limits.emptyRangeSteps {
+		s.empty.start, s.empty.end = bytes.Clone(s.empty.start), bytes.Clone(end)
+		s.partition.emptyRanges.insert(s.empty)
+	}
+	s.empty.start, s.emptySteps = nil, 0
+}

@@ -1,0 +1,139 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"spate/internal/keys"
+)
+
+func scaleBytes(total, numerator, denominator int64) int64 {
+	if denominator == 0 {
+		return total
+	}
+	return int64(float64(total) * float64(numerator) / float64(denominator))
+}
+
+// divideBytes distributes the size of l over pieces: by row count for a memtable, by the indexes of
+// the cached tails for a run, and evenly where nothing is known.
+func (s *Store) divideBytes(l *layer, pieces []segment) []int64 {
+	shares := make([]int64, len(pieces))
+	var total int64
+	for index := range pieces {
+		shares[index] = s.weighLayer(l, pieces[index].routes, len(pieces))
+		total += shares[index]
+	}
+	for index := range shares {
+		if total == 0 {
+			shares[index] = l.bytes / int64(len(pieces))
+		} else {
+			shares[index] = scaleBytes(l.bytes, shares[index], total)
+		}
+	}
+	return shares
+}
+
+func (s *Store) weighLayer(l *layer, routes keys.Span, pieceCount int) int64 {
+	if l.memory != nil {
+		return int64(l.memory.countRows(routes))
+	}
+	var weight int64
+	for index := range l.tables {
+		t := &l.tables[index]
+		tableBytes := int64(t.reference.TableBytes)
+		found := s.cache.find(t.tail, nil)
+		if found == nil || found.tail.isInline() {
+			weight += tableBytes / int64(pieceCount)
+			continue
+		}
+		for _, indexID := range found.tail.appendIndexes(nil) {
+			span := getKeySpan(indexID, routes)
+			blockCount := found.tail.search(span.End) - found.tail.search(span.Start)
+			weight += scaleBytes(tableBytes, int64(blockCount), int64(found.tail.getBlockCount()))
+		}
+	}
+	return weight
+}
+
+// routeSample stands for the data just below and at a route.
+type routeSample struct {
+	route []byte
+	bytes int64
+}
+
+// appendSamples appends a sample for each block of t that ends within routes.
+func (t *tableTail) appendSamples(samples []routeSample, routes keys.Span) []routeSample {
+	t.visitBlocks(routes, func(blockIndex int) {
+		if route := keys.GetRoute(t.getLastKey(blockIndex)); routes.Contains(route) {
+			samples = append(samples, routeSample{route, int64(t.getAddress(FileID{}, blockIndex).length)})
+		}
+	})
+	return samples
+}
+
+// findQuantiles returns pieceCount-1 routes, ascending but not always distinct, that divide samples
+// evenly by size. It returns none for no samples.
+func findQuantiles(samples []routeSample, pieceCount int) [][]byte {
+	slices.SortFunc(samples, func(a, b routeSample) int { return bytes.Compare(a.route, b.route) })
+	var total, passed int64
+	for _, sample := range samples {
+		total += sample.bytes
+	}
+	var routes [][]byte
+	for _, sample := range samples {
+		passed += sample.bytes
+		for len(routes) < pieceCount-1 && passed*int64(pieceCount) >= total*int64(len(routes)+1) {
+			routes = append(routes, bytes.Clone(sample.route))
+		}
+	}
+	return routes
+}
+
+// SuggestSplit returns at most pieceCount-1 ascending routes strictly within descriptor that divide
+// its flushed data evenly by size, to the precision of a block.
+func (s *Store) SuggestSplit(ctx context.Context, descriptor *Descriptor, pieceCount int) ([][]byte, error) {
+	segments, err := descriptor.decodeSegments()
+	if err != nil {
+		return nil, err
+	}
+	read := &Read{cache: s.cache}
+	var samples []routeSample
+	err = s.visitTails(ctx, read, segments, func(routes keys.Span, _ *table, tail *tableTail) {
+		samples = tail.appendSamples(samples, routes)
+	})
+	if err != nil {
+		return nil, err
+	}
+	routes := slices.CompactFunc(findQuantiles(samples, pieceCount), bytes.Equal)
+	return slices.DeleteFunc(routes, func(route []byte) bool { return bytes.Equal(route, descriptor.Start) }), nil
+}
+
+// visitTails loads the tails of all tables of segments in parallel and calls visit once for each.
+func (s *Store) visitTails(ctx context.Context, read *Read, segments []segment, visit func(keys.Span, *table, *tableTail)) error {
+	type boundedTable struct {
+		routes keys.Span
+		table  *table
+	}
+	var pending []boundedTable
+	for _, current := range segments {
+		for _, l := range current.layers {
+			for index := range l.tables {
+				pending = append(pending, boundedTable{current.routes, &l.tables[index]})
+			}
+		}
+	}
+	for len(pending) > 0 {
+		pending = slices.DeleteFunc(pending, func(next boundedTable) bool {
+			tail := read.findTail(next.table)
+			if tail != nil {
+				visit(next.routes, next.table, tail)
+			}
+			return tail != nil
+		})
+		if _, err := s.Fetch(ctx, read); err != nil {
+			return err
+		}
+	}
+	return nil
+}

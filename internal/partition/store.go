@@ -1,0 +1,109 @@
+// Package partition stores the multi-version rows of route ranges: each partition is a small LSM
+// tree of memtables and immutable sorted files in object storage. docs/formats-partition.md
+// describes the stored formats.
+//
+// The caller holds one mutex per Store around every Partition method, Merge and PlanCompaction.
+// These never perform I/O: a read that lacks a block fails, and succeeds after Store.Fetch. All
+// other Store methods run outside that mutex, concurrently.
+package partition
+
+import (
+	"errors"
+	"sync"
+
+	"spate/internal/objstore"
+)
+
+// ErrCorrupt reports a block, descriptor or remainder that fails its checksum or cannot be decoded.
+var ErrCorrupt = errors.New("corrupt partition data")
+
+// FileID identifies a sorted file.
+type FileID struct{ Node, Sequence uint64 }
+
+// Store holds what the partitions of one node share: the block cache and the file sequence.
+type Store struct {
+	objects       objstore.Store
+	node          uint64
+	limits        limits
+	cache         *cache
+	prefetchSlots chan struct{}
+
+	uploadMutex  sync.Mutex
+	lastSequence uint64
+	unfinished   map[uint64]struct{}
+
+	// The caller's mutex guards these.
+	workspace workspace
+	reclaimer reclaimer
+}
+
+// limits holds the sizes that shape files and reads. Tests shrink them.
+type limits struct {
+	blockBytes      int // at most 64 KiB: entry offsets have 16 bits
+	inlineBytes     int // a table of one block up to this size is stored in its tail
+	historyBytes    int // older versions of a key beyond this size get a block of their own
+	summaryBytes    int // least distance between two summary records
+	flushFileBytes  int
+	fileBytes       int // of compaction and bulk ingest
+	runCount        int // per segment, before compaction starts
+	scanSteps       int
+	emptyRangeSteps int // least work for which an empty range is remembered
+	pinnedBytes     int // per Read, before blocks that it no longer uses are released
+}
+
+var defaultLimits = limits{
+	blockBytes:      8 << 10,
+	inlineBytes:     4 << 10,
+	historyBytes:    4 << 10,
+	summaryBytes:    512,
+	flushFileBytes:  64 << 20,
+	fileBytes:       32 << 20,
+	runCount:        5,
+	scanSteps:       2000,
+	emptyRangeSteps: 8,
+	pinnedBytes:     4 << 20,
+}
+
+// NewStore returns the Store of node. objects must retry transient failures itself.
+func NewStore(objects objstore.Store, node uint64, cacheBytes int64) *Store {
+	return &Store{
+		objects:       objects,
+		node:          node,
+		limits:        defaultLimits,
+		cache:         newCache(cacheBytes),
+		prefetchSlots: make(chan struct{}, prefetchConcurrency),
+		unfinished:    map[uint64]struct{}{},
+	}
+}
+
+// GetCacheBytes returns the memory that cached blocks and tails occupy.
+func (s *Store) GetCacheBytes() int64 { return s.cache.getUsedBytes() }
+
+// GetUploadWatermark returns a sequence such that every file of this node with a lower one belongs
+// to a finished Rewrite or Bulk, or to a failed upload. A checkpoint must read it no later than it
+// freezes the partitions, or a compaction that finishes in between is in neither.
+func (s *Store) GetUploadWatermark() uint64 {
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	watermark := s.lastSequence + 1
+	for sequence := range s.unfinished {
+		watermark = min(watermark, sequence)
+	}
+	return watermark
+}
+
+func (s *Store) allocateFile() FileID {
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	s.lastSequence++
+	s.unfinished[s.lastSequence] = struct{}{}
+	return FileID{s.node, s.lastSequence}
+}
+
+func (s *Store) finishFiles(files []FileID) {
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	for _, file := range files {
+		delete(s.unfinished, file.Sequence)
+	}
+}

@@ -1,0 +1,177 @@
+package partition
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"spate/internal/hlc"
+	"spate/internal/keys"
+)
+
+// View is an immutable state of a partition.
+type View struct {
+	// segments are adjacent, ascending and never empty. Neighbours differ in their layers.
+	segments       []segment
+	oldestSnapshot hlc.Timestamp
+	memoryBytes    int64
+	sizeBytes      int64
+	descriptor     atomic.Pointer[Descriptor]
+}
+
+// segment is a route range with one stack of layers, newest first. A layer may hold keys outside
+// the range; they belong to other segments or are obsolete, and are never read through this one.
+type segment struct {
+	routes keys.Span
+	layers []layer
+}
+
+// layer is a frozen memtable, or a run: tables with disjoint, ascending key ranges.
+type layer struct {
+	memory       *memtable
+	tables       []table
+	newestCommit hlc.Timestamp
+	// bytes estimates the part within the segment.
+	bytes int64
+}
+
+// table is a handle on one table of a sorted file.
+type table struct {
+	shortcut  atomic.Pointer[block] // to the cached tail
+	tail      blockAddress
+	reference *FileReference
+}
+
+func getKeySpan(index keys.IndexID, routes keys.Span) keys.Span {
+	return keys.Span{Start: keys.Join(index, routes.Start), End: keys.Join(index, routes.End)}
+}
+
+func newMemoryLayer(memory *memtable) layer {
+	return layer{memory: memory, newestCommit: memory.newestCommit, bytes: memory.bytes}
+}
+
+func newRun(references []*FileReference) layer {
+	run := layer{tables: make([]table, len(references))}
+	for index, reference := range references {
+		run.tables[index].tail, run.tables[index].reference = reference.getTailAddress(), reference
+		run.newestCommit = max(run.newestCommit, reference.NewestCommit)
+	}
+	run.bytes = max(run.getWholeBytes()-int64(references[0].ExcludedBytes), 0)
+	return run
+}
+
+// getWholeBytes returns the size of l regardless of any bounds.
+func (l *layer) getWholeBytes() int64 {
+	if l.memory != nil {
+		return l.memory.bytes
+	}
+	var total int64
+	for index := range l.tables {
+		total += int64(l.tables[index].reference.TableBytes)
+	}
+	return total
+}
+
+// findTable returns the index of the table whose range contains key.
+func (l *layer) findTable(key []byte) int {
+	if len(l.tables) == 1 {
+		return 0
+	}
+	return sort.Search(len(l.tables)-1, func(index int) bool {
+		return bytes.Compare(l.tables[index+1].reference.LowerKey, key) > 0
+	})
+}
+
+// isSameLayer reports whether a and b have the same contents, even if they were opened separately.
+func isSameLayer(a, b layer) bool {
+	if a.memory != b.memory || a.newestCommit != b.newestCommit || len(a.tables) != len(b.tables) {
+		return false
+	}
+	for index := range a.tables {
+		if a.tables[index].tail != b.tables[index].tail {
+			return false
+		}
+	}
+	return true
+}
+
+func sumBytes(layers []layer) int64 {
+	var total int64
+	for index := range layers {
+		total += layers[index].bytes
+	}
+	return total
+}
+
+// newView takes ownership of segments, but not of their layers, and joins equal neighbours.
+func newView(segments []segment, oldestSnapshot hlc.Timestamp) *View {
+	view := &View{segments: segments[:0], oldestSnapshot: oldestSnapshot}
+	for _, next := range segments {
+		for _, l := range next.layers {
+			view.sizeBytes += l.bytes
+			if l.memory != nil {
+				view.memoryBytes += max(l.bytes, 1)
+			}
+		}
+		count := len(view.segments)
+		if count == 0 || !slices.EqualFunc(view.segments[count-1].layers, next.layers, isSameLayer) {
+			view.segments = append(view.segments, next)
+			continue
+		}
+		last := &view.segments[count-1]
+		last.routes.End, last.layers = next.routes.End, slices.Clone(last.layers)
+		for index := range last.layers {
+			last.layers[index].bytes += next.layers[index].bytes
+		}
+	}
+	return view
+}
+
+func (v *View) getSpan() keys.Span {
+	return keys.Span{Start: v.segments[0].routes.Start, End: v.segments[len(v.segments)-1].routes.End}
+}
+
+// findSegment returns the index of the segment that contains route, or else of the nearest.
+func (v *View) findSegment(route []byte) int {
+	if len(v.segments) == 1 {
+		return 0
+	}
+	return sort.Search(len(v.segments)-1, func(index int) bool {
+		return bytes.Compare(v.segments[index].routes.End, route) > 0
+	})
+}
+
+// pushLayer returns v with a newest layer in each segment for which getLayer returns one.
+func (v *View) pushLayer(getLayer func(routes keys.Span) (layer, bool)) *View {
+	segments := slices.Clone(v.segments)
+	for index := range segments {
+		if top, ok := getLayer(segments[index].routes); ok {
+			segments[index].layers = slices.Concat([]layer{top}, segments[index].layers)
+		}
+	}
+	return newView(segments, v.oldestSnapshot)
+}
+
+// cutSegment divides whole at the ascending routes that lie strictly within it.
+func (s *Store) cutSegment(whole segment, routes [][]byte) []segment {
+	var pieces []segment
+	start := whole.routes.Start
+	for _, route := range routes {
+		if bytes.Compare(route, start) > 0 && bytes.Compare(route, whole.routes.End) < 0 {
+			pieces, start = append(pieces, segment{routes: keys.Span{Start: start, End: route}}), route
+		}
+	}
+	if len(pieces) == 0 {
+		return []segment{whole}
+	}
+	pieces = append(pieces, segment{routes: keys.Span{Start: start, End: whole.routes.End}})
+	for _, l := range whole.layers {
+		for index, share := range s.divideBytes(&l, pieces) {
+			part := l
+			part.bytes = share
+			pieces[index].layers = append(pieces[index].layers, part)
+		}
+	}
+	return pieces
+}
