@@ -1,0 +1,40 @@
+-- Statements of the loader. Each COPY is one transaction of about 1 MB.
+
+-- name: drop_tables
+DROP TABLE IF EXISTS onsale_runs, onsale_datasets, tickets, payments, orders, customers, holds, seats, sections, shows;
+
+-- name: split_table
+SELECT spate_split($1, g::text) FROM generate_series($2::int, $3::int, $4::int) g;
+
+-- name: copy_shows
+COPY shows (show_id, name) FROM STDIN;
+
+-- name: copy_sections
+COPY sections (show_id, section_id, price_cents, available) FROM STDIN;
+
+-- name: copy_seats
+COPY seats (show_id, section_id, seat_id) FROM STDIN;
+
+-- name: copy_customers
+COPY customers (customer_id, name, email) FROM STDIN;
+
+-- name: copy_orders
+COPY orders (customer_id, order_id, show_id, section_id, total_cents) FROM STDIN;
+
+-- name: copy_payments
+COPY payments (customer_id, order_id, payment_id, idempotency_key, amount_cents) FROM STDIN;
+
+-- name: copy_tickets
+COPY tickets (customer_id, order_id, ticket_id, document) FROM STDIN WITH (FORMAT binary);
+
+-- name: vacuum
+VACUUM (FREEZE, ANALYZE) shows, sections, seats, customers, orders, payments, tickets;
+
+-- name: insert_dataset
+INSERT INTO onsale_datasets (dataset_id, definition) VALUES ($1, $2) ON CONFLICT DO NOTHING;
+
+-- name: get_dataset
+SELECT definition FROM onsale_datasets;
+
+-- name: insert_run
+INSERT INTO onsale_runs (run_id) VALUES ($1);
