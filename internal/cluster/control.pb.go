@@ -241,7 +241,8 @@ type Heartbeat struct {
 	Checkpoint *CheckpointReference `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Every transaction that this node prepared with a lower proposal has a durable outcome in its log.
 	ResolvedBefore uint64 `protobuf:"varint,6,opt,name=resolved_before,json=resolvedBefore,proto3" json:"resolved_before,omitempty"`
-	// The node has loaded the catalog and can run transactions.
+	// The node has loaded the catalog and can coordinate transactions. It can own ranges before that,
+	// and cannot become ready until the range that holds the catalog has a live owner.
 	IsReady bool `protobuf:"varint,7,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
 	// The node received SIGTERM and asks to be drained.
 	IsLeaving     bool         `protobuf:"varint,8,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
@@ -1113,6 +1114,168 @@ func (x *LookupResponse) GetOutcomes() []*LookupResponse_Outcome {
 	return nil
 }
 
+// Client to controller. The reply comes when a later version is durable, or after WatchInterval.
+type WatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *WatchRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type WatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Consecutive versions after the requested one.
+	Deltas []*Delta `protobuf:"bytes,1,rep,name=deltas,proto3" json:"deltas,omitempty"`
+	// The controller no longer has those deltas: read the state from storage.
+	IsBehind      bool `protobuf:"varint,2,opt,name=is_behind,json=isBehind,proto3" json:"is_behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *WatchResponse) GetDeltas() []*Delta {
+	if x != nil {
+		return x.Deltas
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetIsBehind() bool {
+	if x != nil {
+		return x.IsBehind
+	}
+	return false
+}
+
+// Proxy to controller, every ProxyHeartbeatInterval.
+type ProxyHeartbeat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The address on which the proxy accepts clients. With pid, it identifies the proxy.
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Pid     int64  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
+	// Live nodes that the proxy cannot connect to, or that have stopped answering it.
+	UnreachableNodes []uint64 `protobuf:"varint,3,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ProxyHeartbeat) Reset() {
+	*x = ProxyHeartbeat{}
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProxyHeartbeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProxyHeartbeat) ProtoMessage() {}
+
+func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProxyHeartbeat.ProtoReflect.Descriptor instead.
+func (*ProxyHeartbeat) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ProxyHeartbeat) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ProxyHeartbeat) GetPid() int64 {
+	if x != nil {
+		return x.Pid
+	}
+	return 0
+}
+
+func (x *ProxyHeartbeat) GetUnreachableNodes() []uint64 {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
+}
+
 type LookupResponse_Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status LookupResponse_Status  `protobuf:"varint,1,opt,name=status,proto3,enum=spate.cluster.LookupResponse_Status" json:"status,omitempty"`
@@ -1124,7 +1287,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1299,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1419,16 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x06Status\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\x11\n" +
 	"\rNOT_COMMITTED\x10\x01\x12\r\n" +
-	"\tCOMMITTED\x10\x02B\x18Z\x16spate/internal/clusterb\x06proto3"
+	"\tCOMMITTED\x10\x02\"(\n" +
+	"\fWatchRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"Z\n" +
+	"\rWatchResponse\x12,\n" +
+	"\x06deltas\x18\x01 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12\x1b\n" +
+	"\tis_behind\x18\x02 \x01(\bR\bisBehind\"i\n" +
+	"\x0eProxyHeartbeat\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
+	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12+\n" +
+	"\x11unreachable_nodes\x18\x03 \x03(\x04R\x10unreachableNodesB\x18Z\x16spate/internal/clusterb\x06proto3"
 
 var (
 	file_internal_cluster_control_proto_rawDescOnce sync.Once
@@ -1271,7 +1443,7 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),     // 0: spate.cluster.LookupResponse.Status
 	(*Empty)(nil),                  // 1: spate.cluster.Empty
@@ -1291,27 +1463,32 @@ var file_internal_cluster_control_proto_goTypes = []any{
 	(*Boundaries)(nil),             // 15: spate.cluster.Boundaries
 	(*LookupRequest)(nil),          // 16: spate.cluster.LookupRequest
 	(*LookupResponse)(nil),         // 17: spate.cluster.LookupResponse
-	(*LookupResponse_Outcome)(nil), // 18: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),    // 19: spate.cluster.CheckpointReference
-	(*Intent)(nil),                 // 20: spate.cluster.Intent
-	(*Range)(nil),                  // 21: spate.cluster.Range
+	(*WatchRequest)(nil),           // 18: spate.cluster.WatchRequest
+	(*WatchResponse)(nil),          // 19: spate.cluster.WatchResponse
+	(*ProxyHeartbeat)(nil),         // 20: spate.cluster.ProxyHeartbeat
+	(*LookupResponse_Outcome)(nil), // 21: spate.cluster.LookupResponse.Outcome
+	(*CheckpointReference)(nil),    // 22: spate.cluster.CheckpointReference
+	(*Intent)(nil),                 // 23: spate.cluster.Intent
+	(*Range)(nil),                  // 24: spate.cluster.Range
+	(*Delta)(nil),                  // 25: spate.cluster.Delta
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	19, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	22, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
 	5,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
 	6,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
 	7,  // 3: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	20, // 4: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	21, // 5: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	23, // 4: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	24, // 5: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
 	11, // 6: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	21, // 7: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	18, // 8: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	0,  // 9: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	24, // 7: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	21, // 8: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	25, // 9: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	0,  // 10: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_proto_init() }
@@ -1326,7 +1503,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

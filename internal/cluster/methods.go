@@ -9,11 +9,19 @@ import (
 // HeartbeatInterval is the period of a compute node's heartbeats.
 const HeartbeatInterval = 100 * time.Millisecond
 
-// Methods that the active controller serves.
+// ProxyHeartbeatInterval is the period of a proxy's heartbeats.
+const ProxyHeartbeatInterval = 250 * time.Millisecond
+
+// WatchInterval is the longest time for which the controller holds a WatchRequest.
+const WatchInterval = 250 * time.Millisecond
+
+// Methods that the active controller serves. Package controller uses 16 to 31 for administration.
 const (
-	MethodRegister  rpc.Method = 1 + iota // RegisterRequest, RegisterResponse
-	MethodHeartbeat                       // Heartbeat, HeartbeatResponse
-	MethodSplit                           // Boundaries, Empty
+	MethodRegister       rpc.Method = 1 + iota // RegisterRequest, RegisterResponse
+	MethodHeartbeat                            // Heartbeat, HeartbeatResponse
+	MethodSplit                                // Boundaries, Empty
+	MethodWatch                                // WatchRequest, WatchResponse
+	MethodProxyHeartbeat                       // ProxyHeartbeat, Empty
 )
 
 // Methods that a compute node serves.

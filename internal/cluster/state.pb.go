@@ -90,13 +90,18 @@ type State struct {
 	// Node IDs and epochs start at 1 and are never reused.
 	NextNodeId uint64 `protobuf:"varint,4,opt,name=next_node_id,json=nextNodeId,proto3" json:"next_node_id,omitempty"`
 	// Source of epochs, range IDs and intent IDs.
-	NextEpoch uint64  `protobuf:"varint,5,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
-	Nodes     []*Node `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	NextEpoch uint64 `protobuf:"varint,5,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
+	// Ascending by ID.
+	Nodes []*Node `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Ascending and covering keys.AllRoutes().
-	Ranges        []*Range  `protobuf:"bytes,7,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	Intents       []*Intent `protobuf:"bytes,8,rep,name=intents,proto3" json:"intents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ranges []*Range `protobuf:"bytes,7,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Ascending by ID.
+	Intents  []*Intent `protobuf:"bytes,8,rep,name=intents,proto3" json:"intents,omitempty"`
+	Counters *Counters `protobuf:"bytes,9,opt,name=counters,proto3" json:"counters,omitempty"`
+	// The node count that an operator chose, or 0 if the autoscaler chooses.
+	PinnedNodeCount uint32 `protobuf:"varint,10,opt,name=pinned_node_count,json=pinnedNodeCount,proto3" json:"pinned_node_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -185,6 +190,91 @@ func (x *State) GetIntents() []*Intent {
 	return nil
 }
 
+func (x *State) GetCounters() *Counters {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+func (x *State) GetPinnedNodeCount() uint32 {
+	if x != nil {
+		return x.PinnedNodeCount
+	}
+	return 0
+}
+
+// Counters holds totals since the cluster was created.
+type Counters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ranges that an intent gave to another node.
+	Moves uint64 `protobuf:"varint,1,opt,name=moves,proto3" json:"moves,omitempty"`
+	// Boundaries added and removed.
+	Splits        uint64 `protobuf:"varint,2,opt,name=splits,proto3" json:"splits,omitempty"`
+	Merges        uint64 `protobuf:"varint,3,opt,name=merges,proto3" json:"merges,omitempty"`
+	Seals         uint64 `protobuf:"varint,4,opt,name=seals,proto3" json:"seals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Counters) Reset() {
+	*x = Counters{}
+	mi := &file_internal_cluster_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Counters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Counters) ProtoMessage() {}
+
+func (x *Counters) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Counters.ProtoReflect.Descriptor instead.
+func (*Counters) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Counters) GetMoves() uint64 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+func (x *Counters) GetSplits() uint64 {
+	if x != nil {
+		return x.Splits
+	}
+	return 0
+}
+
+func (x *Counters) GetMerges() uint64 {
+	if x != nil {
+		return x.Merges
+	}
+	return 0
+}
+
+func (x *Counters) GetSeals() uint64 {
+	if x != nil {
+		return x.Seals
+	}
+	return 0
+}
+
 // Node is one compute process and its log.
 type Node struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -198,16 +288,18 @@ type Node struct {
 	// The slot of the lowest seal.
 	EndSlot uint64 `protobuf:"varint,6,opt,name=end_slot,json=endSlot,proto3" json:"end_slot,omitempty"`
 	// How the provisioner identifies the process.
-	Instance      string  `protobuf:"bytes,7,opt,name=instance,proto3" json:"instance,omitempty"`
-	Pid           int64   `protobuf:"varint,8,opt,name=pid,proto3" json:"pid,omitempty"`
-	Cores         float64 `protobuf:"fixed64,9,opt,name=cores,proto3" json:"cores,omitempty"`
+	Instance string  `protobuf:"bytes,7,opt,name=instance,proto3" json:"instance,omitempty"`
+	Pid      int64   `protobuf:"varint,8,opt,name=pid,proto3" json:"pid,omitempty"`
+	Cores    float64 `protobuf:"fixed64,9,opt,name=cores,proto3" json:"cores,omitempty"`
+	// RegisterRequest.token
+	Token         []byte `protobuf:"bytes,10,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_cluster_state_proto_msgTypes[1]
+	mi := &file_internal_cluster_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +311,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[1]
+	mi := &file_internal_cluster_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +324,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Node) GetId() uint64 {
@@ -298,6 +390,13 @@ func (x *Node) GetCores() float64 {
 	return 0
 }
 
+func (x *Node) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
 type CheckpointReference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The object is layout.Checkpoint.Name(node, sequence). Sequences only rise.
@@ -315,7 +414,7 @@ type CheckpointReference struct {
 
 func (x *CheckpointReference) Reset() {
 	*x = CheckpointReference{}
-	mi := &file_internal_cluster_state_proto_msgTypes[2]
+	mi := &file_internal_cluster_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +426,7 @@ func (x *CheckpointReference) String() string {
 func (*CheckpointReference) ProtoMessage() {}
 
 func (x *CheckpointReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[2]
+	mi := &file_internal_cluster_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +439,7 @@ func (x *CheckpointReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReference.ProtoReflect.Descriptor instead.
 func (*CheckpointReference) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CheckpointReference) GetSequence() uint64 {
@@ -387,14 +486,16 @@ type Range struct {
 	Source      uint64 `protobuf:"varint,6,opt,name=source,proto3" json:"source,omitempty"`
 	SourceEpoch uint64 `protobuf:"varint,7,opt,name=source_epoch,json=sourceEpoch,proto3" json:"source_epoch,omitempty"`
 	// start was set by hand or at load time, and is not merged away automatically.
-	IsPinned      bool `protobuf:"varint,8,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	IsPinned bool `protobuf:"varint,8,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	// No node has acquired the range yet, so it has no source and its contents are empty.
+	IsInitial     bool `protobuf:"varint,9,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_cluster_state_proto_msgTypes[3]
+	mi := &file_internal_cluster_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +507,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[3]
+	mi := &file_internal_cluster_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +520,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Range) GetId() uint64 {
@@ -478,6 +579,13 @@ func (x *Range) GetIsPinned() bool {
 	return false
 }
 
+func (x *Range) GetIsInitial() bool {
+	if x != nil {
+		return x.IsInitial
+	}
+	return false
+}
+
 // Intent is a move, split or merge: it replaces adjacent ranges of one owner by outputs that cover the
 // same routes. Each output has a new epoch and any owner.
 type Intent struct {
@@ -492,7 +600,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_cluster_state_proto_msgTypes[4]
+	mi := &file_internal_cluster_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +612,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[4]
+	mi := &file_internal_cluster_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +625,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Intent) GetId() uint64 {
@@ -548,11 +656,138 @@ func (x *Intent) GetOutputs() []*Range {
 	return nil
 }
 
+// Delta turns one version of the state into the next.
+type Delta struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every scalar field and the counters of the new version, and the nodes, ranges and intents that are
+	// new or changed. A range replaces those that it overlaps.
+	Changes        *State   `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"`
+	RemovedNodes   []uint64 `protobuf:"varint,2,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	RemovedIntents []uint64 `protobuf:"varint,3,rep,packed,name=removed_intents,json=removedIntents,proto3" json:"removed_intents,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Delta) Reset() {
+	*x = Delta{}
+	mi := &file_internal_cluster_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delta) ProtoMessage() {}
+
+func (x *Delta) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delta.ProtoReflect.Descriptor instead.
+func (*Delta) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Delta) GetChanges() *State {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Delta) GetRemovedNodes() []uint64 {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return nil
+}
+
+func (x *Delta) GetRemovedIntents() []uint64 {
+	if x != nil {
+		return x.RemovedIntents
+	}
+	return nil
+}
+
+// Root is the object that is updated by compare-and-swap.
+type Root struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version held by the snapshot object, or 0 if there is none.
+	SnapshotVersion uint64 `protobuf:"varint,1,opt,name=snapshot_version,json=snapshotVersion,proto3" json:"snapshot_version,omitempty"`
+	// Every version after the snapshot, and at least the current one.
+	Deltas []*Delta `protobuf:"bytes,2,rep,name=deltas,proto3" json:"deltas,omitempty"`
+	// Distinguishes writers, so that one can recognise its own update after a lost reply.
+	WriterToken   uint64 `protobuf:"varint,3,opt,name=writer_token,json=writerToken,proto3" json:"writer_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Root) Reset() {
+	*x = Root{}
+	mi := &file_internal_cluster_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Root) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Root) ProtoMessage() {}
+
+func (x *Root) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Root.ProtoReflect.Descriptor instead.
+func (*Root) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Root) GetSnapshotVersion() uint64 {
+	if x != nil {
+		return x.SnapshotVersion
+	}
+	return 0
+}
+
+func (x *Root) GetDeltas() []*Delta {
+	if x != nil {
+		return x.Deltas
+	}
+	return nil
+}
+
+func (x *Root) GetWriterToken() uint64 {
+	if x != nil {
+		return x.WriterToken
+	}
+	return 0
+}
+
 var File_internal_cluster_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/cluster/state.proto\x12\rspate.cluster\"\xaf\x02\n" +
+	"\x1cinternal/cluster/state.proto\x12\rspate.cluster\"\x90\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -563,7 +798,15 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"next_epoch\x18\x05 \x01(\x04R\tnextEpoch\x12)\n" +
 	"\x05nodes\x18\x06 \x03(\v2\x13.spate.cluster.NodeR\x05nodes\x12,\n" +
 	"\x06ranges\x18\a \x03(\v2\x14.spate.cluster.RangeR\x06ranges\x12/\n" +
-	"\aintents\x18\b \x03(\v2\x15.spate.cluster.IntentR\aintents\"\xaa\x02\n" +
+	"\aintents\x18\b \x03(\v2\x15.spate.cluster.IntentR\aintents\x123\n" +
+	"\bcounters\x18\t \x01(\v2\x17.spate.cluster.CountersR\bcounters\x12*\n" +
+	"\x11pinned_node_count\x18\n" +
+	" \x01(\rR\x0fpinnedNodeCount\"f\n" +
+	"\bCounters\x12\x14\n" +
+	"\x05moves\x18\x01 \x01(\x04R\x05moves\x12\x16\n" +
+	"\x06splits\x18\x02 \x01(\x04R\x06splits\x12\x16\n" +
+	"\x06merges\x18\x03 \x01(\x04R\x06merges\x12\x14\n" +
+	"\x05seals\x18\x04 \x01(\x04R\x05seals\"\xc0\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +
@@ -575,13 +818,15 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\bend_slot\x18\x06 \x01(\x04R\aendSlot\x12\x1a\n" +
 	"\binstance\x18\a \x01(\tR\binstance\x12\x10\n" +
 	"\x03pid\x18\b \x01(\x03R\x03pid\x12\x14\n" +
-	"\x05cores\x18\t \x01(\x01R\x05cores\"\x9b\x01\n" +
+	"\x05cores\x18\t \x01(\x01R\x05cores\x12\x14\n" +
+	"\x05token\x18\n" +
+	" \x01(\fR\x05token\"\x9b\x01\n" +
 	"\x13CheckpointReference\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vreplay_slot\x18\x02 \x01(\x04R\n" +
 	"replaySlot\x12)\n" +
 	"\x10upload_watermark\x18\x03 \x01(\x04R\x0fuploadWatermark\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"\xc3\x01\n" +
+	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"\xe2\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -590,12 +835,22 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06source\x18\x06 \x01(\x04R\x06source\x12!\n" +
 	"\fsource_epoch\x18\a \x01(\x04R\vsourceEpoch\x12\x1b\n" +
-	"\tis_pinned\x18\b \x01(\bR\bisPinned\"\x8e\x01\n" +
+	"\tis_pinned\x18\b \x01(\bR\bisPinned\x12\x1d\n" +
+	"\n" +
+	"is_initial\x18\t \x01(\bR\tisInitial\"\x8e\x01\n" +
 	"\x06Intent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x04R\x06source\x12,\n" +
 	"\x06inputs\x18\x03 \x03(\v2\x14.spate.cluster.RangeR\x06inputs\x12.\n" +
-	"\aoutputs\x18\x04 \x03(\v2\x14.spate.cluster.RangeR\aoutputs*N\n" +
+	"\aoutputs\x18\x04 \x03(\v2\x14.spate.cluster.RangeR\aoutputs\"\x85\x01\n" +
+	"\x05Delta\x12.\n" +
+	"\achanges\x18\x01 \x01(\v2\x14.spate.cluster.StateR\achanges\x12#\n" +
+	"\rremoved_nodes\x18\x02 \x03(\x04R\fremovedNodes\x12'\n" +
+	"\x0fremoved_intents\x18\x03 \x03(\x04R\x0eremovedIntents\"\x82\x01\n" +
+	"\x04Root\x12)\n" +
+	"\x10snapshot_version\x18\x01 \x01(\x04R\x0fsnapshotVersion\x12,\n" +
+	"\x06deltas\x18\x02 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12!\n" +
+	"\fwriter_token\x18\x03 \x01(\x04R\vwriterToken*N\n" +
 	"\tNodeState\x12\v\n" +
 	"\aSERVING\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\v\n" +
@@ -617,28 +872,34 @@ func file_internal_cluster_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_cluster_state_proto_goTypes = []any{
 	(NodeState)(0),              // 0: spate.cluster.NodeState
 	(*State)(nil),               // 1: spate.cluster.State
-	(*Node)(nil),                // 2: spate.cluster.Node
-	(*CheckpointReference)(nil), // 3: spate.cluster.CheckpointReference
-	(*Range)(nil),               // 4: spate.cluster.Range
-	(*Intent)(nil),              // 5: spate.cluster.Intent
+	(*Counters)(nil),            // 2: spate.cluster.Counters
+	(*Node)(nil),                // 3: spate.cluster.Node
+	(*CheckpointReference)(nil), // 4: spate.cluster.CheckpointReference
+	(*Range)(nil),               // 5: spate.cluster.Range
+	(*Intent)(nil),              // 6: spate.cluster.Intent
+	(*Delta)(nil),               // 7: spate.cluster.Delta
+	(*Root)(nil),                // 8: spate.cluster.Root
 }
 var file_internal_cluster_state_proto_depIdxs = []int32{
-	2, // 0: spate.cluster.State.nodes:type_name -> spate.cluster.Node
-	4, // 1: spate.cluster.State.ranges:type_name -> spate.cluster.Range
-	5, // 2: spate.cluster.State.intents:type_name -> spate.cluster.Intent
-	0, // 3: spate.cluster.Node.state:type_name -> spate.cluster.NodeState
-	3, // 4: spate.cluster.Node.checkpoint:type_name -> spate.cluster.CheckpointReference
-	4, // 5: spate.cluster.Intent.inputs:type_name -> spate.cluster.Range
-	4, // 6: spate.cluster.Intent.outputs:type_name -> spate.cluster.Range
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3,  // 0: spate.cluster.State.nodes:type_name -> spate.cluster.Node
+	5,  // 1: spate.cluster.State.ranges:type_name -> spate.cluster.Range
+	6,  // 2: spate.cluster.State.intents:type_name -> spate.cluster.Intent
+	2,  // 3: spate.cluster.State.counters:type_name -> spate.cluster.Counters
+	0,  // 4: spate.cluster.Node.state:type_name -> spate.cluster.NodeState
+	4,  // 5: spate.cluster.Node.checkpoint:type_name -> spate.cluster.CheckpointReference
+	5,  // 6: spate.cluster.Intent.inputs:type_name -> spate.cluster.Range
+	5,  // 7: spate.cluster.Intent.outputs:type_name -> spate.cluster.Range
+	1,  // 8: spate.cluster.Delta.changes:type_name -> spate.cluster.State
+	7,  // 9: spate.cluster.Root.deltas:type_name -> spate.cluster.Delta
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_state_proto_init() }
@@ -652,7 +913,7 @@ func file_internal_cluster_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_state_proto_rawDesc), len(file_internal_cluster_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

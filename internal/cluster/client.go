@@ -1,0 +1,259 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/objstore"
+	"spate/internal/rpc"
+)
+
+const (
+	// silenceTimeout is how long the controller may leave every call unanswered before the client looks
+	// in storage for a successor, which it then does every refreshInterval.
+	silenceTimeout  = 2 * WatchInterval
+	refreshInterval = 100 * time.Millisecond
+	// maxRefreshInterval bounds how long a client follows a deposed controller that still answers.
+	maxRefreshInterval = 10 * time.Second
+	retryDelay         = 20 * time.Millisecond
+)
+
+var (
+	errNoController = errors.New("no controller has started")
+	errTermChanged  = errors.New("another controller took over")
+)
+
+// routing is what a Client knows at one moment. It is immutable.
+type routing struct {
+	view    *View
+	hints   hintList
+	changed chan struct{}
+	// term ends when a view with another term is published.
+	term    context.Context
+	endTerm context.CancelFunc
+}
+
+// Client follows the cluster state and calls the active controller.
+type Client struct {
+	store objstore.Store
+	pool  *rpc.Pool
+
+	mu      sync.Mutex // serializes writers of current
+	current atomic.Pointer[routing]
+
+	// readLock is held during a read from storage, and guards lastCompletedRead.
+	readLock          chan struct{}
+	lastStartedRead   atomic.Uint64
+	lastCompletedRead uint64
+
+	// The times of the last read from storage and the last reply of a controller, as durations since created.
+	created            time.Time
+	readAt, answeredAt atomic.Int64
+}
+
+// NewClient returns a client whose view is version 0, with one unowned range, until Run or Refresh
+// loads the state. pool may be nil if neither Run nor CallController is used.
+func NewClient(store objstore.Store, pool *rpc.Pool) *Client {
+	c := &Client{store: objstore.NewReliable(store), pool: pool, readLock: make(chan struct{}, 1), created: time.Now()}
+	c.readAt.Store(-int64(maxRefreshInterval))
+	initial := &routing{view: newEmptyView(), changed: make(chan struct{})}
+	initial.term, initial.endTerm = context.WithCancel(context.Background())
+	c.current.Store(initial)
+	return c
+}
+
+// GetView returns the newest version that the client knows.
+func (c *Client) GetView() *View { return c.current.Load().view }
+
+// Changed returns a channel that is closed at the next new view or hint. Call it before GetView or Locate.
+func (c *Client) Changed() <-chan struct{} { return c.current.Load().changed }
+
+// GetControllerSilence returns the time since a controller last answered, or since NewClient.
+func (c *Client) GetControllerSilence() time.Duration { return c.getAge(&c.answeredAt) }
+
+func (c *Client) getAge(event *atomic.Int64) time.Duration {
+	return time.Since(c.created) - time.Duration(event.Load())
+}
+
+func (c *Client) recordTime(event *atomic.Int64) { event.Store(int64(time.Since(c.created))) }
+
+// Locate returns the newest known assignment of route, from the view or a hint. It is never nil.
+func (c *Client) Locate(route []byte) *Range {
+	current := c.current.Load()
+	result := current.view.FindRange(route)
+	if index := current.hints.search(route); index < len(current.hints) {
+		if candidate := &current.hints[index]; candidate.assignment.Epoch > result.Epoch && candidate.Contains(route) {
+			return candidate.assignment
+		}
+	}
+	return result
+}
+
+// Learn records assignments that the view may not show yet. They must not be modified afterwards.
+func (c *Client) Learn(ranges ...*Range) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	next := *c.current.Load()
+	next.hints = slices.Clone(next.hints)
+	isChanged := false
+	for _, learned := range ranges {
+		if learned != nil && !learned.Span().IsEmpty() && !next.view.isCurrent(learned.Span(), learned.Epoch) {
+			var isNew bool
+			next.hints, isNew = next.hints.insert(learned)
+			isChanged = isChanged || isNew
+		}
+	}
+	if isChanged {
+		c.replaceRouting(&next)
+	}
+}
+
+// replaceRouting requires c.mu.
+func (c *Client) replaceRouting(next *routing) {
+	next.changed = make(chan struct{})
+	close(c.current.Swap(next).changed)
+}
+
+func (c *Client) publishView(view *View) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	next := *c.current.Load()
+	if view.Version <= next.view.Version {
+		return
+	}
+	if view.Term != next.view.Term {
+		defer next.endTerm()
+		next.term, next.endTerm = context.WithCancel(context.Background())
+	}
+	next.view = view
+	next.hints = slices.DeleteFunc(slices.Clone(next.hints), func(h hint) bool { return view.isCurrent(h.Span, h.assignment.Epoch) })
+	c.replaceRouting(&next)
+	c.disconnectFenced()
+}
+
+func (c *Client) disconnectFenced() {
+	if view := c.GetView(); c.pool != nil {
+		c.pool.Disconnect(func(peer rpc.Peer) bool { return view.IsFenced(peer.Node) })
+	}
+}
+
+// Refresh returns a view that reflects every update completed before the call. Concurrent calls share
+// reads from storage.
+func (c *Client) Refresh(ctx context.Context) (*View, error) {
+	startedBeforeCall := c.lastStartedRead.Load()
+	select {
+	case c.readLock <- struct{}{}:
+		defer func() { <-c.readLock }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	if c.lastCompletedRead <= startedBeforeCall {
+		read := c.lastStartedRead.Add(1)
+		c.recordTime(&c.readAt)
+		stored, err := readState(ctx, c.store, c.GetView())
+		if err != nil {
+			return nil, err
+		}
+		c.publishView(stored.view)
+		c.lastCompletedRead = read
+	}
+	return c.GetView(), nil
+}
+
+// refreshInBackground starts a Refresh unless one is running or began less than interval ago. It does
+// not wait, so a slow store never delays a call to a working controller.
+func (c *Client) refreshInBackground(ctx context.Context, interval time.Duration) {
+	if len(c.readLock) == 0 && c.getAge(&c.readAt) >= interval {
+		c.recordTime(&c.readAt)
+		go func() { _, _ = c.Refresh(ctx) }() // a later call repeats a failed read
+	}
+}
+
+// Run keeps the view current until ctx ends, and closes the pool's connections to fenced nodes.
+func (c *Client) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		c.refreshInBackground(ctx, maxRefreshInterval)
+		c.disconnectFenced() // a caller with an older view may have reconnected
+		if err := c.watchOnce(ctx); err != nil {
+			c.waitBeforeRetry(ctx)
+		}
+	}
+}
+
+func (c *Client) watchOnce(ctx context.Context) error {
+	response := &WatchResponse{}
+	if err := c.callOnce(ctx, MethodWatch, &WatchRequest{Version: c.GetView().Version}, response); err != nil {
+		return err
+	}
+	if response.IsBehind {
+		_, err := c.Refresh(ctx)
+		return err
+	}
+	view, err := c.GetView().applyDeltas(response.Deltas)
+	if err == nil {
+		c.publishView(view)
+	}
+	return err
+}
+
+func (c *Client) waitBeforeRetry(ctx context.Context) {
+	term := c.current.Load().term
+	c.refreshInBackground(ctx, refreshInterval)
+	select {
+	case <-time.After(retryDelay):
+	case <-term.Done():
+	case <-ctx.Done():
+	}
+}
+
+// CallController sends an idempotent request to the active controller, and repeats it until a controller
+// answers or ctx ends. An rpc.RemoteError is an answer. It works without Run.
+func (c *Client) CallController(ctx context.Context, method rpc.Method, request, response rpc.Message) error {
+	for {
+		err := c.callOnce(ctx, method, request, response)
+		if _, isRemote := errors.AsType[rpc.RemoteError](err); err == nil || isRemote {
+			return err
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("call the controller: %w (last attempt: %w)", context.Cause(ctx), err)
+		}
+		c.waitBeforeRetry(ctx)
+	}
+}
+
+// callOnce calls the controller of the current term, and gives up when the term changes.
+func (c *Client) callOnce(ctx context.Context, method rpc.Method, request, response rpc.Message) error {
+	current := c.current.Load()
+	if current.view.ControllerAddress == "" {
+		return errNoController
+	}
+	callCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	result := make(chan error, 1)
+	go func() {
+		result <- c.pool.Call(callCtx, rpc.Peer{Address: current.view.ControllerAddress}, method, request, response)
+	}()
+	ticker := time.NewTicker(refreshInterval)
+	defer ticker.Stop()
+	for termEnded := current.term.Done(); ; {
+		select {
+		case err := <-result:
+			if err == nil {
+				c.recordTime(&c.answeredAt)
+			}
+			return err
+		case <-termEnded:
+			termEnded = nil
+			cancel(errTermChanged)
+		case <-ticker.C:
+			if c.GetControllerSilence() >= silenceTimeout {
+				c.refreshInBackground(ctx, refreshInterval/2)
+			}
+		}
+	}
+}
