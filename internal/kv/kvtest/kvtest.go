@@ -1,0 +1,441 @@
+// Package kvtest is an in-memory kv.DB for tests of the layers above it.
+//
+// It is serializable by the simplest means: readers use a snapshot, and one transaction at a time may
+// lock or write. Keys of keys.SystemGroup have a lock of their own, so that sequence transactions can run
+// during a user's. Rows have no locks, so wait policy Skip skips nothing.
+package kvtest
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/row"
+)
+
+type tree = btree.Map[string, []byte]
+
+// DB implements kv.DB.
+type DB struct {
+	mutex   sync.Mutex
+	catalog *kv.Catalog
+	// domains holds the user keys and the system keys.
+	domains [2]domain
+}
+
+type domain struct {
+	writer  chan struct{}
+	rows    *tree
+	version int
+}
+
+// New returns an empty database.
+func New() *DB {
+	db := &DB{catalog: &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}}
+	for index := range db.domains {
+		db.domains[index] = domain{writer: make(chan struct{}, 1), rows: &tree{}}
+	}
+	return db
+}
+
+// CountKeys returns the number of committed keys outside keys.SystemGroup.
+func (db *DB) CountKeys() int {
+	db.mutex.Lock()
+	defer db.mutex.Unlock()
+	return db.domains[0].rows.Len()
+}
+
+// Begin implements kv.DB.
+func (db *DB) Begin(_ context.Context, options kv.Options) (kv.Txn, error) {
+	db.mutex.Lock()
+	defer db.mutex.Unlock()
+	return &transaction{db: db, options: options, catalog: db.catalog, baseCatalog: db.catalog}, nil
+}
+
+type transaction struct {
+	db                   *DB
+	options              kv.Options
+	views                [2]view
+	catalog, baseCatalog *kv.Catalog
+	usedObjects          []kv.ObjectID
+	// undo has one record per change; savepoint n is the state before undo[n-1].
+	undo []undoRecord
+	// history lists the indexes in undo of the changes to each key.
+	history map[string][]int
+	// firstRead is the savepoint at which the first read happened, or 0.
+	firstRead   kv.Savepoint
+	lockTimeout time.Duration
+	homeRoute   []byte
+	isFinished  bool
+}
+
+// view is a private copy of a domain.
+type view struct {
+	rows     *tree
+	version  int
+	isLocked bool
+}
+
+// undoRecord holds the previous row of key, or the previous catalog, or an index to drop at commit.
+type undoRecord struct {
+	key     string
+	value   []byte
+	catalog *kv.Catalog
+	dropped keys.IndexID
+}
+
+var errFinished = errors.New("kvtest: transaction has ended")
+
+func getDomain(key []byte) int {
+	if len(key) >= keys.PrefixLength && keys.GroupID(binary.BigEndian.Uint32(keys.GetRoute(key))) == keys.SystemGroup {
+		return 1
+	}
+	return 0
+}
+
+// openView returns the rows of a domain, after taking its lock if needsLock.
+func (t *transaction) openView(ctx context.Context, domainIndex int, needsLock bool, wait kv.WaitPolicy) (*tree, error) {
+	if t.isFinished {
+		return nil, errFinished
+	}
+	shared, private := &t.db.domains[domainIndex], &t.views[domainIndex]
+	if needsLock && !private.isLocked {
+		if err := t.acquireLock(ctx, shared.writer, wait); err != nil {
+			return nil, err
+		}
+		private.isLocked = true
+	}
+	t.db.mutex.Lock()
+	defer t.db.mutex.Unlock()
+	if private.rows == nil {
+		private.rows, private.version = shared.rows.Copy(), shared.version
+	} else if !needsLock {
+		return private.rows, ctx.Err()
+	} else if private.version != shared.version {
+		return nil, &kv.RetryError{Cause: kv.Conflict, Detail: "rows changed after the snapshot"}
+	}
+	return private.rows, errors.Join(t.validateCatalog(), ctx.Err())
+}
+
+func (t *transaction) acquireLock(ctx context.Context, lock chan struct{}, wait kv.WaitPolicy) error {
+	select {
+	case lock <- struct{}{}:
+		return nil
+	default:
+		if wait == kv.NoWait {
+			return kv.ErrLockUnavailable
+		}
+	}
+	var timeout <-chan time.Time
+	if t.lockTimeout > 0 {
+		timeout = time.After(t.lockTimeout)
+	}
+	select {
+	case lock <- struct{}{}:
+		return nil
+	case <-timeout:
+		return kv.ErrLockUnavailable
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (t *transaction) validateCatalog() error {
+	if t.baseCatalog == t.db.catalog {
+		return nil
+	}
+	for _, id := range t.usedObjects {
+		if !bytes.Equal(t.baseCatalog.Objects[id], t.db.catalog.Objects[id]) {
+			return &kv.RetryError{Cause: kv.SchemaChange, Detail: "a catalog object changed"}
+		}
+	}
+	return nil
+}
+
+func (t *transaction) openForRead(ctx context.Context, key []byte, options kv.ReadOptions) (*tree, error) {
+	if t.firstRead == 0 {
+		t.firstRead = t.CreateSavepoint()
+	}
+	if t.homeRoute == nil {
+		t.homeRoute = bytes.Clone(keys.GetRoute(key))
+	}
+	return t.openView(ctx, getDomain(key), options.Mode != kv.Snapshot || t.options.LockReads, options.Wait)
+}
+
+// getVisible returns the row at key without the changes since options.Before, reduced to
+// options.Columns so that a caller that reads other columns fails its test. A deleted key is nil in rows.
+func (t *transaction) getVisible(key string, value []byte, options kv.ReadOptions) []byte {
+	if changes := t.history[key]; options.Before != 0 {
+		if first, _ := slices.BinarySearch(changes, int(options.Before)-1); first < len(changes) {
+			value = t.undo[changes[first]].value
+		}
+	}
+	if value == nil || options.Columns == 0 || options.Mode == kv.Exclusive {
+		return value
+	}
+	reduced := []byte{}
+	for len(value) > 0 {
+		field, rest := row.DecodeField(value)
+		if options.Columns&row.GetMask(field.Column) != 0 {
+			reduced = append(reduced, value[:len(value)-len(rest)]...)
+		}
+		value = rest
+	}
+	return reduced
+}
+
+func (t *transaction) Get(ctx context.Context, key []byte, options kv.ReadOptions) ([]byte, error) {
+	rows, err := t.openForRead(ctx, key, options)
+	if err != nil {
+		return nil, err
+	}
+	value, _ := rows.Get(string(key))
+	return t.getVisible(string(key), value, options), nil
+}
+
+func (t *transaction) GetBatch(ctx context.Context, batch [][]byte, options kv.ReadOptions) (values [][]byte, err error) {
+	values = make([][]byte, len(batch))
+	for index, key := range batch {
+		if values[index], err = t.Get(ctx, key, options); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// scanBatchSize is small, so that tests exercise the continuation of scans.
+const scanBatchSize = 100
+
+func (t *transaction) Scan(ctx context.Context, request *kv.ScanRequest, entries []kv.Entry) ([]kv.Entry, error) {
+	if request.Mode == kv.Exclusive {
+		return entries, errors.New("kvtest: Scan does not accept mode Exclusive")
+	}
+	rows, err := t.openForRead(ctx, request.Span.Start, request.ReadOptions)
+	if err != nil {
+		return entries, err
+	}
+	span, remaining := request.Span, scanBatchSize
+	if request.Limit > 0 {
+		remaining = request.Limit
+	}
+	request.Span = keys.Span{}
+	visit := func(text string, value []byte) bool {
+		key := []byte(text)
+		if !span.Contains(key) {
+			return request.Reverse && bytes.Equal(key, span.End)
+		}
+		if whole := t.getVisible(text, value, kv.ReadOptions{Before: request.Before}); whole == nil || !row.Matches(whole, request.Conditions) {
+			return true
+		}
+		if request.CountOnly {
+			request.Count++
+			return true
+		}
+		entries = append(entries, kv.Entry{Key: key, Value: t.getVisible(text, value, request.ReadOptions)})
+		if remaining--; remaining == 0 && request.Reverse {
+			request.Span = keys.Span{Start: span.Start, End: key}
+		} else if remaining == 0 {
+			request.Span = keys.Span{Start: keys.Next(key), End: span.End}
+		}
+		return remaining > 0
+	}
+	if request.Reverse {
+		rows.Descend(string(span.End), visit)
+	} else {
+		rows.Ascend(string(span.Start), visit)
+	}
+	return entries, nil
+}
+
+func (t *transaction) Write(ctx context.Context, mutations []kv.Mutation) error {
+	for index, mutation := range mutations {
+		rows, err := t.openForRead(ctx, mutation.Key, kv.ReadOptions{Mode: kv.Exclusive})
+		if err != nil {
+			return err
+		}
+		key := string(mutation.Key)
+		previous, _ := rows.Get(key)
+		if mutation.MustNotExist && previous != nil {
+			return &kv.KeyExistsError{Index: index}
+		}
+		if t.history == nil {
+			t.history = map[string][]int{}
+		}
+		t.history[key] = append(t.history[key], len(t.undo))
+		t.undo = append(t.undo, undoRecord{key: key, value: previous})
+		rows.Set(key, bytes.Clone(mutation.Value))
+	}
+	return nil
+}
+
+func (t *transaction) Add(ctx context.Context, key []byte, deltas []kv.Delta) (kv.AddResult, error) {
+	value, err := t.Get(ctx, key, kv.ReadOptions{Mode: kv.Exclusive})
+	if value == nil {
+		return kv.NotMatched, err
+	}
+	var amounts []byte
+	result := kv.Applied
+	for _, delta := range deltas {
+		field := row.FindField(value, delta.Column)
+		sum := field.Integer + delta.Amount
+		switch {
+		case field.Kind != row.Integer:
+			return kv.NeedsLock, nil
+		case field.Integer < delta.Condition.Min || field.Integer > delta.Condition.Max:
+			return kv.NotMatched, nil
+		case sum < delta.Bounds.Min || sum > delta.Bounds.Max || (sum < field.Integer) != (delta.Amount < 0):
+			result = kv.NeedsLock
+		}
+		amounts = row.AppendInteger(amounts, delta.Column, delta.Amount)
+	}
+	if result != kv.Applied {
+		return result, nil
+	}
+	return result, t.Write(ctx, []kv.Mutation{{Key: key, Value: row.AppendSum([]byte{}, value, amounts)}})
+}
+
+func (t *transaction) CreateSavepoint() kv.Savepoint { return kv.Savepoint(len(t.undo) + 1) }
+
+func (t *transaction) RollbackTo(_ context.Context, savepoint kv.Savepoint) error {
+	for len(t.undo) >= int(savepoint) {
+		record := t.undo[len(t.undo)-1]
+		t.undo = t.undo[:len(t.undo)-1]
+		if record.catalog != nil {
+			t.catalog = record.catalog
+		} else if record.key != "" {
+			t.views[getDomain([]byte(record.key))].rows.Set(record.key, record.value)
+			t.history[record.key] = t.history[record.key][:len(t.history[record.key])-1]
+		}
+	}
+	return nil
+}
+
+// RestartFrom cannot tell reads before savepoint from those after it, so it fails if there may be any.
+func (t *transaction) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
+	if t.firstRead != 0 && t.firstRead <= savepoint {
+		return &kv.RetryError{Cause: kv.Conflict, Detail: "kvtest restarts only whole transactions"}
+	}
+	return t.RollbackTo(ctx, savepoint)
+}
+
+func (t *transaction) GetCatalog() *kv.Catalog { return t.catalog }
+
+func (t *transaction) UseCatalog(objects []kv.ObjectID) {
+	for _, id := range objects {
+		if !slices.Contains(t.usedObjects, id) {
+			t.usedObjects = append(t.usedObjects, id)
+		}
+	}
+}
+
+func (t *transaction) LockCatalog(ctx context.Context) error {
+	if _, err := t.openView(ctx, 0, true, kv.Block); err != nil || t.catalog.Uncommitted {
+		return err
+	}
+	t.db.mutex.Lock()
+	defer t.db.mutex.Unlock()
+	t.catalog, t.baseCatalog = t.db.catalog, t.db.catalog
+	return nil
+}
+
+var errCatalogNotLocked = errors.New("kvtest: LockCatalog must precede a catalog change")
+
+func (t *transaction) WriteCatalog(_ context.Context, object kv.ObjectID, data []byte) error {
+	if !t.views[0].isLocked {
+		return errCatalogNotLocked
+	}
+	t.undo = append(t.undo, undoRecord{catalog: t.catalog})
+	t.catalog = &kv.Catalog{Objects: maps.Clone(t.catalog.Objects), Uncommitted: true}
+	if data == nil {
+		delete(t.catalog.Objects, object)
+	} else {
+		t.catalog.Objects[object] = bytes.Clone(data)
+	}
+	return nil
+}
+
+func (t *transaction) DropIndex(_ context.Context, index keys.IndexID) error {
+	if !t.views[0].isLocked {
+		return errCatalogNotLocked
+	}
+	t.undo = append(t.undo, undoRecord{dropped: index})
+	return nil
+}
+
+func (t *transaction) SetLockTimeout(timeout time.Duration) { t.lockTimeout = timeout }
+
+func (t *transaction) GetPriority() uint64 { return max(t.options.Priority, 1) }
+
+func (t *transaction) GetHomeRoute() []byte { return t.homeRoute }
+
+func (t *transaction) GetStatistics() kv.Statistics {
+	return kv.Statistics{NodeCount: 1, PartitionCount: 1, HasWrites: len(t.undo) > 0}
+}
+
+func (t *transaction) Confirm(context.Context) error { return nil }
+
+func (t *transaction) Commit(context.Context, kv.Receipt) error {
+	if t.isFinished {
+		return errFinished
+	}
+	defer t.Rollback()
+	if len(t.undo) == 0 {
+		return nil
+	}
+	t.db.mutex.Lock()
+	defer t.db.mutex.Unlock()
+	if err := t.validateCatalog(); err != nil {
+		return err
+	}
+	t.removeDeletedKeys()
+	for index, private := range t.views {
+		if private.isLocked {
+			t.db.domains[index].rows = private.rows
+			t.db.domains[index].version++
+		}
+	}
+	if t.catalog.Uncommitted {
+		t.db.catalog = &kv.Catalog{Objects: t.catalog.Objects}
+	}
+	return nil
+}
+
+func (t *transaction) removeDeletedKeys() {
+	for key := range t.history {
+		rows := t.views[getDomain([]byte(key))].rows
+		if value, _ := rows.Get(key); value == nil {
+			rows.Delete(key)
+		}
+	}
+	for _, record := range t.undo {
+		if record.dropped != 0 {
+			rows := t.views[0].rows
+			rows.Copy().Ascend(string(keys.Join(record.dropped, nil)), func(key string, _ []byte) bool {
+				isDropped := keys.GetIndex([]byte(key)) == record.dropped
+				if isDropped {
+					rows.Delete(key)
+				}
+				return isDropped
+			})
+		}
+	}
+}
+
+func (t *transaction) Rollback() {
+	t.isFinished = true
+	for index := range t.views {
+		if t.views[index].isLocked {
+			t.views[index].isLocked = false
+			<-t.db.domains[index].writer
+		}
+	}
+}
