@@ -105,19 +105,34 @@ func (r *Reliable) Head(ctx context.Context, name string) (Object, error) {
 	})
 }
 
+// pagedLister is a Store whose listing can be retried page by page.
+type pagedLister interface {
+	listPage(ctx context.Context, prefix, token string) (listPage, error)
+}
+
 // List implements Store.
 func (r *Reliable) List(ctx context.Context, prefix string) ([]Object, error) {
-	return runWithRetries(ctx, r, OpList, 0, func(ctx context.Context) ([]Object, error) {
-		return r.store.List(ctx, prefix)
+	lister, isPaged := r.store.(pagedLister)
+	if !isPaged {
+		return runWithRetries(ctx, r, OpList, 0, func(ctx context.Context) ([]Object, error) {
+			return r.store.List(ctx, prefix)
+		})
+	}
+	return collectPages(func(token string) (listPage, error) {
+		return runWithRetries(ctx, r, OpList, 0, func(ctx context.Context) (listPage, error) {
+			return lister.listPage(ctx, prefix, token)
+		})
 	})
 }
 
 // Delete implements Store.
 func (r *Reliable) Delete(ctx context.Context, names []string) error {
-	_, err := runWithRetries(ctx, r, OpDelete, 0, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, r.store.Delete(ctx, names)
+	return forEachDeleteBatch(names, func(batch []string) error {
+		_, err := runWithRetries(ctx, r, OpDelete, 0, func(ctx context.Context) (struct{}, error) {
+			return struct{}{}, r.store.Delete(ctx, batch)
+		})
+		return err
 	})
-	return err
 }
 
 func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size int64,

@@ -42,7 +42,9 @@ type Store interface {
 	// GetRange returns exactly length bytes from offset.
 	GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	Head(ctx context.Context, name string) (Object, error)
-	// List returns every object whose name starts with prefix, in no particular order.
+	// List returns every object whose name starts with prefix, in no particular order. It is
+	// linearizable for each name, and not a snapshot: of two objects created during the call, it may
+	// return only the later one.
 	List(ctx context.Context, prefix string) ([]Object, error)
 	// Delete removes the named objects. An absent object is not an error.
 	Delete(ctx context.Context, names []string) error

@@ -1,0 +1,198 @@
+package objstore
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// Failure detection counts watchdog ticks, not clock time, so that a pause of this process is not
+// blamed on an endpoint.
+const (
+	watchdogInterval = 20 * time.Millisecond
+	// minSilentTicks is the shortest silence after which an endpoint is down. A probe goes out halfway,
+	// so one slow request alone never marks an endpoint down.
+	minSilentTicks = 6
+	// silenceLatencyRatio lengthens that silence to a multiple of the endpoint's usual latency.
+	silenceLatencyRatio = 4
+	// transferSilenceRatio lengthens it again for large transfers, which are costly to repeat.
+	transferSilenceRatio = 8
+	probeTimeout         = time.Second
+	probeIntervalTicks   = 5
+	// watchdogIdleTicks is how long the watchdog goroutine outlives the last request.
+	watchdogIdleTicks = 50
+)
+
+var errEndpointSilent = errors.New("the endpoint stopped answering")
+
+// endpoint is one server. endpointSet.mu guards the fields below bucketPath.
+type endpoint struct {
+	scheme, host string
+	bucketPath   string // "/bucket" with path addressing, else empty.
+
+	calls       map[*call]struct{}
+	silentTicks int // Ticks since the last response during which a call or probe was waiting.
+	meanLatency time.Duration
+	isDown      bool
+	isProbing   bool
+}
+
+// call is a request in flight.
+type call struct {
+	endpoint *endpoint
+	isLarge  bool
+	start    time.Time
+	cancel   context.CancelCauseFunc
+}
+
+// endpointSet chooses an endpoint for each request. A paused or cut-off server resets no connection,
+// so a watchdog cancels the calls that wait on a silent one, and their retries go elsewhere.
+type endpointSet struct {
+	endpoints []*endpoint
+	probe     func(context.Context, *endpoint) bool
+
+	mu              sync.Mutex
+	watchdogRunning bool
+	idleTicks       int
+}
+
+func newEndpointSet(endpoints []*endpoint, probe func(context.Context, *endpoint) bool) *endpointSet {
+	for _, e := range endpoints {
+		e.calls = map[*call]struct{}{}
+	}
+	return &endpointSet{endpoints: endpoints, probe: probe}
+}
+
+// beginCall picks the first endpoint from keyHash onwards that is not down. Sending a key to the same
+// endpoint each time lets a server that partitions by that hash answer without forwarding.
+func (s *endpointSet) beginCall(ctx context.Context, keyHash uint32, isLarge bool) (context.Context, *call) {
+	if len(s.endpoints) == 1 {
+		return ctx, &call{endpoint: s.endpoints[0]}
+	}
+	first := int(keyHash % uint32(len(s.endpoints)))
+	c := &call{endpoint: s.endpoints[first], isLarge: isLarge, start: time.Now()}
+	ctx, c.cancel = context.WithCancelCause(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.endpoints {
+		if e := s.endpoints[(first+i)%len(s.endpoints)]; !e.isDown {
+			c.endpoint = e
+			break
+		}
+	}
+	c.endpoint.calls[c] = struct{}{}
+	s.idleTicks = 0
+	if !s.watchdogRunning {
+		s.watchdogRunning = true
+		go s.runWatchdog()
+	}
+	return ctx, c
+}
+
+// callOutcome is what a call shows about its endpoint.
+type callOutcome int
+
+const (
+	callAnswered callOutcome = iota
+	callCancelled
+	callFailed
+)
+
+func (s *endpointSet) endCall(c *call, outcome callOutcome) {
+	if c.cancel == nil {
+		return
+	}
+	c.cancel(nil)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := c.endpoint
+	delete(e.calls, c)
+	switch outcome {
+	case callAnswered:
+		e.silentTicks = 0
+		if !c.isLarge {
+			// The cap keeps one outlier from slowing detection.
+			e.meanLatency += (min(time.Since(c.start), 2*e.meanLatency+watchdogInterval) - e.meanLatency) / 32
+		}
+	case callFailed:
+		e.isDown = true
+		s.startProbe(e)
+	case callCancelled:
+	}
+}
+
+func (s *endpointSet) runWatchdog() {
+	ticker := time.NewTicker(watchdogInterval)
+	defer ticker.Stop()
+	for tick := 0; ; tick++ {
+		<-ticker.C
+		if !s.checkEndpoints(tick) {
+			return
+		}
+	}
+}
+
+// checkEndpoints runs one tick and reports whether the watchdog is still needed.
+func (s *endpointSet) checkEndpoints(tick int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.idleTicks++
+	for _, e := range s.endpoints {
+		if e.isDown && tick%probeIntervalTicks == 0 {
+			s.startProbe(e)
+		}
+		if len(e.calls) > 0 {
+			s.idleTicks = 0
+		} else if !e.isProbing {
+			continue
+		}
+		e.silentTicks++
+		limit := max(minSilentTicks, int(silenceLatencyRatio*e.meanLatency/watchdogInterval))
+		if e.silentTicks == limit/2 || (e.silentTicks > limit && !e.isDown) {
+			s.startProbe(e)
+		}
+		if e.silentTicks < limit || !s.hasAlternative(e) {
+			continue
+		}
+		e.isDown = true
+		for c := range e.calls {
+			if !c.isLarge || e.silentTicks >= transferSilenceRatio*limit {
+				c.cancel(errEndpointSilent)
+			}
+		}
+	}
+	s.watchdogRunning = s.idleTicks < watchdogIdleTicks
+	return s.watchdogRunning
+}
+
+func (s *endpointSet) hasAlternative(silent *endpoint) bool {
+	for _, e := range s.endpoints {
+		if e != silent && !e.isDown {
+			return true
+		}
+	}
+	return false
+}
+
+// startProbe marks e as up if it answers a request. The caller holds s.mu.
+func (s *endpointSet) startProbe(e *endpoint) {
+	if e.isProbing {
+		return
+	}
+	e.isProbing = true
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+		defer cancel()
+		start := time.Now()
+		isUp := s.probe(ctx, e)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		e.isProbing = false
+		if isUp {
+			e.isDown, e.silentTicks = false, 0
+			// If the store is slower than the limit, only probes complete, and they must raise it.
+			e.meanLatency += (time.Since(start) - e.meanLatency) / 16
+		}
+	}()
+}

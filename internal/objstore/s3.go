@@ -1,0 +1,279 @@
+package objstore
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	maxKeysPerDelete   = 1000
+	maxParallelDeletes = 8
+	s3Namespace        = "http://s3.amazonaws.com/doc/2006-03-01/"
+)
+
+// S3 is a Store in one prefix of an S3 bucket.
+type S3 struct {
+	bucket, prefix, region string
+	credentials            aws.CredentialsProvider
+	signer                 *v4.Signer
+	transport              *http.Transport
+	endpoints              *endpointSet
+}
+
+var _ Store = (*S3)(nil)
+
+// Close releases idle connections.
+func (s *S3) Close() {
+	s.transport.CloseIdleConnections()
+}
+
+// sendToObject refuses an empty name, which could otherwise address the bucket.
+func (s *S3) sendToObject(ctx context.Context, name string, r request) (response, error) {
+	if name == "" {
+		return response{}, fmt.Errorf("%w: the object name is empty", ErrRejected)
+	}
+	r.key = s.prefix + name
+	return s.send(ctx, r)
+}
+
+// Put implements Store.
+func (s *S3) Put(ctx context.Context, name string, data []byte, condition Condition) (string, error) {
+	header := http.Header{}
+	if condition.IfAbsent {
+		header["If-None-Match"] = []string{"*"}
+	}
+	if condition.IfMatch != "" {
+		header["If-Match"] = []string{condition.IfMatch}
+	}
+	reply, err := s.sendToObject(ctx, name,
+		request{method: http.MethodPut, header: header, body: data, isLarge: len(data) >= largeTransferBytes})
+	if errors.Is(err, ErrNotFound) { // S3 answers If-Match on an absent object with 404.
+		return "", fmt.Errorf("put %q with If-Match: the object is absent: %w", name, ErrPreconditionFailed)
+	}
+	if err != nil {
+		return "", err
+	}
+	return getETag(name, reply)
+}
+
+// getETag refuses a response without an ETag, since an empty IfMatch would make a PUT unconditional.
+func getETag(name string, reply response) (string, error) {
+	etag := reply.header.Get("Etag")
+	if etag == "" {
+		return "", fmt.Errorf("the response for object %q has no ETag", name)
+	}
+	return etag, nil
+}
+
+// Get implements Store.
+func (s *S3) Get(ctx context.Context, name string) ([]byte, string, error) {
+	reply, err := s.sendToObject(ctx, name, request{method: http.MethodGet})
+	if err != nil {
+		return nil, "", err
+	}
+	etag, err := getETag(name, reply)
+	return reply.body, etag, err
+}
+
+// GetRange implements Store.
+func (s *S3) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if offset < 0 || length < 0 || offset+length < 0 {
+		return nil, newRangeError(name, offset, length)
+	}
+	if length == 0 { // HTTP cannot express an empty range.
+		object, err := s.Head(ctx, name)
+		if err == nil && offset > object.Size {
+			err = newRangeError(name, offset, length)
+		}
+		return nil, err
+	}
+	header := http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)}}
+	reply, err := s.sendToObject(ctx, name, request{method: http.MethodGet, header: header, isLarge: length >= largeTransferBytes})
+	if err != nil {
+		return nil, err
+	}
+	// S3 shortens a range that passes the end of the object, and HTTP lets a server ignore the range.
+	if int64(len(reply.body)) != length || (reply.status != http.StatusPartialContent && offset != 0) {
+		return nil, newRangeError(name, offset, length)
+	}
+	return reply.body, nil
+}
+
+func newRangeError(name string, offset, length int64) error {
+	return fmt.Errorf("%w: object %q has no range with offset %d and length %d", ErrRejected, name, offset, length)
+}
+
+// Head implements Store.
+func (s *S3) Head(ctx context.Context, name string) (Object, error) {
+	reply, err := s.sendToObject(ctx, name, request{method: http.MethodHead})
+	if err != nil {
+		return Object{}, err
+	}
+	etag, err := getETag(name, reply)
+	return Object{Name: name, Size: reply.length, ETag: etag}, err
+}
+
+type listPage struct {
+	objects   []Object
+	nextToken string // Empty on the last page.
+}
+
+type listBucketResult struct {
+	XMLName               xml.Name `xml:"ListBucketResult"`
+	IsTruncated           bool
+	NextContinuationToken string
+	EncodingType          string
+	Contents              []struct {
+		Key, ETag string
+		Size      int64
+	}
+}
+
+// List implements Store.
+func (s *S3) List(ctx context.Context, prefix string) ([]Object, error) {
+	return collectPages(func(token string) (listPage, error) { return s.listPage(ctx, prefix, token) })
+}
+
+func collectPages(getPage func(token string) (listPage, error)) (objects []Object, err error) {
+	for token := ""; ; {
+		page, err := getPage(token)
+		if err != nil {
+			return nil, err
+		}
+		objects = append(objects, page.objects...)
+		if token = page.nextToken; token == "" {
+			return objects, nil
+		}
+	}
+}
+
+func (s *S3) listPage(ctx context.Context, prefix, token string) (listPage, error) {
+	query := url.Values{"list-type": {"2"}, "encoding-type": {"url"}, "prefix": {s.prefix + prefix}}
+	if token != "" {
+		query.Set("continuation-token", token)
+	}
+	reply, err := s.send(ctx, request{method: http.MethodGet, query: query})
+	if err != nil {
+		return listPage{}, err
+	}
+	var page listBucketResult
+	if err := xml.Unmarshal(reply.body, &page); err != nil {
+		return listPage{}, fmt.Errorf("parse the listing of prefix %q: %w", prefix, err)
+	}
+	var objects []Object
+	for _, entry := range page.Contents {
+		if page.EncodingType == "url" {
+			if entry.Key, err = url.QueryUnescape(entry.Key); err != nil {
+				return listPage{}, fmt.Errorf("parse the listing of prefix %q: %w", prefix, err)
+			}
+		}
+		objects = append(objects, Object{Name: strings.TrimPrefix(entry.Key, s.prefix), Size: entry.Size, ETag: entry.ETag})
+	}
+	if !page.IsTruncated {
+		return listPage{objects: objects}, nil
+	}
+	if page.NextContinuationToken == "" {
+		return listPage{}, fmt.Errorf("the listing of prefix %q is truncated and has no continuation token", prefix)
+	}
+	return listPage{objects, page.NextContinuationToken}, nil
+}
+
+// Delete implements Store.
+func (s *S3) Delete(ctx context.Context, names []string) error {
+	return forEachDeleteBatch(names, func(batch []string) error { return s.deleteBatch(ctx, batch) })
+}
+
+func forEachDeleteBatch(names []string, deleteBatch func([]string) error) error {
+	if len(names) > 0 && len(names) <= maxKeysPerDelete {
+		return deleteBatch(names)
+	}
+	var group errgroup.Group
+	group.SetLimit(maxParallelDeletes)
+	for batch := range slices.Chunk(names, maxKeysPerDelete) {
+		group.Go(func() error { return deleteBatch(batch) })
+	}
+	return group.Wait()
+}
+
+func (s *S3) deleteBatch(ctx context.Context, names []string) error {
+	type object struct{ Key string }
+	document := struct {
+		XMLName   xml.Name `xml:"Delete"`
+		Namespace string   `xml:"xmlns,attr"`
+		Quiet     bool
+		Object    []object
+	}{Namespace: s3Namespace, Quiet: true}
+	for _, name := range names {
+		document.Object = append(document.Object, object{s.prefix + name})
+	}
+	body, err := xml.Marshal(document)
+	if err != nil {
+		return err
+	}
+	digest := md5.Sum(body) // DeleteObjects requires a checksum header.
+	header := http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(digest[:])}}
+	reply, err := s.send(ctx, request{method: http.MethodPost, query: url.Values{"delete": {""}}, header: header, body: body})
+	if err != nil {
+		return err
+	}
+	// The status is 200 even when keys fail.
+	var result struct {
+		XMLName xml.Name `xml:"DeleteResult"`
+		Error   []struct{ Key, Code, Message string }
+	}
+	if err := xml.Unmarshal(reply.body, &result); err != nil {
+		return fmt.Errorf("parse the result of deleting %d objects: %w", len(names), err)
+	}
+	for _, failure := range result.Error {
+		switch failure.Code {
+		case "NoSuchKey":
+		case "AccessDenied":
+			return fmt.Errorf("delete %q: %w: %s", failure.Key, ErrRejected, failure.Message)
+		default:
+			return fmt.Errorf("delete %q: %s %s", failure.Key, failure.Code, failure.Message)
+		}
+	}
+	return nil
+}
+
+// CreateBucket creates the bucket unless it exists. It retries transient errors until ctx ends.
+func (s *S3) CreateBucket(ctx context.Context) error {
+	_, err := runWithRetries(ctx, NewReliable(s), OpPut, 0, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, s.createBucketOnce(ctx)
+	})
+	return err
+}
+
+func (s *S3) createBucketOnce(ctx context.Context) error {
+	// A user of an existing bucket usually lacks the permission to create one.
+	if _, err := s.send(ctx, request{method: http.MethodHead}); err == nil || IsTransient(err) {
+		return err
+	}
+	var body []byte
+	if s.region != defaultRegion { // us-east-1 refuses to be named as a location constraint.
+		body = fmt.Appendf(nil, `<CreateBucketConfiguration xmlns=%q><LocationConstraint>%s</LocationConstraint></CreateBucketConfiguration>`,
+			s3Namespace, s.region)
+	}
+	_, err := s.send(ctx, request{method: http.MethodPut, body: body})
+	if failure, ok := errors.AsType[*ResponseError](err); ok {
+		switch failure.Code {
+		case "BucketAlreadyOwnedByYou":
+			return nil
+		case "BucketAlreadyExists":
+			return fmt.Errorf("%w: bucket %q belongs to another account; choose another name", ErrRejected, s.bucket)
+		}
+	}
+	return err
+}
