@@ -1,0 +1,93 @@
+package compute
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/hlc"
+	"spate/internal/nodestate"
+)
+
+const (
+	defaultCheckpointInterval = 3 * time.Second
+	// maxEmptyReplaySlots is how many slots without a record, written for reads, call for a checkpoint.
+	maxEmptyReplaySlots = 256
+	compactionInterval  = 500 * time.Millisecond
+)
+
+type checkpointer struct {
+	// lock is held while a checkpoint is written.
+	lock   chan struct{}
+	latest atomic.Pointer[cluster.CheckpointReference]
+	// isOutdated is set when a new checkpoint would release objects although no record was written.
+	isOutdated atomic.Bool
+	sequence   uint64
+}
+
+func (n *Node) runCheckpoints() {
+	ticker := time.NewTicker(cmp.Or(n.config.CheckpointInterval, defaultCheckpointInterval))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-n.Engine.FlushNeeded():
+		case <-n.ctx.Done():
+			return
+		}
+		latest := n.checkpoints.latest.Load()
+		if n.Engine.GetLastRecord() > latest.GetTimestamp() || n.checkpoints.isOutdated.Load() ||
+			n.GetDurableSlot() > latest.GetReplaySlot()+maxEmptyReplaySlots {
+			if err := n.writeCheckpoint(n.ctx, n.Engine.Clock.Now(), func() {}); err != nil && n.ctx.Err() == nil {
+				n.logger.Error("checkpoint failed", "error", err)
+			}
+		}
+	}
+}
+
+// writeCheckpoint writes a checkpoint, which the next heartbeat reports, unless one that covers timestamp
+// through exists. It calls onFlushed exactly once, when the rows are in files or it has failed.
+func (n *Node) writeCheckpoint(ctx context.Context, through hlc.Timestamp, onFlushed func()) error {
+	c := &n.checkpoints
+	c.lock <- struct{}{}
+	defer func() { <-c.lock }()
+	if c.latest.Load().GetTimestamp() >= through {
+		onFlushed()
+		return nil
+	}
+	c.isOutdated.Store(false)
+	checkpoint, reference, err := n.Engine.Flush(ctx)
+	if onFlushed(); err != nil {
+		return err
+	}
+	c.sequence++
+	reference.Sequence = c.sequence
+	if err := nodestate.WriteCheckpoint(ctx, n.Store, n.ID, reference.Sequence, checkpoint); err != nil {
+		return err
+	}
+	if len(checkpoint.Releases) > 0 {
+		c.isOutdated.Store(true)
+	}
+	c.latest.Store(reference)
+	return nil
+}
+
+func (n *Node) runCompactions() {
+	for {
+		hasCompacted, err := n.Engine.Compact(n.ctx)
+		if hasCompacted {
+			n.checkpoints.isOutdated.Store(true)
+			continue
+		}
+		if err != nil && n.ctx.Err() == nil {
+			n.logger.Warn("compaction failed", "error", err)
+		}
+		select {
+		case <-time.After(compactionInterval):
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}

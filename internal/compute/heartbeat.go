@@ -1,0 +1,99 @@
+package compute
+
+import (
+	"context"
+	"runtime/metrics"
+	"time"
+
+	"spate/internal/cluster"
+)
+
+const (
+	heartbeatTimeout = time.Second
+	// minHeartbeatGap bounds the rate of early heartbeats.
+	minHeartbeatGap = 25 * time.Millisecond
+	// reportTimeout is how long a heartbeat waits for the engine's figures. It then leaves without them, so
+	// that a node busy with one large commit is not taken for dead.
+	reportTimeout = 50 * time.Millisecond
+	sizeInterval  = time.Second
+)
+
+func (n *Node) requestHeartbeat() {
+	select {
+	case n.heartbeatNeeded <- struct{}{}:
+	default:
+	}
+}
+
+// reporter collects the parts of a heartbeat that need the engine's mutex.
+type reporter struct {
+	node               *Node
+	reportedAt, sizeAt time.Time
+	cpuTime            time.Duration
+}
+
+func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.Heartbeat {
+	n := r.node
+	n.Engine.ForgetDecisions(previous.ResolvedBefore, previous.NextNodeId)
+	includesSizes := time.Since(r.sizeAt) >= sizeInterval
+	report := &cluster.Heartbeat{
+		ResolvedBefore: n.Engine.GetResolvedBefore(), Partitions: n.Engine.TakeLoad(includesSizes), Requests: n.sessions.TakeLoad(),
+	}
+	now, cpuTime := time.Now(), n.config.ReadCPUTime()
+	report.IntervalNanos, report.CpuNanos = int64(now.Sub(r.reportedAt)), int64(cpuTime-r.cpuTime)
+	r.reportedAt, r.cpuTime = now, cpuTime
+	if includesSizes {
+		r.sizeAt = now
+	}
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples)
+	report.MemoryBytes = int64(samples[0].Value.Uint64() - samples[1].Value.Uint64())
+	return report
+}
+
+func (n *Node) runHeartbeats() {
+	collector := reporter{node: n, reportedAt: time.Now(), cpuTime: n.config.ReadCPUTime()}
+	reports, isCollecting := make(chan *cluster.Heartbeat, 1), false
+	response := &cluster.HeartbeatResponse{}
+	var resolvedBefore uint64
+	ticker := time.NewTicker(cluster.HeartbeatInterval)
+	defer ticker.Stop()
+	for n.ctx.Err() == nil {
+		if !isCollecting {
+			go func(previous *cluster.HeartbeatResponse) { reports <- collector.collectReport(previous) }(response)
+		}
+		heartbeat := &cluster.Heartbeat{ResolvedBefore: resolvedBefore}
+		select {
+		case heartbeat = <-reports:
+			resolvedBefore, isCollecting = heartbeat.ResolvedBefore, false
+		case <-time.After(reportTimeout):
+			isCollecting = true
+		}
+		response = n.sendHeartbeat(heartbeat)
+		time.Sleep(minHeartbeatGap)
+		select {
+		case <-ticker.C:
+		case <-n.heartbeatNeeded:
+		case <-n.ctx.Done():
+		}
+	}
+}
+
+func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatResponse {
+	log, clock := n.Engine.Log, n.Engine.Clock
+	heartbeat.Node, heartbeat.Clock = n.ID, clock.Now()
+	heartbeat.DurableSlot, heartbeat.LogStallNanos = log.GetDurableSlot(), int64(log.GetStall())
+	heartbeat.Checkpoint = n.checkpoints.latest.Load()
+	heartbeat.IsReady, heartbeat.IsLeaving = n.isReady.Load(), n.isLeaving.Load()
+	ctx, cancel := context.WithTimeout(n.ctx, heartbeatTimeout)
+	defer cancel()
+	response := &cluster.HeartbeatResponse{}
+	if err := n.cluster.CallController(ctx, cluster.MethodHeartbeat, heartbeat, response); err != nil {
+		response = &cluster.HeartbeatResponse{}
+	}
+	clock.Observe(response.Clock)
+	if response.IsFenced || n.cluster.GetView().IsFenced(n.ID) {
+		log.StartProof() // only storage can fence the node, so an idle one must write to find out
+	}
+	return response
+}

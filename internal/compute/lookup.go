@@ -1,0 +1,23 @@
+package compute
+
+import (
+	"context"
+	"fmt"
+
+	"spate/internal/cluster"
+	"spate/internal/recovery"
+	"spate/internal/wal"
+)
+
+// lookUpRequests answers I11 from the node's own log. The proxy has made sure that the requests have
+// finished, so all their records precede a proof that starts now.
+func (n *Node) lookUpRequests(ctx context.Context, request *cluster.LookupRequest) (*cluster.LookupResponse, error) {
+	if request.Node != n.ID {
+		return nil, fmt.Errorf("lookup for node %d reached node %d", request.Node, n.ID)
+	}
+	proof, slot := n.Engine.Log.StartProof()
+	if err := n.Engine.Log.Wait(ctx, wal.Barrier{Stamp: proof}); err != nil {
+		return nil, err
+	}
+	return recovery.LookUpLive(ctx, n.Store, request, n.cluster.GetView().GetNode(n.ID).GetTruncatedSlot(), slot+1)
+}

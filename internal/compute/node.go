@@ -1,0 +1,196 @@
+// Package compute is the compute node: it registers, runs the log and the transaction engine, serves
+// proxies, and acquires and releases partitions as the controller directs.
+package compute
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/hlc"
+	"spate/internal/objstore"
+	"spate/internal/partition"
+	"spate/internal/rpc"
+	"spate/internal/session"
+	"spate/internal/sql"
+	"spate/internal/txn"
+	"spate/internal/wal"
+)
+
+// Shares of Config.MemoryBytes, as divisors. The rest is headroom for Go's collector.
+const (
+	cacheDivisor       = 3
+	unflushedDivisor   = 6
+	transactionDivisor = 4
+	statementDivisor   = 8
+	requestDivisor     = 8
+)
+
+const catalogRetryDelay = 20 * time.Millisecond
+
+// Config configures a node.
+type Config struct {
+	Store   objstore.Store
+	Network rpc.Network
+	// Listener must come from Network. Address is where other nodes reach it; the default is its own.
+	Listener net.Listener
+	Address  string
+	// Instance and PID identify the process to the provisioner.
+	Instance string
+	PID      int
+	Cores    float64
+	// MemoryBytes is the memory limit of the process, caches included.
+	MemoryBytes int64
+	// SlotInterval defaults to wal.DefaultSlotInterval, CheckpointInterval to 3 s.
+	SlotInterval, CheckpointInterval time.Duration
+	// ReadWallClock defaults to time.Now, ReadCPUTime to the process's CPU time, Seed to a random value.
+	ReadWallClock func() time.Time
+	ReadCPUTime   func() time.Duration
+	Seed          uint64
+	Logger        *slog.Logger
+}
+
+// Node is a running compute node.
+type Node struct {
+	// ID is never reused.
+	ID     uint64
+	Engine *txn.Engine
+	// Store counts the node's storage requests.
+	Store *objstore.Reliable
+
+	config   Config
+	logger   *slog.Logger
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+	tasks    sync.WaitGroup
+	cluster  *cluster.Client
+	sessions *session.Server
+
+	isReady, isLeaving atomic.Bool
+	// heartbeatNeeded makes the next heartbeat leave early.
+	heartbeatNeeded chan struct{}
+
+	checkpoints checkpointer
+	transfers   transfers
+}
+
+// Start registers a new node and starts it. It stops when ctx ends or storage rejects its write.
+func Start(ctx context.Context, config Config) (*Node, error) {
+	if config.ReadWallClock == nil {
+		config.ReadWallClock = time.Now
+	}
+	if config.ReadCPUTime == nil {
+		config.ReadCPUTime = readProcessCPUTime
+	}
+	config.Seed = cmp.Or(config.Seed, rand.Uint64())
+	n := &Node{config: config, Store: objstore.NewReliable(config.Store), heartbeatNeeded: make(chan struct{}, 1)}
+	n.ctx, n.stop = context.WithCancelCause(ctx)
+	handlers := &rpc.Handlers{}
+	pool := rpc.NewPool(n.ctx, config.Network, nil)
+	n.cluster = cluster.NewClient(n.Store, pool)
+	if err := n.register(); err != nil {
+		n.stop(err)
+		_ = config.Listener.Close()
+		return nil, fmt.Errorf("register with the controller: %w", err)
+	}
+	n.logger = cmp.Or(config.Logger, slog.Default()).With("node", n.ID)
+
+	clock := hlc.NewClock(config.ReadWallClock)
+	log := wal.NewLog(n.Store, n.ID, clock, cmp.Or(config.SlotInterval, wal.DefaultSlotInterval))
+	n.Engine = txn.NewEngine(n.ctx, txn.Config{
+		Node: n.ID, Clock: clock, Log: log, Cluster: n.cluster, Pool: pool, Seed: config.Seed, Fail: n.stop,
+		Files:               partition.NewStore(n.Store, n.ID, config.MemoryBytes/cacheDivisor),
+		MaxTransactionBytes: config.MemoryBytes / transactionDivisor,
+		MaxUnflushedBytes:   config.MemoryBytes / unflushedDivisor,
+	})
+	n.sessions = session.NewServer(session.Config{
+		DB: n.Engine, Node: n, Cores: config.Cores, MemoryBytes: config.MemoryBytes / requestDivisor,
+		Engine: sql.NewEngine(n.Engine, sql.Options{StatementMemoryBytes: config.MemoryBytes / statementDivisor}),
+	})
+	n.checkpoints.lock = make(chan struct{}, 1)
+	n.transfers = newTransfers()
+	n.Engine.Register(handlers)
+	n.sessions.Register(handlers)
+	n.registerTransferHandlers(handlers)
+	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)
+
+	n.tasks.Go(func() { n.stop(log.Run(n.ctx)) })
+	n.tasks.Go(func() { rpc.Serve(n.ctx, config.Listener, n.ID, handlers) })
+	n.tasks.Go(func() { n.cluster.Run(n.ctx) })
+	n.tasks.Go(func() { n.Engine.RunSweeper(n.ctx) })
+	n.tasks.Go(n.runHeartbeats)
+	n.tasks.Go(n.runCheckpoints)
+	n.tasks.Go(n.runCompactions)
+	n.tasks.Go(n.loadCatalog)
+	return n, nil
+}
+
+func (n *Node) register() error {
+	response := &cluster.RegisterResponse{}
+	err := n.cluster.CallController(n.ctx, cluster.MethodRegister, &cluster.RegisterRequest{
+		Address: cmp.Or(n.config.Address, n.config.Listener.Addr().String()), Instance: n.config.Instance,
+		Pid: int64(n.config.PID), Cores: n.config.Cores, Token: binary.LittleEndian.AppendUint64(nil, n.config.Seed),
+	}, response)
+	n.ID = response.Node
+	return err
+}
+
+func (n *Node) loadCatalog() {
+	for n.ctx.Err() == nil {
+		err := n.Engine.LoadCatalog(n.ctx)
+		if err == nil {
+			n.isReady.Store(true)
+			n.requestHeartbeat()
+			n.logger.Info("ready")
+			return
+		}
+		n.logger.Debug("catalog is not available yet", "error", err)
+		time.Sleep(catalogRetryDelay)
+	}
+}
+
+// Leave asks the controller to move the node's partitions away and then to seal it.
+func (n *Node) Leave() {
+	n.isLeaving.Store(true)
+	n.requestHeartbeat()
+}
+
+// Wait blocks until the node has stopped. It returns nil if the node was drained or its context was
+// cancelled, and otherwise the cause, which wraps wal.ErrFenced if the node was sealed while serving.
+func (n *Node) Wait() error {
+	n.tasks.Wait()
+	err := context.Cause(n.ctx)
+	if errors.Is(err, context.Canceled) || errors.Is(err, wal.ErrFenced) && n.Engine.GetPartitionCount() == 0 {
+		return nil
+	}
+	return err
+}
+
+// IsReady reports whether the node can coordinate transactions.
+func (n *Node) IsReady() bool { return n.isReady.Load() && n.ctx.Err() == nil }
+
+// Locate implements session.Node.
+func (n *Node) Locate(route []byte) (*cluster.Range, bool) {
+	located := n.cluster.Locate(route)
+	return located, located.Owner == n.ID
+}
+
+// GetDurableSlot implements session.Node.
+func (n *Node) GetDurableSlot() uint64 { return n.Engine.Log.GetDurableSlot() }
+
+// IsDraining implements session.Node.
+func (n *Node) IsDraining() bool {
+	return n.isLeaving.Load() || n.cluster.GetView().GetNode(n.ID).GetState() != cluster.NodeState_SERVING
+}
+
+// ReportOverload implements session.Node.
+func (n *Node) ReportOverload() { n.requestHeartbeat() }

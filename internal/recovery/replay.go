@@ -1,0 +1,95 @@
+// Package recovery reads the logs of other processes: it replays a sealed log into a final checkpoint,
+// and answers for a sealed node's votes and request outcomes.
+package recovery
+
+import (
+	"context"
+	"fmt"
+
+	"spate/internal/cluster"
+	"spate/internal/hlc"
+	"spate/internal/nodestate"
+	"spate/internal/objstore"
+	"spate/internal/partition"
+	"spate/internal/wal"
+)
+
+// readRecords calls visit for every record in the slots from first up to end, and returns their highest lease.
+func readRecords(ctx context.Context, store objstore.Store, node, first, end uint64,
+	visit func(hlc.Timestamp, *nodestate.Record) error,
+) (lease hlc.Timestamp, err error) {
+	err = wal.Read(ctx, store, node, first, end, func(slot *wal.Slot) error {
+		lease = slot.Lease
+		for _, entry := range slot.Records {
+			record := &nodestate.Record{}
+			err := record.UnmarshalVTUnsafe(entry.Payload)
+			if err == nil {
+				err = visit(entry.Stamp, record)
+			}
+			if err != nil {
+				return fmt.Errorf("node %d, slot %d: %w", node, slot.Index, err)
+			}
+		}
+		return nil
+	})
+	return lease, err
+}
+
+// readRecordedCheckpoint returns an empty checkpoint if reference is nil.
+func readRecordedCheckpoint(ctx context.Context, store objstore.Store, node uint64, reference *cluster.CheckpointReference) (*nodestate.Checkpoint, error) {
+	if reference == nil {
+		return &nodestate.Checkpoint{}, nil
+	}
+	return nodestate.ReadCheckpoint(ctx, store, node, reference.Sequence)
+}
+
+// replay returns the state at the end of a sealed log, and a timestamp above all that the node served.
+func replay(ctx context.Context, store objstore.Store, node *cluster.Node) (*nodestate.State, hlc.Timestamp, error) {
+	checkpoint, err := readRecordedCheckpoint(ctx, store, node.Id, node.Checkpoint)
+	if err != nil {
+		return nil, 0, err
+	}
+	state := nodestate.NewState(node.Id, partition.NewStore(store, node.Id, 0))
+	if err := state.Restore(checkpoint); err != nil {
+		return nil, 0, err
+	}
+	lease, err := readRecords(ctx, store, node.Id, node.Checkpoint.GetReplaySlot(), node.EndSlot,
+		func(stamp hlc.Timestamp, record *nodestate.Record) error {
+			if stamp <= checkpoint.Timestamp {
+				return nil
+			}
+			return state.Apply(stamp, record)
+		})
+	return state, max(checkpoint.Floor, lease), err
+}
+
+// ListFiles returns the files that node's recorded checkpoint and the log after it refer to, with
+// repeats. It covers every record that was durable when node was read from the cluster state (I7).
+func ListFiles(ctx context.Context, store objstore.Store, node *cluster.Node) ([]partition.FileID, error) {
+	checkpoint, err := readRecordedCheckpoint(ctx, store, node.Id, node.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	files := checkpoint.ListFiles()
+	if node.State == cluster.NodeState_RECOVERED {
+		return files, nil
+	}
+	first := node.Checkpoint.GetReplaySlot()
+	_, err = readRecords(ctx, store, node.Id, first, wal.UnknownEnd, func(_ hlc.Timestamp, record *nodestate.Record) error {
+		referenced, err := record.ListFiles()
+		files = append(files, referenced...)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// An absent slot ended the read. It is the end of the log only if no collector can have deleted it.
+	view, err := cluster.NewClient(store, nil).Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if current := view.GetNode(node.Id); current == nil || current.TruncatedSlot > first {
+		return nil, fmt.Errorf("log of node %d was truncated past slot %d while it was read", node.Id, first)
+	}
+	return files, nil
+}

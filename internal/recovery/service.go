@@ -1,0 +1,217 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"spate/internal/cluster"
+	"spate/internal/hlc"
+	"spate/internal/nodestate"
+	"spate/internal/objstore"
+	"spate/internal/rpc"
+	"spate/internal/vote"
+)
+
+const (
+	// finalSequenceBase plus the controller's term is the sequence of a final checkpoint. Only the one
+	// that the cluster state records counts, so a deposed controller's is harmless.
+	finalSequenceBase = 1 << 48
+	statePollInterval = 5 * time.Millisecond
+	loadTimeout       = 5 * time.Minute
+)
+
+// sealedLog is a replayed log. mu guards state, which Recover advances by resolving transactions.
+type sealedLog struct {
+	mu    sync.Mutex
+	state *nodestate.State
+	// prepared holds the votes in the log, which stay the answer whatever Recover concludes.
+	prepared map[vote.TransactionID]*nodestate.Prepared
+	floor    hlc.Timestamp
+}
+
+// Service recovers sealed nodes and answers for them. It runs in the controller.
+type Service struct {
+	store    objstore.Store
+	getView  func() *cluster.View
+	resolver vote.Resolver
+	loads    singleflight.Group
+
+	mu     sync.Mutex
+	sealed map[uint64]*sealedLog
+	finals map[uint64]*Final
+}
+
+// NewService returns a service for the cluster whose last durable state getView returns.
+func NewService(store objstore.Store, pool *rpc.Pool, getView func() *cluster.View) *Service {
+	s := &Service{store: store, getView: getView, sealed: map[uint64]*sealedLog{}, finals: map[uint64]*Final{}}
+	s.resolver = vote.Resolver{Pool: pool, GetView: getView, QuerySealed: s.queryVote}
+	return s
+}
+
+// Register adds the handlers for votes and request outcomes of sealed nodes.
+func (s *Service) Register(handlers *rpc.Handlers) {
+	rpc.Handle(handlers, vote.MethodQuery, s.queryVote)
+	rpc.Handle(handlers, cluster.MethodLookup, s.lookUpRequests)
+}
+
+// loadOnce returns cache[node], loading it once however many callers ask. The load outlives ctx.
+func loadOnce[T any](ctx context.Context, s *Service, cache map[uint64]*T, node uint64, load func(context.Context) (*T, error)) (*T, error) {
+	result := s.loads.DoChan(fmt.Sprintf("%T %d", cache, node), func() (any, error) {
+		s.mu.Lock()
+		value := cache[node]
+		s.mu.Unlock()
+		if value != nil {
+			return value, nil
+		}
+		loadCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), loadTimeout)
+		defer cancel()
+		value, err := load(loadCtx)
+		if err == nil {
+			s.mu.Lock()
+			s.evictObsolete()
+			cache[node] = value
+			s.mu.Unlock()
+		}
+		return value, err
+	})
+	select {
+	case loaded := <-result:
+		return loaded.Val.(*T), loaded.Err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// evictObsolete requires s.mu.
+func (s *Service) evictObsolete() {
+	view := s.getView()
+	maps.DeleteFunc(s.sealed, func(id uint64, _ *sealedLog) bool { return view.GetNode(id).GetState() != cluster.NodeState_SEALED })
+	maps.DeleteFunc(s.finals, func(id uint64, _ *Final) bool { return view.GetNode(id) == nil })
+}
+
+func (s *Service) loadSealed(ctx context.Context, node *cluster.Node) (*sealedLog, error) {
+	return loadOnce(ctx, s, s.sealed, node.Id, func(ctx context.Context) (*sealedLog, error) {
+		state, floor, err := replay(ctx, s.store, node)
+		if err != nil {
+			return nil, err
+		}
+		return &sealedLog{state: state, floor: floor, prepared: maps.Clone(state.Prepared)}, nil
+	})
+}
+
+// LoadFinal returns the final checkpoint of node.
+func (s *Service) LoadFinal(ctx context.Context, node uint64, reference *cluster.CheckpointReference) (*Final, error) {
+	return loadOnce(ctx, s, s.finals, node, func(ctx context.Context) (*Final, error) {
+		checkpoint, err := nodestate.ReadCheckpoint(ctx, s.store, node, reference.GetSequence())
+		if err != nil {
+			return nil, err
+		}
+		return newFinal(node, checkpoint), nil
+	})
+}
+
+// Recover replays the log of a SEALED node, resolves its undecided transactions and writes its final
+// checkpoint. It waits while another participant is neither reachable nor sealed.
+func (s *Service) Recover(ctx context.Context, id, term uint64) (*cluster.CheckpointReference, error) {
+	node := s.getView().GetNode(id)
+	if node.GetState() != cluster.NodeState_SEALED {
+		return nil, fmt.Errorf("node %d is not in state SEALED", id)
+	}
+	log, err := s.loadSealed(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	for transaction, prepared := range log.prepared {
+		group.Go(func() error {
+			commit, err := s.resolver.Resolve(groupCtx, transaction, prepared.Record.Participants, id, prepared.Proposal)
+			log.mu.Lock()
+			defer log.mu.Unlock()
+			if err != nil || log.state.Prepared[transaction] == nil {
+				return err
+			}
+			log.floor = max(log.floor, commit)
+			return log.state.ApplyOutcome(transaction, commit)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	log.mu.Lock()
+	checkpoint := log.state.NewCheckpoint()
+	checkpoint.Timestamp, checkpoint.Floor = log.floor, log.floor
+	for index, owned := range log.state.Partitions {
+		checkpoint.Partitions[index].Image = owned.Export()
+	}
+	log.mu.Unlock()
+	reference := &cluster.CheckpointReference{Sequence: finalSequenceBase + term, ReplaySlot: node.EndSlot, Timestamp: checkpoint.Timestamp}
+	if err := nodestate.WriteCheckpoint(ctx, s.store, id, reference.Sequence, checkpoint); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	s.finals[id] = newFinal(id, checkpoint)
+	s.mu.Unlock()
+	return reference, nil
+}
+
+// waitForState returns node once it has reached state, or nil if it has been removed.
+func (s *Service) waitForState(ctx context.Context, id uint64, state cluster.NodeState) (*cluster.Node, error) {
+	for ctx.Err() == nil {
+		view := s.getView()
+		if view == nil {
+			return nil, fmt.Errorf("controller has no cluster state yet")
+		}
+		switch node := view.GetNode(id); {
+		case node == nil && id < view.NextNodeId, node != nil && node.State >= state:
+			return node, nil
+		case node == nil || node.IsLive():
+			return nil, fmt.Errorf("node %d is not sealed", id)
+		}
+		time.Sleep(statePollInterval)
+	}
+	return nil, context.Cause(ctx)
+}
+
+func (s *Service) queryVote(ctx context.Context, query *vote.Query) (*vote.Vote, error) {
+	id := vote.TransactionID{Coordinator: query.Coordinator, Start: query.Start}
+	node, err := s.waitForState(ctx, query.Node, cluster.NodeState_SEALED)
+	if err != nil || node == nil {
+		// A node is removed only after every other has resolved each transaction that it committed.
+		return &vote.Vote{Status: vote.Vote_REFUSED}, err
+	}
+	if node.State == cluster.NodeState_RECOVERED {
+		final, err := s.LoadFinal(ctx, node.Id, node.Checkpoint)
+		if err != nil || final.decisions[id] == 0 {
+			return &vote.Vote{Status: vote.Vote_REFUSED}, err
+		}
+		return &vote.Vote{Status: vote.Vote_COMMITTED, Timestamp: final.decisions[id]}, nil
+	}
+	log, err := s.loadSealed(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	if prepared := log.prepared[id]; prepared != nil {
+		return &vote.Vote{Status: vote.Vote_PREPARED, Timestamp: prepared.Proposal}, nil
+	}
+	log.mu.Lock()
+	defer log.mu.Unlock()
+	return log.state.GetVote(id), nil
+}
+
+func (s *Service) lookUpRequests(ctx context.Context, request *cluster.LookupRequest) (*cluster.LookupResponse, error) {
+	node, err := s.waitForState(ctx, request.Node, cluster.NodeState_RECOVERED)
+	if err != nil || node == nil {
+		return newLookupResponse(request), err
+	}
+	final, err := s.LoadFinal(ctx, node.Id, node.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	return lookUp(ctx, s.store, request, node.TruncatedSlot, node.EndSlot, final)
+}

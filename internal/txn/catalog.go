@@ -1,0 +1,290 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"spate/internal/cluster"
+	"spate/internal/hlc"
+	"spate/internal/keys"
+	"spate/internal/kv"
+)
+
+// The catalog is stored in keys.CatalogIndex and copied in the memory of every node. A transaction reads
+// its coordinator's copy; a schema change has every live node as a participant and writes all copies. So
+// schema changes serialize with other transactions by the ordinary rules.
+//
+// An entry is an object ID, a dropped index, or the lock that orders schema changes and joining nodes.
+const (
+	droppedIndexBase = 1 << 32
+	lockEntryID      = 1 << 33
+)
+
+var errCatalogNotLocked = errors.New("a catalog change requires LockCatalog")
+
+func encodeCatalogKey(entry uint64) []byte {
+	return keys.AppendInteger(keys.AppendPrefix(nil, keys.CatalogIndex, keys.SystemGroup), int64(entry))
+}
+
+// catalogState is a node's copy of the catalog.
+type catalogState struct {
+	current  *kv.Catalog
+	isLoaded bool
+	// changedAt holds the commit timestamp of each entry that changed while this node was live, and an upper
+	// bound for the indexes dropped before.
+	changedAt  map[uint64]hlc.Timestamp
+	lastChange hlc.Timestamp
+	// writer has announced changes and not yet ended.
+	writer *participant
+}
+
+func newCatalogState() catalogState {
+	return catalogState{current: &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}, changedAt: map[uint64]hlc.Timestamp{}}
+}
+
+// isSettled reports whether current holds every schema change that can have been acknowledged.
+func (c *catalogState) isSettled() bool {
+	return c.isLoaded && (c.writer == nil || c.writer.proposal == 0)
+}
+
+func applyCatalogChanges(base *kv.Catalog, changes []*CatalogChange) *kv.Catalog {
+	objects := maps.Clone(base.Objects)
+	for _, change := range changes {
+		switch {
+		case change.Entry >= droppedIndexBase:
+		case change.IsDeleted:
+			delete(objects, kv.ObjectID(change.Entry))
+		default:
+			objects[kv.ObjectID(change.Entry)] = change.Data
+		}
+	}
+	return &kv.Catalog{Objects: objects}
+}
+
+func (c *catalogState) apply(changes []*CatalogChange, commit hlc.Timestamp) {
+	c.current, c.lastChange = applyCatalogChanges(c.current, changes), max(c.lastChange, commit)
+	for _, change := range changes {
+		c.changedAt[change.Entry] = commit
+	}
+}
+
+type usedObjects struct {
+	ids      []kv.ObjectID
+	position uint32
+}
+
+// catalogUse is a transaction's view of the catalog.
+type catalogUse struct {
+	committed *kv.Catalog
+	// stamp is a timestamp at which committed was current.
+	stamp      hlc.Timestamp
+	used       []usedObjects
+	usedBuffer [2]usedObjects
+	isLocked   bool
+	changes    []*CatalogChange
+	// positions holds the savepoint position of each change; changed caches committed plus changes.
+	positions []uint32
+	changed   *kv.Catalog
+}
+
+func (u *catalogUse) rollBackTo(savepoint uint32, forgetsUse bool) {
+	if count, _ := slices.BinarySearch(u.positions, savepoint); count < len(u.changes) {
+		u.changes, u.positions, u.changed = u.changes[:count], u.positions[:count], nil
+	}
+	for forgetsUse && len(u.used) > 0 && u.used[len(u.used)-1].position >= savepoint {
+		u.used = u.used[:len(u.used)-1]
+	}
+}
+
+func (u *catalogUse) usesAny(matches func(kv.ObjectID) bool) bool {
+	return slices.ContainsFunc(u.used, func(used usedObjects) bool { return slices.ContainsFunc(used.ids, matches) })
+}
+
+func (u *catalogUse) isAffectedBy(changes []*CatalogChange) bool {
+	return u.usesAny(func(id kv.ObjectID) bool {
+		return slices.ContainsFunc(changes, func(change *CatalogChange) bool { return change.Entry == uint64(id) })
+	})
+}
+
+// validateCatalog is validate for the catalog objects that the transaction uses.
+func (p *participant) validateCatalog(through hlc.Timestamp, result *Result) blocker {
+	catalog := &p.engine.catalog
+	if p.txn == nil || through <= p.txn.catalog.stamp {
+		return blocker{}
+	}
+	use := &p.txn.catalog
+	if catalog.lastChange > use.stamp && use.usesAny(func(id kv.ObjectID) bool { return catalog.changedAt[uint64(id)] > use.stamp }) {
+		return result.fail(errSchemaChanged)
+	}
+	writer := catalog.writer
+	if writer != nil && writer != p && (through == hlc.Max || writer.proposal != 0) && use.isAffectedBy(writer.catalogChanges) {
+		return blocker{other: writer}
+	}
+	return blocker{}
+}
+
+// announceCatalogChanges stops dependent transactions from committing, and waits for the prepared ones,
+// whose commit timestamps could otherwise follow the schema change.
+func (p *participant) announceCatalogChanges(changes []*CatalogChange) blocker {
+	e := p.engine
+	if writer := e.catalog.writer; writer != nil && writer != p {
+		return blocker{other: writer}
+	}
+	e.catalog.writer, p.catalogChanges = p, changes
+	for _, other := range e.active {
+		if other.proposal != 0 && other.txn != nil && other.txn.catalog.isAffectedBy(changes) {
+			return blocker{other: other}
+		}
+	}
+	return blocker{}
+}
+
+// readCatalog moves the transaction to the node's latest catalog. The snapshot must then advance to its stamp.
+func (p *participant) readCatalog(result *Result) blocker {
+	catalog, now := &p.engine.catalog, p.engine.Clock.Now()
+	if !catalog.isLoaded {
+		return blocker{isStall: true}
+	} else if !catalog.isSettled() {
+		return blocker{other: catalog.writer}
+	}
+	if p.validateCatalog(now, result); result.Status == Result_OK {
+		use := &p.txn.catalog
+		if use.stamp = now; use.committed != catalog.current {
+			use.committed, use.changed = catalog.current, nil
+		}
+	}
+	return blocker{}
+}
+
+func (t *Txn) refreshCatalog(ctx context.Context) error {
+	if _, err := t.runAt(ctx, t.engine.Node, t.newRequest(Operation_READ_CATALOG)); err != nil {
+		return err
+	}
+	return t.advance(ctx, t.catalog.stamp)
+}
+
+// GetCatalog implements kv.Txn.
+func (t *Txn) GetCatalog() *kv.Catalog {
+	use := &t.catalog
+	if len(use.changes) == 0 {
+		return use.committed
+	}
+	if use.changed == nil {
+		use.changed = applyCatalogChanges(use.committed, use.changes)
+		use.changed.Uncommitted = true
+	}
+	return use.changed
+}
+
+// UseCatalog implements kv.Txn.
+func (t *Txn) UseCatalog(objects []kv.ObjectID) {
+	use := &t.catalog
+	if len(objects) == 0 {
+		return
+	}
+	if use.used == nil {
+		use.used = use.usedBuffer[:0]
+	}
+	// Plans pass the same slice each time, so this check keeps a loop from growing the list.
+	for _, used := range use.used[max(len(use.used)-32, 0):] {
+		if &used.ids[0] == &objects[0] && len(used.ids) == len(objects) {
+			return
+		}
+	}
+	use.used = append(use.used, usedObjects{objects, t.position})
+}
+
+// LockCatalog implements kv.Txn.
+func (t *Txn) LockCatalog(ctx context.Context) error {
+	if t.catalog.isLocked {
+		return nil
+	}
+	if _, err := t.Get(ctx, encodeCatalogKey(lockEntryID), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
+		return err
+	}
+	err := t.refreshCatalog(ctx)
+	t.catalog.isLocked = err == nil
+	return err
+}
+
+// WriteCatalog implements kv.Txn.
+func (t *Txn) WriteCatalog(ctx context.Context, object kv.ObjectID, data []byte) error {
+	return t.writeCatalogEntry(ctx, uint64(object), bytes.Clone(data))
+}
+
+// DropIndex implements kv.Txn.
+func (t *Txn) DropIndex(ctx context.Context, index keys.IndexID) error {
+	return t.writeCatalogEntry(ctx, droppedIndexBase+uint64(index), []byte{})
+}
+
+func (t *Txn) writeCatalogEntry(ctx context.Context, entry uint64, data []byte) error {
+	use := &t.catalog
+	if !use.isLocked {
+		return errCatalogNotLocked
+	}
+	if err := t.Write(ctx, []kv.Mutation{{Key: encodeCatalogKey(entry), Value: data}}); err != nil {
+		return err
+	}
+	use.changes = append(use.changes, &CatalogChange{Entry: entry, Data: data, IsDeleted: data == nil})
+	use.positions, use.changed = append(use.positions, t.position), nil
+	return nil
+}
+
+// announceCatalogChanges makes every node a participant if the transaction changed the catalog. The list
+// is read while the catalog lock is held, so a node that registers later loads the result instead. A node
+// that is being sealed could still commit, so the change waits for its seal.
+func (t *Txn) announceCatalogChanges(ctx context.Context) error {
+	if len(t.catalog.changes) == 0 {
+		return nil
+	}
+	return t.runOnAllNodes(ctx, func(view *cluster.View) bool {
+		self := view.GetNode(t.engine.Node)
+		return self != nil && self.IsLive() &&
+			!slices.ContainsFunc(view.Nodes, func(node *cluster.Node) bool { return node.State == cluster.NodeState_SEALING })
+	}, func() *request {
+		op := t.newRequest(Operation_CHANGE_CATALOG)
+		op.CatalogChanges = t.catalog.changes
+		return op
+	})
+}
+
+// LoadCatalog reads the stored catalog. The node must have registered. Transactions wait until it succeeds.
+func (e *Engine) LoadCatalog(ctx context.Context) error {
+	t, err := e.begin(ctx, kv.Options{LockReads: true}, false)
+	if err != nil {
+		return err
+	}
+	defer t.Rollback()
+	if _, err := t.Get(ctx, encodeCatalogKey(lockEntryID), kv.ReadOptions{}); err != nil {
+		return err
+	}
+	var entries []kv.Entry
+	scan := &kv.ScanRequest{Span: keys.Span{Start: encodeCatalogKey(0), End: encodeCatalogKey(lockEntryID)}}
+	for !scan.Span.IsEmpty() {
+		if entries, err = t.Scan(ctx, scan, entries); err != nil {
+			return err
+		}
+	}
+	if err := t.Commit(ctx, kv.Receipt{}); err != nil {
+		return err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	// A change that was applied here while the load ran, and committed after it, takes precedence.
+	catalog, objects := &e.catalog, maps.Clone(e.catalog.current.Objects)
+	maps.DeleteFunc(objects, func(id kv.ObjectID, _ []byte) bool { return catalog.changedAt[uint64(id)] <= t.snapshot })
+	for _, entry := range entries {
+		element, _, _ := keys.DecodeElement(entry.Key[keys.PrefixLength:])
+		if id := uint64(element.Integer); id >= droppedIndexBase {
+			catalog.changedAt[id] = max(catalog.changedAt[id], t.snapshot)
+		} else if catalog.changedAt[id] <= t.snapshot {
+			objects[kv.ObjectID(id)] = bytes.Clone(entry.Value)
+		}
+	}
+	catalog.current, catalog.isLoaded = &kv.Catalog{Objects: objects}, true
+	e.wakeStalled()
+	return nil
+}

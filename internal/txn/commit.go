@@ -1,0 +1,218 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/hlc"
+	"spate/internal/kv"
+	"spate/internal/wal"
+)
+
+// Confirm implements kv.Txn.
+func (t *Txn) Confirm(ctx context.Context) error { return t.confirm(ctx, false) }
+
+// confirm waits for the barrier of every participant. isLast releases the local one first.
+func (t *Txn) confirm(ctx context.Context, isLast bool) error {
+	e := t.engine
+	if _, err := t.runAt(ctx, e.Node, t.newRequest(Operation_CONFIRM)); err != nil {
+		return err
+	}
+	if isLast {
+		t.endLocal()
+	}
+	var confirmations chan error
+	expected := 0
+	for _, r := range t.remotes {
+		if r.needsConfirm {
+			if expected++; confirmations == nil {
+				confirmations = make(chan error, len(t.remotes))
+			}
+			result, done := &Result{}, confirmations
+			r.conn.Go(methodOperate, &t.operation, result, func(err error) {
+				if err != nil || result.Status != Result_OK {
+					err = errNodeLost
+				}
+				done <- err
+			})
+		}
+	}
+	if err := e.Log.Wait(ctx, t.local.getBarrier()); err != nil {
+		return cmp.Or(context.Cause(ctx), error(errNodeLost))
+	}
+	for range expected {
+		select {
+		case err := <-confirmations:
+			if err != nil {
+				t.failure = err
+				return err
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	for _, r := range t.remotes {
+		r.needsConfirm = false
+	}
+	return nil
+}
+
+func (t *Txn) endLocal() {
+	t.engine.mu.Lock()
+	t.local.end(nil)
+	t.engine.mu.Unlock()
+}
+
+// finish tells the remote participants the outcome.
+func (t *Txn) finish(commit hlc.Timestamp) {
+	t.isFinished = true
+	if len(t.remotes) > 0 {
+		outcome := &Outcome{Coordinator: t.local.id.Coordinator, Start: t.local.id.Start, CommitTimestamp: commit}
+		for _, r := range t.remotes {
+			r.conn.Send(methodOutcome, outcome)
+		}
+	}
+}
+
+// Rollback implements kv.Txn.
+func (t *Txn) Rollback() {
+	if !t.isFinished {
+		t.endLocal()
+		t.finish(0)
+	}
+}
+
+// Commit implements kv.Txn.
+func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
+	defer t.Rollback()
+	e := t.engine
+	if !t.statistics.HasWrites {
+		err := t.confirm(ctx, true)
+		if err == nil {
+			t.finish(0)
+		}
+		return err
+	}
+	if err := t.announceCatalogChanges(ctx); err != nil {
+		return err
+	}
+	op := t.newRequest(Operation_COMMIT)
+	if op.receipt = receipt; len(t.remotes) > 0 {
+		op.Kind, op.Participants = Operation_PREPARE, t.listNodes(func(*remote) bool { return true })
+	}
+	result, err := t.runAt(ctx, e.Node, op)
+	if err != nil {
+		return err
+	}
+	if op.Kind == Operation_PREPARE {
+		return t.collectVotes(op, result.Timestamp)
+	}
+	t.isFinished = true
+	e.Statistics.SingleNodeCommits.Add(1)
+	if e.Log.Wait(context.Background(), wal.Barrier{Stamp: result.Timestamp}) != nil {
+		return kv.ErrInDoubt
+	}
+	return nil
+}
+
+// collectVotes completes a commit whose local participant is prepared. It never aborts on a timeout: a
+// vote that does not arrive is resolved from the participant or its sealed log (I9).
+func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
+	e, p := t.engine, &t.local
+	t.isFinished = true
+	missingCount, commit := len(t.remotes)+1, proposal
+	countVote := func(result *Result, err error) {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		switch {
+		case err != nil:
+			p.startResolving()
+		case result.Status != Result_OK:
+			p.decide(0, &kv.RetryError{Cause: kv.Cause(min(result.Cause, uint32(kv.SchemaChange))), Detail: result.Detail})
+		default:
+			commit = max(commit, result.Timestamp)
+			if missingCount--; missingCount == 0 {
+				p.decide(commit, nil)
+			}
+		}
+	}
+	op.IsFirst = false
+	for _, r := range t.remotes {
+		result := &Result{}
+		r.conn.Go(methodOperate, op.Operation, result, func(err error) { countVote(result, err) })
+	}
+	e.Log.Notify(wal.Barrier{Stamp: proposal}, func(err error) { countVote(&Result{}, err) })
+	e.mu.Lock()
+	if p.wake == nil {
+		p.wake = make(chan struct{}, 1)
+	}
+	for !p.hasEnded {
+		e.mu.Unlock()
+		select {
+		case <-p.wake:
+		case <-e.ctx.Done():
+			return kv.ErrInDoubt
+		}
+		e.mu.Lock()
+	}
+	e.mu.Unlock()
+	t.finish(p.commit)
+	if p.commit == 0 {
+		return p.failure
+	}
+	e.Statistics.MultiNodeCommits.Add(1)
+	return nil
+}
+
+// runOnAllNodes runs the request of build on every node that is live in a current cluster state. It starts
+// again while isSettled rejects that state or a node is unreachable.
+func (t *Txn) runOnAllNodes(ctx context.Context, isSettled func(*cluster.View) bool, build func() *request) error {
+	for deadline := time.Now().Add(unavailableTimeout); ; {
+		view, err := t.engine.Cluster.Refresh(ctx)
+		if err != nil {
+			return err
+		}
+		if err = errUnavailable; isSettled(view) {
+			err = t.runOnLiveNodes(ctx, view, build)
+		}
+		if !errors.Is(err, errUnavailable) || time.Now().After(deadline) {
+			return err
+		}
+		if t.conflict = nil; !sleep(ctx, 5*rerouteDelay) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (t *Txn) runOnLiveNodes(ctx context.Context, view *cluster.View, build func() *request) error {
+	for _, node := range view.Nodes {
+		if node.IsLive() {
+			if _, err := t.runAt(ctx, node.Id, build()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// takeGlobalSnapshot moves the snapshot above the clock of every node, and so above every acknowledged
+// commit. The participants that it creates keep the snapshot's versions from being discarded.
+func (t *Txn) takeGlobalSnapshot(ctx context.Context) error {
+	err := t.runOnAllNodes(ctx, func(view *cluster.View) bool {
+		for _, node := range view.Nodes {
+			if node.State == cluster.NodeState_RECOVERED {
+				t.engine.Clock.Observe(node.Checkpoint.GetTimestamp())
+			} else if !node.IsLive() {
+				return false
+			}
+		}
+		return true
+	}, func() *request { return t.newRequest(Operation_JOIN) })
+	if err != nil {
+		return err
+	}
+	return t.refreshCatalog(ctx)
+}

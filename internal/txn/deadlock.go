@@ -1,0 +1,105 @@
+package txn
+
+import (
+	"cmp"
+
+	"spate/internal/rpc"
+	"spate/internal/vote"
+)
+
+// maxProbeHops ends a probe that circles in a cycle which does not contain its initiator.
+const maxProbeHops = 32
+
+// Deadlocks are found by edge chasing. A waiter follows waits-for edges through older transactions only,
+// across nodes where needed. If it reaches itself it is the youngest of a cycle, and aborts. So exactly one
+// transaction of a cycle aborts, and none aborts merely for holding a lock that an older one wants.
+
+func (p *participant) startProbe() {
+	if p.txn != nil && len(p.txn.remotes) == 0 && len(p.holds) == 0 && len(p.rangeLocks) == 0 && p.catalogChanges == nil {
+		return // nobody can wait for p
+	}
+	probe := &Probe{
+		InitiatorCoordinator: p.id.Coordinator, InitiatorStart: p.id.Start, InitiatorPriority: p.priority,
+		Origin: p.engine.Node, WaitNumber: p.waitNumber,
+	}
+	if p.followWaits(probe, map[*participant]bool{}) {
+		p.abortDeadlock(probe)
+	}
+}
+
+func (p *participant) abortDeadlock(probe *Probe) {
+	if p.waitNumber == probe.WaitNumber && p.proposal == 0 && !p.hasEnded {
+		p.engine.Statistics.Deadlocks.Add(1)
+		p.end(errDeadlock)
+	}
+}
+
+func (p *participant) listBlockers() (blockers []*participant) {
+	if p.blocker.other != nil {
+		return append(blockers, p.blocker.other)
+	}
+	if p.blocker.entry != nil {
+		for _, other := range p.blocker.entry.holds {
+			if other.owner != p && other.excludes() {
+				blockers = append(blockers, other.owner)
+			}
+		}
+	}
+	return blockers
+}
+
+// followWaits reports whether p waits for the initiator of probe through this node alone, and forwards
+// probe wherever the chain leaves the node.
+func (p *participant) followWaits(probe *Probe, visited map[*participant]bool) bool {
+	for _, next := range p.listBlockers() {
+		age := cmp.Or(cmp.Compare(next.priority, probe.InitiatorPriority),
+			cmp.Compare(next.id.Coordinator, probe.InitiatorCoordinator), cmp.Compare(next.id.Start, probe.InitiatorStart))
+		switch {
+		case next.hasEnded || next.proposal != 0 || age > 0 || visited[next]:
+		case age == 0:
+			return true
+		case next.isRunning:
+			if visited[next] = true; next.followWaits(probe, visited) {
+				return true
+			}
+		case next.txn == nil:
+			visited[next] = true
+			p.engine.forwardProbe(probe, next.id, next.id.Coordinator)
+		default:
+			visited[next] = true
+			p.engine.forwardProbe(probe, next.id, next.txn.calledNode.Load())
+		}
+	}
+	return false
+}
+
+func (e *Engine) forwardProbe(probe *Probe, target vote.TransactionID, node uint64) {
+	if node != 0 && probe.HopCount < maxProbeHops {
+		forwarded := probe.CloneVT()
+		forwarded.Coordinator, forwarded.Start, forwarded.HopCount = target.Coordinator, target.Start, probe.HopCount+1
+		e.send(node, methodProbe, forwarded)
+	}
+}
+
+func (e *Engine) handleProbe(_ rpc.Request, probe *Probe) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	initiator := vote.TransactionID{Coordinator: probe.InitiatorCoordinator, Start: probe.InitiatorStart}
+	switch p := e.distributed[vote.TransactionID{Coordinator: probe.Coordinator, Start: probe.Start}]; {
+	case p == nil:
+	case p.id == initiator:
+		p.abortDeadlock(probe)
+	case !p.isRunning && p.txn != nil:
+		e.forwardProbe(probe, p.id, p.txn.calledNode.Load())
+	case !p.followWaits(probe, map[*participant]bool{}):
+	case probe.Origin != e.Node:
+		e.forwardProbe(probe, initiator, probe.Origin)
+	default:
+		for _, candidate := range e.active {
+			if candidate.id == initiator {
+				candidate.abortDeadlock(probe)
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,149 @@
+// Package txn implements serializable transactions over the partitions of a cluster (I9, I10).
+//
+// A Txn coordinates. It has one participant on each node that it uses, its own included, and drives each
+// through the same Operation messages. All participants of a node share one mutex, and each step of an
+// operation is atomic under it. A step that needs a lock or a cold block releases the mutex, waits, and
+// starts again.
+package txn
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"spate/internal/cluster"
+	"spate/internal/hlc"
+	"spate/internal/keys"
+	"spate/internal/nodestate"
+	"spate/internal/partition"
+	"spate/internal/rpc"
+	"spate/internal/vote"
+	"spate/internal/wal"
+)
+
+const (
+	methodOperate rpc.Method = vote.MethodQuery + 1 + iota // Operation, Result
+	methodOutcome                                          // Outcome
+	methodProbe                                            // Probe
+)
+
+// Config holds the parts of a compute node that the engine uses.
+type Config struct {
+	Node    uint64
+	Clock   *hlc.Clock
+	Log     *wal.Log
+	Files   *partition.Store
+	Cluster *cluster.Client
+	Pool    *rpc.Pool
+	// Seed seeds the sampling of load.
+	Seed uint64
+	// MaxTransactionBytes bounds the memory of one transaction on this node.
+	MaxTransactionBytes int64
+	// MaxUnflushedBytes bounds committed data that is not in files yet. Writes wait above it.
+	MaxUnflushedBytes int64
+	// Fail stops the node after a violated invariant, which leaves its log to recovery.
+	Fail func(error)
+}
+
+// Statistics counts events since the node started.
+type Statistics struct {
+	SingleNodeCommits, MultiNodeCommits, Conflicts, Deadlocks, RefusedPrepares, Resolutions atomic.Uint64
+	SnapshotAdvances, LockWaits, StorageReads, MoveAborts                                   atomic.Uint64
+}
+
+// Engine is the transaction layer of one compute node. It implements kv.DB.
+type Engine struct {
+	Config
+	Statistics Statistics
+
+	ctx         context.Context
+	resolver    vote.Resolver
+	flushNeeded chan struct{}
+
+	mu    sync.Mutex
+	state *nodestate.State
+	// lastChange is at or above every commit timestamp applied and every change of ownership.
+	lastChange hlc.Timestamp
+	lastRecord hlc.Timestamp
+	record     nodestate.Record // reused for records that the state does not retain
+
+	locks map[string]*lockEntry
+	// preparedKeys holds the entries that a prepared transaction writes.
+	preparedKeys btree.Map[string, *lockEntry]
+	rangeLocks   map[keys.IndexID][]*rangeLock
+	freeEntries  []*lockEntry
+	freeHolds    []*hold
+
+	// active holds every participant; distributed holds those that other nodes know.
+	active      []*participant
+	distributed map[vote.TransactionID]*participant
+	// undurableOutcomes holds, in log order, the outcome records that may not be durable yet.
+	undurableOutcomes []loggedOutcome
+
+	catalog catalogState
+	// closing holds the routes that are being released.
+	closing []*closingRoutes
+	// stalled holds the participants that wait for a release, a flush or the catalog.
+	stalled        []*participant
+	unflushedBytes int64
+	random         *rand.Rand
+}
+
+// NewEngine returns an engine that owns nothing. ctx must end when the node stops or its log fails.
+func NewEngine(ctx context.Context, config Config) *Engine {
+	e := &Engine{
+		Config: config, ctx: ctx, flushNeeded: make(chan struct{}, 1),
+		state: nodestate.NewState(config.Node, config.Files),
+		locks: map[string]*lockEntry{}, rangeLocks: map[keys.IndexID][]*rangeLock{},
+		distributed: map[vote.TransactionID]*participant{}, catalog: newCatalogState(),
+		random: rand.New(rand.NewPCG(config.Seed, config.Node)),
+	}
+	e.resolver = vote.Resolver{
+		Pool: config.Pool, GetView: config.Cluster.GetView,
+		QuerySealed: func(ctx context.Context, query *vote.Query) (*vote.Vote, error) {
+			response := &vote.Vote{}
+			return response, config.Cluster.CallController(ctx, vote.MethodQuery, query, response)
+		},
+	}
+	return e
+}
+
+// appendRecord logs a record and applies it. It requires e.mu.
+func (e *Engine) appendRecord(record *nodestate.Record) hlc.Timestamp {
+	e.lastRecord = e.Log.Append(record)
+	if err := e.state.Apply(e.lastRecord, record); err != nil {
+		e.Fail(err)
+	}
+	return e.lastRecord
+}
+
+// send delivers a message that has no reply, if node can be reached.
+func (e *Engine) send(node uint64, method rpc.Method, message rpc.Message) {
+	go func() {
+		if conn, err := e.connect(e.ctx, node); err == nil {
+			conn.Send(method, message)
+		}
+	}()
+}
+
+func (e *Engine) connect(ctx context.Context, id uint64) (*rpc.Conn, error) {
+	node := e.Cluster.GetView().GetNode(id)
+	if node == nil || !node.IsLive() {
+		return nil, rpc.ErrUnreachable
+	}
+	return e.Pool.Connect(ctx, node.GetPeer())
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

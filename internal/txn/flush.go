@@ -1,0 +1,114 @@
+package txn
+
+import (
+	"context"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/hlc"
+	"spate/internal/keys"
+	"spate/internal/nodestate"
+	"spate/internal/partition"
+	"spate/internal/wal"
+)
+
+// versionRetention is how old a snapshot may be when it first reaches a node without having to advance.
+const versionRetention = hlc.Timestamp(time.Second)
+
+func (e *Engine) addUnflushed(byteCount int64) {
+	if e.unflushedBytes += byteCount; e.unflushedBytes > e.MaxUnflushedBytes/3 {
+		select {
+		case e.flushNeeded <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// FlushNeeded receives a value when unflushed data approaches its limit.
+func (e *Engine) FlushNeeded() <-chan struct{} { return e.flushNeeded }
+
+// GetLastRecord returns the stamp of the node's latest record.
+func (e *Engine) GetLastRecord() hlc.Timestamp {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.lastRecord
+}
+
+// getRetention requires e.mu.
+func (e *Engine) getRetention() partition.Retention {
+	horizon := max(e.Clock.Now(), versionRetention) - versionRetention
+	for _, p := range e.active {
+		horizon = min(horizon, p.snapshot)
+	}
+	isDropped := map[keys.IndexID]bool{}
+	for entry, changedAt := range e.catalog.changedAt {
+		// A drop on this node alone is applied before it is durable.
+		if entry >= droppedIndexBase && changedAt <= horizon && e.Log.IsSatisfied(wal.Barrier{Stamp: changedAt}) {
+			isDropped[keys.IndexID(entry-droppedIndexBase)] = true
+		}
+	}
+	return partition.Retention{Horizon: horizon, IsDropped: func(index keys.IndexID) bool { return isDropped[index] }}
+}
+
+// Flush writes everything applied so far to files, and returns it as a checkpoint of durable records. The
+// caller assigns the reference's sequence. Calls must not overlap.
+func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.CheckpointReference, error) {
+	reference := &cluster.CheckpointReference{}
+	e.mu.Lock()
+	reference.UploadWatermark = e.Files.GetUploadWatermark()
+	reference.Timestamp, reference.ReplaySlot = e.Log.StartProof()
+	checkpoint, retention, flushedBytes := e.state.NewCheckpoint(), e.getRetention(), e.unflushedBytes
+	views := make([]*partition.View, len(e.state.Partitions))
+	for index, owned := range e.state.Partitions {
+		views[index] = owned.Freeze()
+	}
+	e.mu.Unlock()
+	checkpoint.Timestamp, checkpoint.Floor = reference.Timestamp, reference.Timestamp+wal.LeaseDuration
+	rewrite, err := e.Files.Flush(ctx, views, retention)
+	if err != nil {
+		return nil, nil, err
+	}
+	for index, descriptor := range rewrite.Descriptors {
+		checkpoint.Partitions[index].Image = &partition.Image{Layout: descriptor}
+	}
+	e.mu.Lock()
+	e.install(rewrite)
+	e.unflushedBytes -= flushedBytes
+	e.wakeStalled()
+	select {
+	case <-e.flushNeeded:
+	default:
+	}
+	e.addUnflushed(0)
+	e.mu.Unlock()
+	return checkpoint, reference, e.Log.Wait(ctx, wal.Barrier{Stamp: reference.Timestamp})
+}
+
+func (e *Engine) install(rewrite *partition.Rewrite) {
+	for _, owned := range e.state.Partitions {
+		owned.Install(rewrite)
+	}
+	rewrite.Finish()
+}
+
+// Compact runs one compaction, and reports whether there was one to run. The next checkpoint publishes it.
+func (e *Engine) Compact(ctx context.Context) (bool, error) {
+	e.mu.Lock()
+	partitions := make([]*partition.Partition, len(e.state.Partitions))
+	for index, owned := range e.state.Partitions {
+		partitions[index] = owned.Partition
+	}
+	compaction, retention := e.Files.PlanCompaction(partitions), e.getRetention()
+	e.mu.Unlock()
+	if compaction == nil {
+		return false, nil
+	}
+	rewrite, err := e.Files.Compact(ctx, compaction, retention)
+	if err != nil {
+		return false, err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.install(rewrite)
+	return true, nil
+}

@@ -1,0 +1,67 @@
+package txn
+
+import (
+	"bytes"
+
+	"spate/internal/cluster"
+	"spate/internal/nodestate"
+)
+
+// samplesPerPartition bounds the accesses in one load report.
+const samplesPerPartition = 64
+
+// countUse attributes one operation on route to owned, and keeps a uniform sample of its transactions.
+func (p *participant) countUse(owned *nodestate.Owned, route []byte, result *Result) {
+	load := &owned.Load
+	load.OperationCount++
+	if p.lastUsed != owned {
+		p.lastUsed, p.sample = owned, nil
+		result.PartitionCount++
+		load.TransactionCount++
+		index := len(load.Samples)
+		if index < samplesPerPartition {
+			load.Samples = append(load.Samples, nil)
+		} else {
+			index = int(p.engine.random.Uint32N(load.TransactionCount))
+		}
+		if index < samplesPerPartition {
+			route = bytes.Clone(route)
+			p.sample = &cluster.Access{Low: route, High: route}
+			load.Samples[index] = p.sample
+		}
+	}
+	switch {
+	case p.sample == nil:
+	case bytes.Compare(route, p.sample.Low) < 0:
+		p.sample.Low = bytes.Clone(route)
+	case bytes.Compare(route, p.sample.High) > 0:
+		p.sample.High = bytes.Clone(route)
+	}
+}
+
+// TakeLoad returns the use of each partition since the previous call. With includesSizes it also reports
+// the idle partitions whose size has changed.
+func (e *Engine) TakeLoad(includesSizes bool) (loads []*cluster.PartitionLoad) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, owned := range e.state.Partitions {
+		load := &owned.Load
+		if load.OperationCount == 0 && !includesSizes {
+			continue
+		}
+		size := load.ReportedSize
+		if includesSizes || size == 0 {
+			size = owned.SizeBytes()
+		}
+		if load.OperationCount == 0 && size == load.ReportedSize {
+			continue
+		}
+		report := &cluster.PartitionLoad{Id: owned.Range.Id, OperationCount: load.OperationCount, SizeBytes: size}
+		for _, sample := range load.Samples {
+			report.Samples = append(report.Samples, &cluster.Access{Low: sample.Low, High: sample.High})
+		}
+		*load = nodestate.Load{Samples: load.Samples[:0], ReportedSize: size}
+		loads = append(loads, report)
+	}
+	return loads
+}

@@ -1,0 +1,294 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/rpc"
+)
+
+const (
+	// unavailableTimeout bounds one operation's wait for a partition's owner. With the proxy's own
+	// handling, a request waits at most 2 s (I12).
+	unavailableTimeout = 1500 * time.Millisecond
+	rerouteDelay       = 4 * time.Millisecond
+)
+
+// remote is the coordinator's record of a participant on another node.
+type remote struct {
+	node uint64
+	conn *rpc.Conn
+	// hasServed is set once an operation there has had an effect.
+	hasServed    bool
+	hasReads     bool
+	needsConfirm bool
+}
+
+// listNodes returns this node, then the remote participants that match.
+func (t *Txn) listNodes(matches func(*remote) bool) []uint64 {
+	nodes := append(make([]uint64, 0, 1+len(t.remotes)), t.engine.Node)
+	for _, r := range t.remotes {
+		if matches(r) {
+			nodes = append(nodes, r.node)
+		}
+	}
+	return nodes
+}
+
+func (t *Txn) fillHeader(op *request) {
+	op.Coordinator, op.Start, op.Priority = t.local.id.Coordinator, t.local.id.Start, t.local.priority
+	op.Snapshot, op.Position, op.LockTimeoutNanos, op.IsDeferrable = t.snapshot, t.position, int64(t.lockTimeout), t.options.Deferrable
+}
+
+// call runs op at the participant on node. An unreachable node that is not a participant yet answers NOT_OWNER.
+func (t *Txn) call(ctx context.Context, node uint64, op *request, result *Result) error {
+	if t.isFinished {
+		return errFinished
+	} else if err := cmp.Or(t.failure, t.conflict); err != nil {
+		return err
+	}
+	t.fillHeader(op)
+	var err error
+	if e, p := t.engine, &t.local; node == e.Node {
+		e.mu.Lock()
+		p.beginOperation(op)
+		err = p.runOperation(ctx, op, result)
+		p.finishOperation(result)
+		e.mu.Unlock()
+	} else {
+		err = t.callRemote(ctx, node, op, result)
+	}
+	t.statistics.StorageReads += int(result.StorageReads)
+	t.statistics.PartitionCount += int(result.PartitionCount)
+	if err != nil && result.AdvanceTo > t.snapshot {
+		t.conflict = errConflict // the operation was cut short after it locked a version above the snapshot
+	}
+	return err
+}
+
+func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *Result) error {
+	e := t.engine
+	index := slices.IndexFunc(t.remotes, func(r *remote) bool { return r.node == node })
+	if op.IsFirst = index < 0; op.IsFirst {
+		conn, err := e.connect(ctx, node)
+		if err != nil || conn.Context().Err() != nil {
+			result.Status = Result_NOT_OWNER
+			return context.Cause(ctx)
+		}
+		e.mu.Lock()
+		index, t.remotes = len(t.remotes), append(t.remotes, &remote{node: node, conn: conn})
+		if !t.local.hasEnded {
+			e.distributed[t.local.id] = &t.local
+		}
+		e.mu.Unlock()
+	}
+	r := t.remotes[index]
+	op.encode()
+	t.calledNode.Store(node)
+	err := r.conn.Call(ctx, methodOperate, op.Operation, result)
+	t.calledNode.Store(0)
+	if err != nil {
+		// The operation may still be running, so the participant cannot be used again.
+		t.failure = errNodeLost
+		return cmp.Or(context.Cause(ctx), t.failure)
+	}
+	e.Clock.Observe(result.Timestamp)
+	for index, value := range result.Values {
+		if value == nil {
+			result.Values[index] = []byte{}
+		}
+	}
+	for _, index := range result.Absent {
+		result.Values[index] = nil
+	}
+	if op.IsFirst && result.Status == Result_NOT_OWNER && result.DoneCount == 0 {
+		t.removeRemote(index)
+		return nil
+	}
+	r.hasServed = r.hasServed || op.Kind <= Operation_ADD
+	r.hasReads, r.needsConfirm = result.HasReads, r.hasServed && !result.IsConfirmed
+	return nil
+}
+
+func (t *Txn) removeRemote(index int) {
+	e := t.engine
+	t.remotes[index].conn.Send(methodOutcome, &Outcome{Coordinator: e.Node, Start: t.local.id.Start})
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if t.remotes = slices.Delete(t.remotes, index, index+1); len(t.remotes) == 0 {
+		delete(e.distributed, t.local.id)
+	}
+}
+
+// convertStatus returns the error that result reports, and records it if it dooms the transaction.
+func (t *Txn) convertStatus(result *Result) error {
+	switch result.Status {
+	case Result_OK:
+		return nil
+	case Result_KEY_EXISTS:
+		return &kv.KeyExistsError{Index: int(result.DoneCount)}
+	case Result_LOCK_UNAVAILABLE:
+		return kv.ErrLockUnavailable
+	case Result_TOO_LARGE:
+		return &kv.LimitError{Name: "the size of a transaction on one node", Limit: result.Count}
+	case Result_RETRY:
+		t.conflict = &kv.RetryError{Cause: kv.Cause(min(result.Cause, uint32(kv.SchemaChange))), Detail: result.Detail}
+		return t.conflict
+	case Result_NOT_OWNER, Result_SNAPSHOT_TOO_OLD:
+		t.conflict = errUnavailable
+		return t.conflict
+	case Result_FAILED:
+	}
+	t.failure = fmt.Errorf("participant failed: %s", result.Detail)
+	return t.failure
+}
+
+func (t *Txn) newResult() *Result {
+	t.result = Result{Keys: t.result.Keys[:0], Values: t.result.Values[:0]}
+	return &t.result
+}
+
+// runAt runs an operation that concerns no particular key.
+func (t *Txn) runAt(ctx context.Context, node uint64, op *request) (*Result, error) {
+	result := t.newResult()
+	if err := t.call(ctx, node, op, result); err != nil {
+		return nil, err
+	}
+	return result, t.convertStatus(result)
+}
+
+// attempt sends op to owner, the presumed owner of route, and deals with a snapshot that must advance or
+// a partition that is elsewhere. isComplete is false if the remaining keys must be sent again.
+func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *request, deadline *time.Time) (result *Result, isComplete bool, err error) {
+	e := t.engine
+	if owner != e.Node && t.options.Redirect && !t.hasOperated {
+		return nil, false, &kv.RedirectError{Route: bytes.Clone(route)}
+	}
+	result = t.newResult()
+	if err := t.call(ctx, owner, op, result); err != nil {
+		return nil, false, err
+	}
+	t.hasOperated = t.hasOperated || result.Status != Result_NOT_OWNER || result.DoneCount > 0
+	if result.Status != Result_RETRY {
+		if err := t.advance(ctx, result.AdvanceTo); err != nil {
+			return nil, false, err
+		}
+	}
+	switch result.Status {
+	case Result_SNAPSHOT_TOO_OLD:
+		return result, false, nil
+	case Result_NOT_OWNER:
+		if result.Hint != nil && owner != e.Node {
+			e.Cluster.Learn(result.Hint)
+		}
+		if result.DoneCount == 0 {
+			err = t.waitForOwner(ctx, owner, route, deadline)
+		}
+		return result, false, err
+	}
+	return result, true, t.convertStatus(result)
+}
+
+// waitForOwner pauses briefly unless route is already known to have left owner.
+func (t *Txn) waitForOwner(ctx context.Context, owner uint64, route []byte, deadline *time.Time) error {
+	e := t.engine
+	if deadline.IsZero() {
+		*deadline = time.Now().Add(unavailableTimeout)
+	}
+	changed := e.Cluster.Changed()
+	if e.Cluster.Locate(route).Owner == owner {
+		select {
+		case <-changed:
+		case <-time.After(rerouteDelay):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	switch {
+	case time.Now().After(*deadline) || e.ctx.Err() != nil:
+		t.failure = errUnavailable
+	case owner == e.Node && !t.hasOperated && e.Cluster.Locate(route).Owner != owner:
+		t.failure = errMoved // the new owner is the better coordinator
+	}
+	return t.failure
+}
+
+// runAtOwner runs an operation on one route.
+func (t *Txn) runAtOwner(ctx context.Context, route []byte, op *request) (*Result, error) {
+	var deadline time.Time
+	for {
+		result, isComplete, err := t.attempt(ctx, t.engine.Cluster.Locate(route).Owner, route, op, &deadline)
+		if isComplete || err != nil {
+			return result, err
+		}
+	}
+}
+
+// runBatch runs an operation on count keys, with one request per owner. build makes the request for the
+// keys at some indexes, and collect receives its result.
+func (t *Txn) runBatch(ctx context.Context, count int, isLock bool, getKey func(int) []byte,
+	build func(indexes []int) *request, collect func(indexes []int, result *Result),
+) error {
+	if count == 0 {
+		return nil
+	}
+	t.noteHome(keys.GetRoute(getKey(0)), isLock)
+	pending := make([]int, count)
+	for index := range pending {
+		pending[index] = index
+	}
+	var deadline time.Time
+	for len(pending) > 0 {
+		owner, group := t.groupByOwner(pending, getKey)
+		result, _, err := t.attempt(ctx, owner, keys.GetRoute(getKey(group[0])), build(group), &deadline)
+		if result != nil {
+			collect(group, result)
+		}
+		if exists, ok := errors.AsType[*kv.KeyExistsError](err); ok {
+			exists.Index = group[exists.Index]
+		}
+		if err != nil {
+			return err
+		}
+		if done := group[:result.DoneCount]; len(group) == len(pending) {
+			pending = pending[len(done):]
+		} else {
+			pending = slices.DeleteFunc(pending, func(index int) bool { _, found := slices.BinarySearch(done, index); return found })
+		}
+	}
+	return nil
+}
+
+// groupByOwner returns the owner of the first pending key and the pending indexes that it owns. Equal
+// keys always fall on the same side, so their writes stay in order.
+func (t *Txn) groupByOwner(pending []int, getKey func(int) []byte) (uint64, []int) {
+	var last *cluster.Range
+	locate := func(index int) uint64 {
+		if route := keys.GetRoute(getKey(index)); last == nil || !last.Span().Contains(route) {
+			last = t.engine.Cluster.Locate(route)
+		}
+		return last.Owner
+	}
+	owner := locate(pending[0])
+	prefixLength := slices.IndexFunc(pending, func(index int) bool { return locate(index) != owner })
+	if prefixLength < 0 {
+		return owner, pending
+	}
+	group, isSkipped := slices.Clone(pending[:prefixLength]), map[string]bool{asString(getKey(pending[prefixLength])): true}
+	for _, index := range pending[prefixLength+1:] {
+		if key := asString(getKey(index)); locate(index) == owner && !isSkipped[key] {
+			group = append(group, index)
+		} else {
+			isSkipped[key] = true
+		}
+	}
+	return owner, group
+}

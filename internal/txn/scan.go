@@ -1,0 +1,209 @@
+package txn
+
+import (
+	"bytes"
+
+	"github.com/tidwall/btree"
+
+	"spate/internal/hlc"
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/nodestate"
+	"spate/internal/row"
+)
+
+// Bounds of one scan batch.
+const (
+	maxScanEntries = 1024
+	maxScanBytes   = 1 << 20
+)
+
+// scanner merges a participant's own writes into the stored rows of one batch.
+type scanner struct {
+	p      *participant
+	op     *request
+	result *Result
+	// own holds the unmerged holds with visible writes, in scan order.
+	own       []*hold
+	limit     int
+	byteCount int
+	// lastKey is set once the batch is full.
+	lastKey []byte
+}
+
+func (s *scanner) isBefore(a, b []byte) bool {
+	if s.op.IsReverse {
+		a, b = b, a
+	}
+	return bytes.Compare(a, b) < 0
+}
+
+// emit returns false once the batch is full.
+func (s *scanner) emit(key, value []byte) bool {
+	if value == nil || !row.Matches(value, s.op.conditions) {
+		return true
+	}
+	if kv.ReadMode(s.op.Mode) == kv.Unlocked && s.p.isLockedByOther(s.p.engine.locks[string(key)]) {
+		return true
+	}
+	s.result.Count++
+	if s.op.IsCountOnly {
+		return true
+	}
+	s.result.Keys, s.result.Values = append(s.result.Keys, key), append(s.result.Values, value)
+	if s.byteCount += len(key) + len(value); len(s.result.Keys) >= s.limit || s.byteCount >= maxScanBytes {
+		s.lastKey = key
+	}
+	return s.lastKey == nil
+}
+
+func (s *scanner) emitOwn(stored []byte) bool {
+	next := s.own[0]
+	s.own = s.own[1:]
+	return s.emit(next.entry.key, next.getVisibleWrite(s.op.Before).applyTo(stored))
+}
+
+func (s *scanner) visit(key, value []byte) bool {
+	for len(s.own) > 0 && s.isBefore(s.own[0].entry.key, key) {
+		if !s.emitOwn(nil) {
+			return false
+		}
+	}
+	if len(s.own) > 0 && bytes.Equal(s.own[0].entry.key, key) {
+		return s.emitOwn(value)
+	}
+	return s.emit(key, value)
+}
+
+// truncate returns the part of span up to and including key, in scan order.
+func (s *scanner) truncate(span keys.Span, key []byte) keys.Span {
+	if s.op.IsReverse {
+		return keys.Span{Start: key, End: span.End}
+	}
+	return keys.Span{Start: span.Start, End: keys.Next(key)}
+}
+
+// collectOwn fills s.own, and returns the part of span that it covers.
+func (s *scanner) collectOwn(span keys.Span) keys.Span {
+	p := s.p
+	if p.writtenIndexes&(1<<(keys.GetIndex(span.Start)%64)) == 0 {
+		return span
+	}
+	if p.ordered == nil {
+		p.ordered, p.orderedCount = &btree.Map[string, *hold]{}, 0
+	}
+	for ; p.orderedCount < len(p.undo); p.orderedCount++ {
+		p.ordered.Set(asString(p.undo[p.orderedCount].entry.key), p.undo[p.orderedCount])
+	}
+	covered := span
+	collect := func(key string, own *hold) bool {
+		if !span.Contains(own.entry.key) {
+			return key == asString(span.End) && s.op.IsReverse
+		}
+		if own.getVisibleWrite(s.op.Before) != nil {
+			if s.own = append(s.own, own); len(s.own) > s.limit+16 {
+				covered = s.truncate(span, own.entry.key)
+				return false
+			}
+		}
+		return true
+	}
+	if s.op.IsReverse {
+		p.ordered.Descend(asString(span.End), collect)
+	} else {
+		p.ordered.Ascend(asString(span.Start), collect)
+	}
+	return covered
+}
+
+// clipSpan returns the keys of span, which lies within one index, that belong to owned.
+func clipSpan(span keys.Span, owned *nodestate.Owned) keys.Span {
+	if bytes.Compare(keys.GetRoute(span.Start), owned.Range.Start) < 0 {
+		span.Start = keys.Join(keys.GetIndex(span.Start), owned.Range.Start)
+	}
+	if bytes.Compare(keys.GetRoute(span.End), owned.Range.End) > 0 {
+		span.End = keys.Join(keys.GetIndex(span.End), owned.Range.End)
+	}
+	return span
+}
+
+// scan reads one batch from the partition at the leading end of the span.
+func (p *participant) scan(op *request, result *Result) blocker {
+	e, mode, columns := p.engine, kv.ReadMode(op.Mode), getReadColumns(op)
+	var owned *nodestate.Owned
+	if end := keys.GetRoute(op.SpanEnd); op.IsReverse {
+		owned = p.useOwned(e.state.FindBefore(end), getRouteBefore(end), result)
+	} else {
+		owned = p.findOwned(op.SpanStart, result)
+	}
+	if owned == nil {
+		return blocker{}
+	}
+	result.Keys, result.Values, result.Count = result.Keys[:0], result.Values[:0], 0
+	s := scanner{p: p, op: op, result: result, limit: maxScanEntries}
+	if op.Limit > 0 {
+		s.limit = min(s.limit, int(op.Limit))
+	}
+	covered := s.collectOwn(clipSpan(keys.Span{Start: op.SpanStart, End: op.SpanEnd}, owned))
+	read := p.startRead(columns)
+	if mode == kv.Snapshot {
+		p.startSnapshotRead(op, owned, columns)
+	}
+	unread, ok := owned.Scan(read, covered, op.IsReverse, s.visit)
+	switch {
+	case s.lastKey != nil || unread.IsEmpty():
+	case op.IsReverse:
+		covered.Start = unread.End
+	default:
+		covered.End = unread.Start
+	}
+	for s.lastKey == nil && len(s.own) > 0 && covered.Contains(s.own[0].entry.key) {
+		s.emitOwn(nil)
+	}
+	if s.lastKey != nil {
+		covered = s.truncate(covered, s.lastKey)
+	} else if !ok && len(result.Keys) == 0 && (!op.IsCountOnly || covered.IsEmpty()) {
+		return blocker{isMiss: true}
+	}
+	owned.Load.OperationCount += uint64(result.Count) / 8
+	if result.Resume = covered.End; op.IsReverse {
+		result.Resume = covered.Start
+	}
+	return p.protectScan(op, owned, covered, columns, result)
+}
+
+// protectScan makes the batch that was just read from covered valid under the operation's read mode.
+func (p *participant) protectScan(op *request, owned *nodestate.Owned, covered keys.Span, columns row.Mask, result *Result) blocker {
+	e := p.engine
+	switch kv.ReadMode(op.Mode) {
+	case kv.Snapshot:
+		if writer := e.findPreparedWriter(covered, columns, max(p.read.Snapshot, p.read.Reading)); writer != nil {
+			return blocker{other: writer}
+		}
+		if p.acceptSnapshotRead(owned, result) {
+			p.trackRead(op, covered, columns)
+		}
+	case kv.Unlocked:
+		p.dependency = max(p.dependency, p.read.NewestProposal)
+	case kv.Shared, kv.Exclusive:
+		if p.mustYieldRangeToRelease(covered) {
+			return blocker{isStall: true}
+		}
+		// The lock comes first, so that no further writer can prepare while this one waits.
+		p.addRangeLock(covered, columns)
+		if writer := e.findPreparedWriter(covered, columns, hlc.Max); writer != nil {
+			return blocker{other: writer}
+		}
+		p.acceptLatestRead(owned, result)
+	}
+	return blocker{}
+}
+
+// getRouteBefore returns a route so close below end that, for routing, no boundary lies between them.
+func getRouteBefore(end []byte) []byte {
+	last := len(end) - 1
+	if end[last] == 0 {
+		return end[:last]
+	}
+	return append(append(end[:last:last], end[last]-1), bytes.Repeat([]byte{0xff}, 64)...)
+}

@@ -1,0 +1,302 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/hlc"
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/nodestate"
+	"spate/internal/partition"
+	"spate/internal/row"
+	"spate/internal/vote"
+)
+
+// Txn is the coordinator of one transaction. It implements kv.Txn.
+type Txn struct {
+	engine  *Engine
+	options kv.Options
+	local   participant
+	// remotes changes under Engine.mu.
+	remotes []*remote
+	// calledNode is the remote node that is running an operation, or 0. Deadlock probes follow it.
+	calledNode atomic.Uint64
+
+	snapshot    hlc.Timestamp
+	position    uint32
+	lockTimeout time.Duration
+	// hasOperated is set once an operation has had an effect.
+	hasOperated bool
+	isFinished  bool
+	// conflict is the error that RestartFrom can clear; failure is final.
+	conflict, failure error
+
+	catalog    catalogUse
+	homeRoute  []byte
+	isHomeLock bool
+	statistics kv.Statistics
+
+	// Buffers reused by each operation.
+	operation   Operation
+	request     request
+	result      Result
+	keyBuffer   [1][]byte
+	valueBuffer [1][]byte
+	homeBuffer  [32]byte
+}
+
+var _ kv.DB = (*Engine)(nil)
+
+var errFinished = errors.New("transaction has already ended")
+
+// Begin implements kv.DB.
+func (e *Engine) Begin(ctx context.Context, options kv.Options) (kv.Txn, error) {
+	t, err := e.begin(ctx, options, true)
+	if err == nil && options.Deferrable {
+		if err = t.takeGlobalSnapshot(ctx); err != nil {
+			t.Rollback()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+func (e *Engine) begin(ctx context.Context, options kv.Options, needsCatalog bool) (*Txn, error) {
+	t := &Txn{engine: e, options: options}
+	t.result.Values = t.valueBuffer[:0]
+	p := &t.local
+	p.engine, p.txn = e, t
+	e.mu.Lock()
+	p.start()
+	t.snapshot, p.snapshot = p.reading, p.reading
+	p.id, p.priority = vote.TransactionID{Coordinator: e.Node, Start: p.reading}, cmp.Or(options.Priority, p.reading)
+	isCatalogSettled := e.catalog.isSettled()
+	t.catalog.committed, t.catalog.stamp = e.catalog.current, p.reading
+	e.mu.Unlock()
+	if needsCatalog && !isCatalogSettled {
+		waitCtx, cancel := context.WithTimeoutCause(ctx, unavailableTimeout, errUnavailable)
+		defer cancel()
+		if err := t.refreshCatalog(waitCtx); err != nil {
+			t.Rollback()
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+// newRequest resets the reused request.
+func (t *Txn) newRequest(kind Operation_Kind) *request {
+	t.operation = Operation{Kind: kind}
+	t.request = request{Operation: &t.operation}
+	return &t.request
+}
+
+func (t *Txn) newReadRequest(kind Operation_Kind, options kv.ReadOptions) *request {
+	if options.Mode == kv.Snapshot && t.options.LockReads {
+		options.Mode, options.Wait = kv.Shared, kv.Block
+	}
+	op := t.newRequest(kind)
+	op.Mode, op.Wait, op.Columns, op.Before = uint32(options.Mode), uint32(options.Wait), options.Columns, uint32(options.Before)
+	return op
+}
+
+func (t *Txn) noteHome(route []byte, isLock bool) {
+	if t.homeRoute == nil || isLock && !t.isHomeLock {
+		t.homeRoute, t.isHomeLock = append(t.homeBuffer[:0], route...), isLock
+	}
+}
+
+// Get implements kv.Txn.
+func (t *Txn) Get(ctx context.Context, key []byte, options kv.ReadOptions) ([]byte, error) {
+	t.noteHome(keys.GetRoute(key), options.Mode == kv.Exclusive)
+	op := t.newReadRequest(Operation_GET, options)
+	op.Keys = append(t.keyBuffer[:0], key)
+	result, err := t.runAtOwner(ctx, keys.GetRoute(key), op)
+	if err != nil {
+		return nil, err
+	}
+	return result.Values[0], nil
+}
+
+// GetBatch implements kv.Txn.
+func (t *Txn) GetBatch(ctx context.Context, batch [][]byte, options kv.ReadOptions) ([][]byte, error) {
+	values := make([][]byte, len(batch))
+	err := t.runBatch(ctx, len(batch), options.Mode == kv.Exclusive, func(index int) []byte { return batch[index] },
+		func(indexes []int) *request {
+			op := t.newReadRequest(Operation_GET, options)
+			if op.Keys = batch; len(indexes) < len(batch) {
+				op.Keys = make([][]byte, len(indexes))
+				for offset, index := range indexes {
+					op.Keys[offset] = batch[index]
+				}
+			}
+			return op
+		},
+		func(indexes []int, result *Result) {
+			for offset, value := range result.Values {
+				values[indexes[offset]] = value
+			}
+		})
+	return values, err
+}
+
+// Scan implements kv.Txn.
+func (t *Txn) Scan(ctx context.Context, scan *kv.ScanRequest, entries []kv.Entry) ([]kv.Entry, error) {
+	span := &scan.Span
+	if span.IsEmpty() {
+		return entries, nil
+	} else if !isValidSpan(*span) {
+		return entries, fmt.Errorf("scan span [%x, %x) is not within one index", span.Start, span.End)
+	}
+	route := keys.GetRoute(span.Start)
+	t.noteHome(route, false)
+	if scan.Reverse {
+		route = getRouteBefore(keys.GetRoute(span.End))
+	}
+	op := t.newReadRequest(Operation_SCAN, scan.ReadOptions)
+	op.SpanStart, op.SpanEnd, op.IsReverse, op.IsCountOnly = span.Start, span.End, scan.Reverse, scan.CountOnly
+	op.Limit, op.conditions = uint32(min(max(scan.Limit, 0), maxScanEntries)), scan.Conditions
+	result, err := t.runAtOwner(ctx, route, op)
+	if err != nil {
+		return entries, err
+	}
+	if scan.Reverse {
+		span.End = result.Resume
+	} else {
+		span.Start = result.Resume
+	}
+	if scan.CountOnly {
+		scan.Count += result.Count
+	}
+	for index, key := range result.Keys {
+		entries = append(entries, kv.Entry{Key: key, Value: result.Values[index]})
+	}
+	return entries, nil
+}
+
+func convertMutation(mutation *kv.Mutation) nodestate.Write {
+	write := nodestate.Write{Key: mutation.Key, Value: mutation.Value, Columns: mutation.Columns, MustNotExist: mutation.MustNotExist}
+	if mutation.Value == nil {
+		write.Kind = partition.Delete
+	}
+	if write.Columns == 0 || mutation.Value == nil || mutation.MustNotExist {
+		write.Columns = row.AllColumns
+	}
+	return write
+}
+
+// Write implements kv.Txn.
+func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
+	return t.runBatch(ctx, len(mutations), true, func(index int) []byte { return mutations[index].Key },
+		func(indexes []int) *request {
+			size := 0
+			for _, index := range indexes {
+				write := convertMutation(&mutations[index])
+				size += write.GetEncodedSize()
+			}
+			op := t.newRequest(Operation_WRITE)
+			op.Writes = make([]byte, 0, size)
+			for _, index := range indexes {
+				write := convertMutation(&mutations[index])
+				op.Writes = nodestate.AppendWrite(op.Writes, &write)
+			}
+			return op
+		},
+		func(_ []int, result *Result) { t.statistics.HasWrites = t.statistics.HasWrites || result.DoneCount > 0 })
+}
+
+// Add implements kv.Txn.
+func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta) (kv.AddResult, error) {
+	t.noteHome(keys.GetRoute(key), true)
+	op := t.newRequest(Operation_ADD)
+	op.Keys, op.deltas = append(t.keyBuffer[:0], key), deltas
+	result, err := t.runAtOwner(ctx, keys.GetRoute(key), op)
+	if err != nil {
+		return 0, err
+	}
+	outcome := kv.AddResult(result.Count)
+	t.statistics.HasWrites = t.statistics.HasWrites || outcome == kv.Applied
+	return outcome, nil
+}
+
+// CreateSavepoint implements kv.Txn.
+func (t *Txn) CreateSavepoint() kv.Savepoint {
+	t.position++
+	return kv.Savepoint(t.position)
+}
+
+// RollbackTo implements kv.Txn.
+func (t *Txn) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {
+	return t.rollBackTo(ctx, savepoint, false)
+}
+
+func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, forgetsReads bool) error {
+	t.catalog.rollBackTo(uint32(savepoint), forgetsReads)
+	for _, node := range t.listNodes(func(*remote) bool { return true }) {
+		op := t.newRequest(Operation_ROLLBACK_TO)
+		op.Before, op.ForgetsReads = uint32(savepoint), forgetsReads
+		if _, err := t.runAt(ctx, node, op); err != nil {
+			t.failure = cmp.Or(t.failure, t.conflict, err)
+			return err
+		}
+	}
+	return nil
+}
+
+// RestartFrom implements kv.Txn.
+func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
+	t.conflict = nil
+	err := t.rollBackTo(ctx, savepoint, true)
+	if err == nil {
+		err = t.refreshCatalog(ctx)
+	}
+	t.failure = cmp.Or(t.failure, err)
+	return err
+}
+
+// advance moves the snapshot to target, if every read so far still holds there.
+func (t *Txn) advance(ctx context.Context, target hlc.Timestamp) error {
+	if target <= t.snapshot {
+		return nil
+	}
+	t.engine.Statistics.SnapshotAdvances.Add(1)
+	op := &request{Operation: &Operation{Kind: Operation_VALIDATE, Target: target}}
+	for _, node := range t.listNodes(func(r *remote) bool { return r.hasReads }) {
+		result := &Result{}
+		err := t.call(ctx, node, op, result)
+		if err = cmp.Or(err, t.convertStatus(result)); err != nil {
+			// The caller's locks may already cover versions above the snapshot.
+			t.conflict = cmp.Or(t.conflict, error(errConflict))
+			return err
+		}
+	}
+	t.snapshot = target
+	for _, r := range t.remotes {
+		r.needsConfirm = r.hasServed
+	}
+	return nil
+}
+
+// SetLockTimeout implements kv.Txn.
+func (t *Txn) SetLockTimeout(timeout time.Duration) { t.lockTimeout = timeout }
+
+// GetPriority implements kv.Txn.
+func (t *Txn) GetPriority() uint64 { return t.local.priority }
+
+// GetHomeRoute implements kv.Txn.
+func (t *Txn) GetHomeRoute() []byte { return bytes.Clone(t.homeRoute) }
+
+// GetStatistics implements kv.Txn.
+func (t *Txn) GetStatistics() kv.Statistics {
+	statistics := t.statistics
+	statistics.NodeCount = 1 + len(t.remotes)
+	return statistics
+}

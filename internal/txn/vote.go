@@ -1,0 +1,213 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"spate/internal/hlc"
+	"spate/internal/kv"
+	"spate/internal/nodestate"
+	"spate/internal/rpc"
+	"spate/internal/vote"
+	"spate/internal/wal"
+)
+
+const (
+	sweepInterval = 50 * time.Millisecond
+	// resolveDelay is how long a prepared participant waits for the outcome before it collects the votes.
+	resolveDelay = 400 * time.Millisecond
+)
+
+type loggedOutcome struct{ stamp, proposal hlc.Timestamp }
+
+// logWrites validates p and logs its commit or its vote. Once any participant is prepared, none may wait
+// for a transaction, or two prepared ones could wait for each other. The coordinator's own participant
+// prepares first, so it alone waits; the others refuse.
+func (p *participant) logWrites(op *request, result *Result) blocker {
+	e := p.engine
+	next := p.validate(hlc.Max, result)
+	size := 0
+	for _, written := range p.holds {
+		if write := written.getVisibleWrite(0); write != nil && next == (blocker{}) {
+			next.other = p.findReader(written.entry, written.entry.key, write.columns)
+			size += (&nodestate.Write{Key: written.entry.key, Value: write.value, Columns: write.columns}).GetEncodedSize()
+		}
+	}
+	switch {
+	case result.Status != Result_OK:
+		return blocker{}
+	case next.other != nil && p.txn == nil:
+		return result.fail(errPrepareConflict)
+	case next != blocker{}:
+		return next
+	case op.Kind == Operation_PREPARE && p.hasReadClosingRoutes():
+		return result.fail(errMoved)
+	}
+	writes := make([]byte, 0, size)
+	for _, written := range p.holds {
+		if write := written.getVisibleWrite(0); write != nil {
+			writes = nodestate.AppendWrite(writes, &nodestate.Write{Key: written.entry.key, Value: write.value, Columns: write.columns, Kind: write.kind})
+		}
+	}
+	e.addUnflushed(int64(size + len(p.undo)*holdOverheadBytes/2))
+	if op.Kind == Operation_COMMIT {
+		e.record = nodestate.Record{Writes: writes, RequestId: op.receipt.RequestID, Result: op.receipt.Result}
+		result.Timestamp = e.appendRecord(&e.record)
+		// Locks are released before the record is durable: whatever depends on it is later in the same log.
+		p.endCommitted(result.Timestamp)
+		return blocker{}
+	}
+	result.Timestamp = e.appendRecord(&nodestate.Record{
+		Kind: nodestate.Record_PREPARE, Writes: writes, RequestId: bytes.Clone(op.receipt.RequestID), Result: bytes.Clone(op.receipt.Result),
+		Coordinator: p.id.Coordinator, Start: p.id.Start, Participants: op.Participants,
+	})
+	p.markPrepared(result.Timestamp)
+	return blocker{}
+}
+
+// markPrepared locks the reads of p until its outcome, and makes readers wait for its writes.
+func (p *participant) markPrepared(proposal hlc.Timestamp) {
+	e := p.engine
+	p.proposal, p.preparedAt = proposal, time.Now()
+	for _, written := range p.holds {
+		if entry := written.entry; len(written.writes) > 0 {
+			if entry.preparedWriteCount++; entry.preparedWriteCount == 1 {
+				e.preparedKeys.Set(asString(entry.key), entry)
+			}
+		}
+	}
+	for _, tracked := range p.reads {
+		if key := tracked.span.Start; tracked.span.End == nil {
+			p.addHold(e.locks[string(key)], key, false).shared |= tracked.columns
+		} else {
+			p.addRangeLock(tracked.span, tracked.columns)
+		}
+	}
+}
+
+func (p *participant) endCommitted(commit hlc.Timestamp) {
+	p.commit, p.engine.lastChange = commit, max(p.engine.lastChange, commit)
+	if p.catalogChanges != nil {
+		p.engine.catalog.apply(p.catalogChanges, commit)
+	}
+	p.end(nil)
+}
+
+// decide ends p, with a commit if it is prepared and commit is not 0. It does nothing if p has ended.
+func (p *participant) decide(commit hlc.Timestamp, failure *kv.RetryError) {
+	e := p.engine
+	if p.hasEnded || p.proposal == 0 {
+		p.end(failure)
+		return
+	}
+	e.Clock.Observe(commit)
+	e.record = nodestate.Record{Kind: nodestate.Record_OUTCOME, Coordinator: p.id.Coordinator, Start: p.id.Start, CommitTimestamp: commit}
+	e.undurableOutcomes = append(e.undurableOutcomes, loggedOutcome{e.appendRecord(&e.record), p.proposal})
+	if commit == 0 {
+		p.end(failure)
+	} else {
+		p.endCommitted(commit)
+	}
+}
+
+// startResolving determines the outcome of prepared p from the votes, without its coordinator.
+func (p *participant) startResolving() {
+	e := p.engine
+	if p.isResolving || p.hasEnded {
+		return
+	}
+	p.isResolving = true
+	e.Statistics.Resolutions.Add(1)
+	participants := e.state.Prepared[p.id].Record.Participants
+	go func() {
+		if e.Log.Wait(e.ctx, wal.Barrier{Stamp: p.proposal}) != nil {
+			return
+		}
+		commit, err := e.resolver.Resolve(e.ctx, p.id, participants, e.Node, p.proposal)
+		if err == nil && commit == 0 {
+			// If this node has been sealed, the others may have committed and then forgotten.
+			proof, _ := e.Log.StartProof()
+			err = e.Log.Wait(e.ctx, wal.Barrier{Stamp: proof})
+		}
+		if err == nil {
+			e.mu.Lock()
+			p.decide(commit, errNodeLost)
+			e.mu.Unlock()
+		}
+	}()
+}
+
+// RunSweeper ends the transactions of lost coordinators until ctx ends.
+func (e *Engine) RunSweeper(ctx context.Context) {
+	for sleep(ctx, sweepInterval) {
+		view := e.Cluster.GetView()
+		e.mu.Lock()
+		for _, p := range slices.Clone(e.active) {
+			isOrphan := false
+			if p.conn != nil {
+				coordinator := view.GetNode(p.id.Coordinator)
+				isOrphan = p.conn.Context().Err() != nil || p.id.Coordinator < view.NextNodeId && (coordinator == nil || !coordinator.IsLive())
+			}
+			if p.proposal != 0 && (isOrphan || time.Since(p.preparedAt) > resolveDelay) {
+				p.startResolving()
+			} else if isOrphan {
+				p.end(errNodeLost)
+			}
+		}
+		e.state.ForgetReleases(view)
+		e.mu.Unlock()
+	}
+}
+
+// handleVoteQuery answers for this node. A participant that is not prepared yet ends, which makes the
+// refusal binding: its coordinator sends no further operation that could create it again.
+func (e *Engine) handleVoteQuery(call rpc.Request, query *vote.Query) {
+	id := vote.TransactionID{Coordinator: query.Coordinator, Start: query.Start}
+	e.mu.Lock()
+	if p := e.distributed[id]; p != nil && p.proposal == 0 {
+		p.end(errNodeLost)
+	}
+	answer := e.state.GetVote(id)
+	e.mu.Unlock()
+	if answer.Status == vote.Vote_PREPARED {
+		e.replyWhenDurable(call, wal.Barrier{Stamp: answer.Timestamp}, answer)
+	} else {
+		call.Reply(answer)
+	}
+}
+
+func (e *Engine) replyWhenDurable(call rpc.Request, barrier wal.Barrier, response rpc.Message) {
+	e.Log.Notify(barrier, func(err error) {
+		if err != nil {
+			call.Fail(err)
+		} else {
+			call.Reply(response)
+		}
+	})
+}
+
+// GetResolvedBefore returns a timestamp below which every proposal of this node has a durable outcome.
+func (e *Engine) GetResolvedBefore() hlc.Timestamp {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.undurableOutcomes = slices.DeleteFunc(e.undurableOutcomes, func(outcome loggedOutcome) bool {
+		return e.Log.IsSatisfied(wal.Barrier{Stamp: outcome.stamp})
+	})
+	resolvedBefore := e.Clock.Now()
+	for _, outcome := range e.undurableOutcomes {
+		resolvedBefore = min(resolvedBefore, outcome.proposal)
+	}
+	for _, prepared := range e.state.Prepared {
+		resolvedBefore = min(resolvedBefore, prepared.Proposal)
+	}
+	return resolvedBefore
+}
+
+// ForgetDecisions drops the votes that nobody can ask for, given the cluster-wide GetResolvedBefore.
+func (e *Engine) ForgetDecisions(resolvedBefore hlc.Timestamp, nextNode uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.state.ForgetDecisions(resolvedBefore, nextNode)
+}

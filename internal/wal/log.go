@@ -1,0 +1,279 @@
+// Package wal implements a compute node's log: numbered slots in object storage, several in flight,
+// each created only if absent, so that a seal in the next slot fences the writer (I1 to I5).
+//
+// Positions in the log are timestamps. A record gets its stamp, and a slot its clock, from the node's
+// clock under one mutex. So a durable slot with a clock at or above timestamp T proves both that every
+// record stamped up to T is durable and that the node was unfenced after T was issued.
+package wal
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/hlc"
+	"spate/internal/layout"
+	"spate/internal/objstore"
+)
+
+const (
+	// LeaseDuration is how far a slot's lease extends beyond its clock.
+	LeaseDuration = hlc.Timestamp(300 * time.Millisecond)
+	// DefaultSlotInterval is the least time between two slots.
+	DefaultSlotInterval = 5 * time.Millisecond
+	// window is the most slots in flight. Seal relies on it.
+	window = 24
+)
+
+// ErrFenced reports that storage rejected a slot because a seal occupies it.
+var ErrFenced = errors.New("storage rejected the write: the log is sealed")
+
+// Payload is a record's contents.
+type Payload interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+// Barrier is satisfied by a durable slot whose clock is at least Stamp and whose lease is at least
+// Snapshot. The node's clock must have reached both.
+type Barrier struct{ Stamp, Snapshot hlc.Timestamp }
+
+func (b Barrier) getRequiredClock() hlc.Timestamp {
+	return max(b.Stamp, max(b.Snapshot, LeaseDuration)-LeaseDuration)
+}
+
+type pendingSlot struct {
+	index     uint64
+	clock     hlc.Timestamp // hlc.Max while the slot is open
+	data      []byte
+	startedAt time.Time
+	isStored  bool
+	callbacks []func(error)
+	done      chan struct{} // closed when the slot is durable or the log has failed
+	err       error
+}
+
+// Log is the writer of one node's log.
+type Log struct {
+	store    objstore.Store
+	node     uint64
+	clock    *hlc.Clock
+	interval time.Duration
+	wake     chan struct{}
+
+	durableClock atomic.Uint64
+	durableSlot  atomic.Uint64 // every lower slot is durable
+
+	mu sync.Mutex
+	// pending holds the slots in flight, then the open slot.
+	pending     []*pendingSlot
+	isRequested bool // the open slot must be written
+	err         error
+}
+
+// NewLog returns the log of node, which must be a new node ID. store must retry transient errors.
+func NewLog(store objstore.Store, node uint64, clock *hlc.Clock, slotInterval time.Duration) *Log {
+	log := &Log{store: store, node: node, clock: clock, interval: slotInterval, wake: make(chan struct{}, 1)}
+	log.openSlot(0, 0)
+	return log
+}
+
+func (l *Log) openSlot(index uint64, capacity int) {
+	data := make([]byte, slotHeaderLength, 256+min(capacity, 1<<20))
+	l.pending = append(l.pending, &pendingSlot{index: index, clock: hlc.Max, data: data, done: make(chan struct{})})
+}
+
+func (l *Log) getOpenSlot() *pendingSlot { return l.pending[len(l.pending)-1] }
+
+func (l *Log) requestSlot() {
+	if !l.isRequested {
+		l.isRequested = true
+		l.signalWriter()
+	}
+}
+
+func (l *Log) signalWriter() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Append adds a record and returns its stamp. It never blocks.
+func (l *Log) Append(payload Payload) hlc.Timestamp {
+	size := payload.SizeVT()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	stamp, slot := l.clock.Now(), l.getOpenSlot()
+	slot.data = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(slot.data, stamp), uint32(size))
+	offset := len(slot.data)
+	slot.data = slices.Grow(slot.data, size)[:offset+size]
+	_, _ = payload.MarshalToSizedBufferVT(slot.data[offset:]) // proto3 marshalling cannot fail
+	l.requestSlot()
+	return stamp
+}
+
+// StartProof returns a new timestamp and starts a slot that will cover it. It also returns the index
+// of that slot, which is the first that can hold a record with a higher stamp.
+func (l *Log) StartProof() (hlc.Timestamp, uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.requestSlot()
+	return l.clock.Now(), l.getOpenSlot().index
+}
+
+// IsSatisfied reports whether barrier is already satisfied.
+func (l *Log) IsSatisfied(barrier Barrier) bool {
+	return barrier.getRequiredClock() <= l.durableClock.Load()
+}
+
+// findSlot returns the first slot that will satisfy barrier, or nil if one has. It requires l.mu.
+func (l *Log) findSlot(barrier Barrier) *pendingSlot {
+	if l.IsSatisfied(barrier) {
+		return nil
+	}
+	required := barrier.getRequiredClock()
+	slot := l.getOpenSlot()
+	for index := len(l.pending) - 2; index >= 0 && l.pending[index].clock >= required; index-- {
+		slot = l.pending[index]
+	}
+	if slot.clock == hlc.Max {
+		l.requestSlot()
+	}
+	return slot
+}
+
+// Wait blocks until barrier is satisfied. If it fails, pending records may or may not be durable (I4).
+func (l *Log) Wait(ctx context.Context, barrier Barrier) error {
+	l.mu.Lock()
+	slot := l.findSlot(barrier)
+	l.mu.Unlock()
+	if slot == nil {
+		return nil
+	}
+	if ctx.Done() == nil {
+		<-slot.done
+		return slot.err
+	}
+	select {
+	case <-slot.done:
+		return slot.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Notify is Wait with a callback, which may run before Notify returns and must not block.
+func (l *Log) Notify(barrier Barrier, callback func(error)) {
+	l.mu.Lock()
+	slot, err := l.findSlot(barrier), l.err
+	if slot != nil && err == nil {
+		slot.callbacks = append(slot.callbacks, callback)
+		l.mu.Unlock()
+		return
+	}
+	l.mu.Unlock()
+	if slot == nil {
+		err = nil
+	}
+	callback(err)
+}
+
+// GetDurableSlot returns the index below which every slot is durable.
+func (l *Log) GetDurableSlot() uint64 { return l.durableSlot.Load() }
+
+// GetStall returns the age of the oldest slot in flight, or 0.
+func (l *Log) GetStall() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.pending) == 1 {
+		return 0
+	}
+	return time.Since(l.pending[0].startedAt)
+}
+
+// Run writes slots until ctx ends or storage rejects one, then fails every waiter and returns the cause.
+func (l *Log) Run(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	for ctx.Err() == nil {
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+		}
+		for ctx.Err() == nil {
+			slot := l.closeSlot()
+			if slot == nil {
+				break
+			}
+			go func() {
+				if err := l.storeSlot(ctx, slot); err != nil {
+					fail(err)
+				}
+			}()
+			time.Sleep(l.interval)
+		}
+	}
+	l.mu.Lock()
+	l.err = context.Cause(ctx)
+	failed := l.pending
+	l.mu.Unlock()
+	finishSlots(failed, l.err)
+	return l.err
+}
+
+func (l *Log) closeSlot() *pendingSlot {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.isRequested || len(l.pending) > window {
+		return nil
+	}
+	slot := l.getOpenSlot()
+	slot.clock, slot.startedAt, l.isRequested = l.clock.Now(), time.Now(), false
+	slot.data[0] = dataSlot
+	binary.LittleEndian.PutUint64(slot.data[1:], slot.clock)
+	binary.LittleEndian.PutUint64(slot.data[9:], slot.clock+LeaseDuration)
+	l.openSlot(slot.index+1, len(slot.data)*5/4)
+	return slot
+}
+
+func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot) error {
+	name := layout.Slot.Name(l.node, slot.index)
+	existing, err := objstore.Create(ctx, l.store, name, layout.Wrap(name, slot.data))
+	if err != nil {
+		return fmt.Errorf("write slot %s: %w", name, err)
+	} else if existing != nil {
+		return fmt.Errorf("write slot %s: %w", name, ErrFenced)
+	}
+	l.mu.Lock()
+	slot.isStored = true
+	count := 0
+	for l.err == nil && l.pending[count].isStored {
+		l.durableClock.Store(l.pending[count].clock)
+		l.durableSlot.Store(l.pending[count].index + 1)
+		count++
+	}
+	durable := l.pending[:count]
+	l.pending = l.pending[count:]
+	if l.isRequested && count > 0 {
+		l.signalWriter()
+	}
+	l.mu.Unlock()
+	finishSlots(durable, nil)
+	return nil
+}
+
+func finishSlots(slots []*pendingSlot, err error) {
+	for _, slot := range slots {
+		slot.err = err
+		close(slot.done)
+		for _, callback := range slot.callbacks {
+			callback(err)
+		}
+	}
+}

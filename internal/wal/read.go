@@ -1,0 +1,70 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"spate/internal/layout"
+	"spate/internal/objstore"
+)
+
+// UnknownEnd makes Read stop at the first slot that is absent or a seal.
+const UnknownEnd = math.MaxUint64
+
+// readAhead is the number of slots that Read fetches in parallel.
+const readAhead = 256
+
+// ErrMissingSlot reports a slot below the recorded end that is absent or a seal (I3).
+var ErrMissingSlot = errors.New("log slot below the recorded end holds no data")
+
+// Read calls visit for the slots from first up to end, in order.
+func Read(ctx context.Context, store objstore.Store, node, first, end uint64, visit func(*Slot) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		slot *Slot
+		err  error
+	}
+	var queue []chan result
+	depth := readAhead
+	if end == UnknownEnd {
+		depth = 1 // grows with each slot found, so that a short tail costs few requests
+	}
+	for index, next := first, first; index < end; index++ {
+		for ; next < end && len(queue) < depth; next++ {
+			fetched := make(chan result, 1)
+			queue = append(queue, fetched)
+			go func(index uint64) {
+				slot, err := readSlot(ctx, store, node, index)
+				fetched <- result{slot, err}
+			}(next)
+		}
+		head := <-queue[0]
+		queue, depth = queue[1:], min(depth+1, readAhead)
+		switch {
+		case head.err != nil:
+			return head.err
+		case head.slot == nil && end == UnknownEnd:
+			return nil
+		case head.slot == nil:
+			return fmt.Errorf("%w: node %d, slot %d, end %d", ErrMissingSlot, node, index, end)
+		}
+		if err := visit(head.slot); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readSlot returns nil if the slot is absent or a seal.
+func readSlot(ctx context.Context, store objstore.Store, node, index uint64) (*Slot, error) {
+	object, _, err := store.Get(ctx, layout.Slot.Name(node, index))
+	if errors.Is(err, objstore.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return decodeSlot(node, index, object)
+}
