@@ -1,0 +1,85 @@
+package rpc_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"spate/internal/rpc"
+	"spate/internal/rpc/memnet"
+)
+
+type text struct{ value string }
+
+func (t *text) SizeVT() int                                       { return len(t.value) }
+func (t *text) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, t.value), nil }
+func (t *text) UnmarshalVT(data []byte) error                     { t.value = string(data); return nil }
+
+const (
+	methodEcho rpc.Method = iota
+	methodHang
+	methodUnknown
+)
+
+func startServer(t *testing.T) (*memnet.Network, *rpc.Pool, rpc.Peer) {
+	network, handlers := &memnet.Network{}, &rpc.Handlers{}
+	rpc.Handle(handlers, methodEcho, func(_ context.Context, request *text) (*text, error) {
+		if request.value == "" {
+			return nil, errors.New("empty request")
+		}
+		return request, nil
+	})
+	rpc.HandleInline(handlers, methodHang, func(rpc.Request, *text) {})
+	listener, err := network.Listen("server:0")
+	require.NoError(t, err)
+	go rpc.Serve(t.Context(), listener, 5, handlers)
+	return network, rpc.NewPool(t.Context(), network, nil), rpc.Peer{Address: listener.Addr().String(), Node: 5}
+}
+
+func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
+	_, pool, peer := startServer(t)
+	var calls errgroup.Group
+	for index := range 200 {
+		calls.Go(func() error {
+			request, response := &text{strings.Repeat("x", 1+index*index*5)}, &text{}
+			if err := pool.Call(t.Context(), peer, methodEcho, request, response); err != nil || *request == *response {
+				return err
+			}
+			return errors.New("reply differs from the request")
+		})
+	}
+	require.NoError(t, calls.Wait())
+	require.Equal(t, rpc.RemoteError("empty request"), pool.Call(t.Context(), peer, methodEcho, &text{}, nil))
+	require.ErrorContains(t, pool.Call(t.Context(), peer, methodUnknown, &text{}, nil), "no handler")
+}
+
+func TestAnotherNodeAtTheSameAddressIsUnreachable(t *testing.T) {
+	_, pool, peer := startServer(t)
+	peer.Node++
+	require.ErrorIs(t, pool.Call(t.Context(), peer, methodEcho, &text{"request"}, nil), rpc.ErrUnreachable)
+}
+
+func TestDisconnectFailsPendingCalls(t *testing.T) {
+	_, pool, peer := startServer(t)
+	conn, err := pool.Connect(t.Context(), peer)
+	require.NoError(t, err)
+	result := make(chan error, 1)
+	conn.Go(methodHang, &text{}, nil, func(err error) { result <- err })
+	pool.Disconnect(func(rpc.Peer) bool { return true })
+	require.ErrorIs(t, <-result, rpc.ErrClosed)
+}
+
+func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
+	network, pool, peer := startServer(t)
+	stream, err := network.Dial(t.Context(), peer.Address)
+	require.NoError(t, err)
+	go func() { _, _ = stream.Write([]byte(strings.Repeat("\xff", 14))) }()
+	_, err = io.ReadAll(stream)
+	require.NoError(t, err)
+	require.NoError(t, pool.Call(t.Context(), peer, methodEcho, &text{"request"}, nil))
+}
