@@ -27,7 +27,7 @@ func (p *Partition) HasChanged(read *Read, span keys.Span, after, through hlc.Ti
 		return true, true
 	}
 	read.cache = p.store.cache
-	w := &p.store.workspace
+	w, missingCount := &p.store.workspace, len(read.missing)
 	query := changeQuery{read: read, history: &w.history, after: after, through: through}
 	if p.active != nil && p.active.newestCommit > after && query.searchLayer(&layer{memory: p.active}, span) {
 		return true, true
@@ -40,6 +40,7 @@ func (p *Partition) HasChanged(read *Read, span keys.Span, after, through hlc.Ti
 		}
 		for depth := range current.layers {
 			if l := &current.layers[depth]; l.newestCommit > after && query.searchLayer(l, w.clipSpan(span, current.routes)) {
+				read.missing = read.missing[:missingCount] // The answer does not need them.
 				return true, true
 			}
 		}

@@ -134,7 +134,7 @@ func chooseRunCount(runs []layer, limit int) int {
 	}
 	count := len(runs) - limit + 1
 	merged := sumBytes(runs[:count])
-	factor := max(1, math.Pow(float64(sumBytes(runs))/float64(max(runs[0].bytes, smallRunBytes)), 1/float64(limit))/2)
+	factor := max(1, math.Pow(float64(sumBytes(runs))/float64(max(runs[0].bytes, smallRunBytes)), 1/float64(limit))/1.5)
 	for ; count < len(runs) && float64(runs[count].bytes) <= max(factor*float64(merged), smallRunBytes); count++ {
 		merged += runs[count].bytes
 	}
