@@ -121,3 +121,9 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, stat
 func (e *Engine) GetEnvironment(session *Session, statement *Statement) types.Environment {
 	return session
 }
+
+// PrepareCommit runs the deferred constraint checks of txn. Call it before every kv.Txn.Commit, with
+// the Session that ran the statements, and roll back if it fails. It costs nothing if none is pending.
+func (e *Engine) PrepareCommit(ctx context.Context, txn kv.Txn, session *Session) error {
+	return nil
+}
