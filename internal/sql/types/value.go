@@ -5,6 +5,8 @@ package types
 import (
 	"math"
 	"unsafe"
+
+	"spate/internal/sql/sqlerr"
 )
 
 // Kind is the in-memory representation of a value. Several types share each kind.
@@ -197,4 +199,15 @@ func (v Value) GetSize() int {
 		size += element.GetSize()
 	}
 	return size
+}
+
+// MaxValueSize bounds the bytes of a value that a function or operator builds.
+const MaxValueSize = 64 << 20
+
+// CheckValueSize returns an error if size exceeds MaxValueSize.
+func CheckValueSize(size int64) error {
+	if size > MaxValueSize {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "value size exceeds the limit of %d bytes", MaxValueSize)
+	}
+	return nil
 }

@@ -1,0 +1,143 @@
+package types
+
+import (
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+	_ "time/tzdata" // Nodes need no zone files.
+
+	"spate/internal/sql/sqlerr"
+)
+
+// GetTimeZone returns the time zone of environment, which may be nil.
+func GetTimeZone(environment Environment) *time.Location {
+	if environment != nil {
+		if zone := environment.GetTimeZone(); zone != nil {
+			return zone
+		}
+	}
+	return time.UTC
+}
+
+// GetZoneOffset returns the microseconds by which zone is ahead of UTC at a finite timestamptz.
+func GetZoneOffset(zone *time.Location, instant int64) int64 {
+	if zone == time.UTC {
+		return 0
+	}
+	_, seconds := NewInt(instant).Time().In(zone).Zone()
+	return int64(seconds) * MicrosecondsPerSecond
+}
+
+// ConvertToLocal converts a timestamptz to the timestamp that clocks in zone show.
+func ConvertToLocal(instant Value, zone *time.Location) (Value, error) {
+	if IsInfiniteTimestamp(instant.number) {
+		return instant, nil
+	}
+	return MakeTimestamp(0, instant.number+GetZoneOffset(zone, instant.number))
+}
+
+// ConvertFromLocal converts a timestamp in zone to a timestamptz. As in PostgreSQL, a repeated local time
+// takes the offset after the transition, and a skipped one takes the offset before it.
+func ConvertFromLocal(local Value, zone *time.Location) (Value, error) {
+	if IsInfiniteTimestamp(local.number) {
+		return local, nil
+	}
+	offset := GetZoneOffset(zone, local.number+MicrosecondsPerDay)
+	if GetZoneOffset(zone, local.number-offset) != offset {
+		offset = GetZoneOffset(zone, local.number-MicrosecondsPerDay)
+	}
+	return MakeTimestamp(0, local.number-offset)
+}
+
+// LoadTimeZone resolves a value of the TimeZone setting, ignoring case: a name from the IANA database, a
+// POSIX offset such as UTC+5, or a number of hours east of UTC.
+func LoadTimeZone(name string) (*time.Location, error) {
+	if hours, err := strconv.ParseFloat(name, 64); err == nil && math.Abs(hours) < maxZoneHours {
+		seconds := int64(hours * 3600)
+		abbreviation := string(AppendZoneOffset(nil, seconds, false))
+		return time.FixedZone("<"+abbreviation+">"+string(AppendZoneOffset(nil, -seconds, false)), int(seconds)), nil
+	}
+	if zone := findNamedZone(name); zone != nil {
+		return zone, nil
+	}
+	return nil, sqlerr.New(sqlerr.InvalidParameterValue, `invalid value for parameter "TimeZone": "%s"`, name)
+}
+
+// LookupTimeZone resolves the zone of AT TIME ZONE or of a timestamp: an abbreviation, a name or a POSIX offset.
+func LookupTimeZone(name string) (*time.Location, error) {
+	if minutes, ok := zoneAbbreviations[FoldCase(name)]; ok {
+		return time.FixedZone(strings.ToUpper(name), 60*minutes), nil
+	}
+	if zone := findNamedZone(name); zone != nil {
+		return zone, nil
+	}
+	return nil, sqlerr.New(sqlerr.InvalidParameterValue, `time zone "%s" not recognized`, name)
+}
+
+// zoneAbbreviations maps the common abbreviations of PostgreSQL's default set to minutes east of UTC.
+var zoneAbbreviations = map[string]int{
+	"z": 0, "zulu": 0, "ut": 0, "utc": 0, "uct": 0, "gmt": 0, "wet": 0, "bst": 60, "cet": 60, "met": 60, "wat": 60,
+	"cest": 120, "mest": 120, "eet": 120, "sast": 120, "ist": 120, "eest": 180, "eat": 180, "pkt": 300, "hkt": 480,
+	"awst": 480, "jst": 540, "kst": 540, "acst": 570, "aest": 600, "acdt": 630, "aedt": 660, "nzst": 720, "nzdt": 780,
+	"ndt": -150, "nst": -210, "adt": -180, "brt": -180, "ast": -240, "edt": -240, "est": -300, "cdt": -300, "cst": -360,
+	"mdt": -360, "mst": -420, "pdt": -420, "pst": -480, "akdt": -480, "akst": -540, "hst": -600,
+}
+
+const maxZoneHours = 168
+
+var (
+	// namedZones caches IANA zones by lower-case name, which bounds its size.
+	namedZones   sync.Map
+	ianaName     = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_/+-]{0,63}$`)
+	posixZone    = regexp.MustCompile(`^(?:[A-Za-z]*|<[A-Za-z0-9+:-]*>)([+-]?)(\d{1,3})(?::([0-5]?\d))?(?::([0-5]?\d))?$`)
+	zoneNameWord = regexp.MustCompile(`[a-z]+`)
+	// irregularZoneWords lists the words of IANA names that are not simply capitalized.
+	irregularZoneWords = map[string]string{
+		"us": "US", "gmt": "GMT", "utc": "UTC", "uct": "UCT", "of": "of", "au": "au", "es": "es", "mcmurdo": "McMurdo",
+		"dumontdurville": "DumontDUrville",
+	}
+)
+
+func findNamedZone(name string) *time.Location {
+	folded := FoldCase(name)
+	if folded == "utc" {
+		return time.UTC
+	}
+	if cached, ok := namedZones.Load(folded); ok {
+		return cached.(*time.Location)
+	}
+	// Local and localtime depend on the machine.
+	if ianaName.MatchString(name) && !strings.HasPrefix(folded, "local") && !strings.Contains(name, "//") {
+		capitalized := zoneNameWord.ReplaceAllStringFunc(folded, func(word string) string {
+			if irregular, ok := irregularZoneWords[word]; ok {
+				return irregular
+			}
+			return strings.ToUpper(word[:1]) + word[1:]
+		})
+		for _, spelling := range []string{capitalized, strings.ToUpper(name), name} {
+			if zone, err := time.LoadLocation(strings.Clone(spelling)); err == nil {
+				namedZones.Store(strings.Clone(folded), zone)
+				return zone
+			}
+		}
+	}
+	match := posixZone.FindStringSubmatch(name)
+	if match == nil {
+		return nil
+	}
+	seconds := 0
+	for _, digits := range match[2:] {
+		number, _ := strconv.Atoi(digits)
+		seconds = 60*seconds + number
+	}
+	if seconds >= maxZoneHours*3600 {
+		return nil
+	}
+	if match[1] != "-" { // POSIX counts westward.
+		seconds = -seconds
+	}
+	return time.FixedZone(strings.ToUpper(name), seconds)
+}
