@@ -51,7 +51,7 @@ func TestLongScanReadsAheadInBoundedMemory(t *testing.T) {
 	for _, reverse := range []bool{false, true} {
 		read := &Read{Snapshot: 10}
 		h.storageReads = 0
-		require.Len(t, h.scan(p, read, makeSpan(1, 0, 200_000), reverse, 1000, -1), 100_000)
+		require.Len(t, h.scan(p, read, makeSpan(1, 0, 200_000), reverse, 1000), 100_000)
 		require.Less(t, h.storageReads, 20, "for 1,100 blocks")
 		require.Less(t, read.pinnedBytes, 3<<20)
 	}

@@ -63,19 +63,36 @@ func verifyTrailer(data []byte, file FileID, offset uint32) ([]byte, blockType, 
 	return data[:end:end], blockType(data[end]), nil
 }
 
-// dataBlock holds entries in key order, then their 16-bit offsets, then their count. An entry is a
-// length-prefixed key and its records. Keys are stored whole, so that reads return them in place.
+// dataBlock holds entries in key order, the low byte of each key's hash, the 16-bit offset of each
+// entry, and their count. An entry is a length-prefixed key and its records. Keys are stored whole,
+// so that reads return them in place.
 type dataBlock []byte
 
 func (b dataBlock) getCount() int { return int(binary.LittleEndian.Uint16(b[len(b)-2:])) }
 
 func (b dataBlock) getEntry(slot int) (key, records []byte) {
-	end := len(b) - 2 - 2*b.getCount()
-	offsets := b[end+2*slot:]
+	count := b.getCount()
+	end, offsets := len(b)-2-3*count, b[len(b)-2-2*(count-slot):]
 	if len(offsets) > 4 {
 		end = int(binary.LittleEndian.Uint16(offsets[2:]))
 	}
 	return cutPrefixed(b[binary.LittleEndian.Uint16(offsets):end])
+}
+
+// findRecords returns the records of key, or nil. It touches fewer cache lines than search.
+func (b dataBlock) findRecords(key []byte, hash uint64) []byte {
+	count := b.getCount()
+	tags := b[len(b)-2-3*count:][:count]
+	for slot := 0; ; slot++ {
+		distance := bytes.IndexByte(tags[slot:], byte(hash))
+		if distance < 0 {
+			return nil
+		}
+		slot += distance
+		if storedKey, records := b.getEntry(slot); bytes.Equal(storedKey, key) {
+			return records
+		}
+	}
 }
 
 // search returns the slot of the first entry at or above key.

@@ -105,14 +105,14 @@ func (h *harness) hasChanged(p *Partition, read *Read, span keys.Span, after, th
 
 type entry struct{ key, value []byte }
 
-// scan returns the rows of span, and resumes after every batchSize rows. A negative limit is none.
-func (h *harness) scan(p *Partition, read *Read, span keys.Span, reverse bool, batchSize, limit int) (entries []entry) {
-	for !span.IsEmpty() && len(entries) != limit {
+// scan returns the rows of span, and resumes after every batchSize rows.
+func (h *harness) scan(p *Partition, read *Read, span keys.Span, reverse bool, batchSize int) (entries []entry) {
+	for !span.IsEmpty() {
 		previous := len(entries)
 		h.retryRead(read, func() (ok bool) {
 			span, ok = p.Scan(read, span, reverse, func(key, value []byte) bool {
 				entries = append(entries, entry{key, value})
-				return len(entries) != limit && len(entries)-previous < batchSize
+				return len(entries)-previous < batchSize
 			})
 			return ok
 		})
@@ -121,7 +121,7 @@ func (h *harness) scan(p *Partition, read *Read, span keys.Span, reverse bool, b
 }
 
 func (h *harness) countRows(p *Partition, span keys.Span) int {
-	return len(h.scan(p, &Read{Snapshot: hlc.Max}, span, false, 1000, -1))
+	return len(h.scan(p, &Read{Snapshot: hlc.Max}, span, false, 1000))
 }
 
 func install(rewrite *Rewrite, partitions []*Partition) {

@@ -116,6 +116,14 @@ func newMemtable(expected memtableCounts) *memtable {
 	}
 }
 
+// appendDoubling copies a large slice a quarter as often as append, which grows it by 25%.
+func appendDoubling[T any](elements []T, element T) []T {
+	if len(elements) == cap(elements) {
+		elements = slices.Grow(elements, len(elements))
+	}
+	return append(elements, element)
+}
+
 func (m *memtable) getCounts() memtableCounts {
 	return memtableCounts{len(m.rows), len(m.versions), len(m.sums)}
 }
@@ -152,7 +160,7 @@ func (m *memtable) apply(key []byte, version *Version) {
 		stored.sum = m.addSum(&stored)
 	}
 	m.rows[rowIndex].newest = uint32(len(m.versions))
-	m.versions = append(m.versions, stored)
+	m.versions = appendDoubling(m.versions, stored)
 	m.newestCommit = max(m.newestCommit, version.Commit)
 	m.bytes += versionOverheadBytes + int64(len(version.Value))
 }
@@ -165,14 +173,14 @@ func (m *memtable) addSum(delta *memoryVersion) uint32 {
 		sum.value = m.arena.addSum(m.arena.get(older.value), m.arena.get(delta.value))
 		m.bytes += int64(sum.value.end - sum.value.start)
 	}
-	m.sums = append(m.sums, sum)
+	m.sums = appendDoubling(m.sums, sum)
 	m.bytes += sumOverheadBytes
 	return uint32(len(m.sums) - 1)
 }
 
 func (m *memtable) insertRow(key []byte, hash uint64) uint32 {
 	rowIndex := uint32(len(m.rows))
-	m.rows = append(m.rows, memoryRow{key: m.arena.add(key)})
+	m.rows = appendDoubling(m.rows, memoryRow{key: m.arena.add(key)})
 	m.bytes += rowOverheadBytes + int64(len(key))
 	if 2*len(m.rows) > len(m.slots) {
 		old := m.slots

@@ -341,7 +341,7 @@ func (m *machine) checkReads(t *rapid.T, p *Partition, rows map[string]modelRow)
 	}
 
 	span, actual, reverse := makeSpan(index, start, end), parameters, rapid.Bool().Draw(t, "reverse")
-	entries := m.scan(p, &actual, span, reverse, rapid.IntRange(1, 30).Draw(t, "batchSize"), -1)
+	entries := m.scan(p, &actual, span, reverse, rapid.IntRange(1, 30).Draw(t, "batchSize"))
 	if reverse {
 		slices.Reverse(entries)
 	}

@@ -66,8 +66,8 @@ func TestMemtableOrdersRandomKeysOfAnySize(t *testing.T) {
 		p.Apply(expected[number].key, makeVersion(Put, 10, expected[number].value))
 	}
 	for range 2 {
-		require.Equal(t, expected, h.scan(p, &Read{Snapshot: 10}, makeSpan(1, 0, 5000), false, 777, -1))
-		reversed := h.scan(p, &Read{Snapshot: 10}, makeSpan(1, 0, 5000), true, 777, -1)
+		require.Equal(t, expected, h.scan(p, &Read{Snapshot: 10}, makeSpan(1, 0, 5000), false, 777))
+		reversed := h.scan(p, &Read{Snapshot: 10}, makeSpan(1, 0, 5000), true, 777)
 		slices.Reverse(reversed)
 		require.Equal(t, expected, reversed)
 		h.flush(10, p)
@@ -129,7 +129,7 @@ func TestQueueScanSkipsConsumedHead(t *testing.T) {
 	putRows(p, 4000, 4001, 40)
 	head, callCount = findHead(&Read{Snapshot: 40})
 	require.Equal(t, []int{4000, 1}, []int{head, callCount})
-	require.Len(t, h.scan(p, &Read{Snapshot: 10}, makeSpan(1, 0, 5000), false, 5000, -1), 5000)
+	require.Len(t, h.scan(p, &Read{Snapshot: 10}, makeSpan(1, 0, 5000), false, 5000), 5000)
 }
 
 func TestWarmReadsDoNotAllocate(t *testing.T) {
@@ -187,7 +187,7 @@ func TestIngestTakesOnlyOverlappingTables(t *testing.T) {
 	outside.Ingest(bulk.Files, 20, 15)
 	require.Empty(t, outside.GetDescriptor().Files)
 	require.LessOrEqual(t, len(inside.GetDescriptor().Files), 3)
-	require.InEpsilon(t, 4000*86, inside.SizeBytes(), 0.15)
+	require.InEpsilon(t, 4000*87, inside.SizeBytes(), 0.15)
 	require.Equal(t, 4000, h.countRows(inside, makeSpan(1, 10_000, 14_000)))
 
 	require.EqualValues(t, 1, h.store.GetUploadWatermark())

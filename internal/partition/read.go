@@ -1,8 +1,6 @@
 package partition
 
 import (
-	"bytes"
-
 	"spate/internal/hlc"
 	"spate/internal/keys"
 	"spate/internal/row"
@@ -135,13 +133,12 @@ func (h *history) openKey(read *Read, l *layer, key []byte, hash uint64, lowestC
 	if data == nil {
 		return blockMissing
 	}
-	if slot := data.search(key); slot < data.getCount() {
-		if storedKey, records := data.getEntry(slot); bytes.Equal(storedKey, key) {
-			h.openRecords(t, records)
-			return keyFound
-		}
+	records := data.findRecords(key, hash)
+	if records == nil {
+		return keyAbsent
 	}
-	return keyAbsent
+	h.openRecords(t, records)
+	return keyFound
 }
 
 // getNewestCommit returns the highest commit in a block. The index of an ingested table holds 0.

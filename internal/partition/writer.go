@@ -78,7 +78,7 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 	if entryBytes > maxEntryBytes {
 		return fmt.Errorf("versions of key %x have %d bytes, limit is %d", key, entryBytes, maxEntryBytes)
 	}
-	if len(w.block) > 0 && len(w.block)+len(w.offsets)+entryBytes+8 > w.store.limits.blockBytes {
+	if len(w.block) > 0 && len(w.block)+len(w.offsets)/2*3+entryBytes+8 > w.store.limits.blockBytes {
 		w.finishBlock(false)
 	}
 	if len(w.block) == 0 && len(w.data)+w.tailBytes >= w.fileBytes {
@@ -144,6 +144,9 @@ func (w *writer) appendBlock(payload []byte, kind blockType, shouldCache bool) b
 
 func (w *writer) finishBlock(isLast bool) {
 	count := len(w.offsets) / 2
+	for _, hash := range w.hashes[len(w.hashes)-count:] {
+		w.block = append(w.block, byte(hash))
+	}
 	w.block = binary.LittleEndian.AppendUint16(append(w.block, w.offsets...), uint16(count))
 	address := blockAddress{length: uint32(len(w.block))}
 	if isLast && w.tail.getBlockCount() == 0 && len(w.block) <= w.store.limits.inlineBytes {
