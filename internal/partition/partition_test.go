@@ -201,3 +201,15 @@ func TestWriteBulkRejectsUnsortedKeys(t *testing.T) {
 	require.ErrorContains(t, err, "not above its predecessor")
 	require.EqualValues(t, 2, h.store.GetUploadWatermark())
 }
+
+func TestLateDeltaSurvivesCompactionWithEarlierHorizon(t *testing.T) {
+	h := newHarness(t, 0)
+	p, key := h.openEmpty(0, 10), makeKey(1, 1)
+	p.Apply(key, makeVersion(Put, 1, makeRow(100, 0)))
+	p.Apply(key, makeVersion(Delta, 10, row.AppendInteger(nil, 1, 20)))
+	h.flush(10, p)
+	p.Apply(key, makeVersion(Delta, 5, row.AppendInteger(nil, 1, 3)))
+	h.flush(7, p)
+	h.compactFully(Retention{Horizon: 7}, p)
+	require.Equal(t, makeRow(123, 0), h.get(p, &Read{Snapshot: 10}, key))
+}
