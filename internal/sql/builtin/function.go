@@ -101,8 +101,11 @@ type Function struct {
 	// Definition is free for the owner of a candidate passed to ResolveFunction.
 	Definition any
 
-	// bind sets the implementation of a resolved copy, if it depends on the concrete types.
-	bind func(resolved *Function) error
+	// bind is set if the implementation depends on the concrete types.
+	bind               binder
+	isSet, isAggregate bool
+	// needsOrder is set if the first argument must be of a type that has equality and order.
+	needsOrder bool
 }
 
 // Ordering is a set of comparison results. The bits equal those of row.Ordering.

@@ -141,3 +141,19 @@ func findNamedZone(name string) *time.Location {
 	}
 	return time.FixedZone(strings.ToUpper(name), seconds)
 }
+
+// LookupTimestampZone is LookupTimeZone, except that a bare offset such as +05:30 counts eastward, as it
+// does in the text of a timestamp.
+func LookupTimestampZone(name string) (*time.Location, error) {
+	if name != "" && isDigit(name[0]) {
+		return nil, sqlerr.New(sqlerr.InvalidParameterValue, `invalid input syntax for type numeric time zone: "%s"`, name)
+	}
+	if _, unsigned := cutSign(name); countDigits(unsigned) == 0 {
+		return LookupTimeZone(name)
+	}
+	var p dateTimeParser
+	if p.addZoneOffset(name) != nil {
+		return nil, sqlerr.New(sqlerr.InvalidParameterValue, `numeric time zone "%s" out of range`, name)
+	}
+	return p.zone, nil
+}

@@ -1,0 +1,25 @@
+package builtin
+
+import (
+	_ "embed"
+	"slices"
+	"strings"
+)
+
+// postgreSQLNames lists the functions and operators that users of PostgreSQL 18 can call.
+//
+//go:embed postgresql_names.txt
+var postgreSQLNames string
+
+// partialOverloads lists the built-in functions of which PostgreSQL has more forms, by argument count.
+var partialOverloads = map[string][]int{
+	"length": {2}, "generate_series": {}, "timezone": {1}, "unnest": {2, 3, 4, 5, 6}, "to_char": {}, "age": {},
+}
+
+// isUnimplemented reports whether a call that matches no overload may be valid in PostgreSQL.
+func isUnimplemented(name string, argumentCount int) bool {
+	if len(overloads[name]) > 0 {
+		return slices.Contains(partialOverloads[name], argumentCount)
+	}
+	return slices.Contains(strings.Fields(postgreSQLNames), name)
+}
