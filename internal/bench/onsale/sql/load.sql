@@ -3,9 +3,6 @@
 -- name: drop_tables
 DROP TABLE IF EXISTS onsale_runs, onsale_datasets, tickets, payments, orders, customers, holds, seats, sections, shows;
 
--- name: split_table
-SELECT spate_split($1, g::text) FROM generate_series($2::int, $3::int, $4::int) g;
-
 -- name: copy_shows
 COPY shows (show_id, name) FROM STDIN;
 

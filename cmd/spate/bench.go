@@ -1,0 +1,128 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"spate/internal/bench/driver"
+	"spate/internal/bench/pgclient"
+	"spate/internal/check"
+	"spate/internal/datadir"
+)
+
+const defaultHistoryDirectory = "./spate-history"
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Run a checked workload on Spate or any PostgreSQL-compatible server",
+	}
+	command.AddCommand(newOnSaleCommand())
+	return command
+}
+
+// benchTargetFlags selects the server under test. There is no default, because workloads create
+// and drop tables.
+type benchTargetFlags struct {
+	dsns          []string
+	dataDirectory string
+}
+
+func (f *benchTargetFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringArrayVar(&f.dsns, "dsn", nil, "connection URL; repeat it, or list several hosts, to spread connections over proxies")
+	flags.StringVar(&f.dataDirectory, "data-dir", "", "data directory of a running dev cluster, in place of --dsn")
+}
+
+func (f *benchTargetFlags) getEndpoints() (*pgclient.Endpoints, error) {
+	if len(f.dsns) > 0 {
+		return pgclient.ParseEndpoints(f.dsns...)
+	}
+	if f.dataDirectory == "" {
+		return nil, errors.New("no server given: pass --dsn URL, or --data-dir for a dev cluster")
+	}
+	dsn, err := os.ReadFile(datadir.Directory(f.dataDirectory).Join(datadir.DSNFile))
+	if err != nil {
+		return nil, fmt.Errorf("%w; start `spate dev` on that directory, or pass --dsn", err)
+	}
+	return pgclient.ParseEndpoints(strings.TrimSpace(string(dsn)))
+}
+
+// registerDriverFlags adds the flags that every workload's run has.
+func registerDriverFlags(command *cobra.Command, options *driver.Options, connectionUsage string) {
+	flags := command.Flags()
+	flags.IntVar(&options.ConnectionCount, "connections", options.ConnectionCount, connectionUsage)
+	flags.DurationVar(&options.Timeout, "timeout", driver.DefaultTimeout, "limit of one attempt, and of a request's retries")
+	flags.DurationVar(&options.QueueTimeout, "queue-timeout", driver.DefaultQueueTimeout, "wait for a connection after which a request counts as never sent")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the schedule (default: random)")
+	flags.IntSliceVar(&options.ServerPIDs, "server-pids", nil, "report the CPU time per transaction of these processes and their descendants (Linux)")
+}
+
+// benchOutput writes results to standard output, as text or JSON, and progress to standard error.
+type benchOutput struct {
+	command         *cobra.Command
+	isJSON, isQuiet bool
+	document        map[string]any
+}
+
+func (o *benchOutput) register(command *cobra.Command) {
+	o.command, o.document = command, map[string]any{}
+	command.Flags().BoolVar(&o.isJSON, "json", false, "print the results as one JSON object")
+	command.Flags().BoolVarP(&o.isQuiet, "quiet", "q", false, "print no progress")
+}
+
+func (o *benchOutput) logf(format string, args ...any) {
+	if !o.isQuiet {
+		fmt.Fprintf(o.command.ErrOrStderr(), format+"\n", args...)
+	}
+}
+
+func (o *benchOutput) logProgress(progress driver.Progress) {
+	cluster := ""
+	if status := progress.Cluster; status != nil {
+		cluster = fmt.Sprintf("  nodes %d  partitions %d", status.ComputeNodeCount, status.PartitionCount)
+	}
+	o.logf("%4d s  offered %6d/s  goodput %6d/s  failed %d  p50 %8v  p99 %8v%s",
+		progress.Elapsed/time.Second, progress.Offered, progress.Goodput, progress.Failed, progress.P50, progress.P99, cluster)
+}
+
+// add prints one section of the results, or keeps it under key for the JSON object.
+func (o *benchOutput) add(key string, section fmt.Stringer) {
+	if o.isJSON {
+		o.document[key] = section
+	} else {
+		fmt.Fprintln(o.command.OutOrStdout(), strings.TrimSuffix(section.String(), "\n"))
+	}
+}
+
+// addVerdict adds a checker's report, and returns an error if the check failed or could not be done.
+func (o *benchOutput) addVerdict(report *check.Report, err error) error {
+	if err != nil {
+		return err
+	}
+	o.add("check", report)
+	if !report.Passed() {
+		return fmt.Errorf("the history violates %v", report.ViolatedRules())
+	}
+	return nil
+}
+
+// finish prints the JSON object and returns err, the command's result.
+func (o *benchOutput) finish(err error) error {
+	if !o.isJSON {
+		return err
+	}
+	o.document["ok"] = err == nil
+	if err != nil {
+		o.document["error"] = err.Error()
+	}
+	encoder := json.NewEncoder(o.command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return errors.Join(err, encoder.Encode(o.document))
+}

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"spate/internal/bench/onsale"
+)
+
+func newCheckCommand() *cobra.Command {
+	var target benchTargetFlags
+	var output benchOutput
+	config := onsale.NewConfig(nil, "")
+	run := func(command *cobra.Command, history string) (err error) {
+		if config.Endpoints, err = target.getEndpoints(); err != nil {
+			return err
+		}
+		config.HistoryDirectory = history
+		if err := config.Validate(); err != nil {
+			return err
+		}
+		return output.addVerdict(onsale.Check(command.Context(), config))
+	}
+	command := &cobra.Command{
+		Use:   "check HISTORY",
+		Short: "Check a recorded history against the database",
+		Long: `Check a recorded history against the final state of the database.
+
+HISTORY is the directory that "spate bench onsale" wrote, or the file that "spate bench append"
+wrote. The database may have been killed and restarted since, but no workload may be running.`,
+		Example: "  spate check spate-history --data-dir spate-data",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(command *cobra.Command, args []string) error { return output.finish(run(command, args[0])) },
+	}
+	target.register(command)
+	registerCheckFlags(command, &config)
+	output.register(command)
+	return command
+}
+
+func registerCheckFlags(command *cobra.Command, config *onsale.Config) {
+	command.Flags().IntVar(&config.Parallelism, "parallelism", config.Parallelism, "connections that load or read the tables")
+	command.Flags().DurationVar(&config.ClockSkew, "clock-skew", 0, "bound on the clock difference between the machines that recorded the history")
+}

@@ -1,0 +1,24 @@
+// Command spate runs the nodes and tools of the Spate database.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	root := &cobra.Command{Use: "spate", SilenceUsage: true, SilenceErrors: true}
+	root.AddCommand(newBenchCommand(), newCheckCommand())
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "spate:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,220 @@
+// Package driver sends a workload's requests on an open-loop schedule over many connections.
+//
+// Arrivals are a Poisson process that does not depend on the server's replies. Latency runs from
+// the scheduled time, so it includes waiting for a connection and all retries.
+package driver
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"spate/internal/bench/pgclient"
+)
+
+// Arrival is a scheduled request.
+type Arrival struct {
+	// Sequence numbers this shard's arrivals from 1.
+	Sequence int64
+	// Offset is the scheduled time, from the start of the run.
+	Offset time.Duration
+}
+
+// Workload generates, runs and records requests.
+type Workload interface {
+	// GetStatements returns the statements to prepare on every connection.
+	GetStatements() []*pgclient.Statement
+	// NewHandler returns the function that turns an arrival into a request on session. It must
+	// call session.Execute exactly once.
+	NewHandler(session *Session) func(Arrival)
+}
+
+// Measurements is what the driver observed in a run, apart from the requests.
+type Measurements struct {
+	Options  Options       `json:"options"`
+	Duration time.Duration `json:"duration_ns"` // shorter than the profile if the run was canceled
+	// Errors counts the final errors of requests by SQLSTATE, or ErrorConnection.
+	Errors                 map[string]*ErrorCount `json:"errors,omitempty"`
+	DroppedConnectionCount int                    `json:"dropped_connection_count"`
+	// ClientCPU is the CPU time of this process, and ServerCPU that of Options.ServerPIDs.
+	ClientCPU time.Duration   `json:"client_cpu_ns"`
+	ServerCPU time.Duration   `json:"server_cpu_ns"`
+	Cluster   []ClusterStatus `json:"cluster,omitempty"`
+}
+
+// run is the state shared by the sessions of one Run call.
+type run struct {
+	options    Options
+	endpoints  *pgclient.Endpoints
+	statements []*pgclient.Statement
+	// start has a monotonic reading, so offsets do not follow steps of the wall clock.
+	start    time.Time
+	arrivals chan Arrival
+	sequence atomic.Int64
+	monitor  monitor
+}
+
+// Run connects, runs workload for the profile's duration and waits for outstanding requests.
+// Canceling ctx during the run ends the schedule early and is not an error.
+func Run(ctx context.Context, endpoints *pgclient.Endpoints, options Options, workload Workload) (*Measurements, error) {
+	options, err := options.Resolve()
+	if err != nil {
+		return nil, err
+	}
+	r := &run{options: options, endpoints: endpoints, statements: workload.GetStatements()}
+	sessions := make([]*Session, options.ConnectionCount)
+	defer func() {
+		for _, session := range sessions {
+			if session != nil {
+				session.conn.Close()
+			}
+		}
+	}()
+	if err := r.openSessions(ctx, sessions); err != nil {
+		return nil, err
+	}
+	if err := r.waitForStart(ctx); err != nil {
+		return nil, err
+	}
+	serverCPUBefore, err := readProcessTreeCPU(options.ServerPIDs)
+	if err != nil {
+		return nil, err
+	}
+	clientCPUBefore := readOwnCPU()
+
+	stopMonitor := r.monitor.start(r)
+	duration := r.generateLoad(ctx, sessions, workload)
+	stopMonitor()
+
+	measurements := r.monitor.getMeasurements()
+	measurements.Options, measurements.Duration = r.options, duration
+	measurements.ClientCPU = readOwnCPU() - clientCPUBefore
+	// If a server process was killed during the run, its CPU time is lost and none is reported.
+	if serverCPU, err := readProcessTreeCPU(options.ServerPIDs); err == nil {
+		measurements.ServerCPU = serverCPU - serverCPUBefore
+	}
+	return measurements, nil
+}
+
+func (r *run) openSessions(ctx context.Context, sessions []*Session) error {
+	const maxConcurrentConnects = 256
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentConnects)
+	for index := range sessions {
+		group.Go(func() error {
+			conn, err := r.endpoints.Connect(ctx, index, r.statements...)
+			if err != nil {
+				return fmt.Errorf("open connection %d of connection_count=%d: %w", index+1, len(sessions), err)
+			}
+			sessions[index] = &Session{run: r, index: index, conn: conn, Random: r.options.NewRandom(index + 1)}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (r *run) waitForStart(ctx context.Context) error {
+	now := time.Now()
+	if r.options.StartAt.IsZero() {
+		r.options.StartAt = now
+	}
+	delay := r.options.StartAt.Sub(now)
+	if delay < 0 {
+		return fmt.Errorf("start time %s passed %v before the connections were open: choose a later one",
+			r.options.StartAt.Format(time.RFC3339), -delay.Round(time.Millisecond))
+	}
+	r.start = now.Add(delay)
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// generateLoad returns the length of the schedule, once every arrival has been handled.
+func (r *run) generateLoad(ctx context.Context, sessions []*Session, workload Workload) time.Duration {
+	const maxQueueLength = 1 << 22
+	options := r.options
+	queueLength := options.Profile.PeakRate / float64(options.ShardCount) * options.QueueTimeout.Seconds()
+	r.arrivals = make(chan Arrival, int(min(2*queueLength+1024, maxQueueLength)))
+
+	// A session without a connection records requests as never sent.
+	discard := workload.NewHandler(&Session{run: r, Random: options.NewRandom(len(sessions) + 1)})
+	reconnectCtx, stopReconnecting := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopReconnecting()
+	var workers sync.WaitGroup
+	for _, session := range sessions {
+		handle := workload.NewHandler(session)
+		workers.Go(func() {
+			for session.ensureConnected(reconnectCtx) {
+				arrival, ok := r.takeArrival(ctx)
+				if !ok {
+					return
+				}
+				handle(arrival)
+			}
+		})
+	}
+
+	if !options.IsClosedLoop {
+		r.scheduleArrivals(ctx, options.NewRandom(0), discard)
+	}
+	select {
+	case <-time.After(options.Profile.GetDuration() - time.Since(r.start)):
+	case <-ctx.Done():
+	}
+	duration := min(time.Since(r.start), options.Profile.GetDuration())
+	close(r.arrivals)
+	defer time.AfterFunc(options.QueueTimeout, stopReconnecting).Stop()
+	workers.Wait()
+	for arrival := range r.arrivals {
+		discard(arrival)
+	}
+	return duration
+}
+
+func (r *run) takeArrival(ctx context.Context) (Arrival, bool) {
+	if !r.options.IsClosedLoop {
+		arrival, ok := <-r.arrivals
+		return arrival, ok
+	}
+	offset := time.Since(r.start)
+	if offset >= r.options.Profile.GetDuration() || ctx.Err() != nil {
+		return Arrival{}, false
+	}
+	return Arrival{r.sequence.Add(1), offset}, true
+}
+
+// scheduleArrivals queues each arrival once its time has come. It never blocks on the server: an
+// arrival that finds the queue full is discarded.
+func (r *run) scheduleArrivals(ctx context.Context, random *rand.Rand, discard func(Arrival)) {
+	const maxSleep = 100 * time.Millisecond
+	profile := r.options.Profile
+	var offset, now time.Duration
+	for {
+		rate := profile.GetRate(offset) / float64(r.options.ShardCount)
+		offset += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
+		if offset >= profile.GetDuration() {
+			return
+		}
+		for offset > now {
+			if ctx.Err() != nil {
+				return
+			}
+			time.Sleep(min(offset-time.Since(r.start), maxSleep))
+			now = time.Since(r.start)
+		}
+		arrival := Arrival{r.sequence.Add(1), offset}
+		select {
+		case r.arrivals <- arrival:
+		default:
+			discard(arrival)
+		}
+	}
+}

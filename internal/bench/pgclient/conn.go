@@ -1,0 +1,141 @@
+package pgclient
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// Conn is one connection. It is not safe for concurrent use.
+type Conn struct {
+	pgConn   *pgconn.PgConn
+	prepared map[*Statement]*pgconn.StatementDescription
+	call     Call
+	row      Row
+}
+
+var (
+	begin    = &Statement{Name: "begin", SQL: "BEGIN"}
+	commit   = &Statement{Name: "commit", SQL: "COMMIT"}
+	rollback = &Statement{Name: "rollback", SQL: "ROLLBACK"}
+
+	binaryFormat = []int16{1}
+)
+
+// TransactionStatements are the statements that RunTransaction uses, for Endpoints.Connect.
+var TransactionStatements = []*Statement{begin, commit, rollback}
+
+// Close closes the connection.
+func (c *Conn) Close() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_ = c.pgConn.Close(ctx) // the socket is closed in any case
+}
+
+// IsClosed reports whether the connection was closed or has broken.
+func (c *Conn) IsClosed() bool { return c.pgConn.IsClosed() }
+
+// SetDeadline makes all I/O after deadline fail and break the connection. It is much cheaper than
+// a context per statement.
+func (c *Conn) SetDeadline(deadline time.Time) {
+	_ = c.pgConn.Conn().SetDeadline(deadline) // fails only on a closed socket, as the next I/O will
+}
+
+func (c *Conn) prepare(ctx context.Context, statement *Statement) (*pgconn.StatementDescription, error) {
+	if description := c.prepared[statement]; description != nil {
+		return description, nil
+	}
+	description, err := c.pgConn.Prepare(ctx, statement.Name, statement.SQL, statement.ParameterTypes)
+	if err != nil {
+		return nil, fmt.Errorf("prepare %s: %w", statement.Name, c.closeIfBroken(err))
+	}
+	c.prepared[statement] = description
+	return description, nil
+}
+
+// closeIfBroken closes the connection unless err is nil or an ordinary error from the server.
+func (c *Conn) closeIfBroken(err error) error {
+	if err != nil && GetSQLState(err) == "" {
+		c.Close()
+	}
+	return err
+}
+
+// Bind starts a call of statement, which is prepared on first use.
+func (c *Conn) Bind(statement *Statement) *Call {
+	if c.call.buffer == nil {
+		c.call.buffer = make([]byte, 0, 128) // not nil, so that an empty value is not sent as NULL
+	}
+	c.call = Call{conn: c, statement: statement, buffer: c.call.buffer[:0], values: c.call.values[:0]}
+	return &c.call
+}
+
+// Query runs the call, passes each result row to onRow if it is not nil, and returns the number of
+// rows returned or affected. An error can follow the rows, when the commit fails.
+func (c *Call) Query(onRow func(*Row)) (int, error) {
+	tag, err := c.execute(onRow)
+	return int(tag.RowsAffected()), err
+}
+
+// Exec runs the call and discards its result.
+func (c *Call) Exec() error {
+	_, err := c.execute(nil)
+	return err
+}
+
+func (c *Call) execute(onRow func(*Row)) (pgconn.CommandTag, error) {
+	conn, ctx := c.conn, context.Background()
+	description, err := conn.prepare(ctx, c.statement)
+	if err != nil {
+		return pgconn.CommandTag{}, err
+	}
+	result := conn.pgConn.ExecStatement(ctx, description, c.values, binaryFormat, binaryFormat)
+	conn.row.isMalformed = false
+	for onRow != nil && result.NextRow() {
+		conn.row.values = result.Values()
+		onRow(&conn.row)
+	}
+	tag, err := result.Close()
+	if conn.closeIfBroken(err) == nil && conn.row.isMalformed {
+		err = ErrMalformedRow
+	}
+	if err != nil {
+		return tag, fmt.Errorf("%s: %w", c.statement.Name, err)
+	}
+	return tag, nil
+}
+
+// ExecSimple runs sql through the simple query protocol.
+func (c *Conn) ExecSimple(sql string) error {
+	return c.closeIfBroken(c.pgConn.Exec(context.Background(), sql).Close())
+}
+
+// CopyFrom runs a COPY FROM STDIN statement on data.
+func (c *Conn) CopyFrom(statement *Statement, data []byte) error {
+	if _, err := c.pgConn.CopyFrom(context.Background(), bytes.NewReader(data), statement.SQL); err != nil {
+		return fmt.Errorf("%s: %w", statement.Name, c.closeIfBroken(err))
+	}
+	return nil
+}
+
+// RunTransaction runs body between BEGIN and COMMIT, and rolls back if body fails.
+func (c *Conn) RunTransaction(body func() error) error {
+	err := c.Bind(begin).Exec()
+	if err == nil {
+		err = body()
+	}
+	if err != nil {
+		if !c.IsClosed() && c.Bind(rollback).Exec() != nil {
+			c.Close() // the transaction state is not known, so the connection cannot be reused
+		}
+		return notCommittedError{err}
+	}
+	tag, err := c.Bind(commit).execute(nil)
+	if err == nil && tag.String() != "COMMIT" {
+		return notCommittedError{fmt.Errorf("COMMIT returned tag=%q", tag)}
+	}
+	return err
+}
