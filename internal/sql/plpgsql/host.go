@@ -94,7 +94,8 @@ type RowSink interface {
 // CallStack bounds recursion and holds reusable frames. The zero value is ready, and it may be reused by
 // one statement after another.
 type CallStack struct {
-	depth int
+	frames []*frame
+	depth  int
 }
 
 // Mode is the direction of a routine's argument.

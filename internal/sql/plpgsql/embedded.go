@@ -1,0 +1,217 @@
+package plpgsql
+
+import (
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/types"
+)
+
+// embeddedSQL is an SQL statement or expression in a body, with the host's latest compiled form of it.
+type embeddedSQL struct {
+	text        string
+	names       *namespace
+	isStatement bool
+	prepared    atomic.Pointer[preparedSQL]
+}
+
+// preparedSQL is valid for one catalog version, and for one shape of each record variable that it reads.
+type preparedSQL struct {
+	catalogVersion any
+	references     []reference
+	expression     Expression
+	statement      Statement
+	// resultType is the type of the expression, or a record of the statement's columns, or nil.
+	resultType *types.Type
+}
+
+// reference is the source of one parameter.
+type reference struct {
+	variable *variable
+	// field is an index into the fields of the variable, or wholeVariable.
+	field int
+	// recordType is the type that a dynamic variable had at compilation, otherwise nil.
+	recordType *types.Type
+}
+
+const wholeVariable = -1
+
+// prepare returns the compiled form for the current state, and loads f.parameters for it.
+func (e *embeddedSQL) prepare(f *frame) (*preparedSQL, error) {
+	version := f.host.GetCatalogVersion()
+	if prepared := e.prepared.Load(); prepared != nil && prepared.catalogVersion == version && f.loadParameters(prepared.references) {
+		return prepared, nil
+	}
+	scope := &variableScope{frame: f, names: e.names}
+	prepared := &preparedSQL{catalogVersion: version}
+	var err error
+	if e.isStatement {
+		err = prepared.compileStatement(f.host, e.text, scope)
+	} else if prepared.expression, err = f.host.CompileExpression(e.text, scope); err == nil {
+		prepared.resultType = prepared.expression.GetType()
+	}
+	if err != nil {
+		return nil, err
+	}
+	prepared.references = scope.references
+	f.loadParameters(prepared.references)
+	e.prepared.Store(prepared)
+	return prepared, nil
+}
+
+func (p *preparedSQL) compileStatement(host Host, text string, scope Scope) (err error) {
+	if p.statement, err = host.CompileStatement(text, scope); err == nil && p.statement.GetColumns() != nil {
+		p.resultType = types.NewRecordType(p.statement.GetColumns())
+	}
+	return err
+}
+
+// loadParameters reports false if a record variable has changed its shape.
+func (f *frame) loadParameters(references []reference) bool {
+	f.parameters = slices.Grow(f.parameters[:0], len(references))[:len(references)]
+	for index := range references {
+		source := &references[index]
+		if source.recordType != nil && !haveEqualFields(source.variable.getType(f), source.recordType) {
+			return false
+		}
+		value := f.variables[source.variable.slot]
+		if source.field != wholeVariable && !value.IsNull() {
+			value = value.Record().Fields[source.field]
+		}
+		f.parameters[index] = value
+	}
+	return true
+}
+
+func haveEqualFields(a, b *types.Type) bool {
+	return a == b || a.Is(b) && slices.EqualFunc(a.Fields, b.Fields, func(a, b types.Field) bool {
+		return a.Name == b.Name && a.Type.Modifier == b.Type.Modifier && haveEqualFields(a.Type, b.Type)
+	})
+}
+
+// variableScope is the Scope of embedded SQL. It records the variables that the host asks for.
+type variableScope struct {
+	frame      *frame
+	names      *namespace
+	references []reference
+}
+
+func (s *variableScope) ResolveName(names []string) (Parameter, bool, error) {
+	found, field := s.names.resolve(names)
+	if found == nil {
+		return Parameter{}, false, nil
+	}
+	source, valueType := reference{variable: found, field: wholeVariable}, found.getType(s.frame)
+	if found.isDynamic() {
+		source.recordType = valueType
+	}
+	if field != "" {
+		var err error
+		if source.field, valueType, err = found.findField(s.frame, field); err != nil {
+			return Parameter{}, false, err
+		}
+	}
+	index := slices.Index(s.references, source)
+	if index < 0 {
+		index, s.references = len(s.references), append(s.references, source)
+	}
+	return Parameter{Index: index, Type: valueType}, true, nil
+}
+
+func (s *variableScope) ResolveNumber(number int) (Parameter, bool) {
+	parameter, found, _ := s.ResolveName([]string{"$" + strconv.Itoa(number)}) // Only a field can fail.
+	return parameter, found
+}
+
+func (s *variableScope) GetConflictPolicy() ConflictPolicy { return s.frame.routine.conflictPolicy }
+
+// castCache remembers the latest cast at one point of a body.
+type castCache struct{ latest atomic.Pointer[cachedCast] }
+
+type cachedCast struct {
+	source, target *types.Type
+	cast           builtin.Cast
+}
+
+func (c *castCache) convert(f *frame, value types.Value, source, target *types.Type) (types.Value, error) {
+	if source == target || value.IsNull() {
+		return value, nil
+	}
+	latest := c.latest.Load()
+	if latest == nil || latest.source != source || latest.target != target {
+		cast, err := builtin.ResolveCast(source, target, builtin.Procedural)
+		if err != nil {
+			return types.Null, err
+		}
+		latest = &cachedCast{source, target, cast}
+		c.latest.Store(latest)
+	}
+	return latest.cast.Apply(f.host, value)
+}
+
+type expression struct {
+	embeddedSQL
+	casts castCache
+}
+
+// parseExpression reads an expression up to one of terminators and checks its syntax.
+func (c *compiler) parseExpression(terminators ...string) *expression {
+	return c.newExpression(c.readText(terminators...))
+}
+
+func (c *compiler) newExpression(text string) *expression {
+	must(parser.ParseOne("SELECT " + text))
+	return &expression{embeddedSQL: embeddedSQL{text: text, names: c.names}}
+}
+
+// parseExpressionList reads expressions that commas separate.
+func (c *compiler) parseExpressionList(terminators ...string) (list []*expression) {
+	for hasMore := true; hasMore; hasMore = c.accept(",") {
+		list = append(list, c.parseExpression(append(terminators, ",")...))
+	}
+	return list
+}
+
+func (e *expression) evaluate(f *frame) (types.Value, *types.Type, error) {
+	prepared, err := e.prepare(f)
+	if err != nil {
+		return types.Null, nil, err
+	}
+	value, err := prepared.expression.Evaluate(f.host, f.parameters)
+	return value, prepared.resultType, err
+}
+
+// evaluateKnown is evaluate, except that a quoted literal is text.
+func (e *expression) evaluateKnown(f *frame) (types.Value, *types.Type, error) {
+	value, valueType, err := e.evaluate(f)
+	if err == nil && valueType.Is(types.Unknown) {
+		valueType = types.Text
+	}
+	return value, valueType, err
+}
+
+func (e *expression) evaluateAs(f *frame, target *types.Type) (types.Value, error) {
+	value, source, err := e.evaluate(f)
+	if err != nil {
+		return types.Null, err
+	}
+	return e.casts.convert(f, value, source, target)
+}
+
+// isTrue treats NULL as false.
+func (e *expression) isTrue(f *frame) (bool, error) {
+	value, err := e.evaluateAs(f, types.Bool)
+	return err == nil && value.Bool(), err
+}
+
+// evaluateText returns the text format of the value, or NULL.
+func (e *expression) evaluateText(f *frame) (types.Value, error) {
+	value, valueType, err := e.evaluate(f)
+	if err != nil || value.IsNull() {
+		return types.Null, err
+	}
+	return types.NewText(valueType.FormatText(value, f.host)), nil
+}

@@ -1,0 +1,130 @@
+package plpgsql
+
+import (
+	"math"
+	"slices"
+
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// action runs one statement. It returns a *jump to leave the enclosing statements.
+type action = func(f *frame) error
+
+// jump is the target of EXIT, CONTINUE or RETURN. It travels up as an error and is never wrapped.
+type jump struct{ statement string }
+
+func (j *jump) Error() string { return j.statement + " outside of its target" }
+
+func (j *jump) matches(err error) bool { return err == error(j) } //nolint:errorlint // A jump is never wrapped.
+
+var returnJump = &jump{"RETURN"}
+
+// location identifies a statement in the context of an error.
+type location struct {
+	line        int
+	description string
+}
+
+// frame is the state of one call.
+type frame struct {
+	routine   *Routine
+	host      Host
+	variables []types.Value
+	// parameters holds the variables that the running SQL statement or expression reads.
+	parameters []types.Value
+	// rows holds the results of the running statement, above those of the enclosing FOR loops.
+	rows rowBuffer
+	// output holds the rows of RETURN NEXT and RETURN QUERY.
+	output   rowBuffer
+	result   types.Value
+	rowCount int64
+	location *location
+	// handled is the error whose handler is running, or nil.
+	handled *sqlerr.Error
+}
+
+// maxRetainedValues bounds the capacity of the buffers that a frame keeps between calls.
+const maxRetainedValues = 1024
+
+func (s *CallStack) pushFrame(routine *Routine, host Host) *frame {
+	if s.depth == len(s.frames) {
+		s.frames = append(s.frames, new(frame))
+	}
+	f := s.frames[s.depth]
+	s.depth++
+	f.routine, f.host = routine, host
+	f.variables = slices.Grow(f.variables, routine.slotCount)[:routine.slotCount]
+	return f
+}
+
+func (s *CallStack) popFrame() {
+	s.depth--
+	f := s.frames[s.depth]
+	*f = frame{variables: recycleValues(f.variables), parameters: recycleValues(f.parameters), rows: rowBuffer{values: recycleValues(f.rows.values)}}
+}
+
+// recycleValues returns an empty buffer whose whole capacity holds NULL.
+func recycleValues(values []types.Value) []types.Value {
+	if cap(values) > maxRetainedValues {
+		return nil
+	}
+	clear(values[:cap(values)])
+	return values[:0]
+}
+
+func (f *frame) setFound(isFound bool) { f.variables[f.routine.foundSlot] = types.NewBool(isFound) }
+
+// getOutputValue returns the current value of the output arguments.
+func (f *frame) getOutputValue() types.Value {
+	r := f.routine
+	if !r.hasOutputRecord() {
+		return f.variables[r.outputSlots[0]]
+	}
+	fields := make([]types.Value, len(r.outputSlots))
+	for index, slot := range r.outputSlots {
+		fields[index] = f.variables[slot]
+	}
+	return types.NewRecord(r.result, fields)
+}
+
+// rowBuffer is a RowSink that concatenates rows.
+type rowBuffer struct {
+	values []types.Value
+	size   int
+	// room is the number of rows that are still kept.
+	room int64
+}
+
+const unlimitedRows = math.MaxInt64
+
+func (b *rowBuffer) AddRow(row []types.Value) (hasRoom bool, err error) {
+	if b.room == 0 {
+		return false, nil
+	}
+	b.room--
+	return b.room > 0, b.appendValues(row)
+}
+
+func (b *rowBuffer) appendValues(values []types.Value) error {
+	b.values = append(b.values, values...)
+	for _, value := range values {
+		b.size += value.GetSize()
+	}
+	if b.size > MaxBufferBytes {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "rows held by a PL/pgSQL function exceed the limit of %d bytes", MaxBufferBytes)
+	}
+	return nil
+}
+
+// bufferMark is an earlier extent of a rowBuffer.
+type bufferMark struct{ length, size int }
+
+func (b *rowBuffer) getMark() bufferMark { return bufferMark{len(b.values), b.size} }
+
+func (b *rowBuffer) truncate(mark bufferMark) { b.values, b.size = b.values[:mark.length], mark.size }
+
+// discardingSink is the RowSink of a statement whose rows are only counted.
+type discardingSink struct{}
+
+func (discardingSink) AddRow([]types.Value) (hasRoom bool, err error) { return true, nil }

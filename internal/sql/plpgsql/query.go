@@ -1,0 +1,244 @@
+package plpgsql
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// rowSource is a static or a dynamic statement. prepare loads f.parameters for it.
+type rowSource interface {
+	prepare(f *frame) (*preparedSQL, error)
+}
+
+// resultSet is the outcome of a statement. Its values lie in frame.rows.
+type resultSet struct {
+	// rowType is nil for a statement that returns no rows.
+	rowType *types.Type
+	values  []types.Value
+	// count is the number of rows in values. affectedCount is the statement's own count.
+	count, affectedCount int64
+}
+
+func (r *resultSet) getRow(index int64) []types.Value {
+	width := int64(len(r.rowType.Fields))
+	return r.values[index*width : (index+1)*width]
+}
+
+// fetchRows runs a statement and appends at most limit rows to f.rows, which the caller truncates again.
+func (f *frame) fetchRows(source rowSource, limit int64) (resultSet, error) {
+	prepared, err := source.prepare(f)
+	if err != nil || prepared.statement == nil {
+		return resultSet{}, err
+	}
+	start := len(f.rows.values)
+	f.rows.room = limit
+	var sink RowSink = &f.rows
+	if limit == 0 {
+		sink = discardingSink{}
+	}
+	affectedCount, err := prepared.statement.Run(f.host, f.parameters, sink)
+	return resultSet{prepared.resultType, f.rows.values[start:], limit - f.rows.room, affectedCount}, err
+}
+
+func newNoRowsError() error {
+	return sqlerr.New(sqlerr.InvalidCursorDefinition, "cannot open a statement that returns no rows as cursor")
+}
+
+// parseRowSource reads a query, or EXECUTE with its arguments, up to terminator.
+func (c *compiler) parseRowSource(terminator string) rowSource {
+	if !c.accept("execute") {
+		statement, _ := c.newStatement(c.readText(terminator))
+		return statement
+	}
+	dynamic := &dynamicSQL{text: c.parseExpression("using", terminator)}
+	if c.accept("using") {
+		dynamic.arguments = c.parseExpressionList(terminator)
+	}
+	return dynamic
+}
+
+// newStatement checks the syntax of text.
+func (c *compiler) newStatement(text string) (*embeddedSQL, *ast.Node) {
+	return &embeddedSQL{text: text, names: c.names, isStatement: true}, must(parser.ParseOne(text))
+}
+
+// command is a statement whose rows go to INTO, or nowhere.
+type command struct {
+	source  rowSource
+	targets targetList
+	// isStrict requires exactly one row, and isUnique at most one.
+	isStrict, isUnique bool
+	setsFound          bool
+	// unusedRowsError is returned if the statement has rows but no targets. It may be nil.
+	unusedRowsError error
+}
+
+func (c *compiler) parsePerform() action {
+	statement, _ := c.newStatement("SELECT " + c.readText(";"))
+	return (&command{source: statement, setsFound: true}).run
+}
+
+func (c *compiler) parseInto(into *command) {
+	if into.targets != nil {
+		fail(sqlerr.SyntaxError, "INTO specified more than once")
+	}
+	into.isStrict = c.accept("strict")
+	into.targets = c.parseTargetList()
+}
+
+func (c *compiler) parseSQLStatement() action {
+	if !c.peek().isName {
+		c.failAtToken()
+	}
+	into := &command{unusedRowsError: sqlerr.New(sqlerr.SyntaxError, "query has no destination for result data").
+		WithHint("If you want to discard the results of a SELECT, use PERFORM instead.")}
+	var text strings.Builder
+	start := c.peek().start
+	for !c.isAt(";") {
+		previous := c.peek()
+		if previous.isEnd() {
+			c.failAtToken()
+		}
+		if c.position++; c.isAt("into") && !slices.Contains([]string{"insert", "merge", "as", "."}, previous.word) {
+			text.WriteString(c.body[start:previous.end] + " ")
+			c.position++
+			c.parseInto(into)
+			start = c.peek().start
+		}
+	}
+	text.WriteString(c.body[start:c.peek().start])
+
+	var node *ast.Node
+	into.source, node = c.newStatement(text.String())
+	switch node.GetNode().(type) {
+	case *ast.Node_SelectStmt:
+		into.setsFound = true
+	case *ast.Node_InsertStmt, *ast.Node_UpdateStmt, *ast.Node_DeleteStmt, *ast.Node_MergeStmt:
+		into.setsFound, into.isUnique = true, true
+	case *ast.Node_CallStmt:
+		into.unusedRowsError = sqlerr.NewUnsupported("CALL of a procedure with output arguments in PL/pgSQL")
+	case *ast.Node_TransactionStmt:
+		failUnsupported("transaction control")
+	}
+	return into.run
+}
+
+func (c *compiler) parseExecute() action {
+	dynamic := &dynamicSQL{text: c.parseExpression("into", "using", ";")}
+	into := &command{source: dynamic}
+	for {
+		switch {
+		case c.accept("into"):
+			c.parseInto(into)
+		case dynamic.arguments == nil && c.accept("using"):
+			dynamic.arguments = c.parseExpressionList("into", ";")
+		default:
+			return into.run
+		}
+	}
+}
+
+func (c *command) run(f *frame) error {
+	var limit int64
+	_, isDynamic := c.source.(*dynamicSQL)
+	switch {
+	case c.targets == nil:
+	case c.isStrict || c.isUnique:
+		limit = 2
+	case isDynamic: // EXECUTE always runs to completion.
+		limit = unlimitedRows
+	default:
+		limit = 1
+	}
+	defer f.rows.truncate(f.rows.getMark())
+	result, err := f.fetchRows(c.source, limit)
+	if err != nil {
+		return err
+	}
+	if f.rowCount = result.affectedCount; c.targets != nil {
+		f.rowCount = result.count
+	}
+	if c.setsFound {
+		f.setFound(f.rowCount > 0)
+	}
+	switch {
+	case c.targets == nil && result.rowType != nil:
+		return c.unusedRowsError
+	case c.targets == nil:
+		return nil
+	case result.rowType == nil:
+		return sqlerr.New(sqlerr.SyntaxError, "INTO used with a command that cannot return data")
+	case result.count == 0 && c.isStrict:
+		return sqlerr.New(sqlerr.NoDataFound, "query returned no rows")
+	case result.count == 0:
+		return c.targets.assignRow(f, nil, result.rowType)
+	case result.count > 1 && (c.isStrict || c.isUnique):
+		return sqlerr.New(sqlerr.TooManyRows, "query returned more than one row").
+			WithHint("Make sure the query returns a single row, or use LIMIT 1.")
+	}
+	return c.targets.assignRow(f, result.getRow(0), result.rowType)
+}
+
+// dynamicSQL is the operand of EXECUTE. It is compiled at each execution.
+type dynamicSQL struct {
+	text      *expression
+	arguments []*expression
+}
+
+// prepare runs all statements of the text but the last, and compiles that one.
+func (d *dynamicSQL) prepare(f *frame) (*preparedSQL, error) {
+	text, err := d.text.evaluateText(f)
+	if err != nil {
+		return nil, err
+	}
+	if text.IsNull() {
+		return nil, sqlerr.New(sqlerr.NullValueNotAllowed, "query string argument of EXECUTE is null")
+	}
+	values, scope := make([]types.Value, len(d.arguments)), make(argumentScope, len(d.arguments))
+	for index, argument := range d.arguments {
+		if values[index], scope[index], err = argument.evaluateKnown(f); err != nil {
+			return nil, err
+		}
+	}
+	statements, err := parser.Parse(text.Text())
+	if err != nil {
+		return nil, err
+	}
+	prepared := new(preparedSQL)
+	for _, statement := range statements {
+		if prepared.statement != nil {
+			if _, err := prepared.statement.Run(f.host, values, discardingSink{}); err != nil {
+				return nil, err
+			}
+		}
+		if statement.Node.GetTransactionStmt() != nil || statement.Node.GetSelectStmt().GetIntoClause() != nil {
+			return nil, sqlerr.NewUnsupported("EXECUTE of a transaction command or of SELECT ... INTO")
+		}
+		prepared = new(preparedSQL)
+		if err := prepared.compileStatement(f.host, statement.Text, scope); err != nil {
+			return nil, err
+		}
+	}
+	f.parameters = values
+	return prepared, nil
+}
+
+// argumentScope is the Scope of EXECUTE: the types of the USING arguments, and no variables.
+type argumentScope []*types.Type
+
+func (argumentScope) ResolveName([]string) (Parameter, bool, error) { return Parameter{}, false, nil }
+
+func (s argumentScope) ResolveNumber(number int) (Parameter, bool) {
+	if number < 1 || number > len(s) {
+		return Parameter{}, false
+	}
+	return Parameter{Index: number - 1, Type: s[number-1]}, true
+}
+
+func (argumentScope) GetConflictPolicy() ConflictPolicy { return UseColumn }

@@ -1,0 +1,110 @@
+package plpgsql
+
+import (
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+func (c *compiler) parseReturn() (description string, run action) {
+	r := c.routine
+	if c.isAt("next", "query") && !r.definition.ReturnsSet {
+		if shadowing, _ := c.names.resolve([]string{c.peek().word}); shadowing == nil {
+			fail(sqlerr.DatatypeMismatch, "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function")
+		}
+	}
+	switch {
+	case r.definition.ReturnsSet && c.accept("next"):
+		return "RETURN NEXT", c.parseReturnNext()
+	case r.definition.ReturnsSet && c.accept("query"):
+		return "RETURN QUERY", c.parseReturnQuery()
+	case r.definition.ReturnsSet || r.outputSlots != nil || r.result.Is(types.Void):
+		if c.isAt(";") {
+			return "RETURN", func(*frame) error { return returnJump }
+		}
+		if r.definition.IsProcedure && r.outputSlots == nil {
+			fail(sqlerr.SyntaxError, "RETURN cannot have a parameter in a procedure")
+		}
+		fail(sqlerr.DatatypeMismatch, "RETURN cannot have a parameter in a function that returns void or a set, or has OUT parameters")
+	}
+	result := c.parseExpression(";")
+	return "RETURN", func(f *frame) (err error) {
+		if f.result, err = f.evaluateResult(result); err != nil {
+			return err
+		}
+		return returnJump
+	}
+}
+
+// evaluateResult returns a value of the routine's result type. The fields of a record are not cast.
+func (f *frame) evaluateResult(source *expression) (types.Value, error) {
+	resultType := f.routine.result
+	if resultType.Kind != types.KindRecord {
+		return source.evaluateAs(f, resultType)
+	}
+	value, _, err := source.evaluate(f)
+	switch record := value.Record(); {
+	case err != nil || value.IsNull():
+		return types.Null, err
+	case record == nil:
+		return types.Null, sqlerr.New(sqlerr.DatatypeMismatch, "cannot return non-composite value from function returning composite type")
+	case resultType.Fields == nil:
+		return value, nil
+	default:
+		return types.NewRecord(resultType, record.Fields),
+			checkColumns(record.Type.Fields, resultType.Fields, "returned record type does not match expected record type")
+	}
+}
+
+func checkColumns(actual, expected []types.Field, message string) error {
+	if len(actual) != len(expected) {
+		return sqlerr.New(sqlerr.DatatypeMismatch, "%s", message).
+			WithDetail("Number of returned columns (%d) does not match expected column count (%d).", len(actual), len(expected))
+	}
+	for index := range expected {
+		actualType, expectedType := actual[index].Type, expected[index].Type
+		if !actualType.Is(expectedType) || expectedType.Modifier != types.NoModifier && actualType.Modifier != expectedType.Modifier {
+			return sqlerr.New(sqlerr.DatatypeMismatch, "%s", message).
+				WithDetail("Returned type %s does not match expected type %s in column %d.", actualType, expectedType, index+1)
+		}
+	}
+	return nil
+}
+
+func (c *compiler) parseReturnNext() action {
+	r := c.routine
+	if r.outputSlots != nil {
+		if !c.isAt(";") {
+			fail(sqlerr.DatatypeMismatch, "RETURN NEXT cannot have a parameter in function with OUT parameters")
+		}
+		return func(f *frame) error { return f.output.appendValues(r.expandResult(f.getOutputValue())) }
+	}
+	source := c.parseExpression(";")
+	return func(f *frame) error {
+		value, err := f.evaluateResult(source)
+		if err != nil {
+			return err
+		}
+		return f.output.appendValues(r.expandResult(value))
+	}
+}
+
+func (c *compiler) parseReturnQuery() action {
+	source, columns := c.parseRowSource(";"), c.routine.getColumns()
+	return func(f *frame) error {
+		prepared, err := source.prepare(f)
+		if err != nil {
+			return err
+		}
+		if prepared.resultType == nil {
+			return sqlerr.New(sqlerr.SyntaxError, "query does not return tuples")
+		}
+		if err := checkColumns(prepared.resultType.Fields, columns, "structure of query does not match function result type"); err != nil {
+			return err
+		}
+		f.output.room = unlimitedRows
+		if f.rowCount, err = prepared.statement.Run(f.host, f.parameters, &f.output); err == nil {
+			f.setFound(f.rowCount > 0)
+		}
+		return err
+	}
+}
