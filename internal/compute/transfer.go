@@ -1,7 +1,6 @@
 package compute
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -253,6 +252,5 @@ func (n *Node) handleSuggestSplit(ctx context.Context, request *cluster.SuggestS
 		return nil, errors.New("piece_count is too large")
 	}
 	routes, err := n.Engine.Files.SuggestSplit(ctx, descriptor, int(request.PieceCount))
-	slices.SortFunc(routes, bytes.Compare)
-	return &cluster.Boundaries{Routes: slices.CompactFunc(routes, bytes.Equal)}, err
+	return &cluster.Boundaries{Routes: routes}, err
 }

@@ -90,8 +90,9 @@ func findQuantiles(samples []routeSample, pieceCount int) [][]byte {
 	return routes
 }
 
-// SuggestSplit returns at most pieceCount-1 ascending routes strictly within descriptor that divide
-// its flushed data evenly by size, to the precision of a block.
+// SuggestSplit returns ascending routes strictly within descriptor: at most pieceCount-1 that divide
+// its flushed data evenly by size, to the precision of a block, and the start of each partition group
+// after the first that has data.
 func (s *Store) SuggestSplit(ctx context.Context, descriptor *Descriptor, pieceCount int) ([][]byte, error) {
 	segments, err := descriptor.decodeSegments()
 	if err != nil {
@@ -105,7 +106,14 @@ func (s *Store) SuggestSplit(ctx context.Context, descriptor *Descriptor, pieceC
 	if err != nil {
 		return nil, err
 	}
-	routes := slices.CompactFunc(findQuantiles(samples, pieceCount), bytes.Equal)
+	routes := findQuantiles(samples, pieceCount)
+	for index := 1; index < len(samples); index++ {
+		if route := samples[index].route; len(route) >= keys.GroupLength && !bytes.HasPrefix(samples[index-1].route, route[:keys.GroupLength]) {
+			routes = append(routes, bytes.Clone(route[:keys.GroupLength]))
+		}
+	}
+	slices.SortFunc(routes, bytes.Compare)
+	routes = slices.CompactFunc(routes, bytes.Equal)
 	return slices.DeleteFunc(routes, func(route []byte) bool { return bytes.Equal(route, descriptor.Start) }), nil
 }
 

@@ -15,7 +15,7 @@ const maxProbeHops = 32
 // transaction of a cycle aborts, and none aborts merely for holding a lock that an older one wants.
 
 func (p *participant) startProbe() {
-	if p.txn != nil && len(p.txn.remotes) == 0 && len(p.holds) == 0 && len(p.rangeLocks) == 0 && p.catalogChanges == nil {
+	if p.txn != nil && len(p.txn.remotes) == 0 && len(p.holds) == 0 && len(p.rangeLocks) == 0 && p.catalogChanges == nil && p.spill == nil {
 		return // nobody can wait for p
 	}
 	probe := &Probe{

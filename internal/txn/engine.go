@@ -75,8 +75,10 @@ type Engine struct {
 	// preparedKeys holds the entries that a prepared transaction writes.
 	preparedKeys btree.Map[string, *lockEntry]
 	rangeLocks   map[keys.IndexID][]*rangeLock
-	freeEntries  []*lockEntry
-	freeHolds    []*hold
+	// spilling holds the participants that have writes in files.
+	spilling    []*participant
+	freeEntries []*lockEntry
+	freeHolds   []*hold
 
 	// active holds every participant; distributed holds those that other nodes know.
 	active      []*participant

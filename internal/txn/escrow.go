@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/partition"
 	"spate/internal/row"
@@ -101,8 +102,11 @@ func (p *participant) add(op *request, result *Result) blocker {
 		return blocker{isStall: true}
 	case entry != nil && p.isBehindExclusive(entry):
 		return blocker{entry: entry}
-	case entry != nil && entry.exclusive != nil:
+	case entry != nil && entry.exclusive != nil, p.spill.overlaps(keys.Span{Start: key}):
 		return result.finishAdd(kv.NeedsLock)
+	}
+	if next := p.findSpilledLock(key); next != (blocker{}) {
+		return next
 	}
 	stored, ok := owned.Get(p.startRead(row.AllColumns), key)
 	if !ok {

@@ -97,15 +97,27 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 		return nil, blocker{}
 	}
 	entry, columns, mode := p.engine.locks[string(key)], getReadColumns(op), kv.ReadMode(op.Mode)
-	own := p.findHold(entry).getVisibleWrite(op.Before)
-	if own.isComplete() {
+	own, ok := p.findOwnWrite(entry, key, op.Before)
+	if !ok {
+		return nil, blocker{isMiss: true}
+	} else if own.isComplete() {
 		return own.applyTo(nil), blocker{}
+	}
+	if mode != kv.Snapshot {
+		if next := p.findSpilledLock(key); next.other != nil && (mode == kv.Unlocked || kv.WaitPolicy(op.Wait) == kv.Skip) {
+			return nil, blocker{}
+		} else if next.other != nil && kv.WaitPolicy(op.Wait) == kv.NoWait {
+			result.Status = Result_LOCK_UNAVAILABLE
+			return nil, blocker{}
+		} else if next != (blocker{}) {
+			return nil, next
+		}
 	}
 	read := p.startRead(columns)
 	switch {
 	case mode == kv.Snapshot:
 		p.startSnapshotRead(op, owned, columns)
-		if writer := entry.findPreparedWriter(columns, max(read.Snapshot, read.Reading)); writer != nil {
+		if writer := p.engine.findPreparedWriter(keys.Span{Start: key}, columns, max(read.Snapshot, read.Reading)); writer != nil {
 			return nil, blocker{other: writer}
 		}
 	case mode == kv.Unlocked:

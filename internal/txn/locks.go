@@ -156,24 +156,7 @@ func (p *participant) addRangeLock(span keys.Span, columns row.Mask) {
 func (p *participant) releaseLocks() {
 	e := p.engine
 	for _, released := range p.holds {
-		entry := released.entry
-		last := len(entry.holds) - 1
-		entry.holds[slices.Index(entry.holds, released)] = entry.holds[last]
-		entry.holds = entry.holds[:last]
-		if entry.exclusive == released {
-			entry.exclusive = nil
-		}
-		if p.proposal != 0 && len(released.writes) > 0 {
-			if entry.preparedWriteCount--; entry.preparedWriteCount == 0 {
-				e.preparedKeys.Delete(asString(entry.key))
-			}
-		}
-		e.wakeOrDelete(entry)
-		if len(e.freeHolds) < maxFreeListLength && cap(released.writes) <= 8 {
-			clear(released.writes[:cap(released.writes)])
-			*released = hold{writes: released.writes[:0], counters: released.counters[:0]}
-			e.freeHolds = append(e.freeHolds, released)
-		}
+		p.releaseHold(released)
 	}
 	for _, lock := range p.rangeLocks {
 		index := keys.GetIndex(lock.span.Start)
@@ -184,6 +167,28 @@ func (p *participant) releaseLocks() {
 		}
 	}
 	p.holds, p.rangeLocks, p.undo, p.ordered = nil, nil, nil, nil
+}
+
+// releaseHold removes released from its entry. The caller removes it from p.
+func (p *participant) releaseHold(released *hold) {
+	e, entry := p.engine, released.entry
+	last := len(entry.holds) - 1
+	entry.holds[slices.Index(entry.holds, released)] = entry.holds[last]
+	entry.holds = entry.holds[:last]
+	if entry.exclusive == released {
+		entry.exclusive = nil
+	}
+	if p.proposal != 0 && len(released.writes) > 0 {
+		if entry.preparedWriteCount--; entry.preparedWriteCount == 0 {
+			e.preparedKeys.Delete(asString(entry.key))
+		}
+	}
+	e.wakeOrDelete(entry)
+	if len(e.freeHolds) < maxFreeListLength && cap(released.writes) <= 8 {
+		clear(released.writes[:cap(released.writes)])
+		*released = hold{writes: released.writes[:0], counters: released.counters[:0]}
+		e.freeHolds = append(e.freeHolds, released)
+	}
 }
 
 // wakeOrDelete wakes the waiters of entry that may now proceed, or deletes an unused entry.
@@ -284,6 +289,11 @@ func (entry *lockEntry) findPreparedWriter(columns row.Mask, through hlc.Timesta
 
 // findPreparedWriter is lockEntry.findPreparedWriter for a span, or for the key span.Start if span.End is nil.
 func (e *Engine) findPreparedWriter(span keys.Span, columns row.Mask, through hlc.Timestamp) (writer *participant) {
+	for _, other := range e.spilling {
+		if other.proposal != 0 && other.proposal <= through && other.spill.overlaps(span) {
+			return other
+		}
+	}
 	if e.preparedKeys.Len() == 0 {
 		return nil
 	}

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -41,7 +42,8 @@ func (c *closingRoutes) overlapsKeys(span keys.Span) bool {
 
 func (c *closingRoutes) isLockedBy(p *participant) bool {
 	return slices.ContainsFunc(p.holds, func(h *hold) bool { return c.containsKey(h.entry.key) }) ||
-		slices.ContainsFunc(p.rangeLocks, func(lock *rangeLock) bool { return c.overlapsKeys(lock.span) })
+		slices.ContainsFunc(p.rangeLocks, func(lock *rangeLock) bool { return c.overlapsKeys(lock.span) }) ||
+		p.spill != nil && slices.ContainsFunc(p.spill.bounds, c.overlapsKeys)
 }
 
 func (p *participant) mustYieldToRelease(key []byte) bool {
@@ -111,6 +113,8 @@ func (e *Engine) drain(ctx context.Context, closing *closingRoutes) error {
 		for _, p := range slices.Clone(e.active) {
 			switch {
 			case !closing.isLockedBy(p):
+			case p.proposal == 0 && p.spill != nil:
+				return errors.New("a large transaction is writing to the range")
 			case p.proposal == 0 && elapsed >= releaseGrace:
 				e.Statistics.MoveAborts.Add(1)
 				p.end(errMoved)

@@ -19,11 +19,12 @@ import (
 	"spate/internal/wal"
 )
 
-// Estimates of bookkeeping memory, for Config.MaxTransactionBytes.
+// Estimates of bookkeeping memory, for the limits in Config.
 const (
-	holdOverheadBytes  = 200
-	writeOverheadBytes = 56
-	readOverheadBytes  = 64
+	holdOverheadBytes     = 200
+	writeOverheadBytes    = 56
+	readOverheadBytes     = 64
+	memtableOverheadBytes = 100
 )
 
 // request is an Operation in progress.
@@ -67,6 +68,7 @@ type participant struct {
 	orderedCount int
 	// writtenIndexes has bit (ID mod 64) set for each index written.
 	writtenIndexes uint64
+	spill          *spill
 	catalogChanges []*CatalogChange
 	arena          []byte
 	memoryBytes    int64
@@ -110,6 +112,7 @@ func (p *participant) end(failure *kv.RetryError) {
 	e := p.engine
 	p.hasEnded, p.failure = true, failure
 	p.releaseLocks()
+	p.releaseSpill()
 	last := len(e.active) - 1
 	e.active[p.activeIndex], e.active[last].activeIndex = e.active[last], p.activeIndex
 	e.active[last], e.active = nil, e.active[:last]

@@ -18,13 +18,18 @@ const (
 	maxScanBytes   = 1 << 20
 )
 
+type ownWrite struct {
+	key   []byte
+	write *pendingWrite
+}
+
 // scanner merges a participant's own writes into the stored rows of one batch.
 type scanner struct {
 	p      *participant
 	op     *request
 	result *Result
-	// own holds the unmerged holds with visible writes, in scan order.
-	own       []*hold
+	// own holds the participant's unmerged writes, in scan order.
+	own       []ownWrite
 	limit     int
 	byteCount int
 	// lastKey is set once the batch is full.
@@ -60,16 +65,16 @@ func (s *scanner) emit(key, value []byte) bool {
 func (s *scanner) emitOwn(stored []byte) bool {
 	next := s.own[0]
 	s.own = s.own[1:]
-	return s.emit(next.entry.key, next.getVisibleWrite(s.op.Before).applyTo(stored))
+	return s.emit(next.key, next.write.applyTo(stored))
 }
 
 func (s *scanner) visit(key, value []byte) bool {
-	for len(s.own) > 0 && s.isBefore(s.own[0].entry.key, key) {
+	for len(s.own) > 0 && s.isBefore(s.own[0].key, key) {
 		if !s.emitOwn(nil) {
 			return false
 		}
 	}
-	if len(s.own) > 0 && bytes.Equal(s.own[0].entry.key, key) {
+	if len(s.own) > 0 && bytes.Equal(s.own[0].key, key) {
 		return s.emitOwn(value)
 	}
 	return s.emit(key, value)
@@ -100,8 +105,8 @@ func (s *scanner) collectOwn(span keys.Span) keys.Span {
 		if !span.Contains(own.entry.key) {
 			return key == asString(span.End) && s.op.IsReverse
 		}
-		if own.getVisibleWrite(s.op.Before) != nil {
-			if s.own = append(s.own, own); len(s.own) > s.limit+16 {
+		if write := own.getVisibleWrite(s.op.Before); write != nil {
+			if s.own = append(s.own, ownWrite{own.entry.key, write}); len(s.own) > s.limit+16 {
 				covered = s.truncate(span, own.entry.key)
 				return false
 			}
@@ -114,6 +119,35 @@ func (s *scanner) collectOwn(span keys.Span) keys.Span {
 		p.ordered.Ascend(asString(span.Start), collect)
 	}
 	return covered
+}
+
+// subtract returns the part of span that precedes unread, in scan order.
+func (s *scanner) subtract(span, unread keys.Span) keys.Span {
+	switch {
+	case unread.IsEmpty():
+	case s.op.IsReverse:
+		span.Start = unread.End
+	default:
+		span.End = unread.Start
+	}
+	return span
+}
+
+// collectSpilled merges spilled rows into s.own, and returns the part of span that it covers.
+func (s *scanner) collectSpilled(span keys.Span) (covered keys.Span, ok bool) {
+	p, inMemory := s.p, s.own
+	s.own = nil
+	unread, ok := p.spill.rows.Scan(p.startSpillRead(s.op.Before), span, s.op.IsReverse, func(key, value []byte) bool {
+		for len(inMemory) > 0 && s.isBefore(inMemory[0].key, key) {
+			s.own, inMemory = append(s.own, inMemory[0]), inMemory[1:]
+		}
+		if len(inMemory) == 0 || !bytes.Equal(inMemory[0].key, key) {
+			s.own = append(s.own, ownWrite{key, &pendingWrite{value: value}})
+		}
+		return len(s.own) <= s.limit
+	})
+	s.own = append(s.own, inMemory...)
+	return s.subtract(span, unread), ok
 }
 
 // clipSpan returns the keys of span, which lies within one index, that belong to owned.
@@ -145,19 +179,21 @@ func (p *participant) scan(op *request, result *Result) blocker {
 		s.limit = min(s.limit, int(op.Limit))
 	}
 	covered := s.collectOwn(clipSpan(keys.Span{Start: op.SpanStart, End: op.SpanEnd}, owned))
+	if p.spill.overlaps(covered) {
+		var ok bool
+		if covered, ok = s.collectSpilled(covered); !ok {
+			return blocker{isMiss: true}
+		}
+	}
 	read := p.startRead(columns)
 	if mode == kv.Snapshot {
 		p.startSnapshotRead(op, owned, columns)
 	}
 	unread, ok := owned.Scan(read, covered, op.IsReverse, s.visit)
-	switch {
-	case s.lastKey != nil || unread.IsEmpty():
-	case op.IsReverse:
-		covered.Start = unread.End
-	default:
-		covered.End = unread.Start
+	if s.lastKey == nil {
+		covered = s.subtract(covered, unread)
 	}
-	for s.lastKey == nil && len(s.own) > 0 && covered.Contains(s.own[0].entry.key) {
+	for s.lastKey == nil && len(s.own) > 0 && covered.Contains(s.own[0].key) {
 		s.emitOwn(nil)
 	}
 	if s.lastKey != nil {

@@ -28,12 +28,12 @@ type loggedOutcome struct{ stamp, proposal hlc.Timestamp }
 func (p *participant) logWrites(op *request, result *Result) blocker {
 	e := p.engine
 	next := p.validate(hlc.Max, result)
+	if next == (blocker{}) {
+		next.other = p.findBlockingReader()
+	}
 	size := 0
-	for _, written := range p.holds {
-		if write := written.getVisibleWrite(0); write != nil && next == (blocker{}) {
-			next.other = p.findReader(written.entry, written.entry.key, write.columns)
-			size += (&nodestate.Write{Key: written.entry.key, Value: write.value, Columns: write.columns}).GetEncodedSize()
-		}
+	for write := range p.listLoggedWrites {
+		size += write.GetEncodedSize()
 	}
 	switch {
 	case result.Status != Result_OK:
@@ -44,27 +44,51 @@ func (p *participant) logWrites(op *request, result *Result) blocker {
 		return next
 	case op.Kind == Operation_PREPARE && p.hasReadClosingRoutes():
 		return result.fail(errMoved)
+	case size > maxLoggedBytes && !p.spill.isFinal():
+		return blocker{isSpill: true}
 	}
 	writes := make([]byte, 0, size)
-	for _, written := range p.holds {
-		if write := written.getVisibleWrite(0); write != nil {
-			writes = nodestate.AppendWrite(writes, &nodestate.Write{Key: written.entry.key, Value: write.value, Columns: write.columns, Kind: write.kind})
-		}
+	for write := range p.listLoggedWrites {
+		writes = nodestate.AppendWrite(writes, &write)
 	}
-	e.addUnflushed(int64(size + len(p.undo)*holdOverheadBytes/2))
+	e.addUnflushed(int64(size + min(size, len(p.undo))*memtableOverheadBytes))
 	if op.Kind == Operation_COMMIT {
-		e.record = nodestate.Record{Writes: writes, RequestId: op.receipt.RequestID, Result: op.receipt.Result}
+		e.record = nodestate.Record{Writes: writes, Ingests: p.spill.listIngests(), RequestId: op.receipt.RequestID, Result: op.receipt.Result}
 		result.Timestamp = e.appendRecord(&e.record)
 		// Locks are released before the record is durable: whatever depends on it is later in the same log.
 		p.endCommitted(result.Timestamp)
 		return blocker{}
 	}
 	result.Timestamp = e.appendRecord(&nodestate.Record{
-		Kind: nodestate.Record_PREPARE, Writes: writes, RequestId: bytes.Clone(op.receipt.RequestID), Result: bytes.Clone(op.receipt.Result),
+		Kind: nodestate.Record_PREPARE, Writes: writes, Ingests: p.spill.listIngests(),
+		RequestId: bytes.Clone(op.receipt.RequestID), Result: bytes.Clone(op.receipt.Result),
 		Coordinator: p.id.Coordinator, Start: p.id.Start, Participants: op.Participants,
 	})
 	p.markPrepared(result.Timestamp)
 	return blocker{}
+}
+
+// findBlockingReader returns a transaction whose read locks conflict with the writes of p, or nil.
+func (p *participant) findBlockingReader() *participant {
+	for _, written := range p.holds {
+		if columns := written.getWrittenColumns(); columns != 0 {
+			if reader := p.findReader(written.entry, written.entry.key, columns); reader != nil {
+				return reader
+			}
+		}
+	}
+	return p.findSpillReader()
+}
+
+// listLoggedWrites yields the writes that go into the log record rather than into files.
+func (p *participant) listLoggedWrites(yield func(nodestate.Write) bool) {
+	for _, written := range p.holds {
+		if write := written.getVisibleWrite(0); write != nil && (!p.spill.isFinal() || !write.isComplete()) {
+			if !yield(nodestate.Write{Key: written.entry.key, Value: write.value, Columns: write.columns, Kind: write.kind}) {
+				return
+			}
+		}
+	}
 }
 
 // markPrepared locks the reads of p until its outcome, and makes readers wait for its writes.

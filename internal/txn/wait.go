@@ -28,6 +28,8 @@ type blocker struct {
 	isStall bool
 	// isMiss waits for the blocks that participant.read lacks.
 	isMiss bool
+	// isSpill writes part of the write set to files.
+	isSpill bool
 }
 
 // waitState belongs to one operation.
@@ -103,6 +105,8 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	}
 	if next.isMiss {
 		return p.fetchBlocks(ctx, result, wait)
+	} else if next.isSpill {
+		return p.spillWrites(ctx, op)
 	}
 	if p.wake == nil {
 		p.wake = make(chan struct{}, 1)

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"slices"
+
 	"spate/internal/keys"
 	"spate/internal/nodestate"
 	"spate/internal/partition"
@@ -11,6 +13,9 @@ import (
 func (p *participant) write(op *request, result *Result) blocker {
 	if p.engine.unflushedBytes > p.engine.MaxUnflushedBytes && len(p.undo) == 0 {
 		return blocker{isStall: true}
+	}
+	if p.isSpillDue() {
+		return blocker{isSpill: true}
 	}
 	var write nodestate.Write
 	for len(op.Writes) > 0 {
@@ -46,11 +51,15 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 	if !p.canLockExclusively(entry) {
 		return blocker{entry: entry, isExclusive: true}
 	}
+	if next := p.findSpilledLock(write.Key); next != (blocker{}) {
+		return next
+	}
 	var existing []byte
 	if write.MustNotExist {
-		own := p.findHold(entry).getVisibleWrite(0)
-		if !own.isComplete() {
-			var ok bool
+		own, ok := p.findOwnWrite(entry, write.Key, 0)
+		if !ok {
+			return blocker{isMiss: true}
+		} else if !own.isComplete() {
 			if existing, ok = owned.Get(p.startRead(row.AllColumns), write.Key); !ok {
 				return blocker{isMiss: true}
 			}
@@ -95,6 +104,12 @@ func (p *participant) rollBackTo(savepoint uint32, forgetsReads bool) {
 		target.writes, p.undo = target.writes[:last], p.undo[:len(p.undo)-1]
 	}
 	p.orderedCount = min(p.orderedCount, len(p.undo))
+	if p.spill != nil && p.spill.rollBackTo(p.engine.Files, savepoint) {
+		// The dropped files also stood for locks, so validation must now protect what was read under them.
+		for _, bound := range p.spill.bounds {
+			p.reads = slices.Insert(p.reads, 0, trackedRead{span: bound, columns: row.AllColumns})
+		}
+	}
 	for forgetsReads && len(p.reads) > 0 && p.reads[len(p.reads)-1].position >= savepoint {
 		p.reads = p.reads[:len(p.reads)-1]
 	}
