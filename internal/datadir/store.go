@@ -1,0 +1,47 @@
+package datadir
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/objstore"
+)
+
+const storeTimeout = time.Minute
+
+// OpenStore returns a client of store without contacting it.
+func (d Directory) OpenStore(ctx context.Context, store Store) (*objstore.S3, error) {
+	config := objstore.Config{URL: store.URL, Endpoints: store.Endpoints}
+	if store.IsStandIn {
+		key, err := d.ReadStoreKey()
+		if err != nil {
+			return nil, err
+		} else if len(store.Endpoints) == 0 {
+			return nil, errors.New("the stand-in needs --store-endpoint")
+		}
+		config.AccessKeyID, config.SecretAccessKey = key.AccessKeyID, key.SecretAccessKey
+	}
+	return objstore.Open(ctx, config)
+}
+
+// InitializeStore checks that store can fence, and creates a cluster in it. It creates a missing bucket.
+// If a cluster exists, it returns cluster.ErrAlreadyInitialized.
+func (d Directory) InitializeStore(ctx context.Context, store Store) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	client, err := d.OpenStore(ctx, store)
+	if err != nil {
+		return err
+	}
+	reliable := objstore.NewReliable(client)
+	if err = objstore.Probe(ctx, reliable); errors.Is(err, objstore.ErrRejected) && client.CreateBucket(ctx) == nil {
+		err = objstore.Probe(ctx, reliable)
+	}
+	if err != nil {
+		return fmt.Errorf("use %s at %v: %w; check the address and the credentials", store.URL, store.Endpoints, err)
+	}
+	return cluster.Initialize(ctx, reliable)
+}
