@@ -250,10 +250,12 @@ type Heartbeat struct {
 	CpuNanos      int64        `protobuf:"varint,10,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"`
 	Requests      *RequestLoad `protobuf:"bytes,11,opt,name=requests,proto3" json:"requests,omitempty"`
 	// Partitions that had operations; about once a second, also every partition whose size changed.
-	Partitions    []*PartitionLoad `protobuf:"bytes,12,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	MemoryBytes   int64            `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Partitions  []*PartitionLoad `protobuf:"bytes,12,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	MemoryBytes int64            `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// Transactions that the node coordinates now. Scale-in waits a while for them to end.
+	OpenTransactionCount uint32 `protobuf:"varint,14,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -373,6 +375,13 @@ func (x *Heartbeat) GetPartitions() []*PartitionLoad {
 func (x *Heartbeat) GetMemoryBytes() int64 {
 	if x != nil {
 		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetOpenTransactionCount() uint32 {
+	if x != nil {
+		return x.OpenTransactionCount
 	}
 	return 0
 }
@@ -571,7 +580,9 @@ type HeartbeatResponse struct {
 	ResolvedBefore uint64 `protobuf:"varint,2,opt,name=resolved_before,json=resolvedBefore,proto3" json:"resolved_before,omitempty"`
 	NextNodeId     uint64 `protobuf:"varint,3,opt,name=next_node_id,json=nextNodeId,proto3" json:"next_node_id,omitempty"`
 	// The node is SEALING or beyond. A hint only: the seal is the fence.
-	IsFenced      bool `protobuf:"varint,4,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	IsFenced bool `protobuf:"varint,4,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	// The controller has just taken over: report the size of every partition in a later heartbeat.
+	NeedsAllSizes bool `protobuf:"varint,5,opt,name=needs_all_sizes,json=needsAllSizes,proto3" json:"needs_all_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +641,13 @@ func (x *HeartbeatResponse) GetNextNodeId() uint64 {
 func (x *HeartbeatResponse) GetIsFenced() bool {
 	if x != nil {
 		return x.IsFenced
+	}
+	return false
+}
+
+func (x *HeartbeatResponse) GetNeedsAllSizes() bool {
+	if x != nil {
+		return x.NeedsAllSizes
 	}
 	return false
 }
@@ -1342,7 +1360,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x05cores\x18\x04 \x01(\x01R\x05cores\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\fR\x05token\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\x84\x04\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\xba\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12!\n" +
@@ -1362,7 +1380,8 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\f \x03(\v2\x1c.spate.cluster.PartitionLoadR\n" +
 	"partitions\x12!\n" +
-	"\fmemory_bytes\x18\r \x01(\x03R\vmemoryBytes\"\x87\x01\n" +
+	"\fmemory_bytes\x18\r \x01(\x03R\vmemoryBytes\x124\n" +
+	"\x16open_transaction_count\x18\x0e \x01(\rR\x14openTransactionCount\"\x87\x01\n" +
 	"\vRequestLoad\x12'\n" +
 	"\x0fcompleted_count\x18\x01 \x01(\x04R\x0ecompletedCount\x12#\n" +
 	"\rrefused_count\x18\x02 \x01(\x04R\frefusedCount\x12*\n" +
@@ -1375,13 +1394,14 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\asamples\x18\x04 \x03(\v2\x15.spate.cluster.AccessR\asamples\".\n" +
 	"\x06Access\x12\x10\n" +
 	"\x03low\x18\x01 \x01(\fR\x03low\x12\x12\n" +
-	"\x04high\x18\x02 \x01(\fR\x04high\"\x91\x01\n" +
+	"\x04high\x18\x02 \x01(\fR\x04high\"\xb9\x01\n" +
 	"\x11HeartbeatResponse\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x04R\x05clock\x12'\n" +
 	"\x0fresolved_before\x18\x02 \x01(\x04R\x0eresolvedBefore\x12 \n" +
 	"\fnext_node_id\x18\x03 \x01(\x04R\n" +
 	"nextNodeId\x12\x1b\n" +
-	"\tis_fenced\x18\x04 \x01(\bR\bisFenced\"f\n" +
+	"\tis_fenced\x18\x04 \x01(\bR\bisFenced\x12&\n" +
+	"\x0fneeds_all_sizes\x18\x05 \x01(\bR\rneedsAllSizes\"f\n" +
 	"\x0eReshapeRequest\x12-\n" +
 	"\x06intent\x18\x01 \x01(\v2\x15.spate.cluster.IntentR\x06intent\x12%\n" +
 	"\x0eprefetch_bytes\x18\x02 \x01(\x03R\rprefetchBytes\"u\n" +

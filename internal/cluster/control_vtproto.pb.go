@@ -97,6 +97,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.CpuNanos = m.CpuNanos
 	r.Requests = m.Requests.CloneVT()
 	r.MemoryBytes = m.MemoryBytes
+	r.OpenTransactionCount = m.OpenTransactionCount
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionLoad, len(rhs))
 		for k, v := range rhs {
@@ -195,6 +196,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.ResolvedBefore = m.ResolvedBefore
 	r.NextNodeId = m.NextNodeId
 	r.IsFenced = m.IsFenced
+	r.NeedsAllSizes = m.NeedsAllSizes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -661,6 +663,11 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OpenTransactionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenTransactionCount))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.MemoryBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryBytes))
 		i--
@@ -940,6 +947,16 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsAllSizes {
+		i--
+		if m.NeedsAllSizes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsFenced {
 		i--
@@ -1718,6 +1735,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.MemoryBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemoryBytes))
 	}
+	if m.OpenTransactionCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenTransactionCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1800,6 +1820,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextNodeId))
 	}
 	if m.IsFenced {
+		n += 2
+	}
+	if m.NeedsAllSizes {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2670,6 +2693,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenTransactionCount", wireType)
+			}
+			m.OpenTransactionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenTransactionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3167,6 +3209,26 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFenced = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsAllSizes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsAllSizes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5251,6 +5313,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenTransactionCount", wireType)
+			}
+			m.OpenTransactionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenTransactionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5742,6 +5823,26 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFenced = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsAllSizes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsAllSizes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

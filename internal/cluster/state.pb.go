@@ -292,7 +292,9 @@ type Node struct {
 	Pid      int64   `protobuf:"varint,8,opt,name=pid,proto3" json:"pid,omitempty"`
 	Cores    float64 `protobuf:"fixed64,9,opt,name=cores,proto3" json:"cores,omitempty"`
 	// RegisterRequest.token
-	Token         []byte `protobuf:"bytes,10,opt,name=token,proto3" json:"token,omitempty"`
+	Token []byte `protobuf:"bytes,10,opt,name=token,proto3" json:"token,omitempty"`
+	// Slots below this one have been deleted. Never above truncated_slot.
+	CollectedSlot uint64 `protobuf:"varint,11,opt,name=collected_slot,json=collectedSlot,proto3" json:"collected_slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +397,13 @@ func (x *Node) GetToken() []byte {
 		return x.Token
 	}
 	return nil
+}
+
+func (x *Node) GetCollectedSlot() uint64 {
+	if x != nil {
+		return x.CollectedSlot
+	}
+	return 0
 }
 
 type CheckpointReference struct {
@@ -806,7 +815,7 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x05moves\x18\x01 \x01(\x04R\x05moves\x12\x16\n" +
 	"\x06splits\x18\x02 \x01(\x04R\x06splits\x12\x16\n" +
 	"\x06merges\x18\x03 \x01(\x04R\x06merges\x12\x14\n" +
-	"\x05seals\x18\x04 \x01(\x04R\x05seals\"\xc0\x02\n" +
+	"\x05seals\x18\x04 \x01(\x04R\x05seals\"\xe7\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +
@@ -820,7 +829,8 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x03pid\x18\b \x01(\x03R\x03pid\x12\x14\n" +
 	"\x05cores\x18\t \x01(\x01R\x05cores\x12\x14\n" +
 	"\x05token\x18\n" +
-	" \x01(\fR\x05token\"\x9b\x01\n" +
+	" \x01(\fR\x05token\x12%\n" +
+	"\x0ecollected_slot\x18\v \x01(\x04R\rcollectedSlot\"\x9b\x01\n" +
 	"\x13CheckpointReference\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vreplay_slot\x18\x02 \x01(\x04R\n" +

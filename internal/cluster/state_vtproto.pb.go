@@ -100,6 +100,7 @@ func (m *Node) CloneVT() *Node {
 	r.Instance = m.Instance
 	r.Pid = m.Pid
 	r.Cores = m.Cores
+	r.CollectedSlot = m.CollectedSlot
 	if rhs := m.Token; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -446,6 +447,11 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CollectedSlot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CollectedSlot))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.Token) > 0 {
 		i -= len(m.Token)
@@ -974,6 +980,9 @@ func (m *Node) SizeVT() (n int) {
 	l = len(m.Token)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CollectedSlot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CollectedSlot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1830,6 +1839,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				m.Token = []byte{}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectedSlot", wireType)
+			}
+			m.CollectedSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CollectedSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3473,6 +3501,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Token = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectedSlot", wireType)
+			}
+			m.CollectedSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CollectedSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,6 +37,8 @@ type Writer struct {
 
 	mu      sync.Mutex
 	history []*Delta
+	// committed is closed and replaced when history grows.
+	committed chan struct{}
 }
 
 // NewWriter reads the state that the first Commit replaces. token must differ between writers.
@@ -46,7 +48,8 @@ func (c *Client) NewWriter(ctx context.Context, token uint64) (*Writer, *View, e
 		return nil, nil, err
 	}
 	c.publishView(stored.view)
-	return &Writer{client: c, token: token, stored: stored, history: slices.Clone(stored.root.Deltas)}, stored.view, nil
+	writer := &Writer{client: c, token: token, stored: stored, history: slices.Clone(stored.root.Deltas), committed: make(chan struct{})}
+	return writer, stored.view, nil
 }
 
 // Commit stores next, a modified Copy of the previous version, and takes ownership of it. Calls must not
@@ -70,10 +73,12 @@ func (w *Writer) Commit(ctx context.Context, next *State) (*View, error) {
 		return nil, fmt.Errorf("store cluster state version %d: %w", view.Version, err)
 	}
 	w.stored = storedState{root, etag, view}
+	w.client.publishView(view)
 	w.mu.Lock()
 	w.history = append(w.history[max(0, len(w.history)-historyLength):], delta)
+	close(w.committed)
+	w.committed = make(chan struct{})
 	w.mu.Unlock()
-	w.client.publishView(view)
 	if int64(len(data)) > max(minSnapshotTriggerBytes, w.snapshotBytes.Load()/snapshotRatio) && w.isSnapshotting.CompareAndSwap(false, true) {
 		go w.writeSnapshot(ctx, view)
 	}
@@ -115,12 +120,14 @@ func (w *Writer) ServeWatch(ctx context.Context, request *WatchRequest) (*WatchR
 	timeout := time.NewTimer(WatchInterval)
 	defer timeout.Stop()
 	for {
-		changed := w.client.Changed()
-		if response := w.getDeltas(request.Version); response != nil {
+		w.mu.Lock()
+		response, committed := w.getDeltas(request.Version), w.committed
+		w.mu.Unlock()
+		if response != nil {
 			return response, nil
 		}
 		select {
-		case <-changed:
+		case <-committed:
 		case <-timeout.C:
 			return &WatchResponse{}, nil
 		case <-ctx.Done():
@@ -129,10 +136,8 @@ func (w *Writer) ServeWatch(ctx context.Context, request *WatchRequest) (*WatchR
 	}
 }
 
-// getDeltas returns nil if the writer knows no version after the given one.
+// getDeltas returns nil if the writer knows no version after the given one. It requires w.mu.
 func (w *Writer) getDeltas(version uint64) *WatchResponse {
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	first := w.history[0].Changes.Version
 	switch {
 	case version >= first+uint64(len(w.history))-1:

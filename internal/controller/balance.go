@@ -1,0 +1,147 @@
+package controller
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"spate/internal/cluster"
+	"spate/internal/controller/draft"
+	"spate/internal/controller/policy"
+	"spate/internal/keys"
+)
+
+const (
+	balanceInterval = 200 * time.Millisecond
+	// The balancer rests for planRestRatio times as long as a plan took, which bounds its share of a core.
+	planRestRatio     = 4
+	sizeSplitInterval = time.Second
+	// maxSizePieceCount bounds the pieces of one split by size.
+	maxSizePieceCount = 1024
+)
+
+func (l *leader) takeSnapshot(state *cluster.State) *policy.Snapshot {
+	l.trackerMu.Lock()
+	defer l.trackerMu.Unlock()
+	return l.tracker.TakeSnapshot(time.Now(), state, l.monitor.isHealthy)
+}
+
+// addIntent records a reshape in the draft and in the load history.
+func (l *leader) addIntent(d *draft.Draft, reshape policy.Reshape) error {
+	intent, err := d.AddIntent(reshape.Inputs, reshape.Pieces)
+	if err != nil {
+		return err
+	}
+	l.trackerMu.Lock()
+	l.tracker.NoteIntent(time.Now(), intent, reshape.Shares)
+	l.trackerMu.Unlock()
+	l.Logger.Debug("intent recorded", "intent", intent.Id, "reason", reshape.Reason, "source", intent.Source, "range", intent.Inputs[0].Id,
+		"inputs", len(intent.Inputs), "outputs", len(intent.Outputs), "first_owner", intent.Outputs[0].Owner, "shares", reshape.Shares)
+	return nil
+}
+
+// runBalancer plans periodically, and at once when a node is saturated.
+func (l *leader) runBalancer() {
+	ticker := time.NewTicker(balanceInterval)
+	defer ticker.Stop()
+	for {
+		isUrgentOnly := false
+		select {
+		case <-ticker.C:
+		case <-l.alarm:
+			isUrgentOnly = true
+		case <-l.ctx.Done():
+			return
+		}
+		start := time.Now()
+		reshapes := l.takeSnapshot(l.client.GetView().State).Plan(isUrgentOnly)
+		restUntil := time.Now().Add(planRestRatio * time.Since(start))
+		if len(reshapes) > 0 {
+			l.applyPlan(reshapes)
+		}
+		sleep(l.ctx, time.Until(restUntil))
+	}
+}
+
+func (l *leader) applyPlan(reshapes []policy.Reshape) {
+	l.mustUpdate(func(d *draft.Draft) {
+		counts := map[policy.Reason]int{}
+		pieceCount := 0
+		for _, reshape := range reshapes {
+			// An intent is refused if the state changed since the snapshot. The next plan reflects that.
+			if err := l.addIntent(d, reshape); err == nil {
+				counts[reshape.Reason]++
+				pieceCount += len(reshape.Pieces)
+			}
+		}
+		l.Logger.Info("rebalancing", "intents", counts, "pieces", pieceCount)
+	})
+}
+
+// runSizeSplitter splits ranges that are too large or that hold several partition groups.
+func (l *leader) runSizeSplitter() {
+	// checkedSizes holds the size at which the owner last suggested no boundary for a range.
+	checkedSizes := map[uint64]int64{}
+	runPeriodically(l.ctx, sizeSplitInterval, func() {
+		view := l.client.GetView()
+		stillChecked := map[uint64]int64{}
+		var mu sync.Mutex
+		var group errgroup.Group
+		group.SetLimit(handoffConcurrency)
+		for _, candidate := range l.takeSnapshot(view.State).Ranges {
+			pieceCount := int64(1)
+			if maxBytes := l.Policy.MaxPartitionBytes; candidate.SizeBytes > maxBytes {
+				pieceCount = min(candidate.SizeBytes/(maxBytes*3/4+1)+1, maxSizePieceCount)
+			}
+			if candidate.IsBusy || candidate.SizeBytes <= 0 || pieceCount == 1 && !policy.SpansGroups(candidate.Span()) {
+				continue
+			}
+			group.Go(func() error {
+				if checkedSizes[candidate.Id] == candidate.SizeBytes || l.splitBySize(view, candidate.Range, uint32(pieceCount)) {
+					mu.Lock()
+					defer mu.Unlock()
+					stillChecked[candidate.Id] = candidate.SizeBytes
+				}
+				return nil
+			})
+		}
+		_ = group.Wait()
+		checkedSizes = stillChecked
+	})
+}
+
+// splitBySize reports whether the owner found no boundary. After a failure, the next round tries again.
+func (l *leader) splitBySize(view *cluster.View, current *cluster.Range, pieceCount uint32) (isIndivisible bool) {
+	ctx, cancel := context.WithTimeout(l.ctx, storageTimeout)
+	defer cancel()
+	routes, err := l.suggestBoundaries(ctx, view, current, pieceCount)
+	if err != nil || len(routes) == 0 {
+		return err == nil
+	}
+	reshape := policy.Reshape{Inputs: []*cluster.Range{current}, Pieces: []draft.Piece{{Owner: current.Owner}}, Reason: "size"}
+	for _, route := range routes {
+		reshape.Pieces = append(reshape.Pieces, draft.Piece{Start: route, Owner: current.Owner})
+	}
+	l.applyPlan([]policy.Reshape{reshape})
+	return false
+}
+
+// suggestBoundaries returns ascending routes inside current.
+func (l *leader) suggestBoundaries(ctx context.Context, view *cluster.View, current *cluster.Range, pieceCount uint32) ([][]byte, error) {
+	request, response := &cluster.SuggestSplitRequest{RangeId: current.Id, PieceCount: pieceCount}, &cluster.Boundaries{}
+	if err := l.callNode(ctx, view.GetNode(current.Owner), cluster.MethodSuggestSplit, request, response); err != nil {
+		return nil, err
+	}
+	return sortRoutes(slices.DeleteFunc(response.Routes, func(route []byte) bool {
+		return len(route) < keys.GroupLength || !current.Span().Contains(route) || bytes.Equal(route, current.Start)
+	})), nil
+}
+
+func sortRoutes(routes [][]byte) [][]byte {
+	slices.SortFunc(routes, bytes.Compare)
+	return slices.CompactFunc(routes, bytes.Equal)
+}

@@ -1,0 +1,166 @@
+package controller
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"spate/internal/cluster"
+	"spate/internal/controller/draft"
+	"spate/internal/controller/policy"
+	"spate/internal/keys"
+)
+
+const (
+	manualReason policy.Reason = "manual"
+	// maxBoundaryBytes bounds a boundary set by hand, because every process holds all boundaries.
+	maxBoundaryBytes = 4096
+)
+
+// updateUntilDone repeats step while it returns draft.ErrBusy, which it also does after it has recorded an
+// intent. So a command survives declined intents and failovers, and its reply follows its effect.
+func (l *leader) updateUntilDone(ctx context.Context, step func(*draft.Draft) error) error {
+	for {
+		if err := l.update(ctx, step); !errors.Is(err, draft.ErrBusy) {
+			return err
+		}
+		l.waitForChange(ctx, l.client.Changed())
+	}
+}
+
+// startReshape returns draft.ErrBusy unless the reshape is invalid.
+func (l *leader) startReshape(d *draft.Draft, inputs []*cluster.Range, pieces ...draft.Piece) error {
+	if err := l.addIntent(d, policy.Reshape{Inputs: inputs, Pieces: pieces, Reason: manualReason}); err != nil {
+		return err
+	}
+	return draft.ErrBusy
+}
+
+func findRangeByID(state *cluster.State, id uint64) (index int, err error) {
+	if index = slices.IndexFunc(state.Ranges, func(current *cluster.Range) bool { return current.Id == id }); index < 0 {
+		return 0, fmt.Errorf("partition %d does not exist; a split or merge gives partitions new IDs", id)
+	}
+	return index, nil
+}
+
+// splitAt makes every route a pinned boundary, and spreads the new ranges over the nodes.
+func (l *leader) splitAt(ctx context.Context, request *cluster.Boundaries) error {
+	for _, route := range request.Routes {
+		if len(route) < keys.GroupLength || len(route) > maxBoundaryBytes || !keys.AllRoutes().Contains(route) {
+			return fmt.Errorf("boundary %.32x is not a route of %d to %d bytes", route, keys.GroupLength, maxBoundaryBytes)
+		}
+	}
+	routes := sortRoutes(request.Routes)
+	return l.updateUntilDone(ctx, func(d *draft.Draft) (err error) {
+		var snapshot *policy.Snapshot
+		for remaining := routes; len(remaining) > 0; {
+			index := d.FindRangeIndex(remaining[0])
+			if bytes.Equal(d.Ranges[index].Start, remaining[0]) {
+				if d.Pin(index); !d.Ranges[index].IsPinned {
+					err = draft.ErrBusy
+				}
+				remaining = remaining[1:]
+				continue
+			}
+			current := d.Ranges[index]
+			count, _ := slices.BinarySearchFunc(remaining, current.End, bytes.Compare)
+			if err = draft.ErrBusy; !d.IsBusy(current) {
+				if snapshot == nil {
+					snapshot = l.takeSnapshot(d.State)
+				}
+				pieces := make([]draft.Piece, count+1)
+				for position, owner := range snapshot.SpreadPieces(current.Owner, len(pieces)) {
+					pieces[position] = draft.Piece{Start: remaining[max(0, position-1)], Owner: owner, IsPinned: true}
+				}
+				if err = l.startReshape(d, []*cluster.Range{current}, pieces...); !errors.Is(err, draft.ErrBusy) {
+					return err
+				}
+			}
+			remaining = remaining[count:]
+		}
+		return err
+	})
+}
+
+func (l *leader) splitEvenly(ctx context.Context, request *SplitRequest) error {
+	if request.PieceCount < 2 || request.PieceCount > maxSizePieceCount {
+		return fmt.Errorf("piece count is %d, but must be between 2 and %d", request.PieceCount, maxSizePieceCount)
+	}
+	var current *cluster.Range
+	err := l.updateUntilDone(ctx, func(d *draft.Draft) error {
+		index, err := findRangeByID(d.State, request.RangeId)
+		if current = d.Ranges[index]; err == nil && d.IsBusy(current) {
+			return draft.ErrBusy
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	routes, err := l.suggestBoundaries(ctx, l.client.GetView(), current, request.PieceCount)
+	if err != nil {
+		return fmt.Errorf("ask node %d for boundaries: %w", current.Owner, err)
+	} else if len(routes) == 0 {
+		return fmt.Errorf("partition %d holds too little data to be divided by size", request.RangeId)
+	}
+	return l.splitAt(ctx, &cluster.Boundaries{Routes: routes})
+}
+
+func (l *leader) move(ctx context.Context, request *MoveRequest) error {
+	return l.updateUntilDone(ctx, func(d *draft.Draft) error {
+		index, err := findRangeByID(d.State, request.RangeId)
+		if err != nil {
+			return err
+		}
+		if node := d.GetNode(request.Node); node == nil || node.State != cluster.NodeState_SERVING {
+			return fmt.Errorf("node %d is not serving", request.Node)
+		}
+		if current := d.Ranges[index]; current.Owner == request.Node && !current.IsPending() {
+			return nil
+		}
+		return l.startReshape(d, d.Ranges[index:index+1], draft.Piece{Owner: request.Node})
+	})
+}
+
+// merge removes the boundary at the end of a range, after moving the next range to the same owner.
+func (l *leader) merge(ctx context.Context, request *MergeRequest) error {
+	view := l.client.GetView()
+	index, err := findRangeByID(view.State, request.RangeId)
+	if err != nil {
+		return err
+	}
+	boundary := view.Ranges[index].End
+	if !policy.IsSameGroup(view.Ranges[index].Start, boundary) {
+		return fmt.Errorf("partition %d is the last of its partition group, so it has no neighbour to merge with", request.RangeId)
+	}
+	return l.updateUntilDone(ctx, func(d *draft.Draft) error {
+		index := d.FindRangeIndex(boundary)
+		if !bytes.Equal(d.Ranges[index].Start, boundary) {
+			return nil
+		}
+		inputs := d.Ranges[index-1 : index+1]
+		if d.IsBusy(inputs[0]) {
+			return draft.ErrBusy
+		}
+		piece := draft.Piece{Owner: inputs[0].Owner}
+		if inputs[1].Owner != piece.Owner {
+			inputs = inputs[1:]
+		}
+		return l.startReshape(d, inputs, piece)
+	})
+}
+
+func (l *leader) pinNodeCount(ctx context.Context, request *ScaleRequest) error {
+	if l.Provisioner == nil {
+		return errors.New("the controller has no provisioner, so it cannot start or stop nodes")
+	}
+	if int(request.NodeCount) > l.Policy.MaxNodes {
+		return fmt.Errorf("node count %d is above the maximum of %d", request.NodeCount, l.Policy.MaxNodes)
+	}
+	return l.update(ctx, func(d *draft.Draft) error {
+		d.PinnedNodeCount, d.IsChanged = request.NodeCount, true
+		return nil
+	})
+}

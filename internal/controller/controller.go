@@ -1,0 +1,178 @@
+// Package controller assigns ranges to compute nodes, replaces failed nodes, and runs the balancer, the
+// autoscaler and the collector. It is not on the data path.
+//
+// One controller is active. It keeps nothing that it needs outside the cluster state: every action
+// follows from the last durable version, so a successor continues wherever a predecessor stopped.
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/controller/policy"
+	"spate/internal/objstore"
+	"spate/internal/provision"
+	"spate/internal/rpc"
+)
+
+// DefaultLogRetention is the default of Config.LogRetention.
+const DefaultLogRetention = time.Minute
+
+const (
+	// A standby takes over when the active controller is silent for takeoverTimeout, or after
+	// refusedTakeoverTimeout if it refuses connections.
+	takeoverTimeout        = 800 * time.Millisecond
+	refusedTakeoverTimeout = 150 * time.Millisecond
+	// maxTakeoverTimeout bounds the backoff of two controllers that reach storage but not each other.
+	maxTakeoverTimeout = 30 * time.Second
+	// tickInterval is the period of failure detection. A gap of pauseThreshold between two ticks means
+	// that this process was paused, so it cannot have heard from others.
+	tickInterval   = 25 * time.Millisecond
+	pauseThreshold = 250 * time.Millisecond
+	retryDelay     = 50 * time.Millisecond
+)
+
+// Config configures a controller.
+type Config struct {
+	// Store holds a cluster state created by cluster.Initialize.
+	Store   objstore.Store
+	Network rpc.Network
+	// Listener comes from Network.Listen. Run closes it.
+	Listener net.Listener
+	// Address is where other processes reach Listener, and defaults to its address. Each controller needs
+	// its own.
+	Address string
+	// Provisioner may be nil. Then nodes are started by hand and stay until they leave or fail.
+	Provisioner provision.Provisioner
+	Policy      policy.Config
+	// LogRetention is how long log slots outlive the checkpoint that covers them, and failed nodes their
+	// recovery, so that proxies can look up outcomes (I11). 0 selects DefaultLogRetention.
+	LogRetention time.Duration
+	// Seed seeds the choice of instance names and writer tokens. 0 selects a random seed.
+	Seed uint64
+	// Logger may be nil, which selects slog.Default.
+	Logger *slog.Logger
+}
+
+// process is what a controller keeps across terms.
+type process struct {
+	Config
+	random   *rand.Rand
+	pool     *rpc.Pool
+	client   *cluster.Client
+	listener *gatedListener
+}
+
+// Run is a standby until no other controller is active, then the active controller until it is deposed,
+// and so on. It returns nil when ctx ends.
+func Run(ctx context.Context, config Config) (err error) {
+	if config.Store == nil || config.Network == nil || config.Listener == nil {
+		return errors.New("controller needs a Store, a Network and a Listener")
+	}
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer config.Listener.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if config.Policy, err = config.Policy.Resolve(); err != nil {
+		return err
+	}
+	config.Store = objstore.NewReliable(config.Store)
+	config.Address = cmp.Or(config.Address, config.Listener.Addr().String())
+	config.LogRetention = cmp.Or(config.LogRetention, DefaultLogRetention)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Seed == 0 {
+		config.Seed = rand.Uint64()
+	}
+	p := &process{Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), listener: &gatedListener{inner: config.Listener}}
+	p.pool = rpc.NewPool(ctx, config.Network, nil)
+	p.client = cluster.NewClient(config.Store, p.pool)
+	if _, err := p.client.Refresh(ctx); err != nil && ctx.Err() == nil {
+		return err
+	}
+	background.Go(func() { p.listener.run(ctx) })
+	for timeout := takeoverTimeout; ctx.Err() == nil; {
+		term, wasAnswered := p.waitAsStandby(ctx, timeout)
+		if wasAnswered {
+			timeout = takeoverTimeout
+		}
+		if err := p.lead(ctx, term); ctx.Err() == nil {
+			p.Logger.Warn("controller is a standby", "cause", err)
+			timeout = min(2*timeout, maxTakeoverTimeout)
+			sleep(ctx, retryDelay)
+			_, _ = p.client.Refresh(ctx) // the standby repeats a failed read
+		}
+	}
+	return nil
+}
+
+// waitAsStandby returns the term whose controller has failed, and whether any controller answered.
+func (p *process) waitAsStandby(ctx context.Context, timeout time.Duration) (term uint64, wasAnswered bool) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	background.Go(func() { p.client.Run(ctx) })
+	background.Go(func() {
+		runPeriodically(ctx, cluster.ProxyHeartbeatInterval, func() {
+			// It fails only when ctx ends.
+			_ = p.client.CallController(ctx, methodStandbyHeartbeat, &StandbyHeartbeat{Address: p.Address, Pid: int64(os.Getpid())}, nil)
+		})
+	})
+	start := time.Now()
+	watchedSince, lastTick, acceptedAt := start, start, start
+	for {
+		now, view := time.Now(), p.client.GetView()
+		if view.Term != term || now.Sub(lastTick) > pauseThreshold {
+			term, watchedSince, acceptedAt = view.Term, now, now
+		}
+		lastTick = now
+		if view.ControllerAddress == "" || view.ControllerAddress == p.Address {
+			return term, wasAnswered
+		}
+		if !isRefused(ctx, p.pool, rpc.Peer{Address: view.ControllerAddress}) || timeout > takeoverTimeout && !wasAnswered {
+			acceptedAt = now
+		}
+		if p.client.GetControllerSilence() < now.Sub(start) {
+			wasAnswered, timeout = true, takeoverTimeout
+		}
+		silence := min(p.client.GetControllerSilence(), now.Sub(watchedSince))
+		if silence >= timeout || now.Sub(acceptedAt) >= refusedTakeoverTimeout || !sleep(ctx, tickInterval) {
+			return term, wasAnswered
+		}
+	}
+}
+
+// isRefused reports whether a dial to peer fails within a tick, as it does when the process has exited.
+// A dial to a paused or cut-off process hangs instead.
+func isRefused(ctx context.Context, pool *rpc.Pool, peer rpc.Peer) bool {
+	ctx, cancel := context.WithTimeout(ctx, tickInterval)
+	defer cancel()
+	_, err := pool.Connect(ctx, peer)
+	return err != nil && ctx.Err() == nil
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// runPeriodically calls step at once, and then interval after each return, until ctx ends.
+func runPeriodically(ctx context.Context, interval time.Duration, step func()) {
+	for step(); sleep(ctx, interval); {
+		step()
+	}
+}

@@ -1,0 +1,144 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"spate/internal/cluster"
+	"spate/internal/provision"
+)
+
+const (
+	// An instance that has not registered is overdue after twice the start time plus overdueMargin, and
+	// then gets a substitute. It is stopped after twice that time, but not before minStartTimeout.
+	overdueMargin   = 5 * time.Second
+	minStartTimeout = time.Minute
+	// After an instance fails to start, the next starts wait for a delay that doubles between these bounds.
+	minStartBackoff = 500 * time.Millisecond
+	maxStartBackoff = 30 * time.Second
+	// fencedStopDelay leaves a paused node time to wake, have its write rejected and exit by itself.
+	fencedStopDelay      = time.Minute
+	provisionTimeout     = 30 * time.Second
+	provisionConcurrency = 16
+)
+
+// instance is what the controller knows about one running instance.
+type instance struct {
+	startedAt time.Time
+	// isStarting is true from when the instance is seen without a node until that node is ready.
+	isStarting    bool
+	hasRegistered bool
+	// stopAt is when an instance whose node has been fenced may be stopped.
+	stopAt time.Time
+}
+
+// instanceSet matches the provisioner's instances with the nodes of the cluster state. It learns
+// everything from those two, so it also manages the instances that an earlier controller started.
+type instanceSet struct {
+	*leader
+	random    *rand.Rand
+	instances map[string]*instance
+	// startTime follows slow starts at once and fast ones gradually.
+	startTime           time.Duration
+	isStartTimeMeasured bool
+	startBackoff        time.Duration
+	nextStartAt         time.Time
+}
+
+// survey returns the number of instances that have not registered yet, and how many of them are overdue.
+// It stops those that never will and those whose node has been replaced.
+func (s *instanceSet) survey(listed []provision.Instance, view *cluster.View) (startingCount, overdueCount int) {
+	now := time.Now()
+	nodes := map[string]*cluster.Node{}
+	for _, node := range view.Nodes {
+		nodes[node.Instance] = node // the newest, if an instance has restarted
+	}
+	previous := s.instances
+	s.instances = map[string]*instance{}
+	var obsolete []string
+	overdueAge := 2*s.startTime + overdueMargin
+	for _, running := range listed {
+		tracked, node := previous[running.Name], nodes[running.Name]
+		if tracked == nil {
+			tracked = &instance{startedAt: running.StartedAt, isStarting: node == nil}
+		}
+		s.instances[running.Name] = tracked
+		tracked.hasRegistered = tracked.hasRegistered || node != nil
+		switch age := now.Sub(tracked.startedAt); {
+		case node.IsLive():
+			if tracked.stopAt = (time.Time{}); tracked.isStarting && s.monitor.getHealth(node.Id).isReady {
+				tracked.isStarting = false
+				s.recordStartTime(age)
+			}
+		case tracked.hasRegistered:
+			if tracked.stopAt.IsZero() {
+				tracked.stopAt = now.Add(fencedStopDelay)
+			}
+			if !now.Before(tracked.stopAt) && (node == nil || node.State == cluster.NodeState_RECOVERED) {
+				obsolete = append(obsolete, running.Name)
+			}
+		case age >= max(minStartTimeout, 2*overdueAge):
+			s.recordDecision("stop instance "+running.Name, fmt.Sprintf("it has not registered after %s", age.Round(time.Second)))
+			obsolete = append(obsolete, running.Name)
+		case age >= overdueAge:
+			overdueCount++
+			fallthrough
+		default:
+			startingCount++
+		}
+	}
+	maps.DeleteFunc(previous, func(name string, gone *instance) bool { return s.instances[name] != nil || !gone.isStarting })
+	if len(previous) > 0 {
+		s.delayStarts(fmt.Errorf("%d instances exited before they were ready; see their logs", len(previous)))
+	}
+	if err := s.callForEach(obsolete, s.Provisioner.Stop); err != nil {
+		s.Logger.Warn("an instance could not be stopped", "error", err)
+	}
+	return startingCount, overdueCount
+}
+
+func (s *instanceSet) recordStartTime(measured time.Duration) {
+	if s.isStartTimeMeasured && measured < s.startTime {
+		measured = (3*s.startTime + measured) / 4
+	}
+	s.startTime, s.isStartTimeMeasured, s.startBackoff = measured, true, 0
+}
+
+func (s *instanceSet) delayStarts(cause error) {
+	s.startBackoff = min(max(2*s.startBackoff, minStartBackoff), maxStartBackoff)
+	s.nextStartAt = time.Now().Add(s.startBackoff)
+	s.recordDecision(fmt.Sprintf("start no node for %s", s.startBackoff), cause.Error())
+}
+
+func (s *instanceSet) start(count int, reason string) {
+	if count <= 0 || time.Now().Before(s.nextStartAt) {
+		return
+	}
+	s.recordDecision(fmt.Sprintf("start %d nodes", count), reason)
+	names := make([]string, count)
+	for index := range names {
+		names[index] = fmt.Sprintf("compute-%d-%08x", s.term, s.random.Uint32())
+		s.instances[names[index]] = &instance{startedAt: time.Now(), isStarting: true}
+	}
+	// The next survey misses the instance and delays further starts.
+	if err := s.callForEach(names, s.Provisioner.Start); err != nil {
+		s.Logger.Warn("an instance could not be started", "error", err)
+	}
+}
+
+// callForEach returns the first error.
+func (s *instanceSet) callForEach(names []string, call func(context.Context, string) error) error {
+	ctx, cancel := context.WithTimeout(s.ctx, provisionTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(provisionConcurrency)
+	for _, name := range names {
+		group.Go(func() error { return call(ctx, name) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,222 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/controller/collector"
+	"spate/internal/controller/draft"
+	"spate/internal/controller/policy"
+	"spate/internal/recovery"
+	"spate/internal/rpc"
+)
+
+const (
+	// A controller that cannot use storage for storageTimeout stops answering, so that a standby that can
+	// takes over. It also drops its suspicions, which a storage outage would have caused.
+	storageTimeout = 4 * time.Second
+	// termCheckInterval is how often a controller with nothing to write checks that it is still active.
+	termCheckInterval = 500 * time.Millisecond
+)
+
+// pendingEdit is a transition that waits for the next update of the cluster state.
+type pendingEdit struct {
+	apply func(*draft.Draft) error
+	done  chan error
+}
+
+// leader is the active controller during one term.
+type leader struct {
+	*process
+	ctx      context.Context
+	term     uint64
+	writer   *cluster.Writer
+	recovery *recovery.Service
+	monitor  *monitor
+	reports  reports
+	edits    chan pendingEdit
+	// alarm wakes the balancer when a node is saturated.
+	alarm       chan struct{}
+	background  sync.WaitGroup
+	tasks       taskSet
+	confirmedAt atomic.Pointer[time.Time]
+
+	trackerMu sync.Mutex
+	tracker   *policy.Tracker
+}
+
+// lead replaces the controller of failedTerm, and returns why it is not or no longer active.
+func (p *process) lead(ctx context.Context, failedTerm uint64) error {
+	writer, view, err := p.client.NewWriter(ctx, p.random.Uint64())
+	if err != nil {
+		return err
+	}
+	if view.Term != failedTerm {
+		return cluster.ErrDeposed
+	}
+	start, elected := time.Now(), view.Copy()
+	elected.Term, elected.ControllerAddress = failedTerm+1, p.Address
+	if view, err = writer.Commit(ctx, elected); err != nil {
+		return err
+	}
+	p.Logger.Info("controller is active", "term", view.Term, "nodes", len(view.Nodes), "ranges", len(view.Ranges))
+	ctx, stepDown := context.WithCancelCause(ctx)
+	defer stepDown(nil)
+	l := &leader{
+		process: p, ctx: ctx, term: view.Term, writer: writer, monitor: newMonitor(time.Now(), view),
+		recovery: recovery.NewService(p.Store, p.pool, p.client.GetView), tracker: policy.NewTracker(p.Policy),
+		edits: make(chan pendingEdit), alarm: make(chan struct{}, 1),
+		tasks: taskSet{running: map[taskKey]bool{}, finished: make(chan struct{}, 1)},
+	}
+	l.confirmedAt.Store(&start)
+	listener, handlers := p.listener.open(ctx), l.newHandlers()
+	scaler := newScaler(l, rand.New(rand.NewPCG(p.random.Uint64(), 0)))
+	for _, run := range []func(){
+		func() { rpc.Serve(ctx, listener, 0, handlers) },
+		func() { stepDown(l.runCommits(view)) },
+		func() { stepDown(l.runTermChecks()) },
+		func() { runPeriodically(ctx, scaleInterval, scaler.scale) },
+		func() { runPeriodically(ctx, tickInterval, l.detectFailures) },
+		func() { runPeriodically(ctx, time.Second, l.recordLoadPoint) },
+		func() { collector.Run(ctx, l.newCollectorConfig()) },
+		l.runReconciler, l.runRetention, l.runBalancer, l.runSizeSplitter,
+	} {
+		l.background.Go(run)
+	}
+	l.background.Wait()
+	return context.Cause(ctx)
+}
+
+func (l *leader) newHandlers() *rpc.Handlers {
+	handlers := &rpc.Handlers{}
+	l.recovery.Register(handlers)
+	rpc.Handle(handlers, cluster.MethodWatch, l.writer.ServeWatch)
+	rpc.HandleInline(handlers, cluster.MethodHeartbeat, l.handleHeartbeat)
+	rpc.HandleInline(handlers, cluster.MethodProxyHeartbeat, l.handleProxyHeartbeat)
+	rpc.HandleInline(handlers, methodStandbyHeartbeat, l.handleStandbyHeartbeat)
+	rpc.Handle(handlers, cluster.MethodRegister, l.register)
+	rpc.Handle(handlers, methodGetStatus, l.getStatus)
+	rpc.Handle(handlers, methodListPartitions, l.listPartitions)
+	handleCommand(handlers, cluster.MethodSplit, l.splitAt)
+	handleCommand(handlers, methodSplitEvenly, l.splitEvenly)
+	handleCommand(handlers, methodMove, l.move)
+	handleCommand(handlers, methodMerge, l.merge)
+	handleCommand(handlers, methodScale, l.pinNodeCount)
+	return handlers
+}
+
+// handleCommand registers a handler whose reply is empty.
+func handleCommand[M any, P interface {
+	*M
+	rpc.Message
+}](handlers *rpc.Handlers, method rpc.Method, run func(context.Context, P) error) {
+	rpc.Handle(handlers, method, func(ctx context.Context, request P) (*cluster.Empty, error) {
+		return &cluster.Empty{}, run(ctx, request)
+	})
+}
+
+// update runs apply on the next draft and returns its result once that version is durable. Whatever apply
+// changes is kept, even if it fails. When the term ends, update waits for ctx, which must end with the
+// term: the caller of a handler then sees a closed connection instead of an error, and asks the successor.
+func (l *leader) update(ctx context.Context, apply func(*draft.Draft) error) error {
+	edit := pendingEdit{apply, make(chan error, 1)}
+	select {
+	case l.edits <- edit:
+		select {
+		case err := <-edit.done:
+			return err
+		case <-ctx.Done():
+		}
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
+
+// mustUpdate is update for a transition that cannot fail. It returns early only when the term ends.
+func (l *leader) mustUpdate(apply func(*draft.Draft)) {
+	_ = l.update(l.ctx, func(d *draft.Draft) error { apply(d); return nil })
+}
+
+// runCommits stores all waiting edits in one update, repeatedly.
+func (l *leader) runCommits(view *cluster.View) error {
+	for {
+		var batch []pendingEdit
+		select {
+		case edit := <-l.edits:
+			batch = append(batch, edit)
+		case <-l.ctx.Done():
+			return nil
+		}
+		next := draft.New(view.State)
+		var results []error
+		for len(results) < len(batch) {
+			results = append(results, batch[len(results)].apply(next))
+			select {
+			case edit := <-l.edits:
+				batch = append(batch, edit)
+			default:
+			}
+		}
+		if next.IsChanged {
+			ctx, cancel := context.WithTimeout(l.ctx, storageTimeout)
+			var err error
+			view, err = l.writer.Commit(ctx, next.State)
+			cancel()
+			if err != nil {
+				return err
+			}
+		}
+		for index, edit := range batch {
+			edit.done <- results[index]
+		}
+	}
+}
+
+func (l *leader) runTermChecks() error {
+	for sleep(l.ctx, termCheckInterval) {
+		start := time.Now()
+		ctx, cancel := context.WithTimeout(l.ctx, storageTimeout)
+		view, err := l.client.Refresh(ctx)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("read the cluster state: %w", err)
+		}
+		if view.Term != l.term {
+			return cluster.ErrDeposed
+		}
+		l.confirmedAt.Store(&start)
+	}
+	return nil
+}
+
+// isTermConfirmed reports whether storage recently showed this controller as active. It guards the actions
+// that the compare-and-swap does not fence, so that a controller that wakes from a pause takes none.
+func (l *leader) isTermConfirmed() bool {
+	return time.Since(*l.confirmedAt.Load()) < 3*termCheckInterval
+}
+
+func (l *leader) register(ctx context.Context, request *cluster.RegisterRequest) (*cluster.RegisterResponse, error) {
+	if len(request.Token) == 0 || request.Address == "" || !(request.Cores >= 0 && request.Cores < 1<<20) {
+		return nil, errors.New("a registration needs a token, an address and a valid core count")
+	}
+	response := &cluster.RegisterResponse{}
+	err := l.update(ctx, func(d *draft.Draft) error { response.Node = d.Register(request); return nil })
+	if err != nil {
+		return nil, err
+	}
+	l.Logger.Info("node registered", "node", response.Node, "instance", request.Instance, "pid", request.Pid)
+	return response, nil
+}
+
+// callNode makes one attempt. It ends early if the node is fenced, because that closes the connection.
+func (l *leader) callNode(ctx context.Context, node *cluster.Node, method rpc.Method, request, response rpc.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return l.pool.Call(ctx, node.GetPeer(), method, request, response)
+}

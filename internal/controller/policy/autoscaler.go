@@ -1,0 +1,135 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// The trend compares the mean demand in trendBucketCount consecutive periods of trendBucket.
+	trendBucket      = 1500 * time.Millisecond
+	trendBucketCount = 4
+	// handoffTime is the time from a node's start until it carries its share, plus the trend's own lag.
+	handoffTime = 3 * time.Second
+	// maxGrowth bounds the forecast relative to present demand.
+	maxGrowth = 6
+	// Nodes are added above scaleOutRatio times the target utilization, at least minGrowth times as many,
+	// and removed as far as the rest stay below scaleInRatio times the target.
+	scaleOutRatio = 1.1
+	minGrowth     = 1.2
+	scaleInRatio  = 0.85
+)
+
+// Demand is the input of one scaling decision.
+type Demand struct {
+	// OfferedLoad is the sum over all nodes.
+	OfferedLoad  float64
+	CoresPerNode float64
+	// NodeCount counts the nodes that serve or are starting.
+	NodeCount int
+	// PinnedCount overrides the autoscaler unless it is 0.
+	PinnedCount int
+	// StartTime is how long a new node takes to become ready.
+	StartTime time.Duration
+}
+
+// Bounds is a scaling decision: start nodes up to Floor, and drain those above Ceiling.
+type Bounds struct {
+	Floor, Ceiling             int
+	FloorReason, CeilingReason string
+}
+
+type observation struct {
+	at   time.Time
+	load float64
+}
+
+// Autoscaler derives the node count from the history of demand.
+type Autoscaler struct {
+	config Config
+	// recent covers the trend's buckets, oldest first.
+	recent []observation
+	// peaks holds the loads within the scale-in delay that no later one reached, highest first.
+	peaks []observation
+	// quietSince is the start of the history, or the last scale-out.
+	quietSince time.Time
+	floor      int
+}
+
+// NewAutoscaler returns an autoscaler that removes no node until it has seen a whole scale-in delay.
+// config must be resolved.
+func NewAutoscaler(now time.Time, config Config) *Autoscaler {
+	return &Autoscaler{config: config, quietSince: now, floor: config.MinNodes}
+}
+
+// estimateTrend returns present demand and its growth per second. Demand must have risen in every
+// bucket, so a single step is not extrapolated.
+func (a *Autoscaler) estimateTrend(now time.Time) (load, slope float64) {
+	var sums, counts [trendBucketCount]float64
+	for _, observed := range a.recent {
+		bucket := now.Sub(observed.at) / trendBucket
+		sums[bucket], counts[bucket] = sums[bucket]+observed.load, counts[bucket]+1
+	}
+	load = sums[0] / counts[0]
+	if slices.Contains(counts[:], 0) {
+		return load, 0
+	}
+	leastRise := math.Inf(1)
+	for bucket := range trendBucketCount - 1 {
+		leastRise = min(leastRise, sums[bucket]/counts[bucket]-sums[bucket+1]/counts[bucket+1])
+	}
+	meanRise := (load - sums[trendBucketCount-1]/counts[trendBucketCount-1]) / (trendBucketCount - 1)
+	return load, max(0, min(meanRise, 2*leastRise)) / trendBucket.Seconds()
+}
+
+// Decide records demand and returns the bounds on the node count. Call it a few times a second.
+func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
+	a.recent = slices.DeleteFunc(append(a.recent, observation{now, demand.OfferedLoad}),
+		func(old observation) bool { return now.Sub(old.at) >= trendBucketCount*trendBucket })
+	load, slope := a.estimateTrend(now)
+	horizon := demand.StartTime + handoffTime
+	forecast := min(load+slope*horizon.Seconds(), maxGrowth*load)
+	a.peaks = slices.DeleteFunc(a.peaks, func(old observation) bool { return old.load <= load || now.Sub(old.at) > a.config.ScaleInDelay })
+	a.peaks = append(a.peaks, observation{now, load})
+
+	if count := demand.PinnedCount; count > 0 {
+		a.floor = a.config.MinNodes
+		reason := fmt.Sprintf("the node count is pinned at %d", count)
+		return Bounds{Floor: count, Ceiling: count, FloorReason: reason, CeilingReason: reason}
+	}
+	nodeLoad := a.config.TargetUtilization * cmp.Or(demand.CoresPerNode, 1)
+	getCount := func(nodes float64) int {
+		return max(a.config.MinNodes, int(math.Ceil(min(nodes, float64(a.config.MaxNodes)))))
+	}
+	bounds := Bounds{Ceiling: a.config.MaxNodes, CeilingReason: fmt.Sprintf("the maximum is %d nodes", a.config.MaxNodes)}
+	if count := float64(max(a.floor, demand.NodeCount)); forecast > scaleOutRatio*nodeLoad*count {
+		a.floor, a.quietSince = getCount(max(forecast/nodeLoad, minGrowth*count)), now
+		bounds.FloorReason = fmt.Sprintf("offered load is %.1f cores and expected to be %.1f in %s", load, forecast, horizon.Round(time.Second))
+	}
+	// Nodes that present load needs are replaced even if an earlier controller started them.
+	a.floor = max(a.floor, min(demand.NodeCount, getCount(load/nodeLoad)))
+	if now.Sub(a.quietSince) >= a.config.ScaleInDelay {
+		bounds.Ceiling = getCount(max(a.peaks[0].load, forecast) / nodeLoad / scaleInRatio)
+		bounds.CeilingReason = fmt.Sprintf("offered load stayed at or below %.1f cores for %s", a.peaks[0].load, a.config.ScaleInDelay)
+		a.floor = min(a.floor, bounds.Ceiling)
+	}
+	bounds.Floor = a.floor
+	bounds.FloorReason = cmp.Or(bounds.FloorReason, fmt.Sprintf("the cluster needs %d nodes", a.floor))
+	return bounds
+}
+
+// ChooseNodesToDrain returns the next nodes to drain so that at most ceiling remain. It drains at most a
+// quarter of the nodes at a time, and none while any node is unhealthy.
+func (s *Snapshot) ChooseNodesToDrain(ceiling int, canStop func(node uint64) bool) []uint64 {
+	serving := s.getReceivers()
+	if slices.ContainsFunc(s.Nodes, func(node *Node) bool { return !node.IsHealthy }) {
+		return nil
+	}
+	count := min(len(serving)-ceiling, (len(s.Nodes)+3)/4-(len(s.Nodes)-len(serving)))
+	serving = slices.DeleteFunc(serving, func(node *Node) bool { return !canStop(node.ID) })
+	slices.SortFunc(serving, func(a, b *Node) int { return cmp.Or(cmp.Compare(a.weight, b.weight), cmp.Compare(b.ID, a.ID)) })
+	return getIDs(serving[:max(0, min(count, len(serving)))])
+}

@@ -1,0 +1,107 @@
+package policy
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// A node is overloaded above overloadUtilization if it is also saturated.
+	overloadUtilization = 0.75
+	// A node is out of balance above highRatio times the mean, or below lowRatio times the mean.
+	highRatio = 1.3
+	lowRatio  = 0.5
+	// minBalancedShare is the share of the target utilization below which imbalance does no harm.
+	minBalancedShare = 0.4
+	// fitTolerance lets a move overshoot, so that it does not take many small ones to finish.
+	fitTolerance = 1.25
+	// urgentRestTime is how long a range stays in place before it moves again because of overload.
+	urgentRestTime = 2 * time.Second
+)
+
+// getHighUtilization returns the sustained utilization above which a node gives up load.
+func (p *planner) getHighUtilization() float64 {
+	target, mean := p.config.TargetUtilization, p.mean[Sustained]
+	// Near full utilization, a smaller excess already causes queues.
+	return max(min(highRatio*max(target, mean), 0.9), 1.1*mean)
+}
+
+// sortByUtilization returns the healthy nodes, busiest first.
+func (p *planner) sortByUtilization(horizon Horizon) []*Node {
+	nodes := slices.DeleteFunc(slices.Clone(p.Nodes), func(node *Node) bool { return !node.IsHealthy })
+	slices.SortStableFunc(nodes, func(a, b *Node) int { return cmp.Compare(b.getUtilization(horizon), a.getUtilization(horizon)) })
+	return nodes
+}
+
+// relieveOverload acts on the last few heartbeats, because clients are already waiting.
+func (p *planner) relieveOverload() {
+	limit := max(overloadUtilization, highRatio*p.mean[Recent])
+	for _, node := range p.sortByUtilization(Recent) {
+		if node.IsSaturated && !node.IsSettling && node.getUtilization(Recent) > limit {
+			p.shedLoad(node, Recent, ReasonOverload)
+		}
+	}
+}
+
+// balanceLoad relieves nodes that risk overload, and puts idle nodes to work.
+func (p *planner) balanceLoad() {
+	mean := p.mean[Sustained]
+	isUnderloaded := func(node *Node) bool {
+		return max(node.getUtilization(Sustained), node.getUtilization(Recent)) < lowRatio*min(mean, p.mean[Recent])
+	}
+	for _, node := range p.sortByUtilization(Sustained) {
+		utilization := min(node.getUtilization(Sustained), node.getUtilization(Recent))
+		if node.IsSettling || utilization <= 1.1*mean {
+			continue
+		}
+		if utilization > p.getHighUtilization() ||
+			(utilization > minBalancedShare*p.config.TargetUtilization*highRatio && slices.ContainsFunc(p.receivers, isUnderloaded)) {
+			p.shedLoad(node, Sustained, ReasonLoad)
+		}
+	}
+}
+
+// shedLoad brings source down to the mean with few intents, by taking its busiest ranges first.
+func (p *planner) shedLoad(source *Node, horizon Horizon, reason Reason) {
+	level := p.mean[horizon] * source.Cores
+	minRest := restTime
+	if reason == ReasonOverload {
+		minRest = urgentRestTime
+	}
+	var candidates []*Range
+	var remainingLoad float64
+	for _, candidate := range source.ranges {
+		// A range with less load would not pay for its move.
+		if !candidate.IsBusy && candidate.Load[horizon] > source.Load[horizon]/float64(4*max(source.RangeCount, 25)) {
+			candidates, remainingLoad = append(candidates, candidate), remainingLoad+candidate.Load[horizon]
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *Range) int { return cmp.Compare(b.Load[horizon], a.Load[horizon]) })
+	for _, candidate := range candidates {
+		load, excess := candidate.Load[horizon], source.Load[horizon]-level
+		remainingLoad -= load
+		if excess < 0.05*level || source.transferCount >= maxTransferCount {
+			return
+		}
+		target := p.findReceiver(candidate, func(node *Node) float64 { return node.getUtilization(horizon) })
+		if target == nil {
+			continue
+		}
+		room := p.mean[horizon]*target.Cores - target.Load[horizon]
+		isRested := p.now.Sub(candidate.changedAt) >= minRest
+		if isRested && load <= fitTolerance*min(excess, room) {
+			p.addMove(candidate, target, reason)
+			continue
+		}
+		if (load > level/2 || remainingLoad < excess/2) && p.splitByLoad(candidate, horizon, reason) {
+			continue
+		}
+		// The range cannot be divided. Move it only if both nodes end up well below the source's present
+		// load, so that a single hot row is never passed around.
+		gain := source.getUtilization(horizon) - (target.Load[horizon]+load)/target.Cores
+		if isRested && gain > max(load/2/source.Cores, 0.2*p.mean[horizon]) {
+			p.addMove(candidate, target, reason)
+		}
+	}
+}

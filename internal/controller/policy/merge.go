@@ -1,0 +1,74 @@
+package policy
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"spate/internal/controller/draft"
+	"spate/internal/keys"
+)
+
+const maxMergeCount = 64
+
+func getGroup(route []byte) uint32 { return binary.BigEndian.Uint32(route) }
+
+// SpansGroups reports whether span can hold routes of more than one partition group.
+func SpansGroups(span keys.Span) bool {
+	return bytes.Compare(span.End, keys.AppendGroup(nil, keys.GroupID(getGroup(span.Start)+1))) > 0
+}
+
+// IsSameGroup reports whether two routes belong to one partition group.
+func IsSameGroup(a, b []byte) bool { return getGroup(a) == getGroup(b) }
+
+// mergeColdRanges joins neighbours that have been cold for the scale-in delay. The result stays well
+// below the load and the size at which it would be split again.
+func (p *planner) mergeColdRanges() {
+	for first := 0; first < len(p.Ranges); {
+		var load float64
+		var sizeBytes int64
+		end := first
+		for ; end < min(len(p.Ranges), first+maxMergeCount); end++ {
+			next := &p.Ranges[end]
+			load, sizeBytes = load+max(next.Load[Recent], next.Load[Sustained]), sizeBytes+next.SizeBytes
+			if end > first && (next.IsPinned || !IsSameGroup(p.Ranges[first].Start, next.Start)) {
+				break
+			}
+			if !p.isCold(next) || load > p.config.getMinPieceLoad(next.node.Cores) || sizeBytes > p.config.MaxPartitionBytes/2 {
+				break
+			}
+		}
+		if end-first > 1 {
+			p.mergeRun(p.Ranges[first:end])
+		}
+		first = max(end, first+1)
+	}
+}
+
+func (p *planner) isCold(candidate *Range) bool {
+	return candidate.node != nil && candidate.SizeBytes >= 0 && p.now.Sub(candidate.warmAt) >= p.config.ScaleInDelay
+}
+
+// mergeRun merges run if it has one owner, and otherwise first moves it to the owner of its largest part.
+func (p *planner) mergeRun(run []Range) {
+	weights := map[*Node]float64{}
+	target, isReady := run[0].node, true
+	for index := range run {
+		node := run[index].node
+		if weights[node] += run[index].getWeight(); weights[node] > weights[target] {
+			target = node
+		}
+		isReady = isReady && !run[index].IsBusy && node.canReceive() && !node.IsSaturated && node.transferCount < maxTransferCount/4
+	}
+	merge := Reshape{Pieces: []draft.Piece{{Owner: target.ID}}, Reason: ReasonMerge}
+	for index := range run {
+		if isReady && run[index].node != target {
+			p.addMove(&run[index], target, ReasonMerge)
+		}
+		run[index].IsBusy = true // keeps balanceCounts from scattering the run
+		merge.Inputs = append(merge.Inputs, run[index].Range)
+	}
+	if isReady && len(weights) == 1 {
+		target.transferCount++
+		p.reshapes = append(p.reshapes, merge)
+	}
+}

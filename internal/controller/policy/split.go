@@ -1,0 +1,202 @@
+package policy
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sort"
+
+	"spate/internal/cluster"
+	"spate/internal/controller/draft"
+	"spate/internal/keys"
+)
+
+const (
+	minSampleCount = 16
+	maxPieceCount  = 64
+	// maxCrossingShare bounds the transactions that one boundary may cut, and maxTotalCrossingShare
+	// their sum over the boundaries of one split.
+	maxCrossingShare      = 0.5
+	maxTotalCrossingShare = 1.5
+	// depthPenalty prefers a boundary with fewer tuple elements, even at this error relative to the
+	// piece's load, because a sample misses most transactions that cross a deep boundary.
+	depthPenalty = 0.35
+)
+
+// boundary is a route at which a range could be split.
+type boundary struct {
+	route []byte
+	// depth is the number of tuple elements in route.
+	depth int
+	// shareBelow is the part of the load below route, and crossingShare the part of the transactions with
+	// routes on both sides.
+	shareBelow, crossingShare float64
+}
+
+// distribution is the cumulative weight over sorted routes.
+type distribution []Sample
+
+func newDistribution(samples []Sample, getRoute func(Sample) []byte) distribution {
+	result := make(distribution, len(samples))
+	for index, sample := range samples {
+		result[index] = Sample{Low: getRoute(sample), Weight: sample.Weight}
+	}
+	slices.SortFunc(result, func(a, b Sample) int { return bytes.Compare(a.Low, b.Low) })
+	for index := 1; index < len(result); index++ {
+		result[index].Weight += result[index-1].Weight
+	}
+	return result
+}
+
+func (d distribution) getShareBelow(route []byte) float64 {
+	count := sort.Search(len(d), func(index int) bool { return bytes.Compare(d[index].Low, route) >= 0 })
+	if count == 0 {
+		return 0
+	}
+	return d[count-1].Weight / d[len(d)-1].Weight
+}
+
+// isSequential reports whether the newer samples lie above the older ones. Then the load is at the end of
+// ever-increasing keys, and would follow the last piece of any split.
+func isSequential(samples []Sample) bool {
+	older, newer := samples[:len(samples)/3], samples[len(samples)*2/3:]
+	highest := slices.MaxFunc(older, func(a, b Sample) int { return bytes.Compare(a.High, b.High) }).High
+	aboveCount := 0
+	for _, sample := range newer {
+		if bytes.Compare(sample.High, highest) > 0 {
+			aboveCount++
+		}
+	}
+	return aboveCount > len(newer)*3/4
+}
+
+// findBoundaries returns, in ascending order, the tuple prefixes of the sampled routes that divide the
+// load of span and that few transactions cross.
+func findBoundaries(span keys.Span, samples []Sample) []boundary {
+	if len(samples) < minSampleCount || isSequential(samples) {
+		return nil
+	}
+	lows := newDistribution(samples, func(sample Sample) []byte { return sample.Low })
+	highs := newDistribution(samples, func(sample Sample) []byte { return sample.High })
+	var boundaries []boundary
+	for _, endpoints := range []distribution{lows, highs} {
+		for index := 1; index < len(endpoints); index++ {
+			// The shortest prefix that separates this route from the previous one.
+			route, previous := endpoints[index].Low, endpoints[index-1].Low
+			elements, _ := keys.SplitRoute(route)
+			for depth := range len(elements) + 1 {
+				if prefix := keys.TruncateRoute(route, depth); bytes.Compare(prefix, previous) > 0 {
+					startedShare, endedShare := lows.getShareBelow(prefix), highs.getShareBelow(prefix)
+					boundaries = append(boundaries, boundary{prefix, depth, (startedShare + endedShare) / 2, startedShare - endedShare})
+					break
+				}
+			}
+		}
+	}
+	boundaries = slices.DeleteFunc(boundaries, func(b boundary) bool {
+		return len(b.route) < keys.GroupLength || !span.Contains(b.route) || bytes.Equal(b.route, span.Start) || !(b.crossingShare <= maxCrossingShare)
+	})
+	slices.SortFunc(boundaries, func(a, b boundary) int { return bytes.Compare(a.route, b.route) })
+	return slices.CompactFunc(boundaries, func(a, b boundary) bool { return bytes.Equal(a.route, b.route) })
+}
+
+// chooseBoundaries returns boundaries that give pieces near the expected shares, and none below minShare.
+// It returns fewer if the load cannot be divided that finely.
+func chooseBoundaries(candidates []boundary, expectedShares []float64, minShare float64) (chosen []boundary) {
+	var usedShare, expectedBelow float64
+	for _, share := range expectedShares[:len(expectedShares)-1] {
+		expectedBelow += share
+		if expectedBelow-usedShare < share/2 {
+			continue // an indivisible part has taken this piece's share too
+		}
+		best, bestCost := -1, math.Inf(1)
+		for index, candidate := range candidates {
+			cost := (math.Abs(candidate.shareBelow-expectedBelow)+2*candidate.crossingShare)/share + depthPenalty*float64(candidate.depth)
+			if cost < bestCost && candidate.shareBelow-usedShare >= minShare && 1-candidate.shareBelow >= minShare {
+				best, bestCost = index, cost
+			}
+		}
+		if best < 0 {
+			break
+		}
+		chosen, usedShare = append(chosen, candidates[best]), candidates[best].shareBelow
+		candidates = candidates[best+1:]
+	}
+	return chosen
+}
+
+// splitByLoad divides hot among the least busy nodes in one intent, and reports whether it could.
+func (p *planner) splitByLoad(hot *Range, horizon Horizon, reason Reason) bool {
+	source, load := hot.node, hot.Load[horizon]
+	minPieceLoad := p.config.getMinPieceLoad(source.Cores)
+	pieceCount := min(int(load/minPieceLoad), maxPieceCount, len(hot.samples)/4)
+	if pieceCount < 2 {
+		return false
+	}
+	candidates := findBoundaries(hot.Span(), hot.samples)
+	nodes := slices.DeleteFunc(slices.Clone(p.receivers), func(node *Node) bool { return node != source && !p.canTake(node, hot) })
+	getOtherLoad := func(node *Node) float64 {
+		if node == source {
+			return node.Load[horizon] - load
+		}
+		return node.Load[horizon]
+	}
+	for ; pieceCount >= 2 && len(candidates) > 0; pieceCount /= 2 {
+		allotments := fillEvenly(nodes, pieceCount, load, getOtherLoad)
+		allotments = slices.DeleteFunc(allotments, func(a allotment) bool { return a.amount < minPieceLoad/2 })
+		if len(allotments) < 2 {
+			return false
+		}
+		var total, crossingShare float64
+		for _, allotted := range allotments {
+			total += allotted.amount
+		}
+		expectedShares := make([]float64, len(allotments))
+		for index, allotted := range allotments {
+			expectedShares[index] = allotted.amount / total
+		}
+		chosen := chooseBoundaries(candidates, expectedShares, minPieceLoad/2/load)
+		for _, cut := range chosen {
+			crossingShare += cut.crossingShare
+		}
+		if len(chosen) > 0 && crossingShare <= maxTotalCrossingShare {
+			return p.addSplit(hot, chosen, allotments, horizon, reason)
+		}
+		pieceCount = min(pieceCount, len(allotments))
+	}
+	return false
+}
+
+// addSplit gives the largest piece to the node with the most room, and so on. A piece that would load its
+// new owner as much as the source is loaded now stays at the source.
+func (p *planner) addSplit(hot *Range, boundaries []boundary, allotments []allotment, horizon Horizon, reason Reason) bool {
+	reshape := Reshape{Inputs: []*cluster.Range{hot.Range}, Pieces: []draft.Piece{{}}, Reason: reason}
+	var usedShare float64
+	for _, cut := range boundaries {
+		reshape.Pieces = append(reshape.Pieces, draft.Piece{Start: cut.route})
+		reshape.Shares, usedShare = append(reshape.Shares, cut.shareBelow-usedShare), cut.shareBelow
+	}
+	reshape.Shares = append(reshape.Shares, 1-usedShare)
+	order := make([]int, len(reshape.Pieces))
+	for index := range order {
+		order[index] = index
+	}
+	sort.SliceStable(order, func(a, b int) bool { return reshape.Shares[order[a]] > reshape.Shares[order[b]] })
+	for _, index := range order {
+		share, target := reshape.Shares[index], allotments[0].node
+		pieceLoad := share * hot.Load[horizon]
+		if (target.Load[horizon]+pieceLoad)/target.Cores > 0.9*hot.node.getUtilization(horizon) {
+			target = hot.node
+		}
+		if target == allotments[0].node {
+			allotments = allotments[1:]
+		}
+		if reshape.Pieces[index].Owner = target.ID; target != hot.node {
+			transfer(hot, share, target)
+		}
+	}
+	if hot.IsBusy {
+		p.reshapes = append(p.reshapes, reshape)
+	}
+	return hot.IsBusy
+}

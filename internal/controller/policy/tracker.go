@@ -1,0 +1,242 @@
+package policy
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"spate/internal/cluster"
+)
+
+// Horizon selects one of the two moving averages of a Load.
+type Horizon int
+
+// Recent follows a shift within two heartbeats. Sustained ignores bursts.
+const (
+	Recent Horizon = iota
+	Sustained
+)
+
+var timeConstants = [...]time.Duration{Recent: 150 * time.Millisecond, Sustained: 2 * time.Second}
+
+// Load is offered load in cores, indexed by Horizon.
+type Load [2]float64
+
+func (l Load) add(other Load) Load       { return Load{l[0] + other[0], l[1] + other[1]} }
+func (l Load) scale(factor float64) Load { return Load{l[0] * factor, l[1] * factor} }
+
+// getRetention returns the share of each average that remains after elapsed.
+func getRetention(elapsed time.Duration) (retention Load) {
+	for horizon, constant := range timeConstants {
+		retention[horizon] = math.Exp(-max(elapsed, 0).Seconds() / constant.Seconds())
+	}
+	return retention
+}
+
+// average holds moving averages that count time without a report as idle.
+type average struct {
+	value     Load
+	updatedAt time.Time
+}
+
+func (a *average) get(now time.Time) Load {
+	if !now.After(a.updatedAt) || a.value[Sustained] == 0 {
+		return a.value
+	}
+	retention := getRetention(now.Sub(a.updatedAt))
+	return Load{a.value[0] * retention[0], a.value[1] * retention[1]}
+}
+
+// observe adds a rate that held for an interval with the given retention, ending at now.
+func (a *average) observe(now time.Time, rate float64, retention Load) {
+	a.value = a.get(now).add(Load{1 - retention[0], 1 - retention[1]}.scale(rate))
+	a.updatedAt = now
+}
+
+const (
+	// A node is saturated if it refuses requests or queues them for saturatedQueueDelay, while using at
+	// least saturatedUtilization of its cores. Below that, the cause is not one that more CPU removes.
+	saturatedQueueDelay  = 10 * time.Millisecond
+	saturatedUtilization = 0.4
+	// maxOfferedRatio bounds offered load relative to served load, because refused clients retry.
+	maxOfferedRatio = 4
+	// maxOperationCost keeps compaction on an almost idle node from making a range look hot.
+	maxOperationCost = 2 * time.Millisecond
+	maxSampleCount   = 512
+	// declineBackoff is how long a range whose intent was declined is left alone.
+	declineBackoff = 500 * time.Millisecond
+)
+
+// Sample is one transaction's use of a range, weighted by the CPU seconds that it stands for.
+type Sample struct {
+	Low, High []byte
+	Weight    float64
+}
+
+type nodeHistory struct {
+	cores float64
+	// offered includes work that belongs to no range. Unlike a range's average, it is updated by every report.
+	offered     Load
+	reportedAt  time.Time
+	isSaturated bool
+	// handoffAt is when a significant share of the node's load was last seen in transit.
+	handoffAt time.Time
+}
+
+type rangeHistory struct {
+	load average
+	// sizeBytes is negative while unknown.
+	sizeBytes int64
+	samples   []Sample // oldest first
+	// changedAt is when the range was created or moved, and previousOwner the node that it then left.
+	changedAt     time.Time
+	previousOwner uint64
+	warmAt        time.Time
+	declinedAt    time.Time
+	// seenAt is when the range was last in the cluster state or in a report.
+	seenAt time.Time
+}
+
+// Tracker turns heartbeats into the load of nodes and ranges. It is not safe for concurrent use.
+type Tracker struct {
+	config   Config
+	nodes    map[uint64]*nodeHistory
+	ranges   map[uint64]*rangeHistory
+	prunedAt time.Time
+}
+
+// NewTracker returns a tracker with no history. config must be resolved.
+func NewTracker(config Config) *Tracker {
+	return &Tracker{config: config, nodes: map[uint64]*nodeHistory{}, ranges: map[uint64]*rangeHistory{}}
+}
+
+func (t *Tracker) getNode(node *cluster.Node) *nodeHistory {
+	history := t.nodes[node.Id]
+	if history == nil {
+		history = &nodeHistory{cores: 1}
+		if node.Cores > 0 {
+			history.cores = node.Cores
+		}
+		t.nodes[node.Id] = history
+	}
+	return history
+}
+
+func (t *Tracker) getRange(now time.Time, id uint64) *rangeHistory {
+	history := t.ranges[id]
+	if history == nil {
+		history = &rangeHistory{sizeBytes: -1, warmAt: now}
+		t.ranges[id] = history
+	}
+	history.seenAt = now
+	return history
+}
+
+// estimateOfferedLoad returns the cores that the node would have needed to serve every request in time.
+func estimateOfferedLoad(heartbeat *cluster.Heartbeat, cores float64) (load float64, isSaturated bool) {
+	// CPU time is accounted in ticks, so a short interval can show more than the node has.
+	load = min(float64(max(heartbeat.CpuNanos, 0))/float64(heartbeat.IntervalNanos), 1.25*cores)
+	requests := heartbeat.Requests
+	queueDelay := time.Duration(requests.GetQueueDelayNanos())
+	if load < saturatedUtilization*cores || (requests.GetRefusedCount() == 0 && queueDelay < saturatedQueueDelay) {
+		return load, false
+	}
+	ratio := 1 + float64(requests.GetRefusedCount())/float64(max(requests.GetCompletedCount(), 1))
+	// A queue hides demand: the longer it is, the further demand exceeds what was served.
+	ratio *= 1 + min(queueDelay.Seconds()/cluster.HeartbeatInterval.Seconds(), 0.5)
+	return load * min(ratio, maxOfferedRatio), true
+}
+
+// Observe records a heartbeat of node, and reports whether the node is saturated.
+func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.Heartbeat) (isSaturated bool) {
+	history := t.getNode(node)
+	interval := time.Duration(heartbeat.IntervalNanos)
+	if interval <= 0 {
+		return false
+	}
+	var offered float64
+	offered, history.isSaturated = estimateOfferedLoad(heartbeat, history.cores)
+	retention := getRetention(interval)
+	for horizon := range history.offered {
+		history.offered[horizon] += (offered - history.offered[horizon]) * (1 - retention[horizon])
+	}
+	history.reportedAt = now
+	var operationCount float64
+	for _, partition := range heartbeat.Partitions {
+		operationCount += float64(partition.OperationCount)
+	}
+	operationLoad := min(offered/max(operationCount, 1), maxOperationCost.Seconds()/interval.Seconds())
+	minPieceLoad := t.config.getMinPieceLoad(history.cores)
+	for _, partition := range heartbeat.Partitions {
+		tracked, rate := t.getRange(now, partition.Id), operationLoad*float64(partition.OperationCount)
+		tracked.sizeBytes = max(partition.SizeBytes, 0)
+		tracked.load.observe(now, rate, retention)
+		if tracked.load.value[Sustained] > minPieceLoad/2 {
+			tracked.warmAt = now
+		}
+		if max(rate, tracked.load.value[Sustained]) < minPieceLoad {
+			tracked.samples = nil // too cold to split
+			continue
+		}
+		// Snapshots share the array, so existing elements are never overwritten.
+		for _, access := range partition.Samples {
+			tracked.samples = append(tracked.samples, Sample{access.Low, access.High, rate * interval.Seconds() / float64(len(partition.Samples))})
+		}
+		tracked.samples = tracked.samples[max(0, len(tracked.samples)-maxSampleCount):]
+	}
+	return history.isSaturated
+}
+
+// NoteIntent passes the history of an intent's inputs on to its outputs. shares holds each output's part
+// of the load, or is nil for equal parts.
+func (t *Tracker) NoteIntent(now time.Time, intent *cluster.Intent, shares []float64) {
+	var load Load
+	var sizeBytes int64
+	var samples []Sample
+	isSizeKnown := true
+	for _, input := range intent.Inputs {
+		history := t.getRange(now, input.Id)
+		load, samples = load.add(history.load.get(t.getReportTime(input.Owner))), slices.Concat(samples, history.samples)
+		sizeBytes, isSizeKnown = sizeBytes+history.sizeBytes, isSizeKnown && history.sizeBytes >= 0
+	}
+	for index, output := range intent.Outputs {
+		history := t.getRange(now, output.Id)
+		history.changedAt = now
+		if output.Owner != intent.Source {
+			history.previousOwner = intent.Source
+		}
+		if output.Id == intent.Inputs[0].Id {
+			continue
+		}
+		share := 1 / float64(len(intent.Outputs))
+		if shares != nil {
+			share = shares[index]
+		}
+		history.load = average{load.scale(share), now}
+		for _, sample := range samples {
+			if output.Span().Contains(sample.High) {
+				history.samples = append(history.samples, sample)
+			}
+		}
+		if isSizeKnown && history.sizeBytes < 0 {
+			history.sizeBytes = sizeBytes / int64(len(intent.Outputs))
+		}
+	}
+}
+
+// NoteDecline keeps the inputs of a declined intent out of the next plans.
+func (t *Tracker) NoteDecline(now time.Time, intent *cluster.Intent) {
+	for _, input := range intent.Inputs {
+		t.getRange(now, input.Id).declinedAt = now
+	}
+}
+
+func (t *Tracker) getReportTime(node uint64) time.Time {
+	if history := t.nodes[node]; history != nil {
+		return history.reportedAt
+	}
+	return time.Time{}
+}
+
+// GetOfferedLoad returns the load of a node, including work that belongs to no range.
+func (t *Tracker) GetOfferedLoad(node *cluster.Node) Load { return t.getNode(node).offered }

@@ -1,0 +1,295 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"spate/internal/cluster"
+	"spate/internal/controller/draft"
+	"spate/internal/wal"
+)
+
+const (
+	// callTimeout bounds one attempt of an idempotent request to a compute node.
+	callTimeout = 15 * time.Second
+	// handoffBatchSize and handoffConcurrency bound the ranges in one request, and the requests at once,
+	// between one source and one owner.
+	handoffBatchSize   = 128
+	handoffConcurrency = 16
+	// prefetchBytes is what a target may load before a release. A saturated source cannot wait that long.
+	prefetchBytes       = 4 << 20
+	urgentPrefetchBytes = 256 << 10
+	// taskErrorLogInterval is how long a task must keep failing before each log message.
+	taskErrorLogInterval = 2 * time.Second
+)
+
+type taskKind string
+
+const (
+	reshapeTask taskKind = "reshape"
+	deliverTask taskKind = "deliver"
+	sealTask    taskKind = "seal"
+	recoverTask taskKind = "recover"
+	regrantTask taskKind = "regrant"
+	probeTask   taskKind = "probe"
+)
+
+// taskKey identifies a task by its intent or node, and for deliverTask also by the source.
+type taskKey struct {
+	kind       taskKind
+	id, source uint64
+}
+
+type taskSet struct {
+	mu       sync.Mutex
+	running  map[taskKey]bool
+	finished chan struct{}
+}
+
+// startTask repeats step until it succeeds or the term ends, unless a task with that key is running. Each
+// attempt gets the newest view, and must check there that it is still needed.
+func (l *leader) startTask(key taskKey, step func(*cluster.View, taskKey) error) {
+	l.tasks.mu.Lock()
+	defer l.tasks.mu.Unlock()
+	if l.tasks.running[key] {
+		return
+	}
+	l.tasks.running[key] = true
+	l.background.Go(func() {
+		for loggedAt := time.Now(); ; {
+			changed, view := l.client.Changed(), l.client.GetView()
+			if view.Term != l.term || l.ctx.Err() != nil {
+				return
+			}
+			err := step(view, key)
+			if err == nil {
+				break
+			}
+			if time.Since(loggedAt) >= taskErrorLogInterval && l.ctx.Err() == nil {
+				loggedAt = time.Now()
+				l.Logger.Warn("task keeps failing", "task", key.kind, "id", key.id, "error", err)
+			}
+			l.waitForChange(l.ctx, changed)
+		}
+		l.tasks.mu.Lock()
+		delete(l.tasks.running, key)
+		l.tasks.mu.Unlock()
+		signal(l.tasks.finished)
+	})
+}
+
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// waitForChange waits for changed, but at most retryDelay.
+func (l *leader) waitForChange(ctx context.Context, changed <-chan struct{}) {
+	select {
+	case <-changed:
+	case <-time.After(retryDelay):
+	case <-ctx.Done():
+	}
+}
+
+// runReconciler keeps one task running for everything that the durable state leaves unfinished.
+func (l *leader) runReconciler() {
+	for {
+		changed, view := l.client.Changed(), l.client.GetView()
+		for _, intent := range view.Intents {
+			if view.GetNode(intent.Source).IsLive() {
+				l.startTask(taskKey{kind: reshapeTask, id: intent.Id}, l.reshape)
+			}
+		}
+		isRecovered := map[uint64]bool{0: true}
+		for _, node := range view.Nodes {
+			switch node.State {
+			case cluster.NodeState_SEALING:
+				l.startTask(taskKey{kind: sealTask, id: node.Id}, l.seal)
+			case cluster.NodeState_SEALED:
+				l.startTask(taskKey{kind: recoverTask, id: node.Id}, l.recoverNode)
+			case cluster.NodeState_RECOVERED:
+				isRecovered[node.Id] = true
+			}
+		}
+		previous := &cluster.Range{Owner: view.NextNodeId}
+		for _, current := range view.Ranges {
+			switch {
+			case current.Owner == previous.Owner && current.Source == previous.Source:
+			case isRecovered[current.Owner]:
+				l.startTask(taskKey{kind: regrantTask, id: current.Owner}, l.regrantOrphans)
+			case current.IsPending() && canDeliver(view, current.Owner, current.Source):
+				l.startTask(taskKey{deliverTask, current.Owner, current.Source}, l.deliver)
+			}
+			previous = current
+		}
+		select {
+		case <-changed:
+		case <-l.tasks.finished:
+		case <-l.ctx.Done():
+			return
+		}
+	}
+}
+
+// reshape asks the source of an intent to apply it. If the source is sealed first, its log decides.
+func (l *leader) reshape(view *cluster.View, key taskKey) error {
+	index, ok := cluster.SearchByID(view.Intents, key.id)
+	if !ok || !view.GetNode(view.Intents[index].Source).IsLive() {
+		return nil
+	}
+	intent, start := view.Intents[index], time.Now()
+	request, response := &cluster.ReshapeRequest{Intent: intent, PrefetchBytes: prefetchBytes}, &cluster.ReshapeResponse{}
+	if l.monitor.getHealth(intent.Source).isSaturated {
+		request.PrefetchBytes = urgentPrefetchBytes
+	}
+	if err := l.callNode(l.ctx, view.GetNode(intent.Source), cluster.MethodReshape, request, response); err != nil {
+		return err
+	}
+	l.Logger.Debug("intent ended", "intent", intent.Id, "duration", time.Since(start), "decline_reason", response.DeclineReason)
+	if response.IsDeclined {
+		l.trackerMu.Lock()
+		l.tracker.NoteDecline(time.Now(), intent)
+		l.trackerMu.Unlock()
+		l.mustUpdate(func(d *draft.Draft) { d.DropIntent(intent.Id) })
+	} else {
+		l.mustUpdate(func(d *draft.Draft) { d.AcceptIntent(intent.Id, response.Acquired) })
+	}
+	return nil
+}
+
+func canDeliver(view *cluster.View, owner, source uint64) bool {
+	sourceNode := view.GetNode(source)
+	return view.GetNode(owner).IsLive() && (source == 0 || sourceNode.IsLive() || sourceNode.GetState() == cluster.NodeState_RECOVERED)
+}
+
+// deliver hands the contents of pending ranges from one source to one owner.
+func (l *leader) deliver(view *cluster.View, key taskKey) error {
+	if !canDeliver(view, key.id, key.source) {
+		return nil
+	}
+	var pending []*cluster.Range
+	for _, current := range view.Ranges {
+		if current.Owner == key.id && current.Source == key.source && current.IsPending() {
+			pending = append(pending, current)
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(handoffConcurrency)
+	for batch := range slices.Chunk(pending, handoffBatchSize) {
+		group.Go(func() error {
+			request, err := l.getHandoffs(view.GetNode(key.source), batch)
+			if err != nil {
+				return fmt.Errorf("get handoffs from node %d: %w", key.source, err)
+			}
+			if err := l.callNode(l.ctx, view.GetNode(key.id), cluster.MethodAcquire, request, nil); err != nil {
+				return err
+			}
+			l.mustUpdate(func(d *draft.Draft) {
+				for _, acquired := range batch {
+					d.MarkAcquired(acquired)
+				}
+			})
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (l *leader) getHandoffs(source *cluster.Node, ranges []*cluster.Range) (*cluster.AcquireRequest, error) {
+	request := &cluster.AcquireRequest{}
+	switch {
+	case ranges[0].IsInitial:
+		request.Handoffs = []*cluster.Handoff{{Range: ranges[0]}}
+	case source.IsLive():
+		if err := l.callNode(l.ctx, source, cluster.MethodGetHandoffs, &cluster.GetHandoffsRequest{Ranges: ranges}, request); err != nil {
+			return nil, err
+		}
+	default:
+		final, err := l.recovery.LoadFinal(l.ctx, source.Id, source.Checkpoint)
+		if err != nil {
+			return nil, err
+		}
+		if request.Handoffs, err = final.GetHandoffs(ranges); err != nil {
+			return nil, err
+		}
+	}
+	// The reply to Acquire makes the source drop its copy of every range asked for.
+	if !slices.EqualFunc(request.Handoffs, ranges, func(handoff *cluster.Handoff, expected *cluster.Range) bool {
+		return handoff.GetRange().GetEpoch() == expected.Epoch
+	}) {
+		return nil, fmt.Errorf("its %d handoffs do not match the %d ranges requested", len(request.Handoffs), len(ranges))
+	}
+	return request, nil
+}
+
+// seal fences a SEALING node (I2).
+func (l *leader) seal(view *cluster.View, key taskKey) error {
+	node := view.GetNode(key.id)
+	if node.GetState() != cluster.NodeState_SEALING {
+		return nil
+	}
+	end, err := wal.Seal(l.ctx, l.Store, node.Id, max(l.monitor.getHealth(node.Id).durableSlot, node.Checkpoint.GetReplaySlot()))
+	if err != nil {
+		return err
+	}
+	l.mustUpdate(func(d *draft.Draft) {
+		d.EditNode(node.Id, func(edited *cluster.Node) bool {
+			isSealing := edited.State == cluster.NodeState_SEALING
+			edited.State, edited.EndSlot = cluster.NodeState_SEALED, end
+			return isSealing
+		})
+	})
+	l.Logger.Info("node is sealed", "node", node.Id, "end_slot", end)
+	return nil
+}
+
+// recoverNode replays the log of a SEALED node and gives its ranges to others.
+func (l *leader) recoverNode(view *cluster.View, key taskKey) error {
+	if view.GetNode(key.id).GetState() != cluster.NodeState_SEALED {
+		return nil
+	}
+	checkpoint, err := l.recovery.Recover(l.ctx, key.id, l.term)
+	if err != nil {
+		return err
+	}
+	final, err := l.recovery.LoadFinal(l.ctx, key.id, checkpoint)
+	if err != nil {
+		return err
+	}
+	l.mustUpdate(func(d *draft.Draft) {
+		d.MarkRecovered(key.id, checkpoint, final)
+		_ = l.regrant(d, key.id, final) // regrantOrphans repeats it and reports the error
+	})
+	l.Logger.Info("node is recovered", "node", key.id)
+	return nil
+}
+
+// regrantOrphans finds owners for the unowned first range, for ranges that reached a node after its
+// recovery, and for those that no node could take then.
+func (l *leader) regrantOrphans(view *cluster.View, key taskKey) (err error) {
+	var final draft.Final
+	if node := view.GetNode(key.id); node != nil {
+		if final, err = l.recovery.LoadFinal(l.ctx, node.Id, node.Checkpoint); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(view.Nodes, func(node *cluster.Node) bool { return node.IsLive() && l.monitor.isHealthy(node.Id) }) {
+		sleep(l.ctx, tickInterval)
+		return nil // the reconciler starts the task again
+	}
+	return l.update(l.ctx, func(d *draft.Draft) error { return l.regrant(d, key.id, final) })
+}
+
+func (l *leader) regrant(d *draft.Draft, node uint64, final draft.Final) error {
+	return d.Regrant(node, final, func(orphans []*cluster.Range) []uint64 {
+		return l.takeSnapshot(d.State).ChooseSuccessors(orphans)
+	})
+}

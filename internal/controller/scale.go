@@ -1,0 +1,131 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/controller/draft"
+	"spate/internal/controller/policy"
+)
+
+const (
+	scaleInterval = 200 * time.Millisecond
+	// A drained node is sealed once it has coordinated nothing for drainedIdleTime, or after
+	// drainedTimeout, which aborts its open transactions as retryable.
+	drainedIdleTime = time.Second
+	drainedTimeout  = 30 * time.Second
+)
+
+// scaler carries out the autoscaler's decisions, and retires the nodes that are draining.
+type scaler struct {
+	instanceSet
+	autoscaler *policy.Autoscaler
+	// drainedAt holds the time since which each draining node has had no range.
+	drainedAt map[uint64]time.Time
+}
+
+func newScaler(l *leader, random *rand.Rand) *scaler {
+	return &scaler{
+		instanceSet: instanceSet{leader: l, random: random, instances: map[string]*instance{}, startTime: l.Policy.NodeStartTime},
+		autoscaler:  policy.NewAutoscaler(time.Now(), l.Policy), drainedAt: map[uint64]time.Time{},
+	}
+}
+
+func (s *scaler) scale() {
+	for _, node := range s.client.GetView().Nodes {
+		if node.State == cluster.NodeState_SERVING && s.monitor.getHealth(node.Id).isLeaving {
+			s.setState([]uint64{node.Id}, cluster.NodeState_DRAINING, "drain", "it asks to leave")
+		}
+	}
+	if s.Provisioner != nil {
+		ctx, cancel := context.WithTimeout(s.ctx, provisionTimeout)
+		listed, err := s.Provisioner.List(ctx)
+		cancel()
+		// A deposed controller must not judge its successor's instances by an old view.
+		if view := s.client.GetView(); err == nil && s.isTermConfirmed() {
+			startingCount, overdueCount := s.survey(listed, view)
+			s.reports.startingNodeCount.Store(uint32(startingCount))
+			s.resize(view, startingCount, overdueCount)
+		} else if err != nil && s.ctx.Err() == nil {
+			s.Logger.Warn("instances could not be listed", "error", err)
+		}
+	}
+	s.sealDrained()
+}
+
+func (s *scaler) setState(nodes []uint64, state cluster.NodeState, verb, reason string) {
+	if len(nodes) > 0 {
+		s.recordDecision(fmt.Sprintf("%s nodes %v", verb, nodes), reason)
+		s.mustUpdate(func(d *draft.Draft) {
+			for _, id := range nodes {
+				d.SetLiveState(id, state)
+			}
+		})
+	}
+}
+
+func (s *scaler) resize(view *cluster.View, startingCount, overdueCount int) {
+	demand := policy.Demand{PinnedCount: int(view.PinnedNodeCount), StartTime: s.startTime}
+	var servingCount, liveCount int
+	var resumable []uint64
+	for _, node := range view.Nodes {
+		if !node.IsLive() {
+			continue
+		}
+		liveCount++
+		demand.OfferedLoad += s.getOfferedLoad(node)[policy.Recent]
+		demand.CoresPerNode += (node.Cores - demand.CoresPerNode) / float64(liveCount)
+		if node.State == cluster.NodeState_SERVING {
+			servingCount++
+		} else if state := s.monitor.getHealth(node.Id); state.hasReported && !state.isLeaving {
+			resumable = append(resumable, node.Id)
+		}
+	}
+	demand.NodeCount = servingCount + startingCount - overdueCount
+	bounds := s.autoscaler.Decide(time.Now(), demand)
+	if missingCount := bounds.Floor - demand.NodeCount; missingCount > 0 {
+		resumable = resumable[:min(missingCount, len(resumable))]
+		s.setState(resumable, cluster.NodeState_SERVING, "resume", bounds.FloorReason)
+		s.start(min(missingCount, max(s.Policy.MaxNodes, bounds.Floor)-servingCount-startingCount)-len(resumable), bounds.FloorReason)
+	} else if servingCount > bounds.Ceiling {
+		canStop := func(id uint64) bool { return s.instances[view.GetNode(id).Instance] != nil }
+		s.setState(s.takeSnapshot(view.State).ChooseNodesToDrain(bounds.Ceiling, canStop), cluster.NodeState_DRAINING, "drain", bounds.CeilingReason)
+	}
+}
+
+// sealDrained ends the nodes that have given up every range. Their logs are sealed and recovered like
+// those of failed nodes, so a range that reaches one late is not lost.
+func (s *scaler) sealDrained() {
+	view, now := s.client.GetView(), time.Now()
+	if !slices.ContainsFunc(view.Nodes, func(node *cluster.Node) bool { return node.State == cluster.NodeState_DRAINING }) {
+		clear(s.drainedAt)
+		return
+	}
+	isReferenced := draft.GetReferencedNodes(view.State)
+	isDrained := func(id uint64) bool {
+		return view.GetNode(id).GetState() == cluster.NodeState_DRAINING && !isReferenced[id]
+	}
+	maps.DeleteFunc(s.drainedAt, func(id uint64, _ time.Time) bool { return !isDrained(id) })
+	var finished []uint64
+	for _, node := range view.Nodes {
+		if !isDrained(node.Id) {
+			continue
+		}
+		if s.drainedAt[node.Id].IsZero() {
+			s.drainedAt[node.Id] = now
+		}
+		drainedTime := now.Sub(s.drainedAt[node.Id])
+		if min(drainedTime, now.Sub(s.monitor.getHealth(node.Id).activeAt)) >= drainedIdleTime || drainedTime >= drainedTimeout {
+			finished = append(finished, node.Id)
+			if tracked := s.instances[node.Instance]; tracked != nil {
+				tracked.stopAt = now
+			}
+		}
+	}
+	s.setState(finished, cluster.NodeState_SEALING, "seal", "they are drained")
+}

@@ -1,0 +1,124 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/controller/policy"
+)
+
+const (
+	decisionHistoryLength = 100
+	loadHistoryLength     = 300
+)
+
+// reports holds what only Status needs.
+type reports struct {
+	startingNodeCount atomic.Uint32
+
+	mu          sync.Mutex
+	decisions   []*Decision
+	loadHistory []*LoadPoint
+}
+
+func appendBounded[T any](items []T, item T, maxLength int) []T {
+	return append(items[max(0, len(items)+1-maxLength):], item)
+}
+
+func (l *leader) recordDecision(action, reason string) {
+	l.Logger.Info(action, "reason", reason)
+	l.reports.mu.Lock()
+	defer l.reports.mu.Unlock()
+	decision := &Decision{UnixNanos: time.Now().UnixNano(), Action: action, Reason: reason}
+	l.reports.decisions = appendBounded(l.reports.decisions, decision, decisionHistoryLength)
+}
+
+func (l *leader) getOfferedLoad(node *cluster.Node) policy.Load {
+	l.trackerMu.Lock()
+	defer l.trackerMu.Unlock()
+	return l.tracker.GetOfferedLoad(node)
+}
+
+func (l *leader) describeNode(node *cluster.Node) *NodeStatus {
+	status := &NodeStatus{Id: node.Id, State: node.State, Address: node.Address, Instance: node.Instance, Pid: node.Pid, Cores: node.Cores}
+	if node.IsLive() {
+		state := l.monitor.getHealth(node.Id)
+		status.IsReady, status.Load = state.isReady && l.monitor.isHealthy(node.Id), l.getOfferedLoad(node)[policy.Sustained]
+		status.RequestRate, status.RefusalRate = state.requestRate, state.refusalRate
+		status.QueueDelayNanos, status.MemoryBytes = int64(state.queueDelay), state.memoryBytes
+	}
+	return status
+}
+
+func (l *leader) recordLoadPoint() {
+	view := l.client.GetView()
+	point := &LoadPoint{UnixNanos: time.Now().UnixNano(), PartitionCount: uint32(len(view.Ranges))}
+	for _, node := range view.Nodes {
+		if node.IsLive() {
+			status := l.describeNode(node)
+			point.NodeCount++
+			point.Load += status.Load
+			point.RequestRate += status.RequestRate
+			point.RefusalRate += status.RefusalRate
+		}
+	}
+	l.reports.mu.Lock()
+	defer l.reports.mu.Unlock()
+	l.reports.loadHistory = appendBounded(l.reports.loadHistory, point, loadHistoryLength)
+}
+
+func (m *monitor) listProcesses(processes map[processKey]processReport, isActive bool) (statuses []*ProcessStatus) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for key := range processes {
+		statuses = append(statuses, &ProcessStatus{Address: key.address, Pid: key.pid, IsActive: isActive})
+	}
+	slices.SortFunc(statuses, func(a, b *ProcessStatus) int {
+		return cmp.Or(cmp.Compare(a.Address, b.Address), cmp.Compare(a.Pid, b.Pid))
+	})
+	return statuses
+}
+
+func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
+	view := l.client.GetView()
+	self := &ProcessStatus{Address: l.Address, Pid: int64(os.Getpid()), IsActive: true}
+	status := &Status{
+		Version: view.Version, Term: view.Term, PartitionCount: uint32(len(view.Ranges)), Counters: view.Counters,
+		Controllers: append([]*ProcessStatus{self}, l.monitor.listProcesses(l.monitor.standbys, false)...),
+		Proxies:     l.monitor.listProcesses(l.monitor.proxies, true),
+		MinNodes:    uint32(l.Policy.MinNodes), MaxNodes: uint32(l.Policy.MaxNodes), PinnedNodeCount: view.PinnedNodeCount,
+		StartingNodeCount: l.reports.startingNodeCount.Load(),
+	}
+	for _, node := range view.Nodes {
+		status.Nodes = append(status.Nodes, l.describeNode(node))
+	}
+	for _, current := range l.takeSnapshot(view.State).Ranges {
+		if index, ok := cluster.SearchByID(view.Nodes, current.Owner); ok {
+			status.Nodes[index].PartitionCount++
+			status.Nodes[index].SizeBytes += max(current.SizeBytes, 0)
+		}
+		if current.IsBusy {
+			status.BusyPartitionCount++
+		}
+	}
+	l.reports.mu.Lock()
+	defer l.reports.mu.Unlock()
+	status.Decisions, status.LoadHistory = slices.Clone(l.reports.decisions), slices.Clone(l.reports.loadHistory)
+	return status, nil
+}
+
+func (l *leader) listPartitions(context.Context, *cluster.Empty) (*PartitionList, error) {
+	list := &PartitionList{}
+	for _, current := range l.takeSnapshot(l.client.GetView().State).Ranges {
+		list.Partitions = append(list.Partitions, &PartitionStatus{
+			Range: current.Range, Load: current.Load[policy.Sustained], SizeBytes: current.SizeBytes, IsBusy: current.IsBusy,
+		})
+	}
+	return list, nil
+}

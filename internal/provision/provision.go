@@ -1,0 +1,24 @@
+// Package provision starts and stops compute nodes.
+package provision
+
+import (
+	"context"
+	"time"
+)
+
+// Instance is a compute node that is starting or running. It registers under Name.
+type Instance struct {
+	Name      string
+	StartedAt time.Time
+}
+
+// Provisioner manages the instances of one cluster. Instances outlive the controller that started them,
+// and every controller of the cluster sees the same ones.
+type Provisioner interface {
+	// Start begins to start an instance under an unused name. It does not wait for the node.
+	Start(ctx context.Context, name string) error
+	// Stop ends an instance at once. An absent instance is not an error.
+	Stop(ctx context.Context, name string) error
+	// List returns the instances that have neither exited nor been stopped.
+	List(ctx context.Context) ([]Instance, error)
+}
