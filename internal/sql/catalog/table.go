@@ -17,6 +17,8 @@ type Table struct {
 	// Columns omits dropped columns. The hidden row ID, if there is one, comes last.
 	Columns      []*Column
 	NextColumnID row.ColumnID
+	// Revision counts the rewrites of this object, each of which invalidates concurrent transactions.
+	Revision int
 	// Primary holds the rows. Its key is the primary key, or else the hidden row ID.
 	Primary *Index
 	// Indexes lists the secondary indexes. Queries must not read those that are WriteOnly.
@@ -80,7 +82,8 @@ type Index struct {
 	// Predicate is the WHERE clause of a partial index.
 	Predicate *Expression `json:",omitempty"`
 	// ConstraintOID is nonzero if the index implements a PRIMARY KEY or UNIQUE constraint of the same name.
-	ConstraintOID types.OID `json:",omitempty"`
+	ConstraintOID     types.OID `json:",omitempty"`
+	ConstraintComment string    `json:",omitempty"`
 	// WriteOnly is set while the index is being built.
 	WriteOnly bool   `json:",omitempty"`
 	Table     *Table `json:"-"`
@@ -100,8 +103,9 @@ type IndexKey struct {
 	Expression *Expression  `json:",omitempty"`
 	Typed
 	Descending bool `json:",omitempty"`
-	// Suffix holds the operator class and the NULLS clause as declared. It has no effect on storage.
-	Suffix string `json:",omitempty"`
+	// OperatorClass and NullsReversed record the declaration. They have no effect on storage.
+	OperatorClass string `json:",omitempty"`
+	NullsReversed bool   `json:",omitempty"`
 	// Position is the index of Column in Table.Columns, or -1 for an expression.
 	Position int `json:"-"`
 }
@@ -112,7 +116,8 @@ type Check struct {
 	Name       string
 	Expression Expression
 	// NotValid is set if existing rows may violate the constraint.
-	NotValid bool `json:",omitempty"`
+	NotValid bool   `json:",omitempty"`
+	Comment  string `json:",omitempty"`
 }
 
 // Action is pg_constraint.confdeltype.
@@ -141,6 +146,7 @@ type ForeignKey struct {
 	Deferrable         bool   `json:",omitempty"`
 	InitiallyDeferred  bool   `json:",omitempty"`
 	NotValid           bool   `json:",omitempty"`
+	Comment            string `json:",omitempty"`
 	Table              *Table `json:"-"`
 }
 

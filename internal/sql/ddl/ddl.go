@@ -4,6 +4,7 @@ package ddl
 
 import (
 	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
 
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
@@ -47,13 +48,105 @@ func IsStandalone(statement *ast.Node) bool {
 }
 
 // Execute runs statement in the transaction of host. It does not modify statement.
-func Execute(host Host, statement *ast.Node) (Result, error) {
-	return Result{}, sqlerr.NewUnsupported("DDL")
+func Execute(host Host, statement *ast.Node) (result Result, err error) {
+	handler := findHandler(proto.CloneOf(statement))
+	if handler == nil {
+		return result, sqlerr.NewUnsupported("this statement")
+	}
+	err = runChange(host, !handler.isUnlocked, func(c *change) error {
+		c.result.Command = handler.command
+		defer func() { result = c.result }()
+		return handler.run(c)
+	})
+	return result, err
 }
 
 // ExecuteStandalone runs statement in as many transactions as it needs.
-func ExecuteStandalone(runTransaction RunTransaction, statement *ast.Node) (Result, error) {
-	return Result{}, sqlerr.NewUnsupported("DDL")
+func ExecuteStandalone(runTransaction RunTransaction, statement *ast.Node) (result Result, err error) {
+	if statement.GetIndexStmt().GetConcurrent() {
+		return Result{Command: "CREATE INDEX"}, createIndexConcurrently(runTransaction, statement.GetIndexStmt())
+	}
+	err = runTransaction(func(host Host) (err error) {
+		result, err = Execute(host, statement)
+		return err
+	})
+	return result, err
 }
 
-func findHandler(statement *ast.Node) any { return nil }
+// handler runs one statement, which it may modify.
+type handler struct {
+	command string
+	run     func(c *change) error
+	// isUnlocked is set if the statement leaves the catalog alone.
+	isUnlocked bool
+}
+
+func newHandler[T any](command string, statement T, run func(*change, T) error) *handler {
+	return &handler{command: command, run: func(c *change) error { return run(c, statement) }}
+}
+
+func (h *handler) withoutLock() *handler {
+	h.isUnlocked = true
+	return h
+}
+
+func findHandler(statement *ast.Node) *handler {
+	switch node := statement.GetNode().(type) {
+	case *ast.Node_CreateStmt:
+		return newHandler("CREATE TABLE", node.CreateStmt, (*change).createTable)
+	case *ast.Node_CreateTableAsStmt:
+		return newHandler("CREATE TABLE AS", node.CreateTableAsStmt, (*change).createTableAs)
+	case *ast.Node_SelectStmt:
+		if node.SelectStmt.IntoClause != nil {
+			return newHandler("CREATE TABLE AS", statement, (*change).selectInto)
+		}
+	case *ast.Node_IndexStmt:
+		return newHandler("CREATE INDEX", node.IndexStmt, (*change).createIndex)
+	case *ast.Node_CreateSchemaStmt:
+		return newHandler("CREATE SCHEMA", node.CreateSchemaStmt, (*change).createSchema)
+	case *ast.Node_CreateSeqStmt:
+		return newHandler("CREATE SEQUENCE", node.CreateSeqStmt, (*change).createSequence)
+	case *ast.Node_AlterSeqStmt:
+		return newHandler("ALTER SEQUENCE", node.AlterSeqStmt, (*change).alterSequence)
+	case *ast.Node_CreateFunctionStmt:
+		if node.CreateFunctionStmt.IsProcedure {
+			return newHandler("CREATE PROCEDURE", node.CreateFunctionStmt, (*change).createFunction)
+		}
+		return newHandler("CREATE FUNCTION", node.CreateFunctionStmt, (*change).createFunction)
+	case *ast.Node_ViewStmt:
+		return newHandler("CREATE VIEW", node.ViewStmt, (*change).createView)
+	case *ast.Node_CreateEnumStmt:
+		return newHandler("CREATE TYPE", node.CreateEnumStmt, (*change).createEnum)
+	case *ast.Node_AlterEnumStmt:
+		return newHandler("ALTER TYPE", node.AlterEnumStmt, (*change).alterEnum)
+	case *ast.Node_AlterTableStmt:
+		return newHandler("ALTER "+getKeyword(node.AlterTableStmt.Objtype), node.AlterTableStmt, (*change).alterTable)
+	case *ast.Node_RenameStmt:
+		return newHandler("ALTER "+getKeyword(getRenamedKind(node.RenameStmt)), node.RenameStmt, (*change).rename)
+	case *ast.Node_AlterObjectSchemaStmt:
+		return newHandler("ALTER "+getKeyword(node.AlterObjectSchemaStmt.ObjectType), node.AlterObjectSchemaStmt, (*change).setSchema)
+	case *ast.Node_AlterOwnerStmt:
+		return newHandler("ALTER "+getKeyword(node.AlterOwnerStmt.ObjectType), node.AlterOwnerStmt, (*change).setOwner)
+	case *ast.Node_DropStmt:
+		return newHandler("DROP "+getKeyword(node.DropStmt.RemoveType), node.DropStmt, (*change).drop)
+	case *ast.Node_TruncateStmt:
+		return newHandler("TRUNCATE TABLE", node.TruncateStmt, (*change).truncate)
+	case *ast.Node_CommentStmt:
+		return newHandler("COMMENT", node.CommentStmt, (*change).setComment)
+	case *ast.Node_CreateExtensionStmt:
+		return newHandler("CREATE EXTENSION", node.CreateExtensionStmt, (*change).createExtension).withoutLock()
+	case *ast.Node_ConstraintsSetStmt:
+		return newHandler("SET CONSTRAINTS", node.ConstraintsSetStmt, (*change).setConstraints).withoutLock()
+	case *ast.Node_VacuumStmt:
+		if node.VacuumStmt.IsVacuumcmd {
+			return newHandler("VACUUM", node.VacuumStmt, (*change).vacuum).withoutLock()
+		}
+		return newHandler("ANALYZE", node.VacuumStmt, (*change).vacuum).withoutLock()
+	}
+	return nil
+}
+
+// IsReadOnly reports whether a statement for Execute is allowed in a read-only transaction.
+func IsReadOnly(statement *ast.Node) bool {
+	return statement.GetConstraintsSetStmt() != nil || statement.GetVacuumStmt() != nil
+}

@@ -1,0 +1,242 @@
+package ddl
+
+import (
+	"cmp"
+	"errors"
+	"strconv"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// maxNameLength is PostgreSQL's NAMEDATALEN - 1.
+const maxNameLength = 63
+
+// change is the state of one statement.
+type change struct {
+	host Host
+	path catalog.SearchPath
+	// schema includes everything that the statement has stored so far.
+	schema      *catalog.Catalog
+	allocations *catalog.Allocations
+	result      Result
+}
+
+func runChange(host Host, needsLock bool, run func(c *change) error) (err error) {
+	c := &change{host: host, path: host.GetSearchPath()}
+	if needsLock {
+		if err := host.GetTransaction().LockCatalog(host.GetContext()); err != nil {
+			return err
+		}
+	}
+	if c.schema, err = host.LoadCatalog(); err != nil {
+		return err
+	}
+	before := c.schema
+	c.allocations = c.schema.GetAllocations()
+	if err := run(c); err != nil || c.schema == before {
+		return err
+	}
+	data, err := catalog.Encode(c.allocations)
+	if err != nil {
+		return err
+	}
+	return host.GetTransaction().WriteCatalog(host.GetContext(), catalog.AllocationsID, data)
+}
+
+// allocateOIDs returns the first of count consecutive OIDs.
+func (c *change) allocateOIDs(count types.OID) types.OID {
+	c.allocations.NextOID += count
+	return c.allocations.NextOID - count
+}
+
+// store writes an object that the statement owns.
+func (c *change) store(object catalog.Object) error {
+	if table, ok := object.(*catalog.Table); ok {
+		table.Revision++
+		table.Link()
+	}
+	data, err := catalog.Encode(object)
+	if err != nil {
+		return err
+	}
+	return c.writeObject(object, data)
+}
+
+func (c *change) writeObject(object catalog.Object, data []byte) (err error) {
+	if err := c.host.GetTransaction().WriteCatalog(c.host.GetContext(), object.GetHeader().GetObjectID(), data); err != nil {
+		return err
+	}
+	c.schema, err = c.host.LoadCatalog()
+	return err
+}
+
+// update stores the object with oid after modify has changed a copy. It does nothing if the object is gone.
+func update[T catalog.Object](c *change, oid types.OID, modify func(object T) error) error {
+	current, exists := c.schema.GetObject(oid).(T)
+	if !exists {
+		return nil
+	}
+	object, err := catalog.Clone(c.schema, current)
+	if err != nil {
+		return err
+	}
+	if err := modify(object); err != nil {
+		return err
+	}
+	return c.store(object)
+}
+
+// updateHeader is update for the header of any object, indexes included.
+func (c *change) updateHeader(object catalog.Object, modify func(header *catalog.Header)) error {
+	oid := object.GetHeader().OID
+	if index, ok := object.(*catalog.Index); ok {
+		return update(c, index.Table.OID, func(table *catalog.Table) error {
+			modify(&findIndex(table, oid).Header)
+			return nil
+		})
+	}
+	return update(c, oid, func(object catalog.Object) error {
+		modify(object.GetHeader())
+		return nil
+	})
+}
+
+// invalidateTable makes concurrent transactions that use a table retry.
+func (c *change) invalidateTable(oid types.OID) error {
+	return update(c, oid, func(*catalog.Table) error { return nil })
+}
+
+// skipIf turns err into a notice if isOptional, which stands for IF EXISTS or IF NOT EXISTS, and err has
+// one of codes.
+func (c *change) skipIf(isOptional bool, err error, codes ...sqlerr.Code) error {
+	if failure, ok := errors.AsType[*sqlerr.Error](err); ok && isOptional {
+		for _, code := range codes {
+			if failure.Code == code {
+				c.sendNotice("%s, skipping", failure.Message)
+				return nil
+			}
+		}
+	}
+	return err
+}
+
+// skipMissing is skipIf for IF EXISTS.
+func (c *change) skipMissing(isOptional bool, err error) error {
+	return c.skipIf(isOptional, err,
+		sqlerr.UndefinedTable, sqlerr.UndefinedObject, sqlerr.UndefinedColumn, sqlerr.UndefinedFunction, sqlerr.InvalidSchemaName)
+}
+
+func (c *change) sendNotice(format string, arguments ...any) {
+	notice := sqlerr.New(sqlerr.SuccessfulCompletion, format, arguments...)
+	notice.Severity = "NOTICE"
+	c.host.SendNotice(notice)
+}
+
+// resolveCreationSchema returns the schema in which to create an object. name may be empty.
+func (c *change) resolveCreationSchema(name string) (*catalog.Schema, error) {
+	if name == "pg_temp" {
+		return nil, sqlerr.NewUnsupported("a temporary object")
+	}
+	schema, err := c.schema.ResolveSchema(c.path, name)
+	if err == nil && isSystemSchema(schema.OID) {
+		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for schema %s", schema.Name)
+	}
+	return schema, err
+}
+
+func isSystemSchema(oid types.OID) bool {
+	return oid == catalog.SystemSchemaOID || oid == catalog.InformationSchemaOID
+}
+
+// newRelationHeader reserves the name of a table, view or sequence, with OIDs for its row types.
+func (c *change) newRelationHeader(relation *ast.RangeVar) (catalog.Header, error) {
+	if relation.Relpersistence == "t" {
+		return catalog.Header{}, sqlerr.NewUnsupported("a temporary relation")
+	}
+	schema, err := c.resolveCreationSchema(relation.Schemaname)
+	if err != nil {
+		return catalog.Header{}, err
+	}
+	header := catalog.Header{OID: c.allocateOIDs(3), Schema: schema.OID, Name: relation.Relname}
+	return header, cmp.Or(c.checkRelationName(schema.OID, header.Name), c.checkTypeName(schema.OID, header.Name))
+}
+
+func (c *change) checkRelationName(schema types.OID, name string) error {
+	if c.schema.FindRelation(nil, c.schema.GetSchemaName(schema), name) != nil {
+		return newDuplicateRelationError(name)
+	}
+	return nil
+}
+
+func newDuplicateRelationError(name string) error {
+	return sqlerr.New(sqlerr.DuplicateTable, `relation "%s" already exists`, name)
+}
+
+func (c *change) checkTypeName(schema types.OID, name string) error {
+	if existing := c.schema.FindType(nil, c.schema.GetSchemaName(schema), name); existing != nil && existing.Element == nil {
+		return sqlerr.New(sqlerr.DuplicateObject, `type "%s" already exists`, name)
+	}
+	return nil
+}
+
+// chooseName returns table_columns_label, shortened and numbered as PostgreSQL does until it is free.
+func chooseName(table string, columns []string, label string, isTaken func(name string) bool) string {
+	for suffix, number := label, 1; ; suffix, number = label+strconv.Itoa(number), number+1 {
+		first, second := table, strings.Join(columns, "_")
+		available := maxNameLength - len(suffix) - 1 - min(len(second), 1)
+		for len(first)+len(second) > available {
+			if len(first) > len(second) {
+				first = first[:len(first)-1]
+			} else {
+				second = second[:len(second)-1]
+			}
+		}
+		name := strings.ToValidUTF8(first, "") + "_"
+		if second != "" {
+			name += strings.ToValidUTF8(second, "") + "_"
+		}
+		if name += suffix; !isTaken(name) {
+			return name
+		}
+	}
+}
+
+// getKeyword returns the SQL name of a kind of object, such as MATERIALIZED VIEW.
+func getKeyword(kind ast.ObjectType) string {
+	return strings.NewReplacer("OBJECT_", "", "MATVIEW", "MATERIALIZED VIEW", "_", " ").Replace(kind.String())
+}
+
+// getOptionText returns the argument of an option as text; an option without one is "true".
+func getOptionText(option *ast.DefElem) string {
+	switch argument := option.Arg.GetNode().(type) {
+	case *ast.Node_String_:
+		return argument.String_.Sval
+	case *ast.Node_Integer:
+		return strconv.Itoa(int(argument.Integer.Ival))
+	case *ast.Node_Float:
+		return argument.Float.Fval
+	case *ast.Node_Boolean:
+		return strconv.FormatBool(argument.Boolean.Boolval)
+	case *ast.Node_TypeName:
+		return strings.Join(catalog.GetNames(argument.TypeName.Names), ".")
+	}
+	return "true"
+}
+
+// mapOptions indexes a list of DefElem nodes by name.
+func mapOptions(nodes []*ast.Node) (map[string]*ast.DefElem, error) {
+	options := map[string]*ast.DefElem{}
+	for _, node := range nodes {
+		option := node.GetDefElem()
+		if options[option.Defname] != nil {
+			return nil, sqlerr.New(sqlerr.SyntaxError, "conflicting or redundant options")
+		}
+		options[option.Defname] = option
+	}
+	return options, nil
+}

@@ -1,0 +1,240 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant"
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+const maxArgumentCount = 100
+
+var argumentModes = map[ast.FunctionParameterMode]catalog.ArgumentMode{
+	ast.FunctionParameterMode_FUNC_PARAM_OUT:      catalog.Out,
+	ast.FunctionParameterMode_FUNC_PARAM_INOUT:    catalog.InOut,
+	ast.FunctionParameterMode_FUNC_PARAM_VARIADIC: catalog.Variadic,
+	ast.FunctionParameterMode_FUNC_PARAM_TABLE:    catalog.TableColumn,
+}
+
+func newFunctionError(format string, arguments ...any) *sqlerr.Error {
+	return sqlerr.New(sqlerr.InvalidFunctionDefinition, format, arguments...)
+}
+
+func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
+	schemaName, name := catalog.SplitName(catalog.GetNames(statement.Funcname))
+	schema, err := c.resolveCreationSchema(schemaName)
+	if err != nil {
+		return err
+	}
+	function := &catalog.Function{
+		Header:      catalog.Header{OID: c.allocateOIDs(1), Schema: schema.OID, Name: name},
+		IsProcedure: statement.IsProcedure, Volatility: builtin.Volatile,
+	}
+	if err := c.setFunctionOptions(function, statement); err != nil {
+		return err
+	}
+	for _, node := range statement.Parameters {
+		if err := c.appendArgument(function, node.GetFunctionParameter()); err != nil {
+			return err
+		}
+	}
+	if err := c.setResultType(function, statement.ReturnType); err != nil {
+		return err
+	}
+	if existing := catalog.FindOverload(c.schema.FindFunctions(nil, schema.Name, name), function.GetInputTypes()); existing != nil {
+		if !statement.Replace {
+			return sqlerr.New(sqlerr.DuplicateFunction, `function "%s" already exists with same argument types`, name)
+		}
+		if err := checkReplacement(existing, function); err != nil {
+			return err
+		}
+		function.Header = existing.Header
+	}
+	if err := c.store(function); err != nil {
+		return err
+	}
+	if setting, _ := c.host.GetSetting("check_function_bodies"); setting == "off" || setting == "false" {
+		return nil
+	}
+	return c.host.ValidateFunction(c.schema.GetObject(function.OID).(*catalog.Function))
+}
+
+func (c *change) setFunctionOptions(function *catalog.Function, statement *ast.CreateFunctionStmt) error {
+	hasBody := statement.SqlBody != nil
+	for _, node := range statement.Options {
+		switch option := node.GetDefElem(); option.Defname {
+		case "as":
+			if hasBody {
+				return newFunctionError("duplicate function body specified")
+			}
+			function.Body, hasBody = catalog.GetNames(option.Arg.GetList().GetItems())[0], true
+		case "language":
+			function.Language = getOptionText(option)
+		case "strict":
+			function.Strict = getOptionText(option) == "true"
+		case "volatility":
+			function.Volatility = builtin.Volatility(slices.Index([]string{"immutable", "stable", "volatile"}, getOptionText(option)))
+		case "set":
+			if err := c.setFunctionSetting(function, option.Arg.GetVariableSetStmt()); err != nil {
+				return err
+			}
+		case "cost", "rows", "parallel", "leakproof", "security":
+			// Every session has every privilege, so none of these affects a result.
+		default:
+			return sqlerr.NewUnsupported("function option %s", strings.ToUpper(option.Defname))
+		}
+	}
+	switch {
+	case !hasBody:
+		return newFunctionError("no function body specified")
+	case statement.SqlBody != nil && cmp.Or(function.Language, "sql") != "sql":
+		return newFunctionError("inline SQL function body only valid for language SQL")
+	case statement.SqlBody != nil:
+		return c.setInlineBody(function, statement.SqlBody)
+	case function.Language == "":
+		return newFunctionError("no language specified")
+	case function.Language != "sql" && function.Language != "plpgsql":
+		return sqlerr.NewUnsupported(`language "%s"`, function.Language)
+	}
+	return nil
+}
+
+func (c *change) setFunctionSetting(function *catalog.Function, setting *ast.VariableSetStmt) error {
+	switch {
+	case setting.Name != "search_path":
+		return sqlerr.NewUnsupported("a function with SET %s", setting.Name)
+	case setting.Kind == ast.VariableSetKind_VAR_SET_CURRENT:
+		function.SearchPath = append(c.path[:len(c.path):len(c.path)], "pg_catalog")
+	case setting.Kind == ast.VariableSetKind_VAR_SET_VALUE:
+		function.SearchPath = nil
+		for _, argument := range setting.Args {
+			function.SearchPath = append(function.SearchPath, argument.GetAConst().GetSval().GetSval())
+		}
+	}
+	return nil
+}
+
+// setInlineBody converts RETURN or BEGIN ATOMIC to text, whose names resolve as they do now.
+func (c *change) setInlineBody(function *catalog.Function, body *ast.Node) error {
+	function.Language = "sql"
+	if function.SearchPath == nil {
+		function.SearchPath = append(c.path[:len(c.path):len(c.path)], "pg_catalog")
+	}
+	statements := []*ast.Node{body}
+	if blocks := body.GetList().GetItems(); len(blocks) > 0 {
+		statements = blocks[0].GetList().GetItems()
+	}
+	for _, statement := range statements {
+		if result := statement.GetReturnStmt(); result != nil {
+			statement = newSelect([]*ast.Node{oliphant.MakeResTargetNodeWithVal(result.Returnval, 0)})
+		}
+		text, err := deparseStatement(statement)
+		if err != nil {
+			return err
+		}
+		function.Body += text + ";\n"
+	}
+	return nil
+}
+
+// resolveFunctionType discards the modifier, as PostgreSQL does.
+func (c *change) resolveFunctionType(name *ast.TypeName) (*types.Type, error) {
+	t, err := c.schema.ResolveType(c.path, name)
+	if err != nil {
+		return nil, err
+	}
+	return c.schema.GetType(t.OID), nil
+}
+
+func (c *change) appendArgument(function *catalog.Function, parameter *ast.FunctionParameter) (err error) {
+	argument := &catalog.Argument{Name: parameter.Name, Mode: cmp.Or(argumentModes[parameter.Mode], catalog.In)}
+	if argument.Type, err = c.resolveFunctionType(parameter.ArgType); err != nil {
+		return err
+	}
+	switch {
+	case len(function.Arguments) == maxArgumentCount:
+		return sqlerr.New(sqlerr.TooManyArguments, "functions cannot have more than %d arguments", maxArgumentCount)
+	case parameter.ArgType.Setof:
+		return newFunctionError("functions cannot accept set arguments")
+	case argument.Type.IsPolymorphic():
+		return sqlerr.NewUnsupported("a polymorphic function")
+	case argument.Mode == catalog.Variadic && argument.Type.Element == nil:
+		return newFunctionError("VARIADIC parameter must be an array")
+	case parameter.Defexpr != nil && !argument.IsInput():
+		return newFunctionError("only input parameters can have default values")
+	}
+	for _, earlier := range function.Arguments {
+		switch {
+		case earlier.Name != "" && earlier.Name == argument.Name && (earlier.IsInput() && argument.IsInput() || earlier.IsOutput() && argument.IsOutput()):
+			return newFunctionError(`parameter name "%s" used more than once`, argument.Name)
+		case earlier.Mode == catalog.Variadic && argument.IsInput():
+			return newFunctionError("VARIADIC parameter must be the last input parameter")
+		case earlier.Default != nil && argument.IsInput() && parameter.Defexpr == nil:
+			return newFunctionError("input parameters after one with a default value must also have defaults")
+		}
+	}
+	function.Arguments = append(function.Arguments, argument)
+	if parameter.Defexpr != nil {
+		argument.Default, _, err = c.defineExpression(parameter.Defexpr, defaultExpression, nil, argument.Type)
+	}
+	return err
+}
+
+func (c *change) setResultType(function *catalog.Function, declared *ast.TypeName) error {
+	var implied *types.Type
+	switch outputs := function.GetOutputs(); {
+	case len(outputs) == 1 && !function.IsProcedure:
+		implied = outputs[0].Type
+	case len(outputs) > 0:
+		implied = types.NewRecordType(outputs)
+	case function.IsProcedure:
+		implied = types.Void
+	}
+	if function.Result.Type = implied; declared == nil {
+		if implied == nil {
+			return newFunctionError("function result type must be specified")
+		}
+		return nil
+	}
+	t, err := c.resolveFunctionType(declared)
+	switch {
+	case err != nil:
+		return err
+	case implied != nil && !implied.Is(t):
+		return newFunctionError("function result type must be %s because of OUT parameters", implied.GetSQLName())
+	case t.IsPolymorphic():
+		return newFunctionError("cannot determine result data type")
+	}
+	function.Result.Type, function.ReturnsSet = cmp.Or(implied, t), declared.Setof
+	return nil
+}
+
+func checkReplacement(old, replacement *catalog.Function) error {
+	isSameField := func(a, b types.Field) bool { return a.Name == b.Name && a.Type.Is(b.Type) }
+	hint := "Use DROP " + strings.ToUpper(old.GetKind()) + " " + formatSignature(old.Name, old.GetInputTypes()) + " first."
+	switch {
+	case old.IsProcedure != replacement.IsProcedure:
+		return sqlerr.New(sqlerr.WrongObjectType, "cannot change routine kind")
+	case !old.Result.Type.Is(replacement.Result.Type) || old.ReturnsSet != replacement.ReturnsSet ||
+		!slices.EqualFunc(old.Result.Type.Fields, replacement.Result.Type.Fields, isSameField):
+		return newFunctionError("cannot change return type of existing function").WithHint("%s", hint)
+	}
+	isOutputOnly := func(argument *catalog.Argument) bool { return !argument.IsInput() }
+	inputs := slices.DeleteFunc(slices.Clone(replacement.Arguments), isOutputOnly)
+	for index, before := range slices.DeleteFunc(slices.Clone(old.Arguments), isOutputOnly) {
+		switch {
+		case before.Name != "" && before.Name != inputs[index].Name:
+			return newFunctionError(`cannot change name of input parameter "%s"`, before.Name).WithHint("%s", hint)
+		case before.Default != nil && inputs[index].Default == nil:
+			return newFunctionError("cannot remove parameter defaults from existing function").WithHint("%s", hint)
+		}
+	}
+	return nil
+}

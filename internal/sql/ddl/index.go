@@ -1,0 +1,362 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
+
+	"spate/internal/keys"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+const (
+	maxIndexColumnCount = 32
+	// backfillRowCount bounds the rows that one transaction of CREATE INDEX CONCURRENTLY locks.
+	backfillRowCount = 2048
+)
+
+// findIndex returns the index of owner with oid, or nil.
+func findIndex(owner *catalog.Table, oid types.OID) *catalog.Index {
+	for _, index := range owner.ListIndexes() {
+		if index.OID == oid {
+			return index
+		}
+	}
+	return nil
+}
+
+func (e *editor) isRelationNameUsed(name string) bool {
+	return name == e.table.Name || e.checkRelationName(e.table.Schema, name) != nil ||
+		slices.ContainsFunc(e.table.ListDeclaredIndexes(), func(index *catalog.Index) bool { return index.Name == name })
+}
+
+func checkKeyType(t *types.Type) error {
+	if !t.IsOrdered() {
+		return sqlerr.New(sqlerr.UndefinedObject, `data type %s has no default operator class for access method "btree"`, t.GetSQLName())
+	}
+	return checkColumnType("expression", t)
+}
+
+// defineIndex validates statement, whose name may be empty, and returns an index without storage. label
+// ends a chosen name.
+func (e *editor) defineIndex(statement *ast.IndexStmt, label string) (_ *catalog.Index, err error) {
+	switch method := cmp.Or(statement.AccessMethod, "btree"); {
+	case method != "btree" && (method != "hash" || statement.Unique):
+		return nil, sqlerr.NewUnsupported(`index access method "%s"`, method)
+	case len(statement.IndexParams)+len(statement.IndexIncludingParams) > maxIndexColumnCount:
+		return nil, sqlerr.New(sqlerr.TooManyColumns, "cannot use more than %d columns in an index", maxIndexColumnCount)
+	}
+	for _, option := range statement.Options {
+		if err := checkStorageOption(option.GetDefElem()); err != nil {
+			return nil, err
+		}
+	}
+	index := &catalog.Index{
+		Header: catalog.Header{OID: e.allocateOIDs(1), Name: statement.Idxname}, Table: e.table,
+		Unique: statement.Unique, NullsNotDistinct: statement.NullsNotDistinct,
+	}
+	var names []string
+	for position, node := range slices.Concat(statement.IndexParams, statement.IndexIncludingParams) {
+		key, err := e.defineIndexKey(node.GetIndexElem())
+		switch {
+		case err != nil:
+			return nil, err
+		case position < len(statement.IndexParams):
+			if err := checkKeyType(key.Type); err != nil {
+				return nil, err
+			}
+			index.Keys = append(index.Keys, key)
+		case key.Column == 0:
+			return nil, sqlerr.New(sqlerr.FeatureNotSupported, "expressions are not supported in included columns")
+		default:
+			index.Include = append(index.Include, key.Column)
+		}
+		names = appendDistinctName(names, cmp.Or(node.GetIndexElem().Name, getExpressionName(node.GetIndexElem().Expr)))
+	}
+	if statement.WhereClause != nil {
+		if index.Predicate, _, err = e.defineExpression(statement.WhereClause, predicateExpression, e.table, types.Bool); err != nil {
+			return nil, err
+		}
+	}
+	if statement.Primary {
+		names = nil
+	}
+	if index.Name == "" {
+		index.Name = chooseName(e.table.Name, names, label, func(name string) bool {
+			return e.isRelationNameUsed(name) || statement.Isconstraint && e.isConstraintNameUsed(name)
+		})
+	} else if e.isRelationNameUsed(index.Name) {
+		return nil, newDuplicateRelationError(index.Name)
+	}
+	return index, nil
+}
+
+func appendDistinctName(names []string, base string) []string {
+	name := base
+	for number := 1; slices.Contains(names, name); number++ {
+		name = base + strconv.Itoa(number)
+	}
+	return append(names, name)
+}
+
+// getExpressionName returns the part that an expression contributes to the name of its index.
+func getExpressionName(node *ast.Node) string {
+	switch node := node.GetNode().(type) {
+	case *ast.Node_ColumnRef:
+		return getLastName(node.ColumnRef.Fields)
+	case *ast.Node_FuncCall:
+		return getLastName(node.FuncCall.Funcname)
+	case *ast.Node_CoalesceExpr:
+		return "coalesce"
+	case *ast.Node_TypeCast:
+		if name := getExpressionName(node.TypeCast.Arg); name != "expr" {
+			return name
+		}
+		return getLastName(node.TypeCast.TypeName.Names)
+	}
+	return "expr"
+}
+
+func (e *editor) defineIndexKey(element *ast.IndexElem) (*catalog.IndexKey, error) {
+	if err := checkCollation(element.Collation); err != nil {
+		return nil, err
+	}
+	key := &catalog.IndexKey{Descending: element.Ordering == ast.SortByDir_SORTBY_DESC}
+	if key.OperatorClass = getLastName(element.Opclass); key.OperatorClass != "" {
+		typeName := strings.TrimSuffix(strings.TrimSuffix(key.OperatorClass, "_ops"), "_pattern")
+		if typeName == key.OperatorClass || types.LookupName(typeName) == nil || len(element.Opclassopts) > 0 {
+			return nil, sqlerr.NewUnsupported(`operator class "%s"`, key.OperatorClass)
+		}
+	}
+	key.NullsReversed = element.NullsOrdering == ast.SortByNulls_SORTBY_NULLS_FIRST && !key.Descending ||
+		element.NullsOrdering == ast.SortByNulls_SORTBY_NULLS_LAST && key.Descending
+	node := element.Expr
+	if node == nil {
+		node = newColumnNode(element.Name)
+	}
+	expression, compiled, err := e.defineExpression(node, keyExpression, e.table, nil)
+	if err != nil {
+		return nil, err
+	}
+	if key.Type = compiled.GetType(); node.GetColumnRef() != nil {
+		key.Column = expression.Columns[0]
+	} else {
+		key.Expression = expression
+	}
+	if key.Type.Is(types.Unknown) {
+		key.Type = types.Text
+	}
+	return key, nil
+}
+
+// addIndex adds a secondary index, and fills it unless it is write-only.
+func (e *editor) addIndex(index *catalog.Index) error {
+	e.table.Indexes = append(e.table.Indexes, index)
+	e.table.Link()
+	if e.isNew {
+		return nil
+	}
+	if e.allocateIndexStorage(index); index.WriteOnly {
+		return nil
+	}
+	writer, err := table.CompileRowWriter(e.host, e.schema, e.table)
+	if err != nil {
+		return err
+	}
+	var batch table.Batch
+	batch.Start(e.host)
+	if err = e.scanRows(func(values []types.Value) error { return batch.Rewrite(writer, index.OID, values) }); err == nil {
+		err = batch.Flush()
+	}
+	if err != nil {
+		return table.ConvertBuildError(err)
+	}
+	return e.store(e.table)
+}
+
+// addKeyConstraint adds a PRIMARY KEY or UNIQUE constraint.
+func (e *editor) addKeyConstraint(constraint declaredConstraint) (err error) {
+	isPrimary := constraint.Contype == ast.ConstrType_CONSTR_PRIMARY
+	switch {
+	case constraint.Deferrable:
+		return sqlerr.NewUnsupported("a deferrable PRIMARY KEY or UNIQUE constraint")
+	case constraint.WithoutOverlaps:
+		return sqlerr.NewUnsupported("WITHOUT OVERLAPS")
+	case isPrimary && e.table.HasPrimaryKey():
+		return sqlerr.New(sqlerr.InvalidTableDefinition, `multiple primary keys for table "%s" are not allowed`, e.table.Name)
+	}
+	var index *catalog.Index
+	if constraint.Indexname != "" {
+		index, err = e.adoptIndex(constraint.Constraint)
+	} else {
+		index, err = e.defineConstraintIndex(constraint, isPrimary)
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := e.nameConstraint(index.Name, nil, ""); err != nil {
+		return err
+	}
+	index.ConstraintOID = e.allocateOIDs(1)
+	switch {
+	case isPrimary:
+		return e.setPrimaryKey(index)
+	case constraint.Indexname != "" || e.isNew && constraint.Conname == "" && e.hasEquivalentIndex(index):
+		return nil
+	}
+	return e.addIndex(index)
+}
+
+func (e *editor) hasEquivalentIndex(index *catalog.Index) bool {
+	return slices.ContainsFunc(e.table.ListIndexes(), func(other *catalog.Index) bool {
+		return slices.Equal(other.GetKeyColumns(), index.GetKeyColumns()) && slices.Equal(other.Include, index.Include) &&
+			other.NullsNotDistinct == index.NullsNotDistinct
+	})
+}
+
+func (e *editor) defineConstraintIndex(constraint declaredConstraint, isPrimary bool) (*catalog.Index, error) {
+	statement := &ast.IndexStmt{
+		Idxname: constraint.Conname, Unique: true, NullsNotDistinct: constraint.NullsNotDistinct, Options: constraint.Options,
+		Primary: isPrimary, Isconstraint: true,
+	}
+	names := constraint.getColumnNames(constraint.Keys)
+	for position, name := range slices.Concat(names, catalog.GetNames(constraint.Including)) {
+		element := &ast.Node{Node: &ast.Node_IndexElem{IndexElem: &ast.IndexElem{Name: name}}}
+		switch {
+		case e.table.FindColumn(name) == nil:
+			return nil, sqlerr.New(sqlerr.UndefinedColumn, `column "%s" named in key does not exist`, name)
+		case position >= len(names):
+			statement.IndexIncludingParams = append(statement.IndexIncludingParams, element)
+		case slices.Contains(names[:position], name):
+			return nil, sqlerr.New(sqlerr.DuplicateColumn, `column "%s" appears twice in key constraint`, name)
+		default:
+			statement.IndexParams = append(statement.IndexParams, element)
+		}
+	}
+	if isPrimary {
+		return e.defineIndex(statement, "pkey")
+	}
+	return e.defineIndex(statement, "key")
+}
+
+// adoptIndex returns the index of USING INDEX, renamed after the constraint.
+func (e *editor) adoptIndex(constraint *ast.Constraint) (*catalog.Index, error) {
+	position := slices.IndexFunc(e.table.Indexes, func(index *catalog.Index) bool { return index.Name == constraint.Indexname })
+	if position < 0 {
+		return nil, sqlerr.New(sqlerr.UndefinedObject, `index "%s" does not exist`, constraint.Indexname)
+	}
+	index := e.table.Indexes[position]
+	switch {
+	case index.ConstraintOID != 0 || index.WriteOnly:
+		return nil, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `index "%s" is not valid or is already associated with a constraint`, index.Name)
+	case !index.Unique || len(index.ListExpressions()) > 0 || slices.ContainsFunc(index.Keys, func(key *catalog.IndexKey) bool { return key.Descending }):
+		return nil, sqlerr.New(sqlerr.WrongObjectType, `"%s" is not a unique, ascending, non-partial index on columns`, index.Name)
+	case constraint.Conname != "" && constraint.Conname != index.Name:
+		if e.isRelationNameUsed(constraint.Conname) {
+			return nil, newDuplicateRelationError(constraint.Conname)
+		}
+		index.Name = constraint.Conname
+	}
+	return index, nil
+}
+
+// setPrimaryKey replaces the hidden row ID with the key of index.
+func (e *editor) setPrimaryKey(index *catalog.Index) (err error) {
+	for _, key := range index.Keys {
+		// rewriteRows checks the rows.
+		if column := e.table.GetColumn(key.Column); !column.NotNull {
+			column.NotNullName, column.NotNull = chooseName(e.table.Name, []string{column.Name}, "not_null", e.isConstraintNameUsed), true
+		}
+	}
+	e.table.Columns, e.table.Primary = e.table.GetVisibleColumns(), index
+	e.table.Indexes = slices.DeleteFunc(e.table.Indexes, func(other *catalog.Index) bool { return other == index })
+	e.table.Link()
+	return e.rewriteRows(nil)
+}
+
+func (c *change) createIndex(statement *ast.IndexStmt) error {
+	_, err := c.startIndex(statement, false)
+	return err
+}
+
+// startIndex returns the new index, or nil if IF NOT EXISTS skips it.
+func (c *change) startIndex(statement *ast.IndexStmt, isWriteOnly bool) (index *catalog.Index, err error) {
+	target, err := c.resolveTable(statement.Relation)
+	if err != nil {
+		return nil, err
+	}
+	err = c.editTable(target.OID, func(e *editor) error {
+		if index, err = e.defineIndex(statement, "idx"); err != nil {
+			return err
+		}
+		index.WriteOnly = isWriteOnly
+		return e.addIndex(index)
+	})
+	return index, c.skipIf(statement.IfNotExists, err, sqlerr.DuplicateTable)
+}
+
+// createIndexConcurrently publishes a write-only index, which every later writer maintains, adds the
+// existing rows in short transactions, and then lets queries read it.
+func createIndexConcurrently(runTransaction RunTransaction, statement *ast.IndexStmt) error {
+	runLocked := func(run func(c *change) error) error {
+		return runTransaction(func(host Host) error { return runChange(host, true, run) })
+	}
+	var index *catalog.Index
+	err := runLocked(func(c *change) (err error) {
+		index, err = c.startIndex(proto.CloneOf(statement), true)
+		return err
+	})
+	if err != nil || index == nil {
+		return err
+	}
+	if err := backfillIndex(runTransaction, index); err != nil {
+		// If this fails too, the index stays invalid until DROP INDEX, as in PostgreSQL.
+		_ = runLocked(func(c *change) error { return c.dropObjects([]catalog.Object{index}, false) })
+		return err
+	}
+	return runLocked(func(c *change) error {
+		if c.schema.GetObject(index.OID) == nil {
+			return sqlerr.New(sqlerr.UndefinedObject, `index "%s" was dropped while it was being built`, index.Name)
+		}
+		return c.editTable(index.Table.OID, func(e *editor) error {
+			findIndex(e.table, index.OID).WriteOnly = false
+			return nil
+		})
+	})
+}
+
+func backfillIndex(runTransaction RunTransaction, index *catalog.Index) error {
+	for remaining := table.GetSpan(index.Table.Primary); !remaining.IsEmpty(); {
+		var rest keys.Span
+		err := runTransaction(func(host Host) error {
+			rest = keys.Span{}
+			schema, err := host.LoadCatalog()
+			if err != nil {
+				return err
+			}
+			// TRUNCATE and every rewrite of the table give the index a new ID, and leave it complete.
+			current, _ := schema.GetObject(index.OID).(*catalog.Index)
+			if current == nil || current.ID != index.ID {
+				return nil
+			}
+			writer, err := table.GetWriter(host, schema, current.Table)
+			if err != nil {
+				return err
+			}
+			rest, err = table.BackfillIndex(host, writer, index.OID, remaining, backfillRowCount)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		remaining = rest
+	}
+	return nil
+}

@@ -1,0 +1,214 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sqlc-dev/oliphant"
+	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// getRenamedKind returns the kind of object that follows ALTER in statement.
+func getRenamedKind(statement *ast.RenameStmt) ast.ObjectType {
+	switch statement.RenameType {
+	case ast.ObjectType_OBJECT_COLUMN:
+		return statement.RelationType
+	case ast.ObjectType_OBJECT_TABCONSTRAINT:
+		return ast.ObjectType_OBJECT_TABLE
+	}
+	return statement.RenameType
+}
+
+func (c *change) rename(statement *ast.RenameStmt) error {
+	if statement.RenameType == ast.ObjectType_OBJECT_SCHEMA {
+		statement.Object = oliphant.MakeStrNode(statement.Subname)
+	}
+	if statement.RenameType == ast.ObjectType_OBJECT_TRIGGER || statement.RenameType == ast.ObjectType_OBJECT_POLICY || statement.RenameType == ast.ObjectType_OBJECT_RULE {
+		return sqlerr.NewUnsupported("object type %s", getKeyword(statement.RenameType))
+	}
+	object, err := c.resolveAltered(getRenamedKind(statement), statement.Relation, statement.Object)
+	if err != nil {
+		return c.skipMissing(statement.MissingOk, err)
+	}
+	switch statement.RenameType {
+	case ast.ObjectType_OBJECT_COLUMN:
+		return c.renameColumn(object, statement.Subname, statement.Newname)
+	case ast.ObjectType_OBJECT_TABCONSTRAINT:
+		if err := checkKind(object, "table"); err != nil {
+			return err
+		}
+		return c.editTable(object.GetHeader().OID, func(e *editor) error { return e.renameConstraint(statement.Subname, statement.Newname) })
+	}
+	return c.moveObject(object, object.GetHeader().Schema, statement.Newname)
+}
+
+func (c *change) setSchema(statement *ast.AlterObjectSchemaStmt) error {
+	object, err := c.resolveAltered(statement.ObjectType, statement.Relation, statement.Object)
+	if err != nil {
+		return c.skipMissing(statement.MissingOk, err)
+	}
+	header := object.GetHeader()
+	schema, err := c.resolveCreationSchema(statement.Newschema)
+	if err != nil || schema.OID == header.Schema {
+		return err
+	}
+	switch object := object.(type) {
+	case *catalog.Index:
+		return sqlerr.New(sqlerr.WrongObjectType, `cannot change schema of index "%s"`, object.Name)
+	case *catalog.Sequence:
+		if object.OwnerTable != 0 {
+			return sqlerr.New(sqlerr.FeatureNotSupported, "cannot move an owned sequence into another schema")
+		}
+	case *catalog.Table:
+		for _, index := range object.ListDeclaredIndexes() {
+			if err := c.checkRelationName(schema.OID, index.Name); err != nil {
+				return err
+			}
+		}
+		for _, sequence := range c.listOwnedSequences(object.OID, 0) {
+			if err := c.moveObject(sequence, schema.OID, sequence.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return c.moveObject(object, schema.OID, header.Name)
+}
+
+// moveObject gives object a new schema and name, also in the stored expressions that mention it.
+func (c *change) moveObject(object catalog.Object, schema types.OID, name string) error {
+	if err := c.checkNewName(object, schema, name); err != nil {
+		return err
+	}
+	before, oid := c.schema, object.GetHeader().OID
+	if err := c.updateHeader(object, func(header *catalog.Header) { header.Schema, header.Name = schema, name }); err != nil {
+		return err
+	}
+	isAffected := func(expression *catalog.Expression) bool {
+		return slices.ContainsFunc(expression.Dependencies, func(dependency types.OID) bool {
+			return dependency == oid || before.GetObject(dependency).GetHeader().Schema == oid
+		})
+	}
+	names := &binder{source: before, target: c.schema, path: catalog.StoredSearchPath}
+	for _, user := range catalog.List[catalog.Object](c.schema) {
+		if slices.ContainsFunc(listExpressions(user), isAffected) {
+			if err := update(c, user.GetHeader().OID, names.rebindObject); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (b *binder) rebindObject(object catalog.Object) error {
+	if view, ok := object.(*catalog.View); ok {
+		query, err := parser.ParseOne(view.Query.Text)
+		if err != nil {
+			return err
+		}
+		if err := b.bindNames(query); err != nil {
+			return err
+		}
+		view.Query.Text, err = deparseStatement(query)
+		return err
+	}
+	for _, expression := range listExpressions(object) {
+		if err := rewriteExpression(expression, b.bindNames); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *change) checkNewName(object catalog.Object, schema types.OID, name string) error {
+	switch object := object.(type) {
+	case *catalog.Schema:
+		return c.checkSchemaName(name)
+	case *catalog.Enum:
+		return c.checkTypeName(schema, name)
+	case *catalog.Function:
+		if catalog.FindOverload(c.schema.FindFunctions(nil, c.schema.GetSchemaName(schema), name), object.GetInputTypes()) != nil {
+			return sqlerr.New(sqlerr.DuplicateFunction, `function %s already exists in schema "%s"`,
+				formatSignature(name, object.GetInputTypes()), c.schema.GetSchemaName(schema))
+		}
+		return nil
+	case *catalog.Index:
+		if err := c.checkRelationName(schema, name); err != nil || object.ConstraintOID == 0 {
+			return err
+		}
+		_, err := (&editor{change: c, table: object.Table}).nameConstraint(name, nil, "")
+		return err
+	}
+	return cmp.Or(c.checkRelationName(schema, name), c.checkTypeName(schema, name))
+}
+
+// findRelationColumn returns the column called name of a table or view, or nil.
+func findRelationColumn(relation catalog.Object, name string) *catalog.Column {
+	switch relation := relation.(type) {
+	case *catalog.Table:
+		return relation.FindColumn(name)
+	case *catalog.View:
+		if position := relation.RowType.FindField(name); position >= 0 {
+			return relation.Columns[position]
+		}
+	}
+	return nil
+}
+
+func (c *change) renameColumn(relation catalog.Object, oldName, newName string) error {
+	switch header := relation.GetHeader(); {
+	case findRelationColumn(relation, oldName) == nil:
+		return sqlerr.New(sqlerr.UndefinedColumn, `column "%s" does not exist`, oldName)
+	case findRelationColumn(relation, newName) != nil:
+		return newDuplicateColumnError(newName, header.Name)
+	}
+	if err := cmp.Or(checkColumnName(newName), c.hideRenamedColumn(relation, oldName, newName)); err != nil {
+		return err
+	}
+	renameReference := func(message proto.Message) error {
+		if reference, ok := message.(*ast.ColumnRef); ok && getLastName(reference.Fields) == oldName {
+			reference.Fields = newNameNodes(newName)
+		}
+		return nil
+	}
+	return update(c, relation.GetHeader().OID, func(relation catalog.Object) error {
+		findRelationColumn(relation, oldName).Name = newName
+		if owner, ok := relation.(*catalog.Table); ok {
+			for _, expression := range owner.ListExpressions() {
+				if err := rewriteExpression(expression, func(node *ast.Node) error { return visitTree(node, renameReference) }); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (e *editor) renameConstraint(oldName, newName string) error {
+	constraint, err := e.resolveConstraint(oldName)
+	if err != nil {
+		return err
+	}
+	if _, isIndex := constraint.(*catalog.Index); isIndex && e.isRelationNameUsed(newName) {
+		return newDuplicateRelationError(newName)
+	}
+	if _, err := e.nameConstraint(newName, nil, ""); err != nil {
+		return err
+	}
+	switch constraint := constraint.(type) {
+	case *catalog.Check:
+		constraint.Name = newName
+	case *catalog.ForeignKey:
+		constraint.Name = newName
+	case *catalog.Index:
+		constraint.Name = newName
+	case *catalog.Column:
+		constraint.NotNullName = newName
+	}
+	return nil
+}

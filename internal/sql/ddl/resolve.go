@@ -1,0 +1,156 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/pgcatalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+func newRangeVar(names []string) *ast.RangeVar {
+	schema, name := catalog.SplitName(names)
+	return &ast.RangeVar{Schemaname: schema, Relname: name}
+}
+
+func (c *change) resolveRelation(name *ast.RangeVar) (catalog.Object, error) {
+	if pgcatalog.FindTable(c.path, name.Schemaname, name.Relname) != nil {
+		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied: "%s" is a system catalog`, name.Relname)
+	}
+	if name.Schemaname != "" {
+		if _, err := c.schema.ResolveSchema(nil, name.Schemaname); err != nil {
+			return nil, err
+		}
+	}
+	return c.schema.ResolveRelation(c.path, name.Schemaname, name.Relname)
+}
+
+func (c *change) resolveTable(name *ast.RangeVar) (*catalog.Table, error) {
+	relation, err := c.resolveRelation(name)
+	if err == nil {
+		err = checkKind(relation, "table")
+	}
+	target, _ := relation.(*catalog.Table)
+	return target, err
+}
+
+func checkKind(object catalog.Object, kind string) error {
+	if object.GetKind() == kind {
+		return nil
+	}
+	article := "a"
+	if kind == "index" {
+		article = "an"
+	}
+	return sqlerr.New(sqlerr.WrongObjectType, `"%s" is not %s %s`, object.GetHeader().Name, article, kind)
+}
+
+// resolveAltered returns the object of an ALTER statement, which names it in relation or in name.
+// ALTER TABLE accepts any relation.
+func (c *change) resolveAltered(kind ast.ObjectType, relation *ast.RangeVar, name *ast.Node) (catalog.Object, error) {
+	if relation == nil {
+		return c.resolveObject(kind, name)
+	}
+	object, err := c.resolveRelation(relation)
+	if err != nil || kind == ast.ObjectType_OBJECT_TABLE {
+		return object, err
+	}
+	return object, checkKind(object, strings.ToLower(getKeyword(kind)))
+}
+
+// resolveObject returns the object that name denotes in DROP, COMMENT or ALTER.
+func (c *change) resolveObject(kind ast.ObjectType, name *ast.Node) (catalog.Object, error) {
+	keyword := strings.ToLower(getKeyword(kind))
+	switch kind {
+	case ast.ObjectType_OBJECT_TABLE, ast.ObjectType_OBJECT_VIEW, ast.ObjectType_OBJECT_INDEX, ast.ObjectType_OBJECT_SEQUENCE:
+		relation := newRangeVar(catalog.GetNames(name.GetList().GetItems()))
+		object, err := c.resolveRelation(relation)
+		if code := sqlerr.GetCode(err); code == sqlerr.UndefinedTable {
+			if kind == ast.ObjectType_OBJECT_INDEX {
+				code = sqlerr.UndefinedObject
+			}
+			return nil, sqlerr.New(code, `%s "%s" does not exist`, keyword, relation.Relname)
+		} else if err != nil {
+			return nil, err
+		}
+		return object, checkKind(object, keyword)
+	case ast.ObjectType_OBJECT_SCHEMA:
+		schema, err := c.schema.ResolveSchema(nil, name.GetString_().GetSval())
+		if err == nil && isSystemSchema(schema.OID) {
+			err = sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied: "%s" is a system schema`, schema.Name)
+		}
+		return schema, err
+	case ast.ObjectType_OBJECT_TYPE:
+		if name.GetTypeName() != nil {
+			return c.resolveEnum(name.GetTypeName())
+		}
+		return c.resolveEnum(&ast.TypeName{Names: name.GetList().GetItems()})
+	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_PROCEDURE, ast.ObjectType_OBJECT_ROUTINE:
+		return c.resolveFunction(keyword, name.GetObjectWithArgs())
+	}
+	return nil, sqlerr.NewUnsupported("object type %s", getKeyword(kind))
+}
+
+func (c *change) resolveEnum(name *ast.TypeName) (*catalog.Enum, error) {
+	t, err := c.schema.ResolveType(c.path, name)
+	if err != nil {
+		return nil, err
+	}
+	if enum, ok := c.schema.GetObject(t.OID).(*catalog.Enum); ok {
+		return enum, nil
+	}
+	return nil, sqlerr.New(sqlerr.WrongObjectType, "%s is not an enum", t.GetSQLName())
+}
+
+// resolveFunction returns the routine called name. kind is "function", "procedure" or "routine".
+func (c *change) resolveFunction(kind string, name *ast.ObjectWithArgs) (*catalog.Function, error) {
+	schema, functionName := catalog.SplitName(catalog.GetNames(name.Objname))
+	functions := c.schema.FindFunctions(c.path, schema, functionName)
+	if name.ArgsUnspecified {
+		functions = slices.DeleteFunc(functions, func(function *catalog.Function) bool { return kind != "routine" && function.GetKind() != kind })
+		switch len(functions) {
+		case 0:
+			return nil, sqlerr.New(sqlerr.UndefinedFunction, `could not find a %s named "%s"`, kind, functionName)
+		case 1:
+			return functions[0], nil
+		}
+		return nil, sqlerr.New(sqlerr.AmbiguousFunction, `%s name "%s" is not unique`, kind, functionName).
+			WithHint("Specify the argument list to select the %s unambiguously.", kind)
+	}
+	inputs := make([]*types.Type, len(name.Objargs))
+	for index, argument := range name.Objargs {
+		var err error
+		if inputs[index], err = c.schema.ResolveType(c.path, argument.GetTypeName()); err != nil {
+			return nil, err
+		}
+	}
+	function := catalog.FindOverload(functions, inputs)
+	switch {
+	case function == nil:
+		return nil, sqlerr.New(sqlerr.UndefinedFunction, "%s %s does not exist", kind, formatSignature(functionName, inputs))
+	case kind != "routine" && function.GetKind() != kind:
+		return nil, sqlerr.New(sqlerr.WrongObjectType, "%s is not a %s", formatSignature(functionName, inputs), kind)
+	}
+	return function, nil
+}
+
+func formatSignature(name string, inputs []*types.Type) string {
+	names := make([]string, len(inputs))
+	for index, input := range inputs {
+		names[index] = input.GetSQLName()
+	}
+	return name + "(" + strings.Join(names, ",") + ")"
+}
+
+// describeObject names object as the messages about dependencies do.
+func (c *change) describeObject(object catalog.Object) string {
+	name := c.schema.FormatName(c.path, object)
+	if function, ok := object.(*catalog.Function); ok {
+		return "function " + formatSignature(name, function.GetInputTypes())
+	}
+	return object.GetKind() + " " + name
+}

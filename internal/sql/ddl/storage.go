@@ -1,0 +1,228 @@
+package ddl
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// allocateStorage gives every index a new, empty key range.
+func (e *editor) allocateStorage() {
+	e.table.Link()
+	for _, index := range e.table.ListIndexes() {
+		e.allocateIndexStorage(index)
+	}
+}
+
+// allocateIndexStorage keeps the group of an index that has one, and so its partition boundaries.
+func (e *editor) allocateIndexStorage(index *catalog.Index) {
+	index.ID = e.allocations.NextIndexID
+	e.allocations.NextIndexID++
+	if index.Group == 0 {
+		index.Group = e.chooseGroup(index)
+	}
+}
+
+// chooseGroup returns the partition group of index, which follows from its first key element.
+func (e *editor) chooseGroup(index *catalog.Index) keys.GroupID {
+	first, primary := index.Keys[0], e.table.Primary
+	if index != primary && haveSameOrder(first, primary.Keys[0]) && first.Column == primary.Keys[0].Column {
+		return primary.Group
+	}
+	for _, option := range e.table.Options {
+		if index == primary && strings.HasPrefix(option, partitionGroupOption+"=") {
+			return e.getNamedGroup(option)
+		}
+	}
+	if first.Column == 0 || first.Column == catalog.RowIDColumn {
+		return e.allocateGroup()
+	}
+	if group := e.findParentGroup(first); group != 0 {
+		return group
+	}
+	name := "column=" + e.table.Columns[first.Position].Name + " " + getKeyFamily(first.Type)
+	if first.Descending {
+		name += " desc"
+	}
+	return e.getNamedGroup(name)
+}
+
+// findParentGroup returns the group of an index that starts with the column that first references, or 0.
+func (e *editor) findParentGroup(first *catalog.IndexKey) keys.GroupID {
+	for _, foreignKey := range e.table.ForeignKeys {
+		if match := slices.Index(foreignKey.Columns, first.Column); match >= 0 {
+			for _, index := range e.getTable(foreignKey.Parent).ListIndexes() {
+				if index.Group != 0 && index.Keys[0].Column == foreignKey.ParentColumns[match] && haveSameOrder(first, index.Keys[0]) {
+					return index.Group
+				}
+			}
+		}
+	}
+	return 0
+}
+
+// getTable returns the table with oid, in its edited form if it is the edited one.
+func (e *editor) getTable(oid types.OID) *catalog.Table {
+	if oid == e.table.OID {
+		return e.table
+	}
+	return e.schema.GetTable(oid)
+}
+
+func haveSameOrder(a, b *catalog.IndexKey) bool {
+	return a.Descending == b.Descending && getKeyFamily(a.Type) == getKeyFamily(b.Type)
+}
+
+// getKeyFamily returns a name shared by the types whose equal values have equal keys.
+func getKeyFamily(t *types.Type) string {
+	switch {
+	case t.IsInteger():
+		return "integer"
+	case t.Is(types.Varchar):
+		return "text"
+	case t.Element != nil:
+		return getKeyFamily(t.Element) + "[]"
+	case t.Category == types.CategoryEnum:
+		return "enum " + strconv.Itoa(int(t.OID))
+	}
+	return t.Name
+}
+
+func (c *change) getNamedGroup(name string) keys.GroupID {
+	if c.allocations.Groups[name] == 0 {
+		c.allocations.Groups[name] = c.allocateGroup()
+	}
+	return c.allocations.Groups[name]
+}
+
+func (c *change) allocateGroup() keys.GroupID {
+	c.allocations.NextGroupID++
+	return c.allocations.NextGroupID - 1
+}
+
+func (c *change) dropStorage(indexes ...*catalog.Index) error {
+	for _, index := range indexes {
+		if err := c.host.GetTransaction().DropIndex(c.host.GetContext(), index.ID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rewriteRows copies the rows of the stored version of the table into new indexes, and stores the
+// table. convert, which may be nil, sets the columns that are new or different.
+func (e *editor) rewriteRows(convert func(oldValues, newValues []types.Value) error) error {
+	if e.isNew {
+		return nil
+	}
+	old := e.schema.GetTable(e.table.OID)
+	for _, column := range e.table.Columns {
+		column.Missing = nil
+	}
+	e.allocateStorage()
+	writer, err := table.CompileRowWriter(e.host, e.schema, e.table)
+	if err != nil {
+		return err
+	}
+	sources := make([]*catalog.Column, len(e.table.Columns))
+	for position, column := range e.table.Columns {
+		sources[position] = old.GetColumn(column.ID)
+	}
+	var batch table.Batch
+	batch.Start(e.host)
+	newValues := make([]types.Value, len(sources))
+	err = table.Scan(e.host, old, kv.Shared, func(oldValues []types.Value) error {
+		for position, source := range sources {
+			if newValues[position] = types.Null; source != nil {
+				newValues[position] = oldValues[source.Position]
+			}
+		}
+		if convert != nil {
+			if err := convert(oldValues, newValues); err != nil {
+				return err
+			}
+		}
+		for position, column := range e.table.Columns {
+			if column.NotNull && newValues[position].IsNull() {
+				return e.newContainsNullsError(column)
+			}
+		}
+		return batch.Rewrite(writer, 0, newValues)
+	})
+	if err == nil {
+		err = batch.Flush()
+	}
+	if err != nil {
+		return table.ConvertBuildError(err)
+	}
+	if err := e.dropStorage(old.ListIndexes()...); err != nil {
+		return err
+	}
+	return e.store(e.table)
+}
+
+// scanRows visits the rows of the table as edited so far, and keeps writers out until the transaction ends.
+func (e *editor) scanRows(visit func(values []types.Value) error) error {
+	if e.isNew {
+		return nil
+	}
+	e.table.Link()
+	return table.Scan(e.host, e.table, kv.Shared, visit)
+}
+
+func (c *change) truncate(statement *ast.TruncateStmt) error {
+	var oids []types.OID
+	for _, node := range statement.Relations {
+		target, err := c.resolveTable(node.GetRangeVar())
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(oids, target.OID) {
+			oids = append(oids, target.OID)
+		}
+	}
+	for next := 0; next < len(oids); next++ {
+		for _, foreignKey := range c.schema.ListReferences(oids[next]) {
+			child := foreignKey.Table
+			if slices.Contains(oids, child.OID) {
+				continue
+			}
+			if statement.Behavior != ast.DropBehavior_DROP_CASCADE {
+				return sqlerr.New(sqlerr.FeatureNotSupported, "cannot truncate a table referenced in a foreign key constraint").
+					WithDetail(`Table "%s" references "%s".`, child.Name, c.schema.GetTable(oids[next]).Name).
+					WithHint(`Truncate table "%s" at the same time, or use TRUNCATE ... CASCADE.`, child.Name)
+			}
+			c.sendNotice(`truncate cascades to table "%s"`, child.Name)
+			oids = append(oids, child.OID)
+		}
+	}
+	for _, oid := range oids {
+		if err := c.editTable(oid, func(e *editor) error { return e.truncateTable(statement.RestartSeqs) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *editor) truncateTable(restartsSequences bool) error {
+	if err := e.dropStorage(e.table.ListIndexes()...); err != nil {
+		return err
+	}
+	e.allocateStorage()
+	if !restartsSequences {
+		return nil
+	}
+	return e.updateOwnedSequences(e.table.OID, func(sequence *catalog.Sequence) error {
+		table.RestartSequence(sequence, catalog.SequenceState{Value: sequence.Start})
+		return nil
+	})
+}

@@ -1,0 +1,120 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant"
+	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+)
+
+// visitChildren calls visit for each message directly within message, and stops at the first error.
+func visitChildren(message proto.Message, visit func(child proto.Message) error) error {
+	var children []proto.Message
+	message.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if field.Message() != nil && field.IsList() {
+			for index := range value.List().Len() {
+				children = append(children, value.List().Get(index).Message().Interface())
+			}
+		} else if field.Message() != nil {
+			children = append(children, value.Message().Interface())
+		}
+		return true
+	})
+	for _, child := range children {
+		if err := visit(child); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitTree calls visit for message and then for its descendants.
+func visitTree(message proto.Message, visit func(message proto.Message) error) error {
+	if err := visit(message); err != nil {
+		return err
+	}
+	return visitChildren(message, func(child proto.Message) error { return visitTree(child, visit) })
+}
+
+// visitRelations calls visit for each RangeVar node in a FROM clause that names no common table
+// expression. visit may replace the contents of the node.
+func visitRelations(message proto.Message, tableExpressions []string, visit func(node *ast.Node) error) error {
+	switch message := message.(type) {
+	case *ast.LockingClause, *ast.WithClause:
+		return nil
+	case *ast.Node:
+		if relation := message.GetRangeVar(); relation != nil {
+			if relation.Schemaname == "" && slices.Contains(tableExpressions, relation.Relname) {
+				return nil
+			}
+			return visit(message)
+		}
+	case *ast.SelectStmt:
+		outerCount := len(tableExpressions)
+		for _, node := range message.WithClause.GetCtes() {
+			tableExpressions = append(slices.Clip(tableExpressions), node.GetCommonTableExpr().Ctename)
+		}
+		for index, node := range message.WithClause.GetCtes() {
+			visible := tableExpressions
+			if !message.WithClause.Recursive {
+				visible = visible[:outerCount+index]
+			}
+			if err := visitRelations(node, visible, visit); err != nil {
+				return err
+			}
+		}
+	}
+	return visitChildren(message, func(child proto.Message) error { return visitRelations(child, tableExpressions, visit) })
+}
+
+func deparseStatement(statement *ast.Node) (string, error) {
+	text, err := oliphant.Deparse(&ast.ParseResult{Stmts: []*ast.RawStmt{{Stmt: statement}}})
+	if err != nil {
+		return "", sqlerr.NewUnsupported("storing this expression").WithDetail("%v", err)
+	}
+	return text, nil
+}
+
+func deparseExpression(expression *ast.Node) (string, error) {
+	text, err := deparseStatement(newSelect([]*ast.Node{oliphant.MakeResTargetNodeWithVal(expression, 0)}))
+	return strings.TrimPrefix(text, "SELECT "), err
+}
+
+func newSelect(targets []*ast.Node, from ...*ast.Node) *ast.Node {
+	return &ast.Node{Node: &ast.Node_SelectStmt{SelectStmt: &ast.SelectStmt{
+		TargetList: targets, FromClause: from, Op: ast.SetOperation_SETOP_NONE, LimitOption: ast.LimitOption_LIMIT_OPTION_DEFAULT,
+	}}}
+}
+
+// newNameNodes returns a dotted name. Empty parts are omitted.
+func newNameNodes(names ...string) []*ast.Node {
+	var nodes []*ast.Node
+	for _, name := range names {
+		if name != "" {
+			nodes = append(nodes, oliphant.MakeStrNode(name))
+		}
+	}
+	return nodes
+}
+
+func newColumnNode(name string) *ast.Node { return oliphant.MakeColumnRefNode(newNameNodes(name), 0) }
+
+// getLastName returns the last part of a dotted name, or "" if that is a star.
+func getLastName(nodes []*ast.Node) string {
+	_, name := catalog.SplitName(catalog.GetNames(nodes))
+	return name
+}
+
+// checkCollation accepts the collations that compare bytewise.
+func checkCollation(names []*ast.Node) error {
+	if name := getLastName(names); !slices.Contains([]string{"", "default", "C", "POSIX", "ucs_basic"}, name) {
+		return sqlerr.NewUnsupported(`collation "%s"`, name)
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package ddl
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+)
+
+func (c *change) createSchema(statement *ast.CreateSchemaStmt) error {
+	if len(statement.SchemaElts) > 0 {
+		return sqlerr.NewUnsupported("CREATE SCHEMA with nested statements")
+	}
+	user, _ := c.host.GetSetting("session_authorization")
+	name := cmp.Or(statement.Schemaname, user)
+	if err := cmp.Or(c.checkOwner(statement.Authrole), c.checkSchemaName(name)); err != nil {
+		return c.skipIf(statement.IfNotExists, err, sqlerr.DuplicateSchema)
+	}
+	return c.store(&catalog.Schema{Header: catalog.Header{OID: c.allocateOIDs(1), Name: name}})
+}
+
+func (c *change) checkSchemaName(name string) error {
+	switch {
+	case strings.HasPrefix(name, "pg_"):
+		return sqlerr.New(sqlerr.ReservedName, `unacceptable schema name "%s"`, name).WithDetail(`The prefix "pg_" is reserved for system schemas.`)
+	case c.schema.FindSchema(name) != nil:
+		return sqlerr.New(sqlerr.DuplicateSchema, `schema "%s" already exists`, name)
+	}
+	return nil
+}
+
+// checkOwner accepts the session's user, who owns every object. role may be nil.
+func (c *change) checkOwner(role *ast.RoleSpec) error {
+	if user, _ := c.host.GetSetting("session_authorization"); role.GetRolename() != "" && role.Rolename != user {
+		return sqlerr.New(sqlerr.UndefinedObject, `role "%s" does not exist`, role.Rolename)
+	}
+	return nil
+}
+
+func (c *change) setOwner(statement *ast.AlterOwnerStmt) error {
+	_, err := c.resolveAltered(statement.ObjectType, statement.Relation, statement.Object)
+	return cmp.Or(err, c.checkOwner(statement.Newowner))
+}
+
+func (c *change) createExtension(statement *ast.CreateExtensionStmt) error {
+	if statement.Extname != "plpgsql" {
+		return sqlerr.NewUnsupported(`extension "%s"`, statement.Extname)
+	}
+	return c.skipIf(statement.IfNotExists, sqlerr.New(sqlerr.DuplicateObject, `extension "plpgsql" already exists`), sqlerr.DuplicateObject)
+}
+
+// vacuum only resolves names: compaction is automatic, and the planner uses no statistics.
+func (c *change) vacuum(statement *ast.VacuumStmt) error {
+	for _, node := range statement.Rels {
+		name := node.GetVacuumRelation().Relation
+		relation, err := c.resolveRelation(name)
+		if err != nil {
+			return err
+		}
+		for _, column := range catalog.GetNames(node.GetVacuumRelation().VaCols) {
+			if findRelationColumn(relation, column) == nil {
+				return newUndefinedColumnError(column, name.Relname)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *change) setComment(statement *ast.CommentStmt) error {
+	if statement.Objtype != ast.ObjectType_OBJECT_COLUMN && statement.Objtype != ast.ObjectType_OBJECT_TABCONSTRAINT {
+		object, err := c.resolveObject(statement.Objtype, statement.Object)
+		if err != nil {
+			return err
+		}
+		return c.updateHeader(object, func(header *catalog.Header) { header.Comment = statement.Comment })
+	}
+	names := catalog.GetNames(statement.Object.GetList().GetItems())
+	if len(names) < 2 {
+		return sqlerr.New(sqlerr.SyntaxError, "column name must be qualified")
+	}
+	relation, err := c.resolveRelation(newRangeVar(names[:len(names)-1]))
+	if err != nil {
+		return err
+	}
+	if catalog.GetDefinedType(relation) == nil {
+		return checkKind(relation, "table")
+	}
+	return update(c, relation.GetHeader().OID, func(relation catalog.Object) error {
+		comment, err := findPartComment(relation, statement.Objtype, names[len(names)-1])
+		if err == nil {
+			*comment = statement.Comment
+		}
+		return err
+	})
+}
+
+// findPartComment returns the comment of a column or constraint of relation.
+func findPartComment(relation catalog.Object, kind ast.ObjectType, name string) (*string, error) {
+	if kind == ast.ObjectType_OBJECT_COLUMN {
+		if column := findRelationColumn(relation, name); column != nil {
+			return &column.Comment, nil
+		}
+		return nil, newUndefinedColumnError(name, relation.GetHeader().Name)
+	}
+	if owner, ok := relation.(*catalog.Table); ok {
+		switch constraint := findConstraint(owner, name).(type) {
+		case *catalog.Check:
+			return &constraint.Comment, nil
+		case *catalog.ForeignKey:
+			return &constraint.Comment, nil
+		case *catalog.Index:
+			return &constraint.ConstraintComment, nil
+		case *catalog.Column:
+			return nil, sqlerr.NewUnsupported("a comment on a NOT NULL constraint")
+		}
+	}
+	return nil, sqlerr.New(sqlerr.UndefinedObject, `constraint "%s" for table "%s" does not exist`, name, relation.GetHeader().Name)
+}

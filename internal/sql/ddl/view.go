@@ -1,0 +1,283 @@
+package ddl
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/sqlc-dev/oliphant"
+	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
+
+	"spate/internal/row"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// A view is stored as text, whose meaning must survive changes to the columns of its relations. Before
+// such a change, an affected view has the relation replaced by a projection: a subquery that presents the
+// columns as they were. projectionAlias marks the relation inside one.
+const projectionAlias = "original_columns"
+
+func (c *change) createView(statement *ast.ViewStmt) error {
+	if statement.WithCheckOption > ast.ViewCheckOption_NO_CHECK_OPTION || len(statement.Options) > 0 {
+		return sqlerr.NewUnsupported("a view with options")
+	}
+	fields, err := c.describeQuery(statement.Query, c.path, statement.Aliases)
+	if err != nil {
+		return err
+	}
+	if len(statement.Aliases) > len(fields) {
+		return sqlerr.New(sqlerr.SyntaxError, "CREATE VIEW specifies more column names than columns")
+	}
+	view := &catalog.View{}
+	if view.Columns, err = newViewColumns(fields); err != nil {
+		return err
+	}
+	if view.Query, err = c.defineQuery(statement.Query); err != nil {
+		return err
+	}
+	view.Header, err = c.newRelationHeader(statement.View)
+	if statement.Replace && sqlerr.GetCode(err) == sqlerr.DuplicateTable {
+		err = c.prepareReplacement(view, c.schema.FindRelation(nil, c.schema.GetSchemaName(view.Schema), view.Name))
+	}
+	if err != nil {
+		return err
+	}
+	return c.store(view)
+}
+
+func newViewColumns(fields []types.Field) ([]*catalog.Column, error) {
+	var columns []*catalog.Column
+	for position, field := range fields {
+		if slices.ContainsFunc(columns, func(column *catalog.Column) bool { return column.Name == field.Name }) {
+			return nil, sqlerr.New(sqlerr.DuplicateColumn, `column "%s" specified more than once`, field.Name)
+		}
+		if err := checkColumnType(field.Name, field.Type); err != nil {
+			return nil, err
+		}
+		columns = append(columns, &catalog.Column{ID: row.ColumnID(position + 1), Name: field.Name, Typed: catalog.Typed{Type: field.Type}})
+	}
+	return columns, nil
+}
+
+func (c *change) defineQuery(query *ast.Node) (stored catalog.Expression, err error) {
+	err = visitTree(query, func(message proto.Message) error {
+		switch message.(type) {
+		case *ast.InsertStmt, *ast.UpdateStmt, *ast.DeleteStmt, *ast.MergeStmt, *ast.IntoClause:
+			return sqlerr.New(sqlerr.FeatureNotSupported, "views must not contain data-modifying statements")
+		}
+		return nil
+	})
+	if err != nil {
+		return stored, err
+	}
+	names := c.newBinder()
+	if err := names.bindNames(query); err != nil {
+		return stored, err
+	}
+	stored.Dependencies = names.dependencies
+	stored.Text, err = deparseStatement(query)
+	return stored, err
+}
+
+// prepareReplacement checks that view can replace existing, and gives it that identity.
+func (c *change) prepareReplacement(view *catalog.View, existing catalog.Object) error {
+	if err := checkKind(existing, "view"); err != nil {
+		return err
+	}
+	old := existing.(*catalog.View)
+	if len(view.Columns) < len(old.Columns) {
+		return sqlerr.New(sqlerr.InvalidTableDefinition, "cannot drop columns from view")
+	}
+	if c.reachesObject(&view.Query, old.OID) {
+		return sqlerr.New(sqlerr.InvalidObjectDefinition, `infinite recursion detected in rules for relation "%s"`, old.Name)
+	}
+	view.Header = old.Header
+	for position, column := range view.Columns {
+		if position >= len(old.Columns) {
+			if err := c.hideNewColumn(old, column.Name); err != nil {
+				return err
+			}
+		} else if before := old.Columns[position]; before.Name != column.Name {
+			return sqlerr.New(sqlerr.InvalidTableDefinition, `cannot change name of view column "%s" to "%s"`, before.Name, column.Name)
+		} else if before.Type.String() != column.Type.String() {
+			return sqlerr.New(sqlerr.InvalidTableDefinition, `cannot change data type of view column "%s" from %s to %s`, column.Name, before.Type, column.Type)
+		}
+	}
+	return nil
+}
+
+// reachesObject reports whether query names the object with oid, directly or through views.
+func (c *change) reachesObject(query *catalog.Expression, oid types.OID) bool {
+	pending := slices.Clone(query.Dependencies)
+	for next := 0; next < len(pending); next++ {
+		if view, ok := c.schema.GetObject(pending[next]).(*catalog.View); ok && !slices.Contains(pending[:next], view.OID) {
+			pending = append(pending, view.Query.Dependencies...)
+		}
+	}
+	return slices.Contains(pending, oid)
+}
+
+var errFound = errors.New("found")
+
+// mayReadColumn reports whether a column called name can affect the meaning of node.
+func mayReadColumn(node *ast.Node, name string) bool {
+	// The empty name is a star, and the name of a relation may be a whole-row reference.
+	names := []string{name, ""}
+	_ = visitRelations(node, nil, func(node *ast.Node) error {
+		names = append(names, cmp.Or(node.GetRangeVar().Alias.GetAliasname(), node.GetRangeVar().Relname))
+		return nil
+	})
+	return visitTree(node, func(message proto.Message) error {
+		var isFound bool
+		switch message := message.(type) {
+		case *ast.ColumnRef:
+			isFound = slices.Contains(names, getLastName(message.Fields))
+		case *ast.JoinExpr:
+			isFound = message.IsNatural || slices.Contains(catalog.GetNames(message.UsingClause), name)
+		case *ast.RangeVar:
+			isFound = len(message.Alias.GetColnames()) > 0
+		}
+		if isFound {
+			return errFound
+		}
+		return nil
+	}) != nil
+}
+
+// projectRelation replaces relation throughout query by a projection, where it is not in one already.
+func (c *change) projectRelation(query *ast.Node, relation catalog.Object) error {
+	return visitRelations(query, nil, func(node *ast.Node) error {
+		name := node.GetRangeVar()
+		if !c.isRelation(name, relation) || name.Alias.GetAliasname() == projectionAlias {
+			return nil
+		}
+		var targets []*ast.Node
+		for _, field := range catalog.GetDefinedType(relation).Fields {
+			targets = append(targets, oliphant.MakeResTargetNodeWithVal(newColumnNode(field.Name), 0))
+		}
+		alias := cmp.Or(name.Alias, &ast.Alias{Aliasname: name.Relname})
+		name.Alias = &ast.Alias{Aliasname: projectionAlias}
+		subquery := newSelect(targets, &ast.Node{Node: node.Node})
+		node.Node = &ast.Node_RangeSubselect{RangeSubselect: &ast.RangeSubselect{Subquery: subquery, Alias: alias}}
+		return nil
+	})
+}
+
+// visitViewsOf calls visit with the parsed query of each view that relation's column called name can affect.
+func (c *change) visitViewsOf(relation catalog.Object, name string, visit func(view *catalog.View, query *ast.Node) error) error {
+	for _, view := range catalog.List[*catalog.View](c.schema) {
+		if !dependsOn(&view.Query, relation.GetHeader().OID) {
+			continue
+		}
+		query, err := parser.ParseOne(view.Query.Text)
+		if err == nil && mayReadColumn(query, name) {
+			err = visit(view, query)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *change) storeViewQuery(oid types.OID, query *ast.Node) error {
+	return update(c, oid, func(view *catalog.View) (err error) {
+		view.Query.Text, err = deparseStatement(query)
+		return err
+	})
+}
+
+// hideNewColumn keeps a column that relation is about to gain out of its views.
+func (c *change) hideNewColumn(relation catalog.Object, name string) error {
+	return c.visitViewsOf(relation, name, func(view *catalog.View, query *ast.Node) error {
+		if err := c.projectRelation(query, relation); err != nil {
+			return err
+		}
+		return c.storeViewQuery(view.OID, query)
+	})
+}
+
+// hideRenamedColumn lets the views of relation keep using oldName, before the column is renamed.
+func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName string) error {
+	if err := c.hideNewColumn(relation, newName); err != nil {
+		return err
+	}
+	return c.visitViewsOf(relation, oldName, func(view *catalog.View, query *ast.Node) error {
+		if err := c.projectRelation(query, relation); err != nil {
+			return err
+		}
+		c.visitProjections(query, relation, func(subquery *ast.SelectStmt) {
+			for _, node := range subquery.TargetList {
+				if target := node.GetResTarget(); getLastName(target.Val.GetColumnRef().GetFields()) == oldName {
+					target.Name, target.Val = cmp.Or(target.Name, oldName), newColumnNode(newName)
+				}
+			}
+		})
+		return c.storeViewQuery(view.OID, query)
+	})
+}
+
+// visitProjections calls visit for each projection of relation in query.
+func (c *change) visitProjections(query *ast.Node, relation catalog.Object, visit func(subquery *ast.SelectStmt)) {
+	_ = visitTree(query, func(message proto.Message) error {
+		if subquery, ok := message.(*ast.SelectStmt); ok && len(subquery.FromClause) == 1 {
+			if name := subquery.FromClause[0].GetRangeVar(); name.GetAlias().GetAliasname() == projectionAlias && c.isRelation(name, relation) {
+				visit(subquery)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *change) isRelation(name *ast.RangeVar, relation catalog.Object) bool {
+	found := c.schema.FindRelation(catalog.StoredSearchPath, name.Schemaname, name.Relname)
+	return found != nil && found.GetHeader().OID == relation.GetHeader().OID
+}
+
+// removeProjectedColumn removes the column called name from the projections of relation in query.
+func (c *change) removeProjectedColumn(query *ast.Node, relation catalog.Object, name string) {
+	c.visitProjections(query, relation, func(subquery *ast.SelectStmt) {
+		subquery.TargetList = slices.DeleteFunc(subquery.TargetList, func(node *ast.Node) bool {
+			return getLastName(node.GetResTarget().Val.GetColumnRef().GetFields()) == name
+		})
+	})
+}
+
+// hideDroppedColumn removes a column that no view reads from the projections of owner.
+func (c *change) hideDroppedColumn(owner *catalog.Table, column *catalog.Column) error {
+	return c.visitViewsOf(owner, column.Name, func(view *catalog.View, query *ast.Node) error {
+		c.removeProjectedColumn(query, owner, column.Name)
+		return c.storeViewQuery(view.OID, query)
+	})
+}
+
+// listViewsReading returns the views whose query fails or loses a column without column.
+func (c *change) listViewsReading(owner *catalog.Table, column *catalog.Column) (views []*catalog.View, err error) {
+	err = c.visitViewsOf(owner, column.Name, func(view *catalog.View, query *ast.Node) error {
+		if err := c.projectRelation(query, owner); err != nil {
+			return err
+		}
+		c.removeProjectedColumn(query, owner, column.Name)
+		if fields, err := c.host.DescribeQuery(query, catalog.StoredSearchPath); err != nil || len(fields) != len(view.Columns) || dependsOnPositions(query) {
+			views = append(views, view)
+		}
+		return nil
+	})
+	return views, err
+}
+
+// dependsOnPositions reports whether query can change its meaning, and stay valid, when a column disappears.
+func dependsOnPositions(query *ast.Node) bool {
+	return visitTree(query, func(message proto.Message) error {
+		join, _ := message.(*ast.JoinExpr)
+		subquery, _ := message.(*ast.RangeSubselect)
+		if join.GetIsNatural() || len(subquery.GetAlias().GetColnames()) > 0 {
+			return errFound
+		}
+		return nil
+	}) != nil
+}
