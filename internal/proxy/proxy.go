@@ -1,14 +1,131 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/subtle"
 	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/xdg-go/scram"
 )
+
+const (
+	acceptBackoff = 20 * time.Millisecond
+	// shutdownTimeout is how long requests in progress may take once the proxy is stopping.
+	shutdownTimeout = 2 * time.Second
+	// spareConnections are accepted past the limit, to carry a cancellation or to be told of the limit.
+	spareConnections = 1024
+)
+
+// proxy is the state that client connections share.
+type proxy struct {
+	Config
+	// stopping ends when the proxy should stop.
+	stopping context.Context
+	scram    *scram.Server
+	queries  *queryCache
+	router   *router
+
+	mu sync.Mutex
+	// clients is keyed by the process ID of BackendKeyData.
+	clients       map[uint32]*client
+	lastProcessID uint32
+}
 
 // Run serves clients until ctx ends. It returns an error only if config is invalid.
 func Run(ctx context.Context, config Config) error {
-	if _, err := parseVerifier(config.Verifier); err != nil {
+	defer config.Listener.Close()
+	credentials, err := parseVerifier(config.Verifier)
+	if err != nil {
 		return err
 	}
-	return errors.New("the proxy is not implemented yet")
+	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Counters = cmp.Or(config.Counters, &Counters{})
+	p := &proxy{Config: config, stopping: ctx, queries: newQueryCache(), clients: map[uint32]*client{}}
+	// PostgreSQL clients name the user in the start-up message, and not in the SCRAM exchange.
+	p.scram, err = scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return credentials, nil })
+	if err != nil {
+		return err
+	}
+
+	routerCtx, stopRouter := context.WithCancel(context.WithoutCancel(ctx))
+	p.router = newRouter(routerCtx, config)
+	var background, connections sync.WaitGroup
+	background.Go(p.router.run)
+	context.AfterFunc(ctx, func() { _ = config.Listener.Close() })
+	p.acceptClients(&connections)
+
+	p.forEachClient(func(c *client) { _ = c.socket.SetReadDeadline(time.Now()) })
+	timer := time.AfterFunc(shutdownTimeout, func() {
+		stopRouter()
+		p.forEachClient(func(c *client) { _ = c.socket.SetDeadline(time.Now()) })
+	})
+	connections.Wait()
+	timer.Stop()
+	stopRouter()
+	background.Wait()
+	return nil
+}
+
+func (p *proxy) acceptClients(connections *sync.WaitGroup) {
+	for p.stopping.Err() == nil {
+		socket, err := p.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			<-p.stopping.Done()
+		} else if err != nil {
+			p.Logger.Warn("cannot accept a client", "error", err)
+			time.Sleep(acceptBackoff)
+		} else if c := p.addClient(socket); c != nil {
+			connections.Go(c.serve)
+		}
+	}
+}
+
+func (p *proxy) addClient(socket net.Conn) *client {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.clients) >= p.MaxConnections+spareConnections {
+		p.Counters.RefusedConnections.Add(1)
+		_ = socket.Close()
+		return nil
+	}
+	c := newClient(p, socket)
+	for c.processID == 0 || p.clients[c.processID] != nil {
+		p.lastProcessID = (p.lastProcessID + 1) & (1<<31 - 1)
+		c.processID = p.lastProcessID
+	}
+	rand.Read(c.secretKey[:])
+	p.clients[c.processID] = c
+	_ = socket.SetDeadline(time.Now().Add(loginTimeout))
+	return c
+}
+
+func (p *proxy) removeClient(c *client) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.clients, c.processID)
+}
+
+func (p *proxy) forEachClient(visit func(*client)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.clients {
+		visit(c)
+	}
+}
+
+// cancelRequest serves a CancelRequest message.
+func (p *proxy) cancelRequest(processID uint32, secretKey []byte) {
+	p.mu.Lock()
+	target := p.clients[processID]
+	p.mu.Unlock()
+	if target != nil && subtle.ConstantTimeCompare(secretKey, target.secretKey[:]) == 1 {
+		target.cancelRequest()
+	}
 }

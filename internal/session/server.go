@@ -1,7 +1,14 @@
-// Package session runs the requests of proxies on a compute node.
+// Package session runs the requests of proxies on a compute node: it admits them, executes their
+// statements, retries conflicts that the client has not seen, and releases no result before it is
+// durable and fresh (I1, I5).
 package session
 
 import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
 	"spate/internal/cluster"
 	"spate/internal/kv"
 	"spate/internal/rpc"
@@ -15,6 +22,8 @@ type Node interface {
 	Locate(route []byte) (r *cluster.Range, isLocal bool)
 	// GetDurableSlot returns a slot below which every slot of the node's log is durable.
 	GetDurableSlot() uint64
+	// IsReady reports whether the node can coordinate transactions without waiting.
+	IsReady() bool
 	// IsDraining reports whether the node is about to stop.
 	IsDraining() bool
 	// ReportOverload asks for an immediate heartbeat.
@@ -32,17 +41,119 @@ type Config struct {
 	MemoryBytes int64
 }
 
+// Counters holds the metrics of a server. They only rise.
+type Counters struct {
+	// Requests counts the requests that ran.
+	Requests atomic.Int64
+	// Refusals counts the requests refused for overload.
+	Refusals atomic.Int64
+	// Retries counts the transactions and statements that ran again after a conflict or a move.
+	Retries atomic.Int64
+	// Panics counts the statements that failed with a panic.
+	Panics atomic.Int64
+}
+
 // Server runs the requests of proxies.
-type Server struct{}
+type Server struct {
+	Counters Counters
+
+	config    Config
+	scheduler *scheduler
+	// links maps *rpc.Conn to *link. A link stays until its last transaction has ended.
+	links sync.Map
+}
+
+var errNoLink = errors.New("connection has no open link")
 
 // NewServer returns a server. Its goroutines end with the connections of its proxies.
-func NewServer(config Config) *Server { return &Server{} }
+func NewServer(config Config) *Server {
+	s := &Server{config: config}
+	s.scheduler = newScheduler(s)
+	return s
+}
 
 // Register adds the methods of the server to handlers.
-func (s *Server) Register(handlers *rpc.Handlers) {}
+func (s *Server) Register(handlers *rpc.Handlers) {
+	rpc.HandleInline(handlers, MethodOpen, s.openLink)
+	rpc.Handle(handlers, MethodFence, s.fenceLink)
+	handleOnLink(s, handlers, MethodPing, func(_ *link, call rpc.Request, _ *cluster.Empty) { call.Reply(s.getStatus()) })
+	handleOnLink(s, handlers, MethodRun, (*link).receiveRequest)
+	handleOnLink(s, handlers, MethodContinue, (*link).receiveContinuation)
+	handleOnLink(s, handlers, MethodCancel, (*link).receiveCancel)
+	handleOnLink(s, handlers, MethodRollback, (*link).receiveRollback)
+}
+
+func handleOnLink[M any, P interface {
+	*M
+	rpc.Message
+}](s *Server, handlers *rpc.Handlers, method rpc.Method, handle func(*link, rpc.Request, P)) {
+	rpc.HandleInline(handlers, method, func(call rpc.Request, message P) {
+		value, found := s.links.Load(call.Conn)
+		if !found {
+			call.Fail(errNoLink)
+			return
+		}
+		l := value.(*link)
+		l.silentIntervals.Store(0)
+		handle(l, call, message)
+	})
+}
 
 // TakeLoad returns the traffic since the previous call.
-func (s *Server) TakeLoad() *cluster.RequestLoad { return &cluster.RequestLoad{} }
+func (s *Server) TakeLoad() *cluster.RequestLoad { return s.scheduler.takeLoad() }
 
 // GetTransactionCount returns the number of transactions in progress. A draining node waits for 0.
-func (s *Server) GetTransactionCount() int { return 0 }
+func (s *Server) GetTransactionCount() int {
+	count := 0
+	for _, value := range s.links.Range {
+		count += value.(*link).countTransactions()
+	}
+	return count
+}
+
+func (s *Server) isRestricted() bool { return s.config.Node.IsDraining() || !s.config.Node.IsReady() }
+
+func (s *Server) getStatus() *Status {
+	return &Status{DurableSlot: s.config.Node.GetDurableSlot(), IsRestricted: s.isRestricted()}
+}
+
+func (s *Server) sendReply(call rpc.Request, reply *Reply) {
+	reply.DurableSlot, reply.IsRestricted = s.config.Node.GetDurableSlot(), s.isRestricted()
+	call.Reply(reply)
+}
+
+// newHandBack returns the reply to a request that should run elsewhere. located may be nil.
+func newHandBack(route []byte, located *cluster.Range) *Reply {
+	encoded, _ := located.MarshalVT() // proto3 marshalling cannot fail
+	return &Reply{State: Reply_HANDED_BACK, Route: route, Range: encoded}
+}
+
+func (s *Server) openLink(call rpc.Request, id *LinkID) {
+	l := newLink(s, call.Conn, id.Id)
+	if _, exists := s.links.LoadOrStore(call.Conn, l); exists {
+		call.Fail(errors.New("connection already has a link"))
+		return
+	}
+	s.scheduler.addLink()
+	go func() {
+		l.run()
+		s.links.Delete(call.Conn)
+		s.scheduler.removeLink()
+	}()
+	call.Reply(s.getStatus())
+}
+
+// fenceLink finds no link only if the link has ended: a proxy uses a link after MethodOpen was answered.
+func (s *Server) fenceLink(ctx context.Context, id *LinkID) (*cluster.Empty, error) {
+	for _, value := range s.links.Range {
+		if l := value.(*link); l.id == id.Id {
+			l.conn.Close()
+			select {
+			case <-l.ended:
+			case <-ctx.Done():
+				return nil, context.Cause(ctx)
+			}
+		}
+	}
+	return &cluster.Empty{}, nil
+}

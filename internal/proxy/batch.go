@@ -1,0 +1,269 @@
+package proxy
+
+import (
+	"slices"
+
+	"spate/internal/session"
+	"spate/internal/sql/sqlerr"
+)
+
+// A batch runs early, as after a Flush message, when it reaches one of these sizes.
+const (
+	maxBatchSteps = 4096
+	maxBatchBytes = 4 << 20
+)
+
+type stepKind uint8
+
+const (
+	// parseStep describes a new statement at the node.
+	parseStep stepKind = iota
+	// validateStep checks at the node that the description of a statement still holds.
+	validateStep
+	executeStep
+	// registerStep stands for the Parse message of a command, which an earlier error undoes.
+	registerStep
+	// describeStep answers a Describe message once a parseStep has run.
+	describeStep
+)
+
+// step is a part of a batch.
+type step struct {
+	kind stepKind
+	// outputOffset is the position in client.output at which the step's output belongs.
+	outputOffset int
+	statement    *preparedStatement
+	portal       *portal
+	// heldDescription is the description that a parseStep asks the node to check.
+	heldDescription *session.Description
+}
+
+func (s *step) isRemote() bool { return s.kind <= executeStep }
+
+// batch collects the client's messages that need a node, so that everything up to Sync is one request.
+// The answers to other messages are appended to client.output at once, and the results are merged in.
+type batch struct {
+	steps []step
+	// messages and queries have one entry per remote step. The messages beyond the length are reused.
+	messages []*session.Step
+	queries  []*query
+	size     int
+	// firstExecute is the index plus 1 in steps of the first executeStep, or 0.
+	firstExecute int
+
+	// While the batch runs, deferred holds the output from the first step's offset on, and next is the
+	// index of the step whose output is awaited.
+	deferred []byte
+	next     int
+}
+
+func (b *batch) isEmpty() bool { return len(b.steps) == 0 }
+
+func (c *client) queue(s step) error {
+	s.outputOffset = len(c.output)
+	c.batch.steps = append(c.batch.steps, s)
+	return c.runBatchIfFull()
+}
+
+func (c *client) runBatchIfFull() error {
+	if b := &c.batch; len(b.steps) >= maxBatchSteps || b.size+len(c.output) >= maxBatchBytes {
+		return c.runBatch(false)
+	}
+	return nil
+}
+
+// addMessage returns the node's part of a step for statement.
+func (b *batch) addMessage(statement *preparedStatement) *session.Step {
+	b.messages = slices.Grow(b.messages, 1)[:len(b.messages)+1]
+	message := &b.messages[len(b.messages)-1]
+	if *message == nil {
+		*message = &session.Step{}
+	}
+	b.queries = append(b.queries, statement.query)
+	if description := statement.description; description != nil {
+		(*message).IsPinned, (*message).ParameterTypes, (*message).ColumnsHash = true, description.ParameterTypes, description.ColumnsHash
+	} else if (*message).PinnedByStep = uint32(statement.parseStep); statement.parseStep == 0 {
+		b.size += len(statement.query.definition.Text)
+	}
+	return *message
+}
+
+func (c *client) queueParse(statement *preparedStatement) error {
+	if !statement.query.isRemote() {
+		if c.batch.isEmpty() {
+			return nil
+		}
+		return c.queue(step{kind: registerStep, statement: statement})
+	}
+	held := statement.query.description.Load()
+	message := c.batch.addMessage(statement)
+	message.IsDescribeOnly, message.ParameterTypes, message.ColumnsHash = true, held.GetParameterTypes(), held.GetColumnsHash()
+	statement.parseStep = len(c.batch.messages)
+	return c.queue(step{kind: parseStep, statement: statement, heldDescription: held})
+}
+
+func (c *client) queueValidation(statement *preparedStatement) error {
+	c.batch.addMessage(statement).IsDescribeOnly = true
+	return c.queue(step{kind: validateStep, statement: statement})
+}
+
+// queueExecute queues statement with the binding of p, or with the arguments of an EXECUTE command.
+func (c *client) queueExecute(p *portal, statement *preparedStatement, arguments []string) error {
+	b := &c.batch
+	message := b.addMessage(statement)
+	message.Binding, message.Arguments, message.HasRowLimit = p.binding, arguments, p.rowLimit != 0
+	message.SendsRowDescription, message.PositionOffset = p.isSimple, uint32(p.positionOffset)
+	if b.size += len(p.binding); b.firstExecute == 0 {
+		b.firstExecute = len(b.steps) + 1
+	}
+	return c.queue(step{kind: executeStep, statement: statement, portal: p})
+}
+
+// runBatch runs the queued steps, merges their results into the output, and commits if isLast. After an
+// error the output ends where the error belongs.
+func (c *client) runBatch(isLast bool) error {
+	b, t := &c.batch, &c.transaction
+	if b.isEmpty() && (t.link == nil || !isLast && !t.restoresSavepoint) {
+		return nil
+	}
+	if !b.isEmpty() {
+		start := b.steps[0].outputOffset
+		b.deferred, c.output = append(b.deferred[:0], c.output[start:]...), c.output[:start]
+	}
+	err := c.finishStreaming(isLast)
+	if err == nil {
+		err = c.exchangeBatch(isLast)
+	}
+	c.discardBatch()
+	return err
+}
+
+// discardBatch forgets the steps, and the statements of those that did not run.
+func (c *client) discardBatch() {
+	b := &c.batch
+	if b.isEmpty() {
+		return
+	}
+	for _, s := range b.steps[b.next:] {
+		if s.kind == parseStep || s.kind == registerStep {
+			if s.statement.parseStep = 0; c.statements[s.statement.name] == s.statement {
+				c.removeStatement(s.statement.name)
+			}
+			c.portals.removeFunc(func(p *portal) bool { return p.statement == s.statement })
+		}
+	}
+	for _, message := range b.messages {
+		*message = session.Step{}
+	}
+	clear(b.steps)
+	clear(b.queries)
+	if len(b.steps) > 16 || cap(b.deferred) > maxRetainedBytes {
+		*b = batch{}
+	} else {
+		*b = batch{steps: b.steps[:0], messages: b.messages[:0], queries: b.queries[:0], deferred: b.deferred[:0]}
+	}
+}
+
+func (c *client) exchangeBatch(isLast bool) error {
+	b := &c.batch
+	reply, err := c.sendRequest(isLast)
+	if err == nil {
+		c.transaction.keptSavepoints = int(c.exchange.request.SavepointCount)
+	}
+	for err == nil {
+		for _, result := range reply.Results {
+			if err := c.mergeResult(result); err != nil {
+				return c.abandonRequest(err)
+			}
+		}
+		if reply.State != session.Reply_PARTIAL && reply.State != session.Reply_NEEDS_INPUT {
+			return c.applyLastReply(reply)
+		}
+		continuation := &session.Continuation{}
+		if p := b.findLastSuspended(); p != nil && reply.State == session.Reply_PARTIAL {
+			if !isLast {
+				c.portals.streaming = p
+				return c.completeStep()
+			}
+			continuation.DiscardsRows = !p.isHeld
+		}
+		if c.flushOutput(); reply.State == session.Reply_NEEDS_INPUT {
+			c.readCopyData(continuation)
+		}
+		if c.fatalErr != nil {
+			return c.abandonRequest(c.fatalErr)
+		}
+		reply, err = c.continueRequest(continuation)
+	}
+	return err
+}
+
+// findLastSuspended returns the portal of the running step, if it is suspended and no remote step follows.
+func (b *batch) findLastSuspended() *portal {
+	if b.next >= len(b.steps) || slices.ContainsFunc(b.steps[b.next+1:], func(s step) bool { return s.isRemote() }) {
+		return nil
+	}
+	if p := b.steps[b.next].portal; p != nil && p.isSuspended {
+		return p
+	}
+	return nil
+}
+
+func (c *client) mergeResult(result *session.Result) error {
+	b := &c.batch
+	if b.next >= len(b.steps) {
+		return sqlerr.New(sqlerr.InternalError, "node sent more results than the request has steps")
+	}
+	s := &b.steps[b.next]
+	if err := c.applySettingChanges(result); err != nil {
+		return err
+	}
+	if p := s.portal; p == nil || p.rowLimit == 0 {
+		c.output = append(c.output, result.Output...)
+	} else if rest := c.deliverRows(p, result.Output, false); !c.exchange.request.IsLast || p.isHeld {
+		if err := c.portals.bufferOutput(p, rest); err != nil {
+			return err
+		}
+	}
+	if !result.IsComplete {
+		return nil
+	}
+	if s.kind == parseStep {
+		if s.statement.description, s.statement.parseStep = s.heldDescription, 0; result.Description != nil {
+			s.statement.description = result.Description
+			s.statement.query.description.Store(result.Description)
+		}
+	}
+	return c.completeStep()
+}
+
+// completeStep appends the output between the running step and the next remote one.
+func (c *client) completeStep() error {
+	b := &c.batch
+	base := b.steps[0].outputOffset
+	for {
+		start, end := b.steps[b.next].outputOffset-base, len(b.deferred)
+		if b.next++; b.next < len(b.steps) {
+			end = b.steps[b.next].outputOffset - base
+		}
+		c.output = append(c.output, b.deferred[start:end]...)
+		if b.next == len(b.steps) || b.steps[b.next].isRemote() {
+			return nil
+		}
+		if s := &b.steps[b.next]; s.kind == describeStep {
+			if err := c.sendDescription(s); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// applySettingChanges repeats the calls of set_config.
+func (c *client) applySettingChanges(result *session.Result) error {
+	for _, change := range result.SettingChanges {
+		if err := c.settings.Set(change.Name, change.Value, change.IsLocal); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,280 @@
+package proxy
+
+import (
+	"errors"
+	"net"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"spate/internal/session"
+	"spate/internal/session/pgwire"
+	"spate/internal/session/settings"
+	"spate/internal/sql/sqlerr"
+)
+
+const (
+	// flushBytes is the amount of output at which it is written before the end of a request.
+	flushBytes = 64 << 10
+	// fatalWriteTimeout bounds the write of the last error.
+	fatalWriteTimeout = time.Second
+)
+
+// client is one client connection and its session. One goroutine uses it, except where noted.
+type client struct {
+	proxy *proxy
+	// socket is the accepted connection, and stream is socket or TLS on it.
+	socket, stream net.Conn
+	input          reader
+	output         []byte
+	// fatalErr ends the connection.
+	fatalErr  error
+	processID uint32
+	secretKey [4]byte
+	isCounted bool
+	// isSkipping is set from an error in the extended protocol until Sync.
+	isSkipping bool
+	// isIdle is set from ReadyForQuery until the next message.
+	isIdle bool
+
+	settings settings.State
+	// RESET returns to initialSettings, and a rollback to committedSettings.
+	initialSettings, committedSettings, reportedSettings *settings.Settings
+	sequences                                            *session.Sequences
+
+	statements map[string]*preparedStatement
+	// statementBytes estimates the memory of statements.
+	statementBytes int
+	portals        portalSet
+	transaction    transaction
+	batch          batch
+	exchange       exchange
+	// binding is a decoding buffer.
+	binding pgwire.Binding
+}
+
+// nodeError is an error that a node has already encoded.
+type nodeError struct {
+	code    sqlerr.Code
+	message []byte
+}
+
+func (e *nodeError) Error() string { return "node reported SQLSTATE " + e.code }
+
+func getErrorCode(err error) sqlerr.Code {
+	if encoded, ok := errors.AsType[*nodeError](err); ok {
+		return encoded.code
+	}
+	return sqlerr.GetCode(err)
+}
+
+func newClient(p *proxy, socket net.Conn) *client {
+	c := &client{proxy: p, socket: socket, stream: socket, input: reader{source: socket}, statements: map[string]*preparedStatement{}}
+	c.exchange.initialize()
+	return c
+}
+
+func (c *client) serve() {
+	defer c.close()
+	if c.fatalErr = c.logIn(); c.fatalErr != nil {
+		if _, isRefusal := errors.AsType[*sqlerr.Error](c.fatalErr); isRefusal {
+			c.proxy.Counters.RefusedConnections.Add(1)
+		}
+		return
+	}
+	for c.fatalErr == nil {
+		if messageType, body, err := c.readMessage(); err == nil {
+			c.handleMessage(messageType, body)
+		}
+	}
+}
+
+func (c *client) close() {
+	if value := recover(); value != nil {
+		c.proxy.Logger.Error("client connection panicked", "value", value, "stack", string(debug.Stack()))
+		c.output, c.fatalErr = nil, sqlerr.New(sqlerr.InternalError, "internal error: %v", value)
+	}
+	c.rollBackOnNode()
+	if c.isCounted {
+		c.proxy.Counters.OpenConnections.Add(-1)
+	}
+	report, isReportable := errors.AsType[*sqlerr.Error](c.fatalErr)
+	if !isReportable && c.proxy.stopping.Err() != nil {
+		report = sqlerr.New(sqlerr.AdminShutdown, "terminating connection due to administrator command")
+	}
+	_ = c.socket.SetDeadline(time.Now().Add(fatalWriteTimeout))
+	if report != nil {
+		report.Severity = "FATAL"
+		c.discardBatch()
+		_, _ = c.stream.Write(pgwire.AppendError(c.output, report))
+	}
+	_ = c.stream.Close()
+	c.proxy.removeClient(c)
+}
+
+// readMessage returns the next message, or sets fatalErr.
+func (c *client) readMessage() (messageType byte, body []byte, err error) {
+	var timeout time.Duration
+	if c.isIdle {
+		c.isIdle = false
+		c.input.releaseBuffer()
+		if timeout = c.settings.Current.IdleSessionTimeout; c.transaction.isExplicit {
+			timeout = c.settings.Current.IdleInTransactionTimeout
+		}
+	}
+	if timeout > 0 {
+		_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
+		if err = c.proxy.stopping.Err(); err == nil {
+			err = c.input.fill(1)
+		}
+		_ = c.socket.SetReadDeadline(time.Time{})
+		switch {
+		case c.proxy.stopping.Err() != nil:
+			err = c.proxy.stopping.Err()
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+		case c.transaction.isExplicit:
+			err = sqlerr.New(sqlerr.IdleInTransactionSessionTimeout, "terminating connection due to idle-in-transaction timeout")
+		default:
+			err = sqlerr.New(sqlerr.IdleSessionTimeout, "terminating connection due to idle-session timeout")
+		}
+	}
+	if err == nil {
+		messageType, body, err = c.input.readMessage(maxMessageBytes)
+	}
+	if err != nil {
+		c.fatalErr = err
+	}
+	return messageType, body, err
+}
+
+func (c *client) handleMessage(messageType byte, body []byte) {
+	var err error
+	switch {
+	case messageType == 'X':
+		c.fatalErr = net.ErrClosed
+	case messageType == 'S':
+		c.finishRequest(nil)
+	case messageType == 'd' || messageType == 'c' || messageType == 'f': // the rest of a failed COPY
+	case messageType == 'H':
+		if !c.isSkipping {
+			if err = c.runBatch(false); err == nil {
+				c.flushOutput()
+			}
+		}
+	case extendedHandlers[messageType] != nil:
+		if !c.isSkipping {
+			err = extendedHandlers[messageType](c, body)
+		}
+	case messageType != 'Q' && messageType != 'F':
+		c.fatalErr = sqlerr.New(sqlerr.ProtocolViolation, "invalid frontend message type %d", messageType)
+	case c.isSkipping:
+	default:
+		if err = c.runBatch(false); err != nil {
+			break
+		} else if messageType == 'F' {
+			c.finishRequest(sqlerr.NewUnsupported("the function call protocol"))
+		} else {
+			c.finishRequest(c.handleQuery(body))
+		}
+	}
+	if err != nil {
+		c.reportError(err)
+		c.isSkipping = true
+		c.flushOutput()
+	} else if len(c.output) >= flushBytes && c.batch.isEmpty() {
+		c.flushOutput()
+	}
+}
+
+// finishRequest ends a Query message or a series of extended messages: it commits an implicit
+// transaction, or reports err.
+func (c *client) finishRequest(err error) {
+	if err == nil && !c.isSkipping {
+		if c.transaction.isExplicit {
+			err = c.runBatch(false)
+		} else {
+			err = c.commit()
+		}
+	}
+	if err != nil {
+		c.reportError(err)
+	}
+	c.isSkipping, c.transaction.isImplicitBlock = false, false
+	c.sendReady()
+}
+
+// reportError sends err after the output of the steps that precede it, or the error of one of those
+// steps instead, and fails the transaction.
+func (c *client) reportError(err error) {
+	if c.fatalErr != nil {
+		return
+	}
+	if earlier := c.runBatch(false); earlier != nil {
+		err = earlier
+	}
+	c.failTransaction()
+	if encoded, ok := errors.AsType[*nodeError](err); ok {
+		c.output = append(c.output, encoded.message...)
+	} else {
+		c.output = pgwire.AppendError(c.output, sqlerr.Convert(err))
+	}
+	switch getErrorCode(err) {
+	case sqlerr.SerializationFailure:
+		c.proxy.Counters.RetryableErrors.Add(1)
+	case sqlerr.StatementCompletionUnknown:
+		c.proxy.Counters.UnknownOutcomes.Add(1)
+	}
+}
+
+func (c *client) sendWarning(code sqlerr.Code, message string) {
+	if c.settings.Current.IsNoticeSent("WARNING") {
+		c.output = pgwire.AppendError(c.output, &sqlerr.Error{Severity: "WARNING", Code: code, Message: message})
+	}
+}
+
+func (c *client) sendReady() {
+	if c.fatalErr != nil {
+		return
+	}
+	c.reportSettings()
+	status := byte('I')
+	if c.transaction.isFailed {
+		status = 'E'
+	} else if c.transaction.isExplicit {
+		status = 'T'
+	}
+	c.output = append(c.output, pgwire.ReadyForQuery, 0, 0, 0, 5, status)
+	c.flushOutput()
+	c.isIdle = true
+	if cap(c.output) > maxRetainedBytes {
+		c.output = nil
+	}
+}
+
+// reportSettings sends ParameterStatus for the reported parameters that have changed.
+func (c *client) reportSettings() {
+	previous, current := c.reportedSettings, c.settings.Current
+	if previous == current {
+		return
+	}
+	for _, name := range settings.Reported {
+		value, _ := current.Get(name)
+		if previous != nil {
+			if previousValue, _ := previous.Get(name); previousValue == value {
+				continue
+			}
+		}
+		c.output = pgwire.Append(c.output, &pgproto3.ParameterStatus{Name: settings.GetDisplayName(name), Value: value})
+	}
+	c.reportedSettings = current
+}
+
+// flushOutput writes the output, which must not be waiting for the results of a batch.
+func (c *client) flushOutput() {
+	if len(c.output) > 0 && c.fatalErr == nil {
+		_, c.fatalErr = c.stream.Write(c.output)
+	}
+	c.output = c.output[:0]
+}

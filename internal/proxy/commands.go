@@ -1,0 +1,194 @@
+package proxy
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant"
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/session"
+	"spate/internal/session/pgwire"
+	"spate/internal/session/settings"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// isCommand reports whether node concerns the session, so that the proxy runs it.
+func isCommand(node *ast.Node) bool {
+	switch node.GetNode().(type) {
+	case *ast.Node_TransactionStmt, *ast.Node_VariableSetStmt, *ast.Node_VariableShowStmt,
+		*ast.Node_PrepareStmt, *ast.Node_ExecuteStmt, *ast.Node_DeallocateStmt, *ast.Node_DiscardStmt,
+		*ast.Node_DeclareCursorStmt, *ast.Node_FetchStmt, *ast.Node_ClosePortalStmt:
+		return true
+	}
+	return false
+}
+
+// runCommand runs the command of p after the queued steps.
+func (c *client) runCommand(p *portal) error {
+	var (
+		tag string
+		err error
+	)
+	node := p.statement.query.command
+	if node.GetTransactionStmt() == nil {
+		if err := c.runBatch(false); err != nil {
+			return err
+		}
+	}
+	switch command := node.Node.(type) {
+	case *ast.Node_TransactionStmt:
+		tag, err = c.runTransactionCommand(command.TransactionStmt)
+	case *ast.Node_VariableSetStmt:
+		tag, err = c.runSet(command.VariableSetStmt)
+	case *ast.Node_VariableShowStmt:
+		tag, err = "SHOW", c.runShow(p, command.VariableShowStmt)
+	case *ast.Node_PrepareStmt:
+		tag, err = "PREPARE", c.runPrepare(command.PrepareStmt)
+	case *ast.Node_ExecuteStmt:
+		return c.runExecute(p, command.ExecuteStmt)
+	case *ast.Node_DeallocateStmt:
+		tag, err = c.runDeallocate(command.DeallocateStmt)
+	case *ast.Node_DiscardStmt:
+		tag, err = c.runDiscard(command.DiscardStmt.Target)
+	case *ast.Node_DeclareCursorStmt:
+		tag, err = "DECLARE CURSOR", c.runDeclare(p, command.DeclareCursorStmt)
+	case *ast.Node_FetchStmt:
+		tag, err = c.runFetch(p, command.FetchStmt)
+	case *ast.Node_ClosePortalStmt:
+		tag, err = c.runCloseCursor(command.ClosePortalStmt.Portalname)
+	}
+	if err == nil {
+		c.output = pgwire.AppendCommandComplete(c.output, tag)
+	}
+	return err
+}
+
+// describeCommand returns the description of a query that is not remote.
+func (c *client) describeCommand(q *query) (*session.Description, error) {
+	description := &session.Description{ParameterTypes: encodeTypes(q.definition.ParameterTypes)}
+	switch command := q.command.GetNode().(type) {
+	case *ast.Node_VariableShowStmt:
+		description.Columns = pgwire.EncodeColumns(getShowColumns(command.VariableShowStmt))
+	case *ast.Node_ExecuteStmt:
+		if err := c.runBatch(false); err != nil {
+			return nil, err
+		}
+		if target := c.statements[command.ExecuteStmt.Name]; target != nil {
+			description.Columns = target.description.GetColumns()
+		}
+	case *ast.Node_FetchStmt:
+		if cursor := c.portals.named[command.FetchStmt.Portalname]; cursor != nil && !command.FetchStmt.Ismove {
+			description.Columns = cursor.statement.description.GetColumns()
+		}
+	}
+	return description, nil
+}
+
+func encodeTypes(oids []types.OID) (encoded []byte) {
+	for _, oid := range oids {
+		encoded = binary.BigEndian.AppendUint32(encoded, oid)
+	}
+	return encoded
+}
+
+// deparse returns the text of a statement.
+func deparse(statement *ast.Node) (string, error) {
+	text, err := oliphant.Deparse(&ast.ParseResult{Stmts: []*ast.RawStmt{{Stmt: statement}}})
+	if err != nil {
+		return "", sqlerr.NewUnsupported("this statement within PREPARE, EXECUTE or DECLARE").WithDetail("%s", err)
+	}
+	return text, nil
+}
+
+// getNestedQuery returns the query of PREPARE or DECLARE.
+func (c *client) getNestedQuery(statement *ast.Node, parameterTypes []types.OID) (*query, error) {
+	text, err := deparse(statement)
+	if err != nil {
+		return nil, err
+	}
+	return c.proxy.queries.getQuery([]byte(text), encodeTypes(parameterTypes))
+}
+
+func (c *client) runPrepare(statement *ast.PrepareStmt) error {
+	// A type that is not built in is left to be inferred.
+	parameterTypes := make([]types.OID, len(statement.Argtypes))
+	for index, argument := range statement.Argtypes {
+		names := parser.GetNames(argument.GetTypeName().GetNames())
+		parameterType := types.LookupName(names[len(names)-1])
+		if parameterType != nil && len(argument.GetTypeName().ArrayBounds) > 0 {
+			parameterType = parameterType.GetArrayType()
+		}
+		if parameterType != nil {
+			parameterTypes[index] = parameterType.OID
+		}
+	}
+	q, err := c.getNestedQuery(statement.Query, parameterTypes)
+	if err != nil {
+		return err
+	}
+	return c.addStatement(statement.Name, q)
+}
+
+func (c *client) runExecute(p *portal, statement *ast.ExecuteStmt) error {
+	target, err := c.findStatement([]byte(statement.Name))
+	if err != nil {
+		return err
+	}
+	if !target.query.isRemote() || len(p.statement.query.definition.ParameterTypes) > 0 {
+		return sqlerr.NewUnsupported("EXECUTE of a session command, or with protocol parameters,")
+	}
+	if expected := len(target.description.ParameterTypes) / 4; expected != len(statement.Params) {
+		return sqlerr.New(sqlerr.SyntaxError, `wrong number of parameters for prepared statement "%s"`, statement.Name).
+			WithDetail("Expected %d parameters but got %d.", expected, len(statement.Params))
+	}
+	arguments := make([]string, len(statement.Params))
+	for index, expression := range statement.Params {
+		text, err := deparse(&ast.Node{Node: &ast.Node_SelectStmt{SelectStmt: &ast.SelectStmt{
+			TargetList: []*ast.Node{oliphant.MakeResTargetNodeWithVal(expression, 0)},
+			Op:         ast.SetOperation_SETOP_NONE, LimitOption: ast.LimitOption_LIMIT_OPTION_DEFAULT,
+		}}})
+		if err != nil {
+			return err
+		}
+		arguments[index] = strings.TrimPrefix(text, "SELECT ")
+	}
+	return c.queueExecute(p, target, arguments)
+}
+
+func (c *client) runDeallocate(statement *ast.DeallocateStmt) (tag string, err error) {
+	if statement.Isall {
+		c.removeNamedStatements()
+		return "DEALLOCATE ALL", nil
+	}
+	if _, err = c.findStatement([]byte(statement.Name)); err == nil {
+		c.removeStatement(statement.Name)
+	}
+	return "DEALLOCATE", err
+}
+
+func (c *client) removeNamedStatements() {
+	for name := range c.statements {
+		if name != "" {
+			c.removeStatement(name)
+		}
+	}
+}
+
+func (c *client) runDiscard(target ast.DiscardMode) (tag string, err error) {
+	switch target {
+	case ast.DiscardMode_DISCARD_ALL:
+		if t := &c.transaction; t.isExplicit || t.isImplicitBlock {
+			return "", sqlerr.New(sqlerr.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
+		}
+		c.removeNamedStatements()
+		c.portals.removeFunc(func(*portal) bool { return true })
+		c.settings, c.sequences = settings.State{Current: c.initialSettings, Session: c.initialSettings}, nil
+	case ast.DiscardMode_DISCARD_SEQUENCES:
+		c.sequences = nil
+	default: // a connection has neither plans nor temporary tables of its own
+	}
+	return strings.ReplaceAll(target.String(), "_", " "), nil
+}

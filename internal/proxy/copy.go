@@ -1,0 +1,35 @@
+package proxy
+
+import (
+	"strings"
+
+	"spate/internal/session"
+	"spate/internal/sql/sqlerr"
+)
+
+// copyChunkBytes is the amount of COPY data that one continuation carries.
+const copyChunkBytes = 256 << 10
+
+// readCopyData reads the client's next portion of COPY FROM STDIN into continuation, or sets fatalErr.
+func (c *client) readCopyData(continuation *session.Continuation) {
+	for len(continuation.Input) < copyChunkBytes {
+		messageType, body, err := c.readMessage()
+		if err != nil {
+			return
+		}
+		switch messageType {
+		case 'd':
+			continuation.Input = append(continuation.Input, body...)
+		case 'H', 'S': // clients send these before they know that the statement is COPY
+		case 'c':
+			continuation.IsInputComplete = true
+			return
+		case 'f':
+			continuation.InputError = new(strings.ToValidUTF8(strings.TrimRight(string(body), "\x00"), "?"))
+			return
+		default:
+			c.fatalErr = sqlerr.New(sqlerr.ProtocolViolation, "unexpected message type 0x%02X during COPY from stdin", messageType)
+			return
+		}
+	}
+}

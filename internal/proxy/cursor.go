@@ -1,0 +1,105 @@
+package proxy
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/session/pgwire"
+	"spate/internal/sql/sqlerr"
+)
+
+// Bits of DeclareCursorStmt.Options.
+const (
+	cursorBinary = 0x01
+	cursorScroll = 0x02
+	cursorHold   = 0x20
+)
+
+// noRows is the row limit of a portal that is suspended before its first row.
+const noRows = -1
+
+// runDeclare starts the query of a cursor, which is a named portal that only moves forward.
+func (c *client) runDeclare(p *portal, statement *ast.DeclareCursorStmt) error {
+	isHeld := statement.Options&cursorHold != 0
+	if t := &c.transaction; !t.isExplicit && !t.isImplicitBlock && !isHeld {
+		return newBlockRequiredError("DECLARE CURSOR")
+	} else if statement.Options&(cursorScroll|cursorBinary) != 0 {
+		return sqlerr.NewUnsupported("a SCROLL or BINARY cursor")
+	}
+	q, err := c.getNestedQuery(statement.Query, p.statement.query.definition.ParameterTypes)
+	if err != nil {
+		return err
+	}
+	// The parameters are those of DECLARE, and the rows are in the text format.
+	binding := p.binding
+	if len(binding) > 0 {
+		binding = slices.Concat(binding[:len(binding)-len(p.resultFormats)-2], []byte{0, 0})
+	}
+	cursor, err := c.portals.add([]byte(statement.Portalname), &preparedStatement{query: q}, binding, false)
+	if err != nil {
+		return err
+	}
+	cursor.isHeld, cursor.isStarted, cursor.isSuspended, cursor.rowLimit = isHeld, true, true, noRows
+	if err := c.queueParse(cursor.statement); err != nil {
+		return err
+	}
+	if err := c.queueExecute(cursor, cursor.statement, nil); err != nil {
+		return err
+	}
+	return c.runBatch(false)
+}
+
+func (c *client) findCursor(name string) (*portal, error) {
+	if cursor := c.portals.named[name]; cursor != nil {
+		return cursor, nil
+	}
+	return nil, sqlerr.New(sqlerr.InvalidCursorName, `cursor "%s" does not exist`, name)
+}
+
+// runFetch runs FETCH or MOVE.
+func (c *client) runFetch(p *portal, statement *ast.FetchStmt) (tag string, err error) {
+	cursor, err := c.findCursor(statement.Portalname)
+	switch {
+	case err != nil:
+		return "", err
+	case statement.Direction != ast.FetchDirection_FETCH_FORWARD || statement.HowMany <= 0:
+		return "", sqlerr.NewUnsupported("moving a cursor other than forward")
+	case !cursor.isStarted || cursor.statement.description == nil || len(cursor.resultFormats) > 0 || slices.Contains(p.resultFormats, 1):
+		return "", sqlerr.NewUnsupported("FETCH in the binary format, or from a portal that DECLARE did not create,")
+	}
+	if tag = "FETCH "; statement.Ismove {
+		tag = "MOVE "
+	} else if p.isSimple {
+		c.output = pgwire.AppendRowDescription(c.output, cursor.statement.description.Columns, nil)
+	}
+	rowCount, rowLimit := 0, int(min(statement.HowMany, math.MaxInt))
+	cursor.isSuspended = false
+	err = c.fetchRows(cursor, func(messages []byte) []byte {
+		for len(messages) > 0 && rowCount < rowLimit {
+			var message []byte
+			if message, messages = pgwire.SplitMessage(messages); message[0] == pgwire.DataRow {
+				rowCount++
+			}
+			if message[0] != pgwire.CommandComplete && !statement.Ismove {
+				c.output = append(c.output, message...)
+			}
+		}
+		cursor.isSuspended = rowCount == rowLimit
+		return messages
+	})
+	return tag + strconv.Itoa(rowCount), err
+}
+
+func (c *client) runCloseCursor(name string) (tag string, err error) {
+	if name == "" {
+		c.portals.removeFunc(func(p *portal) bool { return p != c.portals.unnamed })
+		return "CLOSE CURSOR ALL", nil
+	}
+	if _, err = c.findCursor(name); err == nil {
+		c.portals.remove(name)
+	}
+	return "CLOSE CURSOR", err
+}

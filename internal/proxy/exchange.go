@@ -1,0 +1,278 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/kv"
+	"spate/internal/session"
+	"spate/internal/sql/sqlerr"
+)
+
+const (
+	// maxHandBacks is how often nodes may hand a request back before the next one must run it.
+	maxHandBacks = 3
+	// maxReruns bounds how often a request runs again after its node was lost.
+	maxReruns = 3
+)
+
+var (
+	errUnavailable = &kv.RetryError{Cause: kv.Move, Detail: "no node is available for the partition"}
+	// errNodeLost means that the transaction did not and will not commit.
+	errNodeLost = &kv.RetryError{Cause: kv.Move, Detail: "the node that ran the transaction was lost"}
+)
+
+// exchange is a client's current request to a node, and the buffers that its requests reuse.
+type exchange struct {
+	request session.Request
+	reply   session.Reply
+	// done receives the result of a call, through notifyDone.
+	done       chan error
+	notifyDone func(error)
+	route      []byte
+	// hasDelivered is set once the client may have seen output of the request.
+	hasDelivered bool
+
+	// cancelled wakes a request that waits for a node. Other goroutines send to it.
+	cancelled chan struct{}
+	// mu guards the call that a CancelRequest interrupts.
+	mu          sync.Mutex
+	link        *link
+	transaction uint64
+}
+
+func (e *exchange) initialize() {
+	e.done, e.cancelled = make(chan error, 1), make(chan struct{}, 1)
+	e.notifyDone = func(err error) { e.done <- err }
+}
+
+// cancelRequest interrupts the current request, if there is one. Any goroutine may call it.
+func (c *client) cancelRequest() {
+	e := &c.exchange
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	select {
+	case e.cancelled <- struct{}{}:
+	default:
+	}
+	if e.link != nil {
+		e.link.conn.Send(session.MethodCancel, &session.TransactionID{Transaction: e.transaction})
+	}
+}
+
+// setCancelTarget directs later cancellations to a request that has been sent, and repeats an earlier one.
+func (c *client) setCancelTarget(l *link, transaction uint64) {
+	e := &c.exchange
+	e.mu.Lock()
+	e.link, e.transaction = l, transaction
+	e.mu.Unlock()
+	if l != nil && len(e.cancelled) > 0 {
+		c.cancelRequest()
+	}
+}
+
+// sendRequest sends the batch and returns its first reply, which is valid until the next call.
+func (c *client) sendRequest(isLast bool) (*session.Reply, error) {
+	e, t := &c.exchange, &c.transaction
+	if len(e.cancelled) > 0 {
+		<-e.cancelled // it came while nothing was running
+	}
+	e.hasDelivered = false
+	e.request = session.Request{
+		Transaction: t.id, IsFirst: t.link == nil, IsLast: isLast, Steps: c.batch.messages, Sequences: c.sequences,
+		IsBlock: t.isExplicit || t.isImplicitBlock, Placement: session.Placement_THIS_NODE,
+		KeptSavepoints: uint32(t.keptSavepoints), SavepointCount: uint32(len(t.savepoints)), RestoresSavepoint: t.restoresSavepoint,
+	}
+	t.restoresSavepoint = false
+	if t.link != nil {
+		return c.callNode(nil)
+	}
+	if c.batch.firstExecute == 0 {
+		// Descriptions alone must not tie the transaction to a node that does not own its keys.
+		e.request.IsLast, e.request.SavepointCount, e.request.Placement = true, 0, session.Placement_ANY_NODE
+		return c.sendFirstRequest()
+	}
+	first := &c.batch.steps[c.batch.firstExecute-1]
+	q := first.statement.query
+	e.request.Placement = session.Placement_BY_FIRST_KEY
+	if q.isCopy {
+		e.request.Placement = session.Placement_ANY_NODE
+	}
+	if q.id == 0 || first.statement != first.portal.statement || c.binding.Decode(first.portal.binding) != nil {
+		return c.sendFirstRequest()
+	}
+	e.request.NeedsHomeRoute = q.learner.needsSample()
+	if e.route = q.learner.appendRoute(e.route[:0], &c.binding); len(e.route) > 0 {
+		e.request.Route, e.request.Placement = e.route, session.Placement_BY_ROUTE
+	}
+	reply, err := c.sendFirstRequest()
+	if description := q.description.Load(); err == nil && e.request.NeedsHomeRoute && description != nil {
+		q.learner.observe(reply.Route, e.route, &c.binding, description)
+	}
+	return reply, err
+}
+
+// sendFirstRequest finds a node that runs the first request of a transaction.
+func (c *client) sendFirstRequest() (*session.Reply, error) {
+	request, t := &c.exchange.request, &c.transaction
+	start := time.Now()
+	for handBackCount, rerunCount := 0, 0; ; {
+		l, err := c.waitForLink(start)
+		if err != nil {
+			return nil, err
+		}
+		t.link, t.id = l, l.lastTransaction.Add(1)
+		request.Transaction = t.id
+		reply, err := c.callNode(nil)
+		switch {
+		case errors.Is(err, errNodeLost) && rerunCount < maxReruns:
+			rerunCount++
+			c.proxy.Counters.Reruns.Add(1)
+			start, request.WaitedNanos = time.Now(), 0
+			continue
+		case err != nil || reply.State != session.Reply_HANDED_BACK:
+			return reply, err
+		}
+		t.link = nil
+		c.proxy.Counters.Redirects.Add(1)
+		if located := (&cluster.Range{}); len(reply.Range) > 0 && located.UnmarshalVT(reply.Range) == nil {
+			c.proxy.router.cluster.Learn(located)
+		}
+		if len(reply.Route) > 0 {
+			request.Route, request.Placement = reply.Route, session.Placement_BY_ROUTE
+		}
+		if handBackCount++; handBackCount >= maxHandBacks {
+			request.Placement = session.Placement_THIS_NODE
+		}
+		request.WaitedNanos = int64(time.Since(start))
+	}
+}
+
+// waitForLink returns the link on which to send a first request, whose wait began at start (I12).
+func (c *client) waitForLink(start time.Time) (*link, error) {
+	e, r := &c.exchange, c.proxy.router
+	if len(e.cancelled) > 0 {
+		return nil, context.Canceled
+	}
+	remaining := session.MaxPartitionWait - time.Duration(e.request.WaitedNanos)
+	if l := r.findLink(&e.request); l != nil && remaining > 0 {
+		return l, nil
+	}
+	timer := time.NewTimer(session.MaxPartitionWait - time.Since(start))
+	defer timer.Stop()
+	for remaining > 0 {
+		changed := r.getChanged()
+		if l := r.findLink(&e.request); l != nil {
+			e.request.WaitedNanos = int64(time.Since(start))
+			return l, nil
+		}
+		select {
+		case <-changed:
+		case <-e.cancelled:
+			return nil, context.Canceled
+		case <-timer.C:
+			remaining = 0
+		}
+	}
+	c.proxy.Counters.UnavailableErrors.Add(1)
+	return nil, errUnavailable
+}
+
+// continueRequest returns the reply that follows a partial one.
+func (c *client) continueRequest(continuation *session.Continuation) (*session.Reply, error) {
+	c.exchange.hasDelivered = true
+	continuation.Transaction = c.transaction.id
+	return c.callNode(continuation)
+}
+
+// callNode sends continuation, or the request if that is nil, on the transaction's link. After an error
+// the transaction has no link, and only kv.ErrInDoubt leaves its outcome open (I11).
+func (c *client) callNode(continuation *session.Continuation) (*session.Reply, error) {
+	e, t := &c.exchange, &c.transaction
+	l := t.link
+	// The commit follows this call, so its record cannot be in a slot that is durable now.
+	firstSlot := l.durableSlot.Load()
+	canCommit := e.request.IsLast && !l.isClosed()
+	clear(e.reply.Results)
+	e.reply = session.Reply{Results: e.reply.Results[:0]}
+	if continuation != nil {
+		l.sendContinuation(continuation, &e.reply, e.notifyDone)
+	} else {
+		c.proxy.Counters.Requests.Add(1)
+		l.sendRequest(&e.request, c.batch.queries, c.settings.Current, &e.reply, e.notifyDone)
+	}
+	c.setCancelTarget(l, t.id)
+	err := <-e.done
+	c.setCancelTarget(nil, 0)
+	if err == nil && e.reply.State != session.Reply_IN_DOUBT {
+		l.noteReply(e.reply.DurableSlot, e.reply.IsRestricted)
+		return &e.reply, nil
+	}
+	l.close()
+	c.loseTransaction()
+	if !canCommit || e.request.IsFirst && c.batch.firstExecute == 0 {
+		return nil, errNodeLost
+	}
+	c.proxy.Counters.Lookups.Add(1)
+	switch outcome := c.proxy.router.lookUpOutcome(l, t.id, firstSlot); outcome.GetStatus() {
+	case cluster.LookupResponse_NOT_COMMITTED:
+		return nil, errNodeLost
+	case cluster.LookupResponse_COMMITTED:
+		e.reply = session.Reply{}
+		if e.reply.UnmarshalVT(outcome.Result) != nil || e.reply.State != session.Reply_COMMITTED {
+			return nil, sqlerr.Convert(kv.ErrInDoubt).WithDetail("The transaction committed, but its result was too large to be kept.")
+		}
+		return &e.reply, nil
+	case cluster.LookupResponse_UNKNOWN:
+	}
+	return nil, kv.ErrInDoubt
+}
+
+// applyLastReply records how a request has ended, and returns its error.
+func (c *client) applyLastReply(reply *session.Reply) error {
+	t := &c.transaction
+	if reply.Sequences != nil {
+		c.sequences = reply.Sequences
+	}
+	switch reply.State {
+	case session.Reply_OPEN:
+	case session.Reply_COMMITTED:
+		t.link = nil
+	default:
+		c.loseTransaction()
+	}
+	if len(reply.Error) > 0 {
+		return &nodeError{code: reply.ErrorCode, message: reply.Error}
+	}
+	return nil
+}
+
+// abandonRequest rolls back a transaction whose output cannot be delivered because of err.
+func (c *client) abandonRequest(err error) error {
+	if c.exchange.reply.State == session.Reply_COMMITTED {
+		c.transaction.link = nil
+		return sqlerr.Convert(kv.ErrInDoubt).WithDetail("The transaction committed, but its result was not delivered: %s.", err)
+	}
+	c.rollBackOnNode()
+	c.transaction.isLost = true
+	return err
+}
+
+// loseTransaction records that the node has ended the transaction. Savepoints from before its first
+// request stay usable, unless the client has seen rows that are no longer validated.
+func (c *client) loseTransaction() {
+	t, e := &c.transaction, &c.exchange
+	t.link, t.keptSavepoints = nil, 0
+	t.isLost = t.isLost || !e.request.IsFirst || e.hasDelivered
+}
+
+// rollBackOnNode ends the transaction at its node, if it has one.
+func (c *client) rollBackOnNode() {
+	if t := &c.transaction; t.link != nil {
+		t.link.rollBack(t.id)
+		t.link, t.keptSavepoints, c.portals.streaming = nil, 0, nil
+	}
+}

@@ -1,0 +1,228 @@
+package proxy
+
+import (
+	"encoding/binary"
+
+	"spate/internal/session"
+	"spate/internal/session/pgwire"
+	"spate/internal/sql/sqlerr"
+)
+
+// maxStatementBytes bounds the estimated memory of one connection's prepared statements.
+const maxStatementBytes = 64 << 20
+
+// extendedHandlers is indexed by message type. A handler appends its output or queues a step.
+var extendedHandlers = [256]func(*client, []byte) error{
+	'P': (*client).handleParse,
+	'B': (*client).handleBind,
+	'D': (*client).handleDescribe,
+	'E': (*client).handleExecute,
+	'C': (*client).handleClose,
+}
+
+// preparedStatement is a connection's use of a query.
+type preparedStatement struct {
+	name  string
+	query *query
+	// description is what the client has been or will be told, and never changes. It is nil for commands,
+	// for statements of the simple protocol, and while parseStep is set.
+	description *session.Description
+	// parseStep is the index plus 1 of the queued step that describes the statement, or 0.
+	parseStep int
+}
+
+func (s *preparedStatement) getSize() int {
+	return len(s.name) + len(s.query.definition.Text) + queryOverheadBytes
+}
+
+func (c *client) findStatement(name []byte) (*preparedStatement, error) {
+	if statement := c.statements[string(name)]; statement != nil {
+		return statement, nil
+	} else if len(name) == 0 {
+		return nil, sqlerr.New(sqlerr.InvalidSQLStatementName, "unnamed prepared statement does not exist")
+	}
+	return nil, sqlerr.New(sqlerr.InvalidSQLStatementName, `prepared statement "%s" does not exist`, name)
+}
+
+// addStatement registers q under name, until a queued step fails before q has been described.
+func (c *client) addStatement(name string, q *query) error {
+	statement := &preparedStatement{name: name, query: q}
+	switch {
+	case c.statements[name] != nil:
+		return sqlerr.New(sqlerr.DuplicatePreparedStatement, `prepared statement "%s" already exists`, name)
+	case c.statementBytes+statement.getSize() > maxStatementBytes:
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "prepared statements exceed the limit of %d bytes per connection", maxStatementBytes)
+	}
+	c.statements[name] = statement
+	c.statementBytes += statement.getSize()
+	return c.queueParse(statement)
+}
+
+func (c *client) removeStatement(name string) {
+	if statement := c.statements[name]; statement != nil {
+		c.statementBytes -= statement.getSize()
+		delete(c.statements, name)
+	}
+}
+
+func (c *client) handleParse(body []byte) error {
+	name, body, err := splitString(body)
+	if err != nil {
+		return err
+	}
+	text, body, err := splitString(body)
+	if err != nil || len(body) < 2 || len(body) != 2+4*int(binary.BigEndian.Uint16(body)) {
+		return pgwire.NewFormatError()
+	}
+	if len(name) == 0 {
+		c.removeStatement("")
+	}
+	q, err := c.proxy.queries.getQuery(text, body[2:])
+	if err == nil {
+		err = c.checkRunnable(q)
+	}
+	if err == nil {
+		err = c.addStatement(string(name), q)
+	}
+	if err == nil {
+		c.output = pgwire.BeginMessage(c.output, pgwire.ParseComplete)
+	}
+	return err
+}
+
+func (c *client) handleBind(body []byte) error {
+	portalName, body, err := splitString(body)
+	if err != nil {
+		return err
+	}
+	statementName, body, err := splitString(body)
+	if err != nil || len(body) == 0 {
+		return pgwire.NewFormatError()
+	}
+	statement, err := c.findStatement(statementName)
+	if err != nil {
+		return err
+	}
+	if err := c.checkRunnable(statement.query); err != nil {
+		return err
+	}
+	if err := c.binding.Decode(body); err != nil {
+		return err
+	}
+	if description := statement.description; description != nil {
+		err = c.binding.CheckCounts(len(description.ParameterTypes)/4, pgwire.CountColumns(description.Columns))
+	} else if !statement.query.isRemote() {
+		err = c.binding.CheckCounts(len(statement.query.definition.ParameterTypes), 0)
+	}
+	if err != nil {
+		return err
+	}
+	p, err := c.portals.add(portalName, statement, body, c.batch.isEmpty())
+	if err != nil {
+		return err
+	}
+	p.resultFormats = p.binding[len(p.binding)-len(c.binding.ResultFormats):]
+	c.output = pgwire.BeginMessage(c.output, pgwire.BindComplete)
+	return nil
+}
+
+// decodeTarget decodes the body of Describe or Close.
+func decodeTarget(body []byte) (isPortal bool, name []byte, err error) {
+	if len(body) == 0 || body[0] != 'P' && body[0] != 'S' {
+		return false, nil, pgwire.NewFormatError()
+	}
+	name, err = decodeString(body[1:])
+	return body[0] == 'P', name, err
+}
+
+func (c *client) handleDescribe(body []byte) error {
+	isPortal, name, err := decodeTarget(body)
+	if err != nil {
+		return err
+	}
+	target := step{kind: describeStep}
+	if !isPortal {
+		target.statement, err = c.findStatement(name)
+	} else if target.portal, err = c.portals.find(name); err == nil {
+		target.statement = target.portal.statement
+	}
+	if err != nil {
+		return err
+	}
+	statement := target.statement
+	if statement.query.isRemote() {
+		if err := c.checkRunnable(statement.query); err != nil {
+			return err
+		}
+		if statement.description != nil && !isPortal {
+			// The schema may have changed since Parse. For a portal, Execute finds that out.
+			if err := c.queueValidation(statement); err != nil {
+				return err
+			}
+		}
+	}
+	if statement.parseStep > 0 {
+		return c.queue(target)
+	}
+	return c.sendDescription(&target)
+}
+
+// sendDescription answers Describe.
+func (c *client) sendDescription(target *step) error {
+	description := target.statement.description
+	if description == nil {
+		var err error
+		if description, err = c.describeCommand(target.statement.query); err != nil {
+			return err
+		}
+	}
+	var formats pgwire.Formats
+	if target.portal != nil {
+		formats = target.portal.resultFormats
+	} else {
+		start := len(c.output)
+		c.output = pgwire.BeginMessage(c.output, pgwire.ParameterDescription)
+		c.output = binary.BigEndian.AppendUint16(c.output, uint16(len(description.ParameterTypes)/4))
+		c.output = pgwire.EndMessage(append(c.output, description.ParameterTypes...), start)
+	}
+	c.output = pgwire.AppendRowDescription(c.output, description.Columns, formats)
+	return nil
+}
+
+func (c *client) handleExecute(body []byte) error {
+	name, body, err := splitString(body)
+	if err != nil || len(body) != 4 {
+		return pgwire.NewFormatError()
+	}
+	rowLimit := max(0, int(int32(binary.BigEndian.Uint32(body))))
+	p, err := c.portals.find(name)
+	if err != nil {
+		return err
+	}
+	if err := c.checkRunnable(p.statement.query); err != nil {
+		return err
+	}
+	if p.isStarted {
+		return c.resumePortal(p, rowLimit)
+	}
+	p.rowLimit = rowLimit
+	if err := c.startPortal(p); err != nil || !p.statement.query.isCopy {
+		return err
+	}
+	// A Sync that follows is ignored during COPY FROM STDIN, so it must not commit.
+	return c.runBatch(false)
+}
+
+func (c *client) handleClose(body []byte) error {
+	isPortal, name, err := decodeTarget(body)
+	if err != nil {
+		return err
+	}
+	if isPortal {
+		c.portals.remove(string(name))
+	} else {
+		c.removeStatement(string(name))
+	}
+	c.output = pgwire.BeginMessage(c.output, pgwire.CloseComplete)
+	return nil
+}

@@ -1,0 +1,184 @@
+package proxy
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/rpc"
+	"spate/internal/session"
+	"spate/internal/session/settings"
+)
+
+// Silence is counted in ticks, so that a proxy that was itself paused does not blame its nodes.
+const (
+	tickInterval = 100 * time.Millisecond
+	// idleTicks is how long a link may be unused before a ping refreshes its durable slot.
+	idleTicks = int(session.MaxPingInterval / tickInterval / 2)
+	// A node that leaves a ping unanswered for suspectTicks is reported to the controller. After closeTicks,
+	// its link is closed.
+	suspectTicks = 4
+	closeTicks   = int(session.MaxPartitionWait/tickInterval) - 2
+	openTimeout  = 2 * time.Second
+)
+
+// link is one connection to a node. Its transactions end with it.
+type link struct {
+	id   uint64
+	peer rpc.Peer
+	conn *rpc.Conn
+
+	lastTransaction atomic.Uint64
+	// durableSlot is a slot of the node's log below which every slot was durable at some time.
+	durableSlot  atomic.Uint64
+	isRestricted atomic.Bool
+	isClosing    atomic.Bool
+	replyCount   atomic.Uint64
+
+	// mu orders the changes of the tables with the requests that carry them.
+	mu        sync.Mutex
+	callCount uint64
+	// statements holds the ID of the query in each slot of the node's table, and settings its settings.
+	statements [session.StatementSlotCount]uint64
+	settings   [session.SettingsSlotCount]string
+
+	lookups lookupQueue
+}
+
+func openLink(ctx context.Context, pool *rpc.Pool, peer rpc.Peer) (*link, error) {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	conn, err := pool.Connect(ctx, peer)
+	if err != nil {
+		return nil, err
+	}
+	var id [8]byte
+	rand.Read(id[:])
+	l := &link{id: binary.BigEndian.Uint64(id[:]), peer: peer, conn: conn}
+	status := &session.Status{}
+	if err := conn.Call(ctx, session.MethodOpen, &session.LinkID{Id: l.id}, status); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	l.noteStatus(status.DurableSlot, status.IsRestricted)
+	return l, nil
+}
+
+func (l *link) close() {
+	l.isClosing.Store(true)
+	l.conn.Close()
+}
+
+// isClosed reports whether nothing more will be sent. The converse does not hold.
+func (l *link) isClosed() bool { return l.conn.Context().Err() != nil }
+
+func (l *link) isUsable() bool { return l != nil && !l.isClosing.Load() && !l.isClosed() }
+
+func (l *link) noteStatus(durableSlot uint64, isRestricted bool) {
+	// A race can only lower the slot to an earlier value, which is safe.
+	if durableSlot > l.durableSlot.Load() {
+		l.durableSlot.Store(durableSlot)
+	}
+	if isRestricted != l.isRestricted.Load() {
+		l.isRestricted.Store(isRestricted)
+	}
+}
+
+func (l *link) noteReply(durableSlot uint64, isRestricted bool) {
+	l.replyCount.Add(1)
+	l.noteStatus(durableSlot, isRestricted)
+}
+
+// sendRequest completes request with the statements and settings that the node lacks, and sends it.
+// queries has one entry per step.
+func (l *link) sendRequest(request *session.Request, queries []*query, current *settings.Settings, reply *session.Reply, done func(error)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	request.SettingsSlot, request.Settings = uint32(current.Hash%session.SettingsSlotCount), ""
+	if slot := &l.settings[request.SettingsSlot]; *slot != current.Encoded {
+		*slot, request.Settings = current.Encoded, current.Encoded
+	}
+	for index, step := range request.Steps {
+		switch q := queries[index]; {
+		case step.PinnedByStep > 0:
+		case q.id == 0:
+			step.Statement = q.definition
+		default:
+			step.StatementSlot, step.Statement = uint32(1+q.id%(session.StatementSlotCount-1)), nil
+			if slot := &l.statements[step.StatementSlot]; *slot != q.id {
+				*slot, step.Statement = q.id, q.definition
+			}
+		}
+	}
+	l.callCount++
+	l.conn.Go(session.MethodRun, request, reply, done)
+}
+
+func (l *link) sendContinuation(continuation *session.Continuation, reply *session.Reply, done func(error)) {
+	l.countCall()
+	l.conn.Go(session.MethodContinue, continuation, reply, done)
+}
+
+// rollBack returns when the node has rolled the transaction back, or will do so because the link has ended.
+func (l *link) rollBack(transaction uint64) {
+	l.countCall()
+	if l.conn.Call(context.Background(), session.MethodRollback, &session.TransactionID{Transaction: transaction}, nil) != nil {
+		l.close()
+	}
+	l.replyCount.Add(1)
+}
+
+func (l *link) countCall() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.callCount++
+}
+
+func (l *link) getCallCount() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.callCount
+}
+
+// watch returns when the link has ended. It pings a node from which no reply has come, and reports
+// through setSuspected whether that node is silent.
+func (l *link) watch(setSuspected func(bool)) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	var (
+		lastReplyCount          uint64
+		quietTicks, silentTicks int
+		isPinging               atomic.Bool
+	)
+	for {
+		select {
+		case <-l.conn.Context().Done():
+			return
+		case <-ticker.C:
+		}
+		replyCount := l.replyCount.Load()
+		if quietTicks++; replyCount != lastReplyCount {
+			lastReplyCount, quietTicks = replyCount, 0
+		}
+		if silentTicks++; quietTicks == 0 || !isPinging.Load() {
+			silentTicks = 0
+		}
+		if setSuspected(silentTicks >= suspectTicks); silentTicks >= closeTicks {
+			l.close()
+		}
+		isWaiting := l.getCallCount() != replyCount || l.isRestricted.Load()
+		if quietTicks > 0 && (isWaiting || quietTicks%idleTicks == 0) && isPinging.CompareAndSwap(false, true) {
+			status := &session.Status{}
+			l.conn.Go(session.MethodPing, &cluster.Empty{}, status, func(err error) {
+				if err == nil {
+					l.noteStatus(status.DurableSlot, status.IsRestricted)
+					isPinging.Store(false)
+				}
+			})
+		}
+	}
+}

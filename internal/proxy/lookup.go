@@ -1,0 +1,114 @@
+package proxy
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/session"
+)
+
+const (
+	// lookupTimeout bounds the wait for an outcome, after which the client gets 40003.
+	lookupTimeout = 30 * time.Second
+	// gatherDelay lets the requests that lost their link together share one lookup.
+	gatherDelay      = 2 * time.Millisecond
+	lookupRetryDelay = 20 * time.Millisecond
+	// liveLookupAttempts bounds how often a live node is asked about an outcome that it does not know.
+	liveLookupAttempts = 20
+)
+
+// lookupQueue gathers the lookups of one link.
+type lookupQueue struct {
+	mu      sync.Mutex
+	waiting []*lookup
+}
+
+type lookup struct {
+	requestID []byte
+	firstSlot uint64
+	// outcome is nil if it is unknown. It is final once done is closed.
+	outcome *cluster.LookupResponse_Outcome
+	done    chan struct{}
+}
+
+// lookUpOutcome finds out whether the last request of a transaction on the closed link l has committed
+// (I11). No slot from firstSlot on was known to be durable when the request was sent. nil means unknown.
+func (r *router) lookUpOutcome(l *link, transaction, firstSlot uint64) *cluster.LookupResponse_Outcome {
+	own := &lookup{requestID: session.AppendRequestID(nil, l.id, transaction), firstSlot: firstSlot, done: make(chan struct{})}
+	queue := &l.lookups
+	queue.mu.Lock()
+	queue.waiting = append(queue.waiting, own)
+	isLeader := len(queue.waiting) == 1
+	queue.mu.Unlock()
+	if isLeader {
+		time.Sleep(gatherDelay)
+		queue.mu.Lock()
+		lookups := queue.waiting
+		queue.waiting = nil
+		queue.mu.Unlock()
+		slices.SortFunc(lookups, func(a, b *lookup) int { return cmp.Compare(a.firstSlot, b.firstSlot) })
+		go r.resolveLookups(l, lookups, time.Now().Add(lookupTimeout))
+	}
+	<-own.done
+	return own.outcome
+}
+
+// resolveLookups finishes lookups, which ascend by firstSlot.
+func (r *router) resolveLookups(l *link, lookups []*lookup, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(r.ctx, deadline)
+	defer cancel()
+	for unknownCount := 0; len(lookups) > 0 && ctx.Err() == nil; sleep(ctx, lookupRetryDelay) {
+		isFenced := r.cluster.GetView().IsFenced(l.peer.Node)
+		outcomes, err := r.askForOutcomes(ctx, l, lookups, isFenced)
+		if err != nil {
+			continue
+		}
+		var unknown []*lookup
+		for index, outcome := range outcomes {
+			if outcome.GetStatus() == cluster.LookupResponse_UNKNOWN {
+				unknown = append(unknown, lookups[index])
+			} else {
+				lookups[index].outcome = outcome
+				close(lookups[index].done)
+			}
+		}
+		if lookups = unknown; len(lookups) == 0 {
+			return
+		}
+		// One old request, whose slots are truncated, must not make the outcomes of the others unknown.
+		if oldest, newest := lookups[0].firstSlot, lookups[len(lookups)-1].firstSlot; oldest != newest {
+			split := slices.IndexFunc(lookups, func(entry *lookup) bool { return entry.firstSlot > oldest+(newest-oldest)/2 })
+			go r.resolveLookups(l, lookups[split:], deadline)
+			lookups = lookups[:split]
+		} else if unknownCount++; isFenced || unknownCount >= liveLookupAttempts {
+			break
+		}
+	}
+	for _, entry := range lookups {
+		r.logger.Warn("outcome of a request is unknown", "node", l.peer.Node, "first_slot", entry.firstSlot)
+		close(entry.done)
+	}
+}
+
+func (r *router) askForOutcomes(ctx context.Context, l *link, lookups []*lookup, isFenced bool) ([]*cluster.LookupResponse_Outcome, error) {
+	request := &cluster.LookupRequest{Node: l.peer.Node, FirstSlot: lookups[0].firstSlot}
+	for _, entry := range lookups {
+		request.RequestIds = append(request.RequestIds, entry.requestID)
+	}
+	response := &cluster.LookupResponse{}
+	var err error
+	if isFenced {
+		err = r.cluster.CallController(ctx, cluster.MethodLookup, request, response)
+	} else if err = r.pool.Call(ctx, l.peer, session.MethodFence, &session.LinkID{Id: l.id}, nil); err == nil {
+		err = r.pool.Call(ctx, l.peer, cluster.MethodLookup, request, response)
+	}
+	if err == nil && len(response.Outcomes) != len(lookups) {
+		err = fmt.Errorf("lookup of %d requests returned %d outcomes", len(lookups), len(response.Outcomes))
+	}
+	return response.Outcomes, err
+}

@@ -1,0 +1,262 @@
+package proxy
+
+import (
+	"bytes"
+	"strconv"
+
+	"spate/internal/session"
+	"spate/internal/session/pgwire"
+	"spate/internal/sql/sqlerr"
+)
+
+// maxPortalBytes bounds the memory of one connection's portals: their parameters, and the rows that the
+// proxy holds because the transaction went on before the client fetched them.
+const maxPortalBytes = 128 << 20
+
+// portalOverheadBytes estimates the memory of a portal without parameters and rows.
+const portalOverheadBytes = 1 << 10
+
+// portal is a statement with its parameters, and the state of its execution.
+type portal struct {
+	statement *preparedStatement
+	// binding is as in session.Step, and ends with resultFormats.
+	binding       []byte
+	resultFormats pgwire.Formats
+	// sequence orders the creation of portals and savepoints.
+	sequence uint64
+	// isSimple marks a statement of a Query message, which starts at positionOffset.
+	isSimple       bool
+	positionOffset int
+	// isHeld marks a cursor that outlives its transaction. isCommitted is set once it has.
+	isHeld, isCommitted bool
+
+	isStarted bool
+	isClosed  bool
+	// buffered holds the messages that wait to be fetched.
+	buffered []byte
+	// The current fetch has delivered rowCount of rowLimit rows. A limit of 0 is none.
+	rowLimit, rowCount int
+	isSuspended        bool
+}
+
+// portalSet holds the portals of a connection.
+type portalSet struct {
+	unnamed *portal
+	named   map[string]*portal
+	// spare is the last unnamed portal, for reuse.
+	spare *portal
+	// streaming is the portal whose statement is still running on the node, or nil.
+	streaming    *portal
+	lastSequence uint64
+	usedBytes    int
+}
+
+func (s *portalSet) find(name []byte) (*portal, error) {
+	p := s.unnamed
+	if len(name) > 0 {
+		p = s.named[string(name)]
+	}
+	if p == nil {
+		return nil, sqlerr.New(sqlerr.InvalidCursorName, `portal "%s" does not exist`, name)
+	}
+	return p, nil
+}
+
+// add creates a portal with a copy of binding. canReuse says that no step refers to an earlier portal.
+func (s *portalSet) add(name []byte, statement *preparedStatement, binding []byte, canReuse bool) (*portal, error) {
+	if len(name) == 0 {
+		s.remove("")
+	} else if s.named[string(name)] != nil {
+		return nil, sqlerr.New(sqlerr.DuplicateCursor, `cursor "%s" already exists`, name)
+	}
+	if err := s.reserve(portalOverheadBytes + len(name) + len(binding)); err != nil {
+		return nil, err
+	}
+	p := s.spare
+	if p == nil || p == s.streaming || !canReuse || len(name) > 0 {
+		p = &portal{}
+	}
+	s.lastSequence++
+	*p = portal{statement: statement, binding: append(p.binding[:0], binding...), sequence: s.lastSequence}
+	switch {
+	case len(name) == 0 && len(binding) > maxRetainedBytes:
+		s.unnamed, s.spare = p, nil
+	case len(name) == 0:
+		s.unnamed, s.spare = p, p
+	case s.named == nil:
+		s.named = map[string]*portal{string(name): p}
+	default:
+		s.named[string(name)] = p
+	}
+	return p, nil
+}
+
+func (s *portalSet) reserve(size int) error {
+	if s.usedBytes+size > maxPortalBytes {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "open portals and cursors exceed the limit of %d bytes per connection", maxPortalBytes).
+			WithHint("Fetch or close a large result before running another statement in its transaction.")
+	}
+	s.usedBytes += size
+	return nil
+}
+
+func (s *portalSet) remove(name string) {
+	p := s.unnamed
+	if name == "" {
+		s.unnamed = nil
+	} else {
+		p = s.named[name]
+		delete(s.named, name)
+	}
+	if p != nil {
+		s.usedBytes -= portalOverheadBytes + len(name) + len(p.binding)
+		s.dropRows(p)
+		p.isClosed = true
+	}
+}
+
+func (s *portalSet) dropRows(p *portal) {
+	s.usedBytes -= len(p.buffered)
+	p.buffered = nil
+}
+
+// removeFunc removes the portals for which matches returns true.
+func (s *portalSet) removeFunc(matches func(*portal) bool) {
+	if s.unnamed != nil && matches(s.unnamed) {
+		s.remove("")
+	}
+	if len(s.named) == 0 {
+		return
+	}
+	for name, p := range s.named {
+		if matches(p) {
+			s.remove(name)
+		}
+	}
+}
+
+// bufferOutput keeps messages of p for a later fetch.
+func (s *portalSet) bufferOutput(p *portal, messages []byte) error {
+	if p.isClosed {
+		return nil
+	}
+	err := s.reserve(len(messages))
+	if err == nil {
+		p.buffered = append(p.buffered, messages...)
+	}
+	return err
+}
+
+// startPortal runs a command, or queues a statement.
+func (c *client) startPortal(p *portal) error {
+	p.isStarted = true
+	switch q := p.statement.query; {
+	case q.isEmpty:
+		p.isStarted = false
+		c.output = pgwire.BeginMessage(c.output, pgwire.EmptyQueryResponse)
+		return nil
+	case q.command != nil:
+		return c.runCommand(p)
+	}
+	return c.queueExecute(p, p.statement, nil)
+}
+
+// deliverRows moves messages to the output until the row limit of p suspends it, and returns the rest.
+func (c *client) deliverRows(p *portal, messages []byte, wasSuspended bool) []byte {
+	for len(messages) > 0 && !p.isSuspended {
+		var message []byte
+		message, messages = pgwire.SplitMessage(messages)
+		if message[0] == pgwire.CommandComplete && wasSuspended {
+			c.output = appendTagWithCount(c.output, message, p.rowCount)
+			continue
+		}
+		if c.output = append(c.output, message...); message[0] == pgwire.DataRow {
+			if p.rowCount++; p.rowCount == p.rowLimit {
+				p.isSuspended = true
+				c.output = pgwire.BeginMessage(c.output, pgwire.PortalSuspended)
+			}
+		}
+	}
+	return messages
+}
+
+// appendTagWithCount appends the CommandComplete message with rowCount in place of its own row count.
+func appendTagWithCount(buffer, message []byte, rowCount int) []byte {
+	tag := message[pgwire.HeaderLength : len(message)-1]
+	if command := bytes.TrimRight(tag, "0123456789"); len(command) < len(tag) {
+		return pgwire.AppendCommandComplete(buffer, string(command)+strconv.Itoa(rowCount))
+	}
+	return append(buffer, message...)
+}
+
+// resumePortal serves a further Execute message.
+func (c *client) resumePortal(p *portal, rowLimit int) error {
+	if err := c.runBatch(false); err != nil {
+		return err
+	}
+	if !p.isSuspended {
+		if pgwire.CountColumns(p.statement.description.GetColumns()) == 0 {
+			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal cannot be run")
+		}
+		c.output = pgwire.AppendCommandComplete(c.output, "SELECT 0")
+		return nil
+	}
+	p.rowLimit, p.rowCount, p.isSuspended = rowLimit, 0, false
+	return c.fetchRows(p, func(messages []byte) []byte { return c.deliverRows(p, messages, true) })
+}
+
+// fetchRows passes the remaining output of p to consume, until that suspends p. consume returns what it
+// has not used.
+func (c *client) fetchRows(p *portal, consume func(messages []byte) []byte) error {
+	for {
+		rest := consume(p.buffered)
+		c.portals.usedBytes -= len(p.buffered) - len(rest)
+		if p.buffered = rest; p.isSuspended || p != c.portals.streaming {
+			return nil
+		}
+		if c.flushOutput(); c.fatalErr != nil {
+			return c.fatalErr
+		}
+		if err := c.receiveChunk(); err != nil {
+			return err
+		}
+	}
+}
+
+// receiveChunk buffers the next output of the streaming portal.
+func (c *client) receiveChunk() error {
+	p := c.portals.streaming
+	c.portals.streaming = nil
+	reply, err := c.continueRequest(&session.Continuation{DiscardsRows: p.isClosed})
+	if err != nil {
+		return err
+	}
+	for _, result := range reply.Results {
+		if err := c.applySettingChanges(result); err != nil {
+			return c.abandonRequest(err)
+		}
+		if err := c.portals.bufferOutput(p, result.Output); err != nil {
+			return c.abandonRequest(err)
+		}
+	}
+	if reply.State == session.Reply_PARTIAL {
+		c.portals.streaming = p
+		return nil
+	}
+	return c.applyLastReply(reply)
+}
+
+// finishStreaming lets the statement of a suspended portal run to its end, because a transaction runs
+// one statement at a time.
+func (c *client) finishStreaming(isCommitting bool) error {
+	for p := c.portals.streaming; c.portals.streaming != nil; {
+		if isCommitting && !p.isHeld {
+			c.portals.dropRows(p)
+			p.isClosed = true
+		}
+		if err := c.receiveChunk(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package proxy
+
+import (
+	"strings"
+	"sync/atomic"
+
+	"github.com/maypok86/otter/v2"
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/session"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+const (
+	queryCacheBytes = 32 << 20
+	// queryOverheadBytes estimates the memory of a query beside its text.
+	queryOverheadBytes = 1 << 10
+	// maxCachedTextBytes bounds the statements that the proxy shares and that nodes remember.
+	maxCachedTextBytes = 16 << 10
+)
+
+// query is one statement, and what the proxy has learned about it. Connections share it.
+type query struct {
+	// id is 0 if the query is not cached.
+	id         uint64
+	definition *session.Statement
+	// command is set if the proxy runs the statement itself.
+	command *ast.Node
+	isEmpty bool
+	isCopy  bool
+	// description is the last one that a node has confirmed. Every Parse message checks it at a node.
+	description atomic.Pointer[session.Description]
+	learner     routeLearner
+}
+
+func (q *query) isRemote() bool { return q.command == nil && !q.isEmpty }
+
+// queryCache is keyed by the part of a Parse message after the name.
+type queryCache struct {
+	entries *otter.Cache[string, *query]
+	lastID  atomic.Uint64
+}
+
+func newQueryCache() *queryCache {
+	return &queryCache{entries: otter.Must(&otter.Options[string, *query]{
+		MaximumWeight: queryCacheBytes,
+		Weigher:       func(key string, _ *query) uint32 { return uint32(len(key) + queryOverheadBytes) },
+		Executor:      func(task func()) { task() },
+	})}
+}
+
+// getQuery returns the query for text, which holds at most one statement, with the declared parameter
+// types as in session.Description.
+func (cache *queryCache) getQuery(text, parameterTypes []byte) (*query, error) {
+	key := string(text) + "\x00" + string(parameterTypes)
+	if q, found := cache.entries.GetIfPresent(key); found {
+		return q, nil
+	}
+	q, err := newQuery(key[:len(text)])
+	if err != nil {
+		return nil, err
+	}
+	q.definition.ParameterTypes = session.DecodeTypes(parameterTypes)
+	if len(key) <= maxCachedTextBytes {
+		q.id = cache.lastID.Add(1)
+		q, _ = cache.entries.SetIfAbsent(key, q)
+	}
+	return q, nil
+}
+
+// newQuery classifies text. It parses only the statements that start like a command.
+func newQuery(text string) (*query, error) {
+	if len(text) > parser.MaxTextBytes {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded,
+			"statement size of %d bytes exceeds the limit of %d bytes", len(text), parser.MaxTextBytes)
+	}
+	if err := types.ValidateEncoding(text); err != nil {
+		return nil, err
+	}
+	q := &query{definition: &session.Statement{Text: text}}
+	if keyword := findFirstKeyword(text); !mayBeCommand(keyword) {
+		q.isCopy = strings.EqualFold(keyword, "copy")
+		return q, nil
+	}
+	node, err := parser.ParseOne(text)
+	if err != nil {
+		return nil, err
+	}
+	q.classify(node)
+	return q, nil
+}
+
+func (q *query) classify(node *ast.Node) {
+	if q.isEmpty, q.isCopy = node == nil, node.GetCopyStmt() != nil; isCommand(node) {
+		q.command = node
+	}
+}
+
+// findFirstKeyword returns the letters and parentheses at the start of text, or "" if only the parser can tell.
+func findFirstKeyword(text string) string {
+	text = skipComments(text)
+	length := 0
+	for length < len(text) && (text[length]|0x20 >= 'a' && text[length]|0x20 <= 'z' || text[length] == '(') {
+		length++
+	}
+	return text[:length]
+}
+
+// skipComments skips white space and comments. It stops at a nested or unterminated block comment.
+func skipComments(text string) string {
+	for {
+		text = strings.TrimLeft(text, " \t\n\r\f\v")
+		if strings.HasPrefix(text, "--") && strings.ContainsAny(text, "\r\n") {
+			text = text[strings.IndexAny(text, "\r\n"):]
+		} else if comment, isComment := strings.CutPrefix(text, "/*"); !isComment {
+			return text
+		} else if comment, rest, found := strings.Cut(comment, "*/"); found && !strings.Contains(comment+"*", "/*") {
+			text = rest
+		} else {
+			return text
+		}
+	}
+}
+
+var commandKeywords = []string{
+	"", "abort", "begin", "close", "commit", "deallocate", "declare", "discard", "end", "execute", "fetch",
+	"move", "prepare", "release", "reset", "rollback", "savepoint", "set", "show", "start",
+}
+
+func mayBeCommand(keyword string) bool {
+	for _, candidate := range commandKeywords {
+		if len(candidate) == len(keyword) && strings.EqualFold(candidate, keyword) {
+			return true
+		}
+	}
+	return false
+}

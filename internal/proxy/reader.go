@@ -1,0 +1,101 @@
+package proxy
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+
+	"spate/internal/session/pgwire"
+	"spate/internal/sql/sqlerr"
+)
+
+const (
+	// maxMessageBytes bounds one message of a client.
+	maxMessageBytes = 64 << 20
+	// A connection's buffers start at initialBufferBytes, and return to it when they have grown beyond
+	// maxRetainedBytes and the connection is idle.
+	initialBufferBytes = 1 << 10
+	maxRetainedBytes   = 16 << 10
+)
+
+// reader splits a client's stream into messages. Its buffer grows only as data arrives.
+type reader struct {
+	source io.Reader
+	buffer []byte
+	// buffer[start:end] is unread.
+	start, end int
+}
+
+func (r *reader) hasBuffered() bool { return r.start < r.end }
+
+// readMessage returns the next message. The body is valid until the next call.
+func (r *reader) readMessage(maxBytes int) (messageType byte, body []byte, err error) {
+	if err := r.fill(1); err != nil {
+		return 0, nil, err
+	}
+	messageType = r.buffer[r.start]
+	r.start++
+	body, err = r.readUntyped(maxBytes)
+	return messageType, body, err
+}
+
+// readUntyped reads a size and the body that follows it.
+func (r *reader) readUntyped(maxBytes int) ([]byte, error) {
+	if err := r.fill(4); err != nil {
+		return nil, err
+	}
+	size := int(binary.BigEndian.Uint32(r.buffer[r.start:]))
+	if size < 4 {
+		return nil, sqlerr.New(sqlerr.ProtocolViolation, "invalid message length")
+	} else if size-4 > maxBytes {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "message size of %d bytes exceeds the limit of %d bytes", size-4, maxBytes)
+	}
+	if err := r.fill(size); err != nil {
+		return nil, err
+	}
+	r.start += size
+	return r.buffer[r.start-size+4 : r.start : r.start], nil
+}
+
+// fill reads until length bytes are unread.
+func (r *reader) fill(length int) error {
+	for r.end-r.start < length {
+		unread := r.buffer[r.start:r.end]
+		// A full buffer means a large message or a fast sender.
+		if r.end == len(r.buffer) && len(r.buffer) < max(length, copyChunkBytes) {
+			r.buffer = make([]byte, max(initialBufferBytes, min(4*len(r.buffer), max(length, copyChunkBytes))))
+			r.start, r.end = 0, copy(r.buffer, unread)
+		} else if r.start > 0 {
+			r.start, r.end = 0, copy(r.buffer, unread)
+		}
+		count, err := r.source.Read(r.buffer[r.end:])
+		if r.end += count; count == 0 && err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) releaseBuffer() {
+	if len(r.buffer) > maxRetainedBytes && !r.hasBuffered() {
+		r.buffer, r.start, r.end = nil, 0, 0
+	}
+}
+
+// splitString returns the zero-terminated string at the start of body, and the bytes after it.
+func splitString(body []byte) (text, rest []byte, err error) {
+	end := bytes.IndexByte(body, 0)
+	if end < 0 {
+		return nil, nil, pgwire.NewFormatError()
+	}
+	return body[:end], body[end+1:], nil
+}
+
+// decodeString returns the zero-terminated string that is the whole of body.
+func decodeString(body []byte) ([]byte, error) {
+	text, rest, err := splitString(body)
+	if len(rest) > 0 {
+		return nil, pgwire.NewFormatError()
+	}
+	return text, err
+}

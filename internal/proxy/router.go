@@ -1,0 +1,199 @@
+package proxy
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/rpc"
+	"spate/internal/session"
+)
+
+const redialDelay = 25 * time.Millisecond
+
+// router keeps a link to every live node, and chooses the link of each transaction.
+type router struct {
+	ctx     context.Context
+	address string
+	logger  *slog.Logger
+	pool    *rpc.Pool
+	cluster *cluster.Client
+	tasks   sync.WaitGroup
+
+	// nodes holds the live nodes in ascending order of ID. The slice is immutable.
+	nodes atomic.Pointer[[]*node]
+	// changed is closed and replaced when a request that found no link should look again.
+	changed atomic.Pointer[chan struct{}]
+	// heartbeatNeeded makes the next heartbeat leave early.
+	heartbeatNeeded chan struct{}
+}
+
+// node is a live compute node.
+type node struct {
+	peer rpc.Peer
+	stop context.CancelFunc
+	link atomic.Pointer[link]
+	// isSuspected is set while the node cannot be connected to, or does not answer.
+	isSuspected atomic.Bool
+}
+
+// GetId implements cluster.Identified.
+func (n *node) GetId() uint64 { return n.peer.Node } //nolint:revive // the name follows generated code
+
+func newRouter(ctx context.Context, config Config) *router {
+	pool := rpc.NewPool(ctx, config.Network, nil)
+	r := &router{
+		ctx: ctx, address: config.Listener.Addr().String(), logger: config.Logger, pool: pool,
+		cluster: cluster.NewClient(config.Store, pool), heartbeatNeeded: make(chan struct{}, 1),
+	}
+	r.nodes.Store(new([]*node))
+	r.changed.Store(new(make(chan struct{})))
+	return r
+}
+
+// run follows the cluster state until r.ctx ends.
+func (r *router) run() {
+	defer r.tasks.Wait()
+	r.tasks.Go(func() { r.cluster.Run(r.ctx) })
+	r.tasks.Go(r.sendHeartbeats)
+	var previous *cluster.View
+	for r.ctx.Err() == nil {
+		changed := r.cluster.Changed()
+		if view := r.cluster.GetView(); view != previous {
+			previous = view
+			r.updateNodes(view)
+		}
+		r.notifyChanged()
+		select {
+		case <-changed:
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+// getChanged returns a channel that is closed at the next change of routes or links. Call it before findLink.
+func (r *router) getChanged() <-chan struct{} { return *r.changed.Load() }
+
+func (r *router) notifyChanged() { close(*r.changed.Swap(new(make(chan struct{})))) }
+
+func (r *router) updateNodes(view *cluster.View) {
+	previous := *r.nodes.Load()
+	var nodes []*node
+	for _, entry := range view.Nodes {
+		if index, found := cluster.SearchByID(previous, entry.Id); entry.IsLive() && found {
+			nodes = append(nodes, previous[index])
+		} else if entry.IsLive() {
+			ctx, stop := context.WithCancel(r.ctx)
+			n := &node{peer: entry.GetPeer(), stop: stop}
+			nodes = append(nodes, n)
+			r.tasks.Go(func() { r.maintainLink(ctx, n) })
+		}
+	}
+	r.nodes.Store(&nodes)
+	for _, n := range previous {
+		if view.IsFenced(n.peer.Node) {
+			n.stop()
+		}
+	}
+}
+
+func (r *router) maintainLink(ctx context.Context, n *node) {
+	for ctx.Err() == nil {
+		l, err := openLink(ctx, r.pool, n.peer)
+		if r.setSuspected(n, err != nil && ctx.Err() == nil); err == nil {
+			n.link.Store(l)
+			r.notifyChanged()
+			stop := context.AfterFunc(ctx, l.close)
+			l.watch(func(isSuspected bool) { r.setSuspected(n, isSuspected) })
+			stop()
+		}
+		sleep(ctx, redialDelay)
+	}
+}
+
+func (r *router) setSuspected(n *node, isSuspected bool) {
+	if n.isSuspected.Swap(isSuspected) == isSuspected {
+		return
+	}
+	if !isSuspected {
+		r.notifyChanged()
+		return
+	}
+	r.logger.Warn("compute node does not answer", "node", n.peer.Node, "address", n.peer.Address)
+	select {
+	case r.heartbeatNeeded <- struct{}{}:
+	default:
+	}
+}
+
+// getLink returns nil unless the node is answering.
+func (n *node) getLink() *link {
+	if l := n.link.Load(); l.isUsable() && !n.isSuspected.Load() {
+		return l
+	}
+	return nil
+}
+
+// findLink returns the link for a first request, or nil if it has to wait. It may change the placement.
+func (r *router) findLink(request *session.Request) *link {
+	nodes := *r.nodes.Load()
+	if len(request.Route) > 0 {
+		located := r.cluster.Locate(request.Route)
+		index, found := cluster.SearchByID(nodes, located.Owner)
+		if !found {
+			return nil
+		}
+		// If the keys under a route lie in several ranges, only the statement can tell which one it needs.
+		if request.WaitedNanos == 0 && len(located.End) > len(request.Route) && bytes.HasPrefix(located.End, request.Route) {
+			request.Placement = session.Placement_BY_FIRST_KEY
+		}
+		return nodes[index].getLink()
+	}
+	var restricted *link
+	for offset, first := 0, rand.IntN(max(1, len(nodes))); offset < len(nodes); offset++ {
+		if l := nodes[(first+offset)%len(nodes)].getLink(); l != nil && !l.isRestricted.Load() {
+			return l
+		} else if l != nil {
+			restricted = l
+		}
+	}
+	if restricted != nil {
+		request.Placement = session.Placement_THIS_NODE
+	}
+	return restricted
+}
+
+func (r *router) sendHeartbeats() {
+	ticker := time.NewTicker(cluster.ProxyHeartbeatInterval)
+	defer ticker.Stop()
+	for r.ctx.Err() == nil {
+		heartbeat := &cluster.ProxyHeartbeat{Address: r.address, Pid: int64(os.Getpid())}
+		for _, n := range *r.nodes.Load() {
+			if n.isSuspected.Load() {
+				heartbeat.UnreachableNodes = append(heartbeat.UnreachableNodes, n.peer.Node)
+			}
+		}
+		ctx, cancel := context.WithTimeout(r.ctx, cluster.ProxyHeartbeatInterval)
+		_ = r.cluster.CallController(ctx, cluster.MethodProxyHeartbeat, heartbeat, nil) // the next one replaces it
+		cancel()
+		select {
+		case <-ticker.C:
+		case <-r.heartbeatNeeded:
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+// sleep returns after duration, or when ctx ends.
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,137 @@
+package proxy
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/session/pgwire"
+	"spate/internal/session/settings"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// runSet runs SET or RESET.
+func (c *client) runSet(statement *ast.VariableSetStmt) (tag string, err error) {
+	name := strings.ToLower(statement.Name)
+	if t := &c.transaction; !t.isExplicit && !t.isImplicitBlock {
+		if statement.IsLocal {
+			c.sendWarning(sqlerr.NoActiveSQLTransaction, "SET LOCAL can only be used in transaction blocks")
+		} else if name == "transaction" {
+			c.sendWarning(sqlerr.NoActiveSQLTransaction, "SET TRANSACTION can only be used in transaction blocks")
+		}
+	}
+	switch statement.Kind {
+	case ast.VariableSetKind_VAR_SET_VALUE:
+		value, err := formatSetArguments(name, statement.Args)
+		if err != nil {
+			return "", err
+		}
+		return "SET", c.setParameter(name, value, statement.IsLocal)
+	case ast.VariableSetKind_VAR_SET_CURRENT:
+		value, _ := c.settings.Current.Get(name)
+		return "SET", c.setParameter(name, value, statement.IsLocal)
+	case ast.VariableSetKind_VAR_SET_DEFAULT, ast.VariableSetKind_VAR_RESET:
+		if tag = "SET"; statement.Kind == ast.VariableSetKind_VAR_RESET {
+			tag = "RESET"
+		}
+		value, _ := c.initialSettings.Get(name)
+		return tag, c.setParameter(name, value, statement.IsLocal)
+	case ast.VariableSetKind_VAR_RESET_ALL:
+		previous := c.settings.Current
+		c.settings = settings.State{Current: c.initialSettings, Session: c.initialSettings}
+		return "RESET", c.copyTransactionModes(previous)
+	default:
+	}
+	switch name {
+	case "transaction":
+		return "SET", c.setTransactionModes("", statement.Args)
+	case "session characteristics":
+		return "SET", c.setTransactionModes("default_", statement.Args)
+	}
+	return "", sqlerr.NewUnsupported("SET %s", statement.Name)
+}
+
+func (c *client) setParameter(name, value string, isLocal bool) error {
+	if c.transaction.link != nil {
+		return c.settings.SetAfterQuery(name, value, isLocal)
+	}
+	return c.settings.Set(name, value, isLocal)
+}
+
+// setTransactionModes applies the options of BEGIN or SET TRANSACTION to the parameters with prefix.
+func (c *client) setTransactionModes(prefix string, modes []*ast.Node) error {
+	for _, mode := range modes {
+		name := prefix + mode.GetDefElem().GetDefname()
+		value, err := formatSetArguments(name, []*ast.Node{mode.GetDefElem().GetArg()})
+		if err == nil {
+			err = c.setParameter(name, value, false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *client) copyTransactionModes(source *settings.Settings) error {
+	for _, name := range []string{settings.TransactionReadOnly, settings.TransactionDeferrable} {
+		value, _ := source.Get(name)
+		if err := c.settings.Set(name, value, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func formatSetArguments(name string, arguments []*ast.Node) (string, error) {
+	if len(arguments) > 1 && name != "search_path" && name != "datestyle" {
+		return "", sqlerr.New(sqlerr.InvalidParameterValue, "SET %s takes only one argument", name)
+	}
+	values := make([]string, len(arguments))
+	for index, argument := range arguments {
+		switch constant := argument.GetAConst().GetVal().(type) {
+		case *ast.A_Const_Ival:
+			values[index] = strconv.Itoa(int(constant.Ival.Ival))
+		case *ast.A_Const_Fval:
+			values[index] = constant.Fval.Fval
+		case *ast.A_Const_Sval:
+			if values[index] = constant.Sval.Sval; name == "search_path" {
+				values[index] = types.QuoteIdentifier(values[index])
+			}
+		default:
+			return "", sqlerr.NewUnsupported("this kind of value in SET %s", name)
+		}
+	}
+	return strings.Join(values, ", "), nil
+}
+
+func getShowColumns(statement *ast.VariableShowStmt) []types.Field {
+	if statement.Name == "all" {
+		return []types.Field{{Name: "name", Type: types.Text}, {Name: "setting", Type: types.Text}, {Name: "description", Type: types.Text}}
+	}
+	return []types.Field{{Name: settings.GetDisplayName(strings.ToLower(statement.Name)), Type: types.Text}}
+}
+
+func (c *client) runShow(p *portal, statement *ast.VariableShowStmt) error {
+	var rows [][]types.Value
+	if statement.Name == "all" {
+		for _, name := range settings.ListNames() {
+			value, _ := c.settings.Current.Get(name)
+			rows = append(rows, []types.Value{types.NewText(settings.GetDisplayName(name)), types.NewText(value), types.NewText("")})
+		}
+	} else if value, found := c.settings.Current.Get(strings.ToLower(statement.Name)); found {
+		rows = append(rows, []types.Value{types.NewText(value)})
+	} else {
+		return settings.NewUnknownError(statement.Name)
+	}
+	columns := getShowColumns(statement)
+	if p.isSimple {
+		c.output = pgwire.AppendRowDescription(c.output, pgwire.EncodeColumns(columns), nil)
+	}
+	for _, row := range rows {
+		c.output = pgwire.AppendDataRow(c.output, row, columns, p.resultFormats, nil)
+	}
+	return nil
+}

@@ -1,0 +1,206 @@
+package proxy
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"spate/internal/session/pgwire"
+	"spate/internal/session/settings"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+const (
+	loginTimeout = 30 * time.Second
+	// maxLoginMessageBytes bounds every message before authentication.
+	maxLoginMessageBytes = 10_000
+
+	cancelRequestCode = 80877102
+	sslRequestCode    = 80877103
+	gssRequestCode    = 80877104
+	majorVersion      = 3
+	maxMinorVersion   = 2
+)
+
+// logIn runs the start-up phase, up to the first ReadyForQuery.
+func (c *client) logIn() error {
+	version, body, err := c.negotiateEncryption()
+	if err != nil {
+		return err
+	}
+	parameters, err := c.decodeStartup(version, body)
+	if err != nil {
+		return err
+	}
+	if _, isEncrypted := c.stream.(*tls.Conn); !isEncrypted && !isLocal(c.socket.RemoteAddr()) {
+		return sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "connections from other hosts must use TLS").
+			WithHint("Connect with sslmode=require or stricter.")
+	}
+	user := parameters["user"]
+	if err := c.authenticate(user); err != nil {
+		return err
+	}
+	if c.initialSettings, err = applyStartupParameters(settings.New(user, cmp.Or(parameters["database"], user)), parameters); err != nil {
+		return err
+	}
+	c.committedSettings = c.initialSettings
+	c.settings = settings.State{Current: c.initialSettings, Session: c.initialSettings}
+	c.isCounted = true
+	if limit := c.proxy.MaxConnections; c.proxy.Counters.OpenConnections.Add(1) > int64(limit) {
+		return sqlerr.New(sqlerr.TooManyConnections, "sorry, too many clients already").WithDetail("The limit is %d connections.", limit)
+	}
+	c.reportSettings()
+	c.output = pgwire.Append(c.output, &pgproto3.BackendKeyData{ProcessID: c.processID, SecretKey: c.secretKey[:]})
+	c.sendReady()
+	_ = c.socket.SetDeadline(time.Time{})
+	return c.proxy.stopping.Err()
+}
+
+func isLocal(address net.Addr) bool {
+	tcpAddress, isTCP := address.(*net.TCPAddr)
+	return !isTCP || tcpAddress.IP.IsLoopback()
+}
+
+// negotiateEncryption returns the start-up message, or io.EOF after a cancellation.
+func (c *client) negotiateEncryption() (version uint32, body []byte, err error) {
+	for range 3 {
+		if body, err = c.input.readUntyped(maxLoginMessageBytes); err != nil {
+			return 0, nil, err
+		} else if len(body) < 4 {
+			break
+		}
+		switch version, body = binary.BigEndian.Uint32(body), body[4:]; {
+		case version == cancelRequestCode && len(body) >= 4:
+			c.proxy.cancelRequest(binary.BigEndian.Uint32(body), body[4:])
+			return 0, nil, io.EOF
+		case version != sslRequestCode && version != gssRequestCode:
+			return version, body, nil
+		case c.input.hasBuffered():
+			return 0, nil, sqlerr.New(sqlerr.ProtocolViolation, "received unencrypted data after an encryption request")
+		case version == gssRequestCode || c.proxy.TLS == nil || c.stream != c.socket:
+			c.output = append(c.output, 'N')
+			c.flushOutput()
+		default:
+			c.output = append(c.output, 'S')
+			c.flushOutput()
+			c.stream = tls.Server(c.socket, c.proxy.TLS)
+			c.input.source = c.stream
+		}
+	}
+	return 0, nil, sqlerr.New(sqlerr.ProtocolViolation, "invalid startup packet")
+}
+
+func (c *client) decodeStartup(version uint32, body []byte) (map[string]string, error) {
+	if version>>16 != majorVersion {
+		return nil, sqlerr.NewUnsupported("frontend protocol %d.%d", version>>16, uint16(version))
+	}
+	parameters := map[string]string{}
+	var unknownOptions []string
+	fields := strings.Split(string(body), "\x00")
+	for ; len(fields) > 3 && fields[0] != ""; fields = fields[2:] {
+		if err := types.ValidateEncoding(fields[0] + fields[1]); err != nil {
+			return nil, err
+		} else if strings.HasPrefix(fields[0], "_pq_.") {
+			unknownOptions = append(unknownOptions, fields[0])
+		} else {
+			parameters[strings.ToLower(fields[0])] = fields[1]
+		}
+	}
+	if len(fields) != 2 || fields[0] != "" || fields[1] != "" {
+		return nil, sqlerr.New(sqlerr.ProtocolViolation, "invalid startup packet layout")
+	}
+	if minor := min(version&0xffff, maxMinorVersion); minor != version&0xffff || unknownOptions != nil {
+		c.output = pgwire.Append(c.output, &pgproto3.NegotiateProtocolVersion{
+			NewestMinorProtocol: majorVersion<<16 | minor, UnrecognizedOptions: unknownOptions,
+		})
+	}
+	return parameters, nil
+}
+
+// authenticate runs the whole exchange for an unknown user too, so that user names cannot be probed.
+func (c *client) authenticate(user string) error {
+	failure := sqlerr.New(sqlerr.InvalidPassword, `password authentication failed for user "%s"`, user)
+	conversation := c.proxy.scram.NewConversation()
+	body, err := c.exchangePassword(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}})
+	if err != nil {
+		return err
+	}
+	mechanism, body, _ := bytes.Cut(body, []byte{0})
+	if string(mechanism) != scramMechanism || len(body) < 4 {
+		return sqlerr.New(sqlerr.ProtocolViolation, "client selected an invalid SASL authentication mechanism")
+	}
+	challenge, err := conversation.Step(string(body[4:]))
+	if err != nil {
+		return failure
+	}
+	if body, err = c.exchangePassword(&pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)}); err != nil {
+		return err
+	}
+	signature, err := conversation.Step(string(body))
+	if err != nil || !conversation.Valid() || user != c.proxy.User {
+		return failure
+	}
+	c.output = pgwire.Append(c.output, &pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})
+	c.output = pgwire.Append(c.output, &pgproto3.AuthenticationOk{})
+	return nil
+}
+
+func (c *client) exchangePassword(request pgproto3.Message) ([]byte, error) {
+	c.output = pgwire.Append(c.output, request)
+	c.flushOutput()
+	messageType, body, err := c.input.readMessage(maxLoginMessageBytes)
+	if err == nil && messageType != 'p' {
+		err = sqlerr.New(sqlerr.ProtocolViolation, "expected SASL response, got message type %d", messageType)
+	}
+	return body, err
+}
+
+func applyStartupParameters(result *settings.Settings, parameters map[string]string) (_ *settings.Settings, err error) {
+	for options := splitOptions(parameters["options"]); len(options) > 0; options = options[1:] {
+		option := options[0]
+		if option == "-c" && len(options) > 1 {
+			options = options[1:]
+			option += options[0]
+		}
+		name, value, found := strings.Cut(option, "=")
+		if !found || !strings.HasPrefix(name, "-c") && !strings.HasPrefix(name, "--") {
+			return nil, sqlerr.New(sqlerr.SyntaxError, "invalid command-line argument for server process: %s", option)
+		}
+		name = strings.ToLower(strings.ReplaceAll(name[2:], "-", "_"))
+		if _, isSet := parameters[name]; !isSet {
+			parameters[name] = value
+		}
+	}
+	for name, value := range parameters {
+		switch {
+		case name == "user" || name == "database" || name == "options" || settings.IsTransactionMode(name):
+		case name == "replication":
+			if value != "false" && value != "off" && value != "0" {
+				return nil, sqlerr.NewUnsupported("replication")
+			}
+		default:
+			if result, err = result.With(name, value); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return result, nil
+}
+
+// splitOptions splits the options parameter at the spaces that no backslash precedes.
+func splitOptions(text string) []string {
+	const escapedSpace = "\x00"
+	options := strings.Fields(strings.NewReplacer(`\\`, `\`, `\ `, escapedSpace).Replace(text))
+	for index, option := range options {
+		options[index] = strings.ReplaceAll(option, escapedSpace, " ")
+	}
+	return options
+}

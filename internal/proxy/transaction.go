@@ -1,0 +1,204 @@
+package proxy
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/kv"
+	"spate/internal/session"
+	"spate/internal/session/settings"
+	"spate/internal/sql/sqlerr"
+)
+
+var errTransactionLost = &kv.RetryError{Cause: kv.Conflict, Detail: "an earlier error rolled the whole transaction back"}
+
+// transaction is the client's current transaction. It reaches a node with its first statement.
+type transaction struct {
+	// isExplicit is set by BEGIN, and isImplicitBlock within a Query message of several statements.
+	isExplicit, isImplicitBlock bool
+	// isFailed is set from an error in an explicit transaction until a rollback.
+	isFailed bool
+	// isLost means that the node has rolled everything back, so no savepoint leads to a commit.
+	isLost bool
+
+	// link is nil unless the transaction is open on a node, under id.
+	link *link
+	id   uint64
+
+	savepoints []savepoint
+	// keptSavepoints is the number of leading savepoints that the node has. restoresSavepoint asks it to
+	// roll back to the last of them.
+	keptSavepoints    int
+	restoresSavepoint bool
+}
+
+type savepoint struct {
+	name           string
+	settings       settings.State
+	portalSequence uint64
+}
+
+// checkRunnable returns an error unless the state of the transaction admits q.
+func (c *client) checkRunnable(q *query) error {
+	t := &c.transaction
+	switch {
+	case !t.isFailed && !t.isLost, q.isEmpty:
+		return nil
+	case t.isFailed && !endsFailure(q.command.GetTransactionStmt().GetKind()):
+		return sqlerr.New(sqlerr.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+	case q.command.GetTransactionStmt() == nil:
+		return errTransactionLost
+	}
+	return nil
+}
+
+func endsFailure(kind ast.TransactionStmtKind) bool {
+	return kind == ast.TransactionStmtKind_TRANS_STMT_COMMIT || kind == ast.TransactionStmtKind_TRANS_STMT_ROLLBACK ||
+		kind == ast.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO
+}
+
+// commit runs the queued steps and commits. If one of them fails, an explicit transaction stays open.
+func (c *client) commit() error {
+	hasSteps := !c.batch.isEmpty()
+	err := error(errTransactionLost)
+	if !c.transaction.isLost {
+		err = c.runBatch(true)
+	}
+	if err == nil {
+		c.committedSettings = c.settings.Session
+		c.portals.removeFunc(func(p *portal) bool { p.isCommitted = true; return !p.isHeld })
+	}
+	if err == nil || !hasSteps || getErrorCode(err) == sqlerr.StatementCompletionUnknown {
+		c.endTransaction()
+	}
+	return err
+}
+
+// endTransaction rolls back whatever has not been committed.
+func (c *client) endTransaction() {
+	c.rollBackOnNode()
+	c.portals.removeFunc(func(p *portal) bool { return !p.isCommitted })
+	c.settings = settings.State{Current: c.committedSettings, Session: c.committedSettings}
+	c.transaction = transaction{}
+}
+
+// failTransaction follows an error. Locks are released at once unless a savepoint can still use them.
+func (c *client) failTransaction() {
+	t := &c.transaction
+	if !t.isExplicit {
+		c.endTransaction()
+		return
+	}
+	if t.isFailed = true; len(t.savepoints) == 0 {
+		c.rollBackOnNode()
+	}
+}
+
+func (c *client) runTransactionCommand(statement *ast.TransactionStmt) (tag string, err error) {
+	t := &c.transaction
+	if statement.Kind != ast.TransactionStmtKind_TRANS_STMT_COMMIT {
+		if err := c.runBatch(false); err != nil {
+			return "", err
+		}
+	}
+	switch statement.Kind {
+	case ast.TransactionStmtKind_TRANS_STMT_BEGIN:
+		return "BEGIN", c.begin(statement.Options)
+	case ast.TransactionStmtKind_TRANS_STMT_START:
+		return "START TRANSACTION", c.begin(statement.Options)
+	case ast.TransactionStmtKind_TRANS_STMT_COMMIT, ast.TransactionStmtKind_TRANS_STMT_ROLLBACK:
+		return c.finishBlock(statement.Kind == ast.TransactionStmtKind_TRANS_STMT_COMMIT && !t.isFailed, statement.Chain)
+	case ast.TransactionStmtKind_TRANS_STMT_SAVEPOINT:
+		return "SAVEPOINT", c.createSavepoint(statement.SavepointName)
+	case ast.TransactionStmtKind_TRANS_STMT_RELEASE:
+		index, err := c.findSavepoint("RELEASE SAVEPOINT", statement.SavepointName)
+		if err == nil {
+			t.savepoints, t.keptSavepoints = t.savepoints[:index], min(t.keptSavepoints, index)
+		}
+		return "RELEASE", err
+	case ast.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
+		return "ROLLBACK", c.rollBackTo(statement.SavepointName)
+	default:
+		return "", sqlerr.NewUnsupported("two-phase commit (PREPARE TRANSACTION)")
+	}
+}
+
+func (c *client) begin(modes []*ast.Node) error {
+	if c.transaction.isExplicit {
+		c.sendWarning(sqlerr.ActiveSQLTransaction, "there is already a transaction in progress")
+	}
+	c.transaction.isExplicit = true
+	return c.setTransactionModes("", modes)
+}
+
+// finishBlock runs COMMIT or ROLLBACK.
+func (c *client) finishBlock(isCommit, isChained bool) (tag string, err error) {
+	if tag = "ROLLBACK"; isCommit {
+		tag = "COMMIT"
+	}
+	if !c.transaction.isExplicit && isChained {
+		return "", newBlockRequiredError(tag + " AND CHAIN")
+	} else if !c.transaction.isExplicit {
+		c.sendWarning(sqlerr.NoActiveSQLTransaction, "there is no transaction in progress")
+	}
+	previous := c.settings.Current
+	if !isCommit {
+		c.endTransaction()
+	} else if err := c.commit(); err != nil {
+		return "", err
+	}
+	if isChained {
+		c.transaction.isExplicit = true
+		return tag, c.copyTransactionModes(previous)
+	}
+	return tag, nil
+}
+
+func newBlockRequiredError(command string) error {
+	return sqlerr.New(sqlerr.NoActiveSQLTransaction, "%s can only be used in transaction blocks", command)
+}
+
+// createSavepoint contacts no node: the next request creates the savepoint there.
+func (c *client) createSavepoint(name string) error {
+	t := &c.transaction
+	switch {
+	case !t.isExplicit:
+		return newBlockRequiredError("SAVEPOINT")
+	case len(t.savepoints) >= session.MaxSavepoints:
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "transaction exceeds the limit of %d savepoints", session.MaxSavepoints)
+	}
+	t.savepoints = append(t.savepoints, savepoint{name, c.settings, c.portals.lastSequence})
+	return nil
+}
+
+func (c *client) findSavepoint(command, name string) (index int, err error) {
+	if !c.transaction.isExplicit {
+		return 0, newBlockRequiredError(command)
+	}
+	for index, entry := range slices.Backward(c.transaction.savepoints) {
+		if entry.name == name {
+			return index, nil
+		}
+	}
+	return 0, sqlerr.New(sqlerr.InvalidSavepointSpecification, `savepoint "%s" does not exist`, name)
+}
+
+func (c *client) rollBackTo(name string) error {
+	t := &c.transaction
+	index, err := c.findSavepoint("ROLLBACK TO SAVEPOINT", name)
+	if err != nil {
+		return err
+	}
+	target := t.savepoints[index]
+	c.portals.removeFunc(func(p *portal) bool { return p.sequence > target.portalSequence })
+	if err := c.finishStreaming(false); err != nil {
+		return err
+	}
+	t.savepoints, t.isFailed, c.settings = t.savepoints[:index+1], false, target.settings
+	// If the node lacks the savepoint, nothing has run since its creation.
+	if index < t.keptSavepoints {
+		t.keptSavepoints, t.restoresSavepoint = index+1, true
+	}
+	return c.runBatch(false)
+}

@@ -1,0 +1,299 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/kv"
+	"spate/internal/rpc"
+	"spate/internal/session/pgwire"
+	"spate/internal/session/settings"
+	"spate/internal/sql/sqlerr"
+)
+
+// maxSilentIntervals is how many ping intervals a proxy may stay silent before its transactions are
+// rolled back, so that a paused proxy does not hold locks.
+const maxSilentIntervals = 4
+
+var (
+	errRolledBack = &kv.RetryError{Cause: kv.Move, Detail: "the transaction was rolled back on its node"}
+	errOverloaded = &kv.RetryError{Cause: kv.Overload, Detail: "too many requests are waiting for the partition"}
+)
+
+// link is the state of one proxy's connection.
+type link struct {
+	server *Server
+	conn   *rpc.Conn
+	id     uint64
+	// ended is closed when no request is running or can still start.
+	ended           chan struct{}
+	silentIntervals atomic.Int32
+
+	// Only the connection's reader uses the tables.
+	statements [StatementSlotCount]*statement
+	settings   [SettingsSlotCount]*settings.Settings
+
+	mu           sync.Mutex
+	isClosed     bool
+	transactions map[uint64]*transaction
+	// unfinished counts the entries of transactions.
+	unfinished sync.WaitGroup
+}
+
+// transaction is a client's transaction and its current request.
+type transaction struct {
+	link *link
+	id   uint64
+
+	// The fields of this group are guarded by link.mu. While isRunning, only the worker ends the transaction.
+	isRunning    bool
+	isAborted    bool
+	cancel       context.CancelCauseFunc
+	rollbackCall rpc.Request
+	// continuations is made before the first partial reply.
+	continuations chan continuation
+
+	txn        kv.Txn
+	startTime  time.Time
+	savepoints []kv.Savepoint
+
+	ctx        context.Context
+	call       rpc.Request
+	request    *Request
+	settings   *settings.Settings
+	statements []*statement // one per step
+	arrival    time.Time
+	// partition is the admission queue of a first request.
+	partition *partitionQueue
+
+	firstStatements [2]*statement
+}
+
+type continuation struct {
+	call    rpc.Request
+	message *Continuation
+}
+
+func newLink(server *Server, conn *rpc.Conn, id uint64) *link {
+	return &link{server: server, conn: conn, id: id, ended: make(chan struct{}), transactions: map[uint64]*transaction{}}
+}
+
+// run waits for the end of the connection, and then for that of its transactions.
+func (l *link) run() {
+	ticker := time.NewTicker(MaxPingInterval)
+	defer ticker.Stop()
+	for l.conn.Context().Err() == nil {
+		select {
+		case <-l.conn.Context().Done():
+		case <-ticker.C:
+			if l.silentIntervals.Add(1) > maxSilentIntervals {
+				l.conn.Close()
+			}
+		}
+	}
+	l.mu.Lock()
+	l.isClosed = true
+	for _, t := range l.transactions {
+		t.abort()
+	}
+	l.mu.Unlock()
+	l.unfinished.Wait()
+	close(l.ended)
+}
+
+func (l *link) countTransactions() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.transactions)
+}
+
+// abort requires link.mu.
+func (t *transaction) abort() {
+	switch {
+	case t.isAborted:
+	case t.isRunning:
+		t.cancel(errRolledBack)
+		select { // wakes a worker that waits for the proxy
+		case t.continuations <- continuation{message: &Continuation{}}:
+		default:
+		}
+	default:
+		go t.end()
+	}
+	t.isAborted = true
+}
+
+// end rolls back whatever has not committed, and forgets the transaction.
+func (t *transaction) end() {
+	if t.txn != nil {
+		t.txn.Rollback()
+	}
+	l := t.link
+	l.mu.Lock()
+	delete(l.transactions, t.id)
+	rollbackCall, continuations := t.rollbackCall, t.continuations
+	l.mu.Unlock()
+	select {
+	case pending := <-continuations:
+		l.server.sendReply(pending.call, newErrorReply(errRolledBack))
+	default:
+	}
+	rollbackCall.Reply(nil)
+	l.unfinished.Done()
+}
+
+// pause ends the current request of a transaction that stays open.
+func (t *transaction) pause() {
+	t.request = nil
+	t.link.mu.Lock()
+	t.isRunning = false
+	isAborted := t.isAborted
+	t.link.mu.Unlock()
+	if isAborted {
+		t.end()
+	}
+}
+
+// refuse ends a transaction whose first request has not started.
+func (t *transaction) refuse() {
+	t.end()
+	t.link.server.Counters.Refusals.Add(1)
+	t.link.server.sendReply(t.call, overloadReply.CloneVT())
+}
+
+var overloadReply = newErrorReply(errOverloaded)
+
+func newErrorReply(err error) *Reply {
+	report := sqlerr.Convert(err)
+	return &Reply{State: Reply_ABORTED, Error: pgwire.AppendError(nil, report), ErrorCode: report.Code}
+}
+
+func (l *link) receiveRequest(call rpc.Request, request *Request) {
+	// The proxy relies on the tables being updated, whatever happens to the request.
+	var buffer [8]*statement
+	statements, err := l.resolveStatements(request, buffer[:0])
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	var rangeID uint64
+	if request.IsFirst {
+		var reply *Reply
+		if rangeID, reply = l.server.place(request); reply != nil {
+			l.server.sendReply(call, reply)
+			return
+		}
+	}
+	ctx, cancel := context.WithCancelCause(context.Background())
+	t := l.startRequest(request, cancel)
+	if t == nil {
+		l.server.sendReply(call, newErrorReply(errRolledBack))
+		return
+	}
+	t.ctx, t.call, t.request, t.settings, t.arrival = ctx, call, request, l.settings[request.SettingsSlot], time.Now()
+	t.statements = append(t.firstStatements[:0], statements...)
+	l.server.scheduler.submit(t, rangeID)
+}
+
+// resolveStatements updates the tables, and appends the statement of each step to statements.
+func (l *link) resolveStatements(request *Request, statements []*statement) ([]*statement, error) {
+	slot := request.SettingsSlot
+	if slot < SettingsSlotCount && request.Settings != "" {
+		l.settings[slot] = settings.Decode(request.Settings)
+	}
+	if slot >= SettingsSlotCount || l.settings[slot] == nil {
+		return nil, fmt.Errorf("settings slot %d is not defined", slot)
+	}
+	if request.SavepointCount > MaxSavepoints || request.KeptSavepoints > request.SavepointCount {
+		return nil, fmt.Errorf("invalid savepoint counts %d and %d", request.KeptSavepoints, request.SavepointCount)
+	}
+	for index, step := range request.Steps {
+		var resolved *statement
+		switch slot := step.StatementSlot; {
+		case slot >= StatementSlotCount || int(step.PinnedByStep) > index:
+		case step.PinnedByStep > 0:
+			resolved = statements[step.PinnedByStep-1]
+		case step.Statement == nil:
+			resolved = l.statements[slot]
+		default:
+			if resolved = (&statement{definition: step.Statement}); slot != 0 {
+				l.statements[slot] = resolved
+			}
+		}
+		if resolved == nil {
+			return nil, fmt.Errorf("statement slot %d of step %d is not defined", step.StatementSlot, index)
+		}
+		statements = append(statements, resolved)
+	}
+	return statements, nil
+}
+
+// place returns the range under which a first request is queued, or a reply that hands it back.
+func (s *Server) place(request *Request) (rangeID uint64, handBack *Reply) {
+	if len(request.Route) > 0 {
+		located, isLocal := s.config.Node.Locate(request.Route)
+		if !isLocal && request.Placement == Placement_BY_ROUTE {
+			return 0, newHandBack(request.Route, located)
+		}
+		return located.GetId(), nil
+	}
+	if request.Placement != Placement_THIS_NODE && s.isRestricted() {
+		return 0, newHandBack(nil, nil)
+	}
+	return 0, nil
+}
+
+// startRequest returns the transaction of request, or nil if that cannot run a request.
+func (l *link) startRequest(request *Request, cancel context.CancelCauseFunc) *transaction {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	t := l.transactions[request.Transaction]
+	switch {
+	case l.isClosed || request.IsFirst != (t == nil):
+		return nil
+	case t == nil:
+		t = &transaction{link: l, id: request.Transaction}
+		l.transactions[t.id] = t
+		l.unfinished.Add(1)
+	case t.isRunning || t.isAborted:
+		return nil
+	}
+	t.isRunning, t.cancel = true, cancel
+	return t
+}
+
+func (l *link) receiveContinuation(call rpc.Request, message *Continuation) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if t := l.transactions[message.Transaction]; t != nil && t.isRunning {
+		select {
+		case t.continuations <- continuation{call, message}:
+			return
+		default:
+		}
+	}
+	call.Fail(errors.New("no request is waiting for a continuation"))
+}
+
+func (l *link) receiveCancel(_ rpc.Request, id *TransactionID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if t := l.transactions[id.Transaction]; t != nil && t.isRunning {
+		t.cancel(context.Canceled)
+	}
+}
+
+func (l *link) receiveRollback(call rpc.Request, id *TransactionID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if t := l.transactions[id.Transaction]; t != nil && !t.isAborted {
+		t.rollbackCall = call
+		t.abort()
+		return
+	}
+	call.Reply(nil)
+}

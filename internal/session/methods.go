@@ -1,0 +1,43 @@
+package session
+
+import (
+	"encoding/binary"
+	"time"
+
+	"spate/internal/rpc"
+)
+
+// Methods that a compute node serves to proxies.
+const (
+	// MethodOpen must be answered before any other method is used on the connection.
+	MethodOpen     rpc.Method = 96 + iota // LinkID, Status
+	MethodPing                            // cluster.Empty, Status
+	MethodRun                             // Request, Reply
+	MethodContinue                        // Continuation, Reply
+	// MethodCancel fails the running request of a transaction with 57014, unless it is already committing.
+	MethodCancel // TransactionID, no reply
+	// MethodRollback ends a transaction whose last request was not sent.
+	MethodRollback // TransactionID, cluster.Empty
+	// MethodFence closes a link, and is answered when none of its requests is running or can still start.
+	MethodFence // LinkID, cluster.Empty
+)
+
+// Sizes of a link's tables, which save resending statements and settings. The proxy chooses the slots.
+const (
+	StatementSlotCount = 1024
+	SettingsSlotCount  = 256
+)
+
+const (
+	// MaxSavepoints bounds the savepoints that a transaction has at one time.
+	MaxSavepoints = 10_000
+	// MaxPartitionWait bounds the wait of a request for an unavailable partition (I12).
+	MaxPartitionWait = 2 * time.Second
+	// MaxPingInterval is the longest time for which a proxy sends nothing on a link.
+	MaxPingInterval = 2 * time.Second
+)
+
+// AppendRequestID appends the kv.Receipt.RequestID of a transaction's last request.
+func AppendRequestID(buffer []byte, link, transaction uint64) []byte {
+	return binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, link), transaction)
+}

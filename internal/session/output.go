@@ -1,0 +1,267 @@
+package session
+
+import (
+	"encoding/binary"
+	"io"
+
+	"spate/internal/rpc"
+	"spate/internal/session/pgwire"
+	"spate/internal/sql"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+const (
+	// chunkBytes is the amount of output at which a partial reply is sent.
+	chunkBytes = 256 << 10
+	// maxRowBytes keeps a reply below the limit of package rpc.
+	maxRowBytes = 256 << 20
+	// maxNoticeBytes bounds the buffered output beyond which notices are dropped. They cannot be streamed,
+	// because the engine's callback cannot fail.
+	maxNoticeBytes    = 16 << 20
+	maxSettingChanges = 10_000
+	// maxRetainedBytes bounds the buffers that an idle worker keeps.
+	maxRetainedBytes = 16 << 10
+)
+
+// outputError is a failure to confirm or send partial output.
+type outputError struct{ error }
+
+func (e outputError) Unwrap() error { return e.error }
+
+// output buffers the results of a request, and sends them in chunks if they are large.
+type output struct {
+	worker *worker
+	// call is the request or continuation that the next reply answers. It is valid if hasCall.
+	call    rpc.Request
+	hasCall bool
+	hasSent bool
+
+	reply  Reply
+	buffer []byte
+	// results[:resultCount] are not sent yet, and starts holds their offsets in buffer.
+	results     []*Result
+	starts      []int
+	resultCount int
+
+	// The current statement.
+	columns      []types.Field
+	formats      pgwire.Formats
+	isPortal     bool
+	discardsRows bool
+	input        []byte
+	inputErr     error
+}
+
+func (o *output) reset(call rpc.Request) {
+	o.call, o.hasCall, o.hasSent = call, true, false
+	o.truncate(0)
+}
+
+func (o *output) releaseBuffers() {
+	if cap(o.buffer) > maxRetainedBytes || len(o.results) > 16 {
+		*o = output{worker: o.worker}
+	}
+	o.input, o.formats = nil, nil
+}
+
+// truncate discards all but the first resultCount buffered results.
+func (o *output) truncate(resultCount int) {
+	if resultCount < o.resultCount {
+		o.buffer, o.starts, o.resultCount = o.buffer[:o.starts[resultCount]], o.starts[:resultCount], resultCount
+	}
+}
+
+func (o *output) beginResult() *Result {
+	o.discardsRows, o.input, o.inputErr = false, nil, nil
+	return o.addResult()
+}
+
+func (o *output) addResult() *Result {
+	if o.resultCount == len(o.results) {
+		o.results = append(o.results, &Result{})
+	}
+	result := o.results[o.resultCount]
+	*result = Result{}
+	o.starts, o.resultCount = append(o.starts, len(o.buffer)), o.resultCount+1
+	return result
+}
+
+func (o *output) completeResult() error {
+	o.results[o.resultCount-1].IsComplete = true
+	if w := o.worker; len(o.buffer) >= chunkBytes && w.nextStep+1 < len(w.request.Steps) {
+		return o.sendPartial(Reply_PARTIAL)
+	}
+	return nil
+}
+
+// buildReply returns a reply that refers to the buffered results.
+func (o *output) buildReply(state Reply_State) *Reply {
+	end := len(o.buffer)
+	for index := o.resultCount - 1; index >= 0; index-- {
+		o.results[index].Output, end = o.buffer[o.starts[index]:end], o.starts[index]
+	}
+	o.reply = Reply{State: state, Results: o.results[:o.resultCount]}
+	return &o.reply
+}
+
+// waitForCall waits until the proxy has asked for the next reply. It ignores a cancellation, whose error
+// the proxy still has to fetch.
+func (o *output) waitForCall() error {
+	if o.hasCall {
+		return nil
+	}
+	w := o.worker
+	if o.isPortal && w.timer != nil && w.timer.Stop() {
+		defer w.timer.Reset(w.state.Current.StatementTimeout)
+	}
+	next := <-w.continuations
+	o.call, o.hasCall = next.call, true
+	if next.call.Conn == nil {
+		return errRolledBack
+	}
+	o.input, o.discardsRows = next.message.Input, o.discardsRows || next.message.DiscardsRows
+	if next.message.InputError != nil {
+		o.inputErr = sqlerr.New(sqlerr.QueryCanceled, "COPY from stdin failed: %s", *next.message.InputError)
+	} else if next.message.IsInputComplete {
+		o.inputErr = io.EOF
+	}
+	return nil
+}
+
+// sendPartial confirms and sends the buffered output. The statement then goes on while the proxy
+// delivers it.
+func (o *output) sendPartial(state Reply_State) error {
+	w := o.worker
+	if err := o.waitForCall(); err != nil {
+		return outputError{err}
+	}
+	if len(o.buffer) > 0 {
+		if err := w.txn.Confirm(w.ctx); err != nil && w.ctx.Err() != nil {
+			return err
+		} else if err != nil {
+			return outputError{err}
+		}
+	}
+	w.link.mu.Lock()
+	if w.continuations == nil {
+		w.continuations = make(chan continuation, 1)
+	}
+	isAborted := w.isAborted
+	w.link.mu.Unlock()
+	if isAborted {
+		return errRolledBack
+	}
+	isComplete := o.results[o.resultCount-1].IsComplete
+	w.server.sendReply(o.call, o.buildReply(state))
+	o.hasCall, o.hasSent, w.restart.isValid = false, true, false
+	if o.truncate(0); !isComplete {
+		o.addResult()
+	}
+	return nil
+}
+
+func (o *output) sendIfFull() error {
+	switch {
+	case len(o.buffer) < chunkBytes:
+		return nil
+	case len(o.buffer) > maxRowBytes:
+		o.buffer = o.buffer[:o.starts[o.resultCount-1]]
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "result row exceeds the limit of %d bytes", maxRowBytes)
+	}
+	return o.sendPartial(Reply_PARTIAL)
+}
+
+// AddRow implements sql.RowSink.
+func (o *output) AddRow(row []types.Value, environment types.Environment) error {
+	if o.discardsRows {
+		return nil
+	}
+	o.buffer = pgwire.AppendDataRow(o.buffer, row, o.columns, o.formats, environment)
+	return o.sendIfFull()
+}
+
+func (o *output) addNotice(notice *sqlerr.Error) {
+	if notice.Severity == "" {
+		duplicate := *notice
+		duplicate.Severity, notice = "NOTICE", &duplicate
+	}
+	if len(o.buffer) < maxNoticeBytes && o.worker.state.Current.IsNoticeSent(notice.Severity) {
+		o.buffer = pgwire.AppendError(o.buffer, notice)
+	}
+}
+
+func (o *output) addSettingChange(change *SettingChange) error {
+	result := o.results[o.resultCount-1]
+	if len(result.SettingChanges) >= maxSettingChanges {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement exceeds the limit of %d calls of set_config", maxSettingChanges)
+	}
+	result.SettingChanges = append(result.SettingChanges, change)
+	return nil
+}
+
+func (o *output) beginCopy(description *sql.CopyDescription) {
+	var format byte
+	if description.IsBinary {
+		format = 1
+	}
+	body := binary.BigEndian.AppendUint16([]byte{format}, uint16(description.ColumnCount))
+	for range description.ColumnCount {
+		body = append(body, 0, format)
+	}
+	if description.IsInput {
+		o.buffer = pgwire.AppendMessage(o.buffer, pgwire.CopyInResponse, body)
+	} else {
+		o.buffer = pgwire.AppendMessage(o.buffer, pgwire.CopyOutResponse, body)
+	}
+}
+
+func (o *output) endCopy(description *sql.CopyDescription) error {
+	if description.IsInput {
+		// Data after the end marker is ignored, but the client can still send CopyFail.
+		_, err := io.Copy(io.Discard, (*copyInput)(o))
+		return err
+	}
+	o.buffer = pgwire.BeginMessage(o.buffer, pgwire.CopyDone)
+	return nil
+}
+
+// copyOutput receives the data of COPY TO STDOUT.
+type copyOutput output
+
+func (c *copyOutput) Write(data []byte) (int, error) {
+	c.buffer = pgwire.AppendMessage(c.buffer, pgwire.CopyData, data)
+	return len(data), (*output)(c).sendIfFull()
+}
+
+// copyInput supplies the data of COPY FROM STDIN. The proxy sends the next portion while the statement
+// consumes the previous one.
+type copyInput output
+
+func (c *copyInput) Read(buffer []byte) (int, error) {
+	o := (*output)(c)
+	for len(o.input) == 0 && o.inputErr == nil {
+		if o.hasCall {
+			if err := o.sendPartial(Reply_NEEDS_INPUT); err != nil {
+				return 0, err
+			}
+		}
+		if err := o.waitForCall(); err != nil {
+			return 0, err
+		}
+		if err := o.worker.ctx.Err(); err != nil {
+			return 0, err
+		}
+		if o.inputErr == nil {
+			if err := o.sendPartial(Reply_NEEDS_INPUT); err != nil {
+				return 0, err
+			}
+		}
+	}
+	if len(o.input) == 0 {
+		return 0, o.inputErr
+	}
+	count := copy(buffer, o.input)
+	o.input = o.input[count:]
+	return count, nil
+}

@@ -1,0 +1,284 @@
+package session
+
+import (
+	"math"
+	"math/bits"
+	"runtime"
+	"sync"
+	"time"
+
+	"spate/internal/cluster"
+)
+
+const (
+	// alarmDelay is the queue delay at which the node reports overload, at most once per alarmInterval.
+	alarmDelay    = 20 * time.Millisecond
+	alarmInterval = 50 * time.Millisecond
+	// A partition refuses new requests while its oldest one has waited longer than refusalDelay, and
+	// drops a request that has waited longer than maxQueueDelay.
+	refusalDelay  = 150 * time.Millisecond
+	maxQueueDelay = 500 * time.Millisecond
+	// startsPerCore bounds the workers that are runnable and have not begun their request.
+	startsPerCore = 8
+	// requestBytes estimates the stack and buffers of a request in progress.
+	requestBytes = 32 << 10
+	// minRunningLimit lets a node with little memory keep its cores busy while commits wait for storage.
+	minRunningLimit = 8192
+	maxQueuedCount  = 1 << 16
+)
+
+// partitionQueue holds the first requests for one range. Requests without a route share range ID 0.
+type partitionQueue struct {
+	rangeID      uint64
+	waiting      queue[*transaction]
+	runningCount int
+	// isListed is set while the queue is in scheduler.turns.
+	isListed bool
+}
+
+// scheduler admits requests and hands them to reusable workers (I12).
+//
+// Most workers are blocked in a commit, so their number says nothing about CPU load. The scheduler
+// instead keeps Go's run queue short: only a few workers at a time are woken and not yet running, and
+// the next ones are woken after the goroutines that were already runnable. The backlog thus stays in the
+// partitions' queues, where its delay is measured and partitions take turns, and the log, heartbeats and
+// requests in progress do not wait behind it.
+type scheduler struct {
+	server       *Server
+	startLimit   int
+	runningLimit int
+
+	mu            sync.Mutex
+	partitions    map[uint64]*partitionQueue
+	spareQueues   []*partitionQueue
+	turns         queue[*partitionQueue]
+	queuedCount   int
+	startingCount int
+	runningCount  int
+	linkCount     int
+	// idle is a stack, so that the workers in use have warm stacks. minIdleCount is its lowest height
+	// since takeLoad.
+	idle         []*worker
+	minIdleCount int
+
+	completedCount, refusedCount uint64
+	// delayCounts[i] counts the queue delays of i bits, in microseconds.
+	delayCounts [32]uint32
+	lastAlarm   time.Time
+}
+
+func newScheduler(server *Server) *scheduler {
+	return &scheduler{
+		server:       server,
+		startLimit:   startsPerCore * max(1, int(math.Ceil(server.config.Cores))),
+		runningLimit: max(minRunningLimit, int(server.config.MemoryBytes/requestBytes)),
+		partitions:   map[uint64]*partitionQueue{},
+	}
+}
+
+// submit runs the current request of t, or refuses it. Requests of open transactions skip the queues.
+func (s *scheduler) submit(t *transaction, rangeID uint64) {
+	s.mu.Lock()
+	if !t.request.IsFirst {
+		s.start(t)
+		s.mu.Unlock()
+		return
+	}
+	partition := s.getPartition(rangeID)
+	var delay time.Duration
+	if partition.waiting.count > 0 {
+		delay = t.arrival.Sub(partition.waiting.peek().arrival)
+	}
+	isRefused := delay > refusalDelay || s.queuedCount >= maxQueuedCount
+	if isRefused {
+		s.refusedCount++
+		s.updatePartition(partition)
+	} else {
+		t.partition = partition
+		partition.waiting.push(t)
+		s.queuedCount++
+		s.updatePartition(partition)
+		// With a backlog, the last worker to start wakes the next ones.
+		if s.startingCount == 0 || s.turns.count == 1 && partition.waiting.count == 1 {
+			s.startQueued()
+		}
+	}
+	isAlarmDue := s.takeAlarm(t.arrival, delay)
+	s.mu.Unlock()
+	if isRefused {
+		t.refuse()
+	}
+	if isAlarmDue {
+		s.server.config.Node.ReportOverload()
+	}
+}
+
+func (s *scheduler) getPartition(rangeID uint64) *partitionQueue {
+	partition := s.partitions[rangeID]
+	if partition == nil {
+		if last := len(s.spareQueues) - 1; last >= 0 {
+			partition, s.spareQueues = s.spareQueues[last], s.spareQueues[:last]
+		} else {
+			partition = &partitionQueue{}
+		}
+		partition.rangeID, s.partitions[rangeID] = rangeID, partition
+	}
+	return partition
+}
+
+// updatePartition gives partition a turn if it can use one, and forgets it if it is unused. A partition
+// leaves a quarter of the workers to the others, in case its requests wait for one lock.
+func (s *scheduler) updatePartition(partition *partitionQueue) {
+	switch {
+	case partition.isListed:
+	case partition.waiting.count > 0 && partition.runningCount < s.runningLimit*3/4:
+		partition.isListed = true
+		s.turns.push(partition)
+	case partition.waiting.count == 0 && partition.runningCount == 0:
+		delete(s.partitions, partition.rangeID)
+		s.spareQueues = append(s.spareQueues, partition)
+	}
+}
+
+// startQueued starts one request of each partition in turn, up to the limits.
+func (s *scheduler) startQueued() {
+	for s.turns.count > 0 && s.startingCount < s.startLimit && s.runningCount < s.runningLimit {
+		partition := s.turns.pop()
+		partition.isListed = false
+		partition.runningCount++
+		s.queuedCount--
+		s.start(partition.waiting.pop())
+		s.updatePartition(partition)
+	}
+}
+
+func (s *scheduler) start(t *transaction) {
+	s.runningCount++
+	if t.request.IsFirst {
+		s.startingCount++
+	}
+	last := len(s.idle) - 1
+	if last < 0 {
+		go newWorker(s.server).run(t)
+		return
+	}
+	s.idle[last].assignments <- t
+	s.idle[last], s.idle, s.minIdleCount = nil, s.idle[:last], min(s.minIdleCount, last)
+}
+
+func (s *scheduler) takeAlarm(now time.Time, delay time.Duration) bool {
+	if delay < alarmDelay || now.Sub(s.lastAlarm) < alarmInterval {
+		return false
+	}
+	s.lastAlarm = now
+	return true
+}
+
+// beginFirstRequest is called by the worker of a first request. It reports whether the request may run.
+func (s *scheduler) beginFirstRequest(t *transaction) bool {
+	delay := max(0, time.Since(t.arrival))
+	s.mu.Lock()
+	s.startingCount--
+	s.delayCounts[min(bits.Len64(uint64(delay.Microseconds())), len(s.delayCounts)-1)]++
+	if delay > maxQueueDelay {
+		s.refusedCount++
+	}
+	hasBacklog := s.startingCount == 0 && s.turns.count > 0
+	s.mu.Unlock()
+	if hasBacklog {
+		runtime.Gosched()
+		s.mu.Lock()
+		s.startQueued()
+		s.mu.Unlock()
+	}
+	return delay <= maxQueueDelay
+}
+
+// finish makes w idle, and reports whether it should wait for an assignment. partition is nil unless w
+// ran a first request.
+func (s *scheduler) finish(w *worker, partition *partitionQueue, isCompleted bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.runningCount--
+	if isCompleted {
+		s.completedCount++
+	}
+	if partition != nil {
+		partition.runningCount--
+		s.updatePartition(partition)
+	}
+	if s.linkCount > 0 {
+		s.idle = append(s.idle, w)
+	}
+	if s.startingCount == 0 {
+		s.startQueued()
+	}
+	return s.linkCount > 0
+}
+
+func (s *scheduler) addLink() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.linkCount++
+}
+
+func (s *scheduler) removeLink() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.linkCount--; s.linkCount == 0 {
+		s.stopIdleWorkers(len(s.idle))
+	}
+}
+
+// stopIdleWorkers stops the count workers that have been idle longest.
+func (s *scheduler) stopIdleWorkers(count int) {
+	for index, w := range s.idle[:count] {
+		close(w.assignments)
+		s.idle[index] = nil
+	}
+	s.idle = s.idle[count:]
+	s.minIdleCount = len(s.idle)
+}
+
+func (s *scheduler) takeLoad() *cluster.RequestLoad {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	load := &cluster.RequestLoad{CompletedCount: s.completedCount, RefusedCount: s.refusedCount}
+	var total, seen uint32
+	for _, count := range s.delayCounts {
+		total += count
+	}
+	for bitCount, count := range s.delayCounts {
+		if seen += count; count > 0 && seen >= total-total/10 {
+			load.QueueDelayNanos = int64(time.Microsecond) << bitCount * 3 / 4 // the middle of the bucket
+			break
+		}
+	}
+	s.completedCount, s.refusedCount, s.delayCounts = 0, 0, [32]uint32{}
+	s.stopIdleWorkers(s.minIdleCount / 32)
+	return load
+}
+
+// queue is a FIFO ring buffer. The zero value is empty.
+type queue[T any] struct {
+	items       []T
+	head, count int
+}
+
+func (q *queue[T]) push(item T) {
+	if q.count == len(q.items) {
+		grown := make([]T, max(4, 2*q.count))
+		copy(grown[copy(grown, q.items[q.head:]):], q.items[:q.head])
+		q.items, q.head = grown, 0
+	}
+	q.items[(q.head+q.count)&(len(q.items)-1)] = item
+	q.count++
+}
+
+func (q *queue[T]) peek() T { return q.items[q.head] }
+
+func (q *queue[T]) pop() (item T) {
+	item, q.items[q.head] = q.items[q.head], item
+	q.head, q.count = (q.head+1)&(len(q.items)-1), q.count-1
+	return item
+}

@@ -1,0 +1,201 @@
+// Package settings defines a session's run-time parameters: their defaults, validation and encoding.
+package settings
+
+import (
+	"hash/maphash"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// MaxEncodedBytes bounds the names and values that one session has set.
+const MaxEncodedBytes = 64 << 10
+
+// Names of the parameters that hold the modes of the current transaction.
+const (
+	TransactionIsolation  = "transaction_isolation"
+	TransactionReadOnly   = "transaction_read_only"
+	TransactionDeferrable = "transaction_deferrable"
+)
+
+const (
+	userName     = "session_authorization"
+	databaseName = "spate.database"
+)
+
+// Settings is an immutable set of parameter values. Names are in lower case.
+type Settings struct {
+	User, Database string
+	// A timeout of 0 is disabled.
+	StatementTimeout, LockTimeout, IdleInTransactionTimeout, IdleSessionTimeout time.Duration
+	IsReadOnly, IsDeferrable                                                    bool
+	// Encoded is the input of Decode, and Hash is its hash within this process.
+	Encoded string
+	Hash    uint64
+
+	values map[string]string
+	// The engine reads these for every statement.
+	searchPath, timeZone string
+	minNoticeLevel       int
+}
+
+var hashSeed = maphash.MakeSeed()
+
+// New returns the default settings of a session.
+func New(user, database string) *Settings {
+	return newSettings(map[string]string{userName: user, databaseName: database})
+}
+
+// Decode is the inverse of Settings.Encoded.
+func Decode(encoded string) *Settings {
+	values := map[string]string{}
+	for fields := strings.Split(encoded, "\x00"); len(fields) >= 2; fields = fields[2:] {
+		values[fields[0]] = fields[1]
+	}
+	return newSettings(values)
+}
+
+func newSettings(values map[string]string) *Settings {
+	var encoded strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		encoded.WriteString(name + "\x00" + values[name] + "\x00")
+	}
+	s := &Settings{values: values, Encoded: encoded.String(), User: values[userName], Database: values[databaseName]}
+	s.Hash = maphash.String(hashSeed, s.Encoded)
+	getValue := func(name string) string { value, _ := s.lookUp(name); return value }
+	getTimeout := func(name string) time.Duration { timeout, _ := parseDuration(getValue(name)); return timeout }
+	s.StatementTimeout, s.LockTimeout = getTimeout("statement_timeout"), getTimeout("lock_timeout")
+	s.IdleInTransactionTimeout = getTimeout("idle_in_transaction_session_timeout")
+	s.IdleSessionTimeout = getTimeout("idle_session_timeout")
+	s.IsReadOnly, s.IsDeferrable = getValue(TransactionReadOnly) == "on", getValue(TransactionDeferrable) == "on"
+	s.searchPath, s.timeZone = getValue("search_path"), getValue("timezone")
+	s.minNoticeLevel = slices.Index(messageLevels, getValue("client_min_messages"))
+	return s
+}
+
+// Get returns the value that SHOW prints.
+func (s *Settings) Get(name string) (value string, found bool) {
+	switch name {
+	case "search_path":
+		return s.searchPath, true
+	case "timezone":
+		return s.timeZone, true
+	}
+	return s.lookUp(name)
+}
+
+func (s *Settings) lookUp(name string) (value string, found bool) {
+	if value, found = s.values[name]; found {
+		return value, true
+	}
+	if IsTransactionMode(name) {
+		return s.lookUp("default_" + name)
+	}
+	definition, found := definitions[name]
+	return definition.defaultValue, found
+}
+
+// IsTransactionMode reports whether name is a mode of the current transaction, which SET changes locally.
+func IsTransactionMode(name string) bool {
+	return name == TransactionIsolation || name == TransactionReadOnly || name == TransactionDeferrable
+}
+
+// With returns s with a validated value for name.
+func (s *Settings) With(name, value string) (*Settings, error) {
+	value, err := s.normalize(name, value)
+	if err != nil {
+		return nil, err
+	}
+	if current, found := s.lookUp(name); found && current == value {
+		return s, nil
+	}
+	if len(s.Encoded)+len(name)+len(value)-len(s.values[name]) > MaxEncodedBytes {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "session parameters exceed the limit of %d bytes", MaxEncodedBytes)
+	}
+	values := maps.Clone(s.values)
+	values[name] = value
+	return newSettings(values), nil
+}
+
+func (s *Settings) normalize(name, value string) (string, error) {
+	if err := types.ValidateEncoding(name + value); err != nil {
+		return "", err
+	}
+	definition, found := definitions[name]
+	switch {
+	case name == userName && value == s.User, name == "role" && (value == s.User || value == "none"):
+		return value, nil
+	case name == userName || name == "role":
+		return "", sqlerr.New(sqlerr.InvalidParameterValue, `role "%s" does not exist`, value)
+	case !found && strings.Contains(name, "."):
+		return value, nil
+	case !found:
+		return "", NewUnknownError(name)
+	case definition.normalize == nil:
+		return "", sqlerr.New(sqlerr.CantChangeRuntimeParam, `parameter "%s" cannot be changed`, name)
+	}
+	return definition.normalize(GetDisplayName(name), value)
+}
+
+// IsNoticeSent reports whether client_min_messages admits a notice of severity.
+func (s *Settings) IsNoticeSent(severity string) bool {
+	if severity == "DEBUG" {
+		severity = "debug1"
+	}
+	return severity == "INFO" || slices.Index(messageLevels, strings.ToLower(severity)) >= s.minNoticeLevel
+}
+
+// NewUnknownError returns the error for a parameter that does not exist.
+func NewUnknownError(name string) error {
+	return sqlerr.New(sqlerr.UndefinedObject, `unrecognized configuration parameter "%s"`, name)
+}
+
+// State holds the settings of a session within a transaction.
+type State struct {
+	// Current applies now. Session applies after a commit: it lacks the changes of SET LOCAL.
+	Current, Session *Settings
+}
+
+// Set applies SET, SET LOCAL or set_config.
+func (s *State) Set(name, value string, isLocal bool) error {
+	current, err := s.Current.With(name, value)
+	if err != nil {
+		return err
+	}
+	session := s.Session
+	switch {
+	case isLocal || IsTransactionMode(name):
+	case session == s.Current:
+		session = current
+	default:
+		if session, err = session.With(name, value); err != nil {
+			return err
+		}
+	}
+	// The modes of the transaction in progress do not follow a change of their defaults.
+	if mode, found := strings.CutPrefix(name, "default_"); found && IsTransactionMode(mode) {
+		previous, _ := s.Current.Get(mode)
+		if current, err = current.With(mode, previous); err != nil {
+			return err
+		}
+	}
+	s.Current, s.Session = current, session
+	return nil
+}
+
+// SetAfterQuery is Set in a transaction that has run a statement, and so can only become more restricted.
+func (s *State) SetAfterQuery(name, value string, isLocal bool) error {
+	next := *s
+	if err := next.Set(name, value, isLocal); err != nil {
+		return err
+	}
+	if s.Current.IsReadOnly && !next.Current.IsReadOnly || s.Current.IsDeferrable != next.Current.IsDeferrable {
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, `parameter "%s" must be set before any query`, name)
+	}
+	*s = next
+	return nil
+}

@@ -1,0 +1,248 @@
+package session
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/fnv"
+	"log/slog"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/session/pgwire"
+	"spate/internal/sql"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// statement is an entry of a link's statement table.
+type statement struct {
+	definition *Statement
+	latest     atomic.Pointer[describedStatement]
+}
+
+type describedStatement struct {
+	prepared    *sql.Statement
+	description *Description
+}
+
+// panicError reports a bug. The state of the transaction is unknown, so it must be rolled back.
+type panicError struct{ value any }
+
+func (e panicError) Error() string { return fmt.Sprintf("internal error: %v", e.value) }
+
+// NewDescription returns the description of a statement. columns is nil if it returns no rows.
+func NewDescription(parameterTypes []*types.Type, columns []types.Field) *Description {
+	description := &Description{Columns: pgwire.EncodeColumns(columns)}
+	for _, parameterType := range parameterTypes {
+		description.ParameterTypes = binary.BigEndian.AppendUint32(description.ParameterTypes, parameterType.OID)
+	}
+	hash := fnv.New64a()
+	hash.Write(description.Columns)
+	description.ColumnsHash = hash.Sum64() | 1
+	return description
+}
+
+// DecodeTypes returns the OIDs in Description.ParameterTypes.
+func DecodeTypes(encoded []byte) []types.OID {
+	oids := make([]types.OID, len(encoded)/4)
+	for index := range oids {
+		oids[index] = binary.BigEndian.Uint32(encoded[4*index:])
+	}
+	return oids
+}
+
+func isHeldByProxy(step *Step, description *Description) bool {
+	return step.ColumnsHash == description.GetColumnsHash() && bytes.Equal(step.ParameterTypes, description.GetParameterTypes())
+}
+
+func (w *worker) runStep(step *Step) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			w.server.Counters.Panics.Add(1)
+			slog.Error("statement panicked", "value", value, "stack", string(debug.Stack()))
+			err = panicError{value}
+		}
+		w.stopTimer()
+	}()
+	if err := w.ctx.Err(); err != nil {
+		return err
+	}
+	current := w.state.Current
+	w.session.ReadOnly = current.IsReadOnly
+	w.txn.SetLockTimeout(current.LockTimeout)
+	if current.StatementTimeout > 0 {
+		cancel := w.cancel
+		w.timer = time.AfterFunc(current.StatementTimeout, func() { cancel(context.DeadlineExceeded) })
+	}
+	result := w.output.beginResult()
+	prepared, err := w.prepare(step)
+	switch {
+	case err != nil:
+		return err
+	case !step.IsDescribeOnly:
+		if err := w.execute(step, prepared); err != nil {
+			return err
+		}
+	case !isHeldByProxy(step, w.descriptions[w.nextStep]):
+		result.Description = w.descriptions[w.nextStep]
+	}
+	return w.output.completeResult()
+}
+
+func (w *worker) stopTimer() {
+	if w.timer != nil {
+		w.timer.Stop()
+		w.timer = nil
+	}
+}
+
+// prepare returns the statement of step and records its description. A statement that the client has
+// prepared keeps its parameter types, and must keep its columns.
+func (w *worker) prepare(step *Step) (*sql.Statement, error) {
+	entry := w.statements[w.nextStep]
+	described, err := w.describe(entry, entry.definition.ParameterTypes)
+	if err != nil {
+		return nil, err
+	}
+	isPinned, parameterTypes, columnsHash := step.IsPinned, step.ParameterTypes, step.ColumnsHash
+	if step.PinnedByStep > 0 {
+		pinned := w.descriptions[step.PinnedByStep-1]
+		isPinned, parameterTypes, columnsHash = true, pinned.ParameterTypes, pinned.ColumnsHash
+	}
+	if isPinned && !bytes.Equal(parameterTypes, described.description.ParameterTypes) {
+		if described, err = w.describe(entry, DecodeTypes(parameterTypes)); err != nil {
+			return nil, err
+		}
+	}
+	if isPinned && columnsHash != described.description.ColumnsHash {
+		changed := sqlerr.New(sqlerr.FeatureNotSupported, "cached plan must not change result type")
+		changed.Routine = "RevalidateCachedQuery" // JDBC prepares the statement again if it finds this
+		return nil, changed
+	}
+	w.descriptions[w.nextStep] = described.description
+	return described.prepared, nil
+}
+
+func (w *worker) describe(entry *statement, parameterTypes []types.OID) (*describedStatement, error) {
+	prepared, err := w.server.config.Engine.Prepare(w.txn, &w.session, entry.definition.Text, parameterTypes)
+	if err != nil {
+		return nil, err
+	}
+	described := entry.latest.Load()
+	if described == nil || described.prepared != prepared {
+		described = &describedStatement{prepared, NewDescription(prepared.ParameterTypes, prepared.Columns)}
+		entry.latest.Store(described)
+	}
+	return described, nil
+}
+
+func (w *worker) execute(step *Step, prepared *sql.Statement) error {
+	out := &w.output
+	if prepared.IsEmpty {
+		out.buffer = pgwire.BeginMessage(out.buffer, pgwire.EmptyQueryResponse)
+		return nil
+	}
+	if prepared.IsStandalone && !w.isAlone() {
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, "this statement cannot run inside a transaction block")
+	}
+	prepared, err := w.bind(step, prepared)
+	if err != nil {
+		return err
+	}
+	request := sql.Request{Parameters: w.parameters, Rows: out}
+	out.columns, out.formats, out.isPortal = prepared.Columns, w.binding.ResultFormats, step.HasRowLimit
+	if step.SendsRowDescription && prepared.Columns != nil {
+		out.buffer = pgwire.AppendRowDescription(out.buffer, w.descriptions[w.nextStep].Columns, nil)
+	}
+	if prepared.Copy != nil {
+		out.beginCopy(prepared.Copy)
+		request.CopyInput, request.CopyOutput = (*copyInput)(out), (*copyOutput)(out)
+	}
+	result, err := w.server.config.Engine.Execute(w.ctx, w.txn, &w.session, prepared, request)
+	if err == nil && prepared.Copy != nil {
+		err = out.endCopy(prepared.Copy)
+	}
+	if err != nil {
+		return err
+	}
+	start := len(out.buffer)
+	out.buffer = pgwire.EndMessage(append(result.AppendTag(pgwire.BeginMessage(out.buffer, pgwire.CommandComplete)), 0), start)
+	return nil
+}
+
+// isAlone reports whether the current step is the only one that its transaction executes.
+func (w *worker) isAlone() bool {
+	current := w.request.Steps[w.nextStep]
+	return w.request.IsFirst && w.request.IsLast && !w.request.IsBlock &&
+		!slices.ContainsFunc(w.request.Steps, func(step *Step) bool { return step != current && !step.IsDescribeOnly })
+}
+
+// bind sets w.parameters, and returns the statement to execute with them.
+func (w *worker) bind(step *Step, prepared *sql.Statement) (*sql.Statement, error) {
+	w.parameters = w.parameters[:0]
+	if err := w.binding.Decode(step.Binding); err != nil {
+		return nil, err
+	}
+	if len(step.Arguments) > 0 {
+		if err := w.evaluateArguments(step.Arguments, prepared.ParameterTypes); err != nil {
+			return nil, err
+		}
+		return w.prepare(step)
+	}
+	if len(step.Binding) == 0 && len(prepared.ParameterTypes) > 0 {
+		return nil, sqlerr.New(sqlerr.UndefinedParameter, "there is no parameter $%d", len(prepared.ParameterTypes))
+	}
+	if err := w.binding.CheckCounts(len(prepared.ParameterTypes), len(prepared.Columns)); err != nil {
+		return nil, err
+	}
+	environment := w.server.config.Engine.GetEnvironment(&w.session, prepared)
+	for index, data := range w.binding.Parameters {
+		value, err := prepared.ParameterTypes[index].ParseWire(data, w.binding.ParameterFormats.IsBinary(index), environment)
+		if err != nil {
+			return nil, sqlerr.Convert(err).WithContext("portal parameter $%d", index+1)
+		}
+		w.parameters = append(w.parameters, value)
+	}
+	return prepared, nil
+}
+
+// evaluateArguments sets w.parameters to the values of the expressions of an EXECUTE statement.
+func (w *worker) evaluateArguments(arguments []string, parameterTypes []*types.Type) error {
+	if len(arguments) != len(parameterTypes) {
+		return sqlerr.New(sqlerr.SyntaxError, "wrong number of parameters for prepared statement")
+	}
+	casts := make([]string, len(arguments))
+	for index, argument := range arguments {
+		casts[index] = fmt.Sprintf("CAST(%s AS %s)", argument, parameterTypes[index].WithModifier(types.NoModifier))
+	}
+	engine := w.server.config.Engine
+	prepared, err := engine.Prepare(w.txn, &w.session, "SELECT "+strings.Join(casts, ", "), nil)
+	if err == nil && len(prepared.ParameterTypes) > 0 {
+		return sqlerr.NewUnsupported("a parameter in the arguments of EXECUTE")
+	} else if err == nil {
+		_, err = engine.Execute(w.ctx, w.txn, &w.session, prepared, sql.Request{Rows: (*parameterSink)(w)})
+	}
+	if err != nil {
+		report := sqlerr.Convert(err)
+		report.Position = 0
+		return report
+	}
+	if len(w.parameters) != len(parameterTypes) {
+		return sqlerr.NewUnsupported("a set-returning function in the arguments of EXECUTE")
+	}
+	return nil
+}
+
+type parameterSink worker
+
+func (s *parameterSink) AddRow(row []types.Value, _ types.Environment) error {
+	if len(s.parameters) <= len(row) {
+		s.parameters = append(s.parameters, row...)
+	}
+	return nil
+}

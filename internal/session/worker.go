@@ -1,0 +1,393 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"spate/internal/kv"
+	"spate/internal/session/pgwire"
+	"spate/internal/session/settings"
+	"spate/internal/sql"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+const (
+	// maxAttempts bounds how often one request runs. A retry keeps its priority and locks what it reads,
+	// so few are needed.
+	maxAttempts = 100
+	// lockReadsAfter is the number of conflicts after which a transaction locks what it reads.
+	lockReadsAfter = 2
+	// moveRetryWindow is how long a request is retried for a moving partition. The last attempt may itself
+	// wait for the rest of MaxPartitionWait.
+	moveRetryWindow = MaxPartitionWait / 5
+	// maxReceiptBytes bounds the result that is stored in the log with a commit.
+	maxReceiptBytes = 8 << 10
+)
+
+// worker is a goroutine that runs one request at a time, and the buffers that it reuses.
+type worker struct {
+	server      *Server
+	assignments chan *transaction
+
+	*transaction
+	session sql.Session
+	state   settings.State
+	output  output
+	// descriptions holds what each step of the request has found.
+	descriptions []*Description
+	// nextStep is the index of the step that is running.
+	nextStep int
+	// restart is the earliest point whose output the client has not seen.
+	restart   restartPoint
+	homeRoute []byte
+	// timer enforces statement_timeout. It is nil if there is none.
+	timer *time.Timer
+
+	binding    pgwire.Binding
+	parameters []types.Value
+	receipt    []byte
+}
+
+// restartPoint is a position between two steps from which a request can run again.
+type restartPoint struct {
+	isValid   bool
+	step      int
+	savepoint kv.Savepoint
+	state     settings.State
+	// resultCount is the number of results that precede step and have not been sent.
+	resultCount int
+}
+
+func newWorker(server *Server) *worker {
+	w := &worker{server: server, assignments: make(chan *transaction, 1)}
+	w.output.worker = w
+	w.session.Settings, w.session.SendNotice = w, w.output.addNotice
+	return w
+}
+
+func (w *worker) run(t *transaction) {
+	scheduler := w.server.scheduler
+	for ; t != nil; t = <-w.assignments {
+		partition := t.partition
+		t.partition = nil
+		isAdmitted := partition == nil || scheduler.beginFirstRequest(t)
+		isCompleted := false
+		if isAdmitted {
+			isCompleted = w.serveRequest(t)
+		} else {
+			t.refuse()
+		}
+		if !scheduler.finish(w, partition, isCompleted) {
+			return
+		}
+	}
+}
+
+// serveRequest runs and answers the current request of t. It reports false if it handed the request back.
+func (w *worker) serveRequest(t *transaction) bool {
+	w.transaction = t
+	w.loadSession()
+	w.output.reset(t.call)
+	reply := w.runWithRetries()
+	call := w.output.call
+	w.transaction = nil
+	// The proxy may send the next request as soon as it has the reply.
+	if reply.State == Reply_OPEN {
+		t.pause()
+	} else {
+		t.end()
+	}
+	w.server.sendReply(call, reply)
+	w.output.releaseBuffers()
+	clear(w.binding.Parameters)
+	clear(w.parameters)
+	if reply.State == Reply_HANDED_BACK {
+		return false
+	}
+	w.server.Counters.Requests.Add(1)
+	return true
+}
+
+func (w *worker) loadSession() {
+	if w.request.IsFirst {
+		w.startTime = w.arrival
+	}
+	w.state = settings.State{Current: w.settings, Session: w.settings}
+	w.session.User, w.session.Database = w.settings.User, w.settings.Database
+	w.session.TransactionTime, w.session.StatementTime = w.startTime, w.arrival
+	w.restart, w.nextStep, w.homeRoute = restartPoint{isValid: true, state: w.state}, 0, nil
+	w.descriptions = append(w.descriptions[:0], make([]*Description, len(w.request.Steps))...)
+	loadSequences(&w.session.Sequences, w.request.Sequences)
+}
+
+// runWithRetries returns the last reply of the request.
+func (w *worker) runWithRetries() *Reply {
+	options := kv.Options{
+		Deferrable: w.settings.IsDeferrable && w.settings.IsReadOnly,
+		Redirect:   w.request.Placement == Placement_BY_FIRST_KEY,
+	}
+	var err error
+	if w.request.IsFirst {
+		err = w.begin(options)
+	} else {
+		err = w.updateSavepoints()
+	}
+	for attemptCount, conflictCount := 1, 0; ; attemptCount++ {
+		var reply *Reply
+		if err == nil {
+			if reply, err = w.runAttempt(); err == nil {
+				return reply
+			}
+		}
+		if redirect, ok := errors.AsType[*kv.RedirectError](err); ok && w.canRerun() {
+			located, _ := w.server.config.Node.Locate(redirect.Route)
+			return newHandBack(redirect.Route, located)
+		}
+		retry, ok := errors.AsType[*kv.RetryError](err)
+		if !ok || !w.isRetryAllowed(retry, attemptCount) {
+			return w.newFailureReply(err)
+		}
+		if retry.Cause != kv.Move {
+			conflictCount++
+		} else if reply := w.handBackIfMoved(); reply != nil {
+			return reply
+		}
+		w.server.Counters.Retries.Add(1)
+		w.pauseBeforeRetry(attemptCount)
+		if w.canRerun() {
+			options.LockReads = conflictCount >= lockReadsAfter
+			w.restart = restartPoint{isValid: true, state: settings.State{Current: w.settings, Session: w.settings}}
+			w.rewind()
+			err = w.begin(options)
+			continue
+		}
+		if w.txn.RestartFrom(w.ctx, w.restart.savepoint) != nil {
+			return w.newFailureReply(err)
+		}
+		w.rewind()
+		err = nil
+	}
+}
+
+// canRerun reports whether the client has seen nothing of the transaction.
+func (w *worker) canRerun() bool { return w.request.IsFirst && !w.output.hasSent }
+
+func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int) bool {
+	switch {
+	case attemptCount >= maxAttempts || w.ctx.Err() != nil || retry.Cause == kv.Overload:
+		return false
+	case !w.canRerun() && !w.restart.isValid:
+		return false
+	}
+	return retry.Cause != kv.Move || time.Since(w.arrival)+time.Duration(w.request.WaitedNanos) < moveRetryWindow
+}
+
+// handBackIfMoved returns a reply if the transaction's route now belongs to another node.
+func (w *worker) handBackIfMoved() *Reply {
+	route := w.request.Route
+	if len(route) == 0 && w.txn != nil {
+		route = w.txn.GetHomeRoute()
+	}
+	if !w.canRerun() || len(route) == 0 {
+		return nil
+	}
+	if located, isLocal := w.server.config.Node.Locate(route); !isLocal {
+		return newHandBack(route, located)
+	}
+	return nil
+}
+
+// pauseBeforeRetry waits for a random time that grows with attemptCount, without the locks of a
+// transaction that starts again.
+func (w *worker) pauseBeforeRetry(attemptCount int) {
+	if attemptCount > lockReadsAfter+1 {
+		if w.canRerun() && w.txn != nil {
+			w.txn.Rollback()
+		}
+		time.Sleep(rand.N(time.Duration(min(attemptCount, 20)) * time.Millisecond))
+	}
+}
+
+func (w *worker) rewind() {
+	w.nextStep, w.state = w.restart.step, w.restart.state
+	w.output.truncate(w.restart.resultCount)
+}
+
+func (w *worker) begin(options kv.Options) (err error) {
+	if w.txn != nil {
+		options.Priority = w.txn.GetPriority()
+		w.txn.Rollback()
+	}
+	w.savepoints = w.savepoints[:0]
+	if w.txn, err = w.server.config.DB.Begin(w.ctx, options); err != nil {
+		w.txn = nil
+		return err
+	}
+	return w.updateSavepoints()
+}
+
+func (w *worker) updateSavepoints() error {
+	w.savepoints = w.savepoints[:min(int(w.request.KeptSavepoints), len(w.savepoints))]
+	if last := len(w.savepoints) - 1; last >= 0 && w.request.RestoresSavepoint {
+		if err := w.txn.RollbackTo(w.ctx, w.savepoints[last]); err != nil {
+			w.restart.isValid, w.savepoints = false, nil
+			return err
+		}
+	}
+	for len(w.savepoints) < int(w.request.SavepointCount) {
+		w.savepoints = append(w.savepoints, w.txn.CreateSavepoint())
+	}
+	return nil
+}
+
+// runAttempt runs the remaining steps and the commit. It returns a reply whose contents are confirmed, or
+// an error after which nothing that is still buffered may be sent.
+func (w *worker) runAttempt() (*Reply, error) {
+	stepErr := w.runSteps()
+	if stepErr != nil && (w.ctx.Err() != nil || isTransactionError(stepErr)) {
+		return nil, stepErr
+	}
+	if err := w.output.waitForCall(); err != nil {
+		return nil, err
+	}
+	if stepErr == nil && w.request.IsLast && !w.isDescriptionKnown() {
+		return w.commit()
+	}
+	if stepErr != nil || len(w.request.Steps) > 0 && !w.isDescriptionKnown() {
+		if err := w.txn.Confirm(w.ctx); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case stepErr != nil:
+		return w.setError(w.buildReply(Reply_OPEN), stepErr), nil
+	case w.request.IsLast:
+		return w.buildReply(Reply_COMMITTED), nil
+	}
+	return w.buildReply(Reply_OPEN), nil
+}
+
+// isDescriptionKnown reports whether the whole transaction only found descriptions that the proxy already
+// holds. Such a reply carries no data of this node, so it needs no Confirm.
+func (w *worker) isDescriptionKnown() bool {
+	if !w.request.IsFirst || !w.request.IsLast {
+		return false
+	}
+	for index, step := range w.request.Steps {
+		if !step.IsDescribeOnly || !isHeldByProxy(step, w.descriptions[index]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *worker) runSteps() error {
+	for ; w.nextStep < len(w.request.Steps); w.nextStep++ {
+		if !w.canRerun() && (!w.restart.isValid || w.restart.savepoint == 0) {
+			w.restart = restartPoint{true, w.nextStep, w.txn.CreateSavepoint(), w.state, w.output.resultCount}
+		}
+		if err := w.runStep(w.request.Steps[w.nextStep]); err != nil {
+			return err
+		}
+		if w.request.NeedsHomeRoute && w.homeRoute == nil {
+			w.homeRoute = w.txn.GetHomeRoute()
+		}
+	}
+	return nil
+}
+
+func (w *worker) commit() (*Reply, error) {
+	reply := w.buildReply(Reply_COMMITTED)
+	w.receipt = AppendRequestID(w.receipt[:0], w.link.id, w.id)
+	idLength := len(w.receipt)
+	if size := reply.SizeVT(); size <= maxReceiptBytes {
+		w.receipt = append(w.receipt, make([]byte, size)...)
+		_, _ = reply.MarshalToSizedBufferVT(w.receipt[idLength:]) // proto3 marshalling cannot fail
+	}
+	w.restart.isValid, w.savepoints = false, w.savepoints[:0]
+	err := w.txn.Commit(w.ctx, kv.Receipt{RequestID: w.receipt[:idLength:idLength], Result: w.receipt[idLength:]})
+	if errors.Is(err, kv.ErrInDoubt) {
+		return &Reply{State: Reply_IN_DOUBT}, nil
+	}
+	return reply, err
+}
+
+func (w *worker) buildReply(state Reply_State) *Reply {
+	reply := w.output.buildReply(state)
+	reply.Route, reply.Sequences = w.homeRoute, saveSequences(&w.session.Sequences)
+	return reply
+}
+
+// newFailureReply reports err in place of all buffered output.
+func (w *worker) newFailureReply(err error) *Reply {
+	w.output.truncate(0)
+	_ = w.output.waitForCall() // an aborted transaction's reply is not awaited
+	if isTransactionError(err) {
+		w.savepoints = w.savepoints[:0]
+	}
+	if cause := context.Cause(w.ctx); cause != nil {
+		err = cause
+	}
+	return w.setError(w.buildReply(Reply_OPEN), err)
+}
+
+// setError adds err to reply. The transaction stays open only if the client can return to a savepoint.
+func (w *worker) setError(reply *Reply, err error) *Reply {
+	report := sqlerr.Convert(err)
+	if report.Position > 0 && w.nextStep < len(w.request.Steps) {
+		report.Position += int(w.request.Steps[w.nextStep].PositionOffset)
+	}
+	report.Severity = ""
+	reply.Error, reply.ErrorCode = pgwire.AppendError(nil, report), cmp.Or(report.Code, sqlerr.InternalError)
+	if len(w.savepoints) == 0 {
+		reply.State = Reply_ABORTED
+	}
+	return reply
+}
+
+// isTransactionError reports whether err ends the transaction, whatever its savepoints, and says nothing
+// about data.
+func isTransactionError(err error) bool {
+	_, isRetry := errors.AsType[*kv.RetryError](err)
+	_, isRedirect := errors.AsType[*kv.RedirectError](err)
+	_, isPanic := errors.AsType[panicError](err)
+	_, isUnconfirmed := errors.AsType[outputError](err)
+	return isRetry || isRedirect || isPanic || isUnconfirmed
+}
+
+// GetSetting implements sql.Settings.
+func (w *worker) GetSetting(name string) (string, bool) { return w.state.Current.Get(name) }
+
+// SetSetting implements sql.Settings.
+func (w *worker) SetSetting(name, value string, isLocal bool) error {
+	if err := w.state.SetAfterQuery(name, value, isLocal); err != nil {
+		return err
+	}
+	return w.output.addSettingChange(&SettingChange{Name: name, Value: value, IsLocal: isLocal})
+}
+
+func loadSequences(state *sql.SequenceState, saved *Sequences) {
+	clear(state.Values)
+	state.Last, state.IsChanged = saved.GetLastId(), false
+	for index := range min(len(saved.GetIds()), len(saved.GetValues())) {
+		if state.Values == nil {
+			state.Values = map[types.OID]int64{}
+		}
+		state.Values[saved.Ids[index]] = saved.Values[index]
+	}
+}
+
+func saveSequences(state *sql.SequenceState) *Sequences {
+	if !state.IsChanged {
+		return nil
+	}
+	saved := &Sequences{LastId: state.Last}
+	for id, value := range state.Values {
+		saved.Ids, saved.Values = append(saved.Ids, id), append(saved.Values, value)
+	}
+	return saved
+}
