@@ -96,6 +96,8 @@ type callOutcome int
 const (
 	callAnswered callOutcome = iota
 	callCancelled
+	// callUnavailable is a 5xx response, which may concern one request or the whole endpoint.
+	callUnavailable
 	callFailed
 )
 
@@ -117,6 +119,9 @@ func (s *endpointSet) endCall(c *call, outcome callOutcome) {
 		}
 	case callFailed:
 		e.isDown = true
+		s.startProbe(e)
+	case callUnavailable:
+		e.silentTicks = 0
 		s.startProbe(e)
 	case callCancelled:
 	}
@@ -175,7 +180,7 @@ func (s *endpointSet) hasAlternative(silent *endpoint) bool {
 	return false
 }
 
-// startProbe marks e as up if it answers a request. The caller holds s.mu.
+// startProbe sets e.isDown by whether e answers a request. The caller holds s.mu.
 func (s *endpointSet) startProbe(e *endpoint) {
 	if e.isProbing {
 		return
@@ -188,9 +193,9 @@ func (s *endpointSet) startProbe(e *endpoint) {
 		isUp := s.probe(ctx, e)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		e.isProbing = false
+		e.isProbing, e.isDown = false, !isUp
 		if isUp {
-			e.isDown, e.silentTicks = false, 0
+			e.silentTicks = 0
 			// If the store is slower than the limit, only probes complete, and they must raise it.
 			e.meanLatency += (time.Since(start) - e.meanLatency) / 16
 		}

@@ -93,6 +93,8 @@ func (s *S3) send(ctx context.Context, r request) (response, error) {
 	ctx, call := s.endpoints.beginCall(ctx, keyHash, r.isLarge)
 	reply, err := s.sendTo(ctx, call.endpoint, r)
 	switch {
+	case err == nil && reply.status >= http.StatusInternalServerError:
+		s.endpoints.endCall(call, callUnavailable)
 	case err == nil:
 		s.endpoints.endCall(call, callAnswered)
 	case ctx.Err() != nil:

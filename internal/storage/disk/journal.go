@@ -1,0 +1,267 @@
+package disk
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxRetainedBuffer is the largest write buffer that is kept for reuse.
+const maxRetainedBuffer = 4 << 20
+
+// Location is a byte in the journal. Segments are numbered from 1, so the zero value is no location.
+type Location struct {
+	Segment, Offset uint32
+}
+
+// Advance returns the location count bytes further on.
+func (l Location) Advance(count int) Location {
+	return Location{l.Segment, l.Offset + uint32(count)}
+}
+
+// Journal is an append-only sequence of records in numbered segment files. It is both the Raft log
+// of every shard on the node and the permanent home of small bodies. An empty record ends a segment.
+type Journal struct {
+	directory   *Directory
+	segmentSize int
+	wake        chan struct{}
+
+	mu       sync.Mutex
+	tail     Location // Where the next record starts.
+	position int64    // Bytes appended since OpenJournal.
+	pending  []pendingWrite
+	spare    []byte
+
+	segmentsMu sync.RWMutex
+	segments   map[uint32]*segment
+}
+
+type pendingWrite struct {
+	segment uint32
+	data    []byte
+}
+
+// segment opens its file per read, because a node can have more segments than file descriptors.
+type segment struct {
+	size int64
+}
+
+func getSegmentName(number uint32) string { return fmt.Sprintf("%010d", number) }
+
+// OpenJournal opens the segments in directory. Appended records go to a new segment.
+func OpenJournal(directory *Directory, segmentSize int) (*Journal, error) {
+	names, err := directory.List()
+	if err != nil {
+		return nil, err
+	}
+	j := &Journal{
+		directory: directory, segmentSize: segmentSize, wake: make(chan struct{}, 1),
+		tail: Location{Segment: 1}, segments: map[uint32]*segment{},
+	}
+	for _, name := range names {
+		number, err := strconv.ParseUint(name, 10, 32)
+		if err != nil {
+			continue
+		}
+		info, err := directory.fs.Stat(directory.getPath(name))
+		if err != nil {
+			return nil, err
+		}
+		j.segments[uint32(number)] = &segment{size: info.Size()}
+		j.tail.Segment = max(j.tail.Segment, uint32(number)+1)
+	}
+	return j, nil
+}
+
+// Replay visits the records from firstSegment onwards, and stops without an error at the first one
+// that is missing or corrupt. A payload is valid only during its visit. Call it before Append.
+func (j *Journal) Replay(firstSegment uint32, visit func(payload []byte, location Location) error) error {
+	j.tail.Segment = max(j.tail.Segment, firstSegment)
+	for number := firstSegment; j.segments[number] != nil; number++ {
+		if isComplete, err := j.replaySegment(number, visit); err != nil || !isComplete {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *Journal) replaySegment(number uint32, visit func([]byte, Location) error) (isComplete bool, err error) {
+	file, err := j.directory.fs.OpenReadWrite(j.directory.getPath(getSegmentName(number)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	// A killed process leaves records that are readable and not yet durable.
+	if err := file.SyncData(); err != nil {
+		return false, err
+	}
+	reader := bufio.NewReaderSize(file, 256<<10)
+	var payload []byte
+	for location := (Location{Segment: number}); ; location = location.Advance(len(payload)) {
+		payload, err = ReadRecord(reader, number, j.segments[number].size, payload)
+		if errors.Is(err, io.EOF) || errors.Is(err, ErrCorrupt) {
+			return false, nil
+		}
+		if err != nil || len(payload) == 0 {
+			return err == nil, err
+		}
+		location = location.Advance(RecordHeaderSize)
+		if err := visit(payload, location); err != nil {
+			return false, fmt.Errorf("segment %d, offset %d: %w", number, location.Offset, err)
+		}
+	}
+}
+
+// Append queues a record with the non-empty payload that appendPayload appends. It returns the
+// location just past the record. Flush starts the write.
+func (j *Journal) Append(appendPayload func([]byte) []byte) (end Location) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if int(j.tail.Offset) >= j.segmentSize {
+		j.endSegment()
+	}
+	j.appendRecord(appendPayload)
+	return j.tail
+}
+
+func (j *Journal) appendRecord(appendPayload func([]byte) []byte) {
+	if len(j.pending) == 0 || j.pending[len(j.pending)-1].segment != j.tail.Segment {
+		j.pending = append(j.pending, pendingWrite{j.tail.Segment, j.spare})
+		j.spare = nil
+	}
+	write := &j.pending[len(j.pending)-1]
+	start := len(write.data)
+	write.data = AppendRecord(write.data, j.tail.Segment, appendPayload)
+	j.tail = j.tail.Advance(len(write.data) - start)
+	j.position += int64(len(write.data) - start)
+}
+
+func (j *Journal) endSegment() {
+	j.appendRecord(func(buffer []byte) []byte { return buffer })
+	j.tail = Location{Segment: j.tail.Segment + 1}
+}
+
+// Rotate returns the number of a segment that will hold the next record and holds no earlier one.
+func (j *Journal) Rotate() uint32 {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.tail.Offset > 0 {
+		j.endSegment()
+	}
+	return j.tail.Segment
+}
+
+// GetPosition returns the number of bytes appended since OpenJournal.
+func (j *Journal) GetPosition() int64 {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.position
+}
+
+// Flush wakes Run.
+func (j *Journal) Flush() {
+	select {
+	case j.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Run writes and syncs queued records, as many at a time as have accumulated, and calls onSync with
+// each position that has become durable. After an error the journal must be reopened.
+func (j *Journal) Run(ctx context.Context, onSync func(position int64)) error {
+	writer := segmentWriter{journal: j}
+	defer writer.close()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-j.wake:
+		}
+		j.mu.Lock()
+		writes, position := j.pending, j.position
+		j.pending = nil
+		j.mu.Unlock()
+		if len(writes) == 0 {
+			continue
+		}
+		for _, write := range writes {
+			if err := writer.writeDurably(write); err != nil {
+				return fmt.Errorf("write journal segment %d: %w", write.segment, err)
+			}
+		}
+		if buffer := writes[0].data; cap(buffer) <= maxRetainedBuffer {
+			j.mu.Lock()
+			j.spare = buffer[:0]
+			j.mu.Unlock()
+		}
+		onSync(position)
+	}
+}
+
+// segmentWriter holds the segment that is being written.
+type segmentWriter struct {
+	journal *Journal
+	number  uint32
+	file    vfs.File
+	size    int64
+}
+
+func (w *segmentWriter) writeDurably(write pendingWrite) error {
+	j := w.journal
+	if write.segment != w.number {
+		w.close()
+		file, err := j.directory.fs.Create(j.directory.getPath(getSegmentName(write.segment)), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		w.number, w.file, w.size = write.segment, file, 0
+		if err := j.directory.handle.Sync(); err != nil {
+			return err
+		}
+	}
+	if _, err := w.file.Write(write.data); err != nil {
+		return err
+	}
+	w.size += int64(len(write.data))
+	j.segmentsMu.Lock()
+	j.segments[w.number] = &segment{size: w.size}
+	j.segmentsMu.Unlock()
+	return w.file.SyncData()
+}
+
+func (w *segmentWriter) close() {
+	if w.file != nil {
+		_ = w.file.Close() // Everything acknowledged has been synced.
+		w.file = nil
+	}
+}
+
+// ReadAt fills buffer from location. The caller verifies the contents.
+func (j *Journal) ReadAt(location Location, buffer []byte) error {
+	return j.directory.ReadAt(getSegmentName(location.Segment), buffer, int64(location.Offset))
+}
+
+// GetSegmentSizes returns the size of every segment on disk.
+func (j *Journal) GetSegmentSizes() map[uint32]int64 {
+	j.segmentsMu.RLock()
+	defer j.segmentsMu.RUnlock()
+	sizes := make(map[uint32]int64, len(j.segments))
+	for number, s := range j.segments {
+		sizes[number] = s.size
+	}
+	return sizes
+}
+
+// RemoveSegment deletes a segment that is no longer written.
+func (j *Journal) RemoveSegment(number uint32) error {
+	j.segmentsMu.Lock()
+	delete(j.segments, number)
+	j.segmentsMu.Unlock()
+	return j.directory.Remove(getSegmentName(number))
+}

@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Timeouts count ticks, not clock time, so that a node does not blame its own pause on its peers.
+// None of them affects safety.
+const (
+	tickInterval = 20 * time.Millisecond
+	// failureTicks is the silence after which a peer is dead and its shards elect another leader.
+	failureTicks = 5
+	// campaignDelayTicks separates the campaigns of the two survivors, so that they do not split the vote.
+	campaignDelayTicks = 2
+	// raftElectionTicks is Raft's randomized timeout, for the cases that the fast election misses.
+	raftElectionTicks = 15
+	// stalledDiskTicks is the duration of one fsync after which a node gives up its leaderships.
+	stalledDiskTicks = 10
+	// stableTicks is how long a preferred leader must be healthy before it gets its shard back.
+	stableTicks = 50
+	// maxTransferLag is the most entries by which the target of a leadership transfer may lag.
+	maxTransferLag = 256
+	epochTicks     = int(time.Minute / tickInterval)
+
+	// A shard keeps retainedLogBytes of entries in memory. A leader keeps up to maxRetainedLogBytes
+	// for a live follower. One that lags further gets a snapshot.
+	retainedLogBytes    = 4 << 20
+	maxRetainedLogBytes = 128 << 20
+)
+
+// election is what a shard adds to Raft's own elections: a fast path when the leader's node is dead,
+// and a preference that spreads leaders over the nodes.
+type election struct {
+	leader int // A node index, or noLeader.
+	// fastElectionTerm is the last term with a known leader. Once an election has raised the term,
+	// repeating the fast path could interrupt that election forever.
+	fastElectionTerm uint64
+	leaderlessTicks  int
+	leaderTicks      int
+	// votePosition is the journal position at which the latest term and vote are durable.
+	votePosition int64
+}
+
+func (s *shard) setLeader(leader int) {
+	if s.isLeader() && leader != s.leader {
+		s.failReads()
+	}
+	if leader != noLeader && leader != s.leader {
+		s.node.logger.Info("leader changed", "shard", s.index, "leader", leader, "term", s.hardState.term)
+	}
+	s.leader = leader
+}
+
+func (s *shard) tick() {
+	if s.raft == nil {
+		return
+	}
+	// A timeout during the fsync of a vote would restart the election, on a slow disk forever.
+	if s.isLeader() || s.votePosition <= s.node.syncedPosition {
+		s.raft.Tick()
+	}
+	if !s.hasQuorum() {
+		s.failProposals(ErrUnavailable, math.MaxUint64)
+		s.failReads()
+	}
+	neededIndex := s.applied.index
+	if s.isLeader() {
+		neededIndex = min(neededIndex, s.tickLeader())
+		s.fastElectionTerm, s.leaderlessTicks = s.hardState.term, 0
+	} else {
+		s.tickFollower()
+	}
+	s.log.trim(neededIndex, retainedLogBytes)
+	s.log.trim(s.applied.index, maxRetainedLogBytes)
+}
+
+func (s *shard) tickFollower() {
+	if s.leader != noLeader {
+		s.fastElectionTerm, s.leaderlessTicks = s.hardState.term, 0
+		if s.node.peers[s.leader].isAlive {
+			return
+		}
+		_ = s.raft.ForgetLeader() // Otherwise this replica would refuse pre-votes for a whole timeout.
+	}
+	delay := 0
+	for _, nodeIndex := range s.replicas {
+		if nodeIndex == s.node.options.NodeIndex {
+			break
+		}
+		if s.node.peers[nodeIndex].isAlive {
+			delay += campaignDelayTicks
+		}
+	}
+	if s.leaderlessTicks >= delay && s.hardState.term == s.fastElectionTerm && !s.isBehindFloor() {
+		_ = s.raft.Campaign()
+	}
+	s.leaderlessTicks++
+}
+
+// tickLeader returns the last index that every live follower has or is receiving.
+func (s *shard) tickLeader() (neededIndex uint64) {
+	if s.leaderTicks++; s.leaderTicks%epochTicks == 0 {
+		_ = s.raft.Propose(newEntryData(&operation{kind: opAdvanceEpoch}))
+	}
+	neededIndex = math.MaxUint64
+	isCurrent := map[int]bool{}
+	s.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if p := s.node.peers[getNodeIndex(id)]; p != nil && p.isAlive {
+			neededIndex = min(neededIndex, max(progress.Match, progress.PendingSnapshot))
+			isCurrent[p.index] = progress.State == tracker.StateReplicate && progress.Match+maxTransferLag >= s.log.getLast().index
+		}
+	})
+	for _, nodeIndex := range s.replicas {
+		if nodeIndex == s.node.options.NodeIndex {
+			if s.node.stalledTicks < stalledDiskTicks {
+				break
+			}
+		} else if isCurrent[nodeIndex] && s.node.peers[nodeIndex].healthyTicks >= stableTicks {
+			s.raft.TransferLeader(getRaftID(nodeIndex))
+			break
+		}
+	}
+	return neededIndex
+}

@@ -1,0 +1,175 @@
+// Package storagetest runs a stand-in cluster on loopback inside a test.
+package storagetest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/objstore"
+	"spate/internal/storage"
+)
+
+// Credentials of every test cluster.
+const (
+	AccessKeyID     = "test-access-key"
+	SecretAccessKey = "test-secret-key"
+)
+
+const waitTimeout = 20 * time.Second
+
+// Cluster is a set of storage nodes. Its methods are for the test's own goroutine.
+type Cluster struct {
+	t testing.TB
+	// Configs holds what each node uses at its next start. The file systems are in memory and crashable.
+	Configs []storage.Config
+	Network *Network
+
+	s3Relays, peerRelays []*relay
+	nodes                []*node // nil for a stopped node.
+}
+
+type node struct {
+	server *storage.Server
+	stop   func()
+}
+
+// NewCluster starts nodeCount nodes and waits until they serve. configure may be nil. Setting
+// SPATE_TEST_LOG prints the nodes' logs.
+func NewCluster(t testing.TB, nodeCount int, configure func(*storage.Config)) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, Network: newNetwork(), nodes: make([]*node, nodeCount)}
+	logger := slog.New(slog.DiscardHandler)
+	if os.Getenv("SPATE_TEST_LOG") != "" {
+		logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	}
+	for index := range nodeCount {
+		config := storage.Config{
+			NodeIndex: index, DataDirectory: "/data", FileSystem: vfs.NewCrashableMem(), SegmentBytes: 1 << 20,
+			AccessKeyID: AccessKeyID, SecretAccessKey: SecretAccessKey, Logger: logger,
+		}
+		for target := range nodeCount {
+			relay := c.Network.newRelay(t, index, target)
+			c.peerRelays = append(c.peerRelays, relay)
+			config.PeerAddresses = append(config.PeerAddresses, relay.getAddress())
+		}
+		if configure != nil {
+			configure(&config)
+		}
+		c.Configs = append(c.Configs, config)
+		c.s3Relays = append(c.s3Relays, c.Network.newRelay(t, Client, index))
+	}
+	t.Cleanup(func() {
+		for index := range nodeCount {
+			c.StopNode(index)
+		}
+	})
+	for index := range nodeCount {
+		c.StartNode(index)
+	}
+	c.WaitUntilRebuilt()
+	return c
+}
+
+func listen(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	return listener
+}
+
+// StartNode starts a node unless it is running.
+func (c *Cluster) StartNode(index int) {
+	if c.nodes[index] != nil {
+		return
+	}
+	config := c.Configs[index]
+	config.S3Listener, config.PeerListener = listen(c.t), listen(c.t)
+	server := storage.NewServer(config)
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := server.Run(ctx); err != nil {
+			c.t.Errorf("storage node %d: %v", index, err)
+		}
+	})
+	c.nodes[index] = &node{server, func() { cancel(); running.Wait() }}
+	c.setTargets(index, config.S3Listener.Addr().String(), config.PeerListener.Addr().String())
+}
+
+func (c *Cluster) setTargets(index int, s3Address, peerAddress string) {
+	c.s3Relays[index].setTarget(s3Address)
+	for sender := range c.nodes {
+		c.peerRelays[sender*len(c.nodes)+index].setTarget(peerAddress)
+	}
+}
+
+// StopNode stops a node as SIGKILL does: it flushes nothing, and unsynced writes survive.
+func (c *Cluster) StopNode(index int) {
+	if c.nodes[index] != nil {
+		c.setTargets(index, "", "")
+		c.nodes[index].stop()
+		c.nodes[index] = nil
+	}
+}
+
+// GetStatus returns the status of a running node.
+func (c *Cluster) GetStatus(index int) storage.Status { return c.nodes[index].server.GetStatus() }
+
+// WaitUntil fails the test if condition stays false.
+func (c *Cluster) WaitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			for index, node := range c.nodes {
+				if node != nil {
+					c.t.Logf("node %d: %+v", index, c.GetStatus(index))
+				}
+			}
+			c.t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+// WaitUntilRebuilt waits until every running node serves and holds a full copy of its shards.
+func (c *Cluster) WaitUntilRebuilt() {
+	c.t.Helper()
+	for index, node := range c.nodes {
+		if node != nil {
+			c.WaitUntil(fmt.Sprintf("node %d is rebuilt", index), func() bool { return c.GetStatus(index).IsRebuilt() })
+		}
+	}
+}
+
+// GetClientConfig returns a configuration that reaches the given nodes, or all of them.
+func (c *Cluster) GetClientConfig(nodeIndexes ...int) objstore.Config {
+	config := objstore.Config{URL: "s3://bucket/test", AccessKeyID: AccessKeyID, SecretAccessKey: SecretAccessKey}
+	scheme := "http://"
+	if c.Configs[0].S3TLS != nil {
+		scheme = "https://"
+	}
+	for _, index := range nodeIndexes {
+		config.Endpoints = append(config.Endpoints, scheme+c.s3Relays[index].getAddress())
+	}
+	if len(nodeIndexes) == 0 {
+		for _, relay := range c.s3Relays {
+			config.Endpoints = append(config.Endpoints, scheme+relay.getAddress())
+		}
+	}
+	return config
+}
+
+// OpenClient returns a client, without retries, for the given nodes or all of them.
+func (c *Cluster) OpenClient(nodeIndexes ...int) *objstore.S3 {
+	client, err := objstore.Open(context.Background(), c.GetClientConfig(nodeIndexes...))
+	require.NoError(c.t, err)
+	c.t.Cleanup(client.Close)
+	return client
+}
