@@ -57,8 +57,11 @@ func (n *Node) registerTransferHandlers(handlers *rpc.Handlers) {
 	rpc.Handle(handlers, cluster.MethodReshape, n.handleReshape)
 	rpc.Handle(handlers, cluster.MethodAcquire, n.handleAcquire)
 	rpc.Handle(handlers, cluster.MethodSuggestSplit, n.handleSuggestSplit)
-	rpc.Handle(handlers, cluster.MethodGetHandoffs, func(_ context.Context, request *cluster.GetHandoffsRequest) (*cluster.AcquireRequest, error) {
+	rpc.Handle(handlers, cluster.MethodGetHandoffs, func(ctx context.Context, request *cluster.GetHandoffsRequest) (*cluster.AcquireRequest, error) {
 		handoffs, err := n.Engine.GetHandoffs(request.Ranges)
+		for index := 0; err == nil && index < len(handoffs); index++ {
+			err = n.Engine.Log.Wait(ctx, wal.Barrier{Stamp: handoffs[index].Floor})
+		}
 		return &cluster.AcquireRequest{Handoffs: handoffs}, err
 	})
 	rpc.Handle(handlers, methodPrefetch, func(_ context.Context, request *PrefetchRequest) (*cluster.Empty, error) {

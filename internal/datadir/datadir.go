@@ -80,17 +80,20 @@ func (d Directory) CreateCredentials() (bool, error) {
 
 // ReadSecrets returns the generated passwords.
 func (d Directory) ReadSecrets() (secrets Secrets, err error) {
-	return secrets, readJSON(d.Join(credentialsDirectory, secretsFile), &secrets)
+	err = readJSON(d.Join(credentialsDirectory, secretsFile), &secrets)
+	return secrets, err
 }
 
 // ReadStoreKey returns the credential of the storage stand-in.
 func (d Directory) ReadStoreKey() (key StoreKey, err error) {
-	return key, readJSON(d.Join(credentialsDirectory, storeKeyFile), &key)
+	err = readJSON(d.Join(credentialsDirectory, storeKeyFile), &key)
+	return key, err
 }
 
 // ReadStore returns what WriteStore recorded.
 func (d Directory) ReadStore() (store Store, err error) {
-	return store, readJSON(d.Join(storeFile), &store)
+	err = readJSON(d.Join(storeFile), &store)
+	return store, err
 }
 
 // WriteStore records the cluster's object storage as the default of later commands.

@@ -35,6 +35,10 @@ type sealedLog struct {
 	floor    hlc.Timestamp
 }
 
+// cacheKey names a log or a checkpoint. A deposed controller may write a final checkpoint that is wrong, so
+// one is used only under the sequence that the cluster state records.
+type cacheKey struct{ node, sequence uint64 }
+
 // Service recovers sealed nodes and answers for them. It runs in the controller.
 type Service struct {
 	store    objstore.Store
@@ -43,13 +47,13 @@ type Service struct {
 	loads    singleflight.Group
 
 	mu     sync.Mutex
-	sealed map[uint64]*sealedLog
-	finals map[uint64]*Final
+	sealed map[cacheKey]*sealedLog
+	finals map[cacheKey]*Final
 }
 
 // NewService returns a service for the cluster whose last durable state getView returns.
 func NewService(store objstore.Store, pool *rpc.Pool, getView func() *cluster.View) *Service {
-	s := &Service{store: store, getView: getView, sealed: map[uint64]*sealedLog{}, finals: map[uint64]*Final{}}
+	s := &Service{store: store, getView: getView, sealed: map[cacheKey]*sealedLog{}, finals: map[cacheKey]*Final{}}
 	s.resolver = vote.Resolver{Pool: pool, GetView: getView, QuerySealed: s.queryVote}
 	return s
 }
@@ -60,11 +64,11 @@ func (s *Service) Register(handlers *rpc.Handlers) {
 	rpc.Handle(handlers, cluster.MethodLookup, s.lookUpRequests)
 }
 
-// loadOnce returns cache[node], loading it once however many callers ask. The load outlives ctx.
-func loadOnce[T any](ctx context.Context, s *Service, cache map[uint64]*T, node uint64, load func(context.Context) (*T, error)) (*T, error) {
-	result := s.loads.DoChan(fmt.Sprintf("%T %d", cache, node), func() (any, error) {
+// loadOnce returns cache[key], loading it once however many callers ask. The load outlives ctx.
+func loadOnce[T any](ctx context.Context, s *Service, cache map[cacheKey]*T, key cacheKey, load func(context.Context) (*T, error)) (*T, error) {
+	result := s.loads.DoChan(fmt.Sprintf("%T %v", cache, key), func() (any, error) {
 		s.mu.Lock()
-		value := cache[node]
+		value := cache[key]
 		s.mu.Unlock()
 		if value != nil {
 			return value, nil
@@ -75,7 +79,7 @@ func loadOnce[T any](ctx context.Context, s *Service, cache map[uint64]*T, node 
 		if err == nil {
 			s.mu.Lock()
 			s.evictObsolete()
-			cache[node] = value
+			cache[key] = value
 			s.mu.Unlock()
 		}
 		return value, err
@@ -91,12 +95,14 @@ func loadOnce[T any](ctx context.Context, s *Service, cache map[uint64]*T, node 
 // evictObsolete requires s.mu.
 func (s *Service) evictObsolete() {
 	view := s.getView()
-	maps.DeleteFunc(s.sealed, func(id uint64, _ *sealedLog) bool { return view.GetNode(id).GetState() != cluster.NodeState_SEALED })
-	maps.DeleteFunc(s.finals, func(id uint64, _ *Final) bool { return view.GetNode(id) == nil })
+	maps.DeleteFunc(s.sealed, func(key cacheKey, _ *sealedLog) bool {
+		return view.GetNode(key.node).GetState() != cluster.NodeState_SEALED
+	})
+	maps.DeleteFunc(s.finals, func(key cacheKey, _ *Final) bool { return view.GetNode(key.node) == nil })
 }
 
 func (s *Service) loadSealed(ctx context.Context, node *cluster.Node) (*sealedLog, error) {
-	return loadOnce(ctx, s, s.sealed, node.Id, func(ctx context.Context) (*sealedLog, error) {
+	return loadOnce(ctx, s, s.sealed, cacheKey{node: node.Id}, func(ctx context.Context) (*sealedLog, error) {
 		state, floor, err := replay(ctx, s.store, node)
 		if err != nil {
 			return nil, err
@@ -107,7 +113,7 @@ func (s *Service) loadSealed(ctx context.Context, node *cluster.Node) (*sealedLo
 
 // LoadFinal returns the final checkpoint of node.
 func (s *Service) LoadFinal(ctx context.Context, node uint64, reference *cluster.CheckpointReference) (*Final, error) {
-	return loadOnce(ctx, s, s.finals, node, func(ctx context.Context) (*Final, error) {
+	return loadOnce(ctx, s, s.finals, cacheKey{node, reference.GetSequence()}, func(ctx context.Context) (*Final, error) {
 		checkpoint, err := nodestate.ReadCheckpoint(ctx, s.store, node, reference.GetSequence())
 		if err != nil {
 			return nil, err
@@ -155,7 +161,7 @@ func (s *Service) Recover(ctx context.Context, id, term uint64) (*cluster.Checkp
 		return nil, err
 	}
 	s.mu.Lock()
-	s.finals[id] = newFinal(id, checkpoint)
+	s.finals[cacheKey{id, reference.Sequence}] = newFinal(id, checkpoint)
 	s.mu.Unlock()
 	return reference, nil
 }

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"spate/internal/cluster"
 	"spate/internal/hlc"
 	"spate/internal/keys"
 	"spate/internal/kv"
@@ -152,6 +151,7 @@ func (p *participant) readCatalog(result *Result) blocker {
 	}
 	if p.validateCatalog(now, result); result.Status == Result_OK {
 		use := &p.txn.catalog
+		p.dependency = max(p.dependency, catalog.lastChange)
 		if use.stamp = now; use.committed != catalog.current {
 			use.committed, use.changed = catalog.current, nil
 		}
@@ -234,17 +234,12 @@ func (t *Txn) writeCatalogEntry(ctx context.Context, entry uint64, data []byte) 
 }
 
 // announceCatalogChanges makes every node a participant if the transaction changed the catalog. The list
-// is read while the catalog lock is held, so a node that registers later loads the result instead. A node
-// that is being sealed could still commit, so the change waits for its seal.
+// is read while the catalog lock is held, so a node that registers later loads the result instead.
 func (t *Txn) announceCatalogChanges(ctx context.Context) error {
 	if len(t.catalog.changes) == 0 {
 		return nil
 	}
-	return t.runOnAllNodes(ctx, func(view *cluster.View) bool {
-		self := view.GetNode(t.engine.Node)
-		return self != nil && self.IsLive() &&
-			!slices.ContainsFunc(view.Nodes, func(node *cluster.Node) bool { return node.State == cluster.NodeState_SEALING })
-	}, func() *request {
+	return t.runOnAllNodes(ctx, func() *request {
 		op := t.newRequest(Operation_CHANGE_CATALOG)
 		op.CatalogChanges = t.catalog.changes
 		return op

@@ -167,18 +167,16 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 	return nil
 }
 
-// runOnAllNodes runs the request of build on every node that is live in a current cluster state. It starts
-// again while isSettled rejects that state or a node is unreachable.
-func (t *Txn) runOnAllNodes(ctx context.Context, isSettled func(*cluster.View) bool, build func() *request) error {
+// runOnAllNodes runs the request of build on every node that is live in a current cluster state, and raises
+// the clock above those of the other nodes. It starts again while a node is unreachable, or failed and not
+// yet recovered: such a node's prepared transactions could still commit.
+func (t *Txn) runOnAllNodes(ctx context.Context, build func() *request) error {
 	for deadline := time.Now().Add(unavailableTimeout); ; {
 		view, err := t.engine.Cluster.Refresh(ctx)
-		if err != nil {
-			return err
-		}
-		if err = errUnavailable; isSettled(view) {
+		if err == nil {
 			err = t.runOnLiveNodes(ctx, view, build)
 		}
-		if !errors.Is(err, errUnavailable) || time.Now().After(deadline) {
+		if !errors.Is(err, errUnavailable) || t.failure != nil || time.Now().After(deadline) {
 			return err
 		}
 		if t.conflict = nil; !sleep(ctx, 5*rerouteDelay) {
@@ -188,6 +186,16 @@ func (t *Txn) runOnAllNodes(ctx context.Context, isSettled func(*cluster.View) b
 }
 
 func (t *Txn) runOnLiveNodes(ctx context.Context, view *cluster.View, build func() *request) error {
+	if view.IsFenced(t.engine.Node) {
+		return errNodeLost
+	}
+	for _, node := range view.Nodes {
+		if node.State == cluster.NodeState_RECOVERED {
+			t.engine.Clock.Observe(node.Checkpoint.GetTimestamp())
+		} else if !node.IsLive() {
+			return errUnavailable
+		}
+	}
 	for _, node := range view.Nodes {
 		if node.IsLive() {
 			if _, err := t.runAt(ctx, node.Id, build()); err != nil {
@@ -201,17 +209,7 @@ func (t *Txn) runOnLiveNodes(ctx context.Context, view *cluster.View, build func
 // takeGlobalSnapshot moves the snapshot above the clock of every node, and so above every acknowledged
 // commit. The participants that it creates keep the snapshot's versions from being discarded.
 func (t *Txn) takeGlobalSnapshot(ctx context.Context) error {
-	err := t.runOnAllNodes(ctx, func(view *cluster.View) bool {
-		for _, node := range view.Nodes {
-			if node.State == cluster.NodeState_RECOVERED {
-				t.engine.Clock.Observe(node.Checkpoint.GetTimestamp())
-			} else if !node.IsLive() {
-				return false
-			}
-		}
-		return true
-	}, func() *request { return t.newRequest(Operation_JOIN) })
-	if err != nil {
+	if err := t.runOnAllNodes(ctx, func() *request { return t.newRequest(Operation_JOIN) }); err != nil {
 		return err
 	}
 	return t.refreshCatalog(ctx)

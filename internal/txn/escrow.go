@@ -153,8 +153,7 @@ func (p *participant) add(op *request, result *Result) blocker {
 		return blocker{other: reader}
 	}
 	p.applyDeltas(op, p.addHold(entry, key, true), states, columns)
-	// The snapshot need not advance: the transaction now serializes at its commit timestamp.
-	p.dependency = max(p.dependency, p.read.NewestProposal)
+	p.acceptLatestRead(owned, result)
 	return result.finishAdd(kv.Applied)
 }
 

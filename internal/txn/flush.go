@@ -36,14 +36,14 @@ func (e *Engine) GetLastRecord() hlc.Timestamp {
 
 // getRetention requires e.mu.
 func (e *Engine) getRetention() partition.Retention {
-	horizon := max(e.Clock.Now(), versionRetention) - versionRetention
+	// A version that is not durable must stay, even a tombstone, so that its readers wait for it (I1).
+	horizon := min(max(e.Clock.Now(), versionRetention)-versionRetention, e.Log.GetDurableClock())
 	for _, p := range e.active {
 		horizon = min(horizon, p.snapshot)
 	}
 	isDropped := map[keys.IndexID]bool{}
 	for entry, changedAt := range e.catalog.changedAt {
-		// A drop on this node alone is applied before it is durable.
-		if entry >= droppedIndexBase && changedAt <= horizon && e.Log.IsSatisfied(wal.Barrier{Stamp: changedAt}) {
+		if entry >= droppedIndexBase && changedAt <= horizon {
 			isDropped[keys.IndexID(entry-droppedIndexBase)] = true
 		}
 	}

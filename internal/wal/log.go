@@ -187,6 +187,9 @@ func (l *Log) Notify(barrier Barrier, callback func(error)) {
 // GetDurableSlot returns the index below which every slot is durable.
 func (l *Log) GetDurableSlot() uint64 { return l.durableSlot.Load() }
 
+// GetDurableClock returns a timestamp up to which every record is durable.
+func (l *Log) GetDurableClock() hlc.Timestamp { return l.durableClock.Load() }
+
 // GetStall returns the age of the oldest slot in flight, or 0.
 func (l *Log) GetStall() time.Duration {
 	l.mu.Lock()

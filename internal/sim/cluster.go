@@ -1,0 +1,244 @@
+// Package sim runs a whole cluster, with the real protocol code, in one process and in virtual time, over a
+// faulty network and store.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/cluster"
+	"spate/internal/compute"
+	"spate/internal/controller"
+	"spate/internal/controller/policy"
+	"spate/internal/objstore/memstore"
+	"spate/internal/provision"
+	"spate/internal/rpc"
+)
+
+// Options configures a simulated cluster.
+type Options struct {
+	Seed      uint64
+	NodeCount int
+	// MemoryBytes is the memory limit of a compute node. The default is 256 MiB.
+	MemoryBytes int64
+	// LogRetention defaults to 5 s, so that short runs collect logs.
+	LogRetention time.Duration
+}
+
+// Node is a compute node and its process.
+type Node struct {
+	*compute.Node
+	Process *Process
+}
+
+// Cluster is a running simulation.
+type Cluster struct {
+	Store *memstore.Store
+	// State and Admin run in a process of their own, which no fault affects.
+	State *cluster.Client
+	Admin *controller.Client
+
+	options Options
+	ctx     context.Context
+	network *network
+	logger  *slog.Logger
+	tasks   sync.WaitGroup
+
+	mu          sync.Mutex
+	random      *rand.Rand
+	instances   []instance
+	nodes       []*Node
+	controllers []*Process
+}
+
+type instance struct {
+	provision.Instance
+	process *Process
+}
+
+// StoreOptions are the storage latencies of a run without storage faults.
+var StoreOptions = memstore.Options{MinLatency: 10 * time.Millisecond, MaxLatency: 30 * time.Millisecond}
+
+// Run starts a cluster with two controllers, calls test once its nodes are ready, and stops it. With
+// SPATE_SIM_LOG set, the processes log to standard error.
+func Run(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		storeOptions, output := StoreOptions, io.Discard
+		storeOptions.Seed = options.Seed
+		if os.Getenv("SPATE_SIM_LOG") != "" {
+			output = os.Stderr
+		}
+		c := &Cluster{
+			Store: memstore.New(storeOptions), options: options, ctx: ctx,
+			logger: slog.New(slog.NewTextHandler(output, nil)), random: rand.New(rand.NewPCG(options.Seed, 0)),
+		}
+		var latencyMu sync.Mutex
+		latencies := rand.New(rand.NewPCG(options.Seed, 1))
+		c.network = newNetwork(func() time.Duration {
+			latencyMu.Lock()
+			defer latencyMu.Unlock()
+			return 100*time.Microsecond + time.Duration(latencies.Int64N(int64(2*time.Millisecond)))
+		})
+		defer func() {
+			cancel()
+			c.tasks.Wait()
+			time.Sleep(10 * time.Minute) // lets every timeout of a stopped process expire
+		}()
+		require.NoError(t, cluster.Initialize(ctx, c.Store))
+		admin := c.NewProcess("admin")
+		c.State = cluster.NewClient(admin.Store, rpc.NewPool(ctx, admin, nil))
+		c.Admin = controller.NewClient(c.State)
+		c.tasks.Go(func() { c.State.Run(ctx) })
+		c.StartController()
+		c.StartController()
+		WaitUntil(t, "all nodes are ready", func() bool { return len(c.ListNodes()) == options.NodeCount })
+		test(t, c)
+	})
+}
+
+// WaitUntil polls condition for up to two minutes of virtual time.
+func WaitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timeout before %s", description)
+	}
+}
+
+func (c *Cluster) drawSeed() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.random.Uint64() | 1
+}
+
+// NewProcess returns a process that runs nothing yet.
+func (c *Cluster) NewProcess(name string) *Process {
+	p := &Process{Name: name, network: c.network}
+	p.ctx, p.cancel = context.WithCancel(c.ctx)
+	p.Store = c.Store.NewClient(p.interceptRequest)
+	context.AfterFunc(p.ctx, func() { p.Kill(false) })
+	return p
+}
+
+// StartController starts another controller.
+func (c *Cluster) StartController() *Process {
+	c.mu.Lock()
+	p := c.NewProcess(fmt.Sprintf("controller-%d", len(c.controllers)))
+	c.controllers = append(c.controllers, p)
+	c.mu.Unlock()
+	listener, _ := p.Listen("rpc")
+	config := controller.Config{
+		Store: p.Store, Network: p, Listener: listener, Provisioner: provisioner{c}, Seed: c.drawSeed(),
+		Policy:       policy.Config{MinNodes: c.options.NodeCount, MaxNodes: 2 * c.options.NodeCount},
+		LogRetention: cmp.Or(c.options.LogRetention, 5*time.Second), Logger: c.logger.With("process", p.Name),
+	}
+	c.tasks.Go(func() {
+		defer p.Kill(false)
+		_ = controller.Run(p.ctx, config) // fails only if the process dies while it starts
+	})
+	return p
+}
+
+// ListControllers returns the controllers that are not dead.
+func (c *Cluster) ListControllers() []*Process {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.controllers), (*Process).IsDead)
+}
+
+// ListNodes returns the compute nodes that consider themselves ready, which includes paused and sealed ones.
+func (c *Cluster) ListNodes() []*Node {
+	return slices.DeleteFunc(c.ListAllNodes(), func(node *Node) bool { return !node.IsReady() })
+}
+
+// ListAllNodes returns every compute node that has ever registered.
+func (c *Cluster) ListAllNodes() []*Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+// PickNode returns a random element of ListNodes, waiting until there is one.
+func (c *Cluster) PickNode() *Node {
+	for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if nodes := c.ListNodes(); len(nodes) > 0 {
+			return nodes[c.drawSeed()/2%uint64(len(nodes))]
+		}
+	}
+	panic("sim: no compute node became ready within five minutes")
+}
+
+// KillNodes kills every compute node.
+func (c *Cluster) KillNodes() {
+	for _, node := range c.ListAllNodes() {
+		node.Process.Kill(false)
+	}
+}
+
+// Split makes routes pinned boundaries.
+func (c *Cluster) Split(t *testing.T, routes ...[]byte) {
+	require.NoError(t, c.Admin.SplitAt(c.ctx, routes...))
+	_, err := c.State.Refresh(c.ctx)
+	require.NoError(t, err)
+}
+
+// provisioner runs each instance as a simulated process.
+type provisioner struct{ *Cluster }
+
+func (c provisioner) Start(_ context.Context, name string) error {
+	p := c.NewProcess(name)
+	c.mu.Lock()
+	c.instances = append(c.instances, instance{provision.Instance{Name: name, StartedAt: time.Now()}, p})
+	c.mu.Unlock()
+	listener, _ := p.Listen("rpc")
+	config := compute.Config{
+		Store: p.Store, Network: p, Listener: listener, Instance: name, Cores: 1, Seed: c.drawSeed(),
+		MemoryBytes: cmp.Or(c.options.MemoryBytes, 256<<20), CheckpointInterval: time.Second, Logger: c.logger,
+		ReadWallClock: p.ReadWallClock, ReadCPUTime: func() time.Duration { return 0 },
+	}
+	c.tasks.Go(func() {
+		defer p.Kill(false)
+		if started, err := compute.Start(p.ctx, config); err == nil {
+			node := &Node{Node: started, Process: p}
+			c.mu.Lock()
+			c.nodes = append(c.nodes, node)
+			c.mu.Unlock()
+			c.logger.Info("exited", "node", node.ID, "cause", started.Wait())
+		}
+	})
+	return nil
+}
+
+func (c provisioner) Stop(_ context.Context, name string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, started := range c.instances {
+		if started.Name == name {
+			started.process.Kill(false)
+		}
+	}
+	return nil
+}
+
+func (c provisioner) List(context.Context) (running []provision.Instance, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, started := range c.instances {
+		if !started.process.IsDead() {
+			running = append(running, started.Instance)
+		}
+	}
+	return running, nil
+}

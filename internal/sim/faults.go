@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"spate/internal/objstore/memstore"
+)
+
+// faultInjector draws faults. Each starts its fault and returns the function that ends it, or nil.
+type faultInjector struct {
+	*Cluster
+	random     *rand.Rand
+	drawRoute  func(*rand.Rand) []byte
+	background sync.WaitGroup
+}
+
+func pick[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
+
+// pickProcess returns a compute node or a controller.
+func (f *faultInjector) pickProcess() *Process {
+	processes := f.ListControllers()
+	for _, node := range f.ListAllNodes() {
+		if !node.Process.IsDead() {
+			processes = append(processes, node.Process, node.Process)
+		}
+	}
+	return pick(f.random, processes)
+}
+
+func (f *faultInjector) kill() func() {
+	f.pickProcess().Kill(f.random.IntN(2) == 0)
+	if len(f.ListControllers()) < 2 {
+		f.StartController()
+	}
+	return nil
+}
+
+func (f *faultInjector) killAllNodes() func() {
+	if f.random.IntN(3) == 0 {
+		f.KillNodes()
+	}
+	return nil
+}
+
+func (f *faultInjector) pause() func() {
+	p := f.pickProcess()
+	p.Pause(f.random.IntN(2) == 0)
+	return p.Resume
+}
+
+func (f *faultInjector) jumpClock() func() {
+	f.pickProcess().JumpClock(time.Duration(f.random.Int64N(int64(10*time.Minute))) - 5*time.Minute)
+	return nil
+}
+
+func (f *faultInjector) cutLink() func() {
+	from, to, isTwoWay := f.pickProcess(), f.pickProcess(), f.random.IntN(2) == 0
+	from.SetCut(to, true)
+	to.SetCut(from, isTwoWay)
+	return func() { from.SetCut(to, false); to.SetCut(from, false) }
+}
+
+// cutFromControllers gets a node sealed while it still reaches storage and its peers.
+func (f *faultInjector) cutFromControllers() func() {
+	p, controllers := f.pickProcess(), f.ListControllers()
+	set := func(isCut bool) {
+		for _, other := range controllers {
+			p.SetCut(other, isCut)
+			other.SetCut(p, isCut)
+		}
+	}
+	set(true)
+	return func() { set(false) }
+}
+
+func (f *faultInjector) cutFromStorage() func() {
+	p := f.pickProcess()
+	p.SetCutFromStorage(true)
+	return func() { p.SetCutFromStorage(false) }
+}
+
+func (f *faultInjector) resetConnections() func() {
+	f.pickProcess().ResetConnections(f.pickProcess())
+	return nil
+}
+
+func (f *faultInjector) degradeStorage() func() {
+	f.Store.SetOptions(memstore.Options{
+		MinLatency: StoreOptions.MinLatency, MaxLatency: StoreOptions.MaxLatency, TailProbability: 0.05, TailLatency: time.Second,
+		ErrorProbability: 0.05, LostReplyProbability: 0.05, DuplicateProbability: 0.05, MaxDuplicateDelay: 20 * time.Second,
+	})
+	return func() { f.Store.SetOptions(StoreOptions) }
+}
+
+// reshape asks for a move, a split or a merge, which the controller may refuse.
+func (f *faultInjector) reshape() {
+	view, route := f.State.GetView(), f.drawRoute(f.random)
+	target, node, choice := view.FindRange(route).Id, pick(f.random, f.ListAllNodes()).ID, f.random.IntN(4)
+	if len(view.Nodes) > 0 {
+		node = pick(f.random, view.Nodes).Id
+	}
+	f.background.Go(func() {
+		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		switch choice {
+		case 0:
+			_ = f.Admin.SplitAt(ctx, route)
+		case 1:
+			_ = f.Admin.MergePartition(ctx, target)
+		default:
+			_ = f.Admin.MovePartition(ctx, target, node)
+		}
+	})
+}
+
+// InjectFaults causes random, overlapping faults for duration, while it moves, splits and merges partitions
+// at the routes that drawRoute returns. All faults have ended when it returns.
+func (c *Cluster) InjectFaults(seed uint64, duration time.Duration, drawRoute func(*rand.Rand) []byte) {
+	f := &faultInjector{Cluster: c, random: rand.New(rand.NewPCG(seed, 2)), drawRoute: drawRoute}
+	faults := []func() func(){
+		f.kill, f.killAllNodes, f.pause, f.pause, f.jumpClock, f.cutLink, f.cutFromControllers, f.cutFromStorage, f.resetConnections, f.degradeStorage,
+	}
+	stepsPerFault := pick(f.random, []int{3, 8, 20})
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
+		time.Sleep(time.Duration(f.random.Int64N(int64(200 * time.Millisecond))))
+		if f.random.IntN(stepsPerFault) > 0 {
+			f.reshape()
+		} else if end := pick(f.random, faults)(); end != nil {
+			length := time.Duration(f.random.Int64N(int64(pick(f.random, []time.Duration{time.Second, 3 * time.Second, 15 * time.Second}))))
+			f.background.Go(func() {
+				time.Sleep(length)
+				end()
+			})
+		}
+	}
+	f.background.Wait()
+}

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"spate/internal/objstore/memstore"
+)
+
+var errProcessDead = errors.New("the process is dead")
+
+// Process is one simulated machine: its lifetime, its wall clock and its access to the network and storage.
+type Process struct {
+	Name string
+	// Store is the process's view of storage.
+	Store *memstore.Client
+
+	network *network
+	ctx     context.Context
+	cancel  context.CancelFunc
+
+	// network.mu guards the rest.
+	isPaused, isDead bool
+	// isSilent means that the process died without closing its connections, as in a power loss.
+	isSilent         bool
+	isCutFromStorage bool
+	clockOffset      time.Duration
+	// clockStoppedAt is nonzero while the wall clock stands still.
+	clockStoppedAt time.Time
+	storeHook      memstore.Hook
+}
+
+// Context ends when the process dies.
+func (p *Process) Context() context.Context { return p.ctx }
+
+// ReadWallClock returns the process's wall clock.
+func (p *Process) ReadWallClock() time.Time {
+	p.network.mu.Lock()
+	defer p.network.mu.Unlock()
+	if !p.clockStoppedAt.IsZero() {
+		return p.clockStoppedAt.Add(p.clockOffset)
+	}
+	return time.Now().Add(p.clockOffset)
+}
+
+// JumpClock moves the wall clock by offset.
+func (p *Process) JumpClock(offset time.Duration) {
+	p.network.update(func() { p.clockOffset += offset })
+}
+
+// Kill ends the process. Its peers see its connections close unless isSilent is set.
+func (p *Process) Kill(isSilent bool) {
+	p.network.update(func() {
+		if !p.isDead {
+			p.isDead, p.isSilent, p.isPaused = true, isSilent, false
+		}
+	})
+	p.cancel()
+}
+
+// IsDead reports whether the process has ended.
+func (p *Process) IsDead() bool { return p.ctx.Err() != nil }
+
+// Pause holds back all input and output of the process, and with stopsClock its wall clock too. Its
+// goroutines and timers keep running, which no other process can observe before Resume.
+func (p *Process) Pause(stopsClock bool) {
+	p.network.update(func() {
+		if p.isPaused = !p.isDead; stopsClock && p.clockStoppedAt.IsZero() {
+			p.clockStoppedAt = time.Now()
+		}
+	})
+}
+
+// Resume undoes Pause. A stopped clock continues from where it stopped.
+func (p *Process) Resume() {
+	p.network.update(func() {
+		if p.isPaused = false; !p.clockStoppedAt.IsZero() {
+			p.clockOffset, p.clockStoppedAt = p.clockOffset-time.Since(p.clockStoppedAt), time.Time{}
+		}
+	})
+}
+
+// SetCut holds back, or delivers again, what the process sends to target.
+func (p *Process) SetCut(target *Process, isCut bool) {
+	p.network.update(func() { p.network.isCut[[2]*Process{p, target}] = isCut })
+}
+
+// SetCutFromStorage holds back, or delivers again, the process's storage requests and their replies.
+func (p *Process) SetCutFromStorage(isCut bool) {
+	p.network.update(func() { p.isCutFromStorage = isCut })
+}
+
+// ResetConnections breaks the connections between the process and target, and drops their undelivered bytes.
+func (p *Process) ResetConnections(target *Process) {
+	p.network.update(func() {
+		for _, s := range p.network.streams {
+			if s.process == p && s.peer.process == target {
+				s.isReset, s.peer.isReset = true, true
+			}
+		}
+	})
+}
+
+// SetStoreHook lets a test block or fail the process's storage requests. nil removes the hook.
+func (p *Process) SetStoreHook(hook memstore.Hook) { p.network.update(func() { p.storeHook = hook }) }
+
+// interceptRequest delays a request even past its timeout, as a paused machine does.
+func (p *Process) interceptRequest(ctx context.Context, request memstore.Request) error {
+	n := p.network
+	n.mu.Lock()
+	_ = n.waitUntil(p.ctx, func() bool { return !p.isPaused && !p.isCutFromStorage })
+	isDead, hook := p.isDead, p.storeHook
+	n.mu.Unlock()
+	if isDead {
+		return errProcessDead
+	} else if hook != nil {
+		return hook(ctx, request)
+	}
+	return nil
+}
