@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Create stores data under name unless the name exists. It returns nil when the stored bytes equal
@@ -47,9 +49,11 @@ func Probe(ctx context.Context, store Store) error {
 		_, err = putOwnObject(ctx, store, name, second, Condition{IfMatch: etag})
 	}
 	if err == nil {
-		staleResult := make(chan error, 1)
-		go func() { staleResult <- expectRefusal(ctx, store, name, refused, Condition{IfMatch: etag}) }()
-		err = errors.Join(expectRefusal(ctx, store, name, refused, Condition{IfAbsent: true}), <-staleResult)
+		var checks errgroup.Group
+		checks.Go(func() error { return expectRefusal(ctx, store, name, refused, Condition{IfMatch: etag}) })
+		checks.Go(func() error { return expectRefusal(ctx, store, name, refused, Condition{IfAbsent: true}) })
+		checks.Go(func() error { return expectAbsence(ctx, store, name+"-absent") })
+		err = checks.Wait()
 	}
 	if err != nil && !errors.Is(err, ErrUnsupportedStore) {
 		return fmt.Errorf("probe object %q: %w", name, err)
@@ -77,6 +81,18 @@ func expectRefusal(ctx context.Context, store Store, name string, data []byte, c
 		return fmt.Errorf("%w: it accepted a PUT whose condition %+v did not hold", ErrUnsupportedStore, condition)
 	case errors.Is(err, ErrPreconditionFailed):
 		return nil
+	default:
+		return err
+	}
+}
+
+func expectAbsence(ctx context.Context, store Store, name string) error {
+	_, _, err := store.Get(ctx, name)
+	switch {
+	case errors.Is(err, ErrNotFound):
+		return nil
+	case errors.Is(err, ErrRejected):
+		return fmt.Errorf("read an absent object (Amazon S3 answers 403 without the s3:ListBucket permission): %w", err)
 	default:
 		return err
 	}

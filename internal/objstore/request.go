@@ -73,7 +73,8 @@ func (e *ResponseError) Unwrap() error {
 	switch e.StatusCode {
 	case http.StatusPreconditionFailed:
 		return ErrPreconditionFailed
-	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests:
+	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests,
+		http.StatusTemporaryRedirect: // S3 redirects until a new bucket's DNS record has propagated.
 		return nil
 	case http.StatusNotImplemented:
 		return ErrRejected

@@ -118,6 +118,13 @@ func newRangeError(name string, offset, length int64) error {
 // Head implements Store.
 func (s *S3) Head(ctx context.Context, name string) (Object, error) {
 	reply, err := s.sendToObject(ctx, name, request{method: http.MethodHead})
+	if failure, ok := errors.AsType[*ResponseError](err); ok && errors.Is(failure, ErrRejected) {
+		// A response to HEAD has no error code, so an expired token looks like a wrong key. A GET has one.
+		if _, getErr := s.GetRange(ctx, name, 0, 1); getErr != nil {
+			return Object{}, getErr
+		}
+		reply, err = s.sendToObject(ctx, name, request{method: http.MethodHead})
+	}
 	if err != nil {
 		return Object{}, err
 	}

@@ -74,9 +74,18 @@ func (s *shard) removeExpiredUploads() {
 func (s *shard) storeFile(object Object, readChunk func(encodedOffset, encodedLength int64) ([]byte, error)) (uploadEpoch uint64, err error) {
 	n := s.node
 	var isFull bool
-	if !n.update(func() { uploadEpoch, isFull = s.epoch, n.isFull }) {
+	isRunning := n.update(func() {
+		uploadEpoch, isFull = s.epoch, n.isFull
+		s.transfers[object.id]++
+	})
+	if !isRunning {
 		return 0, ErrUnavailable
 	}
+	defer n.update(func() {
+		if s.transfers[object.id]--; s.transfers[object.id] == 0 {
+			delete(s.transfers, object.id)
+		}
+	})
 	if isFull {
 		return 0, ErrDiskFull
 	}

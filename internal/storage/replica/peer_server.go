@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -34,7 +35,7 @@ func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (n *Node) newPeerHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /stream", n.acceptStream)
-	for path, handle := range map[string]func(*shard, *http.Request) ([]byte, error){
+	for path, handle := range map[string]func(*shard, http.ResponseWriter, *http.Request) ([]byte, error){
 		"/execute":            (*shard).handleExecute,
 		"/read":               (*shard).handleRead,
 		"/bodies/{id}/{size}": (*shard).handleUpload,
@@ -46,7 +47,7 @@ func (n *Node) newPeerHandler() http.Handler {
 				http.Error(w, "this node has no replica of that shard", http.StatusNotFound)
 				return
 			}
-			reply, err := handle(n.shards[shardIndex], r)
+			reply, err := handle(n.shards[shardIndex], w, r)
 			switch {
 			case errors.Is(err, ErrDiskFull):
 				http.Error(w, err.Error(), http.StatusInsufficientStorage)
@@ -91,7 +92,7 @@ func readRecordBody(r *http.Request, maxLength int64) *decoder {
 	return &decoder{rest: payload}
 }
 
-func (s *shard) handleExecute(r *http.Request) ([]byte, error) {
+func (s *shard) handleExecute(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
 	d := readRecordBody(r, maxFrameSize/2)
 	op := d.readOperation()
 	if d.err != nil {
@@ -103,7 +104,7 @@ func (s *shard) handleExecute(r *http.Request) ([]byte, error) {
 	return disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendResult(buffer, answer) }), nil
 }
 
-func (s *shard) handleRead(r *http.Request) ([]byte, error) {
+func (s *shard) handleRead(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
 	request, err := readContent(r.Body, r.ContentLength, 4096)
 	if err != nil {
 		return nil, err
@@ -117,7 +118,7 @@ func (s *shard) handleRead(r *http.Request) ([]byte, error) {
 	return s.readLocalBlocks(object, offset, length)
 }
 
-func (s *shard) handleUpload(r *http.Request) ([]byte, error) {
+func (s *shard) handleUpload(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	id, idErr := hex.DecodeString(r.PathValue("id"))
 	size, sizeErr := strconv.ParseInt(r.PathValue("size"), 10, 64)
 	if idErr != nil || sizeErr != nil || len(id) != len(disk.BodyID{}) || size <= MaxInlineSize || size > MaxObjectSize {
@@ -125,13 +126,15 @@ func (s *shard) handleUpload(r *http.Request) ([]byte, error) {
 	}
 	chunk := make([]byte, disk.GetEncodedSize(min(size, transferChunkSize)))
 	uploadEpoch, err := s.storeFile(Object{Size: size, id: disk.BodyID(id)}, func(_, length int64) ([]byte, error) {
+		// The upload of a paused sender must end, since repair waits for it.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(peerRequestTimeout))
 		_, err := io.ReadFull(r.Body, chunk[:length])
 		return chunk[:length], err
 	})
 	return disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendUvarints(buffer, uploadEpoch) }), err
 }
 
-func (s *shard) handleSnapshot(r *http.Request) ([]byte, error) {
+func (s *shard) handleSnapshot(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
 	message, err := decodeRaftMessage(s, readRecordBody(r, maxSnapshotSize).rest)
 	if err != nil || message.GetType() != raftpb.MsgSnap {
 		return nil, errMalformed

@@ -12,7 +12,7 @@ import (
 // term as one in which it has voted, and the highest last entry as a floor: until its own log reaches
 // the floor it does not campaign, and votes only for a candidate whose log does.
 type recovery struct {
-	reports map[int]replicaReport // By node index; nil once the log has reached the floor.
+	reports map[int]replicaReport // By node index; nil once the state has reached the floor.
 	floor   logPosition
 }
 
@@ -54,7 +54,7 @@ func (s *shard) receiveReport(nodeIndex int, report replicaReport) {
 		}
 		s.startRaft()
 	}
-	if !s.isBehindFloor() {
+	if !s.applied.isBefore(s.floor) {
 		s.recovery = recovery{}
 	}
 }

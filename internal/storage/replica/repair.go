@@ -10,8 +10,8 @@ import (
 
 const (
 	repairInterval = 100 * time.Millisecond
-	// uploadGracePeriod gives the slowest replica time to finish an upload before it fetches the body.
-	uploadGracePeriod = 2 * time.Second
+	// uploadGracePeriod gives an upload time to reach the slowest replica before that fetches the body.
+	uploadGracePeriod = 300 * time.Millisecond
 	repairRetryDelay  = time.Second
 	repairBatchSize   = 256
 	repairConcurrency = 8
@@ -44,7 +44,7 @@ func (s *shard) takeRepairBatch() (objects []Object) {
 			if visitedCount++; visitedCount > 4*repairBatchSize || len(objects) == repairBatchSize || inlineBytes >= copyBatchBytes {
 				return
 			}
-			if object, exists := s.objects.Get(Object{Name: body.name}); exists && !now.Before(body.fetchAfter) {
+			if object, exists := s.objects.Get(Object{Name: body.name}); exists && !now.Before(body.fetchAfter) && s.transfers[id] == 0 {
 				s.missing[id] = missingBody{name: body.name, fetchAfter: now.Add(repairRetryDelay)}
 				objects = append(objects, object)
 				if object.isInline() {

@@ -49,6 +49,8 @@ type shard struct {
 	files   map[disk.BodyID]string // File names of large bodies.
 	uploads map[disk.BodyID]uint64 // Upload epochs of the files that no object refers to.
 	missing map[disk.BodyID]missingBody
+	// transfers counts the copies of each large body that are being received.
+	transfers map[disk.BodyID]int
 
 	// raft is nil until recovery has heard from both other replicas.
 	raft *raft.RawNode
@@ -78,7 +80,7 @@ func newShard(node *Node, index int) *shard {
 	s := &shard{
 		node: node, index: index, replicas: node.getReplicas(index), state: newState(),
 		files: map[disk.BodyID]string{}, uploads: map[disk.BodyID]uint64{}, missing: map[disk.BodyID]missingBody{},
-		proposals: map[uint64]proposal{}, isSendingSnapshot: map[int]bool{},
+		transfers: map[disk.BodyID]int{}, proposals: map[uint64]proposal{}, isSendingSnapshot: map[int]bool{},
 		recovery: recovery{reports: map[int]replicaReport{}}, election: election{leader: noLeader},
 	}
 	s.log.base = s.applied

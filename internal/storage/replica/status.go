@@ -20,7 +20,7 @@ type ShardStatus struct {
 	Leader       int    `json:"leader"`
 	Term         uint64 `json:"term"`
 	AppliedIndex uint64 `json:"applied_index"`
-	// Recovering is true until the replica has heard from both others and its log has caught up.
+	// Recovering is true until the replica has heard from both others and has caught up.
 	Recovering    bool  `json:"recovering"`
 	ObjectCount   int   `json:"object_count"`
 	ObjectBytes   int64 `json:"object_bytes"`
@@ -39,7 +39,7 @@ func (n *Node) GetStatus() Status {
 		status.Serving = status.Serving && s.leader != noLeader && s.hasQuorum()
 		status.Shards = append(status.Shards, ShardStatus{
 			Index: s.index, Leader: s.leader, Term: s.hardState.term, AppliedIndex: s.applied.index,
-			Recovering:  s.reports != nil || s.applied.index < s.hardState.commit,
+			Recovering:  s.reports != nil,
 			ObjectCount: s.objects.Len(), ObjectBytes: s.objectBytes, MissingBodies: len(s.missing),
 		})
 	}

@@ -5,13 +5,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/objstore"
@@ -29,8 +29,10 @@ const waitTimeout = 20 * time.Second
 // Cluster is a set of storage nodes. Its methods are for the test's own goroutine.
 type Cluster struct {
 	t testing.TB
-	// Configs holds what each node uses at its next start. The file systems are in memory and crashable.
+	// Configs and Disks hold what each node uses at its next start. A node whose Config has no
+	// FileSystem uses its Disk.
 	Configs []storage.Config
+	Disks   []*Disk
 	Network *Network
 
 	s3Relays, peerRelays []*relay
@@ -53,7 +55,7 @@ func NewCluster(t testing.TB, nodeCount int, configure func(*storage.Config)) *C
 	}
 	for index := range nodeCount {
 		config := storage.Config{
-			NodeIndex: index, DataDirectory: "/data", FileSystem: vfs.NewCrashableMem(), SegmentBytes: 1 << 20,
+			NodeIndex: index, DataDirectory: "/data", SegmentBytes: 1 << 20,
 			AccessKeyID: AccessKeyID, SecretAccessKey: SecretAccessKey, Logger: logger,
 		}
 		for target := range nodeCount {
@@ -64,7 +66,7 @@ func NewCluster(t testing.TB, nodeCount int, configure func(*storage.Config)) *C
 		if configure != nil {
 			configure(&config)
 		}
-		c.Configs = append(c.Configs, config)
+		c.Configs, c.Disks = append(c.Configs, config), append(c.Disks, NewDisk())
 		c.s3Relays = append(c.s3Relays, c.Network.newRelay(t, Client, index))
 	}
 	t.Cleanup(func() {
@@ -91,6 +93,9 @@ func (c *Cluster) StartNode(index int) {
 		return
 	}
 	config := c.Configs[index]
+	if config.FileSystem == nil {
+		config.FileSystem = c.Disks[index]
+	}
 	config.S3Listener, config.PeerListener = listen(c.t), listen(c.t)
 	server := storage.NewServer(config)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -117,6 +122,17 @@ func (c *Cluster) StopNode(index int) {
 		c.setTargets(index, "", "")
 		c.nodes[index].stop()
 		c.nodes[index] = nil
+	}
+}
+
+// CutPower stops nodes at one instant, and drops all or some of their unsynced writes.
+func (c *Cluster) CutPower(random *rand.Rand, nodeIndexes ...int) {
+	for _, index := range nodeIndexes {
+		c.Disks[index].FailsWrites.Store(true)
+	}
+	for _, index := range nodeIndexes {
+		c.StopNode(index)
+		c.Disks[index] = c.Disks[index].CloneAfterCrash(random)
 	}
 }
 

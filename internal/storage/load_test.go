@@ -1,0 +1,126 @@
+//go:build faults
+
+package storage_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/objstore"
+)
+
+const (
+	defaultMinLatency = 10 * time.Millisecond
+	defaultMaxLatency = 30 * time.Millisecond
+)
+
+// runOpenLoop sends rate requests a second for duration. It returns their sorted latencies, each
+// measured from its scheduled time.
+func runOpenLoop(t testing.TB, rate int, duration time.Duration, send func(context.Context) error) []time.Duration {
+	ctx, cancel := context.WithTimeout(t.Context(), duration+30*time.Second)
+	defer cancel()
+	latencies := make([]time.Duration, int(duration.Seconds()*float64(rate)))
+	var requests sync.WaitGroup
+	start := time.Now()
+	for i := range latencies {
+		scheduled := start.Add(time.Duration(i) * time.Second / time.Duration(rate))
+		time.Sleep(time.Until(scheduled))
+		requests.Go(func() {
+			assert.NoError(t, send(ctx))
+			latencies[i] = time.Since(scheduled)
+		})
+	}
+	requests.Wait()
+	slices.Sort(latencies)
+	return latencies
+}
+
+var objectCount atomic.Int64
+
+// newCreator returns a request that creates one object of size bytes, as a log does.
+func newCreator(store objstore.Store, size int) func(context.Context) error {
+	data := generateData(rand.New(rand.NewPCG(1, 1)), size)
+	return func(ctx context.Context) error {
+		number := objectCount.Add(1)
+		_, err := objstore.Create(ctx, store, fmt.Sprintf("%02x/log/%016d", number%256, number), data)
+		return err
+	}
+}
+
+func getPercentile(sorted []time.Duration, percentile int) time.Duration {
+	return sorted[min(len(sorted)*percentile/100, len(sorted)-1)].Round(100 * time.Microsecond)
+}
+
+// TestReplicaLossStall reports the slowest PUT while a replica is lost, and while it returns.
+func TestReplicaLossStall(t *testing.T) {
+	cluster := startProcessCluster(t, defaultMinLatency, defaultMaxLatency)
+	create := newCreator(objstore.NewReliable(cluster.openClient(0, 1, 2)), 2048)
+	measure := func(fault func()) time.Duration {
+		done := make(chan struct{})
+		time.AfterFunc(300*time.Millisecond, func() { fault(); close(done) })
+		defer func() { <-done }()
+		return getPercentile(runOpenLoop(t, 800, 2500*time.Millisecond, create), 100)
+	}
+	t.Logf("no fault: %v", measure(func() {}))
+	for index := range 3 {
+		t.Logf("node %d: SIGSTOP %v, SIGCONT %v, SIGKILL %v, restart %v", index,
+			measure(func() { cluster.signalNode(index, syscall.SIGSTOP) }),
+			measure(func() { cluster.signalNode(index, syscall.SIGCONT) }),
+			measure(func() { cluster.stopNode(index, syscall.SIGKILL) }),
+			measure(func() { cluster.startNode(index) }))
+	}
+}
+
+// TestCost reports latency and CPU time per request. The server figure is the sum of three processes.
+func TestCost(t *testing.T) {
+	const duration, fileSize, rangeSize = 4 * time.Second, 64 << 20, 16 << 10
+	measure := func(name string, rate int, prepare func(*testing.T, objstore.Store) func(context.Context) error) {
+		t.Run(fmt.Sprintf("%s-at-%d", name, rate), func(t *testing.T) {
+			cluster := startProcessCluster(t, defaultMinLatency, defaultMaxLatency)
+			store := objstore.NewReliable(cluster.openClient(0, 1, 2))
+			send := prepare(t, store)
+			runOpenLoop(t, rate, time.Second, send)
+			serverStart, clientStart := cluster.getCPUTime(), getCPUTime(t, os.Getpid())
+			latencies := runOpenLoop(t, rate, duration, send)
+			count := time.Duration(len(latencies))
+			t.Logf("CPU per request: server %v, client %v; p50 %v, p99 %v, max %v",
+				((cluster.getCPUTime() - serverStart) / count).Round(time.Microsecond),
+				((getCPUTime(t, os.Getpid()) - clientStart) / count).Round(time.Microsecond),
+				getPercentile(latencies, 50), getPercentile(latencies, 99), getPercentile(latencies, 100))
+		})
+	}
+	for _, load := range [][2]int{{2, 1}, {2, 800}, {2, 8000}, {64, 800}} {
+		measure(fmt.Sprintf("put-%dKiB", load[0]), load[1], func(_ *testing.T, store objstore.Store) func(context.Context) error {
+			return newCreator(store, load[0]<<10)
+		})
+	}
+	measure("get-16KiB", 4000, func(t *testing.T, store objstore.Store) func(context.Context) error {
+		for i := range 3 {
+			_, err := objstore.Create(t.Context(), store, fmt.Sprint("file/", i), make([]byte, fileSize/4))
+			require.NoError(t, err)
+		}
+		return func(ctx context.Context) error {
+			_, err := store.GetRange(ctx, fmt.Sprint("file/", rand.IntN(3)), rand.Int64N(fileSize/4-rangeSize), rangeSize)
+			return err
+		}
+	})
+	measure("put-2KiB-beside-64MiB-per-second", 800, func(t *testing.T, store objstore.Store) func(context.Context) error {
+		var uploads sync.WaitGroup
+		uploads.Go(func() {
+			t.Logf("64 MiB PUTs: %v", runOpenLoop(t, 1, duration+time.Second, newCreator(store, fileSize)))
+		})
+		t.Cleanup(uploads.Wait)
+		return newCreator(store, 2<<10)
+	})
+}

@@ -1,0 +1,166 @@
+//go:build faults
+
+package storage_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime/pprof"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/objstore"
+	"spate/internal/storage"
+	"spate/internal/storage/storagetest"
+)
+
+const nodeConfigVariable = "SPATE_TEST_STORAGE_NODE"
+
+// TestMain makes the test binary a storage node when processCluster starts it.
+func TestMain(m *testing.M) {
+	encoded := os.Getenv(nodeConfigVariable)
+	if encoded == "" {
+		m.Run()
+		return
+	}
+	if err := runNodeProcess(encoded); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// runNodeProcess writes a CPU profile to $SPATE_TEST_PROFILE.INDEX if that variable is set.
+func runNodeProcess(encodedConfig string) error {
+	var config storage.Config
+	if err := json.Unmarshal([]byte(encodedConfig), &config); err != nil {
+		return err
+	}
+	if os.Getenv("SPATE_TEST_LOG") == "" {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if prefix := os.Getenv("SPATE_TEST_PROFILE"); prefix != "" {
+		file, err := os.Create(prefix + "." + strconv.Itoa(config.NodeIndex))
+		if err == nil {
+			err = pprof.StartCPUProfile(file)
+		}
+		if err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	ctx, cancel := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // It ends when the test process does.
+		cancel()
+	}()
+	return storage.Run(ctx, config)
+}
+
+// processCluster is three storage processes with real disks, each limited to two cores.
+type processCluster struct {
+	t         testing.TB
+	configs   []storage.Config
+	processes []*exec.Cmd
+}
+
+func startProcessCluster(t testing.TB, minLatency, maxLatency time.Duration) *processCluster {
+	const nodeCount = 3
+	var addresses []string
+	var listeners []net.Listener
+	for range 2 * nodeCount {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		addresses, listeners = append(addresses, listener.Addr().String()), append(listeners, listener)
+	}
+	for _, listener := range listeners {
+		require.NoError(t, listener.Close())
+	}
+	c := &processCluster{t: t, processes: make([]*exec.Cmd, nodeCount)}
+	for index := range nodeCount {
+		c.configs = append(c.configs, storage.Config{
+			NodeIndex: index, PeerAddresses: addresses[:nodeCount], S3Address: addresses[nodeCount+index],
+			DataDirectory: t.TempDir(), MinLatency: minLatency, MaxLatency: maxLatency,
+			AccessKeyID: storagetest.AccessKeyID, SecretAccessKey: storagetest.SecretAccessKey,
+		})
+		c.startNode(index)
+		t.Cleanup(func() { c.stopNode(index, syscall.SIGTERM) })
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for index := range nodeCount {
+		require.NoError(t, c.openClient(index).CreateBucket(ctx))
+	}
+	return c
+}
+
+func (c *processCluster) startNode(index int) {
+	if c.processes[index] != nil {
+		return
+	}
+	encoded, err := json.Marshal(c.configs[index]) //nolint:staticcheck // The fields that JSON cannot encode are nil.
+	require.NoError(c.t, err)
+	process := exec.Command(os.Args[0])
+	process.Env = append(os.Environ(), nodeConfigVariable+"="+string(encoded), "GOMAXPROCS=2")
+	process.Stderr = os.Stderr
+	_, err = process.StdinPipe()
+	require.NoError(c.t, err)
+	require.NoError(c.t, process.Start())
+	c.processes[index] = process
+}
+
+func (c *processCluster) signalNode(index int, signal syscall.Signal) {
+	if c.processes[index] != nil {
+		require.NoError(c.t, c.processes[index].Process.Signal(signal))
+	}
+}
+
+func (c *processCluster) stopNode(index int, signal syscall.Signal) {
+	if c.processes[index] != nil {
+		c.signalNode(index, syscall.SIGCONT)
+		c.signalNode(index, signal)
+		_ = c.processes[index].Wait()
+		c.processes[index] = nil
+	}
+}
+
+func (c *processCluster) openClient(nodeIndexes ...int) *objstore.S3 {
+	config := objstore.Config{URL: "s3://bucket", AccessKeyID: storagetest.AccessKeyID, SecretAccessKey: storagetest.SecretAccessKey}
+	for _, index := range nodeIndexes {
+		config.Endpoints = append(config.Endpoints, "http://"+c.configs[index].S3Address)
+	}
+	client, err := objstore.Open(context.Background(), config)
+	require.NoError(c.t, err)
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+// getCPUTime reads the user and system time of a process from Linux's /proc.
+func getCPUTime(t testing.TB, pid int) time.Duration {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil {
+		t.Skip("measuring CPU time needs /proc")
+	}
+	fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))
+	userTicks, _ := strconv.Atoi(fields[11])
+	systemTicks, _ := strconv.Atoi(fields[12])
+	return time.Duration(userTicks+systemTicks) * 10 * time.Millisecond
+}
+
+func (c *processCluster) getCPUTime() (total time.Duration) {
+	for _, process := range c.processes {
+		total += getCPUTime(c.t, process.Process.Pid)
+	}
+	return total
+}
