@@ -145,6 +145,7 @@ func (c *client) discardBatch() {
 		return
 	}
 	for _, s := range b.steps[b.next:] {
+		c.transaction.hasSkippedSteps = true
 		if s.kind == parseStep || s.kind == registerStep {
 			if s.statement.parseStep = 0; c.statements[s.statement.name] == s.statement {
 				c.removeStatement(s.statement.name)

@@ -21,6 +21,8 @@ type transaction struct {
 	isFailed bool
 	// isLost means that the node has rolled everything back, so no savepoint leads to a commit.
 	isLost bool
+	// hasSkippedSteps tells the error of a step from that of the commit which follows it.
+	hasSkippedSteps bool
 
 	// link is nil unless the transaction is open on a node, under id.
 	link *link
@@ -60,7 +62,7 @@ func endsFailure(kind ast.TransactionStmtKind) bool {
 
 // commit runs the queued steps and commits. If one of them fails, an explicit transaction stays open.
 func (c *client) commit() error {
-	hasSteps := !c.batch.isEmpty()
+	c.transaction.hasSkippedSteps = false
 	err := error(errTransactionLost)
 	if !c.transaction.isLost {
 		err = c.runBatch(true)
@@ -69,7 +71,7 @@ func (c *client) commit() error {
 		c.committedSettings = c.settings.Session
 		c.portals.removeFunc(func(p *portal) bool { p.isCommitted = true; return !p.isHeld })
 	}
-	if err == nil || !hasSteps || getErrorCode(err) == sqlerr.StatementCompletionUnknown {
+	if err == nil || !c.transaction.hasSkippedSteps || getErrorCode(err) == sqlerr.StatementCompletionUnknown {
 		c.endTransaction()
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"spate/internal/rpc"
 	"spate/internal/session/pgwire"
 	"spate/internal/session/settings"
+	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -58,8 +59,9 @@ type transaction struct {
 	continuations chan continuation
 
 	txn        kv.Txn
-	startTime  time.Time
 	savepoints []kv.Savepoint
+	// pausedSession holds the engine's state between two requests.
+	pausedSession *sql.Session
 
 	ctx        context.Context
 	call       rpc.Request
@@ -147,8 +149,11 @@ func (t *transaction) end() {
 }
 
 // pause ends the current request of a transaction that stays open.
-func (t *transaction) pause() {
-	t.request = nil
+func (t *transaction) pause(session *sql.Session) {
+	if t.pausedSession == nil {
+		t.pausedSession = &sql.Session{}
+	}
+	*t.pausedSession, *session, t.request = *session, sql.Session{}, nil
 	t.link.mu.Lock()
 	t.isRunning = false
 	isAborted := t.isAborted

@@ -60,15 +60,24 @@ func isHeldByProxy(step *Step, description *Description) bool {
 	return step.ColumnsHash == description.GetColumnsHash() && bytes.Equal(step.ParameterTypes, description.GetParameterTypes())
 }
 
+// recoverPanic must be deferred. It turns a panic of the engine into *err.
+func (w *worker) recoverPanic(err *error) {
+	if value := recover(); value != nil {
+		w.server.Counters.Panics.Add(1)
+		slog.Error("statement panicked", "value", value, "stack", string(debug.Stack()))
+		*err = panicError{value}
+	}
+}
+
+// prepareCommit checks the deferred constraints.
+func (w *worker) prepareCommit() (err error) {
+	defer w.recoverPanic(&err)
+	return w.server.config.Engine.PrepareCommit(w.ctx, w.txn, &w.session)
+}
+
 func (w *worker) runStep(step *Step) (err error) {
-	defer func() {
-		if value := recover(); value != nil {
-			w.server.Counters.Panics.Add(1)
-			slog.Error("statement panicked", "value", value, "stack", string(debug.Stack()))
-			err = panicError{value}
-		}
-		w.stopTimer()
-	}()
+	defer w.stopTimer()
+	defer w.recoverPanic(&err)
 	if err := w.ctx.Err(); err != nil {
 		return err
 	}

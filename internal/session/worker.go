@@ -37,6 +37,8 @@ type worker struct {
 	session sql.Session
 	state   settings.State
 	output  output
+	// sendNotice is output.addNotice.
+	sendNotice func(*sqlerr.Error)
 	// descriptions holds what each step of the request has found.
 	descriptions []*Description
 	// nextStep is the index of the step that is running.
@@ -65,7 +67,7 @@ type restartPoint struct {
 func newWorker(server *Server) *worker {
 	w := &worker{server: server, assignments: make(chan *transaction, 1)}
 	w.output.worker = w
-	w.session.Settings, w.session.SendNotice = w, w.output.addNotice
+	w.sendNotice = w.output.addNotice
 	return w
 }
 
@@ -97,7 +99,7 @@ func (w *worker) serveRequest(t *transaction) bool {
 	w.transaction = nil
 	// The proxy may send the next request as soon as it has the reply.
 	if reply.State == Reply_OPEN {
-		t.pause()
+		t.pause(&w.session)
 	} else {
 		t.end()
 	}
@@ -113,12 +115,11 @@ func (w *worker) serveRequest(t *transaction) bool {
 }
 
 func (w *worker) loadSession() {
-	if w.request.IsFirst {
-		w.startTime = w.arrival
+	if !w.request.IsFirst {
+		w.session = *w.pausedSession
+		w.session.Settings, w.session.SendNotice, w.session.StatementTime = w, w.sendNotice, w.arrival
 	}
 	w.state = settings.State{Current: w.settings, Session: w.settings}
-	w.session.User, w.session.Database = w.settings.User, w.settings.Database
-	w.session.TransactionTime, w.session.StatementTime = w.startTime, w.arrival
 	w.restart, w.nextStep, w.homeRoute = restartPoint{isValid: true, state: w.state}, 0, nil
 	w.descriptions = append(w.descriptions[:0], make([]*Description, len(w.request.Steps))...)
 	loadSequences(&w.session.Sequences, w.request.Sequences)
@@ -223,6 +224,10 @@ func (w *worker) begin(options kv.Options) (err error) {
 		w.txn.Rollback()
 	}
 	w.savepoints = w.savepoints[:0]
+	w.session = sql.Session{
+		User: w.settings.User, Database: w.settings.Database, Settings: w, SendNotice: w.sendNotice,
+		TransactionTime: w.arrival, StatementTime: w.arrival, Sequences: w.session.Sequences,
+	}
 	if w.txn, err = w.server.config.DB.Begin(w.ctx, options); err != nil {
 		w.txn = nil
 		return err
@@ -248,6 +253,10 @@ func (w *worker) updateSavepoints() error {
 // an error after which nothing that is still buffered may be sent.
 func (w *worker) runAttempt() (*Reply, error) {
 	stepErr := w.runSteps()
+	if stepErr == nil && w.request.IsLast {
+		w.restart.isValid, w.savepoints = false, w.savepoints[:0]
+		stepErr = w.prepareCommit()
+	}
 	if stepErr != nil && (w.ctx.Err() != nil || isTransactionError(stepErr)) {
 		return nil, stepErr
 	}
@@ -308,7 +317,6 @@ func (w *worker) commit() (*Reply, error) {
 		w.receipt = append(w.receipt, make([]byte, size)...)
 		_, _ = reply.MarshalToSizedBufferVT(w.receipt[idLength:]) // proto3 marshalling cannot fail
 	}
-	w.restart.isValid, w.savepoints = false, w.savepoints[:0]
 	err := w.txn.Commit(w.ctx, kv.Receipt{RequestID: w.receipt[:idLength:idLength], Result: w.receipt[idLength:]})
 	if errors.Is(err, kv.ErrInDoubt) {
 		return &Reply{State: Reply_IN_DOUBT}, nil
