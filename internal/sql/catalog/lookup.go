@@ -85,6 +85,9 @@ func (c *Catalog) ResolveRelation(path SearchPath, schema, name string) (Object,
 	if relation := c.FindRelation(path, schema, name); relation != nil {
 		return relation, nil
 	}
+	if schema == "pg_catalog" || schema == "information_schema" || schema == "" && strings.HasPrefix(name, "pg_") {
+		return nil, sqlerr.NewUnsupported(`this use of system relation "%s"`, JoinName(schema, name))
+	}
 	return nil, sqlerr.New(sqlerr.UndefinedTable, `relation "%s" does not exist`, JoinName(schema, name))
 }
 

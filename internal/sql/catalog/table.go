@@ -11,6 +11,9 @@ import (
 // RowIDColumn is the ID of the hidden key column of a table without a primary key.
 const RowIDColumn row.ColumnID = 32767
 
+// MaxIndexColumnCount bounds the key elements and included columns of an index.
+const MaxIndexColumnCount = 32
+
 // Table is a stored table. A row in memory is a []types.Value with one value per entry of Columns.
 type Table struct {
 	Header

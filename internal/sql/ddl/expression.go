@@ -179,7 +179,7 @@ func (c *change) defineExpression(node *ast.Node, kind expressionKind, owner *ca
 		return nil, nil, err
 	}
 	stored.Dependencies = names.dependencies
-	if stored.Text, err = deparseExpression(node); err != nil {
+	if stored.Text, err = catalog.DeparseExpression(node); err != nil {
 		return nil, nil, err
 	}
 	compiled, err := c.compileExpression(stored, kind, owner, target)
@@ -251,7 +251,7 @@ func rewriteExpression(stored *catalog.Expression, modify func(node *ast.Node) e
 	if err := modify(node); err != nil {
 		return err
 	}
-	stored.Text, err = deparseExpression(node)
+	stored.Text, err = catalog.DeparseExpression(node)
 	return err
 }
 

@@ -133,9 +133,9 @@ func (c *change) setInlineBody(function *catalog.Function, body *ast.Node) error
 	}
 	for _, statement := range statements {
 		if result := statement.GetReturnStmt(); result != nil {
-			statement = newSelect([]*ast.Node{oliphant.MakeResTargetNodeWithVal(result.Returnval, 0)})
+			statement = catalog.NewSelect([]*ast.Node{oliphant.MakeResTargetNodeWithVal(result.Returnval, 0)})
 		}
-		text, err := deparseStatement(statement)
+		text, err := catalog.DeparseStatement(statement)
 		if err != nil {
 			return err
 		}

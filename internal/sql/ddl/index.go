@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	maxIndexColumnCount = 32
 	// backfillRowCount bounds the rows that one transaction of CREATE INDEX CONCURRENTLY locks.
 	backfillRowCount = 2048
 )
@@ -50,8 +49,8 @@ func (e *editor) defineIndex(statement *ast.IndexStmt, label string) (_ *catalog
 	switch method := cmp.Or(statement.AccessMethod, "btree"); {
 	case method != "btree" && (method != "hash" || statement.Unique):
 		return nil, sqlerr.NewUnsupported(`index access method "%s"`, method)
-	case len(statement.IndexParams)+len(statement.IndexIncludingParams) > maxIndexColumnCount:
-		return nil, sqlerr.New(sqlerr.TooManyColumns, "cannot use more than %d columns in an index", maxIndexColumnCount)
+	case len(statement.IndexParams)+len(statement.IndexIncludingParams) > catalog.MaxIndexColumnCount:
+		return nil, sqlerr.New(sqlerr.TooManyColumns, "cannot use more than %d columns in an index", catalog.MaxIndexColumnCount)
 	}
 	for _, option := range statement.Options {
 		if err := checkStorageOption(option.GetDefElem()); err != nil {

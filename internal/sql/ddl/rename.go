@@ -114,7 +114,7 @@ func (b *binder) rebindObject(object catalog.Object) error {
 		if err := b.bindNames(query); err != nil {
 			return err
 		}
-		view.Query.Text, err = deparseStatement(query)
+		view.Query.Text, err = catalog.DeparseStatement(query)
 		return err
 	}
 	for _, expression := range listExpressions(object) {

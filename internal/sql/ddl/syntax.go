@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
@@ -71,25 +70,6 @@ func visitRelations(message proto.Message, tableExpressions []string, visit func
 		}
 	}
 	return visitChildren(message, func(child proto.Message) error { return visitRelations(child, tableExpressions, visit) })
-}
-
-func deparseStatement(statement *ast.Node) (string, error) {
-	text, err := oliphant.Deparse(&ast.ParseResult{Stmts: []*ast.RawStmt{{Stmt: statement}}})
-	if err != nil {
-		return "", sqlerr.NewUnsupported("storing this expression").WithDetail("%v", err)
-	}
-	return text, nil
-}
-
-func deparseExpression(expression *ast.Node) (string, error) {
-	text, err := deparseStatement(newSelect([]*ast.Node{oliphant.MakeResTargetNodeWithVal(expression, 0)}))
-	return strings.TrimPrefix(text, "SELECT "), err
-}
-
-func newSelect(targets []*ast.Node, from ...*ast.Node) *ast.Node {
-	return &ast.Node{Node: &ast.Node_SelectStmt{SelectStmt: &ast.SelectStmt{
-		TargetList: targets, FromClause: from, Op: ast.SetOperation_SETOP_NONE, LimitOption: ast.LimitOption_LIMIT_OPTION_DEFAULT,
-	}}}
 }
 
 // newNameNodes returns a dotted name. Empty parts are omitted.

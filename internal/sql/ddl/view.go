@@ -79,7 +79,7 @@ func (c *change) defineQuery(query *ast.Node) (stored catalog.Expression, err er
 		return stored, err
 	}
 	stored.Dependencies = names.dependencies
-	stored.Text, err = deparseStatement(query)
+	stored.Text, err = catalog.DeparseStatement(query)
 	return stored, err
 }
 
@@ -161,7 +161,7 @@ func (c *change) projectRelation(query *ast.Node, relation catalog.Object) error
 		}
 		alias := cmp.Or(name.Alias, &ast.Alias{Aliasname: name.Relname})
 		name.Alias = &ast.Alias{Aliasname: projectionAlias}
-		subquery := newSelect(targets, &ast.Node{Node: node.Node})
+		subquery := catalog.NewSelect(targets, &ast.Node{Node: node.Node})
 		node.Node = &ast.Node_RangeSubselect{RangeSubselect: &ast.RangeSubselect{Subquery: subquery, Alias: alias}}
 		return nil
 	})
@@ -186,7 +186,7 @@ func (c *change) visitViewsOf(relation catalog.Object, name string, visit func(v
 
 func (c *change) storeViewQuery(oid types.OID, query *ast.Node) error {
 	return update(c, oid, func(view *catalog.View) (err error) {
-		view.Query.Text, err = deparseStatement(query)
+		view.Query.Text, err = catalog.DeparseStatement(query)
 		return err
 	})
 }

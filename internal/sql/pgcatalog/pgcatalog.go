@@ -1,7 +1,18 @@
 // Package pgcatalog presents the catalog as the tables and functions of pg_catalog and information_schema.
+//
+// The tables have PostgreSQL 18's OIDs and columns, with text in place of pg_node_tree and aclitem.
 package pgcatalog
 
 import (
+	_ "embed"
+	"fmt"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"spate/internal/row"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
@@ -22,27 +33,205 @@ type Table struct {
 	Columns      []types.Field
 }
 
+// tableDefinitions has one paragraph per table: its OID, its name, and each column as name:type.
+//
+//go:embed tables.txt
+var tableDefinitions string
+
+var listTables = sync.OnceValue(func() []*Table {
+	var tables []*Table
+	for paragraph := range strings.SplitSeq(tableDefinitions, "\n\n") {
+		words := strings.Fields(paragraph)
+		oid, _ := strconv.Atoi(words[0])
+		table := &Table{OID: types.OID(oid)}
+		table.Schema, table.Name, _ = strings.Cut(words[1], ".")
+		for _, word := range words[2:] {
+			name, typeName, _ := strings.Cut(word, ":")
+			table.Columns = append(table.Columns, types.Field{Name: name, Type: types.LookupName(typeName)})
+		}
+		tables = append(tables, table)
+	}
+	return tables
+})
+
 // FindTable returns the system table called name, or nil. schema may be empty. Ask it before the catalog.
-func FindTable(path catalog.SearchPath, schema, name string) *Table { return nil }
+func FindTable(path catalog.SearchPath, schema, name string) *Table {
+	for _, table := range listTables() {
+		if table.Name == name && (schema == table.Schema || schema == "" && (table.Schema == "pg_catalog" || slices.Contains(path, table.Schema))) {
+			return table
+		}
+	}
+	return nil
+}
+
+func findTableByOID(oid types.OID) *Table {
+	if index := slices.IndexFunc(listTables(), func(table *Table) bool { return table.OID == oid }); index >= 0 {
+		return listTables()[index]
+	}
+	return nil
+}
+
+func getTableOID(name string) types.OID { return FindTable(nil, "", name).OID }
+
+type rowsKey struct {
+	table                *Table
+	path, user, database string
+}
 
 // ListRows returns every row of t. The rows are cached and must not be modified.
-func (t *Table) ListRows(host Host) ([][]types.Value, error) { return nil, nil }
-
-// FindFunctions returns the overloads of a catalog function, such as format_type, as further candidates
-// for builtin.ResolveFunction. schema may be empty.
-func FindFunctions(schema, name string) []*builtin.Function { return nil }
-
-// Resolver implements types.ObjectResolver.
-type Resolver struct {
-	Catalog *catalog.Catalog
-	Path    catalog.SearchPath
-	User    string
+func (t *Table) ListRows(host Host) ([][]types.Value, error) {
+	resolver, err := newResolver(host)
+	if err != nil {
+		return nil, err
+	}
+	build := func() ([][]types.Value, error) {
+		b := &builder{Resolver: resolver, host: host, table: t, database: host.GetDatabaseName()}
+		if fill := findFiller(t); fill != nil {
+			fill(b)
+		}
+		return b.rows, b.err
+	}
+	if t.Name == "pg_settings" || t.Name == "pg_sequences" {
+		return build()
+	}
+	return catalog.Memoize(resolver.Catalog, rowsKey{t, strings.Join(resolver.Path, "\x00"), resolver.User, host.GetDatabaseName()}, build)
 }
 
-// LookupObjectID implements types.ObjectResolver.
-func (r Resolver) LookupObjectID(aliasType *types.Type, name string) (types.OID, error) {
-	return 0, nil
+// findFiller returns the function that adds the rows of t, or nil if Spate has no such objects.
+func findFiller(t *Table) func(*builder) {
+	if t.Schema == "information_schema" {
+		return informationFillers[t.Name]
+	}
+	return catalogFillers[t.Name]
 }
 
-// LookupObjectName implements types.ObjectResolver.
-func (r Resolver) LookupObjectName(aliasType *types.Type, oid types.OID) string { return "" }
+// builder collects the rows of one table.
+type builder struct {
+	Resolver
+	host     Host
+	table    *Table
+	database string
+	rows     [][]types.Value
+	err      error
+}
+
+// columns maps column names to Go values.
+type columns map[string]any
+
+// addRow adds the union of parts. An omitted column is NULL, except that in a table of pg_catalog an
+// omitted boolean, integer or "char" is false, 0 or empty.
+func (b *builder) addRow(parts ...columns) {
+	values := make([]types.Value, len(b.table.Columns))
+	for position, column := range b.table.Columns {
+		switch {
+		case b.table.Schema != "pg_catalog":
+		case column.Type.Is(types.Bool):
+			values[position] = types.NewBool(false)
+		case column.Type.Is(types.Char):
+			values[position] = types.NewText("")
+		case column.Type.Kind == types.KindInt && column.Type.Category == types.CategoryNumeric:
+			values[position] = types.NewInt(0)
+		}
+	}
+	for _, part := range parts {
+		for name, value := range part {
+			position := slices.IndexFunc(b.table.Columns, func(column types.Field) bool { return column.Name == name })
+			if position < 0 {
+				b.err = fmt.Errorf("system table %s has no column %s", b.table.Name, name)
+				return
+			}
+			values[position] = convertValue(b.table.Columns[position].Type, value)
+		}
+	}
+	b.rows = append(b.rows, values)
+}
+
+// convertValue converts a Go boolean, number, string or slice to t. nil and an empty array are NULL.
+func convertValue(t *types.Type, value any) types.Value {
+	switch source := reflect.ValueOf(value); {
+	case value == nil:
+		return types.Null
+	case source.Kind() == reflect.Bool:
+		return types.NewBool(source.Bool())
+	case source.Kind() == reflect.Slice:
+		elements := make([]types.Value, source.Len())
+		for index := range elements {
+			elements[index] = convertValue(t.Element, source.Index(index).Interface())
+		}
+		if t.Is(types.Int2Vector) || t.Is(types.OIDVector) {
+			return types.NewVector(elements)
+		} else if len(elements) == 0 {
+			return types.Null
+		}
+		return types.NewArray(elements)
+	case t.Kind == types.KindText:
+		return types.NewText(fmt.Sprint(value))
+	case t.Kind == types.KindFloat:
+		return types.NewFloat(source.Convert(reflect.TypeFor[float64]()).Float())
+	default:
+		return types.NewInt(source.Convert(reflect.TypeFor[int64]()).Int())
+	}
+}
+
+// chooseValue returns ifTrue or ifFalse.
+func chooseValue(condition bool, ifTrue, ifFalse any) any {
+	if condition {
+		return ifTrue
+	}
+	return ifFalse
+}
+
+// getOptional returns text, or nil if it is empty.
+func getOptional(text string) any { return chooseValue(text != "", text, nil) }
+
+// relation is a row of pg_class.
+type relation struct {
+	catalog.Header
+	kind    string
+	columns []*catalog.Column
+	// object is nil for a system table.
+	object catalog.Object
+}
+
+func newColumns(fields ...types.Field) []*catalog.Column {
+	result := make([]*catalog.Column, len(fields))
+	for position, field := range fields {
+		result[position] = &catalog.Column{ID: row.ColumnID(position + 1), Name: field.Name, Typed: catalog.Typed{Type: field.Type}}
+	}
+	return result
+}
+
+func (r Resolver) listRelations() []relation {
+	var relations []relation
+	for _, table := range listTables() {
+		const firstViewOID = 12000
+		header := catalog.Header{OID: table.OID, Schema: r.Catalog.FindSchema(table.Schema).OID, Name: table.Name}
+		relations = append(relations, relation{header, chooseValue(table.OID < firstViewOID, "r", "v").(string), newColumns(table.Columns...), nil})
+	}
+	for _, object := range catalog.List[catalog.Object](r.Catalog) {
+		switch object := object.(type) {
+		case *catalog.Table:
+			relations = append(relations, relation{object.Header, "r", object.GetVisibleColumns(), object})
+		case *catalog.View:
+			relations = append(relations, relation{object.Header, "v", object.Columns, object})
+		case *catalog.Index:
+			relations = append(relations, relation{object.Header, "i", newColumns(listIndexFields(object)...), object})
+		case *catalog.Sequence:
+			fields := []types.Field{{Name: "last_value", Type: types.Int8}, {Name: "log_cnt", Type: types.Int8}, {Name: "is_called", Type: types.Bool}}
+			relations = append(relations, relation{object.Header, "S", newColumns(fields...), object})
+		}
+	}
+	return relations
+}
+
+func listIndexFields(index *catalog.Index) []types.Field {
+	var fields []types.Field
+	for position, id := range slices.Concat(index.GetKeyColumns(), index.Include) {
+		if column := index.Table.GetColumn(id); column != nil {
+			fields = append(fields, types.Field{Name: column.Name, Type: column.Type})
+		} else {
+			fields = append(fields, types.Field{Name: "expr", Type: index.Keys[position].Type})
+		}
+	}
+	return fields
+}

@@ -1,0 +1,203 @@
+package pgcatalog
+
+import (
+	"slices"
+	"strings"
+
+	"spate/internal/row"
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/types"
+)
+
+// constraint is a row of pg_constraint. One of index, check, foreignKey and notNull is set.
+type constraint struct {
+	oid           types.OID
+	name, comment string
+	// kind is pg_constraint.contype.
+	kind       string
+	table      *catalog.Table
+	columns    []row.ColumnID
+	index      *catalog.Index
+	check      *catalog.Check
+	foreignKey *catalog.ForeignKey
+	notNull    *catalog.Column
+}
+
+// firstDerivedOID starts the OIDs of the rows that have no catalog object. They are valid for one catalog version.
+const firstDerivedOID types.OID = 1 << 30
+
+type constraintsKey struct{}
+
+// listConstraints returns all constraints in the order of their OIDs.
+func (r Resolver) listConstraints() []constraint {
+	all, _ := catalog.Memoize(r.Catalog, constraintsKey{}, func() (all []constraint, _ error) {
+		for _, table := range catalog.List[*catalog.Table](r.Catalog) {
+			all = appendConstraints(all, table)
+		}
+		slices.SortFunc(all, func(a, b constraint) int { return int(a.oid) - int(b.oid) })
+		return all, nil
+	})
+	return all
+}
+
+func appendConstraints(all []constraint, table *catalog.Table) []constraint {
+	for _, index := range table.ListDeclaredIndexes() {
+		if index.ConstraintOID != 0 {
+			kind := chooseValue(index.IsPrimary(), "p", "u").(string)
+			all = append(all, constraint{
+				oid: index.ConstraintOID, name: index.Name, comment: index.ConstraintComment, kind: kind, table: table, columns: index.GetKeyColumns(), index: index,
+			})
+		}
+	}
+	for _, check := range table.Checks {
+		all = append(all, constraint{oid: check.OID, name: check.Name, comment: check.Comment, kind: "c", table: table, columns: check.Expression.Columns, check: check})
+	}
+	for _, key := range table.ForeignKeys {
+		all = append(all, constraint{oid: key.OID, name: key.Name, comment: key.Comment, kind: "f", table: table, columns: key.Columns, foreignKey: key})
+	}
+	for _, column := range table.Columns {
+		if column.NotNull {
+			oid := firstDerivedOID + types.OID(len(all))
+			all = append(all, constraint{oid: oid, name: column.NotNullName, kind: "n", table: table, columns: []row.ColumnID{column.ID}, notNull: column})
+		}
+	}
+	return all
+}
+
+func (r Resolver) findConstraint(oid types.OID) *constraint {
+	all := r.listConstraints()
+	if index, found := slices.BinarySearchFunc(all, oid, func(c constraint, oid types.OID) int { return int(c.oid) - int(oid) }); found {
+		return &all[index]
+	}
+	return nil
+}
+
+func (c *constraint) isValidated() bool {
+	return (c.check == nil || !c.check.NotValid) && (c.foreignKey == nil || !c.foreignKey.NotValid)
+}
+
+func formatColumns(table *catalog.Table, ids []row.ColumnID) string {
+	names := table.GetColumnNames(ids)
+	for index, name := range names {
+		names[index] = types.QuoteIdentifier(name)
+	}
+	return "(" + strings.Join(names, ", ") + ")"
+}
+
+// includeIf returns text if condition holds, else "".
+func includeIf(condition bool, text string) string { return chooseValue(condition, text, "").(string) }
+
+var actionNames = map[catalog.Action]string{
+	catalog.NoAction: "NO ACTION", catalog.Restrict: "RESTRICT", catalog.Cascade: "CASCADE", catalog.SetNull: "SET NULL", catalog.SetDefault: "SET DEFAULT",
+}
+
+// formatConstraint is pg_get_constraintdef.
+func (r Resolver) formatConstraint(c *constraint, isPretty bool) string {
+	var text string
+	switch key := c.foreignKey; c.kind {
+	case "n":
+		text = "NOT NULL " + types.QuoteIdentifier(c.notNull.Name)
+	case "c":
+		text = "CHECK (" + printer{r, c.table, isPretty}.formatExpression(c.check.Expression.Text, nil) + ")"
+	case "f":
+		text = "FOREIGN KEY " + formatColumns(c.table, c.columns) + " REFERENCES " + r.formatName(key.Parent) +
+			formatColumns(r.Catalog.GetTable(key.Parent), key.ParentColumns) + includeIf(key.MatchFull, " MATCH FULL") +
+			includeIf(key.OnUpdate != catalog.NoAction, " ON UPDATE "+actionNames[key.OnUpdate]) +
+			includeIf(key.OnDelete != catalog.NoAction, " ON DELETE "+actionNames[key.OnDelete]) +
+			includeIf(key.Deferrable, " DEFERRABLE") + includeIf(key.InitiallyDeferred, " INITIALLY DEFERRED")
+	default:
+		text = chooseValue(c.kind == "p", "PRIMARY KEY ", "UNIQUE ").(string) + includeIf(c.index.NullsNotDistinct, "NULLS NOT DISTINCT ") +
+			formatColumns(c.table, c.columns) + formatInclude(c.index)
+	}
+	return text + includeIf(!c.isValidated(), " NOT VALID")
+}
+
+func formatInclude(index *catalog.Index) string {
+	return includeIf(len(index.Include) > 0, " INCLUDE "+formatColumns(index.Table, index.Include))
+}
+
+// formatIndexColumn returns the key element or included column at position, or "".
+func (r Resolver) formatIndexColumn(index *catalog.Index, position int, isPretty bool) string {
+	fields := listIndexFields(index)
+	switch {
+	case position < 0 || position >= len(fields):
+		return ""
+	case position >= len(index.Keys) || index.Keys[position].Expression == nil:
+		return types.QuoteIdentifier(fields[position].Name)
+	}
+	stored := index.Keys[position].Expression.Text
+	text := printer{r, index.Table, isPretty}.formatExpression(stored, nil)
+	if node, err := parser.ParseExpression(stored); err == nil && (node.GetFuncCall() != nil || node.GetCoalesceExpr() != nil) {
+		return text
+	}
+	return "(" + text + ")"
+}
+
+func (r Resolver) formatQualifiedName(header *catalog.Header) string {
+	return types.QuoteIdentifier(r.Catalog.GetSchemaName(header.Schema)) + "." + types.QuoteIdentifier(header.Name)
+}
+
+// formatIndex is pg_get_indexdef.
+func (r Resolver) formatIndex(index *catalog.Index, isPretty bool) string {
+	elements := make([]string, len(index.Keys))
+	for position, key := range index.Keys {
+		elements[position] = r.formatIndexColumn(index, position, isPretty) + includeIf(strings.Contains(key.OperatorClass, "_pattern"), " "+key.OperatorClass) +
+			includeIf(key.Descending, " DESC") + includeIf(key.NullsReversed, chooseValue(key.Descending, " NULLS LAST", " NULLS FIRST").(string))
+	}
+	tableName := chooseValue(isPretty, r.formatName(index.Table.OID), r.formatQualifiedName(&index.Table.Header)).(string)
+	text := "CREATE " + includeIf(index.Unique, "UNIQUE ") + "INDEX " + types.QuoteIdentifier(index.Name) + " ON " + tableName +
+		" USING btree (" + strings.Join(elements, ", ") + ")" + formatInclude(index) + includeIf(index.NullsNotDistinct, " NULLS NOT DISTINCT")
+	if index.Predicate != nil {
+		text += " WHERE " + printer{r, index.Table, isPretty}.formatExpression(index.Predicate.Text, nil)
+	}
+	return text
+}
+
+func formatView(view *catalog.View) string { return " " + view.Query.Text + ";" }
+
+var modeNames = map[catalog.ArgumentMode]string{catalog.Out: "OUT ", catalog.InOut: "INOUT ", catalog.Variadic: "VARIADIC "}
+
+// formatArguments lists the arguments of function, or else the columns of its RETURNS TABLE.
+func (r Resolver) formatArguments(function *catalog.Function, isTable, hasDefaults bool) string {
+	var texts []string
+	for _, argument := range function.Arguments {
+		if isTable != (argument.Mode == catalog.TableColumn) {
+			continue
+		}
+		text := includeIf(function.IsProcedure && argument.Mode == catalog.In, "IN ") + modeNames[argument.Mode] +
+			includeIf(argument.Name != "", types.QuoteIdentifier(argument.Name)+" ") + r.formatType(argument.Type)
+		if hasDefaults && argument.Default != nil {
+			text += " DEFAULT " + printer{Resolver: r}.formatExpression(argument.Default.Text, argument.Type)
+		}
+		texts = append(texts, text)
+	}
+	return strings.Join(texts, ", ")
+}
+
+// formatResult returns "" for a procedure.
+func (r Resolver) formatResult(function *catalog.Function) string {
+	if tableColumns := r.formatArguments(function, true, false); tableColumns != "" {
+		return "TABLE(" + tableColumns + ")"
+	}
+	return includeIf(!function.IsProcedure, includeIf(function.ReturnsSet, "SETOF ")+r.formatType(function.Result.Type))
+}
+
+// formatFunction is pg_get_functiondef.
+func (r Resolver) formatFunction(function *catalog.Function) string {
+	attributes := includeIf(function.Volatility == builtin.Immutable, " IMMUTABLE") + includeIf(function.Volatility == builtin.Stable, " STABLE") +
+		includeIf(function.Strict, " STRICT")
+	var schemas []string
+	for _, schema := range function.SearchPath {
+		schemas = append(schemas, types.QuoteLiteral(schema))
+	}
+	quote := "$" + function.GetKind()
+	for strings.Contains(function.Body, quote) {
+		quote += "x"
+	}
+	return "CREATE OR REPLACE " + strings.ToUpper(function.GetKind()) + " " + r.formatQualifiedName(&function.Header) +
+		"(" + r.formatArguments(function, false, true) + ")\n" + includeIf(!function.IsProcedure, " RETURNS "+r.formatResult(function)+"\n") +
+		" LANGUAGE " + function.Language + "\n" + includeIf(attributes != "", attributes+"\n") +
+		includeIf(schemas != nil, " SET search_path TO "+strings.Join(schemas, ", ")+"\n") + "AS " + quote + "$" + function.Body + quote + "$\n"
+}

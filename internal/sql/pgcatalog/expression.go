@@ -1,0 +1,154 @@
+package pgcatalog
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/types"
+)
+
+// printer spells a stored expression as PostgreSQL does in the common cases, because tools parse
+// defaults and compare definitions. Unlike PostgreSQL it shows no implicit cast of a column.
+type printer struct {
+	Resolver
+	// table may be nil.
+	table    *catalog.Table
+	isPretty bool
+}
+
+// formatExpression returns text if it is no scalar expression. literalType, which may be nil, is the type
+// of text if that is a quoted literal.
+func (p printer) formatExpression(text string, literalType *types.Type) string {
+	node, err := parser.ParseExpression(text)
+	if err != nil || node.GetRowExpr() != nil {
+		return text
+	}
+	return p.formatNode(node, literalType, 0)
+}
+
+// Precedences. Pretty output puts an operand in parentheses unless it binds more tightly than its parent.
+const (
+	orPrecedence = iota + 1
+	andPrecedence
+	notPrecedence
+	comparisonPrecedence
+	sumPrecedence
+	productPrecedence
+	maxPrecedence
+)
+
+var precedences = map[string]int{"+": sumPrecedence, "-": sumPrecedence, "*": productPrecedence, "/": productPrecedence, "%": productPrecedence}
+
+func (p printer) enclose(text string, precedence, parent int) string {
+	if p.isPretty && precedence > parent {
+		return text
+	}
+	return "(" + text + ")"
+}
+
+func (p printer) formatList(nodes []*ast.Node, literalType *types.Type, parent int, separator string) string {
+	texts := make([]string, len(nodes))
+	for index, node := range nodes {
+		texts[index] = p.formatNode(node, literalType, parent)
+	}
+	return strings.Join(texts, separator)
+}
+
+func (p printer) formatNode(node *ast.Node, literalType *types.Type, parent int) string {
+	text, _ := catalog.DeparseExpression(node)
+	switch node := node.Node.(type) {
+	case *ast.Node_AConst:
+		switch {
+		case node.AConst.GetSval() != nil && literalType != nil:
+			return p.formatLiteral(node.AConst.GetSval().Sval, literalType)
+		case node.AConst.GetIval().GetIval() < 0:
+			return "'" + text + "'::integer"
+		}
+		return text
+	case *ast.Node_TypeCast:
+		target, err := p.Catalog.ResolveType(catalog.StoredSearchPath, node.TypeCast.TypeName)
+		if literal := node.TypeCast.Arg.GetAConst().GetSval(); err == nil && literal != nil && target.Modifier == types.NoModifier {
+			return p.formatLiteral(literal.Sval, target)
+		} else if err == nil {
+			return p.enclose(p.formatNode(node.TypeCast.Arg, nil, maxPrecedence), 1, 0) + "::" + p.formatType(target)
+		}
+	case *ast.Node_BoolExpr:
+		switch arguments := node.BoolExpr.Args; node.BoolExpr.Boolop {
+		case ast.BoolExprType_AND_EXPR:
+			return p.enclose(p.formatList(arguments, nil, andPrecedence, " AND "), andPrecedence, parent)
+		case ast.BoolExprType_OR_EXPR:
+			return p.enclose(p.formatList(arguments, nil, orPrecedence, " OR "), orPrecedence, parent)
+		default:
+			return p.enclose("NOT "+p.formatNode(arguments[0], nil, notPrecedence), notPrecedence, parent)
+		}
+	case *ast.Node_AExpr:
+		if operation, precedence := p.formatOperation(node.AExpr); operation != "" {
+			return p.enclose(operation, precedence, parent)
+		}
+	case *ast.Node_SqlvalueFunction:
+		return strings.ToUpper(text)
+	case *ast.Node_ColumnRef, *ast.Node_FuncCall, *ast.Node_CoalesceExpr, *ast.Node_AArrayExpr:
+		return text
+	}
+	return p.enclose(text, comparisonPrecedence, parent)
+}
+
+func (p printer) formatLiteral(text string, t *types.Type) string {
+	switch value, err := t.ParseText(text, nil); {
+	case err == nil && t.Is(types.Bool):
+		return strconv.FormatBool(value.Bool())
+	case err == nil && t.Is(types.Int4) && value.Int() >= 0:
+		return strconv.FormatInt(value.Int(), 10)
+	case t.Is(types.Bpchar):
+		return types.QuoteLiteral(text) + "::bpchar"
+	}
+	return types.QuoteLiteral(text) + "::" + p.formatType(p.Catalog.GetType(t.OID))
+}
+
+// formatOperation returns "" unless operation is a binary operator, IN or BETWEEN.
+func (p printer) formatOperation(operation *ast.A_Expr) (text string, precedence int) {
+	if operation.Lexpr == nil {
+		return "", 0
+	}
+	_, operator := catalog.SplitName(catalog.GetNames(operation.Name))
+	precedence = cmp.Or(precedences[operator], comparisonPrecedence)
+	var literalType *types.Type
+	if name := operation.Lexpr.GetColumnRef().GetFields(); len(name) == 1 && p.table != nil && p.table.FindColumn(name[0].GetString_().GetSval()) != nil {
+		// Only these operators are sure to take a right operand of the column's type.
+		if strings.Trim(operator, "<=>") == "" && operator != "<<" && operator != ">>" || operator == "BETWEEN" {
+			literalType = p.table.FindColumn(name[0].GetString_().GetSval()).Type
+		}
+	}
+	left, items := p.formatNode(operation.Lexpr, nil, max(precedence-1, comparisonPrecedence)), operation.Rexpr.GetList().GetItems()
+	switch operation.Kind {
+	case ast.A_Expr_Kind_AEXPR_OP, ast.A_Expr_Kind_AEXPR_LIKE, ast.A_Expr_Kind_AEXPR_ILIKE:
+		return left + " " + operator + " " + p.formatNode(operation.Rexpr, literalType, precedence), precedence
+	case ast.A_Expr_Kind_AEXPR_IN:
+		if literalType != nil {
+			quantifier := chooseValue(operator == "=", " ANY", " ALL").(string)
+			return left + " " + operator + quantifier + " (ARRAY[" + p.formatList(items, literalType, 0, ", ") + "])", notPrecedence - 1
+		}
+	case ast.A_Expr_Kind_AEXPR_BETWEEN:
+		formatBound := func(operator string, bound *ast.Node) string {
+			return p.enclose(left+operator+p.formatNode(bound, literalType, precedence), precedence, andPrecedence)
+		}
+		return formatBound(" >= ", items[0]) + " AND " + formatBound(" <= ", items[1]), andPrecedence
+	}
+	return "", 0
+}
+
+// formatDefault returns the default or generation expression of column, or "".
+func (p printer) formatDefault(column *catalog.Column) string {
+	if column.Sequence != 0 && column.Identity == catalog.NoIdentity {
+		return "nextval(" + types.QuoteLiteral(p.formatName(column.Sequence)) + "::regclass)"
+	}
+	if expression := cmp.Or(column.Default, column.Generated); expression != nil {
+		return p.formatExpression(expression.Text, column.Type)
+	}
+	return ""
+}

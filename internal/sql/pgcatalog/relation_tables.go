@@ -1,0 +1,261 @@
+package pgcatalog
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"spate/internal/row"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+func (b *builder) fillClasses() {
+	for _, r := range b.listRelations() {
+		details := columns{}
+		switch object := r.object.(type) {
+		case *catalog.Table:
+			details = columns{
+				"reltype": object.RowType.OID, "relam": heapOID, "relhasindex": len(object.ListDeclaredIndexes()) > 0, "relchecks": len(object.Checks),
+				"relhastriggers": b.hasForeignKeys(object), "relreplident": "d", "reloptions": object.Options, "relnatts": object.NextColumnID - 1,
+			}
+		case *catalog.View:
+			details = columns{"reltype": object.RowType.OID, "relhasrules": true, "relfilenode": 0}
+		case *catalog.Index:
+			details = columns{"relam": btreeOID}
+		}
+		b.addRow(columns{
+			"oid": r.OID, "relname": r.Name, "relnamespace": r.Schema, "relowner": ownerOID, "relfilenode": r.OID, "reltuples": -1,
+			"relpersistence": "p", "relkind": r.kind, "relnatts": len(r.columns), "relispopulated": true, "relreplident": "n",
+		}, details)
+	}
+}
+
+// hasForeignKeys stands for relhastriggers, which psql reads before it looks for foreign keys.
+func (b *builder) hasForeignKeys(owner *catalog.Table) bool {
+	return len(owner.ForeignKeys) > 0 || len(b.Catalog.ListReferences(owner.OID)) > 0
+}
+
+func getCollation(t *types.Type) types.OID {
+	if t.Category == types.CategoryString || t.Element != nil && t.Element.Category == types.CategoryString {
+		return defaultCollationOID
+	}
+	return 0
+}
+
+func getStorage(t *types.Type) any {
+	return chooseValue(t.Size < 0, chooseValue(t.Is(types.Numeric), "m", "x"), "p")
+}
+
+func isPassedByValue(t *types.Type) bool { return t.Size > 0 && t.Size <= 8 }
+
+func (b *builder) fillAttributes() {
+	for _, r := range b.listRelations() {
+		for _, column := range r.columns {
+			t := column.Type
+			b.addRow(columns{
+				"attrelid": r.OID, "attname": column.Name, "atttypid": t.OID, "attlen": t.Size, "attnum": column.ID, "atttypmod": t.Modifier,
+				"attndims": chooseValue(t.Element != nil, 1, 0), "attbyval": isPassedByValue(t), "attalign": "i", "attstorage": getStorage(t),
+				"attnotnull": column.NotNull, "atthasmissing": column.Missing != nil, "attidentity": column.Identity,
+				"atthasdef":    column.Default != nil || column.Generated != nil || column.Sequence != 0 && column.Identity == catalog.NoIdentity,
+				"attgenerated": includeIf(column.Generated != nil, "s"), "attislocal": true, "attcollation": getCollation(t), "attstattarget": nil,
+			})
+		}
+	}
+}
+
+func (b *builder) fillDefaults() {
+	for _, owner := range catalog.List[*catalog.Table](b.Catalog) {
+		for _, column := range owner.Columns {
+			if text := (printer{b.Resolver, owner, false}).formatDefault(column); text != "" {
+				b.addRow(columns{"oid": firstDerivedOID + types.OID(len(b.rows)), "adrelid": owner.OID, "adnum": column.ID, "adbin": text})
+			}
+		}
+	}
+}
+
+// patternClasses lists the operator classes that are not the default of their type.
+var patternClasses = []string{"text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops"}
+
+// getOperatorClass returns the OID of a pattern class, or else of the default class of the key's type.
+func getOperatorClass(key *catalog.IndexKey) types.OID {
+	if position := slices.Index(patternClasses, key.OperatorClass); position >= 0 {
+		return firstDerivedOID - 1 - types.OID(position)
+	}
+	return firstDerivedOID + key.Type.OID
+}
+
+func (b *builder) fillOperatorClasses() {
+	add := func(key *catalog.IndexKey, name string) {
+		b.addRow(columns{
+			"oid": getOperatorClass(key), "opcmethod": btreeOID, "opcname": name, "opcnamespace": catalog.SystemSchemaOID, "opcowner": ownerOID,
+			"opcintype": key.Type.OID, "opcdefault": key.OperatorClass == "",
+		})
+	}
+	for _, name := range patternClasses {
+		add(&catalog.IndexKey{OperatorClass: name, Typed: catalog.Typed{Type: types.Text}}, name)
+	}
+	for _, t := range b.listTypes() {
+		if t.IsOrdered() {
+			add(&catalog.IndexKey{Typed: catalog.Typed{Type: t}}, t.Name+"_ops")
+		}
+	}
+}
+
+func (b *builder) fillIndexes() {
+	for _, index := range catalog.List[*catalog.Index](b.Catalog) {
+		var collations, classes []types.OID
+		var options []int
+		var expressions []string
+		format := printer{b.Resolver, index.Table, false}.formatExpression
+		for _, key := range index.Keys {
+			collations, classes = append(collations, getCollation(key.Type)), append(classes, getOperatorClass(key))
+			options = append(options, chooseValue(key.Descending, 1, 0).(int)|chooseValue(key.Descending != key.NullsReversed, 2, 0).(int))
+			if key.Expression != nil {
+				expressions = append(expressions, format(key.Expression.Text, nil))
+			}
+		}
+		var predicate any
+		if index.Predicate != nil {
+			predicate = format(index.Predicate.Text, nil)
+		}
+		b.addRow(columns{
+			"indexrelid": index.OID, "indrelid": index.Table.OID, "indnatts": len(index.Keys) + len(index.Include), "indnkeyatts": len(index.Keys),
+			"indisunique": index.Unique, "indnullsnotdistinct": index.NullsNotDistinct, "indisprimary": index.IsPrimary(), "indimmediate": true,
+			"indisvalid": !index.WriteOnly, "indisready": true, "indislive": true, "indkey": slices.Concat(index.GetKeyColumns(), index.Include),
+			"indcollation": collations, "indclass": classes, "indoption": options, "indexprs": getOptional(strings.Join(expressions, ", ")), "indpred": predicate,
+		})
+	}
+}
+
+func (b *builder) fillConstraints() {
+	for _, c := range b.listConstraints() {
+		details := columns{}
+		switch key := c.foreignKey; {
+		case c.index != nil:
+			details = columns{"conindid": c.index.OID}
+		case c.check != nil:
+			details = columns{"conbin": printer{b.Resolver, c.table, false}.formatExpression(c.check.Expression.Text, nil)}
+		case key != nil:
+			details = columns{
+				"condeferrable": key.Deferrable, "condeferred": key.InitiallyDeferred, "conindid": key.ParentIndex, "confrelid": key.Parent,
+				"confupdtype": key.OnUpdate, "confdeltype": key.OnDelete, "confmatchtype": chooseValue(key.MatchFull, "f", "s"), "confkey": key.ParentColumns,
+			}
+		}
+		b.addRow(columns{
+			"oid": c.oid, "conname": c.name, "connamespace": c.table.Schema, "contype": c.kind, "conenforced": true, "convalidated": c.isValidated(),
+			"conrelid": c.table.OID, "confupdtype": " ", "confdeltype": " ", "confmatchtype": " ", "conislocal": true,
+			"connoinherit": c.index != nil || c.foreignKey != nil, "conkey": c.columns,
+		}, details)
+	}
+}
+
+func (b *builder) fillSequences() {
+	for _, s := range catalog.List[*catalog.Sequence](b.Catalog) {
+		b.addRow(columns{
+			"seqrelid": s.OID, "seqtypid": s.Type.OID, "seqstart": s.Start, "seqincrement": s.Increment, "seqmax": s.Maximum, "seqmin": s.Minimum,
+			"seqcache": s.Cache, "seqcycle": s.Cycles,
+		})
+	}
+}
+
+func (r Resolver) isIdentitySequence(sequence *catalog.Sequence) bool {
+	owner := r.Catalog.GetTable(sequence.OwnerTable)
+	return owner != nil && owner.GetColumn(sequence.OwnerColumn).Identity != catalog.NoIdentity
+}
+
+// fillDependencies lists only the owners of sequences, which is what clients read.
+func (b *builder) fillDependencies() {
+	for _, sequence := range catalog.List[*catalog.Sequence](b.Catalog) {
+		if class := getTableOID("pg_class"); sequence.OwnerTable != 0 {
+			b.addRow(columns{
+				"classid": class, "objid": sequence.OID, "refclassid": class, "refobjid": sequence.OwnerTable, "refobjsubid": sequence.OwnerColumn,
+				"deptype": chooseValue(b.isIdentitySequence(sequence), "i", "a"),
+			})
+		}
+	}
+}
+
+// description is a row of pg_description.
+type description struct {
+	oid    types.OID
+	class  string
+	column row.ColumnID
+	text   string
+}
+
+type descriptionsKey struct{}
+
+func (r Resolver) listDescriptions() []description {
+	all, _ := catalog.Memoize(r.Catalog, descriptionsKey{}, func() (all []description, _ error) {
+		classes := map[string]string{"schema": "pg_namespace", "type": "pg_type", "function": "pg_proc", "procedure": "pg_proc"}
+		for _, object := range catalog.List[catalog.Object](r.Catalog) {
+			all = append(all, description{object.GetHeader().OID, cmp.Or(classes[object.GetKind()], "pg_class"), 0, object.GetHeader().Comment})
+		}
+		for _, relation := range r.listRelations() {
+			for _, column := range relation.columns {
+				all = append(all, description{relation.OID, "pg_class", column.ID, column.Comment})
+			}
+		}
+		for _, c := range r.listConstraints() {
+			all = append(all, description{c.oid, "pg_constraint", 0, c.comment})
+		}
+		return slices.DeleteFunc(all, func(d description) bool { return d.text == "" }), nil
+	})
+	return all
+}
+
+func (b *builder) fillDescriptions() {
+	for _, d := range b.listDescriptions() {
+		b.addRow(columns{"objoid": d.oid, "classoid": getTableOID(d.class), "objsubid": d.column, "description": d.text})
+	}
+}
+
+func (b *builder) fillTableView() {
+	for _, r := range b.listRelations() {
+		if owner, _ := r.object.(*catalog.Table); r.kind == "r" {
+			b.addRow(columns{
+				"schemaname": b.Catalog.GetSchemaName(r.Schema), "tablename": r.Name, "tableowner": b.User,
+				"hasindexes": owner != nil && len(owner.ListDeclaredIndexes()) > 0, "hastriggers": owner != nil && b.hasForeignKeys(owner),
+			})
+		}
+	}
+}
+
+func (b *builder) fillViewView() {
+	for _, view := range catalog.List[*catalog.View](b.Catalog) {
+		b.addRow(columns{"schemaname": b.Catalog.GetSchemaName(view.Schema), "viewname": view.Name, "viewowner": b.User, "definition": formatView(view)})
+	}
+}
+
+func (b *builder) fillIndexView() {
+	for _, index := range catalog.List[*catalog.Index](b.Catalog) {
+		b.addRow(columns{
+			"schemaname": b.Catalog.GetSchemaName(index.Schema), "tablename": index.Table.Name, "indexname": index.Name, "indexdef": b.formatIndex(index, false),
+		})
+	}
+}
+
+// sequenceHost is a Host that can read the counters of sequences.
+type sequenceHost interface{ GetSequences() *table.Sequences }
+
+func (b *builder) fillSequenceView() {
+	host, ok := b.host.(sequenceHost)
+	if !ok {
+		b.err = sqlerr.NewUnsupported("pg_sequences in this context")
+		return
+	}
+	for _, s := range catalog.List[*catalog.Sequence](b.Catalog) {
+		state, err := host.GetSequences().GetState(b.host.GetContext(), s)
+		if b.err = err; err != nil {
+			return
+		}
+		b.addRow(columns{
+			"schemaname": b.Catalog.GetSchemaName(s.Schema), "sequencename": s.Name, "sequenceowner": b.User, "data_type": s.Type.OID,
+			"start_value": s.Start, "min_value": s.Minimum, "max_value": s.Maximum, "increment_by": s.Increment, "cycle": s.Cycles,
+			"cache_size": s.Cache, "last_value": chooseValue(state.IsCalled, state.Value, nil),
+		})
+	}
+}

@@ -1,0 +1,133 @@
+package pgcatalog
+
+import (
+	"strings"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// OIDs that PostgreSQL fixes.
+const (
+	// ownerOID is the role of the session's user, who owns every object.
+	ownerOID            types.OID = 10
+	databaseOID         types.OID = 5
+	heapOID             types.OID = 2
+	btreeOID            types.OID = 403
+	arrayInputOID       types.OID = 750
+	defaultCollationOID types.OID = 100
+	tablespaceOID       types.OID = 1663
+	sqlLanguageOID      types.OID = 14
+	plpgsqlLanguageOID  types.OID = 13999
+	utf8Encoding                  = 6
+)
+
+// Resolver implements types.ObjectResolver.
+type Resolver struct {
+	Catalog *catalog.Catalog
+	Path    catalog.SearchPath
+	User    string
+}
+
+func newResolver(host Host) (Resolver, error) {
+	schema, err := host.LoadCatalog()
+	user, _ := host.GetSetting("session_authorization")
+	return Resolver{schema, host.GetSearchPath(), user}, err
+}
+
+// LookupObjectID implements types.ObjectResolver.
+func (r Resolver) LookupObjectID(aliasType *types.Type, text string) (types.OID, error) {
+	if aliasType.Is(types.RegType) {
+		syntax, err := parser.ParseTypeName(text)
+		if err != nil {
+			return 0, err
+		}
+		t, err := r.Catalog.ResolveType(r.Path, syntax)
+		if err != nil {
+			return 0, err
+		}
+		return t.OID, nil
+	}
+	names, err := types.SplitQualifiedName(text)
+	if err != nil {
+		return 0, err
+	}
+	schema, name := catalog.SplitName(names)
+	switch {
+	case aliasType.Is(types.RegClass):
+		return r.lookupRelation(schema, name)
+	case aliasType.Is(types.RegProc):
+		return r.lookupFunction(schema, name)
+	case aliasType.Is(types.RegNamespace):
+		if found := r.Catalog.FindSchema(name); found != nil {
+			return found.OID, nil
+		}
+		return 0, sqlerr.New(sqlerr.InvalidSchemaName, `schema "%s" does not exist`, name)
+	case name != r.User:
+		return 0, sqlerr.New(sqlerr.UndefinedObject, `role "%s" does not exist`, name)
+	}
+	return ownerOID, nil
+}
+
+func (r Resolver) lookupRelation(schema, name string) (types.OID, error) {
+	if table := FindTable(r.Path, schema, name); table != nil {
+		return table.OID, nil
+	}
+	object, err := r.Catalog.ResolveRelation(r.Path, schema, name)
+	if err != nil {
+		return 0, err
+	}
+	return object.GetHeader().OID, nil
+}
+
+func (r Resolver) lookupFunction(schema, name string) (types.OID, error) {
+	switch functions := r.Catalog.FindFunctions(r.Path, schema, name); {
+	case name == "array_in":
+		return arrayInputOID, nil
+	case len(functions) == 1:
+		return functions[0].OID, nil
+	case len(functions) > 1:
+		return 0, sqlerr.New(sqlerr.AmbiguousFunction, `more than one function named "%s"`, name)
+	}
+	return 0, sqlerr.New(sqlerr.UndefinedFunction, `function "%s" does not exist`, name)
+}
+
+// LookupObjectName implements types.ObjectResolver.
+func (r Resolver) LookupObjectName(aliasType *types.Type, oid types.OID) string {
+	switch {
+	case aliasType.Is(types.RegType):
+		if t := r.Catalog.GetType(oid); t != nil {
+			return r.formatType(t)
+		}
+	case aliasType.Is(types.RegRole):
+		if oid == ownerOID {
+			return types.QuoteIdentifier(r.User)
+		}
+	case aliasType.Is(types.RegProc) && oid == arrayInputOID:
+		return "array_in"
+	case aliasType.Is(types.RegClass) && findTableByOID(oid) != nil:
+		table := findTableByOID(oid)
+		return strings.TrimPrefix(table.Schema+"."+table.Name, "pg_catalog.")
+	case r.Catalog.GetObject(oid) != nil:
+		return r.formatName(oid)
+	}
+	return ""
+}
+
+func (r Resolver) formatName(oid types.OID) string {
+	return r.Catalog.FormatName(r.Path, r.Catalog.GetObject(oid))
+}
+
+// formatType is format_type for a known type.
+func (r Resolver) formatType(t *types.Type) string {
+	owner := r.Catalog.GetTypeOwner(t)
+	switch {
+	case owner == nil:
+		return t.String()
+	case t.Element != nil:
+		return r.Catalog.FormatName(r.Path, owner) + "[]"
+	}
+	return r.Catalog.FormatName(r.Path, owner)
+}

@@ -1,0 +1,147 @@
+package pgcatalog
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/types"
+)
+
+var catalogFillers = map[string]func(*builder){
+	"pg_class": (*builder).fillClasses, "pg_attribute": (*builder).fillAttributes, "pg_attrdef": (*builder).fillDefaults,
+	"pg_index": (*builder).fillIndexes, "pg_opclass": (*builder).fillOperatorClasses, "pg_constraint": (*builder).fillConstraints,
+	"pg_sequence": (*builder).fillSequences, "pg_depend": (*builder).fillDependencies, "pg_description": (*builder).fillDescriptions,
+	"pg_tables": (*builder).fillTableView, "pg_views": (*builder).fillViewView, "pg_indexes": (*builder).fillIndexView,
+	"pg_sequences": (*builder).fillSequenceView, "pg_type": (*builder).fillTypes, "pg_enum": (*builder).fillEnums,
+	"pg_proc": (*builder).fillFunctions, "pg_settings": (*builder).fillSettings,
+	"pg_namespace": func(b *builder) {
+		for _, schema := range catalog.List[*catalog.Schema](b.Catalog) {
+			b.addRow(columns{"oid": schema.OID, "nspname": schema.Name, "nspowner": ownerOID})
+		}
+	},
+	"pg_am": func(b *builder) {
+		b.addRow(columns{"oid": heapOID, "amname": "heap", "amtype": "t"})
+		b.addRow(columns{"oid": btreeOID, "amname": "btree", "amtype": "i"})
+	},
+	"pg_collation": func(b *builder) {
+		common := columns{"collnamespace": catalog.SystemSchemaOID, "collowner": ownerOID, "collisdeterministic": true, "collencoding": -1}
+		b.addRow(common, columns{"oid": defaultCollationOID, "collname": "default", "collprovider": "d"})
+		b.addRow(common, columns{"oid": 950, "collname": "C", "collprovider": "c", "collcollate": "C", "collctype": "C"})
+		b.addRow(common, columns{"oid": 951, "collname": "POSIX", "collprovider": "c", "collcollate": "POSIX", "collctype": "POSIX"})
+	},
+	"pg_language": func(b *builder) {
+		b.addRow(columns{"oid": sqlLanguageOID, "lanname": "sql", "lanowner": ownerOID, "lanpltrusted": true})
+		b.addRow(columns{"oid": plpgsqlLanguageOID, "lanname": "plpgsql", "lanowner": ownerOID, "lanispl": true, "lanpltrusted": true})
+	},
+	"pg_extension": func(b *builder) {
+		b.addRow(columns{"oid": plpgsqlLanguageOID - 1, "extname": "plpgsql", "extowner": ownerOID, "extnamespace": catalog.SystemSchemaOID, "extversion": "1.0"})
+	},
+	"pg_tablespace": func(b *builder) {
+		b.addRow(columns{"oid": tablespaceOID, "spcname": "pg_default", "spcowner": ownerOID})
+	},
+	"pg_database": func(b *builder) {
+		b.addRow(columns{
+			"oid": databaseOID, "datname": b.database, "datdba": ownerOID, "encoding": utf8Encoding, "datlocprovider": "c", "datallowconn": true,
+			"datconnlimit": -1, "dattablespace": tablespaceOID, "datcollate": "C", "datctype": "C",
+		})
+	},
+	"pg_roles": func(b *builder) {
+		b.addRow(columns{"oid": ownerOID, "rolname": b.User, "rolsuper": true, "rolinherit": true, "rolcanlogin": true, "rolconnlimit": -1, "rolpassword": "********"})
+	},
+	"pg_user": func(b *builder) {
+		b.addRow(columns{"usename": b.User, "usesysid": ownerOID, "usesuper": true, "passwd": "********"})
+	},
+}
+
+func (r Resolver) listTypes() []*types.Type {
+	all := slices.Clone(types.ListBuiltin())
+	for _, object := range catalog.List[catalog.Object](r.Catalog) {
+		if t := catalog.GetDefinedType(object); t != nil {
+			all = append(all, t, t.GetArrayType())
+		}
+	}
+	return all
+}
+
+func (r Resolver) getTypeSchema(t *types.Type) types.OID {
+	if owner := r.Catalog.GetTypeOwner(t); owner != nil {
+		return owner.GetHeader().Schema
+	}
+	return catalog.SystemSchemaOID
+}
+
+func (b *builder) fillTypes() {
+	kinds := map[types.Category]string{types.CategoryComposite: "c", types.CategoryEnum: "e", types.CategoryPseudo: "p", types.CategoryUnknown: "p"}
+	for _, t := range b.listTypes() {
+		details := columns{}
+		if t.Element != nil {
+			details["typelem"], details["typinput"] = t.Element.OID, arrayInputOID
+		}
+		if array := t.GetArrayType(); array != nil {
+			details["typarray"] = array.OID
+		}
+		if t.Category == types.CategoryComposite {
+			details["typrelid"] = b.Catalog.GetTypeOwner(t).GetHeader().OID
+		}
+		b.addRow(columns{
+			"oid": t.OID, "typname": t.Name, "typnamespace": b.getTypeSchema(t), "typowner": ownerOID, "typlen": t.Size, "typbyval": isPassedByValue(t),
+			"typtype": cmp.Or(kinds[t.Category], "b"), "typcategory": string(t.Category), "typispreferred": t.Preferred, "typisdefined": true,
+			"typdelim": ",", "typalign": "i", "typstorage": getStorage(t), "typtypmod": -1, "typcollation": getCollation(t),
+		}, details)
+	}
+}
+
+func (b *builder) fillEnums() {
+	for _, enum := range catalog.List[*catalog.Enum](b.Catalog) {
+		for position, member := range enum.Members {
+			b.addRow(columns{"oid": firstDerivedOID + types.OID(len(b.rows)), "enumtypid": enum.OID, "enumsortorder": position + 1, "enumlabel": member.Label})
+		}
+	}
+}
+
+// fillFunctions lists the user-defined functions.
+func (b *builder) fillFunctions() {
+	for _, function := range catalog.List[*catalog.Function](b.Catalog) {
+		var inputs, all []types.OID
+		var modes []catalog.ArgumentMode
+		var names []string
+		defaultCount := 0
+		for _, argument := range function.Arguments {
+			all, modes, names = append(all, argument.Type.OID), append(modes, argument.Mode), append(names, argument.Name)
+			if argument.IsInput() {
+				inputs = append(inputs, argument.Type.OID)
+			}
+			if argument.Default != nil {
+				defaultCount++
+			}
+		}
+		hasModes := slices.ContainsFunc(modes, func(mode catalog.ArgumentMode) bool { return mode != catalog.In })
+		b.addRow(columns{
+			"oid": function.OID, "proname": function.Name, "pronamespace": function.Schema, "proowner": ownerOID,
+			"prolang": chooseValue(function.Language == "sql", sqlLanguageOID, plpgsqlLanguageOID), "procost": 100,
+			"prorows": chooseValue(function.ReturnsSet, 1000, 0), "prokind": function.GetKind()[:1], "proisstrict": function.Strict,
+			"proretset": function.ReturnsSet, "provolatile": string("isv"[function.Volatility]), "proparallel": "u", "pronargs": len(inputs),
+			"pronargdefaults": defaultCount, "prorettype": function.Result.Type.OID, "proargtypes": inputs, "prosrc": function.Body,
+			"proallargtypes": chooseValue(hasModes, all, nil), "proargmodes": chooseValue(hasModes, modes, nil),
+			"proargnames": chooseValue(strings.Join(names, "") != "", names, nil),
+		})
+	}
+}
+
+// settingNames lists the settings that pg_settings shows if the session has them.
+var settingNames = strings.Fields(`application_name client_encoding client_min_messages DateStyle default_transaction_isolation
+	default_transaction_read_only extra_float_digits idle_in_transaction_session_timeout integer_datetimes IntervalStyle lock_timeout
+	max_connections max_identifier_length search_path server_encoding server_version server_version_num standard_conforming_strings
+	statement_timeout TimeZone transaction_isolation transaction_read_only`)
+
+func (b *builder) fillSettings() {
+	b.addRow(columns{"name": "max_index_keys", "setting": strconv.Itoa(catalog.MaxIndexColumnCount)})
+	for _, name := range settingNames {
+		if value, found := b.host.GetSetting(strings.ToLower(name)); found {
+			b.addRow(columns{"name": name, "setting": value})
+		}
+	}
+}
