@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"spate/internal/bench/driver"
 	"spate/internal/bench/pgclient"
+	"spate/internal/bench/report"
 	"spate/internal/check"
 	"spate/internal/datadir"
 )
@@ -23,7 +25,7 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Run a checked workload on Spate or any PostgreSQL-compatible server",
 	}
-	command.AddCommand(newOnSaleCommand())
+	command.AddCommand(newOnSaleCommand(), newHotRowCommand(), newAppendCommand())
 	return command
 }
 
@@ -54,14 +56,45 @@ func (f *benchTargetFlags) getEndpoints() (*pgclient.Endpoints, error) {
 	return pgclient.ParseEndpoints(strings.TrimSpace(string(dsn)))
 }
 
-// registerDriverFlags adds the flags that every workload's run has.
-func registerDriverFlags(command *cobra.Command, options *driver.Options, connectionUsage string) {
+// benchRunFlags holds the flags that every workload has.
+type benchRunFlags struct {
+	target   benchTargetFlags
+	output   benchOutput
+	options  *driver.Options
+	htmlPath string
+}
+
+func (f *benchRunFlags) register(command *cobra.Command, options *driver.Options, connectionUsage string) {
+	f.options = options
+	f.target.register(command)
+	f.output.register(command)
 	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&f.htmlPath, "html", "", "write a report with charts of the run to this file")
 	flags.IntVar(&options.ConnectionCount, "connections", options.ConnectionCount, connectionUsage)
 	flags.DurationVar(&options.Timeout, "timeout", driver.DefaultTimeout, "limit of one attempt, and of a request's retries")
 	flags.DurationVar(&options.QueueTimeout, "queue-timeout", driver.DefaultQueueTimeout, "wait for a connection after which a request counts as never sent")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the schedule (default: random)")
 	flags.IntSliceVar(&options.ServerPIDs, "server-pids", nil, "report the CPU time per transaction of these processes and their descendants (Linux)")
+}
+
+// connect returns the server's endpoints and sets the callbacks of the driver's options.
+func (f *benchRunFlags) connect() (*pgclient.Endpoints, error) {
+	f.options.OnProgress = f.output.logProgress
+	return f.target.getEndpoints()
+}
+
+// addRun outputs the figures of a run and writes its HTML report. result describes summary in full.
+func (f *benchRunFlags) addRun(result fmt.Stringer, summary *driver.Summary) error {
+	f.output.add("run", result)
+	if f.htmlPath == "" {
+		return nil
+	}
+	var page bytes.Buffer
+	if err := report.WriteHTML(&page, f.output.command.CommandPath(), result.String(), summary); err != nil {
+		return err
+	}
+	return os.WriteFile(f.htmlPath, page.Bytes(), 0o644)
 }
 
 // benchOutput writes results to standard output, as text or JSON, and progress to standard error.
@@ -102,13 +135,13 @@ func (o *benchOutput) add(key string, section fmt.Stringer) {
 }
 
 // addVerdict adds a checker's report, and returns an error if the check failed or could not be done.
-func (o *benchOutput) addVerdict(report *check.Report, err error) error {
+func (o *benchOutput) addVerdict(verdict *check.Report, err error) error {
 	if err != nil {
 		return err
 	}
-	o.add("check", report)
-	if !report.Passed() {
-		return fmt.Errorf("the history violates %v", report.ViolatedRules())
+	o.add("check", verdict)
+	if !verdict.Passed() {
+		return fmt.Errorf("the history violates %v", verdict.ViolatedRules())
 	}
 	return nil
 }

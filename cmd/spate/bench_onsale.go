@@ -15,8 +15,7 @@ import (
 
 // onSaleCommand holds the flags of `spate bench onsale`.
 type onSaleCommand struct {
-	target      benchTargetFlags
-	output      benchOutput
+	benchRunFlags
 	config      onsale.Config
 	steps       []string
 	profileName string
@@ -40,8 +39,7 @@ request fails with an unexpected error, or the run is void. See docs/benchmark.m
 		RunE: func(command *cobra.Command, _ []string) error { return c.output.finish(c.run(command)) },
 	}
 	flags := command.Flags()
-	flags.SortFlags = false
-	c.target.register(command)
+	c.register(command, &c.config.Driver, "connections of this process (default: enough for its peak rate at 60 ms per request)")
 	flags.StringSliceVar(&c.steps, "steps", []string{"load", "run", "check"}, "steps to do: load, run, check, report (the last run's figures, merged over its shards)")
 	flags.StringVar(&c.config.HistoryDirectory, "history", defaultHistoryDirectory, "directory of the recorded history")
 
@@ -50,7 +48,7 @@ request fails with an unexpected error, or the run is void. See docs/benchmark.m
 	flags.StringVar((*string)(&traffic.Style), "style", string(traffic.Style), "functions or interactive")
 	flags.Float64Var(&traffic.HotShare, "hot-share", traffic.HotShare, "share of requests for the hot show; 0 for none")
 	flags.DurationVar(&traffic.HotInterval, "hot-interval", traffic.HotInterval, "time until another show becomes hot")
-	flags.Float64Var(&traffic.ShowSkew, "show-skew", traffic.ShowSkew, "Zipf exponent of shows; 0 is uniform (default 0 with --hot-share 0)")
+	flags.Float64Var(&traffic.ShowSkew, "show-skew", traffic.ShowSkew, "Zipf exponent of shows; 0 is uniform, which --hot-share 0 implies unless this is set")
 	flags.Float64Var(&traffic.CustomerSkew, "customer-skew", traffic.CustomerSkew, "Zipf exponent of customers; 0 is uniform")
 	flags.Float64Var(&traffic.BestSeatShare, "best-seat-share", traffic.BestSeatShare, "share of holds that search from a section's first seat")
 
@@ -62,7 +60,6 @@ request fails with an unexpected error, or the run is void. See docs/benchmark.m
 	flags.DurationVar(&c.profile.Ramp, "ramp", 0, "time from the base rate to the peak (default: spike 90s, step 5s)")
 	flags.DurationVar(&c.profile.Tail, "tail", 0, "time at the base rate after the peak (default: spike 20s, step 15s)")
 	flags.BoolVar(&c.config.Driver.IsClosedLoop, "closed-loop", false, "saturate the connections to measure capacity; --rate then only sizes the data")
-	registerDriverFlags(command, &c.config.Driver, "connections of this process (default: enough for its peak rate at 60 ms per request)")
 	flags.IntVar(&c.config.Driver.ShardIndex, "shard-index", 0, "index of this process among --shard-count, from 0")
 	flags.IntVar(&c.config.Driver.ShardCount, "shard-count", 1, "processes that share the load; all need the same --seed and --start-at")
 	flags.StringVar(&c.startAt, "start-at", "", "start time in RFC 3339 format (default: once connected)")
@@ -77,7 +74,6 @@ request fails with an unexpected error, or the run is void. See docs/benchmark.m
 	flags.IntVar(&sizes.TicketBytes, "ticket-bytes", sizes.TicketBytes, "size of a ticket document")
 	flags.IntVar(&sizes.PartitionCount, "partitions", 0, "on Spate, pre-split into this many partitions, between shows and between customers")
 	registerCheckFlags(command, &c.config)
-	c.output.register(command)
 	return command
 }
 
@@ -127,9 +123,8 @@ func (c *onSaleCommand) resolveConfig(isSet func(flag string) bool) (err error) 
 			return fmt.Errorf("--start-at: %w", err)
 		}
 	}
-	config.Driver.OnProgress = c.output.logProgress
 	if c.hasStep("load") || c.hasStep("run") || c.hasStep("check") {
-		if config.Endpoints, err = c.target.getEndpoints(); err != nil {
+		if config.Endpoints, err = c.connect(); err != nil {
 			return err
 		}
 	}
@@ -154,8 +149,7 @@ func (c *onSaleCommand) run(command *cobra.Command) error {
 		if err != nil {
 			return err
 		}
-		c.output.add("run", result)
-		runErr = result.Err()
+		runErr = errors.Join(c.addRun(result, &result.Summary), result.Err())
 	}
 	if !c.hasStep("check") {
 		return runErr

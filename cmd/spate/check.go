@@ -1,8 +1,12 @@
 package main
 
 import (
+	"fmt"
+	"os"
+
 	"github.com/spf13/cobra"
 
+	"spate/internal/bench/appendload"
 	"spate/internal/bench/onsale"
 )
 
@@ -10,13 +14,20 @@ func newCheckCommand() *cobra.Command {
 	var target benchTargetFlags
 	var output benchOutput
 	config := onsale.NewConfig(nil, "")
-	run := func(command *cobra.Command, history string) (err error) {
+	run := func(command *cobra.Command, history string) error {
+		info, err := os.Stat(history)
+		if err != nil {
+			return fmt.Errorf("%w; HISTORY is the --history path of a `spate bench` run", err)
+		}
 		if config.Endpoints, err = target.getEndpoints(); err != nil {
 			return err
 		}
 		config.HistoryDirectory = history
 		if err := config.Validate(); err != nil {
 			return err
+		}
+		if !info.IsDir() {
+			return output.addVerdict(appendload.Check(command.Context(), config.Endpoints, history, config.Parallelism))
 		}
 		return output.addVerdict(onsale.Check(command.Context(), config))
 	}

@@ -30,7 +30,7 @@ type Workload interface {
 	// GetStatements returns the statements to prepare on every connection.
 	GetStatements() []*pgclient.Statement
 	// NewHandler returns the function that turns an arrival into a request on session. It must
-	// call session.Execute exactly once.
+	// call session.Execute exactly once. Calls of NewHandler are not concurrent.
 	NewHandler(session *Session) func(Arrival)
 }
 

@@ -86,6 +86,11 @@ func (o Options) Resolve() (Options, error) {
 	return o, nil
 }
 
+// GetOffset converts a time of a Completion to an offset from the start of the run.
+func (o *Options) GetOffset(unixNanos int64) time.Duration {
+	return time.Duration(unixNanos - o.StartAt.UnixNano())
+}
+
 // NewRandom returns the generator for one stream of this shard.
 func (o Options) NewRandom(stream int) *rand.Rand {
 	return rand.New(rand.NewPCG(o.Seed, uint64(o.ShardIndex+1)<<32|uint64(stream)))

@@ -14,14 +14,18 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-const connectTimeout = 30 * time.Second
+const (
+	connectTimeout     = 30 * time.Second
+	isolationParameter = "default_transaction_isolation"
+)
 
 // Endpoints is a set of equivalent servers over which connections are spread.
 type Endpoints struct {
 	configs []*pgconn.Config // one per host
 }
 
-// ParseEndpoints parses connection strings. Each may name several hosts.
+// ParseEndpoints parses connection strings. Each may name several hosts. Transactions are
+// serializable unless a string sets default_transaction_isolation.
 func ParseEndpoints(dsns ...string) (*Endpoints, error) {
 	if len(dsns) == 0 {
 		return nil, errors.New("no connection string given")
@@ -32,7 +36,9 @@ func ParseEndpoints(dsns ...string) (*Endpoints, error) {
 		if err != nil {
 			return nil, err
 		}
-		config.RuntimeParams["default_transaction_isolation"] = "serializable"
+		if _, isSet := config.RuntimeParams[isolationParameter]; !isSet {
+			config.RuntimeParams[isolationParameter] = "serializable"
+		}
 		endpoints.configs = append(endpoints.configs, splitByHost(config)...)
 	}
 	return endpoints, nil
