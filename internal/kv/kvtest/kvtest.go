@@ -116,11 +116,12 @@ func (t *transaction) openView(ctx context.Context, domainIndex int, needsLock b
 	}
 	t.db.mutex.Lock()
 	defer t.db.mutex.Unlock()
-	if private.rows == nil {
+	switch {
+	case private.rows == nil:
 		private.rows, private.version = shared.rows.Copy(), shared.version
-	} else if !needsLock {
+	case !needsLock:
 		return private.rows, ctx.Err()
-	} else if private.version != shared.version {
+	case private.version != shared.version:
 		return nil, &kv.RetryError{Cause: kv.Conflict, Detail: "rows changed after the snapshot"}
 	}
 	return private.rows, errors.Join(t.validateCatalog(), ctx.Err())
