@@ -132,7 +132,7 @@ func (l *leader) merge(ctx context.Context, request *MergeRequest) error {
 		return err
 	}
 	boundary := view.Ranges[index].End
-	if !policy.IsSameGroup(view.Ranges[index].Start, boundary) {
+	if policy.IsGroupStart(boundary) {
 		return fmt.Errorf("partition %d is the last of its partition group, so it has no neighbour to merge with", request.RangeId)
 	}
 	return l.updateUntilDone(ctx, func(d *draft.Draft) error {

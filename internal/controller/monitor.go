@@ -221,7 +221,7 @@ func (m *monitor) check(now time.Time, view *cluster.View) (suspicions []suspici
 			state.unreachableSince = now
 		}
 		reason, isCertain := m.diagnose(now, state, counts)
-		if reason == "" || !isCertain && m.sealDebt >= burst {
+		if reason == "" || !isCertain && m.sealDebt+1 > burst {
 			continue
 		}
 		if !isCertain {

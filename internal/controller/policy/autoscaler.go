@@ -12,6 +12,8 @@ const (
 	// The trend compares the mean demand in trendBucketCount consecutive periods of trendBucket.
 	trendBucket      = 1500 * time.Millisecond
 	trendBucketCount = 4
+	// minTrendShare is the least rise over all buckets, relative to demand, that is not taken for noise.
+	minTrendShare = 0.08
 	// handoffTime is the time from a node's start until it carries its share, plus the trend's own lag.
 	handoffTime = 3 * time.Second
 	// maxGrowth bounds the forecast relative to present demand.
@@ -21,6 +23,9 @@ const (
 	scaleOutRatio = 1.1
 	minGrowth     = 1.2
 	scaleInRatio  = 0.85
+	// Nodes stay for this fraction of the scale-in delay longer. A load that fell over some seconds then
+	// causes one step, and no range moves to a node that drains next.
+	scaleInStepDivisor = 10
 )
 
 // Demand is the input of one scaling decision.
@@ -56,7 +61,9 @@ type Autoscaler struct {
 	peaks []observation
 	// quietSince is the start of the history, or the last scale-out.
 	quietSince time.Time
-	floor      int
+	// neededAt is the last time at which no node could be removed.
+	neededAt time.Time
+	floor    int
 }
 
 // NewAutoscaler returns an autoscaler that removes no node until it has seen a whole scale-in delay.
@@ -81,8 +88,11 @@ func (a *Autoscaler) estimateTrend(now time.Time) (load, slope float64) {
 	for bucket := range trendBucketCount - 1 {
 		leastRise = min(leastRise, sums[bucket]/counts[bucket]-sums[bucket+1]/counts[bucket+1])
 	}
-	meanRise := (load - sums[trendBucketCount-1]/counts[trendBucketCount-1]) / (trendBucketCount - 1)
-	return load, max(0, min(meanRise, 2*leastRise)) / trendBucket.Seconds()
+	totalRise := load - sums[trendBucketCount-1]/counts[trendBucketCount-1]
+	if totalRise < minTrendShare*load {
+		return load, 0
+	}
+	return load, max(0, min(totalRise/(trendBucketCount-1), 2*leastRise)) / trendBucket.Seconds()
 }
 
 // Decide records demand and returns the bounds on the node count. Call it a few times a second.
@@ -111,24 +121,26 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	}
 	// Nodes that present load needs are replaced even if an earlier controller started them.
 	a.floor = max(a.floor, min(demand.NodeCount, getCount(load/nodeLoad)))
-	if now.Sub(a.quietSince) >= a.config.ScaleInDelay {
-		bounds.Ceiling = getCount(max(a.peaks[0].load, forecast) / nodeLoad / scaleInRatio)
+	ceiling := getCount(max(a.peaks[0].load, forecast) / nodeLoad / scaleInRatio)
+	if now.Sub(a.quietSince) < a.config.ScaleInDelay || ceiling >= max(a.floor, demand.NodeCount) {
+		a.neededAt = now
+	} else if now.Sub(a.neededAt) >= a.config.ScaleInDelay/scaleInStepDivisor {
+		a.floor, bounds.Ceiling = min(a.floor, ceiling), ceiling
 		bounds.CeilingReason = fmt.Sprintf("offered load stayed at or below %.1f cores for %s", a.peaks[0].load, a.config.ScaleInDelay)
-		a.floor = min(a.floor, bounds.Ceiling)
 	}
 	bounds.Floor = a.floor
 	bounds.FloorReason = cmp.Or(bounds.FloorReason, fmt.Sprintf("the cluster needs %d nodes", a.floor))
 	return bounds
 }
 
-// ChooseNodesToDrain returns the next nodes to drain so that at most ceiling remain. It drains at most a
-// quarter of the nodes at a time, and none while any node is unhealthy.
+// ChooseNodesToDrain returns the nodes to drain so that ceiling remain, or none while any node is unhealthy.
+// They all drain at once, so that each range moves only once.
 func (s *Snapshot) ChooseNodesToDrain(ceiling int, canStop func(node uint64) bool) []uint64 {
 	serving := s.getReceivers()
 	if slices.ContainsFunc(s.Nodes, func(node *Node) bool { return !node.IsHealthy }) {
 		return nil
 	}
-	count := min(len(serving)-ceiling, (len(s.Nodes)+3)/4-(len(s.Nodes)-len(serving)))
+	count := len(serving) - ceiling
 	serving = slices.DeleteFunc(serving, func(node *Node) bool { return !canStop(node.ID) })
 	slices.SortFunc(serving, func(a, b *Node) int { return cmp.Or(cmp.Compare(a.weight, b.weight), cmp.Compare(b.ID, a.ID)) })
 	return getIDs(serving[:max(0, min(count, len(serving)))])

@@ -10,15 +10,13 @@ import (
 
 const maxMergeCount = 64
 
-func getGroup(route []byte) uint32 { return binary.BigEndian.Uint32(route) }
-
 // SpansGroups reports whether span can hold routes of more than one partition group.
 func SpansGroups(span keys.Span) bool {
-	return bytes.Compare(span.End, keys.AppendGroup(nil, keys.GroupID(getGroup(span.Start)+1))) > 0
+	return bytes.Compare(span.End, keys.AppendGroup(nil, keys.GroupID(binary.BigEndian.Uint32(span.Start)+1))) > 0
 }
 
-// IsSameGroup reports whether two routes belong to one partition group.
-func IsSameGroup(a, b []byte) bool { return getGroup(a) == getGroup(b) }
+// IsGroupStart reports whether route is the lowest of its partition group. No merge removes such a boundary.
+func IsGroupStart(route []byte) bool { return len(route) == keys.GroupLength }
 
 // mergeColdRanges joins neighbours that have been cold for the scale-in delay. The result stays well
 // below the load and the size at which it would be split again.
@@ -30,7 +28,7 @@ func (p *planner) mergeColdRanges() {
 		for ; end < min(len(p.Ranges), first+maxMergeCount); end++ {
 			next := &p.Ranges[end]
 			load, sizeBytes = load+max(next.Load[Recent], next.Load[Sustained]), sizeBytes+next.SizeBytes
-			if end > first && (next.IsPinned || !IsSameGroup(p.Ranges[first].Start, next.Start)) {
+			if end > first && (next.IsPinned || IsGroupStart(next.Start)) {
 				break
 			}
 			if !p.isCold(next) || load > p.config.getMinPieceLoad(next.node.Cores) || sizeBytes > p.config.MaxPartitionBytes/2 {
@@ -57,7 +55,7 @@ func (p *planner) mergeRun(run []Range) {
 		if weights[node] += run[index].getWeight(); weights[node] > weights[target] {
 			target = node
 		}
-		isReady = isReady && !run[index].IsBusy && node.canReceive() && !node.IsSaturated && node.transferCount < maxTransferCount/4
+		isReady = isReady && !run[index].IsBusy && node.canReceive() && !node.IsSaturated && node.transferCount < maxBackgroundTransferCount
 	}
 	merge := Reshape{Pieces: []draft.Piece{{Owner: target.ID}}, Reason: ReasonMerge}
 	for index := range run {

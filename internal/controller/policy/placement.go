@@ -13,6 +13,8 @@ const (
 	maxSuccessorCount = 8
 	// restTime is how long a range stays in place before a move that is not urgent.
 	restTime = 10 * time.Second
+	// joinDelay lets nodes that were started together all join before counts are evened out.
+	joinDelay = time.Second
 )
 
 // allotment is the part of an amount that one node takes.
@@ -120,6 +122,9 @@ func (s *Snapshot) SpreadPieces(source uint64, pieceCount int) []uint64 {
 
 // balanceCounts evens out the number and size of ranges, as far as that does not unbalance the load.
 func (p *planner) balanceCounts() {
+	if slices.ContainsFunc(p.receivers, func(node *Node) bool { return p.now.Sub(node.joinedAt) < joinDelay }) {
+		return
+	}
 	var totalWeight, totalCores float64
 	getLevel := func(node *Node) float64 { return node.weight / node.Cores }
 	lightest := p.receivers[0]
@@ -143,7 +148,7 @@ func (p *planner) balanceCounts() {
 		}
 		var target *Node
 		for _, moved := range source.ranges {
-			if source.weight-moved.getWeight()/2 <= mean*source.Cores || source.transferCount >= maxTransferCount/4 {
+			if source.weight-moved.getWeight()/2 <= mean*source.Cores || source.transferCount >= maxBackgroundTransferCount {
 				break
 			}
 			if moved.IsBusy || p.now.Sub(moved.changedAt) < restTime {

@@ -21,8 +21,10 @@ const (
 )
 
 const (
-	// maxTransferCount bounds the ranges in transit to or from one node.
-	maxTransferCount = 256
+	// maxTransferCount bounds the ranges in transit to or from one node. Moves that do not relieve load stop
+	// at maxBackgroundTransferCount.
+	maxTransferCount           = 256
+	maxBackgroundTransferCount = 64
 	// returnDelay is how long a range stays away from a node that it left.
 	returnDelay = time.Minute
 )
@@ -116,7 +118,9 @@ func (p *planner) drainNodes() {
 		ranges := slices.DeleteFunc(node.ranges, func(candidate *Range) bool { return candidate.IsBusy })
 		ranges = ranges[:min(len(ranges), max(0, maxTransferCount-node.transferCount))]
 		for index, target := range p.placeRanges(ranges, p.receivers) {
-			p.addMove(ranges[index], target, ReasonDrain)
+			if target.transferCount < maxBackgroundTransferCount {
+				p.addMove(ranges[index], target, ReasonDrain)
+			}
 		}
 	}
 }

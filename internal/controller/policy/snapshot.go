@@ -33,6 +33,7 @@ type Node struct {
 	// transferCount counts the ranges on their way to or from the node.
 	transferCount int
 	ranges        []*Range
+	joinedAt      time.Time
 }
 
 func (n *Node) getUtilization(horizon Horizon) float64 { return n.Load[horizon] / n.Cores }
@@ -78,9 +79,12 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 	for _, node := range state.Nodes {
 		if node.IsLive() {
 			history := t.getNode(node)
+			if history.joinedAt.IsZero() {
+				history.joinedAt = now
+			}
 			nodes[node.Id] = &Node{
 				ID: node.Id, Cores: history.cores, IsDraining: node.State == cluster.NodeState_DRAINING,
-				IsHealthy: isHealthy(node.Id), IsSaturated: history.isSaturated,
+				IsHealthy: isHealthy(node.Id), IsSaturated: history.isSaturated, joinedAt: history.joinedAt,
 			}
 			snapshot.Nodes = append(snapshot.Nodes, nodes[node.Id])
 		}

@@ -76,9 +76,9 @@ type Sample struct {
 type nodeHistory struct {
 	cores float64
 	// offered includes work that belongs to no range. Unlike a range's average, it is updated by every report.
-	offered     Load
-	reportedAt  time.Time
-	isSaturated bool
+	offered              Load
+	joinedAt, reportedAt time.Time
+	isSaturated          bool
 	// handoffAt is when a significant share of the node's load was last seen in transit.
 	handoffAt time.Time
 }
@@ -193,11 +193,15 @@ func (t *Tracker) NoteIntent(now time.Time, intent *cluster.Intent, shares []flo
 	var load Load
 	var sizeBytes int64
 	var samples []Sample
+	var warmAt time.Time
 	isSizeKnown := true
 	for _, input := range intent.Inputs {
 		history := t.getRange(now, input.Id)
 		load, samples = load.add(history.load.get(t.getReportTime(input.Owner))), slices.Concat(samples, history.samples)
 		sizeBytes, isSizeKnown = sizeBytes+history.sizeBytes, isSizeKnown && history.sizeBytes >= 0
+		if history.warmAt.After(warmAt) {
+			warmAt = history.warmAt
+		}
 	}
 	for index, output := range intent.Outputs {
 		history := t.getRange(now, output.Id)
@@ -213,6 +217,9 @@ func (t *Tracker) NoteIntent(now time.Time, intent *cluster.Intent, shares []flo
 			share = shares[index]
 		}
 		history.load = average{load.scale(share), now}
+		if len(intent.Outputs) == 1 {
+			history.warmAt = warmAt // a merge of cold ranges is cold
+		}
 		for _, sample := range samples {
 			if output.Span().Contains(sample.High) {
 				history.samples = append(history.samples, sample)

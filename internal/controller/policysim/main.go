@@ -1,0 +1,54 @@
+// Command policysim runs the real balancer and autoscaler against a model of a cluster, in virtual time.
+//
+// The model knows CPU load, Poisson noise, the time of a handoff and of a node start. It knows nothing of
+// caches, locks, storage or the cost of transactions that span nodes.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"text/tabwriter"
+	"time"
+)
+
+func main() {
+	var base setup
+	flag.IntVar(&base.peakNodeCount, "nodes", 1000, "nodes that the peak load needs at the target utilization")
+	flag.IntVar(&base.partitionCount, "partitions", 100_000, "partitions at the start")
+	flag.DurationVar(&base.startDelay, "node-start-delay", 10*time.Second, "time that a node takes to start")
+	flag.Uint64Var(&base.seed, "seed", 1, "seed of the workload")
+	name := flag.String("trace", "", "name of the only trace to run")
+	parallelism := flag.Int("parallel", 4, "traces that run at once")
+	flag.Parse()
+	selected := slices.DeleteFunc(listTraces(), func(candidate trace) bool { return *name != "" && candidate.name != *name })
+	if len(selected) == 0 || base.peakNodeCount < minNodeCount || base.partitionCount < base.peakNodeCount || *parallelism < 1 {
+		fmt.Fprintf(os.Stderr, "policysim: need a known -trace, -nodes of at least %d, as many -partitions, and a positive -parallel\n", minNodeCount)
+		os.Exit(2)
+	}
+	results, errs := make([]result, len(selected)), make([]error, len(selected))
+	var runs sync.WaitGroup
+	semaphore := make(chan struct{}, *parallelism)
+	for index, current := range selected {
+		runs.Go(func() {
+			semaphore <- struct{}{}
+			results[index], errs[index] = simulate(base, current)
+			<-semaphore
+		})
+	}
+	runs.Wait()
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "trace\trefused\tworst 5 s\tpeak nodes\tfinal nodes\tnode-seconds/ideal\tmoves\treturns\tsplits\tmerges\tfinal ranges\tplan p50\tplan max")
+	for index, r := range results {
+		if errs[index] != nil {
+			fmt.Fprintf(os.Stderr, "policysim: trace %s: %v\n", selected[index].name, errs[index])
+			os.Exit(1)
+		}
+		fmt.Fprintf(table, "%s\t%.3f%%\t%.1f%%\t%d\t%d\t%.2f\t%d\t%d\t%d\t%d\t%d\t%s\t%s\n", selected[index].name,
+			100*r.refusedShare, 100*r.worstRefusedShare, r.peakNodeCount, r.finalNodeCount, r.nodeTimeRatio, r.counters.Moves, r.returnCount,
+			r.counters.Splits, r.counters.Merges, r.finalRangeCount, r.medianPlanTime.Round(100*time.Microsecond), r.maxPlanTime.Round(time.Millisecond))
+	}
+	_ = table.Flush()
+}
