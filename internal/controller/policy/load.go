@@ -9,11 +9,19 @@ import (
 const (
 	// A node is overloaded above overloadUtilization if it is also saturated.
 	overloadUtilization = 0.75
+	// Saturation for less than burstTime may be the backlog after a stall, unless one range explains it: one
+	// with minSurgeShare of the node's load, at surgeRatio times its sustained load.
+	burstTime     = 300 * time.Millisecond
+	minSurgeShare = 0.25
+	surgeRatio    = 3
+	// surgeMargin splits a surging range wider than its measured load needs, because most of that load is
+	// still in the queue, and a second split would cost another handoff.
+	surgeMargin = 3
 	// A node is out of balance above highRatio times the mean, or below lowRatio times the mean.
 	highRatio = 1.3
 	lowRatio  = 0.5
-	// minBalancedShare is the share of the target utilization below which imbalance does no harm.
-	minBalancedShare = 0.4
+	// Below lowLoadShare of the target utilization, a node is balanced by range count instead of load.
+	lowLoadShare = 0.5
 	// fitTolerance lets a move overshoot, so that it does not take many small ones to finish.
 	fitTolerance = 1.25
 	// urgentRestTime is how long a range stays in place before it moves again because of overload.
@@ -38,10 +46,31 @@ func (p *planner) sortByUtilization(horizon Horizon) []*Node {
 func (p *planner) relieveOverload() {
 	limit := max(overloadUtilization, highRatio*p.mean[Recent])
 	for _, node := range p.sortByUtilization(Recent) {
-		if node.IsSaturated && !node.IsSettling && node.getUtilization(Recent) > limit {
+		if !node.IsSaturated || node.IsSettling || node.getUtilization(Recent) <= limit {
+			continue
+		}
+		if !p.splitSurgingRanges(node) && p.now.Sub(node.saturatedSince) >= burstTime {
 			p.shedLoad(node, Recent, ReasonOverload)
 		}
 	}
+}
+
+// splitSurgingRanges splits the ranges of a saturated node that have just become hot, and reports whether
+// there were any.
+func (p *planner) splitSurgingRanges(node *Node) (hasSplit bool) {
+	minLoad := minSurgeShare * node.Load[Recent]
+	for _, candidate := range node.ranges {
+		if load := candidate.Load[Recent]; !candidate.IsBusy && load > minLoad && load > surgeRatio*candidate.Load[Sustained] {
+			hidden := Load{Recent: (surgeMargin - 1) * load}
+			candidate.Load, node.Load = candidate.Load.add(hidden), node.Load.add(hidden)
+			if p.splitByLoad(candidate, Recent, ReasonOverload) {
+				hasSplit = true
+			} else {
+				candidate.Load[Recent], node.Load = load, node.Load.add(hidden.scale(-1))
+			}
+		}
+	}
+	return hasSplit
 }
 
 // balanceLoad relieves nodes that risk overload, and puts idle nodes to work.
@@ -56,7 +85,7 @@ func (p *planner) balanceLoad() {
 			continue
 		}
 		if utilization > p.getHighUtilization() ||
-			(utilization > minBalancedShare*p.config.TargetUtilization*highRatio && slices.ContainsFunc(p.receivers, isUnderloaded)) {
+			(utilization > lowLoadShare*p.config.TargetUtilization && slices.ContainsFunc(p.receivers, isUnderloaded)) {
 			p.shedLoad(node, Sustained, ReasonLoad)
 		}
 	}

@@ -120,7 +120,7 @@ func (s *Snapshot) SpreadPieces(source uint64, pieceCount int) []uint64 {
 	return getIDs(nodes)
 }
 
-// balanceCounts evens out the number and size of ranges, as far as that does not unbalance the load.
+// balanceCounts evens out the number and size of ranges among the nodes whose load is low.
 func (p *planner) balanceCounts() {
 	if slices.ContainsFunc(p.receivers, func(node *Node) bool { return p.now.Sub(node.joinedAt) < joinDelay }) {
 		return
@@ -136,14 +136,13 @@ func (p *planner) balanceCounts() {
 	}
 	mean := totalWeight / totalCores
 	hasUnderweight := getLevel(lightest) < 0.5*mean
-	// Below freeUtilization, load is no reason to keep a range where it is.
-	freeUtilization := p.config.TargetUtilization * minBalancedShare
+	lowUtilization := p.config.TargetUtilization * lowLoadShare
 	for _, source := range p.receivers {
 		limit := 1.5*mean*source.Cores + 2
 		if hasUnderweight {
 			limit = 1.1 * mean * source.Cores
 		}
-		if source.weight <= limit || source.IsSaturated || source.getUtilization(Sustained) > p.getHighUtilization() {
+		if source.weight <= limit || source.IsSaturated || max(source.getUtilization(Sustained), p.mean[Sustained]) > lowUtilization {
 			continue
 		}
 		var target *Node
@@ -160,10 +159,8 @@ func (p *planner) balanceCounts() {
 					continue
 				}
 			}
-			load := max(moved.Load[Recent], moved.Load[Sustained])
-			isLoadNeutral := load < p.config.getMinPieceLoad(target.Cores)/100 ||
-				(target.Load[Sustained]+load)/target.Cores <= max(freeUtilization, p.mean[Sustained])
-			if isLoadNeutral && (target.weight+moved.getWeight())/target.Cores <= (source.weight-moved.getWeight())/source.Cores {
+			staysLow := (target.Load[Sustained]+max(moved.Load[Recent], moved.Load[Sustained]))/target.Cores <= lowUtilization
+			if staysLow && (target.weight+moved.getWeight())/target.Cores <= (source.weight-moved.getWeight())/source.Cores {
 				p.addMove(moved, target, ReasonCount)
 			}
 		}

@@ -31,9 +31,10 @@ type Node struct {
 	// weight is the sum of Range.getWeight.
 	weight float64
 	// transferCount counts the ranges on their way to or from the node.
-	transferCount int
-	ranges        []*Range
-	joinedAt      time.Time
+	transferCount  int
+	ranges         []*Range
+	saturatedSince time.Time
+	joinedAt       time.Time
 }
 
 func (n *Node) getUtilization(horizon Horizon) float64 { return n.Load[horizon] / n.Cores }
@@ -84,7 +85,8 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 			}
 			nodes[node.Id] = &Node{
 				ID: node.Id, Cores: history.cores, IsDraining: node.State == cluster.NodeState_DRAINING,
-				IsHealthy: isHealthy(node.Id), IsSaturated: history.isSaturated, joinedAt: history.joinedAt,
+				IsHealthy: isHealthy(node.Id), IsSaturated: !history.saturatedSince.IsZero(),
+				saturatedSince: history.saturatedSince, joinedAt: history.joinedAt,
 			}
 			snapshot.Nodes = append(snapshot.Nodes, nodes[node.Id])
 		}

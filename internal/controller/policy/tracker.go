@@ -47,9 +47,12 @@ func (a *average) get(now time.Time) Load {
 	return Load{a.value[0] * retention[0], a.value[1] * retention[1]}
 }
 
-// observe adds a rate that held for an interval with the given retention, ending at now.
-func (a *average) observe(now time.Time, rate float64, retention Load) {
-	a.value = a.get(now).add(Load{1 - retention[0], 1 - retention[1]}.scale(rate))
+// observe adds a rate that held during the interval that ends at now. retention is the weight of the past.
+func (a *average) observe(now time.Time, interval time.Duration, rate float64, retention Load) {
+	previous := a.get(now.Add(-interval))
+	for horizon := range previous {
+		a.value[horizon] = previous[horizon]*retention[horizon] + rate*(1-retention[horizon])
+	}
 	a.updatedAt = now
 }
 
@@ -78,7 +81,8 @@ type nodeHistory struct {
 	// offered includes work that belongs to no range. Unlike a range's average, it is updated by every report.
 	offered              Load
 	joinedAt, reportedAt time.Time
-	isSaturated          bool
+	// saturatedSince is zero unless the last report showed saturation.
+	saturatedSince time.Time
 	// handoffAt is when a significant share of the node's load was last seen in transit.
 	handoffAt time.Time
 }
@@ -132,19 +136,20 @@ func (t *Tracker) getRange(now time.Time, id uint64) *rangeHistory {
 	return history
 }
 
-// estimateOfferedLoad returns the cores that the node would have needed to serve every request in time.
-func estimateOfferedLoad(heartbeat *cluster.Heartbeat, cores float64) (load float64, isSaturated bool) {
+// estimateLoad returns the cores that the node used, and the further ones that it would have needed to
+// serve every request in time. The latter is 0 unless the node is saturated.
+func estimateLoad(heartbeat *cluster.Heartbeat, cores float64) (load, unserved float64) {
 	// CPU time is accounted in ticks, so a short interval can show more than the node has.
 	load = min(float64(max(heartbeat.CpuNanos, 0))/float64(heartbeat.IntervalNanos), 1.25*cores)
 	requests := heartbeat.Requests
 	queueDelay := time.Duration(requests.GetQueueDelayNanos())
 	if load < saturatedUtilization*cores || (requests.GetRefusedCount() == 0 && queueDelay < saturatedQueueDelay) {
-		return load, false
+		return load, 0
 	}
 	ratio := 1 + float64(requests.GetRefusedCount())/float64(max(requests.GetCompletedCount(), 1))
 	// A queue hides demand: the longer it is, the further demand exceeds what was served.
 	ratio *= 1 + min(queueDelay.Seconds()/cluster.HeartbeatInterval.Seconds(), 0.5)
-	return load * min(ratio, maxOfferedRatio), true
+	return load, load * (min(ratio, maxOfferedRatio) - 1)
 }
 
 // Observe records a heartbeat of node, and reports whether the node is saturated.
@@ -154,23 +159,33 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	if interval <= 0 {
 		return false
 	}
-	var offered float64
-	offered, history.isSaturated = estimateOfferedLoad(heartbeat, history.cores)
+	used, unserved := estimateLoad(heartbeat, history.cores)
 	retention := getRetention(interval)
+	if isSaturated = unserved > 0; !isSaturated {
+		history.saturatedSince = time.Time{}
+	} else if history.saturatedSince.IsZero() {
+		history.saturatedSince = now
+	}
 	for horizon := range history.offered {
-		history.offered[horizon] += (offered - history.offered[horizon]) * (1 - retention[horizon])
+		history.offered[horizon] += (used + unserved - history.offered[horizon]) * (1 - retention[horizon])
 	}
 	history.reportedAt = now
-	var operationCount float64
+	var operationCount, squareSum float64
 	for _, partition := range heartbeat.Partitions {
-		operationCount += float64(partition.OperationCount)
+		count := float64(partition.OperationCount)
+		operationCount, squareSum = operationCount+count, squareSum+count*count
 	}
-	operationLoad := min(offered/max(operationCount, 1), maxOperationCost.Seconds()/interval.Seconds())
+	if isSaturated {
+		retention[Recent] *= retention[Recent] * retention[Recent] // a plan follows at once, and must see the cause
+	}
+	operationLoad := min(used/max(operationCount, 1), maxOperationCost.Seconds()/interval.Seconds())
 	minPieceLoad := t.config.getMinPieceLoad(history.cores)
 	for _, partition := range heartbeat.Partitions {
-		tracked, rate := t.getRange(now, partition.Id), operationLoad*float64(partition.OperationCount)
+		// A node serves its ranges in turn, so what it leaves unserved belongs mostly to the busiest.
+		tracked, count := t.getRange(now, partition.Id), float64(partition.OperationCount)
+		rate := operationLoad*count + unserved*count*count/max(squareSum, 1)
 		tracked.sizeBytes = max(partition.SizeBytes, 0)
-		tracked.load.observe(now, rate, retention)
+		tracked.load.observe(now, interval, rate, retention)
 		if tracked.load.value[Sustained] > minPieceLoad/2 {
 			tracked.warmAt = now
 		}
@@ -184,7 +199,7 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 		}
 		tracked.samples = tracked.samples[max(0, len(tracked.samples)-maxSampleCount):]
 	}
-	return history.isSaturated
+	return isSaturated
 }
 
 // NoteIntent passes the history of an intent's inputs on to its outputs. shares holds each output's part
