@@ -5,6 +5,7 @@ package storage_test
 import (
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -27,6 +28,8 @@ import (
 )
 
 const nodeConfigVariable = "SPATE_TEST_STORAGE_NODE"
+
+var nodeCores = flag.Int("node-cores", 2, "GOMAXPROCS of each storage process")
 
 // TestMain makes the test binary a storage node when processCluster starts it.
 func TestMain(m *testing.M) {
@@ -68,7 +71,7 @@ func runNodeProcess(encodedConfig string) error {
 	return storage.Run(ctx, config)
 }
 
-// processCluster is three storage processes with real disks, each limited to two cores.
+// processCluster is three storage processes with real disks.
 type processCluster struct {
 	t         testing.TB
 	configs   []storage.Config
@@ -112,7 +115,7 @@ func (c *processCluster) startNode(index int) {
 	encoded, err := json.Marshal(c.configs[index]) //nolint:staticcheck // The fields that JSON cannot encode are nil.
 	require.NoError(c.t, err)
 	process := exec.Command(os.Args[0])
-	process.Env = append(os.Environ(), nodeConfigVariable+"="+string(encoded), "GOMAXPROCS=2")
+	process.Env = append(os.Environ(), nodeConfigVariable+"="+string(encoded), "GOMAXPROCS="+strconv.Itoa(*nodeCores))
 	process.Stderr = os.Stderr
 	_, err = process.StdinPipe()
 	require.NoError(c.t, err)

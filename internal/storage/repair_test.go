@@ -218,7 +218,7 @@ func TestDiskUsageLevelsOff(t *testing.T) {
 		}
 		require.NoError(t, store.Delete(ctx, names))
 	}
-	limit := 2*keptBytes + 8*segmentBytes
+	limit := 2*keptBytes + 10*segmentBytes
 	require.Greater(t, writtenBytes, 10*limit)
 	for _, disk := range cluster.Disks {
 		// Files of duplicate uploads remain for two epochs, so only the journal is bounded this soon.

@@ -6,14 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"strconv"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// maxRetainedBuffer is the largest write buffer that is kept for reuse.
-const maxRetainedBuffer = 4 << 20
+const (
+	// maxRetainedBuffer is the largest write buffer that is kept for reuse.
+	maxRetainedBuffer = 4 << 20
+	// maxRecycledSegments bounds the dead segments that are kept to be overwritten. Syncing an overwrite
+	// changes no file metadata, which takes about half the time of syncing an append.
+	maxRecycledSegments = 2
+)
 
 // Location is a byte in the journal. Segments are numbered from 1, so the zero value is no location.
 type Location struct {
@@ -38,18 +44,14 @@ type Journal struct {
 	pending  []pendingWrite
 	spare    []byte
 
-	segmentsMu sync.RWMutex
-	segments   map[uint32]*segment
+	segmentsMu sync.Mutex
+	sizes      map[uint32]int64 // By segment. A recycled file can be longer than its records.
+	recycled   []uint32
 }
 
 type pendingWrite struct {
 	segment uint32
 	data    []byte
-}
-
-// segment opens its file per read, because a node can have more segments than file descriptors.
-type segment struct {
-	size int64
 }
 
 func getSegmentName(number uint32) string { return fmt.Sprintf("%010d", number) }
@@ -62,7 +64,7 @@ func OpenJournal(directory *Directory, segmentSize int) (*Journal, error) {
 	}
 	j := &Journal{
 		directory: directory, segmentSize: segmentSize, wake: make(chan struct{}, 1),
-		tail: Location{Segment: 1}, segments: map[uint32]*segment{},
+		tail: Location{Segment: 1}, sizes: map[uint32]int64{},
 	}
 	for _, name := range names {
 		number, err := strconv.ParseUint(name, 10, 32)
@@ -73,7 +75,7 @@ func OpenJournal(directory *Directory, segmentSize int) (*Journal, error) {
 		if err != nil {
 			return nil, err
 		}
-		j.segments[uint32(number)] = &segment{size: info.Size()}
+		j.sizes[uint32(number)] = info.Size()
 		j.tail.Segment = max(j.tail.Segment, uint32(number)+1)
 	}
 	return j, nil
@@ -83,7 +85,7 @@ func OpenJournal(directory *Directory, segmentSize int) (*Journal, error) {
 // that is missing or corrupt. A payload is valid only during its visit. Call it before Append.
 func (j *Journal) Replay(firstSegment uint32, visit func(payload []byte, location Location) error) error {
 	j.tail.Segment = max(j.tail.Segment, firstSegment)
-	for number := firstSegment; j.segments[number] != nil; number++ {
+	for number := firstSegment; j.sizes[number] > 0; number++ {
 		if isComplete, err := j.replaySegment(number, visit); err != nil || !isComplete {
 			return err
 		}
@@ -104,7 +106,7 @@ func (j *Journal) replaySegment(number uint32, visit func([]byte, Location) erro
 	reader := bufio.NewReaderSize(file, 256<<10)
 	var payload []byte
 	for location := (Location{Segment: number}); ; location = location.Advance(len(payload)) {
-		payload, err = ReadRecord(reader, number, j.segments[number].size, payload)
+		payload, err = ReadRecord(reader, number, j.sizes[number], payload)
 		if errors.Is(err, io.EOF) || errors.Is(err, ErrCorrupt) {
 			return false, nil
 		}
@@ -216,7 +218,7 @@ func (w *segmentWriter) writeDurably(write pendingWrite) error {
 	j := w.journal
 	if write.segment != w.number {
 		w.close()
-		file, err := j.directory.fs.Create(j.directory.getPath(getSegmentName(write.segment)), vfs.WriteCategoryUnspecified)
+		file, err := j.createSegment(write.segment)
 		if err != nil {
 			return err
 		}
@@ -230,9 +232,23 @@ func (w *segmentWriter) writeDurably(write pendingWrite) error {
 	}
 	w.size += int64(len(write.data))
 	j.segmentsMu.Lock()
-	j.segments[w.number] = &segment{size: w.size}
+	j.sizes[w.number] = w.size
 	j.segmentsMu.Unlock()
 	return w.file.SyncData()
+}
+
+func (j *Journal) createSegment(number uint32) (vfs.File, error) {
+	j.segmentsMu.Lock()
+	var dead uint32
+	if len(j.recycled) > 0 {
+		dead, j.recycled = j.recycled[0], j.recycled[1:]
+	}
+	j.segmentsMu.Unlock()
+	fileSystem, path := j.directory.fs, j.directory.getPath(getSegmentName(number))
+	if dead == 0 {
+		return fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	}
+	return fileSystem.ReuseForWrite(j.directory.getPath(getSegmentName(dead)), path, vfs.WriteCategoryUnspecified)
 }
 
 func (w *segmentWriter) close() {
@@ -242,26 +258,30 @@ func (w *segmentWriter) close() {
 	}
 }
 
-// ReadAt fills buffer from location. The caller verifies the contents.
+// ReadAt fills buffer from location. The caller verifies the contents. It opens the file each time,
+// because a node can have more segments than file descriptors.
 func (j *Journal) ReadAt(location Location, buffer []byte) error {
 	return j.directory.ReadAt(getSegmentName(location.Segment), buffer, int64(location.Offset))
 }
 
-// GetSegmentSizes returns the size of every segment on disk.
+// GetSegmentSizes returns the size of every segment.
 func (j *Journal) GetSegmentSizes() map[uint32]int64 {
-	j.segmentsMu.RLock()
-	defer j.segmentsMu.RUnlock()
-	sizes := make(map[uint32]int64, len(j.segments))
-	for number, s := range j.segments {
-		sizes[number] = s.size
-	}
-	return sizes
+	j.segmentsMu.Lock()
+	defer j.segmentsMu.Unlock()
+	return maps.Clone(j.sizes)
 }
 
-// RemoveSegment deletes a segment that is no longer written.
+// RemoveSegment deletes or recycles a segment that is no longer written.
 func (j *Journal) RemoveSegment(number uint32) error {
 	j.segmentsMu.Lock()
-	delete(j.segments, number)
+	// A segment that holds a snapshot can be far larger than the rest.
+	isRecycled := len(j.recycled) < maxRecycledSegments && j.sizes[number] <= 2*int64(j.segmentSize)
+	if delete(j.sizes, number); isRecycled {
+		j.recycled = append(j.recycled, number)
+	}
 	j.segmentsMu.Unlock()
+	if isRecycled {
+		return nil
+	}
 	return j.directory.Remove(getSegmentName(number))
 }

@@ -16,8 +16,10 @@ const (
 	failureTicks = 5
 	// campaignDelayTicks separates the campaigns of the two survivors, so that they do not split the vote.
 	campaignDelayTicks = 2
+	// heartbeatTicks can exceed one because pings, not heartbeats, detect failures.
+	heartbeatTicks = 3
 	// raftElectionTicks is Raft's randomized timeout, for the cases that the fast election misses.
-	raftElectionTicks = 15
+	raftElectionTicks = 20
 	// stalledDiskTicks is the duration of one fsync after which a node gives up its leaderships.
 	stalledDiskTicks = 10
 	// stableTicks is how long a preferred leader must be healthy before it gets its shard back.

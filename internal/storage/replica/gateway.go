@@ -38,7 +38,7 @@ func NewBodyBuffer(size int64) []byte {
 
 // Put stores data under name once a majority of the shard's replicas has synced it. It takes ownership
 // of data, and calls release when it no longer uses data, which may be after it returns.
-func (n *Node) Put(ctx context.Context, name string, data []byte, etag ETag, condition Condition, release func()) error {
+func (n *Node) Put(ctx context.Context, delay *Delay, name string, data []byte, etag ETag, condition Condition, release func()) error {
 	op := &operation{
 		kind: opPut, condition: condition,
 		object: Object{Name: name, Size: int64(len(data)), ETag: etag, ModifiedUnix: time.Now().Unix()},
@@ -49,12 +49,13 @@ func (n *Node) Put(ctx context.Context, name string, data []byte, etag ETag, con
 		defer release()
 		op.body = encoded
 	} else {
+		delay.Wait()
 		var err error
 		if op.uploadEpoch, err = n.uploadToMajority(ctx, shardIndex, op.object, encoded, release); err != nil {
 			return err
 		}
 	}
-	return n.executeOnLeader(ctx, shardIndex, op).err
+	return n.executeOnLeader(ctx, shardIndex, op, delay).err
 }
 
 // uploadToMajority returns when two replicas have synced the body. The third upload continues.
@@ -95,8 +96,8 @@ func (n *Node) uploadToMajority(ctx context.Context, shardIndex int, object Obje
 }
 
 // Lookup returns the current metadata of an object.
-func (n *Node) Lookup(ctx context.Context, name string) (Object, error) {
-	answer := n.executeOnLeader(ctx, n.getShardIndex(name), &operation{kind: opLookup, names: []string{name}})
+func (n *Node) Lookup(ctx context.Context, delay *Delay, name string) (Object, error) {
+	answer := n.executeOnLeader(ctx, n.getShardIndex(name), &operation{kind: opLookup, names: []string{name}}, delay)
 	if answer.err != nil {
 		return Object{}, answer.err
 	}
@@ -135,7 +136,9 @@ func (n *Node) Delete(ctx context.Context, names []string) error {
 	}
 	var group errgroup.Group
 	for shardIndex, names := range namesByShard {
-		group.Go(func() error { return n.executeOnLeader(ctx, shardIndex, &operation{kind: opDelete, names: names}).err })
+		group.Go(func() error {
+			return n.executeOnLeader(ctx, shardIndex, &operation{kind: opDelete, names: names}, nil).err
+		})
 	}
 	return group.Wait()
 }
@@ -146,7 +149,7 @@ func (n *Node) List(ctx context.Context, prefix, firstName string) ([]Object, er
 	var group errgroup.Group
 	for shardIndex := range pages {
 		group.Go(func() error {
-			answer := n.executeOnLeader(ctx, shardIndex, &operation{kind: opList, names: []string{prefix, firstName}})
+			answer := n.executeOnLeader(ctx, shardIndex, &operation{kind: opList, names: []string{prefix, firstName}}, nil)
 			pages[shardIndex] = answer.objects
 			return answer.err
 		})
@@ -160,14 +163,21 @@ func (n *Node) List(ctx context.Context, prefix, firstName string) ([]Object, er
 }
 
 // executeOnLeader repeats op only while it is certain that op has had no effect.
-func (n *Node) executeOnLeader(ctx context.Context, shardIndex int, op *operation) result {
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+func (n *Node) executeOnLeader(ctx context.Context, shardIndex int, op *operation, delay *Delay) result {
+	start := time.Now()
+	if delay.isPending() && delay.Until.After(start) {
+		start = delay.Until
+	} else {
+		delay.Wait()
+	}
+	ctx, cancel := context.WithDeadline(ctx, start.Add(operationTimeout))
 	defer cancel()
-	for attempt, start := 1, time.Now(); ; attempt++ {
+	for attempt := 1; ; attempt++ {
 		var answer result
 		if s := n.shards[shardIndex]; s != nil {
-			answer = s.executeOrForward(ctx, op)
+			answer = s.executeOrForward(ctx, op, delay)
 		} else {
+			delay.Wait()
 			hint := &n.leaderHints[shardIndex]
 			rank := hint.Load()
 			answer = n.forwardOperation(ctx, n.getReplicas(shardIndex)[rank], shardIndex, op)
@@ -184,7 +194,7 @@ func (n *Node) executeOnLeader(ctx context.Context, shardIndex int, op *operatio
 	}
 }
 
-func (s *shard) executeOrForward(ctx context.Context, op *operation) result {
+func (s *shard) executeOrForward(ctx context.Context, op *operation, delay *Delay) result {
 	s.node.mu.Lock()
 	leader, isAvailable := s.leader, s.raft != nil && s.hasQuorum()
 	s.node.mu.Unlock()
@@ -194,25 +204,9 @@ func (s *shard) executeOrForward(ctx context.Context, op *operation) result {
 	case leader == noLeader:
 		return result{err: errNotLeader}
 	case leader == s.node.options.NodeIndex:
-		return s.execute(ctx, op)
+		return s.execute(ctx, op, delay)
 	default:
+		delay.Wait()
 		return s.node.forwardOperation(ctx, leader, s.index, op)
 	}
-}
-
-// execute runs op on this replica if it is the leader.
-func (s *shard) execute(ctx context.Context, op *operation) result {
-	var entryData []byte
-	if !op.isRead() {
-		entryData = newEntryData(op)
-	}
-	reply := make(chan result, 1)
-	s.node.update(func() { s.submit(op, entryData, reply) })
-	select {
-	case answer := <-reply:
-		return answer
-	case <-ctx.Done():
-	case <-s.node.ctx.Done():
-	}
-	return result{err: ErrUnavailable}
 }

@@ -57,6 +57,9 @@ type Node struct {
 	leaderHints                                      []atomic.Int32 // By shard: the rank of the replica to try first.
 	forwardedRequests, corruptBodies, repairedBodies atomic.Int64
 
+	batchesMu sync.Mutex
+	batches   map[int64]*batch // By start time in microseconds.
+
 	mu          sync.Mutex
 	shards      []*shard // By shard index; nil for a shard without a replica here.
 	localShards []*shard
@@ -85,7 +88,7 @@ func Open(options Options) (*Node, error) {
 	n := &Node{
 		options: options, logger: options.Logger, transport: newPeerTransport(options.PeerTLS),
 		shards: make([]*shard, nodeCount), peers: make([]*peer, nodeCount), leaderHints: make([]atomic.Int32, nodeCount),
-		lastRequestID: rand.Uint64(), liveBytes: map[uint32]int64{},
+		lastRequestID: rand.Uint64(), liveBytes: map[uint32]int64{}, batches: map[int64]*batch{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.handler = n.newPeerHandler()
@@ -166,7 +169,10 @@ func (n *Node) stopOnError(err error) {
 	}
 }
 
+// runPeriodically starts at a multiple of tickInterval on the clock, so that its wake-ups and packets
+// coincide with those of batches and of other nodes.
 func (n *Node) runPeriodically(interval time.Duration, task func()) {
+	time.Sleep(tickInterval - time.Duration(time.Now().UnixNano())%tickInterval)
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for {

@@ -58,7 +58,10 @@ type peer struct {
 type stream struct {
 	close context.CancelFunc
 	wake  chan struct{}
-	queue []byte // Guarded by the node's lock.
+
+	// The node's lock guards the rest. A frame that is not urgent waits for one that is, at most a tick.
+	queue    []byte
+	isUrgent bool
 }
 
 func newPeer(node *Node, index int) *peer {
@@ -103,14 +106,15 @@ func (p *peer) tick() {
 	}
 }
 
-func (p *peer) sendFrame(appendPayload func([]byte) []byte) {
+func (p *peer) sendFrame(isUrgent bool, appendPayload func([]byte) []byte) {
 	if p.stream != nil && len(p.stream.queue) < maxQueuedBytes {
 		p.stream.queue = disk.AppendRecord(p.stream.queue, 0, appendPayload)
+		p.stream.isUrgent = p.stream.isUrgent || isUrgent
 	}
 }
 
 func (p *peer) sendPing() {
-	p.sendFrame(func(buffer []byte) []byte {
+	p.sendFrame(true, func(buffer []byte) []byte {
 		isHealthy := p.node.stalledTicks < stalledDiskTicks/2
 		for _, s := range p.sharedShards {
 			// A leader that lacks many bodies would fetch one for most reads.
@@ -129,7 +133,9 @@ func (p *peer) sendPing() {
 }
 
 func (p *peer) sendRaftMessage(shardIndex int, message *raftpb.Message) {
-	p.sendFrame(func(buffer []byte) []byte {
+	// Only a heartbeat with a context confirms reads.
+	isUrgent := message.GetType() != raftpb.MsgHeartbeatResp || len(message.GetContext()) > 0
+	p.sendFrame(isUrgent, func(buffer []byte) []byte {
 		return appendRaftMessage(appendUvarints(buffer, frameRaft, uint64(shardIndex)), message)
 	})
 }
@@ -143,7 +149,8 @@ func appendRaftMessage(buffer []byte, message *raftpb.Message) []byte {
 }
 
 func (p *peer) flush() {
-	if p.stream != nil && len(p.stream.queue) > 0 {
+	if p.stream != nil && p.stream.isUrgent {
+		p.stream.isUrgent = false
 		select {
 		case p.stream.wake <- struct{}{}:
 		default:

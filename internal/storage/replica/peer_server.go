@@ -100,7 +100,7 @@ func (s *shard) handleExecute(_ http.ResponseWriter, r *http.Request) ([]byte, e
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), operationTimeout)
 	defer cancel()
-	answer := s.execute(ctx, &op)
+	answer := s.execute(ctx, &op, nil)
 	return disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendResult(buffer, answer) }), nil
 }
 

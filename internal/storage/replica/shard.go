@@ -92,7 +92,7 @@ func (s *shard) startRaft() {
 	var err error
 	s.raft, err = raft.NewRawNode(&raft.Config{
 		ID: getRaftID(s.node.options.NodeIndex), Storage: raftStorage{s}, Applied: s.applied.index,
-		ElectionTick: raftElectionTicks, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
+		ElectionTick: raftElectionTicks, HeartbeatTick: heartbeatTicks, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, ReadOnlyOption: raft.ReadOnlySafe,
 		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightBytes,
 		MaxUncommittedEntriesSize: maxUncommittedBytes, MaxCommittedSizePerReady: maxUncommittedBytes,
@@ -120,7 +120,7 @@ func (s *shard) getPeers() (peers [replicaCount - 1]*peer) {
 	return peers
 }
 
-// newEntryData encodes a write, leaving room for the request ID that submit assigns.
+// newEntryData encodes a write, leaving room for the request ID that propose assigns.
 func newEntryData(op *operation) []byte {
 	const metadataSize = 96
 	return appendOperation(make([]byte, requestIDSize, metadataSize+len(op.object.Name)+len(op.body)), op)
@@ -133,31 +133,6 @@ func decodeEntry(data []byte) (requestID uint64, op operation, err error) {
 	d := decoder{rest: data[requestIDSize:]}
 	op = d.readOperation()
 	return binary.LittleEndian.Uint64(data), op, d.err
-}
-
-// submit starts op, and sends exactly one result to reply, which must have room for it.
-func (s *shard) submit(op *operation, entryData []byte, reply chan<- result) {
-	switch {
-	case !s.isLeader() || !s.hasQuorum():
-		reply <- result{err: errNotLeader}
-	case op.isRead():
-		s.queuedReads = append(s.queuedReads, pendingRead{op: op, reply: reply})
-	case op.kind == opPut && s.hasFullReplica():
-		reply <- result{err: ErrDiskFull}
-	default:
-		s.node.lastRequestID++
-		binary.LittleEndian.PutUint64(entryData, s.node.lastRequestID)
-		if s.raft.Propose(entryData) != nil { // A leadership transfer, or too many uncommitted bytes.
-			reply <- result{err: errNotLeader}
-			return
-		}
-		s.proposals[s.node.lastRequestID] = proposal{term: s.hardState.term, reply: reply}
-	}
-}
-
-func (s *shard) hasFullReplica() bool {
-	peers := s.getPeers()
-	return s.node.isFull || slices.ContainsFunc(peers[:], func(p *peer) bool { return p.isAlive && p.isFull })
 }
 
 func (s *shard) hasQuorum() bool {

@@ -28,6 +28,7 @@ const (
 	// maxConcurrentRequests and largeBodyBudget bound the node's memory.
 	maxConcurrentRequests = 8192
 	largeBodyBudget       = 2 * replica.MaxObjectSize
+	maxEffectInterval     = 10 * time.Millisecond
 	bodyReadTimeout       = 5 * time.Minute
 )
 
@@ -72,8 +73,10 @@ type request struct {
 	w           http.ResponseWriter
 	node        *replica.Node
 	bucket, key string
-	body        []byte
-	bodyDigest  [sha256.Size]byte
+	// delay is the injected latency that precedes the effect.
+	delay      replica.Delay
+	body       []byte
+	bodyDigest [sha256.Size]byte
 	// releaseBody returns the body's share of largeBodyBudget. Whoever calls it sets it to nil.
 	releaseBody func()
 }
@@ -101,8 +104,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 		}
 	}()
 
-	delayBefore, delayAfter := h.drawDelays()
-	time.Sleep(delayBefore)
+	start := time.Now()
+	latency := h.drawLatency()
+	r.delay.Until = h.drawEffectTime(start, latency)
 	var reply response
 	if err == nil {
 		reply, err = h.executeRequest(r)
@@ -110,7 +114,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 	if err != nil {
 		reply = newErrorResponse(w, err)
 	}
-	time.Sleep(delayAfter)
+	r.delay.Wait()
+	time.Sleep(latency - r.delay.EndTime.Sub(start))
 
 	if drawFault(h.options.Faults.LostReplyProbability) {
 		panic(http.ErrAbortHandler)
@@ -124,14 +129,24 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 
 func drawFault(probability float64) bool { return probability > 0 && rand.Float64() < probability }
 
-// drawDelays splits one request's injected latency around its effect.
-func (h *Handler) drawDelays() (before, after time.Duration) {
-	total := h.options.MinLatency + rand.N(h.options.MaxLatency-h.options.MinLatency+1)
+func (h *Handler) drawLatency() time.Duration {
+	latency := h.options.MinLatency + rand.N(h.options.MaxLatency-h.options.MinLatency+1)
 	if drawFault(h.options.Faults.TailProbability) {
-		total += rand.N(h.options.Faults.TailLatency + 1)
+		latency += rand.N(h.options.Faults.TailLatency + 1)
 	}
-	before = rand.N(total + 1)
-	return before, total - before
+	return latency
+}
+
+// drawEffectTime chooses when, within its injected latency, a request takes effect. The choice does not
+// change that latency, so it is made from a grid of clock times: requests then share Raft rounds and
+// fsyncs, which dominate the node's CPU time (journal/storage-cpu.md).
+func (h *Handler) drawEffectTime(start time.Time, latency time.Duration) time.Time {
+	interval := min(h.options.MinLatency, maxEffectInterval)
+	if interval == 0 {
+		return start.Add(rand.N(latency + 1))
+	}
+	first := interval - time.Duration(start.UnixNano())%interval
+	return start.Add(first + interval*rand.N((latency-first)/interval+1))
 }
 
 func (h *Handler) readRequest(r *request) error {
@@ -213,6 +228,7 @@ func (h *Handler) executeRequest(r *request) (response, error) {
 	case r.bucket == "":
 		return response{}, newNotImplemented("requests without a bucket in the path")
 	case r.key == "":
+		r.delay.Wait()
 		return executeBucketRequest(r)
 	default:
 		return executeObjectRequest(r)

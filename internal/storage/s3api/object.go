@@ -39,6 +39,7 @@ func executeObjectRequest(r *request) (response, error) {
 			}
 		}
 	case http.MethodDelete:
+		r.delay.Wait()
 		return response{status: http.StatusNoContent}, r.node.Delete(r.Context(), []string{r.getName(r.key)})
 	default:
 		return response{}, newNotImplemented(r.Method + " on an object")
@@ -83,7 +84,7 @@ func putObject(r *request) (response, error) {
 		release, r.releaseBody = r.releaseBody, nil
 	}
 	etag := replica.ETag(r.bodyDigest[:len(replica.ETag{})])
-	if err := r.node.Put(r.Context(), r.getName(r.key), r.body, etag, condition, release); err != nil {
+	if err := r.node.Put(r.Context(), &r.delay, r.getName(r.key), r.body, etag, condition, release); err != nil {
 		return response{}, err
 	}
 	r.w.Header()["Etag"] = []string{formatETag(etag)}
@@ -91,7 +92,7 @@ func putObject(r *request) (response, error) {
 }
 
 func getObject(r *request) (response, error) {
-	object, err := r.node.Lookup(r.Context(), r.getName(r.key))
+	object, err := r.node.Lookup(r.Context(), &r.delay, r.getName(r.key))
 	if err != nil {
 		return response{}, err
 	}

@@ -3,6 +3,7 @@ package storagetest
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -92,6 +93,15 @@ func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, option
 	return d.wrapFile(d.MemFS.OpenReadWrite(name, category, options...))
 }
 
+// ReuseForWrite implements vfs.FS.
+func (d *Disk) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// MemFS.ReuseForWrite takes a read lock twice, which can deadlock with CloneAfterCrash.
+	if err := d.Rename(oldName, newName); err != nil {
+		return nil, err
+	}
+	return d.OpenReadWrite(newName, category)
+}
+
 func (d *Disk) wrapFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
@@ -106,6 +116,7 @@ type diskFile struct {
 
 // Write writes half of data before it fails.
 func (f diskFile) Write(data []byte) (int, error) {
+	data = slices.Clone(data) // With the race detector, MemFS overwrites its input.
 	if f.disk.FailsWrites.Load() {
 		count, _ := f.File.Write(data[:len(data)/2])
 		return count, syscall.ENOSPC

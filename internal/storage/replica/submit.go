@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// submission is an operation that waits for the node's lock, or for its start time.
+type submission struct {
+	shard     *shard
+	op        *operation
+	entryData []byte
+	reply     chan<- result // Receives exactly one result, and has room for it.
+}
+
+// batch holds the submissions that share a start time. They take one Raft round and one fsync together.
+type batch struct {
+	submissions []submission
+	startTime   time.Time // When the batch actually started; set before any reply.
+}
+
+// execute runs op on this replica if it is the leader, not before delay.Until.
+func (s *shard) execute(ctx context.Context, op *operation, delay *Delay) result {
+	n, reply := s.node, make(chan result, 1)
+	next := submission{shard: s, op: op, reply: reply}
+	if !op.isRead() {
+		next.entryData = newEntryData(op)
+	}
+	var joined *batch
+	if delay.isPending() {
+		joined = n.joinBatch(delay.Until, next)
+	} else {
+		n.update(func() { n.submitAll([]submission{next}) })
+	}
+	select {
+	case answer := <-reply:
+		if joined != nil {
+			delay.EndTime = joined.startTime
+		}
+		return answer
+	case <-ctx.Done():
+	case <-n.ctx.Done():
+	}
+	return result{err: ErrUnavailable}
+}
+
+func (n *Node) joinBatch(startTime time.Time, next submission) *batch {
+	n.batchesMu.Lock()
+	defer n.batchesMu.Unlock()
+	key := startTime.UnixMicro()
+	joined := n.batches[key]
+	if joined == nil {
+		joined = &batch{}
+		n.batches[key] = joined
+		time.AfterFunc(time.Until(startTime), func() {
+			n.batchesMu.Lock()
+			delete(n.batches, key)
+			n.batchesMu.Unlock()
+			joined.startTime = time.Now()
+			n.update(func() { n.submitAll(joined.submissions) })
+		})
+	}
+	joined.submissions = append(joined.submissions, next)
+	return joined
+}
+
+func (n *Node) submitAll(submissions []submission) {
+	for _, s := range n.localShards {
+		var writes []submission
+		for _, next := range submissions {
+			switch {
+			case next.shard != s:
+			case !s.isLeader() || !s.hasQuorum():
+				next.reply <- result{err: errNotLeader}
+			case next.op.isRead():
+				s.queuedReads = append(s.queuedReads, pendingRead{op: next.op, reply: next.reply})
+			case next.op.kind == opPut && s.hasFullReplica():
+				next.reply <- result{err: ErrDiskFull}
+			default:
+				writes = append(writes, next)
+			}
+		}
+		if len(writes) > 0 {
+			s.propose(writes)
+		}
+	}
+}
+
+func (s *shard) propose(writes []submission) {
+	n := s.node
+	firstRequestID := n.lastRequestID + 1
+	entries := make([]*raftpb.Entry, len(writes))
+	for i, write := range writes {
+		n.lastRequestID++
+		binary.LittleEndian.PutUint64(write.entryData, n.lastRequestID)
+		entries[i] = &raftpb.Entry{Data: write.entryData}
+	}
+	// Raft drops all of the entries during a leadership transfer, or if too many bytes are uncommitted.
+	err := s.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(getRaftID(n.options.NodeIndex)), Entries: entries})
+	for i, write := range writes {
+		if err != nil {
+			write.reply <- result{err: errNotLeader}
+		} else {
+			s.proposals[firstRequestID+uint64(i)] = proposal{term: s.hardState.term, reply: write.reply}
+		}
+	}
+}
+
+func (s *shard) hasFullReplica() bool {
+	peers := s.getPeers()
+	return s.node.isFull || slices.ContainsFunc(peers[:], func(p *peer) bool { return p.isAlive && p.isFull })
+}
+
+// Delay postpones an operation. Operations with the same Until are committed together. A Delay serves
+// one request at a time; nil means no delay.
+type Delay struct {
+	Until time.Time
+	// EndTime is when the wait ended, which timers make slightly later than Until. It is zero before that.
+	EndTime time.Time
+}
+
+func (d *Delay) isPending() bool { return d != nil && d.EndTime.IsZero() }
+
+// Wait blocks until the delay has ended.
+func (d *Delay) Wait() {
+	if d.isPending() {
+		time.Sleep(time.Until(d.Until))
+		d.EndTime = time.Now()
+	}
+}
