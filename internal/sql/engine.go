@@ -7,17 +7,21 @@
 package sql
 
 import (
+	"cmp"
 	"context"
-	"io"
+	"log/slog"
+	"runtime/debug"
 	"strconv"
 
 	"spate/internal/kv"
+	sqlcopy "spate/internal/sql/copy"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/query"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
-// Client state. See package query.
+// Types that package query defines.
 type (
 	// Session is the client state that a statement can reach.
 	Session = query.Session
@@ -25,6 +29,10 @@ type (
 	Settings = query.Settings
 	// SequenceState holds the results of currval and lastval.
 	SequenceState = query.SequenceState
+	// Request holds the inputs and outputs of one execution. See GetEnvironment for its parameters.
+	Request = query.Request
+	// RowSink receives result rows. An error stops the statement, and Execute returns it.
+	RowSink = query.RowSink
 )
 
 // Options configures an Engine. A zero field selects the default.
@@ -37,10 +45,18 @@ type Options struct {
 }
 
 // Engine prepares and executes statements. It is safe for concurrent use.
-type Engine struct{}
+type Engine struct {
+	queries *query.Engine
+	cache   *statementCache
+}
 
 // NewEngine returns an engine. It uses db for transactions of its own, such as those of sequences.
-func NewEngine(db kv.DB, options Options) *Engine { return &Engine{} }
+func NewEngine(db kv.DB, options Options) *Engine {
+	return &Engine{
+		queries: query.NewEngine(db, cmp.Or(options.StatementMemoryBytes, 256<<20)),
+		cache:   newStatementCache(cmp.Or(options.PlanCacheBytes, 32<<20)),
+	}
+}
 
 // Statement is an immutable prepared statement, shared by sessions.
 type Statement struct {
@@ -55,33 +71,14 @@ type Statement struct {
 	IsStandalone bool
 	// Copy is set for COPY FROM STDIN and COPY TO STDOUT.
 	Copy *CopyDescription
+
+	program *query.Program
+	// catalog is the version for which program was compiled.
+	catalog *kv.Catalog
 }
 
 // CopyDescription holds the contents of CopyInResponse or CopyOutResponse.
-type CopyDescription struct {
-	IsInput     bool
-	IsBinary    bool
-	ColumnCount int
-}
-
-// RowSink receives result rows. An error stops the statement, and Execute returns it.
-type RowSink interface {
-	// AddRow receives one value per entry of Statement.Columns. The slice is reused after the call; the
-	// values stay valid. Format them with the environment that the call passes.
-	AddRow(row []types.Value, environment types.Environment) error
-}
-
-// Request holds the inputs and outputs of one execution.
-type Request struct {
-	// Parameters holds one value per entry of Statement.ParameterTypes. See Engine.GetEnvironment.
-	Parameters []types.Value
-	// Rows may be nil, which discards the result rows.
-	Rows RowSink
-	// CopyInput supplies the data of COPY FROM STDIN, up to io.EOF.
-	CopyInput io.Reader
-	// CopyOutput receives the data of COPY TO STDOUT, in one Write per CopyData message.
-	CopyOutput io.Writer
-}
+type CopyDescription = sqlcopy.Description
 
 // Result describes a completed statement.
 type Result struct {
@@ -108,22 +105,65 @@ func (r Result) AppendTag(buffer []byte) []byte {
 // Call it before every Execute: a repeated call is one cache look-up without allocation. It reads and
 // writes no key. After a schema change it may return different Columns for the same text.
 func (e *Engine) Prepare(txn kv.Txn, session *Session, text string, parameterOIDs []types.OID) (*Statement, error) {
-	return nil, sqlerr.NewUnsupported("SQL")
+	key, catalog := newCacheKey(session, text, parameterOIDs), txn.GetCatalog()
+	if cached := e.cache.find(key); cached != nil && cached.catalog == catalog {
+		return cached, nil
+	}
+	// The plan refers to parts of the text, which may alias a buffer of the caller.
+	key = key.clone()
+	statement, err := e.compile(txn, session, key.text, parameterOIDs)
+	if err != nil {
+		return nil, err
+	}
+	if statement.catalog = catalog; !catalog.Uncommitted {
+		e.cache.add(key, statement)
+	}
+	return statement, nil
+}
+
+func (e *Engine) compile(txn kv.Txn, session *Session, text string, parameterOIDs []types.OID) (_ *Statement, err error) {
+	defer recoverPanic(&err)
+	node, err := parser.ParseOne(text)
+	if err != nil || node == nil {
+		return &Statement{IsEmpty: true}, err
+	}
+	p, err := e.queries.Compile(txn, session, node, text, parameterOIDs)
+	if err != nil {
+		return nil, err
+	}
+	return &Statement{ParameterTypes: p.ParameterTypes, Columns: p.Columns, IsStandalone: p.IsStandalone, Copy: p.Copy, program: p}, nil
+}
+
+// recoverPanic turns a bug in the engine into an error of one statement, so that the node keeps serving.
+func recoverPanic(err *error) {
+	if recovered := recover(); recovered != nil {
+		slog.Error("SQL statement panicked", "panic", recovered, "stack", string(debug.Stack()))
+		*err = sqlerr.New(sqlerr.InternalError, "internal error: %v", recovered)
+	}
 }
 
 // Execute runs statement, which Prepare has just returned for the same txn and session.
-func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, statement *Statement, request Request) (Result, error) {
-	return Result{}, sqlerr.NewUnsupported("SQL")
+func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, statement *Statement, request Request) (result Result, err error) {
+	if statement.IsEmpty {
+		return Result{}, nil
+	}
+	defer recoverPanic(&err)
+	result.Command, result.RowCount, err = e.queries.Execute(ctx, txn, session, statement.program, request)
+	return result, err
 }
 
 // GetEnvironment returns the environment in which to parse the parameters of statement. It is session,
 // extended by the catalog if a parameter has a type such as regclass.
 func (e *Engine) GetEnvironment(session *Session, statement *Statement) types.Environment {
-	return session
+	if statement.IsEmpty {
+		return session
+	}
+	return statement.program.GetEnvironment(session)
 }
 
 // PrepareCommit runs the deferred constraint checks of txn. Call it before every kv.Txn.Commit, with
 // the Session that ran the statements, and roll back if it fails. It costs nothing if none is pending.
-func (e *Engine) PrepareCommit(ctx context.Context, txn kv.Txn, session *Session) error {
-	return nil
+func (e *Engine) PrepareCommit(ctx context.Context, txn kv.Txn, session *Session) (err error) {
+	defer recoverPanic(&err)
+	return e.queries.RunDeferredChecks(ctx, txn, session)
 }

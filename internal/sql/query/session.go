@@ -4,7 +4,9 @@ package query
 import (
 	"time"
 
+	"spate/internal/kv"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
 
@@ -42,6 +44,15 @@ type Session struct {
 	// SendNotice receives notices and warnings. It may be nil.
 	SendNotice func(notice *sqlerr.Error)
 	Sequences  SequenceState
+
+	deferred *deferredChecks
+}
+
+// deferredChecks holds the deferred constraints of one transaction.
+type deferredChecks struct {
+	table.DeferredChecks
+	txn       kv.Txn
+	startTime time.Time
 }
 
 // GetSetting returns a run-time parameter. name must be in lower case.

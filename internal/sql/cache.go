@@ -1,0 +1,51 @@
+package sql
+
+import (
+	"strings"
+	"unsafe"
+
+	"github.com/maypok86/otter/v2"
+
+	"spate/internal/sql/types"
+)
+
+// cacheKey holds everything besides the catalog that a compiled statement depends on.
+type cacheKey struct{ text, parameterOIDs, searchPath, user string }
+
+// newCacheKey returns a key that aliases its arguments.
+func newCacheKey(session *Session, text string, parameterOIDs []types.OID) cacheKey {
+	oidBytes := unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(parameterOIDs))), len(parameterOIDs)*int(unsafe.Sizeof(types.OID(0))))
+	return cacheKey{text, oidBytes, session.GetSearchPath(), session.User}
+}
+
+func (k cacheKey) clone() cacheKey {
+	return cacheKey{strings.Clone(k.text), strings.Clone(k.parameterOIDs), strings.Clone(k.searchPath), strings.Clone(k.user)}
+}
+
+// statementCache holds prepared statements within a size limit. Its admission policy keeps frequent
+// statements when many others are used once.
+type statementCache struct {
+	entries *otter.Cache[cacheKey, *Statement]
+}
+
+func newStatementCache(maxBytes int64) *statementCache {
+	return &statementCache{otter.Must(&otter.Options[cacheKey, *Statement]{
+		MaximumWeight: uint64(maxBytes),
+		Weigher: func(key cacheKey, statement *Statement) uint32 {
+			size := 256 + 2*len(key.text) + len(key.searchPath)
+			if statement.program != nil {
+				size += statement.program.EstimateSize()
+			}
+			return uint32(size)
+		},
+		// Eviction runs in the calling goroutine, so that an engine needs no Close.
+		Executor: func(task func()) { task() },
+	})}
+}
+
+func (c *statementCache) find(key cacheKey) *Statement {
+	statement, _ := c.entries.GetIfPresent(key)
+	return statement
+}
+
+func (c *statementCache) add(key cacheKey, statement *Statement) { c.entries.Set(key, statement) }

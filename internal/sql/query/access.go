@@ -1,0 +1,394 @@
+package query
+
+import (
+	"math"
+	"slices"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// tableSource is one use of a table. Its slots hold a row in the layout of package table.
+type tableSource struct {
+	table   *catalog.Table
+	columns []column
+	slots   slotSet
+	// isUnlocked selects kv.Unlocked reads, for SKIP LOCKED.
+	isUnlocked bool
+	indexes    []*boundIndex
+}
+
+// boundIndex is an index whose expressions read the slots of a tableSource.
+type boundIndex struct {
+	*catalog.Index
+	// elements holds the elements that every key has, in order.
+	elements  []sortKey
+	predicate []*expression
+}
+
+func (c *compiler) newTableSource(definition *catalog.Table) *tableSource {
+	source := &tableSource{table: definition}
+	source.columns, source.slots = c.newSlotColumns(mapItems(definition.Columns, func(c *catalog.Column) types.Field {
+		return types.Field{Name: c.Name, Type: c.Type}
+	}))
+	return source
+}
+
+func (s *tableSource) getKeySlots() slotSet {
+	return slotSet(nil).union(mapItems(s.table.Primary.Keys, func(key *catalog.IndexKey) int { return s.slots[key.Position] }))
+}
+
+// getColumn returns the column that e reads unchanged, or nil.
+func (s *tableSource) getColumn(e *expression) *catalog.Column {
+	if e.kind != slotKind || !s.slots.contains(e.index) {
+		return nil
+	}
+	return s.table.Columns[e.index-s.slots[0]]
+}
+
+func (s *tableSource) getPositions(slots slotSet) []int {
+	return mapItems(slots.intersect(s.slots), func(slot int) int { return slot - s.slots[0] })
+}
+
+// bindStored compiles an expression from the catalog over the row of source.
+func (c *compiler) bindStored(source *tableSource, stored *catalog.Expression) (e *expression) {
+	c.withStoredNames(func() {
+		e = c.newRootScope().withRelations(c.newTableRelation(source)).bind(must(parser.ParseExpression(stored.Text)))
+	})
+	return e
+}
+
+// listIndexes returns the indexes that queries may read, starting with the primary one.
+func (c *compiler) listIndexes(source *tableSource) []*boundIndex {
+	if source.indexes != nil {
+		return source.indexes
+	}
+	for _, index := range source.table.ListIndexes() {
+		if index.WriteOnly {
+			continue
+		}
+		bound, keys := &boundIndex{Index: index}, index.Keys
+		if !index.Unique && !index.IsPrimary() {
+			keys = slices.Concat(keys, table.ListSuffixKeys(index))
+		}
+		for _, key := range keys {
+			element := sortKey{isDescending: key.Descending, nullsFirst: key.Descending}
+			if key.Position >= 0 {
+				element.value = source.columns[key.Position].value
+			} else {
+				element.value = c.resolveUnknown(c.bindStored(source, key.Expression))
+			}
+			bound.elements = append(bound.elements, element)
+		}
+		if index.Predicate != nil {
+			bound.predicate = splitConjuncts(c.coerce(c.bindStored(source, index.Predicate), types.Bool, builtin.Assignment))
+		}
+		source.indexes = append(source.indexes, bound)
+	}
+	return source.indexes
+}
+
+// restriction is a conjunct of the form operand <comparison> value, where only operand reads the table.
+type restriction struct {
+	conjunct, operand, value *expression
+	accepted                 builtin.Ordering
+}
+
+// findRestriction returns conjunct as a restriction of the given slots, if it is one.
+func findRestriction(conjunct *expression, slots slotSet) (_ restriction, found bool) {
+	if conjunct.kind != comparisonKind || conjunct.isVolatile() {
+		return restriction{}, false
+	}
+	result := restriction{conjunct, conjunct.arguments[0], conjunct.arguments[1], conjunct.accepted}
+	if result.value.inputs.overlaps(slots) {
+		result = restriction{conjunct, result.value, result.operand, commute(result.accepted)}
+	}
+	return result, result.operand.inputs.overlaps(slots) && !result.value.inputs.overlaps(slots)
+}
+
+func listRestrictions(conjuncts []*expression, slots slotSet) (restrictions []restriction) {
+	for _, conjunct := range conjuncts {
+		if r, found := findRestriction(conjunct, slots); found {
+			restrictions = append(restrictions, r)
+		}
+	}
+	return restrictions
+}
+
+func findEquality(restrictions []restriction, operand *expression) *restriction {
+	for index, r := range restrictions {
+		if r.accepted == builtin.Equal && r.operand.isEqual(operand) {
+			return &restrictions[index]
+		}
+	}
+	return nil
+}
+
+// keyList is a conjunct that limits some operands to a list of tuples.
+type keyList struct {
+	*membership
+	conjunct *expression
+	// isExact is set if the conjunct says nothing else.
+	isExact bool
+}
+
+func (c *compiler) listKeyLists(conjuncts []*expression, slots slotSet) (lists []*keyList) {
+	for _, conjunct := range conjuncts {
+		switch {
+		case conjunct.isVolatile():
+		case conjunct.membership != nil && !conjunct.membership.inputs.overlaps(slots):
+			lists = append(lists, &keyList{conjunct.membership, conjunct, true})
+		case conjunct.kind == orKind:
+			if list := c.deriveKeyList(conjunct, slots); list != nil {
+				lists = append(lists, list)
+			}
+		}
+	}
+	return lists
+}
+
+// deriveKeyList returns the equalities that all arms of an OR have, or nil.
+func (c *compiler) deriveKeyList(disjunction *expression, slots slotSet) *keyList {
+	arms := mapItems(splitJunction(orKind, disjunction), splitConjuncts)
+	restrictions := mapItems(arms, func(arm []*expression) []restriction { return listRestrictions(arm, slots) })
+	var operands, values []*expression
+	for _, candidate := range restrictions[0] {
+		if !slices.ContainsFunc(operands, candidate.operand.isEqual) &&
+			!slices.ContainsFunc(restrictions, func(arm []restriction) bool { return findEquality(arm, candidate.operand) == nil }) {
+			operands = append(operands, candidate.operand)
+		}
+	}
+	if operands == nil {
+		return nil
+	}
+	for _, arm := range restrictions {
+		for _, operand := range operands {
+			values = append(values, findEquality(arm, operand).value)
+		}
+	}
+	evaluators, scratch := getEvaluators(values), newSlotRange(c.allocateSlots(len(values)), len(values))
+	return &keyList{
+		membership: &membership{operands: operands, list: func(f *frame) ([]types.Value, error) {
+			return f.getRange(scratch), f.evaluateAll(evaluators, f.getRange(scratch))
+		}},
+		conjunct: disjunction, isExact: !slices.ContainsFunc(arms, func(arm []*expression) bool { return len(arm) != len(operands) }),
+	}
+}
+
+// prefixElement fixes one leading element of a key: to value, to the field listField of each tuple of
+// the path's list, or to NULL if isNull.
+type prefixElement struct {
+	value     *expression
+	listField int
+	isNull    bool
+}
+
+// keyBound limits the elements after the prefix. Several values stem from a row comparison.
+type keyBound struct {
+	values      []*expression
+	isInclusive bool
+}
+
+// accessPath is a way to read the rows of a table that satisfy some conjuncts.
+type accessPath struct {
+	index  *boundIndex
+	prefix []prefixElement
+	list   *keyList
+	// lower and upper are in the order of values, whatever the direction of the index. They may be nil.
+	lower, upper *keyBound
+	// isPoint is set if the prefix is a whole key.
+	isPoint              bool
+	isOrdered, isReverse bool
+	// residual holds the conjuncts that the keys do not enforce.
+	residual []*expression
+	cost     float64
+}
+
+func (p *accessPath) isSingleKey() bool { return p.isPoint && p.list == nil }
+
+// The planner keeps no statistics. These factors rank the paths as rules would.
+const (
+	tableRows        = 1e6
+	prefixRows       = 1000
+	listLength       = 10
+	boundSelectivity = 0.2
+	// orderFactor applies if a path avoids a sort, and earlyStopFactor if a LIMIT then ends it early.
+	orderFactor     = 0.7
+	earlyStopFactor = 0.05
+	fetchFactor     = 2
+)
+
+// choosePath returns the cheapest path for request.
+func (c *compiler) choosePath(source *tableSource, request planRequest) (best *accessPath) {
+	restrictions, lists := listRestrictions(request.conjuncts, source.slots), c.listKeyLists(request.conjuncts, source.slots)
+	for _, index := range c.listIndexes(source) {
+		if !implies(request.conjuncts, index.predicate) {
+			continue
+		}
+		for _, list := range append([]*keyList{nil}, lists...) {
+			path := &accessPath{index: index}
+			path.residual = filterItems(request.conjuncts, func(e *expression) bool { return !slices.ContainsFunc(index.predicate, e.isEqual) })
+			if path.matchPrefix(restrictions, list); path.list != list {
+				continue
+			}
+			path.matchBounds(source, restrictions)
+			path.matchOrder(source, request.order, restrictions)
+			if path.estimateCost(source, request); best == nil || path.cost < best.cost {
+				best = path
+			}
+		}
+	}
+	return best
+}
+
+// implies reports whether conjuncts evidently imply every conjunct of predicate.
+func implies(conjuncts, predicate []*expression) bool {
+	for _, required := range predicate {
+		if !slices.ContainsFunc(conjuncts, func(e *expression) bool {
+			if required.kind == isNotNullKind && e.kind == comparisonKind {
+				return slices.ContainsFunc(e.arguments, required.arguments[0].isEqual)
+			}
+			return e.isEqual(required)
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *accessPath) enforce(conjunct *expression) {
+	p.residual = slices.DeleteFunc(p.residual, func(e *expression) bool { return e == conjunct })
+}
+
+func (p *accessPath) matchPrefix(restrictions []restriction, list *keyList) {
+	var usedFields slotSet
+	hasNull := false
+	for _, element := range p.index.elements {
+		equality, listField := findEquality(restrictions, element.value), -1
+		if list != nil {
+			listField = slices.IndexFunc(list.operands, element.value.isEqual)
+		}
+		nullTest := slices.IndexFunc(p.residual, func(e *expression) bool { return e.kind == isNullKind && e.arguments[0].isEqual(element.value) })
+		if equality == nil && listField < 0 && nullTest < 0 {
+			break
+		}
+		switch {
+		case equality != nil:
+			p.prefix = append(p.prefix, prefixElement{value: equality.value})
+			p.enforce(equality.conjunct)
+		case listField >= 0:
+			p.prefix, p.list, usedFields = append(p.prefix, prefixElement{listField: listField}), list, usedFields.union(slotSet{listField})
+		default:
+			p.prefix, hasNull = append(p.prefix, prefixElement{isNull: true}), true
+			p.enforce(p.residual[nullTest])
+		}
+	}
+	if p.list != nil && list.isExact && len(usedFields) == len(list.operands) {
+		p.enforce(list.conjunct)
+	}
+	p.isPoint = len(p.prefix) == len(p.index.elements) && !hasNull
+}
+
+func (p *accessPath) matchBounds(source *tableSource, restrictions []restriction) {
+	elements := p.index.elements[len(p.prefix):]
+	if len(elements) == 0 {
+		return
+	}
+	setBound := func(accepted builtin.Ordering, bound *keyBound) (isUsed bool) {
+		switch direction := accepted &^ builtin.Equal; {
+		case direction == builtin.Greater && p.lower == nil:
+			p.lower = bound
+		case direction == builtin.Less && p.upper == nil:
+			p.upper = bound
+		default:
+			return false
+		}
+		return true
+	}
+	for _, e := range p.residual {
+		if e.kind != rowComparisonKind || e.isVolatile() {
+			continue
+		}
+		width, bound := len(e.arguments)/2, &keyBound{isInclusive: true}
+		for index, element := range elements[:min(width, len(elements))] {
+			value := e.arguments[width+index]
+			if !e.arguments[index].isEqual(element.value) || element.isDescending != elements[0].isDescending || value.inputs.overlaps(source.slots) {
+				break
+			}
+			bound.values = append(bound.values, value)
+		}
+		if bound.values != nil {
+			setBound(e.accepted, bound)
+		}
+	}
+	for _, r := range restrictions {
+		if r.operand.isEqual(elements[0].value) && setBound(r.accepted, &keyBound{[]*expression{r.value}, r.accepted&builtin.Equal != 0}) {
+			p.enforce(r.conjunct)
+		}
+	}
+}
+
+func (p *accessPath) matchOrder(source *tableSource, order []sortKey, restrictions []restriction) {
+	position, hasDirection := 0, false
+	for _, key := range order {
+		if findEquality(restrictions, key.value) != nil {
+			continue
+		}
+		for position < len(p.prefix) && (p.prefix[position].value != nil || p.prefix[position].isNull) {
+			position++
+		}
+		if position == len(p.index.elements) {
+			// The remaining keys do not matter if no two rows agree on all elements.
+			p.isOrdered = p.isPoint || p.index.IsPrimary() || !p.index.Unique
+			return
+		}
+		element, column := p.index.elements[position], source.getColumn(key.value)
+		isReverse := key.isDescending != element.isDescending
+		if !key.value.isEqual(element.value) || hasDirection && isReverse != p.isReverse ||
+			key.nullsFirst != key.isDescending && (column == nil || !column.NotNull) {
+			p.isReverse = false
+			return
+		}
+		position, hasDirection, p.isReverse = position+1, true, isReverse
+	}
+	p.isOrdered = true
+}
+
+func (p *accessPath) estimateCost(source *tableSource, request planRequest) {
+	switch {
+	case p.isPoint:
+		p.cost = 1
+	case len(p.prefix) > 0:
+		p.cost = max(4, prefixRows/math.Pow(4, float64(len(p.prefix)-1)))
+	default:
+		p.cost = tableRows
+	}
+	if p.list != nil {
+		p.cost *= listLength
+	}
+	for _, isRestricted := range []bool{p.lower != nil, p.upper != nil, p.index.predicate != nil} {
+		if isRestricted && !p.isPoint {
+			p.cost = max(3, p.cost*boundSelectivity)
+		}
+	}
+	switch {
+	case p.isPoint || len(request.order) == 0 || !p.isOrdered:
+	case request.demand != nil:
+		p.cost = max(3, p.cost*earlyStopFactor)
+	default:
+		p.cost = max(3, p.cost*orderFactor)
+	}
+	if !p.covers(source, request.needed.union(getInputs(p.residual...))) {
+		p.cost *= fetchFactor
+	}
+}
+
+// covers reports whether the entries of the index hold the columns of source among slots.
+func (p *accessPath) covers(source *tableSource, slots slotSet) bool {
+	return !slices.ContainsFunc(source.getPositions(slots), func(position int) bool {
+		return !table.Covers(p.index.Index, source.table.Columns[position])
+	})
+}

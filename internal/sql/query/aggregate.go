@@ -1,0 +1,285 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// aggregateCall is an aggregate of one query level.
+type aggregateCall struct {
+	call
+	isDistinct bool
+	order      []sortKey
+	// filter is TRUE if there is no FILTER clause.
+	filter *expression
+	result *expression
+}
+
+func (a *aggregateCall) getInputs() slotSet {
+	return getInputs(slices.Concat(a.arguments, getSortValues(a.order), []*expression{a.filter})...)
+}
+
+func (s *scope) bindAggregateFilter(syntax *ast.FuncCall, resolved call) *expression {
+	if len(resolved.arguments) == 0 && !syntax.AggStar {
+		panic(newFailure(sqlerr.WrongObjectType, "%s(*) must be used to call a parameterless aggregate function", resolved.function.Name))
+	}
+	if syntax.AggFilter == nil {
+		return trueConstant
+	}
+	return s.bindCondition(syntax.AggFilter, "FILTER", 0)
+}
+
+func (s *scope) bindAggregate(syntax *ast.FuncCall, resolved call) *expression {
+	added := &aggregateCall{
+		call: resolved, isDistinct: syntax.AggDistinct, filter: s.bindAggregateFilter(syntax, resolved),
+		order: s.inClause("aggregate function calls", 0).bindSortExpressions(syntax.AggOrder),
+	}
+	if inputs := added.getInputs(); len(inputs) > 0 && inputs[len(inputs)-1] < s.level.firstSlot {
+		panic(newUnsupported("an aggregate over only the columns of an outer query"))
+	}
+	if s.features&allowsAggregates == 0 {
+		panic(newFailure(sqlerr.GroupingError, "aggregate functions are not allowed in %s", s.clause))
+	}
+	if added.isDistinct {
+		added.addDistinctOrder(s.compiler)
+	}
+	for _, earlier := range s.level.aggregates {
+		if earlier.isEqual(resolved) && earlier.isDistinct == added.isDistinct && earlier.filter.isEqual(added.filter) &&
+			slices.EqualFunc(earlier.order, added.order, sortKey.isEqual) && !slices.ContainsFunc(added.arguments, (*expression).isVolatile) {
+			return earlier.result
+		}
+	}
+	added.result = s.addDerivedSlot(resolved.function.Result, nil)
+	s.level.aggregates = append(s.level.aggregates, added)
+	return added.result
+}
+
+// addDistinctOrder sorts by every argument, which makes duplicates adjacent, as PostgreSQL does.
+func (a *aggregateCall) addDistinctOrder(c *compiler) {
+	for _, key := range a.order {
+		if !slices.ContainsFunc(a.arguments, key.value.isEqual) {
+			panic(newFailure(sqlerr.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"))
+		}
+	}
+	for _, argument := range a.arguments {
+		a.order = append(a.order, sortKey{value: c.requireOrdered(argument, "equality")})
+	}
+}
+
+// accumulate adds one row to aggregator, unless the function ignores it.
+func (c call) accumulate(f *frame, aggregator builtin.Aggregator, arguments []types.Value) error {
+	if c.function.Strict && slices.ContainsFunc(arguments, types.Value.IsNull) {
+		return nil
+	}
+	return aggregator.Add(f.runtime, arguments)
+}
+
+// retainsInput reports whether the state of an aggregate grows with its input.
+func (c call) retainsInput() bool {
+	result := c.function.Result
+	return c.function.Name != "min" && c.function.Name != "max" && result.Size < 0 && result.Kind != types.KindNumeric
+}
+
+// accumulator is the state of one aggregate in one group.
+type accumulator struct {
+	builtin.Aggregator
+	// pending holds the arguments and sort keys of an ordered aggregate until the group is complete.
+	pending *sortBuffer
+}
+
+// accumulatorSize estimates the bytes of an accumulator of fixed size.
+const accumulatorSize = 96
+
+type groupState struct {
+	keys keyTable
+	// firstRows holds the first row of each group, and accumulators its aggregates.
+	firstRows    rowBuffer
+	accumulators []accumulator
+}
+
+func (g *groupState) reset(f *frame) {
+	for _, a := range g.accumulators {
+		if a.pending != nil {
+			a.pending.release(f)
+		}
+	}
+	g.keys.reset(f)
+	g.firstRows.reset(f)
+	g.accumulators = recycle(g.accumulators)
+}
+
+// aggregateRunner is the compiled form of an aggregateCall.
+type aggregateRunner struct {
+	*aggregateCall
+	// evaluators computes the arguments and then the sort keys into scratch.
+	evaluators []evaluator
+	scratch    slotSet
+	isGrowing  bool
+}
+
+func (r *aggregateRunner) addRow(f *frame, state *groupState, a accumulator) error {
+	if r.filter != trueConstant {
+		if isIncluded, err := r.filter.evaluate(f); err != nil || !isIncluded.Bool() {
+			return err
+		}
+	}
+	values := f.getRange(r.scratch)
+	if err := f.evaluateAll(r.evaluators, values); err != nil {
+		return err
+	}
+	if a.pending != nil {
+		return a.pending.addRow(f, values)
+	}
+	if r.isGrowing {
+		if err := state.keys.reserve(f, getRowSize(values)); err != nil {
+			return err
+		}
+	}
+	return r.accumulate(f, a, values)
+}
+
+func (r *aggregateRunner) getResult(f *frame, a accumulator) (types.Value, error) {
+	if pending, count := a.pending, len(r.arguments); pending != nil {
+		pending.sort(r.order, count)
+		for index := range pending.rowCount {
+			row := pending.getSorted(index)
+			if r.isDistinct && index > 0 && compareKeys(r.order, row[count:], pending.getSorted(index - 1)[count:]) == 0 {
+				continue
+			}
+			if err := r.accumulate(f, a, row[:count]); err != nil {
+				return types.Null, err
+			}
+		}
+	}
+	return a.GetResult()
+}
+
+// planGrouping plans the FROM clause of q and its aggregation. calls precede the aggregation.
+func (c *compiler) planGrouping(q *query, calls []*setCall, needed slotSet) *plan {
+	aggregates := q.level.aggregates
+	request := planRequest{needed: needed.union(getInputs(q.groupKeys...), getAssignmentInputs(q.groupValues))}
+	for _, aggregate := range aggregates {
+		request.needed = request.needed.union(aggregate.getInputs())
+	}
+	var input *plan
+	if source, conjuncts := q.from.getOnlyTable(); source != nil && len(q.groupKeys) == 0 && len(aggregates) == 1 && aggregates[0].filter == trueConstant {
+		if counted := c.planCount(source, conjuncts, aggregates[0]); counted != nil {
+			return counted
+		}
+		input = c.planExtremum(source, conjuncts, aggregates[0], request.needed)
+	}
+	if input == nil {
+		input = c.planAssignments(c.planSetCalls(c.planFrom(q.from, request), calls), q.groupValues)
+	}
+	return c.planAggregate(input, q.groupKeys, aggregates, input.provides.intersect(needed))
+}
+
+// planCount leaves count(*) to the owners of the data, or returns nil if they cannot evaluate conjuncts.
+func (c *compiler) planCount(source *tableSource, conjuncts []*expression, aggregate *aggregateCall) *plan {
+	if aggregate.function.Name != "count" || len(aggregate.arguments) > 0 {
+		return nil
+	}
+	scan := c.newTableScan(source, planRequest{conjuncts: conjuncts})
+	if scan.path.isPoint || scan.fetchDecoder != nil || len(scan.filter) > 0 {
+		return nil
+	}
+	return scan.planCount(aggregate.result.index)
+}
+
+// planExtremum returns the one row that decides min or max, or nil if no index yields it first.
+func (c *compiler) planExtremum(source *tableSource, conjuncts []*expression, aggregate *aggregateCall, needed slotSet) *plan {
+	isMaximum := aggregate.function.Name == "max"
+	if !isMaximum && aggregate.function.Name != "min" || aggregate.arguments[0].isVolatile() {
+		return nil
+	}
+	argument := aggregate.arguments[0]
+	if argument.valueType.Kind == types.KindRecord {
+		return nil
+	}
+	one := &query{limit: newConstant(types.NewInt(1), types.Int8)}
+	limit := c.newLimiter(one)
+	scan := c.newTableScan(source, planRequest{
+		conjuncts: append(slices.Clip(conjuncts), newNullTest(argument, false)), needed: needed,
+		order: []sortKey{{value: argument, isDescending: isMaximum, nullsFirst: isMaximum}}, demand: limit.getDemand(nil),
+	})
+	if !scan.path.isOrdered {
+		return nil
+	}
+	return limit.plan(scan.plan())
+}
+
+func (c *compiler) planAggregate(input *plan, keys []*expression, aggregates []*aggregateCall, saved slotSet) *plan {
+	runners := mapItems(aggregates, func(a *aggregateCall) aggregateRunner {
+		evaluators := getEvaluators(slices.Concat(a.arguments, getSortValues(a.order)))
+		return aggregateRunner{a, evaluators, newSlotRange(c.allocateSlots(len(evaluators)), len(evaluators)), a.retainsInput()}
+	})
+	addGroup := func(f *frame, state *groupState) error {
+		for _, aggregate := range aggregates {
+			added := accumulator{Aggregator: aggregate.function.NewAggregator()}
+			if len(aggregate.order) > 0 {
+				added.pending = new(sortBuffer)
+			}
+			state.accumulators = append(state.accumulators, added)
+		}
+		if err := state.keys.reserve(f, len(aggregates)*accumulatorSize); err != nil {
+			return err
+		}
+		return state.firstRows.addSlots(f, saved)
+	}
+	label, evaluators := "HashAggregate", getEvaluators(keys)
+	if len(keys) == 0 {
+		label = "Aggregate"
+	}
+	results := getInputs(mapItems(aggregates, func(a *aggregateCall) *expression { return a.result })...)
+	return newPlan(label, input.provides.union(results), func(next step) step {
+		key := newState[groupState](c)
+		run := c.build(input, func(f *frame) error {
+			state := key.get(f)
+			group, err := state.findGroup(f, evaluators, addGroup)
+			for index := 0; err == nil && index < len(runners); index++ {
+				err = runners[index].addRow(f, state, state.accumulators[group*len(runners)+index])
+			}
+			return err
+		})
+		return func(f *frame) (err error) {
+			state := key.get(f)
+			state.reset(f)
+			if len(keys) == 0 {
+				err = addGroup(f, state)
+			}
+			if err == nil {
+				err = run(f)
+			}
+			for group := 0; err == nil && group < state.firstRows.rowCount; group++ {
+				f.restoreSlots(saved, state.firstRows.getRow(group))
+				for index := 0; err == nil && index < len(runners); index++ {
+					f.slots[runners[index].result.index], err = runners[index].getResult(f, state.accumulators[group*len(runners)+index])
+				}
+				if err == nil {
+					err = f.emit(next)
+				}
+			}
+			return err
+		}
+	}, input)
+}
+
+// findGroup returns the number of the current row's group, which addGroup creates if it is new.
+func (g *groupState) findGroup(f *frame, keys []evaluator, addGroup func(f *frame, state *groupState) error) (int, error) {
+	if len(keys) == 0 {
+		return 0, nil
+	}
+	if _, err := g.keys.evaluateKey(f, keys); err != nil {
+		return 0, err
+	}
+	group, isNew, err := g.keys.add(f)
+	if isNew && err == nil {
+		err = addGroup(f, g)
+	}
+	return group, err
+}

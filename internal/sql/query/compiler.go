@@ -1,0 +1,175 @@
+package query
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	"spate/internal/kv"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/plpgsql"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// Limits on one compiled statement.
+const (
+	maxBindDepth       = 1000
+	maxExpressionNodes = 2 << 20
+	maxRelations       = 1000
+	maxColumns         = 1664
+	maxParameters      = 65535
+)
+
+// compiler holds the state of the compilation of one statement.
+//
+// Compilation has two phases. Binding resolves names and types, and turns each scalar expression into
+// a closure. Planning then chooses the operators and links them into closures. Both report an error by
+// panicking with a compileFailure, which catchFailure recovers.
+type compiler struct {
+	runtime   *Runtime
+	namespace *namespace
+	// text is the client's statement, for error positions. It is empty in any other statement.
+	text string
+
+	// parameterTypes holds nil for a parameter that is not inferred yet.
+	parameterTypes []*types.Type
+	// infersParameters is set in a client's statement, and variables in that of a routine.
+	infersParameters bool
+	variables        plpgsql.Scope
+
+	slotCount, stateCount           int
+	depth, nodeCount, relationCount int
+	// volatileCount counts the volatile calls, row locks and writes bound so far.
+	volatileCount int
+	// modificationCount counts the INSERT, UPDATE and DELETE operations.
+	modificationCount int
+	// writeCommand names the first operation that a read-only transaction refuses.
+	writeCommand string
+	// callsVolatileRoutine is set if a stored routine may write while the statement runs.
+	callsVolatileRoutine bool
+	dependencies         []kv.ObjectID
+	activeViews          []*catalog.View
+
+	// deferred holds the planning of subqueries, which waits until the whole statement is bound.
+	deferred []func()
+	// finalizers run the data-modifying WITH queries that the statement has not read.
+	finalizers []step
+	subplans   []*plan
+	// changedRows holds the keys of the rows that the statement has changed, if it must not change one twice.
+	changedRows *stateKey[keyTable]
+	// countsRows is set by EXPLAIN ANALYZE.
+	countsRows bool
+	foldFrame  frame
+}
+
+type compileFailure struct{ err error }
+
+// catchFailure runs compile and returns the error with which it failed, if any.
+func catchFailure(compile func()) (err error) {
+	defer func() {
+		switch recovered := recover().(type) {
+		case nil:
+		case compileFailure:
+			err = recovered.err
+		default:
+			panic(recovered)
+		}
+	}()
+	compile()
+	return nil
+}
+
+func check(err error) {
+	if err != nil {
+		panic(compileFailure{err})
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+// newFailure returns the argument of panic that ends compilation with an error.
+func newFailure(code sqlerr.Code, format string, arguments ...any) compileFailure {
+	return compileFailure{sqlerr.New(code, format, arguments...)}
+}
+
+func newUnsupported(format string, arguments ...any) compileFailure {
+	return compileFailure{sqlerr.NewUnsupported(format, arguments...)}
+}
+
+// checkAt is check for an error that refers to a byte offset in the statement.
+func (c *compiler) checkAt(location int32, err error) {
+	if err != nil {
+		panic(c.newFailureAt(location, sqlerr.Convert(err)))
+	}
+}
+
+func (c *compiler) newFailureAt(location int32, err *sqlerr.Error) compileFailure {
+	if location >= 0 && int(location) < len(c.text) && len(c.activeViews) == 0 {
+		err = err.WithPosition(utf8.RuneCountInString(c.text[:location]) + 1)
+	}
+	return compileFailure{err}
+}
+
+// enter counts one level of recursion, which leave ends.
+func (c *compiler) enter() {
+	c.nodeCount++
+	if c.depth++; c.depth > maxBindDepth {
+		panic(newFailure(sqlerr.StatementTooComplex, "statement nesting exceeds the limit of %d levels", maxBindDepth))
+	}
+	checkNodeCount(c.nodeCount)
+}
+
+func (c *compiler) leave() { c.depth-- }
+
+func checkNodeCount(count int) {
+	if count > maxExpressionNodes {
+		panic(newFailure(sqlerr.StatementTooComplex, "statement exceeds the limit of %d expression nodes", maxExpressionNodes))
+	}
+}
+
+// allocateSlots returns the first of count consecutive new slots.
+func (c *compiler) allocateSlots(count int) int {
+	c.slotCount += count
+	checkNodeCount(c.slotCount)
+	return c.slotCount - count
+}
+
+func (c *compiler) addDependency(object catalog.Object) {
+	if index, ok := object.(*catalog.Index); ok {
+		object = index.Table
+	}
+	if object == nil || object.GetHeader().OID < catalog.FirstUserOID {
+		return
+	}
+	if id := object.GetHeader().GetObjectID(); !slices.Contains(c.dependencies, id) {
+		c.dependencies = append(c.dependencies, id)
+	}
+}
+
+// noteWrite records an operation that writes or locks rows.
+func (c *compiler) noteWrite(command string) {
+	c.volatileCount++
+	if c.writeCommand == "" {
+		c.writeCommand = command
+	}
+}
+
+// withStoredNames runs bind in the context of SQL text from the catalog.
+func (c *compiler) withStoredNames(bind func()) {
+	namespace, text, variables, infersParameters := c.namespace, c.text, c.variables, c.infersParameters
+	c.namespace, c.text, c.variables, c.infersParameters = getNamespace(namespace.catalog, catalog.StoredSearchPath), "", nil, false
+	bind()
+	c.namespace, c.text, c.variables, c.infersParameters = namespace, text, variables, infersParameters
+}
+
+func (c *compiler) runDeferred() {
+	for len(c.deferred) > 0 {
+		last := len(c.deferred) - 1
+		run := c.deferred[last]
+		c.deferred = c.deferred[:last]
+		run()
+	}
+}

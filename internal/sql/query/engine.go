@@ -1,0 +1,139 @@
+package query
+
+import (
+	"context"
+	"io"
+	"strings"
+	"sync"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/kv"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// Engine holds what the statements of one node share. It is safe for concurrent use.
+type Engine struct {
+	db          kv.DB
+	memoryLimit int64
+	catalogs    catalog.Cache
+	sequences   *table.Sequences
+	runtimes    sync.Pool
+}
+
+// NewEngine returns an engine whose statements each use at most memoryLimit bytes for buffered rows.
+func NewEngine(db kv.DB, memoryLimit int64) *Engine {
+	return &Engine{db: db, memoryLimit: memoryLimit, sequences: table.NewSequences(db)}
+}
+
+// RowSink receives result rows. An error stops the statement.
+type RowSink interface {
+	// AddRow receives one value per result column. The slice is reused after the call; the values stay
+	// valid. Format them with the environment that the call passes.
+	AddRow(row []types.Value, environment types.Environment) error
+}
+
+// Request holds the inputs and outputs of one execution.
+type Request struct {
+	// Parameters holds one value per parameter type of the statement.
+	Parameters []types.Value
+	// Rows may be nil, which discards the result rows.
+	Rows RowSink
+	// CopyInput supplies the data of COPY FROM STDIN, up to io.EOF.
+	CopyInput io.Reader
+	// CopyOutput receives the data of COPY TO STDOUT, in one Write per CopyData message.
+	CopyOutput io.Writer
+}
+
+func (e *Engine) acquireRuntime(ctx context.Context, txn kv.Txn, session *Session) *Runtime {
+	r, _ := e.runtimes.Get().(*Runtime)
+	if r == nil {
+		r = &Runtime{engine: e}
+		r.scratch.runtime = r
+	}
+	r.statementState = statementState{ctx: ctx, txn: txn, session: session}
+	return r
+}
+
+func (e *Engine) releaseRuntime(r *Runtime) {
+	r.statementState, r.scratch.parameters = statementState{}, nil
+	e.runtimes.Put(r)
+}
+
+// Compile compiles a client's statement, whose text is given for error positions. parameterOIDs declares
+// the types of the first parameters; 0 leaves a type to be inferred.
+func (e *Engine) Compile(txn kv.Txn, session *Session, statement *ast.Node, text string, parameterOIDs []types.OID) (*Program, error) {
+	r := e.acquireRuntime(context.Background(), txn, session)
+	defer e.releaseRuntime(r)
+	return r.compile(nil, func(c *compiler, p *Program) {
+		c.text, c.infersParameters = text, true
+		c.parameterTypes = mapItems(parameterOIDs, func(oid types.OID) *types.Type {
+			if oid == 0 || oid == types.Unknown.OID {
+				return nil
+			}
+			declared := c.namespace.catalog.GetType(oid)
+			if declared == nil || declared.Kind == types.KindNull {
+				panic(newUnsupported("a parameter of the type with OID %d", oid))
+			}
+			return declared
+		})
+		c.compileStatement(p, statement)
+	})
+}
+
+// Execute runs a program from Compile, and returns its command tag and row count.
+func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *Program, request Request) (command string, rowCount int64, err error) {
+	if len(request.Parameters) != len(p.ParameterTypes) {
+		return "", 0, sqlerr.New(sqlerr.ProtocolViolation,
+			"bind message supplies %d parameters, but prepared statement requires %d", len(request.Parameters), len(p.ParameterTypes))
+	}
+	r := e.acquireRuntime(ctx, txn, session)
+	r.request, r.namespace, r.catalogSource = request, p.namespace, txn.GetCatalog()
+	rowCount, err = p.Run(r, request.Parameters, (*clientSink)(r))
+	if command = p.command; command == "" {
+		command = r.command
+	}
+	e.releaseRuntime(r)
+	return command, rowCount, err
+}
+
+// RunDeferredChecks checks the constraints that txn has deferred until its commit.
+func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Session) error {
+	if session.deferred == nil {
+		return nil
+	}
+	r := e.acquireRuntime(ctx, txn, session)
+	err := r.GetDeferredChecks().Run(r)
+	session.deferred = nil
+	e.releaseRuntime(r)
+	return err
+}
+
+// GetEnvironment returns the environment in which to parse the parameters of p.
+func (p *Program) GetEnvironment(session *Session) types.Environment {
+	for _, parameterType := range p.ParameterTypes {
+		if parameterType.Element != nil {
+			parameterType = parameterType.Element
+		}
+		if strings.HasPrefix(parameterType.Name, "reg") {
+			return struct {
+				types.Environment
+				types.ObjectResolver
+			}{session, p.namespace.getResolver(session)}
+		}
+	}
+	return session
+}
+
+// clientSink passes rows to the sink of the client's request.
+type clientSink Runtime
+
+func (s *clientSink) AddRow(row []types.Value) (hasRoom bool, err error) {
+	if s.request.Rows == nil {
+		return true, nil
+	}
+	return true, s.request.Rows.AddRow(row, (*Runtime)(s))
+}

@@ -1,0 +1,216 @@
+package query
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"spate/internal/kv"
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+)
+
+// escrow runs an UPDATE that only adds to counters of one row as kv.Txn.Add, which does not exclude
+// other transactions' additions. The statement never learns a counter's value.
+type escrow struct {
+	*modification
+	// key yields the primary key. read, which may be nil, reads the other columns that the statement uses.
+	key, read *tableScan
+	counters  []*counter
+	// filter holds the conjuncts that read no counter.
+	filter []*expression
+	state  stateKey[escrowState]
+}
+
+// counter is one assignment column = column ± amount.
+type counter struct {
+	column        *catalog.Column
+	amount        *expression
+	isSubtraction bool
+	// conditions holds the restrictions of WHERE on the old value, and checks those of CHECK on the new one.
+	conditions, checks []restriction
+}
+
+type escrowState struct {
+	key    []byte
+	deltas []kv.Delta
+}
+
+// newEscrow returns nil unless the statement qualifies. needed holds the slots that RETURNING reads.
+func (m *modification) newEscrow(selection *query, needed slotSet) *escrow {
+	source, conjuncts := selection.from.getOnlyTable()
+	if source == nil || m.modificationCount > 1 || m.callsVolatileRoutine {
+		return nil
+	}
+	e := &escrow{modification: m}
+	var counterSlots slotSet
+	for _, a := range m.assignments {
+		added := m.findCounter(a)
+		if added == nil || needed.contains(a.slot) {
+			return nil
+		}
+		e.counters, counterSlots = append(e.counters, added), counterSlots.union(slotSet{source.slots[added.column.Position]})
+	}
+	slices.SortFunc(e.counters, func(a, b *counter) int { return cmp.Compare(a.column.ID, b.column.ID) })
+	e.key = m.newTableScan(source, planRequest{conjuncts: conjuncts})
+	if !e.key.path.isSingleKey() || !e.key.path.index.IsPrimary() {
+		return nil
+	}
+	conditions, filter := splitByInputs(e.key.path.residual, counterSlots)
+	checks, isValid := m.listChecks(counterSlots)
+	if !isValid || slices.ContainsFunc(filter, (*expression).isVolatile) ||
+		!e.addRestrictions(conditions, counterSlots, func(c *counter) *[]restriction { return &c.conditions }) ||
+		!e.addRestrictions(checks, counterSlots, func(c *counter) *[]restriction { return &c.checks }) {
+		return nil
+	}
+	// RETURNING reads m.after, which is a copy of m.before.
+	inputs := getInputs(filter...).union(needed, mapItems(m.after.getPositions(needed), func(position int) int { return source.slots[position] }))
+	for _, c := range e.counters {
+		inputs = inputs.union(c.amount.inputs)
+		for _, r := range slices.Concat(c.conditions, c.checks) {
+			inputs = inputs.union(r.value.inputs)
+		}
+	}
+	if inputs.overlaps(counterSlots) {
+		return nil
+	}
+	if inputs.overlaps(source.slots) {
+		keyConjuncts := filterItems(conjuncts, func(conjunct *expression) bool { return !slices.Contains(e.key.path.residual, conjunct) })
+		e.read = m.newTableScan(source, planRequest{conjuncts: keyConjuncts, needed: inputs})
+	}
+	e.filter, e.state = filter, newState[escrowState](m.compiler)
+	return e
+}
+
+// findCounter returns a as a counter, or nil.
+func (m *modification) findCounter(a assignment) *counter {
+	if !m.after.slots.contains(a.slot) {
+		return nil
+	}
+	column, sum := m.writer.Table.Columns[a.slot-m.after.slots[0]], a.value
+	if sum.kind == castKind { // The bounds of the delta do the range check of a narrowing cast.
+		sum = sum.arguments[0]
+	}
+	if !m.writer.AllowsDelta(column) || sum.kind != callKind || sum.name != "+" && sum.name != "-" || len(sum.arguments) != 2 ||
+		!sum.valueType.IsInteger() || sum.isVolatile() {
+		return nil
+	}
+	operand, amount := sum.arguments[0], sum.arguments[1]
+	if sum.name == "+" && m.before.getColumn(amount) == column {
+		operand, amount = amount, operand
+	}
+	if m.before.getColumn(operand) != column || !amount.valueType.IsInteger() {
+		return nil
+	}
+	return &counter{column: column, amount: amount, isSubtraction: sum.name == "-"}
+}
+
+// listChecks returns the conjuncts of CHECK constraints that read counterSlots. The others held before
+// the update and still do, which isValid confirms.
+func (m *modification) listChecks(counterSlots slotSet) (conjuncts []*expression, isValid bool) {
+	for _, check := range m.writer.Table.Checks {
+		bound := m.bindStored(m.before, &check.Expression)
+		if check.NotValid || bound.volatility != builtin.Immutable {
+			return nil, false
+		}
+		reading, _ := splitByInputs(splitConjuncts(bound), counterSlots)
+		conjuncts = append(conjuncts, reading...)
+	}
+	return conjuncts, true
+}
+
+// addRestrictions adds each of conjuncts to a list of its counter. It fails unless each is an interval.
+func (e *escrow) addRestrictions(conjuncts []*expression, counterSlots slotSet, getList func(c *counter) *[]restriction) bool {
+	for _, conjunct := range conjuncts {
+		r, found := findRestriction(conjunct, counterSlots)
+		if !found || r.accepted == builtin.Less|builtin.Greater || !r.value.valueType.IsInteger() {
+			return false
+		}
+		index := slices.IndexFunc(e.counters, func(c *counter) bool { return c.column == e.before.getColumn(r.operand) })
+		if index < 0 {
+			return false
+		}
+		list := getList(e.counters[index])
+		*list = append(*list, r)
+	}
+	return true
+}
+
+// narrowInterval intersects interval with restrictions. isValid is false if a value is NULL or fails,
+// or if the result is empty.
+func narrowInterval(f *frame, interval kv.Interval, restrictions []restriction) (_ kv.Interval, isValid bool) {
+	for _, r := range restrictions {
+		value, err := r.value.evaluate(f)
+		bound := value.Int()
+		if err != nil || value.IsNull() || bound == math.MinInt64 || bound == math.MaxInt64 {
+			return interval, false
+		}
+		margin := int64(1)
+		if r.accepted&builtin.Equal != 0 {
+			margin = 0
+		}
+		if r.accepted&builtin.Less == 0 {
+			interval.Min = max(interval.Min, bound+margin)
+		}
+		if r.accepted&builtin.Greater == 0 {
+			interval.Max = min(interval.Max, bound-margin)
+		}
+	}
+	return interval, interval.Min <= interval.Max
+}
+
+// evaluateDelta leaves every unusual case, errors included, to the locked update by returning false.
+func (c *counter) evaluateDelta(f *frame) (delta kv.Delta, isValid bool) {
+	amount, err := c.amount.evaluate(f)
+	if err != nil || amount.IsNull() || amount.Int() == math.MinInt64 {
+		return delta, false
+	}
+	delta.Column, delta.Amount = c.column.ID, amount.Int()
+	if c.isSubtraction {
+		delta.Amount = -delta.Amount
+	}
+	if delta.Condition, isValid = narrowInterval(f, kv.Interval{Min: math.MinInt64, Max: math.MaxInt64}, c.conditions); !isValid {
+		return delta, false
+	}
+	delta.Bounds.Min, delta.Bounds.Max = c.column.Type.GetIntegerRange()
+	delta.Bounds, isValid = narrowInterval(f, delta.Bounds, c.checks)
+	return delta, isValid
+}
+
+// plan returns the escrow update. locked is the ordinary update, which runs if Add cannot decide.
+func (e *escrow) plan(locked *plan) *plan {
+	return newPlan("Escrow Update on "+e.writer.Table.Name, locked.provides, func(next step) step {
+		runLocked := e.build(locked, next)
+		run := newFilter(e.filter, func(f *frame) error {
+			result, err := e.add(f)
+			switch {
+			case err != nil || result == kv.NotMatched:
+				return err
+			case result == kv.NeedsLock:
+				return runLocked(f)
+			}
+			copy(f.getRange(e.after.slots), f.getRange(e.before.slots))
+			return next(f)
+		})
+		if e.read == nil {
+			return run
+		}
+		return e.read.plan().link(run)
+	}, locked)
+}
+
+func (e *escrow) add(f *frame) (_ kv.AddResult, err error) {
+	state := e.state.get(f)
+	if state.key, err = e.key.appendSingleKey(f, state.key[:0]); err != nil || len(state.key) == 0 {
+		return kv.NotMatched, err
+	}
+	state.deltas = state.deltas[:0]
+	for _, c := range e.counters {
+		delta, isValid := c.evaluateDelta(f)
+		if !isValid {
+			return kv.NeedsLock, nil
+		}
+		state.deltas = append(state.deltas, delta)
+	}
+	return f.runtime.txn.Add(f.runtime.ctx, state.key, state.deltas)
+}

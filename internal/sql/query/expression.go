@@ -1,0 +1,332 @@
+package query
+
+import (
+	"slices"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// expressionKind distinguishes the expressions that the planner or the binder looks into.
+type expressionKind uint8
+
+const (
+	// callKind is any computation that its name and arguments identify.
+	callKind expressionKind = iota
+	constantKind
+	parameterKind
+	slotKind
+	castKind
+	comparisonKind
+	// rowComparisonKind has the left fields followed by the right fields as its arguments.
+	rowComparisonKind
+	andKind
+	orKind
+	notKind
+	isNullKind
+	isNotNullKind
+	rowKind
+	subqueryKind
+)
+
+// expression is an immutable, typed and compiled scalar expression.
+type expression struct {
+	kind      expressionKind
+	name      string
+	valueType *types.Type
+	arguments []*expression
+	evaluate  evaluator
+	// inputs holds the slots that evaluate reads.
+	inputs     slotSet
+	volatility builtin.Volatility
+	// nodeCount counts a shared subexpression once per use.
+	nodeCount int
+	// isCostly is set if evaluate runs a subquery or a stored routine.
+	isCostly bool
+
+	// value is that of a constant, and index that of a slot or parameter.
+	value types.Value
+	index int
+	// accepted holds the results for which a comparison is true.
+	accepted builtin.Ordering
+	// membership is set if the expression is true exactly when some operands are in a list.
+	membership *membership
+	// columnName is set if the expression was written as a column reference.
+	columnName string
+}
+
+// membership describes IN or = ANY for the planner.
+type membership struct {
+	operands []*expression
+	// list returns the tuples, concatenated. inputs holds the slots that it reads.
+	list   func(f *frame) ([]types.Value, error)
+	inputs slotSet
+}
+
+var (
+	trueValue  = types.NewBool(true)
+	falseValue = types.NewBool(false)
+)
+
+func newExpression(kind expressionKind, name string, valueType *types.Type, evaluate evaluator, arguments ...*expression) *expression {
+	e := &expression{
+		kind: kind, name: name, valueType: valueType, evaluate: evaluate, arguments: arguments,
+		inputs: getInputs(arguments...), nodeCount: 1,
+	}
+	for _, argument := range arguments {
+		e.volatility = max(e.volatility, argument.volatility)
+		e.nodeCount += argument.nodeCount
+		e.isCostly = e.isCostly || argument.isCostly
+	}
+	checkNodeCount(e.nodeCount)
+	return e
+}
+
+func newConstant(value types.Value, valueType *types.Type) *expression {
+	e := newExpression(constantKind, "", valueType, func(*frame) (types.Value, error) { return value, nil })
+	e.value = value
+	return e
+}
+
+func newParameter(index int, valueType *types.Type) *expression {
+	e := newExpression(parameterKind, "", valueType, func(f *frame) (types.Value, error) { return f.parameters[index], nil })
+	e.index = index
+	return e
+}
+
+func newSlot(index int, valueType *types.Type) *expression {
+	e := newExpression(slotKind, "", valueType, func(f *frame) (types.Value, error) { return f.slots[index], nil })
+	e.index, e.inputs = index, slotSet{index}
+	return e
+}
+
+// newCall returns an expression that passes the values of arguments to call, NULL included.
+func (c *compiler) newCall(name string, valueType *types.Type, call func(f *frame, values []types.Value) (types.Value, error), arguments ...*expression) *expression {
+	evaluators, first := getEvaluators(arguments), c.allocateSlots(len(arguments))
+	return newExpression(callKind, name, valueType, func(f *frame) (types.Value, error) {
+		values := f.slots[first : first+len(evaluators)]
+		if err := f.evaluateAll(evaluators, values); err != nil {
+			return types.Null, err
+		}
+		return call(f, values)
+	}, arguments...)
+}
+
+// newUnary returns an expression that passes the value of argument to convert, NULL included.
+func newUnary(kind expressionKind, name string, valueType *types.Type, argument *expression, convert func(value types.Value) types.Value) *expression {
+	evaluate := argument.evaluate
+	return newExpression(kind, name, valueType, func(f *frame) (types.Value, error) {
+		value, err := evaluate(f)
+		if err != nil {
+			return types.Null, err
+		}
+		return convert(value), nil
+	}, argument)
+}
+
+// addVolatility weakens the volatility of the new expression e.
+func (c *compiler) addVolatility(e *expression, volatility builtin.Volatility) *expression {
+	if volatility == builtin.Volatile {
+		c.volatileCount++
+	}
+	e.volatility = max(e.volatility, volatility)
+	return e
+}
+
+func (e *expression) withType(valueType *types.Type) *expression {
+	duplicate := *e
+	duplicate.valueType = valueType
+	return &duplicate
+}
+
+func (e *expression) isVolatile() bool { return e.volatility == builtin.Volatile }
+
+func (e *expression) isUnknown() bool { return e.valueType.Is(types.Unknown) }
+
+func (e *expression) isNullConstant() bool { return e.kind == constantKind && e.value.IsNull() }
+
+// isEqual reports whether e and other are the same computation.
+func (e *expression) isEqual(other *expression) bool {
+	switch {
+	case e == other:
+		return true
+	case e.kind != other.kind || e.name != other.name || e.index != other.index:
+		return false
+	case e.kind == constantKind:
+		return e.valueType.Is(other.valueType) && e.value.IsNull() == other.value.IsNull() &&
+			e.valueType.FormatText(e.value, nil) == other.valueType.FormatText(other.value, nil)
+	}
+	return slices.EqualFunc(e.arguments, other.arguments, (*expression).isEqual)
+}
+
+func getEvaluators(expressions []*expression) []evaluator {
+	return mapItems(expressions, func(e *expression) evaluator { return e.evaluate })
+}
+
+func getTypes(expressions []*expression) []*types.Type {
+	return mapItems(expressions, func(e *expression) *types.Type { return e.valueType })
+}
+
+// maxFoldedSize bounds the bytes of a constant that folding adds to a cached plan.
+const maxFoldedSize = 4096
+
+// fold replaces an immutable expression of constants by its value. An error is left for run time,
+// because the expression may never be evaluated.
+func (c *compiler) fold(e *expression) *expression {
+	if e.volatility != builtin.Immutable || e.isCostly ||
+		slices.ContainsFunc(e.arguments, func(argument *expression) bool { return argument.kind != constantKind }) {
+		return e
+	}
+	f := &c.foldFrame
+	f.runtime = c.runtime
+	f.slots = append(f.slots, make([]types.Value, c.slotCount-len(f.slots))...)
+	if value, err := e.evaluate(f); err == nil && value.GetSize() <= maxFoldedSize {
+		return newConstant(value, e.valueType)
+	}
+	return e
+}
+
+type cachedValue struct {
+	value   types.Value
+	isValid bool
+}
+
+func (v *cachedValue) reset(*frame) { *v = cachedValue{} }
+
+// cacheValue makes the new expression e evaluate once per execution. It must read no slot.
+func (c *compiler) cacheValue(e *expression) *expression {
+	key, evaluate := newState[cachedValue](c), e.evaluate
+	e.evaluate = func(f *frame) (types.Value, error) {
+		cache := key.get(f)
+		if !cache.isValid {
+			value, err := evaluate(f)
+			if err != nil {
+				return types.Null, err
+			}
+			*cache = cachedValue{value, true}
+		}
+		return cache.value, nil
+	}
+	return e
+}
+
+// newJunction returns the AND or OR of arguments, in three-valued logic.
+func newJunction(kind expressionKind, arguments []*expression) *expression {
+	if len(arguments) == 1 {
+		return arguments[0]
+	}
+	evaluators, decisive := getEvaluators(arguments), kind == orKind
+	return newExpression(kind, "", types.Bool, func(f *frame) (types.Value, error) {
+		result := types.NewBool(!decisive)
+		for _, evaluate := range evaluators {
+			value, err := evaluate(f)
+			switch {
+			case err != nil:
+				return types.Null, err
+			case value.IsNull():
+				result = types.Null
+			case value.Bool() == decisive:
+				return value, nil
+			}
+		}
+		return result, nil
+	}, arguments...)
+}
+
+func newNegation(argument *expression) *expression {
+	return newUnary(notKind, "", types.Bool, argument, func(value types.Value) types.Value {
+		if value.IsNull() {
+			return value
+		}
+		return types.NewBool(!value.Bool())
+	})
+}
+
+// newNullTest returns IS NULL or IS NOT NULL. A composite value passes if all of its fields do.
+func newNullTest(argument *expression, expectsNull bool) *expression {
+	kind, name := isNotNullKind, "IS NOT NULL"
+	if expectsNull {
+		kind, name = isNullKind, "IS NULL"
+	}
+	if argument.valueType.Kind == types.KindRecord {
+		kind = callKind
+	}
+	return newUnary(kind, name, types.Bool, argument, func(value types.Value) types.Value {
+		if record := value.Record(); record != nil {
+			return types.NewBool(!slices.ContainsFunc(record.Fields, func(field types.Value) bool { return field.IsNull() != expectsNull }))
+		}
+		return types.NewBool(value.IsNull() == expectsNull)
+	})
+}
+
+// splitJunction returns the operands of nested ANDs or ORs. e may be nil.
+func splitJunction(kind expressionKind, e *expression) []*expression {
+	if e == nil {
+		return nil
+	}
+	if e.kind != kind {
+		return []*expression{e}
+	}
+	var operands []*expression
+	for _, argument := range e.arguments {
+		operands = append(operands, splitJunction(kind, argument)...)
+	}
+	return operands
+}
+
+func splitConjuncts(e *expression) []*expression { return splitJunction(andKind, e) }
+
+// newFilter returns a step that calls next if every conjunct is true. Costly conjuncts come last.
+func newFilter(conjuncts []*expression, next step) step {
+	if len(conjuncts) == 0 {
+		return next
+	}
+	costly, cheap := partitionItems(conjuncts, func(e *expression) bool { return e.isCostly })
+	evaluators := getEvaluators(append(cheap, costly...))
+	return func(f *frame) error {
+		for _, evaluate := range evaluators {
+			if value, err := evaluate(f); err != nil || !value.Bool() {
+				return err
+			}
+		}
+		return next(f)
+	}
+}
+
+// newComparison returns a comparison of two values of one kind by types.Compare.
+func newComparison(accepted builtin.Ordering, left, right *expression) *expression {
+	evaluateLeft, evaluateRight := left.evaluate, right.evaluate
+	e := newExpression(comparisonKind, comparisonNames[accepted], types.Bool, func(f *frame) (types.Value, error) {
+		leftValue, err := evaluateLeft(f)
+		if err != nil {
+			return types.Null, err
+		}
+		rightValue, err := evaluateRight(f)
+		if err != nil || leftValue.IsNull() || rightValue.IsNull() {
+			return types.Null, err
+		}
+		return types.NewBool(accepted.Accepts(types.Compare(leftValue, rightValue))), nil
+	}, left, right)
+	e.accepted = accepted
+	return e
+}
+
+var comparisonNames = [...]string{
+	builtin.Less: "<", builtin.Equal: "=", builtin.Greater: ">",
+	builtin.Less | builtin.Equal: "<=", builtin.Greater | builtin.Equal: ">=", builtin.Less | builtin.Greater: "<>",
+}
+
+// commute returns the ordering of a comparison whose operands are swapped.
+func commute(accepted builtin.Ordering) builtin.Ordering {
+	return accepted&builtin.Equal | accepted&builtin.Less<<2 | accepted&builtin.Greater>>2
+}
+
+// requireOrdered checks that values of e can be sorted or grouped, and resolves an unknown type.
+func (c *compiler) requireOrdered(e *expression, operation string) *expression {
+	e = c.resolveUnknown(e)
+	if !e.valueType.IsOrdered() {
+		panic(newFailure(sqlerr.UndefinedFunction, "could not identify an %s operator for type %s", operation, e.valueType.GetSQLName()))
+	}
+	return e
+}

@@ -1,0 +1,485 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/pgcatalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+type joinKind uint8
+
+const (
+	noJoin joinKind = iota
+	// innerJoin has any number of children. With none it yields one row.
+	innerJoin
+	leftJoin
+	fullJoin
+)
+
+// Assumed row counts of relations that are not tables.
+const (
+	functionRows = 100
+	subqueryRows = 1000
+)
+
+// fromNode is a join or a leaf of a FROM clause.
+type fromNode struct {
+	kind       joinKind
+	children   []*fromNode
+	conditions []*expression
+	// provides holds the slots that a row of the node sets.
+	provides slotSet
+
+	// A leaf has a table, or else planLeaf, which applies no conjunct of its request.
+	table       *tableSource
+	planLeaf    func(request planRequest) *plan
+	rowEstimate float64
+	// requires holds the slots of other relations that a leaf reads.
+	requires slotSet
+
+	// presence is the slot of relation.presence, if the node has one.
+	presence       slotSet
+	isPresenceUsed bool
+	// isUnlockable is set if a locking clause skips the node, and refusesLock if it is an error there.
+	isUnlockable, refusesLock bool
+}
+
+func newLeaf(label string, provides, requires slotSet, rowEstimate float64, build func(next step) step) *fromNode {
+	return &fromNode{provides: provides, requires: requires, rowEstimate: rowEstimate, planLeaf: func(planRequest) *plan {
+		return newPlan(label, provides, build)
+	}}
+}
+
+func newJoin(kind joinKind, conditions []*expression, children ...*fromNode) *fromNode {
+	provides := slotSet(nil).union(mapItems(children, func(child *fromNode) slotSet { return child.provides })...)
+	return &fromNode{kind: kind, children: children, conditions: conditions, provides: provides}
+}
+
+// getRequires returns the slots outside n that n reads.
+func (n *fromNode) getRequires() slotSet {
+	return n.requires.union(getInputs(n.conditions...)).union(mapItems(n.children, (*fromNode).getRequires)...).subtract(n.provides)
+}
+
+func (n *fromNode) visitLeaves(visit func(leaf *fromNode)) {
+	if n.kind == noJoin {
+		visit(n)
+	}
+	for _, child := range n.children {
+		child.visitLeaves(visit)
+	}
+}
+
+// bindFromList adds the relations of a FROM or USING clause to s, and returns their product with first.
+func (s *scope) bindFromList(nodes []*ast.Node, first ...*fromNode) *fromNode {
+	children := first
+	for _, node := range nodes {
+		child, relations := s.bindFromItem(node, false)
+		s.relations, children = joinRelations(s.relations, relations), append(children, child)
+	}
+	return newJoin(innerJoin, nil, children...)
+}
+
+func joinRelations(left, right []*relation) []*relation {
+	for _, added := range right {
+		if added.name != "" && slices.ContainsFunc(left, func(other *relation) bool {
+			return other.name == added.name && (other.schema == added.schema || other.schema == "" || added.schema == "")
+		}) {
+			panic(newFailure(sqlerr.DuplicateAlias, `table name "%s" specified more than once`, added.name))
+		}
+	}
+	return slices.Concat(left, right)
+}
+
+// bindFromItem binds one entry of FROM. s holds the relations that a lateral reference can see.
+// isNullable is set on a side of an outer join that may be replaced by NULLs.
+func (s *scope) bindFromItem(node *ast.Node, isNullable bool) (*fromNode, []*relation) {
+	s.enter()
+	defer s.leave()
+	if s.relationCount++; s.relationCount > maxRelations {
+		panic(newFailure(sqlerr.StatementTooComplex, "statement exceeds the limit of %d relations", maxRelations))
+	}
+	var (
+		result *relation
+		alias  *ast.Alias
+	)
+	switch item := node.GetNode().(type) {
+	case *ast.Node_JoinExpr:
+		joined, relations := s.bindJoin(item.JoinExpr, isNullable)
+		if alias = item.JoinExpr.Alias; alias == nil {
+			return joined.node, append(relations, joined)
+		}
+		result = joined
+	case *ast.Node_RangeVar:
+		result, alias = s.bindNamedRelation(item.RangeVar, isNullable), item.RangeVar.Alias
+		result.name = item.RangeVar.Relname
+	case *ast.Node_RangeSubselect:
+		visible := s
+		if !item.RangeSubselect.Lateral {
+			visible = s.withRelations()
+		}
+		result, alias = s.newSubqueryRelation(visible.bindSelect(item.RangeSubselect.Subquery.GetSelectStmt()), isNullable), item.RangeSubselect.Alias
+	case *ast.Node_RangeFunction:
+		result, alias = s.bindFunctions(item.RangeFunction), item.RangeFunction.Alias
+	default:
+		panic(newUnsupported("FROM item %s", getNodeName(node)))
+	}
+	if alias != nil {
+		result.name, result.schema = alias.Aliasname, ""
+		result.columns = renameColumns(result.columns, alias.Colnames, "table", alias.Aliasname)
+	}
+	if isNullable {
+		result.presence = newSlot(s.allocateSlots(1), types.Bool)
+		result.node = newJoin(innerJoin, nil, result.node)
+		result.node.presence = result.presence.inputs
+		result.node.provides = result.node.provides.union(result.node.presence)
+	}
+	return result.node, []*relation{result}
+}
+
+func renameColumns(columns []column, names []*ast.Node, kind, owner string) []column {
+	if len(names) > len(columns) {
+		panic(newFailure(sqlerr.InvalidColumnReference, `%s "%s" has %d columns available but %d columns specified`, kind, owner, len(columns), len(names)))
+	}
+	columns = slices.Clone(columns)
+	for index, name := range parser.GetNames(names) {
+		columns[index].name = name
+	}
+	return columns
+}
+
+func (c *compiler) resolveRelation(name *ast.RangeVar) catalog.Object {
+	if name.Catalogname != "" {
+		panic(newUnsupported("a cross-database reference"))
+	}
+	object, err := c.namespace.catalog.ResolveRelation(c.namespace.path, name.Schemaname, name.Relname)
+	c.checkAt(name.Location, err)
+	c.addDependency(object)
+	return object
+}
+
+func (s *scope) bindNamedRelation(name *ast.RangeVar, isNullable bool) *relation {
+	if cte := s.findCommonTable(name.Relname); cte != nil && name.Schemaname == "" {
+		return s.bindCommonTableReference(cte, isNullable)
+	}
+	if system := pgcatalog.FindTable(s.namespace.path, name.Schemaname, name.Relname); system != nil {
+		return s.newSystemRelation(system)
+	}
+	switch object := s.resolveRelation(name).(type) {
+	case *catalog.Table:
+		return s.newTableRelation(s.newTableSource(object))
+	case *catalog.View:
+		return s.bindView(object, isNullable)
+	case *catalog.Sequence:
+		return s.newSequenceRelation(object)
+	}
+	panic(newFailure(sqlerr.WrongObjectType, `cannot open relation "%s"`, name.Relname))
+}
+
+func (c *compiler) newTableRelation(source *tableSource) *relation {
+	return &relation{
+		name: source.table.Name, schema: c.namespace.catalog.GetSchemaName(source.table.Schema),
+		columns: source.columns[:len(source.table.GetVisibleColumns())], rowType: source.table.RowType,
+		node: &fromNode{table: source, provides: source.slots},
+	}
+}
+
+func (c *compiler) newSystemRelation(system *pgcatalog.Table) *relation {
+	columns, slots := c.newSlotColumns(system.Columns)
+	node := newLeaf("System Scan on "+system.Name, slots, nil, subqueryRows, func(next step) step {
+		return func(f *frame) error {
+			rows, err := system.ListRows(f.runtime)
+			for index := 0; err == nil && index < len(rows); index++ {
+				f.restoreSlots(slots, rows[index])
+				err = f.emit(next)
+			}
+			return err
+		}
+	})
+	tableOID := column{"tableoid", newConstant(types.NewInt(int64(system.OID)), types.ObjectID)}
+	return &relation{schema: system.Schema, columns: columns, systemColumns: []column{tableOID}, node: node}
+}
+
+func (c *compiler) newSequenceRelation(sequence *catalog.Sequence) *relation {
+	columns, slots := c.newSlotColumns([]types.Field{
+		{Name: "last_value", Type: types.Int8}, {Name: "log_cnt", Type: types.Int8}, {Name: "is_called", Type: types.Bool},
+	})
+	node := newLeaf("Sequence Scan on "+sequence.Name, slots, nil, 1, func(next step) step {
+		return func(f *frame) error {
+			state, err := f.runtime.GetSequences().GetState(f.runtime.ctx, sequence)
+			if err != nil {
+				return err
+			}
+			f.restoreSlots(slots, []types.Value{types.NewInt(state.Value), types.NewInt(0), types.NewBool(state.IsCalled)})
+			return next(f)
+		}
+	})
+	return &relation{schema: c.namespace.catalog.GetSchemaName(sequence.Schema), columns: columns, node: node}
+}
+
+func (c *compiler) bindView(view *catalog.View, isNullable bool) (result *relation) {
+	if slices.Contains(c.activeViews, view) {
+		panic(newFailure(sqlerr.InvalidObjectDefinition, `infinite recursion detected in rules for relation "%s"`, view.Name))
+	}
+	c.activeViews = append(c.activeViews, view)
+	c.withStoredNames(func() {
+		q := c.newRootScope().newLevel().bindStatement(must(parser.ParseOne(view.Query.Text)))
+		if len(q.columns) < len(view.Columns) {
+			panic(newFailure(sqlerr.InvalidObjectDefinition, `the query of view "%s" has too few columns`, view.Name))
+		}
+		q.columns = q.columns[:len(view.Columns)]
+		for index, declared := range view.Columns {
+			q.columns[index] = column{declared.Name, c.coerce(q.columns[index].value, declared.Type, builtin.Assignment)}
+		}
+		result = c.newSubqueryRelation(q, isNullable)
+	})
+	c.activeViews = c.activeViews[:len(c.activeViews)-1]
+	result.schema, result.rowType = c.namespace.catalog.GetSchemaName(view.Schema), view.RowType
+	return result
+}
+
+// newSubqueryRelation merges a simple query into the enclosing one, so that its tables take part in the
+// join and the outer conditions reach their indexes. Any other query runs on its own.
+func (c *compiler) newSubqueryRelation(q *query, isNullable bool) *relation {
+	c.resolveColumnTypes(q)
+	// An outer join makes slots NULL, but not a constant or a computed value.
+	isComputed := func(output column) bool {
+		return output.value.kind != slotKind || !q.from.provides.contains(output.value.index)
+	}
+	if q.isSimple() && (!isNullable || !slices.ContainsFunc(q.columns, isComputed)) {
+		columns := mapItems(q.columns, func(output column) column {
+			if output.value.kind == rowKind {
+				output.value = output.value.withType(output.value.valueType)
+				output.value.kind = callKind
+			}
+			return output
+		})
+		return &relation{columns: columns, node: newJoin(innerJoin, nil, q.from)}
+	}
+	columns, slots := c.newSlotColumns(getFields(q.columns))
+	node := &fromNode{provides: slots, requires: q.level.outerInputs, rowEstimate: subqueryRows, refusesLock: true}
+	if q.isGrouped && len(q.groupKeys) == 0 {
+		node.rowEstimate = 1
+	} else if q.limit != nil {
+		node.rowEstimate = 10
+	}
+	node.planLeaf = func(request planRequest) *plan { return c.planSubqueryScan(q, columns, request) }
+	return &relation{columns: columns, node: node}
+}
+
+// planSubqueryScan runs q and stores those of its columns that request uses in the slots of targets.
+func (c *compiler) planSubqueryScan(q *query, targets []column, request planRequest) *plan {
+	needed := request.needed.union(getInputs(request.conjuncts...))
+	assignments := filterItems(c.assignColumns(q, targets), func(a assignment) bool { return needed.contains(a.slot) || a.value.isVolatile() })
+	input := c.planQuery(q, getAssignmentInputs(assignments), request.getUnorderedDemand())
+	return newPlan("", getInputs(getValues(targets)...), func(next step) step {
+		return c.build(input, newAssigner(assignments, next))
+	}, input)
+}
+
+// bindJoin returns the join as a relation without a name, and the relations inside it.
+func (s *scope) bindJoin(syntax *ast.JoinExpr, isNullable bool) (*relation, []*relation) {
+	isFull, isRight := syntax.Jointype == ast.JoinType_JOIN_FULL, syntax.Jointype == ast.JoinType_JOIN_RIGHT
+	left, leftRelations := s.bindFromItem(syntax.Larg, isNullable || isFull || isRight)
+	right, rightRelations := s.withRelations(slices.Concat(s.relations, leftRelations)...).
+		bindFromItem(syntax.Rarg, isNullable || isFull || syntax.Jointype == ast.JoinType_JOIN_LEFT)
+	if (isFull || isRight) && right.getRequires().overlaps(left.provides) {
+		panic(newFailure(sqlerr.InvalidColumnReference, "the combining JOIN type must be INNER or LEFT for a LATERAL reference"))
+	}
+	relations := joinRelations(leftRelations, rightRelations)
+	merged, others, conditions := s.bindUsing(syntax, leftRelations[len(leftRelations)-1].columns, rightRelations[len(rightRelations)-1].columns)
+	conditions = append(conditions, splitConjuncts(s.withRelations(relations...).bindCondition(syntax.Quals, "JOIN/ON", 0))...)
+	for _, inner := range relations {
+		inner.isQualifiedOnly = true
+	}
+	if alias := syntax.JoinUsingAlias; alias != nil {
+		relations = joinRelations(relations, []*relation{{name: alias.Aliasname, columns: merged, isQualifiedOnly: true}})
+	}
+	joined := &relation{columns: slices.Concat(merged, others)}
+	switch syntax.Jointype {
+	case ast.JoinType_JOIN_INNER:
+		joined.node = newJoin(innerJoin, conditions, left, right)
+	case ast.JoinType_JOIN_LEFT:
+		joined.node = newJoin(leftJoin, conditions, left, right)
+	case ast.JoinType_JOIN_RIGHT:
+		joined.node = newJoin(leftJoin, conditions, right, left)
+	case ast.JoinType_JOIN_FULL:
+		joined.node = newJoin(fullJoin, conditions, left, right)
+	default:
+		panic(newUnsupported("join type %s", syntax.Jointype))
+	}
+	return joined, relations
+}
+
+// bindUsing returns the columns that USING or NATURAL merges, the remaining columns and the equalities.
+func (s *scope) bindUsing(syntax *ast.JoinExpr, left, right []column) (merged, others []column, conditions []*expression) {
+	names := parser.GetNames(syntax.UsingClause)
+	for _, candidate := range left {
+		if syntax.IsNatural && slices.ContainsFunc(right, func(other column) bool { return other.name == candidate.name }) {
+			names = append(names, candidate.name)
+		}
+	}
+	for index, name := range names {
+		if slices.Contains(names[:index], name) {
+			panic(newFailure(sqlerr.DuplicateColumn, `column name "%s" appears more than once in USING clause`, name))
+		}
+		pair := []*expression{findUsingColumn(left, name, "left"), findUsingColumn(right, name, "right")}
+		values, _ := s.coerceToCommonType("JOIN/USING", pair)
+		conditions = append(conditions, s.applyOperator("=", pair[0], pair[1], -1))
+		switch syntax.Jointype {
+		case ast.JoinType_JOIN_FULL:
+			merged = append(merged, column{name, s.newCoalesce(values)})
+		case ast.JoinType_JOIN_RIGHT:
+			merged = append(merged, column{name, values[1]})
+		default:
+			merged = append(merged, column{name, values[0]})
+		}
+	}
+	return merged, filterItems(slices.Concat(left, right), func(c column) bool { return !slices.Contains(names, c.name) }), conditions
+}
+
+func findUsingColumn(columns []column, name, side string) *expression {
+	matches := filterItems(columns, func(c column) bool { return c.name == name })
+	if len(matches) == 0 {
+		panic(newFailure(sqlerr.UndefinedColumn, `column "%s" specified in USING clause does not exist in %s table`, name, side))
+	}
+	if len(matches) > 1 {
+		panic(newFailure(sqlerr.AmbiguousColumn, `common column name "%s" appears more than once in %s table`, name, side))
+	}
+	return matches[0].value
+}
+
+// functionScan is one function in FROM.
+type functionScan struct {
+	source rowSource
+	fields []types.Field
+	inputs slotSet
+	// rowType is the result type if it is composite.
+	rowType *types.Type
+}
+
+// listFunctions returns the calls of a function item, with unnest(a, b) rewritten to unnest(a), unnest(b).
+func listFunctions(syntax *ast.RangeFunction) (calls []*ast.Node) {
+	for _, node := range syntax.Functions {
+		items := node.GetList().GetItems()
+		if len(syntax.Coldeflist) > 0 || len(items) > 1 && len(items[1].GetList().GetItems()) > 0 {
+			panic(newUnsupported("a column definition list"))
+		}
+		function := items[0].GetFuncCall()
+		if len(function.GetFuncname()) != 1 || getLastName(function.Funcname) != "unnest" || len(function.Args) < 2 {
+			calls = append(calls, items[0])
+			continue
+		}
+		checkPlainCall(function, "unnest")
+		for _, argument := range function.Args {
+			single := &ast.FuncCall{Funcname: function.Funcname, Args: []*ast.Node{argument}, Location: function.Location}
+			calls = append(calls, &ast.Node{Node: &ast.Node_FuncCall{FuncCall: single}})
+		}
+	}
+	return calls
+}
+
+func (s *scope) bindFunctions(syntax *ast.RangeFunction) *relation {
+	calls := listFunctions(syntax)
+	result := &relation{}
+	result.name, _ = getColumnName(calls[0])
+	var (
+		sources  []rowSource
+		targets  []slotSet
+		requires slotSet
+	)
+	for _, node := range calls {
+		name, _ := getColumnName(node)
+		if len(calls) == 1 {
+			name = cmp.Or(syntax.Alias.GetAliasname(), name)
+		}
+		scan := s.inClause("functions in FROM", 0).bindFunction(node, name)
+		columns, slots := s.newSlotColumns(scan.fields)
+		result.columns = append(result.columns, columns...)
+		sources, targets, requires = append(sources, scan.source), append(targets, slots), requires.union(scan.inputs)
+		if len(calls) == 1 && !syntax.Ordinality {
+			result.rowType, result.isScalar = scan.rowType, scan.rowType == nil
+		}
+	}
+	ordinality := s.allocateSlots(1)
+	if syntax.Ordinality {
+		result.columns = append(result.columns, column{"ordinality", newSlot(ordinality, types.Int8)})
+	}
+	result.node = newLeaf("Function Scan on "+result.name, getInputs(getValues(result.columns)...), requires, functionRows, func(next step) step {
+		counter := s.allocateSlots(1)
+		run := s.zipSources(sources, targets, func(f *frame) error {
+			f.slots[counter] = types.NewInt(f.slots[counter].Int() + 1)
+			f.slots[ordinality] = f.slots[counter]
+			return next(f)
+		})
+		return func(f *frame) error {
+			f.slots[counter] = types.NewInt(0)
+			return run(f)
+		}
+	})
+	return result
+}
+
+// bindFunction binds one function in FROM. name is that of its column if the result is a scalar.
+func (s *scope) bindFunction(node *ast.Node, name string) functionScan {
+	var (
+		resolved call
+		value    *expression
+	)
+	if syntax := node.GetFuncCall(); syntax != nil && syntax.Over == nil && !builtin.IsAggregate(getLastName(syntax.Funcname)) {
+		checkPlainCall(syntax, name)
+		if resolved, value = s.resolveCall(syntax, false); value == nil && resolved.function.Call != nil {
+			value = s.newFunctionCall(resolved)
+		}
+	} else {
+		value = s.bind(node)
+	}
+	if value == nil {
+		scan := functionScan{source: s.newRowSource(resolved), inputs: getInputs(resolved.arguments...), fields: resolved.function.Columns}
+		if result := resolved.function.Result; scan.fields == nil {
+			return s.expandResult(scan, result, name)
+		} else if result.Kind == types.KindRecord {
+			scan.rowType = result
+		}
+		return scan
+	}
+	if resolved.function != nil && len(resolved.function.Columns) == 1 {
+		name = resolved.function.Columns[0].Name
+	}
+	slot := slotSet{s.allocateSlots(1)}
+	return s.expandResult(functionScan{inputs: value.inputs, source: func(f *frame, emit func(row []types.Value) error) (err error) {
+		if f.slots[slot[0]], err = value.evaluate(f); err != nil {
+			return err
+		}
+		return emit(f.getRange(slot))
+	}}, value.valueType, name)
+}
+
+// expandResult completes a scan whose rows hold one value: a composite value becomes its fields.
+func (c *compiler) expandResult(scan functionScan, result *types.Type, name string) functionScan {
+	if result.Kind != types.KindRecord {
+		scan.fields = []types.Field{{Name: name, Type: result}}
+		return scan
+	}
+	if result.Fields == nil {
+		panic(newFailure(sqlerr.SyntaxError, `a column definition list is required for functions returning "record"`))
+	}
+	source, nulls := scan.source, make([]types.Value, len(result.Fields))
+	scan.fields, scan.rowType = result.Fields, result
+	scan.source = func(f *frame, emit func(row []types.Value) error) error {
+		return source(f, func(row []types.Value) error {
+			if fields := row[0].Elements(); len(fields) == len(nulls) {
+				return emit(fields)
+			}
+			return emit(nulls)
+		})
+	}
+	return scan
+}

@@ -1,0 +1,141 @@
+package query
+
+import (
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/plpgsql"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// This file holds the compilation services of Runtime for other packages.
+
+// ResolveType implements plpgsql.Host.
+func (r *Runtime) ResolveType(text string) (*types.Type, error) {
+	syntax, err := parser.ParseTypeName(text)
+	if err != nil {
+		return nil, err
+	}
+	names, err := r.getNamespace()
+	if err != nil {
+		return nil, err
+	}
+	return names.catalog.ResolveType(names.path, syntax)
+}
+
+// CompileExpression implements plpgsql.Host.
+func (r *Runtime) CompileExpression(text string, variables plpgsql.Scope) (plpgsql.Expression, error) {
+	p, err := r.compile(nil, func(c *compiler, p *Program) {
+		c.variables = variables
+		statement := must(parser.ParseOne("SELECT " + text)).GetSelectStmt()
+		q := c.newRootScope().bindSelect(statement)
+		if len(q.columns) != 1 {
+			panic(newFailure(sqlerr.SyntaxError, "query returned %d columns", len(q.columns)))
+		}
+		isScalar := q.from.kind == innerJoin && len(q.from.children)+len(q.from.conditions)+len(q.level.derived)+len(q.sortValues) == 0 &&
+			!q.isGrouped && q.limit == nil && q.offset == nil
+		if p.value = q.columns[0].value; !isScalar {
+			p.value = c.newSingleRowSubquery(q, c.resolveUnknown(p.value))
+		}
+		if c.modificationCount > 0 {
+			panic(newUnsupported("a data-modifying WITH query in an expression"))
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// CompileStatement implements plpgsql.Host.
+func (r *Runtime) CompileStatement(text string, variables plpgsql.Scope) (plpgsql.Statement, error) {
+	p, err := r.compile(nil, func(c *compiler, p *Program) {
+		c.variables = variables
+		c.compileNestedStatement(p, must(parser.ParseOne(text)))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// compileNestedStatement compiles a statement of a routine. node is nil for an empty one.
+func (c *compiler) compileNestedStatement(p *Program, node *ast.Node) {
+	if node == nil {
+		p.run = func(*frame) error { return nil }
+		return
+	}
+	c.compileStatement(p, node)
+	if p.IsStandalone {
+		panic(newFailure(sqlerr.ActiveSQLTransaction, "this statement cannot be executed from a function"))
+	}
+	if p.Copy != nil {
+		panic(newFailure(sqlerr.FeatureNotSupported, "cannot COPY to or from the client in a function"))
+	}
+}
+
+// CompileStoredExpression implements table.Compiler.
+func (r *Runtime) CompileStoredExpression(version *catalog.Catalog, owner *catalog.Table, text string, target *types.Type) (table.Expression, error) {
+	p, err := r.compile(getNamespace(version, catalog.StoredSearchPath), func(c *compiler, p *Program) {
+		s := c.newRootScope().inClause("a column default, constraint or index expression", 0)
+		s.isStored = true
+		if owner != nil {
+			s.relations = []*relation{{
+				name: owner.Name, schema: version.GetSchemaName(owner.Schema), rowType: owner.RowType,
+				columns: mapItems(owner.GetVisibleColumns(), func(source *catalog.Column) column {
+					return column{source.Name, newParameter(source.Position, source.Type)}
+				}),
+			}}
+		}
+		switch value := s.bind(must(parser.ParseExpression(text))); {
+		case target == nil:
+			p.value = c.resolveUnknown(value)
+		case value.isUnknown() || value.kind == rowKind || builtin.CanCast(value.valueType, target, builtin.Assignment):
+			p.value = c.coerce(value, target, builtin.Assignment)
+		default:
+			panic(newFailure(sqlerr.DatatypeMismatch, "expression %s must be of type %s, not type %s", text, target.GetSQLName(), value.valueType.GetSQLName()))
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return rowExpression{p}, nil
+}
+
+func (r *Runtime) compileInnerQuery(node *ast.Node, path catalog.SearchPath) (*Program, error) {
+	version, err := r.LoadCatalog()
+	if err != nil {
+		return nil, err
+	}
+	return r.compile(getNamespace(version, path), func(c *compiler, p *Program) {
+		p.mayWrite = true
+		c.compileQuery(p, c.newRootScope().bindStatement(node), nil)
+	})
+}
+
+// DescribeQuery implements ddl.Host.
+func (r *Runtime) DescribeQuery(node *ast.Node, path catalog.SearchPath) ([]types.Field, error) {
+	p, err := r.compileInnerQuery(node, path)
+	if err != nil {
+		return nil, err
+	}
+	return p.Columns, nil
+}
+
+// RunQuery implements ddl.Host.
+func (r *Runtime) RunQuery(node *ast.Node, emit func(row []types.Value) error) error {
+	p, err := r.compileInnerQuery(node, r.GetSearchPath())
+	if err == nil {
+		_, err = p.Run(r, nil, functionSink(emit))
+	}
+	return err
+}
+
+// functionSink is a plpgsql.RowSink that takes every row.
+type functionSink func(row []types.Value) error
+
+func (s functionSink) AddRow(row []types.Value) (hasRoom bool, err error) { return true, s(row) }

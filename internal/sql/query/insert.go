@@ -1,0 +1,223 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+)
+
+// insertion is a bound INSERT.
+type insertion struct {
+	*modification
+	statement *ast.InsertStmt
+	// candidate holds the row to insert. With ON CONFLICT DO UPDATE it is the relation excluded.
+	candidate *tableSource
+	// rows has an expression for every column of the table. With source it has one row, which reads source.
+	rows   [][]*expression
+	source *query
+
+	arbiters  []*catalog.Index
+	condition *expression
+}
+
+func (s *scope) bindInsert(statement *ast.InsertStmt) *query {
+	return s.bindQuery(statement.WithClause, func(s *scope, q *query) {
+		n := &insertion{modification: s.newModification("INSERT", statement.Relation), statement: statement}
+		n.candidate = n.after
+		targets := n.bindTargets()
+		for _, values := range n.bindSource(s) {
+			n.rows = append(n.rows, n.completeRow(targets, values))
+		}
+		n.bindConflictClause(s, statement.OnConflictClause)
+		n.finish(s, q, statement.ReturningClause, n.after, nil, n.plan)
+	})
+}
+
+func (n *insertion) bindTargets() (targets []*catalog.Column) {
+	if len(n.statement.Cols) == 0 {
+		return n.writer.Table.GetVisibleColumns()
+	}
+	for _, node := range n.statement.Cols {
+		target := n.findColumn(node.GetResTarget())
+		if len(node.GetResTarget().Indirection) > 0 {
+			panic(newUnsupported("INSERT into a field or an array element"))
+		}
+		if slices.Contains(targets, target) {
+			panic(newFailure(sqlerr.DuplicateColumn, `column "%s" specified more than once`, target.Name))
+		}
+		targets = append(targets, target)
+	}
+	return targets
+}
+
+// bindSource returns the rows of values to insert, with nil for DEFAULT.
+func (n *insertion) bindSource(s *scope) [][]*expression {
+	source := n.statement.SelectStmt.GetSelectStmt()
+	switch {
+	case source == nil:
+		return [][]*expression{nil}
+	case len(source.ValuesLists) > 0 && source.SortClause == nil && source.LimitCount == nil && source.LimitOffset == nil &&
+		source.LockingClause == nil && source.WithClause == nil:
+		return s.bindRows(source.ValuesLists, s.inClause("VALUES", 0).bindValueList)
+	}
+	n.source = s.bindSelect(source)
+	return [][]*expression{getValues(n.source.columns)}
+}
+
+func (n *insertion) completeRow(targets []*catalog.Column, values []*expression) []*expression {
+	if len(values) > len(targets) {
+		panic(newFailure(sqlerr.SyntaxError, "INSERT has more expressions than target columns"))
+	}
+	if len(values) < len(n.statement.Cols) {
+		panic(newFailure(sqlerr.SyntaxError, "INSERT has more target columns than expressions"))
+	}
+	row := make([]*expression, len(n.writer.Table.Columns))
+	for index, value := range values {
+		if value == nil {
+			continue
+		}
+		target, override := targets[index], n.statement.Override
+		value = n.coerceAssignment(value, target.Type, target.Name)
+		switch {
+		case target.Identity != catalog.NoIdentity && override == ast.OverridingKind_OVERRIDING_USER_VALUE:
+		case target.Generated != nil || target.Identity == catalog.IdentityAlways && override != ast.OverridingKind_OVERRIDING_SYSTEM_VALUE:
+			panic(newFailure(sqlerr.GeneratedAlways, `cannot insert a non-DEFAULT value into column "%s"`, target.Name))
+		default:
+			row[target.Position] = value
+		}
+	}
+	for position, value := range row {
+		if value == nil {
+			row[position] = n.newDefault(n.writer.Table.Columns[position])
+		}
+	}
+	return row
+}
+
+func (n *insertion) bindConflictClause(s *scope, clause *ast.OnConflictClause) {
+	if clause.GetInfer() != nil {
+		n.arbiters = n.findArbiters(s.withRelations(n.target).inClause("ON CONFLICT", 0), clause.Infer)
+	}
+	if clause.GetAction() != ast.OnConflictAction_ONCONFLICT_UPDATE {
+		return
+	}
+	if n.arbiters == nil {
+		panic(newFailure(sqlerr.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name"))
+	}
+	n.candidate = s.newTableSource(n.writer.Table)
+	excluded := s.newTableRelation(n.candidate)
+	excluded.name, excluded.schema = "excluded", ""
+	s = s.withRelations(n.target, excluded)
+	n.bindAssignments(s, clause.TargetList)
+	n.condition = s.bindCondition(clause.WhereClause, "WHERE", 0)
+}
+
+// findArbiters returns the unique indexes that the conflict target means.
+func (n *insertion) findArbiters(s *scope, target *ast.InferClause) (arbiters []*catalog.Index) {
+	keys := mapItems(target.IndexElems, func(node *ast.Node) *expression {
+		element := node.GetIndexElem()
+		switch {
+		case len(element.Collation) > 0 || len(element.Opclass) > 0:
+			panic(newUnsupported("a collation or operator class in ON CONFLICT"))
+		case element.Ordering > ast.SortByDir_SORTBY_DEFAULT || element.NullsOrdering > ast.SortByNulls_SORTBY_NULLS_DEFAULT:
+			panic(newFailure(sqlerr.InvalidColumnReference, "ASC, DESC and NULLS FIRST/LAST are not allowed in ON CONFLICT clause"))
+		case element.Expr != nil:
+			return s.bind(element.Expr)
+		}
+		return n.before.columns[n.findColumn(&ast.ResTarget{Name: element.Name, Location: -1}).Position].value
+	})
+	conjuncts := splitConjuncts(s.bindCondition(target.WhereClause, "WHERE", 0))
+	for _, index := range n.listIndexes(n.before) {
+		elements := getSortValues(index.elements)
+		if target.Conname == index.Name && index.ConstraintOID != 0 ||
+			target.Conname == "" && index.Unique && containsAll(keys, elements) && containsAll(elements, keys) && implies(conjuncts, index.predicate) {
+			arbiters = append(arbiters, index.Index)
+		}
+	}
+	if arbiters == nil && target.Conname != "" {
+		panic(newFailure(sqlerr.UndefinedObject, `constraint "%s" for table "%s" does not exist`, target.Conname, n.writer.Table.Name))
+	}
+	if arbiters == nil {
+		panic(newFailure(sqlerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification"))
+	}
+	return arbiters
+}
+
+func containsAll(set, members []*expression) bool {
+	return !slices.ContainsFunc(members, func(member *expression) bool { return !slices.ContainsFunc(set, member.isEqual) })
+}
+
+func (n *insertion) plan(slotSet) *plan {
+	input := newValuesLeaf(n.rows, n.candidate.slots).planLeaf(planRequest{})
+	if n.source != nil {
+		values := input
+		source := n.planQuery(n.source, getInputs(n.rows[0]...), nil)
+		input = newPlan("", nil, func(next step) step { return n.build(source, values.link(next)) }, source)
+	}
+	return newPlan("Insert on "+n.writer.Table.Name, n.before.slots.union(n.after.slots), func(next step) step {
+		if n.statement.OnConflictClause == nil {
+			return n.build(input, n.newInserter(next))
+		}
+		return n.build(input, n.newUpserter(next))
+	}, input)
+}
+
+func (n *insertion) newInserter(next step) step {
+	writer, after := n.writer, n.after.slots
+	next = n.newFlusher(next)
+	return func(f *frame) error {
+		if err := f.batch.Insert(writer, f.getRange(after)); err != nil {
+			return err
+		}
+		return next(f)
+	}
+}
+
+func (n *insertion) newUpserter(next step) step {
+	resolve := func(*frame) error { return nil }
+	if n.candidate != n.after {
+		if n.source != nil || len(n.rows) > 1 {
+			resolve, next = n.newRepeatedUpdater(next)
+		} else {
+			resolve = newFilter(splitConjuncts(n.condition), n.newUpdater(next))
+		}
+	}
+	writer, arbiters, insert := n.writer, n.arbiters, n.newInserter(next)
+	before, candidate, after := n.before.slots, n.candidate.slots, n.after.slots
+	return func(f *frame) error {
+		existing, err := f.batch.FindConflict(writer, f.getRange(candidate), arbiters)
+		switch {
+		case err != nil:
+			return err
+		case existing != nil:
+			copy(f.getRange(before), existing)
+			return resolve(f)
+		}
+		f.clearSlots(before)
+		copy(f.getRange(after), f.getRange(candidate))
+		return insert(f)
+	}
+}
+
+// newRepeatedUpdater returns the DO UPDATE of a statement with several rows, which must not change a row
+// twice, and the step that must follow each of its writes.
+func (n *insertion) newRepeatedUpdater(next step) (resolve, afterWrite step) {
+	getAfter, getBefore := n.newChangeSet(n.after), n.newChangeSet(n.before)
+	afterWrite = func(f *frame) error {
+		if _, _, err := getAfter(f).add(f); err != nil {
+			return err
+		}
+		return next(f)
+	}
+	update := newFilter(splitConjuncts(n.condition), n.newUpdater(afterWrite))
+	return func(f *frame) error {
+		if _, isChanged := getBefore(f).find(); isChanged {
+			return sqlerr.New(sqlerr.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
+				WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
+		}
+		return update(f)
+	}, afterWrite
+}

@@ -1,0 +1,175 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/kv"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
+)
+
+// rowLock is the lock that a statement takes on the rows of one table that it returns or changes.
+type rowLock struct {
+	source   *tableSource
+	strength ast.LockClauseStrength
+	wait     kv.WaitPolicy
+	// isForWrite makes the locking read see the statement's own writes, so that it never overwrites one.
+	isForWrite bool
+}
+
+var strengthNames = map[ast.LockClauseStrength]string{
+	ast.LockClauseStrength_LCS_FORKEYSHARE: "FOR KEY SHARE", ast.LockClauseStrength_LCS_FORSHARE: "FOR SHARE",
+	ast.LockClauseStrength_LCS_FORNOKEYUPDATE: "FOR NO KEY UPDATE", ast.LockClauseStrength_LCS_FORUPDATE: "FOR UPDATE",
+}
+
+func (l *rowLock) getOptions(decoder *table.Decoder) kv.ReadOptions {
+	switch l.strength {
+	case ast.LockClauseStrength_LCS_FORKEYSHARE:
+		return kv.ReadOptions{Mode: kv.Shared, Wait: l.wait, Columns: decoder.GetMask()}
+	case ast.LockClauseStrength_LCS_FORSHARE:
+		return kv.ReadOptions{Mode: kv.Shared, Wait: l.wait}
+	}
+	return kv.ReadOptions{Mode: kv.Exclusive, Wait: l.wait}
+}
+
+func (s *scope) bindLocking(q *query, nodes []*ast.Node) {
+	for _, node := range nodes {
+		clause := node.GetLockingClause()
+		name := strengthNames[clause.Strength]
+		if q.isGrouped || q.distinctKeys != nil || len(s.level.derived) > 0 {
+			panic(newFailure(sqlerr.FeatureNotSupported,
+				"%s is not allowed with DISTINCT, GROUP BY, aggregate, window or set-returning functions", name))
+		}
+		var named []*fromNode
+		for _, item := range clause.LockedRels {
+			index := slices.IndexFunc(s.relations, func(r *relation) bool { return r.name == item.GetRangeVar().Relname && r.node != nil })
+			if index < 0 || item.GetRangeVar().Schemaname != "" {
+				panic(newFailure(sqlerr.UndefinedTable, `relation "%s" in %s clause not found in FROM clause`, item.GetRangeVar().Relname, name))
+			}
+			named = append(named, s.relations[index].node)
+		}
+		s.addLocks(q, q.from, clause, named, false)
+	}
+}
+
+// addLocks locks the tables in node that are inside one of named, or all if named is nil.
+func (c *compiler) addLocks(q *query, node *fromNode, clause *ast.LockingClause, named []*fromNode, isNullable bool) {
+	name := strengthNames[clause.Strength]
+	isNamed := slices.Contains(named, node)
+	if isNamed {
+		named = nil
+	}
+	switch {
+	case node.isUnlockable && !isNamed:
+	case node.kind != noJoin && !node.isUnlockable:
+		for index, child := range node.children {
+			c.addLocks(q, child, clause, named, isNullable || node.kind == fullJoin || node.kind == leftJoin && index == 1)
+		}
+	case named != nil:
+	case node.table == nil && (isNamed || node.refusesLock):
+		panic(newUnsupported("%s on this kind of relation", name))
+	case node.table == nil:
+	case isNullable:
+		panic(newFailure(sqlerr.FeatureNotSupported, "%s cannot be applied to the nullable side of an outer join", name))
+	default:
+		c.noteWrite("SELECT " + name)
+		index := slices.IndexFunc(q.locks, func(lock *rowLock) bool { return lock.source == node.table })
+		if index < 0 {
+			index, q.locks = len(q.locks), append(q.locks, &rowLock{source: node.table})
+		}
+		lock := q.locks[index]
+		lock.strength = max(lock.strength, clause.Strength)
+		if clause.WaitPolicy == ast.LockWaitPolicy_LockWaitError {
+			lock.wait = kv.NoWait
+		} else if clause.WaitPolicy == ast.LockWaitPolicy_LockWaitSkip && lock.wait == kv.Block {
+			lock.wait = kv.Skip
+		}
+		node.table.isUnlocked = lock.wait == kv.Skip
+	}
+}
+
+// listRechecks returns the conditions of node that a locked row must still satisfy.
+func (n *fromNode) listRechecks() (conditions []*expression) {
+	switch n.kind {
+	case innerJoin:
+		for _, child := range n.children {
+			conditions = append(conditions, child.listRechecks()...)
+		}
+		return append(conditions, filterItems(n.conditions, func(e *expression) bool { return !e.isVolatile() })...)
+	case leftJoin:
+		return n.children[0].listRechecks()
+	}
+	return nil
+}
+
+// planLockedRows plans the FROM clause, the order and the locks of q. sortInputs holds the slots that
+// the order reads.
+//
+// Rows given by their whole primary key are locked by their only read. Any others are found first, with
+// as few columns as possible, and then locked in batches, read whole and tested again.
+func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slotSet) *plan {
+	sort := func(input *plan, needed slotSet) *plan {
+		if len(q.order) == 0 || len(request.order) > 0 && input.isOrdered {
+			return input
+		}
+		return c.planSort(c.planAssignments(input, q.sortValues), q.order, needed, nil)
+	}
+	if scan := c.newLockingScan(q, request); scan != nil {
+		return sort(scan.plan(), request.needed)
+	}
+	rechecks := q.from.listRechecks()
+	needed := request.needed.union(getInputs(rechecks...))
+	scanRequest := request
+	scanRequest.needed = needed
+	for _, lock := range q.locks {
+		scanRequest.needed = scanRequest.needed.subtract(lock.source.slots).union(lock.source.getKeySlots())
+	}
+	scanRequest.needed = scanRequest.needed.union(sortInputs)
+	result := sort(c.planFrom(q.from, scanRequest), scanRequest.needed)
+	batchSize := request.demand
+	if c.callsVolatileRoutine || request.demand == nil && q.limit != nil {
+		batchSize = newFixedDemand(1)
+	}
+	saved := scanRequest.needed
+	for _, lock := range q.locks {
+		result = c.planLock(result, lock, saved, needed, batchSize)
+		saved = saved.union(needed.intersect(lock.source.slots))
+	}
+	return c.planFilter(result, rechecks)
+}
+
+// newLockingScan returns a scan by primary key that takes the locks of q itself, or nil if that would
+// lock rows that another transaction may expect to be free.
+func (c *compiler) newLockingScan(q *query, request planRequest) *tableScan {
+	source, conjuncts := q.from.getOnlyTable()
+	if source == nil || c.modificationCount > 1 || c.callsVolatileRoutine {
+		return nil
+	}
+	lock := q.locks[0]
+	request.conjuncts = conjuncts
+	scan := c.newTableScan(source, request)
+	path := scan.path
+	if !path.isPoint || !path.index.IsPrimary() || path.list != nil && (q.limit != nil || request.demand != nil) ||
+		lock.wait != kv.Block && len(path.residual) > 0 {
+		return nil
+	}
+	scan.options = lock.getOptions(scan.decoder)
+	return scan
+}
+
+func (c *compiler) planLock(input *plan, lock *rowLock, saved, needed slotSet, batchSize demand) *plan {
+	source := lock.source
+	decoder := source.newValueDecoder(needed)
+	return input.wrap("LockRows on "+source.table.Name, func(next step) step {
+		lookup := &batchLookup{
+			saved: input.provides.intersect(saved), options: lock.getOptions(decoder), hidesOwnWrites: !lock.isForWrite,
+			demand: batchSize, state: newState[lookupState](c),
+			appendKey: func(f *frame, buffer []byte) ([]byte, error) {
+				return table.AppendPrimaryKey(buffer, source.table, f.getRange(source.slots)), nil
+			},
+		}
+		return lookup.link(c, input, lookup.newDecoder(source, decoder, false, next))
+	})
+}

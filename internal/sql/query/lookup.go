@@ -1,0 +1,116 @@
+package query
+
+import (
+	"bytes"
+	"slices"
+
+	"spate/internal/kv"
+	"spate/internal/sql/table"
+)
+
+// batchLookup reads one key of a primary index for each input row, for many rows in one round trip.
+// It keeps the order of its input.
+type batchLookup struct {
+	// saved holds the input's slots that later steps read.
+	saved slotSet
+	// appendKey appends the key for the current row, or nothing if it has none.
+	appendKey      func(f *frame, buffer []byte) ([]byte, error)
+	options        kv.ReadOptions
+	hidesOwnWrites bool
+	// demand bounds the rows of a batch, so that no row beyond a LIMIT is locked.
+	demand demand
+	state  stateKey[lookupState]
+}
+
+type lookupState struct {
+	rows rowBuffer
+	// keys points into buffer. rowIndexes has the row of each key.
+	buffer     []byte
+	keys       [][]byte
+	rowIndexes []int
+	// current is the entry for the row being emitted. Its value is nil if there is none.
+	current kv.Entry
+}
+
+func (s *lookupState) reset(f *frame) {
+	s.rows.reset(f)
+	s.buffer, s.keys, s.rowIndexes, s.current = recycle(s.buffer), recycle(s.keys), recycle(s.rowIndexes), kv.Entry{}
+}
+
+// link returns the step that runs input and calls next for each of its rows, found or not.
+func (l *batchLookup) link(c *compiler, input *plan, next step) step {
+	run := c.build(input, func(f *frame) (err error) {
+		state := l.state.get(f)
+		start := len(state.buffer)
+		if state.buffer, err = l.appendKey(f, state.buffer); err != nil {
+			return err
+		}
+		if len(state.buffer) > start {
+			state.keys, state.rowIndexes = append(state.keys, slices.Clip(state.buffer[start:])), append(state.rowIndexes, state.rows.rowCount)
+		}
+		if err := state.rows.addSlots(f, l.saved); err != nil {
+			return err
+		}
+		if count := state.rows.rowCount; count >= maxBatchRows || l.demand != nil && int64(count) >= l.demand(f) {
+			return l.flush(f, state, next)
+		}
+		return nil
+	})
+	return func(f *frame) error {
+		state := l.state.get(f)
+		state.reset(f)
+		if err := run(f); err != nil {
+			return err
+		}
+		return l.flush(f, state, next)
+	}
+}
+
+// flush emits the buffered rows. The last one is the input's current row, so its slots end up unchanged.
+func (l *batchLookup) flush(f *frame, state *lookupState, next step) error {
+	options := l.options
+	if l.hidesOwnWrites {
+		options.Before = f.before
+	}
+	emitted := 0
+	emitRow := func(entry kv.Entry) error {
+		f.restoreSlots(l.saved, state.rows.getRow(emitted))
+		state.current, emitted = entry, emitted+1
+		return f.emit(next)
+	}
+	emitUpTo := func(end int) (err error) {
+		for err == nil && emitted < end {
+			err = emitRow(kv.Entry{})
+		}
+		return err
+	}
+	err := f.readBatch(state.keys, options, func(index int, value []byte) error {
+		if err := emitUpTo(state.rowIndexes[index]); err != nil {
+			return err
+		}
+		return emitRow(kv.Entry{Key: state.keys[index], Value: value})
+	})
+	if err == nil {
+		err = emitUpTo(state.rows.rowCount)
+	}
+	state.reset(f)
+	return err
+}
+
+// newDecoder returns a step that stores the row that was found, if any, in source and calls next.
+// copiesKey must be set if decoded values can alias the key.
+func (l *batchLookup) newDecoder(source *tableSource, decoder *table.Decoder, copiesKey bool, next step) step {
+	return func(f *frame) error {
+		entry := l.state.get(f).current
+		if entry.Value == nil {
+			return nil
+		}
+		if copiesKey {
+			entry.Key = bytes.Clone(entry.Key)
+		}
+		if err := decoder.Decode(entry.Key, entry.Value, f.getRange(source.slots)); err != nil {
+			return err
+		}
+		return next(f)
+	}
+}

@@ -1,0 +1,320 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/kv"
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/pgcatalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// modification is the part that INSERT, UPDATE and DELETE share.
+type modification struct {
+	*compiler
+	command string
+	writer  *table.Writer
+	// before and after hold the row before and after the change. target is before under the statement's name for it.
+	before, after *tableSource
+	target        *relation
+	// assignments computes the changed columns of after, for UPDATE and for ON CONFLICT DO UPDATE.
+	assignments []assignment
+}
+
+func (s *scope) newModification(command string, name *ast.RangeVar) *modification {
+	if pgcatalog.FindTable(s.namespace.path, name.Schemaname, name.Relname) != nil {
+		panic(newUnsupported("%s on system table %s", command, name.Relname))
+	}
+	object := s.resolveRelation(name)
+	definition, isTable := object.(*catalog.Table)
+	if _, isView := object.(*catalog.View); isView {
+		panic(newUnsupported("%s on a view", command))
+	} else if !isTable {
+		panic(newFailure(sqlerr.WrongObjectType, `cannot change %s "%s"`, object.GetKind(), name.Relname))
+	}
+	s.noteWrite(command)
+	s.modificationCount++
+	m := &modification{
+		compiler: s.compiler, command: command, writer: must(table.GetWriter(s.runtime, s.namespace.catalog, definition)),
+		before: s.newTableSource(definition), after: s.newTableSource(definition),
+	}
+	m.target = s.newTableRelation(m.before)
+	if name.Alias != nil {
+		m.target.name, m.target.schema = name.Alias.Aliasname, ""
+	}
+	return m
+}
+
+// finish binds RETURNING, in which the target's name means result, and makes planBody the FROM clause of q.
+// others are the statement's other relations.
+func (m *modification) finish(s *scope, q *query, clause *ast.ReturningClause, result *tableSource, others []*relation, planBody func(needed slotSet) *plan) {
+	if len(clause.GetOptions()) > 0 {
+		panic(newUnsupported("RETURNING WITH"))
+	}
+	current := s.newTableRelation(result)
+	current.name, current.schema = m.target.name, m.target.schema
+	s.relations = append([]*relation{current}, others...)
+	if s.variables == nil {
+		s.relations = append(s.relations, m.newVersionRelation("old", m.before), m.newVersionRelation("new", m.after))
+	}
+	q.command, q.hasReturning = m.command, clause != nil
+	q.columns = s.inClause("RETURNING", 0).bindTargets(clause.GetExprs())
+	q.from = &fromNode{planLeaf: func(request planRequest) *plan { return planBody(request.needed) }}
+}
+
+func (m *modification) newVersionRelation(name string, source *tableSource) *relation {
+	version := m.newTableRelation(source)
+	version.name, version.schema, version.isQualifiedOnly = name, "", true
+	version.presence = source.columns[source.table.Primary.Keys[0].Position].value
+	return version
+}
+
+func (m *modification) findColumn(target *ast.ResTarget) *catalog.Column {
+	found := m.writer.Table.FindColumn(target.Name)
+	if found == nil {
+		panic(m.newFailureAt(target.Location, sqlerr.New(sqlerr.UndefinedColumn,
+			`column "%s" of relation "%s" does not exist`, target.Name, m.writer.Table.Name)))
+	}
+	return found
+}
+
+func (m *modification) newDefault(target *catalog.Column) *expression {
+	if target.Default == nil && target.Sequence == 0 {
+		return newConstant(types.Null, target.Type)
+	}
+	writer := m.writer
+	return m.addVolatility(newExpression(callKind, "DEFAULT", target.Type, func(f *frame) (types.Value, error) {
+		return writer.EvaluateDefault(f.runtime, target.Position)
+	}), builtin.Volatile)
+}
+
+// bindOrDefault returns nil for DEFAULT.
+func (s *scope) bindOrDefault(node *ast.Node) *expression {
+	if node.GetSetToDefault() != nil {
+		return nil
+	}
+	return s.bind(node)
+}
+
+// bindAssignments binds a SET clause.
+func (m *modification) bindAssignments(s *scope, nodes []*ast.Node) {
+	s = s.inClause("UPDATE", 0)
+	var (
+		tuple    []*expression
+		assigned = map[*catalog.Column]*ast.ResTarget{}
+	)
+	for _, node := range nodes {
+		syntax := node.GetResTarget()
+		var value *expression
+		if multiple := syntax.Val.GetMultiAssignRef(); multiple != nil {
+			if multiple.Colno == 1 {
+				tuple = m.bindTuple(s, multiple)
+			}
+			value = tuple[multiple.Colno-1]
+		} else {
+			value = s.bindOrDefault(syntax.Val)
+		}
+		target := m.findColumn(syntax)
+		if earlier := assigned[target]; earlier != nil && (earlier.Indirection == nil || syntax.Indirection == nil) {
+			panic(newFailure(sqlerr.SyntaxError, `multiple assignments to same column "%s"`, target.Name))
+		}
+		assigned[target] = syntax
+		switch {
+		case value == nil && syntax.Indirection == nil:
+			value = m.newDefault(target)
+		case target.Generated != nil || target.Identity == catalog.IdentityAlways:
+			panic(newFailure(sqlerr.GeneratedAlways, `column "%s" can only be updated to DEFAULT`, target.Name))
+		case syntax.Indirection != nil:
+			value = m.bindElementAssignment(s, target, syntax.Indirection, value)
+		default:
+			value = s.coerceAssignment(value, target.Type, target.Name)
+		}
+		m.assignments = append(m.assignments, assignment{m.after.slots[target.Position], value})
+	}
+}
+
+// bindTuple returns the values of SET (a, b) = ...
+func (m *modification) bindTuple(s *scope, syntax *ast.MultiAssignRef) (values []*expression) {
+	if link := syntax.Source.GetSubLink(); link.GetSubLinkType() == ast.SubLinkType_EXPR_SUBLINK {
+		record := s.newRowSubquery(s.bindInnerQuery(link))
+		stored := newSlot(s.allocateSlots(1), record.valueType)
+		m.assignments = append(m.assignments, assignment{stored.index, record})
+		for index := range record.valueType.Fields {
+			values = append(values, newFieldSelection(stored, index))
+		}
+	} else if row := syntax.Source.GetRowExpr(); row != nil {
+		values = s.bindValueList(row.Args)
+	} else {
+		panic(newFailure(sqlerr.FeatureNotSupported, "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression"))
+	}
+	if len(values) != int(syntax.Ncolumns) {
+		panic(newFailure(sqlerr.SyntaxError, "number of columns does not match number of values"))
+	}
+	return values
+}
+
+// bindValueList is bindList with nil for DEFAULT.
+func (s *scope) bindValueList(nodes []*ast.Node) (values []*expression) {
+	for index, node := range nodes {
+		if node.GetSetToDefault() != nil {
+			values = append(values, nil)
+		} else {
+			values = append(values, s.bindList(nodes[index:index+1])...)
+		}
+	}
+	return values
+}
+
+func (m *modification) bindElementAssignment(s *scope, target *catalog.Column, steps []*ast.Node, value *expression) *expression {
+	isSubscript := func(node *ast.Node) bool { return node.GetAIndices() != nil && !node.GetAIndices().IsSlice }
+	if target.Type.Element == nil || value == nil || len(filterItems(steps, isSubscript)) < len(steps) {
+		panic(newUnsupported("assignment to a field, a slice or a JSON subscript, or of DEFAULT to an element,"))
+	}
+	subscripts := mapItems(steps, func(node *ast.Node) *expression { return s.bindSubscript(node.GetAIndices().Uidx, 0) })
+	operands := []*expression{m.after.columns[target.Position].value, s.coerceAssignment(value, target.Type.Element, target.Name)}
+	return s.newCall("[]=", target.Type, func(_ *frame, values []types.Value) (types.Value, error) {
+		if slices.ContainsFunc(values[2:], types.Value.IsNull) {
+			return types.Null, sqlerr.New(sqlerr.NullValueNotAllowed, "array subscript in assignment must not be null")
+		}
+		return types.SetElement(values[0], values[1], mapItems(values[2:], types.Value.Int)...)
+	}, append(operands, subscripts...)...)
+}
+
+// bindSelection binds the FROM or USING clause and WHERE, as a query that locks the target's rows.
+func (m *modification) bindSelection(s *scope, from []*ast.Node, where *ast.Node) *query {
+	if where.GetCurrentOfExpr() != nil {
+		panic(newUnsupported("WHERE CURRENT OF"))
+	}
+	selection := &query{from: s.bindFromList(from, m.target.node)}
+	s.relations = joinRelations([]*relation{m.target}, s.relations)
+	s.bindWhere(selection.from, where)
+	selection.locks = []*rowLock{{source: m.before, strength: ast.LockClauseStrength_LCS_FORUPDATE, isForWrite: true}}
+	return selection
+}
+
+func (s *scope) bindUpdate(statement *ast.UpdateStmt) *query {
+	return s.bindQuery(statement.WithClause, func(s *scope, q *query) {
+		m := s.newModification("UPDATE", statement.Relation)
+		selection := m.bindSelection(s, statement.FromClause, statement.WhereClause)
+		m.bindAssignments(s, statement.TargetList)
+		m.finish(s, q, statement.ReturningClause, m.after, s.relations[1:], func(needed slotSet) *plan {
+			locked := m.planChange(selection, needed.union(getAssignmentInputs(m.assignments)), "Update", m.newUpdater)
+			if escrow := m.newEscrow(selection, needed); escrow != nil {
+				return escrow.plan(locked)
+			}
+			return locked
+		})
+	})
+}
+
+func (s *scope) bindDelete(statement *ast.DeleteStmt) *query {
+	return s.bindQuery(statement.WithClause, func(s *scope, q *query) {
+		m := s.newModification("DELETE", statement.Relation)
+		selection := m.bindSelection(s, statement.UsingClause, statement.WhereClause)
+		m.finish(s, q, statement.ReturningClause, m.before, s.relations[1:], func(needed slotSet) *plan {
+			return m.planChange(selection, needed, "Delete", func(next step) step {
+				writer, before := m.writer, m.before.slots
+				next = m.newFlusher(next)
+				return func(f *frame) error {
+					if err := f.batch.Delete(writer, f.getRange(before)); err != nil {
+						return err
+					}
+					return next(f)
+				}
+			})
+		})
+	})
+}
+
+// planChange locks the rows of selection and passes each to the step that linkChange returns, once.
+func (m *modification) planChange(selection *query, needed slotSet, label string, linkChange func(next step) step) *plan {
+	input := m.planLockedRows(selection, planRequest{needed: needed.union(m.before.slots)}, nil)
+	return newPlan(label+" on "+m.writer.Table.Name, input.provides.union(m.after.slots), func(next step) step {
+		change := linkChange(next)
+		if source, _ := selection.from.getOnlyTable(); source != nil && m.modificationCount == 1 {
+			return m.build(input, change)
+		}
+		getChanges := m.newChangeSet(m.before)
+		return m.build(input, func(f *frame) error {
+			if _, isNew, err := getChanges(f).add(f); err != nil || !isNew {
+				return err
+			}
+			return change(f)
+		})
+	}, input)
+}
+
+// newChangeSet returns a function that returns the rows that the statement has changed, with the key
+// of the row in source as the operand.
+func (c *compiler) newChangeSet(source *tableSource) func(f *frame) *keyTable {
+	if c.changedRows == nil {
+		c.changedRows = new(newState[keyTable](c))
+	}
+	key := *c.changedRows
+	return func(f *frame) *keyTable {
+		changed := key.get(f)
+		changed.key = table.AppendPrimaryKey(changed.key[:0], source.table, f.getRange(source.slots))
+		return changed
+	}
+}
+
+// newFlusher returns next, preceded by a flush if a routine that the statement calls may read its writes.
+func (c *compiler) newFlusher(next step) step {
+	if !c.callsVolatileRoutine {
+		return next
+	}
+	return func(f *frame) error {
+		if err := f.batch.Flush(); err != nil {
+			return err
+		}
+		return next(f)
+	}
+}
+
+// newUpdater returns the step that replaces the locked row in m.before and calls next.
+func (m *modification) newUpdater(next step) step {
+	writer, before, after := m.writer, m.before.slots, m.after.slots
+	next = m.newFlusher(next)
+	write := func(f *frame) error {
+		if err := f.batch.Update(writer, f.getRange(before), f.getRange(after)); err != nil {
+			return err
+		}
+		return next(f)
+	}
+	if m.callsVolatileRoutine {
+		write = m.newConflictCheck(write)
+	}
+	assign := newAssigner(m.assignments, write)
+	return func(f *frame) error {
+		copy(f.getRange(after), f.getRange(before))
+		return assign(f)
+	}
+}
+
+// newConflictCheck returns a step that calls next unless a routine has changed the row in m.before
+// since it was locked. Overwriting that change would leave the indexes inconsistent.
+func (m *modification) newConflictCheck(next step) step {
+	source, decoder := m.before, table.NewFullDecoder(m.writer.Table.Primary)
+	return func(f *frame) error {
+		locked := f.getRange(source.slots)
+		key := table.AppendPrimaryKey(nil, source.table, locked)
+		value, err := f.runtime.txn.Get(f.runtime.ctx, key, kv.ReadOptions{Mode: kv.Exclusive})
+		latest := make([]types.Value, len(locked))
+		if err == nil && value != nil {
+			err = decoder.Decode(key, value, latest)
+		}
+		switch {
+		case err != nil:
+			return err
+		case slices.CompareFunc(locked, latest, types.Compare) != 0:
+			return sqlerr.New(sqlerr.TriggeredDataChangeViolation,
+				"tuple to be updated was already modified by an operation triggered by the current command")
+		}
+		return next(f)
+	}
+}

@@ -1,0 +1,274 @@
+package query
+
+import (
+	"math"
+	"slices"
+
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// plan is a physical operator.
+type plan struct {
+	// label and describe, which may be nil, are for EXPLAIN. It omits an operator without a label.
+	label    string
+	describe func() []string
+	children []*plan
+	// link returns the step that runs the operator and calls next for each row. Use compiler.build.
+	link func(next step) step
+	// provides holds the slots that a row may set.
+	provides slotSet
+	// isOrdered is set if the rows have the order of the request.
+	isOrdered bool
+	// isSingleRow is set if there is at most one row.
+	isSingleRow bool
+	// counters holds the counts of EXPLAIN ANALYZE.
+	counters stateKey[planCounters]
+}
+
+func newPlan(label string, provides slotSet, link func(next step) step, children ...*plan) *plan {
+	return &plan{label: label, provides: provides, link: link, children: children}
+}
+
+// wrap returns an operator above p that passes some of its rows on in the same order.
+func (p *plan) wrap(label string, link func(next step) step) *plan {
+	return &plan{label: label, provides: p.provides, link: link, children: []*plan{p}, isOrdered: p.isOrdered, isSingleRow: p.isSingleRow}
+}
+
+// build links p, once, to the step that consumes its rows.
+func (c *compiler) build(p *plan, next step) step {
+	if c.countsRows {
+		return c.buildCounted(p, next)
+	}
+	return p.link(next)
+}
+
+// demand returns the number of further rows that the consumer expects to need, at least 1. It sizes
+// reads and locks, and never changes a result. A nil demand means all rows.
+type demand func(f *frame) int64
+
+func newFixedDemand(count int64) demand { return func(*frame) int64 { return count } }
+
+// planRequest is what a consumer asks of a fromNode.
+type planRequest struct {
+	// conjuncts must hold for every row. They read only slots of the node and slots that are set before it runs.
+	conjuncts []*expression
+	// needed holds the slots that the consumer reads, besides those of conjuncts.
+	needed slotSet
+	// order is preferred, not required. demand applies only if the rows are in that order.
+	order  []sortKey
+	demand demand
+}
+
+func (r planRequest) getUnorderedDemand() demand {
+	if len(r.order) > 0 {
+		return nil
+	}
+	return r.demand
+}
+
+// planQuery plans q for a consumer that reads needed.
+func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan {
+	level := q.level
+	earlyCalls, lateCalls := partitionItems(level.setCalls, func(call *setCall) bool {
+		return getInputs(q.groupKeys...).union(getAssignmentInputs(q.groupValues)).contains(call.result.index)
+	})
+	early := getInputs(slices.Concat(getSortValues(q.order), q.distinctKeys)...).union(getAssignmentInputs(q.sortValues))
+	needed = needed.union(early, getInputs(q.having))
+	for _, arguments := range level.derived {
+		needed = needed.union(getInputs(arguments...))
+	}
+	limit := c.newLimiter(q)
+	request := planRequest{needed: needed, order: q.order, demand: limit.getDemand(outerDemand)}
+	switch {
+	case q.isGrouped || len(level.windows) > 0:
+		request.order, request.demand = nil, nil
+	case len(q.order) > 0 && (len(q.sortValues) > 0 || len(lateCalls) > 0):
+		request.order, request.demand = nil, nil
+	}
+
+	var result *plan
+	switch {
+	case q.locks != nil:
+		return c.planCommonTables(limit.plan(c.planLockedRows(q, request, early)), q.ctes)
+	case q.isGrouped:
+		result = c.planFilter(c.planGrouping(q, earlyCalls, needed), splitConjuncts(q.having))
+	default:
+		result = c.planFrom(q.from, request)
+	}
+	isOrdered := len(q.order) == 0 || len(request.order) > 0 && result.isOrdered
+	for _, window := range level.windows {
+		result = c.planWindow(result, window, needed)
+	}
+	result = c.planAssignments(c.planSetCalls(result, lateCalls), q.sortValues)
+	if q.distinctKeys != nil && !q.isDistinctOn {
+		result = c.planDistinct(result, q.distinctKeys)
+	}
+	if !isOrdered {
+		bound := limit.getDemand(nil)
+		if q.isDistinctOn || q.withTies {
+			bound = nil
+		}
+		result = c.planSort(result, q.order, needed, bound)
+	}
+	if q.isDistinctOn {
+		result = c.planDistinct(result, q.distinctKeys)
+	}
+	return c.planCommonTables(limit.plan(result), q.ctes)
+}
+
+func (c *compiler) planFilter(input *plan, conjuncts []*expression) *plan {
+	if len(conjuncts) == 0 {
+		return input
+	}
+	return input.wrap("Filter", func(next step) step { return c.build(input, newFilter(conjuncts, next)) })
+}
+
+func (c *compiler) planAssignments(input *plan, assignments []assignment) *plan {
+	if len(assignments) == 0 {
+		return input
+	}
+	result := input.wrap("", func(next step) step { return c.build(input, newAssigner(assignments, next)) })
+	result.provides = input.provides.union(getAssignedSlots(assignments))
+	return result
+}
+
+// newDuplicateFilter returns a step that calls next for the first row with each value of keys.
+func newDuplicateFilter(seen stateKey[keyTable], keys []*expression, next step) step {
+	evaluators := getEvaluators(keys)
+	return func(f *frame) error {
+		table := seen.get(f)
+		if _, err := table.evaluateKey(f, evaluators); err != nil {
+			return err
+		}
+		if _, isNew, err := table.add(f); err != nil || !isNew {
+			return err
+		}
+		return next(f)
+	}
+}
+
+func (c *compiler) planDistinct(input *plan, keys []*expression) *plan {
+	return input.wrap("Unique", func(next step) step {
+		seen := newState[keyTable](c)
+		run := c.build(input, newDuplicateFilter(seen, keys, next))
+		return func(f *frame) error {
+			seen.get(f).reset(f)
+			return run(f)
+		}
+	})
+}
+
+// limiter runs LIMIT and OFFSET. It is nil if the query has neither.
+type limiter struct {
+	*compiler
+	query *query
+	key   stateKey[limitState]
+}
+
+type limitState struct {
+	// toSkip and toReturn count the rows that remain.
+	toSkip, toReturn int64
+	// lastKey holds the sort key of the last row within the limit, for WITH TIES.
+	lastKey, key []byte
+}
+
+func (c *compiler) newLimiter(q *query) *limiter {
+	if q.limit == nil && q.offset == nil {
+		return nil
+	}
+	return &limiter{c, q, newState[limitState](c)}
+}
+
+// getDemand returns the demand below the limiter. Without outer it is exact, except for WITH TIES.
+func (l *limiter) getDemand(outer demand) demand {
+	if l == nil {
+		return outer
+	}
+	if l.query.limit == nil {
+		return nil
+	}
+	key := l.key
+	return func(f *frame) int64 {
+		state := key.get(f)
+		count := state.toReturn
+		if outer != nil {
+			count = min(count, outer(f))
+		}
+		return max(1, count+min(state.toSkip, math.MaxInt64-count))
+	}
+}
+
+func evaluateCount(f *frame, count *expression, absent int64, code sqlerr.Code, clause string) (int64, error) {
+	if count == nil {
+		return absent, nil
+	}
+	value, err := count.evaluate(f)
+	switch {
+	case err != nil || value.IsNull():
+		return absent, err
+	case value.Int() < 0:
+		return 0, sqlerr.New(code, "%s must not be negative", clause)
+	}
+	return value.Int(), nil
+}
+
+func (l *limiter) plan(input *plan) *plan {
+	if l == nil {
+		return input
+	}
+	key, limit, offset, withTies := l.key, l.query.limit, l.query.offset, l.query.withTies
+	tieKeys, isFull := getEvaluators(getSortValues(l.query.order)), newStopSignal()
+	return input.wrap("Limit", func(next step) step {
+		run := l.build(input, func(f *frame) (err error) {
+			state := key.get(f)
+			if state.toSkip > 0 {
+				state.toSkip--
+				return nil
+			}
+			if withTies && state.toReturn <= 1 {
+				return state.passTie(f, tieKeys, isFull, next)
+			}
+			if err = next(f); err != nil {
+				return err
+			}
+			if state.toReturn--; state.toReturn == 0 {
+				return isFull
+			}
+			return nil
+		})
+		return func(f *frame) (err error) {
+			state := key.get(f)
+			if state.toSkip, err = evaluateCount(f, offset, 0, sqlerr.InvalidRowCountInResultOffsetClause, "OFFSET"); err != nil {
+				return err
+			}
+			state.toReturn, err = evaluateCount(f, limit, math.MaxInt64, sqlerr.InvalidRowCountInLimitClause, "LIMIT")
+			if err != nil || state.toReturn == 0 {
+				return err
+			}
+			return ignoreSignal(run(f), isFull)
+		}
+	})
+}
+
+// passTie handles the last row within the limit and the rows after it.
+func (s *limitState) passTie(f *frame, keys []evaluator, isFull error, next step) (err error) {
+	if s.key, _, err = f.appendKey(s.key[:0], keys); err != nil {
+		return err
+	}
+	if s.toReturn == 1 {
+		s.toReturn, s.lastKey = 0, append(s.lastKey[:0], s.key...)
+	} else if !slices.Equal(s.key, s.lastKey) {
+		return isFull
+	}
+	return next(f)
+}
+
+// planResult returns the operator of one row without columns.
+func planResult() *plan {
+	result := newPlan("Result", nil, func(next step) step { return next })
+	result.isOrdered, result.isSingleRow = true, true
+	return result
+}
+
+var trueConstant = newConstant(trueValue, types.Bool)

@@ -1,0 +1,217 @@
+package query
+
+import (
+	"sync"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/kv"
+	"spate/internal/sql/builtin"
+	sqlcopy "spate/internal/sql/copy"
+	"spate/internal/sql/plpgsql"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// Program is a compiled statement or expression. It is immutable and safe for concurrent use.
+type Program struct {
+	// ParameterTypes is set for a client's statement.
+	ParameterTypes []*types.Type
+	// Columns is nil if the statement returns no rows.
+	Columns []types.Field
+	// IsStandalone is set if the statement runs transactions of its own.
+	IsStandalone bool
+	// Copy is set for COPY.
+	Copy *sqlcopy.Description
+
+	// command is the command tag, or empty if run sets Runtime.command.
+	command string
+	run     step
+	// value is set instead of run in an expression.
+	value *expression
+
+	namespace             *namespace
+	dependencies          []kv.ObjectID
+	slotCount, stateCount int
+	nodeCount             int
+	writeCommand          string
+	// hasBatch is set if the program changes rows, and mayWrite also if a routine that it calls can.
+	hasBatch, mayWrite bool
+	frames             sync.Pool
+}
+
+// EstimateSize returns the approximate bytes of memory that p retains.
+func (p *Program) EstimateSize() int { return 4096 + 400*p.nodeCount }
+
+// compile runs bind, which fills in the program, and completes the result.
+func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
+	p := &Program{namespace: c.namespace}
+	if err := catchFailure(func() {
+		bind(p)
+		c.runDeferred()
+		for index, parameterType := range c.parameterTypes {
+			if parameterType == nil {
+				panic(newFailure(sqlerr.IndeterminateDatatype, "could not determine data type of parameter $%d", index+1))
+			}
+		}
+	}); err != nil {
+		return nil, err
+	}
+	p.ParameterTypes, p.dependencies, p.writeCommand = c.parameterTypes, c.dependencies, c.writeCommand
+	p.slotCount, p.stateCount, p.nodeCount = c.slotCount, c.stateCount, c.nodeCount
+	p.hasBatch = c.modificationCount > 0
+	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
+	// Some closures refer to the compiler, and must not keep the state of this session alive.
+	*c = compiler{}
+	return p, nil
+}
+
+// compileStatement compiles any statement into p.
+func (c *compiler) compileStatement(p *Program, node *ast.Node) {
+	if !c.compileUtility(p, node) {
+		c.compileQuery(p, c.newRootScope().bindStatement(node), nil)
+	}
+}
+
+// compileQuery makes p send the rows of q to its sink, and returns the plan.
+func (c *compiler) compileQuery(p *Program, q *query, demand demand) *plan {
+	c.resolveColumnTypes(q)
+	p.command = q.command
+	if q.command == "" {
+		p.command = "SELECT"
+	}
+	if q.command == "" || q.hasReturning {
+		p.Columns = getFields(q.columns)
+	}
+	values := getValues(q.columns)
+	evaluators, output := getEvaluators(values), newSlotRange(c.allocateSlots(len(values)), len(values))
+	isFull, canStop, returnsRows := newStopSignal(), q.command == "", p.Columns != nil
+	root := c.planQuery(q, getInputs(values...), demand)
+	run := c.build(root, func(f *frame) error {
+		f.rowCount++
+		row := f.getRange(output)
+		if err := f.evaluateAll(evaluators, row); err != nil || f.sink == nil || !returnsRows {
+			return err
+		}
+		hasRoom, err := f.sink.AddRow(row)
+		if err != nil || hasRoom {
+			return err
+		}
+		if f.sink = nil; canStop {
+			return isFull
+		}
+		return nil
+	})
+	finalizers := c.finalizers
+	p.run = func(f *frame) error {
+		err := ignoreSignal(run(f), isFull)
+		for index := 0; err == nil && index < len(finalizers); index++ {
+			err = finalizers[index](f)
+		}
+		if f.batch == nil {
+			return err
+		}
+		if err == nil {
+			return f.batch.Finish()
+		}
+		return f.preferEarlierError(err)
+	}
+	return root
+}
+
+// preferEarlierError returns the unique violation of a buffered row if err is an error in a later row.
+func (f *frame) preferEarlierError(err error) error {
+	if class := sqlerr.GetCode(err)[:2]; class == "21" || class == "22" {
+		if earlier := f.batch.Flush(); earlier != nil {
+			return earlier
+		}
+	}
+	return err
+}
+
+// start returns a frame for one execution, which finish ends.
+func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
+	if p.writeCommand != "" {
+		if err := r.checkWritable(p.writeCommand); err != nil {
+			return nil, err
+		}
+	}
+	r.declareDependencies(p)
+	f, _ := p.frames.Get().(*frame)
+	if f == nil {
+		f = &frame{slots: make([]types.Value, p.slotCount), states: make([]any, p.stateCount)}
+		if p.hasBatch {
+			f.batch = new(table.Batch)
+		}
+	}
+	f.runtime, f.parameters, f.rowCount, f.callerBefore = r, parameters, 0, r.before
+	if !r.isPinned {
+		if r.before = 0; p.mayWrite {
+			r.before = r.txn.CreateSavepoint()
+		}
+	}
+	if f.before = r.before; p.hasBatch {
+		f.batch.Start(r)
+	}
+	return f, nil
+}
+
+func (p *Program) finish(f *frame) {
+	for _, state := range f.resettables {
+		state.reset(f)
+	}
+	clear(f.slots)
+	f.runtime.before = f.callerBefore
+	f.runtime, f.parameters, f.sink = nil, nil, nil
+	p.frames.Put(f)
+}
+
+// GetColumns implements plpgsql.Statement.
+func (p *Program) GetColumns() []types.Field { return p.Columns }
+
+// Run implements plpgsql.Statement. host is a *Runtime, and sink may be nil.
+func (p *Program) Run(host plpgsql.Host, parameters []types.Value, sink plpgsql.RowSink) (rowCount int64, err error) {
+	f, err := p.start(host.(*Runtime), parameters)
+	if err != nil {
+		return 0, err
+	}
+	f.sink = sink
+	err = p.run(f)
+	rowCount = f.rowCount
+	p.finish(f)
+	return rowCount, err
+}
+
+// GetType implements plpgsql.Expression and table.Expression.
+func (p *Program) GetType() *types.Type { return p.value.valueType }
+
+// GetVolatility implements table.Expression.
+func (p *Program) GetVolatility() builtin.Volatility { return p.value.volatility }
+
+// Evaluate implements plpgsql.Expression. host is a *Runtime.
+func (p *Program) Evaluate(host plpgsql.Host, parameters []types.Value) (types.Value, error) {
+	return p.evaluate(host.(*Runtime), parameters)
+}
+
+func (p *Program) evaluate(r *Runtime, parameters []types.Value) (types.Value, error) {
+	if p.slotCount+p.stateCount+len(p.dependencies) == 0 {
+		// Such an expression calls no routine, so nothing else can use the scratch frame meanwhile.
+		r.scratch.parameters = parameters
+		return p.value.evaluate(&r.scratch)
+	}
+	f, err := p.start(r, parameters)
+	if err != nil {
+		return types.Null, err
+	}
+	value, err := p.value.evaluate(f)
+	p.finish(f)
+	return value, err
+}
+
+// rowExpression is a table.Expression. The columns of the row are the parameters of the program.
+type rowExpression struct{ *Program }
+
+func (e rowExpression) Evaluate(session builtin.Session, row []types.Value) (types.Value, error) {
+	return e.evaluate(session.(*Runtime), row)
+}

@@ -1,0 +1,354 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/kv"
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/ddl"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/plpgsql"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// maxCallDepth bounds the nesting of stored routines.
+const maxCallDepth = 1000
+
+// routine is a stored function or procedure with concrete argument types. Its body is compiled when it
+// first runs, because it may call itself.
+type routine struct {
+	definition *catalog.Function
+	// function calls the routine with its input arguments.
+	function   *builtin.Function
+	procedural atomic.Pointer[plpgsql.Routine]
+	statements atomic.Pointer[[]routineStatement]
+}
+
+// routineStatement is one statement of a routine in the language SQL.
+type routineStatement struct {
+	node    *ast.Node
+	program *atomic.Pointer[Program]
+}
+
+type routineKey struct {
+	oid types.OID
+	// argumentTypes identifies the instance of a polymorphic routine.
+	argumentTypes string
+}
+
+// getRoutine returns definition for arguments and a result of the given types, which matter only where
+// it declares polymorphic ones.
+func (n *namespace) getRoutine(definition *catalog.Function, arguments []*types.Type, result *types.Type) *routine {
+	key, inputs := routineKey{oid: definition.OID}, definition.GetInputTypes()
+	for index, declared := range inputs {
+		if declared.Kind == types.KindNull {
+			inputs[index] = arguments[index]
+			key.argumentTypes += fmt.Sprint(arguments[index].OID, " ")
+		}
+	}
+	if existing, found := n.routines.Load(key); found {
+		return existing.(*routine)
+	}
+	if !definition.Result.Type.IsPolymorphic() {
+		result = definition.Result.Type
+	}
+	created := &routine{definition: definition}
+	created.function = &builtin.Function{
+		Name: fmt.Sprint(definition.Name, " ", definition.OID), Arguments: inputs, Result: result, Columns: result.Fields,
+		Strict: definition.Strict, Volatility: definition.Volatility, Definition: created,
+	}
+	if outputs := definition.GetOutputs(); len(outputs) == 1 && result.Fields == nil && outputs[0].Name != "column1" {
+		created.function.Columns = []types.Field{{Name: outputs[0].Name, Type: result}}
+	}
+	if definition.ReturnsSet {
+		created.function.CallSet = created.callSet
+	} else {
+		created.function.Call = created.call
+	}
+	stored, _ := n.routines.LoadOrStore(key, created)
+	return stored.(*routine)
+}
+
+// callerState is the part of a Runtime that a routine changes for its duration.
+type callerState struct {
+	path     catalog.SearchPath
+	before   kv.Savepoint
+	isPinned bool
+}
+
+func (t *routine) enter(r *Runtime) (callerState, error) {
+	caller := callerState{r.routinePath, r.before, r.isPinned}
+	if r.callDepth++; r.callDepth > maxCallDepth {
+		return caller, sqlerr.New(sqlerr.StatementTooComplex, "function calls exceed the nesting limit of %d levels", maxCallDepth)
+	}
+	if r.isPinned = t.definition.Volatility != builtin.Volatile; !r.isPinned {
+		r.before = 0
+	}
+	if t.definition.SearchPath != nil {
+		r.routinePath, r.namespace = t.definition.SearchPath, nil
+	}
+	return caller, r.checkCancellation()
+}
+
+func (t *routine) leave(r *Runtime, caller callerState) {
+	r.callDepth--
+	r.before, r.isPinned = caller.before, caller.isPinned
+	if t.definition.SearchPath != nil {
+		r.routinePath, r.namespace = caller.path, nil
+	}
+}
+
+func (t *routine) call(session builtin.Session, arguments []types.Value) (result types.Value, err error) {
+	r := session.(*Runtime)
+	caller, err := t.enter(r)
+	defer t.leave(r, caller)
+	if err != nil {
+		return types.Null, err
+	}
+	if t.definition.Language == "plpgsql" {
+		body, err := t.getProcedural(r)
+		if err != nil {
+			return types.Null, err
+		}
+		return body.Call(r, arguments)
+	}
+	sink := new(firstRowSink)
+	if t.function.Result.Is(types.Void) {
+		sink.value = types.NewText("")
+	}
+	err = t.runStatements(r, arguments, sink)
+	return sink.value, err
+}
+
+// firstRowSink keeps the result of a function that returns no set.
+type firstRowSink struct{ value types.Value }
+
+func (s *firstRowSink) AddRow(row []types.Value) (hasRoom bool, err error) {
+	s.value = row[0]
+	return false, nil
+}
+
+// callSet emits the rows after the routine has ended, because emit continues the calling statement.
+func (t *routine) callSet(session builtin.Session, arguments []types.Value, emit func(row []types.Value) error) error {
+	r := session.(*Runtime)
+	var rows rowBuffer
+	defer rows.release(&r.scratch)
+	err := t.collectRows(r, arguments, func(row []types.Value) error { return rows.addRow(&r.scratch, row) })
+	for index := 0; err == nil && index < rows.rowCount; index++ {
+		err = emit(rows.getRow(index))
+	}
+	return err
+}
+
+func (t *routine) collectRows(r *Runtime, arguments []types.Value, addRow func(row []types.Value) error) error {
+	caller, err := t.enter(r)
+	defer t.leave(r, caller)
+	if err != nil {
+		return err
+	}
+	if t.definition.Language != "plpgsql" {
+		return t.runStatements(r, arguments, functionSink(addRow))
+	}
+	body, err := t.getProcedural(r)
+	if err != nil {
+		return err
+	}
+	return body.CallSet(r, arguments, addRow)
+}
+
+func (t *routine) getProcedural(r *Runtime) (*plpgsql.Routine, error) {
+	if body := t.procedural.Load(); body != nil {
+		return body, nil
+	}
+	definition := plpgsql.Definition{
+		Name: t.definition.Name, Result: t.function.Result, ReturnsSet: t.definition.ReturnsSet,
+		IsProcedure: t.definition.IsProcedure, Body: t.definition.Body,
+	}
+	inputs := t.function.Arguments
+	for _, declared := range t.definition.Arguments {
+		argument := plpgsql.Argument{Name: declared.Name, Type: declared.Type, Mode: plpgsql.Out}
+		if declared.IsInput() {
+			argument.Type, argument.Mode, inputs = inputs[0], plpgsql.In, inputs[1:]
+			if declared.IsOutput() {
+				argument.Mode = plpgsql.InOut
+			}
+		} else if declared.Type.IsPolymorphic() {
+			argument.Type = t.function.Result
+		}
+		definition.Arguments = append(definition.Arguments, argument)
+	}
+	body, err := plpgsql.Compile(definition, r)
+	t.procedural.Store(body)
+	return body, err
+}
+
+func (t *routine) getStatements() ([]routineStatement, error) {
+	if statements := t.statements.Load(); statements != nil {
+		return *statements, nil
+	}
+	parsed, err := parser.Parse(t.definition.Body)
+	if err != nil {
+		return nil, err
+	}
+	if len(parsed) == 0 && !t.function.Result.Is(types.Void) {
+		return nil, t.newResultError("Function's final statement must be SELECT or INSERT/UPDATE/DELETE RETURNING.")
+	}
+	statements := mapItems(parsed, func(statement parser.Statement) routineStatement {
+		return routineStatement{statement.Node, new(atomic.Pointer[Program])}
+	})
+	t.statements.Store(&statements)
+	return statements, nil
+}
+
+// runStatements runs a body in the language SQL. The last statement sends the result to sink.
+func (t *routine) runStatements(r *Runtime, arguments []types.Value, sink plpgsql.RowSink) error {
+	statements, err := t.getStatements()
+	if err != nil {
+		return err
+	}
+	for index, statement := range statements {
+		var statementSink plpgsql.RowSink
+		isResult := index == len(statements)-1 && !t.function.Result.Is(types.Void)
+		if isResult {
+			statementSink = sink
+		}
+		p, err := t.getProgram(r, statement, isResult)
+		if err == nil {
+			_, err = p.Run(r, arguments, statementSink)
+		}
+		if err != nil {
+			return sqlerr.Convert(err).WithContext(`SQL function "%s" statement %d`, t.definition.Name, index+1)
+		}
+	}
+	return nil
+}
+
+func (t *routine) getProgram(r *Runtime, statement routineStatement, isResult bool) (*Program, error) {
+	names, err := r.getNamespace()
+	if err != nil {
+		return nil, err
+	}
+	if p := statement.program.Load(); p != nil && p.namespace == names {
+		return p, nil
+	}
+	p, err := r.compile(names, func(c *compiler, p *Program) {
+		c.variables = (*argumentScope)(t)
+		if !isResult {
+			c.compileNestedStatement(p, statement.node)
+			return
+		}
+		if ddl.IsSchemaStatement(statement.node) {
+			check(t.newResultError("Function's final statement must be SELECT or INSERT/UPDATE/DELETE RETURNING."))
+		}
+		q := c.newRootScope().bindStatement(statement.node)
+		t.coerceResult(c, q)
+		if t.definition.ReturnsSet {
+			c.compileQuery(p, q, nil)
+		} else {
+			c.compileQuery(p, q, newFixedDemand(1))
+		}
+	})
+	statement.program.Store(p)
+	return p, err
+}
+
+func (t *routine) newResultError(detail string, arguments ...any) error {
+	return sqlerr.New(sqlerr.InvalidFunctionDefinition, "return type mismatch in function declared to return %s",
+		t.function.Result.GetSQLName()).WithDetail(detail, arguments...)
+}
+
+// coerceResult converts the columns of the last statement: to the fields of each row of a composite
+// set, and otherwise to one value.
+func (t *routine) coerceResult(c *compiler, q *query) {
+	result, values := t.function.Result, getValues(q.columns)
+	convert := func(value *expression, target *types.Type) *expression {
+		if !value.isUnknown() && value.kind != rowKind && !builtin.CanCast(value.valueType, target, builtin.Assignment) {
+			check(t.newResultError("Final statement returns %s instead of %s.", value.valueType.GetSQLName(), target.GetSQLName()))
+		}
+		return c.coerce(value, target, builtin.Assignment)
+	}
+	isWholeValue := len(values) == 1 && (result.Kind != types.KindRecord ||
+		values[0].valueType.Kind == types.KindRecord && (len(result.Fields) != 1 || values[0].valueType.Is(result)))
+	var value *expression
+	switch {
+	case isWholeValue:
+		value = convert(values[0], result)
+	case result.Kind == types.KindRecord && result.Fields == nil:
+		value = c.newRow(types.NewRecordType(getFields(q.columns)), values)
+	case result.Kind != types.KindRecord || len(values) != len(result.Fields):
+		check(t.newResultError("Final statement returns %d columns.", len(values)))
+	default:
+		for index, field := range result.Fields {
+			q.columns[index].value = convert(values[index], field.Type)
+		}
+		if t.definition.ReturnsSet {
+			return
+		}
+		value = c.newRow(result, getValues(q.columns))
+	}
+	q.columns = []column{{value: value}}
+	if t.definition.ReturnsSet && result.Fields != nil {
+		if value.isVolatile() {
+			panic(newUnsupported("a volatile composite value as the result of a set-returning SQL function"))
+		}
+		q.columns = nil
+		for index := range result.Fields {
+			q.columns = append(q.columns, column{value: newFieldSelection(value, index)})
+		}
+	}
+}
+
+// argumentScope resolves the arguments in the body of a routine in the language SQL.
+type argumentScope routine
+
+func (s *argumentScope) ResolveName(names []string) (_ plpgsql.Parameter, found bool, _ error) {
+	if len(names) == 2 && names[0] == s.definition.Name {
+		names = names[1:]
+	}
+	inputs := filterItems(s.definition.Arguments, (*catalog.Argument).IsInput)
+	index := slices.IndexFunc(inputs, func(argument *catalog.Argument) bool { return len(names) == 1 && argument.Name == names[0] })
+	parameter, found := s.ResolveNumber(index + 1)
+	return parameter, found, nil
+}
+
+func (s *argumentScope) ResolveNumber(number int) (_ plpgsql.Parameter, found bool) {
+	if number < 1 || number > len(s.function.Arguments) {
+		return plpgsql.Parameter{}, false
+	}
+	return plpgsql.Parameter{Index: number - 1, Type: s.function.Arguments[number-1]}, true
+}
+
+func (*argumentScope) GetConflictPolicy() plpgsql.ConflictPolicy { return plpgsql.UseColumn }
+
+// ValidateFunction implements ddl.Host.
+func (r *Runtime) ValidateFunction(definition *catalog.Function) error {
+	names, err := r.getNamespace()
+	if setting, _ := r.session.GetSetting("check_function_bodies"); err != nil || setting == "off" {
+		return err
+	}
+	inputs := definition.GetInputTypes()
+	if slices.ContainsFunc(inputs, (*types.Type).IsPolymorphic) {
+		return nil // The body is checked for each combination of types that calls use.
+	}
+	t := (&namespace{catalog: names.catalog}).getRoutine(definition, inputs, definition.Result.Type)
+	caller, err := t.enter(r)
+	defer t.leave(r, caller)
+	if err != nil {
+		return err
+	}
+	if definition.Language == "plpgsql" {
+		_, err := t.getProcedural(r)
+		return err
+	}
+	statements, err := t.getStatements()
+	for index := 0; err == nil && index < len(statements); index++ {
+		_, err = t.getProgram(r, statements[index], index == len(statements)-1 && !definition.Result.Type.Is(types.Void))
+	}
+	return err
+}

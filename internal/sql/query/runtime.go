@@ -1,0 +1,263 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"spate/internal/kv"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/plpgsql"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// Runtime is the state of one client statement, with the routines that it calls. It is the Host of
+// packages builtin, plpgsql, table, ddl, copy and pgcatalog.
+type Runtime struct {
+	statementState
+	engine    *Engine
+	callStack plpgsql.CallStack
+	// scratch evaluates the expressions that need no slot.
+	scratch frame
+}
+
+type statementState struct {
+	ctx     context.Context
+	txn     kv.Txn
+	session *Session
+	request Request
+	// command is the tag of the last schema change.
+	command string
+
+	// namespace belongs to catalogSource and the search path. It is nil until it is needed.
+	namespace     *namespace
+	catalogSource *kv.Catalog
+	// sessionPath caches the setting, and routinePath is the SET clause of the running routine.
+	sessionPath, routinePath catalog.SearchPath
+
+	// before is frame.before of the running statement. isPinned makes nested statements share it, as
+	// those of a STABLE or IMMUTABLE routine do.
+	before   kv.Savepoint
+	isPinned bool
+
+	callDepth   int
+	memoryBytes int64
+	rowCounter  uint32
+	// declared holds recent programs whose dependencies txn already has.
+	declared     [8]*Program
+	nextDeclared uint8
+}
+
+// cancellationInterval is the number of rows between two checks of the context.
+const cancellationInterval = 256
+
+func (r *Runtime) checkCancellation() error {
+	if r.rowCounter++; r.rowCounter%cancellationInterval != 0 {
+		return nil
+	}
+	return r.ctx.Err()
+}
+
+func (r *Runtime) declareDependencies(p *Program) {
+	if len(p.dependencies) > 0 && !slices.Contains(r.declared[:], p) {
+		r.txn.UseCatalog(p.dependencies)
+		r.declared[int(r.nextDeclared)%len(r.declared)] = p
+		r.nextDeclared++
+	}
+}
+
+func (r *Runtime) checkWritable(command string) error {
+	if r.isPinned {
+		return sqlerr.New(sqlerr.FeatureNotSupported, "%s is not allowed in a non-volatile function", command)
+	}
+	return r.checkReadOnly(command)
+}
+
+func (r *Runtime) checkReadOnly(command string) error {
+	if r.session.ReadOnly {
+		return sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
+	}
+	return nil
+}
+
+func (r *Runtime) getNamespace() (*namespace, error) {
+	if source := r.txn.GetCatalog(); r.namespace == nil || source != r.catalogSource {
+		version, err := r.engine.catalogs.Load(source)
+		if err != nil {
+			return nil, err
+		}
+		r.namespace, r.catalogSource = getNamespace(version, r.GetSearchPath()), source
+	}
+	return r.namespace, nil
+}
+
+// compile runs bind with a compiler for names, or for the current namespace if names is nil.
+func (r *Runtime) compile(names *namespace, bind func(c *compiler, p *Program)) (_ *Program, err error) {
+	if names == nil {
+		if names, err = r.getNamespace(); err != nil {
+			return nil, err
+		}
+	}
+	c := &compiler{runtime: r, namespace: names}
+	return c.compile(func(p *Program) { bind(c, p) })
+}
+
+// GetContext implements builtin.Session.
+func (r *Runtime) GetContext() context.Context { return r.ctx }
+
+// GetTimeZone implements types.Environment.
+func (r *Runtime) GetTimeZone() *time.Location { return r.session.GetTimeZone() }
+
+// GetTransactionTime implements types.Environment.
+func (r *Runtime) GetTransactionTime() time.Time { return r.session.TransactionTime }
+
+// GetStatementTime implements builtin.Session.
+func (r *Runtime) GetStatementTime() time.Time { return r.session.StatementTime }
+
+// GetDatabaseName implements builtin.Session.
+func (r *Runtime) GetDatabaseName() string { return r.session.Database }
+
+// GetSetting implements builtin.Session.
+func (r *Runtime) GetSetting(name string) (value string, found bool) {
+	if name = strings.ToLower(name); name != "search_path" {
+		return r.session.GetSetting(name)
+	}
+	if r.routinePath != nil {
+		return strings.Join(mapItems(r.routinePath, types.QuoteIdentifier), ", "), true
+	}
+	return r.session.GetSearchPath(), true
+}
+
+// SetSetting implements builtin.Session.
+func (r *Runtime) SetSetting(name, value string, isLocal bool) error {
+	if r.session.Settings == nil {
+		return sqlerr.NewUnsupported("set_config in a session without settings")
+	}
+	r.namespace, r.sessionPath = nil, nil
+	return r.session.Settings.SetSetting(strings.ToLower(name), value, isLocal)
+}
+
+// SendNotice implements plpgsql.Host and ddl.Host.
+func (r *Runtime) SendNotice(notice *sqlerr.Error) {
+	if r.session.SendNotice != nil {
+		r.session.SendNotice(notice)
+	}
+}
+
+// AdvanceSequence implements builtin.Session.
+func (r *Runtime) AdvanceSequence(sequence types.OID) (int64, error) {
+	if err := r.checkReadOnly("nextval()"); err != nil {
+		return 0, err
+	}
+	value, err := r.engine.sequences.Advance(r, sequence)
+	if err == nil {
+		r.session.Sequences.setValue(sequence, value)
+		r.session.Sequences.Last = sequence
+	}
+	return value, err
+}
+
+func (s *SequenceState) setValue(sequence types.OID, value int64) {
+	if s.Values == nil {
+		s.Values = map[types.OID]int64{}
+	}
+	s.Values[sequence], s.IsChanged = value, true
+}
+
+// GetSequenceValue implements builtin.Session.
+func (r *Runtime) GetSequenceValue(sequence types.OID) (int64, error) {
+	state := &r.session.Sequences
+	if sequence == 0 && state.Last == 0 {
+		return 0, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "lastval is not yet defined in this session")
+	}
+	if sequence == 0 {
+		sequence = state.Last
+	}
+	if value, found := state.Values[sequence]; found {
+		return value, nil
+	}
+	return 0, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState,
+		`currval of sequence "%s" is not yet defined in this session`, r.LookupObjectName(types.RegClass, sequence))
+}
+
+// SetSequenceValue implements builtin.Session.
+func (r *Runtime) SetSequenceValue(sequence types.OID, value int64, isCalled bool) error {
+	if err := r.checkReadOnly("setval()"); err != nil {
+		return err
+	}
+	err := table.SetSequenceValue(r, sequence, value, isCalled)
+	if err == nil && isCalled {
+		r.session.Sequences.setValue(sequence, value)
+	}
+	return err
+}
+
+// GetSequences implements ddl.Host.
+func (r *Runtime) GetSequences() *table.Sequences { return r.engine.sequences }
+
+// LookupObjectID implements types.ObjectResolver.
+func (r *Runtime) LookupObjectID(aliasType *types.Type, name string) (types.OID, error) {
+	names, err := r.getNamespace()
+	if err != nil {
+		return 0, err
+	}
+	return names.getResolver(r.session).LookupObjectID(aliasType, name)
+}
+
+// LookupObjectName implements types.ObjectResolver.
+func (r *Runtime) LookupObjectName(aliasType *types.Type, oid types.OID) string {
+	names, err := r.getNamespace()
+	if err != nil {
+		return ""
+	}
+	return names.getResolver(r.session).LookupObjectName(aliasType, oid)
+}
+
+// GetTransaction implements table.Host.
+func (r *Runtime) GetTransaction() kv.Txn { return r.txn }
+
+// LoadCatalog implements table.Host.
+func (r *Runtime) LoadCatalog() (*catalog.Catalog, error) {
+	return r.engine.catalogs.Load(r.txn.GetCatalog())
+}
+
+// GetSearchPath implements table.Host.
+func (r *Runtime) GetSearchPath() catalog.SearchPath {
+	if r.routinePath != nil {
+		return r.routinePath
+	}
+	if r.sessionPath == nil {
+		r.sessionPath = catalog.ParseSearchPath(r.session.GetSearchPath(), r.session.User)
+	}
+	return r.sessionPath
+}
+
+// GetDeferredChecks implements table.Host.
+func (r *Runtime) GetDeferredChecks() *table.DeferredChecks {
+	session := r.session
+	if d := session.deferred; d == nil || d.txn != r.txn || !d.startTime.Equal(session.TransactionTime) {
+		session.deferred = &deferredChecks{txn: r.txn, startTime: session.TransactionTime}
+	}
+	return &session.deferred.DeferredChecks
+}
+
+// GetCatalogVersion implements plpgsql.Host.
+func (r *Runtime) GetCatalogVersion() any {
+	// After an error the version matches no earlier one, and the next compilation reports the error.
+	names, _ := r.getNamespace()
+	return names
+}
+
+// CreateSavepoint implements plpgsql.Host.
+func (r *Runtime) CreateSavepoint() kv.Savepoint { return r.txn.CreateSavepoint() }
+
+// RollbackTo implements plpgsql.Host.
+func (r *Runtime) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {
+	return r.txn.RollbackTo(ctx, savepoint)
+}
+
+// GetCallStack implements plpgsql.Host.
+func (r *Runtime) GetCallStack() *plpgsql.CallStack { return &r.callStack }

@@ -1,0 +1,462 @@
+package query
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/row"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// maxBatchRows bounds the rows of one read.
+const maxBatchRows = 1000
+
+// tableScan reads a table along an access path.
+type tableScan struct {
+	*compiler
+	source *tableSource
+	path   *accessPath
+	demand demand
+
+	options kv.ReadOptions
+	decoder *table.Decoder
+	// fetchDecoder reads the columns that a secondary index lacks from the primary index. It may be nil.
+	fetchDecoder *table.Decoder
+	// pushed holds the residual conjuncts that the owner of the data evaluates, and filter the others.
+	pushed []pushedCondition
+	filter []*expression
+	// decodesTextKey is set if decoded values can alias the key.
+	decodesTextKey bool
+
+	// prefixValues holds the values of the path's prefix during a run.
+	prefixValues slotSet
+	state        stateKey[scanState]
+}
+
+// pushedCondition is a row.Condition. value is nil for a test for NULL.
+type pushedCondition struct {
+	column   *catalog.Column
+	accepted row.Ordering
+	value    *expression
+}
+
+type scanState struct {
+	// prefixes point into prefixBuffer, and fetchKeys into fetchBuffer.
+	prefixBuffer, spanBuffer, fetchBuffer []byte
+	prefixes, fetchKeys                   [][]byte
+	request                               kv.ScanRequest
+	entries                               []kv.Entry
+}
+
+func (s *scanState) reset(*frame) {
+	s.prefixBuffer, s.fetchBuffer = recycle(s.prefixBuffer), recycle(s.fetchBuffer)
+	s.prefixes, s.fetchKeys, s.entries = recycle(s.prefixes), recycle(s.fetchKeys), recycle(s.entries)
+	s.request = kv.ScanRequest{Conditions: recycle(s.request.Conditions)}
+}
+
+func (c *compiler) newTableScan(source *tableSource, request planRequest) *tableScan {
+	path := c.choosePath(source, request)
+	s := &tableScan{
+		compiler: c, source: source, path: path, state: newState[scanState](c),
+		prefixValues: newSlotRange(c.allocateSlots(len(path.prefix)), len(path.prefix)),
+	}
+	if path.isOrdered {
+		s.demand = request.demand
+	}
+	if source.isUnlocked {
+		s.options.Mode = kv.Unlocked
+	}
+	for _, conjunct := range path.residual {
+		if condition, isPushed := s.pushCondition(conjunct); isPushed {
+			s.pushed = append(s.pushed, condition)
+			s.options.Columns |= row.GetMask(condition.column.ID)
+		} else {
+			s.filter = append(s.filter, conjunct)
+		}
+	}
+	needed := request.needed.union(getInputs(s.filter...))
+	if !path.covers(source, needed) {
+		s.fetchDecoder = source.newValueDecoder(needed)
+		needed = source.getKeySlots()
+	}
+	positions := source.getPositions(needed)
+	s.decoder = table.NewDecoder(path.index.Index, positions)
+	s.options.Columns |= s.decoder.GetMask()
+	s.decodesTextKey = slices.ContainsFunc(path.index.elements, func(element sortKey) bool {
+		return element.value.valueType.Kind == types.KindText && element.value.inputs.overlaps(needed)
+	})
+	return s
+}
+
+// newValueDecoder returns a decoder of the primary index that needs no key: it omits the columns
+// that only the key holds.
+func (s *tableSource) newValueDecoder(needed slotSet) *table.Decoder {
+	inKey := filterItems(s.getKeySlots(), func(slot int) bool { return s.table.Columns[slot-s.slots[0]].Type.IsKeyDecodable() })
+	return table.NewDecoder(s.table.Primary, s.getPositions(needed.subtract(inKey)))
+}
+
+func (s *tableScan) pushCondition(conjunct *expression) (condition pushedCondition, isPushed bool) {
+	if r, found := findRestriction(conjunct, s.source.slots); found {
+		condition = pushedCondition{s.source.getColumn(r.operand), row.Ordering(r.accepted), r.value}
+	} else if conjunct.kind == isNullKind {
+		condition = pushedCondition{column: s.source.getColumn(conjunct.arguments[0]), accepted: row.IsNull}
+	} else if conjunct.kind == isNotNullKind {
+		condition = pushedCondition{column: s.source.getColumn(conjunct.arguments[0]), accepted: row.Less | row.Equal | row.Greater}
+	}
+	return condition, !s.path.isPoint && condition.column != nil && table.CanFilter(s.path.index.Index, condition.column)
+}
+
+func (s *tableScan) plan() *plan {
+	result := s.describe(func(next step) step {
+		consume := newFilter(s.filter, next)
+		switch {
+		case s.path.isSingleKey() && s.fetchDecoder == nil:
+			return func(f *frame) error { return s.readSingleKey(f, consume) }
+		case s.path.isPoint:
+			return func(f *frame) error { return s.readKeys(f, consume) }
+		}
+		return func(f *frame) error { return s.readSpans(f, s.state.get(f), consume) }
+	})
+	result.isOrdered, result.isSingleRow = s.path.isOrdered, s.path.isSingleKey()
+	return result
+}
+
+// planCount stores the number of matching rows in a slot.
+func (s *tableScan) planCount(slot int) *plan {
+	result := s.describe(func(next step) step {
+		return func(f *frame) error {
+			state := s.state.get(f)
+			state.request.CountOnly, state.request.Count = true, 0
+			if err := s.readSpans(f, state, nil); err != nil {
+				return err
+			}
+			f.slots[slot] = types.NewInt(state.request.Count)
+			return next(f)
+		}
+	})
+	result.label, result.provides = "Count by "+result.label, slotSet{slot}
+	return result
+}
+
+func (s *tableScan) describe(link func(next step) step) *plan {
+	path, label := s.path, "Index Scan"
+	switch {
+	case path.isPoint:
+		label = "Index Lookup"
+	case path.isReverse:
+		label = "Index Scan Backward"
+	case path.index.IsPrimary() && path.prefix == nil && path.lower == nil && path.upper == nil:
+		label = "Seq Scan"
+	}
+	if label != "Seq Scan" {
+		label += " using " + path.index.Name
+	}
+	result := newPlan(label+" on "+s.source.table.Name, s.source.slots, link)
+	result.describe = s.listDetails
+	return result
+}
+
+func (s *tableScan) listDetails() (details []string) {
+	addDetail := func(title string, names []string) {
+		if len(names) > 0 {
+			details = append(details, title+": "+strings.Join(names, ", "))
+		}
+	}
+	getNames := func(slots slotSet) []string {
+		return mapItems(s.source.getPositions(slots), func(position int) string { return s.source.table.Columns[position].Name })
+	}
+	elements := getSortValues(s.path.index.elements)
+	addDetail("Key Prefix", getNames(getInputs(elements[:len(s.path.prefix)]...)))
+	if s.path.lower != nil || s.path.upper != nil {
+		addDetail("Key Range", getNames(elements[len(s.path.prefix)].inputs))
+	}
+	addDetail("Filter at Owner", mapItems(s.pushed, func(condition pushedCondition) string { return condition.column.Name }))
+	addDetail("Filter", getNames(getInputs(s.filter...)))
+	if s.fetchDecoder != nil {
+		addDetail("Fetch", []string{"primary index"})
+	}
+	if s.options.Mode != kv.Snapshot {
+		addDetail("Mode", []string{modeNames[s.options.Mode]})
+	}
+	return details
+}
+
+var modeNames = map[kv.ReadMode]string{kv.Shared: "shared", kv.Exclusive: "exclusive", kv.Unlocked: "unlocked rows only"}
+
+// evaluatePrefix sets the prefix values that are not from a list. isEmpty is set if no row can match.
+func (s *tableScan) evaluatePrefix(f *frame) (values []types.Value, isEmpty bool, err error) {
+	values = f.getRange(s.prefixValues)
+	for index, element := range s.path.prefix {
+		if element.value != nil {
+			if values[index], err = element.value.evaluate(f); err != nil || values[index].IsNull() {
+				return nil, true, err
+			}
+		}
+	}
+	return values, false, nil
+}
+
+func (s *tableScan) appendPrefix(buffer []byte, values []types.Value) []byte {
+	buffer = table.AppendPrefix(buffer, s.path.index.Index)
+	for index, value := range values {
+		buffer = types.AppendKey(buffer, value, s.path.index.elements[index].isDescending)
+	}
+	return buffer
+}
+
+// appendSingleKey appends the prefix of a path without a list, or nothing if no row can match.
+func (s *tableScan) appendSingleKey(f *frame, buffer []byte) ([]byte, error) {
+	values, isEmpty, err := s.evaluatePrefix(f)
+	if isEmpty {
+		return buffer, err
+	}
+	return s.appendPrefix(buffer, values), nil
+}
+
+// listPrefixes returns the distinct key prefixes of the path, in the order of the scan.
+func (s *tableScan) listPrefixes(f *frame, state *scanState) ([][]byte, error) {
+	values, isEmpty, err := s.evaluatePrefix(f)
+	if isEmpty {
+		return nil, err
+	}
+	state.prefixes, state.prefixBuffer = state.prefixes[:0], state.prefixBuffer[:0]
+	list := s.path.list
+	if list == nil {
+		state.prefixBuffer = s.appendPrefix(state.prefixBuffer, values)
+		state.prefixes = append(state.prefixes, state.prefixBuffer)
+		return state.prefixes, nil
+	}
+	tuples, err := list.list(f)
+	for ; err == nil && len(tuples) > 0; tuples = tuples[len(list.operands):] {
+		hasNull := false
+		for index, element := range s.path.prefix {
+			if element.value == nil && !element.isNull {
+				values[index] = tuples[element.listField]
+				hasNull = hasNull || values[index].IsNull()
+			}
+		}
+		if start := len(state.prefixBuffer); !hasNull {
+			state.prefixBuffer = s.appendPrefix(state.prefixBuffer, values)
+			state.prefixes = append(state.prefixes, slices.Clip(state.prefixBuffer[start:]))
+		}
+	}
+	slices.SortFunc(state.prefixes, bytes.Compare)
+	state.prefixes = slices.CompactFunc(state.prefixes, bytes.Equal)
+	if s.path.isReverse {
+		slices.Reverse(state.prefixes)
+	}
+	return state.prefixes, err
+}
+
+func (s *tableScan) getOptions(f *frame) kv.ReadOptions {
+	options := s.options
+	options.Before = f.before
+	return options
+}
+
+// retainKey returns a key that decoded values may alias.
+func (s *tableScan) retainKey(key []byte) []byte {
+	if s.decodesTextKey {
+		return bytes.Clone(key)
+	}
+	return key
+}
+
+func (s *tableScan) readSingleKey(f *frame, next step) (err error) {
+	state := s.state.get(f)
+	if state.prefixBuffer, err = s.appendSingleKey(f, state.prefixBuffer[:0]); err != nil || len(state.prefixBuffer) == 0 {
+		return err
+	}
+	value, err := f.runtime.txn.Get(f.runtime.ctx, state.prefixBuffer, s.getOptions(f))
+	if err != nil || value == nil {
+		return err
+	}
+	if err := s.decoder.Decode(s.retainKey(state.prefixBuffer), value, f.getRange(s.source.slots)); err != nil {
+		return err
+	}
+	return next(f)
+}
+
+// getBatchSize returns the rows of the next read, given those of the previous one. It starts with the
+// consumer's demand and doubles, so that a filter that rejects many rows costs few round trips.
+func (s *tableScan) getBatchSize(f *frame, previous int) int {
+	if s.demand == nil {
+		return maxBatchRows
+	}
+	return int(min(max(s.demand(f), 2*int64(previous)), maxBatchRows))
+}
+
+func (s *tableScan) readKeys(f *frame, next step) error {
+	state := s.state.get(f)
+	remaining, err := s.listPrefixes(f, state)
+	for count := 0; err == nil && len(remaining) > 0; remaining = remaining[count:] {
+		count = min(s.getBatchSize(f, count), len(remaining))
+		state.entries = state.entries[:0]
+		err = f.readBatch(remaining[:count], s.getOptions(f), func(index int, value []byte) error {
+			if value != nil {
+				state.entries = append(state.entries, kv.Entry{Key: s.retainKey(remaining[index]), Value: value})
+			}
+			return nil
+		})
+		if err == nil {
+			err = s.emitEntries(f, state, next)
+		}
+	}
+	return err
+}
+
+// readBatch reads keys in one call, and passes each row, or nil, to consume.
+func (f *frame) readBatch(keys [][]byte, options kv.ReadOptions, consume func(index int, value []byte) error) error {
+	switch len(keys) {
+	case 0:
+		return nil
+	case 1:
+		value, err := f.runtime.txn.Get(f.runtime.ctx, keys[0], options)
+		if err != nil {
+			return err
+		}
+		return consume(0, value)
+	}
+	values, err := f.runtime.txn.GetBatch(f.runtime.ctx, keys, options)
+	for index := 0; err == nil && index < len(values); index++ {
+		err = consume(index, values[index])
+	}
+	return err
+}
+
+// emitEntries decodes the entries of state, fetches their rows if necessary and calls next for each.
+func (s *tableScan) emitEntries(f *frame, state *scanState, next step) error {
+	values := f.getRange(s.source.slots)
+	state.fetchKeys, state.fetchBuffer = state.fetchKeys[:0], state.fetchBuffer[:0]
+	for _, entry := range state.entries {
+		if err := s.decoder.Decode(entry.Key, entry.Value, values); err != nil {
+			return err
+		}
+		if start := len(state.fetchBuffer); s.fetchDecoder != nil {
+			state.fetchBuffer = table.AppendPrimaryKey(state.fetchBuffer, s.source.table, values)
+			state.fetchKeys = append(state.fetchKeys, slices.Clip(state.fetchBuffer[start:]))
+		} else if err := f.emit(next); err != nil {
+			return err
+		}
+	}
+	if s.fetchDecoder == nil {
+		return nil
+	}
+	options := s.getOptions(f)
+	options.Columns = s.fetchDecoder.GetMask()
+	return f.readBatch(state.fetchKeys, options, func(index int, value []byte) error {
+		if value == nil {
+			return nil
+		}
+		if err := s.decoder.Decode(state.entries[index].Key, state.entries[index].Value, values); err != nil {
+			return err
+		}
+		if err := s.fetchDecoder.Decode(nil, value, values); err != nil {
+			return err
+		}
+		return f.emit(next)
+	})
+}
+
+func (s *tableScan) readSpans(f *frame, state *scanState, next step) error {
+	prefixes, err := s.listPrefixes(f, state)
+	if err != nil {
+		return err
+	}
+	request := &state.request
+	request.ReadOptions, request.Reverse, request.Limit, request.Conditions = s.getOptions(f), s.path.isReverse, 0, request.Conditions[:0]
+	for _, pushed := range s.pushed {
+		operand := row.Field{Column: pushed.column.ID}
+		if pushed.value != nil {
+			value, err := pushed.value.evaluate(f)
+			if err != nil || value.IsNull() {
+				return err
+			}
+			operand = pushed.column.Type.EncodeField(pushed.column.ID, value)
+		}
+		request.Conditions = append(request.Conditions, row.Condition{Operand: operand, Accepted: pushed.accepted})
+	}
+	for _, prefix := range prefixes {
+		request.Span, err = s.buildSpan(f, state, prefix)
+		for err == nil && !request.Span.IsEmpty() {
+			if s.demand != nil {
+				request.Limit = s.getBatchSize(f, request.Limit)
+			}
+			if state.entries, err = f.runtime.txn.Scan(f.runtime.ctx, request, state.entries[:0]); err == nil {
+				err = s.emitEntries(f, state, next)
+			}
+			if err == nil {
+				err = f.runtime.checkCancellation()
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// buildSpan returns the keys that start with prefix and lie within the bounds of the path.
+func (s *tableScan) buildSpan(f *frame, state *scanState, prefix []byte) (span keys.Span, err error) {
+	first, last := s.path.lower, s.path.upper
+	isBounded := first != nil || last != nil
+	isDescending := isBounded && s.path.index.elements[len(s.path.prefix)].isDescending
+	if isDescending {
+		first, last = last, first
+	}
+	buffer, isEmpty := append(state.spanBuffer[:0], prefix...), false
+	switch {
+	case first != nil:
+		if buffer, isEmpty, err = appendBound(f, buffer, first, isDescending); isEmpty {
+			return span, err
+		}
+		if !first.isInclusive {
+			buffer = incrementKey(buffer)
+		}
+	case isDescending: // NULL sorts first, and satisfies no bound.
+		buffer = incrementKey(types.AppendKey(buffer, types.Null, true))
+	}
+	startLength := len(buffer)
+	buffer = append(buffer, prefix...)
+	switch {
+	case last != nil:
+		if buffer, isEmpty, err = appendBound(f, buffer, last, isDescending); isEmpty {
+			return span, err
+		}
+		if last.isInclusive {
+			buffer = incrementKey(buffer)
+		}
+	case isBounded && !isDescending: // NULL sorts last.
+		buffer = types.AppendKey(buffer, types.Null, false)
+	default:
+		buffer = incrementKey(buffer)
+	}
+	state.spanBuffer = buffer
+	return keys.Span{Start: slices.Clip(buffer[:startLength]), End: slices.Clip(buffer[startLength:])}, nil
+}
+
+// appendBound appends the values of bound up to the first NULL. isEmpty is set if no row can match.
+func appendBound(f *frame, buffer []byte, bound *keyBound, isDescending bool) (_ []byte, isEmpty bool, _ error) {
+	for index, e := range bound.values {
+		value, err := e.evaluate(f)
+		if err != nil || value.IsNull() {
+			return buffer, err != nil || index == 0, err
+		}
+		buffer = types.AppendKey(buffer, value, isDescending)
+	}
+	return buffer, false, nil
+}
+
+// incrementKey is keys.PrefixEnd in place, for the key that ends buffer.
+func incrementKey(buffer []byte) []byte {
+	for buffer[len(buffer)-1] == 0xff {
+		buffer = buffer[:len(buffer)-1]
+	}
+	buffer[len(buffer)-1]++
+	return buffer
+}

@@ -1,0 +1,141 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/types"
+)
+
+// sortKey is one item of ORDER BY.
+type sortKey struct {
+	value                    *expression
+	isDescending, nullsFirst bool
+}
+
+func (k sortKey) isEqual(other sortKey) bool {
+	return k.isDescending == other.isDescending && k.nullsFirst == other.nullsFirst && k.value.isEqual(other.value)
+}
+
+func bindSortKeys(nodes []*ast.Node, bind func(node *ast.Node) *expression) (keys []sortKey) {
+	for _, node := range nodes {
+		syntax := node.GetSortBy()
+		key := sortKey{value: bind(syntax.Node), isDescending: syntax.SortbyDir == ast.SortByDir_SORTBY_DESC}
+		if syntax.SortbyDir == ast.SortByDir_SORTBY_USING {
+			operator := getOperatorName(syntax.UseOp)
+			if key.isDescending = operator == ">"; !key.isDescending && operator != "<" {
+				panic(newUnsupported("ORDER BY USING %s", operator))
+			}
+		}
+		key.nullsFirst = syntax.SortbyNulls == ast.SortByNulls_SORTBY_NULLS_FIRST ||
+			key.isDescending && syntax.SortbyNulls != ast.SortByNulls_SORTBY_NULLS_LAST
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+func (s *scope) bindSortExpressions(nodes []*ast.Node) []sortKey {
+	return bindSortKeys(nodes, func(node *ast.Node) *expression { return s.requireOrdered(s.bind(node), "ordering") })
+}
+
+func getSortValues(keys []sortKey) []*expression {
+	return mapItems(keys, func(key sortKey) *expression { return key.value })
+}
+
+// compareKeys orders two rows that start with the values of keys.
+func compareKeys(keys []sortKey, left, right []types.Value) int {
+	for index, key := range keys {
+		result := types.Compare(left[index], right[index])
+		if result == 0 {
+			continue
+		}
+		isReversed := key.isDescending
+		if left[index].IsNull() || right[index].IsNull() {
+			isReversed = key.nullsFirst
+		}
+		if isReversed {
+			return -result
+		}
+		return result
+	}
+	return 0
+}
+
+// sortBuffer is a rowBuffer whose rows can be sorted.
+type sortBuffer struct {
+	rowBuffer
+	order []int
+}
+
+func (b *sortBuffer) reset(f *frame) {
+	b.rowBuffer.reset(f)
+	b.order = recycle(b.order)
+}
+
+// sort orders the rows, stably, by the values of keys, which start at index offset of each row.
+func (b *sortBuffer) sort(keys []sortKey, offset int) {
+	b.order = b.order[:0]
+	for index := range b.rowCount {
+		b.order = append(b.order, index)
+	}
+	slices.SortFunc(b.order, func(left, right int) int {
+		return cmp.Or(compareKeys(keys, b.values[left*b.width+offset:], b.values[right*b.width+offset:]), left-right)
+	})
+}
+
+// getSorted returns the row at index in sorted order.
+func (b *sortBuffer) getSorted(index int) []types.Value { return b.getRow(b.order[index]) }
+
+// keepFirst discards all but the first count rows in sorted order.
+func (b *sortBuffer) keepFirst(f *frame, count int) error {
+	var kept rowBuffer
+	b.release(f)
+	for index := range count {
+		if err := kept.addRow(f, b.getSorted(index)); err != nil {
+			return err
+		}
+	}
+	b.rowBuffer = kept
+	return nil
+}
+
+// minPrunedRows is the least number of rows that a bounded sort discards at once.
+const minPrunedRows = 1024
+
+// planSort sorts input. If bound is not nil, the consumer reads at most that many rows.
+func (c *compiler) planSort(input *plan, keys []sortKey, needed slotSet, bound demand) *plan {
+	saved, evaluators := input.provides.intersect(needed), getEvaluators(getSortValues(keys))
+	result := newPlan("Sort", input.provides, func(next step) step {
+		key := newState[sortBuffer](c)
+		run := c.build(input, func(f *frame) error {
+			buffer := key.get(f)
+			if err := buffer.addSlots(f, saved, evaluators...); err != nil || bound == nil {
+				return err
+			}
+			if count := bound(f); int64(buffer.rowCount-minPrunedRows)/2 >= count {
+				buffer.sort(keys, len(saved))
+				return buffer.keepFirst(f, int(count))
+			}
+			return nil
+		})
+		return func(f *frame) error {
+			buffer := key.get(f)
+			buffer.reset(f)
+			if err := run(f); err != nil {
+				return err
+			}
+			buffer.sort(keys, len(saved))
+			for index := range buffer.rowCount {
+				f.restoreSlots(saved, buffer.getSorted(index))
+				if err := f.emit(next); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+	}, input)
+	result.isOrdered = true
+	return result
+}

@@ -1,0 +1,179 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+func (s *scope) bindSubquery(link *ast.SubLink) *expression {
+	var left *expression
+	if link.Testexpr != nil {
+		left = s.bind(link.Testexpr)
+	}
+	q := s.bindInnerQuery(link)
+	switch link.SubLinkType {
+	case ast.SubLinkType_EXISTS_SUBLINK:
+		return s.newExistenceTest(q)
+	case ast.SubLinkType_EXPR_SUBLINK:
+		return s.newSingleRowSubquery(q, getOnlyColumn(q))
+	case ast.SubLinkType_ARRAY_SUBLINK:
+		return s.newArraySubquery(q)
+	case ast.SubLinkType_ANY_SUBLINK, ast.SubLinkType_ALL_SUBLINK:
+		name := "="
+		if len(link.OperName) > 0 {
+			name = getOperatorName(link.OperName)
+		}
+		if isAny := link.SubLinkType == ast.SubLinkType_ANY_SUBLINK; isAny || name != "<>" {
+			return s.newQuantifiedSubquery(name, left, q, isAny, link.Location)
+		}
+		return newNegation(s.newQuantifiedSubquery("=", left, q, true, link.Location))
+	}
+	panic(newUnsupported("subquery form %s", link.SubLinkType))
+}
+
+func (s *scope) bindInnerQuery(link *ast.SubLink) *query {
+	if s.isStored {
+		panic(newFailure(sqlerr.FeatureNotSupported, "cannot use subquery in %s", s.clause))
+	}
+	q := s.bindSelect(link.Subselect.GetSelectStmt())
+	s.resolveColumnTypes(q)
+	return q
+}
+
+func getOnlyColumn(q *query) *expression {
+	if len(q.columns) != 1 {
+		panic(newFailure(sqlerr.SyntaxError, "subquery must return only one column"))
+	}
+	return q.columns[0].value
+}
+
+// addSubplan returns a step that runs q and calls consume for each row. q is planned later.
+func (c *compiler) addSubplan(q *query, needed slotSet, demand demand, consume step) step {
+	var run step
+	c.deferred = append(c.deferred, func() {
+		subplan := c.planQuery(q, needed, demand)
+		c.subplans = append(c.subplans, subplan)
+		run = c.build(subplan, consume)
+	})
+	return func(f *frame) error { return run(f) }
+}
+
+// newSubquery returns the expression whose evaluator runs q. An uncorrelated one runs once per execution.
+func (c *compiler) newSubquery(q *query, valueType *types.Type, evaluate evaluator) *expression {
+	e := newExpression(subqueryKind, "", valueType, evaluate)
+	e.index, e.inputs, e.isCostly, e.volatility = c.allocateSlots(1), q.level.outerInputs, true, builtin.Stable
+	if len(e.inputs) == 0 {
+		return c.cacheValue(e)
+	}
+	if q.isVolatile {
+		e.volatility = builtin.Volatile
+	}
+	return e
+}
+
+func (c *compiler) newExistenceTest(q *query) *expression {
+	found := newStopSignal()
+	run := c.addSubplan(q, nil, newFixedDemand(1), func(*frame) error { return found })
+	return c.newSubquery(q, types.Bool, func(f *frame) (types.Value, error) {
+		err := run(f)
+		return types.NewBool(err != nil), ignoreSignal(err, found)
+	})
+}
+
+// newSingleRowSubquery returns the value of result for the only row of q, or NULL if there is none.
+func (c *compiler) newSingleRowSubquery(q *query, result *expression) *expression {
+	valueSlot, foundSlot := c.allocateSlots(1), c.allocateSlots(1)
+	run := c.addSubplan(q, result.inputs, nil, func(f *frame) (err error) {
+		if f.slots[foundSlot].Bool() {
+			return sqlerr.New(sqlerr.CardinalityViolation, "more than one row returned by a subquery used as an expression")
+		}
+		f.slots[foundSlot] = trueValue
+		f.slots[valueSlot], err = result.evaluate(f)
+		return err
+	})
+	return c.newSubquery(q, result.valueType, func(f *frame) (types.Value, error) {
+		f.slots[valueSlot], f.slots[foundSlot] = types.Null, falseValue
+		err := run(f)
+		return f.slots[valueSlot], err
+	})
+}
+
+// collectRows returns a function that runs q and returns the concatenated values of results. They are
+// valid until its next call.
+func (c *compiler) collectRows(q *query, results []*expression) func(f *frame) ([]types.Value, error) {
+	key, evaluators := newState[rowBuffer](c), getEvaluators(results)
+	run := c.addSubplan(q, getInputs(results...), nil, func(f *frame) error { return key.get(f).addSlots(f, nil, evaluators...) })
+	return func(f *frame) ([]types.Value, error) {
+		buffer := key.get(f)
+		buffer.reset(f)
+		err := run(f)
+		return buffer.values, err
+	}
+}
+
+func (c *compiler) newArraySubquery(q *query) *expression {
+	element := getOnlyColumn(q)
+	collect := c.collectRows(q, []*expression{element})
+	arrayType, isNested := element.valueType, element.valueType.Element != nil
+	if !isNested {
+		arrayType = getArrayType(arrayType)
+	}
+	return c.newSubquery(q, arrayType, func(f *frame) (types.Value, error) {
+		values, err := collect(f)
+		if err == nil && isNested {
+			return types.StackArrays(values)
+		}
+		return types.NewArray(slices.Clone(values)), err
+	})
+}
+
+func checkSubqueryWidth(q *query, expected int) {
+	if len(q.columns) > expected {
+		panic(newFailure(sqlerr.SyntaxError, "subquery has too many columns"))
+	}
+	if len(q.columns) < expected {
+		panic(newFailure(sqlerr.SyntaxError, "subquery has too few columns"))
+	}
+}
+
+func (c *compiler) newQuantifiedSubquery(name string, left *expression, q *query, isAny bool, location int32) *expression {
+	operands := []*expression{left}
+	if left.kind == rowKind {
+		operands = left.arguments
+	}
+	checkSubqueryWidth(q, len(operands))
+	r, operands, results := c.newComparator(name, operands, getValues(q.columns), location)
+	collect := c.collectRows(q, results)
+	source := c.newSubquery(q, types.AnyArray, func(f *frame) (types.Value, error) {
+		values, err := collect(f)
+		return types.NewArray(values), err
+	})
+	return c.newQuantifier(name, r, operands, source, isAny, func(f *frame) ([]types.Value, bool, error) {
+		value, err := source.evaluate(f)
+		return value.Elements(), false, err
+	})
+}
+
+// newRowSubquery returns the only row of q as a record.
+func (c *compiler) newRowSubquery(q *query) *expression {
+	return c.newSingleRowSubquery(q, c.newRow(nil, getValues(q.columns)))
+}
+
+// bindRowSubqueryComparison compiles (a, b) <operator> (SELECT ...).
+func (s *scope) bindRowSubqueryComparison(name string, left *expression, link *ast.SubLink) *expression {
+	q := s.bindInnerQuery(link)
+	checkSubqueryWidth(q, len(left.arguments))
+	record := s.newRowSubquery(q)
+	return s.evaluateOnceIf(len(record.inputs) > 0, record, func(record *expression) *expression {
+		fields := make([]*expression, len(q.columns))
+		for index := range fields {
+			fields[index] = newFieldSelection(record, index)
+		}
+		return s.compareRows(name, left.arguments, fields, link.Location)
+	})
+}

@@ -1,0 +1,130 @@
+package query
+
+import (
+	"errors"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/kv"
+	sqlcopy "spate/internal/sql/copy"
+	"spate/internal/sql/ddl"
+	"spate/internal/sql/plpgsql"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// compileUtility compiles node into p and returns true, unless node is a query.
+func (c *compiler) compileUtility(p *Program, node *ast.Node) bool {
+	switch {
+	case ddl.IsSchemaStatement(node):
+		c.compileSchemaChange(p, node)
+	case node.GetCopyStmt() != nil:
+		c.compileCopy(p, node.GetCopyStmt())
+	case node.GetDoStmt() != nil:
+		compileDo(p, node.GetDoStmt())
+	case node.GetCallStmt() != nil:
+		c.compileCall(p, node.GetCallStmt().Funccall)
+	case node.GetExplainStmt() != nil:
+		c.compileExplain(p, node.GetExplainStmt())
+	default:
+		return false
+	}
+	return true
+}
+
+func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
+	if node.GetVacuumStmt() == nil && node.GetConstraintsSetStmt() == nil && node.GetLockStmt() == nil {
+		c.noteWrite("a schema change")
+	}
+	p.IsStandalone = ddl.IsStandalone(node)
+	p.run = func(f *frame) (err error) {
+		var result ddl.Result
+		if r := f.runtime; p.IsStandalone {
+			result, err = ddl.ExecuteStandalone(r.runTransaction, node)
+		} else {
+			result, err = ddl.Execute(r, node)
+		}
+		f.runtime.command, f.rowCount = result.Command, result.RowCount
+		return err
+	}
+}
+
+// runTransaction implements ddl.RunTransaction.
+func (r *Runtime) runTransaction(step func(host ddl.Host) error) error {
+	var options kv.Options
+	for {
+		txn, err := r.engine.db.Begin(r.ctx, options)
+		if err != nil {
+			return err
+		}
+		options.Priority, options.LockReads = txn.GetPriority(), options.Priority != 0
+		err = r.commitStep(txn, step)
+		if _, isRetryable := errors.AsType[*kv.RetryError](err); !isRetryable {
+			return err
+		}
+		if err := r.ctx.Err(); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Runtime) commitStep(txn kv.Txn, step func(host ddl.Host) error) error {
+	defer txn.Rollback()
+	inner := r.engine.acquireRuntime(r.ctx, txn, r.session)
+	defer r.engine.releaseRuntime(inner)
+	if err := step(inner); err != nil {
+		return err
+	}
+	return txn.Commit(r.ctx, kv.Receipt{})
+}
+
+func (c *compiler) compileCopy(p *Program, statement *ast.CopyStmt) {
+	if statement.IsFrom {
+		c.noteWrite("COPY FROM")
+	}
+	p.command, p.Copy = "COPY", new(must(sqlcopy.Describe(c.runtime, statement)))
+	p.run = func(f *frame) (err error) {
+		f.rowCount, err = sqlcopy.Execute(f.runtime, statement, f.runtime.request.CopyInput, f.runtime.request.CopyOutput)
+		return err
+	}
+}
+
+func compileDo(p *Program, statement *ast.DoStmt) {
+	definition := plpgsql.Definition{Name: "inline_code_block", Result: types.Void}
+	for _, node := range statement.Args {
+		option := node.GetDefElem()
+		if text := option.Arg.GetString_().GetSval(); option.Defname == "as" {
+			definition.Body = text
+		} else if text != "plpgsql" {
+			panic(newUnsupported(`DO in language "%s"`, text))
+		}
+	}
+	p.command = "DO"
+	p.run = func(f *frame) error {
+		body, err := plpgsql.Compile(definition, f.runtime)
+		if err == nil {
+			_, err = body.Call(f.runtime, nil)
+		}
+		return err
+	}
+}
+
+func (c *compiler) compileCall(p *Program, syntax *ast.FuncCall) {
+	checkPlainCall(syntax, getLastName(syntax.Funcname))
+	s := c.newRootScope().inClause("CALL arguments", 0)
+	s.isStored = true
+	resolved, _ := s.resolveCall(syntax, true)
+	result := c.newFunctionCall(resolved)
+	p.command, p.Columns = "CALL", result.valueType.Fields
+	p.run = func(f *frame) error {
+		value, err := result.evaluate(f)
+		if err != nil || p.Columns == nil || f.sink == nil {
+			return err
+		}
+		if value.IsNull() {
+			return sqlerr.New(sqlerr.InternalError, "procedure returned null record")
+		}
+		_, err = f.sink.AddRow(value.Elements())
+		return err
+	}
+}

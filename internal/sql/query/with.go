@@ -1,0 +1,258 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// commonTable is a WITH query.
+type commonTable struct {
+	syntax *ast.CommonTableExpr
+	// owner is the scope in which the query is defined.
+	owner *scope
+	// query is nil while it is being bound.
+	query          *query
+	fields         []types.Field
+	referenceCount int
+	// work is set while the recursive term is being bound.
+	work *workTable
+
+	// key and fill materialize the rows.
+	key  stateKey[materializedRows]
+	fill step
+}
+
+type materializedRows struct {
+	rowBuffer
+	isFilled bool
+}
+
+func (m *materializedRows) reset(f *frame) {
+	m.rowBuffer.reset(f)
+	m.isFilled = false
+}
+
+// workTable holds the rows of the previous iteration of a recursive query.
+type workTable struct {
+	key stateKey[recursionState]
+	// marker is a slot that readers depend on, so that no subquery caches them across iterations.
+	marker slotSet
+	level  *queryLevel
+	isUsed bool
+}
+
+type recursionState struct{ previous, current rowBuffer }
+
+func (r *recursionState) reset(f *frame) {
+	r.previous.reset(f)
+	r.current.reset(f)
+}
+
+func (s *scope) bindWith(clause *ast.WithClause, q *query) {
+	for _, node := range clause.GetCtes() {
+		syntax := node.GetCommonTableExpr()
+		switch {
+		case syntax.SearchClause != nil || syntax.CycleClause != nil:
+			panic(newUnsupported("SEARCH or CYCLE"))
+		case slices.ContainsFunc(s.ctes, func(other *commonTable) bool { return other.syntax.Ctename == syntax.Ctename }):
+			panic(newFailure(sqlerr.DuplicateAlias, `WITH query name "%s" specified more than once`, syntax.Ctename))
+		case syntax.Ctequery.GetSelectStmt() == nil && s.level.parent.parent != nil:
+			panic(newFailure(sqlerr.FeatureNotSupported, "WITH clause containing a data-modifying statement must be at the top level"))
+		}
+		// The query sees the earlier entries, and with RECURSIVE all of them.
+		s.ctes = append(s.ctes, &commonTable{syntax: syntax, owner: s.withRelations(), key: newState[materializedRows](s.compiler)})
+	}
+	for _, cte := range s.ctes {
+		if clause.Recursive {
+			cte.owner.ctes = s.ctes
+		}
+		if statement := cte.syntax.Ctequery.GetSelectStmt(); clause.Recursive && statement.GetOp() == ast.SetOperation_SETOP_UNION {
+			cte.query = cte.owner.bindRecursiveUnion(cte, statement)
+		} else {
+			cte.query = cte.owner.bindStatement(cte.syntax.Ctequery)
+		}
+		s.resolveColumnTypes(cte.query)
+		cte.setFields(cte.query)
+		if cte.query.command != "" {
+			s.finalizers = append(s.finalizers, s.getFiller(cte))
+		}
+		if len(cte.query.level.outerInputs) > 0 {
+			q.ctes = append(q.ctes, cte)
+		}
+	}
+}
+
+func (t *commonTable) setFields(q *query) {
+	t.fields = getFields(renameColumns(q.columns, t.syntax.Aliascolnames, "WITH query", t.syntax.Ctename))
+}
+
+func (s *scope) findCommonTable(name string) *commonTable {
+	for owner := s; owner != nil; owner = owner.parent {
+		for _, cte := range owner.ctes {
+			if cte.syntax.Ctename == name {
+				return cte
+			}
+		}
+	}
+	return nil
+}
+
+// getFiller returns the step that materializes cte unless it is already.
+func (c *compiler) getFiller(cte *commonTable) step {
+	if cte.fill == nil {
+		values := getValues(cte.query.columns)
+		evaluators := getEvaluators(values)
+		run := c.addSubplan(cte.query, getInputs(values...), nil, func(f *frame) error {
+			if len(evaluators) == 0 && cte.query.command != "" {
+				return nil
+			}
+			return cte.key.get(f).addSlots(f, nil, evaluators...)
+		})
+		cte.fill = func(f *frame) error {
+			if rows := cte.key.get(f); !rows.isFilled {
+				rows.isFilled = true
+				return run(f)
+			}
+			return nil
+		}
+	}
+	return cte.fill
+}
+
+// bindCommonTableReference inlines a simple query, streams one that is read once, and materializes any other.
+func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *relation {
+	name, q := cte.syntax.Ctename, cte.query
+	switch {
+	case cte.work != nil:
+		return s.bindWorkTableReference(cte, isNullable)
+	case q == nil:
+		panic(newUnsupported(`a reference to "%s" before its definition, or outside the recursive term of a UNION,`, name))
+	case q.command != "" && !q.hasReturning:
+		panic(newFailure(sqlerr.FeatureNotSupported, `WITH query "%s" does not have a RETURNING clause`, name))
+	}
+	s.noteInputs(cte.owner.level, q.level.outerInputs)
+	isForced := q.isVolatile || cte.syntax.Ctematerialized == ast.CTEMaterialize_CTEMaterializeAlways
+	if statement := cte.syntax.Ctequery.GetSelectStmt(); !isForced && q.isSimple() && statement.Larg == nil {
+		result := s.newSubqueryRelation(cte.owner.bindSelect(statement), isNullable)
+		result.columns = renameColumns(result.columns, cte.syntax.Aliascolnames, "WITH query", name)
+		result.node.isUnlockable = true
+		return result
+	}
+	cte.referenceCount++
+	columns, slots := s.newSlotColumns(cte.fields)
+	node := &fromNode{provides: slots, requires: q.level.outerInputs, rowEstimate: subqueryRows, isUnlockable: true}
+	node.planLeaf = func(request planRequest) *plan {
+		if cte.referenceCount == 1 && !isForced {
+			return s.planSubqueryScan(q, columns, request)
+		}
+		fill := s.getFiller(cte)
+		return newPlan("CTE Scan on "+name, slots, func(next step) step {
+			return func(f *frame) error {
+				if err := fill(f); err != nil {
+					return err
+				}
+				return cte.key.get(f).emitRows(f, slots, next)
+			}
+		})
+	}
+	return &relation{columns: columns, node: node}
+}
+
+// planCommonTables discards the rows of correlated WITH queries whenever input starts again.
+func (c *compiler) planCommonTables(input *plan, ctes []*commonTable) *plan {
+	if len(ctes) == 0 {
+		return input
+	}
+	return input.wrap("", func(next step) step {
+		run := c.build(input, next)
+		return func(f *frame) error {
+			for _, cte := range ctes {
+				cte.key.get(f).reset(f)
+			}
+			return run(f)
+		}
+	})
+}
+
+func (s *scope) bindWorkTableReference(cte *commonTable, isNullable bool) *relation {
+	work := cte.work
+	if work.isUsed || isNullable {
+		panic(newFailure(sqlerr.InvalidRecursion,
+			`recursive reference to query "%s" must not appear more than once or within an outer join`, cte.syntax.Ctename))
+	}
+	work.isUsed = true
+	s.noteInputs(work.level, work.marker)
+	columns, slots := s.newSlotColumns(cte.fields)
+	node := newLeaf("WorkTable Scan on "+cte.syntax.Ctename, slots, work.marker, 10, func(next step) step {
+		return func(f *frame) error { return work.key.get(f).previous.emitRows(f, slots, next) }
+	})
+	return &relation{columns: columns, node: node}
+}
+
+func (s *scope) bindRecursiveUnion(cte *commonTable, statement *ast.SelectStmt) *query {
+	return s.bindQuery(statement.WithClause, func(s *scope, q *query) {
+		left := s.bindSelect(statement.Larg)
+		s.resolveColumnTypes(left)
+		cte.setFields(left)
+		work := &workTable{key: newState[recursionState](s.compiler), marker: slotSet{s.allocateSlots(1)}, level: s.level}
+		cte.work = work
+		right := s.bindSelect(statement.Rarg)
+		cte.work = nil
+		switch {
+		case !work.isUsed:
+			s.bindSetOperation(q, statement, left, right)
+			s.bindSetOrder(q, statement)
+			s.bindLimit(q, statement)
+			return
+		case len(statement.SortClause) > 0 || statement.LimitCount != nil || statement.LimitOffset != nil:
+			panic(newUnsupported("ORDER BY, LIMIT or OFFSET in a recursive query"))
+		case len(right.level.aggregates) > 0:
+			panic(newFailure(sqlerr.InvalidRecursion, "aggregate functions are not allowed in a recursive query's recursive term"))
+		}
+		slots, leftArm, rightArm := s.bindSetColumns(q, statement, left, right)
+		for index, field := range cte.fields {
+			if overall := q.columns[index].value.valueType; !overall.Is(field.Type) || overall.Modifier != field.Type.Modifier {
+				panic(newFailure(sqlerr.DatatypeMismatch, `recursive query "%s" column %d has type %s in non-recursive term but type %s overall`,
+					cte.syntax.Ctename, index+1, field.Type, overall))
+			}
+		}
+		keys := getValues(q.columns)
+		q.from = &fromNode{provides: slots, requires: q.level.outerInputs, rowEstimate: subqueryRows}
+		q.from.planLeaf = func(planRequest) *plan {
+			return s.planRecursion(s.planArm(leftArm, nil), s.planArm(rightArm, nil), keys, work, statement.All)
+		}
+	})
+}
+
+func (c *compiler) planRecursion(left, right *plan, keys []*expression, work *workTable, keepsDuplicates bool) *plan {
+	slots := getInputs(keys...)
+	return newPlan("Recursive Union", slots, func(next step) step {
+		consume := func(f *frame) error {
+			if err := work.key.get(f).current.addSlots(f, slots); err != nil {
+				return err
+			}
+			return next(f)
+		}
+		seen := newState[keyTable](c)
+		if !keepsDuplicates {
+			consume = newDuplicateFilter(seen, keys, consume)
+		}
+		runLeft, runRight := c.build(left, consume), c.build(right, consume)
+		return func(f *frame) error {
+			state := work.key.get(f)
+			state.reset(f)
+			seen.get(f).reset(f)
+			err := runLeft(f)
+			for err == nil && state.current.rowCount > 0 {
+				state.previous, state.current = state.current, state.previous
+				state.current.reset(f)
+				err = f.emit(runRight)
+			}
+			return err
+		}
+	}, left, right)
+}
