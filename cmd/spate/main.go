@@ -12,8 +12,14 @@ import (
 )
 
 func main() {
-	root := &cobra.Command{Use: "spate", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newBenchCommand(), newCheckCommand())
+	root := &cobra.Command{
+		Use: "spate", Short: "A PostgreSQL-compatible database whose capacity follows its load", SilenceUsage: true, SilenceErrors: true,
+	}
+	root.AddCommand(
+		newDemoCommand(), newDevCommand(), newInitCommand(),
+		newStorageCommand(), newComputeCommand(), newControllerCommand(), newProxyCommand(),
+		newStatusCommand(), newScaleCommand(), newPartitionsCommand(), newBenchCommand(), newCheckCommand(),
+	)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

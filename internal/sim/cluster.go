@@ -71,9 +71,12 @@ type instance struct {
 // StoreOptions are the storage latencies of a run without storage faults.
 var StoreOptions = memstore.Options{MinLatency: 10 * time.Millisecond, MaxLatency: 30 * time.Millisecond}
 
+var beforeRun = func() {}
+
 // Run starts a cluster with two controllers, calls test once its nodes are ready, and stops it. With
 // SPATE_SIM_LOG set, the processes log to standard error.
 func Run(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
+	beforeRun()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		storeOptions, output := StoreOptions, io.Discard
@@ -178,6 +181,13 @@ func (c *Cluster) PickNode() *Node {
 		}
 	}
 	panic("sim: no compute node became ready within five minutes")
+}
+
+// GetFingerprint returns a hash of the time and sender of every network write so far.
+func (c *Cluster) GetFingerprint() uint64 {
+	c.network.mu.Lock()
+	defer c.network.mu.Unlock()
+	return c.network.fingerprint
 }
 
 // KillNodes kills every compute node.

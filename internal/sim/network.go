@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // network carries streams between processes with TCP's behaviour: bytes arrive in order after a latency,
@@ -16,11 +18,12 @@ type network struct {
 	// getLatency returns the delay of one write.
 	getLatency func() time.Duration
 
-	mu        sync.Mutex
-	changed   *sync.Cond // a cut healed, a process resumed or died, or a listener appeared
-	listeners map[string]*listener
-	isCut     map[[2]*Process]bool
-	streams   []*stream
+	mu          sync.Mutex
+	changed     *sync.Cond // a cut healed, a process resumed or died, or a listener appeared
+	listeners   map[string]*listener
+	isCut       map[[2]*Process]bool
+	streams     []*stream
+	fingerprint uint64
 }
 
 func newNetwork(getLatency func() time.Duration) *network {
@@ -190,6 +193,7 @@ func (s *stream) Write(data []byte) (int, error) {
 	if s.isClosed || s.isReset || s.process.isDead {
 		return 0, net.ErrClosed
 	}
+	n.fingerprint = (n.fingerprint+uint64(time.Now().UnixNano()))*0x100000001b3 + xxhash.Sum64String(s.process.Name)
 	if len(data) > 0 {
 		s.send(append([]byte{}, data...))
 	}

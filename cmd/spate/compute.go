@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"spate/internal/compute"
+)
+
+const (
+	defaultMemoryLimit = 2 << 30
+	minMemoryLimit     = 64 << 20
+	// leaveTimeout bounds how long a node that received SIGTERM waits to be drained.
+	leaveTimeout = 25 * time.Second
+)
+
+// capacityFlags sizes a compute node.
+type capacityFlags struct {
+	cores       int
+	memoryLimit byteSize
+}
+
+func (f *capacityFlags) register(command *cobra.Command, defaultText string) {
+	command.Flags().IntVar(&f.cores, "node-cores", 0, "GOMAXPROCS and assumed capacity of a compute node (default: "+defaultText+")")
+	command.Flags().Var(&f.memoryLimit, "memory-limit", "memory of a compute node, caches included (default: "+defaultText+")")
+}
+
+// resolve fills in the defaults for a node that has a machine to itself.
+func (f *capacityFlags) resolve() error {
+	if f.cores == 0 {
+		f.cores = runtime.GOMAXPROCS(0)
+	}
+	if f.memoryLimit == 0 {
+		f.memoryLimit = defaultMemoryLimit
+	}
+	if f.cores < 1 || f.memoryLimit < minMemoryLimit {
+		return fmt.Errorf("--node-cores is %d and --memory-limit is %d bytes: expected at least 1 core and 64MiB", f.cores, f.memoryLimit)
+	}
+	return nil
+}
+
+func (f *capacityFlags) getArguments() []string {
+	return []string{"--node-cores", strconv.Itoa(f.cores), "--memory-limit", f.memoryLimit.String()}
+}
+
+func newComputeCommand() *cobra.Command {
+	var node nodeFlags
+	var capacity capacityFlags
+	var config compute.Config
+	command := &cobra.Command{
+		Use:   "compute",
+		Short: "Run one compute node",
+		Long:  "Run one compute node. On SIGINT or SIGTERM it hands its partitions over before it exits.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := capacity.resolve(); err != nil {
+				return err
+			}
+			runtime.GOMAXPROCS(capacity.cores)
+			debug.SetMemoryLimit(int64(capacity.memoryLimit) * 85 / 100)
+			config.Cores, config.MemoryBytes, config.PID = float64(capacity.cores), int64(capacity.memoryLimit), os.Getpid()
+			return node.runNode(func(lifetime context.Context) error { return runCompute(lifetime, command.Context(), &node, config) })
+		},
+	}
+	node.registerStore(command)
+	node.registerPeerAddress(command)
+	capacity.register(command, "all cores, 2GiB")
+	command.Flags().StringVar(&config.Instance, "instance", "", "name under which a provisioner started this node")
+	command.Flags().DurationVar(&config.SlotInterval, "slot-interval", 0, "least time between two log writes (default 5ms)")
+	return command
+}
+
+func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config compute.Config) (err error) {
+	ctx, cancel := context.WithCancel(lifetime)
+	defer cancel()
+	stopAtOnce := context.AfterFunc(signalled, cancel)
+	if config.Store, config.Network, err = flags.connect(ctx); err != nil {
+		return err
+	}
+	if config.Listener, config.Address, err = flags.listenForPeers(config.Network); err != nil {
+		return err
+	}
+	node, err := compute.Start(ctx, config)
+	if stopAtOnce(); err != nil {
+		return err
+	}
+	context.AfterFunc(signalled, func() {
+		node.Leave()
+		time.AfterFunc(leaveTimeout, cancel)
+	})
+	return node.Wait()
+}

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"spate/internal/controller"
+	"spate/internal/controller/policy"
+	"spate/internal/dev"
+	"spate/internal/objstore"
+	"spate/internal/provision"
+)
+
+// scalingFlags configures the autoscaler and the nodes that it starts.
+type scalingFlags struct {
+	policy     policy.Config
+	capacity   capacityFlags
+	startDelay time.Duration
+}
+
+func (f *scalingFlags) register(command *cobra.Command, maxNodesDefault, capacityDefault string) {
+	flags := command.Flags()
+	flags.IntVar(&f.policy.MinNodes, "min-nodes", 4, "least number of compute nodes")
+	flags.IntVar(&f.policy.MaxNodes, "max-nodes", 0, "greatest number of compute nodes (default: "+maxNodesDefault+")")
+	flags.DurationVar(&f.policy.ScaleInDelay, "scale-in-delay", policy.DefaultScaleInDelay, "quiet time before shrinking")
+	flags.Float64Var(&f.policy.TargetUtilization, "target-utilization", policy.DefaultTargetUtilization, "share of its cores that a compute node should use")
+	flags.DurationVar(&f.startDelay, "node-start-delay", 0, "delay before a local compute node starts, to imitate machine boot time")
+	f.capacity.register(command, capacityDefault)
+}
+
+func (f *scalingFlags) getArguments() []string {
+	return append(f.capacity.getArguments(),
+		"--min-nodes", strconv.Itoa(f.policy.MinNodes), "--max-nodes", strconv.Itoa(f.policy.MaxNodes),
+		"--scale-in-delay", f.policy.ScaleInDelay.String(), "--node-start-delay", f.startDelay.String(),
+		"--target-utilization", fmt.Sprint(f.policy.TargetUtilization))
+}
+
+// getComputeArguments returns the flags that give a compute node the caller's cluster and capacity.
+func (f *nodeFlags) getComputeArguments(capacity *capacityFlags) ([]string, error) {
+	directory, err := filepath.Abs(string(f.directory))
+	arguments := slices.Concat(capacity.getArguments(), []string{
+		"--data-dir", directory, "--store", f.store.URL, "--stand-in=" + strconv.FormatBool(f.store.IsStandIn), "--supervised=" + strconv.FormatBool(f.isSupervised),
+	})
+	if len(f.store.Endpoints) > 0 {
+		arguments = append(arguments, "--store-endpoint", strings.Join(f.store.Endpoints, ","))
+	}
+	return arguments, err
+}
+
+func (f *nodeFlags) newLocalProvisioner(capacity *capacityFlags, startDelay time.Duration) (*provision.Local, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	if err := capacity.resolve(); err != nil {
+		return nil, err
+	}
+	arguments, err := f.getComputeArguments(capacity)
+	return &provision.Local{
+		Executable: executable, Arguments: arguments, StartDelay: startDelay,
+		Directory: f.directory.Join(dev.InstanceDirectory), LogDirectory: f.directory.Join(dev.LogDirectory),
+	}, err
+}
+
+func newControllerCommand() *cobra.Command {
+	var node nodeFlags
+	var scaling scalingFlags
+	var provisioner string
+	command := &cobra.Command{
+		Use:   "controller",
+		Short: "Run one controller; of several, one is active",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return node.runUntilSignal(command, func(ctx context.Context) (err error) {
+				config := controller.Config{Policy: scaling.policy}
+				switch provisioner {
+				case "none":
+				case "local":
+					config.Provisioner, err = node.newLocalProvisioner(&scaling.capacity, scaling.startDelay)
+				default:
+					err = fmt.Errorf("--provisioner is %q: expected none or local", provisioner)
+				}
+				if err != nil {
+					return err
+				}
+				if config.Store, config.Network, err = node.connect(ctx); err != nil {
+					return err
+				}
+				if err := objstore.Probe(ctx, config.Store); err != nil {
+					return err
+				}
+				if config.Listener, config.Address, err = node.listenForPeers(config.Network); err != nil {
+					return err
+				}
+				return controller.Run(ctx, config)
+			})
+		},
+	}
+	node.registerStore(command)
+	node.registerPeerAddress(command)
+	command.Flags().StringVar(&provisioner, "provisioner", "none", "what starts compute nodes: none (you do) or local (processes on this machine)")
+	scaling.register(command, "--min-nodes", "all cores, 2GiB")
+	return command
+}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+
+	"github.com/pbnjay/memory"
+	"github.com/spf13/cobra"
+
+	"spate/internal/datadir"
+	"spate/internal/dev"
+)
+
+// devFlags describes a cluster on this machine.
+type devFlags struct {
+	config  dev.Config
+	scaling scalingFlags
+	store   storeFlags
+	latency latencyRange
+}
+
+// start sizes whatever was left open to the machine, and starts the cluster.
+func (f *devFlags) start(ctx context.Context) (_ *dev.Cluster, err error) {
+	const minDevMemoryLimit, coresPerLargerNode = 256 << 20, 64
+	policy, capacity, cores := &f.scaling.policy, &f.scaling.capacity, runtime.GOMAXPROCS(0)
+	capacity.cores = cmp.Or(capacity.cores, min(1+cores/coresPerLargerNode, 2))
+	// The proxy, storage and the clients need a share of the cores too.
+	policy.MaxNodes = cmp.Or(policy.MaxNodes, max(2*policy.MinNodes, cores*3/4/capacity.cores))
+	share := byteSize(memory.TotalMemory() / 2 / uint64(max(policy.MaxNodes, 1)))
+	capacity.memoryLimit = cmp.Or(capacity.memoryLimit, min(max(share, minDevMemoryLimit), defaultMemoryLimit))
+	if err := capacity.resolve(); err != nil {
+		return nil, err
+	}
+	if _, err := policy.Resolve(); err != nil {
+		return nil, err
+	}
+	config := f.config
+	if config.Executable, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	config.Store, config.NodeCount, config.NodeStartDelay = f.store.Store, policy.MinNodes, f.scaling.startDelay
+	config.ControllerArguments = append(f.scaling.getArguments(), "--provisioner", "local")
+	config.StorageArguments = append(config.StorageArguments, "--latency", f.latency.String())
+	return dev.Start(ctx, config)
+}
+
+func newDevCommand() *cobra.Command {
+	f := &devFlags{latency: defaultStorageLatency}
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a whole cluster on this machine",
+		Long: `Run a whole cluster on this machine in the foreground: three storage nodes, two controllers, a proxy
+and the compute nodes, each as a process. SIGINT or SIGTERM stops everything. Started again on the same
+directory, it has the same data and credentials.`,
+		Example: "  spate dev\n  psql \"$(cat spate-data/dsn)\"",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := f.start(command.Context())
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Spate accepts queries. Connect with:\n  psql \"$(cat %s)\"\n", f.config.Directory.Join(datadir.DSNFile))
+			<-command.Context().Done()
+			return cluster.Stop()
+		},
+	}
+	registerDataDirectory(command, &f.config.Directory)
+	flags := command.Flags()
+	flags.IntVar(&f.config.Port, "port", 5433, "PostgreSQL port on loopback; 0 picks a free one")
+	flags.IntVar(&f.config.AdminPort, "admin-port", 8433, "HTTP port on loopback; 0 picks a free one")
+	flags.Var(&f.latency, "storage-latency", "delay added to every storage request; 0 for none")
+	flags.StringArrayVar(&f.config.StorageArguments, "storage-flag", nil, "flag for each `spate storage`, such as --storage-flag=--tail-probability=0.01")
+	f.scaling.register(command, "by machine size", "by machine size")
+	f.store.register(command, "s3://bucket/prefix to use in place of the stand-in, with the AWS credential chain")
+	return command
+}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"spate/internal/cluster"
+	"spate/internal/datadir"
+)
+
+func newInitCommand() *cobra.Command {
+	var directory datadir.Directory
+	var store storeFlags
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create a cluster's certificates, credentials and state",
+		Long: `Create a cluster's certificates and credentials in the data directory, and with --store its state in
+object storage. Copy the directory to every machine of the cluster. Nothing that exists is replaced.
+
+The stand-in needs the credentials before it can hold the state: run init without --store, start
+the storage nodes, then run it again with --store, --store-endpoint and --stand-in.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			isCreated, err := directory.CreateCredentials()
+			if isCreated {
+				fmt.Fprintf(command.OutOrStdout(), "Created certificates and credentials in %s.\n", directory)
+			}
+			if err != nil || store.URL == "" {
+				return err
+			}
+			switch err := directory.InitializeStore(command.Context(), store.Store); {
+			case errors.Is(err, cluster.ErrAlreadyInitialized):
+				fmt.Fprintf(command.OutOrStdout(), "%s already holds a cluster; it is unchanged.\n", store.URL)
+			case err != nil:
+				return err
+			default:
+				fmt.Fprintf(command.OutOrStdout(), "Created a cluster in %s.\n", store.URL)
+			}
+			return directory.WriteStore(store.Store)
+		},
+	}
+	registerDataDirectory(command, &directory)
+	store.register(command, "s3://bucket/prefix in which to create the cluster")
+	return command
+}

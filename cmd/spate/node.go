@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"spate/internal/datadir"
+	"spate/internal/dev"
+	"spate/internal/objstore"
+	"spate/internal/rpc"
+)
+
+// storeFlags selects the object storage, in place of the one recorded by `spate init`.
+type storeFlags struct{ datadir.Store }
+
+func (f *storeFlags) register(command *cobra.Command, urlUsage string) {
+	flags := command.Flags()
+	flags.StringVar(&f.URL, "store", "", urlUsage)
+	flags.StringSliceVar(&f.Endpoints, "store-endpoint", nil, "URLs of the store's servers (default: Amazon S3)")
+	flags.BoolVar(&f.IsStandIn, "stand-in", false, "the servers run `spate storage`: use the data directory's key, not the AWS credential chain")
+}
+
+// resolve returns the recorded store with the flags applied.
+func (f *storeFlags) resolve(directory datadir.Directory) (datadir.Store, error) {
+	recorded, err := directory.ReadStore()
+	switch {
+	case f.URL != "" && (err != nil || f.URL != recorded.URL):
+		return f.Store, nil
+	case err != nil:
+		return recorded, fmt.Errorf("no --store given: %w", err)
+	case len(f.Endpoints) > 0:
+		recorded.Endpoints = f.Endpoints
+	}
+	return recorded, nil
+}
+
+// nodeFlags holds what every role takes.
+type nodeFlags struct {
+	directory         datadir.Directory
+	store             storeFlags
+	listen, advertise string
+	isSupervised      bool
+}
+
+func (f *nodeFlags) registerCommon(command *cobra.Command) {
+	registerDataDirectory(command, &f.directory)
+	command.Flags().BoolVar(&f.isSupervised, "supervised", false, "exit with the `spate dev` that runs on the data directory")
+	_ = command.Flags().MarkHidden("supervised")
+}
+
+func (f *nodeFlags) registerStore(command *cobra.Command) {
+	f.registerCommon(command)
+	f.store.register(command, "s3://bucket/prefix (default: the one given to `spate init`)")
+}
+
+func (f *nodeFlags) registerPeerAddress(command *cobra.Command) {
+	command.Flags().StringVar(&f.listen, "listen", "127.0.0.1:0", "address on which other nodes connect; port 0 picks a free one")
+	command.Flags().StringVar(&f.advertise, "advertise", "", "host name or address under which other nodes reach this one (default: that of --listen)")
+}
+
+// runNode prepares the process for a role and runs it. lifetime ends only when the supervisor does; a
+// role that need not drain stops on the command's context too.
+func (f *nodeFlags) runNode(run func(lifetime context.Context) error) error {
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	go writeProfilesOnSignal(f.directory)
+	lifetime := context.Background()
+	if f.isSupervised {
+		supervised, membership, err := dev.JoinSupervisor(lifetime, f.directory)
+		if err != nil {
+			return err
+		}
+		defer membership.Close()
+		lifetime = supervised
+	}
+	return run(lifetime)
+}
+
+// runUntilSignal is runNode for a role that stops at once on SIGINT or SIGTERM.
+func (f *nodeFlags) runUntilSignal(command *cobra.Command, run func(context.Context) error) error {
+	return f.runNode(func(lifetime context.Context) error {
+		ctx, cancel := context.WithCancel(lifetime)
+		defer cancel()
+		defer context.AfterFunc(command.Context(), cancel)()
+		if err := run(ctx); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+}
+
+// connect returns the cluster's storage and its authenticated network.
+func (f *nodeFlags) connect(ctx context.Context) (*objstore.Reliable, rpc.Network, error) {
+	config, err := f.directory.ReadNodeTLS()
+	if err != nil {
+		return nil, nil, err
+	}
+	location, err := f.store.resolve(f.directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	store, err := f.directory.OpenStore(ctx, location)
+	if err != nil {
+		return nil, nil, err
+	}
+	return objstore.NewReliable(store), rpc.TLSNetwork{Config: config}, nil
+}
+
+// listenForPeers returns the listener for other nodes and the address that they should dial.
+func (f *nodeFlags) listenForPeers(network rpc.Network) (net.Listener, string, error) {
+	listener, err := network.Listen(f.listen)
+	if err != nil {
+		return nil, "", fmt.Errorf("--listen: %w", err)
+	}
+	bound := listener.Addr().(*net.TCPAddr)
+	switch _, _, err := net.SplitHostPort(f.advertise); {
+	case err == nil:
+		return listener, f.advertise, nil
+	case f.advertise != "":
+		return listener, net.JoinHostPort(strings.Trim(f.advertise, "[]"), strconv.Itoa(bound.Port)), nil
+	case bound.IP.IsUnspecified():
+		return nil, "", errors.Join(errors.New("--listen covers all interfaces, so pass this machine's name as --advertise"), listener.Close())
+	}
+	return listener, bound.String(), nil
+}

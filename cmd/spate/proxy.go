@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"spate/internal/admin"
+	"spate/internal/cluster"
+	"spate/internal/controller"
+	"spate/internal/datadir"
+	"spate/internal/proxy"
+	"spate/internal/rpc"
+)
+
+type proxyCommand struct {
+	node                     nodeFlags
+	config                   proxy.Config
+	adminAddress             string
+	certificateFile, keyFile string
+}
+
+func newProxyCommand() *cobra.Command {
+	c := &proxyCommand{}
+	command := &cobra.Command{
+		Use:   "proxy",
+		Short: "Run one proxy, the endpoint of PostgreSQL clients",
+		Long: `Run one proxy, the endpoint of PostgreSQL clients. Clients log in as "spate" with the password in
+DATA_DIR/credentials/secrets.json, and must use TLS unless they connect from loopback.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return c.node.runUntilSignal(command, c.run) },
+	}
+	c.node.registerStore(command)
+	flags := command.Flags()
+	flags.StringVar(&c.node.listen, "listen", "127.0.0.1:5433", "address on which PostgreSQL clients connect")
+	flags.StringVar(&c.adminAddress, "admin-listen", "", "address of the admin API: HTTP on loopback, else HTTPS (default: none)")
+	flags.IntVar(&c.config.MaxConnections, "max-connections", proxy.DefaultMaxConnections, "greatest number of client connections")
+	flags.StringVar(&c.certificateFile, "tls-cert", "", "PEM certificate for PostgreSQL clients (default: the cluster's node certificate)")
+	flags.StringVar(&c.keyFile, "tls-key", "", "PEM key of --tls-cert")
+	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	return command
+}
+
+func (c *proxyCommand) run(ctx context.Context) error {
+	config := c.config
+	secrets, err := c.node.directory.ReadSecrets()
+	if err != nil {
+		return err
+	}
+	nodeTLS, err := c.node.directory.ReadServerTLS()
+	if err != nil {
+		return err
+	}
+	if config.User, config.TLS = datadir.User, nodeTLS.Clone(); c.certificateFile != "" {
+		certificate, err := tls.LoadX509KeyPair(c.certificateFile, c.keyFile)
+		if err != nil {
+			return fmt.Errorf("--tls-cert: %w", err)
+		}
+		config.TLS.Certificates = []tls.Certificate{certificate}
+	}
+	if config.Verifier, err = proxy.NewVerifier(secrets.Password); err != nil {
+		return err
+	}
+	if config.Store, config.Network, err = c.node.connect(ctx); err != nil {
+		return err
+	}
+	if config.Listener, err = net.Listen("tcp", c.node.listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if c.adminAddress != "" {
+		listener, err := net.Listen("tcp", c.adminAddress)
+		if err != nil {
+			return fmt.Errorf("--admin-listen: %w", err)
+		}
+		if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+			listener = tls.NewListener(listener, nodeTLS)
+		}
+		state := cluster.NewClient(config.Store, rpc.NewPool(ctx, config.Network, nil))
+		server := &admin.Server{Controller: controller.NewClient(state), Token: secrets.AdminToken}
+		group.Go(func() error { return server.Serve(ctx, listener) })
+	}
+	group.Go(func() error { return proxy.Run(ctx, config) })
+	return group.Wait()
+}

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"spate/internal/admin"
+	"spate/internal/bench/driver"
+	"spate/internal/datadir"
+)
+
+// adminFlags locates the admin API of a cluster.
+type adminFlags struct {
+	directory datadir.Directory
+	url       string
+}
+
+func (f *adminFlags) register(command *cobra.Command) {
+	registerDataDirectory(command, &f.directory)
+	command.Flags().StringVar(&f.url, "admin-url", "", "URL of a proxy's --admin-listen (default: that of the `spate dev` on --data-dir)")
+}
+
+func (f *adminFlags) newClient() (*admin.Client, error) {
+	secrets, err := f.directory.ReadSecrets()
+	if err != nil {
+		return nil, err
+	}
+	clientTLS, err := f.directory.ReadClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	url := f.url
+	if url == "" {
+		recorded, err := os.ReadFile(f.directory.Join(datadir.AdminURLFile))
+		if err != nil {
+			return nil, fmt.Errorf("%w; start `spate dev` on that directory, or pass --admin-url", err)
+		}
+		url = strings.TrimSpace(string(recorded))
+	}
+	return &admin.Client{URL: url, Token: secrets.AdminToken, HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS}}}, nil
+}
+
+// newAdminCommand completes a command that talks to a cluster.
+func newAdminCommand(command *cobra.Command, run func(client *admin.Client, arguments []string) error) *cobra.Command {
+	var flags adminFlags
+	flags.register(command)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		client, err := flags.newClient()
+		if err != nil {
+			return err
+		}
+		return run(client, arguments)
+	}
+	return command
+}
+
+func writeJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+func newTable(output io.Writer, header string) *tabwriter.Writer {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, header)
+	return table
+}
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show the nodes, partitions and load of a cluster", Args: cobra.NoArgs}
+	isJSON := command.Flags().Bool("json", false, "print one JSON object")
+	return newAdminCommand(command, func(client *admin.Client, _ []string) error {
+		status, err := client.GetStatus(command.Context())
+		if err != nil {
+			return err
+		} else if *isJSON {
+			return writeJSON(command.OutOrStdout(), status)
+		}
+		return writeStatus(command.OutOrStdout(), status)
+	})
+}
+
+func writeStatus(output io.Writer, status *admin.Status) error {
+	const shownDecisionCount = 5
+	table := newTable(output, "ROLE\tID\tSTATE\tPID\tPARTITIONS\tDATA\tREQUESTS/S\tLOAD\tMEMORY")
+	for _, node := range status.Nodes {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t", node.Role, node.ID, node.State, node.PID)
+		if node.Role == admin.RoleCompute {
+			fmt.Fprintf(table, "%d\t%s\t%.0f\t%.2f\t%s", node.PartitionCount, humanize.IBytes(uint64(node.SizeBytes)), node.RequestRate, node.Load, humanize.IBytes(uint64(node.MemoryBytes)))
+		}
+		fmt.Fprintln(table)
+	}
+	scaling := fmt.Sprintf("%d to %d compute nodes", status.MinNodes, status.MaxNodes)
+	if status.PinnedNodeCount != 0 {
+		scaling = fmt.Sprintf("pinned to %d compute nodes", status.PinnedNodeCount)
+	}
+	counters := status.Counters
+	fmt.Fprintf(table, "\n%d partitions; %s; %d moves, %d splits, %d merges, %d seals\n",
+		status.PartitionCount, scaling, counters["moves"], counters["splits"], counters["merges"], counters["seals"])
+	for _, decision := range status.Decisions[max(len(status.Decisions)-shownDecisionCount, 0):] {
+		fmt.Fprintf(table, "%s  %s: %s\n", decision.Time.Local().Format("15:04:05"), decision.Action, decision.Reason)
+	}
+	return table.Flush()
+}
+
+func newScaleCommand() *cobra.Command {
+	command := &cobra.Command{Use: "scale N|auto", Short: "Pin the number of compute nodes, or hand it back to the autoscaler", Args: cobra.ExactArgs(1)}
+	return newAdminCommand(command, func(client *admin.Client, arguments []string) error {
+		count, err := strconv.ParseUint(arguments[0], 10, 32)
+		if arguments[0] != "auto" && (err != nil || count == 0) {
+			return fmt.Errorf("node count is %q: expected a positive integer or auto", arguments[0])
+		}
+		return client.Run(command.Context(), "scale", admin.Command{NodeCount: uint32(count)})
+	})
+}
+
+// newStatusPoller adapts getStatus to the samples that a benchmark run records.
+func newStatusPoller(getStatus func(context.Context) (*admin.Status, error)) func(context.Context) (driver.ClusterStatus, error) {
+	return func(ctx context.Context) (driver.ClusterStatus, error) {
+		status, err := getStatus(ctx)
+		if err != nil {
+			return driver.ClusterStatus{}, err
+		}
+		nodeCount := len(status.ListNodes(admin.RoleCompute, admin.StateServing))
+		return driver.ClusterStatus{ComputeNodeCount: nodeCount, PartitionCount: status.PartitionCount, Counters: status.Counters}, nil
+	}
+}

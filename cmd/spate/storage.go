@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"spate/internal/storage"
+)
+
+func newStorageCommand() *cobra.Command {
+	var node nodeFlags
+	var config storage.Config
+	var latency latencyRange
+	command := &cobra.Command{
+		Use:     "storage",
+		Short:   "Run one node of the replicated stand-in for object storage",
+		Example: "  spate storage --index 0 --peers s1:7000,s2:7000,s3:7000 --peer-listen :7000 --listen :9000",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return node.runUntilSignal(command, func(ctx context.Context) error {
+				key, keyErr := node.directory.ReadStoreKey()
+				peerTLS, tlsErr := node.directory.ReadNodeTLS()
+				if err := errors.Join(keyErr, tlsErr); err != nil {
+					return err
+				}
+				config.AccessKeyID, config.SecretAccessKey, config.PeerTLS = key.AccessKeyID, key.SecretAccessKey, peerTLS
+				config.MinLatency, config.MaxLatency = latency.low, latency.high
+				if config.DataDirectory == "" {
+					config.DataDirectory = node.directory.Join("storage", strconv.Itoa(config.NodeIndex))
+				}
+				return storage.Run(ctx, config)
+			})
+		},
+	}
+	node.registerCommon(command)
+	flags := command.Flags()
+	flags.IntVar(&config.NodeIndex, "index", 0, "position of this node in --peers, from 0")
+	flags.StringSliceVar(&config.PeerAddresses, "peers", nil, "peer addresses of all storage nodes, at least three, in the same order on each")
+	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "address on which other storage nodes connect (default: this node's entry in --peers)")
+	flags.StringVar(&config.S3Address, "listen", "127.0.0.1:9000", "address of the S3 API")
+	flags.StringVar(&config.DataDirectory, "replica-dir", "", "directory of this node's replicas (default: DATA_DIR/storage/INDEX)")
+	flags.BoolVar(&config.TrustDisk, "trust-disk", false, "vote without comparing logs with the other replicas; loses data if the disk is old")
+	flags.Var(&latency, "latency", "delay added to every request, such as 10ms-30ms")
+	faults := &config.Faults
+	flags.Float64Var(&faults.TailProbability, "tail-probability", 0, "share of requests delayed by up to --tail-latency")
+	flags.DurationVar(&faults.TailLatency, "tail-latency", 0, "see --tail-probability")
+	flags.Float64Var(&faults.SlowDownProbability, "slow-down-probability", 0, "share of requests answered with 503")
+	flags.Float64Var(&faults.ConflictProbability, "conflict-probability", 0, "share of conditional PUTs answered with 409")
+	flags.Float64Var(&faults.LostReplyProbability, "lost-reply-probability", 0, "share of requests that take effect without a reply")
+	_ = command.MarkFlagRequired("peers")
+	return command
+}
