@@ -42,11 +42,12 @@ func (r *binaryReader) readHeader() error {
 }
 
 func (r *binaryReader) readRecord(fields []rawField) ([]rawField, error) {
-	if r.rowNumber++; r.rowNumber == 1 {
+	if r.rowNumber == 0 {
 		if err := r.readHeader(); err != nil {
 			return fields, err
 		}
 	}
+	r.rowNumber++
 	if isAvailable, err := r.input.ensure(2); err != nil {
 		return fields, err
 	} else if !isAvailable {

@@ -155,7 +155,7 @@ func (l *loader) addContext(err error) error {
 	if failure.Hint == "" && strings.HasPrefix(failure.Code, "22") && l.format != binaryFormat {
 		failure.Hint = l.guessCause(failure.Code, lineNumber, line)
 	}
-	if failure.Context == "" {
+	if failure.Context == "" && lineNumber > 0 {
 		return failure.WithContext("COPY %s, line %d%s", l.table.Name, lineNumber, l.quoteInput(line))
 	}
 	return failure

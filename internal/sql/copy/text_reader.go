@@ -4,6 +4,8 @@ import (
 	"io"
 	"strconv"
 	"strings"
+
+	"spate/internal/sql/types"
 )
 
 // rawField is one field of the input, before it is converted to the type of its column.
@@ -108,7 +110,7 @@ func (r *textReader) readLine() (isPlain bool, err error) {
 			if !isQuoted {
 				return isPlain, r.acceptLine(offset, r.getTerminator(current, next))
 			}
-			if current == '\n' == (r.newline != "\r") {
+			if (current == '\n') == (r.newline == "\n") {
 				r.lineNumber++
 			}
 		case r.format == textFormat:
@@ -149,6 +151,9 @@ func (r *textReader) acceptLine(length int, terminator string) error {
 		return newFormatError("literal %s found in data", name).WithHint(`Use "%s" to represent %s.`, escaped, name)
 	}
 	r.line = aliasString(r.input.take(length + len(terminator))[:length])
+	if err := types.ValidateEncoding(r.line); err != nil {
+		return err
+	}
 	if r.format == textFormat && strings.HasPrefix(r.line, `\.`) {
 		if len(r.line) > 2 {
 			return newFormatError("end-of-copy marker is not alone on its line")

@@ -205,7 +205,7 @@ func (e *editor) alterIdentity(column *catalog.Column, command *ast.AlterTableCm
 		return err
 	}
 	if generated := options["generated"]; generated != nil {
-		column.Identity = catalog.Identity(rune(generated.Arg.GetInteger().GetIval()))
+		column.Identity = catalog.Identity(generated.Arg.GetInteger().GetIval())
 		delete(options, "generated")
 	}
 	return update(e.change, column.Sequence, func(sequence *catalog.Sequence) error { return e.applySequenceOptions(sequence, options) })

@@ -19,7 +19,7 @@ func (e *editor) setColumnType(column *catalog.Column, definition *ast.ColumnDef
 	if err != nil {
 		return err
 	}
-	err = cmp.Or(checkCollation(definition.CollClause.GetCollname()), checkColumnType(column.Name, newType), e.checkTypeChange(column))
+	err = cmp.Or(checkCollation(definition.CollClause.GetCollname()), checkColumnType(column.Name, newType), e.checkTypeChange(column, newType))
 	if err != nil {
 		return err
 	}
@@ -60,12 +60,18 @@ func (e *editor) setColumnType(column *catalog.Column, definition *ast.ColumnDef
 	return e.revalidateColumn(column, foreignKeys)
 }
 
-func (e *editor) checkTypeChange(column *catalog.Column) error {
+func (e *editor) checkTypeChange(column *catalog.Column, newType *types.Type) error {
 	for _, other := range e.table.Columns {
 		if readsColumn(other.Generated, column) {
 			return sqlerr.New(sqlerr.FeatureNotSupported, "cannot alter type of a column used by a generated column").
 				WithDetail(`Column "%s" is used by generated column "%s".`, column.Name, other.Name)
 		}
+	}
+	// PostgreSQL would keep treating the column as text there, through the implicit casts that it stores.
+	if column.Type.Category == types.CategoryString && newType.Category != types.CategoryString &&
+		slices.ContainsFunc(e.table.ListExpressions(), func(expression *catalog.Expression) bool { return readsColumn(expression, column) }) {
+		return sqlerr.NewUnsupported("changing a string column that a CHECK constraint or index expression reads to type %s", newType.GetSQLName()).
+			WithHint("Drop the constraint or index first.")
 	}
 	views, err := e.listViewsReading(e.table, column)
 	if len(views) > 0 {

@@ -111,7 +111,7 @@ func (c *change) setFunctionSetting(function *catalog.Function, setting *ast.Var
 	case setting.Name != "search_path":
 		return sqlerr.NewUnsupported("a function with SET %s", setting.Name)
 	case setting.Kind == ast.VariableSetKind_VAR_SET_CURRENT:
-		function.SearchPath = append(c.path[:len(c.path):len(c.path)], "pg_catalog")
+		function.SearchPath = slices.Concat([]string{"pg_catalog"}, c.path)
 	case setting.Kind == ast.VariableSetKind_VAR_SET_VALUE:
 		function.SearchPath = nil
 		for _, argument := range setting.Args {
@@ -125,7 +125,7 @@ func (c *change) setFunctionSetting(function *catalog.Function, setting *ast.Var
 func (c *change) setInlineBody(function *catalog.Function, body *ast.Node) error {
 	function.Language = "sql"
 	if function.SearchPath == nil {
-		function.SearchPath = append(c.path[:len(c.path):len(c.path)], "pg_catalog")
+		function.SearchPath = slices.Concat([]string{"pg_catalog"}, c.path)
 	}
 	statements := []*ast.Node{body}
 	if blocks := body.GetList().GetItems(); len(blocks) > 0 {

@@ -170,17 +170,19 @@ func (c *change) renameColumn(relation catalog.Object, oldName, newName string) 
 	if err := cmp.Or(checkColumnName(newName), c.hideRenamedColumn(relation, oldName, newName)); err != nil {
 		return err
 	}
-	renameReference := func(message proto.Message) error {
-		if reference, ok := message.(*ast.ColumnRef); ok && getLastName(reference.Fields) == oldName {
-			reference.Fields = newNameNodes(newName)
-		}
-		return nil
+	renameReferences := func(node *ast.Node) error {
+		return visitTree(node, func(message proto.Message) error {
+			if reference, ok := message.(*ast.ColumnRef); ok && getLastName(reference.Fields) == oldName {
+				reference.Fields = newNameNodes(newName)
+			}
+			return nil
+		})
 	}
 	return update(c, relation.GetHeader().OID, func(relation catalog.Object) error {
 		findRelationColumn(relation, oldName).Name = newName
 		if owner, ok := relation.(*catalog.Table); ok {
 			for _, expression := range owner.ListExpressions() {
-				if err := rewriteExpression(expression, func(node *ast.Node) error { return visitTree(node, renameReference) }); err != nil {
+				if err := rewriteExpression(expression, renameReferences); err != nil {
 					return err
 				}
 			}

@@ -124,10 +124,14 @@ func (p printer) formatOperation(operation *ast.A_Expr) (text string, precedence
 			literalType = p.table.FindColumn(name[0].GetString_().GetSval()).Type
 		}
 	}
-	left, items := p.formatNode(operation.Lexpr, nil, max(precedence-1, comparisonPrecedence)), operation.Rexpr.GetList().GetItems()
+	leftParent, rightParent := precedence-1, precedence
+	if precedence == comparisonPrecedence {
+		leftParent, rightParent = maxPrecedence, maxPrecedence
+	}
+	left, items := p.formatNode(operation.Lexpr, nil, leftParent), operation.Rexpr.GetList().GetItems()
 	switch operation.Kind {
 	case ast.A_Expr_Kind_AEXPR_OP, ast.A_Expr_Kind_AEXPR_LIKE, ast.A_Expr_Kind_AEXPR_ILIKE:
-		return left + " " + operator + " " + p.formatNode(operation.Rexpr, literalType, precedence), precedence
+		return left + " " + operator + " " + p.formatNode(operation.Rexpr, literalType, rightParent), precedence
 	case ast.A_Expr_Kind_AEXPR_IN:
 		if literalType != nil {
 			quantifier := chooseValue(operator == "=", " ANY", " ALL").(string)
@@ -135,7 +139,7 @@ func (p printer) formatOperation(operation *ast.A_Expr) (text string, precedence
 		}
 	case ast.A_Expr_Kind_AEXPR_BETWEEN:
 		formatBound := func(operator string, bound *ast.Node) string {
-			return p.enclose(left+operator+p.formatNode(bound, literalType, precedence), precedence, andPrecedence)
+			return p.enclose(left+operator+p.formatNode(bound, literalType, rightParent), precedence, andPrecedence)
 		}
 		return formatBound(" >= ", items[0]) + " AND " + formatBound(" <= ", items[1]), andPrecedence
 	}

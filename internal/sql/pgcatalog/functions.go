@@ -149,10 +149,11 @@ func formatTypeCall(c call) any {
 	case t == nil:
 		return chooseValue(c.getOID(0) == 0, "-", "???")
 	case modifier.IsNull():
+		if t.OID < catalog.FirstUserOID {
+			return t.GetSQLName()
+		}
 	case modifier.Int() >= 0:
 		t = t.WithModifier(int32(modifier.Int()))
-	case t.Is(types.Bpchar):
-		return "bpchar"
 	}
 	return c.formatType(t)
 }

@@ -6,6 +6,7 @@ import (
 
 	"spate/internal/keys"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -67,7 +68,7 @@ func (w *Writer) newUniqueError(host Host, index *indexEncoder, key, value []byt
 			names = append(names, types.QuoteIdentifier(w.Table.Columns[element.Position].Name))
 			texts = append(texts, element.Type.FormatText(values[element.Position], host))
 		} else {
-			names = append(names, element.Expression.Text)
+			names = append(names, formatKeyExpression(element.Expression.Text))
 			texts = append(texts, formatElement(host, element.Type, tuple))
 		}
 		tuple = tuple[keys.GetElementLength(tuple):]
@@ -75,6 +76,14 @@ func (w *Writer) newUniqueError(host Host, index *indexEncoder, key, value []byt
 	return NewConstraintError(w.schema, w.Table, index.Name, sqlerr.UniqueViolation,
 		`duplicate key value violates unique constraint "%s"`, index.Name).
 		WithDetail("Key (%s)=(%s) already exists.", strings.Join(names, ", "), strings.Join(texts, ", "))
+}
+
+// formatKeyExpression puts an expression other than a function call in parentheses.
+func formatKeyExpression(text string) string {
+	if node, err := parser.ParseExpression(text); err == nil && node.GetFuncCall() != nil {
+		return text
+	}
+	return "(" + text + ")"
 }
 
 // formatElement formats the first element of tuple, or returns "..." if the key does not preserve it.
