@@ -29,10 +29,7 @@ func init() {
 	defineEach("int2 int4 int8 numeric", "avg(T) numeric", newAverage(addNumerics, convertToNumeric, func(sum value, count int64) (value, error) {
 		return divideNumerics(nil, sum, types.NewSmallNumeric(count, 0))
 	}))
-	addFloats := newFloatOperator(func(a, b float64) (value, error) { return checkFloat(a+b, true, a, b) })
-	defineEach("float4 float8", "avg(T) float8", newAverage(addFloats, nil, func(sum value, count int64) (value, error) {
-		return types.NewFloat((0 + sum.Float()) / float64(count)), nil
-	}))
+	defineEach("float4 float8", "avg(T) float8", func() Aggregator { return new(floatAverage) })
 	define("avg(interval) interval", newAverage(addIntervals, nil, func(sum value, count int64) (value, error) {
 		return divideInterval(nil, sum, types.NewFloat(float64(count)))
 	}))
@@ -186,8 +183,8 @@ func stackAggregatedArrays(_ Session, arrays []value) (value, error) {
 		if array.IsNull() {
 			return null, sqlerr.New(sqlerr.NullValueNotAllowed, "cannot accumulate null arrays")
 		}
-		if len(array.Elements()) == 0 {
-			return null, sqlerr.New(sqlerr.ArraySubscriptError, "cannot accumulate empty arrays")
+		if len(array.Elements()) == 0 || !slices.Equal(getDimensions(array), getDimensions(arrays[0])) {
+			return null, sqlerr.New(sqlerr.ArraySubscriptError, "cannot accumulate empty arrays or arrays of different dimensionality")
 		}
 	}
 	return types.StackArrays(arrays)

@@ -244,17 +244,20 @@ func trimArray(_ Session, array, count value) (value, error) {
 func fillArray(_ Session, arguments []value) (value, error) {
 	lengths := arguments[1].Elements()
 	lowerBounds := getOptional(arguments, 2, types.NewArray(slices.Repeat([]value{newInt(1)}, len(lengths)))).Elements()
-	switch {
-	case countNulls(arguments[1:]) > 0:
+	if countNulls(arguments[1:]) > 0 {
 		return null, sqlerr.New(sqlerr.NullValueNotAllowed, "dimension array or low bound array cannot be null")
-	case slices.ContainsFunc(arguments[1:], func(array value) bool { return len(getDimensions(array)) > 1 }):
-		return null, sqlerr.New(sqlerr.ArraySubscriptError, "wrong number of array subscripts")
-	case countNulls(lengths)+countNulls(lowerBounds) > 0:
-		return null, sqlerr.New(sqlerr.NullValueNotAllowed, "dimension values cannot be null")
-	case len(lengths) > types.MaxArrayDimensions:
-		return null, sqlerr.New(sqlerr.ProgramLimitExceeded, "number of array dimensions exceeds the maximum allowed (%d)", types.MaxArrayDimensions)
-	case len(lowerBounds) != len(lengths):
-		return null, sqlerr.New(sqlerr.ArraySubscriptError, "wrong number of array subscripts")
+	}
+	for _, array := range arguments[1:] {
+		switch {
+		case len(getDimensions(array)) > 1:
+			return null, sqlerr.New(sqlerr.ArraySubscriptError, "wrong number of array subscripts")
+		case countNulls(array.Elements()) > 0:
+			return null, sqlerr.New(sqlerr.NullValueNotAllowed, "dimension values cannot be null")
+		case len(lengths) > types.MaxArrayDimensions:
+			return null, sqlerr.New(sqlerr.ProgramLimitExceeded, "number of array dimensions exceeds the maximum allowed (%d)", types.MaxArrayDimensions)
+		case len(array.Elements()) != len(lengths):
+			return null, sqlerr.New(sqlerr.ArraySubscriptError, "wrong number of array subscripts")
+		}
 	}
 	dimensions, elementCount := make([]types.Dimension, len(lengths)), int64(min(1, len(lengths)))
 	for axis, length := range lengths {

@@ -190,7 +190,7 @@ func addTimestampInterval(timestamp, interval value, zone *time.Location) (value
 			days = types.GetDayNumber(year, month, min(day, types.GetMonthLength(year, month)))
 		}
 		var err error
-		if timestamp, err = makeZonedTimestamp(days+int64(step.days), microseconds, zone); err != nil {
+		if timestamp, err = types.MakeZonedTimestamp(days+int64(step.days), microseconds, zone); err != nil {
 			return null, err
 		}
 	}
@@ -199,15 +199,6 @@ func addTimestampInterval(timestamp, interval value, zone *time.Location) (value
 		return null, newTimestampRangeError()
 	}
 	return types.MakeTimestamp(0, sum)
-}
-
-// makeZonedTimestamp returns the timestamptz of a local date and time in zone.
-func makeZonedTimestamp(days, microseconds int64, zone *time.Location) (value, error) {
-	local, err := types.MakeTimestamp(days, microseconds)
-	if err != nil {
-		return null, err
-	}
-	return types.ConvertFromLocal(local, zone)
 }
 
 func subtractTimestamps(_ Session, left, right value) (value, error) {
@@ -315,5 +306,5 @@ func makeTimestamp(session Session, arguments []value) (value, error) {
 			return null, err
 		}
 	}
-	return makeZonedTimestamp(date.Int(), clock.Int(), zone)
+	return types.MakeZonedTimestamp(date.Int(), clock.Int(), zone)
 }

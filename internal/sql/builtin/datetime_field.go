@@ -91,12 +91,21 @@ func newUnitError(name value, t *sqlType) error {
 	return sqlerr.New(sqlerr.FeatureNotSupported, `unit "%s" not supported for type %s`, types.FoldCase(name.Text()), t.GetSQLName())
 }
 
+const secondsPerYear = 365.25 * types.SecondsPerDay
+
 func newDatePart(t *sqlType) Binary {
 	extract, convert := newExtraction(t), newTextCast(types.Numeric, types.Float8)
 	return func(session Session, name, source value) (value, error) {
 		number, err := extract(session, name, source)
 		if err != nil {
 			return null, err
+		}
+		if t == types.Interval && types.FoldCase(name.Text()) == "epoch" && source.Interval().GetInfinitySign() == 0 {
+			// PostgreSQL sums the parts as floats, in this order.
+			duration := source.Interval()
+			seconds := float64(duration.Microseconds)/types.MicrosecondsPerSecond + secondsPerYear*float64(duration.Months/12)
+			seconds += types.DaysPerMonth * types.SecondsPerDay * float64(duration.Months%12)
+			return types.NewFloat(seconds + types.SecondsPerDay*float64(duration.Days)), nil
 		}
 		return convert.Apply(nil, number)
 	}
@@ -108,9 +117,8 @@ func newExtraction(t *sqlType) Binary {
 		switch {
 		case err != nil:
 			return null, err
-		case (t == types.Time || t == types.Interval) && field > epochField && field < zoneField:
-			return null, sqlerr.New(sqlerr.InvalidParameterValue, `unit "%s" not recognized for type %s`, name.Text(), t.GetSQLName())
 		case t == types.Date && field <= types.Hour, t == types.Time && field > types.Hour && field != epochField,
+			t == types.Interval && field > epochField,
 			field >= zoneField && t != types.TimestampTZ && (t != types.Timestamp || getInfinitySign(source) == 0):
 			return null, newUnitError(name, t)
 		case t == types.Interval:
@@ -147,7 +155,6 @@ func extractFromInterval(field timeField, duration types.Duration) (value, error
 	var number int64
 	switch field {
 	case epochField:
-		const secondsPerYear = 365.25 * types.SecondsPerDay
 		return addEpochParts(months/12*secondsPerYear+(months%12*types.DaysPerMonth+days)*types.SecondsPerDay, duration.Microseconds)
 	case types.Microsecond, types.Millisecond, types.Second:
 		return types.NewSmallNumeric(duration.Microseconds%types.MicrosecondsPerMinute, 3*int(field-types.Microsecond)), nil
@@ -278,7 +285,7 @@ func truncateTimestamp(name, timestamp value, zone *time.Location) (value, error
 	case unit != types.Day:
 		days = types.GetDayNumber(year, month-(month-1)%time.Month(size.Months), 1)
 	}
-	return makeZonedTimestamp(days, 0, zone)
+	return types.MakeZonedTimestamp(days, 0, zone)
 }
 
 func binTimestamp(_ Session, arguments []value) (value, error) {

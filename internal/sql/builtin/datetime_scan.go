@@ -24,7 +24,7 @@ func init() {
 		if err != nil {
 			return null, err
 		}
-		return makeZonedTimestamp(days, clock, types.GetTimeZone(session))
+		return types.MakeZonedTimestamp(days, clock, types.GetTimeZone(session))
 	})
 }
 
@@ -53,10 +53,11 @@ func (s *templateScanner) skipSpaces() {
 func scanTemplate(text, template string) (days, clock int64, err error) {
 	s, items := templateScanner{rest: text, fields: map[string]int{}}, parseTemplate(template)
 	for index, item := range items {
-		if item.keyword != "" && s.rest != "" || index == 0 {
-			s.skipSpaces()
-		} else if s.rest == "" {
+		if s.rest == "" {
 			break
+		}
+		if item.keyword != "" || index == 0 {
+			s.skipSpaces()
 		}
 		switch {
 		case item.keyword != "":

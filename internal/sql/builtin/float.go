@@ -74,7 +74,7 @@ func defineFloatFunctions() {
 	}
 	for name, function := range map[string]func(float64) (value, error){
 		"sqrt": computeFloatRoot, "|/": computeFloatRoot,
-		"ln": newFloatLogarithm(math.Log), "log": newFloatLogarithm(computeLog10), "log10": newFloatLogarithm(computeLog10),
+		"ln": newFloatLogarithm(computeLn), "log": newFloatLogarithm(computeLog10), "log10": newFloatLogarithm(computeLog10),
 		"exp":     func(x float64) (value, error) { return checkFloat(math.Exp(x), math.IsInf(x, -1), x, 0) },
 		"degrees": func(x float64) (value, error) { return checkFloat(x/radiansPerDegree, x == 0, x, 0) },
 		"radians": func(x float64) (value, error) { return checkFloat(x*radiansPerDegree, x == 0, x, 0) },
@@ -138,9 +138,19 @@ func newFloatLogarithm(logarithm func(float64) float64) func(float64) (value, er
 	return func(x float64) (value, error) { return types.NewFloat(logarithm(x)), checkLogarithmDomain(x) }
 }
 
+// isSubnormal reports whether x is one of the arguments for which math.Log is wrong on amd64.
+func isSubnormal(x float64) bool { return x > 0 && x < 0x1p-1022 }
+
+func computeLn(x float64) float64 {
+	if isSubnormal(x) {
+		return math.Log(x*0x1p64) - 64*math.Ln2
+	}
+	return math.Log(x)
+}
+
 // computeLog10 is exact for powers of ten, which math.Log10 is not.
 func computeLog10(x float64) float64 {
-	result := math.Log10(x)
+	result := computeLn(x) / math.Ln10
 	if rounded := math.Round(result); math.Abs(rounded) < 400 && math.Pow10(int(rounded)) == x {
 		return rounded
 	}
@@ -162,5 +172,9 @@ func computeFloatPower(base, exponent float64) (value, error) {
 	if err := checkPowerDomain(base, exponent, math.IsNaN(exponent) || math.Floor(exponent) == exponent); err != nil {
 		return null, err
 	}
-	return checkFloat(math.Pow(base, exponent), base == 0 || math.IsInf(base, 0) || math.IsInf(exponent, 0), base, exponent)
+	result := math.Pow(base, exponent)
+	if isSubnormal(base) && math.Abs(exponent) <= 2 {
+		result = math.Pow(base*0x1p64, exponent) * math.Exp2(-64*exponent)
+	}
+	return checkFloat(result, base == 0 || math.IsInf(base, 0) || math.IsInf(exponent, 0), base, exponent)
 }

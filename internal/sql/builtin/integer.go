@@ -63,6 +63,16 @@ func (r *integerRange) defineFunctions() {
 	defineEach(r.Name, "mod(T, T) T", computeRemainder)
 	defineEach(r.Name, "~(T) T", func(_ Session, number value) (value, error) { return types.NewInt(^number.Int()), nil })
 
+	defineCast(r.Name, "bytea", Explicit, Immutable, func(_ Session, number value) (value, error) {
+		return types.NewBytes(r.AppendBinary(nil, number)), nil
+	})
+	defineCast("bytea", r.Name, Explicit, Immutable, func(_ Session, data value) (value, error) {
+		if len(data.Bytes()) > int(r.Size) {
+			return r.check(0, false)
+		}
+		return r.ParseBinary(append(make([]byte, int(r.Size)-len(data.Bytes())), data.Bytes()...))
+	})
+
 	// Shifts wrap around, and their count is reduced as x86 does.
 	unusedBits, countMask := 64-8*r.Size, int64(max(8*r.Size, 32)-1)
 	for signature, operation := range map[string]func(a, b int64) int64{

@@ -138,11 +138,15 @@ func newJustification(carriesHours, carriesDays bool) Unary {
 func makeInterval(_ Session, arguments []value) (value, error) {
 	get := func(index int) int64 { return getOptional(arguments, index, null).Int() }
 	seconds := getOptional(arguments, 6, null).Float()
+	months, days := 12*get(0)+get(1), 7*get(2)+get(3)
+	if _, err := types.MakeInterval(months, days, 0); err != nil {
+		return null, err
+	}
 	scaled, err := checkFloat(seconds*types.MicrosecondsPerSecond, true, seconds, 0)
 	if err != nil {
 		return null, err
 	}
 	fraction, fits := roundToInt64(scaled.Float())
 	microseconds, isExact := addExact(get(4)*types.MicrosecondsPerHour+get(5)*types.MicrosecondsPerMinute, fraction)
-	return makeExactInterval(12*get(0)+get(1), 7*get(2)+get(3), microseconds, fits && isExact)
+	return makeExactInterval(months, days, microseconds, fits && isExact)
 }

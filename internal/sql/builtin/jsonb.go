@@ -22,9 +22,7 @@ func init() {
 		return types.NewBool(!slices.ContainsFunc(keys[0].Elements(), func(key value) bool { return !key.IsNull() && !hasKey(root, key) })), nil
 	}))
 	define("-(jsonb, text) jsonb", newEdit(deleteKeys))
-	define("-(jsonb, _text) jsonb", newEdit(func(root *jsonNode, keys []value) error {
-		return checkPathShape(keys[0], deleteKeys(root, keys[0].Elements()))
-	}))
+	define("-(jsonb, _text) jsonb", newEdit(func(root *jsonNode, keys []value) error { return deleteKeys(root, keys[0].Elements()) }))
 	define("-(jsonb, int4) jsonb", newEdit(func(root *jsonNode, index []value) error {
 		if normalized, isInRange := normalizeIndex(root, index[0].Int()); isInRange {
 			root.Children = slices.Delete(root.Children, normalized, normalized+1)
@@ -65,6 +63,9 @@ func withDocuments(operator func(left, right *jsonNode) (value, error)) Binary {
 // newEdit returns the function that applies edit to an array or an object.
 func newEdit(edit func(root *jsonNode, arguments []value) error) Nary {
 	return withDocument(func(root *jsonNode, arguments []value) (value, error) {
+		if arguments[0].Kind() == types.KindArray && len(getDimensions(arguments[0])) > 1 {
+			return null, sqlerr.New(sqlerr.ArraySubscriptError, "wrong number of array subscripts")
+		}
 		if root.Kind < types.JSONArray {
 			return null, newJSONKindError(root, "modify")
 		}
@@ -137,14 +138,6 @@ func deleteKeys(root *jsonNode, keys []value) error {
 	return nil
 }
 
-// checkPathShape returns otherwise, unless path has several dimensions.
-func checkPathShape(path value, otherwise error) error {
-	if len(getDimensions(path)) > 1 {
-		return sqlerr.New(sqlerr.ArraySubscriptError, "wrong number of array subscripts")
-	}
-	return otherwise
-}
-
 // jsonSlot is the position that a path names: a child of parent, or where one would be inserted.
 type jsonSlot struct {
 	parent *jsonNode
@@ -199,13 +192,13 @@ func (s jsonSlot) replaceChildren(count int, document value) error {
 // replacePath replaces the node at path with document, or deletes it if document is NULL.
 func replacePath(root *jsonNode, path, document value, createsMissing bool) error {
 	if len(root.Children) == 0 && !createsMissing {
-		return checkPathShape(path, nil)
+		return nil
 	}
 	slot, err := findSlot(root, path)
 	if err == nil && (slot.exists || slot.parent != nil && createsMissing) {
 		err = slot.replaceChildren(int(types.NewBool(slot.exists).Int()), document)
 	}
-	return checkPathShape(path, err)
+	return err
 }
 
 func deletePath(root *jsonNode, path []value) error { return replacePath(root, path[0], null, false) }
@@ -224,7 +217,7 @@ func insertPath(root *jsonNode, arguments []value) error {
 		slot.index += int(getOptional(arguments, 2, null).Int())
 		err = slot.replaceChildren(0, arguments[1])
 	}
-	return checkPathShape(arguments[0], err)
+	return err
 }
 
 func stripNulls(node *jsonNode, includesArrays bool) {

@@ -190,7 +190,8 @@ func computeNumericPower(_ Session, left, right value) (value, error) {
 		return null, err
 	}
 	power := approximateDecimal(exponent)
-	switch isSmallInteger := isInteger && power >= math.MinInt32 && power <= math.MaxInt32; {
+	isSmallInteger := isInteger && power >= math.MinInt32 && power <= math.MaxInt32
+	switch {
 	case !areFinite(base, exponent):
 		return newSpecialNumeric(math.Pow(approximateDecimal(base), power))
 	case base.IsZero() && !isSmallInteger:
@@ -200,7 +201,11 @@ func computeNumericPower(_ Session, left, right value) (value, error) {
 	}
 	magnitude := 0.0
 	if logarithm := estimateLog10(base); logarithm != 0 {
-		magnitude = power * logarithm
+		if magnitude = power * logarithm; !isSmallInteger {
+			// PostgreSQL estimates with eight digits, which decides the scale next to a power of ten.
+			unit := math.Pow10(min(max(8-estimateLogarithmMagnitude(new(apd.Decimal).Abs(base)), 0), 300))
+			magnitude = math.Round(math.Round(logarithm*math.Ln10*unit)*power) / unit * 0.434294481903252
+		}
 	}
 	if result, ok, err := computeOutOfRange(magnitude); ok {
 		return result, err

@@ -24,6 +24,8 @@ func init() {
 		groups, err := matchGroups(nil, []value{text, source})
 		return getOptional(groups.Elements(), 0, null), err
 	})
+	// This overload must exist, or a call with quoted arguments would resolve to the one with integers.
+	define("substring(text, text, text) text", func(*Function) any { return sqlerr.NewUnsupported("SUBSTRING ... SIMILAR") })
 	defineOptional("regexp_match(text, text [text]) _text", matchGroups)
 	defineOptional("regexp_matches(text, text [text]) _text", emitMatches)
 	defineOptional("regexp_replace(text, text, text [text]) text", replaceMatches)

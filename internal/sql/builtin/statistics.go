@@ -110,3 +110,13 @@ func (d *floatDispersion) GetResult() (value, error) {
 	}
 	return types.NewFloat(variance), nil
 }
+
+// floatAverage shares the state of floatDispersion, and so overflows exactly where PostgreSQL does.
+type floatAverage struct{ floatDispersion }
+
+func (a *floatAverage) GetResult() (value, error) {
+	if a.count == 0 {
+		return null, nil
+	}
+	return types.NewFloat(a.sum / float64(a.count)), nil
+}

@@ -13,7 +13,7 @@ var postgreSQLNames string
 
 // partialOverloads lists the built-in functions of which PostgreSQL has more forms, by argument count.
 var partialOverloads = map[string][]int{
-	"length": {2}, "generate_series": {}, "timezone": {1}, "unnest": {2, 3, 4, 5, 6}, "to_char": {}, "age": {},
+	"length": {2}, "timezone": {2}, "unnest": {2, 3, 4, 5, 6}, "row_to_json": {2}, "array_to_json": {2}, "uuidv7": {1},
 }
 
 // isUnimplemented reports whether a call that matches no overload may be valid in PostgreSQL.

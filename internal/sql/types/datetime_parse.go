@@ -214,7 +214,7 @@ func parseDateTime(t *Type, text string, environment Environment) (Value, error)
 		if token.text == "t" && index+1 < len(tokens) && tokens[index+1].kind <= dateToken && (p.isTimeOnly || p.hasDate()) {
 			continue
 		}
-		if err := p.addToken(token, index == 0 && len(tokens) > 1); err != nil {
+		if err := p.addToken(token, index == 0 && len(tokens) > 1 && (tokens[1].kind == clockToken || tokens[len(tokens)-1].kind == dateToken)); err != nil {
 			return Null, err
 		}
 	}
@@ -227,15 +227,13 @@ func parseDateTime(t *Type, text string, environment Environment) (Value, error)
 		return NewInt(p.clock), nil
 	case Date.OID:
 		return MakeDate(days)
-	}
-	local, err := MakeTimestamp(days, p.clock)
-	if err != nil || t.Is(Timestamp) {
-		return local, err
+	case Timestamp.OID:
+		return MakeTimestamp(days, p.clock)
 	}
 	if p.zone == nil {
 		p.zone = GetTimeZone(environment)
 	}
-	return ConvertFromLocal(local, p.zone)
+	return MakeZonedTimestamp(days, p.clock, p.zone)
 }
 
 func (p *dateTimeParser) hasDate() bool { return p.fields&dateFields == dateFields }
@@ -247,7 +245,7 @@ func (p *dateTimeParser) getCurrentTime() time.Time {
 	return p.environment.GetTransactionTime().In(GetTimeZone(p.environment))
 }
 
-func (p *dateTimeParser) addToken(token timeToken, isFirstOfSeveral bool) (err error) {
+func (p *dateTimeParser) addToken(token timeToken, mayPrecedeTime bool) (err error) {
 	switch token.kind {
 	case clockToken:
 		if p.clock, err = parseClock(token.text); err != nil {
@@ -259,7 +257,7 @@ func (p *dateTimeParser) addToken(token timeToken, isFirstOfSeveral bool) (err e
 	case wordToken:
 		return p.addWord(token.text)
 	case dateToken:
-		if p.fields&(monthField|dayField) != monthField|dayField && (!p.isTimeOnly || isFirstOfSeveral) {
+		if p.fields&(monthField|dayField) != monthField|dayField && (!p.isTimeOnly || mayPrecedeTime) {
 			return p.addDate(token.text)
 		}
 		if !isDigit(token.text[0]) {

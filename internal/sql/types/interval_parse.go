@@ -159,12 +159,12 @@ func (p *intervalParser) addClock(t *Type, text string) error {
 
 func (p *intervalParser) addYearMonth(isNegative bool, yearText, monthText string) error {
 	years, yearErr := strconv.ParseInt(yearText, 10, 32)
-	months, monthErr := strconv.ParseInt("0"+monthText, 10, 32)
-	switch err := errors.Join(yearErr, monthErr); {
-	case errors.Is(err, strconv.ErrSyntax):
-		return errTimeSyntax
-	case err != nil || months > 11:
+	months, _ := strconv.ParseInt(monthText[:countDigits(monthText)], 10, 32) // Absent digits mean 0.
+	switch {
+	case errors.Is(yearErr, strconv.ErrRange) || months > 11:
 		return errFieldOverflow
+	case yearErr != nil || !isDigits("0"+monthText):
+		return errTimeSyntax
 	case isNegative:
 		years, months = -years, -months
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/big"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -18,6 +19,11 @@ func (integerCodec) parseText(t *Type, text string, _ Environment) (Value, error
 	if minimum, maximum := t.GetIntegerRange(); errors.Is(err, strconv.ErrRange) || number < minimum || number > maximum {
 		return Null, newInputRangeError(t, text)
 	} else if err != nil {
+		// As in PostgreSQL, an overflow of the leading digits is reported before the junk after them.
+		_, unsigned := cutSign(trimSpace(text))
+		if leading, _ := strconv.ParseUint(unsigned[:countDigits(unsigned)], 10, 64); leading/10 > uint64(maximum/10) {
+			return Null, newInputRangeError(t, text)
+		}
 		return Null, newSyntaxError(t, text)
 	}
 	return NewInt(number), nil
@@ -191,9 +197,16 @@ func (floatCodec) appendBinary(t *Type, buffer []byte, value Value) []byte {
 // oidCodec serves oid and its alias types.
 type oidCodec struct{ integerCodec }
 
+// oidWithRadix matches the octal and hexadecimal forms of strtoul.
+var oidWithRadix = regexp.MustCompile(`^[+-]?0(?:\d+|[xX][[:xdigit:]]+)$`)
+
 func (oidCodec) parseText(t *Type, text string, environment Environment) (Value, error) {
 	isAlias := !t.Is(ObjectID)
-	number, err := strconv.ParseInt(trimSpace(text), 10, 64)
+	digits, base := trimSpace(text), 10
+	if oidWithRadix.MatchString(digits) {
+		base = 0
+	}
+	number, err := strconv.ParseInt(digits, base, 64)
 	switch {
 	case err == nil && number >= math.MinInt32 && number <= math.MaxUint32:
 		return NewInt(int64(OID(number))), nil

@@ -39,17 +39,24 @@ func ConvertToLocal(instant Value, zone *time.Location) (Value, error) {
 	return MakeTimestamp(0, instant.number+GetZoneOffset(zone, instant.number))
 }
 
-// ConvertFromLocal converts a timestamp in zone to a timestamptz. As in PostgreSQL, a repeated local time
-// takes the offset after the transition, and a skipped one takes the offset before it.
+// ConvertFromLocal converts a timestamp in zone to a timestamptz.
 func ConvertFromLocal(local Value, zone *time.Location) (Value, error) {
 	if IsInfiniteTimestamp(local.number) {
 		return local, nil
 	}
-	offset := GetZoneOffset(zone, local.number+MicrosecondsPerDay)
-	if GetZoneOffset(zone, local.number-offset) != offset {
-		offset = GetZoneOffset(zone, local.number-MicrosecondsPerDay)
+	days, clock := DivideFloor(local.number, MicrosecondsPerDay)
+	return MakeZonedTimestamp(days, clock, zone)
+}
+
+// MakeZonedTimestamp returns the timestamptz of a local date and time in zone. As in PostgreSQL, a repeated
+// local time takes the offset after the transition, and a skipped one takes the offset before it.
+func MakeZonedTimestamp(days, clock int64, zone *time.Location) (Value, error) {
+	local := min(max(days, minDate), endTimestampDate)*MicrosecondsPerDay + clock
+	offset := GetZoneOffset(zone, local+MicrosecondsPerDay)
+	if GetZoneOffset(zone, local-offset) != offset {
+		offset = GetZoneOffset(zone, local-MicrosecondsPerDay)
 	}
-	return MakeTimestamp(0, local.number-offset)
+	return MakeTimestamp(days, clock-offset)
 }
 
 // LoadTimeZone resolves a value of the TimeZone setting, ignoring case: a name from the IANA database, a
@@ -73,6 +80,9 @@ func LookupTimeZone(name string) (*time.Location, error) {
 	}
 	if zone := findNamedZone(name); zone != nil {
 		return zone, nil
+	}
+	if strings.ContainsAny(name, decimalDigits) { // It may be a POSIX zone with daylight saving time.
+		return nil, sqlerr.NewUnsupported(`time zone "%s"`, name)
 	}
 	return nil, sqlerr.New(sqlerr.InvalidParameterValue, `time zone "%s" not recognized`, name)
 }
