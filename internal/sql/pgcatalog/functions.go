@@ -9,6 +9,7 @@ import (
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
 
@@ -85,7 +86,7 @@ func withObject[T catalog.Object](implement func(c call, object T) any) implemen
 func returnConstant(value any) implementation { return func(call) any { return value } }
 
 var getRegistry = sync.OnceValue(func() registry {
-	r := registry{}
+	r := registry{table.SplitFunction.Name: {table.SplitFunction}}
 	r.defineDefinitions()
 	r.defineNames()
 	r.defineComments()

@@ -1,14 +1,63 @@
 package table
 
 import (
+	"context"
+
 	"spate/internal/keys"
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
-// GetSplitRoute returns the route for spate_split(table_name text, VARIADIC key_values text[]): that of
-// the prefix keyValues, in text format, of the key of a table or index.
+// maxSplitCount bounds the boundaries that one statement sets.
+const maxSplitCount = 1 << 16
+
+// Splitter makes each of routes the start of a partition.
+type Splitter func(ctx context.Context, routes [][]byte) error
+
+// SplitRoutes collects the boundaries that one statement passes to spate_split. The zero value is empty.
+type SplitRoutes struct{ routes [][]byte }
+
+// SplitHost is a Host that can run spate_split. It calls Flush on the routes when the statement has succeeded.
+type SplitHost interface {
+	Host
+	GetSplitRoutes() *SplitRoutes
+}
+
+// Flush passes the routes, if there are any, to split. split is nil where there are no partitions.
+func (s *SplitRoutes) Flush(ctx context.Context, split Splitter) error {
+	routes := s.routes
+	if s.routes = nil; routes == nil || split == nil {
+		return nil
+	}
+	return split(ctx, routes)
+}
+
+// SplitFunction is spate_split(table_name text, VARIADIC key_values text[]).
+var SplitFunction = &builtin.Function{
+	Name: "spate_split", Arguments: []*types.Type{types.Text, types.Text}, Variadic: true, Result: types.Void, Strict: true,
+	Volatility: builtin.Volatile, Call: addSplitRoute,
+}
+
+func addSplitRoute(session builtin.Session, arguments []types.Value) (types.Value, error) {
+	host, ok := session.(SplitHost)
+	if !ok {
+		return types.Null, sqlerr.NewUnsupported("spate_split on a host that does not implement table.SplitHost")
+	}
+	collected := host.GetSplitRoutes()
+	if len(collected.routes) == maxSplitCount {
+		return types.Null, sqlerr.New(sqlerr.ProgramLimitExceeded, "a statement can call spate_split at most %d times", maxSplitCount)
+	}
+	route, err := GetSplitRoute(host, arguments[0].Text(), arguments[1:])
+	if err != nil {
+		return types.Null, err
+	}
+	collected.routes = append(collected.routes, route)
+	return types.NewText(""), nil
+}
+
+// GetSplitRoute returns the route of the prefix keyValues, in text format, of the key of a table or index.
 func GetSplitRoute(host Host, relationName string, keyValues []types.Value) ([]byte, error) {
 	schema, err := host.LoadCatalog()
 	if err != nil {
