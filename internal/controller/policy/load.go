@@ -18,8 +18,9 @@ const (
 	// still in the queue, and a second split would cost another handoff.
 	surgeMargin = 3
 	// A node is out of balance above highRatio times the mean, or below lowRatio times the mean.
-	highRatio = 1.3
-	lowRatio  = 0.5
+	highRatio       = 1.3
+	lowRatio        = 0.5
+	hysteresisRatio = 1.12
 	// Below lowLoadShare of the target utilization, a node is balanced by range count instead of load.
 	lowLoadShare = 0.5
 	// fitTolerance lets a move overshoot, so that it does not take many small ones to finish.
@@ -79,13 +80,19 @@ func (p *planner) balanceLoad() {
 	isUnderloaded := func(node *Node) bool {
 		return max(node.getUtilization(Sustained), node.getUtilization(Recent)) < lowRatio*min(mean, p.mean[Recent])
 	}
+	limit := p.getHighUtilization()
+	// Once one node is above the limit, those near it are relieved too. Otherwise noise would push them over
+	// it one by one, long after the load last changed.
+	nearLimit := limit / hysteresisRatio
 	for _, node := range p.sortByUtilization(Sustained) {
 		utilization := min(node.getUtilization(Sustained), node.getUtilization(Recent))
 		if node.IsSettling || utilization <= 1.1*mean {
 			continue
 		}
-		if utilization > p.getHighUtilization() ||
-			(utilization > lowLoadShare*p.config.TargetUtilization && slices.ContainsFunc(p.receivers, isUnderloaded)) {
+		if utilization > limit {
+			limit = nearLimit
+		}
+		if utilization > limit || (utilization > lowLoadShare*p.config.TargetUtilization && slices.ContainsFunc(p.receivers, isUnderloaded)) {
 			p.shedLoad(node, Sustained, ReasonLoad)
 		}
 	}
