@@ -114,7 +114,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	})
 	n.sessions = session.NewServer(session.Config{
 		DB: n.Engine, Node: n, Cores: config.Cores, MemoryBytes: config.MemoryBytes / requestDivisor,
-		Engine: sql.NewEngine(n.Engine, sql.Options{StatementMemoryBytes: config.MemoryBytes / statementDivisor}),
+		Engine: sql.NewEngine(n.Engine, sql.Options{StatementMemoryBytes: config.MemoryBytes / statementDivisor, Split: n.split}),
 	})
 	n.checkpoints.lock = make(chan struct{}, 1)
 	n.transfers = newTransfers()
@@ -156,6 +156,10 @@ func (n *Node) loadCatalog() {
 		n.logger.Debug("catalog is not available yet", "error", err)
 		time.Sleep(catalogRetryDelay)
 	}
+}
+
+func (n *Node) split(ctx context.Context, routes [][]byte) error {
+	return n.cluster.CallController(ctx, cluster.MethodSplit, &cluster.Boundaries{Routes: routes}, nil)
 }
 
 // Leave asks the controller to move the node's partitions away and then to seal it.

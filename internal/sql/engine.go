@@ -42,6 +42,8 @@ type Options struct {
 	StatementMemoryBytes int64
 	// PlanCacheBytes bounds the estimated size of cached statements. The default is 32 MiB.
 	PlanCacheBytes int64
+	// Split makes routes partition boundaries, for spate_split. Without it that function does nothing.
+	Split func(ctx context.Context, routes [][]byte) error
 }
 
 // Engine prepares and executes statements. It is safe for concurrent use.
@@ -53,7 +55,7 @@ type Engine struct {
 // NewEngine returns an engine. It uses db for transactions of its own, such as those of sequences.
 func NewEngine(db kv.DB, options Options) *Engine {
 	return &Engine{
-		queries: query.NewEngine(db, cmp.Or(options.StatementMemoryBytes, 256<<20)),
+		queries: query.NewEngine(db, cmp.Or(options.StatementMemoryBytes, 256<<20), options.Split),
 		cache:   newStatementCache(cmp.Or(options.PlanCacheBytes, 32<<20)),
 	}
 }

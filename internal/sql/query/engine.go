@@ -21,12 +21,13 @@ type Engine struct {
 	memoryLimit int64
 	catalogs    catalog.Cache
 	sequences   *table.Sequences
+	split       table.Splitter
 	runtimes    sync.Pool
 }
 
 // NewEngine returns an engine whose statements each use at most memoryLimit bytes for buffered rows.
-func NewEngine(db kv.DB, memoryLimit int64) *Engine {
-	return &Engine{db: db, memoryLimit: memoryLimit, sequences: table.NewSequences(db)}
+func NewEngine(db kv.DB, memoryLimit int64, split table.Splitter) *Engine {
+	return &Engine{db: db, memoryLimit: memoryLimit, split: split, sequences: table.NewSequences(db)}
 }
 
 // RowSink receives result rows. An error stops the statement.
@@ -93,6 +94,9 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 	r := e.acquireRuntime(ctx, txn, session)
 	r.request, r.namespace, r.catalogSource = request, p.namespace, txn.GetCatalog()
 	rowCount, err = p.Run(r, request.Parameters, (*clientSink)(r))
+	if err == nil {
+		err = r.splitRoutes.Flush(ctx, e.split)
+	}
 	if command = p.command; command == "" {
 		command = r.command
 	}

@@ -30,7 +30,8 @@ type statementState struct {
 	session *Session
 	request Request
 	// command is the tag of the last schema change.
-	command string
+	command     string
+	splitRoutes table.SplitRoutes
 
 	// namespace belongs to catalogSource and the search path. It is nil until it is needed.
 	namespace     *namespace
@@ -261,3 +262,6 @@ func (r *Runtime) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error 
 
 // GetCallStack implements plpgsql.Host.
 func (r *Runtime) GetCallStack() *plpgsql.CallStack { return &r.callStack }
+
+// GetSplitRoutes implements table.SplitHost.
+func (r *Runtime) GetSplitRoutes() *table.SplitRoutes { return &r.splitRoutes }
