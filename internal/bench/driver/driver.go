@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -142,6 +143,9 @@ func (r *run) generateLoad(ctx context.Context, sessions []*Session, workload Wo
 	const maxQueueLength = 1 << 22
 	options := r.options
 	queueLength := options.Profile.PeakRate / float64(options.ShardCount) * options.QueueTimeout.Seconds()
+	if options.ThreadCount > 0 {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(options.ThreadCount))
+	}
 	r.arrivals = make(chan Arrival, int(min(2*queueLength+1024, maxQueueLength)))
 
 	// A session without a connection records requests as never sent.
@@ -194,7 +198,8 @@ func (r *run) takeArrival(ctx context.Context) (Arrival, bool) {
 // scheduleArrivals queues each arrival once its time has come. It never blocks on the server: an
 // arrival that finds the queue full is discarded.
 func (r *run) scheduleArrivals(ctx context.Context, random *rand.Rand, discard func(Arrival)) {
-	const maxSleep = 100 * time.Millisecond
+	// minSleep batches arrivals, which saves thread wake-ups and adds at most that much latency.
+	const minSleep, maxSleep = time.Millisecond, 100 * time.Millisecond
 	profile := r.options.Profile
 	var offset, now time.Duration
 	for {
@@ -207,7 +212,7 @@ func (r *run) scheduleArrivals(ctx context.Context, random *rand.Rand, discard f
 			if ctx.Err() != nil {
 				return
 			}
-			time.Sleep(min(offset-time.Since(r.start), maxSleep))
+			time.Sleep(min(max(offset-time.Since(r.start), minSleep), maxSleep))
 			now = time.Since(r.start)
 		}
 		arrival := Arrival{r.sequence.Add(1), offset}

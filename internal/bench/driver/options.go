@@ -17,6 +17,9 @@ type Options struct {
 	IsClosedLoop bool `json:"closed_loop"`
 	// ConnectionCount defaults to what this shard's peak rate needs at 60 ms per request.
 	ConnectionCount int `json:"connection_count"`
+	// ThreadCount, if positive, is the process's GOMAXPROCS during the run. Idle threads spin, so
+	// too many of them double the CPU time per request.
+	ThreadCount int `json:"thread_count"`
 	// Timeout bounds each attempt, and the time from the schedule to the last retry.
 	Timeout time.Duration `json:"timeout_ns"`
 	// QueueTimeout is how long a request waits for a connection before it counts as never sent.

@@ -18,6 +18,8 @@ type Session struct {
 	run   *run
 	index int
 	conn  *pgclient.Conn // nil in the session that discards arrivals
+	// deadline is the I/O deadline of conn, from the start of the run.
+	deadline time.Duration
 }
 
 // Completion is the end of a request. Times are Unix nanoseconds.
@@ -51,7 +53,11 @@ func (s *Session) Execute(arrival Arrival, attempt func(*pgclient.Conn) error) C
 	sent := time.Since(start)
 	done := sent
 	for isSendable := !s.IsExpired(arrival); isSendable; completion.RetryCount++ {
-		s.conn.SetDeadline(start.Add(sent + timeout))
+		if s.deadline < sent+timeout {
+			// The margin saves a timer update for most requests.
+			s.deadline = sent + timeout + timeout/16
+			s.conn.SetDeadline(start.Add(s.deadline))
+		}
 		err = attempt(s.conn)
 		done = time.Since(start)
 		completion.Outcome = pgclient.GetOutcome(err)
@@ -76,7 +82,7 @@ func (s *Session) ensureConnected(ctx context.Context) bool {
 	s.run.monitor.addDroppedConnection()
 	for retryCount := 0; ctx.Err() == nil; retryCount++ {
 		if conn, err := s.run.endpoints.Connect(ctx, s.index, s.run.statements...); err == nil {
-			s.conn = conn
+			s.conn, s.deadline = conn, 0
 			return true
 		}
 		time.Sleep(4 * pgclient.GetBackoff(retryCount+4))

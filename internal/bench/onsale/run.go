@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"runtime"
 
 	"spate/internal/bench/driver"
 	"spate/internal/bench/pgclient"
@@ -49,6 +50,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.ThreadCount == 0 && !options.IsClosedLoop {
+		options.ThreadCount = getThreadCount(config.Traffic.Style, options.Profile.PeakRate/float64(options.ShardCount))
+	}
 	dataset, err := readDataset(ctx, config.Endpoints)
 	if err != nil {
 		return nil, err
@@ -71,6 +75,15 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	return computeResult(config.HistoryDirectory, []*runManifest{run})
+}
+
+// getThreadCount returns enough threads to send rate requests per second at about half utilization.
+func getThreadCount(style Style, rate float64) int {
+	const roundTripsPerThread, roundTripsPerInteractiveRequest = 12_000, 3
+	if style == StyleInteractive {
+		rate *= roundTripsPerInteractiveRequest
+	}
+	return min(2+int(rate/roundTripsPerThread), runtime.GOMAXPROCS(0))
 }
 
 // registerRun records the run in the database, so that Check can tell whether a history is missing.

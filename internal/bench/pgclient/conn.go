@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -12,17 +15,21 @@ import (
 // Conn is one connection. It is not safe for concurrent use.
 type Conn struct {
 	pgConn   *pgconn.PgConn
-	prepared map[*Statement]*pgconn.StatementDescription
+	isClosed bool
+	prepared []*Statement
 	call     Call
 	row      Row
+
+	// exchange uses socket directly while pgConn is idle. input[inputOffset:] is unread.
+	socket             net.Conn
+	input, output, tag []byte
+	inputOffset        int
 }
 
 var (
 	begin    = &Statement{Name: "begin", SQL: "BEGIN"}
 	commit   = &Statement{Name: "commit", SQL: "COMMIT"}
 	rollback = &Statement{Name: "rollback", SQL: "ROLLBACK"}
-
-	binaryFormat = []int16{1}
 )
 
 // TransactionStatements are the statements that RunTransaction uses, for Endpoints.Connect.
@@ -32,34 +39,48 @@ var TransactionStatements = []*Statement{begin, commit, rollback}
 func (c *Conn) Close() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
+	c.isClosed = true
 	_ = c.pgConn.Close(ctx) // the socket is closed in any case
 }
 
 // IsClosed reports whether the connection was closed or has broken.
-func (c *Conn) IsClosed() bool { return c.pgConn.IsClosed() }
+func (c *Conn) IsClosed() bool { return c.isClosed }
 
 // SetDeadline makes all I/O after deadline fail and break the connection. It is much cheaper than
 // a context per statement.
 func (c *Conn) SetDeadline(deadline time.Time) {
-	_ = c.pgConn.Conn().SetDeadline(deadline) // fails only on a closed socket, as the next I/O will
+	_ = c.socket.SetDeadline(deadline) // fails only on a closed socket, as the next I/O will
 }
 
-func (c *Conn) prepare(ctx context.Context, statement *Statement) (*pgconn.StatementDescription, error) {
-	if description := c.prepared[statement]; description != nil {
-		return description, nil
+func (c *Conn) prepare(ctx context.Context, statement *Statement) error {
+	if slices.Contains(c.prepared, statement) {
+		return nil
 	}
-	description, err := c.pgConn.Prepare(ctx, statement.Name, statement.SQL, statement.ParameterTypes)
-	if err != nil {
-		return nil, fmt.Errorf("prepare %s: %w", statement.Name, c.closeIfBroken(err))
+	_, err := c.pgConn.Prepare(ctx, statement.Name, statement.SQL, statement.ParameterTypes)
+	if err := c.reclaimSocket(ctx, err); err != nil {
+		return fmt.Errorf("prepare %s: %w", statement.Name, err)
 	}
-	c.prepared[statement] = description
-	return description, nil
+	c.prepared = append(c.prepared, statement)
+	return nil
 }
 
 // closeIfBroken closes the connection unless err is nil or an ordinary error from the server.
 func (c *Conn) closeIfBroken(err error) error {
 	if err != nil && GetSQLState(err) == "" {
 		c.Close()
+	}
+	return err
+}
+
+// reclaimSocket must follow every use of pgConn, which may leave a background read pending on the
+// socket. It returns err, the result of that use.
+func (c *Conn) reclaimSocket(ctx context.Context, err error) error {
+	if c.closeIfBroken(err) != nil && c.isClosed {
+		return err
+	}
+	if syncErr := c.pgConn.SyncConn(ctx); syncErr != nil {
+		c.Close()
+		return syncErr
 	}
 	return err
 }
@@ -77,7 +98,8 @@ func (c *Conn) Bind(statement *Statement) *Call {
 // rows returned or affected. An error can follow the rows, when the commit fails.
 func (c *Call) Query(onRow func(*Row)) (int, error) {
 	tag, err := c.execute(onRow)
-	return int(tag.RowsAffected()), err
+	rowCount, _ := strconv.Atoi(string(tag[bytes.LastIndexByte(tag, ' ')+1:])) // 0 if the tag has no count
+	return rowCount, err
 }
 
 // Exec runs the call and discards its result.
@@ -86,37 +108,34 @@ func (c *Call) Exec() error {
 	return err
 }
 
-func (c *Call) execute(onRow func(*Row)) (pgconn.CommandTag, error) {
-	conn, ctx := c.conn, context.Background()
-	description, err := conn.prepare(ctx, c.statement)
-	if err != nil {
-		return pgconn.CommandTag{}, err
+func (c *Call) execute(onRow func(*Row)) (tag []byte, err error) {
+	conn := c.conn
+	if err := conn.prepare(context.Background(), c.statement); err != nil {
+		return nil, err
 	}
-	result := conn.pgConn.ExecStatement(ctx, description, c.values, binaryFormat, binaryFormat)
 	conn.row.isMalformed = false
-	for onRow != nil && result.NextRow() {
-		conn.row.values = result.Values()
-		onRow(&conn.row)
-	}
-	tag, err := result.Close()
+	tag, err = conn.exchange(c.statement.Name, c.values, onRow)
 	if conn.closeIfBroken(err) == nil && conn.row.isMalformed {
 		err = ErrMalformedRow
 	}
 	if err != nil {
-		return tag, fmt.Errorf("%s: %w", c.statement.Name, err)
+		return nil, fmt.Errorf("%s: %w", c.statement.Name, err)
 	}
 	return tag, nil
 }
 
 // ExecSimple runs sql through the simple query protocol.
 func (c *Conn) ExecSimple(sql string) error {
-	return c.closeIfBroken(c.pgConn.Exec(context.Background(), sql).Close())
+	ctx := context.Background()
+	return c.reclaimSocket(ctx, c.pgConn.Exec(ctx, sql).Close())
 }
 
 // CopyFrom runs a COPY FROM STDIN statement on data.
 func (c *Conn) CopyFrom(statement *Statement, data []byte) error {
-	if _, err := c.pgConn.CopyFrom(context.Background(), bytes.NewReader(data), statement.SQL); err != nil {
-		return fmt.Errorf("%s: %w", statement.Name, c.closeIfBroken(err))
+	ctx := context.Background()
+	_, err := c.pgConn.CopyFrom(ctx, bytes.NewReader(data), statement.SQL)
+	if err := c.reclaimSocket(ctx, err); err != nil {
+		return fmt.Errorf("%s: %w", statement.Name, err)
 	}
 	return nil
 }
@@ -134,7 +153,7 @@ func (c *Conn) RunTransaction(body func() error) error {
 		return notCommittedError{err}
 	}
 	tag, err := c.Bind(commit).execute(nil)
-	if err == nil && tag.String() != "COMMIT" {
+	if err == nil && string(tag) != "COMMIT" {
 		return notCommittedError{fmt.Errorf("COMMIT returned tag=%q", tag)}
 	}
 	return err

@@ -82,12 +82,14 @@ func connect(ctx context.Context, config *pgconn.Config, statements []*Statement
 	if err != nil {
 		return nil, err
 	}
-	conn := &Conn{pgConn: pgConn, prepared: make(map[*Statement]*pgconn.StatementDescription, len(statements))}
-	for _, statement := range statements {
-		if _, err := conn.prepare(ctx, statement); err != nil {
-			conn.Close()
-			return nil, err
-		}
+	conn := &Conn{pgConn: pgConn, socket: pgConn.Conn()}
+	err = conn.reclaimSocket(ctx, nil)
+	for i := 0; i < len(statements) && err == nil; i++ {
+		err = conn.prepare(ctx, statements[i])
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
 	}
 	return conn, nil
 }

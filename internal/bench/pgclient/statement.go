@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
@@ -124,17 +125,17 @@ func (c *Call) Int4Array(values []int32) *Call {
 // Row is one result row in binary format, valid until the row callback returns. A getter returns
 // zero for NULL. For a value of the wrong size it also makes the query return ErrMalformedRow.
 type Row struct {
-	values      [][]byte
+	message     pgproto3.DataRow
 	isMalformed bool
 }
 
 // Bytes returns a text or bytea column, or nil for NULL.
 func (r *Row) Bytes(column int) []byte {
-	if column >= len(r.values) {
+	if column >= len(r.message.Values) {
 		r.isMalformed = true
 		return nil
 	}
-	return r.values[column]
+	return r.message.Values[column]
 }
 
 var zeros [8]byte
