@@ -62,6 +62,7 @@ type benchRunFlags struct {
 	output   benchOutput
 	options  *driver.Options
 	htmlPath string
+	adminURL string
 }
 
 func (f *benchRunFlags) register(command *cobra.Command, options *driver.Options, connectionUsage string) {
@@ -70,18 +71,35 @@ func (f *benchRunFlags) register(command *cobra.Command, options *driver.Options
 	f.output.register(command)
 	flags := command.Flags()
 	flags.SortFlags = false
+	flags.StringVar(&f.adminURL, "admin-url", "", "admin API from which to record nodes and moves (default: that of the dev cluster on --data-dir)")
 	flags.StringVar(&f.htmlPath, "html", "", "write a report with charts of the run to this file")
 	flags.IntVar(&options.ConnectionCount, "connections", options.ConnectionCount, connectionUsage)
 	flags.DurationVar(&options.Timeout, "timeout", driver.DefaultTimeout, "limit of one attempt, and of a request's retries")
 	flags.DurationVar(&options.QueueTimeout, "queue-timeout", driver.DefaultQueueTimeout, "wait for a connection after which a request counts as never sent")
+	flags.IntVar(&options.ThreadCount, "threads", 0, "threads that generate load (default: by the rate in an open-loop on-sale, otherwise one per core)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the schedule (default: random)")
 	flags.IntSliceVar(&options.ServerPIDs, "server-pids", nil, "report the CPU time per transaction of these processes and their descendants (Linux)")
 }
 
 // connect returns the server's endpoints and sets the callbacks of the driver's options.
 func (f *benchRunFlags) connect() (*pgclient.Endpoints, error) {
+	endpoints, err := f.target.getEndpoints()
+	if err != nil {
+		return nil, err
+	}
 	f.options.OnProgress = f.output.logProgress
-	return f.target.getEndpoints()
+	if f.target.dataDirectory == "" {
+		if f.adminURL != "" {
+			return nil, errors.New("--admin-url needs --data-dir, which holds the admin token")
+		}
+		return endpoints, nil
+	}
+	client, err := (&adminFlags{directory: datadir.Directory(f.target.dataDirectory), url: f.adminURL}).newClient()
+	if err != nil {
+		return nil, err
+	}
+	f.options.GetClusterStatus = newStatusPoller(client.GetStatus)
+	return endpoints, nil
 }
 
 // addRun outputs the figures of a run and writes its HTML report. result describes summary in full.

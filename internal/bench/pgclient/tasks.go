@@ -102,7 +102,7 @@ var (
 	getVersion = &Statement{Name: "get_version", SQL: "SELECT version()"}
 	splitTable = &Statement{
 		Name:           "split_table",
-		SQL:            "SELECT spate_split($1, (g * $2 / $3)::text) FROM generate_series(1, $3 - 1) g",
+		SQL:            "SELECT spate_split($1, (g * $2 / $3)::text) FROM generate_series(0, $3 - 1) g",
 		ParameterTypes: []uint32{Text, Int8, Int4},
 	}
 )
