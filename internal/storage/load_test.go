@@ -18,6 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/objstore"
+	"spate/internal/storage"
+	"spate/internal/storage/storagetest"
 )
 
 const (
@@ -79,6 +81,35 @@ func TestReplicaLossStall(t *testing.T) {
 			measure(func() { cluster.signalNode(index, syscall.SIGCONT) }),
 			measure(func() { cluster.stopNode(index, syscall.SIGKILL) }),
 			measure(func() { cluster.startNode(index) }))
+	}
+}
+
+// TestStallPerFault reports the slowest PUT during each fault of one in-process node, and after it ends.
+func TestStallPerFault(t *testing.T) {
+	for name, fault := range map[string]func(*storagetest.Cluster){
+		"cut from peers":     func(c *storagetest.Cluster) { c.Network.Isolate(0, 1, 2) },
+		"cut from one peer":  func(c *storagetest.Cluster) { c.Network.Isolate(0, 1) },
+		"cut from clients":   func(c *storagetest.Cluster) { c.Network.Isolate(0, storagetest.Client) },
+		"cannot hear peers":  func(c *storagetest.Cluster) { c.Network.Cut(1, 0); c.Network.Cut(2, 0) },
+		"cannot reach peers": func(c *storagetest.Cluster) { c.Network.Cut(0, 1); c.Network.Cut(0, 2) },
+		"stalled disk":       func(c *storagetest.Cluster) { c.Disks[0].SyncDelay.Store(int64(3 * time.Second)) },
+		"write errors":       func(c *storagetest.Cluster) { c.Disks[0].FailsWrites.Store(true) },
+	} {
+		cluster := storagetest.NewCluster(t, 3, func(config *storage.Config) {
+			config.MinLatency, config.MaxLatency = defaultMinLatency, defaultMaxLatency
+		})
+		create := newCreator(objstore.NewReliable(cluster.OpenClient()), 256)
+		runOpenLoop(t, 200, 1500*time.Millisecond, create)
+		fault(cluster)
+		during := runOpenLoop(t, 200, 2*time.Second, create)
+		cluster.Network.Heal()
+		cluster.Disks[0].SyncDelay.Store(0)
+		cluster.Disks[0].FailsWrites.Store(false)
+		after := runOpenLoop(t, 200, 3*time.Second, create)
+		t.Logf("%s: during %v, after %v", name, getPercentile(during, 100), getPercentile(after, 100))
+		for index := range 3 {
+			cluster.StopNode(index)
+		}
 	}
 }
 

@@ -135,13 +135,19 @@ func TestCorruptBodiesAreDetectedAndRepaired(t *testing.T) {
 			}
 		}
 	}
-	cluster.WaitUntilRebuilt()
+	cluster.WaitUntil("node 0 has applied every PUT", func() bool {
+		status, objectCount := cluster.GetStatus(0), 0
+		for _, shard := range status.Shards {
+			objectCount += shard.ObjectCount
+		}
+		return objectCount == len(objects) && status.IsRebuilt()
+	})
 	corruptBodies(0)
 	requireObjects(t, cluster.OpenClient(0), objects)
-	cluster.WaitUntilRebuilt()
-	status := cluster.GetStatus(0)
-	require.Positive(t, status.CorruptBodies)
-	require.GreaterOrEqual(t, status.RepairedBodies, status.CorruptBodies)
+	cluster.WaitUntil("every corrupt body is repaired", func() bool {
+		status := cluster.GetStatus(0)
+		return status.IsRebuilt() && status.CorruptBodies > 0 && status.RepairedBodies >= status.CorruptBodies
+	})
 
 	corruptBodies(1)
 	corruptBodies(2)

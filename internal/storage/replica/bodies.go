@@ -77,10 +77,12 @@ func (s *shard) storeFile(object Object, readChunk func(encodedOffset, encodedLe
 	isRunning := n.update(func() {
 		uploadEpoch, isFull = s.epoch, n.isFull
 		s.transfers[object.id]++
+		n.goroutines.Add(1) // Close must not release the directory during the write.
 	})
 	if !isRunning {
 		return 0, ErrUnavailable
 	}
+	defer n.goroutines.Done()
 	defer n.update(func() {
 		if s.transfers[object.id]--; s.transfers[object.id] == 0 {
 			delete(s.transfers, object.id)
@@ -92,6 +94,9 @@ func (s *shard) storeFile(object Object, readChunk func(encodedOffset, encodedLe
 	name := getFileName(s.index, uploadEpoch, object.id)
 	err = n.bodyDirectory.WriteFile(name, func(file io.Writer) error {
 		return forEachChunk(object, func(encodedOffset, encodedLength int64) error {
+			if n.ctx.Err() != nil {
+				return ErrUnavailable
+			}
 			chunk, err := readChunk(encodedOffset, encodedLength)
 			if err == nil {
 				err = disk.VerifyBlocks(object.id, encodedOffset, chunk)

@@ -2,6 +2,7 @@
 package storagetest
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -49,10 +51,7 @@ type node struct {
 func NewCluster(t testing.TB, nodeCount int, configure func(*storage.Config)) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, Network: newNetwork(), nodes: make([]*node, nodeCount)}
-	logger := slog.New(slog.DiscardHandler)
-	if os.Getenv("SPATE_TEST_LOG") != "" {
-		logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
-	}
+	logger := slog.New(slog.NewTextHandler(logChecker{t}, nil))
 	for index := range nodeCount {
 		config := storage.Config{
 			NodeIndex: index, DataDirectory: "/data", SegmentBytes: 1 << 20,
@@ -79,6 +78,22 @@ func NewCluster(t testing.TB, nodeCount int, configure func(*storage.Config)) *C
 	}
 	c.WaitUntilRebuilt()
 	return c
+}
+
+// logChecker fails the test when a node restarts itself for any reason but an injected disk error.
+// Recovery would otherwise hide a panic.
+type logChecker struct {
+	t testing.TB
+}
+
+func (l logChecker) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("the storage node failed")) && !bytes.Contains(line, []byte(syscall.ENOSPC.Error())) {
+		l.t.Errorf("%s", line)
+	}
+	if os.Getenv("SPATE_TEST_LOG") != "" {
+		return os.Stderr.Write(line)
+	}
+	return len(line), nil
 }
 
 func listen(t testing.TB) net.Listener {
