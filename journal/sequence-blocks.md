@@ -22,6 +22,10 @@ The last (`internal/sql/table/sequence.go`). From 32 values upward the next bloc
 or one request in ten would wait for it. A block expires after 2 s, which bounds how far out of order two nodes
 are. If no other node has allocated since, the expired remainder is reused, so a single node leaves no gaps.
 
+On a real cluster the first row of a new table then got ID 2: the statement took a value, was redirected to the
+table's owner at its first write, and ran again. So a node without a block first reads the end of the table, which
+causes the redirect before a value is taken.
+
 `setval` has to invalidate the blocks of every node, or the usual "load rows, then `setval` to the maximum" gives
 duplicate keys. So it rewrites the catalog object with a new counter key. It cannot do that in a separate
 transaction, because the caller may hold the catalog lock; the price is that a rollback undoes it.

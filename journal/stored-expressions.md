@@ -27,5 +27,6 @@ lands in the middle.
 
 - `pg_get_expr` and `pg_get_viewdef` show no implicit casts.
 - A view with `NATURAL JOIN`, column aliases or a whole-row reference counts as reading every column.
-- A stored call depends on every overload with a matching argument count.
+- A stored call depends on every overload with a matching argument count, and an overload that is created later and
+  matches better takes it over.
 - An enum label inside a literal cannot be told from text, so renaming it is refused if an expression mentions it.

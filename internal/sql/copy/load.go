@@ -52,11 +52,7 @@ func (p *plan) loadRows(host Host, source io.Reader) (rowCount int64, err error)
 	}
 	l.batch.Start(host)
 	if err := l.insertRecords(); err != nil {
-		// A unique violation in an earlier line takes precedence.
-		if earlier := l.batch.Flush(); earlier != nil {
-			err = earlier
-		}
-		return 0, l.addContext(err)
+		return 0, l.addContext(l.batch.PreferEarlierError(err))
 	}
 	if _, err := io.Copy(io.Discard, source); err != nil {
 		return 0, err

@@ -198,6 +198,9 @@ func (e *editor) addForeignKey(constraint declaredConstraint) (err error) {
 	if err := e.invalidateTable(parent.OID); err != nil {
 		return err
 	}
+	if column := constraint.column; column != nil && column.Default == nil && column.Sequence == 0 && column.Generated == nil {
+		return nil // The column is new, and NULL in every row.
+	}
 	return e.validateForeignKey(foreignKey)
 }
 

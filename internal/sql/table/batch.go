@@ -73,7 +73,7 @@ func (b *Batch) Insert(w *Writer, values []types.Value) error {
 		values[len(w.Table.Columns)-1] = newRowID()
 	}
 	if err := w.completeRow(b.host, values); err != nil {
-		return b.preferEarlierError(err)
+		return b.PreferEarlierError(err)
 	}
 	for _, index := range w.indexes {
 		if err := b.putEntry(w, index, values); err != nil {
@@ -82,7 +82,7 @@ func (b *Batch) Insert(w *Writer, values []types.Value) error {
 	}
 	for _, parent := range w.parents {
 		if err := b.references.addChildRow(parent, values); err != nil {
-			return b.preferEarlierError(err)
+			return b.PreferEarlierError(err)
 		}
 	}
 	return b.flushIfFull()
@@ -94,7 +94,7 @@ func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value) error {
 	b.useWriter(w)
 	b.rowCount++
 	if err := w.completeRow(b.host, newValues); err != nil {
-		return b.preferEarlierError(err)
+		return b.PreferEarlierError(err)
 	}
 	changed := b.findChanges(w.Table, oldValues, newValues)
 	if changed&w.keyColumns == 0 && changed != 0 {
@@ -119,7 +119,7 @@ func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value) error {
 	for _, parent := range w.parents {
 		if changed&parent.childMask != 0 {
 			if err := b.references.addChildRow(parent, newValues); err != nil {
-				return b.preferEarlierError(err)
+				return b.PreferEarlierError(err)
 			}
 		}
 	}
@@ -141,8 +141,12 @@ func (b *Batch) Delete(w *Writer, values []types.Value) error {
 	return b.flushIfFull()
 }
 
-// preferEarlierError returns the unique violation of an earlier row if there is one, as PostgreSQL would.
-func (b *Batch) preferEarlierError(err error) error {
+// PreferEarlierError returns the unique violation of an earlier row, as PostgreSQL would, if there is one
+// and err is about the data of a later row. Otherwise it returns err.
+func (b *Batch) PreferEarlierError(err error) error {
+	if class := sqlerr.GetCode(err)[:2]; class != sqlerr.DataException[:2] && class != sqlerr.IntegrityConstraintViolation[:2] {
+		return err
+	}
 	if earlier := b.Flush(); earlier != nil {
 		return earlier
 	}

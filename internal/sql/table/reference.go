@@ -26,6 +26,8 @@ type reference struct {
 	// those elements to their indexes in a tuple.
 	childIndex *catalog.Index
 	childOrder []int
+	// childObjects is the argument of UseCatalog before a read of the child table.
+	childObjects []kv.ObjectID
 }
 
 func newReference(schema *catalog.Catalog, foreignKey *catalog.ForeignKey) *reference {
@@ -34,6 +36,7 @@ func newReference(schema *catalog.Catalog, foreignKey *catalog.ForeignKey) *refe
 		ForeignKey: foreignKey, schema: schema, parent: parent, parentIndex: schema.GetObject(foreignKey.ParentIndex).(*catalog.Index),
 		childPositions: child.GetPositions(foreignKey.Columns), parentPositions: parent.GetPositions(foreignKey.ParentColumns),
 		childMask: getMask(foreignKey.Columns), parentMask: getMask(foreignKey.ParentColumns), childIndex: child.Primary,
+		childObjects: []kv.ObjectID{child.GetObjectID()},
 	}
 	r.parentOrder = matchKeyPrefix(r.parentIndex, foreignKey.ParentColumns)
 	for _, index := range child.ListIndexes() {
@@ -84,7 +87,7 @@ func appendTuple(buffer, values []types.Value, positions []int) (_ []types.Value
 // Only the primary key and the referencing columns are set in values.
 func (r *reference) findChildren(host Host, tuples [][]types.Value, visit func(match int, values []types.Value) error) error {
 	child, transaction := r.Table, host.GetTransaction()
-	transaction.UseCatalog([]kv.ObjectID{child.GetObjectID()})
+	transaction.UseCatalog(r.childObjects)
 	matches := make(map[string]int, len(tuples))
 	var prefixes []string
 	for index, tuple := range slices.Backward(tuples) {

@@ -92,16 +92,22 @@ func findSequence(host Host, oid types.OID) (*catalog.Catalog, *catalog.Sequence
 
 // Advance is nextval.
 func (s *Sequences) Advance(host Host, oid types.OID) (int64, error) {
-	_, sequence, err := findSequence(host, oid)
+	schema, sequence, err := findSequence(host, oid)
 	if err != nil {
 		return 0, err
 	}
 	cache := s.getCache(sequence)
 	host.GetTransaction().UseCatalog(cache.dependencies)
 	for {
-		value, pending := s.takeValue(cache, sequence)
-		if pending == nil {
+		if value, ok := s.takeValue(cache, sequence); ok {
 			return value, nil
+		}
+		if err := routeToOwner(host, schema.GetTable(sequence.OwnerTable), sequence.OwnerColumn); err != nil {
+			return 0, err
+		}
+		pending := s.requestBlock(cache, sequence)
+		if pending == nil {
+			continue
 		}
 		select {
 		case <-pending.done:
@@ -112,6 +118,17 @@ func (s *Sequences) Advance(host Host, oid types.OID) (int64, error) {
 			return 0, context.Cause(host.GetContext())
 		}
 	}
+}
+
+// routeToOwner reads the end of a table whose rows are appended there, if the transaction has touched no
+// key yet. A transaction that is to be redirected to that node is then redirected before it wastes a value.
+func routeToOwner(host Host, owner *catalog.Table, column row.ColumnID) error {
+	transaction := host.GetTransaction()
+	if owner == nil || owner.HasPrimaryKey() && owner.Primary.Keys[0].Column != column || transaction.GetHomeRoute() != nil {
+		return nil
+	}
+	_, err := transaction.Get(host.GetContext(), keys.AppendNull(AppendPrefix(nil, owner.Primary)), kv.ReadOptions{Mode: kv.Unlocked, Columns: row.Existence})
+	return err
 }
 
 func (s *Sequences) getCache(sequence *catalog.Sequence) *sequenceCache {
@@ -131,36 +148,50 @@ func (s *Sequences) getCache(sequence *catalog.Sequence) *sequenceCache {
 	return s.caches[rules]
 }
 
-// takeValue returns the next value, or else the allocation to wait for.
-func (s *Sequences) takeValue(c *sequenceCache, sequence *catalog.Sequence) (int64, *allocation) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// hasValue reports whether the current block is usable. The caller holds the mutex.
+func (c *sequenceCache) hasValue() bool {
 	if c.current.count == 0 {
 		c.current, c.spare = c.spare, block{}
 	}
-	age := time.Since(c.allocatedAt)
-	if c.current.count == 0 || age > blockLifetime {
-		if c.pending == nil {
-			unused := c.current
-			if c.spare.count > 0 {
-				unused = c.spare
-			}
-			c.current, c.spare = block{}, block{}
-			s.startAllocation(c, sequence, age, unused)
-		}
-		return 0, c.pending
+	return c.current.count > 0 && time.Since(c.allocatedAt) <= blockLifetime
+}
+
+// takeValue returns the next value, unless a block must be allocated first.
+func (s *Sequences) takeValue(c *sequenceCache, sequence *catalog.Sequence) (value int64, ok bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.hasValue() {
+		return 0, false
 	}
-	value := c.current.next
+	value = c.current.next
 	c.current = block{value + sequence.Increment, c.current.count - 1}
 	c.usedCount++
 	if c.size >= prefetchSize && c.current.count == c.size/2 && c.spare.count == 0 && c.pending == nil {
-		s.startAllocation(c, sequence, age, block{})
+		s.startAllocation(c, sequence, block{})
 	}
-	return value, nil
+	return value, true
 }
 
-func (s *Sequences) startAllocation(c *sequenceCache, sequence *catalog.Sequence, age time.Duration, unused block) {
-	size := c.usedCount * int64(blockDuration) / max(int64(age), 1)
+// requestBlock returns the allocation to wait for, or nil if a block has arrived meanwhile.
+func (s *Sequences) requestBlock(c *sequenceCache, sequence *catalog.Sequence) *allocation {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.hasValue() {
+		return nil
+	}
+	if c.pending == nil {
+		unused := c.current
+		if c.spare.count > 0 {
+			unused = c.spare
+		}
+		c.current, c.spare = block{}, block{}
+		s.startAllocation(c, sequence, unused)
+	}
+	return c.pending
+}
+
+func (s *Sequences) startAllocation(c *sequenceCache, sequence *catalog.Sequence, unused block) {
+	size := c.usedCount * int64(blockDuration) / max(int64(time.Since(c.allocatedAt)), 1)
 	size = min(max(min(size, c.size*blockGrowth), sequence.Cache, 1), maxBlockSize)
 	pending := &allocation{done: make(chan struct{})}
 	c.pending = pending

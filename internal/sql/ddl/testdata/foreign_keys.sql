@@ -232,6 +232,14 @@ ALTER TABLE books ADD FOREIGN KEY (id) REFERENCES reviews
     error 42704
 ALTER TABLE books ADD FOREIGN KEY (id) REFERENCES missing
     error 42P01
+ALTER TABLE reviews ADD author int DEFAULT 9 REFERENCES authors
+    error 23503
+    insert or update on table "reviews" violates foreign key constraint "reviews_author_fkey" / Key (author)=(9) is not present in table "authors".
+ALTER TABLE reviews ADD author int REFERENCES authors
+    ALTER TABLE
+UPDATE reviews SET author = 9
+    error 23503
+    insert or update on table "reviews" violates foreign key constraint "reviews_author_fkey" / Key (author)=(9) is not present in table "authors".
 ALTER TABLE reviews DROP CONSTRAINT reviews_book_fkey
     ALTER TABLE
 DELETE FROM books
