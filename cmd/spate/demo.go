@@ -43,7 +43,9 @@ func newDemoCommand() *cobra.Command {
 		Long: `Start a temporary cluster, run a concert on-sale through a PostgreSQL driver, pause one compute node
 for 15 s at the peak, and check every recorded request against the database. It takes about two minutes.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runDemo(command.Context(), command.OutOrStdout()) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runDemo(command.Context(), command.OutOrStdout())
+		},
 	}
 }
 
@@ -83,7 +85,9 @@ func runDemo(ctx context.Context, output io.Writer) (err error) {
 	return errors.Join(d.runOnSale(ctx), d.cluster.Stop())
 }
 
-func (d *demo) printf(format string, arguments ...any) { fmt.Fprintf(d.output, format+"\n", arguments...) }
+func (d *demo) printf(format string, arguments ...any) {
+	fmt.Fprintf(d.output, format+"\n", arguments...)
+}
 
 func (d *demo) runOnSale(ctx context.Context) error {
 	endpoints, err := pgclient.ParseEndpoints(d.cluster.DSN)

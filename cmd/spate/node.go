@@ -32,7 +32,7 @@ func (f *storeFlags) register(command *cobra.Command, urlUsage string) {
 func (f *storeFlags) resolve(directory datadir.Directory) (datadir.Store, error) {
 	recorded, err := directory.ReadStore()
 	switch {
-	case f.URL != "" && (err != nil || f.URL != recorded.URL):
+	case f.URL != "" && f.URL != recorded.URL:
 		return f.Store, nil
 	case err != nil:
 		return recorded, fmt.Errorf("no --store given: %w", err)

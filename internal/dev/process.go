@@ -41,7 +41,9 @@ func (c *Cluster) supervise(ctx context.Context, p *process) {
 	}
 }
 
-func (c *Cluster) getLogPath(name string) string { return c.config.Directory.Join(LogDirectory, name+".log") }
+func (c *Cluster) getLogPath(name string) string {
+	return c.config.Directory.Join(LogDirectory, name+".log")
+}
 
 func (c *Cluster) runOnce(ctx context.Context, p *process) error {
 	log, err := os.OpenFile(c.getLogPath(p.name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)

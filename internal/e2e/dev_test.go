@@ -25,10 +25,10 @@ func listPartitions(t *testing.T, c *Cluster) (partitions []admin.Partition) {
 	return partitions
 }
 
-func requireSeatSum(t *testing.T, conn *pgx.Conn, expected int) {
+func requireSeatSum(t *testing.T, conn *pgx.Conn) {
 	var sum int
 	require.NoError(t, conn.QueryRow(t.Context(), "SELECT sum(seat_id) FROM seats").Scan(&sum))
-	require.Equal(t, expected, sum)
+	require.Equal(t, 500500, sum)
 }
 
 func TestDevCluster(t *testing.T) {
@@ -36,7 +36,6 @@ func TestDevCluster(t *testing.T) {
 	conn := c.Connect()
 	_, err := conn.Exec(t.Context(), `CREATE TABLE seats (seat_id int PRIMARY KEY); INSERT INTO seats SELECT generate_series(1, 1000)`)
 	require.NoError(t, err)
-	const seatSum = 500500
 
 	t.Run("status lists every role", func(t *testing.T) {
 		WaitUntil(t, time.Minute, "the standby has reported", func() bool { return len(c.GetStatus().ListNodes(admin.RoleController, "standby")) == 1 })
@@ -67,10 +66,10 @@ func TestDevCluster(t *testing.T) {
 		}
 		for _, node := range c.ListServing(admin.RoleCompute) {
 			c.Run("partitions", "move", id, node.ID)
-			requireSeatSum(t, conn, seatSum)
+			requireSeatSum(t, conn)
 		}
 		c.Run("partitions", "merge", id)
-		requireSeatSum(t, conn, seatSum)
+		requireSeatSum(t, conn)
 		counters := c.GetStatus().Counters
 		require.Positive(t, counters["moves"]*counters["splits"]*counters["merges"], counters)
 		_, err = c.TryRun("partitions", "move", "999999", "1")
@@ -81,7 +80,7 @@ func TestDevCluster(t *testing.T) {
 		for _, count := range []int{3, 2} {
 			c.Run("scale", strconv.Itoa(count))
 			WaitUntil(t, time.Minute, "the node count is reached", func() bool { return len(c.ListServing(admin.RoleCompute)) == count })
-			requireSeatSum(t, conn, seatSum)
+			requireSeatSum(t, conn)
 		}
 		c.Run("scale", "auto")
 	})
@@ -127,7 +126,7 @@ func TestDevCluster(t *testing.T) {
 		c.KillEverything()
 		c.Start()
 		require.Contains(t, c.DSN, before.Password)
-		requireSeatSum(t, c.Connect(), seatSum)
+		requireSeatSum(t, c.Connect())
 	})
 
 	t.Run("SIGTERM stops every process", func(t *testing.T) {

@@ -107,8 +107,10 @@ func TestKillsLoseNoAcknowledgedCommit(t *testing.T) {
 	for name, kill := range map[string]func(*Cluster){
 		"all compute nodes":   func(c *Cluster) { c.Signal(syscall.SIGKILL, c.ListServing(admin.RoleCompute)...) },
 		"one storage replica": func(c *Cluster) { c.Signal(syscall.SIGKILL, c.ListServing(admin.RoleStorage)[0]) },
-		"active controller":   func(c *Cluster) { c.Signal(syscall.SIGKILL, c.GetStatus().ListNodes(admin.RoleController, "active")...) },
-		"every process":       (*Cluster).KillEverything,
+		"active controller": func(c *Cluster) {
+			c.Signal(syscall.SIGKILL, c.GetStatus().ListNodes(admin.RoleController, "active")...)
+		},
+		"every process": (*Cluster).KillEverything,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := StartCluster(t)

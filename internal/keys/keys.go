@@ -23,13 +23,15 @@ const (
 	PrefixLength = IndexLength + GroupLength
 )
 
-// Reserved IDs. The SQL layer allocates from FirstUserID upward.
+// Reserved IDs.
 const (
 	SystemGroup GroupID = 0
 	// CatalogIndex holds the catalog objects. Only the transaction layer accesses it.
 	CatalogIndex IndexID = 1
-	FirstUserID          = 16
 )
+
+// FirstUserID is the lowest index or group ID that the SQL layer allocates.
+const FirstUserID = 16
 
 // AppendPrefix appends the bytes that every key of index starts with.
 func AppendPrefix(buffer []byte, index IndexID, group GroupID) []byte {

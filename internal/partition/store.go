@@ -79,6 +79,13 @@ func NewStore(objects objstore.Store, node uint64, cacheBytes int64) *Store {
 // GetCacheBytes returns the memory that cached blocks and tails occupy.
 func (s *Store) GetCacheBytes() int64 { return s.cache.getUsedBytes() }
 
+// SkipSequences makes the sequences of later files exceed last.
+func (s *Store) SkipSequences(last uint64) {
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	s.lastSequence = max(s.lastSequence, last)
+}
+
 // GetUploadWatermark returns a sequence such that every file of this node with a lower one belongs
 // to a finished Rewrite or Bulk, or to a failed upload. A checkpoint must read it no later than it
 // freezes the partitions, or a compaction that finishes in between is in neither.

@@ -44,12 +44,12 @@ func readRecordedCheckpoint(ctx context.Context, store objstore.Store, node uint
 }
 
 // replay returns the state at the end of a sealed log, and a timestamp above all that the node served.
-func replay(ctx context.Context, store objstore.Store, node *cluster.Node) (*nodestate.State, hlc.Timestamp, error) {
+func replay(ctx context.Context, store objstore.Store, files *partition.Store, node *cluster.Node) (*nodestate.State, hlc.Timestamp, error) {
 	checkpoint, err := readRecordedCheckpoint(ctx, store, node.Id, node.Checkpoint)
 	if err != nil {
 		return nil, 0, err
 	}
-	state := nodestate.NewState(node.Id, partition.NewStore(store, node.Id, 0))
+	state := nodestate.NewState(node.Id, files)
 	if err := state.Restore(checkpoint); err != nil {
 		return nil, 0, err
 	}

@@ -14,14 +14,18 @@ import (
 	"spate/internal/hlc"
 	"spate/internal/nodestate"
 	"spate/internal/objstore"
+	"spate/internal/partition"
 	"spate/internal/rpc"
 	"spate/internal/vote"
 )
 
 const (
-	// finalSequenceBase plus the controller's term is the sequence of a final checkpoint. Only the one
-	// that the cluster state records counts, so a deposed controller's is harmless.
-	finalSequenceBase = 1 << 48
+	// The controller's term, shifted, gives the sequences of a final checkpoint and its files, above those of
+	// the node. Only the checkpoint that the cluster state records counts, so a deposed controller's is harmless.
+	termShift = 40
+	// maxInlineBytes is the memory of unflushed rows above which they go to files, at the cost of one more
+	// storage round, so that the successors' Acquire records stay small.
+	maxInlineBytes    = 8 << 20
 	statePollInterval = 5 * time.Millisecond
 	loadTimeout       = 5 * time.Minute
 )
@@ -30,6 +34,7 @@ const (
 type sealedLog struct {
 	mu    sync.Mutex
 	state *nodestate.State
+	files *partition.Store
 	// prepared holds the votes in the log, which stay the answer whatever Recover concludes.
 	prepared map[vote.TransactionID]*nodestate.Prepared
 	floor    hlc.Timestamp
@@ -103,11 +108,12 @@ func (s *Service) evictObsolete() {
 
 func (s *Service) loadSealed(ctx context.Context, node *cluster.Node) (*sealedLog, error) {
 	return loadOnce(ctx, s, s.sealed, cacheKey{node: node.Id}, func(ctx context.Context) (*sealedLog, error) {
-		state, floor, err := replay(ctx, s.store, node)
+		files := partition.NewStore(s.store, node.Id, 0)
+		state, floor, err := replay(ctx, s.store, files, node)
 		if err != nil {
 			return nil, err
 		}
-		return &sealedLog{state: state, floor: floor, prepared: maps.Clone(state.Prepared)}, nil
+		return &sealedLog{state: state, files: files, floor: floor, prepared: maps.Clone(state.Prepared)}, nil
 	})
 }
 
@@ -149,14 +155,12 @@ func (s *Service) Recover(ctx context.Context, id, term uint64) (*cluster.Checkp
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	log.mu.Lock()
-	checkpoint := log.state.NewCheckpoint()
-	checkpoint.Timestamp, checkpoint.Floor = log.floor, log.floor
-	for index, owned := range log.state.Partitions {
-		checkpoint.Partitions[index].Image = owned.Export()
+	sequence := (term + 1) << termShift
+	checkpoint, err := log.newCheckpoint(ctx, sequence)
+	if err != nil {
+		return nil, err
 	}
-	log.mu.Unlock()
-	reference := &cluster.CheckpointReference{Sequence: finalSequenceBase + term, ReplaySlot: node.EndSlot, Timestamp: checkpoint.Timestamp}
+	reference := &cluster.CheckpointReference{Sequence: sequence, ReplaySlot: node.EndSlot, Timestamp: checkpoint.Timestamp}
 	if err := nodestate.WriteCheckpoint(ctx, s.store, id, reference.Sequence, checkpoint); err != nil {
 		return nil, err
 	}
@@ -164,6 +168,35 @@ func (s *Service) Recover(ctx context.Context, id, term uint64) (*cluster.Checkp
 	s.finals[cacheKey{id, reference.Sequence}] = newFinal(id, checkpoint)
 	s.mu.Unlock()
 	return reference, nil
+}
+
+// newCheckpoint returns the resolved state. Any file that it writes has a sequence above lastSequence.
+func (l *sealedLog) newCheckpoint(ctx context.Context, lastSequence uint64) (*nodestate.Checkpoint, error) {
+	l.mu.Lock()
+	checkpoint := l.state.NewCheckpoint()
+	checkpoint.Timestamp, checkpoint.Floor = l.floor, l.floor
+	var views []*partition.View
+	var unflushedBytes int64
+	for _, owned := range l.state.Partitions {
+		views, unflushedBytes = append(views, owned.Freeze()), unflushedBytes+owned.MemoryBytes()
+	}
+	if unflushedBytes <= maxInlineBytes {
+		defer l.mu.Unlock()
+		for index, owned := range l.state.Partitions {
+			checkpoint.Partitions[index].Image = owned.Export()
+		}
+		return checkpoint, nil
+	}
+	l.mu.Unlock()
+	l.files.SkipSequences(lastSequence)
+	rewrite, err := l.files.Flush(ctx, views, partition.Retention{})
+	if err != nil {
+		return nil, err
+	}
+	for index, descriptor := range rewrite.Descriptors {
+		checkpoint.Partitions[index].Image = &partition.Image{Layout: descriptor}
+	}
+	return checkpoint, nil
 }
 
 // waitForState returns node once it has reached state, or nil if it has been removed.

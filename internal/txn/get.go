@@ -30,13 +30,12 @@ func (p *participant) startRead(columns row.Mask) *partition.Read {
 
 // startSnapshotRead is startRead for the transaction's snapshot. The reading covers a partition that
 // arrived after first contact, whose commits may have been acknowledged by its previous owner (I10).
-func (p *participant) startSnapshotRead(op *request, owned *nodestate.Owned, columns row.Mask) *partition.Read {
+func (p *participant) startSnapshotRead(op *request, owned *nodestate.Owned, columns row.Mask) {
 	read := p.startRead(columns)
 	read.Snapshot = p.snapshot
 	if !op.IsDeferrable {
 		read.Reading = max(p.reading, owned.AcquiredAt)
 	}
-	return read
 }
 
 // acceptSnapshotRead reports whether p.read is valid at the snapshot; otherwise it asks for a later one.

@@ -21,12 +21,12 @@ type text string
 func (t text) SizeVT() int                                       { return len(t) }
 func (t text) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, t), nil }
 
-// runLogTest runs a log over a store with latency. hook sees the writer's requests only.
-func runLogTest(t *testing.T, options memstore.Options, hook memstore.Hook, test func(*testing.T, *Log, *memstore.Store, <-chan error)) {
+// runLogTest runs a log over a store with latency.
+func runLogTest(t *testing.T, options memstore.Options, test func(*testing.T, *Log, *memstore.Store, <-chan error)) {
 	synctest.Test(t, func(t *testing.T) {
 		options.MinLatency, options.MaxLatency = 10*time.Millisecond, 30*time.Millisecond
 		store := memstore.New(options)
-		log := NewLog(objstore.NewReliable(store.NewClient(hook)), testNode, hlc.NewClock(time.Now), DefaultSlotInterval)
+		log := NewLog(objstore.NewReliable(store), testNode, hlc.NewClock(time.Now), DefaultSlotInterval)
 		ctx, cancel := context.WithCancel(t.Context())
 		stopped := make(chan error, 1)
 		go func() { stopped <- log.Run(ctx) }()
@@ -47,7 +47,7 @@ func readPayloads(t *testing.T, store objstore.Store, end uint64) (payloads []st
 }
 
 func TestRetriedPutMeetsItsOwnFirstAttempt(t *testing.T) {
-	runLogTest(t, memstore.Options{LostReplyProbability: 0.4}, nil, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
+	runLogTest(t, memstore.Options{LostReplyProbability: 0.4}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
 		var expected []string
 		for index := range 50 {
 			expected = append(expected, string(rune('a'+index)))
@@ -62,7 +62,7 @@ func TestRetriedPutMeetsItsOwnFirstAttempt(t *testing.T) {
 
 func TestSlotIsMissingWhileLaterOnesExist(t *testing.T) {
 	var release chan struct{}
-	hook := func(_ context.Context, request memstore.Request) error {
+	var hook memstore.Hook = func(_ context.Context, request memstore.Request) error {
 		if request.Name == layout.Slot.Name(testNode, 1) && request.Phase == memstore.BeforeEffect {
 			<-release
 		}
@@ -93,7 +93,7 @@ func TestSlotIsMissingWhileLaterOnesExist(t *testing.T) {
 }
 
 func TestTwoSealersOvertakeBusyWriterAndAgree(t *testing.T) {
-	runLogTest(t, memstore.Options{}, nil, func(t *testing.T, log *Log, store *memstore.Store, stopped <-chan error) {
+	runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, stopped <-chan error) {
 		acknowledged := make(chan struct{}, 10000)
 		go func() {
 			for range cap(acknowledged) {
@@ -124,7 +124,7 @@ func TestTwoSealersOvertakeBusyWriterAndAgree(t *testing.T) {
 }
 
 func TestProofNeedsSlotStartedAfterIt(t *testing.T) {
-	runLogTest(t, memstore.Options{}, nil, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
+	runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
 		stamp := log.Append(text("in flight"))
 		time.Sleep(time.Millisecond)
 		proof, _ := log.StartProof()
@@ -141,7 +141,7 @@ func TestProofNeedsSlotStartedAfterIt(t *testing.T) {
 }
 
 func TestReadRejectsMissingAndCorruptSlots(t *testing.T) {
-	runLogTest(t, memstore.Options{}, nil, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
+	runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
 		for range 3 {
 			require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("record"))}))
 		}
