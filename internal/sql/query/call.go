@@ -1,15 +1,14 @@
 package query
 
 import (
+	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
-	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -39,11 +38,8 @@ func (s *scope) bindCall(syntax *ast.FuncCall) *expression {
 	if isSystemSchema(schema) && builtin.IsAggregate(name) {
 		argumentScope = s.inClause("aggregate function calls", 0)
 	}
-	resolved, cast := argumentScope.resolveCall(syntax, false)
-	switch {
-	case cast != nil:
-		return cast
-	case resolved.function.NewAggregator != nil:
+	resolved := argumentScope.resolveCall(syntax, false)
+	if resolved.function.NewAggregator != nil {
 		return s.bindAggregate(syntax, resolved)
 	}
 	checkPlainCall(syntax, name)
@@ -80,8 +76,8 @@ func (s *scope) bindArguments(syntax *ast.FuncCall) (arguments []*expression, na
 
 func hasNamedArguments(names []string) bool { return len(names) > 0 && names[len(names)-1] != "" }
 
-// resolveCall chooses the function that syntax means. It returns a cast instead for a call such as text(1).
-func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) (_ call, cast *expression) {
+// resolveCall chooses the function that syntax means.
+func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 	schema, name := catalog.SplitName(parser.GetNames(syntax.Funcname))
 	arguments, names := s.bindArguments(syntax)
 	if name == "make_interval" && isSystemSchema(schema) && hasNamedArguments(names) {
@@ -93,33 +89,15 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) (_ call, cas
 			candidates = append(candidates, candidate)
 		}
 	}
-	// A name that no built-in function has restricts the choice to candidates.
-	lookupName := catalog.JoinName(schema, name)
-	switch {
-	case hasNamedArguments(names) || syntax.FuncVariadic:
-		if len(candidates) == 0 && len(s.namespace.findFunctions(schema, name)) == 0 {
-			panic(newUnsupported("named or VARIADIC notation for function %s", name))
-		}
-		lookupName = strings.ToUpper(name)
-	case isSystemSchema(schema):
-		lookupName = name
-		fallthrough
-	default:
-		candidates = append(candidates, pgcatalog.FindFunctions(schema, name)...)
+	lookupName := name
+	switch isPositional := !hasNamedArguments(names) && !syntax.FuncVariadic; {
+	case !isPositional && len(s.namespace.findFunctions(schema, name)) == 0:
+		panic(newUnsupported("named or VARIADIC notation for function %s", name))
+	case !isPositional || !isSystemSchema(schema):
+		// A qualified name matches no built-in function.
+		lookupName = cmp.Or(schema, "public") + "." + name
 	}
-	function, err := builtin.ResolveFunction(lookupName, getTypes(arguments), candidates...)
-	if sqlerr.GetCode(err) == sqlerr.UndefinedFunction && len(arguments) == 1 && !isProcedure {
-		target := s.namespace.catalog.FindType(s.namespace.path, schema, name)
-		if target != nil && target.Kind != types.KindRecord && builtin.CanCast(arguments[0].valueType, target, builtin.Explicit) {
-			checkPlainCall(syntax, name)
-			return call{}, s.coerce(arguments[0], target, builtin.Explicit)
-		}
-	}
-	if err != nil && lookupName == strings.ToUpper(name) {
-		renamed := sqlerr.Convert(err)
-		renamed.Message = strings.Replace(renamed.Message, lookupName, name, 1)
-		err = renamed
-	}
+	function, err := builtin.ResolveFunction(lookupName, getTypes(arguments), append(candidates, findSystemFunctions(schema, name)...)...)
 	s.checkAt(syntax.Location, err)
 	resolved := s.newResolvedCall(function, arguments)
 	mapping, isStored := function.Definition.(*argumentMapping)
@@ -129,9 +107,9 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) (_ call, cas
 	case isStored && !isProcedure && mapping.definition.IsProcedure:
 		panic(compileFailure{sqlerr.New(sqlerr.WrongObjectType, "%s is a procedure", name).WithHint("To call a procedure, use CALL.")})
 	case isStored:
-		return s.bindRoutineCall(mapping, resolved), nil
+		return s.bindRoutineCall(mapping, resolved)
 	}
-	return resolved, nil
+	return resolved
 }
 
 // arrangeIntervalArguments rewrites named notation for the one built-in function that is usually called so.
@@ -159,7 +137,7 @@ func (c *compiler) newResolvedCall(function *builtin.Function, arguments []*expr
 }
 
 func (c *compiler) callBuiltin(name string, arguments ...*expression) *expression {
-	function := must(builtin.ResolveFunction(name, getTypes(arguments), pgcatalog.FindFunctions("", name)...))
+	function := must(builtin.ResolveFunction(name, getTypes(arguments), findSystemFunctions("", name)...))
 	return c.applyFunction(function, arguments)
 }
 
@@ -225,7 +203,7 @@ func newCandidate(definition *catalog.Function, names []string, passesArray bool
 	declared := filterItems(definition.Arguments, func(a *catalog.Argument) bool { return a.IsInput() || definition.IsProcedure })
 	last := len(declared) - 1
 	mapping := &argumentMapping{definition: definition, declared: declared}
-	mapping.isPacked = last >= 0 && declared[last].Mode == catalog.Variadic && !passesArray
+	mapping.isPacked = last >= 0 && declared[last].Mode == catalog.Variadic && declared[last].Type.Element != nil && !passesArray
 	candidate := &builtin.Function{Name: definition.Name, Result: definition.Result.Type, Definition: mapping}
 	for position, name := range names {
 		switch {
@@ -241,7 +219,7 @@ func newCandidate(definition *catalog.Function, names []string, passesArray bool
 		}
 		argumentType := declared[position].Type
 		if mapping.isPacked && position == last {
-			argumentType = getVariadicElement(argumentType)
+			argumentType = argumentType.Element
 		}
 		mapping.positions, candidate.Arguments = append(mapping.positions, position), append(candidate.Arguments, argumentType)
 	}
@@ -251,18 +229,6 @@ func newCandidate(definition *catalog.Function, names []string, passesArray bool
 		}
 	}
 	return candidate
-}
-
-func getVariadicElement(arrayType *types.Type) *types.Type {
-	switch {
-	case arrayType.Is(types.AnyArray):
-		return types.AnyElement
-	case arrayType.Is(types.AnyCompatibleArray):
-		return types.AnyCompatible
-	case arrayType.Element != nil:
-		return arrayType.Element
-	}
-	return arrayType
 }
 
 // bindRoutineCall arranges the arguments of a stored routine, and supplies defaults.
@@ -280,15 +246,15 @@ func (c *compiler) bindRoutineCall(mapping *argumentMapping, resolved call) call
 		case index < 0:
 			c.withStoredNames(func() {
 				value := c.newRootScope().inClause("DEFAULT expressions", 0).bind(must(parser.ParseExpression(declared.Default.Text)))
-				arguments = append(arguments, c.resolveUnknown(c.coerce(value, declared.Type, builtin.Assignment)))
+				arguments = append(arguments, c.coerce(value, declared.Type, builtin.Assignment))
 			})
 		case declared.Mode == catalog.Variadic && mapping.isPacked:
-			arguments = append(arguments, c.newArray(getArrayType(resolved.function.Arguments[index]), resolved.arguments[index:]))
+			arguments = append(arguments, c.newArray(declared.Type, resolved.arguments[index:]))
 		default:
 			arguments = append(arguments, resolved.arguments[index])
 		}
 	}
-	return call{c.namespace.getRoutine(definition, getTypes(arguments), resolved.function.Result).function, arguments}
+	return call{c.namespace.getRoutine(definition).function, arguments}
 }
 
 // rowSource calls a function in FROM, or a set-returning function.

@@ -435,7 +435,7 @@ func (s *scope) bindFunction(node *ast.Node, name string) functionScan {
 	)
 	if syntax := node.GetFuncCall(); syntax != nil && syntax.Over == nil && !builtin.IsAggregate(getLastName(syntax.Funcname)) {
 		checkPlainCall(syntax, name)
-		if resolved, value = s.resolveCall(syntax, false); value == nil && resolved.function.Call != nil {
+		if resolved = s.resolveCall(syntax, false); resolved.function.Call != nil {
 			value = s.newFunctionCall(resolved)
 		}
 	} else {

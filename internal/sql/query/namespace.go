@@ -13,7 +13,7 @@ import (
 type namespace struct {
 	catalog *catalog.Catalog
 	path    catalog.SearchPath
-	// routines maps a routineKey to its *routine.
+	// routines maps the OID of a function to its *routine.
 	routines sync.Map
 }
 

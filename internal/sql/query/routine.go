@@ -20,8 +20,8 @@ import (
 // maxCallDepth bounds the nesting of stored routines.
 const maxCallDepth = 1000
 
-// routine is a stored function or procedure with concrete argument types. Its body is compiled when it
-// first runs, because it may call itself.
+// routine is a stored function or procedure. Its body is compiled when it first runs, because
+// it may call itself.
 type routine struct {
 	definition *catalog.Function
 	// function calls the routine with its input arguments.
@@ -36,31 +36,19 @@ type routineStatement struct {
 	program *atomic.Pointer[Program]
 }
 
-type routineKey struct {
-	oid types.OID
-	// argumentTypes identifies the instance of a polymorphic routine.
-	argumentTypes string
+func (n *namespace) getRoutine(definition *catalog.Function) *routine {
+	existing, found := n.routines.Load(definition.OID)
+	if !found {
+		existing, _ = n.routines.LoadOrStore(definition.OID, newRoutine(definition))
+	}
+	return existing.(*routine)
 }
 
-// getRoutine returns definition for arguments and a result of the given types, which matter only where
-// it declares polymorphic ones.
-func (n *namespace) getRoutine(definition *catalog.Function, arguments []*types.Type, result *types.Type) *routine {
-	key, inputs := routineKey{oid: definition.OID}, definition.GetInputTypes()
-	for index, declared := range inputs {
-		if declared.Kind == types.KindNull {
-			inputs[index] = arguments[index]
-			key.argumentTypes += fmt.Sprint(arguments[index].OID, " ")
-		}
-	}
-	if existing, found := n.routines.Load(key); found {
-		return existing.(*routine)
-	}
-	if !definition.Result.Type.IsPolymorphic() {
-		result = definition.Result.Type
-	}
+func newRoutine(definition *catalog.Function) *routine {
+	result := definition.Result.Type
 	created := &routine{definition: definition}
 	created.function = &builtin.Function{
-		Name: fmt.Sprint(definition.Name, " ", definition.OID), Arguments: inputs, Result: result, Columns: result.Fields,
+		Name: fmt.Sprint(definition.Name, " ", definition.OID), Arguments: definition.GetInputTypes(), Result: result, Columns: result.Fields,
 		Strict: definition.Strict, Volatility: definition.Volatility, Definition: created,
 	}
 	if outputs := definition.GetOutputs(); len(outputs) == 1 && result.Fields == nil && outputs[0].Name != "column1" {
@@ -71,8 +59,7 @@ func (n *namespace) getRoutine(definition *catalog.Function, arguments []*types.
 	} else {
 		created.function.Call = created.call
 	}
-	stored, _ := n.routines.LoadOrStore(key, created)
-	return stored.(*routine)
+	return created
 }
 
 // callerState is the part of a Runtime that a routine changes for its duration.
@@ -120,7 +107,7 @@ func (t *routine) call(session builtin.Session, arguments []types.Value) (result
 	}
 	sink := new(firstRowSink)
 	if t.function.Result.Is(types.Void) {
-		sink.value = types.NewText("")
+		sink.value = voidValue
 	}
 	err = t.runStatements(r, arguments, sink)
 	return sink.value, err
@@ -170,16 +157,12 @@ func (t *routine) getProcedural(r *Runtime) (*plpgsql.Routine, error) {
 		Name: t.definition.Name, Result: t.function.Result, ReturnsSet: t.definition.ReturnsSet,
 		IsProcedure: t.definition.IsProcedure, Body: t.definition.Body,
 	}
-	inputs := t.function.Arguments
 	for _, declared := range t.definition.Arguments {
 		argument := plpgsql.Argument{Name: declared.Name, Type: declared.Type, Mode: plpgsql.Out}
-		if declared.IsInput() {
-			argument.Type, argument.Mode, inputs = inputs[0], plpgsql.In, inputs[1:]
-			if declared.IsOutput() {
-				argument.Mode = plpgsql.InOut
-			}
-		} else if declared.Type.IsPolymorphic() {
-			argument.Type = t.function.Result
+		if !declared.IsOutput() {
+			argument.Mode = plpgsql.In
+		} else if declared.IsInput() {
+			argument.Mode = plpgsql.InOut
 		}
 		definition.Arguments = append(definition.Arguments, argument)
 	}
@@ -328,15 +311,10 @@ func (*argumentScope) GetConflictPolicy() plpgsql.ConflictPolicy { return plpgsq
 
 // ValidateFunction implements ddl.Host.
 func (r *Runtime) ValidateFunction(definition *catalog.Function) error {
-	names, err := r.getNamespace()
-	if setting, _ := r.session.GetSetting("check_function_bodies"); err != nil || setting == "off" {
-		return err
+	if setting, _ := r.session.GetSetting("check_function_bodies"); setting == "off" {
+		return nil
 	}
-	inputs := definition.GetInputTypes()
-	if slices.ContainsFunc(inputs, (*types.Type).IsPolymorphic) {
-		return nil // The body is checked for each combination of types that calls use.
-	}
-	t := (&namespace{catalog: names.catalog}).getRoutine(definition, inputs, definition.Result.Type)
+	t := newRoutine(definition)
 	caller, err := t.enter(r)
 	defer t.leave(r, caller)
 	if err != nil {

@@ -113,8 +113,7 @@ func (c *compiler) compileCall(p *Program, syntax *ast.FuncCall) {
 	checkPlainCall(syntax, getLastName(syntax.Funcname))
 	s := c.newRootScope().inClause("CALL arguments", 0)
 	s.isStored = true
-	resolved, _ := s.resolveCall(syntax, true)
-	result := c.newFunctionCall(resolved)
+	result := c.newFunctionCall(s.resolveCall(syntax, true))
 	p.command, p.Columns = "CALL", result.valueType.Fields
 	p.run = func(f *frame) error {
 		value, err := result.evaluate(f)

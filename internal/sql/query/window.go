@@ -123,7 +123,7 @@ func (s *scope) bindWindowCall(syntax *ast.FuncCall, name string) *expression {
 		}
 		added.call, added.compute = s.newResolvedCall(must(builtin.ResolveFunction(name, getTypes(arguments), special.overloads...)), arguments), special.compute
 	} else {
-		if added.call, _ = inner.resolveCall(syntax, false); added.function == nil || added.function.NewAggregator == nil {
+		if added.call = inner.resolveCall(syntax, false); added.function.NewAggregator == nil {
 			panic(newFailure(sqlerr.WrongObjectType, "OVER specified, but %s is not a window function nor an aggregate function", name))
 		}
 		added.filter = inner.bindAggregateFilter(syntax, added.call)
