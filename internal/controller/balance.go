@@ -44,7 +44,7 @@ func (l *leader) addIntent(d *draft.Draft, reshape policy.Reshape) error {
 	return nil
 }
 
-// runBalancer plans periodically, and at once when a node is saturated.
+// runBalancer plans periodically, and at once when a node is overloaded.
 func (l *leader) runBalancer() {
 	ticker := time.NewTicker(balanceInterval)
 	defer ticker.Stop()

@@ -105,7 +105,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			timeout = takeoverTimeout
 		}
 		if err := p.lead(ctx, term); ctx.Err() == nil {
-			p.Logger.Warn("controller is a standby", "cause", err)
+			p.Logger.Info("controller is a standby", "cause", err)
 			timeout = min(2*timeout, maxTakeoverTimeout)
 			sleep(ctx, retryDelay)
 			_, _ = p.client.Refresh(ctx) // the standby repeats a failed read

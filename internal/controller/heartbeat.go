@@ -25,10 +25,10 @@ func (l *leader) handleHeartbeat(request rpc.Request, heartbeat *cluster.Heartbe
 		return
 	}
 	l.trackerMu.Lock()
-	isSaturated := l.tracker.Observe(now, node, heartbeat)
+	isAlarmed := l.tracker.Observe(now, node, heartbeat)
 	l.trackerMu.Unlock()
-	request.Reply(l.monitor.observe(time.Now(), request.Conn, heartbeat, isSaturated))
-	if isSaturated {
+	request.Reply(l.monitor.observe(time.Now(), request.Conn, heartbeat, isAlarmed))
+	if isAlarmed {
 		signal(l.alarm)
 	}
 }

@@ -41,7 +41,7 @@ type leader struct {
 	monitor  *monitor
 	reports  reports
 	edits    chan pendingEdit
-	// alarm wakes the balancer when a node is saturated.
+	// alarm wakes the balancer when a node is overloaded.
 	alarm       chan struct{}
 	background  sync.WaitGroup
 	tasks       taskSet

@@ -54,7 +54,7 @@ type health struct {
 	checkpoint     *cluster.CheckpointReference
 	resolvedBefore uint64
 
-	isReady, isLeaving, isSaturated bool
+	isReady, isLeaving, isAlarmed bool
 	// activeAt is when the node last coordinated a transaction.
 	activeAt                 time.Time
 	requestRate, refusalRate float64
@@ -132,7 +132,7 @@ func (m *monitor) getResolvedBefore() uint64 {
 	return m.resolvedBefore
 }
 
-func (m *monitor) observe(now time.Time, conn *rpc.Conn, heartbeat *cluster.Heartbeat, isSaturated bool) *cluster.HeartbeatResponse {
+func (m *monitor) observe(now time.Time, conn *rpc.Conn, heartbeat *cluster.Heartbeat, isAlarmed bool) *cluster.HeartbeatResponse {
 	m.clock.Observe(min(heartbeat.Clock, hlc.Max))
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -151,7 +151,7 @@ func (m *monitor) observe(now time.Time, conn *rpc.Conn, heartbeat *cluster.Hear
 		node.checkpoint = heartbeat.Checkpoint
 	}
 	node.resolvedBefore, node.memoryBytes = heartbeat.ResolvedBefore, heartbeat.MemoryBytes
-	node.isReady, node.isLeaving, node.isSaturated = heartbeat.IsReady, heartbeat.IsLeaving, isSaturated
+	node.isReady, node.isLeaving, node.isAlarmed = heartbeat.IsReady, heartbeat.IsLeaving, isAlarmed
 	requests := heartbeat.Requests
 	if requests.GetCompletedCount() > 0 || heartbeat.OpenTransactionCount > 0 {
 		node.activeAt = now

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +22,7 @@ const (
 	// between one source and one owner.
 	handoffBatchSize   = 128
 	handoffConcurrency = 16
-	// prefetchBytes is what a target may load before a release. A saturated source cannot wait that long.
+	// prefetchBytes is what a target may load before a release. An overloaded source cannot wait that long.
 	prefetchBytes       = 4 << 20
 	urgentPrefetchBytes = 256 << 10
 	// taskErrorLogInterval is how long a task must keep failing before each log message.
@@ -147,13 +148,18 @@ func (l *leader) reshape(view *cluster.View, key taskKey) error {
 	}
 	intent, start := view.Intents[index], time.Now()
 	request, response := &cluster.ReshapeRequest{Intent: intent, PrefetchBytes: prefetchBytes}, &cluster.ReshapeResponse{}
-	if l.monitor.getHealth(intent.Source).isSaturated {
+	if l.monitor.getHealth(intent.Source).isAlarmed {
 		request.PrefetchBytes = urgentPrefetchBytes
 	}
 	if err := l.callNode(l.ctx, view.GetNode(intent.Source), cluster.MethodReshape, request, response); err != nil {
 		return err
 	}
-	l.Logger.Debug("intent ended", "intent", intent.Id, "duration", time.Since(start), "decline_reason", response.DeclineReason)
+	level := slog.LevelDebug
+	if request.PrefetchBytes == urgentPrefetchBytes && len(intent.Outputs) > 1 {
+		level = slog.LevelInfo
+	}
+	l.Logger.Log(l.ctx, level, "intent ended", "intent", intent.Id, "source", intent.Source, "outputs", len(intent.Outputs),
+		"duration", time.Since(start), "decline_reason", response.DeclineReason)
 	if response.IsDeclined {
 		l.trackerMu.Lock()
 		l.tracker.NoteDecline(time.Now(), intent)

@@ -78,16 +78,21 @@ func (s *scaler) resize(view *cluster.View, startingCount, overdueCount int) {
 			continue
 		}
 		liveCount++
+		state := s.monitor.getHealth(node.Id)
 		demand.OfferedLoad += s.getOfferedLoad(node)[policy.Recent]
+		demand.RequestRate += state.requestRate
 		demand.CoresPerNode += (node.Cores - demand.CoresPerNode) / float64(liveCount)
 		if node.State == cluster.NodeState_SERVING {
 			servingCount++
-		} else if state := s.monitor.getHealth(node.Id); state.hasReported && !state.isLeaving {
+		} else if state.hasReported && !state.isLeaving {
 			resumable = append(resumable, node.Id)
 		}
 	}
 	demand.NodeCount = servingCount + startingCount - overdueCount
 	bounds := s.autoscaler.Decide(time.Now(), demand)
+	s.trackerMu.Lock()
+	s.tracker.IsOversized = bounds.IsOversized
+	s.trackerMu.Unlock()
 	if missingCount := bounds.Floor - demand.NodeCount; missingCount > 0 {
 		resumable = resumable[:min(missingCount, len(resumable))]
 		s.setState(resumable, cluster.NodeState_SERVING, "resume", bounds.FloorReason)

@@ -26,13 +26,16 @@ const (
 	// Nodes stay for this fraction of the scale-in delay longer. A load that fell over some seconds then
 	// causes one step, and no range moves to a node that drains next.
 	scaleInStepDivisor = 10
+	// repriceDelay lets a drain finish before the cost of a request is measured again.
+	repriceDelay    = 10 * time.Second
+	minRepriceRatio = 0.5
 )
 
 // Demand is the input of one scaling decision.
 type Demand struct {
-	// OfferedLoad is the sum over all nodes.
-	OfferedLoad  float64
-	CoresPerNode float64
+	// OfferedLoad and RequestRate are sums over all nodes.
+	OfferedLoad, RequestRate float64
+	CoresPerNode             float64
 	// NodeCount counts the nodes that serve or are starting.
 	NodeCount int
 	// PinnedCount overrides the autoscaler unless it is 0.
@@ -45,6 +48,8 @@ type Demand struct {
 type Bounds struct {
 	Floor, Ceiling             int
 	FloorReason, CeilingReason string
+	// IsOversized reports that nodes will be removed if the load stays as it is.
+	IsOversized bool
 }
 
 type observation struct {
@@ -62,8 +67,13 @@ type Autoscaler struct {
 	// quietSince is the start of the history, or the last scale-out.
 	quietSince time.Time
 	// neededAt is the last time at which no node could be removed.
-	neededAt time.Time
-	floor    int
+	neededAt      time.Time
+	previousCount int
+	// shrunkAt and previousCost are the time of a scale-in and the load per request before it, until
+	// repricePeaks has used them.
+	shrunkAt     time.Time
+	previousCost float64
+	floor        int
 }
 
 // NewAutoscaler returns an autoscaler that removes no node until it has seen a whole scale-in delay.
@@ -95,6 +105,18 @@ func (a *Autoscaler) estimateTrend(now time.Time) (load, slope float64) {
 	return load, max(0, min(totalRise/(trendBucketCount-1), 2*leastRise)) / trendBucket.Seconds()
 }
 
+// repricePeaks lowers the recorded peaks by as much as a scale-in has lowered the cost of a request. A
+// lightly loaded node spends most of its CPU on log writes, whose number depends on the node count, so
+// without this every further step would wait for a whole scale-in delay.
+func (a *Autoscaler) repricePeaks(now time.Time, cost float64) {
+	if a.previousCost > 0 && now.Sub(a.shrunkAt) >= repriceDelay {
+		for index := range a.peaks {
+			a.peaks[index].load *= min(1, max(cost/a.previousCost, minRepriceRatio))
+		}
+		a.previousCost = 0
+	}
+}
+
 // Decide records demand and returns the bounds on the node count. Call it a few times a second.
 func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	a.recent = slices.DeleteFunc(append(a.recent, observation{now, demand.OfferedLoad}),
@@ -104,6 +126,13 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	forecast := min(load+slope*horizon.Seconds(), maxGrowth*load)
 	a.peaks = slices.DeleteFunc(a.peaks, func(old observation) bool { return old.load <= load || now.Sub(old.at) > a.config.ScaleInDelay })
 	a.peaks = append(a.peaks, observation{now, load})
+
+	if demand.NodeCount < a.previousCount {
+		a.neededAt = now
+	}
+	a.previousCount = demand.NodeCount
+	cost := load / max(demand.RequestRate, 1)
+	a.repricePeaks(now, cost)
 
 	if count := demand.PinnedCount; count > 0 {
 		a.floor = a.config.MinNodes
@@ -126,9 +155,10 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 		a.neededAt = now
 	} else if now.Sub(a.neededAt) >= a.config.ScaleInDelay/scaleInStepDivisor {
 		a.floor, bounds.Ceiling = min(a.floor, ceiling), ceiling
+		a.shrunkAt, a.previousCost = now, cost
 		bounds.CeilingReason = fmt.Sprintf("offered load stayed at or below %.1f cores for %s", a.peaks[0].load, a.config.ScaleInDelay)
 	}
-	bounds.Floor = a.floor
+	bounds.Floor, bounds.IsOversized = a.floor, getCount(forecast/nodeLoad/scaleInRatio) < demand.NodeCount
 	bounds.FloorReason = cmp.Or(bounds.FloorReason, fmt.Sprintf("the cluster needs %d nodes", a.floor))
 	return bounds
 }

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A node is overloaded above overloadUtilization if it is also saturated.
+	// Above overloadUtilization, a node gets attention at once.
 	overloadUtilization = 0.75
 	// Saturation for less than burstTime may be the backlog after a stall, unless one range explains it: one
 	// with minSurgeShare of the node's load, at surgeRatio times its sustained load.
@@ -45,18 +45,19 @@ func (p *planner) sortByUtilization(horizon Horizon) []*Node {
 
 // relieveOverload acts on the last few heartbeats, because clients are already waiting.
 func (p *planner) relieveOverload() {
-	limit := max(overloadUtilization, highRatio*p.mean[Recent])
 	for _, node := range p.sortByUtilization(Recent) {
-		if !node.IsSaturated || node.IsSettling || node.getUtilization(Recent) <= limit {
+		utilization := node.getUtilization(Recent)
+		isOverloaded := utilization > overloadUtilization
+		if node.IsSettling || utilization <= highRatio*p.mean[Recent] || !node.IsSaturated && !isOverloaded {
 			continue
 		}
-		if !p.splitSurgingRanges(node) && p.now.Sub(node.saturatedSince) >= burstTime {
+		if !p.splitSurgingRanges(node) && isOverloaded && node.IsSaturated && p.now.Sub(node.saturatedSince) >= burstTime {
 			p.shedLoad(node, Recent, ReasonOverload)
 		}
 	}
 }
 
-// splitSurgingRanges splits the ranges of a saturated node that have just become hot, and reports whether
+// splitSurgingRanges splits the ranges of node that have just become hot, and reports whether
 // there were any.
 func (p *planner) splitSurgingRanges(node *Node) (hasSplit bool) {
 	minLoad := minSurgeShare * node.Load[Recent]

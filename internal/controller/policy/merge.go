@@ -43,7 +43,9 @@ func (p *planner) mergeColdRanges() {
 }
 
 func (p *planner) isCold(candidate *Range) bool {
-	return candidate.node != nil && candidate.SizeBytes >= 0 && p.now.Sub(candidate.warmAt) >= p.config.ScaleInDelay
+	// Time advances in steps here, so that ranges that cooled together are merged together.
+	coldTime := p.now.Truncate(p.config.ScaleInDelay / 4).Sub(candidate.warmAt)
+	return candidate.node != nil && candidate.SizeBytes >= 0 && coldTime >= p.config.ScaleInDelay
 }
 
 // mergeRun merges run if it has one owner, and otherwise first moves it to the owner of its largest part.
@@ -56,6 +58,9 @@ func (p *planner) mergeRun(run []Range) {
 			target = node
 		}
 		isReady = isReady && !run[index].IsBusy && node.canReceive() && !node.IsSaturated && node.transferCount < maxBackgroundTransferCount
+	}
+	for index := range run {
+		isReady = isReady && (run[index].node == target || p.canTake(target, &run[index]))
 	}
 	merge := Reshape{Pieces: []draft.Piece{{Owner: target.ID}}, Reason: ReasonMerge}
 	for index := range run {

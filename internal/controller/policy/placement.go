@@ -122,7 +122,7 @@ func (s *Snapshot) SpreadPieces(source uint64, pieceCount int) []uint64 {
 
 // balanceCounts evens out the number and size of ranges among the nodes whose load is low.
 func (p *planner) balanceCounts() {
-	if slices.ContainsFunc(p.receivers, func(node *Node) bool { return p.now.Sub(node.joinedAt) < joinDelay }) {
+	if p.isOversized || slices.ContainsFunc(p.receivers, func(node *Node) bool { return p.now.Sub(node.joinedAt) < joinDelay }) {
 		return
 	}
 	var totalWeight, totalCores float64

@@ -69,13 +69,14 @@ type Snapshot struct {
 	Nodes  []*Node
 	Ranges []Range
 
-	now    time.Time
-	config Config
+	now         time.Time
+	config      Config
+	isOversized bool
 }
 
 // TakeSnapshot joins state with the load history.
 func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy func(node uint64) bool) *Snapshot {
-	snapshot := &Snapshot{now: now, config: t.config, Ranges: make([]Range, len(state.Ranges))}
+	snapshot := &Snapshot{now: now, config: t.config, isOversized: t.IsOversized, Ranges: make([]Range, len(state.Ranges))}
 	nodes := make(map[uint64]*Node, len(state.Nodes))
 	for _, node := range state.Nodes {
 		if node.IsLive() {

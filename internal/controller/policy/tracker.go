@@ -63,7 +63,8 @@ const (
 	saturatedUtilization = 0.4
 	// maxOfferedRatio bounds offered load relative to served load, because refused clients retry.
 	maxOfferedRatio = 4
-	// maxOperationCost keeps compaction on an almost idle node from making a range look hot.
+	// The cost of an operation is at most maxCostRatio times the usual one, and at most maxOperationCost.
+	maxCostRatio     = 1.5
 	maxOperationCost = 2 * time.Millisecond
 	maxSampleCount   = 512
 	// declineBackoff is how long a range whose intent was declined is left alone.
@@ -83,6 +84,8 @@ type nodeHistory struct {
 	joinedAt, reportedAt time.Time
 	// saturatedSince is zero unless the last report showed saturation.
 	saturatedSince time.Time
+	// usualUsed and usualOperationRate are sustained averages of the cores used and the operations per second.
+	usualUsed, usualOperationRate float64
 	// handoffAt is when a significant share of the node's load was last seen in transit.
 	handoffAt time.Time
 }
@@ -103,6 +106,9 @@ type rangeHistory struct {
 
 // Tracker turns heartbeats into the load of nodes and ranges. It is not safe for concurrent use.
 type Tracker struct {
+	// IsOversized is the latest Bounds.IsOversized. It suspends the moves that only even out range counts.
+	IsOversized bool
+
 	config   Config
 	nodes    map[uint64]*nodeHistory
 	ranges   map[uint64]*rangeHistory
@@ -152,8 +158,20 @@ func estimateLoad(heartbeat *cluster.Heartbeat, cores float64) (load, unserved f
 	return load, load * (min(ratio, maxOfferedRatio) - 1)
 }
 
-// Observe records a heartbeat of node, and reports whether the node is saturated.
-func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.Heartbeat) (isSaturated bool) {
+// estimateOperationCost returns the CPU seconds per operation in one report. It leaves out most of a burst
+// of background work, which would otherwise make the node's ranges look hot.
+func (h *nodeHistory) estimateOperationCost(used, operationRate, retention float64) float64 {
+	cost := min(used/max(operationRate, 1), maxOperationCost.Seconds())
+	if h.usualOperationRate > 0 {
+		cost = min(cost, maxCostRatio*h.usualUsed/h.usualOperationRate)
+	}
+	h.usualUsed += (used - h.usualUsed) * (1 - retention)
+	h.usualOperationRate += (operationRate - h.usualOperationRate) * (1 - retention)
+	return cost
+}
+
+// Observe records a heartbeat of node, and reports whether the node may need an urgent plan.
+func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.Heartbeat) (isAlarmed bool) {
 	history := t.getNode(node)
 	interval := time.Duration(heartbeat.IntervalNanos)
 	if interval <= 0 {
@@ -161,7 +179,9 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	}
 	used, unserved := estimateLoad(heartbeat, history.cores)
 	retention := getRetention(interval)
-	if isSaturated = unserved > 0; !isSaturated {
+	isSaturated := unserved > 0
+	isAlarmed = isSaturated || used > overloadUtilization*history.cores
+	if !isSaturated {
 		history.saturatedSince = time.Time{}
 	} else if history.saturatedSince.IsZero() {
 		history.saturatedSince = now
@@ -175,10 +195,10 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 		count := float64(partition.OperationCount)
 		operationCount, squareSum = operationCount+count, squareSum+count*count
 	}
-	if isSaturated {
+	if isAlarmed {
 		retention[Recent] *= retention[Recent] * retention[Recent] // a plan follows at once, and must see the cause
 	}
-	operationLoad := min(used/max(operationCount, 1), maxOperationCost.Seconds()/interval.Seconds())
+	operationLoad := history.estimateOperationCost(used, operationCount/interval.Seconds(), retention[Sustained]) / interval.Seconds()
 	minPieceLoad := t.config.getMinPieceLoad(history.cores)
 	for _, partition := range heartbeat.Partitions {
 		// A node serves its ranges in turn, so what it leaves unserved belongs mostly to the busiest.
@@ -199,7 +219,7 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 		}
 		tracked.samples = tracked.samples[max(0, len(tracked.samples)-maxSampleCount):]
 	}
-	return isSaturated
+	return isAlarmed
 }
 
 // NoteIntent passes the history of an intent's inputs on to its outputs. shares holds each output's part

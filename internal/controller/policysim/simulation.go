@@ -61,6 +61,7 @@ type simulation struct {
 	// spans caches the cells of state.Ranges, by index.
 	spans       []cachedSpan
 	departures  map[departure]time.Time
+	requestRate float64
 	returnCount int
 	planTimes   []time.Duration
 }
@@ -118,14 +119,15 @@ func simulate(base setup, source trace) (result, error) {
 			s.completeIntent(intent)
 		}
 		neededNodeCount := source.getRate(elapsed) * float64(base.peakNodeCount)
-		offeredCount, refusedCount, isSaturated := s.serveRequests(neededNodeCount * config.TargetUtilization / requestSeconds * tick.Seconds())
+		offeredCount, refusedCount, isAlarmed := s.serveRequests(neededNodeCount * config.TargetUtilization / requestSeconds * tick.Seconds())
 		offered, refused = append(offered, offeredCount), append(refused, refusedCount)
+		s.requestRate = (offeredCount - refusedCount) / tick.Seconds()
 		s.inFlight[index%handoffTicks] = nil
 		isPeriodic := index%2 == 0
 		if isPeriodic {
 			s.scale()
 		}
-		if isPeriodic || isSaturated {
+		if isPeriodic || isAlarmed {
 			if s.inFlight[index%handoffTicks], err = s.balance(!isPeriodic); err != nil {
 				return result{}, err
 			}
@@ -176,7 +178,7 @@ func (s *simulation) getSpan(index int) cellSpan {
 }
 
 // serveRequests offers one tick of requests and passes every node's heartbeat to the tracker.
-func (s *simulation) serveRequests(meanCount float64) (offeredCount, refusedCount float64, isSaturated bool) {
+func (s *simulation) serveRequests(meanCount float64) (offeredCount, refusedCount float64, isAlarmed bool) {
 	partitions := make([][]*cluster.PartitionLoad, s.state.NextNodeId)
 	for index, current := range s.state.Ranges {
 		span := s.getSpan(index)
@@ -201,10 +203,10 @@ func (s *simulation) serveRequests(meanCount float64) (offeredCount, refusedCoun
 			IntervalNanos: int64(tick), CpuNanos: int64(served * cost * 1e9), Partitions: partitions[node.Id],
 			Requests: &cluster.RequestLoad{CompletedCount: uint64(served), RefusedCount: uint64(count - served)},
 		}
-		isSaturated = s.tracker.Observe(s.now, node, heartbeat) || isSaturated
+		isAlarmed = s.tracker.Observe(s.now, node, heartbeat) || isAlarmed
 		offeredCount, refusedCount = offeredCount+count, refusedCount+count-served
 	}
-	return offeredCount, refusedCount, isSaturated
+	return offeredCount, refusedCount, isAlarmed
 }
 
 func (s *simulation) takeSnapshot() *policy.Snapshot {
@@ -231,6 +233,7 @@ func (s *simulation) scale() {
 		s.registerNode()
 	}
 	demand := policy.Demand{CoresPerNode: 1, NodeCount: len(s.pendingStarts), StartTime: s.startDelay}
+	demand.RequestRate = s.requestRate
 	var draining []uint64
 	for _, node := range s.state.Nodes {
 		demand.OfferedLoad += s.tracker.GetOfferedLoad(node)[policy.Recent]
@@ -249,6 +252,7 @@ func (s *simulation) scale() {
 		}
 	}
 	bounds := s.autoscaler.Decide(s.now, demand)
+	s.tracker.IsOversized = bounds.IsOversized
 	for count := demand.NodeCount; count < bounds.Floor; count++ {
 		s.pendingStarts = append(s.pendingStarts, s.now.Add(s.startDelay))
 	}
