@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,12 +51,13 @@ func runOpenLoop(t testing.TB, rate int, duration time.Duration, send func(conte
 
 var objectCount atomic.Int64
 
+func getLogObjectName(number int64) string { return fmt.Sprintf("%02x/log/%d", number%64, number) }
+
 // newCreator returns a request that creates one object of size bytes, as a log does.
 func newCreator(store objstore.Store, size int) func(context.Context) error {
 	data := generateData(rand.New(rand.NewPCG(1, 1)), size)
 	return func(ctx context.Context) error {
-		number := objectCount.Add(1)
-		_, err := objstore.Create(ctx, store, fmt.Sprintf("%02x/log/%016d", number%256, number), data)
+		_, err := objstore.Create(ctx, store, getLogObjectName(objectCount.Add(1)), data)
 		return err
 	}
 }
@@ -111,6 +113,50 @@ func TestStallPerFault(t *testing.T) {
 			cluster.StopNode(index)
 		}
 	}
+}
+
+// TestSteadyState creates log objects and deletes them a window later. It reports latency and disk
+// use per window, and replaces one node's disk on the way.
+func TestSteadyState(t *testing.T) {
+	const window, rate, objectSize = 5 * time.Second, 3000, 8 << 10
+	cluster := startProcessCluster(t, defaultMinLatency, defaultMaxLatency)
+	store := objstore.NewReliable(cluster.openClient(0, 1, 2))
+	create := newCreator(store, objectSize)
+	var deletes sync.WaitGroup
+	defer deletes.Wait()
+	var expired []string
+	for round := range 12 {
+		if round == 7 {
+			cluster.stopNode(0, syscall.SIGKILL)
+			require.NoError(t, os.RemoveAll(cluster.configs[0].DataDirectory))
+			cluster.startNode(0)
+			t.Log("node 0 starts with an empty disk")
+		}
+		first := objectCount.Load() + 1
+		latencies := runOpenLoop(t, rate, window, create)
+		names := expired
+		deletes.Go(func() { assert.NoError(t, store.Delete(t.Context(), names)) })
+		expired = nil
+		for number := first; number <= objectCount.Load(); number++ {
+			if number%100 != 0 { // These stay, and pin their segments until compaction.
+				expired = append(expired, getLogObjectName(number))
+			}
+		}
+		t.Logf("written %d MiB; on disk %d MiB (node 0), %d MiB (node 1); p50 %v, p99 %v, max %v",
+			(round+1)*len(latencies)*objectSize>>20,
+			getDirectorySize(cluster.configs[0].DataDirectory)>>20, getDirectorySize(cluster.configs[1].DataDirectory)>>20,
+			getPercentile(latencies, 50), getPercentile(latencies, 99), getPercentile(latencies, 100))
+	}
+}
+
+func getDirectorySize(directory string) (total int64) {
+	_ = filepath.Walk(directory, func(_ string, info os.FileInfo, _ error) error {
+		if info != nil { // The node may have deleted the file meanwhile.
+			total += info.Size()
+		}
+		return nil
+	})
+	return total
 }
 
 // TestCost reports latency and CPU time per request. The server figure is the sum of three processes.

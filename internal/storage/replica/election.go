@@ -65,7 +65,8 @@ func (s *shard) tick() {
 	if s.isLeader() || s.votePosition <= s.node.syncedPosition {
 		s.raft.Tick()
 	}
-	if !s.hasQuorum() {
+	// A former leader learns the outcome of its proposals only through its own disk.
+	if !s.hasQuorum() || (!s.isLeader() && s.node.stalledTicks >= stalledDiskTicks) {
 		s.failProposals(ErrUnavailable, math.MaxUint64)
 		s.failReads()
 	}

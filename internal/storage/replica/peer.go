@@ -30,7 +30,7 @@ const (
 
 // A frame is a disk record that starts with its kind.
 const (
-	framePing = iota + 1 // Disk full, healthy, then (shard, term, last term, last index) per shared shard.
+	framePing = iota + 1 // Hears the recipient, disk full, healthy, then (term, last term, last index) per shared shard.
 	frameRaft            // Shard index, Raft message.
 )
 
@@ -46,7 +46,9 @@ type peer struct {
 	needsProbe []bool
 
 	tickCount, silentTicks int
-	isAlive, isFull        bool
+	// A peer is alive while it is heard and reports that it hears this node, so a one-way cut is a failure.
+	isAlive, hearsThisNode bool
+	isFull                 bool
 	isHealthy              bool
 	healthyTicks           int
 	// aliveCtx ends when the peer is declared dead, which cancels the requests that wait for it.
@@ -87,12 +89,17 @@ func (p *peer) setAlive(isAlive bool) {
 	p.node.logger.Info("peer changed state", "peer", p.index, "alive", isAlive)
 }
 
-func (p *peer) tick() {
-	pingTicks := 1
+func (p *peer) getPingTicks() int {
 	if len(p.sharedShards) == 0 {
-		pingTicks = distantPingTicks
+		return distantPingTicks
 	}
-	if p.silentTicks++; p.silentTicks > failureTicks*pingTicks {
+	return 1
+}
+
+func (p *peer) isHeard() bool { return p.silentTicks <= failureTicks*p.getPingTicks() }
+
+func (p *peer) tick() {
+	if p.silentTicks++; !p.isHeard() {
 		p.setAlive(false)
 	}
 	if p.healthyTicks++; !p.isAlive || !p.isHealthy {
@@ -101,7 +108,7 @@ func (p *peer) tick() {
 	if p.stream != nil && p.silentTicks > disconnectTicks {
 		p.stream.close()
 	}
-	if p.tickCount++; p.tickCount%pingTicks == 0 {
+	if p.tickCount++; p.tickCount%p.getPingTicks() == 0 {
 		p.sendPing()
 	}
 }
@@ -120,7 +127,7 @@ func (p *peer) sendPing() {
 			// A leader that lacks many bodies would fetch one for most reads.
 			isHealthy = isHealthy && len(s.missing) < repairBatchSize
 		}
-		buffer = appendBool(appendBool(append(buffer, framePing), p.node.isFull), isHealthy)
+		buffer = appendBool(appendBool(appendBool(append(buffer, framePing), p.isHeard()), p.node.isFull), isHealthy)
 		for _, s := range p.sharedShards {
 			report := s.getReport()
 			buffer = appendUvarints(buffer, report.term, report.last.term, report.last.index)
@@ -249,10 +256,10 @@ func (p *peer) runReader(current *stream, reader *bufio.Reader) (err error) {
 		p.node.update(func() {
 			if p.stream == current {
 				p.silentTicks = 0
-				p.setAlive(true)
 				for _, deliver := range deliveries {
 					deliver()
 				}
+				p.setAlive(p.hearsThisNode)
 			}
 		})
 		clear(deliveries)
@@ -265,13 +272,13 @@ func (p *peer) decodeFrame(payload []byte) (deliver func(), err error) {
 	d := decoder{rest: payload}
 	switch kind := d.readUvarint(); kind {
 	case framePing:
-		isFull, isHealthy := d.readBool(), d.readBool()
+		hearsThisNode, isFull, isHealthy := d.readBool(), d.readBool(), d.readBool()
 		var reports [replicaCount]replicaReport
 		for i := range p.sharedShards {
 			reports[i] = replicaReport{term: d.readUvarint(), last: logPosition{d.readUvarint(), d.readUvarint()}}
 		}
 		return func() {
-			p.isFull, p.isHealthy = isFull, isHealthy
+			p.hearsThisNode, p.isFull, p.isHealthy = hearsThisNode, isFull, isHealthy
 			for i, s := range p.sharedShards {
 				s.receiveReport(p.index, reports[i])
 			}
@@ -286,7 +293,10 @@ func (p *peer) decodeFrame(payload []byte) (deliver func(), err error) {
 			if message.GetType() == raftpb.MsgHeartbeatResp || message.GetReject() {
 				p.needsProbe[s.index] = true
 			}
-			s.step(message)
+			// The heartbeats of a leader that cannot hear would keep its followers from replacing it.
+			if p.hearsThisNode || message.GetType() != raftpb.MsgHeartbeat {
+				s.step(message)
+			}
 		}, nil
 	default:
 		return nil, fmt.Errorf("frame of kind %d from node %d: %w", kind, p.index, errMalformed)

@@ -117,7 +117,7 @@ func TestDecodersSurviveMalformedInput(t *testing.T) {
 		appendOperation(nil, &operation{kind: opList, names: []string{"a", "b"}}),
 		appendResult(nil, result{objects: []Object{{Name: "name"}}}),
 		appendState(nil, saved, true),
-		{framePing, 0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1},
+		{framePing, 1, 0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1},
 		appendRaftMessage([]byte{frameRaft, 0}, &raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), From: new(getRaftID(0)), To: new(getRaftID(2)), Term: new(uint64(2)),
 		}),
