@@ -179,7 +179,7 @@ func (g *generator) generateValue(typeName string, visible visibleColumns, depth
 	case depth <= 0:
 	case choice == 0:
 		return fmt.Sprintf("coalesce(%s, %s)", operand(), operand())
-	case choice == 1:
+	case choice == 1 && len(visible.columns) > 0:
 		return fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", g.generateCondition(visible, visible, depth-1), operand(), operand())
 	case choice == 2:
 		return fmt.Sprintf("%s(%s, %s)", g.choose("nullif", "greatest", "least"), operand(), operand())

@@ -34,12 +34,13 @@ func (s *scope) bindAggregateFilter(syntax *ast.FuncCall, resolved call) *expres
 	return s.bindCondition(syntax.AggFilter, "FILTER", 0)
 }
 
-func (s *scope) bindAggregate(syntax *ast.FuncCall, resolved call) *expression {
+// bindAggregate binds a call whose arguments are bound. before holds the counts that preceded them.
+func (s *scope) bindAggregate(syntax *ast.FuncCall, resolved call, before referenceCounts) *expression {
 	added := &aggregateCall{
 		call: resolved, isDistinct: syntax.AggDistinct, filter: s.bindAggregateFilter(syntax, resolved),
 		order: s.inClause("aggregate function calls", 0).bindSortExpressions(syntax.AggOrder),
 	}
-	if inputs := added.getInputs(); len(inputs) > 0 && inputs[len(inputs)-1] < s.level.firstSlot {
+	if after := s.level.references; after.own == before.own && after.outer > before.outer {
 		panic(newUnsupported("an aggregate over only the columns of an outer query"))
 	}
 	if s.features&allowsAggregates == 0 {

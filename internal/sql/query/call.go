@@ -34,13 +34,13 @@ func (s *scope) bindCall(syntax *ast.FuncCall) *expression {
 	case isSystemSchema(schema) && windowFunctions[name] != nil && len(s.namespace.findFunctions(schema, name)) == 0:
 		panic(newFailure(sqlerr.WrongObjectType, "window function %s requires an OVER clause", name))
 	}
-	argumentScope := s
+	argumentScope, references := s, s.level.references
 	if isSystemSchema(schema) && builtin.IsAggregate(name) {
 		argumentScope = s.inClause("aggregate function calls", 0)
 	}
 	resolved := argumentScope.resolveCall(syntax, false)
 	if resolved.function.NewAggregator != nil {
-		return s.bindAggregate(syntax, resolved)
+		return s.bindAggregate(syntax, resolved, references)
 	}
 	checkPlainCall(syntax, name)
 	if resolved.function.Call == nil {

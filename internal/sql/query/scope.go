@@ -44,6 +44,7 @@ type queryLevel struct {
 	firstSlot int
 	// outerInputs holds the slots of enclosing queries that this one reads.
 	outerInputs slotSet
+	references  referenceCounts
 
 	aggregates   []*aggregateCall
 	windows      []*window
@@ -53,6 +54,9 @@ type queryLevel struct {
 	// expressions that it evaluates after grouping.
 	derived map[int][]*expression
 }
+
+// referenceCounts counts the column references in a query to its own relations and to outer ones.
+type referenceCounts struct{ own, outer int }
 
 // feature is a set of constructs that only some clauses allow.
 type feature uint8
@@ -103,11 +107,13 @@ func (s *scope) withRelations(relations ...*relation) *scope {
 func (s *scope) noteInputs(owner *queryLevel, inputs slotSet) {
 	for level := s.level; level != nil && level != owner; level = level.parent {
 		level.outerInputs = level.outerInputs.union(inputs)
+		level.references.outer++
 	}
 }
 
 func (s *scope) useColumn(owner *scope, source *relation, found column) *expression {
 	s.noteInputs(owner.level, found.value.inputs)
+	owner.level.references.own++
 	reference := *found.value
 	if reference.columnName == "" || source.name != "" {
 		reference.columnName = strings.TrimPrefix(source.name+"."+found.name, ".")
