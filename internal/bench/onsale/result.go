@@ -43,7 +43,7 @@ type Result struct {
 	// SpanningShare is the lowest share of those that wrote rows of both a show and a customer.
 	StateChangeShare float64 `json:"lowest_state_change_share"`
 	SpanningShare    float64 `json:"lowest_spanning_share"`
-	// VoidReason is set if the run fell below a floor, so that its figures do not count.
+	// VoidReason is set if the run fell below a floor or a partition count, so that its figures do not count.
 	VoidReason string `json:"void_reason,omitempty"`
 }
 

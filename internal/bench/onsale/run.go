@@ -3,6 +3,7 @@ package onsale
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -74,7 +75,12 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err := errors.Join(err, recorder.finish()); err != nil {
 		return nil, err
 	}
-	return computeResult(config.HistoryDirectory, []*runManifest{run})
+	result, err := computeResult(config.HistoryDirectory, []*runManifest{run})
+	if err == nil && len(result.Cluster) > 0 && result.Cluster[0].PartitionCount < config.Sizes.PartitionCount {
+		result.VoidReason = fmt.Sprintf("the cluster had %d partitions at the start, expected at least %d",
+			result.Cluster[0].PartitionCount, config.Sizes.PartitionCount)
+	}
+	return result, err
 }
 
 // getThreadCount returns enough threads to send rate requests per second at about half utilization.
