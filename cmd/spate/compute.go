@@ -70,10 +70,10 @@ func newComputeCommand() *cobra.Command {
 		},
 	}
 	node.registerStore(command)
-	node.registerPeerAddress(command)
+	node.registerPeerAddress(command, "127.0.0.1:0")
 	capacity.register(command, "all cores, 2GiB")
 	command.Flags().StringVar(&config.Instance, "instance", "", "name under which a provisioner started this node")
-	command.Flags().DurationVar(&config.SlotInterval, "slot-interval", 0, "least time between two log writes (default 5ms)")
+	command.Flags().DurationVar(&config.SlotInterval, "slot-interval", 0, "least time between two log writes (default: 5ms to 15ms by the size of the cluster)")
 	return command
 }
 

@@ -17,6 +17,7 @@ import (
 	"spate/internal/dev"
 	"spate/internal/objstore"
 	"spate/internal/provision"
+	"spate/internal/rpc"
 )
 
 // scalingFlags configures the autoscaler and the nodes that it starts.
@@ -74,6 +75,7 @@ func newControllerCommand() *cobra.Command {
 	var node nodeFlags
 	var scaling scalingFlags
 	var provisioner string
+	var agents []string
 	command := &cobra.Command{
 		Use:   "controller",
 		Short: "Run one controller; of several, one is active",
@@ -81,17 +83,19 @@ func newControllerCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			return node.runUntilSignal(command, func(ctx context.Context) (err error) {
 				config := controller.Config{Policy: scaling.policy}
+				if config.Store, config.Network, err = node.connect(ctx); err != nil {
+					return err
+				}
 				switch provisioner {
 				case "none":
+				case "agents":
+					config.Provisioner, err = provision.NewAgents(rpc.NewPool(ctx, config.Network, nil), agents)
 				case "local":
 					config.Provisioner, err = node.newLocalProvisioner(&scaling.capacity, scaling.startDelay)
 				default:
-					err = fmt.Errorf("--provisioner is %q: expected none or local", provisioner)
+					err = fmt.Errorf("--provisioner is %q: expected none, local or agents", provisioner)
 				}
 				if err != nil {
-					return err
-				}
-				if config.Store, config.Network, err = node.connect(ctx); err != nil {
 					return err
 				}
 				if err := objstore.Probe(ctx, config.Store); err != nil {
@@ -105,8 +109,9 @@ func newControllerCommand() *cobra.Command {
 		},
 	}
 	node.registerStore(command)
-	node.registerPeerAddress(command)
-	command.Flags().StringVar(&provisioner, "provisioner", "none", "what starts compute nodes: none (you do) or local (processes on this machine)")
+	node.registerPeerAddress(command, "127.0.0.1:0")
+	command.Flags().StringVar(&provisioner, "provisioner", "none", "what starts compute nodes: none (you do), local (processes on this machine) or agents")
+	command.Flags().StringSliceVar(&agents, "agents", nil, "addresses of the `spate agent` processes, for --provisioner agents")
 	scaling.register(command, "--min-nodes", "all cores, 2GiB")
 	return command
 }

@@ -61,8 +61,8 @@ func (f *nodeFlags) registerStore(command *cobra.Command) {
 	f.store.register(command, "s3://bucket/prefix (default: the one given to `spate init`)")
 }
 
-func (f *nodeFlags) registerPeerAddress(command *cobra.Command) {
-	command.Flags().StringVar(&f.listen, "listen", "127.0.0.1:0", "address on which other nodes connect; port 0 picks a free one")
+func (f *nodeFlags) registerPeerAddress(command *cobra.Command, defaultAddress string) {
+	command.Flags().StringVar(&f.listen, "listen", defaultAddress, "address on which other nodes connect; port 0 picks a free one")
 	command.Flags().StringVar(&f.advertise, "advertise", "", "host name or address under which other nodes reach this one (default: that of --listen)")
 }
 

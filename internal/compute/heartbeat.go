@@ -1,11 +1,14 @@
 package compute
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"runtime/metrics"
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/wal"
 )
 
 const (
@@ -35,9 +38,13 @@ type reporter struct {
 func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.Heartbeat {
 	n := r.node
 	n.Engine.ForgetDecisions(previous.ResolvedBefore, previous.NextNodeId)
+	if previous.NeedsAllSizes {
+		n.Engine.ForgetReportedSizes()
+	}
 	includesSizes := time.Since(r.sizeAt) >= sizeInterval
 	report := &cluster.Heartbeat{
 		ResolvedBefore: n.Engine.GetResolvedBefore(), Partitions: n.Engine.TakeLoad(includesSizes), Requests: n.sessions.TakeLoad(),
+		OpenTransactionCount: uint32(n.sessions.GetTransactionCount()),
 	}
 	now, cpuTime := time.Now(), n.config.ReadCPUTime()
 	report.IntervalNanos, report.CpuNanos = int64(now.Sub(r.reportedAt)), int64(cpuTime-r.cpuTime)
@@ -92,8 +99,21 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 		response = &cluster.HeartbeatResponse{}
 	}
 	clock.Observe(response.Clock)
+	log.SetSlotInterval(cmp.Or(n.config.SlotInterval, chooseSlotInterval(n.cluster.GetView())))
 	if response.IsFenced || n.cluster.GetView().IsFenced(n.ID) {
 		log.StartProof() // only storage can fence the node, so an idle one must write to find out
 	}
 	return response
+}
+
+// chooseSlotInterval trades latency for fewer PUTs as the cluster grows: 5 ms up to 4 nodes, 10 ms at 16,
+// and 15 ms from 36.
+func chooseSlotInterval(view *cluster.View) time.Duration {
+	liveCount := 0
+	for _, node := range view.Nodes {
+		if node.IsLive() {
+			liveCount++
+		}
+	}
+	return time.Duration(float64(wal.DefaultSlotInterval) * min(max(math.Sqrt(float64(liveCount))/2, 1), 3))
 }

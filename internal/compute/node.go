@@ -50,7 +50,7 @@ type Config struct {
 	Cores    float64
 	// MemoryBytes is the memory limit of the process, caches included.
 	MemoryBytes int64
-	// SlotInterval defaults to wal.DefaultSlotInterval, CheckpointInterval to 3 s.
+	// SlotInterval defaults to 5 to 15 ms by the size of the cluster, CheckpointInterval to 3 s.
 	SlotInterval, CheckpointInterval time.Duration
 	// ReadWallClock defaults to time.Now, ReadCPUTime to the process's CPU time, Seed to a random value.
 	ReadWallClock func() time.Time

@@ -22,7 +22,8 @@ type Message interface {
 	UnmarshalVT(data []byte) error
 }
 
-// Method identifies a request type. Package cluster uses 1 to 63, txn 64 to 95, session 96 to 127.
+// Method identifies a request type. Package cluster uses 1 to 63, txn 64 to 95, session 96 to 127,
+// provision 128 to 135.
 type Method uint8
 
 // Size limits in bytes. A connection whose peer leaves maxQueuedBytes unread is closed.

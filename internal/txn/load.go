@@ -50,7 +50,7 @@ func (e *Engine) TakeLoad(includesSizes bool) (loads []*cluster.PartitionLoad) {
 			continue
 		}
 		size := load.ReportedSize
-		if includesSizes || size == 0 {
+		if includesSizes || size <= 0 {
 			size = owned.SizeBytes()
 		}
 		if load.OperationCount == 0 && size == load.ReportedSize {
@@ -64,4 +64,13 @@ func (e *Engine) TakeLoad(includesSizes bool) (loads []*cluster.PartitionLoad) {
 		loads = append(loads, report)
 	}
 	return loads
+}
+
+// ForgetReportedSizes makes TakeLoad report the size of every partition again.
+func (e *Engine) ForgetReportedSizes() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, owned := range e.state.Partitions {
+		owned.Load.ReportedSize = -1
+	}
 }

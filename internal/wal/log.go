@@ -63,7 +63,7 @@ type Log struct {
 	store    objstore.Store
 	node     uint64
 	clock    *hlc.Clock
-	interval time.Duration
+	interval atomic.Int64
 	wake     chan struct{}
 
 	durableClock atomic.Uint64
@@ -78,10 +78,14 @@ type Log struct {
 
 // NewLog returns the log of node, which must be a new node ID. store must retry transient errors.
 func NewLog(store objstore.Store, node uint64, clock *hlc.Clock, slotInterval time.Duration) *Log {
-	log := &Log{store: store, node: node, clock: clock, interval: slotInterval, wake: make(chan struct{}, 1)}
+	log := &Log{store: store, node: node, clock: clock, wake: make(chan struct{}, 1)}
+	log.SetSlotInterval(slotInterval)
 	log.openSlot(0, 0)
 	return log
 }
+
+// SetSlotInterval changes the least time between two slots.
+func (l *Log) SetSlotInterval(interval time.Duration) { l.interval.Store(int64(interval)) }
 
 func (l *Log) openSlot(index uint64, capacity int) {
 	data := make([]byte, slotHeaderLength, 256+min(capacity, 1<<20))
@@ -219,7 +223,7 @@ func (l *Log) Run(ctx context.Context) error {
 					fail(err)
 				}
 			}()
-			time.Sleep(l.interval)
+			time.Sleep(time.Duration(l.interval.Load()))
 		}
 	}
 	l.mu.Lock()

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"spate/internal/provision"
+	"spate/internal/rpc"
+)
+
+func newAgentCommand() *cobra.Command {
+	var node nodeFlags
+	capacity := capacityFlags{}
+	var maxNodes int
+	var startDelay time.Duration
+	command := &cobra.Command{
+		Use:   "agent",
+		Short: "Let the controllers start and stop compute nodes on this machine",
+		Long: `Let the controllers start and stop compute nodes on this machine. The agent runs nothing else. Its nodes
+listen on free ports of the --listen host, and outlive the agent.`,
+		Example: "  spate agent --listen :7100 --advertise host1 --node-cores 2",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return node.runUntilSignal(command, func(ctx context.Context) error {
+				capacity.cores = cmp.Or(capacity.cores, min(2, runtime.GOMAXPROCS(0)))
+				host, err := node.newLocalProvisioner(&capacity, startDelay)
+				if err != nil {
+					return err
+				}
+				if maxNodes = cmp.Or(maxNodes, max(runtime.GOMAXPROCS(0)/capacity.cores, 1)); maxNodes < 1 {
+					return fmt.Errorf("--max-nodes is %d: expected at least 1", maxNodes)
+				}
+				_, network, err := node.connect(ctx)
+				if err != nil {
+					return err
+				}
+				listener, address, err := node.listenForPeers(network)
+				if err != nil {
+					return err
+				}
+				listenHost, _, _ := net.SplitHostPort(node.listen) // both addresses have been used already
+				advertisedHost, _, _ := net.SplitHostPort(address)
+				host.Arguments = append(host.Arguments, "--listen", net.JoinHostPort(listenHost, "0"), "--advertise", advertisedHost)
+				handlers := &rpc.Handlers{}
+				provision.RegisterAgent(handlers, host, maxNodes)
+				rpc.Serve(ctx, listener, 0, handlers)
+				return nil
+			})
+		},
+	}
+	node.registerStore(command)
+	node.registerPeerAddress(command, "127.0.0.1:7100")
+	capacity.register(command, "2 cores, 2GiB")
+	command.Flags().IntVar(&maxNodes, "max-nodes", 0, "greatest number of compute nodes on this machine (default: its cores / --node-cores)")
+	command.Flags().DurationVar(&startDelay, "node-start-delay", 0, "delay before a compute node starts, to imitate machine boot time")
+	return command
+}

@@ -1,0 +1,169 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"sync"
+	"time"
+
+	"spate/internal/rpc"
+)
+
+const (
+	methodStart rpc.Method = 128 + iota // AgentRequest, AgentState
+	methodStop                          // AgentRequest, AgentState
+	methodList                          // AgentRequest, AgentState
+)
+
+const (
+	// listTimeout bounds the delay that one silent agent adds to every scaling decision.
+	listTimeout = 250 * time.Millisecond
+	// silenceTimeout is how long the instances of a silent agent still count as running.
+	silenceTimeout = 10 * time.Second
+)
+
+var instanceName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
+
+// RegisterAgent lets controllers run up to capacity instances of host.
+func RegisterAgent(handlers *rpc.Handlers, host Provisioner, capacity int) {
+	var startMu sync.Mutex
+	list := func(ctx context.Context, _ *AgentRequest) (*AgentState, error) {
+		instances, err := host.List(ctx)
+		state := &AgentState{Capacity: uint32(capacity)}
+		for _, instance := range instances {
+			state.Instances = append(state.Instances, &AgentState_Running{Name: instance.Name, AgeNanos: int64(time.Since(instance.StartedAt))})
+		}
+		return state, err
+	}
+	handleChange := func(method rpc.Method, change func(ctx context.Context, name string) error) {
+		rpc.Handle(handlers, method, func(ctx context.Context, request *AgentRequest) (*AgentState, error) {
+			if !instanceName.MatchString(request.Name) {
+				return nil, fmt.Errorf("instance name %q does not match %s", request.Name, instanceName)
+			} else if err := change(ctx, request.Name); err != nil {
+				return nil, err
+			}
+			return list(ctx, request)
+		})
+	}
+	rpc.Handle(handlers, methodList, list)
+	handleChange(methodStop, host.Stop)
+	handleChange(methodStart, func(ctx context.Context, name string) error {
+		startMu.Lock()
+		defer startMu.Unlock()
+		if running, err := host.List(ctx); err != nil {
+			return err
+		} else if len(running) >= capacity {
+			return fmt.Errorf("the agent already runs its maximum of %d nodes", capacity)
+		}
+		return host.Start(ctx, name)
+	})
+}
+
+// Agents is a Provisioner over the agents of several machines. It starts each instance on the one with the
+// lowest share of its capacity in use.
+type Agents struct {
+	pool *rpc.Pool
+
+	mu     sync.Mutex
+	agents []*agent
+}
+
+type agent struct {
+	peer  rpc.Peer
+	state *AgentState
+	// answeredAt is when state arrived; isSilent is set if a later call failed.
+	answeredAt time.Time
+	isSilent   bool
+	// startCount counts the starts since the last List.
+	startCount, listedCount int
+}
+
+// NewAgents returns a provisioner for the agents at addresses.
+func NewAgents(pool *rpc.Pool, addresses []string) (*Agents, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("no agent address is given")
+	}
+	a := &Agents{pool: pool}
+	for _, address := range addresses {
+		a.agents = append(a.agents, &agent{peer: rpc.Peer{Address: address}})
+	}
+	return a, nil
+}
+
+func (a *Agents) call(ctx context.Context, target *agent, method rpc.Method, name string) error {
+	state := &AgentState{}
+	err := a.pool.Call(ctx, target.peer, method, &AgentRequest{Name: name}, state)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if target.isSilent = err != nil; err != nil {
+		return fmt.Errorf("agent %s: %w", target.peer.Address, err)
+	}
+	target.state, target.answeredAt = state, time.Now()
+	return nil
+}
+
+// List implements Provisioner.
+func (a *Agents) List(ctx context.Context) (instances []Instance, err error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	errs := make([]error, len(a.agents))
+	for index, target := range a.agents {
+		calls.Go(func() { errs[index] = a.call(ctx, target, methodList, "") })
+	}
+	calls.Wait()
+	if !slices.Contains(errs, nil) {
+		return nil, errs[0]
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, target := range a.agents {
+		target.startCount, target.listedCount = 0, len(target.state.GetInstances())
+		if time.Since(target.answeredAt) < silenceTimeout {
+			for _, running := range target.state.Instances {
+				instances = append(instances, Instance{Name: running.Name, StartedAt: target.answeredAt.Add(-time.Duration(running.AgeNanos))})
+			}
+		}
+	}
+	return instances, nil
+}
+
+// Start implements Provisioner. It chooses by the result of the last List.
+func (a *Agents) Start(ctx context.Context, name string) error {
+	var chosen *agent
+	lowestShare := 1.0
+	a.mu.Lock()
+	for _, candidate := range a.agents {
+		if candidate.state != nil && !candidate.isSilent {
+			if share := float64(candidate.listedCount+candidate.startCount) / float64(candidate.state.Capacity); share < lowestShare {
+				chosen, lowestShare = candidate, share
+			}
+		}
+	}
+	if chosen == nil {
+		a.mu.Unlock()
+		return errors.New("every reachable agent runs its maximum of nodes")
+	}
+	chosen.startCount++
+	a.mu.Unlock()
+	return a.call(ctx, chosen, methodStart, name)
+}
+
+// Stop implements Provisioner.
+func (a *Agents) Stop(ctx context.Context, name string) error {
+	a.mu.Lock()
+	index := slices.IndexFunc(a.agents, func(candidate *agent) bool {
+		return slices.ContainsFunc(candidate.state.GetInstances(), func(running *AgentState_Running) bool { return running.Name == name })
+	})
+	isSilent := index >= 0 && a.agents[index].isSilent
+	a.mu.Unlock()
+	if index < 0 {
+		return nil
+	} else if isSilent {
+		return fmt.Errorf("agent %s of instance %s does not answer", a.agents[index].peer.Address, name)
+	}
+	return a.call(ctx, a.agents[index], methodStop, name)
+}
