@@ -229,7 +229,7 @@ func TestScaleOutWithSlowAndHungStarts(t *testing.T) {
 
 func TestLoadScalesOutSplitsAndReturns(t *testing.T) {
 	config := policy.Config{MinNodes: 2, MaxNodes: 8, ScaleInDelay: 10 * time.Second, TargetUtilization: 0.25}
-	runCluster(t, config, func(t *testing.T, c *testCluster) {
+	runCluster(t, config, func(_ *testing.T, c *testCluster) {
 		const hotRowCount = 200
 		c.writeRows(hotRowCount, 1)
 		var isQuiet gate

@@ -42,9 +42,9 @@ func failOver(d *Draft, id uint64, final Final, successor uint64) error {
 	return d.Regrant(id, final, chooseNode(successor))
 }
 
-func startMove(t *testing.T, d *Draft, target uint64) *cluster.Intent {
+func startMoveToNode2(t *testing.T, d *Draft) *cluster.Intent {
 	d.MarkAcquired(d.Ranges[0])
-	intent, err := d.AddIntent(d.Ranges, []Piece{{Owner: target}})
+	intent, err := d.AddIntent(d.Ranges, []Piece{{Owner: 2}})
 	require.NoError(t, err)
 	return intent
 }
@@ -80,12 +80,12 @@ func TestSourceSurvivesSuccessorsThatNeverAcquire(t *testing.T) {
 
 func TestSealedLogDecidesIntent(t *testing.T) {
 	d := newDraft(t)
-	intent := startMove(t, d, 2)
+	intent := startMoveToNode2(t, d)
 	require.NoError(t, failOver(d, 1, fakeFinal{isApplied: true}, 3))
 	requireAssignment(t, d, 2, 1, intent.Outputs[0].Epoch)
 
 	d = newDraft(t)
-	intent = startMove(t, d, 2)
+	intent = startMoveToNode2(t, d)
 	require.NoError(t, failOver(d, 1, fakeFinal{epochs: []uint64{intent.Inputs[0].Epoch}}, 3))
 	d.AcceptIntent(intent.Id, nil)
 	requireAssignment(t, d, 3, 1, intent.Inputs[0].Epoch)
@@ -93,7 +93,7 @@ func TestSealedLogDecidesIntent(t *testing.T) {
 
 func TestRangeReachesTargetAfterItsRecovery(t *testing.T) {
 	d := newDraft(t)
-	intent := startMove(t, d, 2)
+	intent := startMoveToNode2(t, d)
 	final := fakeFinal{epochs: []uint64{intent.Outputs[0].Epoch}}
 	require.NoError(t, failOver(d, 2, final, 3))
 	require.True(t, GetReferencedNodes(d.State)[2])
@@ -113,7 +113,7 @@ func TestBusyRangeTakesNoIntent(t *testing.T) {
 	d := newDraft(t)
 	_, err := d.AddIntent(d.Ranges, []Piece{{Owner: 2}})
 	require.ErrorIs(t, err, ErrBusy)
-	startMove(t, d, 2)
+	startMoveToNode2(t, d)
 	_, err = New(d.State).AddIntent(d.Ranges, []Piece{{Owner: 3}})
 	require.ErrorIs(t, err, ErrBusy)
 }
