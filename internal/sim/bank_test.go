@@ -45,7 +45,10 @@ type bank struct {
 	auditCount   int
 }
 
+func (b *bank) drawRoute(random *rand.Rand) []byte { return encodeRoute(random.Int64N(accountCount)) }
+
 func newBank(t *testing.T, c *Cluster) *bank {
+	c.Split(t, encodeRoute(accountCount/3), encodeRoute(2*accountCount/3))
 	mustRun(t, c, func(txn kv.Txn) error {
 		mutations := []kv.Mutation{{Key: encodeKey(counterIndex, stockAccount), Value: encodeAmount(initialStock)}}
 		for account := range int64(accountCount) {
@@ -156,22 +159,17 @@ func (b *bank) audit(ctx context.Context, random *rand.Rand) {
 	b.mu.Unlock()
 }
 
-// runClients returns once duration has passed and every client has finished its transaction.
-func (b *bank) runClients(seed uint64, clientCount int, duration time.Duration) {
-	var clients sync.WaitGroup
-	deadline := time.Now().Add(duration)
-	for client := range clientCount {
-		random := rand.New(rand.NewPCG(seed, uint64(client)))
-		clients.Go(func() {
-			for time.Now().Before(deadline) {
-				ctx, cancel := context.WithTimeout(b.t.Context(), 20*time.Second)
-				[]func(context.Context, *rand.Rand){b.transfer, b.transfer, b.purchase, b.audit}[random.IntN(4)](ctx, random)
-				cancel()
-				time.Sleep(time.Duration(random.IntN(40)) * time.Millisecond)
-			}
-		})
+func (b *bank) runClient(_ int, random *rand.Rand, isRunning func() bool) {
+	for isRunning() {
+		ctx, cancel := context.WithTimeout(b.t.Context(), 20*time.Second)
+		pick(random, []func(context.Context, *rand.Rand){b.transfer, b.transfer, b.purchase, b.audit})(ctx, random)
+		cancel()
 	}
-	clients.Wait()
+}
+
+func (b *bank) addCounters(counters Counters) {
+	counters["bank.Acknowledged"] += uint64(len(b.acknowledged))
+	counters["bank.Audits"] += uint64(b.auditCount)
 }
 
 // checkFinalState reconciles the recorded outcomes with the ledger, and the ledger with the balances.

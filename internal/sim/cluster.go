@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -35,6 +34,8 @@ type Options struct {
 	MemoryBytes int64
 	// LogRetention defaults to 5 s, so that short runs collect logs.
 	LogRetention time.Duration
+	// IgnoresStop makes the provisioner unable to stop a process, so that only storage ends a sealed node.
+	IgnoresStop bool
 }
 
 // Node is a compute node and its process.
@@ -61,6 +62,8 @@ type Cluster struct {
 	instances   []instance
 	nodes       []*Node
 	controllers []*Process
+	proxies     []*Proxy
+	storeHooks  []StoreHook
 }
 
 type instance struct {
@@ -71,22 +74,23 @@ type instance struct {
 // StoreOptions are the storage latencies of a run without storage faults.
 var StoreOptions = memstore.Options{MinLatency: 10 * time.Millisecond, MaxLatency: 30 * time.Millisecond}
 
-var beforeRun = func() {}
+var beforeRun = func(*testing.T, uint64) {}
 
 // Run starts a cluster with two controllers, calls test once its nodes are ready, and stops it. With
 // SPATE_SIM_LOG set, the processes log to standard error.
 func Run(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
-	beforeRun()
+	beforeRun(t, options.Seed)
+	options.LogRetention = cmp.Or(options.LogRetention, 5*time.Second)
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		storeOptions, output := StoreOptions, io.Discard
+		storeOptions, handler := StoreOptions, slog.DiscardHandler
 		storeOptions.Seed = options.Seed
 		if os.Getenv("SPATE_SIM_LOG") != "" {
-			output = os.Stderr
+			handler = slog.NewTextHandler(os.Stderr, nil)
 		}
 		c := &Cluster{
 			Store: memstore.New(storeOptions), options: options, ctx: ctx,
-			logger: slog.New(slog.NewTextHandler(output, nil)), random: rand.New(rand.NewPCG(options.Seed, 0)),
+			logger: slog.New(handler), random: rand.New(rand.NewPCG(options.Seed, 0)),
 		}
 		var latencyMu sync.Mutex
 		latencies := rand.New(rand.NewPCG(options.Seed, 1))
@@ -130,9 +134,33 @@ func (c *Cluster) drawSeed() uint64 {
 func (c *Cluster) NewProcess(name string) *Process {
 	p := &Process{Name: name, network: c.network}
 	p.ctx, p.cancel = context.WithCancel(c.ctx)
-	p.Store = c.Store.NewClient(p.interceptRequest)
+	p.Store = c.Store.NewClient(func(_ context.Context, request memstore.Request) error { return c.interceptRequest(p, request) })
 	context.AfterFunc(p.ctx, func() { p.Kill(false) })
 	return p
+}
+
+// StoreHook is a memstore.Hook for the requests of every process.
+type StoreHook func(*Process, memstore.Request) error
+
+// AddStoreHook lets a test observe, block or fail storage requests for the rest of the run.
+func (c *Cluster) AddStoreHook(hook StoreHook) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.storeHooks = append(c.storeHooks, hook)
+}
+
+func (c *Cluster) interceptRequest(p *Process, request memstore.Request) error {
+	c.mu.Lock()
+	hooks := c.storeHooks
+	c.mu.Unlock()
+	for _, hook := range hooks {
+		if err := p.waitForStorage(); err != nil {
+			return err
+		} else if err := hook(p, request); err != nil {
+			return err
+		}
+	}
+	return p.waitForStorage()
 }
 
 // StartController starts another controller.
@@ -145,7 +173,7 @@ func (c *Cluster) StartController() *Process {
 	config := controller.Config{
 		Store: p.Store, Network: p, Listener: listener, Provisioner: provisioner{c}, Seed: c.drawSeed(),
 		Policy:       policy.Config{MinNodes: c.options.NodeCount, MaxNodes: 2 * c.options.NodeCount},
-		LogRetention: cmp.Or(c.options.LogRetention, 5*time.Second), Logger: c.logger.With("process", p.Name),
+		LogRetention: c.options.LogRetention, Logger: c.logger.With("process", p.Name),
 	}
 	c.tasks.Go(func() {
 		defer p.Kill(false)
@@ -235,7 +263,7 @@ func (c provisioner) Stop(_ context.Context, name string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, started := range c.instances {
-		if started.Name == name {
+		if started.Name == name && !c.options.IgnoresStop {
 			started.process.Kill(false)
 		}
 	}

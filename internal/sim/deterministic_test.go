@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -15,14 +16,17 @@ import (
 func init() {
 	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(-1)
-	beforeRun = runtime.GC
+	beforeRun = func(t *testing.T, seed uint64) {
+		cryptotest.SetGlobalRandom(t, seed)
+		runtime.GC()
+	}
 }
 
 func TestSeedFixesTheRun(t *testing.T) {
 	fingerprints := map[uint64]bool{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		fingerprint := runRandomFaults(t, seed)
-		require.Equal(t, fingerprint, runRandomFaults(t, seed), "seed %d", seed)
+		fingerprint := runRandomFaults(t, seed, Counters{})
+		require.Equal(t, fingerprint, runRandomFaults(t, seed, Counters{}), "seed %d", seed)
 		fingerprints[fingerprint] = true
 	}
 	require.Len(t, fingerprints, int(*seedCount))

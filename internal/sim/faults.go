@@ -19,9 +19,12 @@ type faultInjector struct {
 
 func pick[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
 
-// pickProcess returns a compute node or a controller.
+// pickProcess returns a compute node, a proxy or a controller.
 func (f *faultInjector) pickProcess() *Process {
 	processes := f.ListControllers()
+	for _, target := range f.ListProxies() {
+		processes = append(processes, target.Process)
+	}
 	for _, node := range f.ListAllNodes() {
 		if !node.Process.IsDead() {
 			processes = append(processes, node.Process, node.Process)
@@ -31,7 +34,11 @@ func (f *faultInjector) pickProcess() *Process {
 }
 
 func (f *faultInjector) kill() func() {
+	proxyCount := len(f.ListProxies())
 	f.pickProcess().Kill(f.random.IntN(2) == 0)
+	if len(f.ListProxies()) < proxyCount {
+		f.StartProxy()
+	}
 	if len(f.ListControllers()) < 2 {
 		f.StartController()
 	}
@@ -95,23 +102,43 @@ func (f *faultInjector) degradeStorage() func() {
 	return func() { f.Store.SetOptions(StoreOptions) }
 }
 
-// reshape asks for a move, a split or a merge, which the controller may refuse.
+// runCommand sends a command that the controller may refuse or never receive.
+func (f *faultInjector) runCommand(command func(context.Context) error) {
+	f.background.Go(func() {
+		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		_ = command(ctx)
+	})
+}
+
+func (f *faultInjector) scale() func() {
+	nodeCount := 1 + f.random.IntN(2*f.options.NodeCount)
+	f.runCommand(func(ctx context.Context) error { return f.Admin.Scale(ctx, uint32(nodeCount)) })
+	return nil
+}
+
+func (f *faultInjector) leave() func() {
+	if nodes := f.ListNodes(); len(nodes) > 0 {
+		pick(f.random, nodes).Leave()
+	}
+	return nil
+}
+
+// reshape asks for a move, a split or a merge.
 func (f *faultInjector) reshape() {
 	view, route := f.State.GetView(), f.drawRoute(f.random)
 	target, node, choice := view.FindRange(route).Id, pick(f.random, f.ListAllNodes()).ID, f.random.IntN(4)
 	if len(view.Nodes) > 0 {
 		node = pick(f.random, view.Nodes).Id
 	}
-	f.background.Go(func() {
-		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
-		defer cancel()
+	f.runCommand(func(ctx context.Context) error {
 		switch choice {
 		case 0:
-			_ = f.Admin.SplitAt(ctx, route)
+			return f.Admin.SplitAt(ctx, route)
 		case 1:
-			_ = f.Admin.MergePartition(ctx, target)
+			return f.Admin.MergePartition(ctx, target)
 		default:
-			_ = f.Admin.MovePartition(ctx, target, node)
+			return f.Admin.MovePartition(ctx, target, node)
 		}
 	})
 }
@@ -121,7 +148,8 @@ func (f *faultInjector) reshape() {
 func (c *Cluster) InjectFaults(seed uint64, duration time.Duration, drawRoute func(*rand.Rand) []byte) {
 	f := &faultInjector{Cluster: c, random: rand.New(rand.NewPCG(seed, 2)), drawRoute: drawRoute}
 	faults := []func() func(){
-		f.kill, f.killAllNodes, f.pause, f.pause, f.jumpClock, f.cutLink, f.cutFromControllers, f.cutFromStorage, f.resetConnections, f.degradeStorage,
+		f.kill, f.killAllNodes, f.pause, f.pause, f.jumpClock, f.cutLink, f.cutFromControllers, f.cutFromStorage,
+		f.resetConnections, f.degradeStorage, f.scale, f.leave,
 	}
 	stepsPerFault := pick(f.random, []int{3, 8, 20})
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {

@@ -28,7 +28,6 @@ type Process struct {
 	clockOffset      time.Duration
 	// clockStoppedAt is nonzero while the wall clock stands still.
 	clockStoppedAt time.Time
-	storeHook      memstore.Hook
 }
 
 // Context ends when the process dies.
@@ -102,20 +101,13 @@ func (p *Process) ResetConnections(target *Process) {
 	})
 }
 
-// SetStoreHook lets a test block or fail the process's storage requests. nil removes the hook.
-func (p *Process) SetStoreHook(hook memstore.Hook) { p.network.update(func() { p.storeHook = hook }) }
-
-// interceptRequest delays a request even past its timeout, as a paused machine does.
-func (p *Process) interceptRequest(ctx context.Context, request memstore.Request) error {
+// waitForStorage delays a storage request even past its timeout, as a paused machine does.
+func (p *Process) waitForStorage() error {
 	n := p.network
 	n.mu.Lock()
-	_ = n.waitUntil(p.ctx, func() bool { return !p.isPaused && !p.isCutFromStorage })
-	isDead, hook := p.isDead, p.storeHook
-	n.mu.Unlock()
-	if isDead {
+	defer n.mu.Unlock()
+	if n.waitUntil(p.ctx, func() bool { return !p.isPaused && !p.isCutFromStorage }) != nil || p.isDead {
 		return errProcessDead
-	} else if hook != nil {
-		return hook(ctx, request)
 	}
 	return nil
 }

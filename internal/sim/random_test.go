@@ -4,50 +4,127 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/controller"
 	"spate/internal/wal"
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 1, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seeds", 8, "number of seeds of TestRandomFaults")
+	firstSeed = flag.Uint64("seed", 1, "first seed")
+	seedCount = flag.Uint64("seeds", 8, "number of seeds")
 )
 
-func drawAccountRoute(random *rand.Rand) []byte { return encodeRoute(random.Int64N(accountCount)) }
+const (
+	clientCount   = 8
+	faultDuration = 12 * time.Second
+	// maxCoverageSeeds bounds the seeds that TestRandomFaultsReachRareBranches adds to its first ones.
+	maxCoverageSeeds = 200
+)
 
+// requiredCounters name the branches that the random faults must reach.
+var requiredCounters = []string{
+	"txn.SingleNodeCommits", "txn.MultiNodeCommits", "txn.Conflicts", "txn.Deadlocks", "txn.RefusedPrepares", "txn.Resolutions",
+	"txn.SnapshotAdvances", "txn.LockWaits", "txn.StorageReads", "txn.MoveAborts",
+	"proxy.Redirects", "proxy.RetryableErrors", "proxy.UnavailableErrors", "proxy.Lookups", "proxy.Reruns",
+	"store.PreconditionFailures", "store.Tails", "store.Errors", "store.LostReplies", "store.Duplicates",
+	"cluster.Moves", "cluster.Splits", "cluster.Merges", "cluster.Seals", "cluster.Takeovers", "node.FencedExits",
+	"bank.Acknowledged", "bank.Audits", "sql.Lists", "sql.Increments", "sql.Sales", "sql.SoldOut", "sql.SchemaChanges", "sql.IndexChecks",
+}
+
+// workload is what the clients of a random run do.
+type workload interface {
+	// runClient runs one operation per call of isRunning that returns true.
+	runClient(index int, random *rand.Rand, isRunning func() bool)
+	// drawRoute returns a route at which to split, merge or move.
+	drawRoute(*rand.Rand) []byte
+	checkFinalState()
+	addCounters(Counters)
+}
+
+// TestRandomFaults runs the seeds that the flags name. scripts/simulate parses its output.
 func TestRandomFaults(t *testing.T) {
+	isRequested := false
+	flag.Visit(func(set *flag.Flag) { isRequested = isRequested || set.Name == "seed" || set.Name == "seeds" })
+	if !isRequested {
+		t.Skip("needs -seed or -seeds; TestRandomFaultsReachRareBranches runs the default seeds")
+	}
+	counters := Counters{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { runRandomFaults(t, seed) })
+		runRandomFaults(t, seed, counters)
+	}
+	for _, name := range slices.Sorted(maps.Keys(counters)) {
+		fmt.Printf("counter %s %d\n", name, counters[name])
 	}
 }
 
-// runRandomFaults returns the fingerprint of the run.
-func runRandomFaults(t *testing.T, seed uint64) (fingerprint uint64) {
-	Run(t, Options{Seed: seed, NodeCount: 3}, func(t *testing.T, c *Cluster) {
-		const duration = 12 * time.Second
-		c.Split(t, encodeRoute(accountCount/3), encodeRoute(2*accountCount/3))
-		b := newBank(t, c)
-		var clients sync.WaitGroup
-		clients.Go(func() { b.runClients(seed, 8, duration) })
-		c.InjectFaults(seed, duration, drawAccountRoute)
-		clients.Wait()
-		b.checkFinalState()
-		c.KillNodes()
-		b.checkFinalState()
-		for _, node := range c.ListAllNodes() {
-			if node.Process.IsDead() {
-				err := node.Wait()
-				require.True(t, err == nil || errors.Is(err, wal.ErrFenced), "node %d: %v", node.ID, err)
+// An ordinary build does not repeat a seed's run, so this test adds seeds until every counter is positive.
+func TestRandomFaultsReachRareBranches(t *testing.T) {
+	counters, missing := Counters{}, slices.Clone(requiredCounters)
+	for index := uint64(0); index < *seedCount || len(missing) > 0 && !t.Failed(); index++ {
+		require.Less(t, index, *seedCount+maxCoverageSeeds, "counters that stayed 0: %v", missing)
+		runRandomFaults(t, *firstSeed+index, counters)
+		missing = slices.DeleteFunc(missing, func(name string) bool { return counters[name] > 0 })
+	}
+}
+
+// runRandomFaults runs the bank workload for an odd seed and the SQL workload for an even one. It returns the
+// fingerprint of the run.
+func runRandomFaults(t *testing.T, seed uint64, counters Counters) (fingerprint uint64) {
+	options := Options{Seed: seed, NodeCount: 3, IgnoresStop: seed%8 >= 4}
+	if seed%4 == 0 {
+		options.LogRetention = controller.DefaultLogRetention
+	}
+	t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+		defer func() {
+			if t.Failed() {
+				t.Logf("reproduce with: scripts/simulate %d 1", seed)
 			}
-		}
-		fingerprint = c.GetFingerprint()
-		t.Logf("%d of %d changes acknowledged, %d audits, %v, fingerprint %x", len(b.acknowledged), len(b.outcomes), b.auditCount, c.State.GetView().Counters, fingerprint)
+		}()
+		Run(t, options, func(t *testing.T, c *Cluster) {
+			var w workload
+			if seed%2 == 1 {
+				w = newBank(t, c)
+			} else {
+				w = newSQLWorkload(t, c)
+			}
+			runWorkload(t, c, w, seed)
+			w.addCounters(counters)
+			c.AddCounters(counters)
+			fingerprint = c.GetFingerprint()
+		})
 	})
 	return fingerprint
+}
+
+func runWorkload(t *testing.T, c *Cluster, w workload, seed uint64) {
+	var clients sync.WaitGroup
+	deadline := time.Now().Add(faultDuration)
+	for index := range clientCount {
+		random := rand.New(rand.NewPCG(seed, uint64(16+index)))
+		clients.Go(func() {
+			w.runClient(index, random, func() bool {
+				time.Sleep(time.Duration(random.IntN(40)) * time.Millisecond)
+				return time.Now().Before(deadline)
+			})
+		})
+	}
+	c.InjectFaults(seed, faultDuration, w.drawRoute)
+	clients.Wait()
+	w.checkFinalState()
+	c.KillNodes()
+	w.checkFinalState()
+	for _, node := range c.ListAllNodes() {
+		if node.Process.IsDead() {
+			err := node.Wait()
+			require.True(t, err == nil || errors.Is(err, wal.ErrFenced), "node %d: %v", node.ID, err)
+		}
+	}
 }

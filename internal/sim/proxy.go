@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"spate/internal/objstore"
+	"spate/internal/proxy"
+)
+
+const (
+	proxyUser     = "spate"
+	proxyPassword = "simulated"
+)
+
+var getVerifier = sync.OnceValue(func() string {
+	verifier, err := proxy.NewVerifier(proxyPassword)
+	if err != nil {
+		panic(err)
+	}
+	return verifier
+})
+
+// Proxy is a proxy's process and counters.
+type Proxy struct {
+	*Process
+	Counters proxy.Counters
+	address  string
+}
+
+// StartProxy starts another proxy.
+func (c *Cluster) StartProxy() *Proxy {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := &Proxy{Process: c.NewProcess(fmt.Sprintf("proxy-%d", len(c.proxies)))}
+	listener, _ := p.Listen("sql")
+	p.address, c.proxies = listener.Addr().String(), append(c.proxies, p)
+	config := proxy.Config{
+		Listener: listener, Store: objstore.NewReliable(p.Store), Network: p.Process, User: proxyUser, Verifier: getVerifier(),
+		Logger: c.logger.With("process", p.Name), Counters: &p.Counters,
+	}
+	c.tasks.Go(func() { _ = proxy.Run(p.ctx, config) }) // fails only on an invalid verifier
+	return p
+}
+
+// ListProxies returns the proxies that are not dead.
+func (c *Cluster) ListProxies() []*Proxy {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.proxies), (*Proxy).IsDead)
+}
+
+// Connect opens a PostgreSQL connection from the process to target.
+func (p *Process) Connect(ctx context.Context, target *Proxy) (*pgconn.PgConn, error) {
+	config, err := pgconn.ParseConfig(fmt.Sprintf("host=proxy user=%s password=%s sslmode=disable", proxyUser, proxyPassword))
+	if err != nil {
+		return nil, err
+	}
+	config.LookupFunc = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }
+	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return p.Dial(ctx, target.address) }
+	return pgconn.ConnectConfig(ctx, config)
+}
