@@ -41,6 +41,7 @@ type election struct {
 	// fastElectionTerm is the last term with a known leader. Once an election has raised the term,
 	// repeating the fast path could interrupt that election forever.
 	fastElectionTerm uint64
+	loggedTerm       uint64
 	leaderlessTicks  int
 	leaderTicks      int
 	// votePosition is the journal position at which the latest term and vote are durable.
@@ -51,7 +52,8 @@ func (s *shard) setLeader(leader int) {
 	if s.isLeader() && leader != s.leader {
 		s.failReads()
 	}
-	if leader != noLeader && leader != s.leader {
+	if leader != noLeader && s.hardState.term != s.loggedTerm {
+		s.loggedTerm = s.hardState.term
 		s.node.logger.Info("leader changed", "shard", s.index, "leader", leader, "term", s.hardState.term)
 	}
 	s.leader = leader

@@ -64,6 +64,13 @@ func (n *Node) uploadToMajority(ctx context.Context, shardIndex int, object Obje
 		uploadEpoch uint64
 		err         error
 	}
+	n.mu.Lock()
+	isFull := n.hasFullReplica(shardIndex)
+	n.mu.Unlock()
+	if isFull { // The leader would refuse the entry, and each retry would leave a file on the other replicas.
+		release()
+		return 0, ErrDiskFull
+	}
 	outcomes := make(chan outcome, replicaCount)
 	uploadCtx, cancel := context.WithTimeout(n.ctx, bulkTransferTimeout)
 	cancelWithRequest := context.AfterFunc(ctx, cancel)

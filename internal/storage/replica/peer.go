@@ -58,6 +58,7 @@ type peer struct {
 
 // stream is one connection to a peer.
 type stream struct {
+	ctx   context.Context // Ends with the connection.
 	close context.CancelFunc
 	wake  chan struct{}
 
@@ -189,7 +190,7 @@ func (p *peer) serveStream(reader io.Reader, connection io.WriteCloser) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	current := &stream{close: cancel, wake: make(chan struct{}, 1)}
+	current := &stream{ctx: ctx, close: cancel, wake: make(chan struct{}, 1)}
 	// The peer may have restarted with less than it had. From here on nothing from its old stream is
 	// read, so the reports in our pings cover everything that it did before.
 	n.update(func() {
@@ -201,7 +202,7 @@ func (p *peer) serveStream(reader io.Reader, connection io.WriteCloser) {
 		for _, s := range p.sharedShards {
 			s.forgetProgress(p.index)
 		}
-		n.spawn(func() { p.runWriter(ctx, current, connection) })
+		n.spawn(func() { p.runWriter(current, connection) })
 	})
 	err := p.runReader(current, bufio.NewReaderSize(reader, streamBufferSize))
 	n.update(func() {
@@ -213,12 +214,12 @@ func (p *peer) serveStream(reader io.Reader, connection io.WriteCloser) {
 	})
 }
 
-func (p *peer) runWriter(ctx context.Context, current *stream, connection io.Writer) {
+func (p *peer) runWriter(current *stream, connection io.Writer) {
 	defer current.close()
 	var batch []byte
 	for {
 		select {
-		case <-ctx.Done():
+		case <-current.ctx.Done():
 			return
 		case <-current.wake:
 		}

@@ -92,18 +92,41 @@ func (n *Node) dialStream(nodeIndex int) (io.ReadWriteCloser, error) {
 	return connection, nil
 }
 
+// callKind says when a request to a silent peer is abandoned.
+type callKind int
+
+const (
+	// callUrgent ends when the peer is declared dead.
+	callUrgent callKind = iota
+	// callBulk ends when the peer disconnects. On an overloaded machine a peer is often briefly dead,
+	// and a long transfer would never finish.
+	callBulk
+)
+
+// getContext returns the context that bounds a call, or nil if the call cannot start.
+func (p *peer) getContext(kind callKind) context.Context {
+	p.node.mu.Lock()
+	defer p.node.mu.Unlock()
+	switch {
+	case kind == callBulk && p.stream != nil:
+		return p.stream.ctx
+	case p.isAlive:
+		return p.aliveCtx
+	default:
+		return nil
+	}
+}
+
 // callPeer posts body to a shard's path on another node and returns the reply. It returns errPeerDead
-// only if it sent nothing, and gives up when the peer is declared dead.
-func (n *Node) callPeer(ctx context.Context, nodeIndex, shardIndex int, path string, body []byte) ([]byte, error) {
-	n.mu.Lock()
-	isAlive, aliveCtx := n.peers[nodeIndex].isAlive, n.peers[nodeIndex].aliveCtx
-	n.mu.Unlock()
-	if !isAlive {
+// only if it sent nothing.
+func (n *Node) callPeer(ctx context.Context, kind callKind, nodeIndex, shardIndex int, path string, body []byte) ([]byte, error) {
+	peerCtx := n.peers[nodeIndex].getContext(kind)
+	if peerCtx == nil {
 		return nil, errPeerDead
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(aliveCtx, cancel)()
+	defer context.AfterFunc(peerCtx, cancel)()
 	response, err := n.sendPeerRequest(ctx, nodeIndex, "/shards/"+strconv.Itoa(shardIndex)+path, nil, body)
 	if err != nil {
 		return nil, err
@@ -125,7 +148,7 @@ func readContent(body io.Reader, length, maxLength int64) ([]byte, error) {
 func (n *Node) forwardOperation(ctx context.Context, nodeIndex, shardIndex int, op *operation) result {
 	n.forwardedRequests.Add(1)
 	request := disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendOperation(buffer, op) })
-	reply, err := n.callPeer(ctx, nodeIndex, shardIndex, "/execute", request)
+	reply, err := n.callPeer(ctx, callUrgent, nodeIndex, shardIndex, "/execute", request)
 	if err == nil {
 		d := decodeRecord(reply)
 		if answer := d.readResult(); d.err == nil {
@@ -151,7 +174,7 @@ func (n *Node) readRemoteBlocks(ctx context.Context, shardIndex int, object Obje
 		if nodeIndex == n.options.NodeIndex {
 			continue
 		}
-		encoded, err := n.callPeer(ctx, nodeIndex, shardIndex, "/read", request)
+		encoded, err := n.callPeer(ctx, callUrgent, nodeIndex, shardIndex, "/read", request)
 		if err == nil && int64(len(encoded)) == encodedLength && disk.VerifyBlocks(object.id, encodedOffset, encoded) == nil {
 			return encoded, nil
 		}
@@ -166,7 +189,7 @@ func (n *Node) uploadToReplica(ctx context.Context, nodeIndex, shardIndex int, o
 			return encoded[offset : offset+length], nil
 		})
 	}
-	reply, err := n.callPeer(ctx, nodeIndex, shardIndex, fmt.Sprintf("/bodies/%x/%d", object.id, object.Size), encoded)
+	reply, err := n.callPeer(ctx, callBulk, nodeIndex, shardIndex, fmt.Sprintf("/bodies/%x/%d", object.id, object.Size), encoded)
 	if err != nil {
 		return 0, err
 	}
@@ -192,7 +215,7 @@ func (s *shard) sendSnapshot(p *peer, message *raftpb.Message) {
 		outgoing.Snapshot.Data = appendState(nil, saved, false)
 		request := disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendRaftMessage(buffer, outgoing) })
 		status := raft.SnapshotFinish
-		if _, err := n.callPeer(ctx, p.index, s.index, "/snapshot", request); err != nil {
+		if _, err := n.callPeer(ctx, callBulk, p.index, s.index, "/snapshot", request); err != nil {
 			n.logger.Warn("cannot send a snapshot", "shard", s.index, "peer", p.index, "error", err)
 			status = raft.SnapshotFailure
 			sleep(ctx, snapshotRetryDelay)

@@ -161,8 +161,8 @@ type checkpointInfo struct {
 // to the start of a new segment.
 func (n *Node) writeCheckpoint() (info checkpointInfo, err error) {
 	var states []state
-	// Bodies whose records precede the new segment must be in the saved state. The caller is the only
-	// goroutine that reclaims segments, and an unsaved repair is merely repeated.
+	// A body record just before the new segment is lost if its object does not point to it yet. That
+	// only repeats a repair: compaction, which also writes such records, runs on the caller's goroutine.
 	err = n.updateDurably(func() {
 		info.firstSegment = n.journal.Rotate()
 		for _, s := range n.localShards {

@@ -77,7 +77,11 @@ type missingBody struct {
 func (s *shard) applyOperation(op *operation, end disk.Location) error {
 	switch op.kind {
 	case opPut:
-		return s.applyPut(op, end)
+		err := s.applyPut(op, end)
+		if err != nil {
+			s.removeFile(op.object.id) // At most one committed entry refers to a body.
+		}
+		return err
 	case opDelete:
 		for _, name := range op.names {
 			if previous, existed := s.objects.Delete(Object{Name: name}); existed {

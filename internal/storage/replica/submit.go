@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -78,7 +77,7 @@ func (n *Node) submitAll(submissions []submission) {
 				next.reply <- result{err: errNotLeader}
 			case next.op.isRead():
 				s.queuedReads = append(s.queuedReads, pendingRead{op: next.op, reply: next.reply})
-			case next.op.kind == opPut && s.hasFullReplica():
+			case next.op.kind == opPut && n.hasFullReplica(s.index):
 				next.reply <- result{err: ErrDiskFull}
 			default:
 				writes = append(writes, next)
@@ -110,9 +109,14 @@ func (s *shard) propose(writes []submission) {
 	}
 }
 
-func (s *shard) hasFullReplica() bool {
-	peers := s.getPeers()
-	return s.node.isFull || slices.ContainsFunc(peers[:], func(p *peer) bool { return p.isAlive && p.isFull })
+// hasFullReplica reports whether a live replica of a shard is short of disk space. The caller holds the lock.
+func (n *Node) hasFullReplica(shardIndex int) bool {
+	for _, nodeIndex := range n.getReplicas(shardIndex) {
+		if p := n.peers[nodeIndex]; (p == nil && n.isFull) || (p != nil && p.isAlive && p.isFull) {
+			return true
+		}
+	}
+	return false
 }
 
 // Delay postpones an operation. Operations with the same Until are committed together. A Delay serves

@@ -135,3 +135,26 @@ func TestDirectoryOfAnotherNodeIsRefused(t *testing.T) {
 	config.S3Address, config.PeerListenAddress = "127.0.0.1:0", "127.0.0.1:0"
 	require.ErrorIs(t, storage.Run(newTimeoutContext(t), config), replica.ErrWrongDirectory)
 }
+
+// Only the lower bound is checked, which a busy machine cannot break.
+func TestLatencyIsInjectedIntoEveryRequest(t *testing.T) {
+	t.Parallel()
+	const latency = 40 * time.Millisecond
+	cluster := storagetest.NewCluster(t, 3, func(config *storage.Config) { config.MinLatency, config.MaxLatency = latency, latency })
+	ctx, client := t.Context(), cluster.OpenClient(0)
+	for i := range 4 { // Some of the names belong to shards that other nodes lead.
+		name := strings.Repeat("n", i+1)
+		for operation, send := range map[string]func(){
+			"put":       func() { _, _ = client.Put(ctx, name, nil, objstore.Condition{IfAbsent: true}) },
+			"large put": func() { _, _ = client.Put(ctx, name, make([]byte, 300<<10), objstore.Condition{}) },
+			"get":       func() { _, _, _ = client.Get(ctx, name) },
+			"head":      func() { _, _ = client.Head(ctx, "absent") },
+			"list":      func() { _, _ = client.List(ctx, name) },
+			"delete":    func() { _ = client.Delete(ctx, []string{name}) },
+		} {
+			start := time.Now()
+			send()
+			require.GreaterOrEqual(t, time.Since(start), latency, operation)
+		}
+	}
+}
