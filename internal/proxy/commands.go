@@ -4,12 +4,12 @@ import (
 	"encoding/binary"
 	"strings"
 
-	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/session"
 	"spate/internal/session/pgwire"
 	"spate/internal/session/settings"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -94,18 +94,9 @@ func encodeTypes(oids []types.OID) (encoded []byte) {
 	return encoded
 }
 
-// deparse returns the text of a statement.
-func deparse(statement *ast.Node) (string, error) {
-	text, err := oliphant.Deparse(&ast.ParseResult{Stmts: []*ast.RawStmt{{Stmt: statement}}})
-	if err != nil {
-		return "", sqlerr.NewUnsupported("this statement within PREPARE, EXECUTE or DECLARE").WithDetail("%s", err)
-	}
-	return text, nil
-}
-
 // getNestedQuery returns the query of PREPARE or DECLARE.
 func (c *client) getNestedQuery(statement *ast.Node, parameterTypes []types.OID) (*query, error) {
-	text, err := deparse(statement)
+	text, err := catalog.DeparseStatement(statement)
 	if err != nil {
 		return nil, err
 	}
@@ -146,14 +137,9 @@ func (c *client) runExecute(p *portal, statement *ast.ExecuteStmt) error {
 	}
 	arguments := make([]string, len(statement.Params))
 	for index, expression := range statement.Params {
-		text, err := deparse(&ast.Node{Node: &ast.Node_SelectStmt{SelectStmt: &ast.SelectStmt{
-			TargetList: []*ast.Node{oliphant.MakeResTargetNodeWithVal(expression, 0)},
-			Op:         ast.SetOperation_SETOP_NONE, LimitOption: ast.LimitOption_LIMIT_OPTION_DEFAULT,
-		}}})
-		if err != nil {
+		if arguments[index], err = catalog.DeparseExpression(expression); err != nil {
 			return err
 		}
-		arguments[index] = strings.TrimPrefix(text, "SELECT ")
 	}
 	return c.queueExecute(p, target, arguments)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"spate/internal/cluster"
@@ -36,8 +37,9 @@ type exchange struct {
 	// hasDelivered is set once the client may have seen output of the request.
 	hasDelivered bool
 
-	// cancelled wakes a request that waits for a node. Other goroutines send to it.
-	cancelled chan struct{}
+	// Other goroutines set isCancelled, and then send to cancelled, which wakes a request that waits for a node.
+	isCancelled atomic.Bool
+	cancelled   chan struct{}
 	// mu guards the call that a CancelRequest interrupts.
 	mu          sync.Mutex
 	link        *link
@@ -54,6 +56,7 @@ func (c *client) cancelRequest() {
 	e := &c.exchange
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.isCancelled.Store(true)
 	select {
 	case e.cancelled <- struct{}{}:
 	default:
@@ -69,7 +72,7 @@ func (c *client) setCancelTarget(l *link, transaction uint64) {
 	e.mu.Lock()
 	e.link, e.transaction = l, transaction
 	e.mu.Unlock()
-	if l != nil && len(e.cancelled) > 0 {
+	if l != nil && e.isCancelled.Load() {
 		c.cancelRequest()
 	}
 }
@@ -77,8 +80,8 @@ func (c *client) setCancelTarget(l *link, transaction uint64) {
 // sendRequest sends the batch and returns its first reply, which is valid until the next call.
 func (c *client) sendRequest(isLast bool) (*session.Reply, error) {
 	e, t := &c.exchange, &c.transaction
-	if len(e.cancelled) > 0 {
-		<-e.cancelled // it came while nothing was running
+	if e.isCancelled.Load() {
+		e.isCancelled.Store(false) // it came while nothing was running
 	}
 	e.hasDelivered = false
 	e.request = session.Request{
@@ -154,7 +157,7 @@ func (c *client) sendFirstRequest() (*session.Reply, error) {
 // waitForLink returns the link on which to send a first request, whose wait began at start (I12).
 func (c *client) waitForLink(start time.Time) (*link, error) {
 	e, r := &c.exchange, c.proxy.router
-	if len(e.cancelled) > 0 {
+	if e.isCancelled.Load() {
 		return nil, context.Canceled
 	}
 	remaining := session.MaxPartitionWait - time.Duration(e.request.WaitedNanos)
@@ -172,7 +175,9 @@ func (c *client) waitForLink(start time.Time) (*link, error) {
 		select {
 		case <-changed:
 		case <-e.cancelled:
-			return nil, context.Canceled
+			if e.isCancelled.Load() {
+				return nil, context.Canceled
+			}
 		case <-timer.C:
 			remaining = 0
 		}
@@ -195,7 +200,10 @@ func (c *client) callNode(continuation *session.Continuation) (*session.Reply, e
 	l := t.link
 	// The commit follows this call, so its record cannot be in a slot that is durable now.
 	firstSlot := l.durableSlot.Load()
-	canCommit := e.request.IsLast && !l.isClosed()
+	if !l.isUsable() {
+		c.loseTransaction()
+		return nil, errNodeLost
+	}
 	clear(e.reply.Results)
 	e.reply = session.Reply{Results: e.reply.Results[:0]}
 	if continuation != nil {
@@ -213,7 +221,7 @@ func (c *client) callNode(continuation *session.Continuation) (*session.Reply, e
 	}
 	l.close()
 	c.loseTransaction()
-	if !canCommit || e.request.IsFirst && c.batch.firstExecute == 0 {
+	if !e.request.IsLast || e.request.IsFirst && c.batch.firstExecute == 0 {
 		return nil, errNodeLost
 	}
 	c.proxy.Counters.Lookups.Add(1)

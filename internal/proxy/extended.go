@@ -111,7 +111,7 @@ func (c *client) handleBind(body []byte) error {
 	}
 	if description := statement.description; description != nil {
 		err = c.binding.CheckCounts(len(description.ParameterTypes)/4, pgwire.CountColumns(description.Columns))
-	} else if !statement.query.isRemote() {
+	} else if q := statement.query; !q.isRemote() && q.command.GetDeclareCursorStmt() == nil {
 		err = c.binding.CheckCounts(len(statement.query.definition.ParameterTypes), 0)
 	}
 	if err != nil {

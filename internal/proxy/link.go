@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"spate/internal/cluster"
 	"spate/internal/rpc"
@@ -44,7 +45,7 @@ type link struct {
 	callCount uint64
 	// statements holds the ID of the query in each slot of the node's table, and settings its settings.
 	statements [session.StatementSlotCount]uint64
-	settings   [session.SettingsSlotCount]string
+	settings   [session.SettingsSlotCount]unique.Handle[string]
 
 	lookups lookupQueue
 }
@@ -73,10 +74,9 @@ func (l *link) close() {
 	l.conn.Close()
 }
 
-// isClosed reports whether nothing more will be sent. The converse does not hold.
-func (l *link) isClosed() bool { return l.conn.Context().Err() != nil }
-
-func (l *link) isUsable() bool { return l != nil && !l.isClosing.Load() && !l.isClosed() }
+func (l *link) isUsable() bool {
+	return l != nil && !l.isClosing.Load() && l.conn.Context().Err() == nil
+}
 
 func (l *link) noteStatus(durableSlot uint64, isRestricted bool) {
 	// A race can only lower the slot to an earlier value, which is safe.
@@ -100,7 +100,7 @@ func (l *link) sendRequest(request *session.Request, queries []*query, current *
 	defer l.mu.Unlock()
 	request.SettingsSlot, request.Settings = uint32(current.Hash%session.SettingsSlotCount), ""
 	if slot := &l.settings[request.SettingsSlot]; *slot != current.Encoded {
-		*slot, request.Settings = current.Encoded, current.Encoded
+		*slot, request.Settings = current.Encoded, current.Encoded.Value()
 	}
 	for index, step := range request.Steps {
 		switch q := queries[index]; {

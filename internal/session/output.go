@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 
+	"spate/internal/kv"
 	"spate/internal/rpc"
 	"spate/internal/session/pgwire"
 	"spate/internal/sql"
@@ -95,6 +96,21 @@ func (o *output) completeResult() error {
 	return nil
 }
 
+// discardFailedRows removes the rows of a statement that has failed, such as those of RETURNING, unless
+// the client is already receiving the result in parts.
+func (o *output) discardFailedRows() {
+	if o.resultCount == 0 || o.results[o.resultCount-1].IsComplete || o.hasSent && o.resultCount == 1 {
+		return
+	}
+	rest := o.buffer[o.starts[o.resultCount-1]:]
+	for o.buffer = o.buffer[:len(o.buffer)-len(rest)]; len(rest) > 0; {
+		var message []byte
+		if message, rest = pgwire.SplitMessage(rest); message[0] != pgwire.DataRow {
+			o.buffer = append(o.buffer, message...)
+		}
+	}
+}
+
 // buildReply returns a reply that refers to the buffered results.
 func (o *output) buildReply(state Reply_State) *Reply {
 	end := len(o.buffer)
@@ -133,6 +149,9 @@ func (o *output) waitForCall() error {
 // delivers it.
 func (o *output) sendPartial(state Reply_State) error {
 	w := o.worker
+	if w.canRerun() && w.isRedirectable() && w.txn.GetHomeRoute() == nil {
+		return &kv.RedirectError{} // runs the statement again without Redirect, while that is still possible
+	}
 	if err := o.waitForCall(); err != nil {
 		return outputError{err}
 	}

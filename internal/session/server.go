@@ -49,8 +49,6 @@ type Counters struct {
 	Refusals atomic.Int64
 	// Retries counts the transactions and statements that ran again after a conflict or a move.
 	Retries atomic.Int64
-	// Panics counts the statements that failed with a panic.
-	Panics atomic.Int64
 }
 
 // Server runs the requests of proxies.

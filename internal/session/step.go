@@ -30,11 +30,6 @@ type describedStatement struct {
 	description *Description
 }
 
-// panicError reports a bug. The state of the transaction is unknown, so it must be rolled back.
-type panicError struct{ value any }
-
-func (e panicError) Error() string { return fmt.Sprintf("internal error: %v", e.value) }
-
 // NewDescription returns the description of a statement. columns is nil if it returns no rows.
 func NewDescription(parameterTypes []*types.Type, columns []types.Field) *Description {
 	description := &Description{Columns: pgwire.EncodeColumns(columns)}
@@ -60,19 +55,12 @@ func isHeldByProxy(step *Step, description *Description) bool {
 	return step.ColumnsHash == description.GetColumnsHash() && bytes.Equal(step.ParameterTypes, description.GetParameterTypes())
 }
 
-// recoverPanic must be deferred. It turns a panic of the engine into *err.
+// recoverPanic must be deferred. It turns a panic into *err.
 func (w *worker) recoverPanic(err *error) {
 	if value := recover(); value != nil {
-		w.server.Counters.Panics.Add(1)
 		slog.Error("statement panicked", "value", value, "stack", string(debug.Stack()))
-		*err = panicError{value}
+		*err = sqlerr.New(sqlerr.InternalError, "internal error: %v", value)
 	}
-}
-
-// prepareCommit checks the deferred constraints.
-func (w *worker) prepareCommit() (err error) {
-	defer w.recoverPanic(&err)
-	return w.server.config.Engine.PrepareCommit(w.ctx, w.txn, &w.session)
 }
 
 func (w *worker) runStep(step *Step) (err error) {

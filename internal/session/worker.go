@@ -144,9 +144,13 @@ func (w *worker) runWithRetries() *Reply {
 				return reply
 			}
 		}
-		if redirect, ok := errors.AsType[*kv.RedirectError](err); ok && w.canRerun() {
+		if redirect, ok := errors.AsType[*kv.RedirectError](err); ok && w.canRerun() && redirect.Route != nil {
 			located, _ := w.server.config.Node.Locate(redirect.Route)
 			return newHandBack(redirect.Route, located)
+		} else if ok && w.isRedirectable() && w.restart.isValid {
+			options.Redirect = false
+			err = w.stayOnThisNode(options)
+			continue
 		}
 		retry, ok := errors.AsType[*kv.RetryError](err)
 		if !ok || !w.isRetryAllowed(retry, attemptCount) {
@@ -232,7 +236,41 @@ func (w *worker) begin(options kv.Options) (err error) {
 		w.txn = nil
 		return err
 	}
+	if options.Redirect {
+		w.txn = &redirectableTxn{Txn: w.txn}
+	}
 	return w.updateSavepoints()
+}
+
+// redirectableTxn is a transaction with kv.Options.Redirect. Its first key may come after the client has
+// seen output, when it is too late to hand it back. It has then done nothing, and is replaced by one
+// without that option. The engine, which keeps state per transaction, does not notice.
+type redirectableTxn struct {
+	kv.Txn
+	isReplaced bool
+}
+
+func (w *worker) isRedirectable() bool {
+	txn, ok := w.txn.(*redirectableTxn)
+	return ok && !txn.isReplaced
+}
+
+// stayOnThisNode replaces a redirectable transaction, and returns to the restart point.
+func (w *worker) stayOnThisNode(options kv.Options) error {
+	replacement, err := w.server.config.DB.Begin(w.ctx, options)
+	if err != nil {
+		w.restart.isValid, w.savepoints = false, nil
+		return err
+	}
+	txn := w.txn.(*redirectableTxn)
+	txn.Rollback()
+	txn.Txn, txn.isReplaced = replacement, true
+	for index := range w.savepoints {
+		w.savepoints[index] = txn.CreateSavepoint()
+	}
+	w.restart.savepoint = 0
+	w.rewind()
+	return nil
 }
 
 func (w *worker) updateSavepoints() error {
@@ -255,7 +293,7 @@ func (w *worker) runAttempt() (*Reply, error) {
 	stepErr := w.runSteps()
 	if stepErr == nil && w.request.IsLast {
 		w.restart.isValid, w.savepoints = false, w.savepoints[:0]
-		stepErr = w.prepareCommit()
+		stepErr = w.server.config.Engine.PrepareCommit(w.ctx, w.txn, &w.session)
 	}
 	if stepErr != nil && (w.ctx.Err() != nil || isTransactionError(stepErr)) {
 		return nil, stepErr
@@ -273,6 +311,7 @@ func (w *worker) runAttempt() (*Reply, error) {
 	}
 	switch {
 	case stepErr != nil:
+		w.output.discardFailedRows()
 		return w.setError(w.buildReply(Reply_OPEN), stepErr), nil
 	case w.request.IsLast:
 		return w.buildReply(Reply_COMMITTED), nil
@@ -358,13 +397,12 @@ func (w *worker) setError(reply *Reply, err error) *Reply {
 }
 
 // isTransactionError reports whether err ends the transaction, whatever its savepoints, and says nothing
-// about data.
+// about data. An internal error, such as a panic, leaves the transaction in an unknown state.
 func isTransactionError(err error) bool {
 	_, isRetry := errors.AsType[*kv.RetryError](err)
 	_, isRedirect := errors.AsType[*kv.RedirectError](err)
-	_, isPanic := errors.AsType[panicError](err)
 	_, isUnconfirmed := errors.AsType[outputError](err)
-	return isRetry || isRedirect || isPanic || isUnconfirmed
+	return isRetry || isRedirect || isUnconfirmed || sqlerr.GetCode(err) == sqlerr.InternalError
 }
 
 // GetSetting implements sql.Settings.

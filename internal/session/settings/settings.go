@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unique"
 
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -33,8 +34,8 @@ type Settings struct {
 	// A timeout of 0 is disabled.
 	StatementTimeout, LockTimeout, IdleInTransactionTimeout, IdleSessionTimeout time.Duration
 	IsReadOnly, IsDeferrable                                                    bool
-	// Encoded is the input of Decode, and Hash is its hash within this process.
-	Encoded string
+	// Encoded holds the input of Decode, and Hash is its hash within this process.
+	Encoded unique.Handle[string]
 	Hash    uint64
 
 	values map[string]string
@@ -64,8 +65,8 @@ func newSettings(values map[string]string) *Settings {
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		encoded.WriteString(name + "\x00" + values[name] + "\x00")
 	}
-	s := &Settings{values: values, Encoded: encoded.String(), User: values[userName], Database: values[databaseName]}
-	s.Hash = maphash.String(hashSeed, s.Encoded)
+	s := &Settings{values: values, Encoded: unique.Make(encoded.String()), User: values[userName], Database: values[databaseName]}
+	s.Hash = maphash.String(hashSeed, encoded.String())
 	getValue := func(name string) string { value, _ := s.lookUp(name); return value }
 	getTimeout := func(name string) time.Duration { timeout, _ := parseDuration(getValue(name)); return timeout }
 	s.StatementTimeout, s.LockTimeout = getTimeout("statement_timeout"), getTimeout("lock_timeout")
@@ -113,7 +114,7 @@ func (s *Settings) With(name, value string) (*Settings, error) {
 	if current, found := s.lookUp(name); found && current == value {
 		return s, nil
 	}
-	if len(s.Encoded)+len(name)+len(value)-len(s.values[name]) > MaxEncodedBytes {
+	if len(s.Encoded.Value())+len(name)+len(value)-len(s.values[name]) > MaxEncodedBytes {
 		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "session parameters exceed the limit of %d bytes", MaxEncodedBytes)
 	}
 	values := maps.Clone(s.values)
