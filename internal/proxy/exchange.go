@@ -134,7 +134,9 @@ func (c *client) sendFirstRequest() (*session.Reply, error) {
 		case errors.Is(err, errNodeLost) && rerunCount < maxReruns:
 			rerunCount++
 			c.proxy.Counters.Reruns.Add(1)
-			start, request.WaitedNanos = time.Now(), 0
+			// The node's last silence counts as waiting (I12). The time in which it worked, and a lookup, do not.
+			waited := min(time.Since(start), time.Duration(l.silenceNanos.Load()))
+			start, request.WaitedNanos = time.Now().Add(-waited), int64(waited)
 			continue
 		case err != nil || reply.State != session.Reply_HANDED_BACK:
 			return reply, err

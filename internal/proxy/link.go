@@ -24,7 +24,9 @@ const (
 	// its link is closed.
 	suspectTicks = 4
 	closeTicks   = int(session.MaxPartitionWait/tickInterval) - 2
-	openTimeout  = 2 * time.Second
+	// undetectedTicks covers the silence before the ping is sent and after the last tick.
+	undetectedTicks = 3
+	openTimeout     = 2 * time.Second
 )
 
 // link is one connection to a node. Its transactions end with it.
@@ -39,6 +41,8 @@ type link struct {
 	isRestricted atomic.Bool
 	isClosing    atomic.Bool
 	replyCount   atomic.Uint64
+	// silenceNanos is an upper bound on how long the node has answered nothing, not even a ping.
+	silenceNanos atomic.Int64
 
 	// mu orders the changes of the tables with the requests that carry them.
 	mu        sync.Mutex
@@ -167,6 +171,7 @@ func (l *link) watch(setSuspected func(bool)) {
 		if silentTicks++; quietTicks == 0 || !isPinging.Load() {
 			silentTicks = 0
 		}
+		l.silenceNanos.Store(int64(silentTicks+undetectedTicks) * int64(tickInterval))
 		if setSuspected(silentTicks >= suspectTicks); silentTicks >= closeTicks {
 			l.close()
 		}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -38,6 +39,9 @@ type proxy struct {
 }
 
 // Run serves clients until ctx ends. It returns an error only if config is invalid.
+//
+// On a TCP listener the proxy takes the process to be its own, and lowers GOMAXPROCS to what the load
+// needs, unless the environment variable of that name is set.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	credentials, err := parseVerifier(config.Verifier)
@@ -58,6 +62,9 @@ func Run(ctx context.Context, config Config) error {
 	p.router = newRouter(routerCtx, config)
 	var background, connections sync.WaitGroup
 	background.Go(p.router.run)
+	if _, isTCP := config.Listener.(*net.TCPListener); isTCP && os.Getenv("GOMAXPROCS") == "" {
+		background.Go(func() { runGovernor(ctx) })
+	}
 	context.AfterFunc(ctx, func() { _ = config.Listener.Close() })
 	p.acceptClients(&connections)
 

@@ -1,0 +1,338 @@
+package session
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/cluster"
+	"spate/internal/kv"
+	"spate/internal/kv/kvtest"
+	"spate/internal/rpc"
+	"spate/internal/rpc/memnet"
+	"spate/internal/session/settings"
+	"spate/internal/sql"
+)
+
+var errConflict = &kv.RetryError{Cause: kv.Conflict, Detail: "injected"}
+
+// fixture is a server on an in-memory database whose operations a test can intercept, and one link to it.
+type fixture struct {
+	*testing.T
+	server *Server
+	db     *kvtest.DB
+	pool   *rpc.Pool
+	conn   *rpc.Conn
+
+	// intercept runs before "Begin", "Get", "Confirm", "Commit" and "RestartFrom". Its error replaces the operation.
+	intercept       atomic.Pointer[func(operation string, options kv.Options) error]
+	isDraining      atomic.Bool
+	overloadCount   atomic.Int64
+	lastTransaction atomic.Uint64
+}
+
+// Locate gives the routes that start with 0xff to another node, and makes the first byte the range ID.
+func (f *fixture) Locate(route []byte) (*cluster.Range, bool) {
+	return &cluster.Range{Id: uint64(route[0])}, route[0] != 0xff
+}
+func (f *fixture) GetDurableSlot() uint64 { return 7 }
+func (f *fixture) IsReady() bool          { return true }
+func (f *fixture) IsDraining() bool       { return f.isDraining.Load() }
+func (f *fixture) ReportOverload()        { f.overloadCount.Add(1) }
+
+func (f *fixture) setIntercept(intercept func(operation string, options kv.Options) error) {
+	f.intercept.Store(&intercept)
+}
+
+// failOnce makes the next call of operation fail with err.
+func (f *fixture) failOnce(operation string, err error) {
+	var hasFailed atomic.Bool
+	f.setIntercept(func(called string, _ kv.Options) error {
+		if called == operation && !hasFailed.Swap(true) {
+			return err
+		}
+		return nil
+	})
+}
+
+func (f *fixture) Begin(ctx context.Context, options kv.Options) (kv.Txn, error) {
+	txn := &interceptedTxn{fixture: f, options: options}
+	err := txn.call("Begin")
+	if err == nil {
+		txn.Txn, err = f.db.Begin(ctx, options)
+	}
+	return txn, err
+}
+
+type interceptedTxn struct {
+	kv.Txn
+	fixture *fixture
+	options kv.Options
+}
+
+func (t *interceptedTxn) call(operation string) error {
+	if intercept := t.fixture.intercept.Load(); intercept != nil {
+		return (*intercept)(operation, t.options)
+	}
+	return nil
+}
+
+func (t *interceptedTxn) GetPriority() uint64 { return 42 }
+
+func (t *interceptedTxn) Get(ctx context.Context, key []byte, options kv.ReadOptions) ([]byte, error) {
+	if err := t.call("Get"); err != nil {
+		return nil, err
+	}
+	return t.Txn.Get(ctx, key, options)
+}
+
+func (t *interceptedTxn) Confirm(context.Context) error { return t.call("Confirm") }
+
+func (t *interceptedTxn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
+	if err := t.call("RestartFrom"); err != nil {
+		return err
+	}
+	return t.RollbackTo(ctx, savepoint) // kvtest refuses to restart a transaction that has read
+}
+
+func (t *interceptedTxn) Commit(ctx context.Context, receipt kv.Receipt) error {
+	if err := t.call("Commit"); err != nil {
+		t.Rollback()
+		return err
+	}
+	return t.Txn.Commit(ctx, receipt)
+}
+
+func runWithServer(t *testing.T, test func(*fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.Sleep(time.Second) // lets the goroutines of package rpc end
+		defer cancel()
+		network, handlers := &memnet.Network{}, &rpc.Handlers{}
+		f := &fixture{T: t, db: kvtest.New(), pool: rpc.NewPool(ctx, network, nil)}
+		f.server = NewServer(Config{DB: f, Engine: sql.NewEngine(f.db, sql.Options{}), Node: f, Cores: 1})
+		f.server.Register(handlers)
+		for _, address := range []string{"first", "second"} {
+			listener, err := network.Listen(address)
+			require.NoError(t, err)
+			go rpc.Serve(ctx, listener, 1, handlers)
+		}
+		var err error
+		f.conn, err = f.pool.Connect(t.Context(), rpc.Peer{Address: "first", Node: 1})
+		require.NoError(t, err)
+		require.NoError(t, f.conn.Call(t.Context(), MethodOpen, &LinkID{Id: 1}, nil))
+		require.Equal(t, Reply_COMMITTED, f.run(f.newRequest("CREATE TABLE t (k int PRIMARY KEY, v text)", "INSERT INTO t VALUES (1, 'secret')")).State)
+		test(f)
+	})
+}
+
+// newRequest returns a whole transaction.
+func (f *fixture) newRequest(statements ...string) *Request {
+	request := &Request{
+		Transaction: f.lastTransaction.Add(1), IsFirst: true, IsLast: true,
+		Settings: settings.New("user", "database").Encoded.Value(), Placement: Placement_ANY_NODE,
+	}
+	for _, text := range statements {
+		request.Steps = append(request.Steps, &Step{Statement: &Statement{Text: text}})
+	}
+	return request
+}
+
+func (f *fixture) call(method rpc.Method, request rpc.Message) *Reply {
+	reply := &Reply{}
+	assert.NoError(f, f.conn.Call(f.Context(), method, request, reply))
+	return reply
+}
+
+func (f *fixture) run(request *Request) *Reply { return f.call(MethodRun, request) }
+
+// open begins a transaction with statement, and returns its next request.
+func (f *fixture) open(statement string, next ...string) *Request {
+	first, second := f.newRequest(statement), f.newRequest(next...)
+	first.IsLast, second.IsFirst, second.Transaction = false, false, first.Transaction
+	require.Equal(f, Reply_OPEN, f.run(first).State)
+	return second
+}
+
+func TestNothingLeavesUnconfirmed(t *testing.T) {
+	const read = "SELECT v FROM t WHERE k = 1"
+	for name, statements := range map[string][]string{
+		"rows":  {read},
+		"error": {read, "INSERT INTO t VALUES (1, 'duplicate')"},
+		"chunk": {"SELECT v FROM t, generate_series(1, 100000)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithServer(t, func(f *fixture) {
+				for _, failure := range []error{&kv.RetryError{Cause: kv.Overload}, context.Canceled} {
+					f.setIntercept(func(operation string, _ kv.Options) error {
+						if operation == "Confirm" || operation == "Commit" {
+							return failure
+						}
+						return nil
+					})
+					for _, isLast := range []bool{true, false} {
+						request := f.newRequest(statements...)
+						request.IsLast = isLast
+						reply := f.run(request)
+						assert.Equal(f, Reply_ABORTED, reply.State)
+						assert.Contains(f, []string{"40001", "57014"}, reply.ErrorCode)
+						assert.Empty(f, reply.Results)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestRetryKeepsPriorityAndThenLocksReads(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		var attempts []kv.Options
+		f.setIntercept(func(operation string, options kv.Options) error {
+			if operation == "Commit" {
+				if attempts = append(attempts, options); len(attempts) < 3 {
+					return errConflict
+				}
+			}
+			return nil
+		})
+		reply := f.run(f.newRequest("INSERT INTO t VALUES (2, '')"))
+		assert.Equal(f, Reply_COMMITTED, reply.State)
+		assert.Len(f, reply.Results, 1)
+		assert.Equal(f, []kv.Options{{}, {Priority: 42}, {Priority: 42, LockReads: true}}, attempts)
+	})
+}
+
+func TestOpenTransactionRestartsOnlyUnseenStatements(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		next := f.open("INSERT INTO t VALUES (2, '')", "INSERT INTO t VALUES (3, '')", "SELECT v FROM t WHERE k = 1")
+		f.failOnce("Get", errConflict)
+		reply := f.run(next)
+		assert.Equal(f, Reply_COMMITTED, reply.State)
+		assert.Len(f, reply.Results, 2)
+		assert.Equal(f, 3, f.db.CountKeys())
+		assert.EqualValues(f, 1, f.server.Counters.Retries.Load())
+
+		next = f.open("INSERT INTO t VALUES (4, '')")
+		f.failOnce("Commit", errConflict)
+		assert.Equal(f, "40001", f.run(next).ErrorCode)
+		assert.Equal(f, 3, f.db.CountKeys())
+	})
+}
+
+func TestStreamedStatementIsNotRetried(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		request := f.newRequest("SELECT v FROM t, generate_series(1, 100000)")
+		require.Equal(f, Reply_PARTIAL, f.run(request).State)
+		f.failOnce("Confirm", errConflict)
+		reply := f.call(MethodContinue, &Continuation{Transaction: request.Transaction})
+		assert.Equal(f, "40001", reply.ErrorCode)
+		assert.Empty(f, reply.Results)
+	})
+}
+
+func TestPanicRollsBack(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		next := f.open("INSERT INTO t VALUES (2, '')", "SELECT v FROM t WHERE k = 1")
+		next.SavepointCount = 1
+		f.setIntercept(func(string, kv.Options) error { panic("injected") })
+		reply := f.run(next)
+		assert.Equal(f, Reply_ABORTED, reply.State)
+		assert.Equal(f, "XX000", reply.ErrorCode)
+		f.intercept.Store(nil)
+		assert.Equal(f, Reply_COMMITTED, f.run(f.newRequest("INSERT INTO t VALUES (2, '')")).State)
+	})
+}
+
+func TestPlacement(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		getState := func(placement Placement, route ...byte) Reply_State {
+			request := f.newRequest("SELECT 1")
+			request.Placement, request.Route = placement, route
+			return f.run(request).State
+		}
+		assert.Equal(f, Reply_HANDED_BACK, getState(Placement_BY_ROUTE, 0xff))
+		assert.Equal(f, Reply_COMMITTED, getState(Placement_THIS_NODE, 0xff))
+		f.isDraining.Store(true)
+		assert.Equal(f, Reply_HANDED_BACK, getState(Placement_BY_FIRST_KEY))
+		assert.Equal(f, Reply_COMMITTED, getState(Placement_BY_ROUTE, 1))
+	})
+}
+
+func TestFenceWaitsForRunningCommit(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		f.setIntercept(func(operation string, _ kv.Options) error {
+			if operation == "Commit" {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		f.conn.Go(MethodRun, f.newRequest("INSERT INTO t VALUES (2, '')"), nil, func(error) {})
+		synctest.Wait()
+		require.NoError(f, f.pool.Call(f.Context(), rpc.Peer{Address: "second", Node: 1}, MethodFence, &LinkID{Id: 1}, nil))
+		assert.Equal(f, 2, f.db.CountKeys())
+		assert.Zero(f, f.server.GetTransactionCount())
+	})
+}
+
+func TestMalformedRequestsAreRefused(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		for index, corrupt := range []func(*Request){
+			func(r *Request) { r.SettingsSlot = SettingsSlotCount },
+			func(r *Request) { r.SettingsSlot, r.Settings = 1, "" },
+			func(r *Request) { r.Steps[0] = &Step{StatementSlot: 9} },
+			func(r *Request) { r.Steps[0].StatementSlot = StatementSlotCount },
+			func(r *Request) { r.Steps[0].PinnedByStep = 1 },
+			func(r *Request) { r.SavepointCount = 1 << 30 },
+			func(r *Request) { r.Steps[0].Binding = []byte{0xff} },
+			func(r *Request) { r.IsFirst = false },
+		} {
+			request, reply := f.newRequest("SELECT 1"), &Reply{}
+			corrupt(request)
+			err := f.conn.Call(f.Context(), MethodRun, request, reply)
+			assert.True(f, err != nil || reply.ErrorCode != "", fmt.Sprint("request ", index))
+		}
+		assert.Equal(f, Reply_COMMITTED, f.run(f.newRequest("SELECT 1")).State)
+	})
+}
+
+func TestStalledPartitionIsRefusedAlone(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		const runningCount, queuedCount = 6, 3
+		f.server.scheduler.runningLimit = 8
+		next := f.open("SELECT 1", "SELECT 2")
+		unblocked := make(chan struct{})
+		f.setIntercept(func(operation string, _ kv.Options) error {
+			if operation == "Get" {
+				<-unblocked
+			}
+			return nil
+		})
+		runAt := func(route byte, statement string) *Reply {
+			request := f.newRequest(statement)
+			request.Route, request.Placement = []byte{route}, Placement_BY_ROUTE
+			return f.run(request)
+		}
+		var clients sync.WaitGroup
+		for range runningCount + queuedCount {
+			clients.Go(func() { assert.Equal(f, Reply_COMMITTED, runAt(1, "SELECT v FROM t WHERE k = 1").State) })
+		}
+		time.Sleep(refusalDelay + time.Millisecond)
+		assert.Equal(f, "40001", runAt(1, "SELECT 1").ErrorCode)
+		assert.Equal(f, Reply_COMMITTED, runAt(2, "SELECT 1").State)
+		assert.Equal(f, Reply_COMMITTED, f.run(next).State)
+		assert.Positive(f, f.overloadCount.Load())
+
+		close(unblocked)
+		clients.Wait()
+		load := f.server.TakeLoad()
+		assert.EqualValues(f, 1, load.RefusedCount)
+		assert.InEpsilon(f, refusalDelay, load.QueueDelayNanos, 0.5)
+	})
+}
