@@ -137,6 +137,7 @@ func (n *Node) start() error {
 	n.spawn(func() { n.runPeriodically(reclaimInterval, func() { n.stopOnError(reclaimer.reclaimSpace()) }) })
 	n.spawn(func() { n.runPeriodically(repairInterval, n.repairBodies) })
 	n.spawn(n.runScrubber)
+	n.spawn(n.logWhenRebuilt)
 	return nil
 }
 

@@ -55,3 +55,13 @@ func (s Status) IsRebuilt() bool {
 	}
 	return s.Serving
 }
+
+// logWhenRebuilt tells an operator when the next node may be restarted or replaced.
+func (n *Node) logWhenRebuilt() {
+	for sleep(n.ctx, repairInterval) {
+		if status := n.GetStatus(); status.IsRebuilt() {
+			n.logger.Info("the node has caught up", "repaired_bodies", status.RepairedBodies)
+			return
+		}
+	}
+}
