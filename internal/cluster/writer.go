@@ -18,6 +18,7 @@ const (
 	// previous snapshot. That bounds both the size of an update and the write amplification.
 	minSnapshotTriggerBytes = 16 << 10
 	snapshotRatio           = 32
+	snapshotTimeout         = 30 * time.Second
 	// historyLength is the number of deltas kept for watchers.
 	historyLength = 256
 )
@@ -107,6 +108,9 @@ func (w *Writer) swapRoot(ctx context.Context, data []byte) (etag string, err er
 // a failure, the next Commit tries again.
 func (w *Writer) writeSnapshot(ctx context.Context, view *View) {
 	defer w.isSnapshotting.Store(false)
+	// The context of a Commit may end as soon as it returns.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), snapshotTimeout)
+	defer cancel()
 	name := getSnapshotName(view.Version)
 	data := encodeObject(name, view.State)
 	if _, err := w.client.store.Put(ctx, name, data, objstore.Condition{}); err == nil {
