@@ -47,4 +47,7 @@ func (c *Cluster) AddCounters(counters Counters) {
 	for _, p := range c.proxies {
 		counters.addFields("proxy", &p.Counters)
 	}
+	for _, gauge := range []string{"store.ObjectCount", "store.ByteCount", "proxy.OpenConnections"} {
+		delete(counters, gauge)
+	}
 }

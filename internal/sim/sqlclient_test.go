@@ -86,8 +86,8 @@ func (c *sqlClient) send(description string, request func(context.Context) error
 	switch err = request(ctx); {
 	case getOutcome(err) != check.Unknown:
 	case getSQLState(err) == "40003":
-		// Results are small, so I11 leaves two causes: a truncated log, or none that is readable in time.
-		assert.GreaterOrEqual(c.t, time.Since(start), min(c.cluster.options.LogRetention-maxPositionAge, lookupTimeout),
+		// Results are small, so the only cause that I11 allows is a truncated log.
+		assert.GreaterOrEqual(c.t, time.Since(start), c.cluster.options.LogRetention-maxPositionAge,
 			"40003 before the log can have been truncated: %s", description)
 	default:
 		assert.True(c.t, c.proxy.IsDead(), "%s: %v", description, err)
