@@ -17,7 +17,7 @@ func TestGovernorFollowsLoad(t *testing.T) {
 	}
 	assert.Equal(t, 1, run(100, 0.8, 0))
 	assert.Equal(t, 9, run(5, 6, 0), "it grows within a few intervals")
-	assert.Equal(t, 8, run(100, 6, 0))
+	assert.Equal(t, 7, run(100, 6, 0))
 	assert.Equal(t, 16, run(3, 1, 2*maxRunDelay), "waiting goroutines count even if the CPU time is low")
 	assert.Equal(t, 1, run(200, 0.1, 0))
 }
