@@ -45,10 +45,12 @@ func (p *planner) sortByUtilization(horizon Horizon) []*Node {
 
 // relieveOverload acts on the last few heartbeats, because clients are already waiting.
 func (p *planner) relieveOverload() {
+	// Above the limit of balanceLoad, that rule would split a surging range by its lagging sustained load.
+	surgeLimit := min(overloadUtilization, p.getHighUtilization())
 	for _, node := range p.sortByUtilization(Recent) {
 		utilization := node.getUtilization(Recent)
 		isOverloaded := utilization > overloadUtilization
-		if node.IsSettling || utilization <= highRatio*p.mean[Recent] || !node.IsSaturated && !isOverloaded {
+		if node.IsSettling || utilization <= highRatio*p.mean[Recent] || !node.IsSaturated && utilization <= surgeLimit {
 			continue
 		}
 		if !p.splitSurgingRanges(node) && isOverloaded && node.IsSaturated && p.now.Sub(node.saturatedSince) >= burstTime {
@@ -62,7 +64,9 @@ func (p *planner) relieveOverload() {
 func (p *planner) splitSurgingRanges(node *Node) (hasSplit bool) {
 	minLoad := minSurgeShare * node.Load[Recent]
 	for _, candidate := range node.ranges {
-		if load := candidate.Load[Recent]; !candidate.IsBusy && load > minLoad && load > surgeRatio*candidate.Load[Sustained] {
+		// A new piece always looks like a surge, because its share was estimated before the queue drained.
+		isNew := p.now.Sub(candidate.changedAt) < urgentRestTime
+		if load := candidate.Load[Recent]; !candidate.IsBusy && (node.IsSaturated || !isNew) && load > minLoad && load > surgeRatio*candidate.Load[Sustained] {
 			hidden := Load{Recent: (surgeMargin - 1) * load}
 			candidate.Load, node.Load = candidate.Load.add(hidden), node.Load.add(hidden)
 			if p.splitByLoad(candidate, Recent, ReasonOverload) {

@@ -2,9 +2,11 @@ package policy
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
@@ -14,6 +16,8 @@ import (
 const (
 	minSampleCount = 16
 	maxPieceCount  = 64
+	// sampleLifetime is the time constant with which a sample loses its weight.
+	sampleLifetime = 300 * time.Millisecond
 	// maxCrossingShare bounds the transactions that one boundary may cut, and maxTotalCrossingShare
 	// their sum over the boundaries of one split.
 	maxCrossingShare      = 0.5
@@ -39,7 +43,8 @@ type distribution []Sample
 func newDistribution(samples []Sample, getRoute func(Sample) []byte) distribution {
 	result := make(distribution, len(samples))
 	for index, sample := range samples {
-		result[index] = Sample{Low: getRoute(sample), Weight: sample.Weight}
+		age := samples[len(samples)-1].At.Sub(sample.At)
+		result[index] = Sample{Low: getRoute(sample), Weight: sample.Weight * math.Exp(-age.Seconds()/sampleLifetime.Seconds())}
 	}
 	slices.SortFunc(result, func(a, b Sample) int { return bytes.Compare(a.Low, b.Low) })
 	for index := 1; index < len(result); index++ {
@@ -104,6 +109,7 @@ func findBoundaries(span keys.Span, samples []Sample) []boundary {
 // It returns fewer if the load cannot be divided that finely.
 func chooseBoundaries(candidates []boundary, expectedShares []float64, minShare float64) (chosen []boundary) {
 	var usedShare, expectedBelow float64
+	leastCrossingShare := slices.MinFunc(candidates, func(a, b boundary) int { return cmp.Compare(a.crossingShare, b.crossingShare) }).crossingShare
 	for _, share := range expectedShares[:len(expectedShares)-1] {
 		expectedBelow += share
 		if expectedBelow-usedShare < share/2 {
@@ -112,12 +118,13 @@ func chooseBoundaries(candidates []boundary, expectedShares []float64, minShare 
 		best, bestCost := -1, math.Inf(1)
 		for index, candidate := range candidates {
 			cost := (math.Abs(candidate.shareBelow-expectedBelow)+2*candidate.crossingShare)/share + depthPenalty*float64(candidate.depth)
-			if cost < bestCost && candidate.shareBelow-usedShare >= minShare && 1-candidate.shareBelow >= minShare {
+			isLargeEnough := min(candidate.shareBelow-usedShare, 1-candidate.shareBelow) >= max(minShare, share/3)
+			if cost < bestCost && isLargeEnough && candidate.crossingShare-leastCrossingShare <= share/4 {
 				best, bestCost = index, cost
 			}
 		}
 		if best < 0 {
-			break
+			continue
 		}
 		chosen, usedShare = append(chosen, candidates[best]), candidates[best].shareBelow
 		candidates = candidates[best+1:]
@@ -137,7 +144,8 @@ func (p *planner) splitByLoad(hot *Range, horizon Horizon, reason Reason) bool {
 	nodes := slices.DeleteFunc(slices.Clone(p.receivers), func(node *Node) bool { return node != source && !p.canTake(node, hot) })
 	getOtherLoad := func(node *Node) float64 {
 		if node == source {
-			return node.Load[horizon] - load
+			// A hot range crowds out the others, and is charged for most of the node's fixed costs.
+			return max(node.Load[horizon]-load, node.Load[Sustained]-hot.Load[Sustained])
 		}
 		return node.Load[horizon]
 	}
@@ -182,10 +190,11 @@ func (p *planner) addSplit(hot *Range, boundaries []boundary, allotments []allot
 		order[index] = index
 	}
 	sort.SliceStable(order, func(a, b int) bool { return reshape.Shares[order[a]] > reshape.Shares[order[b]] })
+	maxUtilization := 0.9 * hot.node.getUtilization(horizon)
 	for _, index := range order {
 		share, target := reshape.Shares[index], allotments[0].node
 		pieceLoad := share * hot.Load[horizon]
-		if (target.Load[horizon]+pieceLoad)/target.Cores > 0.9*hot.node.getUtilization(horizon) {
+		if (target.Load[horizon]+pieceLoad)/target.Cores > maxUtilization {
 			target = hot.node
 		}
 		if target == allotments[0].node {

@@ -75,6 +75,7 @@ const (
 type Sample struct {
 	Low, High []byte
 	Weight    float64
+	At        time.Time
 }
 
 type nodeHistory struct {
@@ -215,7 +216,7 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 		}
 		// Snapshots share the array, so existing elements are never overwritten.
 		for _, access := range partition.Samples {
-			tracked.samples = append(tracked.samples, Sample{access.Low, access.High, rate * interval.Seconds() / float64(len(partition.Samples))})
+			tracked.samples = append(tracked.samples, Sample{access.Low, access.High, rate * interval.Seconds() / float64(len(partition.Samples)), now})
 		}
 		tracked.samples = tracked.samples[max(0, len(tracked.samples)-maxSampleCount):]
 	}
@@ -237,6 +238,9 @@ func (t *Tracker) NoteIntent(now time.Time, intent *cluster.Intent, shares []flo
 		if history.warmAt.After(warmAt) {
 			warmAt = history.warmAt
 		}
+	}
+	if len(intent.Outputs) > 1 {
+		load[Sustained] = max(load[Sustained], load[Recent]) // the pieces of a surging range are not surging
 	}
 	for index, output := range intent.Outputs {
 		history := t.getRange(now, output.Id)
