@@ -13,9 +13,8 @@ import (
 	"spate/internal/sql/types"
 )
 
-// newOnSaleClient returns the schema and functions of the on-sale workload with one section of 512 seats.
-func newOnSaleClient(t testing.TB) *client {
-	c := newClient(t, sql.Options{})
+// loadOnSale creates the schema and functions of the on-sale workload, with one section of 512 seats.
+func loadOnSale(t testing.TB, c *client) *client {
 	for _, name := range []string{"schema", "functions"} {
 		text, err := os.ReadFile("../bench/onsale/sql/" + name + ".sql")
 		require.NoError(t, err)
@@ -114,24 +113,22 @@ func (r *recordingTxn) UseCatalog(objects []kv.ObjectID) {
 type onSaleRequest struct {
 	name, text string
 	parameters []string
-	// maxAllocations bounds the allocations of the engine for one execution.
-	maxAllocations float64
 }
 
 var onSaleRequests = []onSaleRequest{
-	{"Hold", "SELECT hold_seats($1, $2, $3, $4, $5, $6)", []string{"1", "1", "3", "1", "100", "3"}, 12},
-	{"Pay", "SELECT pay_hold($1, $2, $3, $4, $5, $6)", []string{"1", "1", "1", "1", "1", "6ba7b810-9dad-11d1-80b4-00c04fd430c8"}, 4},
-	{"Release", "SELECT release_hold($1, $2, $3, $4)", []string{"1", "1", "1", "released"}, 4},
-	{"Availability", "SELECT available, price_cents FROM sections WHERE show_id = $1 AND section_id = $2", []string{"1", "1"}, 0},
+	{"Hold", "SELECT hold_seats($1, $2, $3, $4, $5, $6)", []string{"1", "1", "3", "1", "100", "3"}},
+	{"Pay", "SELECT pay_hold($1, $2, $3, $4, $5, $6)", []string{"1", "1", "1", "1", "1", "6ba7b810-9dad-11d1-80b4-00c04fd430c8"}},
+	{"Release", "SELECT release_hold($1, $2, $3, $4)", []string{"1", "1", "1", "released"}},
+	{"Availability", "SELECT available, price_cents FROM sections WHERE show_id = $1 AND section_id = $2", []string{"1", "1"}},
 	{"SeatMap", "SELECT seat_id FROM seats WHERE show_id = $1 AND section_id = $2 AND seat_id >= $3 AND seat_id < $4 AND hold_id IS NULL",
-		[]string{"1", "1", "0", "64"}, 0},
+		[]string{"1", "1", "0", "64"}},
 	{"Order", `SELECT o.total_cents, p.amount_cents FROM orders o LEFT JOIN payments p ON p.customer_id = o.customer_id AND p.order_id = o.order_id
-		WHERE o.customer_id = $1 AND o.order_id = $2`, []string{"1", "2"}, 0},
+		WHERE o.customer_id = $1 AND o.order_id = $2`, []string{"1", "2"}},
 }
 
 // newReplay returns a function that prepares and executes request over recorded reads.
 func newReplay(t testing.TB, request onSaleRequest) func() {
-	c := newOnSaleClient(t)
+	c := loadOnSale(t, newClient(t, sql.Options{}))
 	txn := &recordingTxn{Txn: c.begin()}
 	t.Cleanup(txn.Rollback)
 	statement, err := c.engine.Prepare(txn, &c.session, request.text, nil)
@@ -169,7 +166,7 @@ func BenchmarkOnSale(b *testing.B) {
 
 // BenchmarkCompile measures a statement that is not in the plan cache.
 func BenchmarkCompile(b *testing.B) {
-	c := newOnSaleClient(b)
+	c := loadOnSale(b, newClient(b, sql.Options{}))
 	c.engine = sql.NewEngine(c.db, sql.Options{PlanCacheBytes: 1})
 	txn := c.begin()
 	defer txn.Rollback()

@@ -2,10 +2,12 @@ package sql
 
 import (
 	"strings"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/maypok86/otter/v2"
 
+	"spate/internal/kv"
 	"spate/internal/sql/types"
 )
 
@@ -26,10 +28,12 @@ func (k cacheKey) clone() cacheKey {
 // statements when many others are used once.
 type statementCache struct {
 	entries *otter.Cache[cacheKey, *Statement]
+	// catalog is the version of the last statement added.
+	catalog atomic.Pointer[kv.Catalog]
 }
 
 func newStatementCache(maxBytes int64) *statementCache {
-	return &statementCache{otter.Must(&otter.Options[cacheKey, *Statement]{
+	return &statementCache{entries: otter.Must(&otter.Options[cacheKey, *Statement]{
 		MaximumWeight: uint64(maxBytes),
 		Weigher: func(key cacheKey, statement *Statement) uint32 {
 			size := 256 + 2*len(key.text) + len(key.searchPath)
@@ -48,4 +52,10 @@ func (c *statementCache) find(key cacheKey) *Statement {
 	return statement
 }
 
-func (c *statementCache) add(key cacheKey, statement *Statement) { c.entries.Set(key, statement) }
+// add drops the statements of other catalog versions, because each keeps its whole version in memory.
+func (c *statementCache) add(key cacheKey, statement *Statement) {
+	if c.catalog.Swap(statement.catalog) != statement.catalog {
+		c.entries.InvalidateAll()
+	}
+	c.entries.Set(key, statement)
+}

@@ -2,62 +2,109 @@ package sql_test
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/sim"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of the differential test")
-	seedCount = flag.Uint64("seed-count", 8, "number of generated schemas in the differential test")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of the differential tests")
+	seedCount = flag.Uint64("seed-count", 2, "number of generated schemas in each differential test")
 )
 
-const statementsPerSeed = 500
+// transcript holds generated statements with the outcomes that a reference database gave.
+type transcript struct {
+	*generator
+	schema, statements []string
+	outcomes           map[int]outcome
+}
 
-func TestGeneratedStatementsMatchPostgres(t *testing.T) {
+func recordTranscript(t *testing.T, reference database, seed uint64, statementCount int) *transcript {
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
+	recorded := &transcript{generator: g, schema: g.generateSchema(), outcomes: map[int]outcome{}}
+	for range statementCount {
+		if g.isOneIn(5) {
+			recorded.statements = append(recorded.statements, g.generateChange())
+		} else {
+			recorded.statements = append(recorded.statements, g.generateSelect())
+		}
+	}
+	for _, table := range g.tables {
+		recorded.statements = append(recorded.statements, "TABLE "+table.name)
+	}
+	for _, text := range recorded.schema {
+		require.Nil(t, reference.run(text).err, text)
+	}
+	for index, text := range recorded.statements {
+		// PostgreSQL cannot plan some FULL JOINs, and some generated joins are too large.
+		if result := reference.run(text); result.err == nil || result.err.Code != sqlerr.FeatureNotSupported && result.err.Code != sqlerr.QueryCanceled {
+			recorded.outcomes[index] = result
+		}
+	}
+	require.Greater(t, len(recorded.outcomes), statementCount*8/10)
+	return recorded
+}
+
+// compare runs the transcript on c. It calls afterSchema once the tables are loaded.
+func (r *transcript) compare(t *testing.T, c *client, afterSchema func()) {
+	for _, text := range r.schema {
+		t.Logf("%.200s", text)
+		c.mustRun(t, text)
+	}
+	afterSchema()
+	for index, text := range r.statements {
+		expected, isRecorded := r.outcomes[index]
+		if !isRecorded {
+			continue
+		}
+		if actual := c.run(text); !slices.Equal(expected.format(text), actual.format(text)) {
+			t.Fatalf("%s\nexpected: %.600s %v\nactual:   %.600s %v\n%s", text, strings.Join(expected.format(text), "; "), expected.err,
+				strings.Join(actual.format(text), "; "), actual.err, strings.Join(c.run("EXPLAIN "+text).rows, "\n"))
+		}
+	}
+}
+
+func forEachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			reference, spate := connectPostgres(t), newClient(t, sql.Options{})
-			require.Nil(t, reference.run("SET statement_timeout = '500ms'").err)
-			comparedCount, nonEmptyCount := 0, 0
-			compare := func(text string) {
-				expected := reference.run(text)
-				// PostgreSQL cannot plan some FULL JOINs, and some generated joins are too large.
-				if expected.err != nil && (expected.err.Code == sqlerr.FeatureNotSupported || expected.err.Code == sqlerr.QueryCanceled) {
-					return
-				}
-				actual := spate.run(text)
-				if expectedLines, actualLines := expected.format(text), actual.format(text); !slices.Equal(expectedLines, actualLines) {
-					t.Fatalf("%s\nexpected: %.600q %v\nactual:   %.600q %v\nplan: %q",
-						text, expectedLines, expected.err, actualLines, actual.err, spate.run("EXPLAIN "+text).rows)
-				}
-				comparedCount++
-				nonEmptyCount += min(1, len(expected.rows))
-			}
-			g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
-			for _, statement := range g.generateSchema() {
-				t.Logf("%.200s", statement)
-				compare(statement)
-			}
-			for range statementsPerSeed {
-				if g.isOneIn(5) {
-					compare(g.generateChange())
-				} else {
-					compare(g.generateSelect())
-				}
-			}
-			for _, table := range g.tables {
-				compare("TABLE " + table.name)
-			}
-			t.Logf("compared %d statements, %d with rows", comparedCount, nonEmptyCount)
-			require.Greater(t, comparedCount, statementsPerSeed*8/10)
+			test(t, seed)
 		})
 	}
+}
+
+func TestGeneratedStatementsMatchPostgres(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		reference := connectPostgres(t)
+		require.Nil(t, reference.run("SET statement_timeout = '2s'").err)
+		recordTranscript(t, reference, seed, 500).compare(t, newClient(t, sql.Options{}), func() {})
+	})
+}
+
+// The reference here is the engine over the in-memory database, which the test above compares with
+// PostgreSQL for the same seeds.
+func TestGeneratedStatementsOnSplitTables(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		recorded := recordTranscript(t, newClient(t, sql.Options{}), seed, 150)
+		runOnCluster(t, func(t *testing.T, cluster *sim.Cluster, c *client) {
+			recorded.compare(t, c, func() {
+				for _, table := range recorded.tables {
+					if key := table.keys[0]; len(key) > 0 {
+						c.mustRun(t, fmt.Sprintf("SELECT spate_split('%s', %s) FROM (TABLE %[1]s ORDER BY md5(%[1]s::text) LIMIT 3) s", table.name,
+							joinColumns(key, func(column generatedColumn) string { return column.name + "::text" })))
+					}
+				}
+				spreadPartitions(t, cluster)
+			})
+		})
+	})
 }

@@ -149,6 +149,9 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, stat
 	if statement.IsEmpty {
 		return Result{}, nil
 	}
+	if statement.catalog != txn.GetCatalog() {
+		return Result{}, &kv.RetryError{Cause: kv.SchemaChange, Detail: "the catalog changed after the statement was prepared"}
+	}
 	defer recoverPanic(&err)
 	result.Command, result.RowCount, err = e.queries.Execute(ctx, txn, session, statement.program, request)
 	return result, err

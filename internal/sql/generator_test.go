@@ -96,7 +96,7 @@ func (g *generator) generateIndex(table *generatedTable) string {
 	}
 	table.keys = append(table.keys, key)
 	if g.isOneIn(4) {
-		return "CREATE " + text + " WHERE " + key[0].name + g.choose(" IS NOT NULL", " IS NULL")
+		return "CREATE " + text + " WHERE " + key[0].name + g.choose(" IS NOT NULL", " IS NULL", g.choose(" > ", " <= ", " <> ")+g.generateLiteral(key[0].typeName))
 	}
 	if g.isOneIn(4) && !strings.Contains(text, "lower") {
 		table.uniqueColumns = append(table.uniqueColumns, key...)
@@ -229,6 +229,10 @@ func (g *generator) generateCondition(own, outer visibleColumns, depth int) stri
 			conjuncts[index] = column.name + " IN (" + g.repeat(1, 4, ", ", newOperand) + ")"
 		case choice == 2:
 			conjuncts[index] = column.name + " = ANY (ARRAY[" + g.repeat(1, 20, ", ", func() string { return g.generateNullable(column.typeName) }) + "])"
+		case choice == 9 && column.typeName == "text":
+			conjuncts[index] = column.name + " LIKE " + newOperand() + g.choose("", " || '%'", " || '_'")
+		case choice >= 8 && column.typeName == "boolean":
+			conjuncts[index] = g.choose("", "NOT ") + column.name
 		case choice == 3 && index == len(key)-1:
 			conjuncts[index] = column.name + " BETWEEN " + newOperand() + " AND " + newOperand()
 		case choice < 7 && index == len(key)-1:

@@ -62,7 +62,7 @@ func (s settings) SetSetting(name, value string, _ bool) error {
 	return nil
 }
 
-// client is one session of an engine over an in-memory kv.DB.
+// client is one session of an engine.
 type client struct {
 	ctx     context.Context
 	db      kv.DB
@@ -70,9 +70,13 @@ type client struct {
 	session sql.Session
 }
 
+func openClient(t testing.TB, db kv.DB, options sql.Options) *client {
+	return (&client{ctx: t.Context(), db: db, engine: sql.NewEngine(db, options)}).newSession()
+}
+
+// newClient returns a client of a new in-memory database, in which it has run schema.
 func newClient(t testing.TB, options sql.Options, schema ...string) *client {
-	db := kvtest.New()
-	c := (&client{ctx: t.Context(), db: db, engine: sql.NewEngine(db, options)}).newSession()
+	c := openClient(t, kvtest.New(), options)
 	for _, statement := range schema {
 		c.mustRun(t, statement)
 	}
@@ -93,7 +97,17 @@ func (c *client) begin() kv.Txn {
 	return txn
 }
 
+// run repeats the transaction after a retryable error, as the session layer does.
 func (c *client) run(text string, parameters ...string) outcome {
+	for attempt := 1; ; attempt++ {
+		if result := c.runOnce(text, parameters); result.err == nil || result.err.Code != sqlerr.SerializationFailure || attempt == 10 {
+			return result
+		}
+		time.Sleep(time.Duration(attempt) * 10 * time.Millisecond)
+	}
+}
+
+func (c *client) runOnce(text string, parameters []string) outcome {
 	txn := c.begin()
 	defer txn.Rollback()
 	result := c.runIn(txn, text, parameters...)

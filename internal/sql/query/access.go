@@ -3,6 +3,7 @@ package query
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
@@ -111,11 +112,46 @@ func findRestriction(conjunct *expression, slots slotSet) (_ restriction, found 
 
 func listRestrictions(conjuncts []*expression, slots slotSet) (restrictions []restriction) {
 	for _, conjunct := range conjuncts {
-		if r, found := findRestriction(conjunct, slots); found {
+		r, found := findRestriction(conjunct, slots)
+		switch {
+		case found:
 			restrictions = append(restrictions, r)
+		case conjunct.kind == slotKind && conjunct.inputs.overlaps(slots):
+			restrictions = append(restrictions, restriction{conjunct, conjunct, trueConstant, builtin.Equal})
+		case conjunct.kind == notKind && conjunct.arguments[0].kind == slotKind && conjunct.inputs.overlaps(slots):
+			restrictions = append(restrictions, restriction{conjunct, conjunct.arguments[0], falseConstant, builtin.Equal})
 		}
 	}
 	return restrictions
+}
+
+// listPatternBounds returns the bounds that the literal prefix of each LIKE pattern implies. They
+// replace no conjunct.
+func listPatternBounds(conjuncts []*expression, slots slotSet) (bounds []restriction) {
+	for _, e := range conjuncts {
+		if e.kind != callKind || e.name != "~~" || e.isVolatile() || e.arguments[0].valueType.Kind != types.KindText || e.arguments[1].inputs.overlaps(slots) {
+			continue
+		}
+		operand, pattern := e.arguments[0], e.arguments[1]
+		if operand.valueType.Category != types.CategoryString || pattern.kind == constantKind && getLiteralPrefix(pattern.value) == "" {
+			continue
+		}
+		newBound := func(accepted builtin.Ordering, suffix string) restriction {
+			return restriction{nil, operand, newUnary(callKind, "prefix", types.Text, pattern, func(value types.Value) types.Value {
+				return types.NewText(getLiteralPrefix(value) + suffix)
+			}), accepted}
+		}
+		// No UTF-8 text contains the byte 0xff.
+		bounds = append(bounds, newBound(builtin.Greater|builtin.Equal, ""), newBound(builtin.Less, "\xff"))
+	}
+	return bounds
+}
+
+func getLiteralPrefix(pattern types.Value) string {
+	if end := strings.IndexAny(pattern.Text(), `%_\`); end >= 0 {
+		return pattern.Text()[:end]
+	}
+	return pattern.Text()
 }
 
 func findEquality(restrictions []restriction, operand *expression) *restriction {
@@ -224,6 +260,7 @@ const (
 // choosePath returns the cheapest path for request.
 func (c *compiler) choosePath(source *tableSource, request planRequest) (best *accessPath) {
 	restrictions, lists := listRestrictions(request.conjuncts, source.slots), c.listKeyLists(request.conjuncts, source.slots)
+	restrictions = append(restrictions, listPatternBounds(request.conjuncts, source.slots)...)
 	for _, index := range c.listIndexes(source) {
 		if !implies(request.conjuncts, index.predicate) {
 			continue
@@ -251,12 +288,33 @@ func implies(conjuncts, predicate []*expression) bool {
 			if required.kind == isNotNullKind && e.kind == comparisonKind {
 				return slices.ContainsFunc(e.arguments, required.arguments[0].isEqual)
 			}
-			return e.isEqual(required)
+			return e.isEqual(required) || impliesComparison(e, required)
 		}) {
 			return false
 		}
 	}
 	return true
+}
+
+// impliesComparison reports whether two comparisons of one operand with constants are such that known
+// implies required, as x >= 5 implies x > 0.
+func impliesComparison(known, required *expression) bool {
+	premise, hasPremise := findRestriction(known, required.inputs)
+	conclusion, hasConclusion := findRestriction(required, required.inputs)
+	if !hasPremise || !hasConclusion || !premise.operand.isEqual(conclusion.operand) ||
+		premise.value.kind != constantKind || conclusion.value.kind != constantKind || premise.value.isNullConstant() || conclusion.value.isNullConstant() {
+		return false
+	}
+	// possible holds the results of comparing the operand with the constant of required.
+	possible := premise.accepted
+	if order := types.Compare(premise.value.value, conclusion.value.value); order != 0 {
+		side := builtin.Less << (1 + order)
+		if possible&commute(side) != 0 {
+			return false
+		}
+		possible = side
+	}
+	return possible&^conclusion.accepted == 0
 }
 
 func (p *accessPath) enforce(conjunct *expression) {

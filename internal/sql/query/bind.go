@@ -250,7 +250,7 @@ func (s *scope) bindArray(syntax *ast.A_ArrayExpr, target *types.Type) *expressi
 		}
 		return s.bind(node)
 	})
-	isNested := slices.ContainsFunc(elements, func(e *expression) bool { return e.valueType.Element != nil })
+	isNested := slices.ContainsFunc(elements, func(e *expression) bool { return isTrueArray(e.valueType) })
 	switch {
 	case target != nil && isNested:
 		elements = s.coerceAll(elements, target, builtin.Explicit)
@@ -279,7 +279,13 @@ func (c *compiler) newArray(arrayType *types.Type, elements []*expression) *expr
 	}, elements...))
 }
 
+// isTrueArray reports whether t is an array type other than int2vector and oidvector.
+func isTrueArray(t *types.Type) bool { return t.Element != nil && t.Element.GetArrayType().Is(t) }
+
 func getArrayType(element *types.Type) *types.Type {
+	if element.Element != nil && !isTrueArray(element) {
+		panic(newUnsupported("an array of %s", element.Name))
+	}
 	if element.GetArrayType() == nil {
 		panic(newFailure(sqlerr.UndefinedObject, "could not find array type for data type %s", element.GetSQLName()))
 	}
@@ -319,8 +325,7 @@ func selectField(record *expression, name string) *expression {
 func newFieldSelection(record *expression, index int) *expression {
 	fieldType := record.valueType.Fields[index].Type
 	return newUnary(callKind, "."+strconv.Itoa(index), fieldType, record, func(value types.Value) types.Value {
-		// Records of one static type can differ in shape, as in the branches of a CASE.
-		if fields := value.Elements(); index < len(fields) && fields[index].Kind() == fieldType.Kind {
+		if fields := value.Elements(); index < len(fields) {
 			return fields[index]
 		}
 		return types.Null

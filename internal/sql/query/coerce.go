@@ -153,7 +153,14 @@ func (c *compiler) coerceToCommonType(construct string, branches []*expression) 
 	if !slices.ContainsFunc(branches, func(e *expression) bool { return !e.valueType.Is(common) || e.valueType.Modifier != first.Modifier }) {
 		common = first
 	}
+	if common.Is(types.AnyRecord) && slices.ContainsFunc(branches, func(e *expression) bool { return !e.isUnknown() && !haveSameFields(e.valueType, common) }) {
+		common = types.AnyRecord
+	}
 	return c.coerceAll(branches, common, builtin.Implicit), common
+}
+
+func haveSameFields(left, right *types.Type) bool {
+	return slices.EqualFunc(left.Fields, right.Fields, func(a, b types.Field) bool { return a.Type.Is(b.Type) && haveSameFields(a.Type, b.Type) })
 }
 
 func (c *compiler) coerceAll(expressions []*expression, target *types.Type, context builtin.CastContext) []*expression {

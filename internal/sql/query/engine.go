@@ -60,7 +60,7 @@ func (e *Engine) acquireRuntime(ctx context.Context, txn kv.Txn, session *Sessio
 }
 
 func (e *Engine) releaseRuntime(r *Runtime) {
-	r.statementState, r.scratch.parameters = statementState{}, nil
+	r.statementState = statementState{}
 	e.runtimes.Put(r)
 }
 

@@ -67,6 +67,9 @@ type membership struct {
 var (
 	trueValue  = types.NewBool(true)
 	falseValue = types.NewBool(false)
+
+	trueConstant  = newConstant(trueValue, types.Bool)
+	falseConstant = newConstant(falseValue, types.Bool)
 )
 
 func newExpression(kind expressionKind, name string, valueType *types.Type, evaluate evaluator, arguments ...*expression) *expression {

@@ -278,8 +278,9 @@ func (c *compiler) newSubqueryRelation(q *query, isNullable bool) *relation {
 func (c *compiler) planSubqueryScan(q *query, targets []column, request planRequest) *plan {
 	needed := request.needed.union(getInputs(request.conjuncts...))
 	assignments := filterItems(c.assignColumns(q, targets), func(a assignment) bool { return needed.contains(a.slot) || a.value.isVolatile() })
-	input := c.planQuery(q, getAssignmentInputs(assignments), request.getUnorderedDemand())
-	return newPlan("", getInputs(getValues(targets)...), func(next step) step {
+	slots := getInputs(getValues(targets)...)
+	input := c.planAssignedQuery(q, assignments, slots, request)
+	return newPlan("", slots, func(next step) step {
 		return c.build(input, newAssigner(assignments, next))
 	}, input)
 }

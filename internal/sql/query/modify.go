@@ -64,6 +64,9 @@ func (m *modification) finish(s *scope, q *query, clause *ast.ReturningClause, r
 	}
 	q.command, q.hasReturning = m.command, clause != nil
 	q.columns = s.inClause("RETURNING", 0).bindTargets(clause.GetExprs())
+	if q.hasReturning && len(q.columns) == 0 {
+		panic(newFailure(sqlerr.SyntaxError, "RETURNING must have at least one column"))
+	}
 	q.from = &fromNode{planLeaf: func(request planRequest) *plan { return planBody(request.needed) }}
 }
 
@@ -286,7 +289,7 @@ func (m *modification) newUpdater(next step) step {
 		}
 		return next(f)
 	}
-	if m.callsVolatileRoutine {
+	if m.callsVolatileRoutine || m.command == "INSERT" && m.modificationCount > 1 {
 		write = m.newConflictCheck(write)
 	}
 	assign := newAssigner(m.assignments, write)
@@ -296,11 +299,14 @@ func (m *modification) newUpdater(next step) step {
 	}
 }
 
-// newConflictCheck returns a step that calls next unless a routine has changed the row in m.before
-// since it was locked. Overwriting that change would leave the indexes inconsistent.
+// newConflictCheck returns a step that calls next unless a routine or a WITH query has changed the row
+// in m.before since it was locked. Overwriting that change would leave the indexes inconsistent.
 func (m *modification) newConflictCheck(next step) step {
 	source, decoder := m.before, table.NewFullDecoder(m.writer.Table.Primary)
 	return func(f *frame) error {
+		if err := f.batch.Flush(); err != nil {
+			return err
+		}
 		locked := f.getRange(source.slots)
 		key := table.AppendPrimaryKey(nil, source.table, locked)
 		value, err := f.runtime.txn.Get(f.runtime.ctx, key, kv.ReadOptions{Mode: kv.Exclusive})

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"spate/internal/sql/sqlerr"
-	"spate/internal/sql/types"
 )
 
 // plan is a physical operator.
@@ -100,6 +99,11 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 	for _, window := range level.windows {
 		result = c.planWindow(result, window, needed)
 	}
+	// As in PostgreSQL, the calls follow the sort and DISTINCT ON unless a key needs one of them.
+	var postponedCalls []*setCall
+	if q.isDistinctOn && !slices.ContainsFunc(lateCalls, func(call *setCall) bool { return early.contains(call.result.index) }) {
+		lateCalls, postponedCalls = nil, lateCalls
+	}
 	result = c.planAssignments(c.planSetCalls(result, lateCalls), q.sortValues)
 	if q.distinctKeys != nil && !q.isDistinctOn {
 		result = c.planDistinct(result, q.distinctKeys)
@@ -112,7 +116,7 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 		result = c.planSort(result, q.order, needed, bound)
 	}
 	if q.isDistinctOn {
-		result = c.planDistinct(result, q.distinctKeys)
+		result = c.planSetCalls(c.planDistinct(result, q.distinctKeys), postponedCalls)
 	}
 	return c.planCommonTables(limit.plan(result), q.ctes)
 }
@@ -271,4 +275,19 @@ func planResult() *plan {
 	return result
 }
 
-var trueConstant = newConstant(trueValue, types.Bool)
+// planAssignedQuery plans q for a consumer that performs assignments to slots, and then applies
+// the conjuncts of request. Where it is valid, those that an index can use also apply inside q.
+func (c *compiler) planAssignedQuery(q *query, assignments []assignment, slots slotSet, request planRequest) *plan {
+	var pushed []*expression
+	if !q.isVolatile && !q.isDistinctOn && q.limit == nil && q.offset == nil && len(q.level.windows)+len(q.level.setCalls) == 0 {
+		for _, r := range listRestrictions(request.conjuncts, slots) {
+			index := slices.IndexFunc(assignments, func(a assignment) bool { return r.operand.kind == slotKind && a.slot == r.operand.index })
+			if index >= 0 && (!q.isGrouped || slices.ContainsFunc(q.groupKeys, assignments[index].value.isEqual)) {
+				pushed = append(pushed, newComparison(r.accepted, assignments[index].value, r.value))
+			}
+		}
+	}
+	restricted := *q
+	restricted.from = newJoin(innerJoin, pushed, q.from)
+	return c.planQuery(&restricted, getAssignmentInputs(assignments), request.getUnorderedDemand())
+}

@@ -196,9 +196,11 @@ func (p *Program) Evaluate(host plpgsql.Host, parameters []types.Value) (types.V
 
 func (p *Program) evaluate(r *Runtime, parameters []types.Value) (types.Value, error) {
 	if p.slotCount+p.stateCount+len(p.dependencies) == 0 {
-		// Such an expression calls no routine, so nothing else can use the scratch frame meanwhile.
+		enclosing := r.scratch.parameters
 		r.scratch.parameters = parameters
-		return p.value.evaluate(&r.scratch)
+		value, err := p.value.evaluate(&r.scratch)
+		r.scratch.parameters = enclosing
+		return value, err
 	}
 	f, err := p.start(r, parameters)
 	if err != nil {

@@ -106,9 +106,6 @@ func (t *routine) call(session builtin.Session, arguments []types.Value) (result
 		return body.Call(r, arguments)
 	}
 	sink := new(firstRowSink)
-	if t.function.Result.Is(types.Void) {
-		sink.value = voidValue
-	}
 	err = t.runStatements(r, arguments, sink)
 	return sink.value, err
 }
@@ -251,13 +248,16 @@ func (t *routine) newResultError(detail string, arguments ...any) error {
 func (t *routine) coerceResult(c *compiler, q *query) {
 	result, values := t.function.Result, getValues(q.columns)
 	convert := func(value *expression, target *types.Type) *expression {
-		if !value.isUnknown() && value.kind != rowKind && !builtin.CanCast(value.valueType, target, builtin.Assignment) {
+		if value.kind == rowKind && target.Fields != nil {
+			return c.coerceRow(value, target, builtin.Assignment)
+		}
+		if !value.isUnknown() && !builtin.CanCast(value.valueType, target, builtin.Assignment) ||
+			value.valueType.Is(target) && target.Fields != nil && !haveSameFields(value.valueType, target) {
 			check(t.newResultError("Final statement returns %s instead of %s.", value.valueType.GetSQLName(), target.GetSQLName()))
 		}
 		return c.coerce(value, target, builtin.Assignment)
 	}
-	isWholeValue := len(values) == 1 && (result.Kind != types.KindRecord ||
-		values[0].valueType.Kind == types.KindRecord && (len(result.Fields) != 1 || values[0].valueType.Is(result)))
+	isWholeValue := len(values) == 1 && !t.definition.IsProcedure && (result.Kind != types.KindRecord || values[0].valueType.Kind == types.KindRecord)
 	var value *expression
 	switch {
 	case isWholeValue:

@@ -115,6 +115,11 @@ func (s *scope) bindSelect(statement *ast.SelectStmt) *query {
 func (s *scope) bindSelectBody(q *query, statement *ast.SelectStmt) {
 	q.from = s.bindFromList(statement.FromClause)
 	s.level.namedWindows = mapItems(statement.WindowClause, (*ast.Node).GetWindowDef)
+	for index, window := range s.level.namedWindows {
+		if slices.ContainsFunc(s.level.namedWindows[:index], func(earlier *ast.WindowDef) bool { return earlier.Name == window.Name }) {
+			panic(newFailure(sqlerr.WindowingError, `window "%s" is already defined`, window.Name))
+		}
+	}
 	output := s.inClause("a select list", allowsAll)
 	q.columns = output.bindTargets(statement.TargetList)
 	s.bindWhere(q.from, statement.WhereClause)

@@ -15,8 +15,8 @@ type setArm struct {
 	assignments []assignment
 }
 
-func (c *compiler) planArm(arm setArm, demand demand) *plan {
-	return c.planAssignments(c.planQuery(arm.query, getAssignmentInputs(arm.assignments), demand), arm.assignments)
+func (c *compiler) planArm(arm setArm, request planRequest) *plan {
+	return c.planAssignments(c.planAssignedQuery(arm.query, arm.assignments, getAssignedSlots(arm.assignments), request), arm.assignments)
 }
 
 // bindSetColumns gives q the columns of the set operation statement over left and right.
@@ -47,9 +47,10 @@ func (s *scope) bindSetOperation(q *query, statement *ast.SelectStmt, left, righ
 	q.from.planLeaf = func(request planRequest) *plan {
 		var result *plan
 		if statement.Op == ast.SetOperation_SETOP_UNION {
-			result = s.planAppend(s.planArm(leftArm, request.getUnorderedDemand()), s.planArm(rightArm, request.getUnorderedDemand()), slots)
+			result = s.planAppend(s.planArm(leftArm, request), s.planArm(rightArm, request), slots)
 		} else {
-			result = s.planSetDifference(s.planArm(leftArm, nil), s.planArm(rightArm, nil), keys, statement)
+			request.demand = nil
+			result = s.planSetDifference(s.planArm(leftArm, request), s.planArm(rightArm, request), keys, statement)
 		}
 		if !statement.All {
 			result = s.planDistinct(result, keys)

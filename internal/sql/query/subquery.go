@@ -119,7 +119,7 @@ func (c *compiler) collectRows(q *query, results []*expression) func(f *frame) (
 func (c *compiler) newArraySubquery(q *query) *expression {
 	element := getOnlyColumn(q)
 	collect := c.collectRows(q, []*expression{element})
-	arrayType, isNested := element.valueType, element.valueType.Element != nil
+	arrayType, isNested := element.valueType, isTrueArray(element.valueType)
 	if !isNested {
 		arrayType = getArrayType(arrayType)
 	}

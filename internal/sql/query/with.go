@@ -136,7 +136,7 @@ func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *rel
 	}
 	s.noteInputs(cte.owner.level, q.level.outerInputs)
 	isForced := q.isVolatile || cte.syntax.Ctematerialized == ast.CTEMaterialize_CTEMaterializeAlways
-	if statement := cte.syntax.Ctequery.GetSelectStmt(); !isForced && q.isSimple() && statement.Larg == nil {
+	if statement := cte.syntax.Ctequery.GetSelectStmt(); !isForced && q.isSimple() && statement.Larg == nil && len(q.level.outerInputs) == 0 {
 		result := s.newSubqueryRelation(cte.owner.bindSelect(statement), isNullable)
 		result.columns = renameColumns(result.columns, cte.syntax.Aliascolnames, "WITH query", name)
 		result.node.isUnlockable = true
@@ -223,7 +223,7 @@ func (s *scope) bindRecursiveUnion(cte *commonTable, statement *ast.SelectStmt) 
 		keys := getValues(q.columns)
 		q.from = &fromNode{provides: slots, requires: q.level.outerInputs, rowEstimate: subqueryRows}
 		q.from.planLeaf = func(planRequest) *plan {
-			return s.planRecursion(s.planArm(leftArm, nil), s.planArm(rightArm, nil), keys, work, statement.All)
+			return s.planRecursion(s.planArm(leftArm, planRequest{}), s.planArm(rightArm, planRequest{}), keys, work, statement.All)
 		}
 	})
 }

@@ -160,3 +160,13 @@ SELECT count(*) FROM t
 SELECT pg_advisory_xact_lock(1), pg_try_advisory_xact_lock(1, 2)
     SELECT 1: pg_advisory_xact_lock void, pg_try_advisory_xact_lock boolean
     |t
+CREATE FUNCTION nothing() RETURNS void LANGUAGE sql AS 'SELECT 1'
+    CREATE FUNCTION
+SELECT nothing() IS NULL
+    SELECT 1: ?column? boolean
+    t
+CREATE PROCEDURE get_row(INOUT result u) LANGUAGE sql AS $$SELECT ROW(1, 2, 'x')$$
+    CREATE PROCEDURE
+CALL get_row(NULL)
+    CALL: result user-defined
+    (1,2,x)

@@ -451,3 +451,25 @@ SELECT count(*) FROM t FOR UPDATE
     error 0A000
 SELECT id FROM t FOR UPDATE OF u
     error 42P01
+-- Cases from the planner's special paths.
+SELECT DISTINCT ON (g) id, generate_series(1, 2) FROM t ORDER BY g, id
+    SELECT 6: id integer, generate_series integer
+    1|1
+    1|2
+    3|1
+    3|2
+    4|1
+    4|2
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL (WITH p AS (TABLE r) SELECT n + 1 FROM p WHERE n < 3)) TABLE r
+    SELECT 3: n integer
+    1
+    2
+    3
+SELECT * FROM (SELECT g, count(*) FROM t GROUP BY g UNION ALL SELECT tid, k FROM u) x WHERE g > 5 AND count = 1
+    SELECT 2: g integer, count bigint
+    20|1
+    9|1
+SELECT id FROM t WHERE t = ROW(1::bigint)
+    error 42804
+SELECT count(*) OVER w FROM t WINDOW w AS (), w AS ()
+    error 42P20
