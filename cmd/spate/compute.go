@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -64,7 +63,7 @@ func newComputeCommand() *cobra.Command {
 				return err
 			}
 			runtime.GOMAXPROCS(capacity.cores)
-			debug.SetMemoryLimit(int64(capacity.memoryLimit) * 85 / 100)
+			configureHeap(int64(capacity.memoryLimit))
 			config.Cores, config.MemoryBytes, config.PID = float64(capacity.cores), int64(capacity.memoryLimit), os.Getpid()
 			return node.runNode(func(lifetime context.Context) error { return runCompute(lifetime, command.Context(), &node, config) })
 		},

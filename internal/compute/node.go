@@ -76,6 +76,7 @@ type Node struct {
 	sessions *session.Server
 
 	isReady, isLeaving atomic.Bool
+	overloadedAt       atomic.Pointer[time.Time]
 	// heartbeatNeeded makes the next heartbeat leave early.
 	heartbeatNeeded chan struct{}
 
@@ -94,6 +95,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	config.Seed = cmp.Or(config.Seed, rand.Uint64())
 	n := &Node{config: config, Store: objstore.NewReliable(config.Store), heartbeatNeeded: make(chan struct{}, 1)}
 	n.ctx, n.stop = context.WithCancelCause(ctx)
+	n.overloadedAt.Store(&time.Time{})
 	handlers := &rpc.Handlers{}
 	pool := rpc.NewPool(n.ctx, config.Network, nil)
 	n.cluster = cluster.NewClient(n.Store, pool)
@@ -197,4 +199,7 @@ func (n *Node) IsDraining() bool {
 }
 
 // ReportOverload implements session.Node.
-func (n *Node) ReportOverload() { n.requestHeartbeat() }
+func (n *Node) ReportOverload() {
+	n.overloadedAt.Store(new(time.Now()))
+	n.requestHeartbeat()
+}

@@ -21,8 +21,11 @@ const methodPrefetch rpc.Method = 48 // PrefetchRequest, cluster.Empty
 
 const (
 	// maxRemainderBytes is the unflushed memory above which a source flushes before it releases.
-	maxRemainderBytes = 2 << 20
-	prefetchTimeout   = 500 * time.Millisecond
+	maxRemainderBytes       = 2 << 20
+	maxUrgentRemainderBytes = 16 << 20
+	// urgencyDuration is how long a node counts as overloaded after an alarm.
+	urgencyDuration = 500 * time.Millisecond
+	prefetchTimeout = 500 * time.Millisecond
 	// handoffTimeout bounds the source's own delivery of handoffs; the controller completes the rest.
 	handoffTimeout = 500 * time.Millisecond
 	maxPieceCount  = 1024
@@ -169,7 +172,10 @@ func (n *Node) warmTargets(intent *cluster.Intent, budgetBytes int64) error {
 	if err != nil || !slices.ContainsFunc(intent.Outputs, func(output *cluster.Range) bool { return output.Owner != n.ID }) {
 		return err
 	}
-	if unflushedBytes > maxRemainderBytes {
+	// On an overloaded node every round before the release lengthens the queue, so the targets prefetch
+	// during the release, and a larger remainder is cheaper than a flush.
+	isUrgent := time.Since(*n.overloadedAt.Load()) < urgencyDuration
+	if unflushedBytes > maxUrgentRemainderBytes || unflushedBytes > maxRemainderBytes && !isUrgent {
 		flushed := make(chan struct{})
 		go func() { _ = n.writeCheckpoint(n.ctx, n.Engine.Clock.Now(), func() { close(flushed) }) }() // the next one reports a failure
 		<-flushed
@@ -189,16 +195,18 @@ func (n *Node) warmTargets(intent *cluster.Intent, budgetBytes int64) error {
 			}
 		}
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, prefetchTimeout)
-	defer cancel()
 	var prefetches sync.WaitGroup
 	for owner, parts := range byOwner {
 		prefetches.Go(func() {
+			ctx, cancel := context.WithTimeout(n.ctx, prefetchTimeout)
+			defer cancel()
 			request := &PrefetchRequest{Descriptors: parts, HotBlocks: n.Engine.Files.ListHotBlocks(parts, budgetBytes), BudgetBytes: budgetBytes}
 			_ = n.callNode(ctx, owner, methodPrefetch, request)
 		})
 	}
-	prefetches.Wait()
+	if !isUrgent {
+		prefetches.Wait()
+	}
 	return nil
 }
 

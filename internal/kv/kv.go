@@ -93,6 +93,14 @@ type Txn interface {
 	Rollback()
 }
 
+// Speculator is a Txn that can send writes and expected reads to other nodes without waiting for them.
+type Speculator interface {
+	// Speculate allows that until the next Confirm, in a first attempt. If such an operation does not have
+	// its expected result, a later call fails with *RetryError, and the retry reports the exact result.
+	// The caller must therefore be able to run everything again that it does until that Confirm.
+	Speculate()
+}
+
 // ReadMode selects the version that a read returns and how the read is protected.
 type ReadMode uint8
 
@@ -132,6 +140,9 @@ type ReadOptions struct {
 	// Before hides the transaction's own writes made since that savepoint, so that a statement does not
 	// see its own changes. 0 hides nothing.
 	Before Savepoint
+	// IsExpected says that the rows of a Get or GetBatch normally exist, and that the caller uses nothing but
+	// their existence. See Speculator.
+	IsExpected bool
 }
 
 // ScanRequest is the state of a scan.

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/kv"
 	"spate/internal/session/pgwire"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
@@ -155,6 +156,10 @@ func (w *worker) execute(step *Step, prepared *sql.Statement) error {
 	out.columns, out.formats, out.isPortal = prepared.Columns, w.binding.ResultFormats, step.HasRowLimit
 	if step.SendsRowDescription && prepared.Columns != nil {
 		out.buffer = pgwire.AppendRowDescription(out.buffer, w.descriptions[w.nextStep].Columns, nil)
+	}
+	// The input of COPY cannot be read again, and the commit of an open transaction cannot be retried.
+	if speculator, ok := w.txn.(kv.Speculator); ok && prepared.Copy == nil && (w.canRerun() || !w.request.IsLast) {
+		speculator.Speculate()
 	}
 	if prepared.Copy != nil {
 		out.beginCopy(prepared.Copy)

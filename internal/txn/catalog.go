@@ -81,7 +81,7 @@ type catalogUse struct {
 	// stamp is a timestamp at which committed was current.
 	stamp      hlc.Timestamp
 	used       []usedObjects
-	usedBuffer [2]usedObjects
+	usedBuffer [1]usedObjects
 	isLocked   bool
 	changes    []*CatalogChange
 	// positions holds the savepoint position of each change; changed caches committed plus changes.
@@ -193,6 +193,9 @@ func (t *Txn) UseCatalog(objects []kv.ObjectID) {
 		if &used.ids[0] == &objects[0] && len(used.ids) == len(objects) {
 			return
 		}
+	}
+	if len(use.used) == len(use.usedBuffer) {
+		use.used = slices.Grow(use.used, 7)
 	}
 	use.used = append(use.used, usedObjects{objects, t.position})
 }

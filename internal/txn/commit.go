@@ -18,6 +18,10 @@ func (t *Txn) Confirm(ctx context.Context) error { return t.confirm(ctx, false) 
 // confirm waits for the barrier of every participant. isLast releases the local one first.
 func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 	e := t.engine
+	t.speculation.isAllowed = false
+	if err := t.settle(ctx); err != nil {
+		return err
+	}
 	if _, err := t.runAt(ctx, e.Node, t.newRequest(Operation_CONFIRM)); err != nil {
 		return err
 	}
@@ -40,6 +44,7 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 			})
 		}
 	}
+	t.releaseScratch()
 	if err := e.Log.Wait(ctx, t.local.getBarrier()); err != nil {
 		return cmp.Or(context.Cause(ctx), error(errNodeLost))
 	}
@@ -83,6 +88,7 @@ func (t *Txn) Rollback() {
 		t.endLocal()
 		t.finish(0)
 	}
+	t.releaseScratch()
 }
 
 // Commit implements kv.Txn.
@@ -94,6 +100,9 @@ func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
 		if err == nil {
 			t.finish(0)
 		}
+		return err
+	}
+	if err := t.settle(ctx); err != nil {
 		return err
 	}
 	if err := t.announceCatalogChanges(ctx); err != nil {
@@ -112,7 +121,8 @@ func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
 	}
 	t.isFinished = true
 	e.Statistics.SingleNodeCommits.Add(1)
-	if e.Log.Wait(context.Background(), wal.Barrier{Stamp: result.Timestamp}) != nil {
+	barrier := wal.Barrier{Stamp: result.Timestamp}
+	if t.releaseScratch(); e.Log.Wait(context.Background(), barrier) != nil {
 		return kv.ErrInDoubt
 	}
 	return nil
@@ -144,6 +154,7 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 		result := &Result{}
 		r.conn.Go(methodOperate, op.Operation, result, func(err error) { countVote(result, err) })
 	}
+	t.releaseScratch()
 	e.Log.Notify(wal.Barrier{Stamp: proposal}, func(err error) { countVote(&Result{}, err) })
 	e.mu.Lock()
 	if p.wake == nil {

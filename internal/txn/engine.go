@@ -52,7 +52,7 @@ type Config struct {
 // Statistics counts events since the node started.
 type Statistics struct {
 	SingleNodeCommits, MultiNodeCommits, Conflicts, Deadlocks, RefusedPrepares, Resolutions atomic.Uint64
-	SnapshotAdvances, LockWaits, StorageReads, MoveAborts                                   atomic.Uint64
+	FailedSpeculations, SnapshotAdvances, LockWaits, StorageReads, MoveAborts               atomic.Uint64
 }
 
 // Engine is the transaction layer of one compute node. It implements kv.DB.

@@ -7,8 +7,13 @@ import (
 	"spate/internal/nodestate"
 )
 
-// samplesPerPartition bounds the accesses in one load report.
-const samplesPerPartition = 64
+const (
+	// samplesPerPartition bounds the accesses in one load report.
+	samplesPerPartition = 64
+	// unsampledCount is how many transactions of each report are not sampled. A partition with fewer is too
+	// cold to be split, and most are.
+	unsampledCount = 8
+)
 
 // countUse attributes one operation on route to owned, and keeps a uniform sample of its transactions.
 func (p *participant) countUse(owned *nodestate.Owned, route []byte, result *Result) {
@@ -19,10 +24,13 @@ func (p *participant) countUse(owned *nodestate.Owned, route []byte, result *Res
 		result.PartitionCount++
 		load.TransactionCount++
 		index := len(load.Samples)
-		if index < samplesPerPartition {
+		switch {
+		case load.TransactionCount <= unsampledCount:
+			return
+		case index < samplesPerPartition:
 			load.Samples = append(load.Samples, nil)
-		} else {
-			index = int(p.engine.random.Uint32N(load.TransactionCount))
+		default:
+			index = int(p.engine.random.Uint32N(load.TransactionCount - unsampledCount))
 		}
 		if index < samplesPerPartition {
 			route = bytes.Clone(route)

@@ -33,6 +33,8 @@ type request struct {
 	conditions []row.Condition
 	deltas     []kv.Delta
 	receipt    kv.Receipt
+	// expectedCount is the number of keys or writes of an operation that may be sent speculatively.
+	expectedCount int
 }
 
 // trackedRead is a snapshot read that must still hold when the snapshot advances or the transaction commits.
@@ -84,8 +86,10 @@ type participant struct {
 	activeIndex int
 
 	isRunning bool
-	read      partition.Read
-	blocker   blocker
+	// queued holds the operations that arrived while one was running.
+	queued  []remoteOperation
+	read    partition.Read
+	blocker blocker
 	// waitNumber identifies the current wait for deadlock probes.
 	waitNumber uint64
 	wake       chan struct{}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"spate/internal/cluster"
 	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/rpc"
@@ -55,6 +54,11 @@ func (t *Txn) call(ctx context.Context, node uint64, op *request, result *Result
 	} else if err := cmp.Or(t.failure, t.conflict); err != nil {
 		return err
 	}
+	if node != t.engine.Node {
+		if err := t.settle(ctx); err != nil {
+			return err
+		}
+	}
 	t.fillHeader(op)
 	var err error
 	if e, p := t.engine, &t.local; node == e.Node {
@@ -66,31 +70,44 @@ func (t *Txn) call(ctx context.Context, node uint64, op *request, result *Result
 	} else {
 		err = t.callRemote(ctx, node, op, result)
 	}
-	t.statistics.StorageReads += int(result.StorageReads)
-	t.statistics.PartitionCount += int(result.PartitionCount)
+	t.addStatistics(result)
 	if err != nil && result.AdvanceTo > t.snapshot {
 		t.conflict = errConflict // the operation was cut short after it locked a version above the snapshot
 	}
 	return err
 }
 
-func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *Result) error {
+func (t *Txn) addStatistics(result *Result) {
+	t.statistics.StorageReads += int(result.StorageReads)
+	t.statistics.PartitionCount += int(result.PartitionCount)
+}
+
+// findRemote returns the participant on node, adding it if op is its first operation, or nil if node is unreachable.
+func (t *Txn) findRemote(ctx context.Context, node uint64, op *request) *remote {
 	e := t.engine
 	index := slices.IndexFunc(t.remotes, func(r *remote) bool { return r.node == node })
-	if op.IsFirst = index < 0; op.IsFirst {
-		conn, err := e.connect(ctx, node)
-		if err != nil || conn.Context().Err() != nil {
-			result.Status = Result_NOT_OWNER
-			return context.Cause(ctx)
-		}
-		e.mu.Lock()
-		index, t.remotes = len(t.remotes), append(t.remotes, &remote{node: node, conn: conn})
-		if !t.local.hasEnded {
-			e.distributed[t.local.id] = &t.local
-		}
-		e.mu.Unlock()
+	if op.IsFirst = index < 0; !op.IsFirst {
+		return t.remotes[index]
 	}
-	r := t.remotes[index]
+	conn, err := e.connect(ctx, node)
+	if err != nil || conn.Context().Err() != nil {
+		return nil
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !t.local.hasEnded {
+		e.distributed[t.local.id] = &t.local
+	}
+	t.remotes = append(t.remotes, &remote{node: node, conn: conn})
+	return t.remotes[len(t.remotes)-1]
+}
+
+func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *Result) error {
+	r := t.findRemote(ctx, node, op)
+	if r == nil {
+		result.Status = Result_NOT_OWNER
+		return context.Cause(ctx)
+	}
 	op.encode()
 	t.calledNode.Store(node)
 	err := r.conn.Call(ctx, methodOperate, op.Operation, result)
@@ -100,7 +117,6 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 		t.failure = errNodeLost
 		return cmp.Or(context.Cause(ctx), t.failure)
 	}
-	e.Clock.Observe(result.Timestamp)
 	for index, value := range result.Values {
 		if value == nil {
 			result.Values[index] = []byte{}
@@ -110,12 +126,17 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 		result.Values[index] = nil
 	}
 	if op.IsFirst && result.Status == Result_NOT_OWNER && result.DoneCount == 0 {
-		t.removeRemote(index)
-		return nil
+		t.removeRemote(slices.Index(t.remotes, r))
+	} else {
+		t.recordReply(r, op.Kind <= Operation_ADD, result)
 	}
-	r.hasServed = r.hasServed || op.Kind <= Operation_ADD
-	r.hasReads, r.needsConfirm = result.HasReads, r.hasServed && !result.IsConfirmed
 	return nil
+}
+
+func (t *Txn) recordReply(r *remote, isAccess bool, result *Result) {
+	t.engine.Clock.Observe(result.Timestamp)
+	r.hasServed = r.hasServed || isAccess
+	r.hasReads, r.needsConfirm = result.HasReads, r.hasServed && !result.IsConfirmed
 }
 
 func (t *Txn) removeRemote(index int) {
@@ -172,7 +193,10 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 	if owner != e.Node && t.options.Redirect && !t.hasOperated {
 		return nil, false, &kv.RedirectError{Route: bytes.Clone(route)}
 	}
-	result = t.newResult()
+	if result = t.newResult(); owner != e.Node && t.sendSpeculatively(ctx, owner, op, result) {
+		t.hasOperated = true
+		return result, true, nil
+	}
 	if err := t.call(ctx, owner, op, result); err != nil {
 		return nil, false, err
 	}
@@ -186,7 +210,7 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 	case Result_SNAPSHOT_TOO_OLD:
 		return result, false, nil
 	case Result_NOT_OWNER:
-		if result.Hint != nil && owner != e.Node {
+		if t.located = nil; result.Hint != nil && owner != e.Node {
 			e.Cluster.Learn(result.Hint)
 		}
 		if result.DoneCount == 0 {
@@ -221,11 +245,18 @@ func (t *Txn) waitForOwner(ctx context.Context, owner uint64, route []byte, dead
 	return t.failure
 }
 
+func (t *Txn) locateOwner(route []byte) uint64 {
+	if t.located == nil || !t.located.Span().Contains(route) {
+		t.located = t.engine.Cluster.Locate(route)
+	}
+	return t.located.Owner
+}
+
 // runAtOwner runs an operation on one route.
 func (t *Txn) runAtOwner(ctx context.Context, route []byte, op *request) (*Result, error) {
 	var deadline time.Time
 	for {
-		result, isComplete, err := t.attempt(ctx, t.engine.Cluster.Locate(route).Owner, route, op, &deadline)
+		result, isComplete, err := t.attempt(ctx, t.locateOwner(route), route, op, &deadline)
 		if isComplete || err != nil {
 			return result, err
 		}
@@ -241,9 +272,10 @@ func (t *Txn) runBatch(ctx context.Context, count int, isLock bool, getKey func(
 		return nil
 	}
 	t.noteHome(keys.GetRoute(getKey(0)), isLock)
-	pending := make([]int, count)
-	for index := range pending {
-		pending[index] = index
+	t.acquireScratch()
+	pending := slices.Grow(t.indexBuffer[:0], count)
+	for index := range count {
+		pending = append(pending, index)
 	}
 	var deadline time.Time
 	for len(pending) > 0 {
@@ -270,13 +302,7 @@ func (t *Txn) runBatch(ctx context.Context, count int, isLock bool, getKey func(
 // groupByOwner returns the owner of the first pending key and the pending indexes that it owns. Equal
 // keys always fall on the same side, so their writes stay in order.
 func (t *Txn) groupByOwner(pending []int, getKey func(int) []byte) (uint64, []int) {
-	var last *cluster.Range
-	locate := func(index int) uint64 {
-		if route := keys.GetRoute(getKey(index)); last == nil || !last.Span().Contains(route) {
-			last = t.engine.Cluster.Locate(route)
-		}
-		return last.Owner
-	}
+	locate := func(index int) uint64 { return t.locateOwner(keys.GetRoute(getKey(index))) }
 	owner := locate(pending[0])
 	prefixLength := slices.IndexFunc(pending, func(index int) bool { return locate(index) != owner })
 	if prefixLength < 0 {

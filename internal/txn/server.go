@@ -68,6 +68,13 @@ func decodeRequest(op *Operation, node uint64) (*request, error) {
 	return decoded, nil
 }
 
+// remoteOperation is an operation from a coordinator on another node.
+type remoteOperation struct {
+	call   rpc.Request
+	op     *request
+	result *Result
+}
+
 // handleOperation runs on the connection's reader, and starts a goroutine only if the operation must wait.
 func (e *Engine) handleOperation(call rpc.Request, operation *Operation) {
 	op, err := decodeRequest(operation, e.Node)
@@ -75,8 +82,9 @@ func (e *Engine) handleOperation(call rpc.Request, operation *Operation) {
 		call.Fail(err)
 		return
 	}
-	id, result := vote.TransactionID{Coordinator: op.Coordinator, Start: op.Start}, &Result{}
+	id, next := vote.TransactionID{Coordinator: op.Coordinator, Start: op.Start}, remoteOperation{call, op, &Result{}}
 	e.mu.Lock()
+	defer e.mu.Unlock()
 	p := e.distributed[id]
 	if p == nil && op.IsFirst {
 		p = &participant{engine: e, id: id, priority: op.Priority, conn: call.Conn}
@@ -86,37 +94,45 @@ func (e *Engine) handleOperation(call rpc.Request, operation *Operation) {
 	}
 	switch {
 	case p == nil:
-		e.mu.Unlock()
-		result.fail(errEnded)
-		call.Reply(result)
-	case p.conn != call.Conn || p.isRunning || p.proposal != 0:
-		e.mu.Unlock()
+		next.result.fail(errEnded)
+		call.Reply(next.result)
+	case p.conn != call.Conn || p.proposal != 0 || p.isRunning && (op.Kind > Operation_WRITE || len(p.queued) >= maxSpeculativeCount):
 		call.Fail(errInvalidOperation)
+	case p.isRunning:
+		p.queued = append(p.queued, next)
 	default:
-		if p.beginOperation(op); p.step(op, result) == (blocker{}) {
-			p.replyAndUnlock(call, op, result)
-			return
+		if p.beginOperation(op); p.step(op, next.result) == (blocker{}) {
+			p.reply(next)
+		} else {
+			go p.runQueued(next)
 		}
-		e.mu.Unlock()
-		go func() {
-			e.mu.Lock()
-			if err := p.runOperation(call.Conn.Context(), op, result); err != nil {
-				result.Status, result.Detail = Result_FAILED, err.Error()
-			}
-			p.replyAndUnlock(call, op, result)
-		}()
 	}
 }
 
-func (p *participant) replyAndUnlock(call rpc.Request, op *request, result *Result) {
-	e := p.engine
+// runQueued completes current, which has begun, and then the queued operations.
+func (p *participant) runQueued(current remoteOperation) {
+	p.engine.mu.Lock()
+	defer p.engine.mu.Unlock()
+	for {
+		if err := p.runOperation(current.call.Conn.Context(), current.op, current.result); err != nil {
+			current.result.Status, current.result.Detail = Result_FAILED, err.Error()
+		}
+		if p.reply(current); len(p.queued) == 0 {
+			return
+		}
+		current, p.queued = p.queued[0], p.queued[1:]
+		p.beginOperation(current.op)
+	}
+}
+
+func (p *participant) reply(finished remoteOperation) {
+	e, call, op, result := p.engine, finished.call, finished.op, finished.result
 	p.finishOperation(result)
 	barrier, isPrepare := p.getBarrier(), op.Kind == Operation_PREPARE
 	if isPrepare && result.Status != Result_OK {
 		e.Statistics.RefusedPrepares.Add(1)
 		p.end(errEnded)
 	}
-	e.mu.Unlock()
 	if op.Kind == Operation_GET {
 		for index, value := range result.Values {
 			if value == nil {

@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"spate/internal/cluster"
 	"spate/internal/hlc"
 	"spate/internal/keys"
 	"spate/internal/kv"
@@ -37,18 +39,43 @@ type Txn struct {
 	// conflict is the error that RestartFrom can clear; failure is final.
 	conflict, failure error
 
+	speculation speculation
+	// located is the range of the last route, which the next one usually shares.
+	located *cluster.Range
+
 	catalog    catalogUse
 	homeRoute  []byte
 	isHomeLock bool
 	statistics kv.Statistics
 
-	// Buffers reused by each operation.
+	homeBuffer [24]byte
+	// scratch is set by newRequest.
+	*scratch
+}
+
+// scratch holds the buffers that each operation reuses. A transaction returns them before it waits for
+// storage, so that few are in use and they stay in the CPU's cache.
+type scratch struct {
 	operation   Operation
 	request     request
 	result      Result
 	keyBuffer   [1][]byte
-	valueBuffer [1][]byte
-	homeBuffer  [32]byte
+	indexBuffer [8]int
+}
+
+var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+
+func (t *Txn) acquireScratch() {
+	if t.scratch == nil {
+		t.scratch = scratchPool.Get().(*scratch)
+	}
+}
+
+func (t *Txn) releaseScratch() {
+	if t.scratch != nil {
+		scratchPool.Put(t.scratch)
+		t.scratch = nil
+	}
 }
 
 var _ kv.DB = (*Engine)(nil)
@@ -71,7 +98,6 @@ func (e *Engine) Begin(ctx context.Context, options kv.Options) (kv.Txn, error) 
 
 func (e *Engine) begin(ctx context.Context, options kv.Options, needsCatalog bool) (*Txn, error) {
 	t := &Txn{engine: e, options: options}
-	t.result.Values = t.valueBuffer[:0]
 	p := &t.local
 	p.engine, p.txn = e, t
 	e.mu.Lock()
@@ -94,6 +120,7 @@ func (e *Engine) begin(ctx context.Context, options kv.Options, needsCatalog boo
 
 // newRequest resets the reused request.
 func (t *Txn) newRequest(kind Operation_Kind) *request {
+	t.acquireScratch()
 	t.operation = Operation{Kind: kind}
 	t.request = request{Operation: &t.operation}
 	return &t.request
@@ -118,7 +145,9 @@ func (t *Txn) noteHome(route []byte, isLock bool) {
 func (t *Txn) Get(ctx context.Context, key []byte, options kv.ReadOptions) ([]byte, error) {
 	t.noteHome(keys.GetRoute(key), options.Mode == kv.Exclusive)
 	op := t.newReadRequest(Operation_GET, options)
-	op.Keys = append(t.keyBuffer[:0], key)
+	if op.Keys = append(t.keyBuffer[:0], key); options.IsExpected {
+		op.expectedCount = 1
+	}
 	result, err := t.runAtOwner(ctx, keys.GetRoute(key), op)
 	if err != nil {
 		return nil, err
@@ -137,6 +166,9 @@ func (t *Txn) GetBatch(ctx context.Context, batch [][]byte, options kv.ReadOptio
 				for offset, index := range indexes {
 					op.Keys[offset] = batch[index]
 				}
+			}
+			if options.IsExpected {
+				op.expectedCount = len(indexes)
 			}
 			return op
 		},
@@ -203,7 +235,7 @@ func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
 				size += write.GetEncodedSize()
 			}
 			op := t.newRequest(Operation_WRITE)
-			op.Writes = make([]byte, 0, size)
+			op.Writes, op.expectedCount = make([]byte, 0, size), len(indexes)
 			for _, index := range indexes {
 				write := convertMutation(&mutations[index])
 				op.Writes = nodestate.AppendWrite(op.Writes, &write)
@@ -239,6 +271,9 @@ func (t *Txn) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {
 }
 
 func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, forgetsReads bool) error {
+	if err := t.settle(ctx); err != nil {
+		return err
+	}
 	t.catalog.rollBackTo(uint32(savepoint), forgetsReads)
 	for _, node := range t.listNodes(func(*remote) bool { return true }) {
 		op := t.newRequest(Operation_ROLLBACK_TO)
@@ -253,7 +288,8 @@ func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, forgetsRea
 
 // RestartFrom implements kv.Txn.
 func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
-	t.conflict = nil
+	_ = t.settle(ctx) // the restart undoes whatever failed
+	t.conflict, t.speculation.isDisabled = nil, true
 	err := t.rollBackTo(ctx, savepoint, true)
 	if err == nil {
 		err = t.refreshCatalog(ctx)
@@ -265,6 +301,12 @@ func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
 // advance moves the snapshot to target, if every read so far still holds there.
 func (t *Txn) advance(ctx context.Context, target hlc.Timestamp) error {
 	if target <= t.snapshot {
+		return nil
+	}
+	if err := t.settle(ctx); err != nil {
+		t.conflict = cmp.Or(t.conflict, error(errConflict))
+		return err
+	} else if target <= t.snapshot {
 		return nil
 	}
 	t.engine.Statistics.SnapshotAdvances.Add(1)

@@ -140,7 +140,7 @@ func (q *referenceQueue) keepOrphans(host Host) error {
 		for index := range chunk {
 			q.lookups = append(q.lookups, chunk[index].parentKey)
 		}
-		parents, err := host.GetTransaction().GetBatch(host.GetContext(), q.lookups, kv.ReadOptions{Columns: row.Existence})
+		parents, err := host.GetTransaction().GetBatch(host.GetContext(), q.lookups, kv.ReadOptions{Columns: row.Existence, IsExpected: true})
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,21 @@
+package main
+
+import (
+	"os"
+	"runtime/debug"
+)
+
+const (
+	// heapLimitPercent of a node's memory limit is the target of Go's collector; the rest covers its overshoot.
+	heapLimitPercent = 85
+	// gcPercent lets the heap grow to four times its live size, as long as the memory limit allows.
+	gcPercent = 300
+)
+
+func configureHeap(memoryLimit int64) {
+	useHugePages(memoryLimit)
+	debug.SetMemoryLimit(memoryLimit * heapLimitPercent / 100)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+}
