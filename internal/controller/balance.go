@@ -46,25 +46,29 @@ func (l *leader) addIntent(d *draft.Draft, reshape policy.Reshape) error {
 
 // runBalancer plans periodically, and at once when a node is overloaded.
 func (l *leader) runBalancer() {
-	ticker := time.NewTicker(balanceInterval)
-	defer ticker.Stop()
+	periodic := time.NewTimer(balanceInterval)
+	defer periodic.Stop()
 	for {
-		isUrgentOnly := false
 		select {
-		case <-ticker.C:
+		case <-periodic.C:
+			periodic.Reset(max(balanceInterval, l.balance(false)))
 		case <-l.alarm:
-			isUrgentOnly = true
+			sleep(l.ctx, l.balance(true))
 		case <-l.ctx.Done():
 			return
 		}
-		start := time.Now()
-		reshapes := l.takeSnapshot(l.client.GetView().State).Plan(isUrgentOnly)
-		restUntil := time.Now().Add(planRestRatio * time.Since(start))
-		if len(reshapes) > 0 {
-			l.applyPlan(reshapes)
-		}
-		sleep(l.ctx, time.Until(restUntil))
 	}
+}
+
+// balance records one plan, and returns the least time before the next of its kind.
+func (l *leader) balance(isUrgentOnly bool) (rest time.Duration) {
+	start := time.Now()
+	reshapes := l.takeSnapshot(l.client.GetView().State).Plan(isUrgentOnly)
+	restUntil := time.Now().Add(planRestRatio * time.Since(start))
+	if len(reshapes) > 0 {
+		l.applyPlan(reshapes)
+	}
+	return time.Until(restUntil)
 }
 
 func (l *leader) applyPlan(reshapes []policy.Reshape) {
