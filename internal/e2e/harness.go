@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,8 +26,11 @@ import (
 // executable is set by RunTests.
 var executable string
 
-// RunTests builds the spate binary and runs the tests of a package.
+// RunTests runs the tests of a package on the binary that SPATE_TEST_BINARY names, or else builds one.
 func RunTests(m *testing.M) int {
+	if executable = os.Getenv("SPATE_TEST_BINARY"); executable != "" {
+		return m.Run()
+	}
 	directory, err := os.MkdirTemp("", "spate-e2e-")
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -122,10 +126,12 @@ func (c *Cluster) KillEverything() {
 
 // Signal sends signal to the processes of nodes.
 func (c *Cluster) Signal(signal syscall.Signal, nodes ...admin.Node) {
+	var pids []int
 	for _, node := range nodes {
 		require.Greater(c.t, node.PID, 1, "node %s has no process", node.ID)
-		_ = syscall.Kill(node.PID, signal) // it may have exited
+		pids = append(pids, node.PID)
 	}
+	require.NoError(c.t, c.signalPIDs(signal, pids...))
 }
 
 // TryRun runs a spate command on the cluster's directory and returns its standard output.
@@ -158,6 +164,15 @@ func (c *Cluster) GetStatus() *admin.Status {
 	status := &admin.Status{}
 	require.NoError(c.t, json.Unmarshal(c.Run("status", "--json"), status))
 	return status
+}
+
+// NewAdminClient returns a client of the admin API. It is valid until the cluster stops.
+func (c *Cluster) NewAdminClient() *admin.Client {
+	secrets, err := c.Directory.ReadSecrets()
+	require.NoError(c.t, err)
+	url, err := os.ReadFile(c.Directory.Join(datadir.AdminURLFile))
+	require.NoError(c.t, err)
+	return &admin.Client{URL: strings.TrimSpace(string(url)), Token: secrets.AdminToken, HTTP: http.DefaultClient}
 }
 
 // ListServing returns the serving nodes of a role.
