@@ -26,7 +26,7 @@ lands in the middle.
 ## Costs
 
 - `pg_get_expr` and `pg_get_viewdef` show no implicit casts.
-- A view with `NATURAL JOIN`, column aliases or a whole-row reference counts as reading every column.
-- A stored call depends on every overload with a matching argument count, and an overload that is created later and
-  matches better takes it over.
+- A view with `NATURAL JOIN` or column aliases counts as reading every column.
+- A stored call depends on every overload with a matching argument count. A later overload could take it
+  over, so one with similar argument types is refused.
 - An enum label inside a literal cannot be told from text, so renaming it is refused if an expression mentions it.

@@ -5,15 +5,22 @@ import (
 
 	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 )
 
-// DeparseStatement returns the SQL text of statement.
+// DeparseStatement returns SQL text that parses to statement again. It verifies that, because a
+// missing pair of parentheses would silently change a stored expression.
 func DeparseStatement(statement *ast.Node) (string, error) {
 	text, err := oliphant.Deparse(&ast.ParseResult{Stmts: []*ast.RawStmt{{Stmt: statement}}})
 	if err != nil {
 		return "", sqlerr.NewUnsupported("storing this expression").WithDetail("%v", err)
+	}
+	if parsed, err := parser.ParseOne(text); err != nil || parsed == nil || !proto.Equal(clearLocations(parsed), clearLocations(proto.CloneOf(statement))) {
+		return "", sqlerr.NewUnsupported("storing this expression").WithDetail("It would be stored as: %s", text)
 	}
 	return text, nil
 }
@@ -29,4 +36,41 @@ func NewSelect(targets []*ast.Node, from ...*ast.Node) *ast.Node {
 	return &ast.Node{Node: &ast.Node_SelectStmt{SelectStmt: &ast.SelectStmt{
 		TargetList: targets, FromClause: from, Op: ast.SetOperation_SETOP_NONE, LimitOption: ast.LimitOption_LIMIT_OPTION_DEFAULT,
 	}}}
+}
+
+// clearLocations removes the positions in the source text from message, and returns it.
+func clearLocations(message proto.Message) proto.Message {
+	reflected := message.ProtoReflect()
+	reflected.Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
+		if name := string(field.Name()); strings.HasSuffix(name, "location") || strings.HasSuffix(name, "list_start") || strings.HasSuffix(name, "list_end") {
+			reflected.Clear(field)
+		}
+		return true
+	})
+	_ = VisitChildren(message, func(child proto.Message) error {
+		clearLocations(child)
+		return nil
+	})
+	return message
+}
+
+// VisitChildren calls visit for each message directly within message, and stops at the first error.
+func VisitChildren(message proto.Message, visit func(child proto.Message) error) error {
+	var children []proto.Message
+	message.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if field.Message() != nil && field.IsList() {
+			for index := range value.List().Len() {
+				children = append(children, value.List().Get(index).Message().Interface())
+			}
+		} else if field.Message() != nil {
+			children = append(children, value.Message().Interface())
+		}
+		return true
+	})
+	for _, child := range children {
+		if err := visit(child); err != nil {
+			return err
+		}
+	}
+	return nil
 }

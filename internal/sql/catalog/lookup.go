@@ -7,6 +7,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -143,14 +144,14 @@ func (c *Catalog) FindType(path SearchPath, schema, name string) *types.Type {
 }
 
 // unsupportedTypes lists PostgreSQL's built-in types that package types lacks.
-var unsupportedTypes = strings.Fields(`bit varbit money xml inet cidr macaddr macaddr8 point line lseg box path
+var unsupportedTypes = strings.Fields(`bit varbit money xml cidr macaddr macaddr8 point line lseg box path
 	polygon circle tsvector tsquery timetz int4range int8range numrange tsrange tstzrange daterange int4multirange
 	int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath pg_lsn refcursor trigger
 	event_trigger xid xid8 tid cid regprocedure regoper regoperator regconfig regdictionary regcollation`)
 
 // ResolveType resolves type syntax, with its modifiers, array bounds and %TYPE.
 func (c *Catalog) ResolveType(path SearchPath, syntax *ast.TypeName) (*types.Type, error) {
-	names := GetNames(syntax.Names)
+	names := parser.GetNames(syntax.Names)
 	if syntax.PctType {
 		return c.resolveColumnType(path, names)
 	}
@@ -223,15 +224,6 @@ func (c *Catalog) FormatName(path SearchPath, object Object) string {
 		return types.QuoteIdentifier(header.Name)
 	}
 	return types.QuoteIdentifier(c.GetSchemaName(header.Schema)) + "." + types.QuoteIdentifier(header.Name)
-}
-
-// GetNames returns the texts of a list of String nodes.
-func GetNames(nodes []*ast.Node) []string {
-	names := make([]string, len(nodes))
-	for index, node := range nodes {
-		names[index] = node.GetString_().GetSval()
-	}
-	return names
 }
 
 // SplitName returns the last two parts of a dotted name. schema is empty if there is only one.

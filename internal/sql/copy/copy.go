@@ -8,6 +8,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -93,7 +94,7 @@ func (p *plan) resolveColumns(host Host, statement *ast.CopyStmt) (err error) {
 	if len(statement.Attlist) == 0 {
 		columns = slices.DeleteFunc(slices.Clone(p.table.GetVisibleColumns()), func(column *catalog.Column) bool { return column.Generated != nil })
 	}
-	for _, name := range catalog.GetNames(statement.Attlist) {
+	for _, name := range parser.GetNames(statement.Attlist) {
 		column := p.table.FindColumn(name)
 		switch {
 		case column == nil:

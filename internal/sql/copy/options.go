@@ -7,7 +7,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
-	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -85,7 +85,7 @@ func (p *plan) parseOptions(statement *ast.CopyStmt) error {
 	}
 	for name, flags := range map[string]*[]bool{"force_quote": &p.forceQuote, "force_null": &p.forceNull, "force_not_null": &p.forceNotNull} {
 		*flags = slices.Repeat([]bool{list[name].GetAStar() != nil}, len(p.fields))
-		for _, column := range catalog.GetNames(list[name].GetList().GetItems()) {
+		for _, column := range parser.GetNames(list[name].GetList().GetItems()) {
 			index := slices.IndexFunc(p.fields, func(field types.Field) bool { return field.Name == column })
 			if index < 0 {
 				return sqlerr.New(sqlerr.InvalidColumnReference, `%s column "%s" not referenced by COPY`, strings.ToUpper(name), column)

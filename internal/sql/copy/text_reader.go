@@ -217,6 +217,9 @@ func decodeEscape(text string) (character byte, length int) {
 
 // unquoteField returns the first field of rest in CSV format, and its length there.
 func (r *textReader) unquoteField(rest string) (text string, length int, err error) {
+	if end := strings.IndexByte(rest[1:], r.quote) + 1; rest[0] == r.quote && end > 0 && r.escape == r.quote && (end+1 == len(rest) || rest[end+1] == r.delimiter) {
+		return rest[1:end], end + 1, nil
+	}
 	var buffer []byte
 	isQuoted := false
 	for ; length < len(rest) && (isQuoted || rest[length] != r.delimiter); length++ {

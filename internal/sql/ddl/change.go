@@ -9,6 +9,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -223,7 +224,7 @@ func getOptionText(option *ast.DefElem) string {
 	case *ast.Node_Boolean:
 		return strconv.FormatBool(argument.Boolean.Boolval)
 	case *ast.Node_TypeName:
-		return strings.Join(catalog.GetNames(argument.TypeName.Names), ".")
+		return strings.Join(parser.GetNames(argument.TypeName.Names), ".")
 	}
 	return "true"
 }

@@ -23,6 +23,9 @@ func (e *editor) setColumnType(column *catalog.Column, definition *ast.ColumnDef
 	if err != nil {
 		return err
 	}
+	if definition.RawDefault != nil && column.Generated != nil {
+		return sqlerr.New(sqlerr.InvalidColumnDefinition, "cannot specify USING when altering type of generated column")
+	}
 	if definition.RawDefault == nil && !builtin.CanCast(oldType, newType, builtin.Assignment) {
 		return sqlerr.New(sqlerr.DatatypeMismatch, `column "%s" cannot be cast automatically to type %s`, column.Name, newType.GetSQLName()).
 			WithHint(`You might need to specify "USING %s::%s".`, types.QuoteIdentifier(column.Name), newType)

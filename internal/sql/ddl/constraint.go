@@ -9,6 +9,7 @@ import (
 	"spate/internal/row"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -25,7 +26,7 @@ func (d declaredConstraint) getColumnNames(names []*ast.Node) []string {
 	if d.column != nil {
 		return []string{d.column.Name}
 	}
-	return catalog.GetNames(names)
+	return parser.GetNames(names)
 }
 
 // getConstraintOrder ranks constraints so that each finds what it needs. Rank 0 defines values.
@@ -185,7 +186,7 @@ func (e *editor) addForeignKey(constraint declaredConstraint) (err error) {
 	if foreignKey.Columns, err = resolveReferenceColumns(e.table, names); err != nil {
 		return err
 	}
-	if err := setParentKey(foreignKey, parent, catalog.GetNames(constraint.PkAttrs)); err != nil {
+	if err := setParentKey(foreignKey, parent, parser.GetNames(constraint.PkAttrs)); err != nil {
 		return err
 	}
 	if err := e.checkForeignKeyTypes(foreignKey); err != nil {

@@ -22,7 +22,9 @@ import (
 	"spate/internal/sql/catalog"
 )
 
-func openSession(db kv.DB) *spateSession { return newSpateSession(db, sql.NewEngine(db, sql.Options{})) }
+func openSession(db kv.DB) *spateSession {
+	return newSpateSession(db, sql.NewEngine(db, sql.Options{}))
+}
 
 func (s *spateSession) mustRun(t testing.TB, statements ...string) (outcome []string) {
 	t.Helper()
@@ -65,7 +67,7 @@ func TestPartitionGroups(t *testing.T) {
 
 func TestUnsupportedConstructs(t *testing.T) {
 	session := openSession(kvtest.New())
-	session.mustRun(t, "CREATE TABLE t (a int PRIMARY KEY, b text CHECK (b > '1'))")
+	session.mustRun(t, "CREATE TABLE t (a int PRIMARY KEY, b text CHECK (b > '1'))", "CREATE VIEW sizes AS SELECT abs(a) FROM t")
 	for statement := range strings.Lines(`CREATE TEMP TABLE u (a int)
 		CREATE TABLE u (a int) PARTITION BY RANGE (a)
 		CREATE TABLE u () INHERITS (t)
@@ -73,7 +75,7 @@ func TestUnsupportedConstructs(t *testing.T) {
 		CREATE TABLE u (a int CHECK (a > 0) NOT ENFORCED)
 		CREATE TABLE u (a int, EXCLUDE (a WITH =))
 		CREATE TABLE u (a text COLLATE "en_US")
-		CREATE TABLE u (a inet)
+		CREATE TABLE u (a tsvector)
 		CREATE TABLE u (a t)
 		CREATE TABLE u (LIKE t INCLUDING ALL)
 		CREATE INDEX ON t USING gin (b)
@@ -87,6 +89,7 @@ func TestUnsupportedConstructs(t *testing.T) {
 		ALTER TABLE t SET (partition_group = other)
 		ALTER TABLE t ALTER a TYPE bigint, ALTER b TYPE text USING a
 		ALTER TABLE t ALTER b TYPE int USING 1
+		CREATE FUNCTION abs(smallint, int DEFAULT 0) RETURNS int RETURN 1
 		DROP DOMAIN d
 		COPY t FROM '/etc/hostname'
 		COPY t FROM STDIN WHERE a > 0
@@ -185,7 +188,7 @@ func FuzzCopy(f *testing.F) {
 		format := formats[int(formatIndex)%len(formats)]
 		session.mustRun(t, "DELETE FROM t")
 		if outcome := session.run("COPY t FROM STDIN "+format, input); strings.HasPrefix(outcome[0], "error") {
-			require.True(t, strings.HasPrefix(outcome[0], "error 22"), "%q", outcome)
+			require.Regexp(t, "^error (22...|54000)$", outcome[0])
 			return
 		}
 		const query = "SELECT quote_nullable(a), quote_nullable(b) FROM t"
@@ -195,4 +198,27 @@ func FuzzCopy(f *testing.F) {
 		session.run("COPY t FROM STDIN "+format, output)
 		require.Equal(t, loaded, session.run(query, ""))
 	})
+}
+
+// discardingDB drops the writes of transactions.
+type discardingDB struct{ kv.DB }
+
+type discardingTransaction struct{ kv.Txn }
+
+func (db discardingDB) Begin(ctx context.Context, options kv.Options) (kv.Txn, error) {
+	transaction, err := db.DB.Begin(ctx, options)
+	return discardingTransaction{transaction}, err
+}
+
+func (discardingTransaction) Write(context.Context, []kv.Mutation) error { return nil }
+
+// BenchmarkCopy measures the parsing and encoding of one CSV row.
+func BenchmarkCopy(b *testing.B) {
+	session := openSession(discardingDB{kvtest.New()})
+	session.mustRun(b, "CREATE TABLE t (id int PRIMARY KEY, price int, name text, created timestamptz)")
+	input := strings.NewReader(strings.Repeat("1234567,5000,\"name 1234567\",2020-01-01 10:00:00+00\n", b.N))
+	b.ReportAllocs()
+	b.ResetTimer()
+	_, err := session.execute(b.Context(), "COPY t FROM STDIN CSV", sql.Request{CopyInput: input})
+	require.NoError(b, err)
 }

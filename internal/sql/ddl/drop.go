@@ -308,7 +308,8 @@ func (d *dropper) dropColumn(oid types.OID, id row.ColumnID) error {
 func (d *dropper) listColumnDependents(owner *catalog.Table, column *catalog.Column) ([]dependent, error) {
 	var dependents []dependent
 	for _, foreignKey := range d.schema.ListReferences(owner.OID) {
-		if slices.Contains(foreignKey.ParentColumns, column.ID) {
+		isOwnPart := foreignKey.Table.OID == owner.OID && slices.Contains(foreignKey.Columns, column.ID)
+		if slices.Contains(foreignKey.ParentColumns, column.ID) && !isOwnPart {
 			dependents = append(dependents, d.newConstraintDependent(foreignKey.Table, foreignKey.Name))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -16,7 +17,7 @@ import (
 const enumOrderGap = 1 << 24
 
 func (c *change) createEnum(statement *ast.CreateEnumStmt) error {
-	schemaName, name := catalog.SplitName(catalog.GetNames(statement.TypeName))
+	schemaName, name := catalog.SplitName(parser.GetNames(statement.TypeName))
 	schema, err := c.resolveCreationSchema(schemaName)
 	if err != nil {
 		return err
@@ -25,7 +26,7 @@ func (c *change) createEnum(statement *ast.CreateEnumStmt) error {
 		return err
 	}
 	enum := &catalog.Enum{Header: catalog.Header{OID: c.allocateOIDs(2), Schema: schema.OID, Name: name}}
-	for _, label := range catalog.GetNames(statement.Vals) {
+	for _, label := range parser.GetNames(statement.Vals) {
 		if findMember(enum, label) >= 0 {
 			return sqlerr.New(sqlerr.UniqueViolation, `enum label "%s" is specified more than once`, label)
 		}

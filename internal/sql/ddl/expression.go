@@ -53,7 +53,7 @@ func (b *binder) bindNames(root *ast.Node) error {
 				return b.bindRelationLiteral(message.Arg)
 			}
 		case *ast.TypeName:
-			schema, name := catalog.SplitName(catalog.GetNames(message.Names))
+			schema, name := catalog.SplitName(parser.GetNames(message.Names))
 			if found := b.source.FindType(b.path, schema, name); found != nil && b.source.GetTypeOwner(found) != nil {
 				if message.Names = newNameNodes(b.bindObject(b.source.GetTypeOwner(found))); found.Element != nil {
 					message.ArrayBounds = []*ast.Node{oliphant.MakeIntNode(-1)}
@@ -107,7 +107,7 @@ type resolvingEnvironment struct {
 }
 
 func (b *binder) bindCall(call *ast.FuncCall) error {
-	schema, name := catalog.SplitName(catalog.GetNames(call.Funcname))
+	schema, name := catalog.SplitName(parser.GetNames(call.Funcname))
 	if slices.Contains([]string{"nextval", "currval", "setval"}, name) && len(call.Args) > 0 {
 		return b.bindRelationLiteral(call.Args[0])
 	}
@@ -226,7 +226,7 @@ func bindColumn(reference *ast.ColumnRef, kind expressionKind, owner *catalog.Ta
 	if owner == nil {
 		return sqlerr.New(sqlerr.FeatureNotSupported, "cannot use column reference in %s", kind.clause)
 	}
-	qualifier, name := catalog.SplitName(catalog.GetNames(reference.Fields))
+	qualifier, name := catalog.SplitName(parser.GetNames(reference.Fields))
 	column := owner.FindColumn(name)
 	switch {
 	case qualifier != "" && qualifier != owner.Name:

@@ -7,9 +7,11 @@ import (
 
 	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -28,7 +30,7 @@ func newFunctionError(format string, arguments ...any) *sqlerr.Error {
 }
 
 func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
-	schemaName, name := catalog.SplitName(catalog.GetNames(statement.Funcname))
+	schemaName, name := catalog.SplitName(parser.GetNames(statement.Funcname))
 	schema, err := c.resolveCreationSchema(schemaName)
 	if err != nil {
 		return err
@@ -56,6 +58,8 @@ func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 			return err
 		}
 		function.Header = existing.Header
+	} else if err := c.checkNewOverload(function, schema.OID, name); err != nil {
+		return err
 	}
 	if err := c.store(function); err != nil {
 		return err
@@ -74,7 +78,7 @@ func (c *change) setFunctionOptions(function *catalog.Function, statement *ast.C
 			if hasBody {
 				return newFunctionError("duplicate function body specified")
 			}
-			function.Body, hasBody = catalog.GetNames(option.Arg.GetList().GetItems())[0], true
+			function.Body, hasBody = parser.GetNames(option.Arg.GetList().GetItems())[0], true
 		case "language":
 			function.Language = getOptionText(option)
 		case "strict":
@@ -234,6 +238,48 @@ func checkReplacement(old, replacement *catalog.Function) error {
 			return newFunctionError(`cannot change name of input parameter "%s"`, before.Name).WithHint("%s", hint)
 		case before.Default != nil && inputs[index].Default == nil:
 			return newFunctionError("cannot remove parameter defaults from existing function").WithHint("%s", hint)
+		}
+	}
+	return nil
+}
+
+// checkNewOverload refuses to give function a name under which it could take over a call in a stored
+// expression, which is resolved again at each use.
+func (c *change) checkNewOverload(function *catalog.Function, schema types.OID, name string) error {
+	inputs, schemaName := function.GetInputTypes(), c.schema.GetSchemaName(schema)
+	var signatures [][]*types.Type
+	for _, other := range c.schema.FindFunctions(nil, schemaName, name) {
+		signatures = append(signatures, other.GetInputTypes())
+	}
+	for _, other := range builtin.ListFunctions() {
+		if other.Name == name {
+			signatures = append(signatures, other.Arguments)
+		}
+	}
+	isRival := func(signature []*types.Type) bool {
+		length := min(len(signature), len(inputs))
+		return slices.EqualFunc(signature[:length], inputs[:length], func(a, b *types.Type) bool {
+			return a.Category == b.Category || a.Category == types.CategoryPseudo || b.Category == types.CategoryString
+		})
+	}
+	if !slices.ContainsFunc(signatures, isRival) {
+		return nil
+	}
+	findCall := func(message proto.Message) error {
+		if call, ok := message.(*ast.FuncCall); ok && acceptsArgumentCount(function, len(call.Args)) {
+			if callSchema, callName := catalog.SplitName(parser.GetNames(call.Funcname)); callName == name && cmp.Or(callSchema, catalog.StoredSearchPath[0]) == schemaName {
+				return errFound
+			}
+		}
+		return nil
+	}
+	for _, user := range catalog.List[catalog.Object](c.schema) {
+		for _, expression := range listExpressions(user) {
+			// A view's query parses as a subquery.
+			if node, err := parser.ParseExpression(expression.Text); err != nil || visitTree(node, findCall) != nil {
+				return cmp.Or[error](err, sqlerr.NewUnsupported(`a similar overload of "%s", which %s calls,`, name, c.describeObject(user)).
+					WithHint("Create the overload first, or give it another name."))
+			}
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"spate/internal/keys"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -226,7 +227,7 @@ func (e *editor) defineConstraintIndex(constraint declaredConstraint, isPrimary 
 		Primary: isPrimary, Isconstraint: true,
 	}
 	names := constraint.getColumnNames(constraint.Keys)
-	for position, name := range slices.Concat(names, catalog.GetNames(constraint.Including)) {
+	for position, name := range slices.Concat(names, parser.GetNames(constraint.Including)) {
 		element := &ast.Node{Node: &ast.Node_IndexElem{IndexElem: &ast.IndexElem{Name: name}}}
 		switch {
 		case e.table.FindColumn(name) == nil:

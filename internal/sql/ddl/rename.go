@@ -136,7 +136,7 @@ func (c *change) checkNewName(object catalog.Object, schema types.OID, name stri
 			return sqlerr.New(sqlerr.DuplicateFunction, `function %s already exists in schema "%s"`,
 				formatSignature(name, object.GetInputTypes()), c.schema.GetSchemaName(schema))
 		}
-		return nil
+		return c.checkNewOverload(object, schema, name)
 	case *catalog.Index:
 		if err := c.checkRelationName(schema, name); err != nil || object.ConstraintOID == 0 {
 			return err

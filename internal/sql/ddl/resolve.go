@@ -7,6 +7,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -67,7 +68,7 @@ func (c *change) resolveObject(kind ast.ObjectType, name *ast.Node) (catalog.Obj
 	keyword := strings.ToLower(getKeyword(kind))
 	switch kind {
 	case ast.ObjectType_OBJECT_TABLE, ast.ObjectType_OBJECT_VIEW, ast.ObjectType_OBJECT_INDEX, ast.ObjectType_OBJECT_SEQUENCE:
-		relation := newRangeVar(catalog.GetNames(name.GetList().GetItems()))
+		relation := newRangeVar(parser.GetNames(name.GetList().GetItems()))
 		object, err := c.resolveRelation(relation)
 		if code := sqlerr.GetCode(err); code == sqlerr.UndefinedTable {
 			if kind == ast.ObjectType_OBJECT_INDEX {
@@ -108,7 +109,7 @@ func (c *change) resolveEnum(name *ast.TypeName) (*catalog.Enum, error) {
 
 // resolveFunction returns the routine called name. kind is "function", "procedure" or "routine".
 func (c *change) resolveFunction(kind string, name *ast.ObjectWithArgs) (*catalog.Function, error) {
-	schema, functionName := catalog.SplitName(catalog.GetNames(name.Objname))
+	schema, functionName := catalog.SplitName(parser.GetNames(name.Objname))
 	functions := c.schema.FindFunctions(c.path, schema, functionName)
 	if name.ArgsUnspecified {
 		functions = slices.DeleteFunc(functions, func(function *catalog.Function) bool { return kind != "routine" && function.GetKind() != kind })

@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/row"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -87,7 +88,7 @@ func (c *change) applySequenceOptions(sequence *catalog.Sequence, options map[st
 		case "as":
 			err = c.resolveSequenceType(sequence, option.Arg.GetTypeName())
 		case "owned_by":
-			err = c.setSequenceOwner(sequence, catalog.GetNames(option.Arg.GetList().GetItems()))
+			err = c.setSequenceOwner(sequence, parser.GetNames(option.Arg.GetList().GetItems()))
 		case "logged", "unlogged":
 		default:
 			err = sqlerr.New(sqlerr.SyntaxError, "invalid sequence option %s", name)

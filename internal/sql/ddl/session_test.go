@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -137,7 +138,7 @@ func connectPostgres(t *testing.T, dsn string) *postgresSession {
 	admin, err := pgconn.ConnectConfig(t.Context(), config)
 	require.NoError(t, err)
 	config = config.Copy()
-	config.Database, config.RuntimeParams["timezone"] = fmt.Sprintf("spate_ddl_%d", time.Now().UnixNano()), "UTC"
+	config.Database, config.RuntimeParams["timezone"] = fmt.Sprintf("spate_ddl_%x", rand.Uint64()), "UTC"
 	require.NoError(t, admin.Exec(t.Context(), "CREATE DATABASE "+config.Database+" TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C'").Close())
 	connection, err := pgconn.ConnectConfig(t.Context(), config)
 	require.NoError(t, err)

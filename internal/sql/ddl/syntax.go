@@ -6,39 +6,18 @@ import (
 	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 )
-
-// visitChildren calls visit for each message directly within message, and stops at the first error.
-func visitChildren(message proto.Message, visit func(child proto.Message) error) error {
-	var children []proto.Message
-	message.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		if field.Message() != nil && field.IsList() {
-			for index := range value.List().Len() {
-				children = append(children, value.List().Get(index).Message().Interface())
-			}
-		} else if field.Message() != nil {
-			children = append(children, value.Message().Interface())
-		}
-		return true
-	})
-	for _, child := range children {
-		if err := visit(child); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // visitTree calls visit for message and then for its descendants.
 func visitTree(message proto.Message, visit func(message proto.Message) error) error {
 	if err := visit(message); err != nil {
 		return err
 	}
-	return visitChildren(message, func(child proto.Message) error { return visitTree(child, visit) })
+	return catalog.VisitChildren(message, func(child proto.Message) error { return visitTree(child, visit) })
 }
 
 // visitRelations calls visit for each RangeVar node in a FROM clause that names no common table
@@ -69,7 +48,7 @@ func visitRelations(message proto.Message, tableExpressions []string, visit func
 			}
 		}
 	}
-	return visitChildren(message, func(child proto.Message) error { return visitRelations(child, tableExpressions, visit) })
+	return catalog.VisitChildren(message, func(child proto.Message) error { return visitRelations(child, tableExpressions, visit) })
 }
 
 // newNameNodes returns a dotted name. Empty parts are omitted.
@@ -87,7 +66,7 @@ func newColumnNode(name string) *ast.Node { return oliphant.MakeColumnRefNode(ne
 
 // getLastName returns the last part of a dotted name, or "" if that is a star.
 func getLastName(nodes []*ast.Node) string {
-	_, name := catalog.SplitName(catalog.GetNames(nodes))
+	_, name := catalog.SplitName(parser.GetNames(nodes))
 	return name
 }
 

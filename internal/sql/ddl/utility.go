@@ -7,6 +7,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -60,7 +61,7 @@ func (c *change) vacuum(statement *ast.VacuumStmt) error {
 		if err != nil {
 			return err
 		}
-		for _, column := range catalog.GetNames(node.GetVacuumRelation().VaCols) {
+		for _, column := range parser.GetNames(node.GetVacuumRelation().VaCols) {
 			if findRelationColumn(relation, column) == nil {
 				return newUndefinedColumnError(column, name.Relname)
 			}
@@ -77,7 +78,7 @@ func (c *change) setComment(statement *ast.CommentStmt) error {
 		}
 		return c.updateHeader(object, func(header *catalog.Header) { header.Comment = statement.Comment })
 	}
-	names := catalog.GetNames(statement.Object.GetList().GetItems())
+	names := parser.GetNames(statement.Object.GetList().GetItems())
 	if len(names) < 2 {
 		return sqlerr.New(sqlerr.SyntaxError, "column name must be qualified")
 	}

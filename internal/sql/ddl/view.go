@@ -65,7 +65,10 @@ func newViewColumns(fields []types.Field) ([]*catalog.Column, error) {
 
 func (c *change) defineQuery(query *ast.Node) (stored catalog.Expression, err error) {
 	err = visitTree(query, func(message proto.Message) error {
-		switch message.(type) {
+		switch message := message.(type) {
+		case *ast.ColumnRef:
+			// A schema would stop matching if the relation were renamed or projected.
+			message.Fields = message.Fields[max(len(message.Fields)-2, 0):]
 		case *ast.InsertStmt, *ast.UpdateStmt, *ast.DeleteStmt, *ast.MergeStmt, *ast.IntoClause:
 			return sqlerr.New(sqlerr.FeatureNotSupported, "views must not contain data-modifying statements")
 		}
@@ -77,6 +80,9 @@ func (c *change) defineQuery(query *ast.Node) (stored catalog.Expression, err er
 	names := c.newBinder()
 	if err := names.bindNames(query); err != nil {
 		return stored, err
+	}
+	if _, err := c.host.DescribeQuery(query, catalog.StoredSearchPath); err != nil {
+		return stored, sqlerr.NewUnsupported("storing this query").WithDetail("%v", err).WithHint("Give each relation a distinct alias.")
 	}
 	stored.Dependencies = names.dependencies
 	stored.Text, err = catalog.DeparseStatement(query)
@@ -125,19 +131,14 @@ var errFound = errors.New("found")
 
 // mayReadColumn reports whether a column called name can affect the meaning of node.
 func mayReadColumn(node *ast.Node, name string) bool {
-	// The empty name is a star, and the name of a relation may be a whole-row reference.
-	names := []string{name, ""}
-	_ = visitRelations(node, nil, func(node *ast.Node) error {
-		names = append(names, cmp.Or(node.GetRangeVar().Alias.GetAliasname(), node.GetRangeVar().Relname))
-		return nil
-	})
+	names := []string{name, ""} // The empty name is a star.
 	return visitTree(node, func(message proto.Message) error {
 		var isFound bool
 		switch message := message.(type) {
 		case *ast.ColumnRef:
 			isFound = slices.Contains(names, getLastName(message.Fields))
 		case *ast.JoinExpr:
-			isFound = message.IsNatural || slices.Contains(catalog.GetNames(message.UsingClause), name)
+			isFound = message.IsNatural || slices.Contains(parser.GetNames(message.UsingClause), name)
 		case *ast.RangeVar:
 			isFound = len(message.Alias.GetColnames()) > 0
 		}

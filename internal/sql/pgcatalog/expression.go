@@ -115,7 +115,7 @@ func (p printer) formatOperation(operation *ast.A_Expr) (text string, precedence
 	if operation.Lexpr == nil {
 		return "", 0
 	}
-	_, operator := catalog.SplitName(catalog.GetNames(operation.Name))
+	_, operator := catalog.SplitName(parser.GetNames(operation.Name))
 	precedence = cmp.Or(precedences[operator], comparisonPrecedence)
 	var literalType *types.Type
 	if name := operation.Lexpr.GetColumnRef().GetFields(); len(name) == 1 && p.table != nil && p.table.FindColumn(name[0].GetString_().GetSval()) != nil {

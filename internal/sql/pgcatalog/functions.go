@@ -239,6 +239,7 @@ func (r registry) defineFixedAnswers() {
 	r.define("shobj_description", types.Text, returnConstant(nil), "oid name")
 	r.define("pg_relation_is_publishable", types.Bool, returnConstant(false), "regclass")
 	r.define("pg_is_other_temp_schema", types.Bool, returnConstant(false), "oid")
+	r.define("pg_is_in_recovery", types.Bool, returnConstant(false), "")
 	r.define("pg_my_temp_schema", types.ObjectID, returnConstant(0), "")
 	r.define("pg_collation_is_visible", types.Bool, returnConstant(true), "oid")
 	r.define("pg_encoding_to_char", types.Name, func(c call) any {

@@ -137,10 +137,13 @@ func (q *referenceQueue) keepOrphans(host Host) error {
 		chunk := remaining[:min(len(remaining), lookupBatchSize)]
 		remaining = remaining[len(chunk):]
 		q.lookups = q.lookups[:0]
+		options := kv.ReadOptions{Columns: row.Existence, IsExpected: true}
 		for index := range chunk {
 			q.lookups = append(q.lookups, chunk[index].parentKey)
+			// A parent that was deleted or changed is normally absent.
+			options.IsExpected = options.IsExpected && !chunk[index].isParentChange
 		}
-		parents, err := host.GetTransaction().GetBatch(host.GetContext(), q.lookups, kv.ReadOptions{Columns: row.Existence, IsExpected: true})
+		parents, err := host.GetTransaction().GetBatch(host.GetContext(), q.lookups, options)
 		if err != nil {
 			return err
 		}

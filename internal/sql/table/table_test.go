@@ -139,7 +139,7 @@ func TestInsertChecksEachParentOnceWithoutAllocation(t *testing.T) {
 		_ = batch.Finish()
 	}))
 	assert.Equal(t, 2, transaction.lookupCount)
-	assert.Equal(t, kv.ReadOptions{Columns: row.Existence}, transaction.options)
+	assert.Equal(t, kv.ReadOptions{Columns: row.Existence, IsExpected: true}, transaction.options)
 }
 
 func BenchmarkInsert(b *testing.B) {

@@ -187,6 +187,8 @@ CREATE VIEW star AS SELECT * FROM b JOIN (SELECT id, x FROM a) a USING (id)
     CREATE VIEW
 CREATE VIEW named (total) AS WITH b AS (SELECT * FROM b) SELECT x + y FROM a, b WHERE a.id = b.id
     CREATE VIEW
+CREATE VIEW whole AS SELECT to_jsonb(b) FROM b WHERE public.b.y > 0
+    CREATE VIEW
 CREATE VIEW nested AS SELECT * FROM named
     CREATE VIEW
 ALTER TABLE b ADD x int DEFAULT 5
@@ -201,6 +203,10 @@ ALTER TABLE b RENAME TO d
     ALTER TABLE
 SELECT * FROM star
     1|100|10
+SELECT * FROM whole
+    {"x": 5, "y": 100, "id": 1}
+DROP VIEW whole
+    DROP VIEW
 SELECT * FROM nested
     110
 ALTER TABLE c DROP unused
