@@ -12,7 +12,7 @@ func init() {
 	define("count() int8", newCounter)
 	define("count(any) int8", newCounter)
 
-	const ordered = "int2 int4 int8 float4 float8 numeric text bpchar bytea oid date time timestamp timestamptz interval anyarray anyenum record"
+	const ordered = "int2 int4 int8 float4 float8 numeric text bpchar bytea oid inet date time timestamp timestamptz interval anyarray anyenum record"
 	defineEach(ordered, "min(T) T aggregate", newExtremum(Less))
 	defineEach(ordered, "max(T) T aggregate", newExtremum(Greater))
 	define("any_value(anyelement) anyelement", newFold(func(_ Session, first, _ value) (value, error) { return first, nil }))

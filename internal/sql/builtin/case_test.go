@@ -39,7 +39,7 @@ var (
 	plainTypes = []*sqlType{
 		types.Bool, types.Int2, types.Int4, types.Int8, types.Float4, types.Float8, types.Numeric, types.Text, types.Varchar,
 		types.Bpchar, types.Name, types.Bytea, types.UUID, types.Date, types.Time, types.Timestamp, types.TimestampTZ,
-		types.Interval, types.JSON, types.JSONB, types.ObjectID, moodType, pairType, types.Int4.GetArrayType(),
+		types.Interval, types.JSON, types.JSONB, types.ObjectID, types.Inet, moodType, pairType, types.Int4.GetArrayType(),
 		types.Text.GetArrayType(), types.Numeric.GetArrayType(),
 	}
 	modifiedTypes = []*sqlType{
@@ -62,6 +62,9 @@ var testTypes = func() map[string]*sqlType {
 	byName := map[string]*sqlType{}
 	for _, t := range slices.Concat(types.ListBuiltin(), plainTypes, modifiedTypes) {
 		byName[t.String()] = t
+		if t.Modifier == types.NoModifier {
+			byName[t.Name] = t
+		}
 	}
 	return byName
 }()

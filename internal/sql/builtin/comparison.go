@@ -12,21 +12,18 @@ import (
 func init() {
 	// The types of one family share a representation, so any two of them compare without a cast.
 	families := []string{
-		"int2 int4 int8", "float4 float8", "text name", "bool", "numeric", "bpchar", "char", "bytea", "uuid", "oid",
+		"int2 int4 int8", "float4 float8", "text name", "bool", "numeric", "bpchar", "char", "bytea", "uuid", "oid", "inet",
 		"date", "time", "timestamp", "timestamptz", "interval", "jsonb", "anyarray", "anyenum", "record",
 	}
 	operators := map[string]Ordering{"=": Equal, "<>": Less | Greater, "<": Less, "<=": Less | Equal, ">": Greater, ">=": Greater | Equal}
 	for name, accepted := range operators {
-		compare := func(_ Session, left, right value) (value, error) {
-			return types.NewBool(accepted.Accepts(types.Compare(left, right))), nil
-		}
 		for _, family := range families {
 			for left := range strings.FieldsSeq(family) {
 				for right := range strings.FieldsSeq(family) {
-					operator := define(fmt.Sprintf("%s(%s, %s) bool", name, left, right), compare)
+					operator := define(fmt.Sprintf("%s(%s, %s) bool", name, left, right), accepted.compare)
 					operator.Accepted, operator.needsOrder = accepted, true
 					if left == "record" {
-						operator.setImplementation(withRecordCheck(compare))
+						operator.setImplementation(withRecordCheck(accepted.compare))
 					}
 				}
 			}
@@ -40,6 +37,10 @@ func init() {
 	define("num_nonnulls(any...) int4 nonstrict", func(_ Session, arguments []value) (value, error) {
 		return newInt(len(arguments) - countNulls(arguments)), nil
 	})
+}
+
+func (o Ordering) compare(_ Session, left, right value) (value, error) {
+	return types.NewBool(o.Accepts(types.Compare(left, right))), nil
 }
 
 // withRecordCheck refuses records whose field types differ.

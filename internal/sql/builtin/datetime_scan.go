@@ -31,6 +31,9 @@ func init() {
 // scanWidths holds the digit count of each numeric pattern that to_date and to_timestamp accept.
 var scanWidths = map[string]int{"YYYY": 4, "YY": 2, "MM": 2, "DD": 2, "HH24": 2, "HH12": 2, "HH": 2, "MI": 2, "SS": 2, "MS": 3, "US": 6}
 
+// scannedNames lists the other patterns that they accept.
+var scannedNames = strings.Fields("MONTH MON DAY DY AM PM A.M. P.M.")
+
 // templateScanner reads a text by a template, with PostgreSQL's tolerance for separators and spaces.
 type templateScanner struct {
 	rest string
@@ -52,6 +55,11 @@ func (s *templateScanner) skipSpaces() {
 
 func scanTemplate(text, template string) (days, clock int64, err error) {
 	s, items := templateScanner{rest: text, fields: map[string]int{}}, parseTemplate(template)
+	for _, item := range items {
+		if item.ordinalSuffix != "" || item.keyword != "" && scanWidths[item.keyword] == 0 && !slices.Contains(scannedNames, item.keyword) {
+			return 0, 0, sqlerr.NewUnsupported(`pattern "%s%s" of to_date and to_timestamp`, item.spelling, item.ordinalSuffix)
+		}
+	}
 	for index, item := range items {
 		if s.rest == "" {
 			break
@@ -83,8 +91,6 @@ func scanTemplate(text, template string) (days, clock int64, err error) {
 func (s *templateScanner) scanField(item templateItem, hasFixedWidth bool) error {
 	field, number, ok := item.keyword, 0, false
 	switch width := scanWidths[field]; {
-	case item.ordinalSuffix != "":
-		return sqlerr.NewUnsupported(`suffix "%s" of to_date and to_timestamp`, item.ordinalSuffix)
 	case width > 0:
 		digits := s.rest[:len(s.rest)-len(strings.TrimLeft(strings.TrimLeft(s.rest, "+-"), "0123456789"))]
 		if strings.HasPrefix(digits, "-") || strings.HasPrefix(digits, "+") {
@@ -93,7 +99,10 @@ func (s *templateScanner) scanField(item templateItem, hasFixedWidth bool) error
 		if hasFixedWidth {
 			digits = digits[:min(width, len(digits))]
 		}
-		parsed, _ := strconv.ParseInt(digits, 10, 32) // An overflow gives a value that is out of range.
+		parsed, err := strconv.ParseInt("0"+digits, 10, 32)
+		if err != nil {
+			return sqlerr.New(sqlerr.DatetimeFieldOverflow, `value for "%s" in source string is out of range`, item.spelling)
+		}
 		s.rest, ok = s.rest[len(digits):], digits != "" && (!hasFixedWidth || len(digits) == width)
 		field, number = s.normalizeNumber(field, int(parsed), len(digits))
 	case field == "MONTH" || field == "MON":
@@ -101,11 +110,9 @@ func (s *templateScanner) scanField(item templateItem, hasFixedWidth bool) error
 		field, number = "MM", number+1
 	case field == "DAY" || field == "DY":
 		number, ok = s.scanName(7, field == "DY", func(index int) string { return time.Weekday(index).String() })
-	case slices.Contains([]string{"AM", "PM", "A.M.", "P.M."}, field):
+	default:
 		number, ok = s.scanName(2, false, func(index int) string { return "AP"[index:index+1] + item.keyword[1:] })
 		field, s.isTwelveHour = "PM", true
-	default:
-		return sqlerr.NewUnsupported(`pattern "%s" of to_date and to_timestamp`, item.spelling)
 	}
 	if previous := s.fields[field]; !ok || previous != 0 && previous != number {
 		return sqlerr.New(sqlerr.InvalidDatetimeFormat, `invalid or conflicting value for "%s"`, item.spelling)

@@ -132,7 +132,7 @@ func (f templateFields) getNumber(keyword string) (number int64, width int) {
 		if hour := seconds / 3600 % 12; hour != 0 {
 			return hour, 2
 		}
-		return 12, 2
+		return 12, 2 + int(types.NewBool(seconds <= -3600).Int()) // PostgreSQL leaves room for the lost sign.
 	case "MI":
 		return seconds / 60 % 60, 2
 	case "SS":

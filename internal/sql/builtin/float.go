@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"math"
+	"math/big"
 
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -173,8 +174,29 @@ func computeFloatPower(base, exponent float64) (value, error) {
 		return null, err
 	}
 	result := math.Pow(base, exponent)
-	if isSubnormal(base) && math.Abs(exponent) <= 2 {
+	switch magnitude := math.Abs(exponent); {
+	case isSubnormal(base) && magnitude <= 2:
 		result = math.Pow(base*0x1p64, exponent) * math.Exp2(-64*exponent)
+	case magnitude > 2 && magnitude < math.MaxInt64 && result != 0 && math.Abs(result) <= math.MaxFloat64:
+		result = computeAccuratePower(base, exponent)
 	}
 	return checkFloat(result, base == 0 || math.IsInf(base, 0) || math.IsInf(exponent, 0), base, exponent)
+}
+
+// computeAccuratePower squares in 128 bits. The error of math.Pow grows with the exponent.
+func computeAccuratePower(base, exponent float64) float64 {
+	const precision = 128
+	whole, fraction := math.Modf(math.Abs(exponent))
+	product, square := big.NewFloat(math.Pow(base, fraction)).SetPrec(precision), big.NewFloat(base).SetPrec(precision)
+	for count := uint64(whole); count > 0; count >>= 1 {
+		if count&1 == 1 {
+			product.Mul(product, square)
+		}
+		square.Mul(square, square)
+	}
+	if exponent < 0 {
+		product.Quo(big.NewFloat(1), product)
+	}
+	result, _ := product.Float64()
+	return result
 }

@@ -33,6 +33,7 @@ var (
 		"char":    splitSamples("a¦z¦"),
 		"bytea":   splitSamples(`¦a¦abc¦\x00ff61¦\\¦a%¦_b_`),
 		"uuid":    splitSamples("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11¦00000000-0000-0000-0000-000000000000"),
+		"inet":    splitSamples("10.1.2.3¦10.0.0.0/8¦10.1.2.3/16¦10.1.0.0/16¦0.0.0.0/0¦192.168.0.1¦::1¦2001:db8::1/32¦2001:DB8:0:0:1:0:0:1¦::ffff:1.2.3.4¦::1.2.3.4"),
 		"date":    dateSamples,
 		"time":    splitSamples("00:00¦12:34:56.789¦23:59:59.999999¦24:00¦01:30"),
 		"timestamp": append(splitSamples("2021-03-14 02:30¦2021-11-07 01:30¦2021-03-13 02:30¦2024-12-31 23:59:59.5¦1800-06-01 12:00:00.000001"),
@@ -52,7 +53,7 @@ var (
 	inputSamples = map[string][]string{
 		"B": splitSamples("t¦ YES ¦of¦o¦on¦1¦0¦n¦tru¦truex¦2"),
 		"N": splitSamples(" 12 ¦+5¦007¦1_000¦1__0¦_1¦0x1F¦-0b101¦0o17¦0x¦1.¦.5¦.¦1e3¦1e¦1E+2¦1e-2¦1.2.3¦--1¦1 2¦32768¦2147483648¦99999999999999999999¦" +
-			"1e400¦1e-400¦nan¦+Infinity¦infinit¦0.00¦-0.0¦1e200000¦0e5¦12345.678e-2"),
+			"1e400¦1e-400¦nan¦+Infinity¦infi¦0.00¦-0.0¦1e200000¦0e5¦12345.678e-2"),
 		"D": splitSamples("2024-01-02T03:04:05Z¦2024-01-02T03:04:05.1234567+05:30¦2024-01-02 03:04:05 -0800¦2024-01-02 03:04+01¦20240102¦240102¦" +
 			"20240102T030405¦20240102 0304¦1/2/2024¦01/02/24¦13/01/2024¦2024/01/02¦2024.01.02¦Jan 2, 2024¦2 January 2024 3:04 pm¦2024-Jan-02¦02-Jan-24¦" +
 			"Tue Jan 02 03:04:05 2024 PST¦2024-01-02 12:00 am¦2024-01-02 13:00 pm¦2024-01-02 24:00¦2024-01-02 24:01¦2024-01-02 23:59:60¦" +
@@ -64,6 +65,7 @@ var (
 			"P0001-02-03T04:05:06¦P1.5D¦2147483648 days¦178956971 years¦9999999999999 hours¦1 mon -1 day¦+ 1 day¦1 2 hours¦1 2¦1 quarter"),
 		"A": splitSamples(`{ 1 , 2 }¦{"1",null}¦{1,}¦{,1}¦{1¦1}¦{1}x¦{{1},{2,3}}¦{{1},2}¦{1,{2}}¦{{}}¦{{},{}}¦[2]={1,2}¦[1:3]={1,2}¦[2:1]={}¦` +
 			`[-1:0][3:3]={{1},{2}}¦{\1}¦{"1" }¦{"1"2}¦{1"2"}¦{a\ }¦{N\ULL}¦{{{{{{{1}}}}}}}¦{a b}`),
+		"I":     splitSamples("010.001.0.00¦10/8¦10.1/16¦10.1/24¦10.1¦1.2.3.4/33¦1.2.3.256¦ 1.2.3.4¦1.2.3.4/¦::/0¦::2¦::1/129¦fe80::1%eth0¦1:2:3:4:5:6:0:8"),
 		"C":     splitSamples(`()¦(1)¦(1,a,b)¦ (1, a ) ¦(1,a¦1,a¦(x,a)¦(1,\))¦("1",a""b)`),
 		"bytea": splitSamples(`\x¦\x1¦\xzz¦\x61 62¦\001\377¦\400¦\1¦a\`),
 		"uuid":  splitSamples("{A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11}¦a0eebc999c0b4ef8bb6d6bb9bd380a11¦a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a11¦a0eebc99"),
@@ -91,7 +93,7 @@ var (
 		"like_escape":       {likeSamples},
 		"similar_to_escape": {likeSamples},
 		"substring":         {nil, regexpSamples},
-		"regexp_":           {nil, regexpSamples, flagSamples, flagSamples, flagSamples},
+		"regexp_":           {nil, regexpSamples, flagSamples, flagSamples, flagSamples, flagSamples},
 		"regexp_replace":    {nil, regexpSamples, splitSamples(`¦X¦<\&>¦\2\1¦\\¦\z`), flagSamples, nil, flagSamples},
 		"extract":           {unitSamples},
 		"date_":             {unitSamples, nil, zoneSamples},
@@ -239,6 +241,9 @@ func (g generator) drawCases() (cases []testCase) {
 			}
 		}
 	}
+	for range 20 {
+		cases = append(cases, g.drawComposedCalls()...)
+	}
 	functions := slices.DeleteFunc(listOverloads(), func(function *Function) bool { return !isComparable(function) })
 	// Registration iterates over maps, so the order of overloads differs between processes.
 	slices.SortFunc(functions, func(a, b *Function) int {
@@ -246,6 +251,42 @@ func (g generator) drawCases() (cases []testCase) {
 	})
 	for _, function := range functions {
 		cases = append(cases, g.drawCall(function))
+	}
+	return cases
+}
+
+// composedCalls lists calls whose arguments are concatenations of random fragments. An entry of fragments
+// is nil for an ordinary value.
+var composedCalls = []struct {
+	names, types string
+	fragments    [][]string
+}{
+	{"~ regexp_match regexp_count regexp_split_to_array", "text text", [][]string{
+		splitSamples("a¦b¦ab¦c¦ "), splitSamples(`a¦b¦.¦a*¦b+¦c?¦.*¦.+?¦(a|ab)¦(b*)¦(c|bc)?¦(a)+¦[ab]{1,2}¦(.*)¦(a?)¦|¦^¦$¦\y¦(?:a|b)*`),
+	}},
+	{"~~", "text text", [][]string{splitSamples("a¦b¦é¦%"), splitSamples(`a¦b¦%¦_¦\%`)}},
+	{"to_char", "numeric text", [][]string{nil, splitSamples("9¦99¦0¦,¦.9¦.00¦FM9¦FM0")}},
+	{"to_char", "timestamptz text", [][]string{nil, splitSamples(`FM¦YYYY¦Mon¦DD¦th¦HH¦MI¦MS¦ ¦"¦OF¦IW¦D¦Y¦AM¦CC¦T`)}},
+	{"to_char", "interval text", [][]string{nil, splitSamples("FM¦YYYY¦YY¦MM¦DD¦HH24¦HH¦MI¦SS¦MS¦US¦:¦SSSS")}},
+	{"to_timestamp", "text text", [][]string{splitSamples("2024¦02¦7¦11¦-¦ ¦/¦Mar¦pm"), splitSamples("YYYY¦YY¦MM¦DD¦HH24¦MI¦MS¦-¦ ¦Mon¦AM¦:")}},
+}
+
+func (g generator) drawComposedCalls() (cases []testCase) {
+	for _, call := range composedCalls {
+		for name := range strings.FieldsSeq(call.names) {
+			c := testCase{Name: name, Types: strings.Fields(call.types), Rows: make([][]*string, 1), Zone: g.drawZone()}
+			for position, fragments := range call.fragments {
+				var text string
+				if fragments == nil {
+					text = g.drawText(testTypes[c.Types[position]])
+				}
+				for range min(len(fragments), 1+g.IntN(5)) {
+					text += pick(g, fragments)
+				}
+				c.Rows[0] = append(c.Rows[0], &text)
+			}
+			cases = append(cases, c)
+		}
 	}
 	return cases
 }

@@ -193,6 +193,9 @@ func computeNumericPower(_ Session, left, right value) (value, error) {
 	isSmallInteger := isInteger && power >= math.MinInt32 && power <= math.MaxInt32
 	switch {
 	case !areFinite(base, exponent):
+		if isInteger && exponent.Form == apd.Finite && !exponent.IsZero() { // Only the sign and the parity matter.
+			power = math.Copysign(float64(2-types.Rescale(exponent, 0, apd.RoundDown).Coeff.Bit(0)), power)
+		}
 		return newSpecialNumeric(math.Pow(approximateDecimal(base), power))
 	case base.IsZero() && !isSmallInteger:
 		return types.NewSmallNumeric(0, minSignificantDigits), nil

@@ -32,6 +32,7 @@ func init() {
 	defineOptional("regexp_replace(text, text, text, int4 [int4, text]) text", replaceMatches)
 	defineOptional("regexp_count(text, text [int4, text]) int4", countMatches)
 	defineOptional("regexp_substr(text, text [int4, int4, text, int4]) text", extractMatch)
+	defineOptional("regexp_instr(text, text [int4, int4, int4, text, int4]) int4", locateMatch)
 	defineOptional("regexp_split_to_array(text, text [text]) _text", splitAtMatches)
 	defineOptional("regexp_split_to_table(text, text [text]) text", newElementSet(splitAtMatches))
 }
@@ -84,7 +85,7 @@ func (s search) findMatches() ([][]int, error) {
 	case !compiled.hasDefinedExtent:
 		return nil, sqlerr.NewUnsupported("a regular expression that mixes greedy and non-greedy parts")
 	case s.needsGroups && !compiled.hasDefinedGroups:
-		return nil, sqlerr.NewUnsupported("capturing a repeated group of variable length")
+		return nil, sqlerr.NewUnsupported("capturing with a repeated group of variable length or with overlapping alternatives")
 	}
 	var matches [][]int
 	skipped, _ := types.SplitAtCharacter(s.text, int(s.start.Int())-1)
@@ -148,24 +149,49 @@ func countMatches(_ Session, arguments []value) (value, error) {
 	return newInt(len(matches)), err
 }
 
-func extractMatch(_ Session, arguments []value) (value, error) {
-	occurrence, group := getOptional(arguments, 3, newInt(1)).Int(), getOptional(arguments, 5, null).Int()
+// findOccurrence takes the text, pattern, start and occurrence from arguments, and the flags and the group
+// from flagsIndex onward. It returns the byte offsets of the group, or nil.
+func findOccurrence(arguments []value, flagsIndex int) ([]int, error) {
+	occurrence, group := getOptional(arguments, 3, newInt(1)).Int(), getOptional(arguments, flagsIndex+1, null).Int()
 	if occurrence <= 0 {
-		return null, newPatternArgumentError("n", occurrence)
+		return nil, newPatternArgumentError("n", occurrence)
 	} else if group < 0 {
-		return null, newPatternArgumentError("subexpr", group)
+		return nil, newPatternArgumentError("subexpr", group)
 	}
-	s := newSearch(arguments, 4, int(occurrence))
+	s := newSearch(arguments, flagsIndex, int(occurrence))
 	s.start, s.needsGroups = getOptional(arguments, 2, null), group > 0
 	matches, err := s.findMatches()
 	if len(matches) < s.limit {
-		return null, err
+		return nil, err
 	}
 	match := matches[s.limit-1]
 	if len(match) == 2 && group == 1 {
 		group = 0
 	}
-	return s.getGroup(match, int(group)), err
+	if s.getGroup(match, int(group)).IsNull() {
+		return nil, err
+	}
+	return match[2*group:], err
+}
+
+func extractMatch(_ Session, arguments []value) (value, error) {
+	offsets, err := findOccurrence(arguments, 4)
+	if offsets == nil {
+		return null, err
+	}
+	return types.NewText(arguments[0].Text()[offsets[0]:offsets[1]]), err
+}
+
+func locateMatch(_ Session, arguments []value) (value, error) {
+	endOption := getOptional(arguments, 4, null).Int()
+	if endOption != 0 && endOption != 1 {
+		return null, newPatternArgumentError("endoption", endOption)
+	}
+	offsets, err := findOccurrence(arguments, 5)
+	if offsets == nil {
+		return newInt(0), err
+	}
+	return newInt(utf8.RuneCountInString(arguments[0].Text()[:offsets[endOption]]) + 1), err
 }
 
 func replaceMatches(_ Session, arguments []value) (value, error) {

@@ -39,7 +39,7 @@ func ResolveFunction(name string, arguments []*types.Type, candidates ...*Functi
 	case len(matches) > 1:
 		return nil, sqlerr.New(sqlerr.AmbiguousFunction, "function %s is not unique", call).
 			WithHint("Could not choose a best candidate function. You might need to add explicit type casts.")
-	case len(candidates) == 0 && isUnimplemented(name, len(arguments)):
+	case len(candidates) == 0 && isUnimplemented(name, arguments):
 		return nil, sqlerr.NewUnsupported("function %s", call)
 	}
 	return nil, sqlerr.New(sqlerr.UndefinedFunction, "function %s does not exist", call).
@@ -85,7 +85,7 @@ func ResolveOperator(name string, left, right *types.Type) (*Function, error) {
 	case len(matches) > 1:
 		return nil, sqlerr.New(sqlerr.AmbiguousFunction, "operator is not unique: %s", operation).
 			WithHint("Could not choose a best candidate operator. You might need to add explicit type casts.")
-	case isUnimplemented(name, len(arguments)):
+	case isUnimplemented(name, arguments):
 		return nil, sqlerr.NewUnsupported("operator %s", operation)
 	}
 	return nil, sqlerr.New(sqlerr.UndefinedFunction, "operator does not exist: %s", operation).
@@ -236,11 +236,12 @@ func (c candidate) inferTypes(arguments []*sqlType) (bindings typeBindings, ok b
 				return bindings, false
 			}
 		}
-		if declared.Is(types.AnyCompatible) || declared.Is(types.AnyCompatibleArray) {
+		switch {
+		case declared.Is(types.AnyCompatible) || declared.Is(types.AnyCompatibleArray):
 			compatibles = append(compatibles, actual)
-		} else if bindings.element == nil {
+		case bindings.element == nil:
 			bindings.element = actual.WithModifier(types.NoModifier)
-		} else if !bindings.element.Is(actual) {
+		case !bindings.element.Is(actual):
 			return bindings, false
 		}
 	}

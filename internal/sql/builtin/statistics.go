@@ -92,10 +92,11 @@ func (d *floatDispersion) Add(_ Session, arguments []value) error {
 	d.sum += number
 	count := float64(d.count)
 	deviation := float64(number*count) - d.sum
-	if d.squaredDeviations += deviation * deviation / max(1, count*(count-1)); math.IsNaN(number + previousSum) {
+	d.squaredDeviations += deviation * deviation / max(1, count*(count-1))
+	if !math.IsInf(d.sum, 0) && !math.IsInf(d.squaredDeviations, 0) {
 		return nil
 	}
-	_, err := checkFloat(max(math.Abs(d.sum), d.squaredDeviations), true, number, previousSum)
+	_, err := checkFloat(math.Inf(1), true, number, previousSum)
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
@@ -92,6 +93,17 @@ func haveEqualFields(a, b *types.Type) bool {
 	})
 }
 
+// countFields stops counting above MaxRecordFields.
+func countFields(t *types.Type) (count int) {
+	if t.Element != nil {
+		t = t.Element
+	}
+	for index := 0; index < len(t.Fields) && count <= MaxRecordFields; index++ {
+		count += 1 + countFields(t.Fields[index].Type)
+	}
+	return count
+}
+
 // variableScope is the Scope of embedded SQL. It records the variables that the host asks for.
 type variableScope struct {
 	frame      *frame
@@ -106,7 +118,10 @@ func (s *variableScope) ResolveName(names []string) (Parameter, bool, error) {
 	}
 	source, valueType := reference{variable: found, field: wholeVariable}, found.getType(s.frame)
 	if found.isDynamic() {
-		source.recordType = valueType
+		if source.recordType = valueType; countFields(valueType) > MaxRecordFields {
+			return Parameter{}, false, sqlerr.New(sqlerr.StatementTooComplex,
+				`record "%s" exceeds the limit of %d fields, nested ones included`, found.name, MaxRecordFields)
+		}
 	}
 	if field != "" {
 		var err error

@@ -15,6 +15,8 @@ const (
 	// MaxNesting bounds the depth of blocks, conditionals and loops in a body.
 	MaxNesting   = 100
 	MaxCallDepth = 500
+	// MaxRecordFields bounds the growth of a record variable that a loop nests in itself.
+	MaxRecordFields = 4096
 	// MaxBufferBytes bounds the rows that one call holds for its FOR loops, and those that it returns.
 	MaxBufferBytes = 256 << 20
 )

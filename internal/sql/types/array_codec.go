@@ -198,7 +198,7 @@ func AppendBounds(buffer []byte, dimensions []Dimension) []byte {
 
 // AppendNested appends the elements of a, with one level of brackets per dimension.
 func (a *Array) AppendNested(buffer []byte, opening, separator, closing string, appendElement func([]byte, Value) []byte) []byte {
-	remaining := a.Elements
+	remaining, start := a.Elements, len(buffer)
 	var appendLevel func(dimensions []Dimension)
 	appendLevel = func(dimensions []Dimension) {
 		buffer = append(buffer, opening...)
@@ -210,6 +210,7 @@ func (a *Array) AppendNested(buffer []byte, opening, separator, closing string, 
 				appendLevel(dimensions[1:])
 			} else {
 				buffer, remaining = appendElement(buffer, remaining[0]), remaining[1:]
+				enforceFormattedSize(len(buffer) - start)
 			}
 		}
 		buffer = append(buffer, closing...)
@@ -303,8 +304,10 @@ func (arrayCodec) appendBinary(t *Type, buffer []byte, value Value) []byte {
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(dimension.Length))
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(dimension.LowerBound))
 	}
+	start := len(buffer)
 	for _, element := range value.Elements() {
 		buffer = appendBinaryElement(buffer, t.Element, element)
+		enforceFormattedSize(len(buffer) - start)
 	}
 	return buffer
 }

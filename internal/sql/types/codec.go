@@ -67,7 +67,8 @@ func (t *Type) ParseWire(data []byte, isBinary bool, environment Environment) (V
 	return t.ParseText(aliasString(data), environment)
 }
 
-// AppendText appends the text format of value, which must not be NULL.
+// AppendText appends the text format of value, which must not be NULL. For an array or a record of more
+// than 256 MiB, it and AppendBinary panic with a *sqlerr.Error.
 func (t *Type) AppendText(buffer []byte, value Value, environment Environment) []byte {
 	return t.codec.appendText(t, buffer, value, environment)
 }

@@ -3,6 +3,7 @@ package types
 import (
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -57,7 +58,8 @@ const (
 func splitTimeTokens(text string) ([]timeToken, error) {
 	var tokens []timeToken
 	for text = FoldCase(text); text != ""; {
-		token, rest := timeToken{}, text
+		var token timeToken
+		var rest string
 		switch first := text[0]; {
 		case isDigit(first):
 			token.kind, rest = skipNumericToken(text)
@@ -66,7 +68,7 @@ func splitTimeTokens(text string) ([]timeToken, error) {
 		case first >= 'a' && first <= 'z':
 			token.kind, rest = wordToken, strings.TrimLeft(text, lowerLetters)
 			word := text[:len(text)-len(rest)]
-			if rest != "" && (strings.Contains("-/.", rest[:1]) || (rest[0] == '+' || isDigit(rest[0])) && !isTimeKeyword(word)) {
+			if rest != "" && (isDateDelimiter(rest[0]) || (rest[0] == '+' || isDigit(rest[0])) && !isTimeKeyword(word)) {
 				token.kind, rest = dateToken, strings.TrimLeft(rest, "+-/_.:"+decimalDigits+lowerLetters)
 			}
 		case first == '+' || first == '-':
@@ -88,12 +90,16 @@ func splitTimeTokens(text string) ([]timeToken, error) {
 	return tokens, nil
 }
 
+func isDateDelimiter(character byte) bool {
+	return character == '-' || character == '/' || character == '.'
+}
+
 func skipNumericToken(text string) (kind timeTokenKind, rest string) {
 	rest = text[countDigits(text):]
 	if strings.HasPrefix(rest, ":") {
 		return clockToken, strings.TrimLeft(rest, ":."+decimalDigits)
 	}
-	if rest == "" || !strings.Contains("-/.", rest[:1]) {
+	if rest == "" || !isDateDelimiter(rest[0]) {
 		return numberToken, rest
 	}
 	delimiter, rest := rest[:1], rest[1:]
@@ -110,8 +116,8 @@ func skipNumericToken(text string) (kind timeTokenKind, rest string) {
 }
 
 func isTimeKeyword(word string) bool {
-	return len(word) == 1 && strings.Contains("tdhmsyj", word) || findMonth(word) != 0 || isWeekday(word) ||
-		word == "am" || word == "pm"
+	return len(word) == 1 && strings.ContainsAny(word, "tdhmsyj") || findMonth(word) != 0 || isWeekday(word) ||
+		slices.Contains([]string{"am", "pm", "ad", "bc", "at", "on", "now", "today", "tomorrow", "yesterday", "epoch"}, word)
 }
 
 func findMonth(word string) int {

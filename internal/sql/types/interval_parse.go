@@ -103,6 +103,9 @@ func (p *intervalParser) parseTokens(t *Type, text string) error {
 		tokens = tokens[:len(tokens)-1]
 	}
 	unit, awaitsNumber := t.getLastIntervalUnit(), false
+	if isAgo && len(tokens) > 0 && tokens[len(tokens)-1].kind != wordToken && !strings.ContainsAny(tokens[len(tokens)-1].text[1:], ":-") {
+		return errTimeSyntax // A number before "ago" has no default unit.
+	}
 	for _, token := range slices.Backward(tokens) {
 		_, unsigned := cutSign(token.text)
 		years, months, isYearMonth := strings.Cut(unsigned, "-")

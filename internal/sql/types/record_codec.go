@@ -60,7 +60,7 @@ func readRecordField(text string) (field string, length int) {
 var recordEscaper = strings.NewReplacer(`"`, `""`, `\`, `\\`)
 
 func (recordCodec) appendText(_ *Type, buffer []byte, value Value, environment Environment) []byte {
-	record := value.Record()
+	record, recordStart := value.Record(), len(buffer)
 	buffer = append(buffer, '(')
 	for index, field := range record.Fields {
 		if index > 0 {
@@ -74,6 +74,7 @@ func (recordCodec) appendText(_ *Type, buffer []byte, value Value, environment E
 		if text := buffer[start:]; len(text) == 0 || bytes.ContainsAny(text, `(),"\`+whitespace) {
 			buffer = quoteSuffix(buffer, start, recordEscaper)
 		}
+		enforceFormattedSize(len(buffer) - recordStart)
 	}
 	return append(buffer, ')')
 }
@@ -103,11 +104,12 @@ func (recordCodec) parseBinary(t *Type, data []byte) (Value, error) {
 }
 
 func (recordCodec) appendBinary(_ *Type, buffer []byte, value Value) []byte {
-	record := value.Record()
+	record, start := value.Record(), len(buffer)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(record.Fields)))
 	for index, field := range record.Fields {
 		fieldType := record.Type.Fields[index].Type
 		buffer = appendBinaryElement(binary.BigEndian.AppendUint32(buffer, fieldType.OID), fieldType, field)
+		enforceFormattedSize(len(buffer) - start)
 	}
 	return buffer
 }

@@ -18,6 +18,7 @@ const (
 	CategoryComposite Category = 'C'
 	CategoryDateTime  Category = 'D'
 	CategoryEnum      Category = 'E'
+	CategoryNetwork   Category = 'I'
 	CategoryNumeric   Category = 'N'
 	CategoryPseudo    Category = 'P'
 	CategoryString    Category = 'S'
@@ -81,6 +82,7 @@ var (
 	JSON        = define(114, 199, "json", "json", -1, KindText, CategoryUser, jsonCodec{})
 	Float4      = define(700, 1021, "float4", "real", 4, KindFloat, CategoryNumeric, floatCodec{})
 	Float8      = define(701, 1022, "float8", "double precision", 8, KindFloat, CategoryNumeric, floatCodec{})
+	Inet        = define(869, 1041, "inet", "inet", -1, KindText, CategoryNetwork, inetCodec{})
 	Bpchar      = define(1042, 1014, "bpchar", "character", -1, KindPaddedText, CategoryString, textCodec{})
 	Varchar     = define(1043, 1015, "varchar", "character varying", -1, KindText, CategoryString, textCodec{})
 	Date        = define(1082, 1182, "date", "date", 4, KindInt, CategoryDateTime, dateTimeCodec{})
@@ -132,7 +134,7 @@ func newType(oid, arrayOID OID, t Type) *Type {
 }
 
 func define(oid, arrayOID OID, name, sqlName string, size int16, kind Kind, category Category, codec codec) *Type {
-	preferred := slices.Contains([]string{"bool", "text", "oid", "float8", "timestamptz", "interval"}, name)
+	preferred := slices.Contains([]string{"bool", "text", "oid", "float8", "timestamptz", "interval", "inet"}, name)
 	t := newType(oid, arrayOID, Type{
 		Name: name, Size: size, Kind: kind, Category: category, Preferred: preferred, sqlName: sqlName, codec: codec,
 	})

@@ -22,7 +22,7 @@ const (
 	KindFloat
 	KindNumeric
 	// KindText holds byte strings that compare bytewise: text, varchar, name, "char", bytea, uuid
-	// (16 bytes), json, void and unknown.
+	// (16 bytes), inet, json, void and unknown.
 	KindText
 	// KindPaddedText holds character(n), whose trailing spaces are ignored in comparisons.
 	KindPaddedText
@@ -196,13 +196,26 @@ func (v Value) Elements() []Value {
 func (v Value) GetSize() int {
 	size := int(unsafe.Sizeof(v)) + len(v.Bytes())
 	for _, element := range v.Elements() {
-		size += element.GetSize()
+		if size += element.GetSize(); size > maxFormattedSize { // Shared parts can make the sum exponential.
+			break
+		}
 	}
 	return size
 }
 
 // MaxValueSize bounds the bytes of a value that a function or operator builds.
 const MaxValueSize = 64 << 20
+
+// maxFormattedSize bounds the wire format of an array or a record.
+const maxFormattedSize = 4 * MaxValueSize
+
+// enforceFormattedSize panics with a *sqlerr.Error, which fails the statement. Quotation
+// doubles at each level of nested records, so a small value can have a text that no memory holds.
+func enforceFormattedSize(size int) {
+	if size > maxFormattedSize {
+		panic(sqlerr.New(sqlerr.ProgramLimitExceeded, "formatted array or record exceeds the limit of %d bytes", maxFormattedSize))
+	}
+}
 
 // CheckValueSize returns an error if size exceeds MaxValueSize.
 func CheckValueSize(size int64) error {

@@ -1,0 +1,150 @@
+package builtin
+
+import (
+	"errors"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"strings"
+	"sync"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/maypok86/otter/v2"
+
+	"spate/internal/sql/sqlerr"
+)
+
+// pattern is a PostgreSQL regular expression, translated for Go's engine, which runs in linear time.
+type pattern struct {
+	*regexp.Regexp
+	// continuation matches one character and then the pattern, so that anchors and word boundaries see what
+	// precedes a search that starts inside the text. Group 1 is the match.
+	continuation *regexp.Regexp
+	// hasDefinedExtent is false if the engines agree on whether there is a match, but not on where it ends.
+	// hasDefinedGroups is false if they may disagree on the captured groups.
+	hasDefinedExtent, hasDefinedGroups bool
+}
+
+type patternKey struct{ source, flags string }
+
+var getPatternCache = sync.OnceValue(func() *otter.Cache[patternKey, *pattern] {
+	return otter.Must(&otter.Options[patternKey, *pattern]{MaximumSize: 256})
+})
+
+const maxPatternBytes = 64 << 10
+
+// compilePattern accepts the flags of PostgreSQL's functions, except g.
+func compilePattern(source, flags string) (*pattern, error) {
+	if cached, ok := getPatternCache().GetIfPresent(patternKey{source, flags}); ok {
+		return cached, nil
+	}
+	if len(source) > maxPatternBytes {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "regular expression exceeds the limit of %d bytes", maxPatternBytes)
+	}
+	translated, err := translatePattern(source, flags)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := syntax.Parse(translated, syntax.Perl)
+	if err != nil {
+		return nil, convertPatternError(err)
+	}
+	compiled := new(pattern)
+	if compiled.Regexp, err = regexp.Compile(translated); err != nil {
+		return nil, convertPatternError(err)
+	}
+	if compiled.continuation, err = regexp.Compile("(?s:.)(" + translated + ")"); err != nil {
+		return nil, convertPatternError(err)
+	}
+	// PostgreSQL takes the longest match, or the shortest if the first quantifier is lazy. Go's rule for
+	// lazy quantifiers gives the shortest only if every choice in the pattern is lazy.
+	hasLazy := containsNode(tree, func(node *syntax.Regexp) bool { return isRepetition(node) && node.Flags&syntax.NonGreedy != 0 })
+	hasGreedy := containsNode(tree, func(node *syntax.Regexp) bool {
+		return node.Op == syntax.OpAlternate || isRepetition(node) && node.Flags&syntax.NonGreedy == 0
+	})
+	if !hasLazy {
+		compiled.Longest()
+		compiled.continuation.Longest()
+	}
+	compiled.hasDefinedExtent = !hasLazy || !hasGreedy
+	compiled.hasDefinedGroups = tree.MaxCap() == 0 || !containsNode(tree, isAmbiguousGroup) && !containsNode(tree, isAmbiguousChoice)
+	getPatternCache().Set(patternKey{strings.Clone(source), strings.Clone(flags)}, compiled)
+	return compiled, nil
+}
+
+// findMatch returns the offsets of the first match that starts at or after offset, and of its groups.
+func (p *pattern) findMatch(text string, offset int) []int {
+	if offset == 0 {
+		return p.FindStringSubmatchIndex(text)
+	}
+	_, previousLength := utf8.DecodeLastRuneInString(text[:offset])
+	offset -= previousLength
+	match := p.continuation.FindStringSubmatchIndex(text[offset:])
+	if match == nil {
+		return nil
+	}
+	for index, position := range match {
+		if position >= 0 {
+			match[index] += offset
+		}
+	}
+	return match[2:]
+}
+
+func isRepetition(node *syntax.Regexp) bool {
+	return node.Op >= syntax.OpStar && node.Op <= syntax.OpQuest || node.Op == syntax.OpRepeat && node.Min != node.Max
+}
+
+// isAmbiguousGroup reports whether node repeats a group that has choices of its own. PostgreSQL divides
+// the text among such repetitions by a rule that Go does not have.
+func isAmbiguousGroup(node *syntax.Regexp) bool {
+	return (node.Op == syntax.OpStar || node.Op == syntax.OpPlus || node.Op == syntax.OpRepeat) && node.MaxCap() > 0 &&
+		containsNode(node.Sub[0], func(inner *syntax.Regexp) bool { return isRepetition(inner) || inner.Op == syntax.OpAlternate })
+}
+
+// isAmbiguousChoice reports whether node has alternatives that may match at one position. Go prefers the
+// first of them, and PostgreSQL the longest.
+func isAmbiguousChoice(node *syntax.Regexp) bool {
+	if node.Op != syntax.OpAlternate {
+		return false
+	}
+	var ranges [][]rune
+	for _, branch := range node.Sub {
+		for branch.Op == syntax.OpConcat || branch.Op == syntax.OpCapture || branch.Op == syntax.OpPlus || branch.Op == syntax.OpRepeat && branch.Min > 0 {
+			branch = branch.Sub[0]
+		}
+		switch branch.Op {
+		case syntax.OpCharClass:
+			ranges = slices.AppendSeq(ranges, slices.Chunk(branch.Rune, 2))
+		case syntax.OpLiteral:
+			if ranges = append(ranges, []rune{branch.Rune[0], branch.Rune[0]}); branch.Flags&syntax.FoldCase != 0 {
+				ranges = append(ranges, slices.Repeat([]rune{unicode.SimpleFold(branch.Rune[0])}, 2))
+			}
+		default:
+			return true
+		}
+	}
+	slices.SortFunc(ranges, slices.Compare)
+	for index := 1; index < len(ranges); index++ {
+		if ranges[index][0] <= ranges[index-1][1] {
+			return true
+		}
+	}
+	return false
+}
+
+func containsNode(node *syntax.Regexp, matches func(*syntax.Regexp) bool) bool {
+	return matches(node) || slices.ContainsFunc(node.Sub, func(child *syntax.Regexp) bool { return containsNode(child, matches) })
+}
+
+func newPatternError(cause string) error {
+	return sqlerr.New(sqlerr.InvalidRegularExpression, "invalid regular expression: %s", cause)
+}
+
+func convertPatternError(err error) error {
+	if failure, ok := errors.AsType[*syntax.Error](err); ok {
+		return newPatternError(failure.Code.String())
+	}
+	return newPatternError(err.Error())
+}
