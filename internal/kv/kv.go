@@ -29,6 +29,9 @@ type Options struct {
 	Priority uint64
 	// Redirect makes the first operation fail with *RedirectError if another node owns its key.
 	Redirect bool
+	// OwnerDeadline ends a wait for a partition's owner that starts before it, for a request that has already
+	// waited elsewhere (I12).
+	OwnerDeadline time.Time
 }
 
 // Txn is one transaction. It is used by one goroutine at a time and ends with Commit or Rollback.

@@ -83,6 +83,19 @@ func (p *Pool) Connect(ctx context.Context, peer Peer) (*Conn, error) {
 	}
 }
 
+// ConnectWithin is Connect, but waits at most timeout for a dial, which continues for later calls.
+func (p *Pool) ConnectWithin(ctx context.Context, peer Peer, timeout time.Duration) (*Conn, error) {
+	entry := p.getEntry(peer)
+	select {
+	case <-entry.ready:
+		return entry.conn, entry.err
+	default:
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return p.Connect(ctx, peer)
+}
+
 // Call is Connect followed by Conn.Call.
 func (p *Pool) Call(ctx context.Context, peer Peer, method Method, request, response Message) error {
 	conn, err := p.Connect(ctx, peer)

@@ -24,8 +24,11 @@ const (
 	// moveRetryWindow is how long a request is retried for a moving partition. The last attempt may itself
 	// wait for the rest of MaxPartitionWait.
 	moveRetryWindow = MaxPartitionWait / 5
+	// replyMargin is the part of MaxPartitionWait that is left for the last attempt and the reply.
+	replyMargin = 100 * time.Millisecond
 	// maxReceiptBytes bounds the result that is stored in the log with a commit.
-	maxReceiptBytes = 8 << 10
+	maxReceiptBytes   = 8 << 10
+	stackReserveBytes = 8 << 10
 )
 
 // worker is a goroutine that runs one request at a time, and the buffers that it reuses.
@@ -72,6 +75,10 @@ func newWorker(server *Server) *worker {
 }
 
 func (w *worker) run(t *transaction) {
+	// The collector halves a stack of which less than a quarter is in use, as that of a waiting worker is,
+	// and the next statement then pays for copying it. This frame keeps the stack at four times its size.
+	var stackReserve [stackReserveBytes]byte
+	defer retainFrame(&stackReserve)
 	scheduler := w.server.scheduler
 	for ; t != nil; t = <-w.assignments {
 		partition := t.partition
@@ -88,6 +95,9 @@ func (w *worker) run(t *transaction) {
 		}
 	}
 }
+
+//go:noinline
+func retainFrame(*[stackReserveBytes]byte) {}
 
 // serveRequest runs and answers the current request of t. It reports false if it handed the request back.
 func (w *worker) serveRequest(t *transaction) bool {
@@ -130,6 +140,9 @@ func (w *worker) runWithRetries() *Reply {
 	options := kv.Options{
 		Deferrable: w.settings.IsDeferrable && w.settings.IsReadOnly,
 		Redirect:   w.request.Placement == Placement_BY_FIRST_KEY,
+	}
+	if waited := time.Duration(w.request.WaitedNanos); waited > 0 {
+		options.OwnerDeadline = w.arrival.Add(max(MaxPartitionWait-waited-replyMargin, replyMargin))
 	}
 	var err error
 	if w.request.IsFirst {

@@ -142,6 +142,11 @@ func TestRequestWaitsAtMostTwoSecondsForPartition(t *testing.T) {
 	faults := map[string]func(*sqlScenario){
 		"dead owner":   func(s *sqlScenario) { s.nodes[0].Process.Kill(false) },
 		"paused owner": func(s *sqlScenario) { s.nodes[0].Process.Pause(false) },
+		"paused owner that must be dialled": func(s *sqlScenario) {
+			s.nodes[0].Process.Pause(false)
+			s.nodes[1].Process.ResetConnections(s.nodes[0].Process)
+			time.Sleep(30 * time.Millisecond) // the connection pool forgets the broken connection
+		},
 	}
 	for faultName, startFault := range faults {
 		for name, statements := range map[string]string{

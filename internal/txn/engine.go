@@ -132,12 +132,15 @@ func (e *Engine) send(node uint64, method rpc.Method, message rpc.Message) {
 	}()
 }
 
+// connectTimeout keeps a dial to a paused node from adding to unavailableTimeout. Callers try again.
+const connectTimeout = 40 * time.Millisecond
+
 func (e *Engine) connect(ctx context.Context, id uint64) (*rpc.Conn, error) {
 	node := e.Cluster.GetView().GetNode(id)
 	if node == nil || !node.IsLive() {
 		return nil, rpc.ErrUnreachable
 	}
-	return e.Pool.Connect(ctx, node.GetPeer())
+	return e.Pool.ConnectWithin(ctx, node.GetPeer(), connectTimeout)
 }
 
 // sleep returns false if ctx ends first.

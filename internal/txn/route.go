@@ -225,7 +225,11 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 func (t *Txn) waitForOwner(ctx context.Context, owner uint64, route []byte, deadline *time.Time) error {
 	e := t.engine
 	if deadline.IsZero() {
-		*deadline = time.Now().Add(unavailableTimeout)
+		timeout := unavailableTimeout
+		if remaining := time.Until(t.options.OwnerDeadline); remaining > 0 {
+			timeout = min(timeout, remaining)
+		}
+		*deadline = time.Now().Add(timeout)
 	}
 	changed := e.Cluster.Changed()
 	if e.Cluster.Locate(route).Owner == owner {
