@@ -34,6 +34,8 @@ type Options struct {
 	MemoryBytes int64
 	// LogRetention defaults to 5 s, so that short runs collect logs.
 	LogRetention time.Duration
+	// MaxNetworkLatency bounds the random delay of a write. The default is 2 ms.
+	MaxNetworkLatency time.Duration
 	// IgnoresStop makes the provisioner unable to stop a process, so that only storage ends a sealed node.
 	IgnoresStop bool
 }
@@ -97,7 +99,7 @@ func Run(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
 		c.network = newNetwork(func() time.Duration {
 			latencyMu.Lock()
 			defer latencyMu.Unlock()
-			return 100*time.Microsecond + time.Duration(latencies.Int64N(int64(2*time.Millisecond)))
+			return 100*time.Microsecond + time.Duration(latencies.Int64N(int64(cmp.Or(options.MaxNetworkLatency, 2*time.Millisecond))))
 		})
 		defer func() {
 			cancel()

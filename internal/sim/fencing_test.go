@@ -125,7 +125,10 @@ func TestSealedNodeAnswersLockingReadInTransactionThatItServed(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, reader.confirm())
 		old, successor := s.replaceOwner()
+		// Node 1 soon ends a transaction of a sealed coordinator, so its read must find the row in memory.
+		s.holdRequests(matchObjects(s.nodes[1].Process, objstore.OpPut, layout.File, memstore.BeforeEffect))
 		require.NoError(t, s.begin(successor).put(0, 1).put(1, 1).commit())
+		time.Sleep(settleDelay)
 
 		// The reader has a valid freshness proof, and sees half of that commit. Only the lease stops it.
 		require.EqualValues(t, 0, reader.read(0, kv.Shared))

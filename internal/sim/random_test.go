@@ -78,9 +78,12 @@ func TestRandomFaultsReachRareBranches(t *testing.T) {
 // runRandomFaults runs the bank workload for an odd seed and the SQL workload for an even one. It returns the
 // fingerprint of the run.
 func runRandomFaults(t *testing.T, seed uint64, counters Counters) (fingerprint uint64) {
-	options := Options{Seed: seed, NodeCount: 3, IgnoresStop: seed%8 >= 4}
-	if seed%4 == 0 {
-		options.LogRetention = controller.DefaultLogRetention
+	random := rand.New(rand.NewPCG(seed, 4))
+	options := Options{
+		Seed: seed, NodeCount: pick(random, []int{2, 3, 3, 5}), IgnoresStop: random.IntN(2) == 0,
+		LogRetention: pick(random, []time.Duration{5 * time.Second, controller.DefaultLogRetention}),
+		// A network that is slower than storage lets a log write overtake a message.
+		MaxNetworkLatency: pick(random, []time.Duration{time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond, 40 * time.Millisecond}),
 	}
 	t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 		defer func() {

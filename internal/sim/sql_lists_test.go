@@ -16,6 +16,8 @@ import (
 const (
 	appendElement = "INSERT INTO lists VALUES ($1, $2::text) ON CONFLICT (id) DO UPDATE SET elements = lists.elements || ' ' || excluded.elements"
 	readList      = "SELECT elements FROM lists WHERE id = $1"
+	// scanList reads the same row by a range scan over the neighbouring keys.
+	scanList = "SELECT elements FROM lists WHERE id BETWEEN $1 - 3 AND $1 + 3 AND id + 0 = $1"
 )
 
 func parseList(text []byte) (list []int64) {
@@ -38,7 +40,7 @@ func runListStatements(client *sqlClient, operations []listappend.Operation) err
 		if operation.IsAppend {
 			statement, arguments = appendElement, append(arguments, operation.Element)
 		} else if client.random.IntN(4) == 0 {
-			statement += pick(client.random, []string{" FOR UPDATE", " FOR SHARE"})
+			statement = pick(client.random, []string{readList + " FOR UPDATE", readList + " FOR SHARE", scanList})
 		}
 		result, err := client.query(statement, arguments...)
 		if err != nil {
@@ -49,15 +51,34 @@ func runListStatements(client *sqlClient, operations []listappend.Operation) err
 	return nil
 }
 
+// runListBlock is the body of an interactive transaction. Between the operations it may append an element that
+// it rolls back, which the checker reports if a read returns it.
+func runListBlock(client *sqlClient, operations []listappend.Operation) error {
+	middle := len(operations) / 2
+	err := runListStatements(client, operations[:middle])
+	if err == nil && client.random.IntN(6) == 0 {
+		_, err = client.runScript("SAVEPOINT undone;" + formatOperation(listappend.Append(operations[middle].Key, -1)) + "; ROLLBACK TO undone")
+	}
+	if err != nil {
+		return err
+	}
+	return runListStatements(client, operations[middle:])
+}
+
+// formatOperation returns a statement without parameters.
+func formatOperation(operation listappend.Operation) string {
+	statement := readList
+	if operation.IsAppend {
+		statement = appendElement
+	}
+	return strings.NewReplacer("$1", fmt.Sprint(operation.Key), "$2", fmt.Sprintf("'%d'", operation.Element)).Replace(statement)
+}
+
 // runListScript sends all operations in one request, which the server may retry.
 func runListScript(client *sqlClient, operations []listappend.Operation) error {
 	var statements []string
 	for _, operation := range operations {
-		statement := readList
-		if operation.IsAppend {
-			statement = appendElement
-		}
-		statements = append(statements, strings.NewReplacer("$1", fmt.Sprint(operation.Key), "$2", fmt.Sprint(operation.Element)).Replace(statement))
+		statements = append(statements, formatOperation(operation))
 	}
 	results, err := client.runScript(strings.Join(statements, ";"))
 	for index := 0; err == nil && index < len(operations); index++ {
@@ -84,7 +105,7 @@ func (w *sqlWorkload) runLists(client *sqlClient) {
 	case random.IntN(3) == 0:
 		err = runListScript(client, transaction.Operations)
 	default:
-		err = client.runTransaction(func() error { return runListStatements(client, transaction.Operations) })
+		err = client.runTransaction(func() error { return runListBlock(client, transaction.Operations) })
 	}
 	transaction.End, transaction.Outcome = time.Now().UnixNano(), getOutcome(err)
 	w.countCommit("sql.Lists", err)
