@@ -23,6 +23,9 @@ Whether a view reads a column is found by compiling it without that column.
 Keeping only the first N result columns of `SELECT *` was the first idea. It is wrong for joins, where a new column
 lands in the middle.
 
+The library's deparser is not trusted: the text is parsed again and compared with the tree. Among all nestings of
+43 expression forms it drops needed parentheses in 12, each with `IN` as a left operand. Those get 0A000.
+
 ## Costs
 
 - `pg_get_expr` and `pg_get_viewdef` show no implicit casts.
