@@ -24,7 +24,7 @@ Keeping only the first N result columns of `SELECT *` was the first idea. It is 
 lands in the middle.
 
 The library's deparser is not trusted: the text is parsed again and compared with the tree. Among all nestings of
-43 expression forms it drops needed parentheses in 12, each with `IN` as a left operand. Those get 0A000.
+44 expression forms it drops needed parentheses in 12, each with `IN` as a left operand. Those get 0A000.
 
 ## Costs
 
