@@ -3,6 +3,7 @@ package storage_test
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -53,11 +54,11 @@ func computeETag(data []byte) string {
 }
 
 func generateData(random *rand.Rand, size int) []byte {
-	data := make([]byte, size)
-	for i := range data {
-		data[i] = byte(random.Uint32())
+	data := make([]byte, 0, size+8)
+	for len(data) < size {
+		data = binary.LittleEndian.AppendUint64(data, random.Uint64())
 	}
-	return data
+	return data[:size]
 }
 
 // history runs concurrent clients and records what they send and receive.
