@@ -161,10 +161,24 @@ func (c *castCache) convert(f *frame, value types.Value, source, target *types.T
 		if err != nil {
 			return types.Null, err
 		}
+		if source.Is(types.Unknown) && cast.Volatility == builtin.Immutable && cast.Convert != nil {
+			cast.Convert = memoizeLiteral(cast.Convert, value)
+		}
 		latest = &cachedCast{source, target, cast}
 		c.latest.Store(latest)
 	}
 	return latest.cast.Apply(f.host, value)
+}
+
+// memoizeLiteral returns a form of parse that has converted literal in advance.
+func memoizeLiteral(parse builtin.Unary, literal types.Value) builtin.Unary {
+	constant, err := parse(nil, literal)
+	return func(session builtin.Session, text types.Value) (types.Value, error) {
+		if err == nil && text.Text() == literal.Text() {
+			return constant, nil
+		}
+		return parse(session, text)
+	}
 }
 
 type expression struct {
