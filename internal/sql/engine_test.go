@@ -104,7 +104,7 @@ func TestCancellationEndsEveryLoop(t *testing.T) {
 }
 
 func TestComplexityLimits(t *testing.T) {
-	c := newClient(t, sql.Options{}, "CREATE TABLE t (a int)")
+	c := newClient(t, sql.Options{}, "CREATE TABLE t (a int)", "CREATE INDEX ON t (a)")
 	doubling := "WITH w0 AS (TABLE t)"
 	for index := range 40 {
 		doubling += fmt.Sprintf(", w%d AS (SELECT x.a FROM w%d x, w%[2]d y)", index+1, index)
@@ -115,6 +115,7 @@ func TestComplexityLimits(t *testing.T) {
 		"SELECT " + strings.Repeat("a + a AS a FROM (SELECT ", 40) + "a FROM t" + strings.Repeat(") s", 40),
 		"SELECT " + strings.Repeat("(", 40) + "a IS NULL" + strings.Repeat(" BETWEEN false AND true)", 40) + " FROM t",
 		doubling + " TABLE w40",
+		"SELECT FROM t WHERE true" + strings.Repeat(" AND a IN (1, 2)", 20000),
 	} {
 		requireCode(t, sqlerr.StatementTooComplex, c.run(text), text)
 	}

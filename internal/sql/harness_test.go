@@ -122,9 +122,9 @@ func (c *client) runOnce(text string, parameters []string) outcome {
 	return result
 }
 
-func (c *client) mustRun(t testing.TB, text string, parameters ...string) []string {
+func (c *client) mustRun(t testing.TB, text string) []string {
 	t.Helper()
-	result := c.run(text, parameters...)
+	result := c.run(text)
 	require.Nil(t, result.err, text)
 	return result.rows
 }

@@ -16,7 +16,7 @@ import (
 // Limits on one query string.
 const (
 	MaxTextBytes = 16 << 20
-	MaxTokens    = 1 << 20
+	MaxTokens    = 1 << 19
 	// MaxDepth bounds the open brackets plus the tokens of unfinished operator chains.
 	MaxDepth = 2000
 )

@@ -23,7 +23,7 @@ func TestParseSplitsStatements(t *testing.T) {
 }
 
 func TestParseErrors(t *testing.T) {
-	const count = 100_000
+	const count = 50_000
 	nested := strings.Repeat("(", count)
 	for _, test := range []struct {
 		text string

@@ -192,6 +192,7 @@ func (c *compiler) deriveKeyList(disjunction *expression, slots slotSet) *keyLis
 	restrictions := mapItems(arms, func(arm []*expression) []restriction { return listRestrictions(arm, slots) })
 	var operands, values []*expression
 	for _, candidate := range restrictions[0] {
+		c.addWork(disjunction.nodeCount)
 		if !slices.ContainsFunc(operands, candidate.operand.isEqual) &&
 			!slices.ContainsFunc(restrictions, func(arm []restriction) bool { return findEquality(arm, candidate.operand) == nil }) {
 			operands = append(operands, candidate.operand)
@@ -266,6 +267,7 @@ func (c *compiler) choosePath(source *tableSource, request planRequest) (best *a
 			continue
 		}
 		for _, list := range append([]*keyList{nil}, lists...) {
+			c.addWork(len(request.conjuncts) + len(request.order)*len(restrictions))
 			path := &accessPath{index: index}
 			path.residual = filterItems(request.conjuncts, func(e *expression) bool { return !slices.ContainsFunc(index.predicate, e.isEqual) })
 			if path.matchPrefix(restrictions, list); path.list != list {

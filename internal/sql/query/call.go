@@ -307,6 +307,7 @@ func (s *scope) addDerivedSlot(valueType *types.Type, evaluatedAfterGrouping []*
 		s.level.derived = map[int][]*expression{}
 	}
 	s.level.derived[result.index] = evaluatedAfterGrouping
+	checkColumnCount(len(s.level.derived))
 	return result
 }
 

@@ -18,6 +18,9 @@ const (
 	maxRelations       = 1000
 	maxColumns         = 1664
 	maxParameters      = 65535
+	// maxWork bounds the steps of the searches that take more than linear time, because compilation
+	// cannot be canceled.
+	maxWork = 20_000_000
 )
 
 // compiler holds the state of the compilation of one statement.
@@ -39,6 +42,7 @@ type compiler struct {
 
 	slotCount, stateCount           int
 	depth, nodeCount, relationCount int
+	work                            int
 	// volatileCount counts the volatile calls, row locks and writes bound so far.
 	volatileCount int
 	// modificationCount counts the INSERT, UPDATE and DELETE operations.
@@ -123,6 +127,13 @@ func (c *compiler) enter() {
 }
 
 func (c *compiler) leave() { c.depth-- }
+
+// addWork counts steps that are about to run.
+func (c *compiler) addWork(steps int) {
+	if c.work += steps; c.work > maxWork {
+		panic(newFailure(sqlerr.StatementTooComplex, "statement exceeds the limit of %d planning steps", maxWork))
+	}
+}
 
 func checkNodeCount(count int) {
 	if count > maxExpressionNodes {

@@ -76,7 +76,7 @@ func (c *compiler) planInnerJoin(node *fromNode, request planRequest) *plan {
 	needed := request.needed.union(getInputs(volatile...)).union(mapItems(items, (*fromNode).getRequires)...)
 	pending := newJoin(innerJoin, nil, items...).provides
 	if len(items) > 1 {
-		conjuncts = addImpliedEqualities(conjuncts, pending)
+		conjuncts = c.addImpliedEqualities(conjuncts, pending)
 	}
 	var result *plan
 	for len(items) > 0 {
@@ -100,7 +100,7 @@ func (c *compiler) planInnerJoin(node *fromNode, request planRequest) *plan {
 }
 
 // addImpliedEqualities adds b = x for each a = b and a = x, where x does not depend on the join.
-func addImpliedEqualities(conjuncts []*expression, provides slotSet) []*expression {
+func (c *compiler) addImpliedEqualities(conjuncts []*expression, provides slotSet) []*expression {
 	type equality struct{ left, right *expression }
 	var links, bindings []equality
 	for _, e := range conjuncts {
@@ -118,8 +118,12 @@ func addImpliedEqualities(conjuncts []*expression, provides slotSet) []*expressi
 		}
 	}
 	for index := 0; index < len(bindings); index++ {
+		c.addWork(len(links))
 		for _, link := range links {
-			if link.left.isEqual(bindings[index].left) && !slices.ContainsFunc(bindings, func(b equality) bool { return b.left.isEqual(link.right) }) {
+			if !link.left.isEqual(bindings[index].left) {
+				continue
+			}
+			if c.addWork(len(bindings)); !slices.ContainsFunc(bindings, func(b equality) bool { return b.left.isEqual(link.right) }) {
 				bindings = append(bindings, equality{link.right, bindings[index].right})
 				conjuncts = append(conjuncts, newComparison(builtin.Equal, link.right, bindings[index].right))
 			}
@@ -143,6 +147,7 @@ func (c *compiler) chooseOperand(items []*fromNode, conjuncts []*expression, pen
 		if item.getRequires().overlaps(pending) {
 			continue
 		}
+		c.addWork(len(conjuncts) + len(pending))
 		others := pending.subtract(item.provides)
 		_, ready := splitByInputs(conjuncts, others)
 		ready, _ = splitByInputs(ready, item.provides)

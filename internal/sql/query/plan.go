@@ -282,8 +282,12 @@ func (c *compiler) planAssignedQuery(q *query, assignments []assignment, slots s
 	if !q.isVolatile && !q.isDistinctOn && q.limit == nil && q.offset == nil && len(q.level.windows)+len(q.level.setCalls) == 0 {
 		for _, r := range listRestrictions(request.conjuncts, slots) {
 			index := slices.IndexFunc(assignments, func(a assignment) bool { return r.operand.kind == slotKind && a.slot == r.operand.index })
-			if index >= 0 && (!q.isGrouped || slices.ContainsFunc(q.groupKeys, assignments[index].value.isEqual)) {
-				pushed = append(pushed, newComparison(r.accepted, assignments[index].value, r.value))
+			if index < 0 {
+				continue
+			}
+			if output := assignments[index].value; !output.inputs.overlaps(getAssignedSlots(q.sortValues)) &&
+				(!q.isGrouped || slices.ContainsFunc(q.groupKeys, output.isEqual)) {
+				pushed = append(pushed, newComparison(r.accepted, output, r.value))
 			}
 		}
 	}

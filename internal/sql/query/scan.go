@@ -409,7 +409,8 @@ func (s *tableScan) buildSpan(f *frame, state *scanState, prefix []byte) (span k
 	if isDescending {
 		first, last = last, first
 	}
-	buffer, isEmpty := append(state.spanBuffer[:0], prefix...), false
+	buffer, isEmpty := state.spanBuffer[:0], false
+	buffer = append(buffer, prefix...)
 	switch {
 	case first != nil:
 		if buffer, isEmpty, err = appendBound(f, buffer, first, isDescending); isEmpty {

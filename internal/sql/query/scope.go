@@ -161,6 +161,7 @@ func (s *scope) listUnqualified() []*relation {
 
 func (s *scope) findColumnIn(owner *scope, relations []*relation, name string, location int32) (found *expression) {
 	for _, source := range relations {
+		s.addWork(len(source.columns))
 		for _, columns := range [][]column{source.columns, source.systemColumns} {
 			for _, candidate := range columns {
 				if candidate.name != name {
@@ -177,6 +178,8 @@ func (s *scope) findColumnIn(owner *scope, relations []*relation, name string, l
 }
 
 func (s *scope) expandRelation(owner *scope, source *relation) []column {
+	s.nodeCount += len(source.columns)
+	checkNodeCount(s.nodeCount)
 	return mapItems(source.columns, func(c column) column { return column{c.name, s.useColumn(owner, source, c)} })
 }
 

@@ -88,10 +88,14 @@ func (s *scope) bindQuery(with *ast.WithClause, bindBody func(s *scope, q *query
 	inner.bindWith(with, q)
 	bindBody(inner, q)
 	q.isVolatile = s.volatileCount > volatileCount
-	if len(q.columns) > maxColumns {
+	checkColumnCount(len(q.columns))
+	return q
+}
+
+func checkColumnCount(count int) {
+	if count > maxColumns {
 		panic(newFailure(sqlerr.TooManyColumns, "target lists can have at most %d entries", maxColumns))
 	}
-	return q
 }
 
 func (s *scope) bindSelect(statement *ast.SelectStmt) *query {
@@ -115,6 +119,7 @@ func (s *scope) bindSelect(statement *ast.SelectStmt) *query {
 func (s *scope) bindSelectBody(q *query, statement *ast.SelectStmt) {
 	q.from = s.bindFromList(statement.FromClause)
 	s.level.namedWindows = mapItems(statement.WindowClause, (*ast.Node).GetWindowDef)
+	checkColumnCount(len(s.level.namedWindows))
 	for index, window := range s.level.namedWindows {
 		if slices.ContainsFunc(s.level.namedWindows[:index], func(earlier *ast.WindowDef) bool { return earlier.Name == window.Name }) {
 			panic(newFailure(sqlerr.WindowingError, `window "%s" is already defined`, window.Name))
@@ -122,6 +127,7 @@ func (s *scope) bindSelectBody(q *query, statement *ast.SelectStmt) {
 	}
 	output := s.inClause("a select list", allowsAll)
 	q.columns = output.bindTargets(statement.TargetList)
+	checkColumnCount(max(len(q.columns), len(statement.GroupClause), len(statement.SortClause), len(statement.DistinctClause)))
 	s.bindWhere(q.from, statement.WhereClause)
 	q.having = s.bindCondition(statement.HavingClause, "HAVING", allowsAggregates)
 	s.bindGroupKeys(q, statement.GroupClause)

@@ -55,6 +55,7 @@ func (r *recursionState) reset(f *frame) {
 func (s *scope) bindWith(clause *ast.WithClause, q *query) {
 	for _, node := range clause.GetCtes() {
 		syntax := node.GetCommonTableExpr()
+		s.addWork(len(s.ctes))
 		switch {
 		case syntax.SearchClause != nil || syntax.CycleClause != nil:
 			panic(newUnsupported("SEARCH or CYCLE"))

@@ -473,3 +473,6 @@ SELECT id FROM t WHERE t = ROW(1::bigint)
     error 42804
 SELECT count(*) OVER w FROM t WINDOW w AS (), w AS ()
     error 42P20
+SELECT * FROM (SELECT DISTINCT (SELECT max(k) FROM u WHERE tid = id) AS m FROM t) x WHERE m = 2
+    SELECT 1: m integer
+    2
