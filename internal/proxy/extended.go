@@ -205,7 +205,8 @@ func (c *client) handleExecute(body []byte) error {
 	if p.isStarted {
 		return c.resumePortal(p, rowLimit)
 	}
-	p.rowLimit = rowLimit
+	t := &c.transaction
+	p.rowLimit, t.isImplicitBlock, t.hasExecuted = rowLimit, t.hasExecuted, true
 	if err := c.startPortal(p); err != nil || !p.statement.query.isCopy {
 		return err
 	}

@@ -39,9 +39,7 @@ func (c *client) runSet(statement *ast.VariableSetStmt) (tag string, err error) 
 		value, _ := c.initialSettings.Get(name)
 		return tag, c.setParameter(name, value, statement.IsLocal)
 	case ast.VariableSetKind_VAR_RESET_ALL:
-		previous := c.settings.Current
-		c.settings = settings.State{Current: c.initialSettings, Session: c.initialSettings}
-		return "RESET", c.copyTransactionModes(previous)
+		return "RESET", c.resetSettings(c.initialSettings)
 	default:
 	}
 	switch name {
@@ -73,6 +71,13 @@ func (c *client) setTransactionModes(prefix string, modes []*ast.Node) error {
 		}
 	}
 	return nil
+}
+
+// resetSettings replaces all settings but the modes of the transaction.
+func (c *client) resetSettings(target *settings.Settings) error {
+	previous := c.settings.Current
+	c.settings = settings.State{Current: target, Session: target}
+	return c.copyTransactionModes(previous)
 }
 
 func (c *client) copyTransactionModes(source *settings.Settings) error {

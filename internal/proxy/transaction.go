@@ -15,8 +15,9 @@ var errTransactionLost = &kv.RetryError{Cause: kv.Conflict, Detail: "an earlier 
 
 // transaction is the client's current transaction. It reaches a node with its first statement.
 type transaction struct {
-	// isExplicit is set by BEGIN, and isImplicitBlock within a Query message of several statements.
-	isExplicit, isImplicitBlock bool
+	// isExplicit is set by BEGIN. isImplicitBlock is set within a Query message of several statements, and
+	// from the second Execute message, which is when hasExecuted is already set.
+	isExplicit, isImplicitBlock, hasExecuted bool
 	// isFailed is set from an error in an explicit transaction until a rollback.
 	isFailed bool
 	// isLost means that the node has rolled everything back, so no savepoint leads to a commit.
@@ -94,6 +95,9 @@ func (c *client) failTransaction() {
 	}
 	if t.isFailed = true; len(t.savepoints) == 0 {
 		c.rollBackOnNode()
+		_ = c.resetSettings(c.committedSettings) // the modes, which only AND CHAIN needs, were valid before
+	} else {
+		c.settings = t.savepoints[len(t.savepoints)-1].settings
 	}
 }
 
