@@ -112,13 +112,14 @@ func (b *bank) transfer(ctx context.Context, random *rand.Rand) {
 func (b *bank) purchase(ctx context.Context, random *rand.Rand) {
 	b.change(ctx, random, random.Int64N(accountCount), func(txn kv.Txn, ledgerKey []byte) error {
 		isApplied, err := addAmount(ctx, txn, encodeKey(counterIndex, stockAccount), -1)
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
-		} else if isApplied && random.IntN(4) > 0 {
+		case isApplied && random.IntN(4) > 0:
 			return insertLedgerRow(ctx, txn, ledgerKey, 0, 0)
-		} else if isApplied {
+		case isApplied:
 			time.Sleep(20 * time.Millisecond)
-		} else if txn.Confirm(ctx) == nil {
+		case txn.Confirm(ctx) == nil:
 			b.mu.Lock()
 			b.isSoldOut = true
 			b.mu.Unlock()

@@ -28,7 +28,7 @@ func acquiresFirstAccount(record *nodestate.Record) bool {
 }
 
 func TestNewOwnersDieBeforeTheirFirstCheckpoint(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
+	runScenario(t, func(_ *testing.T, s *scenario) {
 		isCheckpoint := matchObjects(nil, objstore.OpPut, layout.Checkpoint, memstore.BeforeEffect)
 		checkpoints := s.holdRequests(func(p *Process, request memstore.Request) bool {
 			return isCheckpoint(p, request) && !strings.HasPrefix(p.Name, "controller")

@@ -32,11 +32,11 @@ const (
 // requiredCounters name the branches that the random faults must reach.
 var requiredCounters = []string{
 	"txn.SingleNodeCommits", "txn.MultiNodeCommits", "txn.Conflicts", "txn.Deadlocks", "txn.RefusedPrepares", "txn.Resolutions",
-	"txn.SnapshotAdvances", "txn.LockWaits", "txn.StorageReads", "txn.MoveAborts",
+	"txn.SnapshotAdvances", "txn.LockWaits", "txn.StorageReads", "txn.MoveAborts", "txn.FailedSpeculations",
 	"proxy.Redirects", "proxy.RetryableErrors", "proxy.UnavailableErrors", "proxy.Lookups", "proxy.Reruns",
 	"store.PreconditionFailures", "store.Tails", "store.Errors", "store.LostReplies", "store.Duplicates",
 	"cluster.Moves", "cluster.Splits", "cluster.Merges", "cluster.Seals", "cluster.Takeovers", "node.FencedExits",
-	"bank.Acknowledged", "bank.Audits", "sql.Lists", "sql.Increments", "sql.Sales", "sql.SoldOut", "sql.SchemaChanges", "sql.IndexChecks",
+	"bank.Acknowledged", "bank.Audits", "sql.Lists", "sql.Increments", "sql.Sales", "sql.Claims", "sql.LostClaims", "sql.SoldOut", "sql.SchemaChanges", "sql.IndexChecks",
 }
 
 // workload is what the clients of a random run do.
@@ -58,7 +58,7 @@ func TestRandomFaults(t *testing.T) {
 	}
 	counters := Counters{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		runRandomFaults(t, seed, counters)
+		t.Logf("seed %d has fingerprint %x", seed, runRandomFaults(t, seed, counters))
 	}
 	for _, name := range slices.Sorted(maps.Keys(counters)) {
 		fmt.Printf("counter %s %d\n", name, counters[name])

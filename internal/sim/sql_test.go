@@ -27,7 +27,7 @@ var sqlSchema = fmt.Sprintf(`
 	CREATE TABLE lists (id int PRIMARY KEY, elements text NOT NULL);
 	CREATE TABLE counters (id int PRIMARY KEY, total bigint NOT NULL);
 	CREATE TABLE stock (id int PRIMARY KEY, remaining int NOT NULL CHECK (remaining >= 0));
-	CREATE TABLE sales (id int, sale bigint, PRIMARY KEY (id, sale));
+	CREATE TABLE sales (id int REFERENCES counters, sale bigint, PRIMARY KEY (id, sale));
 	CREATE TABLE items (id int PRIMARY KEY, category int NOT NULL);
 	CREATE FUNCTION buy_seat(buyer int, sale_id bigint) RETURNS int LANGUAGE plpgsql AS $$
 	BEGIN
@@ -39,7 +39,7 @@ var sqlSchema = fmt.Sprintf(`
 	INSERT INTO counters SELECT id, 0 FROM generate_series(0, %[1]d - 1) id;
 	INSERT INTO stock VALUES (%[2]d, %[3]d)`, keyCount, keyCount/2, seatCount)
 
-// sqlWorkload runs list-append transactions, increments, seat sales and schema changes through two proxies.
+// sqlWorkload runs list-append transactions, increments, seat sales, unique claims and schema changes through two proxies.
 type sqlWorkload struct {
 	t       *testing.T
 	cluster *Cluster
@@ -54,6 +54,7 @@ type sqlWorkload struct {
 	// increments holds the acknowledged and the possible increments of each row of counters.
 	increments [keyCount]struct{ acknowledged, possible int64 }
 	sales      map[int64]check.Outcome
+	claims     []claim
 	// addedColumn is the number of the last column whose addition was acknowledged, or 0.
 	addedColumn int64
 }
@@ -63,7 +64,7 @@ func newSQLWorkload(t *testing.T, c *Cluster) *sqlWorkload {
 	c.StartProxy()
 	w := &sqlWorkload{t: t, cluster: c, counters: Counters{}, sales: map[int64]check.Outcome{}}
 	w.admin = newSQLClient(t, c, rand.New(rand.NewPCG(c.options.Seed, 3)))
-	w.admin.mustRunScript(sqlSchema)
+	w.admin.mustRunScript(sqlSchema + ";" + claimSchema)
 	w.group = splitTable(w.admin, "lists", keyCount/6, keyCount)
 	return w
 }
@@ -92,7 +93,7 @@ func (w *sqlWorkload) drawRoute(random *rand.Rand) []byte {
 func (w *sqlWorkload) runClient(index int, random *rand.Rand, isRunning func() bool) {
 	client := newSQLClient(w.t, w.cluster, random)
 	increment := func(client *sqlClient) { w.increment(client, int64(index)) }
-	operations := []func(*sqlClient){w.runLists, w.runLists, w.runLists, w.runLists, increment, increment, w.buySeat, w.writeItem, w.writeItem}
+	operations := []func(*sqlClient){w.runLists, w.runLists, w.runLists, w.runLists, increment, increment, w.buySeat, w.claimSeats, w.writeItem, w.writeItem}
 	if index == 0 {
 		operations = []func(*sqlClient){w.runLists, w.writeItem, w.changeSchema}
 	}
@@ -213,6 +214,7 @@ func (w *sqlWorkload) checkFinalState() {
 		require.False(t, outcome == check.Aborted && isPresent, "refused sale %d committed", sale)
 	}
 
+	w.checkClaims()
 	w.admin.mustRunScript(createIndex)
 	w.compareIndex(w.admin.mustRunScript(readIndexAndTable))
 }

@@ -24,6 +24,8 @@ const (
 	// maxPositionAge bounds the age of a proxy's position in a node's log when it sends a request: the ping
 	// interval plus the silence after which it closes the link.
 	maxPositionAge = 3 * time.Second
+
+	uniqueViolation = "23505"
 )
 
 var (
@@ -58,7 +60,7 @@ func getOutcome(err error) check.Outcome {
 	switch code := getSQLState(err); {
 	case err == nil:
 		return check.Committed
-	case code == "40001", code == "40P01", errors.Is(err, errRolledBack), errors.Is(err, errNotConnected):
+	case code == "40001", code == "40P01", code == uniqueViolation, errors.Is(err, errRolledBack), errors.Is(err, errNotConnected):
 		return check.Aborted
 	}
 	return check.Unknown
@@ -84,6 +86,8 @@ func (c *sqlClient) send(description string, request func(context.Context) error
 	}
 	start := time.Now()
 	switch err = request(ctx); {
+	case getSQLState(err) == uniqueViolation:
+		assert.Contains(c.t, description, "claim_seats", "no other statement can meet a duplicate key: %v", err)
 	case getOutcome(err) != check.Unknown:
 	case getSQLState(err) == "40003":
 		// Results are small, so the only cause that I11 allows is a truncated log.
