@@ -89,6 +89,13 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 			candidates = append(candidates, candidate)
 		}
 	}
+	// A variadic function yields to a plain one with the same argument types.
+	variadic, plain := partitionItems(candidates, func(f *builtin.Function) bool { return f.Definition.(*argumentMapping).isPacked })
+	candidates = slices.Concat(plain, filterItems(variadic, func(f *builtin.Function) bool {
+		return !slices.ContainsFunc(plain, func(other *builtin.Function) bool {
+			return slices.EqualFunc(f.Arguments, other.Arguments, (*types.Type).Is)
+		})
+	}))
 	lookupName := name
 	switch isPositional := !hasNamedArguments(names) && !syntax.FuncVariadic; {
 	case !isPositional && len(s.namespace.findFunctions(schema, name)) == 0:
@@ -183,7 +190,10 @@ func (c *compiler) newFunctionCall(resolved call) *expression {
 	if _, isStored := function.Definition.(*routine); isStored {
 		e.isCostly = true
 	}
-	return c.fold(c.addVolatility(e, function.Volatility))
+	if c.addVolatility(e, function.Volatility); isStrict {
+		return c.foldStrict(e)
+	}
+	return c.fold(e)
 }
 
 // argumentMapping relates the arguments of a call to those of a stored routine.

@@ -44,6 +44,8 @@ type expression struct {
 	nodeCount int
 	// isCostly is set if evaluate runs a subquery or a stored routine.
 	isCostly bool
+	// isAlwaysNull is set for a strict operation on NULL.
+	isAlwaysNull bool
 
 	// value is that of a constant, and index that of a slot or parameter.
 	value types.Value
@@ -188,6 +190,15 @@ func (c *compiler) fold(e *expression) *expression {
 		return newConstant(value, e.valueType)
 	}
 	return e
+}
+
+// foldStrict is fold for a new expression that is NULL if an argument is. As in PostgreSQL, the other
+// arguments are then not evaluated.
+func (c *compiler) foldStrict(e *expression) *expression {
+	if slices.ContainsFunc(e.arguments, func(argument *expression) bool { return argument.isAlwaysNull || argument.isNullConstant() }) {
+		e.isAlwaysNull, e.evaluate = true, func(*frame) (types.Value, error) { return types.Null, nil }
+	}
+	return c.fold(e)
 }
 
 type cachedValue struct {

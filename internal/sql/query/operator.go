@@ -82,7 +82,7 @@ func (c *compiler) applyOperator(name string, left, right *expression, location 
 	}
 	function, left, right := c.resolveOperator(name, left, right, location)
 	if function.Accepted != 0 {
-		return c.fold(newComparison(function.Accepted, left, right))
+		return c.foldStrict(newComparison(function.Accepted, left, right))
 	}
 	return c.applyFunction(function, []*expression{left, right})
 }

@@ -1,4 +1,3 @@
-// Package query compiles and runs SELECT, INSERT, UPDATE, DELETE and calls of stored routines.
 package query
 
 import (

@@ -146,3 +146,6 @@ INSERT INTO t (id, s) SELECT $1, $2 RETURNING id, s <<< 6 <<< hello
     6|hello
 UPDATE t SET g = g + $1, s = $2 WHERE id = $3 RETURNING g <<< 1 <<< far too long a text <<< 1
     error 22001
+SELECT id FROM u, (VALUES (1)) v (id) WHERE k / 0 + NULL = 1 OR tid = 9
+    SELECT 1: id integer
+    1

@@ -170,3 +170,8 @@ CREATE PROCEDURE get_row(INOUT result u) LANGUAGE sql AS $$SELECT ROW(1, 2, 'x')
 CALL get_row(NULL)
     CALL: result user-defined
     (1,2,x)
+CREATE FUNCTION total(x numeric) RETURNS numeric LANGUAGE sql AS 'SELECT -x'
+    CREATE FUNCTION
+SELECT total(1), total(1, 2)
+    SELECT 1: total numeric, total numeric
+    -1|3
