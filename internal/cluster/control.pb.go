@@ -67,7 +67,7 @@ func (x LookupResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LookupResponse_Status.Descriptor instead.
 func (LookupResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Empty struct {
@@ -254,6 +254,7 @@ type Heartbeat struct {
 	MemoryBytes int64            `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// Transactions that the node coordinates now. Scale-in waits a while for them to end.
 	OpenTransactionCount uint32 `protobuf:"varint,14,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
+	Usage                *Usage `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -386,6 +387,85 @@ func (x *Heartbeat) GetOpenTransactionCount() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// Usage holds totals since a process started, so that a lost heartbeat loses no count.
+type Usage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Committed transactions that wrote, counted by their coordinator.
+	SingleNodeCommits uint64 `protobuf:"varint,1,opt,name=single_node_commits,json=singleNodeCommits,proto3" json:"single_node_commits,omitempty"`
+	MultiNodeCommits  uint64 `protobuf:"varint,2,opt,name=multi_node_commits,json=multiNodeCommits,proto3" json:"multi_node_commits,omitempty"`
+	// Attempts, indexed by objstore.Operation.
+	StorageRequests []uint64 `protobuf:"varint,3,rep,packed,name=storage_requests,json=storageRequests,proto3" json:"storage_requests,omitempty"`
+	// Sampled requests of a proxy, in the buckets of package latency.
+	LatencyCounts []uint64 `protobuf:"varint,4,rep,packed,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Usage) GetSingleNodeCommits() uint64 {
+	if x != nil {
+		return x.SingleNodeCommits
+	}
+	return 0
+}
+
+func (x *Usage) GetMultiNodeCommits() uint64 {
+	if x != nil {
+		return x.MultiNodeCommits
+	}
+	return 0
+}
+
+func (x *Usage) GetStorageRequests() []uint64 {
+	if x != nil {
+		return x.StorageRequests
+	}
+	return nil
+}
+
+func (x *Usage) GetLatencyCounts() []uint64 {
+	if x != nil {
+		return x.LatencyCounts
+	}
+	return nil
+}
+
 // RequestLoad is the client traffic of one node.
 type RequestLoad struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -399,7 +479,7 @@ type RequestLoad struct {
 
 func (x *RequestLoad) Reset() {
 	*x = RequestLoad{}
-	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	mi := &file_internal_cluster_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +491,7 @@ func (x *RequestLoad) String() string {
 func (*RequestLoad) ProtoMessage() {}
 
 func (x *RequestLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	mi := &file_internal_cluster_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +504,7 @@ func (x *RequestLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLoad.ProtoReflect.Descriptor instead.
 func (*RequestLoad) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RequestLoad) GetCompletedCount() uint64 {
@@ -462,7 +542,7 @@ type PartitionLoad struct {
 
 func (x *PartitionLoad) Reset() {
 	*x = PartitionLoad{}
-	mi := &file_internal_cluster_control_proto_msgTypes[5]
+	mi := &file_internal_cluster_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +554,7 @@ func (x *PartitionLoad) String() string {
 func (*PartitionLoad) ProtoMessage() {}
 
 func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[5]
+	mi := &file_internal_cluster_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +567,7 @@ func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionLoad.ProtoReflect.Descriptor instead.
 func (*PartitionLoad) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionLoad) GetId() uint64 {
@@ -530,7 +610,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_cluster_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +622,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +635,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Access) GetLow() []byte {
@@ -589,7 +669,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +681,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +694,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeartbeatResponse) GetClock() uint64 {
@@ -666,7 +746,7 @@ type ReshapeRequest struct {
 
 func (x *ReshapeRequest) Reset() {
 	*x = ReshapeRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +758,7 @@ func (x *ReshapeRequest) String() string {
 func (*ReshapeRequest) ProtoMessage() {}
 
 func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +771,7 @@ func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeRequest.ProtoReflect.Descriptor instead.
 func (*ReshapeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReshapeRequest) GetIntent() *Intent {
@@ -720,7 +800,7 @@ type ReshapeResponse struct {
 
 func (x *ReshapeResponse) Reset() {
 	*x = ReshapeResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +812,7 @@ func (x *ReshapeResponse) String() string {
 func (*ReshapeResponse) ProtoMessage() {}
 
 func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +825,7 @@ func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResponse.ProtoReflect.Descriptor instead.
 func (*ReshapeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReshapeResponse) GetIsDeclined() bool {
@@ -784,7 +864,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +876,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +889,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Handoff) GetRange() *Range {
@@ -843,7 +923,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +935,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +948,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcquireRequest) GetHandoffs() []*Handoff {
@@ -889,7 +969,7 @@ type GetHandoffsRequest struct {
 
 func (x *GetHandoffsRequest) Reset() {
 	*x = GetHandoffsRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +981,7 @@ func (x *GetHandoffsRequest) String() string {
 func (*GetHandoffsRequest) ProtoMessage() {}
 
 func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +994,7 @@ func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoffsRequest.ProtoReflect.Descriptor instead.
 func (*GetHandoffsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetHandoffsRequest) GetRanges() []*Range {
@@ -936,7 +1016,7 @@ type SuggestSplitRequest struct {
 
 func (x *SuggestSplitRequest) Reset() {
 	*x = SuggestSplitRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1028,7 @@ func (x *SuggestSplitRequest) String() string {
 func (*SuggestSplitRequest) ProtoMessage() {}
 
 func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1041,7 @@ func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestSplitRequest.ProtoReflect.Descriptor instead.
 func (*SuggestSplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SuggestSplitRequest) GetRangeId() uint64 {
@@ -988,7 +1068,7 @@ type Boundaries struct {
 
 func (x *Boundaries) Reset() {
 	*x = Boundaries{}
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1080,7 @@ func (x *Boundaries) String() string {
 func (*Boundaries) ProtoMessage() {}
 
 func (x *Boundaries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1093,7 @@ func (x *Boundaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundaries.ProtoReflect.Descriptor instead.
 func (*Boundaries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Boundaries) GetRoutes() [][]byte {
@@ -1038,7 +1118,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1130,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1143,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupRequest) GetNode() uint64 {
@@ -1097,7 +1177,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1189,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1202,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupResponse) GetOutcomes() []*LookupResponse_Outcome {
@@ -1142,7 +1222,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1234,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1247,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchRequest) GetVersion() uint64 {
@@ -1189,7 +1269,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1281,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1294,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchResponse) GetDeltas() []*Delta {
@@ -1234,18 +1314,20 @@ func (x *WatchResponse) GetIsBehind() bool {
 // Proxy to controller, every ProxyHeartbeatInterval.
 type ProxyHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The address on which the proxy accepts clients. With pid, it identifies the proxy.
+	// The address on which the proxy accepts clients. With host and pid, it identifies the proxy.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Pid     int64  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
 	// Live nodes that the proxy cannot connect to, or that have stopped answering it.
 	UnreachableNodes []uint64 `protobuf:"varint,3,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	Host             string   `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	Usage            *Usage   `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProxyHeartbeat) Reset() {
 	*x = ProxyHeartbeat{}
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1339,7 @@ func (x *ProxyHeartbeat) String() string {
 func (*ProxyHeartbeat) ProtoMessage() {}
 
 func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1352,7 @@ func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyHeartbeat.ProtoReflect.Descriptor instead.
 func (*ProxyHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProxyHeartbeat) GetAddress() string {
@@ -1294,6 +1376,20 @@ func (x *ProxyHeartbeat) GetUnreachableNodes() []uint64 {
 	return nil
 }
 
+func (x *ProxyHeartbeat) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *ProxyHeartbeat) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 type LookupResponse_Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status LookupResponse_Status  `protobuf:"varint,1,opt,name=status,proto3,enum=spate.cluster.LookupResponse_Status" json:"status,omitempty"`
@@ -1305,7 +1401,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1413,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1426,7 @@ func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*LookupResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *LookupResponse_Outcome) GetStatus() LookupResponse_Status {
@@ -1360,7 +1456,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x05cores\x18\x04 \x01(\x01R\x05cores\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\fR\x05token\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\xba\x04\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\xe6\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12!\n" +
@@ -1381,7 +1477,13 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"partitions\x18\f \x03(\v2\x1c.spate.cluster.PartitionLoadR\n" +
 	"partitions\x12!\n" +
 	"\fmemory_bytes\x18\r \x01(\x03R\vmemoryBytes\x124\n" +
-	"\x16open_transaction_count\x18\x0e \x01(\rR\x14openTransactionCount\"\x87\x01\n" +
+	"\x16open_transaction_count\x18\x0e \x01(\rR\x14openTransactionCount\x12*\n" +
+	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\"\xb7\x01\n" +
+	"\x05Usage\x12.\n" +
+	"\x13single_node_commits\x18\x01 \x01(\x04R\x11singleNodeCommits\x12,\n" +
+	"\x12multi_node_commits\x18\x02 \x01(\x04R\x10multiNodeCommits\x12)\n" +
+	"\x10storage_requests\x18\x03 \x03(\x04R\x0fstorageRequests\x12%\n" +
+	"\x0elatency_counts\x18\x04 \x03(\x04R\rlatencyCounts\"\x87\x01\n" +
 	"\vRequestLoad\x12'\n" +
 	"\x0fcompleted_count\x18\x01 \x01(\x04R\x0ecompletedCount\x12#\n" +
 	"\rrefused_count\x18\x02 \x01(\x04R\frefusedCount\x12*\n" +
@@ -1444,11 +1546,13 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"Z\n" +
 	"\rWatchResponse\x12,\n" +
 	"\x06deltas\x18\x01 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12\x1b\n" +
-	"\tis_behind\x18\x02 \x01(\bR\bisBehind\"i\n" +
+	"\tis_behind\x18\x02 \x01(\bR\bisBehind\"\xa9\x01\n" +
 	"\x0eProxyHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12+\n" +
-	"\x11unreachable_nodes\x18\x03 \x03(\x04R\x10unreachableNodesB\x18Z\x16spate/internal/clusterb\x06proto3"
+	"\x11unreachable_nodes\x18\x03 \x03(\x04R\x10unreachableNodes\x12\x12\n" +
+	"\x04host\x18\x04 \x01(\tR\x04host\x12*\n" +
+	"\x05usage\x18\x05 \x01(\v2\x14.spate.cluster.UsageR\x05usageB\x18Z\x16spate/internal/clusterb\x06proto3"
 
 var (
 	file_internal_cluster_control_proto_rawDescOnce sync.Once
@@ -1463,52 +1567,55 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),     // 0: spate.cluster.LookupResponse.Status
 	(*Empty)(nil),                  // 1: spate.cluster.Empty
 	(*RegisterRequest)(nil),        // 2: spate.cluster.RegisterRequest
 	(*RegisterResponse)(nil),       // 3: spate.cluster.RegisterResponse
 	(*Heartbeat)(nil),              // 4: spate.cluster.Heartbeat
-	(*RequestLoad)(nil),            // 5: spate.cluster.RequestLoad
-	(*PartitionLoad)(nil),          // 6: spate.cluster.PartitionLoad
-	(*Access)(nil),                 // 7: spate.cluster.Access
-	(*HeartbeatResponse)(nil),      // 8: spate.cluster.HeartbeatResponse
-	(*ReshapeRequest)(nil),         // 9: spate.cluster.ReshapeRequest
-	(*ReshapeResponse)(nil),        // 10: spate.cluster.ReshapeResponse
-	(*Handoff)(nil),                // 11: spate.cluster.Handoff
-	(*AcquireRequest)(nil),         // 12: spate.cluster.AcquireRequest
-	(*GetHandoffsRequest)(nil),     // 13: spate.cluster.GetHandoffsRequest
-	(*SuggestSplitRequest)(nil),    // 14: spate.cluster.SuggestSplitRequest
-	(*Boundaries)(nil),             // 15: spate.cluster.Boundaries
-	(*LookupRequest)(nil),          // 16: spate.cluster.LookupRequest
-	(*LookupResponse)(nil),         // 17: spate.cluster.LookupResponse
-	(*WatchRequest)(nil),           // 18: spate.cluster.WatchRequest
-	(*WatchResponse)(nil),          // 19: spate.cluster.WatchResponse
-	(*ProxyHeartbeat)(nil),         // 20: spate.cluster.ProxyHeartbeat
-	(*LookupResponse_Outcome)(nil), // 21: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),    // 22: spate.cluster.CheckpointReference
-	(*Intent)(nil),                 // 23: spate.cluster.Intent
-	(*Range)(nil),                  // 24: spate.cluster.Range
-	(*Delta)(nil),                  // 25: spate.cluster.Delta
+	(*Usage)(nil),                  // 5: spate.cluster.Usage
+	(*RequestLoad)(nil),            // 6: spate.cluster.RequestLoad
+	(*PartitionLoad)(nil),          // 7: spate.cluster.PartitionLoad
+	(*Access)(nil),                 // 8: spate.cluster.Access
+	(*HeartbeatResponse)(nil),      // 9: spate.cluster.HeartbeatResponse
+	(*ReshapeRequest)(nil),         // 10: spate.cluster.ReshapeRequest
+	(*ReshapeResponse)(nil),        // 11: spate.cluster.ReshapeResponse
+	(*Handoff)(nil),                // 12: spate.cluster.Handoff
+	(*AcquireRequest)(nil),         // 13: spate.cluster.AcquireRequest
+	(*GetHandoffsRequest)(nil),     // 14: spate.cluster.GetHandoffsRequest
+	(*SuggestSplitRequest)(nil),    // 15: spate.cluster.SuggestSplitRequest
+	(*Boundaries)(nil),             // 16: spate.cluster.Boundaries
+	(*LookupRequest)(nil),          // 17: spate.cluster.LookupRequest
+	(*LookupResponse)(nil),         // 18: spate.cluster.LookupResponse
+	(*WatchRequest)(nil),           // 19: spate.cluster.WatchRequest
+	(*WatchResponse)(nil),          // 20: spate.cluster.WatchResponse
+	(*ProxyHeartbeat)(nil),         // 21: spate.cluster.ProxyHeartbeat
+	(*LookupResponse_Outcome)(nil), // 22: spate.cluster.LookupResponse.Outcome
+	(*CheckpointReference)(nil),    // 23: spate.cluster.CheckpointReference
+	(*Intent)(nil),                 // 24: spate.cluster.Intent
+	(*Range)(nil),                  // 25: spate.cluster.Range
+	(*Delta)(nil),                  // 26: spate.cluster.Delta
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	22, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
-	5,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
-	6,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
-	7,  // 3: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	23, // 4: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	24, // 5: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
-	11, // 6: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	24, // 7: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	21, // 8: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	25, // 9: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
-	0,  // 10: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	23, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	6,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
+	7,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
+	5,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
+	8,  // 4: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
+	24, // 5: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	25, // 6: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	12, // 7: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
+	25, // 8: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	22, // 9: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	26, // 10: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	5,  // 11: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
+	0,  // 12: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_proto_init() }
@@ -1523,7 +1630,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -92,6 +92,9 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 	heartbeat.DurableSlot, heartbeat.LogStallNanos = log.GetDurableSlot(), int64(log.GetStall())
 	heartbeat.Checkpoint = n.checkpoints.latest.Load()
 	heartbeat.IsReady, heartbeat.IsLeaving = n.isReady.Load(), n.isLeaving.Load()
+	heartbeat.Usage = cluster.NewUsage(n.Store)
+	heartbeat.Usage.SingleNodeCommits = n.Engine.Statistics.SingleNodeCommits.Load()
+	heartbeat.Usage.MultiNodeCommits = n.Engine.Statistics.MultiNodeCommits.Load()
 	ctx, cancel := context.WithTimeout(n.ctx, heartbeatTimeout)
 	defer cancel()
 	response := &cluster.HeartbeatResponse{}

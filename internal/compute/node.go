@@ -66,6 +66,8 @@ type Node struct {
 	Engine *txn.Engine
 	// Store counts the node's storage requests.
 	Store *objstore.Reliable
+	// Handlers serves other processes. The caller may add methods.
+	Handlers *rpc.Handlers
 
 	config   Config
 	logger   *slog.Logger
@@ -97,6 +99,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	n.overloadedAt.Store(&time.Time{})
 	handlers := &rpc.Handlers{}
+	n.Handlers = handlers
 	pool := rpc.NewPool(n.ctx, config.Network, nil)
 	n.cluster = cluster.NewClient(n.Store, pool)
 	if err := n.register(); err != nil {
@@ -183,6 +186,9 @@ func (n *Node) Wait() error {
 
 // IsReady reports whether the node can coordinate transactions.
 func (n *Node) IsReady() bool { return n.isReady.Load() && n.ctx.Err() == nil }
+
+// GetSessionCounters returns the counts of the requests of proxies.
+func (n *Node) GetSessionCounters() *session.Counters { return &n.sessions.Counters }
 
 // Locate implements session.Node.
 func (n *Node) Locate(route []byte) (*cluster.Range, bool) {

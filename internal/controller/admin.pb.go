@@ -27,6 +27,7 @@ type StandbyHeartbeat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Pid           int64                  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
+	Usage         *cluster.Usage         `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +76,13 @@ func (x *StandbyHeartbeat) GetPid() int64 {
 	return 0
 }
 
+func (x *StandbyHeartbeat) GetUsage() *cluster.Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 // Status describes the cluster. Load is offered load in cores, averaged over about two seconds.
 type Status struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -98,7 +106,9 @@ type Status struct {
 	// The latest decisions of the active controller, oldest first.
 	Decisions []*Decision `protobuf:"bytes,13,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// One point a second for the last five minutes of the active controller, oldest first.
-	LoadHistory   []*LoadPoint `protobuf:"bytes,14,rep,name=load_history,json=loadHistory,proto3" json:"load_history,omitempty"`
+	LoadHistory []*LoadPoint `protobuf:"bytes,14,rep,name=load_history,json=loadHistory,proto3" json:"load_history,omitempty"`
+	// The sum over the processes that the active controller has heard from, ended ones included.
+	Usage         *cluster.Usage `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +237,13 @@ func (x *Status) GetDecisions() []*Decision {
 func (x *Status) GetLoadHistory() []*LoadPoint {
 	if x != nil {
 		return x.LoadHistory
+	}
+	return nil
+}
+
+func (x *Status) GetUsage() *cluster.Usage {
+	if x != nil {
+		return x.Usage
 	}
 	return nil
 }
@@ -386,7 +403,9 @@ type ProcessStatus struct {
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Pid     int64                  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
 	// False for a standby controller.
-	IsActive      bool `protobuf:"varint,3,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	IsActive bool `protobuf:"varint,3,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	// The host name of a proxy.
+	Host          string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +459,13 @@ func (x *ProcessStatus) GetIsActive() bool {
 		return x.IsActive
 	}
 	return false
+}
+
+func (x *ProcessStatus) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
 }
 
 type Decision struct {
@@ -512,8 +538,13 @@ type LoadPoint struct {
 	RequestRate    float64 `protobuf:"fixed64,4,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
 	RefusalRate    float64 `protobuf:"fixed64,5,opt,name=refusal_rate,json=refusalRate,proto3" json:"refusal_rate,omitempty"`
 	PartitionCount uint32  `protobuf:"varint,6,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of the requests that proxies sampled in the last five seconds; 0 without any.
+	P50Nanos int64 `protobuf:"varint,7,opt,name=p50_nanos,json=p50Nanos,proto3" json:"p50_nanos,omitempty"`
+	P99Nanos int64 `protobuf:"varint,8,opt,name=p99_nanos,json=p99Nanos,proto3" json:"p99_nanos,omitempty"`
+	// Indexed by objstore.Operation.
+	StorageRequestRates []float32 `protobuf:"fixed32,9,rep,packed,name=storage_request_rates,json=storageRequestRates,proto3" json:"storage_request_rates,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LoadPoint) Reset() {
@@ -586,6 +617,27 @@ func (x *LoadPoint) GetPartitionCount() uint32 {
 		return x.PartitionCount
 	}
 	return 0
+}
+
+func (x *LoadPoint) GetP50Nanos() int64 {
+	if x != nil {
+		return x.P50Nanos
+	}
+	return 0
+}
+
+func (x *LoadPoint) GetP99Nanos() int64 {
+	if x != nil {
+		return x.P99Nanos
+	}
+	return 0
+}
+
+func (x *LoadPoint) GetStorageRequestRates() []float32 {
+	if x != nil {
+		return x.StorageRequestRates
+	}
+	return nil
 }
 
 type PartitionList struct {
@@ -901,10 +953,11 @@ var File_internal_controller_admin_proto protoreflect.FileDescriptor
 
 const file_internal_controller_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/controller/admin.proto\x12\x10spate.controller\x1a\x1cinternal/cluster/state.proto\">\n" +
+	"\x1finternal/controller/admin.proto\x12\x10spate.controller\x1a\x1einternal/cluster/control.proto\x1a\x1cinternal/cluster/state.proto\"j\n" +
 	"\x10StandbyHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
-	"\x03pid\x18\x02 \x01(\x03R\x03pid\"\x88\x05\n" +
+	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12*\n" +
+	"\x05usage\x18\x03 \x01(\v2\x14.spate.cluster.UsageR\x05usage\"\xb4\x05\n" +
 	"\x06Status\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x122\n" +
@@ -920,7 +973,8 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x11pinned_node_count\x18\v \x01(\rR\x0fpinnedNodeCount\x12.\n" +
 	"\x13starting_node_count\x18\f \x01(\rR\x11startingNodeCount\x128\n" +
 	"\tdecisions\x18\r \x03(\v2\x1a.spate.controller.DecisionR\tdecisions\x12>\n" +
-	"\fload_history\x18\x0e \x03(\v2\x1b.spate.controller.LoadPointR\vloadHistory\"\xb6\x03\n" +
+	"\fload_history\x18\x0e \x03(\v2\x1b.spate.controller.LoadPointR\vloadHistory\x12*\n" +
+	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\"\xb6\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
@@ -938,16 +992,17 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x11queue_delay_nanos\x18\f \x01(\x03R\x0fqueueDelayNanos\x12!\n" +
 	"\fmemory_bytes\x18\r \x01(\x03R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x0e \x01(\x03R\tsizeBytes\"X\n" +
+	"size_bytes\x18\x0e \x01(\x03R\tsizeBytes\"l\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x1b\n" +
-	"\tis_active\x18\x03 \x01(\bR\bisActive\"Y\n" +
+	"\tis_active\x18\x03 \x01(\bR\bisActive\x12\x12\n" +
+	"\x04host\x18\x04 \x01(\tR\x04host\"Y\n" +
 	"\bDecision\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xcc\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xba\x02\n" +
 	"\tLoadPoint\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x1d\n" +
@@ -956,7 +1011,10 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x04load\x18\x03 \x01(\x01R\x04load\x12!\n" +
 	"\frequest_rate\x18\x04 \x01(\x01R\vrequestRate\x12!\n" +
 	"\frefusal_rate\x18\x05 \x01(\x01R\vrefusalRate\x12'\n" +
-	"\x0fpartition_count\x18\x06 \x01(\rR\x0epartitionCount\"R\n" +
+	"\x0fpartition_count\x18\x06 \x01(\rR\x0epartitionCount\x12\x1b\n" +
+	"\tp50_nanos\x18\a \x01(\x03R\bp50Nanos\x12\x1b\n" +
+	"\tp99_nanos\x18\b \x01(\x03R\bp99Nanos\x122\n" +
+	"\x15storage_request_rates\x18\t \x03(\x02R\x13storageRequestRates\"R\n" +
 	"\rPartitionList\x12A\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2!.spate.controller.PartitionStatusR\n" +
@@ -1006,25 +1064,28 @@ var file_internal_controller_admin_proto_goTypes = []any{
 	(*SplitRequest)(nil),     // 9: spate.controller.SplitRequest
 	(*MergeRequest)(nil),     // 10: spate.controller.MergeRequest
 	(*ScaleRequest)(nil),     // 11: spate.controller.ScaleRequest
-	(*cluster.Counters)(nil), // 12: spate.cluster.Counters
-	(cluster.NodeState)(0),   // 13: spate.cluster.NodeState
-	(*cluster.Range)(nil),    // 14: spate.cluster.Range
+	(*cluster.Usage)(nil),    // 12: spate.cluster.Usage
+	(*cluster.Counters)(nil), // 13: spate.cluster.Counters
+	(cluster.NodeState)(0),   // 14: spate.cluster.NodeState
+	(*cluster.Range)(nil),    // 15: spate.cluster.Range
 }
 var file_internal_controller_admin_proto_depIdxs = []int32{
-	2,  // 0: spate.controller.Status.nodes:type_name -> spate.controller.NodeStatus
-	3,  // 1: spate.controller.Status.controllers:type_name -> spate.controller.ProcessStatus
-	3,  // 2: spate.controller.Status.proxies:type_name -> spate.controller.ProcessStatus
-	12, // 3: spate.controller.Status.counters:type_name -> spate.cluster.Counters
-	4,  // 4: spate.controller.Status.decisions:type_name -> spate.controller.Decision
-	5,  // 5: spate.controller.Status.load_history:type_name -> spate.controller.LoadPoint
-	13, // 6: spate.controller.NodeStatus.state:type_name -> spate.cluster.NodeState
-	7,  // 7: spate.controller.PartitionList.partitions:type_name -> spate.controller.PartitionStatus
-	14, // 8: spate.controller.PartitionStatus.range:type_name -> spate.cluster.Range
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 0: spate.controller.StandbyHeartbeat.usage:type_name -> spate.cluster.Usage
+	2,  // 1: spate.controller.Status.nodes:type_name -> spate.controller.NodeStatus
+	3,  // 2: spate.controller.Status.controllers:type_name -> spate.controller.ProcessStatus
+	3,  // 3: spate.controller.Status.proxies:type_name -> spate.controller.ProcessStatus
+	13, // 4: spate.controller.Status.counters:type_name -> spate.cluster.Counters
+	4,  // 5: spate.controller.Status.decisions:type_name -> spate.controller.Decision
+	5,  // 6: spate.controller.Status.load_history:type_name -> spate.controller.LoadPoint
+	12, // 7: spate.controller.Status.usage:type_name -> spate.cluster.Usage
+	14, // 8: spate.controller.NodeStatus.state:type_name -> spate.cluster.NodeState
+	7,  // 9: spate.controller.PartitionList.partitions:type_name -> spate.controller.PartitionStatus
+	15, // 10: spate.controller.PartitionStatus.range:type_name -> spate.cluster.Range
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_admin_proto_init() }

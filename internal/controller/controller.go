@@ -124,7 +124,7 @@ func (p *process) waitAsStandby(ctx context.Context, timeout time.Duration) (ter
 	background.Go(func() {
 		runPeriodically(ctx, cluster.ProxyHeartbeatInterval, func() {
 			// It fails only when ctx ends.
-			_ = p.client.CallController(ctx, methodStandbyHeartbeat, &StandbyHeartbeat{Address: p.Address, Pid: int64(os.Getpid())}, nil)
+			_ = p.client.CallController(ctx, methodStandbyHeartbeat, &StandbyHeartbeat{Address: p.Address, Pid: int64(os.Getpid()), Usage: cluster.NewUsage(p.Store)}, nil)
 		})
 	})
 	start := time.Now()

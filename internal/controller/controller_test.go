@@ -157,6 +157,16 @@ func TestNodeThatProxiesCannotReachIsReplaced(t *testing.T) {
 	})
 }
 
+func TestProxiesOnDifferentHostsAreDistinct(t *testing.T) {
+	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
+		for _, host := range []string{"a", "b", "a"} {
+			heartbeat := &cluster.ProxyHeartbeat{Address: "[::]:5433", Pid: 1, Host: host}
+			require.NoError(t, c.client.CallController(c.ctx, cluster.MethodProxyHeartbeat, heartbeat, nil))
+		}
+		require.Len(t, c.getStatus().Proxies, 2)
+	})
+}
+
 func TestStorageOutageSealsNoNode(t *testing.T) {
 	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
 		for _, duration := range []time.Duration{2 * time.Second, 20 * time.Second} {

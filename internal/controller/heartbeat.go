@@ -31,15 +31,20 @@ func (l *leader) handleHeartbeat(request rpc.Request, heartbeat *cluster.Heartbe
 	if isAlarmed {
 		signal(l.alarm)
 	}
+	l.reports.usage.observe(usageSource{node: heartbeat.Node}, heartbeat.Usage)
 }
 
 func (l *leader) handleProxyHeartbeat(request rpc.Request, heartbeat *cluster.ProxyHeartbeat) {
-	l.monitor.observeProcess(l.monitor.proxies, processKey{heartbeat.Address, heartbeat.Pid}, heartbeat.UnreachableNodes)
+	key := processKey{heartbeat.Address, heartbeat.Pid, heartbeat.Host}
+	l.monitor.observeProcess(l.monitor.proxies, key, heartbeat.UnreachableNodes)
+	l.reports.usage.observe(usageSource{process: key}, heartbeat.Usage)
 	request.Reply(nil)
 }
 
 func (l *leader) handleStandbyHeartbeat(request rpc.Request, heartbeat *StandbyHeartbeat) {
-	l.monitor.observeProcess(l.monitor.standbys, processKey{heartbeat.Address, heartbeat.Pid}, nil)
+	key := processKey{address: heartbeat.Address, pid: heartbeat.Pid}
+	l.monitor.observeProcess(l.monitor.standbys, key, nil)
+	l.reports.usage.observe(usageSource{process: key}, heartbeat.Usage)
 	request.Reply(nil)
 }
 

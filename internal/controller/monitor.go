@@ -65,6 +65,7 @@ type health struct {
 type processKey struct {
 	address string
 	pid     int64
+	host    string
 }
 
 type processReport struct {

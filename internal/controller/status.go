@@ -21,6 +21,7 @@ const (
 // reports holds what only Status needs.
 type reports struct {
 	startingNodeCount atomic.Uint32
+	usage             usageTotals
 
 	mu          sync.Mutex
 	decisions   []*Decision
@@ -68,6 +69,8 @@ func (l *leader) recordLoadPoint() {
 			point.RefusalRate += status.RefusalRate
 		}
 	}
+	l.reports.usage.observe(usageSource{}, cluster.NewUsage(l.Store))
+	l.reports.usage.completePoint(point)
 	l.reports.mu.Lock()
 	defer l.reports.mu.Unlock()
 	l.reports.loadHistory = appendBounded(l.reports.loadHistory, point, loadHistoryLength)
@@ -77,10 +80,10 @@ func (m *monitor) listProcesses(processes map[processKey]processReport, isActive
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for key := range processes {
-		statuses = append(statuses, &ProcessStatus{Address: key.address, Pid: key.pid, IsActive: isActive})
+		statuses = append(statuses, &ProcessStatus{Address: key.address, Pid: key.pid, Host: key.host, IsActive: isActive})
 	}
 	slices.SortFunc(statuses, func(a, b *ProcessStatus) int {
-		return cmp.Or(cmp.Compare(a.Address, b.Address), cmp.Compare(a.Pid, b.Pid))
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Address, b.Address), cmp.Compare(a.Pid, b.Pid))
 	})
 	return statuses
 }
@@ -93,7 +96,7 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 		Controllers: append([]*ProcessStatus{self}, l.monitor.listProcesses(l.monitor.standbys, false)...),
 		Proxies:     l.monitor.listProcesses(l.monitor.proxies, true),
 		MinNodes:    uint32(l.Policy.MinNodes), MaxNodes: uint32(l.Policy.MaxNodes), PinnedNodeCount: view.PinnedNodeCount,
-		StartingNodeCount: l.reports.startingNodeCount.Load(),
+		StartingNodeCount: l.reports.startingNodeCount.Load(), Usage: l.reports.usage.getTotal(),
 	}
 	for _, node := range view.Nodes {
 		status.Nodes = append(status.Nodes, l.describeNode(node))

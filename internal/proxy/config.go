@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync/atomic"
 
+	"spate/internal/latency"
 	"spate/internal/objstore"
 	"spate/internal/rpc"
 )
@@ -38,9 +39,13 @@ type Config struct {
 	Counters *Counters
 }
 
-// Counters holds the metrics of a proxy. All but OpenConnections only rise.
+// Counters holds the metrics of a proxy. All but OpenConnections and LinkedNodes only rise.
 type Counters struct {
 	OpenConnections atomic.Int64
+	// LinkedNodes is the number of compute nodes that answered at the last heartbeat.
+	LinkedNodes atomic.Int64
+	// Latency holds the time to the first reply of one in latencySamplePeriod requests, waits and reruns included.
+	Latency latency.Histogram
 	// RefusedConnections counts failed logins and connections past the limit.
 	RefusedConnections atomic.Int64
 	// Requests counts the requests sent to compute nodes, resent ones included.

@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ const (
 	maxHandBacks = 3
 	// maxReruns bounds how often a request runs again after its node was lost.
 	maxReruns = 3
+	// latencySamplePeriod keeps the clock and the shared histogram off the path of most requests.
+	latencySamplePeriod = 16
 )
 
 var (
@@ -82,6 +85,9 @@ func (c *client) sendRequest(isLast bool) (*session.Reply, error) {
 	e, t := &c.exchange, &c.transaction
 	if e.isCancelled.Load() {
 		e.isCancelled.Store(false) // it came while nothing was running
+	}
+	if rand.Uint32()%latencySamplePeriod == 0 {
+		defer c.proxy.Counters.Latency.RecordSince(time.Now())
 	}
 	e.hasDelivered = false
 	e.request = session.Request{

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/objstore"
 	"spate/internal/rpc"
 	"spate/internal/session"
 )
@@ -25,6 +26,9 @@ type router struct {
 	pool    *rpc.Pool
 	cluster *cluster.Client
 	tasks   sync.WaitGroup
+	// store and counters are the source of the usage in heartbeats.
+	store    objstore.Store
+	counters *Counters
 
 	// nodes holds the live nodes in ascending order of ID. The slice is immutable.
 	nodes atomic.Pointer[[]*node]
@@ -49,7 +53,7 @@ func (n *node) GetId() uint64 { return n.peer.Node } //nolint:revive // the name
 func newRouter(ctx context.Context, config Config) *router {
 	pool := rpc.NewPool(ctx, config.Network, nil)
 	r := &router{
-		ctx: ctx, address: config.Listener.Addr().String(), logger: config.Logger, pool: pool,
+		ctx: ctx, address: config.Listener.Addr().String(), logger: config.Logger, pool: pool, store: config.Store, counters: config.Counters,
 		cluster: cluster.NewClient(config.Store, pool), heartbeatNeeded: make(chan struct{}, 1),
 	}
 	r.nodes.Store(new([]*node))
@@ -172,13 +176,19 @@ func (r *router) findLink(request *session.Request) *link {
 func (r *router) sendHeartbeats() {
 	ticker := time.NewTicker(cluster.ProxyHeartbeatInterval)
 	defer ticker.Stop()
+	host, _ := os.Hostname() // without it, the address and the process ID identify the proxy
 	for r.ctx.Err() == nil {
-		heartbeat := &cluster.ProxyHeartbeat{Address: r.address, Pid: int64(os.Getpid())}
+		heartbeat := &cluster.ProxyHeartbeat{Address: r.address, Pid: int64(os.Getpid()), Host: host, Usage: cluster.NewUsage(r.store)}
+		heartbeat.Usage.LatencyCounts = r.counters.Latency.GetCounts()
+		var linkedCount int64
 		for _, n := range *r.nodes.Load() {
 			if n.isSuspected.Load() {
 				heartbeat.UnreachableNodes = append(heartbeat.UnreachableNodes, n.peer.Node)
+			} else if n.getLink() != nil {
+				linkedCount++
 			}
 		}
+		r.counters.LinkedNodes.Store(linkedCount)
 		ctx, cancel := context.WithTimeout(r.ctx, cluster.ProxyHeartbeatInterval)
 		_ = r.cluster.CallController(ctx, cluster.MethodProxyHeartbeat, heartbeat, nil) // the next one replaces it
 		cancel()
