@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +21,10 @@ import (
 // maxSilentIntervals is how many ping intervals a proxy may stay silent before its transactions are
 // rolled back, so that a paused proxy does not hold locks.
 const maxSilentIntervals = 4
+
+// describeQueueID gives requests that only prepare statements a queue of their own. They are cheap, and
+// clients rarely expect them to be refused.
+const describeQueueID = math.MaxUint64
 
 var (
 	errRolledBack = &kv.RetryError{Cause: kv.Move, Detail: "the transaction was rolled back on its node"}
@@ -248,6 +254,9 @@ func (s *Server) place(request *Request) (rangeID uint64, handBack *Reply) {
 	}
 	if request.Placement != Placement_THIS_NODE && s.isRestricted() {
 		return 0, newHandBack(nil, nil)
+	}
+	if !slices.ContainsFunc(request.Steps, func(step *Step) bool { return !step.IsDescribeOnly }) {
+		return describeQueueID, nil
 	}
 	return 0, nil
 }

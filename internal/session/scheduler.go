@@ -14,9 +14,12 @@ const (
 	// alarmDelay is the queue delay at which the node reports overload, at most once per alarmInterval.
 	alarmDelay    = 20 * time.Millisecond
 	alarmInterval = 50 * time.Millisecond
-	// A partition refuses new requests while its oldest one has waited longer than refusalDelay, and
-	// drops a request that has waited longer than maxQueueDelay.
-	refusalDelay  = 150 * time.Millisecond
+	// A partition refuses new requests while its oldest one has waited longer than burstDelay. If its queue
+	// stands for a whole loadWindow, waiting gains nothing, and it is cut to standingDelay's worth of work.
+	burstDelay    = 150 * time.Millisecond
+	standingDelay = 30 * time.Millisecond
+	loadWindow    = 250 * time.Millisecond
+	// maxQueueDelay is the delay after which an admitted request is refused.
 	maxQueueDelay = 500 * time.Millisecond
 	// startsPerCore bounds the workers that are runnable and have not begun their request.
 	startsPerCore = 8
@@ -32,8 +35,36 @@ type partitionQueue struct {
 	rangeID      uint64
 	waiting      queue[*transaction]
 	runningCount int
+	window       loadSample
+	// lengthLimit is 0 unless the queue stood during the previous window.
+	lengthLimit int
 	// isListed is set while the queue is in scheduler.turns.
 	isListed bool
+}
+
+// loadSample describes a partition's queue since start.
+type loadSample struct {
+	start                time.Time
+	startedCount         int
+	wasEmpty, hasRefused bool
+}
+
+// admit returns the delay of the oldest waiting request, and whether one that arrives now may wait.
+func (p *partitionQueue) admit(now time.Time, minLength int) (delay time.Duration, isAdmitted bool) {
+	if age := now.Sub(p.window.start); age >= loadWindow {
+		if p.lengthLimit = 0; age < 2*loadWindow && (!p.window.wasEmpty || p.window.hasRefused) {
+			p.lengthLimit = max(minLength, int(time.Duration(p.window.startedCount)*standingDelay/age))
+		}
+		p.window = loadSample{start: now}
+	}
+	if p.waiting.count == 0 {
+		p.window.wasEmpty = true
+		return 0, true
+	}
+	delay = now.Sub(p.waiting.peek().arrival)
+	isAdmitted = delay <= burstDelay && (p.lengthLimit == 0 || p.waiting.count < p.lengthLimit)
+	p.window.hasRefused = p.window.hasRefused || !isAdmitted
+	return delay, isAdmitted
 }
 
 // scheduler admits requests and hands them to reusable workers (I12).
@@ -85,11 +116,8 @@ func (s *scheduler) submit(t *transaction, rangeID uint64) {
 		return
 	}
 	partition := s.getPartition(rangeID)
-	var delay time.Duration
-	if partition.waiting.count > 0 {
-		delay = t.arrival.Sub(partition.waiting.peek().arrival)
-	}
-	isRefused := delay > refusalDelay || s.queuedCount >= maxQueuedCount
+	delay, isAdmitted := partition.admit(t.arrival, s.startLimit)
+	isRefused := !isAdmitted || s.queuedCount >= maxQueuedCount
 	if isRefused {
 		s.refusedCount++
 		s.updatePartition(partition)
@@ -121,7 +149,8 @@ func (s *scheduler) getPartition(rangeID uint64) *partitionQueue {
 		} else {
 			partition = &partitionQueue{}
 		}
-		partition.rangeID, s.partitions[rangeID] = rangeID, partition
+		*partition = partitionQueue{rangeID: rangeID, waiting: partition.waiting}
+		s.partitions[rangeID] = partition
 	}
 	return partition
 }
@@ -146,6 +175,7 @@ func (s *scheduler) startQueued() {
 		partition := s.turns.pop()
 		partition.isListed = false
 		partition.runningCount++
+		partition.window.startedCount++
 		s.queuedCount--
 		s.start(partition.waiting.pop())
 		s.updatePartition(partition)

@@ -323,7 +323,7 @@ func TestStalledPartitionIsRefusedAlone(t *testing.T) {
 		for range runningCount + queuedCount {
 			clients.Go(func() { assert.Equal(f, Reply_COMMITTED, runAt(1, "SELECT v FROM t WHERE k = 1").State) })
 		}
-		time.Sleep(refusalDelay + time.Millisecond)
+		time.Sleep(burstDelay + time.Millisecond)
 		assert.Equal(f, "40001", runAt(1, "SELECT 1").ErrorCode)
 		assert.Equal(f, Reply_COMMITTED, runAt(2, "SELECT 1").State)
 		assert.Equal(f, Reply_COMMITTED, f.run(next).State)
@@ -333,6 +333,33 @@ func TestStalledPartitionIsRefusedAlone(t *testing.T) {
 		clients.Wait()
 		load := f.server.TakeLoad()
 		assert.EqualValues(f, 1, load.RefusedCount)
-		assert.InEpsilon(f, refusalDelay, load.QueueDelayNanos, 0.5)
+		assert.InEpsilon(f, burstDelay, load.QueueDelayNanos, 0.5)
 	})
+}
+
+func TestStandingQueueIsCutShort(t *testing.T) {
+	// The partition serves one request per millisecond.
+	simulate := func(arrivalsPerMillisecond func(elapsed int) int) (refusedCount, finalLength int) {
+		partition, now := &partitionQueue{}, time.Now()
+		for elapsed := range 2000 {
+			now = now.Add(time.Millisecond)
+			for range arrivalsPerMillisecond(elapsed) {
+				if _, isAdmitted := partition.admit(now, 8); isAdmitted {
+					partition.waiting.push(&transaction{arrival: now})
+				} else {
+					refusedCount++
+				}
+			}
+			if partition.waiting.count > 0 {
+				partition.waiting.pop()
+				partition.window.startedCount++
+			}
+		}
+		return refusedCount, partition.waiting.count
+	}
+	refusedCount, finalLength := simulate(func(int) int { return 3 })
+	assert.InDelta(t, 4000, refusedCount, 50)
+	assert.InDelta(t, standingDelay.Milliseconds(), finalLength, 2)
+	refusedCount, _ = simulate(func(elapsed int) int { return 100 * (1 - min(elapsed%200, 1)) })
+	assert.Zero(t, refusedCount, "bursts within the capacity")
 }
