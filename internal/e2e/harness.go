@@ -147,11 +147,13 @@ func (c *Cluster) Run(arguments ...string) []byte {
 	return output
 }
 
-// RunCommand runs spate and returns its standard output. An error includes all its output.
+// RunCommand runs spate and returns its standard output. An error includes all its output. If ctx ends, the
+// command gets SIGINT.
 func RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
 	var stderr bytes.Buffer
 	command := exec.CommandContext(ctx, executable, arguments...)
-	command.Stderr = &stderr
+	command.Stderr, command.WaitDelay = &stderr, time.Minute
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	output, err := command.Output()
 	if err != nil {
 		err = fmt.Errorf("spate %s: %w\n%s%s", strings.Join(arguments, " "), err, &stderr, output[:min(len(output), 8000)])

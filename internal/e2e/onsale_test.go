@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -34,6 +35,11 @@ type saleResult struct {
 		RequestCount   int `json:"request_count"`
 		CompletedCount int `json:"completed_count"`
 	} `json:"all"`
+	WorstClass struct {
+		Name string `json:"name"`
+		// WorstWindowP99 is a number of milliseconds, or "inf".
+		WorstWindowP99 json.RawMessage `json:"worst_window_p99_ms"`
+	} `json:"worst_class"`
 }
 
 func loadSale(t *testing.T, c *Cluster, flags string) *sale {
@@ -49,12 +55,24 @@ func (s *sale) getArguments(step string) []string {
 // run drives the load while disturb runs. The error of the command is left to the caller, because a run
 // with a long outage is void.
 func (s *sale) run(disturb func()) (saleResult, error) {
+	return s.runWithContext(s.t.Context(), disturb)
+}
+
+// runDuring drives the load until disturb returns.
+func (s *sale) runDuring(disturb func()) saleResult {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	defer cancel()
+	result, _ := s.runWithContext(ctx, func() { disturb(); cancel() })
+	return result
+}
+
+func (s *sale) runWithContext(ctx context.Context, disturb func()) (saleResult, error) {
 	var output []byte
 	var runErr error
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		output, runErr = s.cluster.TryRun(s.getArguments("run")...)
+		output, runErr = RunCommand(ctx, append(s.getArguments("run"), "--data-dir", string(s.cluster.Directory))...)
 	}()
 	disturb()
 	<-done
