@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"spate/internal/monitor"
 	"spate/internal/provision"
 	"spate/internal/rpc"
 )
@@ -49,6 +50,13 @@ listen on free ports of the --listen host, and outlive the agent.`,
 				host.Arguments = append(host.Arguments, "--listen", net.JoinHostPort(listenHost, "0"), "--advertise", advertisedHost)
 				handlers := &rpc.Handlers{}
 				provision.RegisterAgent(handlers, host, maxNodes)
+				node.monitor.SetReadinessCheck(nil)
+				node.monitor.AddSource(func(sink monitor.Sink) {
+					sink.AddGauge("agent_max_nodes", "The value of --max-nodes.", float64(maxNodes))
+					if instances, err := host.List(ctx); err == nil {
+						sink.AddGauge("agent_nodes", "Compute nodes on this machine.", float64(len(instances)))
+					}
+				})
 				rpc.Serve(ctx, listener, 0, handlers)
 				return nil
 			})

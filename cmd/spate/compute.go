@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"spate/internal/admin"
 	"spate/internal/compute"
 )
 
@@ -90,6 +91,8 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 	if stopAtOnce(); err != nil {
 		return err
 	}
+	flags.monitor.WatchCompute(node)
+	admin.RegisterNode(node.Handlers, node.Engine, flags.monitor.RenderMetrics)
 	context.AfterFunc(signalled, func() {
 		node.Leave()
 		time.AfterFunc(leaveTimeout, cancel)

@@ -104,6 +104,7 @@ func newControllerCommand() *cobra.Command {
 				if config.Listener, config.Address, err = node.listenForPeers(config.Network); err != nil {
 					return err
 				}
+				node.monitor.SetReadinessCheck(nil)
 				return controller.Run(ctx, config)
 			})
 		},

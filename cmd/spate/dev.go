@@ -62,7 +62,8 @@ directory, it has the same data and credentials.`,
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Spate accepts queries. Connect with:\n  psql \"$(cat %s)\"\n", f.config.Directory.Join(datadir.DSNFile))
+			fmt.Fprintf(command.OutOrStdout(), "Spate accepts queries. Connect with:\n  psql \"$(cat %s)\"\nThe dashboard is at %s; for its password, run:\n  spate dashboard --data-dir %s\n",
+				f.config.Directory.Join(datadir.DSNFile), cluster.AdminURL, f.config.Directory)
 			<-command.Context().Done()
 			return cluster.Stop()
 		},

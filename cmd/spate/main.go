@@ -18,7 +18,7 @@ func main() {
 	root.AddCommand(
 		newDemoCommand(), newDevCommand(), newInitCommand(),
 		newStorageCommand(), newComputeCommand(), newControllerCommand(), newProxyCommand(), newAgentCommand(),
-		newStatusCommand(), newScaleCommand(), newPartitionsCommand(), newBenchCommand(), newCheckCommand(),
+		newStatusCommand(), newHealthCommand(), newDashboardCommand(), newScaleCommand(), newPartitionsCommand(), newBenchCommand(), newCheckCommand(),
 	)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

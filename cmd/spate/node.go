@@ -14,6 +14,7 @@ import (
 
 	"spate/internal/datadir"
 	"spate/internal/dev"
+	"spate/internal/monitor"
 	"spate/internal/objstore"
 	"spate/internal/rpc"
 )
@@ -48,10 +49,13 @@ type nodeFlags struct {
 	store             storeFlags
 	listen, advertise string
 	isSupervised      bool
+	monitorAddress    string
+	monitor           monitor.Process
 }
 
 func (f *nodeFlags) registerCommon(command *cobra.Command) {
 	registerDataDirectory(command, &f.directory)
+	command.Flags().StringVar(&f.monitorAddress, "monitor-listen", "", "address of /healthz, /readyz and /metrics: HTTP on loopback, else HTTPS (default: none)")
 	command.Flags().BoolVar(&f.isSupervised, "supervised", false, "exit with the `spate dev` that runs on the data directory")
 	_ = command.Flags().MarkHidden("supervised")
 }
@@ -79,6 +83,9 @@ func (f *nodeFlags) runNode(run func(lifetime context.Context) error) error {
 		}
 		defer membership.Close()
 		lifetime = supervised
+	}
+	if err := f.startMonitor(lifetime); err != nil {
+		return err
 	}
 	return run(lifetime)
 }
@@ -110,7 +117,9 @@ func (f *nodeFlags) connect(ctx context.Context) (*objstore.Reliable, rpc.Networ
 	if err != nil {
 		return nil, nil, err
 	}
-	return objstore.NewReliable(store), rpc.TLSNetwork{Config: config}, nil
+	reliable := objstore.NewReliable(store)
+	f.monitor.WatchStore(reliable)
+	return reliable, rpc.TLSNetwork{Config: config}, nil
 }
 
 // listenForPeers returns the listener for other nodes and the address that they should dial.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -30,9 +31,9 @@ func newListCommand() *cobra.Command {
 		} else if *isJSON {
 			return writeJSON(command.OutOrStdout(), partitions)
 		}
-		table := newTable(command.OutOrStdout(), "ID\tSTART\tEND\tOWNER\tLOAD\tDATA\tPINNED")
+		table := newTable(command.OutOrStdout(), "ID\tSTART\tEND\tOWNER\tLOAD\tDATA\tPINNED\tTABLES")
 		for _, p := range partitions {
-			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%.3f\t%s\t%t\n", p.ID, p.Start, p.End, p.Owner, p.Load, humanize.IBytes(uint64(p.SizeBytes)), p.IsPinned)
+			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%.3f\t%s\t%t\t%s\n", p.ID, p.Start, p.End, p.Owner, p.Load, humanize.IBytes(uint64(p.SizeBytes)), p.IsPinned, strings.Join(p.Tables, ", "))
 		}
 		return table.Flush()
 	})

@@ -5,16 +5,15 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/admin"
-	"spate/internal/cluster"
-	"spate/internal/controller"
 	"spate/internal/datadir"
+	"spate/internal/monitor"
 	"spate/internal/proxy"
-	"spate/internal/rpc"
 )
 
 type proxyCommand struct {
@@ -37,9 +36,9 @@ DATA_DIR/credentials/secrets.json, and must use TLS unless they connect from loo
 	c.node.registerStore(command)
 	flags := command.Flags()
 	flags.StringVar(&c.node.listen, "listen", "127.0.0.1:5433", "address on which PostgreSQL clients connect")
-	flags.StringVar(&c.adminAddress, "admin-listen", "", "address of the admin API: HTTP on loopback, else HTTPS (default: none)")
+	flags.StringVar(&c.adminAddress, "admin-listen", "", "address of the admin API and the dashboard: HTTP on loopback, else HTTPS (default: none)")
 	flags.IntVar(&c.config.MaxConnections, "max-connections", proxy.DefaultMaxConnections, "greatest number of client connections")
-	flags.StringVar(&c.certificateFile, "tls-cert", "", "PEM certificate for PostgreSQL clients (default: the cluster's node certificate)")
+	flags.StringVar(&c.certificateFile, "tls-cert", "", "PEM certificate for PostgreSQL clients and browsers (default: the cluster's node certificate)")
 	flags.StringVar(&c.keyFile, "tls-key", "", "PEM key of --tls-cert")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return command
@@ -71,17 +70,18 @@ func (c *proxyCommand) run(ctx context.Context) error {
 	if config.Listener, err = net.Listen("tcp", c.node.listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
+	config.Counters = &proxy.Counters{}
+	c.node.monitor.WatchProxy(config.Counters)
 	group, ctx := errgroup.WithContext(ctx)
 	if c.adminAddress != "" {
-		listener, err := net.Listen("tcp", c.adminAddress)
+		// A browser gets the first certificate; the commands ask for the node certificate by its name.
+		adminTLS := nodeTLS.Clone()
+		adminTLS.Certificates = slices.Concat(config.TLS.Certificates, nodeTLS.Certificates)
+		listener, err := monitor.Listen(c.adminAddress, adminTLS)
 		if err != nil {
 			return fmt.Errorf("--admin-listen: %w", err)
 		}
-		if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-			listener = tls.NewListener(listener, nodeTLS)
-		}
-		state := cluster.NewClient(config.Store, rpc.NewPool(ctx, config.Network, nil))
-		server := &admin.Server{Controller: controller.NewClient(state), Token: secrets.AdminToken}
+		server := admin.NewServer(ctx, config.Store, config.Network, secrets.AdminToken)
 		group.Go(func() error { return server.Serve(ctx, listener) })
 	}
 	group.Go(func() error { return proxy.Run(ctx, config) })

@@ -107,6 +107,7 @@ func writeStatus(output io.Writer, status *admin.Status) error {
 	counters := status.Counters
 	fmt.Fprintf(table, "\n%d partitions; %s; %d moves, %d splits, %d merges, %d seals\n",
 		status.PartitionCount, scaling, counters["moves"], counters["splits"], counters["merges"], counters["seals"])
+	fmt.Fprintf(table, "%d commits on one node, %d on several\n", counters["single_node_commits"], counters["multi_node_commits"])
 	for _, decision := range status.Decisions[max(len(status.Decisions)-shownDecisionCount, 0):] {
 		fmt.Fprintf(table, "%s  %s: %s\n", decision.Time.Local().Format("15:04:05"), decision.Action, decision.Reason)
 	}

@@ -31,7 +31,9 @@ func newStorageCommand() *cobra.Command {
 				if config.DataDirectory == "" {
 					config.DataDirectory = node.directory.Join("storage", strconv.Itoa(config.NodeIndex))
 				}
-				return storage.Run(ctx, config)
+				server := storage.NewServer(config)
+				node.monitor.WatchStorage(server)
+				return server.Run(ctx)
 			})
 		},
 	}

@@ -39,7 +39,12 @@ func (c *Client) Run(ctx context.Context, name string, command Command) error {
 }
 
 func (c *Client) call(ctx context.Context, method, name string, body []byte, result any) error {
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+"/v1/"+name, bytes.NewReader(body))
+	return c.Send(ctx, method, "/v1/"+name, body, func(response io.Reader) error { return json.NewDecoder(response).Decode(result) })
+}
+
+// Send sends an authenticated request, and passes the body of a successful response to read.
+func (c *Client) Send(ctx context.Context, method, path string, body []byte, read func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -51,7 +56,7 @@ func (c *Client) call(ctx context.Context, method, name string, body []byte, res
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxRequestBytes))
-		return fmt.Errorf("%s: %s", name, bytes.TrimSpace(message))
+		return fmt.Errorf("%s: %s", strings.TrimPrefix(path, "/v1/"), bytes.TrimSpace(message))
 	}
-	return json.NewDecoder(response.Body).Decode(result)
+	return read(response.Body)
 }

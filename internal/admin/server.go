@@ -2,21 +2,25 @@ package admin
 
 import (
 	"context"
-	"crypto/subtle"
 	"encoding/json"
-	"errors"
 	"net"
 	"net/http"
 	"time"
 
+	"spate/internal/cluster"
 	"spate/internal/controller"
 	"spate/internal/keys"
+	"spate/internal/monitor"
+	"spate/internal/objstore"
+	"spate/internal/rpc"
 )
 
 const (
-	readTimeout     = 5 * time.Second
-	commandTimeout  = time.Minute
-	maxRequestBytes = 1 << 20
+	readTimeout    = 5 * time.Second
+	commandTimeout = time.Minute
+	// tableNameTimeout bounds the delay that a paused node adds to a list of partitions.
+	tableNameTimeout = 500 * time.Millisecond
+	maxRequestBytes  = 1 << 20
 )
 
 // Command is the body of a POST request. Each path uses some of the fields.
@@ -32,60 +36,74 @@ type Command struct {
 // Server answers from the active controller.
 type Server struct {
 	Controller *controller.Client
-	// Token must be sent as a bearer token.
-	Token string
 	// ListOtherNodes, if set, returns the nodes that the controller does not know.
 	ListOtherNodes func() []Node
+
+	token string
+	pool  *rpc.Pool
+	state *cluster.Client
+}
+
+// NewServer returns a server for the cluster in store. Its connections to nodes end with ctx. Requests
+// are authenticated by monitor.RequireToken.
+func NewServer(ctx context.Context, store objstore.Store, network rpc.Network, adminToken string) *Server {
+	pool := rpc.NewPool(ctx, network, nil)
+	state := cluster.NewClient(store, pool)
+	return &Server{Controller: controller.NewClient(state), token: adminToken, pool: pool, state: state}
 }
 
 // Serve answers requests on listener until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
-	s.handle(mux, "GET /v1/status", func(ctx context.Context, _ Command) (any, error) { return s.GetStatus(ctx) })
-	s.handle(mux, "GET /v1/partitions", s.listPartitions)
-	s.handle(mux, "POST /v1/scale", func(ctx context.Context, c Command) (any, error) { return nil, s.Controller.Scale(ctx, c.NodeCount) })
-	s.handle(mux, "POST /v1/move", func(ctx context.Context, c Command) (any, error) {
+	handle(mux, "GET /v1/status", func(ctx context.Context, _ Command) (any, error) { return s.GetStatus(ctx) })
+	handle(mux, "GET /v1/partitions", func(ctx context.Context, _ Command) (any, error) { return s.listPartitions(ctx) })
+	handle(mux, "GET /v1/overview", s.getOverview)
+	handle(mux, "POST /v1/scale", func(ctx context.Context, c Command) (any, error) { return nil, s.Controller.Scale(ctx, c.NodeCount) })
+	handle(mux, "POST /v1/move", func(ctx context.Context, c Command) (any, error) {
 		return nil, s.Controller.MovePartition(ctx, c.Partition, c.Node)
 	})
-	s.handle(mux, "POST /v1/merge", func(ctx context.Context, c Command) (any, error) {
+	handle(mux, "POST /v1/merge", func(ctx context.Context, c Command) (any, error) {
 		return nil, s.Controller.MergePartition(ctx, c.Partition)
 	})
-	s.handle(mux, "POST /v1/split", s.split)
-	server := &http.Server{Handler: mux, ReadTimeout: readTimeout}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
-}
-
-func (s *Server) handle(mux *http.ServeMux, pattern string, run func(context.Context, Command) (any, error)) {
-	mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+s.Token)) != 1 {
-			http.Error(writer, "the admin token is missing or wrong", http.StatusUnauthorized)
-			return
-		}
-		var command Command
+	handle(mux, "POST /v1/split", s.split)
+	s.registerMonitoring(mux)
+	registerDashboard(mux)
+	return monitor.Serve(ctx, listener, monitor.RequireToken(s.token, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		timeout := readTimeout
 		if request.Method == http.MethodPost {
 			timeout = commandTimeout
+		}
+		ctx, cancel := context.WithTimeout(request.Context(), timeout)
+		defer cancel()
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		mux.ServeHTTP(writer, request.WithContext(ctx))
+	})))
+}
+
+func handle(mux *http.ServeMux, pattern string, run func(context.Context, Command) (any, error)) {
+	mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		var command Command
+		if request.Method == http.MethodPost {
 			if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes)).Decode(&command); err != nil {
 				http.Error(writer, "decode request: "+err.Error(), http.StatusBadRequest)
 				return
 			}
 		}
-		ctx, cancel := context.WithTimeout(request.Context(), timeout)
-		defer cancel()
-		switch response, err := run(ctx, command); {
-		case err != nil && ctx.Err() != nil:
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		case err != nil:
-			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
-		default:
-			writer.Header().Set("Content-Type", "application/json")
-			_ = json.NewEncoder(writer).Encode(response) // fails only if the client has gone
-		}
+		result, err := run(request.Context(), command)
+		writeResult(writer, request, result, err)
 	})
+}
+
+func writeResult(writer http.ResponseWriter, request *http.Request, result any, err error) {
+	switch {
+	case err != nil && request.Context().Err() != nil:
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+	default:
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(result) // fails only if the client has gone
+	}
 }
 
 // GetStatus returns the state of the cluster.
@@ -94,18 +112,26 @@ func (s *Server) GetStatus(ctx context.Context) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.completeStatus(source), nil
+}
+
+func (s *Server) completeStatus(source *controller.Status) *Status {
 	status := convertStatus(source)
 	if s.ListOtherNodes != nil {
 		status.Nodes = append(status.Nodes, s.ListOtherNodes()...)
 	}
-	return status, nil
+	return status
 }
 
-func (s *Server) listPartitions(ctx context.Context, _ Command) (any, error) {
+func (s *Server) listPartitions(ctx context.Context) ([]Partition, error) {
+	nameCtx, cancel := context.WithTimeout(ctx, tableNameTimeout)
+	defer cancel()
+	names, _ := s.fetchGroupNames(nameCtx) // the list is useful without names while nodes are down
 	sources, err := s.Controller.ListPartitions(ctx)
 	partitions := make([]Partition, len(sources))
 	for index, source := range sources {
 		partitions[index] = convertPartition(source)
+		partitions[index].Tables = names.listTables(source.Range)
 	}
 	return partitions, err
 }

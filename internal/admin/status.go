@@ -2,12 +2,15 @@
 package admin
 
 import (
+	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"spate/internal/controller"
 	"spate/internal/keys"
+	"spate/internal/objstore"
 )
 
 // Roles of a Node.
@@ -20,6 +23,9 @@ const (
 
 // StateServing is the state of a working compute, proxy or storage node.
 const StateServing = "serving"
+
+// storageCounterPrefix and the name of an objstore.Operation form a key of Status.Counters.
+const storageCounterPrefix = "storage_requests_"
 
 // Status is the JSON form of `spate status`.
 type Status struct {
@@ -72,6 +78,8 @@ type Partition struct {
 	SizeBytes int64   `json:"size_bytes"`
 	IsPinned  bool    `json:"pinned"`
 	IsBusy    bool    `json:"busy"`
+	// Tables names the tables and indexes whose keys the partition covers. It is empty if no node answered.
+	Tables []string `json:"tables,omitempty"`
 }
 
 // ListNodes returns the nodes with the given role and state.
@@ -84,6 +92,18 @@ func (s *Status) ListNodes(role, state string) (nodes []Node) {
 	return nodes
 }
 
+// CheckServing returns an error unless at least minNodeCount compute nodes serve, and every partition has a live owner.
+func (s *Status) CheckServing(minNodeCount int) error {
+	serving, ownedCount := s.ListNodes(RoleCompute, StateServing), 0
+	for _, node := range slices.Concat(serving, s.ListNodes(RoleCompute, "draining")) {
+		ownedCount += node.PartitionCount
+	}
+	if len(serving) < minNodeCount || ownedCount < s.PartitionCount {
+		return fmt.Errorf("%d compute nodes serve %d of %d partitions; expected at least %d nodes", len(serving), ownedCount, s.PartitionCount, minNodeCount)
+	}
+	return nil
+}
+
 func convertStatus(source *controller.Status) *Status {
 	counters := source.Counters
 	status := &Status{
@@ -93,7 +113,13 @@ func convertStatus(source *controller.Status) *Status {
 		Counters: map[string]int64{
 			"moves": int64(counters.GetMoves()), "splits": int64(counters.GetSplits()),
 			"merges": int64(counters.GetMerges()), "seals": int64(counters.GetSeals()),
+			"single_node_commits": int64(source.Usage.GetSingleNodeCommits()), "multi_node_commits": int64(source.Usage.GetMultiNodeCommits()),
 		},
+	}
+	requestCounts := make([]uint64, objstore.OperationCount)
+	copy(requestCounts, source.Usage.GetStorageRequests())
+	for operation, count := range requestCounts {
+		status.Counters[storageCounterPrefix+objstore.Operation(operation).String()] = int64(count)
 	}
 	for _, node := range source.Nodes {
 		state := strings.ToLower(node.State.String())
@@ -116,7 +142,7 @@ func convertStatus(source *controller.Status) *Status {
 		status.Nodes = append(status.Nodes, Node{ID: process.Address, Role: RoleController, State: state, PID: int(process.Pid), Address: process.Address})
 	}
 	for _, process := range source.Proxies {
-		status.Nodes = append(status.Nodes, Node{ID: process.Address, Role: RoleProxy, State: StateServing, PID: int(process.Pid), Address: process.Address})
+		status.Nodes = append(status.Nodes, Node{ID: process.Host + "/" + process.Address, Role: RoleProxy, State: StateServing, PID: int(process.Pid), Address: process.Address})
 	}
 	for _, decision := range source.Decisions {
 		status.Decisions = append(status.Decisions, Decision{time.Unix(0, decision.UnixNanos).UTC(), decision.Action, decision.Reason})

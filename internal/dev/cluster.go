@@ -21,7 +21,6 @@ import (
 
 	"spate/internal/admin"
 	"spate/internal/cluster"
-	"spate/internal/controller"
 	"spate/internal/datadir"
 	"spate/internal/provision"
 	"spate/internal/rpc"
@@ -170,8 +169,8 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := errors.Join(secretsErr, tlsErr, storeErr); err != nil {
 		return err
 	}
-	state := cluster.NewClient(client, rpc.NewPool(c.ctx, rpc.TLSNetwork{Config: nodeTLS}, nil))
-	c.Admin = &admin.Server{Controller: controller.NewClient(state), Token: secrets.AdminToken, ListOtherNodes: c.listStorageNodes}
+	c.Admin = admin.NewServer(c.ctx, client, rpc.TLSNetwork{Config: nodeTLS}, secrets.AdminToken)
+	c.Admin.ListOtherNodes = c.listStorageNodes
 	c.tasks.Go(func() { _ = c.Admin.Serve(c.ctx, adminListener) }) // ends when the listener closes
 	c.AdminURL = "http://" + adminListener.Addr().String()
 	c.DSN = (&url.URL{
@@ -254,13 +253,8 @@ func (c *Cluster) checkReady(ctx context.Context) error {
 	if status.PinnedNodeCount != 0 {
 		expected = min(expected, status.PinnedNodeCount)
 	}
-	serving := status.ListNodes(admin.RoleCompute, admin.StateServing)
-	ownedCount := 0
-	for _, node := range serving {
-		ownedCount += node.PartitionCount
-	}
-	if len(serving) < expected || ownedCount < status.PartitionCount {
-		return fmt.Errorf("%d of %d compute nodes serve %d of %d partitions", len(serving), expected, ownedCount, status.PartitionCount)
+	if err := status.CheckServing(expected); err != nil {
+		return err
 	}
 	conn, err := pgconn.Connect(ctx, c.DSN)
 	if err != nil {

@@ -1,0 +1,117 @@
+import { createChart } from "./chart.js";
+import { createElement, createTable, formatBytes, formatDollars, formatNumber, formatTime } from "./elements.js";
+
+const refreshMilliseconds = 1000, requestTimeoutMilliseconds = 10_000, hotRangeCount = 10;
+// Partitions of an idle cluster stay cold, because the color scale ends at this load or above.
+const minHottestLoad = 0.1;
+
+const charts = [
+  { title: "Requests per second", series: [["served", "request_rate"], ["refused", "refusal_rate"]] },
+  { title: "Latency at the proxies, ms", series: [["p50", "p50_ms"], ["p99", "p99_ms"]], hasGaps: true },
+  { title: "Compute nodes", series: [["", "node_count"]] },
+  { title: "Offered load, cores", series: [["", "load"]] },
+  { title: "Storage requests per second", series: [["", "storage_rate"]] },
+  { title: "Storage requests, $ per hour", series: [["", "dollars_per_hour"]] },
+];
+
+const setContent = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+const sumField = (items, field) => items.reduce((sum, item) => sum + (item[field] ?? 0), 0);
+const sortByLoad = (items) => items.toSorted((a, b) => b.load - a.load);
+const formatTables = (partition) => partition.tables?.join(", ") || "(none)";
+const formatRange = (partition) => `${partition.start} to ${partition.end}`;
+
+function renderSummary({ nodes, counters, ...status }) {
+  const countNodes = (role) => nodes.filter((node) => node.role === role).length;
+  const scaling = status.pinned_node_count ? `pinned to ${status.pinned_node_count}` : `${status.min_nodes} to ${status.max_nodes}`;
+  const commitCount = counters.single_node_commits + counters.multi_node_commits;
+  setContent("summary", [
+    `compute nodes: ${countNodes("compute")} (${scaling})`, `proxies: ${countNodes("proxy")}`, `controllers: ${countNodes("controller")}`,
+    ...["moves", "splits", "merges", "seals"].map((name) => `${name}: ${formatNumber(counters[name])}`),
+    `commits: ${formatNumber(commitCount)} (${formatNumber((100 * counters.multi_node_commits) / Math.max(commitCount, 1))}% on several nodes)`,
+  ].join(" · "));
+}
+
+function createCell(heat, title = "", isBusy = false) {
+  const cell = createElement("span", { class: isBusy ? "cell busy" : "cell", title });
+  cell.style.setProperty("--heat", `${100 * Math.sqrt(heat)}%`);
+  return cell;
+}
+
+function renderOwners(nodes, partitions) {
+  const hottestLoad = partitions.reduce((load, partition) => Math.max(load, partition.load), minHottestLoad);
+  const byOwner = Map.groupBy(partitions, (partition) => partition.owner);
+  const createCells = (node) => createElement("div", { class: "cells" }, (byOwner.get(node.id) ?? []).map((partition) => createCell(
+    partition.load / hottestLoad,
+    `${formatTables(partition)}\n${formatRange(partition)}\n${formatNumber(partition.load)} cores, ${formatBytes(partition.size_bytes)}`,
+    partition.busy,
+  )));
+  setContent("owners", createTable([
+    ["Node", "", (node) => node.id],
+    ["State", "", (node) => node.state],
+    ["Cores", "number", (node) => formatNumber(node.load ?? 0)],
+    ["Requests/s", "number", (node) => formatNumber(node.request_rate ?? 0)],
+    ["Memory", "number", (node) => formatBytes(node.memory_bytes)],
+    [`${formatNumber(partitions.length)} partitions`, "", createCells],
+  ], nodes.filter((node) => node.role === "compute")));
+  setContent("legend", createCell(0), "idle", createCell(1), `${formatNumber(hottestLoad)} cores`, createCell(0, "", true), "changing");
+}
+
+function renderLoadByTable(partitions) {
+  setContent("ranges", createTable([
+    ["Tables", "wrap", formatTables],
+    ["Keys", "wrap", formatRange],
+    ["Node", "number", (partition) => partition.owner],
+    ["Cores", "number", (partition) => formatNumber(partition.load)],
+  ], sortByLoad(partitions.filter((partition) => partition.load >= 0.001)).slice(0, hotRangeCount)));
+  const groups = Array.from(Map.groupBy(partitions, formatTables), ([tables, members]) => (
+    { tables, count: members.length, load: sumField(members, "load"), bytes: sumField(members, "size_bytes") }));
+  setContent("tables", createTable([
+    ["Tables that share partitions", "wrap", (group) => group.tables],
+    ["Partitions", "number", (group) => formatNumber(group.count)],
+    ["Data", "number", (group) => formatBytes(group.bytes)],
+    ["Cores", "number", (group) => formatNumber(group.load)],
+  ], sortByLoad(groups)));
+}
+
+function renderStorage(storage) {
+  const total = Object.fromEntries(["rate", "dollars_per_hour", "count", "dollars"].map((field) => [field, sumField(storage, field)]));
+  setContent("storage", createTable([
+    ["Request", "", (usage) => usage.operation ?? "all"],
+    ["Per second", "number", (usage) => formatNumber(usage.rate)],
+    ["Cost per hour", "number", (usage) => formatDollars(usage.dollars_per_hour)],
+    ["Total", "number", (usage) => formatNumber(usage.count)],
+    ["Total cost", "number", (usage) => formatDollars(usage.dollars)],
+  ], [...storage, total]));
+}
+
+function renderOverview({ status, partitions, history, storage }) {
+  renderSummary(status);
+  setContent("charts", ...charts.map((chart) => createChart(chart, history)));
+  renderOwners(status.nodes, partitions);
+  renderLoadByTable(partitions);
+  renderStorage(storage);
+  setContent("decisions", createTable([
+    ["Time", "", (decision) => formatTime(decision.time)],
+    ["Action", "wrap", (decision) => decision.action],
+    ["Reason", "wrap", (decision) => decision.reason],
+  ], (status.decisions ?? []).toReversed()));
+}
+
+async function refreshOverview() {
+  try {
+    const url = new URL("v1/overview", location.origin + location.pathname); // fetch refuses a URL with a password
+    const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
+    if (!response.ok) throw new Error(await response.text());
+    renderOverview(await response.json());
+    setContent("error");
+    document.body.classList.remove("stale");
+  } catch (error) {
+    setContent("error", `Not updating: ${error.message}`);
+    document.body.classList.add("stale");
+  }
+}
+
+for (let isFirst = true; ; isFirst = false) {
+  if (isFirst || !document.hidden) await refreshOverview();
+  await new Promise((resolve) => setTimeout(resolve, refreshMilliseconds));
+}

@@ -1,0 +1,117 @@
+package admin
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"spate/internal/cluster"
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/rpc"
+	"spate/internal/sql/catalog"
+)
+
+// Methods that a compute node serves for the admin API.
+const (
+	methodRenderMetrics rpc.Method = 144 + iota // Empty, text
+	methodListGroups                            // Empty, groupNames as JSON
+)
+
+// rawMessage is a message without an encoding.
+type rawMessage []byte
+
+func (m *rawMessage) SizeVT() int                                       { return len(*m) }
+func (m *rawMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, *m), nil }
+func (m *rawMessage) UnmarshalVT(data []byte) error                     { *m = slices.Clone(data); return nil }
+
+// groupNames holds the tables and indexes of each partition group.
+type groupNames map[keys.GroupID][]string
+
+// RegisterNode lets the admin API read a compute node's metrics and table names.
+func RegisterNode(handlers *rpc.Handlers, db kv.DB, renderMetrics func() ([]byte, error)) {
+	rpc.Handle(handlers, methodRenderMetrics, func(context.Context, *cluster.Empty) (*rawMessage, error) {
+		text, err := renderMetrics()
+		return new(rawMessage(text)), err
+	})
+	rpc.Handle(handlers, methodListGroups, func(ctx context.Context, _ *cluster.Empty) (*rawMessage, error) {
+		names, err := listGroups(ctx, db)
+		if err != nil {
+			return nil, err
+		}
+		encoded, err := json.Marshal(names)
+		return new(rawMessage(encoded)), err
+	})
+}
+
+// listGroups does not confirm what it reads, because the names are only labels.
+func listGroups(ctx context.Context, db kv.DB) (groupNames, error) {
+	transaction, err := db.Begin(ctx, kv.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer transaction.Rollback()
+	schema, err := catalog.Decode(transaction.GetCatalog(), nil)
+	if err != nil {
+		return nil, err
+	}
+	names := groupNames{}
+	for _, table := range catalog.List[*catalog.Table](schema) {
+		names[table.Primary.Group] = append(names[table.Primary.Group], schema.FormatName(catalog.StoredSearchPath, table))
+		for _, index := range table.Indexes {
+			if index.Group != table.Primary.Group {
+				names[index.Group] = append(names[index.Group], schema.FormatName(catalog.StoredSearchPath, index))
+			}
+		}
+	}
+	return names, nil
+}
+
+// listTables returns the names in the groups that r overlaps.
+func (g groupNames) listTables(r *cluster.Range) (tables []string) {
+	for group, names := range g {
+		start := keys.AppendGroup(nil, group)
+		if r.Span().Overlaps(keys.Span{Start: start, End: binary.BigEndian.AppendUint32(nil, uint32(group)+1)}) {
+			tables = append(tables, names...)
+		}
+	}
+	slices.Sort(tables)
+	return tables
+}
+
+// fetchGroupNames asks the oldest serving node.
+func (s *Server) fetchGroupNames(ctx context.Context) (names groupNames, err error) {
+	view, err := s.state.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(view.Nodes, func(node *cluster.Node) bool { return node.State == cluster.NodeState_SERVING })
+	if index < 0 {
+		return nil, errors.New("no compute node is serving")
+	}
+	var encoded rawMessage
+	if err := s.pool.Call(ctx, view.Nodes[index].GetPeer(), methodListGroups, nil, &encoded); err != nil {
+		return nil, err
+	}
+	err = json.Unmarshal(encoded, &names)
+	return names, err
+}
+
+func (s *Server) fetchNodeMetrics(ctx context.Context, id uint64) (text rawMessage, err error) {
+	node := s.state.GetView().GetNode(id)
+	if node == nil {
+		view, err := s.state.Refresh(ctx)
+		if err != nil {
+			return nil, err
+		}
+		node = view.GetNode(id)
+	}
+	if !node.IsLive() {
+		return nil, fmt.Errorf("compute node %d is not running", id)
+	}
+	err = s.pool.Call(ctx, node.GetPeer(), methodRenderMetrics, nil, &text)
+	return text, err
+}
