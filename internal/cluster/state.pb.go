@@ -295,8 +295,13 @@ type Node struct {
 	Token []byte `protobuf:"bytes,10,opt,name=token,proto3" json:"token,omitempty"`
 	// Slots below this one have been deleted. Never above truncated_slot.
 	CollectedSlot uint64 `protobuf:"varint,11,opt,name=collected_slot,json=collectedSlot,proto3" json:"collected_slot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The next truncation point, and the controller's clock when it recorded that point and when it found the
+	// node recovered. They let the next controller continue the retention delays; safety does not depend on them.
+	NextTruncatedSlot           uint64 `protobuf:"varint,12,opt,name=next_truncated_slot,json=nextTruncatedSlot,proto3" json:"next_truncated_slot,omitempty"`
+	NextTruncatedSinceUnixNanos int64  `protobuf:"varint,13,opt,name=next_truncated_since_unix_nanos,json=nextTruncatedSinceUnixNanos,proto3" json:"next_truncated_since_unix_nanos,omitempty"`
+	RecoveredUnixNanos          int64  `protobuf:"varint,14,opt,name=recovered_unix_nanos,json=recoveredUnixNanos,proto3" json:"recovered_unix_nanos,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -402,6 +407,27 @@ func (x *Node) GetToken() []byte {
 func (x *Node) GetCollectedSlot() uint64 {
 	if x != nil {
 		return x.CollectedSlot
+	}
+	return 0
+}
+
+func (x *Node) GetNextTruncatedSlot() uint64 {
+	if x != nil {
+		return x.NextTruncatedSlot
+	}
+	return 0
+}
+
+func (x *Node) GetNextTruncatedSinceUnixNanos() int64 {
+	if x != nil {
+		return x.NextTruncatedSinceUnixNanos
+	}
+	return 0
+}
+
+func (x *Node) GetRecoveredUnixNanos() int64 {
+	if x != nil {
+		return x.RecoveredUnixNanos
 	}
 	return 0
 }
@@ -815,7 +841,7 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x05moves\x18\x01 \x01(\x04R\x05moves\x12\x16\n" +
 	"\x06splits\x18\x02 \x01(\x04R\x06splits\x12\x16\n" +
 	"\x06merges\x18\x03 \x01(\x04R\x06merges\x12\x14\n" +
-	"\x05seals\x18\x04 \x01(\x04R\x05seals\"\xe7\x02\n" +
+	"\x05seals\x18\x04 \x01(\x04R\x05seals\"\x8f\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +
@@ -830,7 +856,10 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x05cores\x18\t \x01(\x01R\x05cores\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\fR\x05token\x12%\n" +
-	"\x0ecollected_slot\x18\v \x01(\x04R\rcollectedSlot\"\x9b\x01\n" +
+	"\x0ecollected_slot\x18\v \x01(\x04R\rcollectedSlot\x12.\n" +
+	"\x13next_truncated_slot\x18\f \x01(\x04R\x11nextTruncatedSlot\x12D\n" +
+	"\x1fnext_truncated_since_unix_nanos\x18\r \x01(\x03R\x1bnextTruncatedSinceUnixNanos\x120\n" +
+	"\x14recovered_unix_nanos\x18\x0e \x01(\x03R\x12recoveredUnixNanos\"\x9b\x01\n" +
 	"\x13CheckpointReference\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vreplay_slot\x18\x02 \x01(\x04R\n" +

@@ -101,6 +101,9 @@ func (m *Node) CloneVT() *Node {
 	r.Pid = m.Pid
 	r.Cores = m.Cores
 	r.CollectedSlot = m.CollectedSlot
+	r.NextTruncatedSlot = m.NextTruncatedSlot
+	r.NextTruncatedSinceUnixNanos = m.NextTruncatedSinceUnixNanos
+	r.RecoveredUnixNanos = m.RecoveredUnixNanos
 	if rhs := m.Token; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -447,6 +450,21 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveredUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredUnixNanos))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.NextTruncatedSinceUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextTruncatedSinceUnixNanos))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.NextTruncatedSlot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextTruncatedSlot))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.CollectedSlot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CollectedSlot))
@@ -983,6 +1001,15 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.CollectedSlot != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CollectedSlot))
+	}
+	if m.NextTruncatedSlot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextTruncatedSlot))
+	}
+	if m.NextTruncatedSinceUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextTruncatedSinceUnixNanos))
+	}
+	if m.RecoveredUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveredUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1854,6 +1881,63 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CollectedSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextTruncatedSlot", wireType)
+			}
+			m.NextTruncatedSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextTruncatedSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextTruncatedSinceUnixNanos", wireType)
+			}
+			m.NextTruncatedSinceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextTruncatedSinceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredUnixNanos", wireType)
+			}
+			m.RecoveredUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveredUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3516,6 +3600,63 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CollectedSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextTruncatedSlot", wireType)
+			}
+			m.NextTruncatedSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextTruncatedSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextTruncatedSinceUnixNanos", wireType)
+			}
+			m.NextTruncatedSinceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextTruncatedSinceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredUnixNanos", wireType)
+			}
+			m.RecoveredUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveredUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -18,7 +18,8 @@ type replayPoint struct {
 	since time.Time
 }
 
-// retention decides when logs are truncated and nodes removed (I3). A new controller starts its delays anew.
+// retention decides when logs are truncated and nodes removed (I3). The cluster state holds the start
+// of each delay, or controllers whose terms are shorter than LogRetention would never collect anything.
 type retention struct {
 	*leader
 	// points holds, for each live node, the recorded replay slots above its truncation point, oldest first.
@@ -39,7 +40,10 @@ func (r *retention) advance(d *draft.Draft) {
 			r.advanceLive(d, node, now)
 		} else if node.State == cluster.NodeState_RECOVERED {
 			if r.recoveredAt[node.Id].IsZero() {
-				r.recoveredAt[node.Id] = now
+				r.recoveredAt[node.Id] = resumeDelay(now, node.RecoveredUnixNanos)
+			}
+			if node.RecoveredUnixNanos == 0 {
+				d.EditNode(node.Id, func(edited *cluster.Node) bool { edited.RecoveredUnixNanos = now.UnixNano(); return true })
 			}
 			if now.Sub(r.recoveredAt[node.Id]) >= r.LogRetention && r.monitor.getResolvedBefore() > node.Checkpoint.GetTimestamp() {
 				expired = append(expired, node)
@@ -59,7 +63,10 @@ func (r *retention) advanceLive(d *draft.Draft, node *cluster.Node, now time.Tim
 	if reported != nil && (checkpoint == nil || reported.Sequence > checkpoint.Sequence) && reported.ReplaySlot >= checkpoint.GetReplaySlot() {
 		checkpoint = reported
 	}
-	points := r.points[node.Id]
+	points, isKnown := r.points[node.Id]
+	if !isKnown && node.NextTruncatedSlot > truncated {
+		points = []replayPoint{{node.NextTruncatedSlot, resumeDelay(now, node.NextTruncatedSinceUnixNanos)}}
+	}
 	for ; len(points) > 0 && now.Sub(points[0].since) >= r.LogRetention; points = points[1:] {
 		truncated = points[0].slot
 	}
@@ -70,9 +77,20 @@ func (r *retention) advanceLive(d *draft.Draft, node *cluster.Node, now time.Tim
 	if checkpoint != node.Checkpoint || truncated != node.TruncatedSlot {
 		d.EditNode(node.Id, func(edited *cluster.Node) bool {
 			edited.Checkpoint, edited.TruncatedSlot = checkpoint, truncated
+			if len(points) > 0 {
+				edited.NextTruncatedSlot, edited.NextTruncatedSinceUnixNanos = points[0].slot, points[0].since.UnixNano()
+			}
 			return true
 		})
 	}
+}
+
+// resumeDelay converts the recorded start of a delay, or 0, to the monotonic clock.
+func resumeDelay(now time.Time, startUnixNanos int64) time.Time {
+	if startUnixNanos == 0 {
+		return now
+	}
+	return now.Add(-max(0, now.Sub(time.Unix(0, startUnixNanos))))
 }
 
 // retire truncates the whole log of each node that nothing names, and removes the node once the collector

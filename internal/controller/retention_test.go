@@ -1,0 +1,32 @@
+package controller_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/layout"
+	"spate/internal/objstore"
+)
+
+func TestLogsAreCollectedAcrossShortControllerTerms(t *testing.T) {
+	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
+		dead := c.getOwner(0)
+		survivor := dead%3 + 1
+		c.getInstance(dead).kill()
+		store := objstore.NewReliable(c.store)
+		isCollected := func() bool {
+			_, err := store.Head(c.ctx, layout.Slot.Name(survivor, 0))
+			return errors.Is(err, objstore.ErrNotFound) && c.readState().GetNode(dead) == nil
+		}
+		for termCount := 0; !isCollected(); termCount++ {
+			require.Less(t, termCount, 20, "controller terms without collection")
+			c.getActiveController().kill()
+			c.startController()
+			time.Sleep(logRetention * 3 / 4)
+		}
+		c.checkRows(rowCount, 1)
+	})
+}
