@@ -84,6 +84,10 @@ func (c *client) serve() {
 		}
 		return
 	}
+	c.handleMessages()
+}
+
+func (c *client) handleMessages() {
 	for c.fatalErr == nil {
 		if messageType, body, err := c.readMessage(); err == nil {
 			c.handleMessage(messageType, body)
@@ -248,9 +252,17 @@ func (c *client) sendReady() {
 	c.output = append(c.output, pgwire.ReadyForQuery, 0, 0, 0, 5, status)
 	c.flushOutput()
 	c.isIdle = true
+	c.releaseBuffers()
+}
+
+// releaseBuffers keeps an idle connection small.
+func (c *client) releaseBuffers() {
 	if cap(c.output) > maxRetainedBytes {
 		c.output = nil
 	}
+	clear(c.exchange.reply.Results)
+	clear(c.binding.Parameters)
+	c.binding.ParameterFormats, c.binding.ResultFormats = nil, nil
 }
 
 // reportSettings sends ParameterStatus for the reported parameters that have changed.

@@ -133,17 +133,27 @@ func TestRoutingIsLearned(t *testing.T) {
 		createSpreadTable(t, p, conn)
 		execute(t, conn, `CREATE FUNCTION add(amount int, target int) RETURNS void LANGUAGE plpgsql
 			AS 'BEGIN UPDATE counters SET total = total + amount WHERE id = target; END'`)
-		countRequests := func() int64 {
-			before := p.counters.Requests.Load()
-			for id := range 100 {
-				execute(t, conn, "SELECT add($1, $2)", 1, id*37%100)
+		for _, run := range []func(id int){
+			func(id int) { execute(t, conn, "SELECT add($1, $2)", 1, id) },
+			func(id int) { execute(t, conn, fmt.Sprintf("SELECT add(1, %d), 'it''s 1'", id)) },
+		} {
+			countRequests := func() int64 {
+				before := p.counters.Requests.Load()
+				for id := range 100 {
+					run(id * 37 % 100)
+				}
+				return p.counters.Requests.Load() - before
 			}
-			return p.counters.Requests.Load() - before
-		}
-		assert.Greater(t, countRequests(), int64(101), "the first executions are redirected")
-		assert.EqualValues(t, 100, countRequests())
-		for _, node := range p.cluster.ListNodes() {
-			assert.Zero(t, node.Engine.Statistics.MultiNodeCommits.Load()/20, "transactions ran away from their keys")
+			countMultiNodeCommits := func() (count int64) {
+				for _, node := range p.cluster.ListNodes() {
+					count += int64(node.Engine.Statistics.MultiNodeCommits.Load())
+				}
+				return count
+			}
+			countRequests()
+			before := countMultiNodeCommits()
+			assert.EqualValues(t, 100, countRequests(), "requests were redirected")
+			assert.Equal(t, before, countMultiNodeCommits(), "transactions ran away from their keys")
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/session"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
 const (
@@ -104,24 +105,37 @@ func (c *client) sendRequest(isLast bool) (*session.Reply, error) {
 		e.request.IsLast, e.request.SavepointCount, e.request.Placement = true, 0, session.Placement_ANY_NODE
 		return c.sendFirstRequest()
 	}
-	first := &c.batch.steps[c.batch.firstExecute-1]
-	q := first.statement.query
-	e.request.Placement = session.Placement_BY_FIRST_KEY
-	if q.isCopy {
+	return c.sendRoutedRequest(&c.batch.steps[c.batch.firstExecute-1])
+}
+
+// sendRoutedRequest sends a first request by the route that its first statement is expected to use.
+func (c *client) sendRoutedRequest(first *step) (*session.Reply, error) {
+	e, q := &c.exchange, first.statement.query
+	if e.request.Placement = session.Placement_BY_FIRST_KEY; q.isCopy {
 		e.request.Placement = session.Placement_ANY_NODE
-	}
-	if q.id == 0 || first.statement != first.portal.statement || c.binding.Decode(first.portal.binding) != nil {
 		return c.sendFirstRequest()
 	}
-	e.request.NeedsHomeRoute = q.learner.needsSample()
-	if e.route = q.learner.appendRoute(e.route[:0], &c.binding); len(e.route) > 0 {
+	learner, parameterTypes := &q.learner, []*types.Type(nil)
+	if c.binding.Decode(first.portal.binding) != nil || len(c.binding.Parameters) == 0 {
+		var shape string
+		shape, parameterTypes = extractLiterals(first.portal.statement.query.definition.Text, &c.binding)
+		learner = c.proxy.queries.getShapeLearner(shape)
+	}
+	e.request.NeedsHomeRoute = learner.needsSample()
+	if e.route = learner.appendRoute(e.route[:0], &c.binding); len(e.route) > 0 {
 		e.request.Route, e.request.Placement = e.route, session.Placement_BY_ROUTE
 	}
 	reply, err := c.sendFirstRequest()
-	if description := q.description.Load(); err == nil && e.request.NeedsHomeRoute && description != nil {
-		q.learner.observe(reply.Route, e.route, &c.binding, description)
+	if err != nil || !e.request.NeedsHomeRoute || len(reply.Error) > 0 && len(reply.Route) == 0 {
+		return reply, err
 	}
-	return reply, err
+	if learner == &q.learner {
+		for _, oid := range session.DecodeTypes(q.description.Load().GetParameterTypes()) {
+			parameterTypes = append(parameterTypes, types.LookupOID(oid))
+		}
+	}
+	learner.observe(reply.Route, e.route, &c.binding, parameterTypes)
+	return reply, nil
 }
 
 // sendFirstRequest finds a node that runs the first request of a transaction.

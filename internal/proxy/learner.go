@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"spate/internal/keys"
-	"spate/internal/session"
 	"spate/internal/session/pgwire"
 	"spate/internal/sql/types"
 )
@@ -98,11 +97,8 @@ func appendParameter(buffer []byte, binding *pgwire.Binding, index int, paramete
 func isDescending(element []byte) bool { return element[0] >= 0x80 }
 
 // observe records the home route of one execution, for which the hint had predicted a route or none.
-func (l *routeLearner) observe(route, predicted []byte, binding *pgwire.Binding, description *session.Description) {
-	var parameterTypes []*types.Type
-	for _, oid := range session.DecodeTypes(description.ParameterTypes) {
-		parameterTypes = append(parameterTypes, types.LookupOID(oid))
-	}
+// parameterTypes holds nil for a type that is not built in.
+func (l *routeLearner) observe(route, predicted []byte, binding *pgwire.Binding, parameterTypes []*types.Type) {
 	observed := newObservation(route, binding, parameterTypes[:min(len(parameterTypes), maxHintParameters)])
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"spate/internal/keys"
-	"spate/internal/session"
 	"spate/internal/session/pgwire"
 	"spate/internal/sql/types"
 )
@@ -42,7 +41,7 @@ func TestRouteLearner(t *testing.T) {
 		"unrelated key": func(execution int, _, _, _ int64) ([]byte, []byte) { return newRoute(20, int64(-execution)), nil },
 		"no key":        func(int, int64, int64, int64) ([]byte, []byte) { return nil, nil },
 	}
-	description := session.NewDescription([]*types.Type{types.Int4, types.Int8, types.Int2}, nil)
+	parameterTypes := []*types.Type{types.Int4, types.Int8, types.Int2}
 	for name, getRoutes := range cases {
 		t.Run(name, func(t *testing.T) {
 			learner, random := &routeLearner{}, rand.New(rand.NewPCG(1, 2))
@@ -57,7 +56,7 @@ func TestRouteLearner(t *testing.T) {
 				if execution >= 80 {
 					assert.Equal(t, expected, predicted)
 				}
-				learner.observe(route, predicted, binding, description)
+				learner.observe(route, predicted, binding, parameterTypes)
 			}
 		})
 	}

@@ -40,15 +40,21 @@ func (q *query) isRemote() bool { return q.command == nil && !q.isEmpty }
 // queryCache is keyed by the part of a Parse message after the name.
 type queryCache struct {
 	entries *otter.Cache[string, *query]
-	lastID  atomic.Uint64
+	// shapes serves the statements without parameters. See extractLiterals.
+	shapes *otter.Cache[string, *routeLearner]
+	lastID atomic.Uint64
 }
 
 func newQueryCache() *queryCache {
-	return &queryCache{entries: otter.Must(&otter.Options[string, *query]{
+	return &queryCache{entries: newTextCache[*query](), shapes: newTextCache[*routeLearner]()}
+}
+
+func newTextCache[V any]() *otter.Cache[string, V] {
+	return otter.Must(&otter.Options[string, V]{
 		MaximumWeight: queryCacheBytes,
-		Weigher:       func(key string, _ *query) uint32 { return uint32(len(key) + queryOverheadBytes) },
+		Weigher:       func(key string, _ V) uint32 { return uint32(len(key) + queryOverheadBytes) },
 		Executor:      func(task func()) { task() },
-	})}
+	})
 }
 
 // getQuery returns the query for text, which holds at most one statement, with the declared parameter
@@ -102,7 +108,7 @@ func (q *query) classify(node *ast.Node) {
 func findFirstKeyword(text string) string {
 	text = skipComments(text)
 	length := 0
-	for length < len(text) && (text[length]|0x20 >= 'a' && text[length]|0x20 <= 'z' || text[length] == '(') {
+	for length < len(text) && (isLetter(text[length]) || text[length] == '(') {
 		length++
 	}
 	return text[:length]
