@@ -1,0 +1,38 @@
+# Choosing plans and taking row locks
+
+## Problem
+
+A read from another node costs 2.5 to 5 ms, a thousand times the CPU time of the statement. A read of a
+column that the statement does not need causes conflicts. Nothing collects statistics, and a plan that
+changes during an on-sale is worse than one that is mediocre.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Cost model | Statistics; fixed factors | Fixed factors: whole key 1, prefix 1,000 and a quarter of that per further column, table 1,000,000. Joins are ordered greedily. sqllogictest's `select5`, with joins of up to 64 tables, runs its 732 queries in 7 s on a busy machine. |
+| Locking a range | A shared scan and an upgrade; scan, then lock the matches | Scan only the key and the filtered columns, lock the matches in one batch, and test the conditions again. Rows that do not match stay free. |
+| Locking a whole key | Read, then lock; one locking read | One locking read. An earlier snapshot read would fail validation whenever the row is contended. It is not used with `NOWAIT` or `SKIP LOCKED` and a further condition, where an extra lock would be visible. |
+| `SKIP LOCKED` with `LIMIT` | Lock row by row; lock a fixed batch; lock what the limit still needs | The last. `LIMIT` publishes its remaining count, which sizes both the scan and the locking read. Three seats cost two calls instead of four, and no row beyond the limit is locked. |
+| Join by primary key | One read per row; batches | Batches of 1,000, with the operator that also takes locks. |
+
+`TestStatementsUseFewCalls` fixes the calls of 23 statements.
+
+## Escrow
+
+The planner turns a counter update into `kv.Txn.Add` only where the result is exactly that of the locked
+update. At run time, anything unusual (a NULL, an error in an operand, an empty interval, a result out of
+bounds) runs the locked plan instead, which then gives PostgreSQL's error or result.
+
+Bounds may read other columns of the row through a snapshot read, so `CHECK (sold <= capacity)` qualifies.
+A writer of `capacity` conflicts with that read.
+
+`WHERE available - $1 >= 0` is not rewritten into an interval. If the subtraction overflows, PostgreSQL
+reports an error where the interval would only be false, and telling the two apart needs the value.
+
+## Known costs
+
+- `ON CONFLICT` makes two calls per row, because a later row must see an earlier one. A bulk upsert
+  into remote partitions is slow.
+- A correlated subquery, or a lateral one that cannot merge, runs once per outer row. Four of
+  PostgreSQL's regression queries of that kind, over tables of 10,000 rows, exceed 5 s.
