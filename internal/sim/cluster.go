@@ -203,10 +203,10 @@ func (c *Cluster) ListAllNodes() []*Node {
 	return slices.Clone(c.nodes)
 }
 
-// PickNode returns a random element of ListNodes, waiting until there is one.
+// PickNode returns a random element of ListNodes that is not paused, waiting until there is one.
 func (c *Cluster) PickNode() *Node {
 	for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if nodes := c.ListNodes(); len(nodes) > 0 {
+		if nodes := slices.DeleteFunc(c.ListNodes(), func(node *Node) bool { return node.Process.IsPaused() }); len(nodes) > 0 {
 			return nodes[c.drawSeed()/2%uint64(len(nodes))]
 		}
 	}

@@ -76,16 +76,12 @@ func TestTwoPreparesCross(t *testing.T) {
 		left, right := s.begin(s.nodes[0]).put(0, 1), s.begin(s.nodes[1]).put(1, 1)
 		left.read(1, kv.Snapshot)
 		right.read(0, kv.Snapshot)
-		setCut := func(isCut bool) {
-			s.nodes[0].Process.SetCut(s.nodes[1].Process, isCut)
-			s.nodes[1].Process.SetCut(s.nodes[0].Process, isCut)
-		}
-		setCut(true)
+		s.nodes[0].Process.SetTwoWayCuts([]*Process{s.nodes[1].Process}, true)
 		prepares := s.recordRequests(matchRecords(nil, memstore.AfterEffect, isPrepare))
 		commits := []pendingCall{startCall(left.commit), startCall(right.commit)}
 		prepares.waitForHit(s.nodes[0].Process)
 		prepares.waitForHit(s.nodes[1].Process)
-		setCut(false)
+		s.nodes[0].Process.SetTwoWayCuts([]*Process{s.nodes[1].Process}, false)
 
 		// Each prepare meets the other transaction's locks. Waiting for them would never end.
 		for index, commit := range commits {

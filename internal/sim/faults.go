@@ -19,8 +19,10 @@ type faultInjector struct {
 
 func pick[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
 
-// pickProcess returns a compute node, a proxy or a controller.
-func (f *faultInjector) pickProcess() *Process {
+func (f *faultInjector) pickProcess() *Process { return pick(f.random, f.listProcesses()) }
+
+// listProcesses returns the running controllers and proxies, and each running compute node twice.
+func (f *faultInjector) listProcesses() []*Process {
 	processes := f.ListControllers()
 	for _, target := range f.ListProxies() {
 		processes = append(processes, target.Process)
@@ -30,7 +32,7 @@ func (f *faultInjector) pickProcess() *Process {
 			processes = append(processes, node.Process, node.Process)
 		}
 	}
-	return pick(f.random, processes)
+	return processes
 }
 
 func (f *faultInjector) kill() func() {
@@ -73,14 +75,29 @@ func (f *faultInjector) cutLink() func() {
 // cutFromControllers gets a node sealed while it still reaches storage and its peers.
 func (f *faultInjector) cutFromControllers() func() {
 	p, controllers := f.pickProcess(), f.ListControllers()
-	set := func(isCut bool) {
-		for _, other := range controllers {
-			p.SetCut(other, isCut)
-			other.SetCut(p, isCut)
-		}
+	p.SetTwoWayCuts(controllers, true)
+	return func() { p.SetTwoWayCuts(controllers, false) }
+}
+
+// wakeIsolated pauses a node until it has been replaced. It wakes with no sign of that, and with a lease that
+// its stopped clock has not reached, and only the clients of the kv layer reach it.
+func (f *faultInjector) wakeIsolated() func() {
+	nodes, others := f.ListNodes(), f.listProcesses()
+	if len(nodes) == 0 {
+		return nil
 	}
-	set(true)
-	return func() { set(false) }
+	p := pick(f.random, nodes).Process
+	p.Pause(true)
+	p.SetTwoWayCuts(others, true)
+	p.SetCutFromStorage(true)
+	f.background.Go(func() {
+		time.Sleep(1500 * time.Millisecond)
+		p.Resume()
+		time.Sleep(500 * time.Millisecond)
+		p.SetTwoWayCuts(others, false)
+		p.SetCutFromStorage(false)
+	})
+	return nil
 }
 
 func (f *faultInjector) cutFromStorage() func() {
@@ -149,7 +166,7 @@ func (c *Cluster) InjectFaults(seed uint64, duration time.Duration, drawRoute fu
 	f := &faultInjector{Cluster: c, random: rand.New(rand.NewPCG(seed, 2)), drawRoute: drawRoute}
 	faults := []func() func(){
 		f.kill, f.killAllNodes, f.pause, f.pause, f.jumpClock, f.cutLink, f.cutFromControllers, f.cutFromStorage,
-		f.resetConnections, f.degradeStorage, f.scale, f.leave,
+		f.resetConnections, f.degradeStorage, f.wakeIsolated, f.scale, f.leave,
 	}
 	stepsPerFault := pick(f.random, []int{3, 8, 20})
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {

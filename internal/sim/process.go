@@ -71,6 +71,13 @@ func (p *Process) Pause(stopsClock bool) {
 	})
 }
 
+// IsPaused reports whether the process is between Pause and Resume.
+func (p *Process) IsPaused() bool {
+	p.network.mu.Lock()
+	defer p.network.mu.Unlock()
+	return p.isPaused
+}
+
 // Resume undoes Pause. A stopped clock continues from where it stopped.
 func (p *Process) Resume() {
 	p.network.update(func() {
@@ -83,6 +90,14 @@ func (p *Process) Resume() {
 // SetCut holds back, or delivers again, what the process sends to target.
 func (p *Process) SetCut(target *Process, isCut bool) {
 	p.network.update(func() { p.network.isCut[[2]*Process{p, target}] = isCut })
+}
+
+// SetTwoWayCuts is SetCut in both directions between the process and each of others.
+func (p *Process) SetTwoWayCuts(others []*Process, isCut bool) {
+	for _, other := range others {
+		p.SetCut(other, isCut)
+		other.SetCut(p, isCut)
+	}
 }
 
 // SetCutFromStorage holds back, or delivers again, the process's storage requests and their replies.

@@ -113,10 +113,7 @@ func (s *scenario) pauseUntilTakeover(active *Process) {
 // setIsolated cuts a process off from the controllers and storage, but not from nodes and proxies.
 func (s *scenario) setIsolated(p *Process, isIsolated bool) {
 	p.SetCutFromStorage(isIsolated)
-	for _, other := range s.ListControllers() {
-		p.SetCut(other, isIsolated)
-		other.SetCut(p, isIsolated)
-	}
+	p.SetTwoWayCuts(s.ListControllers(), isIsolated)
 }
 
 // runAtOwner commits body with the owner of account as its coordinator, and retries it after a move.
