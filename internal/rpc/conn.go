@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // Message is a Protocol Buffers message with vtprotobuf methods.
@@ -64,6 +65,8 @@ type Conn struct {
 	wake     chan struct{}
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
+	// silentCount counts the calls of CloseIfSilent that found calls pending since the last frame arrived.
+	silentCount atomic.Int32
 
 	mu         sync.Mutex
 	queued     []byte
@@ -84,6 +87,25 @@ func (c *Conn) Context() context.Context { return c.ctx }
 
 // Close ends the connection and fails its pending calls.
 func (c *Conn) Close() { _ = c.stream.SetDeadline(pastDeadline) }
+
+// methodPing has no handler. The error in reply shows that the peer runs.
+const methodPing Method = 255
+
+// CloseIfSilent, called periodically, closes the connection once calls have been pending for maxCount periods in
+// which nothing arrived, not even the reply to a ping. Counting periods keeps a process that was itself paused
+// from blaming its peer.
+func (c *Conn) CloseIfSilent(maxCount int32) {
+	c.mu.Lock()
+	isWaiting := len(c.pending) > 0
+	c.mu.Unlock()
+	if !isWaiting {
+		c.silentCount.Store(0)
+	} else if count := c.silentCount.Add(1); count >= maxCount {
+		c.Close()
+	} else if count == 2 { // the first may directly follow a frame
+		c.Go(methodPing, nil, nil, func(error) {})
+	}
+}
 
 // Send sends a request that has no reply.
 func (c *Conn) Send(method Method, request Message) {
@@ -204,6 +226,7 @@ func (c *Conn) readFrame(reader *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
+	c.silentCount.Store(0)
 	size, kind := int(binary.LittleEndian.Uint32(header)), frameKind(header[4])
 	request := Request{Conn: c, method: Method(header[5]), callID: binary.LittleEndian.Uint64(header[6:])}
 	_, _ = reader.Discard(headerLength)

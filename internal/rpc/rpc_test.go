@@ -6,6 +6,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -82,4 +84,29 @@ func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 	_, err = io.ReadAll(stream)
 	require.NoError(t, err)
 	require.NoError(t, pool.Call(t.Context(), peer, methodEcho, &text{"request"}, nil))
+}
+
+func TestOnlyASilentPeerIsDisconnected(t *testing.T) {
+	for _, isReaderBlocked := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Second) }) // lets the server and the pool end
+			network, handlers := &memnet.Network{}, &rpc.Handlers{}
+			rpc.HandleInline(handlers, methodHang, func(rpc.Request, *text) {
+				if isReaderBlocked {
+					<-t.Context().Done()
+				}
+			})
+			listener, err := network.Listen("server:0")
+			require.NoError(t, err)
+			go rpc.Serve(t.Context(), listener, 0, handlers)
+			conn, err := rpc.NewPool(t.Context(), network, nil).Connect(t.Context(), rpc.Peer{Address: listener.Addr().String()})
+			require.NoError(t, err)
+			conn.Go(methodHang, &text{}, nil, func(error) {})
+			for range 20 {
+				conn.CloseIfSilent(5)
+				synctest.Wait()
+			}
+			require.Equal(t, isReaderBlocked, conn.Context().Err() != nil)
+		})
+	}
 }

@@ -83,6 +83,8 @@ type Engine struct {
 	// active holds every participant; distributed holds those that other nodes know.
 	active      []*participant
 	distributed map[vote.TransactionID]*participant
+	// participantConns holds the connections over which this node has coordinated transactions.
+	participantConns map[uint64]*rpc.Conn
 	// undurableOutcomes holds, in log order, the outcome records that may not be durable yet.
 	undurableOutcomes []loggedOutcome
 
@@ -102,7 +104,8 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 		state: nodestate.NewState(config.Node, config.Files),
 		locks: map[string]*lockEntry{}, rangeLocks: map[keys.IndexID][]*rangeLock{},
 		distributed: map[vote.TransactionID]*participant{}, catalog: newCatalogState(),
-		random: rand.New(rand.NewPCG(config.Seed, config.Node)),
+		participantConns: map[uint64]*rpc.Conn{},
+		random:           rand.New(rand.NewPCG(config.Seed, config.Node)),
 	}
 	e.resolver = vote.Resolver{
 		Pool: config.Pool, GetView: config.Cluster.GetView,

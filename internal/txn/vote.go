@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -163,7 +164,7 @@ func (p *participant) startResolving() {
 	}()
 }
 
-// RunSweeper ends the transactions of lost coordinators until ctx ends.
+// RunSweeper ends the transactions of lost coordinators and silent participants until ctx ends.
 func (e *Engine) RunSweeper(ctx context.Context) {
 	for sleep(ctx, sweepInterval) {
 		view := e.Cluster.GetView()
@@ -181,7 +182,13 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 			}
 		}
 		e.state.ForgetReleases(view)
+		// A participant that is paused or cut off is not always sealed in time, or at all (I12).
+		maps.DeleteFunc(e.participantConns, func(_ uint64, conn *rpc.Conn) bool { return conn.Context().Err() != nil })
+		conns := slices.Collect(maps.Values(e.participantConns))
 		e.mu.Unlock()
+		for _, conn := range conns {
+			conn.CloseIfSilent(int32(unavailableTimeout / sweepInterval))
+		}
 	}
 }
 
