@@ -62,7 +62,7 @@ type Autoscaler struct {
 	config Config
 	// recent covers the trend's buckets, oldest first.
 	recent []observation
-	// peaks holds the loads within the scale-in delay that no later one reached, highest first.
+	// peaks holds the loads within the scale-in delay that no later one exceeded, highest first.
 	peaks []observation
 	// quietSince is the start of the history, or the last scale-out.
 	quietSince time.Time
@@ -124,7 +124,7 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	load, slope := a.estimateTrend(now)
 	horizon := demand.StartTime + handoffTime
 	forecast := min(load+slope*horizon.Seconds(), maxGrowth*load)
-	a.peaks = slices.DeleteFunc(a.peaks, func(old observation) bool { return old.load <= load || now.Sub(old.at) > a.config.ScaleInDelay })
+	a.peaks = slices.DeleteFunc(a.peaks, func(old observation) bool { return old.load < load || now.Sub(old.at) > a.config.ScaleInDelay })
 	a.peaks = append(a.peaks, observation{now, load})
 
 	if demand.NodeCount < a.previousCount {
@@ -151,7 +151,8 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	// Nodes that present load needs are replaced even if an earlier controller started them.
 	a.floor = max(a.floor, min(demand.NodeCount, getCount(load/nodeLoad)))
 	ceiling := getCount(max(a.peaks[0].load, forecast) / nodeLoad / scaleInRatio)
-	if now.Sub(a.quietSince) < a.config.ScaleInDelay || ceiling >= max(a.floor, demand.NodeCount) {
+	isRising := now.Sub(a.peaks[0].at) < min(trendBucketCount*trendBucket, a.config.ScaleInDelay/2)
+	if now.Sub(a.quietSince) < a.config.ScaleInDelay || isRising || ceiling >= max(a.floor, demand.NodeCount) {
 		a.neededAt = now
 	} else if now.Sub(a.neededAt) >= a.config.ScaleInDelay/scaleInStepDivisor {
 		a.floor, bounds.Ceiling = min(a.floor, ceiling), ceiling

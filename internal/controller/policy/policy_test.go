@@ -127,3 +127,13 @@ func TestAutoscalerDoesNotExtrapolateStepAndShrinksAfterDelay(t *testing.T) {
 	require.Equal(t, slices.Max(counts), counts[60+int(DefaultScaleInDelay.Seconds())])
 	require.Equal(t, 4, counts[len(counts)-1])
 }
+
+func TestAutoscalerKeepsNodesWhileLoadRises(t *testing.T) {
+	counts := runAutoscaler(t, 600, func(second float64) float64 {
+		if second < 10 {
+			return 40
+		}
+		return 2 + second/100
+	})
+	require.True(t, slices.IsSorted(counts))
+}

@@ -66,7 +66,9 @@ const (
 	// The cost of an operation is at most maxCostRatio times the usual one, and at most maxOperationCost.
 	maxCostRatio     = 1.5
 	maxOperationCost = 2 * time.Millisecond
-	maxSampleCount   = 512
+	// coldLoadShare of the least piece load leaves a gap, so that a piece is not merged under the load that split it.
+	coldLoadShare  = 0.125
+	maxSampleCount = 512
 	// declineBackoff is how long a range whose intent was declined is left alone.
 	declineBackoff = 500 * time.Millisecond
 )
@@ -207,7 +209,7 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 		rate := operationLoad*count + unserved*count*count/max(squareSum, 1)
 		tracked.sizeBytes = max(partition.SizeBytes, 0)
 		tracked.load.observe(now, interval, rate, retention)
-		if tracked.load.value[Sustained] > minPieceLoad/2 {
+		if tracked.load.value[Sustained] > coldLoadShare*minPieceLoad {
 			tracked.warmAt = now
 		}
 		if max(rate, tracked.load.value[Sustained]) < minPieceLoad {
