@@ -73,7 +73,7 @@ func (p *partitionQueue) admit(now time.Time, minLength int) (delay time.Duratio
 // instead keeps Go's run queue short: only a few workers at a time are woken and not yet running, and
 // the next ones are woken after the goroutines that were already runnable. The backlog thus stays in the
 // partitions' queues, where its delay is measured and partitions take turns, and the log, heartbeats and
-// requests in progress do not wait behind it.
+// requests in progress do not wait behind it. See journal/admission.md.
 type scheduler struct {
 	server       *Server
 	startLimit   int
