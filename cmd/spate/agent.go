@@ -5,11 +5,11 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"spate/internal/cpu"
 	"spate/internal/monitor"
 	"spate/internal/provision"
 	"spate/internal/rpc"
@@ -29,12 +29,12 @@ listen on free ports of the --listen host, and outlive the agent.`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return node.runUntilSignal(command, func(ctx context.Context) error {
-				capacity.cores = cmp.Or(capacity.cores, min(2, runtime.GOMAXPROCS(0)))
+				capacity.cores = cmp.Or(capacity.cores, min(2, cpu.CoreCount))
 				host, err := node.newLocalProvisioner(&capacity, startDelay)
 				if err != nil {
 					return err
 				}
-				if maxNodes = cmp.Or(maxNodes, max(runtime.GOMAXPROCS(0)/capacity.cores, 1)); maxNodes < 1 {
+				if maxNodes = cmp.Or(maxNodes, max(cpu.CoreCount/capacity.cores, 1)); maxNodes < 1 {
 					return fmt.Errorf("--max-nodes is %d: expected at least 1", maxNodes)
 				}
 				_, network, err := node.connect(ctx)

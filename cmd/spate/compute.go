@@ -12,6 +12,7 @@ import (
 
 	"spate/internal/admin"
 	"spate/internal/compute"
+	"spate/internal/cpu"
 )
 
 const (
@@ -35,7 +36,7 @@ func (f *capacityFlags) register(command *cobra.Command, defaultText string) {
 // resolve fills in the defaults for a node that has a machine to itself.
 func (f *capacityFlags) resolve() error {
 	if f.cores == 0 {
-		f.cores = runtime.GOMAXPROCS(0)
+		f.cores = cpu.CoreCount
 	}
 	if f.memoryLimit == 0 {
 		f.memoryLimit = defaultMemoryLimit

@@ -13,7 +13,6 @@ const (
 )
 
 func configureHeap(memoryLimit int64) {
-	useHugePages(memoryLimit)
 	debug.SetMemoryLimit(memoryLimit * heapLimitPercent / 100)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"spate/internal/cpu"
 	"spate/internal/datadir"
 	"spate/internal/dev"
 	"spate/internal/monitor"
@@ -90,12 +91,13 @@ func (f *nodeFlags) runNode(run func(lifetime context.Context) error) error {
 	return run(lifetime)
 }
 
-// runUntilSignal is runNode for a role that stops at once on SIGINT or SIGTERM.
+// runUntilSignal is runNode for a role that stops at once on SIGINT or SIGTERM, and has no fixed core count.
 func (f *nodeFlags) runUntilSignal(command *cobra.Command, run func(context.Context) error) error {
 	return f.runNode(func(lifetime context.Context) error {
 		ctx, cancel := context.WithCancel(lifetime)
 		defer cancel()
 		defer context.AfterFunc(command.Context(), cancel)()
+		go cpu.RunGovernor(ctx)
 		if err := run(ctx); ctx.Err() == nil {
 			return err
 		}

@@ -15,7 +15,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/backup"
 	"spate/internal/cluster"
+	"spate/internal/cpu"
 	"spate/internal/hlc"
 	"spate/internal/objstore"
 	"spate/internal/partition"
@@ -92,7 +94,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		config.ReadWallClock = time.Now
 	}
 	if config.ReadCPUTime == nil {
-		config.ReadCPUTime = readProcessCPUTime
+		config.ReadCPUTime = cpu.ReadTime
 	}
 	config.Seed = cmp.Or(config.Seed, rand.Uint64())
 	n := &Node{config: config, Store: objstore.NewReliable(config.Store), heartbeatNeeded: make(chan struct{}, 1)}
@@ -126,6 +128,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.Engine.Register(handlers)
 	n.sessions.Register(handlers)
 	n.registerTransferHandlers(handlers)
+	backup.Register(handlers, n.Engine)
 	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)
 
 	n.tasks.Go(func() { n.stop(log.Run(n.ctx)) })

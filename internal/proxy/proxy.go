@@ -8,7 +8,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"os"
 	"sync"
 	"time"
 
@@ -39,9 +38,6 @@ type proxy struct {
 }
 
 // Run serves clients until ctx ends. It returns an error only if config is invalid.
-//
-// On a TCP listener the proxy takes the process to be its own, and lowers GOMAXPROCS to what the load
-// needs, unless the environment variable of that name is set.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	credentials, err := parseVerifier(config.Verifier)
@@ -62,9 +58,6 @@ func Run(ctx context.Context, config Config) error {
 	p.router = newRouter(routerCtx, config)
 	var background, connections sync.WaitGroup
 	background.Go(p.router.run)
-	if _, isTCP := config.Listener.(*net.TCPListener); isTCP && os.Getenv("GOMAXPROCS") == "" {
-		background.Go(func() { runGovernor(ctx) })
-	}
 	context.AfterFunc(ctx, func() { _ = config.Listener.Close() })
 	p.acceptClients(&connections)
 

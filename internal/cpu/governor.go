@@ -1,7 +1,9 @@
-package proxy
+// Package cpu measures the CPU time of this process and fits GOMAXPROCS to it.
+package cpu
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/metrics"
 	"syscall"
@@ -19,12 +21,15 @@ const (
 	shrinkIntervals = 10
 )
 
-// governor chooses GOMAXPROCS from the load. A proxy runs many goroutines for a few microseconds each.
+// CoreCount is the number of cores that the process may use: GOMAXPROCS as it was at the start.
+var CoreCount = runtime.GOMAXPROCS(0)
+
+// governor chooses GOMAXPROCS from the load. A server runs many goroutines for a few microseconds each.
 // With spare processors, the runtime spends more CPU time on waking threads and putting them to sleep than
-// the proxy spends on requests: see journal/proxy-cpu.md.
+// the server spends on requests: see journal/proxy-cpu.md.
 type governor struct {
 	limit, current int
-	quietIntervals int
+	quietIntervals        int
 }
 
 // update takes the cores used and the delay of runnable goroutines in the last interval, and returns the
@@ -42,15 +47,19 @@ func (g *governor) update(usedCores float64, runDelay time.Duration) int {
 	return g.current
 }
 
-// runGovernor varies GOMAXPROCS between 1 and its initial value until ctx ends.
-func runGovernor(ctx context.Context) {
-	g := &governor{limit: runtime.GOMAXPROCS(0), current: 1}
+// RunGovernor varies GOMAXPROCS between 1 and CoreCount until ctx ends. It does nothing if the
+// environment variable GOMAXPROCS is set.
+func RunGovernor(ctx context.Context) {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	g := &governor{limit: CoreCount, current: 1}
 	defer runtime.GOMAXPROCS(g.limit)
 	runtime.GOMAXPROCS(g.current)
 	var delays runDelays
-	for lastTime, lastCPUTime := time.Now(), readCPUTime(); ctx.Err() == nil; {
-		sleep(ctx, governorInterval)
-		now, cpuTime := time.Now(), readCPUTime()
+	for lastTime, lastCPUTime := time.Now(), ReadTime(); ctx.Err() == nil; {
+		time.Sleep(governorInterval)
+		now, cpuTime := time.Now(), ReadTime()
 		runtime.GOMAXPROCS(g.update(float64(cpuTime-lastCPUTime)/float64(now.Sub(lastTime)), delays.takePercentile()))
 		lastTime, lastCPUTime = now, cpuTime
 	}
@@ -84,7 +93,8 @@ func (d *runDelays) takePercentile() time.Duration {
 	return 0
 }
 
-func readCPUTime() time.Duration {
+// ReadTime returns the user and system time of this process.
+func ReadTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on invalid arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
