@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	"spate/internal/compute"
 	"spate/internal/controller"
 	"spate/internal/controller/policy"
+	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
 	"spate/internal/provision"
 	"spate/internal/rpc"
@@ -38,6 +40,8 @@ type Options struct {
 	MaxNetworkLatency time.Duration
 	// IgnoresStop makes the provisioner unable to stop a process, so that only storage ends a sealed node.
 	IgnoresStop bool
+	// Objects, if not nil, is the contents of the store, in place of a new cluster.
+	Objects map[string][]byte
 }
 
 // Node is a compute node and its process.
@@ -106,7 +110,10 @@ func Run(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
 			c.tasks.Wait()
 			time.Sleep(10 * time.Minute) // lets every timeout of a stopped process expire
 		}()
-		require.NoError(t, cluster.Initialize(ctx, c.Store))
+		if options.Objects == nil {
+			require.NoError(t, cluster.Initialize(ctx, c.Store))
+		}
+		putObjects(t, c.Store, options.Objects)
 		admin := c.NewProcess("admin")
 		c.State = cluster.NewClient(admin.Store, rpc.NewPool(ctx, admin, nil))
 		c.Admin = controller.NewClient(c.State)
@@ -116,6 +123,13 @@ func Run(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
 		WaitUntil(t, "all nodes are ready", func() bool { return len(c.ListNodes()) == options.NodeCount })
 		test(t, c)
 	})
+}
+
+func putObjects(t *testing.T, store objstore.Store, objects map[string][]byte) {
+	for _, name := range slices.Sorted(maps.Keys(objects)) {
+		_, err := store.Put(t.Context(), name, objects[name], objstore.Condition{})
+		require.NoError(t, err)
+	}
 }
 
 // WaitUntil polls condition for up to two minutes of virtual time.

@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/backup"
+	"spate/internal/objstore"
+	"spate/internal/objstore/memstore"
+)
+
+// The ledger fills several chunks. Transfers keep the sum of its balances at 0.
+const (
+	ledgerAccountCount = 8000
+	ledgerQuery        = "SELECT count(*), sum(balance), sum(length(padding)) FROM ledger"
+	ledgerResult       = "8000|0|8000000\n"
+)
+
+func newBackupClient(c *Cluster, store objstore.Store) *backup.Client {
+	p := c.NewProcess("backup")
+	return &backup.Client{
+		ClusterStore: objstore.NewReliable(p.Store), Network: p, Store: store,
+		ReportProgress: func(backup.Progress) {}, ReportRestart: func(error) {},
+	}
+}
+
+// backUpLedger takes a backup while transfers run, and calls disturb after the first chunk. It returns the
+// backup and the number of restarts.
+func backUpLedger(t *testing.T, disturb func(*testing.T, *Cluster)) (objects map[string][]byte, restartCount int) {
+	Run(t, Options{Seed: 1, NodeCount: 2}, func(t *testing.T, c *Cluster) {
+		client := startSQLClient(t, c)
+		client.mustRunScript("CREATE TABLE ledger (id int PRIMARY KEY, balance bigint, padding text)")
+		client.mustRunScript("SELECT spate_split('ledger', n::text) FROM generate_series(500, 7500, 500) n")
+		client.mustRunScript(fmt.Sprintf("INSERT INTO ledger SELECT n, 0, repeat('x', 1000) FROM generate_series(1, %d) n", ledgerAccountCount))
+		ctx, stopTransfers := context.WithCancel(t.Context())
+		var transfers sync.WaitGroup
+		defer transfers.Wait()
+		defer stopTransfers()
+		for seed := range uint64(4) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			client := newSQLClient(t, c, random)
+			transfers.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+					_, _ = client.runScript(fmt.Sprintf( // any outcome keeps the sum
+						"UPDATE ledger SET balance = balance - %[1]d WHERE id = %[2]d; UPDATE ledger SET balance = balance + %[1]d WHERE id = %[3]d",
+						1+random.IntN(1e6), 1+random.IntN(ledgerAccountCount), 1+random.IntN(ledgerAccountCount)))
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		store := memstore.New(StoreOptions)
+		creator, disturbOnce := newBackupClient(c, store), sync.OnceFunc(func() { disturb(t, c) })
+		creator.ReportProgress = func(backup.Progress) { disturbOnce() }
+		creator.ReportRestart = func(cause error) { restartCount++; t.Log(cause) }
+		manifest, err := creator.Create(t.Context())
+		require.NoError(t, err)
+		objects = readObjects(t, store)
+		require.Equal(t, 1+int(manifest.ChunkCount), len(objects), "an abandoned snapshot left chunks")
+		_, err = creator.Create(t.Context())
+		require.ErrorIs(t, err, backup.ErrExists)
+	})
+	return objects, restartCount
+}
+
+func runWithBackup(t *testing.T, objects map[string][]byte, test func(*testing.T, *Cluster, *backup.Client)) {
+	Run(t, Options{Seed: 2, NodeCount: 2}, func(t *testing.T, c *Cluster) {
+		store := memstore.New(StoreOptions)
+		putObjects(t, store, objects)
+		test(t, c, newBackupClient(c, store))
+	})
+}
+
+func requireRestoredLedger(t *testing.T, c *Cluster, restorer *backup.Client) {
+	_, err := restorer.Restore(t.Context())
+	require.NoError(t, err)
+	client := startSQLClient(t, c)
+	require.Equal(t, ledgerResult, queryText(client, ledgerQuery))
+	require.Equal(t, "t\n", queryText(client, "SELECT bool_or(balance <> 0) FROM ledger"))
+	require.GreaterOrEqual(t, len(c.State.GetView().Ranges), 16)
+}
+
+func TestBackupKeepsItsSnapshotWhileTheClusterGrows(t *testing.T) {
+	objects, restartCount := backUpLedger(t, func(t *testing.T, c *Cluster) {
+		require.NoError(t, c.Admin.Scale(t.Context(), 4))
+		WaitUntil(t, "the new nodes are ready", func() bool { return len(c.ListNodes()) == 4 })
+		time.Sleep(time.Second)
+		target := c.ListNodes()[3].ID
+		for _, moved := range c.State.GetView().Ranges {
+			if moved.IsPinned && moved.Owner != target {
+				require.NoError(t, c.Admin.MovePartition(t.Context(), moved.Id, target))
+			}
+		}
+		time.Sleep(8 * time.Second) // for flushes, which discard the versions that no transaction needs
+	})
+	require.Zero(t, restartCount)
+	runWithBackup(t, objects, requireRestoredLedger)
+}
+
+func TestBackupAndRestoreSurviveTheDeathOfEveryNode(t *testing.T) {
+	objects, restartCount := backUpLedger(t, func(_ *testing.T, c *Cluster) { c.KillNodes() })
+	require.Positive(t, restartCount)
+	runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		killOnce := sync.OnceFunc(c.KillNodes)
+		restorer.ReportProgress = func(backup.Progress) { killOnce() }
+		requireRestoredLedger(t, c, restorer)
+	})
+}
+
+func TestRestoreShowsNothingUntilItIsComplete(t *testing.T) {
+	objects, _ := backUpLedger(t, func(*testing.T, *Cluster) {})
+	other, _ := backUpLedger(t, func(*testing.T, *Cluster) {})
+	runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		requireRestoreError := func(store objstore.Store, message string) {
+			_, err := newBackupClient(c, store).Restore(t.Context())
+			require.ErrorContains(t, err, message)
+		}
+		otherStore := memstore.New(StoreOptions)
+		requireRestoreError(otherStore, "no complete backup")
+		putObjects(t, otherStore, other)
+		for name, data := range objects {
+			if strings.HasSuffix(name, "/2") {
+				corrupt := slices.Clone(data)
+				corrupt[len(corrupt)/2] ^= 1
+				putObjects(t, restorer.Store, map[string][]byte{name: corrupt})
+			}
+		}
+		requireRestoreError(restorer.Store, "checksum mismatch")
+		require.Equal(t, "0\n", queryText(startSQLClient(t, c), "SELECT count(*) FROM pg_class WHERE relname = 'ledger'"))
+		requireRestoreError(otherStore, "not new")
+
+		putObjects(t, restorer.Store, objects)
+		requireRestoredLedger(t, c, restorer)
+		requireRestoreError(restorer.Store, "not new")
+	})
+	runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		startSQLClient(t, c).mustRunScript("CREATE TABLE existing (id int)")
+		_, err := restorer.Restore(t.Context())
+		require.ErrorContains(t, err, "not new")
+	})
+}

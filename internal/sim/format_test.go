@@ -1,0 +1,266 @@
+package sim
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/cluster"
+	"spate/internal/keys"
+	"spate/internal/layout"
+	"spate/internal/nodestate"
+	"spate/internal/objstore"
+	"spate/internal/objstore/memstore"
+	"spate/internal/recovery"
+	"spate/internal/wal"
+)
+
+var storeArchivePath = flag.String("write-store", "", "file that TestWriteStoreArchive creates, such as testdata/stores/2.json.gz")
+
+// storeArchive is the storage of a cluster whose processes were all killed, and a backup of it. It is never
+// rewritten: every later build must open it.
+type storeArchive struct {
+	Objects, Backup map[string][]byte
+	// Results holds the rows of each query.
+	Results map[string]string
+}
+
+const archiveSchema = `
+	CREATE SCHEMA sales;
+	CREATE TYPE tier AS ENUM ('floor', 'balcony');
+	CREATE SEQUENCE sales.receipts START 1000 INCREMENT 10;
+	CREATE TABLE shows (show_id int PRIMARY KEY, title text NOT NULL UNIQUE, remaining bigint CHECK (remaining >= 0), dropped text);
+	CREATE TABLE seats (
+		show_id int REFERENCES shows ON DELETE CASCADE, seat int, tier tier NOT NULL DEFAULT 'floor', holder text,
+		label text GENERATED ALWAYS AS ('seat ' || seat::text) STORED, PRIMARY KEY (show_id, seat));
+	CREATE INDEX free_seats ON seats (show_id, tier, seat DESC) INCLUDE (label) WHERE holder IS NULL;
+	CREATE INDEX holders ON seats (lower(holder));
+	CREATE TABLE sales.documents (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, body text);
+	CREATE TABLE samples (
+		flag bool, small smallint, price numeric(10, 2), ratio float8, code varchar(8), data bytea, id uuid, day date,
+		moment timestamptz, span interval, document jsonb, numbers int[]);
+	CREATE INDEX ON samples (price, ratio, id, moment, day, data, flag, code);
+	CREATE TABLE temporary_rows (id int PRIMARY KEY);
+	CREATE VIEW availability AS SELECT show_id, count(*) AS free FROM seats WHERE holder IS NULL GROUP BY show_id;
+	CREATE FUNCTION hold(target int, number int, name text) RETURNS bigint LANGUAGE plpgsql AS $$
+	BEGIN
+		UPDATE seats SET holder = name WHERE show_id = target AND seat = number;
+		UPDATE shows SET remaining = remaining - 1 WHERE show_id = target;
+		RETURN (SELECT remaining FROM shows WHERE show_id = target);
+	END $$`
+
+const archiveRows = `
+	INSERT INTO shows SELECT n, 'show ' || n, 300, 'x' FROM generate_series(1, 4) n;
+	INSERT INTO seats (show_id, seat, tier) SELECT s, n, CASE WHEN n > 200 THEN 'balcony' ELSE 'floor' END::tier
+		FROM generate_series(1, 4) s, generate_series(1, 300) n;
+	INSERT INTO samples VALUES (true, -7, -12.50, 0.25, 'äb', '\x00ff', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', '2024-02-29',
+		'2024-02-29 12:00:00.5+02', '1 month 2 days 3 hours', '{"a": [1, null]}', '{1,NULL,3}');
+	INSERT INTO samples DEFAULT VALUES;
+	INSERT INTO temporary_rows VALUES (1);
+	INSERT INTO sales.documents (body) VALUES ('first');
+	SELECT nextval('sales.receipts')`
+
+// archiveQueries read every table and index. They change nothing but sequences.
+var archiveQueries = []string{
+	"SELECT * FROM shows ORDER BY show_id",
+	"SELECT show_id FROM shows WHERE title = 'show 3'",
+	"SELECT count(*), md5(string_agg(concat_ws(',', show_id, seat, tier, holder, label), ';' ORDER BY show_id, seat)) FROM seats",
+	"SELECT seat, label FROM seats WHERE show_id = 2 AND tier = 'balcony' AND holder IS NULL ORDER BY seat DESC LIMIT 3",
+	"SELECT show_id, seat FROM seats WHERE lower(holder) = 'ada' ORDER BY 1, 2",
+	"SELECT * FROM samples ORDER BY price",
+	"SELECT small FROM samples WHERE price = -12.5 AND ratio = 0.25 AND id = 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11' " +
+		"AND moment = '2024-02-29 10:00:00.5Z' AND day = '2024-02-29' AND data = '\\x00ff' AND flag AND code = 'äb'",
+	"SELECT count(*), md5(string_agg(md5(body), '' ORDER BY id)) FROM sales.documents",
+	"SELECT * FROM availability ORDER BY show_id",
+	"SELECT nextval('sales.receipts') > 1000",
+	"BEGIN; SELECT hold(1, 100, 'Grace'); ROLLBACK",
+	"BEGIN; INSERT INTO sales.documents (body) VALUES ('next') RETURNING id > 1; ROLLBACK",
+	"BEGIN; DELETE FROM shows WHERE show_id = 1; SELECT count(*) FROM seats; ROLLBACK",
+}
+
+func queryText(client *sqlClient, query string) string {
+	var text strings.Builder
+	for _, result := range client.mustRunScript(query) {
+		for _, values := range result.Rows {
+			fmt.Fprintf(&text, "%s\n", bytes.Join(values, []byte("|")))
+		}
+	}
+	return text.String()
+}
+
+func startSQLClient(t *testing.T, c *Cluster) *sqlClient {
+	c.StartProxy()
+	return newSQLClient(t, c, rand.New(rand.NewPCG(1, 1)))
+}
+
+func readObjects(t *testing.T, store objstore.Store) map[string][]byte {
+	listed, err := store.List(t.Context(), "")
+	require.NoError(t, err)
+	objects := map[string][]byte{}
+	for _, object := range listed {
+		objects[object.Name], _, err = store.Get(t.Context(), object.Name)
+		require.NoError(t, err)
+	}
+	return objects
+}
+
+// moveShow gives the partition that starts at a show to another node than its owner and that of show 1.
+func moveShow(t *testing.T, c *Cluster, show int64) {
+	locate := func(show int64) *cluster.Range {
+		return c.State.GetView().FindRange(keys.AppendInteger(keys.AppendGroup(nil, keys.FirstUserID), show))
+	}
+	for _, node := range c.ListNodes() {
+		if node.ID != locate(show).Owner && node.ID != locate(1).Owner {
+			require.NoError(t, c.Admin.MovePartition(t.Context(), locate(show).Id, node.ID))
+			return
+		}
+	}
+}
+
+func TestWriteStoreArchive(t *testing.T) {
+	if *storeArchivePath == "" {
+		t.Skip("-write-store is not set")
+	}
+	archive := storeArchive{Results: map[string]string{}}
+	Run(t, Options{Seed: 1, NodeCount: 3, LogRetention: time.Minute}, func(t *testing.T, c *Cluster) {
+		client := startSQLClient(t, c)
+		for _, script := range []string{
+			archiveSchema, "SELECT spate_split('shows', n::text) FROM generate_series(1, 400) n", archiveRows,
+			"ALTER TABLE shows DROP COLUMN dropped, ADD COLUMN venue text DEFAULT 'arena'; DROP TABLE temporary_rows",
+		} {
+			client.mustRunScript(script)
+		}
+		for version := range 40 { // versions of one row, for a history block
+			client.mustRunScript(fmt.Sprintf("UPDATE sales.documents SET body = repeat('%d', 1000); SELECT hold(2, %d, 'Ada')", version, version+1))
+		}
+		c.ListNodes()[0].Process.Kill(false) // for seals and a final checkpoint
+		time.Sleep(4 * time.Second)
+
+		// What follows exists only in the logs.
+		c.AddStoreHook(func(_ *Process, request memstore.Request) error {
+			if _, _, isCheckpoint := layout.Checkpoint.ParseName(request.Name); isCheckpoint && request.Operation == objstore.OpPut {
+				return errors.New("checkpoints are blocked")
+			}
+			return nil
+		})
+		moveShow(t, c, 3)
+		client.mustRunScript("SELECT hold(1, 1, 'ADA'), hold(3, 1, 'Alan'); DELETE FROM seats WHERE show_id = 4 AND seat > 250")
+		client.mustRunScript("UPDATE shows SET remaining = remaining - 50 WHERE show_id = 4")
+		client.mustRunScript("INSERT INTO sales.documents (body) SELECT repeat(n::text, 200000) FROM generate_series(10, 21) n")
+		for _, query := range archiveQueries {
+			archive.Results[query] = queryText(client, query)
+			t.Logf("%s\n%s", query, archive.Results[query])
+		}
+		backupStore := memstore.New(memstore.Options{})
+		_, err := newBackupClient(c, backupStore).Create(t.Context())
+		require.NoError(t, err)
+		for _, process := range c.ListControllers() {
+			process.Kill(false)
+		}
+		c.KillNodes()
+		time.Sleep(time.Second)
+		archive.Objects, archive.Backup = readObjects(t, c.Store), readObjects(t, backupStore)
+	})
+	requireEveryFormat(t, archive.Objects)
+	file, err := os.OpenFile(*storeArchivePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	require.NoError(t, err)
+	compressor, _ := gzip.NewWriterLevel(file, gzip.BestCompression) // the level is valid
+	require.NoError(t, errors.Join(json.NewEncoder(compressor).Encode(archive), compressor.Close(), file.Close()))
+}
+
+// requireEveryFormat decodes the cluster state, and each node's checkpoint and the log after it.
+func requireEveryFormat(t *testing.T, objects map[string][]byte) {
+	store := memstore.New(memstore.Options{})
+	putObjects(t, store, objects)
+	view, err := cluster.NewClient(store, nil).Refresh(t.Context())
+	require.NoError(t, err)
+	found := map[string]bool{}
+	for name := range objects {
+		found["snapshot"] = found["snapshot"] || strings.HasPrefix(name, "cluster/snapshot/")
+	}
+	for _, node := range view.Nodes {
+		found[node.State.String()] = true
+		files, err := recovery.ListFiles(t.Context(), store, node)
+		require.NoError(t, err)
+		for _, file := range files {
+			found["file"] = true
+			require.NotEmpty(t, objects[layout.FileName(file.Node, file.Sequence)])
+		}
+		if !node.IsLive() {
+			continue
+		}
+		require.NoError(t, wal.Read(t.Context(), store, node.Id, node.Checkpoint.GetReplaySlot(), wal.UnknownEnd, func(slot *wal.Slot) error {
+			for _, entry := range slot.Records {
+				record := &nodestate.Record{}
+				require.NoError(t, record.UnmarshalVT(entry.Payload))
+				found[record.Kind.String()], found["ingest"] = true, found["ingest"] || len(record.Ingests) > 0
+			}
+			return nil
+		}))
+	}
+	for _, expected := range strings.Fields("snapshot file SERVING RECOVERED COMMIT PREPARE OUTCOME RESHAPE ACQUIRE ingest") {
+		require.True(t, found[expected], "the store has no %s", expected)
+	}
+}
+
+func TestStoresOfEarlierBuildsOpen(t *testing.T) {
+	paths, err := filepath.Glob("testdata/stores/*.json.gz")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		compressed, err := os.ReadFile(path)
+		require.NoError(t, err)
+		reader, err := gzip.NewReader(bytes.NewReader(compressed))
+		require.NoError(t, err)
+		var archive storeArchive
+		require.NoError(t, json.NewDecoder(reader).Decode(&archive))
+		requireResults := func(t *testing.T, client *sqlClient) {
+			for query, expected := range archive.Results {
+				require.Equal(t, expected, queryText(client, query), query)
+			}
+		}
+		t.Run(filepath.Base(path)+"/store", func(t *testing.T) {
+			requireEveryFormat(t, archive.Objects)
+			Run(t, Options{Seed: 2, NodeCount: 2, Objects: archive.Objects}, func(t *testing.T, c *Cluster) {
+				client := startSQLClient(t, c)
+				requireResults(t, client)
+				time.Sleep(30 * time.Second) // for this build's checkpoints and collector
+				c.KillNodes()
+				requireResults(t, client)
+			})
+		})
+		t.Run(filepath.Base(path)+"/backup", func(t *testing.T) {
+			Run(t, Options{Seed: 3, NodeCount: 2}, func(t *testing.T, c *Cluster) {
+				backupStore := memstore.New(memstore.Options{})
+				putObjects(t, backupStore, archive.Backup)
+				_, err := newBackupClient(c, backupStore).Restore(t.Context())
+				require.NoError(t, err)
+				requireResults(t, startSQLClient(t, c))
+			})
+		})
+	}
+}
+
+func TestNewerClusterStateIsRefused(t *testing.T) {
+	store := memstore.New(memstore.Options{})
+	require.NoError(t, cluster.Initialize(t.Context(), store))
+	root := readObjects(t, store)[cluster.RootName]
+	root = binary.LittleEndian.AppendUint32(bytes.Clone(root[:len(root)-8]), layout.FormatVersion+1)
+	root = binary.LittleEndian.AppendUint32(root, crc32.Checksum(append([]byte(cluster.RootName), root...), crc32.MakeTable(crc32.Castagnoli)))
+	putObjects(t, store, map[string][]byte{cluster.RootName: root})
+	_, err := cluster.NewClient(store, nil).Refresh(t.Context())
+	require.ErrorContains(t, err, "upgrade Spate")
+}
