@@ -232,6 +232,7 @@ func (w *worker) pauseBeforeRetry(attemptCount int) {
 
 func (w *worker) rewind() {
 	w.nextStep, w.state = w.restart.step, w.restart.state
+	w.session.RollBackTo(w.restart.savepoint)
 	w.output.truncate(w.restart.resultCount)
 }
 
@@ -276,19 +277,21 @@ func (w *worker) stayOnThisNode(options kv.Options) error {
 		return err
 	}
 	txn := w.txn.(*redirectableTxn)
+	// The savepoints keep their positions, because the engine has recorded some too.
+	for last, position := txn.CreateSavepoint(), kv.Savepoint(0); position < last; {
+		position = replacement.CreateSavepoint()
+	}
 	txn.Rollback()
 	txn.Txn, txn.isReplaced = replacement, true
-	for index := range w.savepoints {
-		w.savepoints[index] = txn.CreateSavepoint()
-	}
-	w.restart.savepoint = 0
 	w.rewind()
+	w.restart.savepoint = 0
 	return nil
 }
 
 func (w *worker) updateSavepoints() error {
 	w.savepoints = w.savepoints[:min(int(w.request.KeptSavepoints), len(w.savepoints))]
 	if last := len(w.savepoints) - 1; last >= 0 && w.request.RestoresSavepoint {
+		w.session.RollBackTo(w.savepoints[last])
 		if err := w.txn.RollbackTo(w.ctx, w.savepoints[last]); err != nil {
 			w.restart.isValid, w.savepoints = false, nil
 			return err

@@ -137,8 +137,13 @@ func (e *Engine) compile(txn kv.Txn, session *Session, text string, parameterOID
 }
 
 // recoverPanic turns a bug in the engine into an error of one statement, so that the node keeps serving.
+// Formatting has no error result, and reports its limit by panicking with a *sqlerr.Error.
 func recoverPanic(err *error) {
-	if recovered := recover(); recovered != nil {
+	switch recovered := recover().(type) {
+	case nil:
+	case *sqlerr.Error:
+		*err = recovered
+	default:
 		slog.Error("SQL statement panicked", "panic", recovered, "stack", string(debug.Stack()))
 		*err = sqlerr.New(sqlerr.InternalError, "internal error: %v", recovered)
 	}

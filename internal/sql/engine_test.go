@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -164,4 +165,40 @@ func TestUnsupportedConstructsAreRefused(t *testing.T) {
 
 func TestErrorPositionCountsCharacters(t *testing.T) {
 	assert.Equal(t, 13, newClient(t, sql.Options{}).run("SELECT 'é', missing").err.Position)
+}
+
+func TestLongSearchesAreCancellable(t *testing.T) {
+	for _, text := range []string{
+		"SELECT repeat('a', 4000000) LIKE '%' || repeat('a', 1000000) || 'b'",
+		"SELECT a @> a FROM (SELECT ('[' || repeat('0,', 200000) || repeat('1,', 200000) || '1]')::jsonb) s (a)",
+	} {
+		c := newClient(t, sql.Options{})
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		c.ctx = ctx
+		requireCode(t, sqlerr.QueryCanceled, c.run(text), text)
+		cancel()
+	}
+}
+
+func TestOversizedRecordTextIsALimitError(t *testing.T) {
+	text := "SELECT length(" + strings.Repeat("ROW(", 30) + `'"'` + strings.Repeat(")", 30) + "::text)"
+	requireCode(t, sqlerr.ProgramLimitExceeded, newClient(t, sql.Options{}).run(text), text)
+}
+
+func TestMissingFunctionsOfPostgresAreUnsupported(t *testing.T) {
+	c := newClient(t, sql.Options{})
+	for _, call := range []string{"int4pl(1, 2)", "pg_stat_get_numscans(1)", "length('a'::bytea, 'UTF8')", "uuidv7(interval '1 day')"} {
+		requireCode(t, sqlerr.FeatureNotSupported, c.run("SELECT "+call), call)
+	}
+	for _, call := range []string{"no_such_function(1)", "length(1)", "length(1, 2)", "sum('a'::text)"} {
+		requireCode(t, sqlerr.UndefinedFunction, c.run("SELECT "+call), call)
+	}
+}
+
+func TestViewOfRowTypeRefusesNewColumns(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE t (a int)", "CREATE FUNCTION f() RETURNS SETOF t LANGUAGE sql AS 'TABLE t'",
+		"CREATE VIEW v AS SELECT * FROM f(), (SELECT 1 AS b) s")
+	for _, text := range []string{"ALTER TABLE t ADD c int", "ALTER TABLE t RENAME a TO c"} {
+		requireCode(t, sqlerr.FeatureNotSupported, c.run(text), text)
+	}
 }

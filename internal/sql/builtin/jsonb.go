@@ -46,8 +46,8 @@ func init() {
 	}))
 }
 
-func withDocuments(operator func(left, right *jsonNode) (value, error)) Binary {
-	return func(_ Session, left, right value) (value, error) {
+func withDocuments(operator func(session Session, left, right *jsonNode) (value, error)) Binary {
+	return func(session Session, left, right value) (value, error) {
 		leftRoot, err := left.JSON()
 		if err != nil {
 			return null, err
@@ -56,7 +56,7 @@ func withDocuments(operator func(left, right *jsonNode) (value, error)) Binary {
 		if err != nil {
 			return null, err
 		}
-		return operator(&leftRoot, &rightRoot)
+		return operator(session, &leftRoot, &rightRoot)
 	}
 }
 
@@ -84,14 +84,17 @@ func wrapInArray(node *jsonNode) []jsonNode {
 	return []jsonNode{*node}
 }
 
-func containsDocument(container, contained *jsonNode) (value, error) {
+func containsDocument(session Session, container, contained *jsonNode) (value, error) {
 	if container.Kind == types.JSONArray && contained.Kind < types.JSONArray {
 		contained = &jsonNode{Kind: types.JSONArray, Children: wrapInArray(contained)}
 	}
-	return types.NewBool(containsJSON(container, contained)), nil
+	steps := stepCounter{session: session}
+	isContained := containsJSON(&steps, container, contained)
+	return types.NewBool(isContained), steps.err
 }
 
-func containsJSON(container, contained *jsonNode) bool {
+// containsJSON returns an unspecified result once steps has an error.
+func containsJSON(steps *stepCounter, container, contained *jsonNode) bool {
 	switch {
 	case container.Kind != contained.Kind:
 		return false
@@ -103,12 +106,12 @@ func containsJSON(container, contained *jsonNode) bool {
 	// The keys of the elements of an array are all empty.
 	return !slices.ContainsFunc(contained.Children, func(required jsonNode) bool {
 		return !slices.ContainsFunc(container.Children, func(child jsonNode) bool {
-			return child.Key == required.Key && containsJSON(&child, &required)
+			return !steps.addStep() || child.Key == required.Key && containsJSON(steps, &child, &required)
 		})
 	})
 }
 
-func concatenateDocuments(left, right *jsonNode) (value, error) {
+func concatenateDocuments(_ Session, left, right *jsonNode) (value, error) {
 	if left.Kind == types.JSONObject && right.Kind == types.JSONObject {
 		return types.NewJSONB(jsonNode{Kind: types.JSONObject, Children: slices.Concat(left.Children, right.Children)})
 	}

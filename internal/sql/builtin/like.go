@@ -10,15 +10,15 @@ import (
 
 func init() {
 	for _, operands := range []string{"(text, text) bool", "(bpchar, text) bool", "(name, text) bool"} {
-		defineWithNegation("~~"+operands, func(_ Session, text, pattern value) (value, error) {
-			return matchLike(text.Text(), pattern.Text(), getCharacterLength)
+		defineWithNegation("~~"+operands, func(session Session, text, pattern value) (value, error) {
+			return matchLike(session, text.Text(), pattern.Text(), getCharacterLength)
 		})
-		defineWithNegation("~~*"+operands, func(_ Session, text, pattern value) (value, error) {
-			return matchLike(types.FoldCase(text.Text()), types.FoldCase(pattern.Text()), getCharacterLength)
+		defineWithNegation("~~*"+operands, func(session Session, text, pattern value) (value, error) {
+			return matchLike(session, types.FoldCase(text.Text()), types.FoldCase(pattern.Text()), getCharacterLength)
 		})
 	}
-	defineWithNegation("~~(bytea, bytea) bool", func(_ Session, text, pattern value) (value, error) {
-		return matchLike(text.Text(), pattern.Text(), func(string) int { return 1 })
+	defineWithNegation("~~(bytea, bytea) bool", func(session Session, text, pattern value) (value, error) {
+		return matchLike(session, text.Text(), pattern.Text(), func(string) int { return 1 })
 	})
 	define("like_escape(text, text) text", replaceLikeEscape)
 }
@@ -38,9 +38,13 @@ func getCharacterLength(text string) int {
 }
 
 // matchLike backtracks only to the latest %, so it needs no recursion.
-func matchLike(text, pattern string, getLength func(string) int) (value, error) {
+func matchLike(session Session, text, pattern string, getLength func(string) int) (value, error) {
 	var retryText, retryPattern string
+	steps := stepCounter{session: session}
 	for canRetry := false; text != ""; {
+		if !steps.addStep() {
+			return null, steps.err
+		}
 		literal, rest := pattern[:min(1, len(pattern))], pattern[min(1, len(pattern)):]
 		switch literal {
 		case "%":

@@ -17,9 +17,7 @@ func init() {
 		"stddev_pop": {isRoot: true}, "stddev_samp stddev": {isSample: true, isRoot: true},
 	} {
 		for _, argument := range []string{"int2", "int4", "int8", "numeric"} {
-			defineEach(names, "T("+argument+") numeric", func() Aggregator {
-				return &exactDispersion{dispersion: kind, sum: types.NewSmallNumeric(0, 0), squareSum: types.NewSmallNumeric(0, 0)}
-			})
+			defineEach(names, "T("+argument+") numeric", func() Aggregator { return &exactDispersion{dispersion: kind} })
 		}
 		for _, argument := range []string{"float4", "float8"} {
 			defineEach(names, "T("+argument+") float8", func() Aggregator { return &floatDispersion{dispersion: kind} })
@@ -31,28 +29,36 @@ func (d dispersion) getDegreesOfFreedom(count int64) int64 {
 	return count - types.NewBool(d.isSample).Int()
 }
 
+// exactDispersion keeps its sums outside the limits of numeric, which only the result has to respect.
 type exactDispersion struct {
 	dispersion
-	count          int64
-	sum, squareSum value
+	count int64
+	// The exponent of squareSum is twice that of sum.
+	sum, squareSum apd.BigInt
+	scale          int
+	hasSpecial     bool
 }
 
-// addProduct returns addend + a*b for numerics.
-func addProduct(addend, a, b value) (value, error) {
-	product, err := multiplyNumerics(nil, a, b)
-	if err != nil {
-		return null, err
-	}
-	return addNumerics(nil, addend, product)
-}
-
-func (d *exactDispersion) Add(_ Session, arguments []value) (err error) {
-	number := convertToNumeric(arguments[0])
+func (d *exactDispersion) Add(_ Session, arguments []value) error {
+	number := convertToNumeric(arguments[0]).Numeric()
 	d.count++
-	if d.sum, err = addNumerics(nil, d.sum, number); err == nil {
-		d.squareSum, err = addProduct(d.squareSum, number, number)
+	if number.Form != apd.Finite {
+		d.hasSpecial = true
+		return nil
 	}
-	return err
+	if scale := getScale(number); scale > d.scale {
+		factor := &types.Rescale(apd.New(1, 0), scale-d.scale, apd.RoundDown).Coeff
+		d.sum.Mul(&d.sum, factor)
+		d.squareSum.Mul(d.squareSum.Mul(&d.squareSum, factor), factor)
+		d.scale = scale
+	}
+	var term apd.BigInt
+	if term.Set(&types.Rescale(number, d.scale, apd.RoundDown).Coeff); number.Negative {
+		term.Neg(&term)
+	}
+	d.sum.Add(&d.sum, &term)
+	d.squareSum.Add(&d.squareSum, term.Mul(&term, &term))
+	return nil
 }
 
 func (d *exactDispersion) GetResult() (value, error) {
@@ -60,19 +66,16 @@ func (d *exactDispersion) GetResult() (value, error) {
 	if freedom <= 0 {
 		return null, nil
 	}
-	if d.sum.Numeric().Form != apd.Finite {
+	if d.hasSpecial {
 		return newSpecialNumeric(math.NaN())
 	}
-	negatedSum, _ := negateNumeric(nil, d.sum) // Negation cannot overflow.
-	numerator, err := multiplyNumerics(nil, negatedSum, d.sum)
-	if err == nil {
-		numerator, err = addProduct(numerator, types.NewSmallNumeric(d.count, 0), d.squareSum)
+	count, numerator, denominator := apd.NewBigInt(d.count), apd.New(0, int32(-2*d.scale)), new(apd.Decimal)
+	numerator.Coeff.Sub(new(apd.BigInt).Mul(count, &d.squareSum), new(apd.BigInt).Mul(&d.sum, &d.sum))
+	if numerator.Coeff.Sign() <= 0 {
+		return types.NewSmallNumeric(0, 0), nil
 	}
-	if err != nil || numerator.Numeric().Sign() <= 0 {
-		return types.NewSmallNumeric(0, 0), err
-	}
-	denominator, _ := multiplyNumerics(nil, types.NewSmallNumeric(d.count, 0), types.NewSmallNumeric(freedom, 0)) // At most 38 digits.
-	variance, err := divideNumerics(nil, numerator, denominator)
+	denominator.Coeff.Mul(count, apd.NewBigInt(freedom))
+	variance, err := divideDecimals(numerator, denominator, selectDivisionScale(numerator, denominator), apd.RoundHalfUp)
 	if err != nil || !d.isRoot {
 		return variance, err
 	}

@@ -4,28 +4,57 @@ import (
 	_ "embed"
 	"slices"
 	"strings"
+	"sync"
 
 	"spate/internal/sql/types"
 )
 
-// postgreSQLNames lists the functions and operators that users of PostgreSQL 18 can call.
+// postgreSQLFunctions has a line for each function that users of PostgreSQL 18 can call: its name, and the
+// argument types of each form that is not variadic.
 //
-//go:embed postgresql_names.txt
-var postgreSQLNames string
+//go:embed postgresql_functions.txt
+var postgreSQLFunctions string
 
-// partialOverloads lists the built-in functions of which PostgreSQL has more forms, by argument count.
+const postgreSQLOperators = `!! !~ !~* !~~ !~~* # ## #- #> #>> % & && &< &<| &> * *< *<= *<> *= *> *>= + - -> ->> -|- / < <-> << <<= <<|
+<= <> <@ <^ = > >= >> >>= >^ ? ?# ?& ?- ?-| ?| ?|| @ @-@ @> @? @@ @@@ ^ ^@ | |&> |/ |>> || ||/ ~ ~* ~<=~ ~<~ ~= ~>=~ ~>~ ~~ ~~*`
+
+var getPostgreSQLSignatures = sync.OnceValue(func() map[string]string {
+	signatures := map[string]string{}
+	for line := range strings.Lines(postgreSQLFunctions) {
+		name, argumentLists, _ := strings.Cut(strings.TrimSpace(line), " ")
+		signatures[name] = argumentLists
+	}
+	return signatures
+})
+
+// partialOverloads lists the built-in functions of which PostgreSQL has more forms, by argument count, where
+// acceptsArguments cannot tell.
 var partialOverloads = map[string][]int{
-	"length": {2}, "timezone": {1, 2}, "unnest": {2, 3, 4, 5, 6}, "row_to_json": {2}, "array_to_json": {2}, "uuidv7": {1},
-	"width_bucket": {2},
+	"timezone": {1, 2}, "unnest": {2, 3, 4, 5, 6}, "row_to_json": {2}, "array_to_json": {2}, "width_bucket": {2},
 }
 
 // isUnimplemented reports whether a call that matches no overload may be valid in PostgreSQL.
 func isUnimplemented(name string, arguments []*sqlType) bool {
-	if isOperatorName(name) && slices.ContainsFunc(arguments, types.Inet.Is) && slices.Contains(strings.Fields("+ - & | ~"), name) {
-		return true
+	if isOperatorName(name) {
+		return slices.ContainsFunc(arguments, types.Inet.Is) && slices.Contains(strings.Fields("+ - & | ~"), name) ||
+			len(overloads[name]) == 0 && slices.Contains(strings.Fields(postgreSQLOperators), name)
 	}
-	if len(overloads[name]) > 0 {
-		return slices.Contains(partialOverloads[name], len(arguments))
+	argumentLists, exists := getPostgreSQLSignatures()[name]
+	if len(overloads[name]) == 0 {
+		return exists
 	}
-	return slices.Contains(strings.Fields(postgreSQLNames), name)
+	return slices.Contains(partialOverloads[name], len(arguments)) ||
+		slices.ContainsFunc(strings.Fields(argumentLists), func(list string) bool { return acceptsArguments(list, arguments) })
+}
+
+// acceptsArguments reports whether arguments convert implicitly to a list of concrete types such as "(int4,text)".
+func acceptsArguments(list string, arguments []*sqlType) bool {
+	typeNames := strings.FieldsFunc(list, func(character rune) bool { return strings.ContainsRune("(,)", character) })
+	return slices.EqualFunc(typeNames, arguments, func(typeName string, argument *sqlType) bool {
+		if strings.HasPrefix(typeName, "any") {
+			return false
+		}
+		declared := types.LookupName(typeName)
+		return argument.Is(types.Unknown) || declared != nil && CanCast(argument, declared, Implicit)
+	})
 }

@@ -141,6 +141,12 @@ func mayReadColumn(node *ast.Node, name string) bool {
 			isFound = message.IsNatural || slices.Contains(parser.GetNames(message.UsingClause), name)
 		case *ast.RangeVar:
 			isFound = len(message.Alias.GetColnames()) > 0
+		case *ast.RangeFunction:
+			isFound = len(message.Alias.GetColnames()) > 0
+		case *ast.A_Indirection:
+			isFound = slices.ContainsFunc(message.Indirection, func(step *ast.Node) bool {
+				return step.GetAStar() != nil || step.GetString_().GetSval() == name
+			})
 		}
 		if isFound {
 			return errFound
@@ -171,7 +177,7 @@ func (c *change) projectRelation(query *ast.Node, relation catalog.Object) error
 // visitViewsOf calls visit with the parsed query of each view that relation's column called name can affect.
 func (c *change) visitViewsOf(relation catalog.Object, name string, visit func(view *catalog.View, query *ast.Node) error) error {
 	for _, view := range catalog.List[*catalog.View](c.schema) {
-		if !dependsOn(&view.Query, relation.GetHeader().OID) {
+		if !dependsOn(&view.Query, relation.GetHeader().OID) && !c.callsFunctionOfRowType(view, relation) {
 			continue
 		}
 		query, err := parser.ParseOne(view.Query.Text)
@@ -185,6 +191,38 @@ func (c *change) visitViewsOf(relation catalog.Object, name string, visit func(v
 	return nil
 }
 
+// callsFunctionOfRowType reports whether view calls a function whose result contains the row type of relation.
+func (c *change) callsFunctionOfRowType(view *catalog.View, relation catalog.Object) bool {
+	return slices.ContainsFunc(view.Query.Dependencies, func(oid types.OID) bool {
+		function, ok := c.schema.GetObject(oid).(*catalog.Function)
+		return ok && (c.isDefinedBy(function.Result.Type, relation.GetHeader().OID) || slices.ContainsFunc(function.Arguments, func(argument *catalog.Argument) bool {
+			return !argument.IsInput() && c.isDefinedBy(argument.Type, relation.GetHeader().OID)
+		}))
+	})
+}
+
+// usesRowType reports whether view has values of relation's row type that no projection covers: those of a
+// function or of a cast.
+func (c *change) usesRowType(view *catalog.View, query *ast.Node, relation catalog.Object) bool {
+	return c.callsFunctionOfRowType(view, relation) || visitTree(query, func(message proto.Message) error {
+		if name, ok := message.(*ast.TypeName); ok {
+			if named, err := c.schema.ResolveType(catalog.StoredSearchPath, name); err == nil && c.isDefinedBy(named, relation.GetHeader().OID) {
+				return errFound
+			}
+		}
+		return nil
+	}) != nil
+}
+
+// projectInView is projectRelation for a view that is to keep its meaning when a column is added or renamed.
+func (c *change) projectInView(view *catalog.View, query *ast.Node, relation catalog.Object) error {
+	if c.usesRowType(view, query, relation) {
+		return sqlerr.NewUnsupported(`adding or renaming a column of "%s" while view "%s" uses its row type`, relation.GetHeader().Name, view.Name).
+			WithHint("Drop the view first, or list its columns in place of *.")
+	}
+	return c.projectRelation(query, relation)
+}
+
 func (c *change) storeViewQuery(oid types.OID, query *ast.Node) error {
 	return update(c, oid, func(view *catalog.View) (err error) {
 		view.Query.Text, err = catalog.DeparseStatement(query)
@@ -195,7 +233,7 @@ func (c *change) storeViewQuery(oid types.OID, query *ast.Node) error {
 // hideNewColumn keeps a column that relation is about to gain out of its views.
 func (c *change) hideNewColumn(relation catalog.Object, name string) error {
 	return c.visitViewsOf(relation, name, func(view *catalog.View, query *ast.Node) error {
-		if err := c.projectRelation(query, relation); err != nil {
+		if err := c.projectInView(view, query, relation); err != nil {
 			return err
 		}
 		return c.storeViewQuery(view.OID, query)
@@ -208,7 +246,7 @@ func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName str
 		return err
 	}
 	return c.visitViewsOf(relation, oldName, func(view *catalog.View, query *ast.Node) error {
-		if err := c.projectRelation(query, relation); err != nil {
+		if err := c.projectInView(view, query, relation); err != nil {
 			return err
 		}
 		c.visitProjections(query, relation, func(subquery *ast.SelectStmt) {
@@ -263,7 +301,8 @@ func (c *change) listViewsReading(owner *catalog.Table, column *catalog.Column) 
 			return err
 		}
 		c.removeProjectedColumn(query, owner, column.Name)
-		if fields, err := c.host.DescribeQuery(query, catalog.StoredSearchPath); err != nil || len(fields) != len(view.Columns) || dependsOnPositions(query) {
+		if fields, err := c.host.DescribeQuery(query, catalog.StoredSearchPath); err != nil || len(fields) != len(view.Columns) ||
+			dependsOnPositions(query) || c.usesRowType(view, query, owner) {
 			views = append(views, view)
 		}
 		return nil

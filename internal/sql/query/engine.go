@@ -64,10 +64,18 @@ func (e *Engine) releaseRuntime(r *Runtime) {
 	e.runtimes.Put(r)
 }
 
+// foldingContext is already canceled. A constant expression that runs long enough to check it is therefore
+// not folded, but left for the execution, which the client can cancel.
+var foldingContext = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
 // Compile compiles a client's statement, whose text is given for error positions. parameterOIDs declares
 // the types of the first parameters; 0 leaves a type to be inferred.
 func (e *Engine) Compile(txn kv.Txn, session *Session, statement *ast.Node, text string, parameterOIDs []types.OID) (*Program, error) {
-	r := e.acquireRuntime(context.Background(), txn, session)
+	r := e.acquireRuntime(foldingContext, txn, session)
 	defer e.releaseRuntime(r)
 	return r.compile(nil, func(c *compiler, p *Program) {
 		c.text, c.infersParameters = text, true

@@ -257,6 +257,7 @@ func (r *Runtime) CreateSavepoint() kv.Savepoint { return r.txn.CreateSavepoint(
 
 // RollbackTo implements plpgsql.Host.
 func (r *Runtime) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {
+	r.session.RollBackTo(savepoint)
 	return r.txn.RollbackTo(ctx, savepoint)
 }
 

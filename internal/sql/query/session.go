@@ -54,6 +54,13 @@ type deferredChecks struct {
 	startTime time.Time
 }
 
+// RollBackTo undoes the SET CONSTRAINTS statements since savepoint. Call it with kv.Txn.RollbackTo and RestartFrom.
+func (s *Session) RollBackTo(savepoint kv.Savepoint) {
+	if s.deferred != nil {
+		s.deferred.RollBackTo(savepoint)
+	}
+}
+
 // GetSetting returns a run-time parameter. name must be in lower case.
 func (s *Session) GetSetting(name string) (value string, found bool) {
 	if name == "session_authorization" {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )
@@ -14,6 +15,20 @@ type DeferredChecks struct {
 	checks []referenceCheck
 	// modes holds the results of SET CONSTRAINTS by constraint OID, with 0 for ALL. True is DEFERRED.
 	modes map[types.OID]bool
+	// history holds the earlier values of modes, oldest first.
+	history []modeChange
+}
+
+type modeChange struct {
+	position kv.Savepoint
+	previous map[types.OID]bool
+}
+
+// RollBackTo undoes the calls of SetMode since savepoint.
+func (d *DeferredChecks) RollBackTo(savepoint kv.Savepoint) {
+	for last := len(d.history) - 1; last >= 0 && d.history[last].position > savepoint; last-- {
+		d.modes, d.history = d.history[last].previous, d.history[:last]
+	}
 }
 
 // Reset prepares d for another transaction.
@@ -64,7 +79,9 @@ func (d *DeferredChecks) SetMode(host Host, oids []types.OID, isDeferred bool) e
 	if err := runDeferred(host, due); err != nil {
 		return err
 	}
-	d.modes = updated.modes
+	if !maps.Equal(d.modes, updated.modes) {
+		d.modes, d.history = updated.modes, append(d.history, modeChange{host.GetTransaction().CreateSavepoint(), d.modes})
+	}
 	return nil
 }
 

@@ -149,3 +149,18 @@ UPDATE t SET g = g + $1, s = $2 WHERE id = $3 RETURNING g <<< 1 <<< far too long
 SELECT id FROM u, (VALUES (1)) v (id) WHERE k / 0 + NULL = 1 OR tid = 9
     SELECT 1: id integer
     1
+
+-- Intermediate sums of a variance are exact and unbounded.
+SELECT trim_scale(variance(a) * 1e1000) FROM (VALUES (0), (3e-500), (-3e-500), (4e-500 - 1e-16383), (-4e-500 + 1e-16383)) v (a)
+    SELECT 1: trim_scale numeric
+    12
+SELECT variance(9e131071 + x), stddev_pop(9e131071 - x * 0.5) FROM generate_series(1, 5) x
+    SELECT 1: variance numeric, stddev_pop numeric
+    2.5000000000000000|0.70710678118654752440
+
+-- A month name does not make the next token start with the year.
+SELECT 'Jan2024-01'::date
+    error 22008
+SELECT 'Jan-2024-01'::date, 'Jan01-2024'::date, 'Jan 2024 01'::date
+    SELECT 1: date date, date date, date date
+    2024-01-01|2024-01-01|2024-01-01

@@ -291,7 +291,7 @@ func (p *dateTimeParser) addToken(token timeToken, mayPrecedeTime bool) (err err
 		p.year, p.month, p.day, p.hasShortYear = number/10000, number/100%100, number%100, digitCount == 6
 		return p.fields.add(dateFields)
 	}
-	return p.addDateNumber(token.text)
+	return p.addDateNumber(token.text, p.hasTextMonth)
 }
 
 // parseClock parses h:m, h:m:s[.f] or m:s.f. Hours are not limited to a day.
@@ -358,16 +358,17 @@ func (p *dateTimeParser) addZoneOffset(text string) error {
 // addDate adds a whole date whose parts are separated by punctuation.
 func (p *dateTimeParser) addDate(text string) error {
 	parts := strings.FieldsFunc(text, func(character rune) bool { return strings.ContainsRune("+-/_.:", character) })
+	hasTextMonth := false // A month in another token does not count.
 	for _, part := range parts {
 		if !isDigit(part[0]) {
-			if p.month, p.hasTextMonth = findMonth(part), true; p.month == 0 || p.fields.add(monthField) != nil {
+			if p.month, hasTextMonth = findMonth(part), true; p.month == 0 || p.fields.add(monthField) != nil {
 				return errTimeSyntax
 			}
 		}
 	}
 	for _, part := range parts {
 		if isDigit(part[0]) {
-			if err := p.addDateNumber(part); err != nil {
+			if err := p.addDateNumber(part, hasTextMonth); err != nil {
 				return err
 			}
 		}
@@ -379,7 +380,7 @@ func (p *dateTimeParser) addDate(text string) error {
 }
 
 // addDateNumber assigns a number to the year, month or day, depending on which are known.
-func (p *dateTimeParser) addDateNumber(text string) error {
+func (p *dateTimeParser) addDateNumber(text string, hasTextMonth bool) error {
 	parsed, err := strconv.ParseInt(text, 10, 32)
 	if errors.Is(err, strconv.ErrRange) {
 		return errFieldOverflow
@@ -391,7 +392,7 @@ func (p *dateTimeParser) addDateNumber(text string) error {
 	case known == yearField && len(text) == 3 && number >= 1 && number <= 366:
 		p.month, p.day, p.dayOfYear = 1, 1, number
 		return p.fields.add(monthField | dayField)
-	case known == 0 && isLong, known == monthField && p.hasTextMonth && isLong, known == monthField|dayField:
+	case known == 0 && isLong, known == monthField && hasTextMonth && isLong, known == monthField|dayField:
 		p.year, p.hasShortYear = number, !isLong
 		return p.fields.add(yearField)
 	case known&monthField == 0:

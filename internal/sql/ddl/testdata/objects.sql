@@ -298,3 +298,33 @@ CREATE TABLE t (a int)
     CREATE TABLE
 SELECT tablename FROM pg_tables WHERE schemaname = 'public'
     t
+
+-- A view over a function that returns a table's row type depends on the columns that it reads.
+CREATE TABLE guests (id int, name text, age int, note text)
+    CREATE TABLE
+INSERT INTO guests VALUES (1, 'Ann', 30, 'x')
+    INSERT 0 1
+CREATE FUNCTION list_guests() RETURNS SETOF guests LANGUAGE sql AS 'SELECT * FROM guests'
+    CREATE FUNCTION
+CREATE VIEW all_guests AS SELECT * FROM list_guests()
+    CREATE VIEW
+ALTER TABLE guests DROP COLUMN name
+    error 2BP01
+ALTER TABLE guests ALTER age TYPE bigint
+    error 0A000
+DROP VIEW all_guests
+    DROP VIEW
+CREATE VIEW guest_ages AS SELECT g.age, (g).id FROM list_guests() g
+    CREATE VIEW
+ALTER TABLE guests DROP COLUMN id
+    error 2BP01
+ALTER TABLE guests DROP COLUMN name
+    ALTER TABLE
+ALTER TABLE guests ADD COLUMN city text
+    ALTER TABLE
+TABLE guest_ages
+    30|1
+ALTER TABLE guests DROP COLUMN age CASCADE
+    ALTER TABLE
+TABLE guest_ages
+    error 42P01
