@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,6 +38,7 @@ type writer struct {
 	files         []FileID
 	writtenBytes  int64
 	yieldedBytes  int64
+	resumedAt     time.Time
 
 	// The current file. Its tails follow all data blocks, so that one GET can read many.
 	file      FileID
@@ -114,7 +115,12 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 		return nil
 	}
 	w.yieldedBytes = w.writtenBytes
-	runtime.Gosched()
+	// Go polls the network only when nothing is runnable, or every 10 ms. On a node with one core, yielding
+	// without sleeping would therefore add 10 ms to every message while a file is written.
+	if time.Since(w.resumedAt) >= timeSlice {
+		time.Sleep(timeSlice)
+		w.resumedAt = time.Now()
+	}
 	return context.Cause(w.ctx)
 }
 
@@ -241,3 +247,6 @@ func (w *writer) finish(err error) error {
 	}
 	return err
 }
+
+// timeSlice is how long a writer runs before it leaves the processor to others for as long.
+const timeSlice = time.Millisecond
