@@ -124,7 +124,7 @@ func (w *sqlWorkload) checkLists(start time.Time, rows [][][]byte) {
 	w.history = append(w.history, final)
 	report, err := listappend.Check(w.history)
 	require.NoError(w.t, err)
-	// Spate does not order writers on different nodes by real time. RuleLostAppend checks the freshness of reads.
+	// Spate does not order writers on different nodes by real time. RuleStaleRead checks the freshness of reads.
 	delete(report.Violations, listappend.RuleRealTimeCycle)
 	require.True(w.t, report.Passed(), report.String())
 }

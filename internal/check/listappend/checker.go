@@ -63,6 +63,7 @@ func Check(history []Transaction) (*check.Report, error) {
 	}
 	for i, key := range keys {
 		c.checkLostAppends(key)
+		c.checkStaleReads(key, versionOrders[i])
 		c.addDependencies(key, versionOrders[i])
 		c.report.Count("reads", len(key.reads))
 		c.report.Count("appends_read", len(versionOrders[i]))
@@ -200,7 +201,6 @@ func (c *checker) findCommittedWrite(key *keyHistory, r read, element int64) *wr
 }
 
 // checkLostAppends finds acknowledged appends that no read returned, although one began later.
-// A stale read of an append that a later read does return shows as a real-time cycle.
 func (c *checker) checkLostAppends(key *keyHistory) {
 	if len(key.reads) == 0 {
 		return
@@ -214,6 +214,29 @@ func (c *checker) checkLostAppends(key *keyHistory) {
 				key.key, w.element, c.describe(w.transaction), formatList(last.list), last.transaction)
 		}
 	}
+}
+
+// checkStaleReads finds reads that end before an append that was acknowledged before they began. Each is also
+// a real-time cycle, but freshness can be required of a server that does not order writers by real time.
+func (c *checker) checkStaleReads(key *keyHistory, order []*write) {
+	// earliest[i] is the first to be acknowledged of order[i:], or nil.
+	earliest := make([]*write, len(order)+1)
+	for i, w := range slices.Backward(order) {
+		earliest[i] = earliest[i+1]
+		if writer := c.history[w.transaction]; writer.Outcome == check.Committed && (earliest[i] == nil || writer.End < c.history[earliest[i].transaction].End) {
+			earliest[i] = w
+		}
+	}
+	for _, r := range key.reads {
+		if w := earliest[findNextVersion(order, r)]; w != nil && c.history[w.transaction].End < c.history[r.transaction].Start {
+			c.report.Addf(RuleStaleRead, "key=%d: element=%d of %s is missing from the later %s", key.key, w.element, c.describe(w.transaction), c.describe(r.transaction))
+		}
+	}
+}
+
+// findNextVersion returns the index of the first write in order that r did not return.
+func findNextVersion(order []*write, r read) int {
+	return sort.Search(len(order), func(i int) bool { return order[i].position >= len(r.list) })
 }
 
 // addDependencies adds the edges that one key implies.
@@ -238,7 +261,7 @@ func (c *checker) addDependencies(key *keyHistory, order []*write) {
 		addEdgesToVersion(w.transaction, i+1, writeWrite)
 	}
 	for _, r := range key.reads {
-		next := sort.Search(len(order), func(i int) bool { return order[i].position >= len(r.list) })
+		next := findNextVersion(order, r)
 		if next > 0 {
 			c.graph.addEdge(order[next-1].transaction, r.transaction, writeRead, key.key)
 		}

@@ -61,7 +61,10 @@ func TestAnomalies(t *testing.T) {
 		{"unknown transaction commits in part", RuleRealTimeCycle, []Transaction{
 			newFailed(check.Unknown, Append(x, 1), Append(y, 1)), newCommitted(2, 3, Read(x, 1)), newCommitted(4, 5, Read(y)),
 		}},
-		{"stale read", RuleRealTimeCycle, []Transaction{newCommitted(0, 1, Append(x, 1)), newCommitted(2, 3, Read(x)), newCommitted(4, 5, Read(x, 1))}},
+		{"stale read", RuleStaleRead, []Transaction{newCommitted(0, 1, Append(x, 1)), newCommitted(2, 3, Read(x)), newCommitted(4, 5, Read(x, 1))}},
+		{"stale read behind a slow acknowledgement", RuleStaleRead, []Transaction{
+			newConcurrent(Append(x, 1)), newCommitted(0, 1, Append(x, 2)), newCommitted(2, 3, Read(x)), newCommitted(4, 5, Read(x, 1, 2)),
+		}},
 		{"read from the future", RuleRealTimeCycle, []Transaction{newCommitted(0, 1, Read(x, 1)), newCommitted(2, 3, Append(x, 1))}},
 		{"causal reverse", RuleRealTimeCycle, []Transaction{
 			newCommitted(1, 2, Append(x, 1)), newCommitted(3, 4, Append(y, 1)), newConcurrent(Read(x), Read(y, 1)),

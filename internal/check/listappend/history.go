@@ -25,6 +25,8 @@ const (
 	RuleDuplicateAppend check.Rule = "duplicate_append"
 	// RuleLostAppend: a read lacks an element that was acknowledged before the read's transaction began.
 	RuleLostAppend check.Rule = "lost_append"
+	// RuleStaleRead: the same for an element that another read returned.
+	RuleStaleRead check.Rule = "stale_read"
 	// RuleIncompatibleOrder: of two reads of one key, neither is a prefix of the other.
 	RuleIncompatibleOrder check.Rule = "incompatible_order"
 	// RuleInternal: a transaction's operations did not take effect in their order.
