@@ -26,7 +26,7 @@ type backupFlags struct {
 
 func (f *backupFlags) register(command *cobra.Command) {
 	registerDataDirectory(command, &f.node.directory)
-	f.node.store.register(command, "s3://bucket/prefix of the cluster (default: the one given to `spate init`)")
+	f.node.store.register(command, "s3://bucket/prefix of the cluster (default: the one given to 'spate init')")
 	flags := command.Flags()
 	flags.StringSliceVar(&f.endpoints, "backup-endpoint", nil, "URLs of other servers that hold the backup, used with the AWS credential chain")
 	flags.StringVar((*string)(&f.directory), "backup-data-dir", "", "data directory of another cluster, whose store's servers hold the backup")
@@ -81,7 +81,7 @@ func newBackupTool(command *cobra.Command, verb string, formatProgress func(back
 			return fmt.Errorf("%s %s: %w", command.Name(), url, err)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s the snapshot of %s in %.1f s: %d rows and index entries, %s.\n", verb,
-			time.Unix(0, manifest.UnixNanos).UTC().Format(time.RFC3339), time.Since(start).Seconds(), manifest.EntryCount, humanize.IBytes(manifest.EntryBytes))
+			time.Unix(0, manifest.UnixNanos).UTC().Format("2006-01-02T15:04:05.000Z"), time.Since(start).Seconds(), manifest.EntryCount, humanize.IBytes(manifest.EntryBytes))
 		return nil
 	}
 	return command

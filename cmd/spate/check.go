@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,6 +45,8 @@ wrote. The database may have been killed and restarted since, but no workload ma
 	}
 	target.register(command)
 	registerCheckFlags(command, &config)
+	command.Flags().TimeVar(&config.BackupTime, "backup-time", time.Time{}, []string{time.RFC3339},
+		"for an on-sale in a restored database: the time of its snapshot, after which commits may be absent")
 	output.register(command)
 	return command
 }

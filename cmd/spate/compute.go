@@ -28,9 +28,9 @@ type capacityFlags struct {
 	memoryLimit byteSize
 }
 
-func (f *capacityFlags) register(command *cobra.Command, defaultText string) {
-	command.Flags().IntVar(&f.cores, "node-cores", 0, "GOMAXPROCS and assumed capacity of a compute node (default: "+defaultText+")")
-	command.Flags().Var(&f.memoryLimit, "memory-limit", "memory of a compute node, caches included (default: "+defaultText+")")
+func (f *capacityFlags) register(command *cobra.Command, coresDefault, memoryDefault string) {
+	command.Flags().IntVar(&f.cores, "node-cores", 0, "GOMAXPROCS and assumed capacity of a compute node (default: "+coresDefault+")")
+	command.Flags().Var(&f.memoryLimit, "memory-limit", "memory of a compute node, caches included (default: "+memoryDefault+")")
 }
 
 // resolve fills in the defaults for a node that has a machine to itself.
@@ -72,7 +72,7 @@ func newComputeCommand() *cobra.Command {
 	}
 	node.registerStore(command)
 	node.registerPeerAddress(command, "127.0.0.1:0")
-	capacity.register(command, "all cores, 2GiB")
+	capacity.register(command, "all", "2GiB")
 	command.Flags().StringVar(&config.Instance, "instance", "", "name under which a provisioner started this node")
 	command.Flags().DurationVar(&config.SlotInterval, "slot-interval", 0, "least time between two log writes (default: 5ms to 15ms by the size of the cluster)")
 	return command

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +20,7 @@ import (
 	"spate/internal/dev"
 	"spate/internal/objstore"
 	"spate/internal/provision"
+	"spate/internal/provision/kubernetes"
 	"spate/internal/rpc"
 )
 
@@ -27,14 +31,14 @@ type scalingFlags struct {
 	startDelay time.Duration
 }
 
-func (f *scalingFlags) register(command *cobra.Command, maxNodesDefault, capacityDefault string) {
+func (f *scalingFlags) register(command *cobra.Command, maxNodesDefault, coresDefault, memoryDefault string) {
 	flags := command.Flags()
 	flags.IntVar(&f.policy.MinNodes, "min-nodes", 4, "least number of compute nodes")
 	flags.IntVar(&f.policy.MaxNodes, "max-nodes", 0, "greatest number of compute nodes (default: "+maxNodesDefault+")")
 	flags.DurationVar(&f.policy.ScaleInDelay, "scale-in-delay", policy.DefaultScaleInDelay, "quiet time before shrinking")
 	flags.Float64Var(&f.policy.TargetUtilization, "target-utilization", policy.DefaultTargetUtilization, "share of its cores that a compute node should use")
 	flags.DurationVar(&f.startDelay, "node-start-delay", 0, "delay before a local compute node starts, to imitate machine boot time")
-	f.capacity.register(command, capacityDefault)
+	f.capacity.register(command, coresDefault, memoryDefault)
 }
 
 func (f *scalingFlags) getArguments() []string {
@@ -71,11 +75,30 @@ func (f *nodeFlags) newLocalProvisioner(capacity *capacityFlags, startDelay time
 	}, err
 }
 
+// kubernetesFlags locates the Kubernetes API and the template of the compute pods.
+type kubernetesFlags struct{ url, accountDirectory, template string }
+
+func (f *kubernetesFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.template, "pod-template", "spate-compute", "PodTemplate of the compute nodes, for --provisioner kubernetes")
+	flags.StringVar(&f.url, "kubernetes-url", "", "URL of the Kubernetes API (default: that of this pod's cluster)")
+	flags.StringVar(&f.accountDirectory, "kubernetes-account", kubernetes.DefaultAccountDirectory, "directory with the files token, ca.crt and namespace")
+}
+
+func (f *kubernetesFlags) newProvisioner() (*kubernetes.Provisioner, error) {
+	host := os.Getenv("KUBERNETES_SERVICE_HOST")
+	if f.url == "" && host == "" {
+		return nil, errors.New("the controller is not in a pod: pass --kubernetes-url and --kubernetes-account")
+	}
+	return kubernetes.New(cmp.Or(f.url, "https://"+net.JoinHostPort(host, os.Getenv("KUBERNETES_SERVICE_PORT"))), f.accountDirectory, f.template)
+}
+
 func newControllerCommand() *cobra.Command {
 	var node nodeFlags
 	var scaling scalingFlags
 	var provisioner string
 	var agents []string
+	var pods kubernetesFlags
 	command := &cobra.Command{
 		Use:   "controller",
 		Short: "Run one controller; of several, one is active",
@@ -92,8 +115,10 @@ func newControllerCommand() *cobra.Command {
 					config.Provisioner, err = provision.NewAgents(rpc.NewPool(ctx, config.Network, nil), agents)
 				case "local":
 					config.Provisioner, err = node.newLocalProvisioner(&scaling.capacity, scaling.startDelay)
+				case "kubernetes":
+					config.Provisioner, err = pods.newProvisioner()
 				default:
-					err = fmt.Errorf("--provisioner is %q: expected none, local or agents", provisioner)
+					err = fmt.Errorf("--provisioner is %q: expected none, local, agents or kubernetes", provisioner)
 				}
 				if err != nil {
 					return err
@@ -111,8 +136,9 @@ func newControllerCommand() *cobra.Command {
 	}
 	node.registerStore(command)
 	node.registerPeerAddress(command, "127.0.0.1:0")
-	command.Flags().StringVar(&provisioner, "provisioner", "none", "what starts compute nodes: none (you do), local (processes on this machine) or agents")
-	command.Flags().StringSliceVar(&agents, "agents", nil, "addresses of the `spate agent` processes, for --provisioner agents")
-	scaling.register(command, "--min-nodes", "all cores, 2GiB")
+	command.Flags().StringVar(&provisioner, "provisioner", "none", "what starts compute nodes: none (you do), local (processes on this machine), agents or kubernetes")
+	command.Flags().StringSliceVar(&agents, "agents", nil, "addresses of the 'spate agent' processes, for --provisioner agents")
+	pods.register(command)
+	scaling.register(command, "--min-nodes", "all", "2GiB")
 	return command
 }

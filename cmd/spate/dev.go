@@ -73,8 +73,8 @@ directory, it has the same data and credentials.`,
 	flags.IntVar(&f.config.Port, "port", 5433, "PostgreSQL port on loopback; 0 picks a free one")
 	flags.IntVar(&f.config.AdminPort, "admin-port", 8433, "HTTP port on loopback; 0 picks a free one")
 	flags.Var(&f.latency, "storage-latency", "delay added to every storage request; 0 for none")
-	flags.StringArrayVar(&f.config.StorageArguments, "storage-flag", nil, "flag for each `spate storage`, such as --storage-flag=--tail-probability=0.01")
-	f.scaling.register(command, "by machine size", "by machine size")
+	flags.StringArrayVar(&f.config.StorageArguments, "storage-flag", nil, "flag for each 'spate storage', such as --storage-flag=--tail-probability=0.01")
+	f.scaling.register(command, "by machine size", "by machine size", "by machine size")
 	f.store.register(command, "s3://bucket/prefix to use in place of the stand-in, with the AWS credential chain")
 	return command
 }

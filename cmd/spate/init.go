@@ -13,11 +13,12 @@ import (
 func newInitCommand() *cobra.Command {
 	var directory datadir.Directory
 	var store storeFlags
+	var adminURL string
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create a cluster's certificates, credentials and state",
 		Long: `Create a cluster's certificates and credentials in the data directory, and with --store its state in
-object storage. Copy the directory to every machine of the cluster. Nothing that exists is replaced.
+object storage. Copy the directory to every machine of the cluster. Existing credentials and state are kept.
 
 The stand-in needs the credentials before it can hold the state: run init without --store, start
 the storage nodes, then run it again with --store, --store-endpoint and --stand-in.`,
@@ -26,6 +27,9 @@ the storage nodes, then run it again with --store, --store-endpoint and --stand-
 			isCreated, err := directory.CreateCredentials()
 			if isCreated {
 				fmt.Fprintf(command.OutOrStdout(), "Created certificates and credentials in %s.\n", directory)
+			}
+			if err == nil && adminURL != "" {
+				err = datadir.WriteFile(directory.Join(datadir.AdminURLFile), []byte(adminURL+"\n"))
 			}
 			if err != nil || store.URL == "" {
 				return err
@@ -43,5 +47,6 @@ the storage nodes, then run it again with --store, --store-endpoint and --stand-
 	}
 	registerDataDirectory(command, &directory)
 	store.register(command, "s3://bucket/prefix in which to create the cluster")
+	command.Flags().StringVar(&adminURL, "admin-url", "", "URL of a proxy's --admin-listen, recorded as the default of later commands")
 	return command
 }

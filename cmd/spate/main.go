@@ -6,14 +6,26 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
 
+// version is set by scripts/release.
+var version string
+
+func getVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return info.Main.Version
+	}
+	return version
+}
+
 func main() {
 	root := &cobra.Command{
 		Use: "spate", Short: "A PostgreSQL-compatible database whose capacity follows its load", SilenceUsage: true, SilenceErrors: true,
+		Version: getVersion(),
 	}
 	root.AddCommand(
 		newDemoCommand(), newDevCommand(), newInitCommand(),

@@ -27,7 +27,7 @@ func (f *storeFlags) register(command *cobra.Command, urlUsage string) {
 	flags := command.Flags()
 	flags.StringVar(&f.URL, "store", "", urlUsage)
 	flags.StringSliceVar(&f.Endpoints, "store-endpoint", nil, "URLs of the store's servers (default: Amazon S3)")
-	flags.BoolVar(&f.IsStandIn, "stand-in", false, "the servers run `spate storage`: use the data directory's key, not the AWS credential chain")
+	flags.BoolVar(&f.IsStandIn, "stand-in", false, "the servers run 'spate storage': use the data directory's key, not the AWS credential chain")
 }
 
 // resolve returns the recorded store with the flags applied.
@@ -57,13 +57,13 @@ type nodeFlags struct {
 func (f *nodeFlags) registerCommon(command *cobra.Command) {
 	registerDataDirectory(command, &f.directory)
 	command.Flags().StringVar(&f.monitorAddress, "monitor-listen", "", "address of /healthz, /readyz and /metrics: HTTP on loopback, else HTTPS (default: none)")
-	command.Flags().BoolVar(&f.isSupervised, "supervised", false, "exit with the `spate dev` that runs on the data directory")
+	command.Flags().BoolVar(&f.isSupervised, "supervised", false, "exit with the 'spate dev' that runs on the data directory")
 	_ = command.Flags().MarkHidden("supervised")
 }
 
 func (f *nodeFlags) registerStore(command *cobra.Command) {
 	f.registerCommon(command)
-	f.store.register(command, "s3://bucket/prefix (default: the one given to `spate init`)")
+	f.store.register(command, "s3://bucket/prefix (default: the one given to 'spate init')")
 }
 
 func (f *nodeFlags) registerPeerAddress(command *cobra.Command, defaultAddress string) {

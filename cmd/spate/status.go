@@ -27,7 +27,7 @@ type adminFlags struct {
 
 func (f *adminFlags) register(command *cobra.Command) {
 	registerDataDirectory(command, &f.directory)
-	command.Flags().StringVar(&f.url, "admin-url", "", "URL of a proxy's --admin-listen (default: that of the `spate dev` on --data-dir)")
+	command.Flags().StringVar(&f.url, "admin-url", "", "URL of a proxy's --admin-listen (default: the one that 'spate dev' or 'spate init' recorded)")
 }
 
 func (f *adminFlags) newClient() (*admin.Client, error) {

@@ -49,7 +49,7 @@ const (
 	secretsFile          = "secrets.json"
 	storeKeyFile         = "storage.json"
 	storeFile            = "store.json"
-	// DSNFile and AdminURLFile exist while `spate dev` accepts queries.
+	// DSNFile and AdminURLFile exist while `spate dev` accepts queries. `spate init` can write the latter too.
 	DSNFile      = "dsn"
 	AdminURLFile = "admin-url"
 )

@@ -29,8 +29,9 @@ type sale struct {
 
 // saleResult is the part of the JSON result of a run that the tests read.
 type saleResult struct {
-	DroppedConnectionCount *int                   `json:"dropped_connection_count"`
-	Cluster                []driver.ClusterStatus `json:"cluster"`
+	Errors                 map[string]driver.ErrorCount `json:"errors"`
+	DroppedConnectionCount *int                         `json:"dropped_connection_count"`
+	Cluster                []driver.ClusterStatus       `json:"cluster"`
 	All                    struct {
 		RequestCount   int `json:"request_count"`
 		CompletedCount int `json:"completed_count"`

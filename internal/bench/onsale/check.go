@@ -30,6 +30,9 @@ func Check(ctx context.Context, config Config) (*check.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !config.BackupTime.IsZero() {
+		forgetRepliesAfter(requests, config.BackupTime.Add(-config.ClockSkew).UnixNano())
+	}
 	dataset := manifests[0].Dataset
 	checker, err := sales.NewChecker(dataset, requests, config.ClockSkew)
 	if err != nil {
@@ -61,6 +64,15 @@ func Check(ctx context.Context, config Config) (*check.Report, error) {
 		}
 	}
 	return checker.Finish()
+}
+
+// forgetRepliesAfter gives an unknown outcome to the requests that a backup need not contain.
+func forgetRepliesAfter(requests []sales.Request, unixNanos int64) {
+	for i := range requests {
+		if r := &requests[i]; r.Outcome == check.Committed && r.DoneAt >= unixNanos {
+			r.Outcome, r.Reply, r.Value, r.Seats = check.Unknown, sales.OK, 0, [sales.MaxSeatsPerHold]uint16{}
+		}
+	}
 }
 
 func verifyHistoryIsComplete(ctx context.Context, endpoints *pgclient.Endpoints, manifests []*runManifest) error {

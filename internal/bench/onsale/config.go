@@ -104,6 +104,8 @@ type Config struct {
 	Parallelism int
 	// ClockSkew bounds the difference between the clocks of the machines that recorded the history.
 	ClockSkew time.Duration
+	// BackupTime, if set, says that the database was restored from a backup that began then.
+	BackupTime time.Time
 	// OnLoadProgress, if set, is called after each loaded batch, from one goroutine at a time.
 	OnLoadProgress func(loadedRowCount, totalRowCount int64)
 }

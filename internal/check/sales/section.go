@@ -120,7 +120,9 @@ func (s *sectionChecker) resolveClosers() {
 			continue
 		}
 		hold := s.holds[r.HoldID]
-		if hold == nil {
+		if hold == nil && r.Outcome != check.Committed && s.hasUnknownHold(r.HoldID) {
+			continue // both requests came after the snapshot of a backup
+		} else if hold == nil {
 			s.addViolationf(RuleLostCommit, "%v targets a hold that is neither in the history nor in the database", r)
 			continue
 		}
@@ -149,6 +151,13 @@ func (s *sectionChecker) resolveClosers() {
 				r, r.Reply, hold.status, hold.closed.start)
 		}
 	}
+}
+
+func (s *sectionChecker) hasUnknownHold(holdID int64) bool {
+	return slices.ContainsFunc(s.indexes, func(index uint32) bool {
+		r := &s.requests[index]
+		return r.ID == holdID && r.Kind == Hold && r.Outcome == check.Unknown
+	})
 }
 
 func (s *sectionChecker) applyAcknowledgedCloser(hold *committedHold, r *Request) {
