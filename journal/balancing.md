@@ -1,0 +1,44 @@
+# Balancing and autoscaling rules
+
+## Problem
+
+The hot show must be spread within a few hundred milliseconds, yet steady load must cause no move. The
+evidence is the policy simulator and `spate bench onsale` on a 32-core machine that other work kept at a load
+average of 25 to 70. Latencies from those runs are unreliable; the counts of intents are what was compared.
+Each row is one run.
+
+## Two averages
+
+One moving average is either too slow for a shift or too noisy for steady load. Each range has two, with time
+constants of 150 ms and 2 s. Only a surge or lasting saturation acts on the short one. Slow rules need both
+to agree, because after a shift the long one counts the old and the new hot show together.
+
+## What changed, and why
+
+| First version | Evidence | Change | Result |
+|---|---|---|---|
+| One threshold for moving load | 6 moves in 10 steady minutes on 100 simulated nodes: noise tipped nodes that rested just below it | Once one node passes it, nodes within 12% are relieved too | 0 moves |
+| Even out range counts at any load | A stray move 43 s into a steady trace; 4 ranges sent back by a drain 37 s later | Only below half the target, and not when a scale-in is expected | Neither occurs |
+| Drain a quarter of the nodes at a time | 56,530 moves for a spike to 300 nodes and back, as ranges moved to nodes that drained next | Drain all at once, paced by the receivers; count balancing waits 1 s after a join | 33,122 moves |
+| Extrapolate any rising trend | 12 steady nodes grew to 15 | The rise must be 8% in 4.5 s | They stay at 12 |
+| The source's load is its total minus the hot range | It looked idle, kept 30% of the show and needed a second split after 3 of 3 shifts | Use its sustained load; compare pieces with its load before the split | Mostly one split per shift |
+| Samples keep their weight | Samples of a bulk load gave pieces of 45%, 28%, 22%, 2% and 2% | Weights decay in 300 ms | Ten pieces of 8 to 13% |
+| A range is cold below half the least piece load | 571 moves and 421 merges in 10 steady minutes on 1,000 simulated nodes, undoing the first splits | Cold below an eighth | 35 moves, no merge; the cause of the 35 was not traced |
+
+Not measured separately: the factor of 3 on a surging range's load; the cap on cost per operation, which keeps
+compaction from looking like a surge; merging in time steps; and postponing scale-in while load rises, after
+a 10 s delay drained 3 of 12 nodes during a ramp.
+
+## Wrong guesses
+
+- Load was expected to be proportional to requests. An active node spends about 0.15 cores on log writes at
+  any rate, so 16 nodes used 4.1 cores for 3,000 requests/s, which 4 to 6 nodes serve with about 1.6. Scale-in
+  went 16, 10, 8, 4 with a full delay between steps. After a step, the recorded peaks are now scaled by the
+  change in cost per request.
+- The first heartbeat after a shift was expected to show the hot range's load. It showed a sixth of it: the
+  interval began before the shift, and queued requests use no CPU.
+
+## Not tried
+
+Owner-driven handoff to spare nodes granted in advance. It would save the update that records the intent
+(one storage round) and part of the wait for a heartbeat, out of about 250 ms.
