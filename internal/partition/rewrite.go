@@ -106,6 +106,9 @@ func (s *Store) runJobs(ctx context.Context, jobs []*job, retention Retention, f
 	}
 	r := rewriter{writer: s.newWriter(ctx, fileBytes, inputBytes), retention: retention}
 	r.folder.summaryBytes = s.limits.summaryBytes
+	if isCompaction {
+		r.pause = compactionPause
+	}
 	var err error
 	for remaining := jobs; len(remaining) > 0 && err == nil; {
 		count, batchBytes := 1, remaining[0].inputBytes

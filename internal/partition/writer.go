@@ -38,7 +38,9 @@ type writer struct {
 	files         []FileID
 	writtenBytes  int64
 	yieldedBytes  int64
-	resumedAt     time.Time
+	// pause is how long the writer sleeps after each timeSlice.
+	pause     time.Duration
+	resumedAt time.Time
 
 	// The current file. Its tails follow all data blocks, so that one GET can read many.
 	file      FileID
@@ -69,7 +71,7 @@ type pendingTail struct {
 func (s *Store) newWriter(ctx context.Context, fileBytes int, expectedBytes int64) *writer {
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(1)
-	return &writer{store: s, ctx: ctx, uploads: uploads, fileBytes: fileBytes, expectedBytes: expectedBytes}
+	return &writer{pause: timeSlice, store: s, ctx: ctx, uploads: uploads, fileBytes: fileBytes, expectedBytes: expectedBytes}
 }
 
 // addEntry adds a key above all others of the current run. wasCached says that its source was in
@@ -118,7 +120,7 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 	// Go polls the network only when nothing is runnable, or every 10 ms. On a node with one core, yielding
 	// without sleeping would therefore add 10 ms to every message while a file is written.
 	if time.Since(w.resumedAt) >= timeSlice {
-		time.Sleep(timeSlice)
+		time.Sleep(w.pause)
 		w.resumedAt = time.Now()
 	}
 	return context.Cause(w.ctx)
@@ -248,5 +250,8 @@ func (w *writer) finish(err error) error {
 	return err
 }
 
-// timeSlice is how long a writer runs before it leaves the processor to others for as long.
-const timeSlice = time.Millisecond
+// A flush uses at most half of a processor, and a compaction a quarter.
+const (
+	timeSlice       = time.Millisecond
+	compactionPause = 3 * timeSlice
+)
