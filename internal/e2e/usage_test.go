@@ -31,7 +31,7 @@ func (c *Cluster) logUsage(ctx context.Context, store objstore.Store, client *ad
 		elapsed := time.Since(start).Round(time.Second)
 		if usage, err := c.describeUsage(ctx, store, client); err == nil {
 			c.t.Logf("usage at %v: %s", elapsed, usage)
-		} else {
+		} else if ctx.Err() == nil {
 			c.t.Logf("no usage at %v: %v", elapsed, err)
 		}
 	}
