@@ -68,7 +68,9 @@ func newBackupTool(command *cobra.Command, verb string, formatProgress func(back
 					fmt.Fprintf(command.ErrOrStderr(), "%4.0f s  %s\n", time.Since(start).Seconds(), formatProgress(progress))
 				}
 			},
-			ReportRestart: func(cause error) { fmt.Fprintf(command.ErrOrStderr(), "Starting again with a new snapshot: %v\n", cause) },
+			ReportRestart: func(cause error) {
+				fmt.Fprintf(command.ErrOrStderr(), "Starting again with a new snapshot: %v\n", cause)
+			},
 		}
 		if client.ClusterStore, client.Network, err = flags.node.connect(ctx); err != nil {
 			return err

@@ -189,7 +189,9 @@ func (s *apiServer) imitateKubelet(ctx context.Context, host *provision.Local, d
 		case !slices.Contains(arguments, "--instance="+name):
 			err = fmt.Errorf("pod %s has the arguments %q", name, arguments)
 		case pod.Status.Phase == "Pending":
-			host.Arguments = append(arguments[1:], "--data-dir", string(directory), "--listen", "127.0.0.1:0", "--monitor-listen", "127.0.0.1:0", "--node-cores", "1")
+			host.Arguments = slices.Concat(arguments[1:], []string{
+				"--data-dir", string(directory), "--listen", "127.0.0.1:0", "--monitor-listen", "127.0.0.1:0", "--node-cores", "1",
+			})
 			err = host.Start(ctx, name)
 			_ = s.setPhase(name, "Running") // fails if the pod has been deleted
 		case len(running) == count:
