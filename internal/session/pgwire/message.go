@@ -97,7 +97,9 @@ func EncodeColumns(columns []types.Field) []byte {
 	}
 	body := binary.BigEndian.AppendUint16(nil, uint16(len(columns)))
 	for _, column := range columns {
-		body = append(append(body, column.Name...), 0, 0, 0, 0, 0, 0, 0) // terminator, table OID, column number
+		body = append(append(body, column.Name...), 0)
+		body = binary.BigEndian.AppendUint32(body, column.OriginTable)
+		body = binary.BigEndian.AppendUint16(body, column.OriginColumn)
 		body = binary.BigEndian.AppendUint32(body, column.Type.OID)
 		body = binary.BigEndian.AppendUint16(body, uint16(column.Type.Size))
 		body = append(binary.BigEndian.AppendUint32(body, uint32(column.Type.Modifier)), 0, 0)

@@ -35,7 +35,22 @@ func (c *compiler) newTableSource(definition *catalog.Table) *tableSource {
 	source.columns, source.slots = c.newSlotColumns(mapItems(definition.Columns, func(c *catalog.Column) types.Field {
 		return types.Field{Name: c.Name, Type: c.Type}
 	}))
+	c.tableSources = append(c.tableSources, source)
 	return source
+}
+
+// getResultFields is getFields with the origin of each column that is read from a table.
+func (c *compiler) getResultFields(columns []column) []types.Field {
+	fields := getFields(columns)
+	for index, output := range columns {
+		for _, source := range c.tableSources {
+			if origin := source.getColumn(output.value); origin != nil && origin.Type.OID == fields[index].Type.OID {
+				fields[index].OriginTable, fields[index].OriginColumn = source.table.OID, uint16(origin.ID)
+				break
+			}
+		}
+	}
+	return fields
 }
 
 func (s *tableSource) getKeySlots() slotSet {

@@ -40,6 +40,7 @@ type compiler struct {
 	infersParameters bool
 	variables        plpgsql.Scope
 
+	tableSources                    []*tableSource
 	slotCount, stateCount           int
 	depth, nodeCount, relationCount int
 	work                            int

@@ -82,7 +82,7 @@ func (c *compiler) compileQuery(p *Program, q *query, demand demand) *plan {
 		p.command = "SELECT"
 	}
 	if q.command == "" || q.hasReturning {
-		p.Columns = getFields(q.columns)
+		p.Columns = c.getResultFields(q.columns)
 	}
 	values := getValues(q.columns)
 	evaluators, output := getEvaluators(values), newSlotRange(c.allocateSlots(len(values)), len(values))

@@ -59,6 +59,10 @@ type Type struct {
 type Field struct {
 	Name string
 	Type *Type
+	// OriginTable and OriginColumn are the attrelid and attnum of the table column that a result column
+	// returns unchanged, or 0.
+	OriginTable  OID
+	OriginColumn uint16
 }
 
 // EnumMember is a label of an enum type. Order is its stored value, so it must never change; leave
