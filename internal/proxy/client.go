@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"os"
@@ -43,6 +44,7 @@ type client struct {
 	// RESET returns to initialSettings, and a rollback to committedSettings.
 	initialSettings, committedSettings, reportedSettings *settings.Settings
 	sequences                                            *session.Sequences
+	locks                                                advisoryLocks
 
 	statements map[string]*preparedStatement
 	// statementBytes estimates the memory of statements.
@@ -101,10 +103,11 @@ func (c *client) close() {
 		c.output, c.fatalErr = nil, sqlerr.New(sqlerr.InternalError, "internal error: %v", value)
 	}
 	c.rollBackOnNode()
+	c.releaseLocks()
 	if c.isCounted {
 		c.proxy.Counters.OpenConnections.Add(-1)
 	}
-	report, isReportable := errors.AsType[*sqlerr.Error](c.fatalErr)
+	report, isReportable := errors.AsType[*sqlerr.Error](c.checkLocks())
 	if !isReportable && c.proxy.stopping.Err() != nil {
 		report = sqlerr.New(sqlerr.AdminShutdown, "terminating connection due to administrator command")
 	}
@@ -130,7 +133,7 @@ func (c *client) readMessage() (messageType byte, body []byte, err error) {
 	}
 	if timeout > 0 {
 		_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
-		if err = c.proxy.stopping.Err(); err == nil {
+		if err = cmp.Or(c.proxy.stopping.Err(), c.checkLocks()); err == nil {
 			err = c.input.fill(1)
 		}
 		_ = c.socket.SetReadDeadline(time.Time{})
@@ -144,7 +147,7 @@ func (c *client) readMessage() (messageType byte, body []byte, err error) {
 			err = sqlerr.New(sqlerr.IdleSessionTimeout, "terminating connection due to idle-session timeout")
 		}
 	}
-	if err == nil {
+	if err = cmp.Or(c.checkLocks(), err); err == nil {
 		messageType, body, err = c.input.readMessage(maxMessageBytes)
 	}
 	if err != nil {
@@ -212,7 +215,7 @@ func (c *client) finishRequest(err error) {
 // reportError sends err after the output of the steps that precede it, or the error of one of those
 // steps instead, and fails the transaction.
 func (c *client) reportError(err error) {
-	if c.fatalErr != nil {
+	if c.checkLocks() != nil {
 		return
 	}
 	if earlier := c.runBatch(false); earlier != nil {
@@ -239,7 +242,7 @@ func (c *client) sendWarning(code sqlerr.Code, message string) {
 }
 
 func (c *client) sendReady() {
-	if c.fatalErr != nil {
+	if c.checkLocks() != nil {
 		return
 	}
 	c.reportSettings()

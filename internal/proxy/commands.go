@@ -170,6 +170,7 @@ func (c *client) runDiscard(target ast.DiscardMode) (tag string, err error) {
 			return "", sqlerr.New(sqlerr.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
 		}
 		c.removeNamedStatements()
+		c.releaseLocks()
 		c.portals.removeFunc(func(*portal) bool { return true })
 		c.settings, c.sequences = settings.State{Current: c.initialSettings, Session: c.initialSettings}, nil
 	case ast.DiscardMode_DISCARD_SEQUENCES:

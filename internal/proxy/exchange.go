@@ -92,7 +92,7 @@ func (c *client) sendRequest(isLast bool) (*session.Reply, error) {
 	}
 	e.hasDelivered = false
 	e.request = session.Request{
-		Transaction: t.id, IsFirst: t.link == nil, IsLast: isLast, Steps: c.batch.messages, Sequences: c.sequences,
+		Transaction: t.id, IsFirst: t.link == nil, IsLast: isLast, Steps: c.batch.messages, Sequences: c.sequences, Locks: c.locks.held,
 		IsBlock: t.isExplicit || t.isImplicitBlock, Placement: session.Placement_THIS_NODE,
 		KeptSavepoints: uint32(t.keptSavepoints), SavepointCount: uint32(len(t.savepoints)), RestoresSavepoint: t.restoresSavepoint,
 	}
@@ -239,6 +239,7 @@ func (c *client) callNode(continuation *session.Continuation) (*session.Reply, e
 	c.setCancelTarget(nil, 0)
 	if err == nil && e.reply.State != session.Reply_IN_DOUBT {
 		l.noteReply(e.reply.DurableSlot, e.reply.IsRestricted)
+		c.applyLocks(l, e.reply.Locks)
 		return &e.reply, nil
 	}
 	l.close()
@@ -255,6 +256,7 @@ func (c *client) callNode(continuation *session.Continuation) (*session.Reply, e
 		if e.reply.UnmarshalVT(outcome.Result) != nil || e.reply.State != session.Reply_COMMITTED {
 			return nil, sqlerr.Convert(kv.ErrInDoubt).WithDetail("The transaction committed, but its result was too large to be kept.")
 		}
+		c.applyLocks(l, e.reply.Locks)
 		return &e.reply, nil
 	case cluster.LookupResponse_UNKNOWN:
 	}

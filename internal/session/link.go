@@ -39,6 +39,8 @@ type link struct {
 	// ended is closed when no request is running or can still start.
 	ended           chan struct{}
 	silentIntervals atomic.Int32
+	// locks maps tokens to *heldLock.
+	locks sync.Map
 
 	// Only the connection's reader uses the tables.
 	statements [StatementSlotCount]*statement

@@ -117,7 +117,7 @@ func (o *output) buildReply(state Reply_State) *Reply {
 	for index := o.resultCount - 1; index >= 0; index-- {
 		o.results[index].Output, end = o.buffer[o.starts[index]:end], o.starts[index]
 	}
-	o.reply = Reply{State: state, Results: o.results[:o.resultCount]}
+	o.reply = Reply{State: state, Results: o.results[:o.resultCount], Locks: encodeChangedLocks(&o.worker.session.Locks)}
 	return &o.reply
 }
 
@@ -172,7 +172,9 @@ func (o *output) sendPartial(state Reply_State) error {
 		return errRolledBack
 	}
 	isComplete := o.results[o.resultCount-1].IsComplete
-	w.server.sendReply(o.call, o.buildReply(state))
+	reply := o.buildReply(state)
+	w.settleLocks(reply)
+	w.server.sendReply(o.call, reply)
 	o.hasCall, o.hasSent, w.restart.isValid = false, true, false
 	if o.truncate(0); !isComplete {
 		o.addResult()

@@ -79,6 +79,8 @@ func (s *Server) Register(handlers *rpc.Handlers) {
 	handleOnLink(s, handlers, MethodContinue, (*link).receiveContinuation)
 	handleOnLink(s, handlers, MethodCancel, (*link).receiveCancel)
 	handleOnLink(s, handlers, MethodRollback, (*link).receiveRollback)
+	handleOnLink(s, handlers, MethodWatchLock, (*link).receiveWatchLock)
+	handleOnLink(s, handlers, MethodUnlock, (*link).receiveUnlock)
 }
 
 func handleOnLink[M any, P interface {

@@ -142,7 +142,7 @@ func (x Reply_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_State.Descriptor instead.
 func (Reply_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // LinkID names one connection of a proxy to a node. It is random.
@@ -256,9 +256,10 @@ type Request struct {
 	IsLast bool    `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	Steps  []*Step `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
 	// The entry of the link's settings table that applies. If settings is not empty, it replaces the entry.
-	SettingsSlot uint32     `protobuf:"varint,5,opt,name=settings_slot,json=settingsSlot,proto3" json:"settings_slot,omitempty"`
-	Settings     string     `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
-	Sequences    *Sequences `protobuf:"bytes,7,opt,name=sequences,proto3" json:"sequences,omitempty"`
+	SettingsSlot uint32          `protobuf:"varint,5,opt,name=settings_slot,json=settingsSlot,proto3" json:"settings_slot,omitempty"`
+	Settings     string          `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Sequences    *Sequences      `protobuf:"bytes,7,opt,name=sequences,proto3" json:"sequences,omitempty"`
+	Locks        []*AdvisoryLock `protobuf:"bytes,16,rep,name=locks,proto3" json:"locks,omitempty"`
 	// With is_first: the route by which the node was chosen, if any.
 	Route     []byte    `protobuf:"bytes,8,opt,name=route,proto3" json:"route,omitempty"`
 	Placement Placement `protobuf:"varint,9,opt,name=placement,proto3,enum=spate.session.Placement" json:"placement,omitempty"`
@@ -353,6 +354,13 @@ func (x *Request) GetSettings() string {
 func (x *Request) GetSequences() *Sequences {
 	if x != nil {
 		return x.Sequences
+	}
+	return nil
+}
+
+func (x *Request) GetLocks() []*AdvisoryLock {
+	if x != nil {
+		return x.Locks
 	}
 	return nil
 }
@@ -734,6 +742,163 @@ func (x *Sequences) GetLastId() uint32 {
 	return 0
 }
 
+// AdvisoryLock is a session-level advisory lock, as in package advisory.
+type AdvisoryLock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tuple         []byte                 `protobuf:"bytes,1,opt,name=tuple,proto3" json:"tuple,omitempty"`
+	IsShared      bool                   `protobuf:"varint,2,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	Count         int64                  `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Token         uint64                 `protobuf:"fixed64,4,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvisoryLock) Reset() {
+	*x = AdvisoryLock{}
+	mi := &file_internal_session_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvisoryLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvisoryLock) ProtoMessage() {}
+
+func (x *AdvisoryLock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_session_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvisoryLock.ProtoReflect.Descriptor instead.
+func (*AdvisoryLock) Descriptor() ([]byte, []int) {
+	return file_internal_session_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AdvisoryLock) GetTuple() []byte {
+	if x != nil {
+		return x.Tuple
+	}
+	return nil
+}
+
+func (x *AdvisoryLock) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
+}
+
+func (x *AdvisoryLock) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *AdvisoryLock) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+type AdvisoryLocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Locks         []*AdvisoryLock        `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvisoryLocks) Reset() {
+	*x = AdvisoryLocks{}
+	mi := &file_internal_session_session_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvisoryLocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvisoryLocks) ProtoMessage() {}
+
+func (x *AdvisoryLocks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_session_session_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvisoryLocks.ProtoReflect.Descriptor instead.
+func (*AdvisoryLocks) Descriptor() ([]byte, []int) {
+	return file_internal_session_session_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AdvisoryLocks) GetLocks() []*AdvisoryLock {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+type LockToken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockToken) Reset() {
+	*x = LockToken{}
+	mi := &file_internal_session_session_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockToken) ProtoMessage() {}
+
+func (x *LockToken) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_session_session_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockToken.ProtoReflect.Descriptor instead.
+func (*LockToken) Descriptor() ([]byte, []int) {
+	return file_internal_session_session_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LockToken) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 // Reply answers a Request or a Continuation.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -745,6 +910,8 @@ type Reply struct {
 	ErrorCode string `protobuf:"bytes,4,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	// Set if they changed.
 	Sequences *Sequences `protobuf:"bytes,5,opt,name=sequences,proto3" json:"sequences,omitempty"`
+	// Set if they changed. The proxy watches the new ones on this link, and unlocks those that are missing.
+	Locks *AdvisoryLocks `protobuf:"bytes,30,opt,name=locks,proto3" json:"locks,omitempty"`
 	// With HANDED_BACK, the route that another node owns, if any. Otherwise the transaction's home route
 	// after its first statement.
 	Route []byte `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
@@ -759,7 +926,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_session_session_proto_msgTypes[7]
+	mi := &file_internal_session_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +938,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[7]
+	mi := &file_internal_session_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +951,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{7}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reply) GetState() Reply_State {
@@ -818,6 +985,13 @@ func (x *Reply) GetErrorCode() string {
 func (x *Reply) GetSequences() *Sequences {
 	if x != nil {
 		return x.Sequences
+	}
+	return nil
+}
+
+func (x *Reply) GetLocks() *AdvisoryLocks {
+	if x != nil {
+		return x.Locks
 	}
 	return nil
 }
@@ -863,7 +1037,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_session_session_proto_msgTypes[8]
+	mi := &file_internal_session_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +1049,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[8]
+	mi := &file_internal_session_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +1062,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{8}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetOutput() []byte {
@@ -931,7 +1105,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_internal_session_session_proto_msgTypes[9]
+	mi := &file_internal_session_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1117,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[9]
+	mi := &file_internal_session_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1130,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{9}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SettingChange) GetName() string {
@@ -997,7 +1171,7 @@ type Continuation struct {
 
 func (x *Continuation) Reset() {
 	*x = Continuation{}
-	mi := &file_internal_session_session_proto_msgTypes[10]
+	mi := &file_internal_session_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1183,7 @@ func (x *Continuation) String() string {
 func (*Continuation) ProtoMessage() {}
 
 func (x *Continuation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[10]
+	mi := &file_internal_session_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1196,7 @@ func (x *Continuation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Continuation.ProtoReflect.Descriptor instead.
 func (*Continuation) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{10}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Continuation) GetTransaction() uint64 {
@@ -1069,7 +1243,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_session_session_proto_msgTypes[11]
+	mi := &file_internal_session_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1255,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[11]
+	mi := &file_internal_session_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1268,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{11}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransactionID) GetTransaction() uint64 {
@@ -1113,7 +1287,7 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xba\x04\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xed\x04\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
@@ -1121,7 +1295,8 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x05steps\x18\x04 \x03(\v2\x13.spate.session.StepR\x05steps\x12#\n" +
 	"\rsettings_slot\x18\x05 \x01(\rR\fsettingsSlot\x12\x1a\n" +
 	"\bsettings\x18\x06 \x01(\tR\bsettings\x126\n" +
-	"\tsequences\x18\a \x01(\v2\x18.spate.session.SequencesR\tsequences\x12\x14\n" +
+	"\tsequences\x18\a \x01(\v2\x18.spate.session.SequencesR\tsequences\x121\n" +
+	"\x05locks\x18\x10 \x03(\v2\x1b.spate.session.AdvisoryLockR\x05locks\x12\x14\n" +
 	"\x05route\x18\b \x01(\fR\x05route\x126\n" +
 	"\tplacement\x18\t \x01(\x0e2\x18.spate.session.PlacementR\tplacement\x12(\n" +
 	"\x10needs_home_route\x18\n" +
@@ -1155,14 +1330,24 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\tSequences\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\x12R\x06values\x12\x17\n" +
-	"\alast_id\x18\x03 \x01(\rR\x06lastId\"\xb7\x03\n" +
+	"\alast_id\x18\x03 \x01(\rR\x06lastId\"m\n" +
+	"\fAdvisoryLock\x12\x14\n" +
+	"\x05tuple\x18\x01 \x01(\fR\x05tuple\x12\x1b\n" +
+	"\tis_shared\x18\x02 \x01(\bR\bisShared\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\x06R\x05token\"B\n" +
+	"\rAdvisoryLocks\x121\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1b.spate.session.AdvisoryLockR\x05locks\"!\n" +
+	"\tLockToken\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\"\xeb\x03\n" +
 	"\x05Reply\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.spate.session.Reply.StateR\x05state\x12/\n" +
 	"\aresults\x18\x02 \x03(\v2\x15.spate.session.ResultR\aresults\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\fR\x05error\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x04 \x01(\tR\terrorCode\x126\n" +
-	"\tsequences\x18\x05 \x01(\v2\x18.spate.session.SequencesR\tsequences\x12\x14\n" +
+	"\tsequences\x18\x05 \x01(\v2\x18.spate.session.SequencesR\tsequences\x122\n" +
+	"\x05locks\x18\x1e \x01(\v2\x1c.spate.session.AdvisoryLocksR\x05locks\x12\x14\n" +
 	"\x05route\x18\x06 \x01(\fR\x05route\x12\x14\n" +
 	"\x05range\x18\a \x01(\fR\x05range\x12!\n" +
 	"\fdurable_slot\x18\b \x01(\x04R\vdurableSlot\x12#\n" +
@@ -1214,7 +1399,7 @@ func file_internal_session_session_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_session_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_session_session_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_session_session_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_session_session_proto_goTypes = []any{
 	(Placement)(0),        // 0: spate.session.Placement
 	(Reply_State)(0),      // 1: spate.session.Reply.State
@@ -1225,27 +1410,33 @@ var file_internal_session_session_proto_goTypes = []any{
 	(*Statement)(nil),     // 6: spate.session.Statement
 	(*Description)(nil),   // 7: spate.session.Description
 	(*Sequences)(nil),     // 8: spate.session.Sequences
-	(*Reply)(nil),         // 9: spate.session.Reply
-	(*Result)(nil),        // 10: spate.session.Result
-	(*SettingChange)(nil), // 11: spate.session.SettingChange
-	(*Continuation)(nil),  // 12: spate.session.Continuation
-	(*TransactionID)(nil), // 13: spate.session.TransactionID
+	(*AdvisoryLock)(nil),  // 9: spate.session.AdvisoryLock
+	(*AdvisoryLocks)(nil), // 10: spate.session.AdvisoryLocks
+	(*LockToken)(nil),     // 11: spate.session.LockToken
+	(*Reply)(nil),         // 12: spate.session.Reply
+	(*Result)(nil),        // 13: spate.session.Result
+	(*SettingChange)(nil), // 14: spate.session.SettingChange
+	(*Continuation)(nil),  // 15: spate.session.Continuation
+	(*TransactionID)(nil), // 16: spate.session.TransactionID
 }
 var file_internal_session_session_proto_depIdxs = []int32{
 	5,  // 0: spate.session.Request.steps:type_name -> spate.session.Step
 	8,  // 1: spate.session.Request.sequences:type_name -> spate.session.Sequences
-	0,  // 2: spate.session.Request.placement:type_name -> spate.session.Placement
-	6,  // 3: spate.session.Step.statement:type_name -> spate.session.Statement
-	1,  // 4: spate.session.Reply.state:type_name -> spate.session.Reply.State
-	10, // 5: spate.session.Reply.results:type_name -> spate.session.Result
-	8,  // 6: spate.session.Reply.sequences:type_name -> spate.session.Sequences
-	7,  // 7: spate.session.Result.description:type_name -> spate.session.Description
-	11, // 8: spate.session.Result.setting_changes:type_name -> spate.session.SettingChange
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 2: spate.session.Request.locks:type_name -> spate.session.AdvisoryLock
+	0,  // 3: spate.session.Request.placement:type_name -> spate.session.Placement
+	6,  // 4: spate.session.Step.statement:type_name -> spate.session.Statement
+	9,  // 5: spate.session.AdvisoryLocks.locks:type_name -> spate.session.AdvisoryLock
+	1,  // 6: spate.session.Reply.state:type_name -> spate.session.Reply.State
+	13, // 7: spate.session.Reply.results:type_name -> spate.session.Result
+	8,  // 8: spate.session.Reply.sequences:type_name -> spate.session.Sequences
+	10, // 9: spate.session.Reply.locks:type_name -> spate.session.AdvisoryLocks
+	7,  // 10: spate.session.Result.description:type_name -> spate.session.Description
+	14, // 11: spate.session.Result.setting_changes:type_name -> spate.session.SettingChange
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_session_session_proto_init() }
@@ -1253,14 +1444,14 @@ func file_internal_session_session_proto_init() {
 	if File_internal_session_session_proto != nil {
 		return
 	}
-	file_internal_session_session_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_session_session_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_session_session_proto_rawDesc), len(file_internal_session_session_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,7 @@ import (
 	"spate/internal/session/pgwire"
 	"spate/internal/session/settings"
 	"spate/internal/sql"
+	"spate/internal/sql/advisory"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -65,6 +66,7 @@ type restartPoint struct {
 	state     settings.State
 	// resultCount is the number of results that precede step and have not been sent.
 	resultCount int
+	locks       []advisory.Lock
 }
 
 func newWorker(server *Server) *worker {
@@ -105,6 +107,7 @@ func (w *worker) serveRequest(t *transaction) bool {
 	w.loadSession()
 	w.output.reset(t.call)
 	reply := w.runWithRetries()
+	w.settleLocks(reply)
 	call := w.output.call
 	w.transaction = nil
 	// The proxy may send the next request as soon as it has the reply.
@@ -133,6 +136,8 @@ func (w *worker) loadSession() {
 	w.restart, w.nextStep, w.homeRoute = restartPoint{isValid: true, state: w.state}, 0, nil
 	w.descriptions = append(w.descriptions[:0], make([]*Description, len(w.request.Steps))...)
 	loadSequences(&w.session.Sequences, w.request.Sequences)
+	w.restart.locks = decodeLocks(w.request.Locks)
+	w.session.Locks.Load(w.restart.locks)
 }
 
 // runWithRetries returns the last reply of the request.
@@ -178,7 +183,7 @@ func (w *worker) runWithRetries() *Reply {
 		w.pauseBeforeRetry(attemptCount)
 		if w.canRerun() {
 			options.LockReads = conflictCount >= lockReadsAfter
-			w.restart = restartPoint{isValid: true, state: settings.State{Current: w.settings, Session: w.settings}}
+			w.restart = restartPoint{isValid: true, state: settings.State{Current: w.settings, Session: w.settings}, locks: decodeLocks(w.request.Locks)}
 			w.rewind()
 			err = w.begin(options)
 			continue
@@ -231,7 +236,7 @@ func (w *worker) pauseBeforeRetry(attemptCount int) {
 }
 
 func (w *worker) rewind() {
-	w.nextStep, w.state = w.restart.step, w.restart.state
+	w.nextStep, w.state, w.session.Locks.Held = w.restart.step, w.restart.state, w.restart.locks
 	w.session.RollBackTo(w.restart.savepoint)
 	w.output.truncate(w.restart.resultCount)
 }
@@ -244,7 +249,7 @@ func (w *worker) begin(options kv.Options) (err error) {
 	w.savepoints = w.savepoints[:0]
 	w.session = sql.Session{
 		User: w.settings.User, Database: w.settings.Database, Settings: w, SendNotice: w.sendNotice,
-		TransactionTime: w.arrival, StatementTime: w.arrival, Sequences: w.session.Sequences,
+		TransactionTime: w.arrival, StatementTime: w.arrival, Sequences: w.session.Sequences, Locks: w.session.Locks,
 	}
 	if w.txn, err = w.server.config.DB.Begin(w.ctx, options); err != nil {
 		w.txn = nil
@@ -352,7 +357,7 @@ func (w *worker) isDescriptionKnown() bool {
 func (w *worker) runSteps() error {
 	for ; w.nextStep < len(w.request.Steps); w.nextStep++ {
 		if !w.canRerun() && (!w.restart.isValid || w.restart.savepoint == 0) {
-			w.restart = restartPoint{true, w.nextStep, w.txn.CreateSavepoint(), w.state, w.output.resultCount}
+			w.restart = restartPoint{true, w.nextStep, w.txn.CreateSavepoint(), w.state, w.output.resultCount, w.session.Locks.Held}
 		}
 		if err := w.runStep(w.request.Steps[w.nextStep]); err != nil {
 			return err
@@ -388,6 +393,7 @@ func (w *worker) buildReply(state Reply_State) *Reply {
 // newFailureReply reports err in place of all buffered output.
 func (w *worker) newFailureReply(err error) *Reply {
 	w.output.truncate(0)
+	w.session.Locks.Revert()
 	_ = w.output.waitForCall() // an aborted transaction's reply is not awaited
 	if isTransactionError(err) {
 		w.savepoints = w.savepoints[:0]

@@ -171,9 +171,13 @@ func (e *Engine) GetEnvironment(session *Session, statement *Statement) types.En
 	return statement.program.GetEnvironment(session)
 }
 
-// PrepareCommit runs the deferred constraint checks of txn. Call it before every kv.Txn.Commit, with
-// the Session that ran the statements, and roll back if it fails. It costs nothing if none is pending.
+// PrepareCommit runs the deferred constraint checks of txn, and verifies the session's advisory locks. Call it
+// before every kv.Txn.Commit, with the Session that ran the statements, and roll back if it fails. It costs
+// nothing if there are none.
 func (e *Engine) PrepareCommit(ctx context.Context, txn kv.Txn, session *Session) (err error) {
 	defer recoverPanic(&err)
-	return e.queries.RunDeferredChecks(ctx, txn, session)
+	if err := e.queries.RunDeferredChecks(ctx, txn, session); err != nil {
+		return err
+	}
+	return session.Locks.Fence(ctx, txn)
 }

@@ -1,24 +1,23 @@
 package query
 
 import (
-	"errors"
 	"slices"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/sql/advisory"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/pgcatalog"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
-// advisoryLockIndex holds no rows. Its keys exist only as locks.
-const advisoryLockIndex keys.IndexID = 3
-
 var advisoryLockFunctions = slices.Concat(
-	newAdvisoryLock("pg_advisory_xact_lock", kv.Exclusive, kv.Block),
-	newAdvisoryLock("pg_advisory_xact_lock_shared", kv.Shared, kv.Block),
-	newAdvisoryLock("pg_try_advisory_xact_lock", kv.Exclusive, kv.NoWait),
-	newAdvisoryLock("pg_try_advisory_xact_lock_shared", kv.Shared, kv.NoWait),
+	newAdvisoryFunctions("pg_advisory_xact_lock", kv.Block, (*Runtime).lockForTransaction),
+	newAdvisoryFunctions("pg_try_advisory_xact_lock", kv.NoWait, (*Runtime).lockForTransaction),
+	newAdvisoryFunctions("pg_advisory_lock", kv.Block, (*Runtime).lockForSession),
+	newAdvisoryFunctions("pg_try_advisory_lock", kv.NoWait, (*Runtime).lockForSession),
+	newAdvisoryFunctions("pg_advisory_unlock", kv.NoWait, (*Runtime).unlockForSession),
+	[]*builtin.Function{{Name: "pg_advisory_unlock_all", Result: types.Void, Volatility: builtin.Volatile, Call: unlockAllForSession}},
 )
 
 // findSystemFunctions returns the overloads of name that are neither built in nor user-defined.
@@ -29,26 +28,68 @@ func findSystemFunctions(schema, name string) []*builtin.Function {
 
 var voidValue = types.NewText("")
 
-func newAdvisoryLock(name string, mode kv.ReadMode, wait kv.WaitPolicy) []*builtin.Function {
-	result := types.Void
-	if wait == kv.NoWait {
-		result = types.Bool
+// newAdvisoryFunctions returns the overloads of name and of its shared form. They return the result of
+// operation unless they wait.
+func newAdvisoryFunctions(name string, wait kv.WaitPolicy, operation func(*Runtime, advisory.Target, kv.WaitPolicy) (bool, error)) (functions []*builtin.Function) {
+	result := types.Bool
+	if wait == kv.Block {
+		result = types.Void
 	}
-	lock := func(session builtin.Session, arguments []types.Value) (types.Value, error) {
-		r, key := session.(*Runtime), keys.AppendPrefix(nil, advisoryLockIndex, keys.SystemGroup)
-		for _, argument := range arguments {
-			key = types.AppendKey(key, argument, false)
+	for _, suffix := range []string{"", "_shared"} {
+		call := func(session builtin.Session, arguments []types.Value) (types.Value, error) {
+			var tuple []byte
+			for _, argument := range arguments {
+				tuple = types.AppendKey(tuple, argument, false)
+			}
+			isDone, err := operation(session.(*Runtime), advisory.Target{Tuple: string(tuple), IsShared: suffix != ""}, wait)
+			if wait == kv.Block {
+				return voidValue, err
+			}
+			return types.NewBool(isDone), err
 		}
-		_, err := r.txn.Get(r.ctx, key, kv.ReadOptions{Mode: mode, Wait: wait})
-		switch {
-		case wait == kv.Block:
-			return voidValue, err
-		case errors.Is(err, kv.ErrLockUnavailable):
-			return falseValue, nil
+		for _, arguments := range [][]*types.Type{{types.Int8}, {types.Int4, types.Int4}} {
+			functions = append(functions, &builtin.Function{
+				Name: name + suffix, Arguments: arguments, Result: result, Strict: true, Volatility: builtin.Volatile, Call: call,
+			})
 		}
-		return trueValue, err
 	}
-	return mapItems([][]*types.Type{{types.Int8}, {types.Int4, types.Int4}}, func(arguments []*types.Type) *builtin.Function {
-		return &builtin.Function{Name: name, Arguments: arguments, Result: result, Strict: true, Volatility: builtin.Volatile, Call: lock}
-	})
+	return functions
+}
+
+func (r *Runtime) lockForTransaction(target advisory.Target, wait kv.WaitPolicy) (bool, error) {
+	if r.session.Locks.IsGranted(target.Tuple) {
+		return false, advisory.NewMixedUseError()
+	}
+	isGranted, err := target.Lock(r.ctx, r.txn, wait)
+	if state := r.getTransactionState(); isGranted {
+		if state.advisoryTuples == nil {
+			state.advisoryTuples = map[string]bool{}
+		}
+		state.advisoryTuples[target.Tuple] = true
+	}
+	return isGranted, err
+}
+
+func (r *Runtime) lockForSession(target advisory.Target, wait kv.WaitPolicy) (bool, error) {
+	if r.getTransactionState().advisoryTuples[target.Tuple] {
+		return false, advisory.NewMixedUseError()
+	}
+	return r.session.Locks.Acquire(r.ctx, r.engine.db, target, wait)
+}
+
+func (r *Runtime) unlockForSession(target advisory.Target, _ kv.WaitPolicy) (bool, error) {
+	isReleased := r.session.Locks.Release(target)
+	if !isReleased {
+		mode := "ExclusiveLock"
+		if target.IsShared {
+			mode = "ShareLock"
+		}
+		r.SendNotice(&sqlerr.Error{Severity: "WARNING", Code: "01000", Message: "you don't own a lock of type " + mode})
+	}
+	return isReleased, nil
+}
+
+func unlockAllForSession(session builtin.Session, _ []types.Value) (types.Value, error) {
+	session.(*Runtime).session.Locks.Held = nil
+	return voidValue, nil
 }

@@ -114,12 +114,12 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 
 // RunDeferredChecks checks the constraints that txn has deferred until its commit.
 func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Session) error {
-	if session.deferred == nil {
+	if session.transaction == nil {
 		return nil
 	}
 	r := e.acquireRuntime(ctx, txn, session)
 	err := r.GetDeferredChecks().Run(r)
-	session.deferred = nil
+	session.transaction = nil
 	e.releaseRuntime(r)
 	return err
 }

@@ -237,12 +237,14 @@ func (r *Runtime) GetSearchPath() catalog.SearchPath {
 }
 
 // GetDeferredChecks implements table.Host.
-func (r *Runtime) GetDeferredChecks() *table.DeferredChecks {
+func (r *Runtime) GetDeferredChecks() *table.DeferredChecks { return &r.getTransactionState().deferred }
+
+func (r *Runtime) getTransactionState() *transactionState {
 	session := r.session
-	if d := session.deferred; d == nil || d.txn != r.txn || !d.startTime.Equal(session.TransactionTime) {
-		session.deferred = &deferredChecks{txn: r.txn, startTime: session.TransactionTime}
+	if state := session.transaction; state == nil || state.txn != r.txn || !state.startTime.Equal(session.TransactionTime) {
+		session.transaction = &transactionState{txn: r.txn, startTime: session.TransactionTime}
 	}
-	return &session.deferred.DeferredChecks
+	return session.transaction
 }
 
 // GetCatalogVersion implements plpgsql.Host.

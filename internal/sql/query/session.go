@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spate/internal/kv"
+	"spate/internal/sql/advisory"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -43,21 +44,25 @@ type Session struct {
 	// SendNotice receives notices and warnings. It may be nil.
 	SendNotice func(notice *sqlerr.Error)
 	Sequences  SequenceState
+	// Locks holds the session-level advisory locks. The caller loads and settles it.
+	Locks advisory.Set
 
-	deferred *deferredChecks
+	transaction *transactionState
 }
 
-// deferredChecks holds the deferred constraints of one transaction.
-type deferredChecks struct {
-	table.DeferredChecks
-	txn       kv.Txn
-	startTime time.Time
+// transactionState holds what the statements of one transaction share.
+type transactionState struct {
+	deferred table.DeferredChecks
+	// advisoryTuples holds the transaction-level advisory locks.
+	advisoryTuples map[string]bool
+	txn            kv.Txn
+	startTime      time.Time
 }
 
 // RollBackTo undoes the SET CONSTRAINTS statements since savepoint. Call it with kv.Txn.RollbackTo and RestartFrom.
 func (s *Session) RollBackTo(savepoint kv.Savepoint) {
-	if s.deferred != nil {
-		s.deferred.RollBackTo(savepoint)
+	if s.transaction != nil {
+		s.transaction.deferred.RollBackTo(savepoint)
 	}
 }
 
