@@ -13,6 +13,7 @@ import (
 	"spate/internal/admin"
 	"spate/internal/compute"
 	"spate/internal/cpu"
+	"spate/internal/sql/types"
 )
 
 const (
@@ -66,6 +67,7 @@ func newComputeCommand() *cobra.Command {
 			}
 			runtime.GOMAXPROCS(capacity.cores)
 			configureHeap(int64(capacity.memoryLimit))
+			types.SetMemoryLimit(int64(capacity.memoryLimit))
 			config.Cores, config.MemoryBytes, config.PID = float64(capacity.cores), int64(capacity.memoryLimit), os.Getpid()
 			return node.runNode(func(lifetime context.Context) error { return runCompute(lifetime, command.Context(), &node, config) })
 		},

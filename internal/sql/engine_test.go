@@ -170,6 +170,8 @@ func TestErrorPositionCountsCharacters(t *testing.T) {
 func TestLongSearchesAreCancellable(t *testing.T) {
 	for _, text := range []string{
 		"SELECT repeat('a', 4000000) LIKE '%' || repeat('a', 1000000) || 'b'",
+		"SELECT repeat('a', 3000000) ~ (repeat('a?', 3000) || 'b')",
+		"SELECT regexp_count(repeat('a', 3000000), repeat('a?', 3000) || 'b')",
 		"SELECT a @> a FROM (SELECT ('[' || repeat('0,', 200000) || repeat('1,', 200000) || '1]')::jsonb) s (a)",
 	} {
 		c := newClient(t, sql.Options{})
@@ -180,9 +182,13 @@ func TestLongSearchesAreCancellable(t *testing.T) {
 	}
 }
 
-func TestOversizedRecordTextIsALimitError(t *testing.T) {
-	text := "SELECT length(" + strings.Repeat("ROW(", 30) + `'"'` + strings.Repeat(")", 30) + "::text)"
-	requireCode(t, sqlerr.ProgramLimitExceeded, newClient(t, sql.Options{}).run(text), text)
+func TestOversizedValuesAreLimitErrors(t *testing.T) {
+	for _, text := range []string{
+		"SELECT length(" + strings.Repeat("ROW(", 30) + `'"'` + strings.Repeat(")", 30) + "::text)",
+		"SELECT ('[' || repeat('1,', 2000000) || '1]')::jsonb -> 0",
+	} {
+		requireCode(t, sqlerr.ProgramLimitExceeded, newClient(t, sql.Options{}).run(text), text)
+	}
 }
 
 func TestMissingFunctionsOfPostgresAreUnsupported(t *testing.T) {

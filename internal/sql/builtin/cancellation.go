@@ -11,10 +11,10 @@ type stepCounter struct {
 	err error
 }
 
-// addStep counts a step, and reports whether the search may continue.
-func (c *stepCounter) addStep() bool {
-	if c.stepCount++; c.stepCount%cancellationInterval == 0 && c.session != nil {
-		c.err = c.session.GetContext().Err()
+// addSteps counts steps, and reports whether the search may continue.
+func (c *stepCounter) addSteps(count int) bool {
+	if c.stepCount += count; c.stepCount >= cancellationInterval && c.session != nil {
+		c.stepCount, c.err = 0, c.session.GetContext().Err()
 	}
 	return c.err == nil
 }

@@ -86,7 +86,7 @@ func convertJSONKey(resolved *Function, key value, keyType *sqlType, session Ses
 
 func appendJSON(buffer []byte, item value, t *sqlType, session Session) []byte {
 	switch kind := item.Kind(); {
-	case kind == types.KindNull || len(buffer) > types.MaxValueSize: // The caller refuses an oversized buffer.
+	case kind == types.KindNull || len(buffer) > types.GetMaxValueSize(): // The caller refuses an oversized buffer.
 		return append(buffer, "null"...)
 	case kind == types.KindBool && item.Bool():
 		return append(buffer, "true"...)

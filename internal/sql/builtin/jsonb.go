@@ -106,7 +106,7 @@ func containsJSON(steps *stepCounter, container, contained *jsonNode) bool {
 	// The keys of the elements of an array are all empty.
 	return !slices.ContainsFunc(contained.Children, func(required jsonNode) bool {
 		return !slices.ContainsFunc(container.Children, func(child jsonNode) bool {
-			return !steps.addStep() || child.Key == required.Key && containsJSON(steps, &child, &required)
+			return !steps.addSteps(1) || child.Key == required.Key && containsJSON(steps, &child, &required)
 		})
 	})
 }
@@ -249,7 +249,7 @@ func appendDocument(buffer []byte, node *jsonNode, lineStart string) []byte {
 		colon, childLineStart = ": ", lineStart+"    "
 	}
 	buffer = append(buffer, brackets[0])
-	for index := 0; index < len(node.Children) && len(buffer) <= types.MaxValueSize; index++ {
+	for index := 0; index < len(node.Children) && len(buffer) <= types.GetMaxValueSize(); index++ {
 		if index > 0 {
 			buffer = append(buffer, ',')
 		}

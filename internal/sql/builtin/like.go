@@ -42,7 +42,7 @@ func matchLike(session Session, text, pattern string, getLength func(string) int
 	var retryText, retryPattern string
 	steps := stepCounter{session: session}
 	for canRetry := false; text != ""; {
-		if !steps.addStep() {
+		if !steps.addSteps(1) {
 			return null, steps.err
 		}
 		literal, rest := pattern[:min(1, len(pattern))], pattern[min(1, len(pattern)):]

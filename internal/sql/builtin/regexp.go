@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"math"
 	"strings"
 	"unicode/utf8"
 
@@ -11,17 +12,17 @@ import (
 func init() {
 	for _, operands := range []string{"(text, text) bool", "(bpchar, text) bool", "(name, text) bool"} {
 		for name, flags := range map[string]string{"~": "", "~*": "i"} {
-			defineWithNegation(name+operands, func(_ Session, text, source value) (value, error) {
-				return matchPattern(text, source, flags)
+			defineWithNegation(name+operands, func(session Session, text, source value) (value, error) {
+				return matchPattern(session, text, source, flags)
 			})
 		}
 	}
 	defineOptional("similar_to_escape(text [text]) text", translateSimilarPattern)
-	defineOptional("regexp_like(text, text [text]) bool", func(_ Session, arguments []value) (value, error) {
-		return matchPattern(arguments[0], arguments[1], getOptional(arguments, 2, null).Text())
+	defineOptional("regexp_like(text, text [text]) bool", func(session Session, arguments []value) (value, error) {
+		return matchPattern(session, arguments[0], arguments[1], getOptional(arguments, 2, null).Text())
 	})
-	define("substring(text, text) text", func(_ Session, text, source value) (value, error) {
-		groups, err := matchGroups(nil, []value{text, source})
+	define("substring(text, text) text", func(session Session, text, source value) (value, error) {
+		groups, err := matchGroups(session, []value{text, source})
 		return getOptional(groups.Elements(), 0, null), err
 	})
 	// This overload must exist, or a call with quoted arguments would resolve to the one with integers.
@@ -37,16 +38,21 @@ func init() {
 	defineOptional("regexp_split_to_table(text, text [text]) text", newElementSet(splitAtMatches))
 }
 
-func matchPattern(text, source value, flags string) (value, error) {
+func matchPattern(session Session, text, source value, flags string) (value, error) {
 	compiled, err := compilePattern(source.Text(), flags)
 	if err != nil {
 		return null, err
+	}
+	if reader := newCancellableReader(session, compiled.Regexp, text.Text()); reader != nil {
+		isMatch := compiled.MatchReader(reader)
+		return types.NewBool(isMatch), reader.steps.err
 	}
 	return types.NewBool(compiled.MatchString(text.Text())), nil
 }
 
 // search describes a call that needs the positions of matches.
 type search struct {
+	session             Session
 	text, source, flags string
 	// start is the 1-based character at which the search begins, or NULL.
 	start value
@@ -55,11 +61,11 @@ type search struct {
 	needsGroups bool
 }
 
-const allMatches = types.MaxArrayLength + 1
+const allMatches = math.MaxInt
 
 // newSearch takes the text and the pattern from arguments, and the flags from arguments[flagsIndex].
-func newSearch(arguments []value, flagsIndex, limit int) search {
-	return search{text: arguments[0].Text(), source: arguments[1].Text(), flags: getOptional(arguments, flagsIndex, null).Text(), limit: limit}
+func newSearch(session Session, arguments []value, flagsIndex, limit int) search {
+	return search{session: session, text: arguments[0].Text(), source: arguments[1].Text(), flags: getOptional(arguments, flagsIndex, null).Text(), limit: limit}
 }
 
 // applyGlobalFlag removes the flag g, which asks for all matches.
@@ -92,9 +98,11 @@ func (s search) findMatches() ([][]int, error) {
 	if s.start.Int()-1 > int64(utf8.RuneCountInString(skipped)) {
 		return nil, nil
 	}
-	for offset := len(skipped); len(matches) < s.limit && offset <= len(s.text); {
-		match := compiled.findMatch(s.text, offset)
-		if match == nil {
+	for offset := len(skipped); len(matches) < min(s.limit, types.GetMaxArrayLength()+1) && offset <= len(s.text); {
+		match, err := compiled.findMatch(s.session, s.text, offset)
+		if err != nil {
+			return nil, err
+		} else if match == nil {
 			break
 		}
 		if matches, offset = append(matches, match), match[1]; match[0] == match[1] {
@@ -127,13 +135,13 @@ func (s search) findGroupArrays() ([]value, error) {
 	return arrays, err
 }
 
-func matchGroups(_ Session, arguments []value) (value, error) {
-	arrays, err := newSearch(arguments, 2, 1).findGroupArrays()
+func matchGroups(session Session, arguments []value) (value, error) {
+	arrays, err := newSearch(session, arguments, 2, 1).findGroupArrays()
 	return getOptional(arrays, 0, null), err
 }
 
-func emitMatches(_ Session, arguments []value, emit func([]value) error) error {
-	s := newSearch(arguments, 2, 1)
+func emitMatches(session Session, arguments []value, emit func([]value) error) error {
+	s := newSearch(session, arguments, 2, 1)
 	s.applyGlobalFlag()
 	arrays, err := s.findGroupArrays()
 	if err != nil {
@@ -142,8 +150,8 @@ func emitMatches(_ Session, arguments []value, emit func([]value) error) error {
 	return emitEach(arrays, emit)
 }
 
-func countMatches(_ Session, arguments []value) (value, error) {
-	s := newSearch(arguments, 3, allMatches)
+func countMatches(session Session, arguments []value) (value, error) {
+	s := newSearch(session, arguments, 3, allMatches)
 	s.start = getOptional(arguments, 2, null)
 	matches, err := s.findMatches()
 	return newInt(len(matches)), err
@@ -151,14 +159,14 @@ func countMatches(_ Session, arguments []value) (value, error) {
 
 // findOccurrence takes the text, pattern, start and occurrence from arguments, and the flags and the group
 // from flagsIndex onward. It returns the byte offsets of the group, or nil.
-func findOccurrence(arguments []value, flagsIndex int) ([]int, error) {
+func findOccurrence(session Session, arguments []value, flagsIndex int) ([]int, error) {
 	occurrence, group := getOptional(arguments, 3, newInt(1)).Int(), getOptional(arguments, flagsIndex+1, null).Int()
 	if occurrence <= 0 {
 		return nil, newPatternArgumentError("n", occurrence)
 	} else if group < 0 {
 		return nil, newPatternArgumentError("subexpr", group)
 	}
-	s := newSearch(arguments, flagsIndex, int(occurrence))
+	s := newSearch(session, arguments, flagsIndex, int(occurrence))
 	s.start, s.needsGroups = getOptional(arguments, 2, null), group > 0
 	matches, err := s.findMatches()
 	if len(matches) < s.limit {
@@ -174,28 +182,28 @@ func findOccurrence(arguments []value, flagsIndex int) ([]int, error) {
 	return match[2*group:], err
 }
 
-func extractMatch(_ Session, arguments []value) (value, error) {
-	offsets, err := findOccurrence(arguments, 4)
+func extractMatch(session Session, arguments []value) (value, error) {
+	offsets, err := findOccurrence(session, arguments, 4)
 	if offsets == nil {
 		return null, err
 	}
 	return types.NewText(arguments[0].Text()[offsets[0]:offsets[1]]), err
 }
 
-func locateMatch(_ Session, arguments []value) (value, error) {
+func locateMatch(session Session, arguments []value) (value, error) {
 	endOption := getOptional(arguments, 4, null).Int()
 	if endOption != 0 && endOption != 1 {
 		return null, newPatternArgumentError("endoption", endOption)
 	}
-	offsets, err := findOccurrence(arguments, 5)
+	offsets, err := findOccurrence(session, arguments, 5)
 	if offsets == nil {
 		return newInt(0), err
 	}
 	return newInt(utf8.RuneCountInString(arguments[0].Text()[:offsets[endOption]]) + 1), err
 }
 
-func replaceMatches(_ Session, arguments []value) (value, error) {
-	s, replacement, skipCount := newSearch(arguments, len(arguments)-1, 1), arguments[2].Text(), 0
+func replaceMatches(session Session, arguments []value) (value, error) {
+	s, replacement, skipCount := newSearch(session, arguments, len(arguments)-1, 1), arguments[2].Text(), 0
 	if len(arguments) == 3 {
 		s.flags = ""
 	} else if arguments[3].Kind() == types.KindInt {
@@ -241,8 +249,8 @@ func (s search) appendReplacement(output []byte, replacement string, match []int
 }
 
 // splitAtMatches ignores empty matches at either end of the text and directly after another match.
-func splitAtMatches(_ Session, arguments []value) (value, error) {
-	s := newSearch(arguments, 2, allMatches)
+func splitAtMatches(session Session, arguments []value) (value, error) {
+	s := newSearch(session, arguments, 2, allMatches)
 	matches, err := s.findMatches()
 	var parts []value
 	partStart := 0

@@ -74,22 +74,54 @@ func compilePattern(source, flags string) (*pattern, error) {
 }
 
 // findMatch returns the offsets of the first match that starts at or after offset, and of its groups.
-func (p *pattern) findMatch(text string, offset int) []int {
+func (p *pattern) findMatch(session Session, text string, offset int) ([]int, error) {
 	if offset == 0 {
-		return p.FindStringSubmatchIndex(text)
+		return findSubmatches(session, p.Regexp, text)
 	}
 	_, previousLength := utf8.DecodeLastRuneInString(text[:offset])
 	offset -= previousLength
-	match := p.continuation.FindStringSubmatchIndex(text[offset:])
+	match, err := findSubmatches(session, p.continuation, text[offset:])
 	if match == nil {
-		return nil
+		return nil, err
 	}
 	for index, position := range match {
 		if position >= 0 {
 			match[index] += offset
 		}
 	}
-	return match[2:]
+	return match[2:], err
+}
+
+func findSubmatches(session Session, expression *regexp.Regexp, text string) ([]int, error) {
+	if reader := newCancellableReader(session, expression, text); reader != nil {
+		match := expression.FindReaderSubmatchIndex(reader)
+		return match, reader.steps.err
+	}
+	return expression.FindStringSubmatchIndex(text), nil
+}
+
+// cancellableReader supplies the text of a search, and ends early if the statement is canceled.
+type cancellableReader struct {
+	text  strings.Reader
+	steps stepCounter
+	// runeCost estimates the steps that one character takes.
+	runeCost int
+}
+
+// newCancellableReader returns nil if the search is short, because a search in a string is faster.
+func newCancellableReader(session Session, expression *regexp.Regexp, text string) *cancellableReader {
+	runeCost := 1 + len(expression.String())
+	if len(text)*runeCost < 16*cancellationInterval {
+		return nil
+	}
+	return &cancellableReader{*strings.NewReader(text), stepCounter{session: session}, runeCost}
+}
+
+func (r *cancellableReader) ReadRune() (character rune, size int, err error) {
+	if !r.steps.addSteps(r.runeCost) {
+		return 0, 0, r.steps.err
+	}
+	return r.text.ReadRune()
 }
 
 func isRepetition(node *syntax.Regexp) bool {

@@ -111,8 +111,8 @@ func (b *rowBuffer) appendValues(values []types.Value) error {
 	for _, value := range values {
 		b.size += value.GetSize()
 	}
-	if b.size > MaxBufferBytes {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "rows held by a PL/pgSQL function exceed the limit of %d bytes", MaxBufferBytes)
+	if limit := 2 * types.GetMaxValueSize(); b.size > limit {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "rows held by a PL/pgSQL function exceed the limit of %d bytes", limit)
 	}
 	return nil
 }

@@ -17,8 +17,6 @@ const (
 	MaxCallDepth = 500
 	// MaxRecordFields bounds the growth of a record variable that a loop nests in itself.
 	MaxRecordFields = 4096
-	// MaxBufferBytes bounds the rows that one call holds for its FOR loops, and those that it returns.
-	MaxBufferBytes = 256 << 20
 )
 
 // Routine is a compiled body. It is safe for concurrent use.

@@ -7,19 +7,8 @@ import (
 	"spate/internal/sql/sqlerr"
 )
 
-// Limits of arrays.
-const (
-	MaxArrayDimensions = 6
-	MaxArrayLength     = 1 << 22
-)
-
-// CheckArrayLength returns an error if an array may not have elementCount elements.
-func CheckArrayLength(elementCount int64) error {
-	if elementCount > MaxArrayLength {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "array size exceeds the maximum allowed (%d)", MaxArrayLength)
-	}
-	return nil
-}
+// MaxArrayDimensions bounds the dimensions of an array.
+const MaxArrayDimensions = 6
 
 func newDimensionCountError() error {
 	return sqlerr.New(sqlerr.ProgramLimitExceeded, "number of array dimensions exceeds the maximum allowed (%d)", MaxArrayDimensions)

@@ -115,7 +115,10 @@ func AppendJSONString(buffer []byte, text string) []byte {
 }
 
 func encodeJSONBKey(value Value) []byte {
-	root, _ := value.JSON() // A jsonb is always valid.
+	root, err := value.JSON()
+	if err != nil {
+		panic(err) // A jsonb is always valid, so this is a limit, which fails the statement.
+	}
 	if root.Kind == JSONArray && len(root.Children) == 0 {
 		return nil // PostgreSQL sorts an empty top-level array first.
 	}

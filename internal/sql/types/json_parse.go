@@ -20,6 +20,8 @@ func newJSONDepthError() error {
 type jsonParser struct {
 	text   string
 	offset int
+	// nodeCount counts the nodes of the tree.
+	nodeCount int
 	// isValidating checks the syntax only: it builds no tree and accepts every \u escape.
 	isValidating bool
 }
@@ -135,6 +137,9 @@ func (p *jsonParser) parseChildren(closing string, depth int) (children []JSONNo
 			return nil, err
 		}
 		if child.Key = key; !p.isValidating {
+			if p.nodeCount++; p.nodeCount > getMaxJSONNodes() {
+				return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "JSON document exceeds the limit of %d values", getMaxJSONNodes())
+			}
 			children = append(children, child)
 		}
 	}

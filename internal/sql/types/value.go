@@ -5,8 +5,6 @@ package types
 import (
 	"math"
 	"unsafe"
-
-	"spate/internal/sql/sqlerr"
 )
 
 // Kind is the in-memory representation of a value. Several types share each kind.
@@ -196,31 +194,9 @@ func (v Value) Elements() []Value {
 func (v Value) GetSize() int {
 	size := int(unsafe.Sizeof(v)) + len(v.Bytes())
 	for _, element := range v.Elements() {
-		if size += element.GetSize(); size > maxFormattedSize { // Shared parts can make the sum exponential.
+		if size += element.GetSize(); size > 4*maxValueSize { // Shared parts can make the sum exponential.
 			break
 		}
 	}
 	return size
-}
-
-// MaxValueSize bounds the bytes of a value that a function or operator builds.
-const MaxValueSize = 64 << 20
-
-// maxFormattedSize bounds the wire format of an array or a record.
-const maxFormattedSize = 4 * MaxValueSize
-
-// enforceFormattedSize panics with a *sqlerr.Error, which fails the statement. Quotation
-// doubles at each level of nested records, so a small value can have a text that no memory holds.
-func enforceFormattedSize(size int) {
-	if size > maxFormattedSize {
-		panic(sqlerr.New(sqlerr.ProgramLimitExceeded, "formatted array or record exceeds the limit of %d bytes", maxFormattedSize))
-	}
-}
-
-// CheckValueSize returns an error if size exceeds MaxValueSize.
-func CheckValueSize(size int64) error {
-	if size > MaxValueSize {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "value size exceeds the limit of %d bytes", MaxValueSize)
-	}
-	return nil
 }

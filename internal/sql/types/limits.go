@@ -1,0 +1,79 @@
+package types
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"unsafe"
+
+	"spate/internal/sql/sqlerr"
+)
+
+const (
+	// A value may use 1/valueDivisor of the process's memory, because an operation holds several copies of it.
+	valueDivisor = 16
+	// heapPercent of the process's memory is the live heap beyond which no large value is built.
+	heapPercent = 75
+	// largeValueSize is the size from which a value is checked against the live heap.
+	largeValueSize = 4 << 20
+)
+
+// maxValueSize bounds the bytes of a value that a function or operator builds. maxHeapSize is 0 if the
+// process has no limit.
+var maxValueSize, maxHeapSize = 64 << 20, int64(0)
+
+// SetMemoryLimit lowers the limits on values to fit a process of byteCount bytes. Call it before any other
+// function of the package.
+func SetMemoryLimit(byteCount int64) {
+	maxValueSize, maxHeapSize = min(maxValueSize, int(byteCount/valueDivisor)), byteCount*heapPercent/100
+}
+
+// GetMaxValueSize returns the limit of CheckValueSize.
+func GetMaxValueSize() int { return maxValueSize }
+
+// GetMaxArrayLength returns the limit of CheckArrayLength.
+func GetMaxArrayLength() int { return maxValueSize / 16 }
+
+// getMaxJSONNodes returns the number of values that one parsed document may have.
+func getMaxJSONNodes() int { return maxValueSize / 48 }
+
+// CheckValueSize returns an error if a value may not have size bytes.
+func CheckValueSize(size int64) error {
+	if size > int64(maxValueSize) {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "value size exceeds the limit of %d bytes", maxValueSize)
+	}
+	return checkHeap(size)
+}
+
+// CheckArrayLength returns an error if an array may not have elementCount elements.
+func CheckArrayLength(elementCount int64) error {
+	if elementCount > int64(GetMaxArrayLength()) {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "array size exceeds the maximum allowed (%d)", GetMaxArrayLength())
+	}
+	return checkHeap(elementCount * int64(unsafe.Sizeof(Value{})))
+}
+
+// checkHeap bounds the sum of the large values of all statements, which no statement counts.
+func checkHeap(size int64) error {
+	if size < largeValueSize || maxHeapSize == 0 || getLiveHeapSize()+size <= maxHeapSize {
+		return nil
+	}
+	runtime.GC() // The last collection may have counted the values of a statement that has since ended.
+	if getLiveHeapSize()+size <= maxHeapSize {
+		return nil
+	}
+	return sqlerr.New(sqlerr.ProgramLimitExceeded, "value of %d bytes exceeds the free memory of the node", size)
+}
+
+func getLiveHeapSize() int64 {
+	samples := [...]metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples[:])
+	return int64(samples[0].Value.Uint64())
+}
+
+// enforceFormattedSize panics with a *sqlerr.Error, which fails the statement. Quotation
+// doubles at each level of nested records, so a small value can have a text that no memory holds.
+func enforceFormattedSize(size int) {
+	if size > maxValueSize {
+		panic(sqlerr.New(sqlerr.ProgramLimitExceeded, "formatted array or record exceeds the limit of %d bytes", maxValueSize))
+	}
+}
