@@ -1,0 +1,58 @@
+//go:build faults
+
+package clients
+
+import (
+	"bufio"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/admin"
+	"spate/internal/e2e"
+)
+
+// TestImportLargerThanMemory loads more data in one COPY than all compute nodes together may hold.
+func TestImportLargerThanMemory(t *testing.T) {
+	const memoryLimitMiB, rowBytes = 128, 26 * 40
+	const rowCount = 4 * memoryLimitMiB << 20 / rowBytes
+	c := e2e.StartCluster(t, "--min-nodes", "2", "--max-nodes", "2", "--memory-limit", fmt.Sprint(memoryLimitMiB, "MiB"), "--storage-latency", "0")
+	conn := c.Connect()
+	execute(t, conn, "CREATE TABLE scans (scan_id int PRIMARY KEY, payload text)")
+
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() {
+		buffered := bufio.NewWriter(writer)
+		for index := range rowCount {
+			fmt.Fprint(buffered, index, "\t")
+			for range rowBytes / 26 {
+				fmt.Fprint(buffered, rand.Text()) // 26 characters that compress poorly
+			}
+			fmt.Fprintln(buffered)
+		}
+		writer.CloseWithError(buffered.Flush())
+	}()
+	_, err := conn.PgConn().CopyFrom(t.Context(), reader, "COPY scans FROM STDIN")
+	require.NoError(t, err)
+	require.Equal(t, rowCount*rowBytes, queryInteger(t, conn, "SELECT sum(length(payload)) FROM scans"))
+
+	for _, node := range append(c.ListServing(admin.RoleCompute), c.ListServing(admin.RoleProxy)...) {
+		require.Less(t, getPeakResidentMiB(t, node.PID), 2*memoryLimitMiB, node.Role)
+	}
+}
+
+func getPeakResidentMiB(t *testing.T, pid int) int {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	require.NoError(t, err)
+	_, field, _ := strings.Cut(string(status), "VmHWM:")
+	var peakKiB int
+	_, err = fmt.Sscan(field, &peakKiB)
+	require.NoError(t, err)
+	return peakKiB >> 10
+}
