@@ -1,0 +1,49 @@
+# A backup is a scan in one transaction
+
+## Problem
+
+Object storage survives lost machines, but not a dropped table or a deleted bucket. Copying the prefix of a running
+cluster gives nothing usable: each node's log is copied up to another instant, and the collector deletes files meanwhile.
+
+## Options
+
+| Option | Drawback |
+|---|---|
+| Copy the sorted files, and read them at one timestamp | The fastest, and could be incremental. It needs a pin in the cluster state that the collector and every compaction obey, which changes I7. Not built. |
+| `COPY` each table through a proxy, and regenerate the DDL | A second description of every schema feature, which would fall behind. A restore rebuilds indexes and checks constraints again. Not built. |
+| Scan every index in one deferrable transaction; store keys, rows and catalog objects as they are | Sequential; holds old versions while it runs |
+
+## Decision
+
+The last. It adds no invariant: the snapshot is as right as any read-only transaction. Chunks pass through the command, so
+compute nodes need no credentials for the destination.
+
+A deferrable transaction pinned versions only on the nodes that were live when it began. A partition that moved to a new
+node lost them at its next flush, so a scale-out restarted the backup. `Txn.JoinNewNodes` now runs before each batch.
+Without it `TestBackupKeepsItsSnapshotWhileTheClusterGrows` sees one restart, and with it none.
+
+A restore commits each chunk separately and the catalog last. Comparing the reserved IDs looked sufficient for resuming,
+but two backups of one cluster have the same ones, and rows of the first would survive among the second's. A marker row
+names the backup instead.
+
+The first clean-up left a chunk behind: a cancelled PUT took effect after its DELETE. Uploads now finish first.
+
+## Measurements
+
+Three nodes of one core and 256 MiB, 10 to 30 ms of storage latency, a shared machine, one run each.
+
+| Data | Backup | Restore |
+|---|---|---|
+| 8.9 MiB, cached | 0.3 to 0.4 s | 0.7 s |
+| 493 MiB, twice the caches | 68 s | 26 s |
+
+The cold scan took about one storage round per batch of 1,024 entries, whatever their size: 1.5 MiB/s for small rows and
+24 MiB/s for 700-byte rows. I had expected read-ahead to hide more. It is synchronous and starts again at 4 blocks in each
+table, which probably explains it, but I did not confirm that. At this rate 100 GB takes hours, and one failed node restarts
+it. That size needs the first option, or several transactions that share one timestamp.
+
+## Checking a restore
+
+The on-sale checker reported lost commits on a restored cluster, rightly: the history continues after the snapshot.
+`--backup-time` turns replies after that time into unknown outcomes. Earlier commits must still be present, and every
+transaction whole. The test also requires that the check fails without the flag.
