@@ -22,3 +22,9 @@ transactions never wait, so they are never part of a cycle.
 
 An escrow operation that waits for any of several pending deltas is treated as waiting for all of them. That can
 report a deadlock which the end of a third transaction would have resolved; the result is a retry.
+
+## A bug that 2 of 100,800 simulated seeds found
+
+A probe finds a transaction through its coordinator. The coordinator's entry was removed when its local participant ended,
+which a move can cause while the transaction waits on another node. A cycle through such a transaction was never found, and
+its members waited for ever. The entry now lasts until the transaction finishes.

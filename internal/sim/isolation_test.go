@@ -227,3 +227,16 @@ func TestTransactionLargerThanSpillThreshold(t *testing.T) {
 		})
 	})
 }
+
+func TestDeadlockIsFoundThroughCoordinatorWhoseLocalLocksWereAborted(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		older := s.begin(s.nodes[2]).put(2, 1).put(0, 1)
+		younger := s.begin(s.nodes[2]).put(1, 1)
+		s.move(encodeRoute(2), s.nodes[0])
+		require.EqualValues(t, 1, s.getCounter("txn.MoveAborts"))
+
+		olderCall, youngerCall := older.startLockAndCommit(getAccountKey(1)), younger.startLockAndCommit(getAccountKey(0))
+		requireRetryable(t, kv.Deadlock, youngerCall.wait(t))
+		requireRetryable(t, kv.Move, olderCall.wait(t))
+	})
+}

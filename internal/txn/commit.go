@@ -79,6 +79,10 @@ func (t *Txn) finish(commit hlc.Timestamp) {
 		for _, r := range t.remotes {
 			r.conn.Send(methodOutcome, outcome)
 		}
+		// Until now deadlock probes had to find the coordinator, even if its local participant had been aborted.
+		t.engine.mu.Lock()
+		delete(t.engine.distributed, t.local.id)
+		t.engine.mu.Unlock()
 	}
 }
 

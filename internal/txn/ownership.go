@@ -18,8 +18,9 @@ const (
 	// releaseGrace is how long open transactions may keep their locks in routes that are leaving.
 	releaseGrace = 150 * time.Millisecond
 	// releaseTimeout is how long a release waits for prepared transactions before it declines.
-	releaseTimeout    = time.Second
-	drainPollInterval = time.Millisecond
+	releaseTimeout     = time.Second
+	drainPollInterval  = time.Millisecond
+	maxDrainPollFactor = 25
 )
 
 // closingRoutes are routes in which only transactions that already hold a lock there may take another.
@@ -127,8 +128,10 @@ func (e *Engine) drain(ctx context.Context, closing *closingRoutes) error {
 		} else if elapsed >= releaseTimeout || ctx.Err() != nil {
 			return fmt.Errorf("a prepared transaction had no outcome within %v", releaseTimeout)
 		}
+		// Each poll visits every transaction, so concurrent drains share a bounded rate of polls.
+		delay := drainPollInterval * time.Duration(min(len(e.closing), maxDrainPollFactor))
 		e.mu.Unlock()
-		time.Sleep(drainPollInterval)
+		time.Sleep(delay)
 		e.mu.Lock()
 	}
 }

@@ -120,7 +120,7 @@ func (p *participant) end(failure *kv.RetryError) {
 	last := len(e.active) - 1
 	e.active[p.activeIndex], e.active[last].activeIndex = e.active[last], p.activeIndex
 	e.active[last], e.active = nil, e.active[:last]
-	if p.txn == nil || len(p.txn.remotes) > 0 {
+	if p.txn == nil {
 		delete(e.distributed, p.id)
 	}
 	if e.catalog.writer == p {

@@ -95,9 +95,7 @@ func (t *Txn) findRemote(ctx context.Context, node uint64, op *request) *remote 
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !t.local.hasEnded {
-		e.distributed[t.local.id] = &t.local
-	}
+	e.distributed[t.local.id] = &t.local
 	e.participantConns[node] = conn
 	t.remotes = append(t.remotes, &remote{node: node, conn: conn})
 	return t.remotes[len(t.remotes)-1]
