@@ -3,6 +3,7 @@ package sql_test
 import (
 	"context"
 	"os"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -164,23 +165,25 @@ func BenchmarkOnSale(b *testing.B) {
 	}
 }
 
-// BenchmarkCompile measures a statement that is not in the plan cache.
-func BenchmarkCompile(b *testing.B) {
+// BenchmarkPrepare measures a statement whose text is not in the plan cache, with and without its template.
+func BenchmarkPrepare(b *testing.B) {
 	c := loadOnSale(b, newClient(b, sql.Options{}))
-	c.engine = sql.NewEngine(c.db, sql.Options{PlanCacheBytes: 1})
 	txn := c.begin()
 	defer txn.Rollback()
-	for name, text := range map[string]string{
-		"Select": "SELECT available, price_cents FROM sections WHERE show_id = 1 AND section_id = 1",
-		"Update": "UPDATE sections SET available = available - 2 WHERE show_id = 1 AND section_id = 1 AND available >= 2",
-	} {
-		b.Run(name, func(b *testing.B) {
-			b.ReportAllocs()
-			for b.Loop() {
-				if _, err := c.engine.Prepare(txn, &c.session, text, nil); err != nil {
-					b.Fatal(err)
+	for mode, cacheBytes := range map[string]int64{"Compile": 1, "Template": 0} {
+		engine := sql.NewEngine(c.db, sql.Options{PlanCacheBytes: cacheBytes})
+		for name, text := range map[string]string{
+			"Select": "SELECT available, price_cents FROM sections WHERE show_id = 1 AND section_id = ",
+			"Update": "UPDATE sections SET available = available - 2 WHERE show_id = 1 AND available >= 2 AND section_id = ",
+		} {
+			b.Run(mode+name, func(b *testing.B) {
+				b.ReportAllocs()
+				for number := 0; b.Loop(); number++ {
+					if _, err := engine.Prepare(txn, &c.session, text+strconv.Itoa(number), nil); err != nil {
+						b.Fatal(err)
+					}
 				}
-			}
-		})
+			})
+		}
 	}
 }

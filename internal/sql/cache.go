@@ -12,16 +12,20 @@ import (
 )
 
 // cacheKey holds everything besides the catalog that a compiled statement depends on.
-type cacheKey struct{ text, parameterOIDs, searchPath, user string }
+type cacheKey struct {
+	text, parameterOIDs, searchPath, user string
+	// isTemplate is set if text has placeholders for literals.
+	isTemplate bool
+}
 
 // newCacheKey returns a key that aliases its arguments.
 func newCacheKey(session *Session, text string, parameterOIDs []types.OID) cacheKey {
 	oidBytes := unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(parameterOIDs))), len(parameterOIDs)*int(unsafe.Sizeof(types.OID(0))))
-	return cacheKey{text, oidBytes, session.GetSearchPath(), session.User}
+	return cacheKey{text, oidBytes, session.GetSearchPath(), session.User, false}
 }
 
 func (k cacheKey) clone() cacheKey {
-	return cacheKey{strings.Clone(k.text), strings.Clone(k.parameterOIDs), strings.Clone(k.searchPath), strings.Clone(k.user)}
+	return cacheKey{strings.Clone(k.text), strings.Clone(k.parameterOIDs), strings.Clone(k.searchPath), strings.Clone(k.user), k.isTemplate}
 }
 
 // statementCache holds prepared statements within a size limit. Its admission policy keeps frequent
@@ -47,9 +51,11 @@ func newStatementCache(maxBytes int64) *statementCache {
 	})}
 }
 
-func (c *statementCache) find(key cacheKey) *Statement {
-	statement, _ := c.entries.GetIfPresent(key)
-	return statement
+func (c *statementCache) find(key cacheKey, catalog *kv.Catalog) *Statement {
+	if statement, found := c.entries.GetIfPresent(key); found && statement.catalog == catalog {
+		return statement
+	}
+	return nil
 }
 
 // add drops the statements of other catalog versions, because each keeps its whole version in memory.

@@ -66,6 +66,7 @@ func (r *transcript) compare(t *testing.T, c *client, afterSchema func()) {
 		if !isRecorded {
 			continue
 		}
+		c.prepareWithOtherLiterals(text)
 		if actual := c.run(text); !slices.Equal(expected.format(text), actual.format(text)) {
 			t.Fatalf("%s\nexpected: %.600s %v\nactual:   %.600s %v\n%s", text, strings.Join(expected.format(text), "; "), expected.err,
 				strings.Join(actual.format(text), "; "), actual.err, strings.Join(c.run("EXPLAIN "+text).rows, "\n"))

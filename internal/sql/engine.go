@@ -77,6 +77,9 @@ type Statement struct {
 	program *query.Program
 	// catalog is the version for which program was compiled.
 	catalog *kv.Catalog
+	// If program is a template, isVariable marks the literals that it takes as parameters, and literals holds those.
+	isVariable []bool
+	literals   []types.Value
 }
 
 // CopyDescription holds the contents of CopyInResponse or CopyOutResponse.
@@ -104,15 +107,21 @@ func (r Result) AppendTag(buffer []byte) []byte {
 // Prepare returns the statement for text, which holds at most one statement, as txn sees the catalog.
 // parameterOIDs declares the types of the first parameters; 0 leaves a type to be inferred.
 //
-// Call it before every Execute: a repeated call is one cache look-up without allocation. It reads and
-// writes no key. After a schema change it may return different Columns for the same text.
+// Call it before every Execute: a repeated call is one cache look-up without allocation, and statements that
+// differ only in their literals share a plan. It reads and writes no key.
+// After a schema change it may return different Columns for the same text.
 func (e *Engine) Prepare(txn kv.Txn, session *Session, text string, parameterOIDs []types.OID) (*Statement, error) {
 	key, catalog := newCacheKey(session, text, parameterOIDs), txn.GetCatalog()
-	if cached := e.cache.find(key); cached != nil && cached.catalog == catalog {
+	if cached := e.cache.find(key, catalog); cached != nil {
 		return cached, nil
 	}
 	// The plan refers to parts of the text, which may alias a buffer of the caller.
 	key = key.clone()
+	if len(parameterOIDs) == 0 {
+		if statement, err := e.prepareFromTemplate(txn, session, key); statement != nil || err != nil {
+			return statement, err
+		}
+	}
 	statement, err := e.compile(txn, session, key.text, parameterOIDs)
 	if err != nil {
 		return nil, err
@@ -158,6 +167,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, stat
 		return Result{}, &kv.RetryError{Cause: kv.SchemaChange, Detail: "the catalog changed after the statement was prepared"}
 	}
 	defer recoverPanic(&err)
+	request.Literals = statement.literals
 	result.Command, result.RowCount, err = e.queries.Execute(ctx, txn, session, statement.program, request)
 	return result, err
 }

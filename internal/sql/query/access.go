@@ -95,11 +95,13 @@ func (c *compiler) listIndexes(source *tableSource) []*boundIndex {
 			if key.Position >= 0 {
 				element.value = source.columns[key.Position].value
 			} else {
+				c.template.fixLiteralsLike(key.Expression.Text)
 				element.value = c.resolveUnknown(c.bindStored(source, key.Expression))
 			}
 			bound.elements = append(bound.elements, element)
 		}
 		if index.Predicate != nil {
+			c.template.fixLiteralsLike(index.Predicate.Text)
 			bound.predicate = splitConjuncts(c.coerce(c.bindStored(source, index.Predicate), types.Bool, builtin.Assignment))
 		}
 		source.indexes = append(source.indexes, bound)

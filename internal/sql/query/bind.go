@@ -22,7 +22,7 @@ func (s *scope) bind(node *ast.Node) *expression {
 	defer s.leave()
 	switch node := node.GetNode().(type) {
 	case *ast.Node_AConst:
-		return bindConstant(node.AConst)
+		return s.bindLiteral(bindConstant(node.AConst), node.AConst.Location)
 	case *ast.Node_ColumnRef:
 		return s.bindColumnReference(node.ColumnRef)
 	case *ast.Node_ParamRef:

@@ -35,6 +35,9 @@ func (c *compiler) coerce(e *expression, target *types.Type, context builtin.Cas
 	if cast.Convert == nil {
 		return e.withType(target)
 	}
+	if c.template != nil && e.kind == parameterKind && e.isUnknown() && e.index < len(c.template.literals) {
+		return c.template.convertLiteral(e, target, context, cast.Convert)
+	}
 	evaluate, convert := e.evaluate, cast.Convert
 	converted := c.addVolatility(newExpression(castKind, target.String(), target, func(f *frame) (types.Value, error) {
 		value, err := evaluate(f)

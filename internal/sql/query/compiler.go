@@ -39,6 +39,8 @@ type compiler struct {
 	// infersParameters is set in a client's statement, and variables in that of a routine.
 	infersParameters bool
 	variables        plpgsql.Scope
+	// template is set if literals become parameters.
+	template *template
 
 	tableSources                    []*tableSource
 	slotCount, stateCount           int

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"strings"
@@ -41,6 +42,8 @@ type RowSink interface {
 type Request struct {
 	// Parameters holds one value per parameter type of the statement.
 	Parameters []types.Value
+	// Literals is set by the engine for a template, which has no other parameters.
+	Literals []types.Value
 	// Rows may be nil, which discards the result rows.
 	Rows RowSink
 	// CopyInput supplies the data of COPY FROM STDIN, up to io.EOF.
@@ -99,6 +102,9 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 		return "", 0, sqlerr.New(sqlerr.ProtocolViolation,
 			"bind message supplies %d parameters, but prepared statement requires %d", len(request.Parameters), len(p.ParameterTypes))
 	}
+	if request.Literals != nil {
+		request.Parameters = request.Literals
+	}
 	r := e.acquireRuntime(ctx, txn, session)
 	r.request, r.namespace, r.catalogSource = request, p.namespace, txn.GetCatalog()
 	rowCount, err = p.Run(r, request.Parameters, (*clientSink)(r))
@@ -127,10 +133,7 @@ func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Ses
 // GetEnvironment returns the environment in which to parse the parameters of p.
 func (p *Program) GetEnvironment(session *Session) types.Environment {
 	for _, parameterType := range p.ParameterTypes {
-		if parameterType.Element != nil {
-			parameterType = parameterType.Element
-		}
-		if strings.HasPrefix(parameterType.Name, "reg") {
+		if namesObjects(parameterType) {
 			return struct {
 				types.Environment
 				types.ObjectResolver
@@ -139,6 +142,9 @@ func (p *Program) GetEnvironment(session *Session) types.Environment {
 	}
 	return session
 }
+
+// namesObjects reports whether t is a type such as regclass, or an array of one.
+func namesObjects(t *types.Type) bool { return strings.HasPrefix(cmp.Or(t.Element, t).Name, "reg") }
 
 // clientSink passes rows to the sink of the client's request.
 type clientSink Runtime

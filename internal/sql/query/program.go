@@ -36,6 +36,7 @@ type Program struct {
 	slotCount, stateCount int
 	nodeCount             int
 	writeCommand          string
+	conversions           []literalConversion
 	// hasBatch is set if the program changes rows, and mayWrite also if a routine that it calls can.
 	hasBatch, mayWrite bool
 	frames             sync.Pool

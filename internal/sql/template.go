@@ -1,0 +1,80 @@
+package sql
+
+import (
+	"slices"
+	"strings"
+
+	"spate/internal/kv"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/query"
+)
+
+// newTemplateKey returns key with a placeholder in place of each literal that isVariable marks, or of every
+// literal if isVariable is nil. A placeholder keeps the type and the sign, on which the plan and the syntax depend.
+func newTemplateKey(key cacheKey, literals []query.Literal, isVariable []bool) cacheKey {
+	var text strings.Builder
+	text.Grow(len(key.text) + 8*len(literals))
+	end := 0
+	for index, literal := range literals {
+		if isVariable == nil || isVariable[index] {
+			text.WriteString(key.text[end:literal.Start])
+			if key.text[literal.Start] == '-' {
+				text.WriteByte('-')
+			}
+			text.WriteByte(0)
+			text.WriteString(literal.Type.Name)
+			text.WriteByte(0)
+			end = literal.End
+		}
+	}
+	text.WriteString(key.text[end:])
+	key.text, key.isTemplate = text.String(), true
+	return key
+}
+
+// prepareFromTemplate returns nil if the statement with the text of key has to be compiled with its constants,
+// which also reports its errors.
+//
+// The entry for the statement's shape, in which every literal is a placeholder, says which literals are variable.
+// If only some are, another entry holds the template for the values of the others.
+func (e *Engine) prepareFromTemplate(txn kv.Txn, session *Session, key cacheKey) (statement *Statement, err error) {
+	defer recoverPanic(&err)
+	literals, catalog := query.FindLiterals(key.text), txn.GetCatalog()
+	if len(literals) == 0 || catalog.Uncommitted {
+		return nil, nil
+	}
+	shapeKey := newTemplateKey(key, literals, nil)
+	template := e.cache.find(shapeKey, catalog)
+	switch {
+	case template == nil:
+	case !slices.Contains(template.isVariable, true):
+		return nil, nil
+	case slices.Contains(template.isVariable, false):
+		template = e.cache.find(newTemplateKey(key, literals, template.isVariable), catalog)
+	}
+	if template == nil {
+		template = e.compileTemplate(txn, session, key.text, literals)
+		e.cache.add(shapeKey, template)
+		if template.program == nil {
+			return nil, nil
+		} else if slices.Contains(template.isVariable, false) {
+			e.cache.add(newTemplateKey(key, literals, template.isVariable), template)
+		}
+	}
+	bound := *template
+	if bound.literals, err = template.program.BindLiterals(session, literals); err != nil {
+		return nil, nil //nolint:nilerr // Compiling the constant reports the error with its position.
+	}
+	return &bound, nil
+}
+
+// compileTemplate returns a statement without a program if no literal can be variable.
+func (e *Engine) compileTemplate(txn kv.Txn, session *Session, text string, literals []query.Literal) *Statement {
+	template := &Statement{catalog: txn.GetCatalog()}
+	if node, err := parser.ParseOne(text); err == nil {
+		if p, isVariable, err := e.queries.CompileTemplate(txn, session, node, text, literals); err == nil && slices.Contains(isVariable, true) {
+			template.Columns, template.program, template.isVariable = p.Columns, p, isVariable
+		}
+	}
+	return template
+}
