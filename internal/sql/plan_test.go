@@ -38,6 +38,8 @@ func TestStatementsUseFewCalls(t *testing.T) {
 		{"SELECT price FROM sections WHERE id = 1 FOR UPDATE", "Get exclusive"},
 		{"SELECT seat FROM seats WHERE section = 1 AND holder IS NULL ORDER BY seat LIMIT 2 FOR UPDATE SKIP LOCKED", "Scan unlocked, GetBatch exclusive"},
 		{"INSERT INTO seats SELECT 30, g FROM generate_series(1, 500) g", "Write"},
+		{"INSERT INTO seats SELECT 1, g FROM generate_series(1, 500) g ON CONFLICT DO NOTHING", "GetBatch exclusive, Write"},
+		{"INSERT INTO sections VALUES (1, 1, 1, 1), (30, 1, 1, 30) ON CONFLICT (rank) DO UPDATE SET price = 2", "GetBatch exclusive, GetBatch exclusive, Write"},
 		{"UPDATE sections SET price = 1 WHERE id = 1", "Get exclusive, Write"},
 		{"UPDATE seats SET note = 'n' WHERE section = 1 AND seat = ANY ('{1,2}')", "GetBatch exclusive, Write"},
 		{"DELETE FROM seats WHERE section = 1 AND seat < 4", "Scan, GetBatch exclusive, Write"},

@@ -1,12 +1,14 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
 // insertion is a bound INSERT.
@@ -21,6 +23,8 @@ type insertion struct {
 
 	arbiters  []*catalog.Index
 	condition *expression
+	// isVolatileAfterSource is set if the conflict clause or RETURNING can observe when the source runs.
+	isVolatileAfterSource bool
 }
 
 func (s *scope) bindInsert(statement *ast.InsertStmt) *query {
@@ -31,8 +35,10 @@ func (s *scope) bindInsert(statement *ast.InsertStmt) *query {
 		for _, values := range n.bindSource(s) {
 			n.rows = append(n.rows, n.completeRow(targets, values))
 		}
+		volatileCount := s.volatileCount
 		n.bindConflictClause(s, statement.OnConflictClause)
 		n.finish(s, q, statement.ReturningClause, n.after, nil, n.plan)
+		n.isVolatileAfterSource = s.volatileCount > volatileCount
 	})
 }
 
@@ -161,8 +167,36 @@ func (n *insertion) plan(slotSet) *plan {
 		if n.statement.OnConflictClause == nil {
 			return n.build(input, n.newInserter(next))
 		}
-		return n.build(input, n.newUpserter(next))
+		if n.source == nil && len(n.rows) == 1 || n.isVolatileAfterSource || n.callsVolatileRoutine || n.modificationCount > 1 {
+			return n.build(input, n.newUpserter(next))
+		}
+		return n.buildStaged(input, n.newUpserter(next))
 	}, input)
+}
+
+// buildStaged runs upsert for the rows of input in batches, whose keys are locked together.
+func (n *insertion) buildStaged(input *plan, upsert step) step {
+	writer, arbiters, candidate := n.writer, n.arbiters, n.candidate.slots
+	processStaged := func(f *frame) error {
+		return f.batch.ProcessStaged(writer, arbiters, func(values []types.Value) error {
+			copy(f.getRange(candidate), values)
+			return upsert(f)
+		})
+	}
+	stageAll := n.build(input, func(f *frame) error {
+		if f.batch.Stage(f.getRange(candidate)) {
+			return processStaged(f)
+		}
+		return nil
+	})
+	return func(f *frame) error {
+		err := stageAll(f)
+		if err != nil && !isDataError(err) {
+			return err
+		}
+		// The error of an earlier row comes first.
+		return cmp.Or(processStaged(f), err)
+	}
 }
 
 func (n *insertion) newInserter(next step) step {

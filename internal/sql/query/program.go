@@ -123,12 +123,18 @@ func (c *compiler) compileQuery(p *Program, q *query, demand demand) *plan {
 
 // preferEarlierError returns the unique violation of a buffered row if err is an error in a later row.
 func (f *frame) preferEarlierError(err error) error {
-	if class := sqlerr.GetCode(err)[:2]; class == "21" || class == "22" {
+	if isDataError(err) {
 		if earlier := f.batch.Flush(); earlier != nil {
 			return earlier
 		}
 	}
 	return err
+}
+
+// isDataError reports whether err is a cardinality violation or a data exception.
+func isDataError(err error) bool {
+	class := sqlerr.GetCode(err)[:2]
+	return class == "21" || class == "22"
 }
 
 // start returns a frame for one execution, which finish ends.

@@ -38,6 +38,7 @@ type Batch struct {
 	// rowCount counts the calls of Insert, Update and Delete.
 	rowCount, failedRow int64
 	references          referenceQueue
+	conflicts           conflictState
 }
 
 type mutationSource struct {
@@ -51,6 +52,7 @@ func (b *Batch) Start(host Host) {
 	b.host, b.lastWriter, b.rowCount, b.failedRow = host, nil, 0, 0
 	b.clearMutations()
 	b.references.reset()
+	b.conflicts = conflictState{}
 }
 
 func (b *Batch) clearMutations() {
@@ -261,6 +263,7 @@ func (b *Batch) addPut(w *Writer, index *indexEncoder, keyStart int, values []ty
 }
 
 func (b *Batch) addMutation(w *Writer, index *indexEncoder, mutation kv.Mutation) {
+	b.conflicts.noteMutation(&mutation)
 	b.mutations = append(b.mutations, mutation)
 	b.sources = append(b.sources, mutationSource{w, index, b.rowCount})
 }
@@ -302,45 +305,4 @@ func (b *Batch) Finish() error {
 		return err
 	}
 	return b.enforceReferences()
-}
-
-// FindConflict implements ON CONFLICT. It returns the existing row, locked, with which values collides in
-// one of arbiters (in any unique index if arbiters is nil). Otherwise it returns nil, and the keys stay
-// locked, so that Insert cannot fail on them. Like Insert, it checks values and sets generated columns.
-func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalog.Index) ([]types.Value, error) {
-	b.useWriter(w)
-	if err := b.Flush(); err != nil {
-		return nil, err
-	}
-	if err := w.completeRow(b.host, values); err != nil {
-		return nil, err
-	}
-	for position, index := range w.indexes {
-		if !index.Unique || index.WriteOnly || position == 0 && w.hasRowID || arbiters != nil && !slices.Contains(arbiters, index.Index) {
-			continue
-		}
-		key, canCollide, err := b.buildKey(index, values)
-		if err != nil {
-			return nil, err
-		}
-		if canCollide {
-			if existing, err := w.lockRow(b.host, index, key); existing != nil || err != nil {
-				return existing, err
-			}
-		}
-	}
-	return nil, nil
-}
-
-// lockRow locks key in index, and returns the locked row that it leads to, or nil.
-func (w *Writer) lockRow(host Host, index *indexEncoder, key []byte) ([]types.Value, error) {
-	value, err := host.GetTransaction().Get(host.GetContext(), key, kv.ReadOptions{Mode: kv.Exclusive})
-	if value == nil || err != nil {
-		return nil, err
-	}
-	values := make([]types.Value, len(w.Table.Columns))
-	if err := index.decoder.Decode(bytes.Clone(key), value, values); err != nil || index == w.indexes[0] {
-		return values, err
-	}
-	return w.lockRow(host, w.indexes[0], AppendPrimaryKey(nil, w.Table, values))
 }

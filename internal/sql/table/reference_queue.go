@@ -249,8 +249,13 @@ func (b *Batch) runActions(changes []parentChange, group []int) error {
 			return r.newRestrictError(b.host, change.oldTuple)
 		}
 		// The scan is validated, so the locked row still references the tuple if the transaction commits.
-		oldValues, err := w.lockRow(b.host, w.indexes[0], AppendPrimaryKey(nil, r.Table, values))
-		if oldValues == nil || err != nil {
+		key := AppendPrimaryKey(nil, r.Table, values)
+		stored, err := b.host.GetTransaction().Get(b.host.GetContext(), key, kv.ReadOptions{Mode: kv.Exclusive})
+		if stored == nil || err != nil {
+			return err
+		}
+		oldValues, err := w.decodeEntry(w.indexes[0], key, stored)
+		if err != nil {
 			return err
 		}
 		return b.runAction(w, change, oldValues)

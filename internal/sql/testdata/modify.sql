@@ -184,3 +184,34 @@ TABLE stock
     SELECT 2: id integer, available integer, sold smallint, capacity integer
     1|3|4|6
     2|null|32767|null
+
+-- The rows of one ON CONFLICT statement see each other, within and across batches.
+CREATE TABLE upserts (id int PRIMARY KEY, code int UNIQUE, n int DEFAULT 0 CHECK (n >= 0), twice int GENERATED ALWAYS AS (id * 2) STORED UNIQUE)
+    CREATE TABLE
+INSERT INTO upserts SELECT g % 1700, g % 1300 FROM generate_series(1, 4000) g ON CONFLICT DO NOTHING
+    INSERT 0 1300
+INSERT INTO upserts SELECT g + 5000, g FROM generate_series(1, 2500) g ON CONFLICT (code) DO UPDATE SET n = upserts.n + excluded.id
+    INSERT 0 2500
+SELECT count(*), sum(id), sum(code), sum(n) FROM upserts
+    SELECT 1: count bigint, sum bigint, sum bigint, sum bigint
+    2501|9132550|3126250|7339350
+INSERT INTO upserts VALUES (9001, 1), (9002, 1) ON CONFLICT (code) DO UPDATE SET code = -1 RETURNING *
+    INSERT 0 2: id integer, code integer, n integer, twice integer
+    1|-1|5001|2
+    9002|1|0|18004
+INSERT INTO upserts VALUES (9003, 2), (9004, -2) ON CONFLICT (code) DO UPDATE SET code = -2
+    error 21000
+INSERT INTO upserts VALUES (3, -3), (3, -4) ON CONFLICT (twice) DO UPDATE SET id = -3 RETURNING *
+    INSERT 0 2: id integer, code integer, n integer, twice integer
+    -3|3|5003|-6
+    3|-4|0|6
+INSERT INTO upserts VALUES (9005, 5, 0), (9006, 9006, -1) ON CONFLICT (id) DO NOTHING
+    error 23505
+INSERT INTO upserts SELECT 9007, 9000 / g FROM unnest('{1,1,0}'::int[]) g ON CONFLICT (id) DO UPDATE SET n = 1
+    error 21000
+CREATE TABLE numbered (id serial, code int PRIMARY KEY)
+    CREATE TABLE
+INSERT INTO numbered (code) VALUES (1), (2) ON CONFLICT DO NOTHING RETURNING currval('numbered_id_seq')
+    INSERT 0 2: currval bigint
+    1
+    2

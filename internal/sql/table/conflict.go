@@ -1,0 +1,144 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+
+	"spate/internal/kv"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/types"
+)
+
+// maxStagedRows bounds the rows whose keys ProcessStaged locks at once.
+const maxStagedRows = 1000
+
+// conflictState lets ON CONFLICT process many rows with few calls.
+type conflictState struct {
+	staged      [][]types.Value
+	stagedBytes int
+	// locked holds the current value of each key that ProcessStaged has locked, unflushed changes included.
+	locked map[string][]byte
+}
+
+// Stage keeps a copy of a row for ProcessStaged, and reports whether that should run now.
+func (b *Batch) Stage(values []types.Value) (isFull bool) {
+	c := &b.conflicts
+	c.staged = append(c.staged, slices.Clone(values))
+	for _, value := range values {
+		c.stagedBytes += value.GetSize()
+	}
+	return len(c.staged) >= maxStagedRows || c.stagedBytes >= flushSize
+}
+
+// ProcessStaged locks and reads what FindConflict needs for the staged rows, and then calls process for each.
+// Meanwhile nothing but b may write to the table.
+func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, process func(values []types.Value) error) error {
+	rows := b.conflicts.staged
+	b.conflicts = conflictState{locked: map[string][]byte{}}
+	defer func() { b.conflicts.locked = nil }()
+	b.useWriter(w)
+	var indexes []*indexEncoder
+	var rowKeys [][]byte
+	for _, values := range rows {
+		// process reports the error of an invalid row, after those of the earlier rows.
+		if w.completeRow(b.host, values) != nil {
+			break
+		}
+		for _, index := range w.indexes {
+			if !w.isArbiter(index, arbiters) {
+				continue
+			}
+			if key, canCollide, err := index.appendKey(b.host, nil, values); err == nil && canCollide && len(key) <= MaxKeySize {
+				indexes, rowKeys = append(indexes, index), append(rowKeys, key)
+			}
+		}
+	}
+	if err := b.lockKeys(w, indexes, rowKeys); err != nil {
+		return err
+	}
+	for _, values := range rows {
+		if err := process(values); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lockKeys locks each key, which belongs to the corresponding entry of indexes, and the row that it leads to.
+func (b *Batch) lockKeys(w *Writer, indexes []*indexEncoder, rowKeys [][]byte) error {
+	if err := b.Flush(); err != nil || len(rowKeys) == 0 {
+		return err
+	}
+	stored, err := b.host.GetTransaction().GetBatch(b.host.GetContext(), rowKeys, kv.ReadOptions{Mode: kv.Exclusive})
+	if err != nil {
+		return err
+	}
+	var primaryKeys [][]byte
+	for position, value := range stored {
+		if b.conflicts.locked[string(rowKeys[position])] = value; value != nil && indexes[position] != w.indexes[0] {
+			values, err := w.decodeEntry(indexes[position], rowKeys[position], value)
+			if err != nil {
+				return err
+			}
+			primaryKeys = append(primaryKeys, AppendPrimaryKey(nil, w.Table, values))
+		}
+	}
+	return b.lockKeys(w, slices.Repeat(w.indexes[:1], len(primaryKeys)), primaryKeys)
+}
+
+func (c *conflictState) noteMutation(mutation *kv.Mutation) {
+	if _, isLocked := c.locked[string(mutation.Key)]; isLocked {
+		c.locked[string(mutation.Key)] = bytes.Clone(mutation.Value)
+	}
+}
+
+func (w *Writer) isArbiter(index *indexEncoder, arbiters []*catalog.Index) bool {
+	return index.Unique && !index.WriteOnly && (index != w.indexes[0] || !w.hasRowID) && (arbiters == nil || slices.Contains(arbiters, index.Index))
+}
+
+// FindConflict implements ON CONFLICT. It returns the existing row, locked, with which values collides in
+// one of arbiters (in any unique index if arbiters is nil). Otherwise it returns nil, and the keys stay
+// locked, so that Insert cannot fail on them. Like Insert, it checks values and sets generated columns.
+func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalog.Index) ([]types.Value, error) {
+	b.useWriter(w)
+	if err := w.completeRow(b.host, values); err != nil {
+		return nil, b.PreferEarlierError(err)
+	}
+	for _, index := range w.indexes {
+		if !w.isArbiter(index, arbiters) {
+			continue
+		}
+		key, canCollide, err := index.appendKey(b.host, nil, values)
+		if err != nil {
+			return nil, b.PreferEarlierError(err)
+		}
+		if canCollide {
+			if existing, err := b.lockRow(w, index, key); existing != nil || err != nil {
+				return existing, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// lockRow locks key in index, and returns the locked row that it leads to, or nil.
+func (b *Batch) lockRow(w *Writer, index *indexEncoder, key []byte) (values []types.Value, err error) {
+	value, isLocked := b.conflicts.locked[string(key)]
+	if !isLocked {
+		if err = b.Flush(); err == nil {
+			value, err = b.host.GetTransaction().Get(b.host.GetContext(), key, kv.ReadOptions{Mode: kv.Exclusive})
+		}
+	}
+	if value == nil || err != nil {
+		return nil, err
+	}
+	if values, err = w.decodeEntry(index, key, value); err != nil || index == w.indexes[0] {
+		return values, err
+	}
+	return b.lockRow(w, w.indexes[0], AppendPrimaryKey(nil, w.Table, values))
+}
+
+func (w *Writer) decodeEntry(index *indexEncoder, key, value []byte) ([]types.Value, error) {
+	values := make([]types.Value, len(w.Table.Columns))
+	return values, index.decoder.Decode(bytes.Clone(key), value, values)
+}
