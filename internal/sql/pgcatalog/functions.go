@@ -236,6 +236,12 @@ func (r registry) defineFixedAnswers() {
 	for _, name := range strings.Fields("pg_get_triggerdef pg_get_ruledef pg_get_partkeydef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns") {
 		r.define(name, types.Text, returnConstant(nil), "oid", "oid bool")
 	}
+	r.define("pg_get_function_sqlbody", types.Text, returnConstant(nil), "oid")
+	// Tables share files, so the size of one is unknown.
+	for _, name := range strings.Fields("pg_table_size pg_indexes_size pg_relation_size pg_total_relation_size") {
+		r.define(name, types.Int8, returnConstant(nil), "regclass")
+	}
+	r.define("pg_size_pretty", types.Text, formatSize, "int8")
 	r.define("shobj_description", types.Text, returnConstant(nil), "oid name")
 	r.define("pg_relation_is_publishable", types.Bool, returnConstant(false), "regclass")
 	r.define("pg_is_other_temp_schema", types.Bool, returnConstant(false), "oid")
@@ -250,6 +256,19 @@ func (r registry) defineFixedAnswers() {
 	}
 	r.define("has_column_privilege", types.Bool, returnConstant(true), "text text text", "oid text text", "oid int2 text")
 	r.define("pg_has_role", types.Bool, returnConstant(true), "name text", "oid text", "name name text", "name oid text")
+}
+
+// formatSize is pg_size_pretty.
+func formatSize(c call) any {
+	size := c.arguments[0].Int()
+	if size > -10<<10 && size < 10<<10 {
+		return strconv.FormatInt(size, 10) + " bytes"
+	}
+	units, halfUnits := []string{"kB", "MB", "GB", "TB", "PB"}, size/512
+	for len(units) > 1 && max(halfUnits, -halfUnits) >= 20<<10-1 {
+		units, halfUnits = units[1:], halfUnits/1024
+	}
+	return strconv.FormatInt(halfUnits/2+halfUnits%2, 10) + " " + units[0]
 }
 
 func (r registry) defineSetFunctions() {

@@ -164,3 +164,14 @@ SELECT 'Jan2024-01'::date
 SELECT 'Jan-2024-01'::date, 'Jan01-2024'::date, 'Jan 2024 01'::date
     SELECT 1: date date, date date, date date
     2024-01-01|2024-01-01|2024-01-01
+
+SELECT pg_size_pretty(n), pg_size_pretty(-n) FROM unnest('{0,10239,10240,10752,10485247,10485248,1000000000000,9223372036854775807}'::int8[]) n
+    SELECT 8: pg_size_pretty text, pg_size_pretty text
+    0 bytes|0 bytes
+    10 MB|-10 MB
+    10 kB|-10 kB
+    10239 bytes|-10239 bytes
+    10239 kB|-10239 kB
+    11 kB|-11 kB
+    8192 PB|-8192 PB
+    931 GB|-931 GB

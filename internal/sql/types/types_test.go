@@ -14,7 +14,7 @@ import (
 	"spate/internal/sql/sqlerr"
 )
 
-var pairType = NewCompositeType(90001, 90002, "pair", []Field{{"id", Int4}, {"tags", Text.GetArrayType()}})
+var pairType = NewCompositeType(90001, 90002, "pair", []Field{{Name: "id", Type: Int4}, {Name: "tags", Type: Text.GetArrayType()}})
 
 // orderedSamples lists values of each type in ascending order. Values within one string, separated by ≡, are equal.
 var orderedSamples = []struct {
