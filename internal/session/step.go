@@ -37,10 +37,22 @@ func NewDescription(parameterTypes []*types.Type, columns []types.Field) *Descri
 	for _, parameterType := range parameterTypes {
 		description.ParameterTypes = binary.BigEndian.AppendUint32(description.ParameterTypes, parameterType.OID)
 	}
-	hash := fnv.New64a()
-	hash.Write(description.Columns)
-	description.ColumnsHash = hash.Sum64() | 1
+	withoutOrigins := slices.Clone(columns)
+	for index := range withoutOrigins {
+		withoutOrigins[index].OriginTable, withoutOrigins[index].OriginColumn = 0, 0
+	}
+	description.ColumnsHash = hashBytes(pgwire.EncodeColumns(withoutOrigins))<<originHashBits | hashBytes(description.Columns)>>(64-originHashBits) | 1
 	return description
+}
+
+// Only the low originHashBits of ColumnsHash depend on the tables that the columns come from. A prepared statement
+// stays valid when those change, as when its table is dropped and created again.
+const originHashBits = 20
+
+func hashBytes(data []byte) uint64 {
+	hash := fnv.New64a()
+	hash.Write(data)
+	return hash.Sum64()
 }
 
 // DecodeTypes returns the OIDs in Description.ParameterTypes.
@@ -73,6 +85,7 @@ func (w *worker) runStep(step *Step) (err error) {
 	current := w.state.Current
 	w.session.ReadOnly = current.IsReadOnly
 	w.txn.SetLockTimeout(current.LockTimeout)
+	w.session.Locks.Timeout = current.LockTimeout
 	if current.StatementTimeout > 0 {
 		cancel := w.cancel
 		w.timer = time.AfterFunc(current.StatementTimeout, func() { cancel(context.DeadlineExceeded) })
@@ -117,7 +130,7 @@ func (w *worker) prepare(step *Step) (*sql.Statement, error) {
 			return nil, err
 		}
 	}
-	if isPinned && columnsHash != described.description.ColumnsHash {
+	if isPinned && columnsHash>>originHashBits != described.description.ColumnsHash>>originHashBits {
 		changed := sqlerr.New(sqlerr.FeatureNotSupported, "cached plan must not change result type")
 		changed.Routine = "RevalidateCachedQuery" // JDBC prepares the statement again if it finds this
 		return nil, changed
