@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -48,6 +49,8 @@ type instanceSet struct {
 	isStartTimeMeasured bool
 	startBackoff        time.Duration
 	nextStartAt         time.Time
+	// startErr is the provisioner's error in the last start, or nil.
+	startErr error
 }
 
 // survey returns the number of instances that have not registered yet, and how many of them are overdue.
@@ -94,7 +97,7 @@ func (s *instanceSet) survey(listed []provision.Instance, view *cluster.View) (s
 	}
 	maps.DeleteFunc(previous, func(name string, gone *instance) bool { return s.instances[name] != nil || !gone.isStarting })
 	if len(previous) > 0 {
-		s.delayStarts(fmt.Errorf("%d instances exited before they were ready; see their logs", len(previous)))
+		s.delayStarts(cmp.Or(s.startErr, fmt.Errorf("%d instances exited before they were ready; see their logs", len(previous))))
 	}
 	if err := s.callForEach(obsolete, s.Provisioner.Stop); err != nil {
 		s.Logger.Warn("an instance could not be stopped", "error", err)
@@ -126,8 +129,8 @@ func (s *instanceSet) start(count int, reason string) {
 		s.instances[names[index]] = &instance{startedAt: time.Now(), isStarting: true}
 	}
 	// The next survey misses the instance and delays further starts.
-	if err := s.callForEach(names, s.Provisioner.Start); err != nil {
-		s.Logger.Warn("an instance could not be started", "error", err)
+	if s.startErr = s.callForEach(names, s.Provisioner.Start); s.startErr != nil {
+		s.Logger.Warn("an instance could not be started", "error", s.startErr)
 	}
 }
 

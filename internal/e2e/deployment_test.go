@@ -142,15 +142,18 @@ func TestDeploymentWithAgents(t *testing.T) {
 		stopInstancesAtCleanup(t, &provision.Local{Directory: directory.Join(dev.InstanceDirectory)})
 		servers = append(servers, d.startServer(directory, "agent", "--listen", address, "--node-cores", "1", "--max-nodes", "2"))
 		if index > 0 {
-			servers = append(servers, d.startServer(directory, "controller", "--provisioner", "agents", "--agents", strings.Join(agents, ","), "--min-nodes", "3", "--max-nodes", "6"))
+			servers = append(servers, d.startServer(directory, "controller", "--provisioner", "agents", "--agents", strings.Join(agents, ","), "--min-nodes", "3", "--max-nodes", "7"))
 		}
 	}
 	servers = append(servers, d.startProxy("proxy"))
 	d.waitUntilReady(slices.Concat(storage, servers)...)
 	d.waitForNodes(3)
 	conn := d.loadRows()
-	d.Run("scale", "5")
-	d.waitForNodes(5)
+	d.Run("scale", "7")
+	d.waitForNodes(6)
+	WaitUntil(t, time.Minute, "a decision names the agents' limit", func() bool {
+		return slices.ContainsFunc(d.GetStatus().Decisions, func(decision admin.Decision) bool { return strings.Contains(decision.Reason, "maximum") })
+	})
 
 	client := d.NewAdminClient()
 	for _, target := range slices.Concat(storage, servers) {
