@@ -47,3 +47,6 @@ it. That size needs the first option, or several transactions that share one tim
 The on-sale checker reported lost commits on a restored cluster, rightly: the history continues after the snapshot.
 `--backup-time` turns replies after that time into unknown outcomes. Earlier commits must still be present, and every
 transaction whole. The test also requires that the check fails without the flag.
+
+In the simulator, 180 backups taken during random faults (`-run BackupsUnderRandom -backup-seeds 60`) all restored to a
+ledger whose balances sum to 0.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/backup"
+	"spate/internal/keys"
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
 )
@@ -32,10 +34,9 @@ func newBackupClient(c *Cluster, store objstore.Store) *backup.Client {
 	}
 }
 
-// backUpLedger takes a backup while transfers run, and calls disturb after the first chunk. It returns the
-// backup and the number of restarts.
-func backUpLedger(t *testing.T, disturb func(*testing.T, *Cluster)) (objects map[string][]byte, restartCount int) {
-	Run(t, Options{Seed: 1, NodeCount: 2}, func(t *testing.T, c *Cluster) {
+// runWithTransfers loads the ledger, and calls test while transfers run.
+func runWithTransfers(t *testing.T, seed uint64, test func(*testing.T, *Cluster)) {
+	Run(t, Options{Seed: seed, NodeCount: 2}, func(t *testing.T, c *Cluster) {
 		client := startSQLClient(t, c)
 		client.mustRunScript("CREATE TABLE ledger (id int PRIMARY KEY, balance bigint, padding text)")
 		client.mustRunScript("SELECT spate_split('ledger', n::text) FROM generate_series(500, 7500, 500) n")
@@ -44,8 +45,8 @@ func backUpLedger(t *testing.T, disturb func(*testing.T, *Cluster)) (objects map
 		var transfers sync.WaitGroup
 		defer transfers.Wait()
 		defer stopTransfers()
-		for seed := range uint64(4) {
-			random := rand.New(rand.NewPCG(seed, 0))
+		for index := range uint64(4) {
+			random := rand.New(rand.NewPCG(seed, index))
 			client := newSQLClient(t, c, random)
 			transfers.Go(func() {
 				for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
@@ -56,6 +57,13 @@ func backUpLedger(t *testing.T, disturb func(*testing.T, *Cluster)) (objects map
 			})
 		}
 		time.Sleep(time.Second)
+		test(t, c)
+	})
+}
+
+// backUpLedger calls disturb after the first chunk of a backup. It returns the backup and the number of restarts.
+func backUpLedger(t *testing.T, disturb func(*testing.T, *Cluster)) (objects map[string][]byte, restartCount int) {
+	runWithTransfers(t, 1, func(t *testing.T, c *Cluster) {
 		store := memstore.New(StoreOptions)
 		creator, disturbOnce := newBackupClient(c, store), sync.OnceFunc(func() { disturb(t, c) })
 		creator.ReportProgress = func(backup.Progress) { disturbOnce() }
@@ -112,6 +120,40 @@ func TestBackupAndRestoreSurviveTheDeathOfEveryNode(t *testing.T) {
 		restorer.ReportProgress = func(backup.Progress) { killOnce() }
 		requireRestoredLedger(t, c, restorer)
 	})
+}
+
+var backupSeedCount = flag.Uint64("backup-seeds", 1, "number of seeds of TestBackupsUnderRandomFaultsAreConsistent")
+
+func TestBackupsUnderRandomFaultsAreConsistent(t *testing.T) {
+	for seed := range *backupSeedCount {
+		var backups []map[string][]byte
+		runWithTransfers(t, seed, func(t *testing.T, c *Cluster) {
+			var faults sync.WaitGroup
+			defer faults.Wait()
+			faults.Go(func() {
+				c.InjectFaults(seed, 10*time.Second, func(random *rand.Rand) []byte {
+					return keys.AppendInteger(keys.AppendGroup(nil, keys.FirstUserID), random.Int64N(ledgerAccountCount))
+				})
+			})
+			for len(backups) < 3 {
+				store := memstore.New(StoreOptions)
+				creator := newBackupClient(c, store)
+				creator.ReportProgress = func(backup.Progress) { time.Sleep(500 * time.Millisecond) }
+				if _, err := creator.Create(t.Context()); err != nil {
+					require.ErrorContains(t, err, "could not serve", "seed %d", seed)
+				} else {
+					backups = append(backups, readObjects(t, store))
+				}
+			}
+		})
+		for _, objects := range backups {
+			runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
+				_, err := restorer.Restore(t.Context())
+				require.NoError(t, err)
+				require.Equal(t, ledgerResult, queryText(startSQLClient(t, c), ledgerQuery), "seed %d", seed)
+			})
+		}
+	}
 }
 
 func TestRestoreShowsNothingUntilItIsComplete(t *testing.T) {
