@@ -4,13 +4,18 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/admin"
+	"spate/internal/datadir"
 	"spate/internal/sim"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
@@ -19,6 +24,8 @@ import (
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of the differential tests")
 	seedCount = flag.Uint64("seed-count", 2, "number of generated schemas in each differential test")
+
+	clusterDirectory = flag.String("cluster-directory", "", "data directory of a running `spate dev` to compare with PostgreSQL")
 )
 
 // transcript holds generated statements with the outcomes that a reference database gave.
@@ -55,10 +62,10 @@ func recordTranscript(t *testing.T, reference database, seed uint64, statementCo
 }
 
 // compare runs the transcript on c. It calls afterSchema once the tables are loaded.
-func (r *transcript) compare(t *testing.T, c *client, afterSchema func()) {
+func (r *transcript) compare(t *testing.T, c database, afterSchema func()) {
 	for _, text := range r.schema {
 		t.Logf("%.200s", text)
-		c.mustRun(t, text)
+		require.Nil(t, c.run(text).err, text)
 	}
 	afterSchema()
 	for index, text := range r.statements {
@@ -66,7 +73,9 @@ func (r *transcript) compare(t *testing.T, c *client, afterSchema func()) {
 		if !isRecorded {
 			continue
 		}
-		c.prepareWithOtherLiterals(text)
+		if local, ok := c.(*client); ok {
+			local.prepareWithOtherLiterals(text)
+		}
 		if actual := c.run(text); !slices.Equal(expected.format(text), actual.format(text)) {
 			t.Fatalf("%s\nexpected: %.600s %v\nactual:   %.600s %v\n%s", text, strings.Join(expected.format(text), "; "), expected.err,
 				strings.Join(actual.format(text), "; "), actual.err, strings.Join(c.run("EXPLAIN "+text).rows, "\n"))
@@ -74,10 +83,21 @@ func (r *transcript) compare(t *testing.T, c *client, afterSchema func()) {
 	}
 }
 
+func (r *transcript) splitTables(t *testing.T, c database) {
+	for _, table := range r.tables {
+		if key := table.keys[0]; len(key) > 0 {
+			require.Nil(t, c.run(fmt.Sprintf("SELECT spate_split('%s', %s) FROM (TABLE %[1]s ORDER BY md5(%[1]s::text) LIMIT 3) s", table.name,
+				joinColumns(key, func(column generatedColumn) string { return column.name + "::text" }))).err)
+		}
+	}
+}
+
 func forEachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			t.Parallel()
+			if *clusterDirectory == "" {
+				t.Parallel()
+			}
 			test(t, seed)
 		})
 	}
@@ -98,14 +118,55 @@ func TestGeneratedStatementsOnSplitTables(t *testing.T) {
 		recorded := recordTranscript(t, newClient(t, sql.Options{}), seed, 150)
 		runOnCluster(t, func(t *testing.T, cluster *sim.Cluster, c *client) {
 			recorded.compare(t, c, func() {
-				for _, table := range recorded.tables {
-					if key := table.keys[0]; len(key) > 0 {
-						c.mustRun(t, fmt.Sprintf("SELECT spate_split('%s', %s) FROM (TABLE %[1]s ORDER BY md5(%[1]s::text) LIMIT 3) s", table.name,
-							joinColumns(key, func(column generatedColumn) string { return column.name + "::text" })))
-					}
-				}
+				recorded.splitTables(t, c)
 				spreadPartitions(t, cluster)
 			})
 		})
 	})
+}
+
+func TestGeneratedStatementsOnRunningCluster(t *testing.T) {
+	if *clusterDirectory == "" {
+		t.Skip("set -cluster-directory to compare a running cluster with PostgreSQL")
+	}
+	directory := datadir.Directory(*clusterDirectory)
+	readFile := func(name string) string {
+		contents, err := os.ReadFile(directory.Join(name))
+		require.NoError(t, err)
+		return strings.TrimSpace(string(contents))
+	}
+	secrets, err := directory.ReadSecrets()
+	require.NoError(t, err)
+	administrator := &admin.Client{URL: readFile(datadir.AdminURLFile), Token: secrets.AdminToken, HTTP: http.DefaultClient}
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		reference := connectPostgres(t)
+		require.Nil(t, reference.run("SET statement_timeout = '2s'").err)
+		recorded := recordTranscript(t, reference, seed, 500)
+		connection, err := pgconn.Connect(t.Context(), readFile(datadir.DSNFile))
+		require.NoError(t, err)
+		defer connection.Close(t.Context())
+		c := &postgres{connection}
+		require.NoError(t, connection.Exec(t.Context(), "CREATE SCHEMA differential; SET search_path = differential").Close())
+		defer c.run("DROP SCHEMA differential CASCADE")
+		recorded.compare(t, c, func() {
+			recorded.splitTables(t, c)
+			spreadRunningPartitions(t, administrator)
+		})
+	})
+}
+
+// spreadRunningPartitions is spreadPartitions for a cluster of real processes.
+func spreadRunningPartitions(t *testing.T, administrator *admin.Client) {
+	status, err := administrator.GetStatus(t.Context())
+	require.NoError(t, err)
+	partitions, err := administrator.ListPartitions(t.Context())
+	require.NoError(t, err)
+	nodes := status.ListNodes("compute", admin.StateServing)
+	for index, partition := range partitions {
+		if target := nodes[index%len(nodes)].ID; partition.Owner != target {
+			id, err := strconv.ParseUint(target, 10, 64)
+			require.NoError(t, err)
+			require.NoError(t, administrator.Run(t.Context(), "move", admin.Command{Partition: partition.ID, Node: id}))
+		}
+	}
 }
