@@ -277,6 +277,13 @@ func (r registry) defineSetFunctions() {
 		Name: "pg_partition_ancestors", Arguments: []*types.Type{types.RegClass}, Result: types.RegClass, Strict: true,
 		CallSet: func(builtin.Session, []types.Value, func([]types.Value) error) error { return nil },
 	}}
+	extensionFields := []types.Field{{Name: "name", Type: types.Name}, {Name: "default_version", Type: types.Text}, {Name: "comment", Type: types.Text}}
+	r["pg_available_extensions"] = []*builtin.Function{{
+		Name: "pg_available_extensions", Result: types.NewRecordType(extensionFields), Columns: extensionFields,
+		CallSet: func(_ builtin.Session, _ []types.Value, emit func([]types.Value) error) error {
+			return emit([]types.Value{types.NewText("plpgsql"), types.NewText("1.0"), types.NewText("PL/pgSQL procedural language")})
+		},
+	}}
 	const name = "information_schema._pg_expandarray"
 	for _, array := range []*types.Type{types.Int2Vector, types.OIDVector, types.Int2.GetArrayType(), types.ObjectID.GetArrayType()} {
 		fields := []types.Field{{Name: "x", Type: array.Element}, {Name: "n", Type: types.Int4}}

@@ -175,3 +175,6 @@ SELECT pg_size_pretty(n), pg_size_pretty(-n) FROM unnest('{0,10239,10240,10752,1
     11 kB|-11 kB
     8192 PB|-8192 PB
     931 GB|-931 GB
+SELECT * FROM pg_available_extensions() WHERE name = 'plpgsql'
+    SELECT 1: name name, default_version text, comment text
+    plpgsql|1.0|PL/pgSQL procedural language
