@@ -66,6 +66,10 @@ func (r *scheduleRunner) isSerializable(s schedule, h history) bool {
 // replay runs the transactions in order, and returns how many of them gave their recorded results before one did not.
 func (r *scheduleRunner) replay(s schedule, order [][]step) int {
 	require.NoError(r.t, r.reset(s))
+	for _, conn := range r.sessions {
+		// In some orders a session waits for a session-level lock of another.
+		require.Equal(r.t, "SET", runStatement(r.t.Context(), conn, "SET lock_timeout = '1s'"))
+	}
 	for index, transaction := range order {
 		for _, step := range transaction {
 			if runStatement(r.t.Context(), r.sessions[step.session], step.sql) != step.result {
