@@ -87,6 +87,8 @@ type Engine struct {
 	participantConns map[uint64]*rpc.Conn
 	// undurableOutcomes holds, in log order, the outcome records that may not be durable yet.
 	undurableOutcomes []loggedOutcome
+	// resolvedAt is the clock at the last GetResolvedBefore.
+	resolvedAt hlc.Timestamp
 
 	catalog catalogState
 	// closing holds the routes that are being released.
@@ -119,7 +121,11 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 
 // appendRecord logs a record and applies it. It requires e.mu.
 func (e *Engine) appendRecord(record *nodestate.Record) hlc.Timestamp {
-	e.lastRecord = e.Log.Append(record)
+	if record.Kind == nodestate.Record_OUTCOME {
+		e.lastRecord = e.Log.AppendLazily(record) // GetResolvedBefore bounds the delay
+	} else {
+		e.lastRecord = e.Log.Append(record)
+	}
 	if err := e.state.Apply(e.lastRecord, record); err != nil {
 		e.Fail(err)
 	}

@@ -219,14 +219,19 @@ func (e *Engine) replyWhenDurable(call rpc.Request, barrier wal.Barrier, respons
 	})
 }
 
-// GetResolvedBefore returns a timestamp below which every proposal of this node has a durable outcome.
+// GetResolvedBefore returns a timestamp below which every proposal of this node has a durable outcome. It
+// starts a slot if an outcome has been waiting for one since the previous call.
 func (e *Engine) GetResolvedBefore() hlc.Timestamp {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.undurableOutcomes = slices.DeleteFunc(e.undurableOutcomes, func(outcome loggedOutcome) bool {
 		return e.Log.IsSatisfied(wal.Barrier{Stamp: outcome.stamp})
 	})
+	if len(e.undurableOutcomes) > 0 && e.undurableOutcomes[0].stamp < e.resolvedAt {
+		e.Log.StartProof()
+	}
 	resolvedBefore := e.Clock.Now()
+	e.resolvedAt = resolvedBefore
 	for _, outcome := range e.undurableOutcomes {
 		resolvedBefore = min(resolvedBefore, outcome.proposal)
 	}

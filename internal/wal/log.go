@@ -109,7 +109,12 @@ func (l *Log) signalWriter() {
 }
 
 // Append adds a record and returns its stamp. It never blocks.
-func (l *Log) Append(payload Payload) hlc.Timestamp {
+func (l *Log) Append(payload Payload) hlc.Timestamp { return l.appendRecord(payload, true) }
+
+// AppendLazily is Append for a record that can wait until something else calls for a slot.
+func (l *Log) AppendLazily(payload Payload) hlc.Timestamp { return l.appendRecord(payload, false) }
+
+func (l *Log) appendRecord(payload Payload, requestsSlot bool) hlc.Timestamp {
 	size := payload.SizeVT()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -118,7 +123,9 @@ func (l *Log) Append(payload Payload) hlc.Timestamp {
 	offset := len(slot.data)
 	slot.data = slices.Grow(slot.data, size)[:offset+size]
 	_, _ = payload.MarshalToSizedBufferVT(slot.data[offset:]) // proto3 marshalling cannot fail
-	l.requestSlot()
+	if requestsSlot {
+		l.requestSlot()
+	}
 	return stamp
 }
 
