@@ -24,7 +24,7 @@ import (
 
 const (
 	demoPause = 15 * time.Second
-	// demoShrinkTimeout bounds the wait for the cluster to return to its minimum after the run.
+	// demoShrinkTimeout bounds the wait for the cluster to return to its minimum.
 	demoShrinkTimeout = 30 * time.Second
 )
 
@@ -54,13 +54,12 @@ for 15 s at the peak, and check every recorded request against the database. It 
 func newDemo(output io.Writer, directory string, cores int) *demo {
 	peakRate := float64(min(max(cores*750, 1000), 24000))
 	d := &demo{output: output, profile: driver.Profile{
-		BaseRate: peakRate / 10, PeakRate: peakRate, Lead: 5 * time.Second, Ramp: 20 * time.Second, Hold: 35 * time.Second, Tail: 30 * time.Second,
+		BaseRate: 100, PeakRate: peakRate, Lead: 5 * time.Second, Ramp: 20 * time.Second, Hold: 35 * time.Second, Tail: 35 * time.Second,
 	}}
 	d.flags = devFlags{config: dev.Config{Directory: datadir.Directory(directory)}, latency: defaultStorageLatency}
-	d.flags.scaling.policy = policy.Config{MinNodes: 4, MaxNodes: 16, TargetUtilization: 0.2, ScaleInDelay: 10 * time.Second}
+	d.flags.scaling.policy = policy.Config{MinNodes: 4, MaxNodes: 16, TargetUtilization: 0.25, ScaleInDelay: 10 * time.Second}
 	if cores < 16 {
 		d.flags.scaling.policy.MinNodes, d.flags.scaling.policy.MaxNodes = 2, 2+cores
-		d.flags.scaling.policy.TargetUtilization = 0.1
 	}
 	return d
 }
@@ -100,6 +99,9 @@ func (d *demo) runOnSale(ctx context.Context) error {
 	dataset, err := onsale.Load(ctx, config)
 	if err != nil {
 		return fmt.Errorf("load: %w", err)
+	}
+	if _, err := d.waitForShrink(ctx); err != nil { // loading has made the cluster grow
+		return err
 	}
 	d.printf("Loaded %d shows with %d seats. The sale goes from %.0f to %.0f requests/s.\n", dataset.ShowCount(), dataset.CountSeats(), d.profile.BaseRate, d.profile.PeakRate)
 	d.printf("%6s %6s %11s %10s %10s %10s", "time", "nodes", "partitions", "offered/s", "done/s", "p99")
