@@ -158,6 +158,8 @@ type Function struct {
 	SearchPath []string `json:",omitempty"`
 	Strict     bool     `json:",omitempty"`
 	Volatility builtin.Volatility
+	// Dependencies lists the objects that a RETURN or BEGIN ATOMIC body names.
+	Dependencies []types.OID `json:",omitempty"`
 }
 
 // GetKind implements Object.

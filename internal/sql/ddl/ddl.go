@@ -23,8 +23,9 @@ type Host interface {
 	// RunQuery runs query, whose names resolve with GetSearchPath, and calls emit for each row. emit may
 	// write. row is valid only during the call.
 	RunQuery(query *ast.Node, emit func(row []types.Value) error) error
-	// ValidateFunction compiles the body of function, which is already part of the catalog.
-	ValidateFunction(function *catalog.Function) error
+	// ValidateFunction compiles the body of function, which is already part of the catalog. For the
+	// language SQL, it returns the objects that the body names.
+	ValidateFunction(function *catalog.Function) (dependencies []types.OID, err error)
 }
 
 // Result describes a completed statement.

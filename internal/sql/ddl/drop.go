@@ -206,8 +206,11 @@ func (d *dropper) listDependents(target catalog.Object) []dependent {
 	return dependents
 }
 
-// usesObject reports whether a type or an expression of user names the object with oid.
+// usesObject reports whether a type, an expression or the SQL-standard body of user names the object with oid.
 func (c *change) usesObject(user catalog.Object, oid types.OID) bool {
+	if function, ok := user.(*catalog.Function); ok && slices.Contains(function.Dependencies, oid) {
+		return true
+	}
 	return slices.ContainsFunc(catalog.ListTyped(user), func(typed *catalog.Typed) bool { return c.isDefinedBy(typed.Type, oid) }) ||
 		slices.ContainsFunc(listExpressions(user), func(expression *catalog.Expression) bool { return dependsOn(expression, oid) })
 }

@@ -64,10 +64,33 @@ func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 	if err := c.store(function); err != nil {
 		return err
 	}
-	if setting, _ := c.host.GetSetting("check_function_bodies"); setting == "off" || setting == "false" {
+	if setting, _ := c.host.GetSetting("check_function_bodies"); statement.SqlBody == nil && (setting == "off" || setting == "false") {
 		return nil
 	}
-	return c.host.ValidateFunction(c.schema.GetObject(function.OID).(*catalog.Function))
+	dependencies, err := c.host.ValidateFunction(c.schema.GetObject(function.OID).(*catalog.Function))
+	if err != nil || statement.SqlBody == nil {
+		return err
+	}
+	return update(c, function.OID, func(stored *catalog.Function) error {
+		stored.Dependencies = slices.DeleteFunc(dependencies, func(oid types.OID) bool { return oid == stored.OID })
+		return nil
+	})
+}
+
+// checkNotNamedInBody refuses to rename an object, or the schema of one, that a RETURN or BEGIN ATOMIC body
+// names, because the body is resolved again at each use.
+func (c *change) checkNotNamedInBody(object catalog.Object) error {
+	oid := object.GetHeader().OID
+	isAffected := func(dependency types.OID) bool {
+		return dependency == oid || c.schema.GetObject(dependency).GetHeader().Schema == oid
+	}
+	for _, function := range catalog.List[*catalog.Function](c.schema) {
+		if slices.ContainsFunc(function.Dependencies, isAffected) {
+			return sqlerr.NewUnsupported("renaming or moving %s, which the body of %s uses,", c.describeObject(object), c.describeObject(function)).
+				WithHint("Drop the routine first, and create it again afterwards.")
+		}
+	}
+	return nil
 }
 
 func (c *change) setFunctionOptions(function *catalog.Function, statement *ast.CreateFunctionStmt) error {

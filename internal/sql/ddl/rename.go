@@ -82,7 +82,7 @@ func (c *change) setSchema(statement *ast.AlterObjectSchemaStmt) error {
 
 // moveObject gives object a new schema and name, also in the stored expressions that mention it.
 func (c *change) moveObject(object catalog.Object, schema types.OID, name string) error {
-	if err := c.checkNewName(object, schema, name); err != nil {
+	if err := cmp.Or(c.checkNewName(object, schema, name), c.checkNotNamedInBody(object)); err != nil {
 		return err
 	}
 	before, oid := c.schema, object.GetHeader().OID

@@ -55,6 +55,7 @@ type compiler struct {
 	// callsVolatileRoutine is set if a stored routine may write while the statement runs.
 	callsVolatileRoutine bool
 	dependencies         []kv.ObjectID
+	namedObjects         []types.OID
 	activeViews          []*catalog.View
 
 	// deferred holds the planning of subqueries, which waits until the whole statement is bound.
@@ -157,6 +158,9 @@ func (c *compiler) addDependency(object catalog.Object) {
 	}
 	if object == nil || object.GetHeader().OID < catalog.FirstUserOID {
 		return
+	}
+	if oid := object.GetHeader().OID; c.variables != nil && !slices.Contains(c.namedObjects, oid) {
+		c.namedObjects = append(c.namedObjects, oid)
 	}
 	if id := object.GetHeader().GetObjectID(); !slices.Contains(c.dependencies, id) {
 		c.dependencies = append(c.dependencies, id)

@@ -40,6 +40,8 @@ type Program struct {
 	// hasBatch is set if the program changes rows, and mayWrite also if a routine that it calls can.
 	hasBatch, mayWrite bool
 	frames             sync.Pool
+	// namedObjects holds the dependencies of a routine's statement, without those of views and defaults.
+	namedObjects []types.OID
 }
 
 // EstimateSize returns the approximate bytes of memory that p retains.
@@ -61,7 +63,7 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 	}
 	p.ParameterTypes, p.dependencies, p.writeCommand = c.parameterTypes, c.dependencies, c.writeCommand
 	p.slotCount, p.stateCount, p.nodeCount = c.slotCount, c.stateCount, c.nodeCount
-	p.hasBatch = c.modificationCount > 0
+	p.hasBatch, p.namedObjects = c.modificationCount > 0, c.namedObjects
 	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
 	// Some closures refer to the compiler, and must not keep the state of this session alive.
 	*c = compiler{}

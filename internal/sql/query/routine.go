@@ -310,23 +310,28 @@ func (s *argumentScope) ResolveNumber(number int) (_ plpgsql.Parameter, found bo
 func (*argumentScope) GetConflictPolicy() plpgsql.ConflictPolicy { return plpgsql.UseColumn }
 
 // ValidateFunction implements ddl.Host.
-func (r *Runtime) ValidateFunction(definition *catalog.Function) error {
-	if setting, _ := r.session.GetSetting("check_function_bodies"); setting == "off" {
-		return nil
-	}
+func (r *Runtime) ValidateFunction(definition *catalog.Function) (dependencies []types.OID, err error) {
 	t := newRoutine(definition)
 	caller, err := t.enter(r)
 	defer t.leave(r, caller)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if definition.Language == "plpgsql" {
 		_, err := t.getProcedural(r)
-		return err
+		return nil, err
 	}
 	statements, err := t.getStatements()
-	for index := 0; err == nil && index < len(statements); index++ {
-		_, err = t.getProgram(r, statements[index], index == len(statements)-1 && !definition.Result.Type.Is(types.Void))
+	if err != nil {
+		return nil, err
 	}
-	return err
+	for index, statement := range statements {
+		p, err := t.getProgram(r, statement, index == len(statements)-1 && !definition.Result.Type.Is(types.Void))
+		if err != nil {
+			return nil, err
+		}
+		dependencies = append(dependencies, p.namedObjects...)
+	}
+	slices.Sort(dependencies)
+	return slices.Compact(dependencies), nil
 }
