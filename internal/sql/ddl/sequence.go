@@ -119,16 +119,27 @@ func (c *change) applySequenceOptions(sequence *catalog.Sequence, options map[st
 	if err := checkSequence(sequence); err != nil {
 		return err
 	}
-	var state catalog.SequenceState
-	if options["restart"] != nil {
+	switch {
+	case options["restart"] != nil:
+		var state catalog.SequenceState
 		set("restart", &state.Value, sequence.Start)
 		table.RestartSequence(sequence, state)
-	} else if options["minvalue"] == nil && options["maxvalue"] == nil && options["as"] == nil {
-		return nil
-	} else if current, err := c.host.GetSequences().GetState(c.host.GetContext(), sequence); err != nil {
+		return checkSequenceValue(sequence, "RESTART", state.Value)
+	case options["minvalue"] != nil || options["maxvalue"] != nil || options["as"] != nil:
+		return c.checkLastValue(sequence)
+	}
+	return nil
+}
+
+// checkLastValue checks the last value handed out against the new bounds of sequence.
+func (c *change) checkLastValue(sequence *catalog.Sequence) error {
+	state, isExact, err := c.host.GetSequences().ReleaseBlock(c.host.GetContext(), sequence)
+	if err != nil {
 		return err
-	} else {
-		state = current
+	}
+	if !isExact && (sequence.Increment > 0 && state.Value > sequence.Maximum || sequence.Increment < 0 && state.Value < sequence.Minimum) {
+		return sqlerr.NewUnsupported(`a MINVALUE or MAXVALUE of sequence "%s" that excludes values cached by a node`, sequence.Name).
+			WithDetail("Values up to %d are allocated.", state.Value).WithHint("Add RESTART WITH, or call setval first.")
 	}
 	return checkSequenceValue(sequence, "RESTART", state.Value)
 }

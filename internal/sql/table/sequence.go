@@ -62,6 +62,8 @@ type sequenceCache struct {
 	size, usedCount int64
 	allocatedAt     time.Time
 	pending         *allocation
+	// last is the latest value handed out, if last.IsCalled.
+	last catalog.SequenceState
 }
 
 type allocation struct {
@@ -165,6 +167,7 @@ func (s *Sequences) takeValue(c *sequenceCache, sequence *catalog.Sequence) (val
 	}
 	value = c.current.next
 	c.current = block{value + sequence.Increment, c.current.count - 1}
+	c.last = catalog.SequenceState{Value: value, IsCalled: true}
 	c.usedCount++
 	if c.size >= prefetchSize && c.current.count == c.size/2 && c.spare.count == 0 && c.pending == nil {
 		s.startAllocation(c, sequence, block{})
@@ -295,6 +298,61 @@ func (s *Sequences) GetState(ctx context.Context, sequence *catalog.Sequence) (s
 		return err
 	})
 	return state, err
+}
+
+// ReleaseBlock returns this node's unused values to the counter, unless another node has allocated since, and
+// then is GetState. If isExact is false, state may be the end of a block whose values were not all handed out.
+func (s *Sequences) ReleaseBlock(ctx context.Context, sequence *catalog.Sequence) (state catalog.SequenceState, isExact bool, err error) {
+	var last catalog.SequenceState
+	var end int64
+	if cache, increment := s.findCache(sequence); cache != nil {
+		last, end = cache.takeUnusedValues(increment)
+	}
+	err = s.runTransaction(ctx, func(ctx context.Context, transaction kv.Txn) error {
+		stored, err := transaction.Get(ctx, getCounterKey(sequence), kv.ReadOptions{Mode: kv.Exclusive})
+		if stored == nil {
+			state, isExact = sequence.Initial, true
+			return err
+		}
+		state = catalog.SequenceState{Value: row.FindField(stored, counterColumn).Integer, IsCalled: true}
+		if isExact = last.IsCalled && state.Value == end; !isExact || state == last {
+			return nil
+		}
+		state = last
+		return transaction.Write(ctx, []kv.Mutation{{Key: getCounterKey(sequence), Value: row.AppendInteger(nil, counterColumn, last.Value)}})
+	})
+	return state, isExact, err
+}
+
+// findCache returns the cache of the counter of sequence, whatever its other rules, or nil.
+func (s *Sequences) findCache(sequence *catalog.Sequence) (cache *sequenceCache, increment int64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for rules, cache := range s.caches {
+		if rules.oid == sequence.OID && rules.counterID == sequence.CounterID {
+			return cache, rules.increment
+		}
+	}
+	return nil, 0
+}
+
+// takeUnusedValues removes the values that directly follow last from c. end is the final one, or last.Value if
+// there is none.
+func (c *sequenceCache) takeUnusedValues(increment int64) (last catalog.SequenceState, end int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if pending := c.pending; pending != nil {
+		c.mutex.Unlock()
+		<-pending.done // within allocationTimeout
+		c.mutex.Lock()
+	}
+	end = c.last.Value
+	for _, unused := range []*block{&c.current, &c.spare} {
+		if c.last.IsCalled && unused.count > 0 && unused.next == end+increment {
+			end, *unused = end+unused.count*increment, block{}
+		}
+	}
+	return c.last, end
 }
 
 // RestartSequence gives sequence, which the caller owns, a new counter with the given state.
