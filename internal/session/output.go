@@ -221,6 +221,21 @@ func (o *output) addSettingChange(change *SettingChange) error {
 	return nil
 }
 
+// countSettingChanges returns the number of changes in the result of the running statement.
+func (o *output) countSettingChanges() int {
+	if o.resultCount == 0 {
+		return 0
+	}
+	return len(o.results[o.resultCount-1].SettingChanges)
+}
+
+func (o *output) truncateSettingChanges(count int) {
+	if o.countSettingChanges() > count {
+		result := o.results[o.resultCount-1]
+		result.SettingChanges = result.SettingChanges[:count]
+	}
+}
+
 func (o *output) beginCopy(description *sql.CopyDescription) {
 	var format byte
 	if description.IsBinary {

@@ -438,6 +438,15 @@ func (w *worker) SetSetting(name, value string, isLocal bool) error {
 	return w.output.addSettingChange(&SettingChange{Name: name, Value: value, IsLocal: isLocal})
 }
 
+// SaveSettings implements sql.Settings.
+func (w *worker) SaveSettings() (restore func()) {
+	state, changeCount := w.state, w.output.countSettingChanges()
+	return func() {
+		w.state = state
+		w.output.truncateSettingChanges(changeCount)
+	}
+}
+
 func loadSequences(state *sql.SequenceState, saved *Sequences) {
 	clear(state.Values)
 	state.Last, state.IsChanged = saved.GetLastId(), false

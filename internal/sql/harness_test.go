@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -60,6 +61,14 @@ func (s settings) GetSetting(name string) (string, bool) {
 func (s settings) SetSetting(name, value string, _ bool) error {
 	s[name] = value
 	return nil
+}
+
+func (s settings) SaveSettings() (restore func()) {
+	saved := maps.Clone(s)
+	return func() {
+		clear(s)
+		maps.Copy(s, saved)
+	}
 }
 
 // client is one session of an engine.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -59,6 +60,14 @@ func (s settings) GetSetting(name string) (string, bool) {
 func (s settings) SetSetting(name, value string, _ bool) error {
 	s[name] = value
 	return nil
+}
+
+func (s settings) SaveSettings() (restore func()) {
+	saved := maps.Clone(s)
+	return func() {
+		clear(s)
+		maps.Copy(s, saved)
+	}
 }
 
 // spateSession does what the proxy does for BEGIN, COMMIT, ROLLBACK and single statements.

@@ -100,7 +100,7 @@ func (c *compiler) parseHandlers(body action) action {
 		handlers = append(handlers, h)
 	}
 	return func(f *frame) error {
-		savepoint := f.host.CreateSavepoint()
+		savepoint, restoreSettings := f.host.CreateSavepoint(), f.host.SaveSettings()
 		err := body(f)
 		if _, isJump := err.(*jump); err == nil || isJump || !isCatchable(err) || f.host.GetContext().Err() != nil { //nolint:errorlint // A jump is never wrapped.
 			return err
@@ -110,6 +110,7 @@ func (c *compiler) parseHandlers(body action) action {
 		if index < 0 {
 			return err
 		}
+		restoreSettings()
 		if err := f.host.RollbackTo(f.host.GetContext(), savepoint); err != nil {
 			return err
 		}

@@ -33,6 +33,8 @@ type Host interface {
 	// CreateSavepoint and RollbackTo are those of kv.Txn. Exception blocks use them.
 	CreateSavepoint() kv.Savepoint
 	RollbackTo(ctx context.Context, savepoint kv.Savepoint) error
+	// SaveSettings returns a function that undoes later calls of set_config. Call it just before RollbackTo.
+	SaveSettings() (restore func())
 	// SendNotice delivers a message of RAISE below the level EXCEPTION.
 	SendNotice(notice *sqlerr.Error)
 	// GetCallStack returns the same CallStack for all nested calls of one client statement.

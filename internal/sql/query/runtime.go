@@ -141,6 +141,14 @@ func (r *Runtime) SetSetting(name, value string, isLocal bool) error {
 	return r.session.Settings.SetSetting(strings.ToLower(name), value, isLocal)
 }
 
+// SaveSettings implements plpgsql.Host.
+func (r *Runtime) SaveSettings() (restore func()) {
+	if r.session.Settings == nil {
+		return func() {}
+	}
+	return r.session.Settings.SaveSettings()
+}
+
 // SendNotice implements plpgsql.Host and ddl.Host.
 func (r *Runtime) SendNotice(notice *sqlerr.Error) {
 	if r.session.SendNotice != nil {
@@ -259,6 +267,7 @@ func (r *Runtime) CreateSavepoint() kv.Savepoint { return r.txn.CreateSavepoint(
 
 // RollbackTo implements plpgsql.Host.
 func (r *Runtime) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {
+	r.namespace, r.sessionPath = nil, nil // The handler has restored search_path.
 	r.session.RollBackTo(savepoint)
 	return r.txn.RollbackTo(ctx, savepoint)
 }
