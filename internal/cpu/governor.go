@@ -29,7 +29,7 @@ var CoreCount = runtime.GOMAXPROCS(0)
 // the server spends on requests: see journal/proxy-cpu.md.
 type governor struct {
 	limit, current int
-	quietIntervals        int
+	quietIntervals int
 }
 
 // update takes the cores used and the delay of runnable goroutines in the last interval, and returns the

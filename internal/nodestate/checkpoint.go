@@ -58,7 +58,10 @@ func (s *State) Restore(checkpoint *Checkpoint) error {
 func WriteCheckpoint(ctx context.Context, store objstore.Store, node, sequence uint64, checkpoint *Checkpoint) error {
 	encoded, _ := checkpoint.MarshalVT() // proto3 marshalling cannot fail
 	name := layout.Checkpoint.Name(node, sequence)
-	_, err := objstore.Create(ctx, store, name, layout.Wrap(name, s2.Encode(nil, encoded)))
+	existing, err := objstore.Create(ctx, store, name, layout.Wrap(name, s2.Encode(nil, encoded)))
+	if existing != nil {
+		return fmt.Errorf("write checkpoint %s: %w", name, objstore.ErrPreconditionFailed)
+	}
 	return err
 }
 

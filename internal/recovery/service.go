@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -161,7 +162,10 @@ func (s *Service) Recover(ctx context.Context, id, term uint64) (*cluster.Checkp
 		return nil, err
 	}
 	reference := &cluster.CheckpointReference{Sequence: sequence, ReplaySlot: node.EndSlot, Timestamp: checkpoint.Timestamp}
-	if err := nodestate.WriteCheckpoint(ctx, s.store, id, reference.Sequence, checkpoint); err != nil {
+	if err := nodestate.WriteCheckpoint(ctx, s.store, id, reference.Sequence, checkpoint); errors.Is(err, objstore.ErrPreconditionFailed) {
+		// An earlier attempt stored the same rows in other files. The collector keeps only those, so LoadFinal must read it.
+		return reference, nil
+	} else if err != nil {
 		return nil, err
 	}
 	s.mu.Lock()

@@ -171,8 +171,10 @@ func (w *worker) execute(step *Step, prepared *sql.Statement) error {
 		out.buffer = pgwire.AppendRowDescription(out.buffer, w.descriptions[w.nextStep].Columns, nil)
 	}
 	// The input of COPY cannot be read again, and the commit of an open transaction cannot be retried.
-	if speculator, ok := w.txn.(kv.Speculator); ok && prepared.Copy == nil && (w.canRerun() || !w.request.IsLast) {
-		speculator.Speculate()
+	// A speculative operation waits for its locks after the statement has ended, where no timeout applies.
+	hasTimeout := w.state.Current.StatementTimeout > 0 || w.state.Current.LockTimeout > 0
+	if speculator, ok := w.txn.(kv.Speculator); ok {
+		speculator.Speculate(prepared.Copy == nil && !hasTimeout && (w.canRerun() || !w.request.IsLast))
 	}
 	if prepared.Copy != nil {
 		out.beginCopy(prepared.Copy)

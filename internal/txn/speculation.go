@@ -32,7 +32,9 @@ var _ kv.Speculator = (*Txn)(nil)
 var errSpeculation = &kv.RetryError{Cause: kv.Conflict, Detail: "an operation on another node did not have its expected result"}
 
 // Speculate implements kv.Speculator.
-func (t *Txn) Speculate() { t.speculation.isAllowed = t.options.Priority == 0 }
+func (t *Txn) Speculate(isAllowed bool) {
+	t.speculation.isAllowed = isAllowed && t.options.Priority == 0
+}
 
 // sendSpeculatively sends op to node and fills in its expected result, or returns false.
 func (t *Txn) sendSpeculatively(ctx context.Context, node uint64, op *request, expected *Result) bool {
