@@ -98,10 +98,10 @@ type Txn interface {
 
 // Speculator is a Txn that can send writes and expected reads to other nodes without waiting for them.
 type Speculator interface {
-	// Speculate allows that until the next Confirm, in a first attempt. If such an operation does not have
+	// Speculate allows or forbids that until the next Confirm, in a first attempt. If such an operation does not have
 	// its expected result, a later call fails with *RetryError, and the retry reports the exact result.
 	// The caller must therefore be able to run everything again that it does until that Confirm.
-	Speculate()
+	Speculate(isAllowed bool)
 }
 
 // ReadMode selects the version that a read returns and how the read is protected.
