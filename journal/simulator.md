@@ -58,3 +58,14 @@ wrong answer:
 - A test expected an idle log to be deleted entirely. The slot that proves the last checkpoint always stays.
 - The phantom test passed without validation on some runs, because the first transaction's prepared range lock refused the
   second. It now waits for the outcome. Only running it against the mutation showed this.
+
+## 100,800 seeds
+
+Seeds 1 to 100,800 ran on commit `ca99588`: 44 million commits, 1.0 million seals, 3.0 million moves, 81,000 controller takeovers,
+512,000 outcome lookups. No seed gave a wrong answer or lost a commit. Two, 10918 and 97998, hung in an undetected deadlock; both
+reproduced from the seed alone, and pass with the fix (deadlock-detection.md). The 37,275 errors 40003 came from the runs with a
+log retention of 5 s.
+
+A later review found a bug that no seed could: a recovery of more than 8 MiB, repeated within one term after a lost reply and a
+permanent error, cached other files than the stored checkpoint named, and the collector then deleted files that successors needed.
+The random workloads are too small for that path. `TestRecoveryOfLargeStateIsRepeatedInOneTerm` covers it.
