@@ -144,8 +144,15 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 func (p *participant) fetchBlocks(ctx context.Context, result *Result, wait *waitState) error {
 	e := p.engine
 	e.mu.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(e.ctx, cancel)()
 	count, err := e.Files.Fetch(ctx, &p.read)
 	e.mu.Lock()
+	if e.ctx.Err() != nil {
+		result.fail(errNodeLost)
+		return nil
+	}
 	result.StorageReads += uint32(count)
 	e.Statistics.StorageReads.Add(uint64(count))
 	if errors.Is(err, objstore.ErrNotFound) && wait.missingFileCount < maxMissingFileRetries {
