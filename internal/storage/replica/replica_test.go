@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"log/slog"
+	"maps"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,7 +52,7 @@ func TestUploadIsKeptExactlyWhileItCanCommit(t *testing.T) {
 		earlyErr = s.applyOperation(early, disk.Location{})
 		_ = s.applyOperation(&operation{kind: opAdvanceEpoch}, disk.Location{})
 		lateErr = s.applyOperation(late, disk.Location{})
-		files = s.files
+		files = maps.Clone(s.files) // the scrubber later drops the entry, since no such file exists
 	}))
 	require.NoError(t, earlyErr)
 	require.ErrorIs(t, lateErr, errUploadExpired)
