@@ -1,0 +1,24 @@
+# Remote inserts are sent without waiting
+
+## Problem
+
+A payment inserts two rows on the customer's node, each with a foreign-key check: four round trips before the prepare, 10 to 20 ms
+between machines, and eleven messages.
+
+## Options
+
+1. Send the writes with the prepare. One round trip in all, but a vote query could then arrive before the transaction's first
+   message, so a refusal would be binding only if the participant remembered it. That changes the modelled protocol.
+2. Send each operation at once, assume its usual result, and wait for all of them before the prepare. The writer coalesces them into
+   one packet. Two round trips in all, and the commit protocol is unchanged.
+
+## Decision
+
+Option 2. A duplicate key or a missing parent fails the attempt as a conflict, and the rerun, which does not speculate, reports the
+exact error. So it is allowed only where a rerun is: not in `COPY`, and not in the request that commits an open transaction. Its
+gain was not measured alone; see cpu-per-transaction.md.
+
+## What was wrong at first
+
+A speculative write waits for its lock after its statement has ended. `statement_timeout` did not cover that wait, and
+`lock_timeout` applied once per queued operation: 1 s became 11 s. A session with either timeout now does not speculate.
