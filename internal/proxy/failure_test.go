@@ -119,7 +119,9 @@ func TestOutcomeIsExactWhenNodesFail(t *testing.T) {
 					createSpreadTable(t, p, p.connect(t))
 					refusedCount := runWriters(t, p, isInteractive, func() {
 						for id := range int64(2) {
-							inject(p, findOwner(t, p, id*50).Process)
+							owner := findOwner(t, p, id*50).Process
+							p.cluster.WaitForCommitInFlight(t, owner)
+							inject(p, owner)
 							time.Sleep(4 * time.Second)
 						}
 					})

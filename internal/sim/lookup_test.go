@@ -53,8 +53,6 @@ func (s *sqlScenario) requireOneRun(expectedTotals ...string) {
 	require.Equal(s.t, expectedTotals, formatRows(s.client.mustRunScript("SELECT total FROM counters ORDER BY id")[0]))
 }
 
-func hasRequestID(record *nodestate.Record) bool { return len(record.RequestId) > 0 }
-
 // incrementWithoutReply commits an increment of row 0, after calling loseReply while the commit is in flight.
 func (s *sqlScenario) incrementWithoutReply(loseReply func()) pendingCall {
 	slot := s.holdRequests(matchRecords(s.nodes[0].Process, memstore.AfterEffect, hasRequestID))

@@ -15,7 +15,6 @@ import (
 	"spate/internal/nodestate"
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
-	"spate/internal/wal"
 )
 
 // settleDelay is long enough for an operation that nothing blocks, and too short for a failover.
@@ -238,24 +237,6 @@ func matchRecords(process *Process, phase memstore.Phase, matches func(*nodestat
 }
 
 func isPrepare(record *nodestate.Record) bool { return record.Kind == nodestate.Record_PREPARE }
-
-// decodeRecords returns the records in the PUT of a slot, and none for a seal.
-func decodeRecords(request memstore.Request) (records []*nodestate.Record) {
-	ctx, store := context.Background(), memstore.New(memstore.Options{})
-	node, index, _ := layout.Slot.ParseName(request.Name)
-	_, _ = store.Put(ctx, request.Name, request.Data, objstore.Condition{})
-	_ = wal.Read(ctx, store, node, index, index+1, func(slot *wal.Slot) error {
-		for _, entry := range slot.Records {
-			record := &nodestate.Record{}
-			if err := record.UnmarshalVT(entry.Payload); err != nil {
-				panic(err)
-			}
-			records = append(records, record)
-		}
-		return nil
-	})
-	return records
-}
 
 // breakpoint records the storage requests that match, and blocks them until it is released.
 type breakpoint struct {
