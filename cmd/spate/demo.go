@@ -18,6 +18,7 @@ import (
 	"spate/internal/bench/onsale"
 	"spate/internal/bench/pgclient"
 	"spate/internal/controller/policy"
+	"spate/internal/ctxtime"
 	"spate/internal/datadir"
 	"spate/internal/dev"
 )
@@ -137,18 +138,9 @@ func (d *demo) printProgress(progress driver.Progress) {
 	}
 }
 
-func wait(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // pauseOwner stops the busiest compute node after delay, and wakes it when its partitions have long moved.
 func (d *demo) pauseOwner(ctx context.Context, delay time.Duration) error {
-	if !wait(ctx, delay) {
+	if !ctxtime.Sleep(ctx, delay) {
 		return nil
 	}
 	status, err := d.cluster.Admin.GetStatus(ctx)
@@ -164,7 +156,7 @@ func (d *demo) pauseOwner(ctx context.Context, delay time.Duration) error {
 		return err
 	}
 	d.printf("       Paused node %s, the busiest, with SIGSTOP. It owns %d partitions.", owner.ID, owner.PartitionCount)
-	wait(ctx, demoPause)
+	ctxtime.Sleep(ctx, demoPause)
 	if err := syscall.Kill(owner.PID, syscall.SIGCONT); err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -176,7 +168,7 @@ func (d *demo) pauseOwner(ctx context.Context, delay time.Duration) error {
 }
 
 func (d *demo) waitForShrink(ctx context.Context) (*admin.Status, error) {
-	for deadline := time.Now().Add(demoShrinkTimeout); ; wait(ctx, time.Second) {
+	for deadline := time.Now().Add(demoShrinkTimeout); ; ctxtime.Sleep(ctx, time.Second) {
 		status, err := d.cluster.Admin.GetStatus(ctx)
 		if err != nil || len(status.ListNodes(admin.RoleCompute, admin.StateServing)) <= status.MinNodes || time.Now().After(deadline) {
 			return status, err

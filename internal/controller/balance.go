@@ -12,6 +12,7 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
 	"spate/internal/controller/policy"
+	"spate/internal/ctxtime"
 	"spate/internal/keys"
 )
 
@@ -53,7 +54,7 @@ func (l *leader) runBalancer() {
 		case <-periodic.C:
 			periodic.Reset(max(balanceInterval, l.balance(false)))
 		case <-l.alarm:
-			sleep(l.ctx, l.balance(true))
+			ctxtime.Sleep(l.ctx, l.balance(true))
 		case <-l.ctx.Done():
 			return
 		}

@@ -18,6 +18,7 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/controller/policy"
+	"spate/internal/ctxtime"
 	"spate/internal/objstore"
 	"spate/internal/provision"
 	"spate/internal/rpc"
@@ -107,7 +108,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		if err := p.lead(ctx, term); ctx.Err() == nil {
 			p.Logger.Info("controller is a standby", "cause", err)
 			timeout = min(2*timeout, maxTakeoverTimeout)
-			sleep(ctx, retryDelay)
+			ctxtime.Sleep(ctx, retryDelay)
 			_, _ = p.client.Refresh(ctx) // the standby repeats a failed read
 		}
 	}
@@ -145,7 +146,7 @@ func (p *process) waitAsStandby(ctx context.Context, timeout time.Duration) (ter
 			wasAnswered, timeout = true, takeoverTimeout
 		}
 		silence := min(p.client.GetControllerSilence(), now.Sub(watchedSince))
-		if silence >= timeout || now.Sub(acceptedAt) >= refusedTakeoverTimeout || !sleep(ctx, tickInterval) {
+		if silence >= timeout || now.Sub(acceptedAt) >= refusedTakeoverTimeout || !ctxtime.Sleep(ctx, tickInterval) {
 			return term, wasAnswered
 		}
 	}
@@ -160,19 +161,9 @@ func isRefused(ctx context.Context, pool *rpc.Pool, peer rpc.Peer) bool {
 	return err != nil && ctx.Err() == nil
 }
 
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // runPeriodically calls step at once, and then interval after each return, until ctx ends.
 func runPeriodically(ctx context.Context, interval time.Duration, step func()) {
-	for step(); sleep(ctx, interval); {
+	for step(); ctxtime.Sleep(ctx, interval); {
 		step()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"spate/internal/controller/collector"
 	"spate/internal/controller/draft"
 	"spate/internal/controller/policy"
+	"spate/internal/ctxtime"
 	"spate/internal/recovery"
 	"spate/internal/rpc"
 )
@@ -179,7 +180,7 @@ func (l *leader) runCommits(view *cluster.View) error {
 }
 
 func (l *leader) runTermChecks() error {
-	for sleep(l.ctx, termCheckInterval) {
+	for ctxtime.Sleep(l.ctx, termCheckInterval) {
 		start := time.Now()
 		ctx, cancel := context.WithTimeout(l.ctx, storageTimeout)
 		view, err := l.client.Refresh(ctx)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+
+	"spate/internal/ctxtime"
 )
 
 // gatedListener passes connections to the current term, and closes those that arrive at a standby. So no
@@ -17,7 +19,7 @@ func (g *gatedListener) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		stream, err := g.inner.Accept()
 		if err != nil {
-			sleep(ctx, retryDelay) // for example, out of file descriptors
+			ctxtime.Sleep(ctx, retryDelay) // for example, out of file descriptors
 			continue
 		}
 		if term := g.term.Load(); term != nil {

@@ -12,6 +12,7 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
+	"spate/internal/ctxtime"
 	"spate/internal/wal"
 )
 
@@ -288,7 +289,7 @@ func (l *leader) regrantOrphans(view *cluster.View, key taskKey) (err error) {
 		}
 	}
 	if !slices.ContainsFunc(view.Nodes, func(node *cluster.Node) bool { return node.IsLive() && l.monitor.isHealthy(node.Id) }) {
-		sleep(l.ctx, tickInterval)
+		ctxtime.Sleep(l.ctx, tickInterval)
 		return nil // the reconciler starts the task again
 	}
 	return l.update(l.ctx, func(d *draft.Draft) error { return l.regrant(d, key.id, final) })

@@ -20,6 +20,7 @@ import (
 
 	"spate/internal/admin"
 	"spate/internal/bench/pgclient"
+	"spate/internal/ctxtime"
 )
 
 const (
@@ -115,7 +116,7 @@ func (i *injector) run(ctx context.Context, seed uint64) {
 		goroutines.Go(func() {
 			for {
 				for _, index := range schedule.Perm(len(group.faults)) {
-					if !sleep(ctx, time.Duration(schedule.Int64N(int64(2*group.meanGap)))) {
+					if !ctxtime.Sleep(ctx, time.Duration(schedule.Int64N(int64(2*group.meanGap)))) {
 						return
 					}
 					i.inject(ctx, group.faults[index], rand.New(rand.NewPCG(schedule.Uint64(), 0)))
@@ -175,7 +176,7 @@ func (i *injector) signal(ctx context.Context, signal syscall.Signal, pids ...in
 	if err := i.cluster.signalPIDs(signal, pids...); err != nil || signal != syscall.SIGSTOP {
 		return err
 	}
-	sleep(ctx, pauseDuration)
+	ctxtime.Sleep(ctx, pauseDuration)
 	return i.cluster.signalPIDs(syscall.SIGCONT, pids...)
 }
 
@@ -230,7 +231,7 @@ func (i *injector) killDuringMove(ctx context.Context, random *rand.Rand) error 
 			moves.Go(func() { _ = moveToNode(ctx, i.admin, partition, target) }) // fails if the target dies first
 		}
 	}
-	sleep(ctx, time.Duration(random.Int64N(int64(moveDuration))))
+	ctxtime.Sleep(ctx, time.Duration(random.Int64N(int64(moveDuration))))
 	return i.signal(ctx, syscall.SIGKILL, []int{source.PID, target.PID}[random.IntN(2)])
 }
 
@@ -268,7 +269,7 @@ func (i *injector) newSchemaChange(statements ...string) func(context.Context, *
 			assert.Contains(i.cluster.t, []string{"", pgclient.SerializationFailure, pgclient.CompletionUnknown},
 				pgclient.GetSQLState(statementErr), "%s: %v", statement, statementErr)
 			err = errors.Join(err, statementErr)
-			sleep(ctx, 3*time.Second)
+			ctxtime.Sleep(ctx, 3*time.Second)
 		}
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 	"spate/internal/bench/driver"
 	"spate/internal/bench/pgclient"
 	"spate/internal/check"
+	"spate/internal/ctxtime"
 )
 
 // probeTimeout exceeds the 30 s after which the proxy answers 40003.
@@ -92,12 +93,12 @@ func (p *prober) addConnections(statement string) {
 					if next, err := pgx.ConnectConfig(p.ctx, conn.Config()); err == nil {
 						conn = next
 					}
-					sleep(p.ctx, 100*time.Millisecond)
+					ctxtime.Sleep(p.ctx, 100*time.Millisecond)
 					continue
 				}
 				attempt := sendProbe(conn, statement, show, p.lastID.Add(1))
 				*probes = append(*probes, attempt)
-				sleep(p.ctx, time.Until(attempt.start.Add(p.interval)))
+				ctxtime.Sleep(p.ctx, time.Until(attempt.start.Add(p.interval)))
 			}
 		})
 	}
@@ -183,13 +184,4 @@ func (p *prober) listLongestGaps(start, end time.Time) (gaps []time.Duration) {
 		gaps = append(gaps, longest.Round(time.Millisecond))
 	}
 	return gaps
-}
-
-// sleep returns false if ctx has ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"spate/internal/admin"
+	"spate/internal/ctxtime"
 	"spate/internal/storage"
 )
 
@@ -61,7 +62,7 @@ func (i *injector) listStorageFaults() []fault {
 			return r.stopAndSignal(syscall.SIGKILL, func() error { return nil })
 		}),
 		onReplica("pause a storage replica", func(ctx context.Context, _ *rand.Rand, r replica) error {
-			return r.stopAndSignal(syscall.SIGCONT, func() error { sleep(ctx, pauseDuration); return nil })
+			return r.stopAndSignal(syscall.SIGCONT, func() error { ctxtime.Sleep(ctx, pauseDuration); return nil })
 		}),
 		onReplica("wipe a storage disk", func(_ context.Context, _ *rand.Rand, r replica) error { return wipe(r) }),
 		onReplica("roll back a storage disk", func(ctx context.Context, _ *rand.Rand, r replica) error {
@@ -69,7 +70,7 @@ func (i *injector) listStorageFaults() []fault {
 			if err := r.stopAndSignal(syscall.SIGCONT, func() error { return os.CopyFS(backup, os.DirFS(r.directory)) }); err != nil {
 				return err
 			}
-			sleep(ctx, diskFaultDelay)
+			ctxtime.Sleep(ctx, diskFaultDelay)
 			return r.stopAndSignal(syscall.SIGKILL, func() error { return errors.Join(os.RemoveAll(r.directory), os.Rename(backup, r.directory)) })
 		}),
 		// A replica does not know of corruption that it has not read, so the disk is replaced before the next fault.
@@ -78,7 +79,7 @@ func (i *injector) listStorageFaults() []fault {
 			if err := errors.Join(err, r.cluster.waitUntilRebuilt()); err != nil {
 				return err
 			}
-			sleep(ctx, diskFaultDelay)
+			ctxtime.Sleep(ctx, diskFaultDelay)
 			return wipe(r)
 		}),
 	}
@@ -154,7 +155,7 @@ func (c *Cluster) waitUntilRebuilt() error {
 			if err == nil && status.IsRebuilt() {
 				break
 			}
-			if !sleep(ctx, 200*time.Millisecond) {
+			if !ctxtime.Sleep(ctx, 200*time.Millisecond) {
 				return errors.Join(err, fmt.Errorf("the replica at %s is not rebuilt after %v: %+v", endpoint, rebuildTimeout, status))
 			}
 		}

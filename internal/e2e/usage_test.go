@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/admin"
+	"spate/internal/ctxtime"
 	"spate/internal/layout"
 	"spate/internal/objstore"
 )
@@ -27,7 +28,7 @@ func (c *Cluster) openStore() objstore.Store {
 
 // logUsage logs the use of memory and storage every interval, until ctx ends.
 func (c *Cluster) logUsage(ctx context.Context, store objstore.Store, client *admin.Client, interval time.Duration) {
-	for start := time.Now(); sleep(ctx, interval-time.Since(start)%interval); {
+	for start := time.Now(); ctxtime.Sleep(ctx, interval-time.Since(start)%interval); {
 		elapsed := time.Since(start).Round(time.Second)
 		if usage, err := c.describeUsage(ctx, store, client); err == nil {
 			c.t.Logf("usage at %v: %s", elapsed, usage)

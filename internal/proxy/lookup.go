@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/ctxtime"
 	"spate/internal/session"
 )
 
@@ -62,7 +63,7 @@ func (r *router) lookUpOutcome(l *link, transaction, firstSlot uint64) *cluster.
 func (r *router) resolveLookups(l *link, lookups []*lookup, deadline time.Time) {
 	ctx, cancel := context.WithDeadline(r.ctx, deadline)
 	defer cancel()
-	for unknownCount := 0; len(lookups) > 0 && ctx.Err() == nil; sleep(ctx, lookupRetryDelay) {
+	for unknownCount := 0; len(lookups) > 0 && ctx.Err() == nil; ctxtime.Sleep(ctx, lookupRetryDelay) {
 		isFenced := r.cluster.GetView().IsFenced(l.peer.Node)
 		outcomes, err := r.askForOutcomes(ctx, l, lookups, isFenced)
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/ctxtime"
 	"spate/internal/objstore"
 	"spate/internal/rpc"
 	"spate/internal/session"
@@ -117,7 +118,7 @@ func (r *router) maintainLink(ctx context.Context, n *node) {
 			l.watch(func(isSuspected bool) { r.setSuspected(n, isSuspected) })
 			stop()
 		}
-		sleep(ctx, redialDelay)
+		ctxtime.Sleep(ctx, redialDelay)
 	}
 }
 
@@ -197,13 +198,5 @@ func (r *router) sendHeartbeats() {
 		case <-r.heartbeatNeeded:
 		case <-r.ctx.Done():
 		}
-	}
-}
-
-// sleep returns after duration, or when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
 	}
 }

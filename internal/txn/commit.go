@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/ctxtime"
 	"spate/internal/hlc"
 	"spate/internal/kv"
 	"spate/internal/wal"
@@ -194,7 +195,7 @@ func (t *Txn) runOnAllNodes(ctx context.Context, build func() *request) error {
 		if !errors.Is(err, errUnavailable) || t.failure != nil || time.Now().After(deadline) {
 			return err
 		}
-		if t.conflict = nil; !sleep(ctx, 5*rerouteDelay) {
+		if t.conflict = nil; !ctxtime.Sleep(ctx, 5*rerouteDelay) {
 			return context.Cause(ctx)
 		}
 	}

@@ -151,13 +151,3 @@ func (e *Engine) connect(ctx context.Context, id uint64) (*rpc.Conn, error) {
 	}
 	return e.Pool.ConnectWithin(ctx, node.GetPeer(), connectTimeout)
 }
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/ctxtime"
 	"spate/internal/hlc"
 	"spate/internal/kv"
 	"spate/internal/nodestate"
@@ -166,7 +167,7 @@ func (p *participant) startResolving() {
 
 // RunSweeper ends the transactions of lost coordinators and silent participants until ctx ends.
 func (e *Engine) RunSweeper(ctx context.Context) {
-	for sleep(ctx, sweepInterval) {
+	for ctxtime.Sleep(ctx, sweepInterval) {
 		view := e.Cluster.GetView()
 		e.mu.Lock()
 		for _, p := range slices.Clone(e.active) {

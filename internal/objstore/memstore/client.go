@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/ctxtime"
 	"spate/internal/objstore"
 )
 
@@ -146,11 +147,11 @@ func (c *Client) runRequest(ctx context.Context, request Request, effect func() 
 		applyLater(plan.duplicateDelay)
 	}
 	effectTime := time.Now().Add(plan.delayBefore)
-	if err := sleep(ctx, plan.delayBefore); err != nil {
+	if plan.delayBefore > 0 && !ctxtime.Sleep(ctx, plan.delayBefore) {
 		if isWrite(request.Operation) && !plan.fails {
 			applyLater(time.Until(effectTime)) // Cancellation does not recall a sent request.
 		}
-		return err
+		return ctx.Err()
 	}
 	if plan.fails {
 		return ErrInjected
@@ -159,8 +160,8 @@ func (c *Client) runRequest(ctx context.Context, request Request, effect func() 
 	if err := c.callHook(ctx, request); err != nil {
 		return err
 	}
-	if err := sleep(ctx, plan.delayAfter); err != nil {
-		return err
+	if plan.delayAfter > 0 && !ctxtime.Sleep(ctx, plan.delayAfter) {
+		return ctx.Err()
 	}
 	if plan.losesReply {
 		return ErrInjected
@@ -173,16 +174,4 @@ func (c *Client) callHook(ctx context.Context, request Request) error {
 		return hook(ctx, request)
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return nil
-	}
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

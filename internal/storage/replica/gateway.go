@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"spate/internal/ctxtime"
 	"spate/internal/storage/disk"
 )
 
@@ -195,7 +196,7 @@ func (n *Node) executeOnLeader(ctx context.Context, shardIndex int, op *operatio
 		if !errors.Is(answer.err, errNotLeader) {
 			return answer
 		}
-		if time.Since(start) > leaderlessTimeout || (attempt >= replicaCount && !sleep(ctx, leaderPollInterval)) {
+		if time.Since(start) > leaderlessTimeout || (attempt >= replicaCount && !ctxtime.Sleep(ctx, leaderPollInterval)) {
 			return result{err: ErrUnavailable}
 		}
 	}

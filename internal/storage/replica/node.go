@@ -186,16 +186,6 @@ func (n *Node) runPeriodically(interval time.Duration, task func()) {
 	}
 }
 
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // update runs change under the lock and then starts the I/O that it caused. It reports false if the node
 // has stopped. Raft panics on a message that breaks its invariants; that stops this Node, not the process.
 func (n *Node) update(change func()) (isRunning bool) {

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"spate/internal/ctxtime"
 	"spate/internal/storage/disk"
 )
 
@@ -178,7 +179,7 @@ func (p *peer) runDialer() {
 			lastError = err.Error()
 			p.node.logger.Warn("cannot connect to a peer", "peer", p.index, "error", err)
 		}
-		if !sleep(p.node.ctx, redialInterval) {
+		if !ctxtime.Sleep(p.node.ctx, redialInterval) {
 			return
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"spate/internal/ctxtime"
 	"spate/internal/storage/disk"
 )
 
@@ -218,7 +219,7 @@ func (s *shard) sendSnapshot(p *peer, message *raftpb.Message) {
 		if _, err := n.callPeer(ctx, callBulk, p.index, s.index, "/snapshot", request); err != nil {
 			n.logger.Warn("cannot send a snapshot", "shard", s.index, "peer", p.index, "error", err)
 			status = raft.SnapshotFailure
-			sleep(ctx, snapshotRetryDelay)
+			ctxtime.Sleep(ctx, snapshotRetryDelay)
 		}
 		n.update(func() {
 			delete(s.isSendingSnapshot, p.index)

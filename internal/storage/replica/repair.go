@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"spate/internal/ctxtime"
+
 	"golang.org/x/sync/errgroup"
 )
 
@@ -109,7 +111,7 @@ func (n *Node) runScrubber() {
 				_ = forEachChunk(object, func(encodedOffset, encodedLength int64) error {
 					if cost += max(encodedLength, minScrubCost); cost >= scrubBytesPerSecond/pausesPerSecond {
 						cost = 0
-						if !sleep(n.ctx, time.Second/pausesPerSecond) {
+						if !ctxtime.Sleep(n.ctx, time.Second/pausesPerSecond) {
 							return errClosed
 						}
 					}
@@ -121,7 +123,7 @@ func (n *Node) runScrubber() {
 				}
 			}
 		}
-		if !sleep(n.ctx, scrubInterval) {
+		if !ctxtime.Sleep(n.ctx, scrubInterval) {
 			return
 		}
 	}

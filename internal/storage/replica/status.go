@@ -1,5 +1,7 @@
 package replica
 
+import "spate/internal/ctxtime"
+
 // Status describes a node.
 type Status struct {
 	NodeIndex int `json:"node_index"`
@@ -58,7 +60,7 @@ func (s Status) IsRebuilt() bool {
 
 // logWhenRebuilt tells an operator when the next node may be restarted or replaced.
 func (n *Node) logWhenRebuilt() {
-	for sleep(n.ctx, repairInterval) {
+	for ctxtime.Sleep(n.ctx, repairInterval) {
 		if status := n.GetStatus(); status.IsRebuilt() {
 			n.logger.Info("the node has caught up", "repaired_bodies", status.RepairedBodies)
 			return
