@@ -40,7 +40,7 @@ request fails with an unexpected error, or the run is void. See docs/benchmark.m
 	}
 	flags := command.Flags()
 	c.register(command, &c.config.Driver, "connections of this process (default: enough for its peak rate at 60 ms per request)")
-	flags.StringSliceVar(&c.steps, "steps", []string{"load", "run", "check"}, "steps to do: load, run, check, report (the last run's figures, merged over its shards)")
+	flags.StringSliceVar(&c.steps, "steps", []string{"load", "run", "check"}, "steps to do: load (create and fill), run, check, report (the last run's figures, merged over its shards)")
 	flags.StringVar(&c.config.HistoryDirectory, "history", defaultHistoryDirectory, "directory of the recorded history")
 
 	traffic := &c.config.Traffic
@@ -61,18 +61,20 @@ request fails with an unexpected error, or the run is void. See docs/benchmark.m
 	flags.DurationVar(&c.profile.Tail, "tail", 0, "time at the base rate after the peak (default: spike 20s, step 15s)")
 	flags.BoolVar(&c.config.Driver.IsClosedLoop, "closed-loop", false, "saturate the connections to measure capacity; --rate then only sizes the data")
 	flags.IntVar(&c.config.Driver.ShardIndex, "shard-index", 0, "index of this process among --shard-count, from 0")
-	flags.IntVar(&c.config.Driver.ShardCount, "shard-count", 1, "processes that share the load; all need the same --seed and --start-at")
+	flags.IntVar(&c.config.Driver.ShardCount, "shard-count", 1, "processes that share the load; in the run step all need the same --seed and --start-at")
 	flags.StringVar(&c.startAt, "start-at", "", "start time in RFC 3339 format (default: once connected)")
 
 	sizes := &c.config.Sizes
 	flags.IntVar(&sizes.ShowCount, "shows", 0, "shows to load (default: by the planned request count)")
 	flags.IntVar(&sizes.CustomerCount, "customers", 0, "customers to load (default: by the planned request count)")
+	flags.Int64Var(&sizes.MinRowCount, "rows", 0, "least number of rows; seats are added to the smallest shows to reach it")
 	flags.IntVar(&sizes.MinSeats, "min-seats", 0, "seats of the smallest show (default: realistic 20000, stress by demand)")
 	flags.IntVar(&sizes.MaxSeats, "max-seats", 0, "seats of the largest show (default: realistic 80000, stress by demand)")
 	flags.Float64Var(&sizes.Occupancy, "occupancy", sizes.Occupancy, "share of the seats that the stress mix is planned to take; halve it for two runs on one load")
 	flags.IntVar(&sizes.TicketCount, "tickets", sizes.TicketCount, "ticket documents per customer")
 	flags.IntVar(&sizes.TicketBytes, "ticket-bytes", sizes.TicketBytes, "size of a ticket document")
 	flags.IntVar(&sizes.PartitionCount, "partitions", 0, "on Spate, pre-split into this many partitions, between shows and between customers")
+	flags.IntVar(&c.config.BatchBytes, "batch-bytes", c.config.BatchBytes, "approximate size of one COPY")
 	registerCheckFlags(command, &c.config)
 	return command
 }
@@ -104,13 +106,13 @@ func (c *onSaleCommand) resolveProfile(isSet func(flag string) bool) (driver.Pro
 
 func (c *onSaleCommand) resolveConfig(isSet func(flag string) bool) (err error) {
 	for _, step := range c.steps {
-		if !slices.Contains([]string{"load", "run", "check", "report"}, step) {
-			return fmt.Errorf("--steps has %q: expected load, run, check or report", step)
+		if !slices.Contains([]string{"load", "create", "fill", "run", "check", "report"}, step) {
+			return fmt.Errorf("--steps has %q: expected load, create, fill, run, check or report", step)
 		}
 	}
 	config := &c.config
-	if config.Driver.ShardCount > 1 && (c.hasStep("load") || c.hasStep("check")) {
-		return errors.New("--shard-count needs --steps run: load once before all shards, and check once after them")
+	if config.Driver.ShardCount > 1 && (len(c.steps) > 1 || !c.hasStep("fill") && !c.hasStep("run") || c.hasStep("create")) {
+		return errors.New("--shard-count needs --steps fill or --steps run: create once before all shards, and check once after them")
 	}
 	if config.Driver.Profile, err = c.resolveProfile(isSet); err != nil {
 		return err
@@ -123,7 +125,7 @@ func (c *onSaleCommand) resolveConfig(isSet func(flag string) bool) (err error) 
 			return fmt.Errorf("--start-at: %w", err)
 		}
 	}
-	if c.hasStep("load") || c.hasStep("run") || c.hasStep("check") {
+	if c.hasStep("create") || c.hasStep("fill") || c.hasStep("run") || c.hasStep("check") {
 		if config.Endpoints, err = c.connect(); err != nil {
 			return err
 		}
@@ -131,16 +133,23 @@ func (c *onSaleCommand) resolveConfig(isSet func(flag string) bool) (err error) 
 	return config.Validate()
 }
 
-func (c *onSaleCommand) hasStep(step string) bool { return slices.Contains(c.steps, step) }
+func (c *onSaleCommand) hasStep(step string) bool {
+	return slices.Contains(c.steps, step) || (step == "create" || step == "fill") && slices.Contains(c.steps, "load")
+}
 
 func (c *onSaleCommand) run(command *cobra.Command) error {
 	if err := c.resolveConfig(command.Flags().Changed); err != nil {
 		return err
 	}
 	ctx := command.Context()
-	if c.hasStep("load") {
-		if err := c.load(ctx); err != nil {
-			return fmt.Errorf("load: %w", err)
+	if c.hasStep("create") {
+		if err := onsale.Create(ctx, c.config); err != nil {
+			return fmt.Errorf("create: %w", err)
+		}
+	}
+	if c.hasStep("fill") {
+		if err := c.fill(ctx); err != nil {
+			return fmt.Errorf("fill: %w", err)
 		}
 	}
 	var runErr error
@@ -167,7 +176,7 @@ func (c *onSaleCommand) getResult(ctx context.Context) (*onsale.Result, error) {
 	return onsale.ReadResult(c.config.HistoryDirectory)
 }
 
-// loadSummary is the result of the load step.
+// loadSummary is the result of the fill step. Its counts cover all shards.
 type loadSummary struct {
 	RowCount      int64   `json:"row_count"`
 	ShowCount     int32   `json:"show_count"`
@@ -181,7 +190,7 @@ func (s loadSummary) String() string {
 		s.RowCount, s.ShowCount, s.SeatCount, s.CustomerCount, s.Seconds, float64(s.RowCount)/s.Seconds)
 }
 
-func (c *onSaleCommand) load(ctx context.Context) error {
+func (c *onSaleCommand) fill(ctx context.Context) error {
 	start := time.Now()
 	lastLogged := start
 	c.config.OnLoadProgress = func(loadedRowCount, totalRowCount int64) {
@@ -190,7 +199,7 @@ func (c *onSaleCommand) load(ctx context.Context) error {
 			c.output.logf("loaded %d of %d rows", loadedRowCount, totalRowCount)
 		}
 	}
-	dataset, err := onsale.Load(ctx, c.config)
+	dataset, err := onsale.Fill(ctx, c.config)
 	if err == nil {
 		c.output.add("load", loadSummary{dataset.CountRows(), dataset.ShowCount(), dataset.CountSeats(), dataset.Customers, time.Since(start).Seconds()})
 	}

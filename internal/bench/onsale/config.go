@@ -80,6 +80,8 @@ func (t Traffic) getHotProbability() float64 {
 type Sizes struct {
 	ShowCount     int
 	CustomerCount int
+	// MinRowCount, if the data set would have fewer rows, adds seats to the smallest shows.
+	MinRowCount int64
 	// MinSeats and MaxSeats bound a show's size. In the realistic mix sizes are uniform between
 	// them, by default 20,000 and 80,000. In the stress mix each show is sized for its demand.
 	MinSeats, MaxSeats int
@@ -102,6 +104,8 @@ type Config struct {
 	Driver           driver.Options
 	// Parallelism is the number of connections that Load and Check use.
 	Parallelism int
+	// BatchBytes is the approximate size of one COPY.
+	BatchBytes int
 	// ClockSkew bounds the difference between the clocks of the machines that recorded the history.
 	ClockSkew time.Duration
 	// BackupTime, if set, says that the database was restored from a backup that began then.
@@ -123,6 +127,7 @@ func NewConfig(endpoints *pgclient.Endpoints, historyDirectory string) Config {
 		Sizes:       Sizes{Occupancy: 0.65, TicketCount: 1, TicketBytes: 670},
 		Driver:      driver.Options{Profile: driver.NewSteadyProfile(3000, 30*time.Second)},
 		Parallelism: 16,
+		BatchBytes:  1 << 20,
 	}
 }
 
@@ -151,7 +156,11 @@ func (c Config) Validate() error {
 	require(s.TicketCount >= 1 && s.TicketCount <= 1000, "tickets=%d: expected 1 to 1000", s.TicketCount)
 	require(s.TicketBytes >= 1 && s.TicketBytes <= 1<<20, "ticket_bytes=%d: expected 1 to %d", s.TicketBytes, 1<<20)
 	require(c.Parallelism >= 1, "parallelism=%d: expected at least 1", c.Parallelism)
+	require(s.MinRowCount >= 0 && s.MinRowCount <= 1<<40, "rows=%d: expected 0 to %d", s.MinRowCount, 1<<40)
+	require(c.BatchBytes >= 1 && c.BatchBytes <= 1<<28, "batch_bytes=%d: expected 1 to %d", c.BatchBytes, 1<<28)
 	require(c.ClockSkew >= 0, "clock_skew=%v: expected at least 0", c.ClockSkew)
-	_, err := c.Driver.Resolve()
+	options := c.Driver
+	options.Seed, options.StartAt = 1, time.Now() // only Run needs the shards to agree on these
+	_, err := options.Resolve()
 	return errors.Join(append(problems, err)...)
 }

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math"
 	"math/rand/v2"
+	"sort"
 
 	"spate/internal/check/sales"
 )
@@ -22,6 +23,8 @@ type Dataset struct {
 	Customers   int32   `json:"customer_count"`
 	TicketCount int32   `json:"ticket_count"`
 	TicketBytes int     `json:"ticket_bytes"`
+	// CustomerPartitionCount is the number of equal ranges into which the customers are split.
+	CustomerPartitionCount int `json:"customer_partition_count"`
 }
 
 // seatCountWeights[n-1] of every 100 holds are for n seats.
@@ -51,6 +54,8 @@ func planDataset(config Config) (*Dataset, error) {
 		Customers:     int32(cmp.Or(sizes.CustomerCount, max(min(int(requestCount/50), 1_000_000), 10_000, sizes.PartitionCount))),
 		TicketCount:   int32(sizes.TicketCount),
 		TicketBytes:   sizes.TicketBytes,
+
+		CustomerPartitionCount: sizes.PartitionCount - min(sizes.PartitionCount/2, showCount),
 	}
 
 	// A few releases lose a race with a payment, and a few holds are abandoned.
@@ -74,7 +79,27 @@ func planDataset(config Config) (*Dataset, error) {
 		}
 		dataset.SectionCounts[show] = int32(max(1, (seatCount+sales.SeatsPerSection-1)/sales.SeatsPerSection))
 	}
-	return dataset, nil
+	return dataset, dataset.addSections(sizes.MinRowCount)
+}
+
+// addSections enlarges the smallest shows until the data set has minRowCount rows.
+func (d *Dataset) addSections(minRowCount int64) error {
+	const maxSectionCount, rowsPerSection = 1 << 21, 1 + sales.SeatsPerSection
+	missingRowCount := minRowCount - d.CountRows()
+	floor := sort.Search(maxSectionCount, func(floor int) bool {
+		var addedRowCount int64
+		for _, count := range d.SectionCounts {
+			addedRowCount += max(int64(floor)-int64(count), 0) * rowsPerSection
+		}
+		return addedRowCount >= missingRowCount
+	})
+	if floor == maxSectionCount {
+		return fmt.Errorf("rows=%d do not fit in shows=%d: raise shows or customers", minRowCount, d.ShowCount())
+	}
+	for show, count := range d.SectionCounts {
+		d.SectionCounts[show] = max(count, int32(floor))
+	}
+	return nil
 }
 
 // ShowCount implements sales.Inventory.

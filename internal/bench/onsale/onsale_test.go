@@ -3,6 +3,7 @@ package onsale
 import (
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -163,7 +164,7 @@ func TestWindowBelowAFloorVoidsTheRun(t *testing.T) {
 }
 
 func TestSchemaFilesAreReadWhole(t *testing.T) {
-	require.Len(t, library.GetDefinitions("sql/schema.sql"), 10)
+	require.Len(t, library.GetDefinitions("sql/schema.sql"), 11)
 	require.Len(t, library.GetDefinitions("sql/functions.sql"), 3)
 }
 
@@ -203,4 +204,46 @@ func TestLoadKeepsAnApplicationsTables(t *testing.T) {
 		require.ErrorContains(t, err, "already exists")
 	}
 	require.NoError(t, config.Endpoints.RunScript(t.Context(), "SELECT own_column FROM orders"))
+}
+
+func TestChainsCoverEveryRowOnce(t *testing.T) {
+	for _, partitionCount := range []int{0, 7, 4000} {
+		config := NewConfig(nil, "")
+		config.Sizes.MinRowCount, config.Sizes.CustomerCount, config.Sizes.PartitionCount = 2_000_000, 20_011, partitionCount
+		dataset, err := planDataset(config)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, dataset.CountRows(), config.Sizes.MinRowCount)
+		require.Less(t, dataset.CountRows(), config.Sizes.MinRowCount+int64(dataset.ShowCount())*(sales.SeatsPerSection+1))
+
+		l := newLoader(dataset, config)
+		l.planShows()
+		const shardCount = 3
+		for shardIndex := range shardCount {
+			l.planShard(shardIndex, shardCount)
+		}
+		require.Equal(t, dataset.CountRows(), l.totalRowCount)
+		nextTicketOwner := int32(0)
+		for _, b := range slices.Concat(l.planChains()...) {
+			if b.statementName == "copy_tickets" {
+				require.Equal(t, nextTicketOwner, b.start)
+				nextTicketOwner = b.end
+			}
+		}
+		require.Equal(t, dataset.Customers, nextTicketOwner)
+	}
+}
+
+func TestRunNeedsEveryShardFilled(t *testing.T) {
+	config := NewConfig(pgtest.NewEndpoints(t), t.TempDir())
+	config.Sizes.ShowCount, config.Sizes.CustomerCount, config.Sizes.MaxSeats = 4, 100, sales.SeatsPerSection
+	require.NoError(t, Create(t.Context(), config))
+	config.Driver.ShardCount = 2
+	for config.Driver.ShardIndex = range config.Driver.ShardCount {
+		_, err := readDataset(t.Context(), config.Endpoints)
+		require.ErrorContains(t, err, "incomplete")
+		_, err = Fill(t.Context(), config)
+		require.NoError(t, err)
+	}
+	_, err := readDataset(t.Context(), config.Endpoints)
+	require.NoError(t, err)
 }

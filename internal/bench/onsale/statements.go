@@ -42,9 +42,11 @@ var (
 	freeSeats          = library.GetStatement("free_seats", integer, integer, integerArray)
 	incrementAvailable = library.GetStatement("increment_available", integer, integer, integer)
 
-	insertDataset = library.GetStatement("insert_dataset", bigint, text)
-	getDataset    = library.GetStatement("get_dataset")
-	insertRun     = library.GetStatement("insert_run", integer)
+	insertDataset     = library.GetStatement("insert_dataset", bigint, text)
+	getDataset        = library.GetStatement("get_dataset")
+	insertFilledShard = library.GetStatement("insert_filled_shard", integer, integer)
+	scanFilledShards  = library.GetStatement("scan_filled_shards")
+	insertRun         = library.GetStatement("insert_run", integer)
 
 	scanRuns     = library.GetStatement("scan_runs")
 	scanSections = library.GetStatement("scan_sections", integer, integer, integer)

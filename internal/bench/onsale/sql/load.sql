@@ -1,7 +1,7 @@
--- Statements of the loader. Each COPY is one transaction of about 1 MB.
+-- Statements of the loader. Each COPY is one transaction.
 
 -- name: drop_tables
-DROP TABLE IF EXISTS onsale_runs, onsale_datasets, tickets, payments, orders, customers, holds, seats, sections, shows;
+DROP TABLE IF EXISTS onsale_runs, onsale_filled_shards, onsale_datasets, tickets, payments, orders, customers, holds, seats, sections, shows;
 
 -- name: copy_shows
 COPY shows (show_id, name) FROM STDIN;
@@ -32,6 +32,12 @@ INSERT INTO onsale_datasets (dataset_id, definition) VALUES ($1, $2) ON CONFLICT
 
 -- name: get_dataset
 SELECT definition FROM onsale_datasets;
+
+-- name: insert_filled_shard
+INSERT INTO onsale_filled_shards (shard_index, shard_count) VALUES ($1, $2) ON CONFLICT DO NOTHING;
+
+-- name: scan_filled_shards
+SELECT shard_count FROM onsale_filled_shards;
 
 -- name: insert_run
 INSERT INTO onsale_runs (run_id) VALUES ($1);

@@ -78,6 +78,11 @@ CREATE TABLE onsale_datasets (
     definition text NOT NULL
 );
 
+CREATE TABLE onsale_filled_shards (
+    shard_index int PRIMARY KEY,
+    shard_count int NOT NULL
+);
+
 CREATE TABLE onsale_runs (
     run_id int PRIMARY KEY
 );
