@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"spate/internal/socket"
 	"spate/internal/storage/disk"
 	"spate/internal/storage/replica"
 	"spate/internal/storage/s3api"
@@ -153,6 +154,7 @@ func (c *Config) listen() (err error) {
 }
 
 func (s *Server) serveHTTP(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler) error {
+	listener = socket.WrapListener(listener)
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{"http/1.1"}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"spate/internal/ctxtime"
+	"spate/internal/socket"
 	"spate/internal/storage/disk"
 )
 
@@ -40,7 +40,7 @@ func newPeerTransport(config *tls.Config) *http.Transport {
 		config.NextProtos = nil // The stream is an HTTP/1.1 upgrade.
 	}
 	return &http.Transport{
-		DialContext:     (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		DialContext:     socket.NewDialer(connectTimeout),
 		TLSClientConfig: config, TLSHandshakeTimeout: 2 * connectTimeout,
 		MaxIdleConnsPerHost: 512, IdleConnTimeout: time.Minute, DisableCompression: true,
 		WriteBufferSize: 16 << 10,
