@@ -132,7 +132,15 @@ func newStatusPoller(getStatus func(context.Context) (*admin.Status, error)) fun
 		if err != nil {
 			return driver.ClusterStatus{}, err
 		}
-		nodeCount := len(status.ListNodes(admin.RoleCompute, admin.StateServing))
-		return driver.ClusterStatus{ComputeNodeCount: nodeCount, PartitionCount: status.PartitionCount, Counters: status.Counters}, nil
+		var loads []float64
+		for _, node := range status.ListNodes(admin.RoleCompute, admin.StateServing) {
+			loads = append(loads, node.Load)
+		}
+		sample := driver.ClusterStatus{PartitionCount: status.PartitionCount, Counters: status.Counters}
+		sample.SetNodeLoads(loads)
+		for _, usage := range status.GetStorageUsage() {
+			sample.StorageDollars += usage.Dollars
+		}
+		return sample, nil
 	}
 }

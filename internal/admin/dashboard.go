@@ -59,6 +59,16 @@ func registerDashboard(mux *http.ServeMux) {
 	})
 }
 
+// GetStorageUsage returns the count and price of each kind of storage request.
+func (s *Status) GetStorageUsage() (usage []StorageUsage) {
+	for operation, price := range dollarsPerRequest {
+		name := objstore.Operation(operation).String()
+		count := s.Counters[storageCounterPrefix+name]
+		usage = append(usage, StorageUsage{Operation: name, Count: count, Dollars: price * float64(count)})
+	}
+	return usage
+}
+
 func (s *Server) getOverview(ctx context.Context, _ Command) (any, error) {
 	// Storage rates are averaged over about one cycle of the collector, whose requests come in bursts.
 	const secondsPerHour, averagedPointCount = 3600, 15
@@ -70,11 +80,7 @@ func (s *Server) getOverview(ctx context.Context, _ Command) (any, error) {
 	if overview.Partitions, err = s.listPartitions(ctx); err != nil {
 		return nil, err
 	}
-	for operation, price := range dollarsPerRequest {
-		name := objstore.Operation(operation).String()
-		count := overview.Status.Counters[storageCounterPrefix+name]
-		overview.Storage = append(overview.Storage, StorageUsage{Operation: name, Count: count, Dollars: price * float64(count)})
-	}
+	overview.Storage = overview.Status.GetStorageUsage()
 	recentCount := min(len(source.LoadHistory), averagedPointCount)
 	for index, measured := range source.LoadHistory {
 		point := LoadPoint{

@@ -22,16 +22,6 @@ type ErrorCount struct {
 	Example string `json:"example"`
 }
 
-// ClusterStatus is a sample of a Spate cluster's state.
-type ClusterStatus struct {
-	// Offset is the time of the sample from the start of the run. The driver sets it.
-	Offset           time.Duration `json:"offset_ns"`
-	ComputeNodeCount int           `json:"compute_node_count"`
-	PartitionCount   int           `json:"partition_count"`
-	// Counters has the cluster's cumulative counters, such as "moves".
-	Counters map[string]int64 `json:"counters"`
-}
-
 // monitor collects the live figures of a run.
 type monitor struct {
 	mutex        sync.Mutex

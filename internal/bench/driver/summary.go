@@ -108,24 +108,5 @@ func (s *Summary) Format(classes ...stats.Summary) string {
 	for _, code := range slices.Sorted(maps.Keys(s.Errors)) {
 		fmt.Fprintf(&text, "error %s: %d requests, the first with: %s\n", code, s.Errors[code].Count, s.Errors[code].Example)
 	}
-	return text.String() + formatClusterChange(s.Cluster)
-}
-
-// formatClusterChange describes how the cluster changed over samples. It returns "" if there are none.
-func formatClusterChange(samples []ClusterStatus) string {
-	if len(samples) == 0 {
-		return ""
-	}
-	first, last := samples[0], samples[len(samples)-1]
-	peakNodeCount, nodeSeconds := first.ComputeNodeCount, 0.0
-	for i, sample := range samples[1:] {
-		peakNodeCount = max(peakNodeCount, sample.ComputeNodeCount)
-		nodeSeconds += float64(sample.ComputeNodeCount) * (sample.Offset - samples[i].Offset).Seconds()
-	}
-	text := fmt.Sprintf("cluster: nodes %d -> %d -> %d (%.0f node-seconds), partitions %d -> %d",
-		first.ComputeNodeCount, peakNodeCount, last.ComputeNodeCount, nodeSeconds, first.PartitionCount, last.PartitionCount)
-	for _, name := range slices.Sorted(maps.Keys(last.Counters)) {
-		text += fmt.Sprintf(", %s %+d", name, last.Counters[name]-first.Counters[name])
-	}
-	return text + "\n"
+	return text.String() + formatClusterChange(s.Cluster) + formatPhases(s.Cluster, s.Options.Profile)
 }
