@@ -103,10 +103,8 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 			e.Statistics.LockWaits.Add(1)
 		}
 	}
-	if next.isMiss {
-		return p.fetchBlocks(ctx, result, wait)
-	} else if next.isSpill {
-		return p.spillWrites(ctx, op)
+	if next.isMiss || next.isSpill {
+		return p.waitForStorage(ctx, op, result, wait)
 	}
 	if p.wake == nil {
 		p.wake = make(chan struct{}, 1)
@@ -141,18 +139,28 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	return nil
 }
 
-func (p *participant) fetchBlocks(ctx context.Context, result *Result, wait *waitState) error {
-	e := p.engine
-	e.mu.Unlock()
+// waitForStorage fetches or spills. Storage requests are retried until their context ends, so it ends with the engine.
+func (p *participant) waitForStorage(ctx context.Context, op *request, result *Result, wait *waitState) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(e.ctx, cancel)()
-	count, err := e.Files.Fetch(ctx, &p.read)
-	e.mu.Lock()
-	if e.ctx.Err() != nil {
+	defer context.AfterFunc(p.engine.ctx, cancel)()
+	if p.blocker.isMiss {
+		err = p.fetchBlocks(ctx, result, wait)
+	} else {
+		err = p.spillWrites(ctx, op)
+	}
+	if p.engine.ctx.Err() != nil {
 		result.fail(errNodeLost)
 		return nil
 	}
+	return err
+}
+
+func (p *participant) fetchBlocks(ctx context.Context, result *Result, wait *waitState) error {
+	e := p.engine
+	e.mu.Unlock()
+	count, err := e.Files.Fetch(ctx, &p.read)
+	e.mu.Lock()
 	result.StorageReads += uint32(count)
 	e.Statistics.StorageReads.Add(uint64(count))
 	if errors.Is(err, objstore.ErrNotFound) && wait.missingFileCount < maxMissingFileRetries {
