@@ -32,6 +32,8 @@ type Result struct {
 
 	Classes []stats.Summary `json:"classes"`
 	HotShow stats.Summary   `json:"hot_show"`
+	// HotShifts describes each change of the hot show.
+	HotShifts []HotShift `json:"hot_shifts"`
 	// WorstClass is the element of Classes with the highest p99 in any window.
 	WorstClass stats.Summary `json:"worst_class"`
 	// LongestOutages has the shows with the longest outages, longest first.
@@ -104,6 +106,7 @@ func computeResult(directory string, shards []*runManifest) (*Result, error) {
 		}
 	}, measurements...)
 	result.addClasses(requests)
+	result.addHotShifts(requests)
 	result.addFloors(requests)
 	return result, nil
 }
@@ -196,6 +199,7 @@ func (r *Result) String() string {
 		outage := r.LongestOutages[0]
 		fmt.Fprintf(&text, "longest outage: %v, show %d, from %.1f s\n", outage.Duration, outage.Show, outage.StartSeconds)
 	}
+	text.WriteString(formatHotShifts(r.HotShifts))
 	fmt.Fprintf(&text, "worst 5 s window: p99 %v, class %s, from %d s\n", r.WorstClass.WorstWindowP99, r.WorstClass.Name, r.WorstClass.WorstWindowStart)
 	if r.VoidReason != "" {
 		text.WriteString("VOID: " + r.VoidReason + "\n")
