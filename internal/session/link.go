@@ -58,13 +58,14 @@ type transaction struct {
 	link *link
 	id   uint64
 
-	// The fields of this group are guarded by link.mu. While isRunning, only the worker ends the transaction.
+	// The fields of this group are guarded by link.mu. While isRunning, only endRequest ends the transaction.
 	isRunning    bool
 	isAborted    bool
 	cancel       context.CancelCauseFunc
 	rollbackCall rpc.Request
 	// continuations is made before the first partial reply.
 	continuations chan continuation
+	deferred      deferredReply
 
 	txn        kv.Txn
 	savepoints []kv.Savepoint
@@ -127,6 +128,7 @@ func (t *transaction) abort() {
 	case t.isAborted:
 	case t.isRunning:
 		t.cancel(errRolledBack)
+		t.interruptDeferred()
 		select { // wakes a worker that waits for the proxy
 		case t.continuations <- continuation{message: &Continuation{}}:
 		default:
@@ -156,17 +158,28 @@ func (t *transaction) end() {
 	l.unfinished.Done()
 }
 
-// pause ends the current request of a transaction that stays open.
-func (t *transaction) pause(session *sql.Session) {
+// saveSession moves the engine's state into a transaction that stays open.
+func (t *transaction) saveSession(session *sql.Session) {
 	if t.pausedSession == nil {
 		t.pausedSession = &sql.Session{}
 	}
 	*t.pausedSession, *session, t.request = *session, sql.Session{}, nil
-	t.link.mu.Lock()
-	t.isRunning = false
-	isAborted := t.isAborted
-	t.link.mu.Unlock()
-	if isAborted {
+}
+
+// endRequest ends a request that the scheduler has started, and its transaction unless that stays open. It must precede
+// the last reply, because the proxy may send the next request as soon as it has that.
+func (t *transaction) endRequest(isOpen, isCompleted bool) {
+	server := t.link.server
+	server.scheduler.release(t.partition, isCompleted)
+	if t.partition = nil; isCompleted {
+		server.Counters.Requests.Add(1)
+	}
+	if isOpen {
+		t.link.mu.Lock()
+		t.isRunning, isOpen = false, !t.isAborted
+		t.link.mu.Unlock()
+	}
+	if !isOpen {
 		t.end()
 	}
 }
@@ -300,6 +313,7 @@ func (l *link) receiveCancel(_ rpc.Request, id *TransactionID) {
 	defer l.mu.Unlock()
 	if t := l.transactions[id.Transaction]; t != nil && t.isRunning {
 		t.cancel(context.Canceled)
+		t.interruptDeferred()
 	}
 }
 

@@ -21,8 +21,8 @@ const (
 	loadWindow    = 250 * time.Millisecond
 	// maxQueueDelay is the delay after which an admitted request is refused.
 	maxQueueDelay = 500 * time.Millisecond
-	// startsPerCore bounds the workers that are runnable and have not begun their request.
-	startsPerCore = 8
+	// startsPerCore is the number of requests that start before the workers yield to other goroutines.
+	startsPerCore = 16
 	// requestBytes estimates the stack and buffers of a request in progress.
 	requestBytes = 32 << 10
 	// minRunningLimit lets a node with little memory keep its cores busy while commits wait for storage.
@@ -69,24 +69,29 @@ func (p *partitionQueue) admit(now time.Time, minLength int) (delay time.Duratio
 
 // scheduler admits requests and hands them to reusable workers (I12).
 //
-// Most workers are blocked in a commit, so their number says nothing about CPU load. The scheduler
-// instead keeps Go's run queue short: only a few workers at a time are woken and not yet running, and
-// the next ones are woken after the goroutines that were already runnable. The backlog thus stays in the
-// partitions' queues, where its delay is measured and partitions take turns, and the log, heartbeats and
-// requests in progress do not wait behind it. See journal/admission.md.
+// A worker takes one request after another, so that its stack stays in the CPU's cache. While requests wait, one spare
+// worker is runnable, which takes over if the others block, or runs beside them on a free core. Go's run queue thus stays
+// short, and the backlog stays in the partitions' queues, where its delay is measured and partitions take turns. The log,
+// heartbeats and requests in progress do not wait behind it. See journal/admission.md.
 type scheduler struct {
 	server       *Server
 	startLimit   int
 	runningLimit int
 
-	mu            sync.Mutex
-	partitions    map[uint64]*partitionQueue
-	spareQueues   []*partitionQueue
-	turns         queue[*partitionQueue]
-	queuedCount   int
-	startingCount int
-	runningCount  int
-	linkCount     int
+	mu          sync.Mutex
+	partitions  map[uint64]*partitionQueue
+	spareQueues []*partitionQueue
+	turns       queue[*partitionQueue]
+	// continuing holds the requests of open transactions, which start first.
+	continuing  queue[*transaction]
+	queuedCount int
+	// runningCount counts the requests that have started and not ended, deferred ones included.
+	runningCount int
+	// burstCount counts the starts since a worker last yielded or found no request.
+	burstCount int
+	// hasSpare is set while a worker is runnable and will then look for a request.
+	hasSpare  bool
+	linkCount int
 	// idle is a stack, so that the workers in use have warm stacks. minIdleCount is its lowest height
 	// since takeLoad.
 	idle         []*worker
@@ -111,7 +116,8 @@ func newScheduler(server *Server) *scheduler {
 func (s *scheduler) submit(t *transaction, rangeID uint64) {
 	s.mu.Lock()
 	if !t.request.IsFirst {
-		s.start(t)
+		s.continuing.push(t)
+		s.wakeSpare()
 		s.mu.Unlock()
 		return
 	}
@@ -126,10 +132,7 @@ func (s *scheduler) submit(t *transaction, rangeID uint64) {
 		partition.waiting.push(t)
 		s.queuedCount++
 		s.updatePartition(partition)
-		// With a backlog, the last worker to start wakes the next ones.
-		if s.startingCount == 0 || s.turns.count == 1 && partition.waiting.count == 1 {
-			s.startQueued()
-		}
+		s.wakeSpare()
 	}
 	isAlarmDue := s.takeAlarm(t.arrival, delay)
 	s.mu.Unlock()
@@ -169,31 +172,81 @@ func (s *scheduler) updatePartition(partition *partitionQueue) {
 	}
 }
 
-// startQueued starts one request of each partition in turn, up to the limits.
-func (s *scheduler) startQueued() {
-	for s.turns.count > 0 && s.startingCount < s.startLimit && s.runningCount < s.runningLimit {
-		partition := s.turns.pop()
-		partition.isListed = false
-		partition.runningCount++
-		partition.window.startedCount++
-		s.queuedCount--
-		s.start(partition.waiting.pop())
-		s.updatePartition(partition)
+func (s *scheduler) canStart() bool {
+	return s.continuing.count > 0 || s.turns.count > 0 && s.runningCount < s.runningLimit
+}
+
+// wakeSpare ensures that a worker will look for a request, if one can start.
+func (s *scheduler) wakeSpare() {
+	if s.hasSpare || !s.canStart() {
+		return
+	}
+	s.hasSpare = true
+	last := len(s.idle) - 1
+	if last < 0 {
+		w := newWorker(s.server)
+		w.isSpare = true
+		go w.run()
+		return
+	}
+	s.idle[last].isSpare = true
+	s.idle[last].wake <- struct{}{}
+	s.idle[last], s.idle, s.minIdleCount = nil, s.idle[:last], min(s.minIdleCount, last)
+}
+
+// takeRequest waits for a request, and reports whether it may run. It returns nil if w must stop.
+func (s *scheduler) takeRequest(w *worker) (t *transaction, isAdmitted bool) {
+	for {
+		s.mu.Lock()
+		if w.isSpare {
+			w.isSpare, s.hasSpare = false, false
+		}
+		switch canStart := s.canStart(); {
+		case canStart && s.burstCount < s.startLimit:
+			t, isAdmitted = s.startNext()
+			s.wakeSpare()
+			s.mu.Unlock()
+			return t, isAdmitted
+		case canStart && !s.hasSpare:
+			w.isSpare, s.hasSpare, s.burstCount = true, true, 0
+			s.mu.Unlock()
+			runtime.Gosched()
+			continue
+		case !canStart:
+			s.burstCount = 0
+		}
+		if s.linkCount == 0 {
+			s.mu.Unlock()
+			return nil, false
+		}
+		s.idle = append(s.idle, w)
+		s.mu.Unlock()
+		if _, ok := <-w.wake; !ok {
+			return nil, false
+		}
 	}
 }
 
-func (s *scheduler) start(t *transaction) {
+// startNext returns a request of an open transaction, or else one of each partition in turn.
+func (s *scheduler) startNext() (t *transaction, isAdmitted bool) {
 	s.runningCount++
-	if t.request.IsFirst {
-		s.startingCount++
+	s.burstCount++
+	if s.continuing.count > 0 {
+		return s.continuing.pop(), true
 	}
-	last := len(s.idle) - 1
-	if last < 0 {
-		go newWorker(s.server).run(t)
-		return
+	partition := s.turns.pop()
+	partition.isListed = false
+	partition.runningCount++
+	partition.window.startedCount++
+	s.queuedCount--
+	t = partition.waiting.pop()
+	s.updatePartition(partition)
+	delay := max(0, time.Since(t.arrival))
+	s.delayCounts[min(bits.Len64(uint64(delay.Microseconds())), len(s.delayCounts)-1)]++
+	if delay > maxQueueDelay {
+		s.refusedCount++
 	}
-	s.idle[last].assignments <- t
-	s.idle[last], s.idle, s.minIdleCount = nil, s.idle[:last], min(s.minIdleCount, last)
+	return t, delay <= maxQueueDelay
 }
 
 func (s *scheduler) takeAlarm(now time.Time, delay time.Duration) bool {
@@ -204,29 +257,8 @@ func (s *scheduler) takeAlarm(now time.Time, delay time.Duration) bool {
 	return true
 }
 
-// beginFirstRequest is called by the worker of a first request. It reports whether the request may run.
-func (s *scheduler) beginFirstRequest(t *transaction) bool {
-	delay := max(0, time.Since(t.arrival))
-	s.mu.Lock()
-	s.startingCount--
-	s.delayCounts[min(bits.Len64(uint64(delay.Microseconds())), len(s.delayCounts)-1)]++
-	if delay > maxQueueDelay {
-		s.refusedCount++
-	}
-	hasBacklog := s.startingCount == 0 && s.turns.count > 0
-	s.mu.Unlock()
-	if hasBacklog {
-		runtime.Gosched()
-		s.mu.Lock()
-		s.startQueued()
-		s.mu.Unlock()
-	}
-	return delay <= maxQueueDelay
-}
-
-// finish makes w idle, and reports whether it should wait for an assignment. partition is nil unless w
-// ran a first request.
-func (s *scheduler) finish(w *worker, partition *partitionQueue, isCompleted bool) bool {
+// release records the end of a started request. partition is nil unless it was a first request.
+func (s *scheduler) release(partition *partitionQueue, isCompleted bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.runningCount--
@@ -237,13 +269,7 @@ func (s *scheduler) finish(w *worker, partition *partitionQueue, isCompleted boo
 		partition.runningCount--
 		s.updatePartition(partition)
 	}
-	if s.linkCount > 0 {
-		s.idle = append(s.idle, w)
-	}
-	if s.startingCount == 0 {
-		s.startQueued()
-	}
-	return s.linkCount > 0
+	s.wakeSpare()
 }
 
 func (s *scheduler) addLink() {
@@ -263,7 +289,7 @@ func (s *scheduler) removeLink() {
 // stopIdleWorkers stops the count workers that have been idle longest.
 func (s *scheduler) stopIdleWorkers(count int) {
 	for index, w := range s.idle[:count] {
-		close(w.assignments)
+		close(w.wake)
 		s.idle[index] = nil
 	}
 	s.idle = s.idle[count:]

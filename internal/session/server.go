@@ -117,10 +117,12 @@ func (s *Server) getStatus() *Status {
 	return &Status{DurableSlot: s.config.Node.GetDurableSlot(), IsRestricted: s.isRestricted()}
 }
 
-func (s *Server) sendReply(call rpc.Request, reply *Reply) {
+func (s *Server) addStatus(reply *Reply) *Reply {
 	reply.DurableSlot, reply.IsRestricted = s.config.Node.GetDurableSlot(), s.isRestricted()
-	call.Reply(reply)
+	return reply
 }
+
+func (s *Server) sendReply(call rpc.Request, reply *Reply) { call.Reply(s.addStatus(reply)) }
 
 // newHandBack returns the reply to a request that should run elsewhere. located may be nil.
 func newHandBack(route []byte, located *cluster.Range) *Reply {

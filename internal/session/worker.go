@@ -34,8 +34,11 @@ const (
 
 // worker is a goroutine that runs one request at a time, and the buffers that it reuses.
 type worker struct {
-	server      *Server
-	assignments chan *transaction
+	server *Server
+	// wake is closed to stop an idle worker.
+	wake chan struct{}
+	// isSpare is guarded by scheduler.mu.
+	isSpare bool
 
 	*transaction
 	session sql.Session
@@ -52,6 +55,8 @@ type worker struct {
 	homeRoute []byte
 	// timer enforces statement_timeout. It is nil if there is none.
 	timer *time.Timer
+	// isDeferred is set if the last reply must wait for kv.Deferrer.
+	isDeferred bool
 
 	binding    pgwire.Binding
 	parameters []types.Value
@@ -70,30 +75,27 @@ type restartPoint struct {
 }
 
 func newWorker(server *Server) *worker {
-	w := &worker{server: server, assignments: make(chan *transaction, 1)}
+	w := &worker{server: server, wake: make(chan struct{}, 1)}
 	w.output.worker = w
 	w.sendNotice = w.output.addNotice
 	return w
 }
 
-func (w *worker) run(t *transaction) {
+func (w *worker) run() {
 	// The collector halves a stack of which less than a quarter is in use, as that of a waiting worker is,
 	// and the next statement then pays for copying it. This frame keeps the stack at four times its size.
 	var stackReserve [stackReserveBytes]byte
 	defer retainFrame(&stackReserve)
-	scheduler := w.server.scheduler
-	for ; t != nil; t = <-w.assignments {
-		partition := t.partition
-		t.partition = nil
-		isAdmitted := partition == nil || scheduler.beginFirstRequest(t)
-		isCompleted := false
-		if isAdmitted {
-			isCompleted = w.serveRequest(t)
-		} else {
-			t.refuse()
-		}
-		if !scheduler.finish(w, partition, isCompleted) {
+	for {
+		t, isAdmitted := w.server.scheduler.takeRequest(w)
+		switch {
+		case t == nil:
 			return
+		case isAdmitted:
+			w.serveRequest(t)
+		default:
+			w.server.scheduler.release(t.partition, false)
+			t.refuse()
 		}
 	}
 }
@@ -101,30 +103,25 @@ func (w *worker) run(t *transaction) {
 //go:noinline
 func retainFrame(*[stackReserveBytes]byte) {}
 
-// serveRequest runs and answers the current request of t. It reports false if it handed the request back.
-func (w *worker) serveRequest(t *transaction) bool {
-	w.transaction = t
+// serveRequest runs the current request of t, and sends or defers its last reply.
+func (w *worker) serveRequest(t *transaction) {
+	w.transaction, w.isDeferred = t, false
 	w.loadSession()
 	w.output.reset(t.call)
 	reply := w.runWithRetries()
-	w.settleLocks(reply)
-	call := w.output.call
-	w.transaction = nil
-	// The proxy may send the next request as soon as it has the reply.
-	if reply.State == Reply_OPEN {
-		t.pause(&w.session)
+	if w.settleLocks(reply); w.isDeferred {
+		w.deferReply(reply)
 	} else {
-		t.end()
+		if reply.State == Reply_OPEN {
+			t.saveSession(&w.session)
+		}
+		t.endRequest(reply.State == Reply_OPEN, reply.State != Reply_HANDED_BACK)
+		w.server.sendReply(w.output.call, reply)
 	}
-	w.server.sendReply(call, reply)
+	w.transaction = nil
 	w.output.releaseBuffers()
 	clear(w.binding.Parameters)
 	clear(w.parameters)
-	if reply.State == Reply_HANDED_BACK {
-		return false
-	}
-	w.server.Counters.Requests.Add(1)
-	return true
 }
 
 func (w *worker) loadSession() {
@@ -326,7 +323,8 @@ func (w *worker) runAttempt() (*Reply, error) {
 		return w.commit()
 	}
 	if stepErr != nil || len(w.request.Steps) > 0 && !w.isDescriptionKnown() {
-		if err := w.txn.Confirm(w.ctx); err != nil {
+		w.allowDeferral()
+		if err := w.noteDeferral(w.txn.Confirm(w.ctx)); err != nil {
 			return nil, err
 		}
 	}
@@ -373,11 +371,11 @@ func (w *worker) commit() (*Reply, error) {
 	reply := w.buildReply(Reply_COMMITTED)
 	w.receipt = AppendRequestID(w.receipt[:0], w.link.id, w.id)
 	idLength := len(w.receipt)
-	if size := reply.SizeVT(); size <= maxReceiptBytes {
-		w.receipt = append(w.receipt, make([]byte, size)...)
-		_, _ = reply.MarshalToSizedBufferVT(w.receipt[idLength:]) // proto3 marshalling cannot fail
+	if reply.SizeVT() <= maxReceiptBytes {
+		w.receipt = appendReply(w.receipt, reply)
 	}
-	err := w.txn.Commit(w.ctx, kv.Receipt{RequestID: w.receipt[:idLength:idLength], Result: w.receipt[idLength:]})
+	w.allowDeferral()
+	err := w.noteDeferral(w.txn.Commit(w.ctx, kv.Receipt{RequestID: w.receipt[:idLength:idLength], Result: w.receipt[idLength:]}))
 	if errors.Is(err, kv.ErrInDoubt) {
 		return &Reply{State: Reply_IN_DOUBT}, nil
 	}

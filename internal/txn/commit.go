@@ -18,7 +18,7 @@ func (t *Txn) Confirm(ctx context.Context) error { return t.confirm(ctx, false) 
 
 // confirm waits for the barrier of every participant. isLast releases the local one first.
 func (t *Txn) confirm(ctx context.Context, isLast bool) error {
-	e := t.engine
+	e, mayDefer := t.engine, t.takeDeferralPermission()
 	t.speculation.isAllowed = false
 	if err := t.settle(ctx); err != nil {
 		return err
@@ -45,7 +45,9 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 			})
 		}
 	}
-	t.releaseScratch()
+	if t.releaseScratch(); mayDefer && expected == 0 {
+		return t.deferWait(t.local.getBarrier())
+	}
 	if err := e.Log.Wait(ctx, t.local.getBarrier()); err != nil {
 		return cmp.Or(context.Cause(ctx), error(errNodeLost))
 	}
@@ -127,7 +129,10 @@ func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
 	t.isFinished = true
 	e.Statistics.SingleNodeCommits.Add(1)
 	barrier := wal.Barrier{Stamp: result.Timestamp}
-	if t.releaseScratch(); e.Log.Wait(context.Background(), barrier) != nil {
+	if t.releaseScratch(); t.takeDeferralPermission() {
+		return t.deferWait(barrier)
+	}
+	if e.Log.Wait(context.Background(), barrier) != nil {
 		return kv.ErrInDoubt
 	}
 	return nil

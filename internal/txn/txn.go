@@ -40,6 +40,7 @@ type Txn struct {
 	conflict, failure error
 
 	speculation speculation
+	deferral    deferral
 	// located is the range of the last route, which the next one usually shares.
 	located *cluster.Range
 

@@ -1,0 +1,119 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"spate/internal/kv"
+)
+
+// deferredReply is the last reply of a request that only waits for storage. No worker waits with it, so a few
+// workers run all requests, and their stacks and buffers stay in the CPU's cache. See journal/cpu-warm-state.md.
+type deferredReply struct {
+	encoded []byte
+	isOpen  bool
+	// isInterruptible is set unless the transaction has submitted a commit record.
+	isInterruptible bool
+	// isPending is guarded by link.mu. Whoever clears it sends the reply.
+	isPending bool
+}
+
+// SizeVT implements rpc.Message.
+func (r *deferredReply) SizeVT() int { return len(r.encoded) }
+
+// MarshalToSizedBufferVT implements rpc.Message.
+func (r *deferredReply) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	return copy(buffer, r.encoded), nil
+}
+
+// UnmarshalVT implements rpc.Message.
+func (r *deferredReply) UnmarshalVT([]byte) error { return errors.ErrUnsupported }
+
+// maxStatusBytes bounds the encoding of the fields that sendReply sets.
+const maxStatusBytes = 16
+
+func appendReply(buffer []byte, reply *Reply) []byte {
+	offset, size := len(buffer), reply.SizeVT()
+	buffer = slices.Grow(buffer, size)[:offset+size]
+	_, _ = reply.MarshalToSizedBufferVT(buffer[offset:]) // proto3 marshalling cannot fail
+	return buffer
+}
+
+func (w *worker) getDeferrer() (kv.Deferrer, bool) {
+	txn := w.txn
+	if redirectable, ok := txn.(*redirectableTxn); ok {
+		txn = redirectable.Txn
+	}
+	deferrer, ok := txn.(kv.Deferrer)
+	return deferrer, ok
+}
+
+// allowDeferral must directly precede the Commit or Confirm that the last reply waits for. A reply is deferred only if
+// it is small, and if a failure would end the transaction without touching advisory locks.
+func (w *worker) allowDeferral() {
+	if deferrer, ok := w.getDeferrer(); ok && len(w.output.buffer) <= maxRetainedBytes && len(w.savepoints) == 0 && !w.session.Locks.IsChanged() {
+		deferrer.AllowDeferral()
+	}
+}
+
+// noteDeferral returns err, or nil if that only says that the wait is deferred.
+func (w *worker) noteDeferral(err error) error {
+	if w.isDeferred = errors.Is(err, kv.ErrDeferred); w.isDeferred {
+		return nil
+	}
+	return err
+}
+
+// deferReply sends reply once the deferred wait has ended. The worker must not use the transaction afterwards.
+func (w *worker) deferReply(reply *Reply) {
+	t := w.transaction
+	deferrer, _ := w.getDeferrer()
+	deferred := deferredReply{
+		encoded: appendReply(make([]byte, 0, reply.SizeVT()+maxStatusBytes), reply), isOpen: reply.State == Reply_OPEN, isPending: true,
+	}
+	deferred.isInterruptible = reply.State != Reply_COMMITTED || !t.txn.GetStatistics().HasWrites
+	if t.call = w.output.call; deferred.isOpen {
+		t.saveSession(&w.session)
+	} else {
+		t.txn.Rollback() // does nothing after a commit
+		t.txn, t.request = nil, nil
+	}
+	t.link.mu.Lock()
+	if t.deferred = deferred; t.ctx.Err() != nil {
+		t.interruptDeferred()
+	}
+	t.link.mu.Unlock()
+	deferrer.NotifyDeferred(t.sendDeferred)
+}
+
+// sendDeferred ends the request with the result of its deferred wait.
+func (t *transaction) sendDeferred(err error) {
+	server, deferred := t.link.server, &t.deferred
+	t.link.mu.Lock()
+	isPending := deferred.isPending
+	deferred.isPending = false
+	t.link.mu.Unlock()
+	switch {
+	case !isPending:
+	case err != nil:
+		t.endRequest(false, true)
+		server.sendReply(t.call, &Reply{State: Reply_IN_DOUBT})
+	default:
+		// Concatenated messages decode as one. The proxy sends no request that changes t before it has the reply.
+		deferred.encoded = appendReply(deferred.encoded, server.addStatus(&Reply{}))
+		t.endRequest(deferred.isOpen, true)
+		t.call.Reply(deferred)
+	}
+}
+
+// interruptDeferred fails a cancelled request that has not submitted a commit record. It requires link.mu.
+func (t *transaction) interruptDeferred() {
+	if t.deferred.isPending && t.deferred.isInterruptible {
+		t.deferred.isPending = false
+		go func() {
+			t.endRequest(false, true)
+			t.link.server.sendReply(t.call, newErrorReply(context.Cause(t.ctx)))
+		}()
+	}
+}
