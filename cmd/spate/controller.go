@@ -36,7 +36,7 @@ func (f *scalingFlags) register(command *cobra.Command, maxNodesDefault, coresDe
 	flags.IntVar(&f.policy.MinNodes, "min-nodes", 4, "least number of compute nodes")
 	flags.IntVar(&f.policy.MaxNodes, "max-nodes", 0, "greatest number of compute nodes (default: "+maxNodesDefault+")")
 	flags.DurationVar(&f.policy.ScaleInDelay, "scale-in-delay", policy.DefaultScaleInDelay, "quiet time before shrinking")
-	flags.Float64Var(&f.policy.TargetUtilization, "target-utilization", policy.DefaultTargetUtilization, "share of its cores that a compute node should use")
+	flags.Float64Var(&f.policy.TargetUtilization, "target-utilization", policy.DefaultTargetUtilization, "share of its capacity that a compute node should use")
 	flags.DurationVar(&f.startDelay, "node-start-delay", 0, "delay before a local compute node starts, to imitate machine boot time")
 	f.capacity.register(command, coresDefault, memoryDefault)
 }

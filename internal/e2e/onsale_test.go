@@ -146,8 +146,8 @@ func TestKillsLoseNoAcknowledgedCommit(t *testing.T) {
 }
 
 func TestAutoscalerGrowsAndShrinks(t *testing.T) {
-	c := StartCluster(t, "--max-nodes", "16", "--node-cores", "1", "--target-utilization", "0.2", "--scale-in-delay", "8s")
-	s := loadSale(t, c, "--profile spike --base-rate 100 --rate 24000 --lead 3s --ramp 15s --duration 20s --tail 45s --partitions 8")
+	c := StartCluster(t, "--max-nodes", "16", "--node-cores", "1", "--target-utilization", "0.1", "--scale-in-delay", "8s")
+	s := loadSale(t, c, "--profile spike --base-rate 300 --rate 24000 --lead 3s --ramp 15s --duration 20s --tail 45s --partitions 8")
 	result, err := s.run(func() {})
 	require.NoError(t, err)
 	require.Zero(t, *result.DroppedConnectionCount)

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// The trend compares the mean demand in trendBucketCount consecutive periods of trendBucket.
+	// The trend compares the median demand in trendBucketCount consecutive periods of trendBucket.
 	trendBucket      = 1500 * time.Millisecond
 	trendBucketCount = 4
 	// minTrendShare is the least rise over all buckets, relative to demand, that is not taken for noise.
@@ -21,7 +21,7 @@ const (
 	// Nodes are added above scaleOutRatio times the target utilization, at least minGrowth times as many,
 	// and removed as far as the rest stay below scaleInRatio times the target.
 	scaleOutRatio = 1.1
-	minGrowth     = 1.2
+	minGrowth     = 1.1
 	scaleInRatio  = 0.85
 	// Nodes stay for this fraction of the scale-in delay longer. A load that fell over some seconds then
 	// causes one step, and no range moves to a node that drains next.
@@ -85,20 +85,26 @@ func NewAutoscaler(now time.Time, config Config) *Autoscaler {
 // estimateTrend returns present demand and its growth per second. Demand must have risen in every
 // bucket, so a single step is not extrapolated.
 func (a *Autoscaler) estimateTrend(now time.Time) (load, slope float64) {
-	var sums, counts [trendBucketCount]float64
+	var buckets [trendBucketCount][]float64
 	for _, observed := range a.recent {
-		bucket := now.Sub(observed.at) / trendBucket
-		sums[bucket], counts[bucket] = sums[bucket]+observed.load, counts[bucket]+1
+		index := now.Sub(observed.at) / trendBucket
+		buckets[index] = append(buckets[index], observed.load)
 	}
-	load = sums[0] / counts[0]
-	if slices.Contains(counts[:], 0) {
-		return load, 0
+	// Medians leave out the queue of a hot shift and the burst after a stall.
+	var medians [trendBucketCount]float64
+	for index, bucket := range buckets {
+		if len(bucket) == 0 {
+			return medians[0], 0
+		}
+		slices.Sort(bucket)
+		medians[index] = (bucket[(len(bucket)-1)/2] + bucket[len(bucket)/2]) / 2
 	}
+	load = medians[0]
 	leastRise := math.Inf(1)
-	for bucket := range trendBucketCount - 1 {
-		leastRise = min(leastRise, sums[bucket]/counts[bucket]-sums[bucket+1]/counts[bucket+1])
+	for index := range trendBucketCount - 1 {
+		leastRise = min(leastRise, medians[index]-medians[index+1])
 	}
-	totalRise := load - sums[trendBucketCount-1]/counts[trendBucketCount-1]
+	totalRise := load - medians[trendBucketCount-1]
 	if totalRise < minTrendShare*load {
 		return load, 0
 	}

@@ -1,5 +1,6 @@
 // Package policy decides where ranges go and how many nodes there are. It does no I/O and reads no
-// clock, so the controller and the simulator run the same code. Load is measured in CPU cores.
+// clock, so the controller and the simulator run the same code. Load is measured in the CPU cores that
+// it takes on saturated nodes.
 package policy
 
 import (
@@ -10,7 +11,7 @@ import (
 
 // Defaults of Config.
 const (
-	DefaultTargetUtilization = 0.5
+	DefaultTargetUtilization = 0.6
 	DefaultScaleInDelay      = 5 * time.Minute
 	DefaultNodeStartTime     = 10 * time.Second
 	DefaultMaxPartitionBytes = 256 << 20
@@ -20,7 +21,7 @@ const (
 type Config struct {
 	// MinNodes defaults to 1, and MaxNodes to MinNodes.
 	MinNodes, MaxNodes int
-	// TargetUtilization is the share of its cores that a node should use. The rest absorbs hot spots, and
+	// TargetUtilization is the share of its capacity that a node should use. The rest absorbs hot spots, and
 	// growth while new nodes start.
 	TargetUtilization float64
 	// ScaleInDelay is how long load must stay low before nodes are removed and ranges are merged.

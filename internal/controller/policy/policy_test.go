@@ -22,7 +22,7 @@ func getRoute(elements ...int) []byte {
 }
 
 func resolveConfig(t require.TestingT) Config {
-	config, err := Config{MinNodes: 4, MaxNodes: 100}.Resolve()
+	config, err := Config{MinNodes: 4, MaxNodes: 100, TargetUtilization: 0.5}.Resolve()
 	require.NoError(t, err)
 	return config
 }

@@ -57,14 +57,7 @@ func (a *average) observe(now time.Time, interval time.Duration, rate float64, r
 }
 
 const (
-	// A node is saturated if it refuses requests or queues them for saturatedQueueDelay, while using at
-	// least saturatedUtilization of its cores. Below that, the cause is not one that more CPU removes.
-	saturatedQueueDelay  = 10 * time.Millisecond
-	saturatedUtilization = 0.4
-	// maxOfferedRatio bounds offered load relative to served load, because refused clients retry.
-	maxOfferedRatio = 4
-	// The cost of an operation is at most maxCostRatio times the usual one, and at most maxOperationCost.
-	maxCostRatio     = 1.5
+	// CPU time above maxOperationCost per operation is background work, and belongs to no range.
 	maxOperationCost = 2 * time.Millisecond
 	// coldLoadShare of the least piece load leaves a gap, so that a piece is not merged under the load that split it.
 	coldLoadShare  = 0.125
@@ -87,8 +80,8 @@ type nodeHistory struct {
 	joinedAt, reportedAt time.Time
 	// saturatedSince is zero unless the last report showed saturation.
 	saturatedSince time.Time
-	// usualUsed and usualOperationRate are sustained averages of the cores used and the operations per second.
-	usualUsed, usualOperationRate float64
+	// usualLoad and usualOperationRate are sustained averages of the served load and the operations per second.
+	usualLoad, usualOperationRate float64
 	// handoffAt is when a significant share of the node's load was last seen in transit.
 	handoffAt time.Time
 }
@@ -145,32 +138,12 @@ func (t *Tracker) getRange(now time.Time, id uint64) *rangeHistory {
 	return history
 }
 
-// estimateLoad returns the cores that the node used, and the further ones that it would have needed to
-// serve every request in time. The latter is 0 unless the node is saturated.
-func estimateLoad(heartbeat *cluster.Heartbeat, cores float64) (load, unserved float64) {
-	// CPU time is accounted in ticks, so a short interval can show more than the node has.
-	load = min(float64(max(heartbeat.CpuNanos, 0))/float64(heartbeat.IntervalNanos), 1.25*cores)
-	requests := heartbeat.Requests
-	queueDelay := time.Duration(requests.GetQueueDelayNanos())
-	if load < saturatedUtilization*cores || (requests.GetRefusedCount() == 0 && queueDelay < saturatedQueueDelay) {
-		return load, 0
-	}
-	ratio := 1 + float64(requests.GetRefusedCount())/float64(max(requests.GetCompletedCount(), 1))
-	// A queue hides demand: the longer it is, the further demand exceeds what was served.
-	ratio *= 1 + min(queueDelay.Seconds()/cluster.HeartbeatInterval.Seconds(), 0.5)
-	return load, load * (min(ratio, maxOfferedRatio) - 1)
-}
-
-// estimateOperationCost returns the CPU seconds per operation in one report. It leaves out most of a burst
-// of background work, which would otherwise make the node's ranges look hot.
-func (h *nodeHistory) estimateOperationCost(used, operationRate, retention float64) float64 {
-	cost := min(used/max(operationRate, 1), maxOperationCost.Seconds())
-	if h.usualOperationRate > 0 {
-		cost = min(cost, maxCostRatio*h.usualUsed/h.usualOperationRate)
-	}
-	h.usualUsed += (used - h.usualUsed) * (1 - retention)
+// estimateOperationCost returns the load per operation and second. It is a sustained average, so a range's
+// load follows its operation count, and a short burst of background work does not make it look hot.
+func (h *nodeHistory) estimateOperationCost(load, operationRate, retention float64) float64 {
+	h.usualLoad += (load - h.usualLoad) * (1 - retention)
 	h.usualOperationRate += (operationRate - h.usualOperationRate) * (1 - retention)
-	return cost
+	return min(h.usualLoad/max(h.usualOperationRate, math.SmallestNonzeroFloat32), maxOperationCost.Seconds())
 }
 
 // Observe records a heartbeat of node, and reports whether the node may need an urgent plan.
@@ -180,17 +153,17 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	if interval <= 0 {
 		return false
 	}
-	used, unserved := estimateLoad(heartbeat, history.cores)
+	served, unserved := estimateLoad(heartbeat, history.cores)
 	retention := getRetention(interval)
 	isSaturated := unserved > 0
-	isAlarmed = isSaturated || used > overloadUtilization*history.cores
+	isAlarmed = isSaturated || served > overloadUtilization*history.cores
 	if !isSaturated {
 		history.saturatedSince = time.Time{}
 	} else if history.saturatedSince.IsZero() {
 		history.saturatedSince = now
 	}
 	for horizon := range history.offered {
-		history.offered[horizon] += (used + unserved - history.offered[horizon]) * (1 - retention[horizon])
+		history.offered[horizon] += (served + unserved - history.offered[horizon]) * (1 - retention[horizon])
 	}
 	history.reportedAt = now
 	var operationCount, squareSum float64
@@ -201,7 +174,7 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	if isAlarmed {
 		retention[Recent] *= retention[Recent] * retention[Recent] // a plan follows at once, and must see the cause
 	}
-	operationLoad := history.estimateOperationCost(used, operationCount/interval.Seconds(), retention[Sustained]) / interval.Seconds()
+	operationLoad := history.estimateOperationCost(served, operationCount/interval.Seconds(), retention[Sustained]) / interval.Seconds()
 	minPieceLoad := t.config.getMinPieceLoad(history.cores)
 	for _, partition := range heartbeat.Partitions {
 		// A node serves its ranges in turn, so what it leaves unserved belongs mostly to the busiest.

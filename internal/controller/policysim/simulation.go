@@ -2,8 +2,10 @@ package main
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 
 	"spate/internal/cluster"
@@ -17,10 +19,16 @@ const (
 	tick         = cluster.HeartbeatInterval
 	// handoffTicks is the time from a plan until its outputs serve.
 	handoffTicks = 2
-	// Every node has one core, and a request costs requestSeconds of it, varying by costNoise.
-	requestSeconds = 200e-6
+	// Every node has one core. When it is saturated, a request costs requestSeconds of it, varying by costNoise.
+	requestSeconds = 80e-6
 	costNoise      = 0.1
-	sampleCount    = 64
+	// A node spends idleLoad without requests, and up to slotLoad on log writes, of which there are at most
+	// slotRate a second. A request that finds it idle costs wakeRatio times its usual cost on top.
+	idleLoad    = 0.02
+	slotLoad    = 0.12
+	slotRate    = 150
+	wakeRatio   = 2
+	sampleCount = 64
 	// Ranges with fewer requests in a tick send no samples, which the tracker would discard.
 	minSampledCount = 25
 	windowTicks     = int(5 * time.Second / tick)
@@ -105,6 +113,7 @@ func simulate(base setup, source trace) (result, error) {
 		return result{}, err
 	}
 	s := newSimulation(base, source, config)
+	targetRate := findTargetRate(config.TargetUtilization)
 	var outcome result
 	var offered, refused []float64
 	var nodeTicks, idealNodeTicks float64
@@ -119,7 +128,7 @@ func simulate(base setup, source trace) (result, error) {
 			s.completeIntent(intent)
 		}
 		neededNodeCount := source.getRate(elapsed) * float64(base.peakNodeCount)
-		offeredCount, refusedCount, isAlarmed := s.serveRequests(neededNodeCount * config.TargetUtilization / requestSeconds * tick.Seconds())
+		offeredCount, refusedCount, isAlarmed := s.serveRequests(neededNodeCount * targetRate * tick.Seconds())
 		offered, refused = append(offered, offeredCount), append(refused, refusedCount)
 		s.requestRate = (offeredCount - refusedCount) / tick.Seconds()
 		s.inFlight[index%handoffTicks] = nil
@@ -177,6 +186,20 @@ func (s *simulation) getSpan(index int) cellSpan {
 	return s.spans[index].cellSpan
 }
 
+// getUtilization returns the CPU share that a node uses for requestRate. The curve is fitted to nodes under the
+// on-sale workload, and is not the one that the policy assumes.
+func getUtilization(requestRate, cost float64) float64 {
+	fixedLoad, load := idleLoad+slotLoad*(1-math.Exp(-requestRate/slotRate)), requestRate*cost
+	return fixedLoad + (1-fixedLoad)*load*(1+wakeRatio)/(1+wakeRatio*load)
+}
+
+// findTargetRate returns the request rate at which the policy sees a node at targetUtilization.
+func findTargetRate(targetUtilization float64) float64 {
+	return float64(sort.Search(1/requestSeconds, func(rate int) bool {
+		return policy.RemoveOverhead(getUtilization(float64(rate), requestSeconds), 1, float64(rate)) >= targetUtilization
+	}))
+}
+
 // serveRequests offers one tick of requests and passes every node's heartbeat to the tracker.
 func (s *simulation) serveRequests(meanCount float64) (offeredCount, refusedCount float64, isAlarmed bool) {
 	partitions := make([][]*cluster.PartitionLoad, s.state.NextNodeId)
@@ -199,8 +222,9 @@ func (s *simulation) serveRequests(meanCount float64) (offeredCount, refusedCoun
 		}
 		cost := requestSeconds * max(0.5, 1+costNoise*s.workload.random.NormFloat64())
 		served := min(count, tick.Seconds()/cost)
+		utilization := getUtilization(served/tick.Seconds(), cost)
 		heartbeat := &cluster.Heartbeat{
-			IntervalNanos: int64(tick), CpuNanos: int64(served * cost * 1e9), Partitions: partitions[node.Id],
+			IntervalNanos: int64(tick), CpuNanos: int64(utilization * float64(tick)), Partitions: partitions[node.Id],
 			Requests: &cluster.RequestLoad{CompletedCount: uint64(served), RefusedCount: uint64(count - served)},
 		}
 		isAlarmed = s.tracker.Observe(s.now, node, heartbeat) || isAlarmed

@@ -1,0 +1,49 @@
+package policy
+
+import (
+	"time"
+
+	"spate/internal/cluster"
+)
+
+const (
+	// An otherwise idle node spends up to maxIdleOverhead cores, and maxRequestOverhead per request, on log
+	// writes, packets and wake-ups.
+	maxIdleOverhead    = 0.15
+	maxRequestOverhead = time.Millisecond
+	// A node is saturated if it refuses requests or queues them for saturatedQueueDelay, while using at
+	// least saturatedUtilization of its cores. Below that, the cause is not one that more CPU removes.
+	saturatedQueueDelay  = 10 * time.Millisecond
+	saturatedUtilization = 0.4
+	// maxOfferedRatio bounds offered load relative to served load, because refused clients retry.
+	maxOfferedRatio = 4
+)
+
+// RemoveOverhead returns the cores that requestRate would take on a saturated node, given that it takes
+// usedCores now.
+//
+// A busier node puts more requests into each log write, packet and wake-up, so CPU time is concave in the
+// request rate: a node at half of its core serves about a fifth of what it can. The overhead is taken to be
+// the idle share of the CPU time, unless there are too few requests to cause that much. Whatever the
+// workload, the estimate reaches the node's cores when its CPU time does. See journal/demand-estimate.md.
+func RemoveOverhead(usedCores, cores, requestRate float64) float64 {
+	idleShare := max(0, 1-usedCores/cores)
+	return usedCores - idleShare*min(usedCores, maxIdleOverhead+requestRate*maxRequestOverhead.Seconds())
+}
+
+// estimateLoad returns the load that the node served, and the further load that it would have had to serve
+// to complete every request in time. The latter is 0 unless the node is saturated.
+func estimateLoad(heartbeat *cluster.Heartbeat, cores float64) (served, unserved float64) {
+	// CPU time is accounted in ticks, so a short interval can show more than the node has.
+	usedCores := min(float64(max(heartbeat.CpuNanos, 0))/float64(heartbeat.IntervalNanos), 1.25*cores)
+	requests := heartbeat.Requests
+	served = RemoveOverhead(usedCores, cores, float64(requests.GetCompletedCount())/time.Duration(heartbeat.IntervalNanos).Seconds())
+	queueDelay := time.Duration(requests.GetQueueDelayNanos())
+	if usedCores < saturatedUtilization*cores || (requests.GetRefusedCount() == 0 && queueDelay < saturatedQueueDelay) {
+		return served, 0
+	}
+	ratio := 1 + float64(requests.GetRefusedCount())/float64(max(requests.GetCompletedCount(), 1))
+	// A queue hides demand: the longer it is, the further demand exceeds what was served.
+	ratio *= 1 + min(queueDelay.Seconds()/cluster.HeartbeatInterval.Seconds(), 0.5)
+	return served, served * (min(ratio, maxOfferedRatio) - 1)
+}
