@@ -24,10 +24,12 @@ const (
 
 // PrefetchRequest asks the target of a move to warm its cache while the source still serves.
 type PrefetchRequest struct {
-	state         protoimpl.MessageState      `protogen:"open.v1"`
-	Descriptors   []*partition.Descriptor     `protobuf:"bytes,1,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
-	HotBlocks     []*partition.BlockReference `protobuf:"bytes,2,rep,name=hot_blocks,json=hotBlocks,proto3" json:"hot_blocks,omitempty"`
-	BudgetBytes   int64                       `protobuf:"varint,3,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	state       protoimpl.MessageState      `protogen:"open.v1"`
+	Descriptors []*partition.Descriptor     `protobuf:"bytes,1,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
+	HotBlocks   []*partition.BlockReference `protobuf:"bytes,2,rep,name=hot_blocks,json=hotBlocks,proto3" json:"hot_blocks,omitempty"`
+	BudgetBytes int64                       `protobuf:"varint,3,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	// The descriptors are pieces of a partition that has just become hot, so the target loads all their blocks.
+	IsHot         bool `protobuf:"varint,4,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,16 +85,24 @@ func (x *PrefetchRequest) GetBudgetBytes() int64 {
 	return 0
 }
 
+func (x *PrefetchRequest) GetIsHot() bool {
+	if x != nil {
+		return x.IsHot
+	}
+	return false
+}
+
 var File_internal_compute_compute_proto protoreflect.FileDescriptor
 
 const file_internal_compute_compute_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/compute/compute.proto\x12\rspate.compute\x1a\"internal/partition/partition.proto\"\xb3\x01\n" +
+	"\x1einternal/compute/compute.proto\x12\rspate.compute\x1a\"internal/partition/partition.proto\"\xca\x01\n" +
 	"\x0fPrefetchRequest\x12=\n" +
 	"\vdescriptors\x18\x01 \x03(\v2\x1b.spate.partition.DescriptorR\vdescriptors\x12>\n" +
 	"\n" +
 	"hot_blocks\x18\x02 \x03(\v2\x1f.spate.partition.BlockReferenceR\thotBlocks\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x03R\vbudgetBytesB\x18Z\x16spate/internal/computeb\x06proto3"
+	"\fbudget_bytes\x18\x03 \x01(\x03R\vbudgetBytes\x12\x15\n" +
+	"\x06is_hot\x18\x04 \x01(\bR\x05isHotB\x18Z\x16spate/internal/computeb\x06proto3"
 
 var (
 	file_internal_compute_compute_proto_rawDescOnce sync.Once

@@ -26,6 +26,7 @@ func (m *PrefetchRequest) CloneVT() *PrefetchRequest {
 	}
 	r := new(PrefetchRequest)
 	r.BudgetBytes = m.BudgetBytes
+	r.IsHot = m.IsHot
 	if rhs := m.Descriptors; rhs != nil {
 		tmpContainer := make([]*partition.Descriptor, len(rhs))
 		for k, v := range rhs {
@@ -90,6 +91,16 @@ func (m *PrefetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsHot {
+		i--
+		if m.IsHot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.BudgetBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BudgetBytes))
@@ -179,6 +190,9 @@ func (m *PrefetchRequest) SizeVT() (n int) {
 	}
 	if m.BudgetBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BudgetBytes))
+	}
+	if m.IsHot {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -316,6 +330,26 @@ func (m *PrefetchRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -470,6 +504,26 @@ func (m *PrefetchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,6 +83,8 @@ type Node struct {
 	overloadedAt       atomic.Pointer[time.Time]
 	// heartbeatNeeded makes the next heartbeat leave early.
 	heartbeatNeeded chan struct{}
+	// tailsNeeded makes the node load the tails of its partitions early.
+	tailsNeeded chan struct{}
 
 	checkpoints checkpointer
 	transfers   transfers
@@ -97,7 +99,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		config.ReadCPUTime = cpu.ReadTime
 	}
 	config.Seed = cmp.Or(config.Seed, rand.Uint64())
-	n := &Node{config: config, Store: objstore.NewReliable(config.Store), heartbeatNeeded: make(chan struct{}, 1)}
+	n := &Node{config: config, Store: objstore.NewReliable(config.Store), heartbeatNeeded: make(chan struct{}, 1), tailsNeeded: make(chan struct{}, 1)}
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	n.overloadedAt.Store(&time.Time{})
 	handlers := &rpc.Handlers{}
@@ -138,6 +140,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.tasks.Go(n.runHeartbeats)
 	n.tasks.Go(n.runCheckpoints)
 	n.tasks.Go(n.runCompactions)
+	n.tasks.Go(n.runTailRetention)
 	n.tasks.Go(n.loadCatalog)
 	return n, nil
 }
@@ -163,6 +166,14 @@ func (n *Node) loadCatalog() {
 		}
 		n.logger.Debug("catalog is not available yet", "error", err)
 		time.Sleep(catalogRetryDelay)
+	}
+}
+
+// signal wakes the receiver of channel, which has a buffer of one.
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
 	}
 }
 

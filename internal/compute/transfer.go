@@ -68,6 +68,9 @@ func (n *Node) registerTransferHandlers(handlers *rpc.Handlers) {
 		return &cluster.AcquireRequest{Handoffs: handoffs}, err
 	})
 	rpc.Handle(handlers, methodPrefetch, func(_ context.Context, request *PrefetchRequest) (*cluster.Empty, error) {
+		if request.IsHot {
+			return &cluster.Empty{}, n.Engine.Files.Preload(n.ctx, request.Descriptors)
+		}
 		return &cluster.Empty{}, n.Engine.Files.Prefetch(n.ctx, request.Descriptors, request.HotBlocks, request.BudgetBytes)
 	})
 }
@@ -112,7 +115,9 @@ func (n *Node) handleReshape(ctx context.Context, request *cluster.ReshapeReques
 
 func (n *Node) runReshape(request *cluster.ReshapeRequest) (*cluster.ReshapeResponse, error) {
 	intent := request.Intent
+	startedAt := time.Now()
 	err := n.warmTargets(intent, request.PrefetchBytes)
+	warmedAt := time.Now()
 	var handoffs []*cluster.Handoff
 	var stamp hlc.Timestamp
 	if err == nil {
@@ -122,8 +127,13 @@ func (n *Node) runReshape(request *cluster.ReshapeRequest) (*cluster.ReshapeResp
 		n.logger.Info("declined an intent", "intent", intent.Id, "reason", err)
 		return &cluster.ReshapeResponse{IsDeclined: true, DeclineReason: err.Error()}, nil
 	}
+	loggedAt := time.Now()
 	if err := n.Engine.Log.Wait(n.ctx, wal.Barrier{Stamp: stamp}); err != nil {
 		return nil, err
+	}
+	if len(handoffs) > 1 {
+		n.logger.Info("released the pieces of a range", "intent", intent.Id, "pieces", len(handoffs),
+			"prefetch", warmedAt.Sub(startedAt), "drain", loggedAt.Sub(warmedAt), "log", time.Since(loggedAt))
 	}
 	byOwner := map[uint64]*cluster.AcquireRequest{}
 	for _, handoff := range handoffs {
@@ -200,7 +210,10 @@ func (n *Node) warmTargets(intent *cluster.Intent, budgetBytes int64) error {
 		prefetches.Go(func() {
 			ctx, cancel := context.WithTimeout(n.ctx, prefetchTimeout)
 			defer cancel()
-			request := &PrefetchRequest{Descriptors: parts, HotBlocks: n.Engine.Files.ListHotBlocks(parts, budgetBytes), BudgetBytes: budgetBytes}
+			request := &PrefetchRequest{Descriptors: parts, BudgetBytes: budgetBytes, IsHot: isUrgent && len(intent.Outputs) > 1}
+			if !request.IsHot {
+				request.HotBlocks = n.Engine.Files.ListHotBlocks(parts, budgetBytes)
+			}
 			_ = n.callNode(ctx, owner, methodPrefetch, request)
 		})
 	}
@@ -252,6 +265,7 @@ func (n *Node) acquireOnce(handoffs []*cluster.Handoff) (stamp hlc.Timestamp, er
 		t.acquired[target.Epoch] = acquisition{target, stamp}
 	}
 	n.cluster.Learn(targets...)
+	signal(n.tailsNeeded)
 	return stamp, nil
 }
 

@@ -3,6 +3,7 @@ package partition
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -37,6 +38,8 @@ func (b *block) getMemoryBytes() int64 {
 	return int64(cap(b.payload) + 8*len(b.tail.blocks) + blockOverheadBytes)
 }
 
+func (b *block) isTail() bool { return b.tail.filter != nil }
+
 func (b *block) recordUse() {
 	if uses := b.uses.Load(); uses < maxUses {
 		b.uses.Store(uses + 1)
@@ -46,14 +49,17 @@ func (b *block) recordUse() {
 // cache holds blocks within a byte budget and evicts by CLOCK. A reader keeps a shortcut to each
 // block that it has looked up, which eviction clears, so a hit costs one atomic load.
 type cache struct {
-	capacity int64
-
 	mutex     sync.Mutex
+	capacity  int64
 	usedBytes int64
 	blocks    map[blockAddress]*block
 	loads     map[blockAddress]*load
 	// ring is the sentinel of a circular list; ring.next is the next candidate for eviction.
 	ring block
+	// retained holds the tails that are evicted only when nothing else is left.
+	retained map[blockAddress]bool
+	// regionsPaidAt is when the budget of regions will be full again.
+	regionsPaidAt time.Time
 }
 
 func newCache(capacity int64) *cache {
@@ -69,7 +75,26 @@ func (c *cache) getUsedBytes() int64 {
 }
 
 // hasRoom reports whether blocks that nobody has asked for can be added without evicting others soon.
-func (c *cache) hasRoom() bool { return c.getUsedBytes() < c.capacity/4*3 }
+func (c *cache) hasRoom() bool { return c.getUsedBytes() < c.getCapacity()/4*3 }
+
+func (c *cache) getCapacity() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.capacity
+}
+
+func (c *cache) setCapacity(capacity int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.capacity = capacity
+	c.evictDownTo(capacity)
+}
+
+func (c *cache) setRetained(tails map[blockAddress]bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.retained = tails
+}
 
 // find returns the cached block at address, or nil. It sets shortcut, if not nil, until eviction.
 func (c *cache) find(address blockAddress, shortcut *atomic.Pointer[block]) *block {
@@ -89,20 +114,24 @@ func (c *cache) insert(b *block) {
 	if size > c.capacity || c.blocks[b.address] != nil {
 		return
 	}
+	c.evictDownTo(c.capacity - size)
+	c.blocks[b.address] = b
+	c.usedBytes += size
+	c.link(b)
+}
+
+func (c *cache) evictDownTo(byteCount int64) {
 	// Concurrent readers raise uses, so the number of second chances is bounded.
-	for chances := maxUses * len(c.blocks); c.usedBytes+size > c.capacity; chances-- {
+	for chances := (maxUses + 1) * len(c.blocks); c.usedBytes > byteCount; chances-- {
 		candidate := c.ring.next
-		if uses := candidate.uses.Load(); uses > 0 && chances > 0 {
-			candidate.uses.Store(uses - 1)
+		if uses := candidate.uses.Load(); chances > 0 && (uses > 0 || candidate.isTail() && c.retained[candidate.address]) {
+			candidate.uses.Store(max(uses-1, 0))
 			candidate.unlink()
 			c.link(candidate)
 		} else {
 			c.removeLocked(candidate)
 		}
 	}
-	c.blocks[b.address] = b
-	c.usedBytes += size
-	c.link(b)
 }
 
 func (c *cache) remove(address blockAddress) {

@@ -20,6 +20,8 @@ const (
 	maxRangeBytes = 1 << 20
 	// A block that was read ahead and never used is released after this many further fetches.
 	maxUnusedFetches = 64
+	// getOverheadBytes approximates the buffers and stacks of a connection to storage.
+	getOverheadBytes = 96 << 10
 )
 
 // load is a block that is being read. The other fields are valid once done is closed.
@@ -80,6 +82,9 @@ func (r *Read) findData(t *table, tail *tableTail, blockIndex int) dataBlock {
 	if found != nil && r.pins == nil {
 		found.recordUse()
 	} else if found = r.findBlock(tail.getAddress(t.tail.file, blockIndex), &tail.blocks[blockIndex]); found == nil {
+		if !r.isBackground {
+			r.requestRegion(t.tail.file, tail, blockIndex)
+		}
 		return nil
 	}
 	return found.payload
@@ -104,13 +109,14 @@ func (s *Store) Fetch(ctx context.Context, read *Read) (storageReads int, err er
 	var requestCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(fetchConcurrency)
-	for index, addresses := range ranges {
-		group.Go(func() (err error) {
-			loaded[index], err = s.loadRange(ctx, addresses, !read.isBackground, &requestCount)
-			return err
-		})
+	loadRange := func(index int) (err error) {
+		loaded[index], err = s.loadRange(ctx, ranges[index], !read.isBackground, &requestCount)
+		return err
 	}
-	if err := group.Wait(); err != nil {
+	for index := 1; index < len(ranges); index++ {
+		group.Go(func() error { return loadRange(index) })
+	}
+	if err := cmp.Or(loadRange(0), group.Wait()); err != nil {
 		return int(requestCount.Load()), err
 	}
 	if read.pins == nil {
@@ -195,7 +201,7 @@ func (s *Store) loadRange(ctx context.Context, addresses []blockAddress, shouldC
 func (s *Store) readRange(ctx context.Context, addresses []blockAddress, shouldCache bool) {
 	first := addresses[0]
 	name, length := layout.FileName(first.file.Node, first.file.Sequence), getRangeBytes(addresses)
-	data, rangeErr := s.objects.GetRange(ctx, name, int64(first.offset), length)
+	data, rangeErr := s.getRange(ctx, name, int64(first.offset), length)
 	if rangeErr == nil && int64(len(data)) != length {
 		rangeErr = fmt.Errorf("%w: got %d bytes at offset %d, expected %d", ErrCorrupt, len(data), first.offset, length)
 	}
@@ -203,7 +209,7 @@ func (s *Store) readRange(ctx context.Context, addresses []blockAddress, shouldC
 		var loaded *block
 		err := rangeErr
 		if err == nil {
-			loaded, err = decodeBlock(address, data[address.offset-first.offset:][:address.length])
+			loaded, err = decodeBlock(address, data[address.offset-first.offset:][:address.length], len(addresses) > 1)
 		}
 		if err != nil {
 			err = fmt.Errorf("read sorted file %s: %w", name, err)
@@ -214,13 +220,25 @@ func (s *Store) readRange(ctx context.Context, addresses []blockAddress, shouldC
 	}
 }
 
-// decodeBlock copies the payload, so that the block does not keep the rest of a range alive.
-func decodeBlock(address blockAddress, data []byte) (*block, error) {
+// getRange waits until the GETs in flight leave enough memory for another.
+func (s *Store) getRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	weight := min(length+getOverheadBytes, s.limits.fetchWindowBytes)
+	if err := s.fetchWindow.Acquire(ctx, weight); err != nil {
+		return nil, err
+	}
+	defer s.fetchWindow.Release(weight)
+	return s.objects.GetRange(ctx, name, offset, length)
+}
+
+// decodeBlock copies the payload if data is part of a range, so that the block does not keep the rest alive.
+func decodeBlock(address blockAddress, data []byte, isPartOfRange bool) (*block, error) {
 	payload, kind, err := verifyTrailer(data, address.file, address.offset)
 	if err != nil {
 		return nil, err
+	} else if isPartOfRange {
+		payload = bytes.Clone(payload)
 	}
-	return newBlock(address, kind, bytes.Clone(payload)), nil
+	return newBlock(address, kind, payload), nil
 }
 
 // claimLoads returns a load for each address, and the addresses whose loads the caller must complete.

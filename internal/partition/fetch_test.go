@@ -187,3 +187,62 @@ func TestPrefetchWarmsTailsAndHotBlocks(t *testing.T) {
 		require.NotNil(t, value)
 	}
 }
+
+func TestDenseMissesReadWholeRegions(t *testing.T) {
+	const rowCount, readCount = 100_000, 5000 // 1,100 blocks
+	countGets := func(cacheBytes int64, interval time.Duration) (getCount int, byteCount int64) {
+		synctest.Test(t, func(t *testing.T) {
+			h, p := newColdPartition(t, rowCount, cacheBytes)
+			reliable := objstore.NewReliable(h.objects)
+			h.store.objects = reliable
+			for index := range readCount {
+				require.NotNil(t, h.get(p, &Read{Snapshot: 10}, makeKey(1, 2*(index*7919%rowCount))))
+				time.Sleep(interval)
+			}
+			getCount, byteCount = h.storageReads, reliable.GetCounters()[objstore.OpGetRange].Bytes
+		})
+		return getCount, byteCount
+	}
+	denseCount, _ := countGets(64<<20, 100*time.Microsecond)
+	require.Less(t, denseCount, 200)
+	sparseCount, _ := countGets(64<<20, time.Second)
+	require.Greater(t, sparseCount, 1000)
+	_, byteCount := countGets(1<<20, 100*time.Microsecond)
+	require.Less(t, byteCount, int64(readCount*8200+1<<20), "regions of a table that exceeds the cache are within a budget")
+}
+
+func TestPreloadReadsAPieceInTwoRounds(t *testing.T) {
+	for cacheBytes, expectsBlocks := range map[int64]bool{16 << 20: true, 1 << 20: false} {
+		synctest.Test(t, func(t *testing.T) {
+			h, p := newColdPartition(t, 100_000, cacheBytes)
+			piece := p.Split([][]byte{makeRoute(50_000)})[0]
+			h.objects.SetOptions(memstore.Options{MinLatency: time.Second, MaxLatency: time.Second})
+			start := time.Now()
+			require.NoError(t, h.store.Preload(t.Context(), []*Descriptor{piece.GetDescriptor()}))
+			require.LessOrEqual(t, time.Since(start), 2*time.Second)
+			require.Less(t, h.store.GetCacheBytes(), int64(3<<20), "a quarter of 9 MB")
+			for number := 0; number < 50_000; number += 1000 {
+				_, ok := piece.Get(&Read{Snapshot: 10}, makeKey(1, number))
+				require.Equal(t, expectsBlocks, ok)
+			}
+		})
+	}
+}
+
+func TestRetainedTailsSurviveAScan(t *testing.T) {
+	source := newHarness(t, 0)
+	idle, scanned := source.openEmpty(0, 1000), source.openEmpty(1000, 100_000)
+	putRows(idle, 0, 1000, 10)
+	putRows(scanned, 1000, 100_000, 10)
+	source.flush(10, idle, scanned)
+	for cacheBytes, expectedGetCount := range map[int64]int{1 << 20: 1, 256 << 10: 2} {
+		h := source.newPeer(cacheBytes)
+		require.NoError(t, h.store.RetainTails(t.Context(), []*Descriptor{idle.GetDescriptor(), scanned.GetDescriptor()}))
+		require.Equal(t, 99_000, h.countRows(h.open(scanned.Export()), makeSpan(1, 1000, 100_000)))
+		h.storageReads = 0
+		require.NotNil(t, h.get(h.open(idle.Export()), &Read{Snapshot: 10}, makeKey(1, 500)))
+		require.Equal(t, expectedGetCount, h.storageReads, "cache of %d bytes", cacheBytes)
+		h.store.SetCacheCapacity(1000)
+		require.LessOrEqual(t, h.store.GetCacheBytes(), int64(1000))
+	}
+}

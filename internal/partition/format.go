@@ -120,6 +120,8 @@ type tableTail struct {
 	inline dataBlock
 	// blocks caches the cache lookup of each data block.
 	blocks []atomic.Pointer[block]
+	// regions has an element for each regionBlockCount blocks.
+	regions []region
 	// indexes lists the IDs of the indexes with keys in the table, 4 bytes each.
 	indexes                   []byte
 	lowestRoute, highestRoute []byte
@@ -142,6 +144,7 @@ func (t *tableTail) decode(payload []byte) {
 	}
 	if !t.isInline() {
 		t.blocks = make([]atomic.Pointer[block], t.getBlockCount())
+		t.regions = make([]region, (t.getBlockCount()+regionBlockCount-1)/regionBlockCount)
 	}
 }
 

@@ -11,18 +11,25 @@ import (
 	"spate/internal/keys"
 )
 
-// prefetchConcurrency bounds the prefetch GETs of a node. Fetch is not subject to it, and loads a
-// block itself if its prefetch has not started.
-const prefetchConcurrency = 32
+const (
+	// A node's background GETs have at most prefetchWindowBytes in flight, and each counts as at least
+	// minPrefetchBytes. Fetch is not subject to that, and loads a block itself if its prefetch has not started.
+	prefetchWindowBytes = maxRangeBytes
+	minPrefetchBytes    = prefetchWindowBytes / 32
+	// Preload may replace 1/preloadDivisor of the cache.
+	preloadDivisor = 4
+	// retainedPercent of the cache may hold tails that are exempt from eviction.
+	retainedPercent = 66
+)
 
 // Prefetch loads the tails of descriptors into the cache, then the blocks of hot in order of
 // priority, until budgetBytes of blocks or the size of the cache is reached.
 func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*BlockReference, budgetBytes int64) error {
 	var tails, blocks []blockAddress
-	budgetBytes = min(budgetBytes, s.cache.capacity)
+	budgetBytes = min(budgetBytes, s.cache.getCapacity())
 	seen := map[blockAddress]bool{}
 	admit := func(addresses []blockAddress, address blockAddress) []blockAddress {
-		if seen[address] || int64(address.length) > budgetBytes || s.cache.find(address, nil) != nil {
+		if int64(address.length) > budgetBytes || s.cache.find(address, nil) != nil || seen[address] {
 			return addresses
 		}
 		seen[address] = true
@@ -41,13 +48,12 @@ func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*
 	group, groupContext := errgroup.WithContext(ctx)
 	var requestCount atomic.Int64
 	for _, addresses := range append(coalesceRanges(tails), coalesceRanges(blocks)...) {
-		select {
-		case s.prefetchSlots <- struct{}{}:
-		case <-groupContext.Done():
-			return cmp.Or(group.Wait(), context.Cause(groupContext))
+		weight := min(max(getRangeBytes(addresses), minPrefetchBytes), prefetchWindowBytes)
+		if err := s.prefetchWindow.Acquire(groupContext, weight); err != nil {
+			return cmp.Or(group.Wait(), err)
 		}
 		group.Go(func() error {
-			defer func() { <-s.prefetchSlots }()
+			defer s.prefetchWindow.Release(weight)
 			_, err := s.loadRange(groupContext, addresses, true, &requestCount)
 			return err
 		})
@@ -55,11 +61,69 @@ func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*
 	return group.Wait()
 }
 
-// ListHotBlocks returns the cached data blocks within the bounds of descriptors, most used first,
-// up to budgetBytes in all.
+// Preload loads everything within the bounds of descriptors, in two rounds and as urgently as Fetch. If the
+// blocks would replace much of the cache, it loads only the tails.
+func (s *Store) Preload(ctx context.Context, descriptors []*Descriptor) error {
+	var segments []segment
+	for _, descriptor := range descriptors {
+		decoded, err := descriptor.decodeSegments()
+		if err != nil {
+			return err
+		}
+		segments = append(segments, decoded...)
+	}
+	read := &Read{cache: s.cache}
+	blocks, isComplete, err := s.listUncachedBlocks(ctx, read, segments, s.cache.getCapacity()/preloadDivisor)
+	if err != nil || !isComplete {
+		return err
+	}
+	read.missing = blocks
+	_, err = s.Fetch(ctx, read)
+	return err
+}
+
+// listUncachedBlocks loads the tails of segments and returns their data blocks that are not cached, up to
+// maxBytes. isComplete reports whether those are all.
+func (s *Store) listUncachedBlocks(ctx context.Context, read *Read, segments []segment, maxBytes int64) (blocks []blockAddress, isComplete bool, err error) {
+	err = s.visitTails(ctx, read, segments, func(routes keys.Span, t *table, tail *tableTail) {
+		if tail.isInline() {
+			return
+		}
+		tail.visitBlocks(routes, func(blockIndex int) {
+			if address := tail.getAddress(t.tail.file, blockIndex); maxBytes >= 0 && s.cache.find(address, nil) == nil {
+				if maxBytes -= int64(address.length); maxBytes >= 0 {
+					blocks = append(blocks, address)
+				}
+			}
+		})
+	})
+	return blocks, maxBytes >= 0, err
+}
+
+// RetainTails loads the tails of descriptors, which must be all those of the node, and exempts them from eviction
+// until the next call. A cold read then takes one round. If they need too much of the cache, none is exempt.
+func (s *Store) RetainTails(ctx context.Context, descriptors []*Descriptor) error {
+	retained, budgetBytes := map[blockAddress]bool{}, s.cache.getCapacity()*retainedPercent/100
+	for _, descriptor := range descriptors {
+		for _, reference := range descriptor.GetFiles() {
+			if address := reference.getTailAddress(); !retained[address] {
+				retained[address] = true
+				if budgetBytes -= int64(address.length) + blockOverheadBytes; budgetBytes < 0 {
+					s.cache.setRetained(nil)
+					return nil
+				}
+			}
+		}
+	}
+	s.cache.setRetained(retained)
+	return s.Prefetch(ctx, descriptors, nil, s.cache.getCapacity())
+}
+
+// ListHotBlocks returns the cached data blocks within the bounds of descriptors that reads have recently found
+// there, most used first, up to budgetBytes in all.
 func (s *Store) ListHotBlocks(descriptors []*Descriptor, budgetBytes int64) []*BlockReference {
-	var byUses [maxUses + 1][]blockAddress
-	seen := map[blockAddress]bool{}
+	var byUses [maxUses + 1][]*block
+	seen := map[*block]bool{}
 	for _, descriptor := range descriptors {
 		for _, reference := range descriptor.GetFiles() {
 			found := s.cache.find(reference.getTailAddress(), nil)
@@ -67,18 +131,17 @@ func (s *Store) ListHotBlocks(descriptors []*Descriptor, budgetBytes int64) []*B
 				continue
 			}
 			found.tail.visitBlocks(keys.Span{Start: descriptor.Start, End: descriptor.End}, func(blockIndex int) {
-				address := found.tail.getAddress(found.address.file, blockIndex)
-				if cached := s.cache.find(address, nil); cached != nil && !seen[address] {
-					seen[address] = true
+				if cached := found.tail.blocks[blockIndex].Load(); cached != nil && !seen[cached] {
+					seen[cached] = true
 					rank := maxUses - cached.uses.Load()
-					byUses[rank] = append(byUses[rank], address)
+					byUses[rank] = append(byUses[rank], cached)
 				}
 			})
 		}
 	}
 	var hot []*BlockReference
-	for _, address := range slices.Concat(byUses[:]...) {
-		if int64(address.length) <= budgetBytes {
+	for _, cached := range slices.Concat(byUses[:maxUses]...) {
+		if address := cached.address; int64(address.length) <= budgetBytes {
 			budgetBytes -= int64(address.length)
 			hot = append(hot, &BlockReference{
 				Node: address.file.Node, Sequence: address.file.Sequence, Offset: address.offset, Length: address.length,

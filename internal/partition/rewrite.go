@@ -9,9 +9,6 @@ import (
 	"spate/internal/keys"
 )
 
-// preloadBytes bounds the input of the small jobs whose blocks are read together.
-const preloadBytes = 8 << 20
-
 // Retention says what a flush or compaction may discard.
 type Retention struct {
 	// Horizon is the lowest snapshot that must stay readable. Versions up to it are folded, which
@@ -39,7 +36,7 @@ func (j *job) addPiece(routes keys.Span, inputs []layer, isBottom bool) *replace
 	return piece
 }
 
-// Flush writes the memtables of views to one file, or to several if they exceed 64 MiB.
+// Flush writes the memtables of views to one file, or to several if they are large.
 func (s *Store) Flush(ctx context.Context, views []*View, retention Retention) (*Rewrite, error) {
 	var jobs []*job
 	pieces := make([][]*replacement, len(views))
@@ -112,11 +109,11 @@ func (s *Store) runJobs(ctx context.Context, jobs []*job, retention Retention, f
 	var err error
 	for remaining := jobs; len(remaining) > 0 && err == nil; {
 		count, batchBytes := 1, remaining[0].inputBytes
-		for ; count < len(remaining) && batchBytes+remaining[count].inputBytes <= preloadBytes; count++ {
+		for ; count < len(remaining) && batchBytes+remaining[count].inputBytes <= s.limits.preloadBytes; count++ {
 			batchBytes += remaining[count].inputBytes
 		}
 		// A large run shares no file, or the death of its neighbours would get it rewritten.
-		isAlone := isCompaction && batchBytes > preloadBytes
+		isAlone := isCompaction && batchBytes > s.limits.preloadBytes
 		if isAlone {
 			r.finishFile()
 		}
@@ -171,23 +168,10 @@ func (r *rewriter) runBatch(jobs []*job, shouldPreload bool) error {
 	r.merger.read = read
 	if shouldPreload {
 		// The sizes of the jobs are estimates, so the limit is enforced here.
-		remainingBytes := 2 * preloadBytes
-		var blocks []blockAddress
-		err := r.store.visitTails(r.ctx, read, listInputs(jobs...), func(routes keys.Span, t *table, tail *tableTail) {
-			if tail.isInline() {
-				return
-			}
-			tail.visitBlocks(routes, func(blockIndex int) {
-				address := tail.getAddress(t.tail.file, blockIndex)
-				if remainingBytes -= int(address.length); remainingBytes > 0 {
-					blocks = append(blocks, address)
-				}
-			})
-		})
-		if err != nil {
+		var err error
+		if read.missing, _, err = r.store.listUncachedBlocks(r.ctx, read, listInputs(jobs...), 2*r.store.limits.preloadBytes); err != nil {
 			return err
 		}
-		read.missing = slices.DeleteFunc(blocks, func(address blockAddress) bool { return read.cache.find(address, nil) != nil })
 		if _, err := r.store.Fetch(r.ctx, read); err != nil {
 			return err
 		}

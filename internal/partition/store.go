@@ -11,6 +11,8 @@ import (
 	"errors"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"spate/internal/objstore"
 )
 
@@ -22,11 +24,12 @@ type FileID struct{ Node, Sequence uint64 }
 
 // Store holds what the partitions of one node share: the block cache and the file sequence.
 type Store struct {
-	objects       objstore.Store
-	node          uint64
-	limits        limits
-	cache         *cache
-	prefetchSlots chan struct{}
+	objects objstore.Store
+	node    uint64
+	limits  limits
+	cache   *cache
+	// These count the bytes of all GETs in flight, and of those in the background.
+	fetchWindow, prefetchWindow *semaphore.Weighted
 
 	uploadMutex  sync.Mutex
 	lastSequence uint64
@@ -39,42 +42,61 @@ type Store struct {
 
 // limits holds the sizes that shape files and reads. Tests shrink them.
 type limits struct {
-	blockBytes      int // at most 64 KiB: entry offsets have 16 bits
-	inlineBytes     int // a table of one block up to this size is stored in its tail
-	historyBytes    int // older versions of a key beyond this size get a block of their own
-	summaryBytes    int // least distance between two summary records
-	flushFileBytes  int
-	fileBytes       int // of compaction and bulk ingest
-	runCount        int // per segment, before compaction starts
-	scanSteps       int
-	emptyRangeSteps int // least work for which an empty range is remembered
-	pinnedBytes     int // per Read, before blocks that it no longer uses are released
+	blockBytes       int // at most 64 KiB: entry offsets have 16 bits
+	inlineBytes      int // a table of one block up to this size is stored in its tail
+	historyBytes     int // older versions of a key beyond this size get a block of their own
+	summaryBytes     int // least distance between two summary records
+	flushFileBytes   int
+	fileBytes        int // of compaction and bulk ingest
+	runCount         int // per segment, before compaction starts
+	scanSteps        int
+	emptyRangeSteps  int   // least work for which an empty range is remembered
+	pinnedBytes      int   // per Read, before blocks that it no longer uses are released
+	preloadBytes     int64 // of the small jobs of a compaction whose blocks are read together
+	fetchWindowBytes int64 // of the node's GETs in flight
 }
 
 var defaultLimits = limits{
-	blockBytes:      8 << 10,
-	inlineBytes:     4 << 10,
-	historyBytes:    4 << 10,
-	summaryBytes:    512,
-	flushFileBytes:  64 << 20,
-	fileBytes:       32 << 20,
-	runCount:        5,
-	scanSteps:       2000,
-	emptyRangeSteps: 8,
-	pinnedBytes:     4 << 20,
+	blockBytes:       8 << 10,
+	inlineBytes:      4 << 10,
+	historyBytes:     4 << 10,
+	summaryBytes:     512,
+	flushFileBytes:   64 << 20,
+	fileBytes:        32 << 20,
+	runCount:         5,
+	scanSteps:        2000,
+	emptyRangeSteps:  8,
+	pinnedBytes:      4 << 20,
+	preloadBytes:     8 << 20,
+	fetchWindowBytes: 64 << 20,
+}
+
+// fitCache keeps the buffers of files and GETs small compared with the cache, if there is one.
+func (l limits) fitCache(cacheBytes int64) limits {
+	if cacheBytes > 0 {
+		share := max(cacheBytes/16, 2<<20)
+		l.fileBytes, l.flushFileBytes = min(l.fileBytes, int(share)), min(l.flushFileBytes, int(2*share))
+		l.preloadBytes, l.fetchWindowBytes = min(l.preloadBytes, share), min(l.fetchWindowBytes, 6*share)
+	}
+	return l
 }
 
 // NewStore returns the Store of node. objects must retry transient failures itself.
 func NewStore(objects objstore.Store, node uint64, cacheBytes int64) *Store {
+	limits := defaultLimits.fitCache(cacheBytes)
 	return &Store{
-		objects:       objects,
-		node:          node,
-		limits:        defaultLimits,
-		cache:         newCache(cacheBytes),
-		prefetchSlots: make(chan struct{}, prefetchConcurrency),
-		unfinished:    map[uint64]struct{}{},
+		objects:        objects,
+		node:           node,
+		limits:         limits,
+		cache:          newCache(cacheBytes),
+		fetchWindow:    semaphore.NewWeighted(limits.fetchWindowBytes),
+		prefetchWindow: semaphore.NewWeighted(prefetchWindowBytes),
+		unfinished:     map[uint64]struct{}{},
 	}
 }
+
+// SetCacheCapacity changes the memory that cached blocks and tails may occupy, and evicts what exceeds it.
+func (s *Store) SetCacheCapacity(byteCount int64) { s.cache.setCapacity(byteCount) }
 
 // GetCacheBytes returns the memory that cached blocks and tails occupy.
 func (s *Store) GetCacheBytes() int64 { return s.cache.getUsedBytes() }

@@ -1,10 +1,12 @@
 package txn
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"spate/internal/cluster"
@@ -18,13 +20,21 @@ const (
 	// releaseGrace is how long open transactions may keep their locks in routes that are leaving.
 	releaseGrace = 150 * time.Millisecond
 	// releaseTimeout is how long a release waits for prepared transactions before it declines.
-	releaseTimeout     = time.Second
-	drainPollInterval  = time.Millisecond
-	maxDrainPollFactor = 25
+	releaseTimeout    = time.Second
+	drainPollInterval = time.Millisecond
 )
 
 // closingRoutes are routes in which only transactions that already hold a lock there may take another.
+// Engine.closing ascends by route.
 type closingRoutes struct{ spans []keys.Span }
+
+// searchClosing returns the index of the first element of e.closing that ends above route.
+func (e *Engine) searchClosing(route []byte) int {
+	return sort.Search(len(e.closing), func(index int) bool {
+		spans := e.closing[index].spans
+		return bytes.Compare(spans[len(spans)-1].End, route) > 0
+	})
+}
 
 func getRoutes(span keys.Span) keys.Span {
 	if span.End == nil {
@@ -48,11 +58,21 @@ func (c *closingRoutes) isLockedBy(p *participant) bool {
 }
 
 func (p *participant) mustYieldToRelease(key []byte) bool {
-	return slices.ContainsFunc(p.engine.closing, func(c *closingRoutes) bool { return c.containsKey(key) && !c.isLockedBy(p) })
+	e := p.engine
+	index := e.searchClosing(keys.GetRoute(key))
+	return index < len(e.closing) && e.closing[index].containsKey(key) && !e.closing[index].isLockedBy(p)
 }
 
 func (p *participant) mustYieldRangeToRelease(span keys.Span) bool {
-	return slices.ContainsFunc(p.engine.closing, func(c *closingRoutes) bool { return c.overlapsKeys(span) && !c.isLockedBy(p) })
+	e, routes := p.engine, getRoutes(span)
+	for _, c := range e.closing[e.searchClosing(routes.Start):] {
+		if bytes.Compare(c.spans[0].Start, routes.End) >= 0 {
+			break
+		} else if slices.ContainsFunc(c.spans, routes.Overlaps) && !c.isLockedBy(p) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasReadClosingRoutes reports whether a prepare would add p to the transactions that a release waits for.
@@ -83,8 +103,11 @@ func (e *Engine) Reshape(ctx context.Context, intent *cluster.Intent) ([]*cluste
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if _, _, err := e.state.FindInputs(intent); err != nil {
+		return nil, 0, err
+	}
 	if len(closing.spans) > 0 {
-		e.closing = append(e.closing, closing)
+		e.closing = slices.Insert(e.closing, e.searchClosing(closing.spans[0].Start), closing)
 		defer func() {
 			e.closing = slices.DeleteFunc(e.closing, func(other *closingRoutes) bool { return other == closing })
 			e.wakeStalled()
@@ -109,11 +132,18 @@ func (e *Engine) Reshape(ctx context.Context, intent *cluster.Intent) ([]*cluste
 
 // drain waits until no transaction holds a lock in closing. It requires e.mu, and releases it while it waits.
 func (e *Engine) drain(ctx context.Context, closing *closingRoutes) error {
+	isUnlocked := func(p *participant) bool { return p.hasEnded || !closing.isLockedBy(p) }
+	var holders []*participant
 	for startedAt := time.Now(); ; {
+		// Only the first and the last poll visit every transaction, because no other may become a holder.
+		if holders = slices.DeleteFunc(holders, isUnlocked); len(holders) == 0 {
+			if holders = slices.DeleteFunc(append(holders, e.active...), isUnlocked); len(holders) == 0 {
+				return nil
+			}
+		}
 		isDrained, elapsed := true, time.Since(startedAt)
-		for _, p := range slices.Clone(e.active) {
+		for _, p := range holders {
 			switch {
-			case !closing.isLockedBy(p):
 			case p.proposal == 0 && p.spill != nil:
 				return errors.New("a large transaction is writing to the range")
 			case p.proposal == 0 && elapsed >= releaseGrace:
@@ -124,14 +154,12 @@ func (e *Engine) drain(ctx context.Context, closing *closingRoutes) error {
 			}
 		}
 		if isDrained {
-			return nil
+			continue
 		} else if elapsed >= releaseTimeout || ctx.Err() != nil {
 			return fmt.Errorf("a prepared transaction had no outcome within %v", releaseTimeout)
 		}
-		// Each poll visits every transaction, so concurrent drains share a bounded rate of polls.
-		delay := drainPollInterval * time.Duration(min(len(e.closing), maxDrainPollFactor))
 		e.mu.Unlock()
-		time.Sleep(delay)
+		time.Sleep(drainPollInterval)
 		e.mu.Lock()
 	}
 }
@@ -184,6 +212,17 @@ func (e *Engine) GetDescriptor(rangeID uint64) *partition.Descriptor {
 		}
 	}
 	return nil
+}
+
+// ListDescriptors returns the flushed state of every partition that the node owns.
+func (e *Engine) ListDescriptors() []*partition.Descriptor {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	descriptors := make([]*partition.Descriptor, len(e.state.Partitions))
+	for index, owned := range e.state.Partitions {
+		descriptors[index] = owned.GetDescriptor()
+	}
+	return descriptors
 }
 
 // GetPartitionCount returns the number of partitions that the node owns.

@@ -1,0 +1,62 @@
+package partition
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+)
+
+// A GET costs as much CPU time as about 100 KB of its contents. So when reads miss regionMissCount blocks of one
+// region of a table within regionWindow, the rest of the region is read with the last of them. See journal/cold-reads.md.
+const (
+	regionBlockCount = 32
+	regionMissCount  = 3
+	regionWindow     = 250 * time.Millisecond
+	// Regions may take the place of half of the cache at once, and of all of it in regionRefillTime.
+	regionRefillTime = 8 * time.Second
+)
+
+// region counts the recent misses in regionBlockCount consecutive blocks. Its upper half is the time of the
+// first one in milliseconds, and its lower half has a bit for each block.
+type region struct{ atomic.Uint64 }
+
+// recordMiss reports whether this miss is the one that makes the region dense.
+func (r *region) recordMiss(now time.Time, position int) bool {
+	previous, milliseconds := r.Load(), uint32(now.UnixMilli())
+	if milliseconds-uint32(previous>>32) > uint32(regionWindow.Milliseconds()) {
+		previous = uint64(milliseconds) << 32
+	}
+	next := previous | 1<<position
+	r.Store(next)
+	return next != previous && bits.OnesCount32(uint32(next)) == regionMissCount
+}
+
+// requestRegion notes a miss of a block of tail, and requests the block's neighbours if misses are dense there.
+func (r *Read) requestRegion(file FileID, tail *tableTail, blockIndex int) {
+	now, first := time.Now(), blockIndex/regionBlockCount*regionBlockCount
+	if !tail.regions[blockIndex/regionBlockCount].recordMiss(now, blockIndex-first) {
+		return
+	}
+	var uncached []blockAddress
+	var byteCount int64
+	for index := first; index < min(first+regionBlockCount, tail.getBlockCount()); index++ {
+		if address := tail.getAddress(file, index); r.cache.find(address, nil) == nil {
+			uncached, byteCount = append(uncached, address), byteCount+int64(address.length)
+		}
+	}
+	if byteCount <= maxRangeBytes && r.cache.takeRegionBudget(now, byteCount) {
+		r.missing = append(r.missing, uncached...)
+	}
+}
+
+// takeRegionBudget keeps regions from evicting what reads still need when misses are dense everywhere.
+func (c *cache) takeRegionBudget(now time.Time, byteCount int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	backlog := max(c.regionsPaidAt.Sub(now), 0) + time.Duration(scaleBytes(int64(regionRefillTime), byteCount, c.capacity))
+	if backlog > regionRefillTime/2 || byteCount > c.capacity {
+		return false
+	}
+	c.regionsPaidAt = now.Add(backlog)
+	return true
+}
