@@ -75,6 +75,7 @@ request fails with an unexpected error, or the run is void. See docs/benchmark.m
 	flags.IntVar(&sizes.TicketBytes, "ticket-bytes", sizes.TicketBytes, "size of a ticket document")
 	flags.IntVar(&sizes.PartitionCount, "partitions", 0, "on Spate, pre-split into this many partitions, between shows and between customers")
 	flags.IntVar(&c.config.BatchBytes, "batch-bytes", c.config.BatchBytes, "approximate size of one COPY")
+	flags.BoolVar(&c.config.IsFillResumed, "resume", false, "repeat a fill step that failed, with the same --batch-bytes; batches that are present are skipped")
 	registerCheckFlags(command, &c.config)
 	return command
 }

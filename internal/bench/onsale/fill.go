@@ -18,6 +18,8 @@ const (
 	customerRowBytes = 200
 	// maxTicketBatches bounds the ticket data of one chain, so that a small data set has several.
 	maxTicketBatches = 8
+	// A chain stays within one partition if the partitions have at least minAlignedBytes.
+	minAlignedBytes = 128 << 10
 )
 
 // batch is one COPY: the rows of the keys in [start, end).
@@ -33,6 +35,7 @@ type chain []batch
 type loader struct {
 	dataset    *Dataset
 	batchBytes int
+	isResumed  bool
 	onProgress func(loadedRowCount, totalRowCount int64)
 
 	mutex                         sync.Mutex
@@ -40,7 +43,7 @@ type loader struct {
 }
 
 func newLoader(dataset *Dataset, config Config) *loader {
-	return &loader{dataset: dataset, batchBytes: config.BatchBytes, onProgress: config.OnLoadProgress}
+	return &loader{dataset: dataset, batchBytes: config.BatchBytes, isResumed: config.IsFillResumed, onProgress: config.OnLoadProgress}
 }
 
 func (l *loader) countKeysPerBatch(bytesPerKey int) int32 {
@@ -85,11 +88,11 @@ func (l *loader) planChains() (chains []chain) {
 			}},
 		})
 	}
-	ticketOwnersPerBatch := l.countKeysPerBatch(int(d.TicketCount) * (d.TicketBytes + narrowRowBytes))
+	ticketBytes := int(d.TicketCount) * (d.TicketBytes + narrowRowBytes)
+	ticketOwnersPerBatch := l.countKeysPerBatch(ticketBytes)
 	customersPerChain := min(l.countKeysPerBatch(customerRowBytes), maxTicketBatches*ticketOwnersPerBatch)
-	// A chain stays within one partition, unless the partitions are much smaller than a batch.
 	rangeCount := int64(max(d.CustomerPartitionCount, 1))
-	if minKeyCount := min(customersPerChain, ticketOwnersPerBatch) / 8; int64(d.Customers) < rangeCount*int64(minKeyCount) {
+	if int64(d.Customers)*int64(customerRowBytes+ticketBytes) < rangeCount*minAlignedBytes {
 		rangeCount = 1
 	}
 	for i := range rangeCount {
@@ -112,7 +115,7 @@ func (l *loader) newTask(batches chain) pgclient.Task {
 	return func(conn *pgclient.Conn, isOutcomeUnknown bool) error {
 		for ; len(batches) > 0; batches, isOutcomeUnknown = batches[1:], false {
 			err := conn.CopyFrom(library.GetStatement(batches[0].statementName), batches[0].encodeRows())
-			isAlreadyLoaded := isOutcomeUnknown && pgclient.GetSQLState(err) == pgclient.UniqueViolation
+			isAlreadyLoaded := (isOutcomeUnknown || l.isResumed) && pgclient.GetSQLState(err) == pgclient.UniqueViolation
 			if err != nil && !isAlreadyLoaded {
 				return err
 			}
