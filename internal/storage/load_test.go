@@ -177,7 +177,7 @@ func TestCost(t *testing.T) {
 				getPercentile(latencies, 50), getPercentile(latencies, 99), getPercentile(latencies, 100))
 		})
 	}
-	for _, load := range [][2]int{{2, 1}, {2, 800}, {2, 8000}, {64, 800}} {
+	for _, load := range [][2]int{{2, 1}, {2, 400}, {2, 800}, {2, 8000}, {64, 800}} {
 		measure(fmt.Sprintf("put-%dKiB", load[0]), load[1], func(_ *testing.T, store objstore.Store) func(context.Context) error {
 			return newCreator(store, load[0]<<10)
 		})

@@ -19,7 +19,13 @@ const (
 	// maxRecycledSegments bounds the dead segments that are kept to be overwritten. Syncing an overwrite
 	// changes no file metadata, which takes about half the time of syncing an append.
 	maxRecycledSegments = 2
+	// A write of at most maxPaddedWrite bytes that extends its file also writes paddingBytes of zeros, so that
+	// the following writes are overwrites too.
+	maxPaddedWrite = 32 << 10
+	paddingBytes   = 512 << 10
 )
+
+var padding [paddingBytes]byte
 
 // Location is a byte in the journal. Segments are numbered from 1, so the zero value is no location.
 type Location struct {
@@ -211,7 +217,8 @@ type segmentWriter struct {
 	journal *Journal
 	number  uint32
 	file    vfs.File
-	size    int64
+	// size counts the bytes of records, fileSize those of the file.
+	size, fileSize int64
 }
 
 func (w *segmentWriter) writeDurably(write pendingWrite) error {
@@ -223,14 +230,23 @@ func (w *segmentWriter) writeDurably(write pendingWrite) error {
 			return err
 		}
 		w.number, w.file, w.size = write.segment, file, 0
-		if err := j.directory.handle.Sync(); err != nil {
+		info, err := file.Stat()
+		if err = errors.Join(err, j.directory.handle.Sync()); err != nil {
 			return err
 		}
+		w.fileSize = info.Size()
 	}
 	if _, err := w.file.Write(write.data); err != nil {
 		return err
 	}
 	w.size += int64(len(write.data))
+	if w.size > w.fileSize && len(write.data) <= maxPaddedWrite {
+		count, err := w.file.WriteAt(padding[:min(paddingBytes, max(0, int64(j.segmentSize)-w.size))], w.size)
+		if err != nil {
+			return err
+		}
+		w.fileSize = w.size + int64(count)
+	}
 	j.segmentsMu.Lock()
 	j.sizes[w.number] = w.size
 	j.segmentsMu.Unlock()

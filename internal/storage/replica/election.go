@@ -56,7 +56,7 @@ func (s *shard) setLeader(leader int) {
 		s.loggedTerm = s.hardState.term
 		s.node.logger.Info("leader changed", "shard", s.index, "leader", leader, "term", s.hardState.term)
 	}
-	s.leader = leader
+	s.leader, s.standby = leader, standby{}
 }
 
 func (s *shard) tick() {
@@ -119,6 +119,7 @@ func (s *shard) tickLeader() (neededIndex uint64) {
 			isCurrent[p.index] = progress.State == tracker.StateReplicate && progress.Match+maxTransferLag >= s.log.getLast().index
 		}
 	})
+	s.chooseStandby(isCurrent)
 	for _, nodeIndex := range s.replicas {
 		if nodeIndex == s.node.options.NodeIndex {
 			if s.node.stalledTicks < stalledDiskTicks {

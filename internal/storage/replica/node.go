@@ -68,7 +68,8 @@ type Node struct {
 	lastRequestID  uint64
 	syncedPosition int64
 	afterSync      []syncCallback
-	stalledTicks   int // Ticks since the journal last made progress on a waiting write.
+	isFlushNeeded  bool // The current update must start an fsync.
+	stalledTicks   int  // Ticks since the journal last made progress on a waiting write.
 	isFull         bool
 
 	liveBytes     map[uint32]int64 // By journal segment.
@@ -208,14 +209,21 @@ func (n *Node) update(change func()) (isRunning bool) {
 			p.flush()
 		}
 	}
-	if len(n.afterSync) > 0 {
+	if n.isFlushNeeded && len(n.afterSync) > 0 {
 		n.journal.Flush()
 	}
+	n.isFlushNeeded = false
 	return true
 }
 
 // runAfterSync calls run, under the lock, once everything appended to the journal so far is durable.
 func (n *Node) runAfterSync(run func()) {
+	n.isFlushNeeded = true
+	n.runAfterNextSync(run)
+}
+
+// runAfterNextSync is runAfterSync, but leaves the fsync to another record or to a tick.
+func (n *Node) runAfterNextSync(run func()) {
 	if position := n.journal.GetPosition(); position > n.syncedPosition || len(n.afterSync) > 0 {
 		n.afterSync = append(n.afterSync, syncCallback{position, run})
 	} else {
@@ -253,6 +261,7 @@ func (n *Node) updateDurably(change func()) error {
 func (n *Node) tick() {
 	if len(n.afterSync) > 0 {
 		n.stalledTicks++
+		n.isFlushNeeded = n.stalledTicks > 1
 	}
 	for _, p := range n.peers {
 		if p != nil {

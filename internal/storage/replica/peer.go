@@ -31,8 +31,9 @@ const (
 
 // A frame is a disk record that starts with its kind.
 const (
-	framePing = iota + 1 // Hears the recipient, disk full, healthy, then (term, last term, last index) per shared shard.
-	frameRaft            // Shard index, Raft message.
+	framePing         = iota + 1 // Hears the recipient, disk full, healthy, then (term, last term, last index) per shared shard.
+	frameRaft                    // Shard index, Raft message.
+	frameDeferredRaft            // As frameRaft. The sender does not wait for the response.
 )
 
 // peer is another node. Pings and Raft messages of all shards share one stream to it; everything large
@@ -141,11 +142,13 @@ func (p *peer) sendPing() {
 	}
 }
 
-func (p *peer) sendRaftMessage(shardIndex int, message *raftpb.Message) {
-	// Only a heartbeat with a context confirms reads.
-	isUrgent := message.GetType() != raftpb.MsgHeartbeatResp || len(message.GetContext()) > 0
-	p.sendFrame(isUrgent, func(buffer []byte) []byte {
-		return appendRaftMessage(appendUvarints(buffer, frameRaft, uint64(shardIndex)), message)
+func (p *peer) sendRaftMessage(shardIndex int, message *raftpb.Message, isDeferred bool) {
+	kind := uint64(frameRaft)
+	if isDeferred {
+		kind = frameDeferredRaft
+	}
+	p.sendFrame(!isDeferred, func(buffer []byte) []byte {
+		return appendRaftMessage(appendUvarints(buffer, kind, uint64(shardIndex)), message)
 	})
 }
 
@@ -285,7 +288,7 @@ func (p *peer) decodeFrame(payload []byte) (deliver func(), err error) {
 				s.receiveReport(p.index, reports[i])
 			}
 		}, d.err
-	case frameRaft:
+	case frameRaft, frameDeferredRaft:
 		s := p.node.shards[d.readInt(len(p.node.shards)-1)]
 		message, err := decodeRaftMessage(s, d.rest)
 		if err != nil || getNodeIndex(message.GetFrom()) != p.index || message.GetType() == raftpb.MsgSnap {
@@ -294,6 +297,9 @@ func (p *peer) decodeFrame(payload []byte) (deliver func(), err error) {
 		return func() {
 			if message.GetType() == raftpb.MsgHeartbeatResp || message.GetReject() {
 				p.needsProbe[s.index] = true
+			}
+			if message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat {
+				s.isStandby = kind == frameDeferredRaft
 			}
 			// The heartbeats of a leader that cannot hear would keep its followers from replacing it.
 			if p.hearsThisNode || message.GetType() != raftpb.MsgHeartbeat {

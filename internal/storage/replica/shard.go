@@ -56,6 +56,7 @@ type shard struct {
 	raft *raft.RawNode
 	recovery
 	election
+	standby
 
 	proposals map[uint64]proposal // By request ID.
 	// A read is queued, then confirming (one ReadIndex round at a time), then confirmed until applied.
@@ -212,7 +213,8 @@ func (s *shard) persist(message *raftpb.Message) {
 		s.journalHardState(true)
 	}
 	if responses := message.GetResponses(); len(responses) > 0 {
-		s.node.runAfterSync(func() { s.deliver(responses) })
+		s.node.isFlushNeeded = s.node.isFlushNeeded || !s.isStandby
+		s.node.runAfterNextSync(func() { s.deliver(responses) })
 	}
 }
 
@@ -239,7 +241,7 @@ func (s *shard) send(message *raftpb.Message) {
 		if message.GetType() == raftpb.MsgApp {
 			p.needsProbe[s.index] = false
 		}
-		p.sendRaftMessage(s.index, message)
+		p.sendRaftMessage(s.index, message, s.canDefer(p, message))
 	}
 }
 

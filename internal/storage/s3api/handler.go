@@ -145,6 +145,10 @@ func (h *Handler) drawEffectTime(start time.Time, latency time.Duration) time.Ti
 	if interval == 0 {
 		return start.Add(rand.N(latency + 1))
 	}
+	// Most requests can wait for a point of a coarser grid, so a lightly loaded node skips most other points.
+	if coarse := 2 * interval; coarse-time.Duration(start.UnixNano())%coarse <= latency {
+		interval = coarse
+	}
 	first := interval - time.Duration(start.UnixNano())%interval
 	return start.Add(first + interval*rand.N((latency-first)/interval+1))
 }
