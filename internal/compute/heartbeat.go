@@ -1,9 +1,7 @@
 package compute
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"runtime/metrics"
 	"time"
 
@@ -102,21 +100,22 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 		response = &cluster.HeartbeatResponse{}
 	}
 	clock.Observe(response.Clock)
-	log.SetSlotInterval(cmp.Or(n.config.SlotInterval, chooseSlotInterval(n.cluster.GetView())))
+	log.SetPace(n.choosePace())
 	if response.IsFenced || n.cluster.GetView().IsFenced(n.ID) {
 		log.StartProof() // only storage can fence the node, so an idle one must write to find out
 	}
 	return response
 }
 
-// chooseSlotInterval trades latency for fewer PUTs as the cluster grows: 5 ms up to 4 nodes, 10 ms at 16,
-// and 15 ms from 36.
-func chooseSlotInterval(view *cluster.View) time.Duration {
+func (n *Node) choosePace() wal.Pace {
+	if fixed := n.config.SlotInterval; fixed != 0 {
+		return wal.Pace{Shortest: fixed, Longest: fixed}
+	}
 	liveCount := 0
-	for _, node := range view.Nodes {
+	for _, node := range n.cluster.GetView().Nodes {
 		if node.IsLive() {
 			liveCount++
 		}
 	}
-	return time.Duration(float64(wal.DefaultSlotInterval) * min(max(math.Sqrt(float64(liveCount))/2, 1), 3))
+	return wal.ChoosePace(liveCount)
 }

@@ -24,8 +24,6 @@ import (
 const (
 	// LeaseDuration is how far a slot's lease extends beyond its clock.
 	LeaseDuration = hlc.Timestamp(300 * time.Millisecond)
-	// DefaultSlotInterval is the least time between two slots.
-	DefaultSlotInterval = 5 * time.Millisecond
 	// window is the most slots in flight. Seal relies on it.
 	window = 24
 )
@@ -60,11 +58,10 @@ type pendingSlot struct {
 
 // Log is the writer of one node's log.
 type Log struct {
-	store    objstore.Store
-	node     uint64
-	clock    *hlc.Clock
-	interval atomic.Int64
-	wake     chan struct{}
+	store objstore.Store
+	node  uint64
+	clock *hlc.Clock
+	wake  chan struct{}
 
 	durableClock atomic.Uint64
 	durableSlot  atomic.Uint64 // every lower slot is durable
@@ -73,19 +70,24 @@ type Log struct {
 	// pending holds the slots in flight, then the open slot.
 	pending     []*pendingSlot
 	isRequested bool // the open slot must be written
+	pacer       pacer
 	err         error
 }
 
 // NewLog returns the log of node, which must be a new node ID. store must retry transient errors.
 func NewLog(store objstore.Store, node uint64, clock *hlc.Clock, slotInterval time.Duration) *Log {
 	log := &Log{store: store, node: node, clock: clock, wake: make(chan struct{}, 1)}
-	log.SetSlotInterval(slotInterval)
+	log.SetPace(Pace{slotInterval, slotInterval})
 	log.openSlot(0, 0)
 	return log
 }
 
-// SetSlotInterval changes the least time between two slots.
-func (l *Log) SetSlotInterval(interval time.Duration) { l.interval.Store(int64(interval)) }
+// SetPace changes the time between two slots.
+func (l *Log) SetPace(pace Pace) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pacer.Pace = pace
+}
 
 func (l *Log) openSlot(index uint64, capacity int) {
 	data := make([]byte, slotHeaderLength, 256+min(capacity, 1<<20))
@@ -124,6 +126,7 @@ func (l *Log) appendRecord(payload Payload, requestsSlot bool) hlc.Timestamp {
 	slot.data = slices.Grow(slot.data, size)[:offset+size]
 	_, _ = payload.MarshalToSizedBufferVT(slot.data[offset:]) // proto3 marshalling cannot fail
 	if requestsSlot {
+		l.pacer.recordCount++
 		l.requestSlot()
 	}
 	return stamp
@@ -221,7 +224,7 @@ func (l *Log) Run(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 		for ctx.Err() == nil {
-			slot := l.closeSlot()
+			slot, interval := l.closeSlot()
 			if slot == nil {
 				break
 			}
@@ -230,7 +233,7 @@ func (l *Log) Run(ctx context.Context) error {
 					fail(err)
 				}
 			}()
-			time.Sleep(time.Duration(l.interval.Load()))
+			time.Sleep(interval)
 		}
 	}
 	l.mu.Lock()
@@ -241,11 +244,11 @@ func (l *Log) Run(ctx context.Context) error {
 	return l.err
 }
 
-func (l *Log) closeSlot() *pendingSlot {
+func (l *Log) closeSlot() (*pendingSlot, time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.isRequested || len(l.pending) > window {
-		return nil
+		return nil, 0
 	}
 	slot := l.getOpenSlot()
 	slot.clock, slot.startedAt, l.isRequested = l.clock.Now(), time.Now(), false
@@ -253,7 +256,7 @@ func (l *Log) closeSlot() *pendingSlot {
 	binary.LittleEndian.PutUint64(slot.data[1:], slot.clock)
 	binary.LittleEndian.PutUint64(slot.data[9:], slot.clock+LeaseDuration)
 	l.openSlot(slot.index+1, len(slot.data)*5/4)
-	return slot
+	return slot, l.pacer.closeSlot(slot.startedAt)
 }
 
 func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot) error {

@@ -158,3 +158,18 @@ func TestReadRejectsMissingAndCorruptSlots(t *testing.T) {
 		require.ErrorIs(t, err, layout.ErrCorrupt)
 	})
 }
+
+func TestSlotIntervalFollowsTheRecordRate(t *testing.T) {
+	for recordInterval, expected := range map[time.Duration]time.Duration{
+		2 * time.Millisecond: 11 * time.Millisecond, 100 * time.Microsecond: DefaultSlotInterval,
+	} {
+		runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, _ *memstore.Store, _ <-chan error) {
+			log.SetPace(ChoosePace(4))
+			for range time.Second / recordInterval {
+				log.Append(text("record"))
+				time.Sleep(recordInterval)
+			}
+			require.InEpsilon(t, float64(time.Second/expected), log.GetDurableSlot(), 0.1)
+		})
+	}
+}

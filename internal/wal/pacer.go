@@ -1,0 +1,43 @@
+package wal
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// DefaultSlotInterval is the least time between two slots of a busy node in a small cluster.
+	DefaultSlotInterval = 5 * time.Millisecond
+	// recordsPerSlot is how many records justify a slot before Pace.Longest has passed.
+	recordsPerSlot = 12
+	// rateHorizon is the time constant of the estimate of the record rate.
+	rateHorizon = 100 * time.Millisecond
+)
+
+// Pace bounds the time between two slots. A slot costs the same however few records it has, so the interval
+// is Longest on a lightly loaded node and falls to Shortest as the record rate rises. The first record after
+// an idle interval never waits. See journal/slot-cost.md.
+type Pace struct{ Shortest, Longest time.Duration }
+
+// ChoosePace trades latency for fewer PUTs as the cluster grows: 5 to 11 ms up to 4 nodes, 10 to 20 ms at 16,
+// and 16 to 20 ms from 41.
+func ChoosePace(nodeCount int) Pace {
+	shortest := time.Duration(float64(DefaultSlotInterval) * min(max(math.Sqrt(float64(nodeCount))/2, 1), 3.2))
+	return Pace{shortest, min(shortest*11/5, 20*time.Millisecond)}
+}
+
+// pacer chooses the interval after each slot.
+type pacer struct {
+	Pace
+	// recordCount counts the urgent records of the open slot; recentCount decays with rateHorizon.
+	recordCount int
+	recentCount float64
+	closedAt    time.Time
+}
+
+// closeSlot returns the least time until the next slot.
+func (p *pacer) closeSlot(now time.Time) time.Duration {
+	p.recentCount = p.recentCount*math.Exp(-float64(now.Sub(p.closedAt))/float64(rateHorizon)) + float64(p.recordCount)
+	p.recordCount, p.closedAt = 0, now
+	return max(p.Shortest, time.Duration(min(float64(p.Longest), recordsPerSlot*float64(rateHorizon)/p.recentCount)))
+}
