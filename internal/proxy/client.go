@@ -6,10 +6,12 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"spate/internal/epoll"
 	"spate/internal/session"
 	"spate/internal/session/pgwire"
 	"spate/internal/session/settings"
@@ -23,9 +25,15 @@ const (
 	fatalWriteTimeout = time.Second
 )
 
-// client is one client connection and its session. One goroutine uses it, except where noted.
+// client is one client connection and its session. One goroutine at a time uses it, except where noted.
 type client struct {
-	proxy *proxy
+	// state is atomic, and runTask is run.
+	state   atomic.Int32
+	runTask func()
+	// polled is socket if isPolled.
+	polled   epoll.Conn
+	isPolled bool
+	proxy    *proxy
 	// socket is the accepted connection, and stream is socket or TLS on it.
 	socket, stream net.Conn
 	input          reader
@@ -74,31 +82,39 @@ func getErrorCode(err error) sqlerr.Code {
 
 func newClient(p *proxy, socket net.Conn) *client {
 	c := &client{proxy: p, socket: socket, stream: socket, input: reader{source: socket}, statements: map[string]*preparedStatement{}}
-	c.exchange.initialize()
+	c.runTask = c.run
+	c.state.Store(clientRunning)
+	c.initializeExchange()
 	return c
 }
 
-func (c *client) serve() {
-	defer c.close()
-	if c.fatalErr = c.logIn(); c.fatalErr != nil {
-		if _, isRefusal := errors.AsType[*sqlerr.Error](c.fatalErr); isRefusal {
-			c.proxy.Counters.RefusedConnections.Add(1)
-		}
-		return
+func (c *client) acceptLogin() {
+	c.fatalErr = c.logIn()
+	if _, isRefusal := errors.AsType[*sqlerr.Error](c.fatalErr); isRefusal {
+		c.proxy.Counters.RefusedConnections.Add(1)
 	}
-	c.handleMessages()
 }
 
+// handleMessages returns when fatalErr is set, or the client must wait for wake.
 func (c *client) handleMessages() {
 	for c.fatalErr == nil {
-		if messageType, body, err := c.readMessage(); err == nil {
+		if c.exchange.isSentAhead {
+			if !c.exchange.isAnswered.Load() {
+				return
+			}
+			c.proxy.pacer.awaitingCount.Add(-1)
+			c.finishRequest(nil)
+		} else if !c.canRead() {
+			return
+		} else if messageType, body, err := c.readMessage(); err == nil {
 			c.handleMessage(messageType, body)
 		}
 	}
 }
 
-func (c *client) close() {
-	if value := recover(); value != nil {
+// close ends the connection. value is that of a panic, or nil.
+func (c *client) close(value any) {
+	if value != nil {
 		c.proxy.Logger.Error("client connection panicked", "value", value, "stack", string(debug.Stack()))
 		c.output, c.fatalErr = nil, sqlerr.New(sqlerr.InternalError, "internal error: %v", value)
 	}
@@ -121,15 +137,20 @@ func (c *client) close() {
 	c.proxy.removeClient(c)
 }
 
+func (c *client) getIdleTimeout() time.Duration {
+	if c.transaction.isExplicit {
+		return c.settings.Current.IdleInTransactionTimeout
+	}
+	return c.settings.Current.IdleSessionTimeout
+}
+
 // readMessage returns the next message, or sets fatalErr.
 func (c *client) readMessage() (messageType byte, body []byte, err error) {
 	var timeout time.Duration
 	if c.isIdle {
 		c.isIdle = false
 		c.input.releaseBuffer()
-		if timeout = c.settings.Current.IdleSessionTimeout; c.transaction.isExplicit {
-			timeout = c.settings.Current.IdleInTransactionTimeout
-		}
+		timeout = c.getIdleTimeout()
 	}
 	if timeout > 0 {
 		_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
@@ -162,7 +183,7 @@ func (c *client) handleMessage(messageType byte, body []byte) {
 	case messageType == 'X':
 		c.fatalErr = net.ErrClosed
 	case messageType == 'S':
-		c.finishRequest(nil)
+		c.endSeries(nil)
 	case messageType == 'd' || messageType == 'c' || messageType == 'f': // the rest of a failed COPY
 	case messageType == 'H':
 		if !c.isSkipping {
@@ -183,7 +204,7 @@ func (c *client) handleMessage(messageType byte, body []byte) {
 		} else if messageType == 'F' {
 			c.finishRequest(sqlerr.NewUnsupported("the function call protocol"))
 		} else {
-			c.finishRequest(c.handleQuery(body))
+			c.endSeries(c.handleQuery(body))
 		}
 	}
 	if err != nil {
@@ -192,6 +213,13 @@ func (c *client) handleMessage(messageType byte, body []byte) {
 		c.flushOutput()
 	} else if len(c.output) >= flushBytes && c.batch.isEmpty() {
 		c.flushOutput()
+	}
+}
+
+// endSeries calls finishRequest, or sends the batch and leaves that call to handleMessages.
+func (c *client) endSeries(err error) {
+	if err != nil || c.isSkipping || !c.sendAhead() {
+		c.finishRequest(err)
 	}
 }
 

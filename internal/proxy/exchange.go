@@ -20,7 +20,7 @@ const (
 	maxHandBacks = 3
 	// maxReruns bounds how often a request runs again after its node was lost.
 	maxReruns = 3
-	// latencySamplePeriod keeps the clock and the shared histogram off the path of most requests.
+	// latencySamplePeriod keeps the shared histogram off the path of most requests.
 	latencySamplePeriod = 16
 )
 
@@ -34,10 +34,21 @@ var (
 type exchange struct {
 	request session.Request
 	reply   session.Reply
-	// done receives the result of a call, through notifyDone.
-	done       chan error
-	notifyDone func(error)
-	route      []byte
+	// notifyDone ends a call. If isSentAhead, it sets callErr and isAnswered, and wakes the client. Otherwise it sends to done.
+	notifyDone  func(error)
+	isSentAhead bool
+	isAnswered  atomic.Bool
+	callErr     error
+	done        chan error
+	// firstSlot is a lower bound on the slot that holds the commit record of the call.
+	firstSlot uint64
+	start     time.Time
+
+	route []byte
+	// learner predicted route, and is nil if the request has none. literalTypes holds the types of the literals that
+	// take the place of parameters.
+	learner      *routeLearner
+	literalTypes []*types.Type
 	// hasDelivered is set once the client may have seen output of the request.
 	hasDelivered bool
 
@@ -50,9 +61,18 @@ type exchange struct {
 	transaction uint64
 }
 
-func (e *exchange) initialize() {
+func (c *client) initializeExchange() {
+	e := &c.exchange
 	e.done, e.cancelled = make(chan error, 1), make(chan struct{}, 1)
-	e.notifyDone = func(err error) { e.done <- err }
+	e.notifyDone = func(err error) {
+		if !e.isSentAhead {
+			e.done <- err
+			return
+		}
+		e.callErr = err
+		e.isAnswered.Store(true)
+		c.wake()
+	}
 }
 
 // cancelRequest interrupts the current request, if there is one. Any goroutine may call it.
@@ -81,74 +101,119 @@ func (c *client) setCancelTarget(l *link, transaction uint64) {
 	}
 }
 
-// sendRequest sends the batch and returns its first reply, which is valid until the next call.
-func (c *client) sendRequest(isLast bool) (*session.Reply, error) {
+// sendAhead sends the batch that finishRequest would send, if that needs no wait, and sets isSentAhead.
+func (c *client) sendAhead() bool {
+	e, t := &c.exchange, &c.transaction
+	if c.batch.isEmpty() || t.isLost || t.restoresSavepoint || c.portals.streaming != nil {
+		return false
+	}
+	c.buildRequest(!t.isExplicit)
+	if t.link == nil {
+		l := c.proxy.router.findLink(&e.request)
+		if l == nil {
+			return false
+		}
+		c.beginTransaction(l)
+	}
+	if t.isExplicit {
+		c.proxy.pacer.openCount.Add(1)
+	}
+	c.proxy.pacer.awaitingCount.Add(1)
+	e.isSentAhead = true
+	c.startCall(nil)
+	return true
+}
+
+// buildRequest makes the batch the current request.
+func (c *client) buildRequest(isLast bool) {
 	e, t := &c.exchange, &c.transaction
 	if e.isCancelled.Load() {
 		e.isCancelled.Store(false) // it came while nothing was running
 	}
-	if rand.Uint32()%latencySamplePeriod == 0 {
-		defer c.proxy.Counters.Latency.RecordSince(time.Now())
-	}
-	e.hasDelivered = false
+	e.hasDelivered, e.learner, e.start = false, nil, time.Now()
 	e.request = session.Request{
 		Transaction: t.id, IsFirst: t.link == nil, IsLast: isLast, Steps: c.batch.messages, Sequences: c.sequences, Locks: c.locks.held,
 		IsBlock: t.isExplicit || t.isImplicitBlock, Placement: session.Placement_THIS_NODE,
 		KeptSavepoints: uint32(t.keptSavepoints), SavepointCount: uint32(len(t.savepoints)), RestoresSavepoint: t.restoresSavepoint,
 	}
-	t.restoresSavepoint = false
-	if t.link != nil {
-		return c.callNode(nil)
-	}
-	if c.batch.firstExecute == 0 {
+	switch t.restoresSavepoint = false; {
+	case t.link != nil:
+	case c.batch.firstExecute == 0:
 		// Descriptions alone must not tie the transaction to a node that does not own its keys.
 		e.request.IsLast, e.request.SavepointCount, e.request.Placement = true, 0, session.Placement_ANY_NODE
-		return c.sendFirstRequest()
+	default:
+		c.predictRoute(&c.batch.steps[c.batch.firstExecute-1])
 	}
-	return c.sendRoutedRequest(&c.batch.steps[c.batch.firstExecute-1])
 }
 
-// sendRoutedRequest sends a first request by the route that its first statement is expected to use.
-func (c *client) sendRoutedRequest(first *step) (*session.Reply, error) {
+// predictRoute places a first request by the route that its first statement is expected to use.
+func (c *client) predictRoute(first *step) {
 	e, q := &c.exchange, first.statement.query
 	if e.request.Placement = session.Placement_BY_FIRST_KEY; q.isCopy {
 		e.request.Placement = session.Placement_ANY_NODE
-		return c.sendFirstRequest()
+		return
 	}
-	learner, parameterTypes := &q.learner, []*types.Type(nil)
+	e.learner, e.literalTypes = &q.learner, nil
 	if c.binding.Decode(first.portal.binding) != nil || len(c.binding.Parameters) == 0 {
 		var shape string
-		shape, parameterTypes = extractLiterals(first.portal.statement.query.definition.Text, &c.binding)
-		learner = c.proxy.queries.getShapeLearner(shape)
+		shape, e.literalTypes = extractLiterals(first.portal.statement.query.definition.Text, &c.binding)
+		e.learner = c.proxy.queries.getShapeLearner(shape)
 	}
-	e.request.NeedsHomeRoute = learner.needsSample()
-	if e.route = learner.appendRoute(e.route[:0], &c.binding); len(e.route) > 0 {
+	e.request.NeedsHomeRoute = e.learner.needsSample()
+	if e.route = e.learner.appendRoute(e.route[:0], &c.binding); len(e.route) > 0 {
 		e.request.Route, e.request.Placement = e.route, session.Placement_BY_ROUTE
 	}
-	reply, err := c.sendFirstRequest()
-	if err != nil || !e.request.NeedsHomeRoute || len(reply.Error) > 0 && len(reply.Route) == 0 {
-		return reply, err
-	}
-	if learner == &q.learner {
+}
+
+// learnRoute compares the prediction with the home route in reply.
+func (c *client) learnRoute(reply *session.Reply) {
+	e, q := &c.exchange, c.batch.steps[c.batch.firstExecute-1].statement.query
+	parameterTypes := e.literalTypes
+	if e.learner == &q.learner {
 		for _, oid := range session.DecodeTypes(q.description.Load().GetParameterTypes()) {
 			parameterTypes = append(parameterTypes, types.LookupOID(oid))
 		}
 	}
-	learner.observe(reply.Route, e.route, &c.binding, parameterTypes)
-	return reply, nil
+	e.learner.observe(reply.Route, e.route, &c.binding, parameterTypes)
+}
+
+// sendRequest sends the batch, unless sendAhead has, and returns its first reply, which is valid until the next call.
+func (c *client) sendRequest(isLast bool) (*session.Reply, error) {
+	e := &c.exchange
+	if !e.isSentAhead {
+		c.buildRequest(isLast)
+	}
+	if rand.Uint32()%latencySamplePeriod == 0 {
+		defer c.proxy.Counters.Latency.RecordSince(e.start)
+	}
+	if !e.request.IsFirst {
+		return c.callNode(nil)
+	}
+	reply, err := c.sendFirstRequest()
+	if err == nil && e.request.NeedsHomeRoute && (len(reply.Error) == 0 || len(reply.Route) > 0) {
+		c.learnRoute(reply)
+	}
+	return reply, err
+}
+
+func (c *client) beginTransaction(l *link) {
+	t := &c.transaction
+	t.link, t.id = l, l.lastTransaction.Add(1)
+	c.exchange.request.Transaction = t.id
 }
 
 // sendFirstRequest finds a node that runs the first request of a transaction.
 func (c *client) sendFirstRequest() (*session.Reply, error) {
-	request, t := &c.exchange.request, &c.transaction
-	start := time.Now()
+	request, t, start := &c.exchange.request, &c.transaction, c.exchange.start
 	for handBackCount, rerunCount := 0, 0; ; {
-		l, err := c.waitForLink(start)
-		if err != nil {
-			return nil, err
+		if !c.exchange.isSentAhead {
+			l, err := c.waitForLink(start)
+			if err != nil {
+				return nil, err
+			}
+			c.beginTransaction(l)
 		}
-		t.link, t.id = l, l.lastTransaction.Add(1)
-		request.Transaction = t.id
+		l := t.link
 		reply, err := c.callNode(nil)
 		switch {
 		case errors.Is(err, errNodeLost) && rerunCount < maxReruns:
@@ -215,16 +280,14 @@ func (c *client) continueRequest(continuation *session.Continuation) (*session.R
 	return c.callNode(continuation)
 }
 
-// callNode sends continuation, or the request if that is nil, on the transaction's link. After an error
-// the transaction has no link, and only kv.ErrInDoubt leaves its outcome open (I11).
-func (c *client) callNode(continuation *session.Continuation) (*session.Reply, error) {
-	e, t := &c.exchange, &c.transaction
-	l := t.link
+// startCall sends continuation, or the request if that is nil, on the transaction's link. notifyDone follows.
+func (c *client) startCall(continuation *session.Continuation) {
+	e, l := &c.exchange, c.transaction.link
 	// The commit follows this call, so its record cannot be in a slot that is durable now.
-	firstSlot := l.durableSlot.Load()
+	e.firstSlot = l.durableSlot.Load()
 	if !l.isUsable() {
-		c.loseTransaction()
-		return nil, errNodeLost
+		e.notifyDone(errNodeLost)
+		return
 	}
 	clear(e.reply.Results)
 	e.reply = session.Reply{Results: e.reply.Results[:0]}
@@ -234,8 +297,21 @@ func (c *client) callNode(continuation *session.Continuation) (*session.Reply, e
 		c.proxy.Counters.Requests.Add(1)
 		l.sendRequest(&e.request, c.batch.queries, c.settings.Current, &e.reply, e.notifyDone)
 	}
-	c.setCancelTarget(l, t.id)
-	err := <-e.done
+	c.setCancelTarget(l, c.transaction.id)
+}
+
+// callNode returns the reply to the call that sendAhead has started, or else to a new one. After an error the
+// transaction has no link, and only kv.ErrInDoubt leaves its outcome open (I11).
+func (c *client) callNode(continuation *session.Continuation) (*session.Reply, error) {
+	e, t := &c.exchange, &c.transaction
+	l, err := t.link, e.callErr
+	if e.isSentAhead {
+		e.isSentAhead = false
+		e.isAnswered.Store(false)
+	} else {
+		c.startCall(continuation)
+		err = <-e.done
+	}
 	c.setCancelTarget(nil, 0)
 	if err == nil && e.reply.State != session.Reply_IN_DOUBT {
 		l.noteReply(e.reply.DurableSlot, e.reply.IsRestricted)
@@ -244,11 +320,11 @@ func (c *client) callNode(continuation *session.Continuation) (*session.Reply, e
 	}
 	l.close()
 	c.loseTransaction()
-	if !e.request.IsLast || e.request.IsFirst && c.batch.firstExecute == 0 {
+	if errors.Is(err, errNodeLost) || !e.request.IsLast || e.request.IsFirst && c.batch.firstExecute == 0 {
 		return nil, errNodeLost
 	}
 	c.proxy.Counters.Lookups.Add(1)
-	switch outcome := c.proxy.router.lookUpOutcome(l, t.id, firstSlot); outcome.GetStatus() {
+	switch outcome := c.proxy.router.lookUpOutcome(l, t.id, e.firstSlot); outcome.GetStatus() {
 	case cluster.LookupResponse_NOT_COMMITTED:
 		return nil, errNodeLost
 	case cluster.LookupResponse_COMMITTED:

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/xdg-go/scram"
+
+	"spate/internal/epoll"
 )
 
 const (
@@ -30,6 +32,12 @@ type proxy struct {
 	scram    *scram.Server
 	queries  *queryCache
 	router   *router
+	// poller is nil if clients wait for their messages in Read.
+	poller  *epoll.Poller
+	pacer   pacer
+	workers workerPool
+	// connections counts the entries of clients.
+	connections sync.WaitGroup
 
 	mu sync.Mutex
 	// clients is keyed by the process ID of BackendKeyData.
@@ -56,24 +64,28 @@ func Run(ctx context.Context, config Config) error {
 
 	routerCtx, stopRouter := context.WithCancel(context.WithoutCancel(ctx))
 	p.router = newRouter(routerCtx, config)
-	var background, connections sync.WaitGroup
+	var background sync.WaitGroup
 	background.Go(p.router.run)
 	context.AfterFunc(ctx, func() { _ = config.Listener.Close() })
-	p.acceptClients(&connections)
+	p.startPoller(&background)
+	p.acceptClients()
 
 	p.forEachClient(func(c *client) { _ = c.socket.SetReadDeadline(time.Now()) })
 	timer := time.AfterFunc(shutdownTimeout, func() {
 		stopRouter()
 		p.forEachClient(func(c *client) { _ = c.socket.SetDeadline(time.Now()) })
 	})
-	connections.Wait()
+	p.connections.Wait()
+	if p.workers.close(); p.poller != nil {
+		p.poller.Close()
+	}
 	timer.Stop()
 	stopRouter()
 	background.Wait()
 	return nil
 }
 
-func (p *proxy) acceptClients(connections *sync.WaitGroup) {
+func (p *proxy) acceptClients() {
 	for p.stopping.Err() == nil {
 		socket, err := p.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -82,7 +94,7 @@ func (p *proxy) acceptClients(connections *sync.WaitGroup) {
 			p.Logger.Warn("cannot accept a client", "error", err)
 			time.Sleep(acceptBackoff)
 		} else if c := p.addClient(socket); c != nil {
-			connections.Go(c.serve)
+			p.workers.submit(c.runTask)
 		}
 	}
 }
@@ -96,13 +108,15 @@ func (p *proxy) addClient(socket net.Conn) *client {
 		return nil
 	}
 	c := newClient(p, socket)
+	c.adoptSocket()
+	p.connections.Add(1)
 	for c.processID == 0 || p.clients[c.processID] != nil {
 		p.lastProcessID = (p.lastProcessID + 1) & (1<<31 - 1)
 		c.processID = p.lastProcessID
 	}
 	rand.Read(c.secretKey[:])
 	p.clients[c.processID] = c
-	_ = socket.SetDeadline(time.Now().Add(loginTimeout))
+	_ = c.socket.SetDeadline(time.Now().Add(loginTimeout))
 	return c
 }
 
@@ -110,6 +124,7 @@ func (p *proxy) removeClient(c *client) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.clients, c.processID)
+	p.connections.Done()
 }
 
 func (p *proxy) forEachClient(visit func(*client)) {

@@ -62,6 +62,7 @@ type pendingCall struct {
 type Conn struct {
 	stream   net.Conn
 	handlers *Handlers
+	cork     *cork // nil for an accepted connection
 	wake     chan struct{}
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
@@ -74,8 +75,8 @@ type Conn struct {
 	pending    map[uint64]pendingCall // nil once closed
 }
 
-func newConn(stream net.Conn, handlers *Handlers) *Conn {
-	conn := &Conn{stream: stream, handlers: handlers, wake: make(chan struct{}, 1), pending: map[uint64]pendingCall{}}
+func newConn(stream net.Conn, handlers *Handlers, cork *cork) *Conn {
+	conn := &Conn{stream: stream, handlers: handlers, cork: cork, wake: make(chan struct{}, 1), pending: map[uint64]pendingCall{}}
 	conn.ctx, conn.cancel = context.WithCancelCause(context.Background())
 	go conn.runWriter()
 	go conn.runReader()
@@ -174,11 +175,15 @@ func (c *Conn) enqueue(kind frameKind, method Method, callID uint64, message Mes
 	if size > 0 {
 		_, _ = message.MarshalToSizedBufferVT(frame[headerLength:]) // proto3 marshalling cannot fail
 	}
-	if offset == 0 {
-		select {
-		case c.wake <- struct{}{}:
-		default:
-		}
+	if offset == 0 && !c.cork.hold(c) {
+		c.wakeWriter()
+	}
+}
+
+func (c *Conn) wakeWriter() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
 	}
 }
 

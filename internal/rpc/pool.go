@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"spate/internal/socket"
 )
 
 // Network opens authenticated streams. The simulator supplies its own.
@@ -21,12 +23,30 @@ type TLSNetwork struct{ Config *tls.Config }
 
 // Dial implements Network.
 func (n TLSNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return (&tls.Dialer{Config: n.Config}).DialContext(ctx, "tcp", address)
+	stream, err := socket.NewDialer(0)(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	config := n.Config
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address) // the dial has accepted address
+	}
+	secure := tls.Client(stream, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		_ = stream.Close()
+		return nil, err
+	}
+	return secure, nil
 }
 
 // Listen implements Network.
 func (n TLSNetwork) Listen(address string) (net.Listener, error) {
-	return tls.Listen("tcp", address, n.Config)
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(socket.WrapListener(listener), n.Config), nil
 }
 
 // Peer identifies a server. Node is its compute node ID, or 0 for any other role.
@@ -56,6 +76,7 @@ type Pool struct {
 	ctx      context.Context
 	network  Network
 	handlers *Handlers
+	cork     cork
 
 	mu      sync.Mutex
 	entries map[Peer]*poolEntry
@@ -139,7 +160,7 @@ func (p *Pool) runEntry(ctx context.Context, peer Peer, entry *poolEntry) {
 		close(entry.ready)
 		time.Sleep(redialDelay)
 	} else {
-		entry.conn = newConn(stream, p.handlers)
+		entry.conn = newConn(stream, p.handlers, &p.cork)
 		close(entry.ready)
 		context.AfterFunc(ctx, entry.conn.Close)
 		<-entry.conn.ctx.Done()

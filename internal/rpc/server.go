@@ -122,7 +122,7 @@ func Serve(ctx context.Context, listener net.Listener, node uint64, handlers *Ha
 				return
 			}
 			_ = stream.SetDeadline(time.Time{})
-			<-newConn(stream, handlers).ctx.Done()
+			<-newConn(stream, handlers, nil).ctx.Done()
 		})
 	}
 }

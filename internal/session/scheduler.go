@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/fifo"
 )
 
 const (
@@ -33,7 +34,7 @@ const (
 // partitionQueue holds the first requests for one range. Requests without a route share range ID 0.
 type partitionQueue struct {
 	rangeID      uint64
-	waiting      queue[*transaction]
+	waiting      fifo.Queue[*transaction]
 	runningCount int
 	window       loadSample
 	// lengthLimit is 0 unless the queue stood during the previous window.
@@ -57,12 +58,12 @@ func (p *partitionQueue) admit(now time.Time, minLength int) (delay time.Duratio
 		}
 		p.window = loadSample{start: now}
 	}
-	if p.waiting.count == 0 {
+	if p.waiting.Len() == 0 {
 		p.window.wasEmpty = true
 		return 0, true
 	}
-	delay = now.Sub(p.waiting.peek().arrival)
-	isAdmitted = delay <= burstDelay && (p.lengthLimit == 0 || p.waiting.count < p.lengthLimit)
+	delay = now.Sub(p.waiting.Peek().arrival)
+	isAdmitted = delay <= burstDelay && (p.lengthLimit == 0 || p.waiting.Len() < p.lengthLimit)
 	p.window.hasRefused = p.window.hasRefused || !isAdmitted
 	return delay, isAdmitted
 }
@@ -81,9 +82,9 @@ type scheduler struct {
 	mu          sync.Mutex
 	partitions  map[uint64]*partitionQueue
 	spareQueues []*partitionQueue
-	turns       queue[*partitionQueue]
+	turns       fifo.Queue[*partitionQueue]
 	// continuing holds the requests of open transactions, which start first.
-	continuing  queue[*transaction]
+	continuing  fifo.Queue[*transaction]
 	queuedCount int
 	// runningCount counts the requests that have started and not ended, deferred ones included.
 	runningCount int
@@ -116,7 +117,7 @@ func newScheduler(server *Server) *scheduler {
 func (s *scheduler) submit(t *transaction, rangeID uint64) {
 	s.mu.Lock()
 	if !t.request.IsFirst {
-		s.continuing.push(t)
+		s.continuing.Push(t)
 		s.wakeSpare()
 		s.mu.Unlock()
 		return
@@ -129,7 +130,7 @@ func (s *scheduler) submit(t *transaction, rangeID uint64) {
 		s.updatePartition(partition)
 	} else {
 		t.partition = partition
-		partition.waiting.push(t)
+		partition.waiting.Push(t)
 		s.queuedCount++
 		s.updatePartition(partition)
 		s.wakeSpare()
@@ -163,17 +164,17 @@ func (s *scheduler) getPartition(rangeID uint64) *partitionQueue {
 func (s *scheduler) updatePartition(partition *partitionQueue) {
 	switch {
 	case partition.isListed:
-	case partition.waiting.count > 0 && partition.runningCount < s.runningLimit*3/4:
+	case partition.waiting.Len() > 0 && partition.runningCount < s.runningLimit*3/4:
 		partition.isListed = true
-		s.turns.push(partition)
-	case partition.waiting.count == 0 && partition.runningCount == 0:
+		s.turns.Push(partition)
+	case partition.waiting.Len() == 0 && partition.runningCount == 0:
 		delete(s.partitions, partition.rangeID)
 		s.spareQueues = append(s.spareQueues, partition)
 	}
 }
 
 func (s *scheduler) canStart() bool {
-	return s.continuing.count > 0 || s.turns.count > 0 && s.runningCount < s.runningLimit
+	return s.continuing.Len() > 0 || s.turns.Len() > 0 && s.runningCount < s.runningLimit
 }
 
 // wakeSpare ensures that a worker will look for a request, if one can start.
@@ -231,15 +232,15 @@ func (s *scheduler) takeRequest(w *worker) (t *transaction, isAdmitted bool) {
 func (s *scheduler) startNext() (t *transaction, isAdmitted bool) {
 	s.runningCount++
 	s.burstCount++
-	if s.continuing.count > 0 {
-		return s.continuing.pop(), true
+	if s.continuing.Len() > 0 {
+		return s.continuing.Pop(), true
 	}
-	partition := s.turns.pop()
+	partition := s.turns.Pop()
 	partition.isListed = false
 	partition.runningCount++
 	partition.window.startedCount++
 	s.queuedCount--
-	t = partition.waiting.pop()
+	t = partition.waiting.Pop()
 	s.updatePartition(partition)
 	delay := max(0, time.Since(t.arrival))
 	s.delayCounts[min(bits.Len64(uint64(delay.Microseconds())), len(s.delayCounts)-1)]++
@@ -313,28 +314,4 @@ func (s *scheduler) takeLoad() *cluster.RequestLoad {
 	s.completedCount, s.refusedCount, s.delayCounts = 0, 0, [32]uint32{}
 	s.stopIdleWorkers(s.minIdleCount / 32)
 	return load
-}
-
-// queue is a FIFO ring buffer. The zero value is empty.
-type queue[T any] struct {
-	items       []T
-	head, count int
-}
-
-func (q *queue[T]) push(item T) {
-	if q.count == len(q.items) {
-		grown := make([]T, max(4, 2*q.count))
-		copy(grown[copy(grown, q.items[q.head:]):], q.items[:q.head])
-		q.items, q.head = grown, 0
-	}
-	q.items[(q.head+q.count)&(len(q.items)-1)] = item
-	q.count++
-}
-
-func (q *queue[T]) peek() T { return q.items[q.head] }
-
-func (q *queue[T]) pop() (item T) {
-	item, q.items[q.head] = q.items[q.head], item
-	q.head, q.count = (q.head+1)&(len(q.items)-1), q.count-1
-	return item
 }

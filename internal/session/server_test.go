@@ -345,17 +345,17 @@ func TestStandingQueueIsCutShort(t *testing.T) {
 			now = now.Add(time.Millisecond)
 			for range arrivalsPerMillisecond(elapsed) {
 				if _, isAdmitted := partition.admit(now, 8); isAdmitted {
-					partition.waiting.push(&transaction{arrival: now})
+					partition.waiting.Push(&transaction{arrival: now})
 				} else {
 					refusedCount++
 				}
 			}
-			if partition.waiting.count > 0 {
-				partition.waiting.pop()
+			if partition.waiting.Len() > 0 {
+				partition.waiting.Pop()
 				partition.window.startedCount++
 			}
 		}
-		return refusedCount, partition.waiting.count
+		return refusedCount, partition.waiting.Len()
 	}
 	refusedCount, finalLength := simulate(func(int) int { return 3 })
 	assert.InDelta(t, 4000, refusedCount, 50)

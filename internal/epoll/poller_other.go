@@ -1,0 +1,29 @@
+//go:build !linux
+
+package epoll
+
+import (
+	"errors"
+	"net"
+)
+
+// Poller is not available on this system.
+type Poller struct{}
+
+// Conn is not available on this system.
+type Conn struct{ net.Conn }
+
+// NewPoller returns errors.ErrUnsupported.
+func NewPoller() (*Poller, error) { return nil, errors.ErrUnsupported }
+
+// Run returns errors.ErrUnsupported.
+func (*Poller) Run(Handler) error { return errors.ErrUnsupported }
+
+// Close does nothing.
+func (*Poller) Close() {}
+
+// Adopt returns errors.ErrUnsupported.
+func (*Poller) Adopt(*Conn, *net.TCPConn, func()) error { return errors.ErrUnsupported }
+
+// SetNonBlocking does nothing.
+func (*Conn) SetNonBlocking(bool) {}

@@ -1,0 +1,142 @@
+package proxy
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/epoll"
+)
+
+// A client has no goroutine while it waits for its next message, or for the reply to the request that ends a series of
+// messages. For any other wait, it keeps the worker that runs it. See journal/proxy-cpu.md.
+const (
+	clientParked int32 = iota
+	clientRunning
+	// clientWoken is clientRunning after an event that the client may not have seen.
+	clientWoken
+	clientClosed
+)
+
+// wake makes a worker run the client. Any goroutine may call it, with or without a reason.
+func (c *client) wake() {
+	for {
+		switch state := c.state.Load(); {
+		case state == clientParked && c.state.CompareAndSwap(state, clientRunning):
+			c.proxy.workers.submit(c.runTask)
+			return
+		case state == clientRunning && c.state.CompareAndSwap(state, clientWoken), state >= clientWoken:
+			return
+		}
+	}
+}
+
+// run serves the client until it is parked or closed.
+func (c *client) run() {
+	isParked := false
+	defer func() {
+		if value := recover(); !isParked {
+			c.state.Store(clientClosed)
+			c.close(value)
+		}
+	}()
+	if !c.isCounted {
+		c.acceptLogin()
+	}
+	for c.handleMessages(); c.fatalErr == nil; c.handleMessages() {
+		if isParked = c.state.CompareAndSwap(clientRunning, clientParked); isParked {
+			return
+		}
+		c.state.Store(clientRunning)
+	}
+}
+
+// canRead reports false if the client is idle, and its next message can be awaited without a goroutine.
+func (c *client) canRead() bool {
+	if !c.isIdle || !c.isPolled || c.input.hasBuffered() || c.getIdleTimeout() > 0 {
+		return true
+	}
+	c.input.releaseBuffer()
+	c.polled.SetNonBlocking(true)
+	err := c.input.fill(1)
+	c.polled.SetNonBlocking(false)
+	return err == nil || !errors.Is(err, epoll.ErrWouldBlock) // readMessage meets any other error again
+}
+
+const (
+	// batchInterval is the time between two polls of a busy proxy. The requests of a batch share one packet per node, and
+	// one wake-up of the proxy and of that node. It adds half of itself to the mean latency.
+	batchInterval = time.Millisecond
+	// Polls are paced after a pacingWindow in which a batchInterval brought at least minPacedEvents, and in which requests
+	// took at least minPacedLatency on average.
+	pacingWindow    = 20 * time.Millisecond
+	minPacedEvents  = 4
+	minPacedLatency = 5 * batchInterval
+	// They are not paced if more than one request in maxOpenRatio leaves its transaction open, which may hold locks that
+	// others wait for.
+	maxOpenRatio = 10
+)
+
+// pacer decides whether a proxy polls its clients at intervals.
+type pacer struct {
+	// awaitingCount is the number of clients that are parked for a reply. openCount counts the requests of the current
+	// window that leave their transactions open.
+	awaitingCount, openCount atomic.Int64
+
+	windowStart time.Time
+	eventCount  int64
+	interval    time.Duration
+}
+
+// update records a batch of eventCount events, and returns the time until the next poll, or 0.
+func (p *pacer) update(now time.Time, eventCount int) time.Duration {
+	p.eventCount += int64(eventCount)
+	if elapsed := now.Sub(p.windowStart); elapsed >= pacingWindow {
+		openCount, period := p.openCount.Swap(0), elapsed/time.Duration(max(1, p.eventCount))
+		// By Little's law, the mean latency is the number of requests in progress times the period of arrivals.
+		latency := time.Duration(p.awaitingCount.Load()) * period
+		if p.interval = 0; period*minPacedEvents <= batchInterval && latency >= minPacedLatency && openCount*maxOpenRatio <= p.eventCount {
+			p.interval = batchInterval
+		}
+		p.windowStart, p.eventCount = now, 0
+	}
+	return p.interval
+}
+
+// HandleBatch implements epoll.Handler.
+func (p *proxy) HandleBatch(eventCount int, notify func()) time.Duration {
+	if eventCount <= 1 {
+		notify()
+	} else {
+		p.router.pool.Cork()
+		notify()
+		p.workers.submit(p.router.pool.Uncork)
+	}
+	return p.pacer.update(time.Now(), eventCount)
+}
+
+// startPoller sets p.poller, unless the listener is not TCP or the system has no epoll.
+func (p *proxy) startPoller(background *sync.WaitGroup) {
+	if _, isTCP := p.Listener.(*net.TCPListener); !isTCP {
+		return
+	}
+	var err error
+	if p.poller, err = epoll.NewPoller(); err == nil {
+		background.Go(func() {
+			if err := p.poller.Run(p); err != nil {
+				panic(err) // no client could be served
+			}
+		})
+	} else if !errors.Is(err, errors.ErrUnsupported) {
+		p.Logger.Warn("each client connection will use a goroutine", "error", err)
+	}
+}
+
+// adoptSocket moves the client's socket to the poller, if that is possible.
+func (c *client) adoptSocket() {
+	if tcp, isTCP := c.socket.(*net.TCPConn); isTCP && c.proxy.poller != nil && c.proxy.poller.Adopt(&c.polled, tcp, c.wake) == nil {
+		c.socket, c.stream, c.input.source, c.isPolled = &c.polled, &c.polled, &c.polled, true
+	}
+}

@@ -1,0 +1,52 @@
+package proxy
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestPacerDelaysOnlyManySlowRequestsThatHoldNoLocks(t *testing.T) {
+	for name, c := range map[string]struct {
+		rate, awaitingCount, openPercent int64
+		expected                         time.Duration
+	}{
+		"busy":              {40_000, 1000, 0, batchInterval},
+		"low rate":          {2000, 1000, 0, 0},
+		"fast requests":     {40_000, 40, 0, 0},
+		"open transactions": {40_000, 1000, 50, 0},
+	} {
+		var p pacer
+		var interval time.Duration
+		p.awaitingCount.Store(c.awaitingCount)
+		for now, index := time.Now(), 0; index < 100; now, index = now.Add(time.Millisecond), index+1 {
+			p.openCount.Add(c.rate / 1000 * c.openPercent / 100)
+			interval = p.update(now, int(c.rate/1000))
+		}
+		assert.Equal(t, c.expected, interval, name)
+	}
+}
+
+func TestBlockedTasksDoNotDelayLaterOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const taskCount = 2 * maxIdleWorkers
+		var pool workerPool
+		defer pool.close()
+		for range 2 {
+			var started sync.WaitGroup
+			started.Add(taskCount)
+			for range taskCount {
+				pool.submit(func() {
+					started.Done()
+					started.Wait()
+				})
+			}
+			started.Wait()
+			synctest.Wait()
+			assert.Len(t, pool.idle, maxIdleWorkers)
+		}
+	})
+}
