@@ -2,9 +2,12 @@ package partition
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"slices"
+	"sort"
 
 	"spate/internal/hlc"
 	"spate/internal/keys"
@@ -24,7 +27,11 @@ func (b *Bulk) Finish() { b.store.finishFiles(b.files) }
 // WriteBulk writes rows with strictly ascending keys to sorted files, in bounded memory. A nil value
 // deletes its key. Keys and values are copied.
 func (s *Store) WriteBulk(ctx context.Context, sorted iter.Seq2[[]byte, []byte]) (*Bulk, error) {
-	w := s.newWriter(ctx, s.limits.fileBytes, 0)
+	return s.writeBulk(ctx, sorted, 0)
+}
+
+func (s *Store) writeBulk(ctx context.Context, sorted iter.Seq2[[]byte, []byte], expectedBytes int64) (*Bulk, error) {
+	w := s.newWriter(ctx, s.limits.fileBytes, expectedBytes)
 	w.isBulk = true
 	var record []byte
 	var err error
@@ -38,7 +45,7 @@ func (s *Store) WriteBulk(ctx context.Context, sorted iter.Seq2[[]byte, []byte])
 			version.Kind = Delete
 		}
 		record = appendRecord(record[:0], &version, flagIngested)
-		w.expectedBytes = 4 * w.writtenBytes
+		w.expectedBytes = cmp.Or(expectedBytes, 4*w.writtenBytes)
 		if err = w.addEntry(key, record, 0, false); err != nil {
 			break
 		}
@@ -50,43 +57,119 @@ func (s *Store) WriteBulk(ctx context.Context, sorted iter.Seq2[[]byte, []byte])
 	return &Bulk{Files: references, store: s, files: w.files}, nil
 }
 
-// Ingest makes the part of files within p its newest layer, with the given timestamps. files is the
+// Ingest adds the part of files within p as its newest versions, with the given timestamps. files is the
 // Files of one Bulk, or of several in a row, in which case a later one overrides an earlier one.
 func (p *Partition) Ingest(files []*FileReference, commit, proposal hlc.Timestamp) {
-	for _, run := range splitRuns(files) {
-		if len(selectTables(run, p.Span())) == 0 {
-			continue
-		}
-		p.emptyRanges = nil
-		p.view = p.Freeze().pushLayer(func(routes keys.Span) (layer, bool) {
-			references := selectTables(run, routes)
-			if len(references) == 0 {
-				return layer{}, false
-			}
-			var boundedBytes int64
-			for index, reference := range references {
-				boundedBytes += estimateBulkBytes(reference, routes)
-				references[index] = reference.CloneVT()
-				references[index].NewestCommit, references[index].IngestProposal, references[index].RouteSamples = commit, proposal, nil
-			}
-			references[0].LowerKey = nil
-			top := newRun(references)
-			top.bytes = boundedBytes
-			return top, true
-		})
+	if span := p.Span(); !slices.ContainsFunc(files, func(reference *FileReference) bool { return reference.mayOverlap(span) }) {
+		return
 	}
+	segments := slices.Clone(p.Freeze().segments)
+	for index := range segments {
+		current := &segments[index]
+		var runs []bulkRun // oldest first
+		for len(runs) < len(current.layers) && current.layers[len(runs)].isIngested() {
+			runs = append(runs, newBulkRun(current.layers[len(runs)]))
+		}
+		slices.Reverse(runs)
+		older := current.layers[len(runs):]
+		for _, reference := range files {
+			if reference.mayOverlap(current.routes) {
+				added := reference.CloneVT()
+				added.NewestCommit, added.IngestProposal, added.RouteSamples = commit, proposal, nil
+				runs = insertTable(runs, added, estimateBulkBytes(reference, current.routes))
+			}
+		}
+		current.layers = make([]layer, 0, len(runs)+len(older))
+		for _, run := range slices.Backward(runs) {
+			current.layers = append(current.layers, run.build())
+		}
+		current.layers = append(current.layers, older...)
+	}
+	p.view, p.emptyRanges = newView(segments, p.view.oldestSnapshot), nil
 }
 
-// selectTables returns the tables of a bulk run that may have keys within routes.
-func selectTables(run []*FileReference, routes keys.Span) []*FileReference {
-	var selected []*FileReference
-	for _, reference := range run {
-		samples := reference.RouteSamples
-		if len(samples) == 0 || bytes.Compare(samples[0], routes.End) < 0 && bytes.Compare(samples[len(samples)-1], routes.Start) >= 0 {
-			selected = append(selected, reference)
+// mayOverlap reports whether the table may have keys within routes.
+func (r *FileReference) mayOverlap(routes keys.Span) bool {
+	return len(r.FirstKey) == 0 ||
+		bytes.Compare(keys.GetRoute(r.FirstKey), routes.End) < 0 && bytes.Compare(keys.GetRoute(r.LastKey), routes.Start) >= 0
+}
+
+// isIngested reports whether l is a run of tables of WriteBulk, whose key bounds are known.
+func (l *layer) isIngested() bool { return l.memory == nil && len(l.tables[0].reference.FirstKey) > 0 }
+
+// bulkRun is an ingested run whose list of tables is being changed.
+type bulkRun struct {
+	original   layer
+	references []*FileReference
+	addedBytes int64
+}
+
+func newBulkRun(original layer) bulkRun {
+	run := bulkRun{original: original, references: make([]*FileReference, len(original.tables))}
+	for index := range original.tables {
+		run.references[index] = original.tables[index].reference
+	}
+	return run
+}
+
+// findGap returns the position of added among the tables of r. ok is false if it overlaps one of them.
+func (r *bulkRun) findGap(added *FileReference) (position int, ok bool) {
+	position = sort.Search(len(r.references), func(index int) bool { return bytes.Compare(r.references[index].LastKey, added.FirstKey) >= 0 })
+	return position, position == len(r.references) || bytes.Compare(added.LastKey, r.references[position].FirstKey) < 0
+}
+
+// insertTable puts added into the oldest of runs such that it overlaps neither that run nor a newer one,
+// or else into a new run. Tables with disjoint keys therefore form one run, which needs no compaction.
+func insertTable(runs []bulkRun, added *FileReference, addedBytes int64) []bulkRun {
+	target, position := len(runs), 0
+	for ; target > 0; target-- {
+		gap, ok := runs[target-1].findGap(added)
+		if !ok {
+			break
+		}
+		position = gap
+	}
+	if target == len(runs) {
+		runs = append(runs, bulkRun{})
+	}
+	runs[target].references = slices.Insert(runs[target].references, position, added)
+	runs[target].addedBytes += addedBytes
+	return runs
+}
+
+// build requires that tables were only added or only removed, and that at least one remains.
+func (r *bulkRun) build() layer {
+	if len(r.references) == len(r.original.tables) {
+		return r.original
+	}
+	for index, reference := range r.references {
+		if hasLowerKey := len(reference.LowerKey) > 0; hasLowerKey != (index > 0) {
+			r.references[index] = reference.CloneVT()
+			if r.references[index].LowerKey = nil; index > 0 {
+				r.references[index].LowerKey = reference.FirstKey
+			}
 		}
 	}
-	return selected
+	run := newRun(r.references)
+	run.bytes = min(r.original.bytes+r.addedBytes, run.getWholeBytes())
+	return run
+}
+
+// dropOutlyingTables removes the ingested tables that have no key within the routes of s.
+func (s *segment) dropOutlyingTables() {
+	kept := make([]layer, 0, len(s.layers))
+	for _, l := range s.layers {
+		if l.isIngested() {
+			run := newBulkRun(l)
+			run.references = slices.DeleteFunc(run.references, func(reference *FileReference) bool { return !reference.mayOverlap(s.routes) })
+			if len(run.references) == 0 {
+				continue
+			}
+			l = run.build()
+		}
+		kept = append(kept, l)
+	}
+	s.layers = kept
 }
 
 func estimateBulkBytes(reference *FileReference, routes keys.Span) int64 {

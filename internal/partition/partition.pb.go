@@ -175,7 +175,10 @@ type FileReference struct {
 	// On the first table of a run: the estimated bytes of the run that lie outside the segment.
 	ExcludedBytes uint64 `protobuf:"varint,10,opt,name=excluded_bytes,json=excludedBytes,proto3" json:"excluded_bytes,omitempty"`
 	// Only between WriteBulk and Ingest: the lowest route, quantiles by size and the highest route.
-	RouteSamples  [][]byte `protobuf:"bytes,11,rep,name=route_samples,json=routeSamples,proto3" json:"route_samples,omitempty"`
+	RouteSamples [][]byte `protobuf:"bytes,11,rep,name=route_samples,json=routeSamples,proto3" json:"route_samples,omitempty"`
+	// Only for a table of WriteBulk, which holds one index: its lowest and its highest key.
+	FirstKey      []byte `protobuf:"bytes,12,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	LastKey       []byte `protobuf:"bytes,13,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +286,20 @@ func (x *FileReference) GetExcludedBytes() uint64 {
 func (x *FileReference) GetRouteSamples() [][]byte {
 	if x != nil {
 		return x.RouteSamples
+	}
+	return nil
+}
+
+func (x *FileReference) GetFirstKey() []byte {
+	if x != nil {
+		return x.FirstKey
+	}
+	return nil
+}
+
+func (x *FileReference) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
 	}
 	return nil
 }
@@ -535,7 +552,7 @@ const file_internal_partition_partition_proto_rawDesc = "" +
 	"\x0fSegmentBoundary\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\fR\x05route\x12\x1d\n" +
 	"\n" +
-	"file_index\x18\x02 \x01(\rR\tfileIndex\"\xf8\x02\n" +
+	"file_index\x18\x02 \x01(\rR\tfileIndex\"\xb0\x03\n" +
 	"\rFileReference\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -552,7 +569,9 @@ const file_internal_partition_partition_proto_rawDesc = "" +
 	"\tlower_key\x18\t \x01(\fR\blowerKey\x12%\n" +
 	"\x0eexcluded_bytes\x18\n" +
 	" \x01(\x04R\rexcludedBytes\x12#\n" +
-	"\rroute_samples\x18\v \x03(\fR\frouteSamples\"Z\n" +
+	"\rroute_samples\x18\v \x03(\fR\frouteSamples\x12\x1b\n" +
+	"\tfirst_key\x18\f \x01(\fR\bfirstKey\x12\x19\n" +
+	"\blast_key\x18\r \x01(\fR\alastKey\"Z\n" +
 	"\x05Image\x123\n" +
 	"\x06layout\x18\x01 \x01(\v2\x1b.spate.partition.DescriptorR\x06layout\x12\x1c\n" +
 	"\tremainder\x18\x02 \x01(\fR\tremainder\"D\n" +

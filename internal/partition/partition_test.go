@@ -195,6 +195,32 @@ func TestIngestTakesOnlyOverlappingTables(t *testing.T) {
 	require.EqualValues(t, len(bulk.Files)+1, h.store.GetUploadWatermark())
 }
 
+func TestDisjointIngestsFormOneRun(t *testing.T) {
+	h := newHarness(t, 0)
+	p := h.openEmpty(0, 1000)
+	ingest := func(commit hlc.Timestamp, numbers ...int) {
+		bulk, err := h.store.WriteBulk(context.Background(), generateRows(numbers...))
+		require.NoError(t, err)
+		p.Ingest(bulk.Files, commit, commit)
+	}
+	for index, first := range []int{50, 10, 70, 30, 0, 60, 20, 40} {
+		ingest(hlc.Timestamp(index+1), first, first+9)
+	}
+	require.Len(t, splitRuns(p.GetDescriptor().Files), 1)
+	require.Nil(t, h.store.PlanCompaction([]*Partition{p}))
+	require.Equal(t, 16, h.countRows(h.open(&Image{Layout: p.GetDescriptor()}), makeSpan(1, 0, 1000)))
+
+	ingest(20, 15, 25)
+	ingest(21, 100, 200)
+	runs := splitRuns(p.GetDescriptor().Files)
+	require.Equal(t, []int{1, 9}, []int{len(runs[0]), len(runs[1])}, "only the overlapping table starts a run")
+
+	children := p.Split([][]byte{makeRoute(60)})
+	require.Len(t, children[1].GetDescriptor().Files, 3, "a child keeps only the tables that overlap it")
+	require.Equal(t, 14, h.countRows(children[0], makeSpan(1, 0, 60)))
+	require.Equal(t, 6, h.countRows(children[1], makeSpan(1, 60, 1000)))
+}
+
 func TestWriteBulkRejectsUnsortedKeys(t *testing.T) {
 	h := newHarness(t, 0)
 	_, err := h.store.WriteBulk(context.Background(), generateRows(1, 2, 2))

@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"bytes"
+
 	"spate/internal/hlc"
 	"spate/internal/keys"
 	"spate/internal/row"
@@ -118,6 +120,9 @@ func (h *history) openKey(read *Read, l *layer, key []byte, hash uint64, lowestC
 		return keyFound
 	}
 	t := &l.tables[l.findTable(key)]
+	if last := t.reference.LastKey; len(last) > 0 && (bytes.Compare(key, last) > 0 || bytes.Compare(key, t.reference.FirstKey) < 0) {
+		return keyAbsent
+	}
 	tail := read.findTail(t)
 	if tail == nil {
 		return tailMissing

@@ -13,9 +13,14 @@ import (
 // Scan stops early when visit returns false, after a bounded number of steps, or with ok false when
 // Store.Fetch must be called. unread is the part of span that is left; it is empty at the end.
 func (p *Partition) Scan(read *Read, span keys.Span, reverse bool, visit func(key, value []byte) bool) (unread keys.Span, ok bool) {
+	return p.scan(read, span, reverse, false, visit)
+}
+
+// scan is Scan that, with visitsDeleted, also visits deleted keys, with a nil value.
+func (p *Partition) scan(read *Read, span keys.Span, reverse, visitsDeleted bool, visit func(key, value []byte) bool) (unread keys.Span, ok bool) {
 	read.cache = p.store.cache
 	w := &p.store.workspace
-	s := scan{partition: p, unread: span, remainingSteps: p.store.limits.scanSteps}
+	s := scan{partition: p, unread: span, remainingSteps: p.store.limits.scanSteps, visitsDeleted: visitsDeleted}
 	s.merger = merger{read: read, reverse: reverse, cursors: w.cursors}
 	w.cursors = nil // A nested Scan must not share them.
 
@@ -41,6 +46,7 @@ type scan struct {
 	partition      *Partition
 	unread         keys.Span
 	remainingSteps int
+	visitsDeleted  bool
 	// lastKey is the last key that was read, if unread does not exclude it yet.
 	lastKey []byte
 
@@ -125,7 +131,8 @@ func (s *scan) visitRows(visit func(key, value []byte) bool) scanOutcome {
 			break
 		}
 		s.lastKey = key
-		if value != nil || w.hasInvisible {
+		isVisited := value != nil || s.visitsDeleted && w.sum.isSet
+		if isVisited || w.hasInvisible {
 			s.closeEmptyRange(key)
 		} else if !s.reverse && s.extendEmptyRange(key) {
 			if bytes.Equal(s.unread.Start, s.span.End) {
@@ -134,7 +141,7 @@ func (s *scan) visitRows(visit func(key, value []byte) bool) scanOutcome {
 			ok = s.skipTo(s.unread.Start)
 			continue
 		}
-		if value != nil && !visit(key, value) {
+		if isVisited && !visit(key, value) {
 			return scanStopped
 		}
 		ok = s.advance()

@@ -42,6 +42,12 @@ func (s *Store) weighLayer(l *layer, routes keys.Span, pieceCount int) int64 {
 	for index := range l.tables {
 		t := &l.tables[index]
 		tableBytes := int64(t.reference.TableBytes)
+		if !t.reference.mayOverlap(routes) {
+			continue
+		} else if l.isIngested() && routes.Contains(keys.GetRoute(t.reference.FirstKey)) && routes.Contains(keys.GetRoute(t.reference.LastKey)) {
+			weight += tableBytes
+			continue
+		}
 		found := s.cache.find(t.tail, nil)
 		if found == nil || found.tail.isInline() {
 			weight += tableBytes / int64(pieceCount)

@@ -21,6 +21,8 @@ const (
 	yieldBytes = 64 << 10
 	// bulkSampleCount is the number of pieces into which the route samples divide a bulk table.
 	bulkSampleCount = 32
+	// bulkTableKeys bounds the filter that a cold read of a bulk table must load.
+	bulkTableKeys = 64 << 10
 	// maxEntryBytes keeps the offsets of a file within 32 bits.
 	maxEntryBytes = math.MaxInt32
 )
@@ -86,6 +88,9 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 	}
 	if len(w.block) == 0 && len(w.data)+w.tailBytes >= w.fileBytes {
 		w.finishFile()
+	}
+	if w.isBulk && w.reference != nil && (len(w.hashes) >= bulkTableKeys || keys.GetIndex(key) != keys.GetIndex(w.lastKey)) {
+		w.finishTable()
 	}
 	if w.reference == nil {
 		w.startTable(key)
@@ -175,7 +180,9 @@ func (w *writer) startTable(firstKey []byte) {
 		w.data = append(append(make([]byte, 0, capacity+capacity/8), fileMagic...), formatVersion)
 	}
 	w.reference, w.tableStart = &FileReference{Node: w.file.Node, Sequence: w.file.Sequence}, len(w.data)
-	if len(w.run) > 0 {
+	if w.isBulk {
+		w.reference.FirstKey = bytes.Clone(firstKey)
+	} else if len(w.run) > 0 {
 		w.reference.LowerKey = bytes.Clone(firstKey)
 	}
 	w.run = append(w.run, w.reference)
@@ -195,6 +202,7 @@ func (w *writer) finishTable() {
 	w.tailBytes += len(payload) + trailerBytes
 	w.reference.TableBytes = uint32(len(w.data) - w.tableStart + len(payload) + trailerBytes)
 	if w.isBulk {
+		w.reference.LastKey = bytes.Clone(w.lastKey)
 		routes := keys.Span{Start: w.tail.lowestRoute, End: keys.Next(w.tail.highestRoute)}
 		quantiles := findQuantiles(w.tail.appendSamples(nil, routes), min(bulkSampleCount, w.tail.getBlockCount()))
 		w.reference.RouteSamples = append(append([][]byte{bytes.Clone(routes.Start)}, quantiles...), bytes.Clone(w.tail.highestRoute))

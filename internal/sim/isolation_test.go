@@ -228,6 +228,44 @@ func TestTransactionLargerThanSpillThreshold(t *testing.T) {
 	})
 }
 
+func TestStatementDeletesMoreRowsThanFitInMemory(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		// In the lock table, these rows would take more than the limit of 16 MiB.
+		const rowCount, batchSize = 80_000, 4000
+		writeRows := func(txn kv.Txn, first int64, value []byte) {
+			for ; first < rowCount; first += batchSize {
+				var mutations []kv.Mutation
+				for id := first; id < min(first+batchSize, rowCount); id++ {
+					mutations = append(mutations, kv.Mutation{Key: encodeKey(ledgerIndex, 0, id), Value: value, MustNotExist: value != nil})
+				}
+				require.NoError(t, txn.Write(s.ctx, mutations))
+			}
+		}
+		requireRowCount := func(txn kv.Txn, expected int) {
+			entries, err := scanAll(s.ctx, txn, kv.ScanRequest{Span: getIndexSpan(ledgerIndex)})
+			require.NoError(t, err)
+			require.Equal(t, expected, len(entries))
+		}
+		loader := s.begin(s.nodes[0])
+		writeRows(loader, 0, []byte{})
+		require.NoError(t, loader.commit())
+
+		deleter := s.begin(s.nodes[1])
+		savepoint := deleter.CreateSavepoint()
+		writeRows(deleter, 0, nil)
+		requireRowCount(deleter, 0)
+		require.NoError(t, deleter.RollbackTo(s.ctx, savepoint))
+		requireRowCount(deleter, rowCount)
+		writeRows(deleter, 3, nil)
+		rival := s.begin(s.nodes[2])
+		lock := rival.startLockAndCommit(encodeKey(ledgerIndex, 0, 10))
+		lock.requireBlocked(t)
+		require.NoError(t, deleter.commit())
+		require.NoError(t, lock.wait(t))
+		requireRowCount(s.begin(s.nodes[0]), 3+1)
+	})
+}
+
 func TestDeadlockIsFoundThroughCoordinatorWhoseLocalLocksWereAborted(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		older := s.begin(s.nodes[2]).put(2, 1).put(0, 1)

@@ -142,7 +142,7 @@ func (s *scanner) collectSpilled(span keys.Span) (covered keys.Span, ok bool) {
 			s.own, inMemory = append(s.own, inMemory[0]), inMemory[1:]
 		}
 		if len(inMemory) == 0 || !bytes.Equal(inMemory[0].key, key) {
-			s.own = append(s.own, ownWrite{key, &pendingWrite{value: value}})
+			s.own = append(s.own, ownWrite{key, newSpilledWrite(value)})
 		}
 		return len(s.own) <= s.limit
 	})
@@ -180,6 +180,9 @@ func (p *participant) scan(op *request, result *Result) blocker {
 	}
 	covered := s.collectOwn(clipSpan(keys.Span{Start: op.SpanStart, End: op.SpanEnd}, owned))
 	if p.spill.overlaps(covered) {
+		if p.spill.rows.HasBufferedWrites(p.startSpillRead(op.Before).Snapshot) {
+			return blocker{isSpill: true}
+		}
 		var ok bool
 		if covered, ok = s.collectSpilled(covered); !ok {
 			return blocker{isMiss: true}

@@ -17,22 +17,33 @@ const (
 	// maxLoggedBytes is the size of a write set above which it commits by reference to files, so that it
 	// does not delay the node's other records.
 	maxLoggedBytes = 4 << 20
-	// One statement's new rows go to files when they exceed MaxTransactionBytes / spillDivisor.
-	spillDivisor = 8
+	// A statement's new rows leave the lock table once they take bulkInsertBytes there. Its other writes do so
+	// only at MaxTransactionBytes / spillDivisor, because files do not record which columns have changed.
+	bulkInsertBytes    = 2 << 20
+	bulkInsertInterval = 256
+	spillDivisor       = 8
+	// maxBufferBytes bounds the writes that one upload takes to files.
+	maxBufferBytes = 24 << 20
 )
 
-// spill holds the writes of one participant that are in sorted files. A key in them counts as locked
-// exclusively: whoever asks for a lock within bounds looks the key up.
+// spill holds the writes of one participant that have left the lock table for sorted files. A key in it
+// counts as locked exclusively: whoever asks for a lock within bounds looks the key up.
 type spill struct {
+	// rows serves each write at the timestamp position+1, so that a snapshot selects a savepoint.
+	rows  *partition.WriteSet
 	bulks []spilledBulk
-	// rows serves bulks, each at the timestamp position+1, so that a snapshot selects a savepoint.
-	rows *partition.Partition
+	// position is that of the statement whose writes are in the buffer of rows, or in upload.
+	position uint32
+	// isBulkInsert is set if the new rows of that statement bypass the lock table.
+	isBulkInsert bool
+	// retainedBytes is the participant's memory after the latest spillHolds.
+	retainedBytes int64
+	// upload takes the previous buffer to files while the next one fills. It may be nil.
+	upload *upload
 	// bounds covers the keys, with one span per index.
 	bounds []keys.Span
-	// final holds every put and delete that was still in memory at commit. Their holds remain.
+	// final holds every put and delete that was still in the lock table at commit. Their holds remain.
 	final *partition.Bulk
-	// retainedBytes is the participant's memory after the latest spill.
-	retainedBytes int64
 }
 
 type spilledBulk struct {
@@ -40,9 +51,19 @@ type spilledBulk struct {
 	position uint32
 }
 
+type upload struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+	// err is valid once done is closed.
+	err error
+}
+
 // The methods of spill that only read accept a nil receiver.
 
 func (s *spill) isFinal() bool { return s != nil && s.final != nil }
+
+// isInMemory reports whether some writes of s are not in files yet.
+func (s *spill) isInMemory() bool { return s != nil && s.rows.HasBufferedWrites(hlc.Max) }
 
 // overlaps takes a span, or the key span.Start if span.End is nil.
 func (s *spill) overlaps(span keys.Span) bool {
@@ -51,50 +72,52 @@ func (s *spill) overlaps(span keys.Span) bool {
 	})
 }
 
-func (s *spill) listIngests() (ingests []*nodestate.Ingest) {
-	if s != nil {
-		for _, bulk := range s.bulks {
-			ingests = append(ingests, &nodestate.Ingest{Files: bulk.Files})
-		}
-		if s.final != nil {
-			ingests = append(ingests, &nodestate.Ingest{Files: s.final.Files})
-		}
+func (s *spill) listIngests() []*nodestate.Ingest {
+	if s == nil {
+		return nil
 	}
-	return ingests
+	ingest := &nodestate.Ingest{}
+	for _, bulk := range s.bulks {
+		ingest.Files = append(ingest.Files, bulk.Files...)
+	}
+	if s.final != nil {
+		ingest.Files = append(ingest.Files, s.final.Files...)
+	}
+	return []*nodestate.Ingest{ingest}
 }
 
-// rollBackTo drops the files written since savepoint, and reports whether there were any.
+// rollBackTo drops the writes made since savepoint, and reports whether there may have been any.
 func (s *spill) rollBackTo(files *partition.Store, savepoint uint32) (hasDropped bool) {
-	count := len(s.bulks)
-	for ; count > 0 && s.bulks[count-1].position >= savepoint; count-- {
-		s.bulks[count-1].Finish()
+	if s.position < savepoint {
+		return false
 	}
-	if hasDropped = count < len(s.bulks); hasDropped || s.rows == nil {
-		all, kept := keys.AllRoutes(), s.bulks[:count]
-		s.rows, _ = files.Open(&partition.Image{Layout: &partition.Descriptor{Start: all.Start, End: all.End}}) // valid bounds
-		s.bulks = nil
-		for _, bulk := range kept {
-			s.addBulk(bulk)
+	if s.upload != nil {
+		s.upload.cancel()
+	}
+	s.rows, s.upload, s.position, s.isBulkInsert, s.retainedBytes = files.NewWriteSet(), nil, 0, false, 0
+	s.bulks = slices.DeleteFunc(s.bulks, func(bulk spilledBulk) bool {
+		if bulk.position >= savepoint {
+			bulk.Finish()
+			return true
 		}
-	}
-	return hasDropped
+		s.rows.AddFiles(bulk.Files, hlc.Timestamp(bulk.position)+1)
+		s.position = bulk.position
+		return false
+	})
+	return true
 }
 
-func (s *spill) addBulk(bulk spilledBulk) {
-	s.bulks = append(s.bulks, bulk)
-	s.rows.Ingest(bulk.Files, hlc.Timestamp(bulk.position)+1, hlc.Timestamp(bulk.position)+1)
-}
-
-func (s *spill) extendBounds(first, last []byte) {
-	added := keys.Span{Start: bytes.Clone(first), End: keys.Next(last)}
-	index := slices.IndexFunc(s.bounds, func(bound keys.Span) bool { return keys.GetIndex(bound.Start) == keys.GetIndex(first) })
+// add buffers a write of the statement at s.position. A nil value deletes key.
+func (s *spill) add(key, value []byte) {
+	s.rows.Apply(key, value, hlc.Timestamp(s.position)+1)
+	index := slices.IndexFunc(s.bounds, func(bound keys.Span) bool { return keys.GetIndex(bound.Start) == keys.GetIndex(key) })
 	if index < 0 {
-		s.bounds = append(s.bounds, added)
-		return
+		s.bounds = append(s.bounds, keys.Span{Start: bytes.Clone(key), End: keys.Next(key)})
+	} else if bound := &s.bounds[index]; bytes.Compare(key, bound.End) >= 0 {
+		bound.End = append(append(bound.End[:0], key...), 0)
+	} else if bytes.Compare(key, bound.Start) < 0 {
+		bound.Start = append(bound.Start[:0], key...)
 	}
-	bound := &s.bounds[index]
-	bound.Start = slices.MinFunc([][]byte{bound.Start, added.Start}, bytes.Compare)
-	bound.End = slices.MaxFunc([][]byte{bound.End, added.End}, bytes.Compare)
 }
 
 func (p *participant) releaseSpill() {
@@ -122,20 +145,27 @@ func (p *participant) findOwnWrite(entry *lockEntry, key []byte, before uint32) 
 	if write = p.findHold(entry).getVisibleWrite(before); write != nil || !p.spill.overlaps(keys.Span{Start: key}) {
 		return write, true
 	}
-	value, ok := p.spill.rows.Get(p.startSpillRead(before), key)
-	if value == nil {
+	value, isWritten, ok := p.spill.rows.Get(p.startSpillRead(before), key)
+	if !isWritten {
 		return nil, ok
 	}
-	return &pendingWrite{value: value}, ok
+	return newSpilledWrite(value), ok
+}
+
+func newSpilledWrite(value []byte) *pendingWrite {
+	if value == nil {
+		return &pendingWrite{kind: partition.Delete}
+	}
+	return &pendingWrite{value: value}
 }
 
 // findSpilledLock returns what p must wait for because another transaction may have spilled key.
 func (p *participant) findSpilledLock(key []byte) blocker {
 	for _, other := range p.engine.spilling {
 		if other != p && other.spill.overlaps(keys.Span{Start: key}) {
-			if value, ok := other.spill.rows.Get(p.startSpillRead(0), key); !ok {
+			if _, isWritten, ok := other.spill.rows.Get(p.startSpillRead(0), key); !ok {
 				return blocker{isMiss: true}
-			} else if value != nil {
+			} else if isWritten {
 				return blocker{other: other}
 			}
 		}
@@ -157,27 +187,140 @@ func (p *participant) findSpillReader() *participant {
 	return nil
 }
 
-func (p *participant) isSpillDue() bool {
-	grownBytes := p.memoryBytes
+// isBulkInsert reports whether the new rows of the statement at position bypass the lock table.
+func (p *participant) isBulkInsert(position uint32) bool {
+	return p.spill != nil && p.spill.isBulkInsert && p.spill.position == position
+}
+
+// startsBulkInsert reports whether the latest writes are new rows of the statement at position and take more than
+// bulkInsertBytes. To stay cheap, it looks only once per bulkInsertInterval writes.
+func (p *participant) startsBulkInsert(position uint32) bool {
+	remainingBytes := min(bulkInsertBytes, p.engine.MaxTransactionBytes/spillDivisor)
+	if p.memoryBytes <= remainingBytes || len(p.undo)%bulkInsertInterval != 0 || p.isBulkInsert(position) {
+		return false
+	}
+	for _, h := range slices.Backward(p.undo) {
+		if !h.isSpillable(position) || !isNewRow(h.writes[0].kind, h.writes[0].columns) {
+			break
+		} else if remainingBytes -= h.getSpillableBytes(); remainingBytes < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// prepareSpill runs before each write of the statement at position. It moves that statement's earlier writes
+// out of the lock table when they are due, and returns false if the buffer must go to files first.
+func (p *participant) prepareSpill(position uint32) bool {
+	e, grownBytes := p.engine, p.memoryBytes
 	if p.spill != nil {
 		grownBytes -= p.spill.retainedBytes
 	}
-	return grownBytes > p.engine.MaxTransactionBytes/spillDivisor
+	if startsBulkInsert := p.startsBulkInsert(position); startsBulkInsert || grownBytes > e.MaxTransactionBytes/spillDivisor {
+		s := p.ensureSpill()
+		if s.position != position && s.isInMemory() {
+			return false
+		}
+		s.position, s.isBulkInsert = position, startsBulkInsert || p.isBulkInsert(position)
+		p.spillHolds()
+	}
+	// The buffers and uploads of all participants together stay near MaxTransactionBytes.
+	return p.spill == nil || p.spill.rows.GetBufferedBytes() < min(maxBufferBytes, e.MaxTransactionBytes/int64(max(spillDivisor, 3*len(e.spilling))))
 }
 
-// isSpillable reports whether h holds only a put of the statement at position, which can be undone only
-// together with the others of that statement.
+func (p *participant) ensureSpill() *spill {
+	if e := p.engine; p.spill == nil {
+		p.spill, e.spilling = &spill{rows: e.Files.NewWriteSet()}, append(e.spilling, p)
+	}
+	return p.spill
+}
+
+// isSpillable reports whether h holds only a put or delete of the statement at position, which can be undone
+// only together with the others of that statement.
 func (h *hold) isSpillable(position uint32) bool {
-	return len(h.writes) == 1 && h.writes[0].kind == partition.Put && h.writes[0].position == position && len(h.counters) == 0
+	return len(h.writes) == 1 && h.writes[0].isComplete() && h.writes[0].position == position && len(h.counters) == 0
 }
 
-// spillWrites moves writes to files: at commit every put and delete, before that the puts of the current
-// statement. It releases Engine.mu meanwhile.
+func (h *hold) getSpillableBytes() int64 {
+	return int64(len(h.entry.key)+len(h.writes[0].value)) + holdOverheadBytes + writeOverheadBytes
+}
+
+// spillHolds buffers the puts and deletes of the statement at spill.position, and releases their holds.
+func (p *participant) spillHolds() {
+	s := p.spill
+	p.undo, p.ordered = slices.DeleteFunc(p.undo, func(h *hold) bool { return h.isSpillable(s.position) }), nil
+	p.holds = slices.DeleteFunc(p.holds, func(h *hold) bool {
+		if !h.isSpillable(s.position) {
+			return false
+		}
+		s.add(h.entry.key, h.writes[0].applyTo(nil))
+		p.memoryBytes -= h.getSpillableBytes()
+		p.releaseHold(h)
+		return true
+	})
+	s.retainedBytes = p.memoryBytes
+}
+
+// isNewRow reports whether a write replaces every column and the existence of a row, as an insert does.
+func isNewRow(kind partition.Kind, columns row.Mask) bool {
+	return kind == partition.Put && columns == row.AllColumns
+}
+
+// spillWrites takes the next step toward having the writes of p in files: it waits for the upload, starts
+// one, or at commit writes the puts and deletes of the lock table. It may release Engine.mu meanwhile.
 func (p *participant) spillWrites(ctx context.Context, op *request) error {
-	e, isFinal := p.engine, op.Kind != Operation_WRITE
+	switch s := p.spill; {
+	case s != nil && s.upload != nil:
+		return p.waitForUpload(ctx, s.upload)
+	case s.isInMemory():
+		p.startUpload()
+	case op.Kind == Operation_PREPARE || op.Kind == Operation_COMMIT:
+		return p.writeFinalBulk(ctx)
+	}
+	return nil
+}
+
+func (p *participant) waitForUpload(ctx context.Context, running *upload) error {
+	p.engine.mu.Unlock()
+	defer p.engine.mu.Lock()
+	select {
+	case <-running.done:
+		return running.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// startUpload writes the buffer to files in the background. A failed upload stays in spill.upload, so that
+// the participant cannot commit.
+func (p *participant) startUpload() {
+	e, s := p.engine, p.spill
+	ctx, cancel := context.WithCancel(e.ctx)
+	started, writeFiles := &upload{cancel: cancel, done: make(chan struct{})}, s.rows.FreezeBuffer()
+	s.upload = started
+	go func() {
+		defer close(started.done)
+		defer cancel()
+		bulk, err := writeFiles(ctx)
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		switch isCurrent := s.upload == started; {
+		case isCurrent && err != nil:
+			started.err = err
+		case isCurrent:
+			s.upload, s.bulks = nil, append(s.bulks, spilledBulk{bulk, s.position})
+			s.rows.AddFiles(bulk.Files, hlc.Timestamp(s.position)+1)
+		case err == nil:
+			bulk.Finish()
+		}
+	}()
+}
+
+func (p *participant) writeFinalBulk(ctx context.Context) error {
+	e := p.engine
 	var rows []kv.Entry
 	for _, h := range p.holds {
-		if write := h.getVisibleWrite(0); isFinal && write.isComplete() || h.isSpillable(op.Position) {
+		if write := h.getVisibleWrite(0); write.isComplete() {
 			rows = append(rows, kv.Entry{Key: h.entry.key, Value: write.applyTo(nil)})
 		}
 	}
@@ -197,33 +340,6 @@ func (p *participant) spillWrites(ctx context.Context, op *request) error {
 		bulk.Finish()
 		return nil
 	}
-	if p.spill == nil {
-		p.spill, e.spilling = &spill{}, append(e.spilling, p)
-		p.spill.rollBackTo(e.Files, 0)
-	}
-	if isFinal {
-		p.spill.final = bulk
-		return nil
-	}
-	p.spill.addBulk(spilledBulk{bulk, op.Position})
-	for first := 0; first < len(rows); {
-		last := first
-		for last+1 < len(rows) && keys.GetIndex(rows[last+1].Key) == keys.GetIndex(rows[first].Key) {
-			last++
-		}
-		p.spill.extendBounds(rows[first].Key, rows[last].Key)
-		first = last + 1
-	}
-	isSpilled := func(h *hold) bool { return h.isSpillable(op.Position) }
-	p.undo, p.ordered = slices.DeleteFunc(p.undo, isSpilled), nil
-	p.holds = slices.DeleteFunc(p.holds, func(h *hold) bool {
-		if !isSpilled(h) {
-			return false
-		}
-		p.memoryBytes -= int64(len(h.entry.key)+len(h.writes[0].value)) + holdOverheadBytes + writeOverheadBytes
-		p.releaseHold(h)
-		return true
-	})
-	p.spill.retainedBytes = p.memoryBytes
+	p.ensureSpill().final = bulk
 	return nil
 }

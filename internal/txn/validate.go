@@ -11,6 +11,9 @@ import (
 // snapshot. With hlc.Max it checks them against everything committed or prepared so far.
 func (p *participant) validate(through hlc.Timestamp, result *Result) blocker {
 	e := p.engine
+	if through == hlc.Max && p.spill.isInMemory() {
+		return blocker{isSpill: true} // the record that follows refers to files only
+	}
 	if next := p.validateCatalog(through, result); next != (blocker{}) || result.Status != Result_OK {
 		return next
 	}

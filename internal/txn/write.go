@@ -11,14 +11,14 @@ import (
 
 // write consumes op.Writes, which it retains.
 func (p *participant) write(op *request, result *Result) blocker {
-	if p.engine.unflushedBytes > p.engine.MaxUnflushedBytes && len(p.undo) == 0 {
+	if p.engine.unflushedBytes > p.engine.MaxUnflushedBytes && len(p.undo) == 0 && p.spill == nil {
 		return blocker{isStall: true}
-	}
-	if p.isSpillDue() {
-		return blocker{isSpill: true}
 	}
 	var write nodestate.Write
 	for len(op.Writes) > 0 {
+		if !p.prepareSpill(op.Position) {
+			return blocker{isSpill: true}
+		}
 		rest, err := nodestate.DecodeWrite(op.Writes, &write)
 		if err != nil || write.Kind == partition.Delta {
 			result.Status, result.Detail = Result_FAILED, "operation holds an invalid write"
@@ -67,6 +67,10 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 		}
 		existing = own.applyTo(existing)
 	}
+	if p.isBulkInsert(op.Position) && isNewRow(write.Kind, write.Columns) && entry == nil && existing == nil && p.findReader(nil, write.Key, write.Columns) == nil {
+		p.spill.add(write.Key, write.Value)
+		return blocker{}
+	}
 	locked := p.addHold(entry, write.Key, false)
 	locked.entry.exclusive = locked
 	if existing != nil {
@@ -77,7 +81,9 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 		return blocker{other: reader}
 	}
 	p.pushWrite(locked, pendingWrite{value: write.Value, columns: write.Columns, position: op.Position, kind: write.Kind})
-	p.memoryBytes += int64(len(write.Key))
+	if entry == nil {
+		p.memoryBytes += int64(len(write.Key))
+	}
 	return blocker{}
 }
 
@@ -107,7 +113,7 @@ func (p *participant) rollBackTo(savepoint uint32, forgetsReads bool) {
 	if p.spill != nil && p.spill.rollBackTo(p.engine.Files, savepoint) {
 		// The dropped files also stood for locks, so validation must now protect what was read under them.
 		for _, bound := range p.spill.bounds {
-			p.reads = slices.Insert(p.reads, 0, trackedRead{span: bound, columns: row.AllColumns})
+			p.reads = slices.Insert(p.reads, 0, trackedRead{span: keys.Span{Start: p.retain(bound.Start), End: p.retain(bound.End)}, columns: row.AllColumns})
 		}
 	}
 	for forgetsReads && len(p.reads) > 0 && p.reads[len(p.reads)-1].position >= savepoint {

@@ -37,6 +37,11 @@ type codec interface {
 // ParseText converts the text format to a value, and applies the modifier of t as an assignment does.
 // The result may alias text.
 func (t *Type) ParseText(text string, environment Environment) (Value, error) {
+	if _, isInteger := t.codec.(integerCodec); isInteger {
+		if number, ok := parseShortDecimal(text); ok && (t.Size == 8 || number < 1<<(8*t.Size-1)) {
+			return NewInt(number), nil
+		}
+	}
 	if err := ValidateEncoding(text); err != nil {
 		return Null, err
 	}

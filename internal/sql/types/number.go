@@ -29,6 +29,17 @@ func (integerCodec) parseText(t *Type, text string, _ Environment) (Value, error
 	return NewInt(number), nil
 }
 
+// parseShortDecimal accepts 1 to 18 digits and nothing else, which is most of the input of COPY.
+func parseShortDecimal(text string) (number int64, ok bool) {
+	for index := range len(text) {
+		if !isDigit(text[index]) {
+			return 0, false
+		}
+		number = number*10 + int64(text[index]-'0')
+	}
+	return number, text != "" && len(text) <= 18
+}
+
 // parseInteger accepts underscores between digits and the prefixes 0x, 0o and 0b.
 func parseInteger(text string) (int64, error) {
 	if hasRadixPrefix(text) {
