@@ -25,7 +25,7 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Run a checked workload on Spate or any PostgreSQL-compatible server",
 	}
-	command.AddCommand(newOnSaleCommand(), newHotRowCommand(), newAppendCommand())
+	command.AddCommand(newOnSaleCommand(), newHotRowCommand(), newAppendCommand(), newQueriesCommand())
 	return command
 }
 
