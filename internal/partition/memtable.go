@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"sort"
 
 	"spate/internal/hlc"
 	"spate/internal/keys"
@@ -12,14 +11,14 @@ import (
 )
 
 const (
-	leafCapacity  = 128
+	leafCapacity  = 64
 	minChunkBytes = 256
 	maxChunkBytes = 64 << 10
 	// A value of at least retainBytes is retained instead of copied.
 	retainBytes = 2 << 10
 
 	// Approximate memory per element, slack of the containers included.
-	rowOverheadBytes     = 48
+	rowOverheadBytes     = 72
 	versionOverheadBytes = 48
 	sumOverheadBytes     = 32
 )
@@ -65,8 +64,8 @@ func (a *arena) get(e extent) []byte { return a.chunks[e.chunk][e.start:e.end:e.
 type memtable struct {
 	// slots is a hash table with linear probing: the low half of the key's hash above the row index plus 1.
 	slots []uint64
-	// leaves is a B+ tree of two levels: row indexes in key order. No leaf is empty.
-	leaves   [][]uint32
+	// leaves is a B+ tree of two levels: the rows in key order. No leaf is empty.
+	leaves   []leaf
 	rows     []memoryRow
 	versions []memoryVersion // element 0 is unused, so that index 0 ends a chain
 	sums     []memorySum
@@ -74,6 +73,12 @@ type memtable struct {
 
 	newestCommit hlc.Timestamp
 	bytes        int64
+}
+
+type leaf struct {
+	// last is a copy of the last entry.
+	last    abbreviation
+	entries []abbreviation
 }
 
 type memoryRow struct {
@@ -206,20 +211,21 @@ func (m *memtable) insertSlot(slot uint64) {
 }
 
 func (m *memtable) insertInOrder(key []byte, rowIndex uint32) {
+	entry := abbreviateKey(key, rowIndex)
 	if len(m.leaves) == 0 {
-		m.leaves = [][]uint32{{rowIndex}}
+		m.leaves = []leaf{{entry, []abbreviation{entry}}}
 		return
 	}
 	at := m.seek(key)
 	if at.leaf == len(m.leaves) {
-		at = position{at.leaf - 1, len(m.leaves[at.leaf-1])}
+		at = position{at.leaf - 1, len(m.leaves[at.leaf-1].entries)}
 	}
-	leaf := slices.Insert(m.leaves[at.leaf], at.slot, rowIndex)
-	if len(leaf) == leafCapacity {
-		upper := append(make([]uint32, 0, leafCapacity), leaf[leafCapacity/2:]...)
-		m.leaves, leaf = slices.Insert(m.leaves, at.leaf+1, upper), leaf[:leafCapacity/2]
+	entries := slices.Insert(m.leaves[at.leaf].entries, at.slot, entry)
+	if len(entries) == leafCapacity {
+		upper := append(make([]abbreviation, 0, leafCapacity), entries[leafCapacity/2:]...)
+		m.leaves, entries = slices.Insert(m.leaves, at.leaf+1, leaf{upper[len(upper)-1], upper}), entries[:leafCapacity/2]
 	}
-	m.leaves[at.leaf] = leaf
+	m.leaves[at.leaf] = leaf{entries[len(entries)-1], entries}
 }
 
 // position addresses a row in key order. A leaf out of range stands for either end.
@@ -227,25 +233,35 @@ type position struct{ leaf, slot int }
 
 // seek returns the position of the first row at or above key.
 func (m *memtable) seek(key []byte) position {
-	leafIndex := sort.Search(len(m.leaves), func(index int) bool {
-		leaf := m.leaves[index]
-		return bytes.Compare(m.getKey(leaf[len(leaf)-1]), key) >= 0
-	})
+	target := abbreviateKey(key, 0)
+	leafIndex := 0
+	for high := len(m.leaves); leafIndex < high; {
+		if middle := (leafIndex + high) >> 1; m.isBelow(&m.leaves[middle].last, &target, key) {
+			leafIndex = middle + 1
+		} else {
+			high = middle
+		}
+	}
 	if leafIndex == len(m.leaves) {
 		return position{leaf: leafIndex}
 	}
-	leaf := m.leaves[leafIndex]
-	return position{leafIndex, sort.Search(len(leaf)-1, func(index int) bool {
-		return bytes.Compare(m.getKey(leaf[index]), key) >= 0
-	})}
+	entries, slot := m.leaves[leafIndex].entries, 0
+	for high := len(entries) - 1; slot < high; {
+		if middle := (slot + high) >> 1; m.isBelow(&entries[middle], &target, key) {
+			slot = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return position{leafIndex, slot}
 }
 
 func (m *memtable) isValid(at position) bool { return at.leaf >= 0 && at.leaf < len(m.leaves) }
 
-func (m *memtable) getRow(at position) uint32 { return m.leaves[at.leaf][at.slot] }
+func (m *memtable) getRow(at position) uint32 { return m.leaves[at.leaf].entries[at.slot].rowIndex }
 
 func (m *memtable) getNext(at position) position {
-	if at.slot+1 < len(m.leaves[at.leaf]) {
+	if at.slot+1 < len(m.leaves[at.leaf].entries) {
 		return position{at.leaf, at.slot + 1}
 	}
 	return position{leaf: at.leaf + 1}
@@ -256,7 +272,7 @@ func (m *memtable) getPrevious(at position) position {
 	case at.slot > 0:
 		return position{at.leaf, at.slot - 1}
 	case at.leaf > 0:
-		return position{at.leaf - 1, len(m.leaves[at.leaf-1]) - 1}
+		return position{at.leaf - 1, len(m.leaves[at.leaf-1].entries) - 1}
 	}
 	return position{leaf: -1}
 }
@@ -282,7 +298,7 @@ func (m *memtable) countRows(routes keys.Span) int {
 		first, end := m.seek(span.Start), m.seek(span.End)
 		count += end.slot - first.slot
 		for _, leaf := range m.leaves[first.leaf:end.leaf] {
-			count += len(leaf)
+			count += len(leaf.entries)
 		}
 	}
 	return count
