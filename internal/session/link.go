@@ -80,6 +80,8 @@ type transaction struct {
 	arrival    time.Time
 	// partition is the admission queue of a first request.
 	partition *partitionQueue
+	// handBack is the reply to a first request whose route has moved while it was queued.
+	handBack *Reply
 
 	firstStatements [2]*statement
 }
@@ -187,8 +189,12 @@ func (t *transaction) endRequest(isOpen, isCompleted bool) {
 // refuse ends a transaction whose first request has not started.
 func (t *transaction) refuse() {
 	t.end()
-	t.link.server.Counters.Refusals.Add(1)
-	t.link.server.sendReply(t.call, overloadReply.CloneVT())
+	reply := t.handBack
+	if reply == nil {
+		t.link.server.Counters.Refusals.Add(1)
+		reply = &Reply{State: overloadReply.State, Error: overloadReply.Error, ErrorCode: overloadReply.ErrorCode}
+	}
+	t.link.server.sendReply(t.call, reply)
 }
 
 var overloadReply = newErrorReply(errOverloaded)

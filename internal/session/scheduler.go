@@ -15,13 +15,11 @@ const (
 	// alarmDelay is the queue delay at which the node reports overload, at most once per alarmInterval.
 	alarmDelay    = 20 * time.Millisecond
 	alarmInterval = 50 * time.Millisecond
-	// A partition refuses new requests while its oldest one has waited longer than burstDelay. If its queue
-	// stands for a whole loadWindow, waiting gains nothing, and it is cut to standingDelay's worth of work.
-	burstDelay    = 150 * time.Millisecond
-	standingDelay = 30 * time.Millisecond
-	loadWindow    = 250 * time.Millisecond
-	// maxQueueDelay is the delay after which an admitted request is refused.
+	// maxQueueDelay is the wait after which a request is refused. A connection has one request at a time, so this also
+	// bounds how often a client can retry, and the CPU time that refusals take.
 	maxQueueDelay = 500 * time.Millisecond
+	// A request that has waited for relocateDelay is handed back if its route has moved meanwhile.
+	relocateDelay = time.Millisecond
 	// startsPerCore is the number of requests that start before the workers yield to other goroutines.
 	startsPerCore = 16
 	// requestBytes estimates the stack and buffers of a request in progress.
@@ -36,36 +34,8 @@ type partitionQueue struct {
 	rangeID      uint64
 	waiting      fifo.Queue[*transaction]
 	runningCount int
-	window       loadSample
-	// lengthLimit is 0 unless the queue stood during the previous window.
-	lengthLimit int
 	// isListed is set while the queue is in scheduler.turns.
 	isListed bool
-}
-
-// loadSample describes a partition's queue since start.
-type loadSample struct {
-	start                time.Time
-	startedCount         int
-	wasEmpty, hasRefused bool
-}
-
-// admit returns the delay of the oldest waiting request, and whether one that arrives now may wait.
-func (p *partitionQueue) admit(now time.Time, minLength int) (delay time.Duration, isAdmitted bool) {
-	if age := now.Sub(p.window.start); age >= loadWindow {
-		if p.lengthLimit = 0; age < 2*loadWindow && (!p.window.wasEmpty || p.window.hasRefused) {
-			p.lengthLimit = max(minLength, int(time.Duration(p.window.startedCount)*standingDelay/age))
-		}
-		p.window = loadSample{start: now}
-	}
-	if p.waiting.Len() == 0 {
-		p.window.wasEmpty = true
-		return 0, true
-	}
-	delay = now.Sub(p.waiting.Peek().arrival)
-	isAdmitted = delay <= burstDelay && (p.lengthLimit == 0 || p.waiting.Len() < p.lengthLimit)
-	p.window.hasRefused = p.window.hasRefused || !isAdmitted
-	return delay, isAdmitted
 }
 
 // scheduler admits requests and hands them to reusable workers (I12).
@@ -123,22 +93,32 @@ func (s *scheduler) submit(t *transaction, rangeID uint64) {
 		return
 	}
 	partition := s.getPartition(rangeID)
-	delay, isAdmitted := partition.admit(t.arrival, s.startLimit)
-	isRefused := !isAdmitted || s.queuedCount >= maxQueuedCount
-	if isRefused {
-		s.refusedCount++
-		s.updatePartition(partition)
+	// A partition that starts no request still refuses those that have expired, one for each that arrives.
+	var refused *transaction
+	var delay time.Duration
+	if partition.waiting.Len() > 0 {
+		delay = t.arrival.Sub(partition.waiting.Peek().arrival)
+	}
+	if delay > maxQueueDelay {
+		refused = partition.waiting.Pop()
+		s.queuedCount--
+	}
+	if s.queuedCount >= maxQueuedCount {
+		refused = t
 	} else {
 		t.partition = partition
 		partition.waiting.Push(t)
 		s.queuedCount++
-		s.updatePartition(partition)
-		s.wakeSpare()
 	}
+	if refused != nil {
+		s.refusedCount++
+	}
+	s.updatePartition(partition)
+	s.wakeSpare()
 	isAlarmDue := s.takeAlarm(t.arrival, delay)
 	s.mu.Unlock()
-	if isRefused {
-		t.refuse()
+	if refused != nil {
+		refused.refuse()
 	}
 	if isAlarmDue {
 		s.server.config.Node.ReportOverload()
@@ -196,7 +176,7 @@ func (s *scheduler) wakeSpare() {
 }
 
 // takeRequest waits for a request, and reports whether it may run. It returns nil if w must stop.
-func (s *scheduler) takeRequest(w *worker) (t *transaction, isAdmitted bool) {
+func (s *scheduler) takeRequest(w *worker) (_ *transaction, isAdmitted bool) {
 	for {
 		s.mu.Lock()
 		if w.isSpare {
@@ -204,10 +184,13 @@ func (s *scheduler) takeRequest(w *worker) (t *transaction, isAdmitted bool) {
 		}
 		switch canStart := s.canStart(); {
 		case canStart && s.burstCount < s.startLimit:
-			t, isAdmitted = s.startNext()
+			t, delay := s.startNext()
 			s.wakeSpare()
 			s.mu.Unlock()
-			return t, isAdmitted
+			if delay >= relocateDelay {
+				_, t.handBack = s.server.place(t.request)
+			}
+			return t, t.handBack == nil && delay <= maxQueueDelay
 		case canStart && !s.hasSpare:
 			w.isSpare, s.hasSpare, s.burstCount = true, true, 0
 			s.mu.Unlock()
@@ -228,26 +211,25 @@ func (s *scheduler) takeRequest(w *worker) (t *transaction, isAdmitted bool) {
 	}
 }
 
-// startNext returns a request of an open transaction, or else one of each partition in turn.
-func (s *scheduler) startNext() (t *transaction, isAdmitted bool) {
+// startNext returns a request of an open transaction, or else one of each partition in turn and its wait.
+func (s *scheduler) startNext() (t *transaction, delay time.Duration) {
 	s.runningCount++
 	s.burstCount++
 	if s.continuing.Len() > 0 {
-		return s.continuing.Pop(), true
+		return s.continuing.Pop(), 0
 	}
 	partition := s.turns.Pop()
 	partition.isListed = false
 	partition.runningCount++
-	partition.window.startedCount++
 	s.queuedCount--
 	t = partition.waiting.Pop()
 	s.updatePartition(partition)
-	delay := max(0, time.Since(t.arrival))
+	delay = max(0, time.Since(t.arrival))
 	s.delayCounts[min(bits.Len64(uint64(delay.Microseconds())), len(s.delayCounts)-1)]++
 	if delay > maxQueueDelay {
 		s.refusedCount++
 	}
-	return t, delay <= maxQueueDelay
+	return t, delay
 }
 
 func (s *scheduler) takeAlarm(now time.Time, delay time.Duration) bool {

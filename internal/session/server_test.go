@@ -34,13 +34,14 @@ type fixture struct {
 	// intercept runs before "Begin", "Get", "Confirm", "Commit" and "RestartFrom". Its error replaces the operation.
 	intercept       atomic.Pointer[func(operation string, options kv.Options) error]
 	isDraining      atomic.Bool
+	hasMovedAll     atomic.Bool
 	overloadCount   atomic.Int64
 	lastTransaction atomic.Uint64
 }
 
 // Locate gives the routes that start with 0xff to another node, and makes the first byte the range ID.
 func (f *fixture) Locate(route []byte) (*cluster.Range, bool) {
-	return &cluster.Range{Id: uint64(route[0])}, route[0] != 0xff
+	return &cluster.Range{Id: uint64(route[0])}, route[0] != 0xff && !f.hasMovedAll.Load()
 }
 func (f *fixture) GetDurableSlot() uint64 { return 7 }
 func (f *fixture) IsReady() bool          { return true }
@@ -302,64 +303,96 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 	})
 }
 
-func TestStalledPartitionIsRefusedAlone(t *testing.T) {
-	runWithServer(t, func(f *fixture) {
-		const runningCount, queuedCount = 6, 3
-		f.server.scheduler.runningLimit = 8
-		next := f.open("SELECT 1", "SELECT 2")
-		unblocked := make(chan struct{})
-		f.setIntercept(func(operation string, _ kv.Options) error {
-			if operation == "Get" {
-				<-unblocked
-			}
-			return nil
-		})
-		runAt := func(route byte, statement string) *Reply {
-			request := f.newRequest(statement)
-			request.Route, request.Placement = []byte{route}, Placement_BY_ROUTE
-			return f.run(request)
+// stallPartition occupies all the workers that the partition of route 1 may use, until the result is called.
+func (f *fixture) stallPartition() (resume func()) {
+	const runningCount = 6
+	f.server.scheduler.runningLimit = 8
+	unblocked := make(chan struct{})
+	f.setIntercept(func(operation string, _ kv.Options) error {
+		if operation == "Get" {
+			<-unblocked
 		}
-		var clients sync.WaitGroup
-		for range runningCount + queuedCount {
-			clients.Go(func() { assert.Equal(f, Reply_COMMITTED, runAt(1, "SELECT v FROM t WHERE k = 1").State) })
-		}
-		time.Sleep(burstDelay + time.Millisecond)
-		assert.Equal(f, "40001", runAt(1, "SELECT 1").ErrorCode)
-		assert.Equal(f, Reply_COMMITTED, runAt(2, "SELECT 1").State)
-		assert.Equal(f, Reply_COMMITTED, f.run(next).State)
-		assert.Positive(f, f.overloadCount.Load())
-
+		return nil
+	})
+	var clients sync.WaitGroup
+	for range runningCount {
+		clients.Go(func() { assert.Equal(f, Reply_COMMITTED, f.runAt(1, "SELECT v FROM t WHERE k = 1").State) })
+	}
+	synctest.Wait()
+	return func() {
 		close(unblocked)
 		clients.Wait()
+	}
+}
+
+func (f *fixture) runAt(route byte, statement string) *Reply {
+	request := f.newRequest(statement)
+	request.Route, request.Placement = []byte{route}, Placement_BY_ROUTE
+	return f.run(request)
+}
+
+// startAt is runAt in the background. It returns once the request waits.
+func (f *fixture) startAt(route byte) <-chan *Reply {
+	reply := make(chan *Reply, 1)
+	go func() { reply <- f.runAt(route, "SELECT 1") }()
+	synctest.Wait()
+	return reply
+}
+
+func TestStalledPartitionIsRefusedAlone(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		const lastDelay = 150 * time.Millisecond
+		next := f.open("SELECT 1", "SELECT 2")
+		resume := f.stallPartition()
+		first, second := f.startAt(1), f.startAt(1)
+		time.Sleep(maxQueueDelay + time.Millisecond)
+		last := f.startAt(1)
+		assert.Equal(f, "40001", (<-first).ErrorCode)
+		start := time.Now()
+		assert.Equal(f, Reply_COMMITTED, f.runAt(2, "SELECT 1").State)
+		assert.Equal(f, Reply_COMMITTED, f.run(next).State)
+		assert.Zero(f, time.Since(start))
+		assert.Positive(f, f.overloadCount.Load())
+
+		time.Sleep(lastDelay)
+		resume()
+		assert.Equal(f, "40001", (<-second).ErrorCode)
+		assert.Equal(f, Reply_COMMITTED, (<-last).State)
 		load := f.server.TakeLoad()
-		assert.EqualValues(f, 1, load.RefusedCount)
-		assert.InEpsilon(f, burstDelay, load.QueueDelayNanos, 0.5)
+		assert.EqualValues(f, 2, load.RefusedCount)
+		assert.InEpsilon(f, lastDelay, load.QueueDelayNanos, 0.5)
 	})
 }
 
-func TestStandingQueueIsCutShort(t *testing.T) {
-	// The partition serves one request per millisecond.
-	simulate := func(arrivalsPerMillisecond func(elapsed int) int) (refusedCount, finalLength int) {
-		partition, now := &partitionQueue{}, time.Now()
-		for elapsed := range 2000 {
-			now = now.Add(time.Millisecond)
-			for range arrivalsPerMillisecond(elapsed) {
-				if _, isAdmitted := partition.admit(now, 8); isAdmitted {
-					partition.waiting.Push(&transaction{arrival: now})
-				} else {
-					refusedCount++
+func TestImmediateRetriesAreRefusedAtABoundedRate(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		const clientCount, periodCount = 20, 4
+		resume := f.stallPartition()
+		var clients sync.WaitGroup
+		for range clientCount {
+			clients.Go(func() {
+				for reply := (&Reply{}); reply.State != Reply_COMMITTED; {
+					reply = f.runAt(1, "SELECT 1")
 				}
-			}
-			if partition.waiting.Len() > 0 {
-				partition.waiting.Pop()
-				partition.window.startedCount++
-			}
+			})
+			time.Sleep(periodCount * maxQueueDelay / clientCount)
 		}
-		return refusedCount, partition.waiting.Len()
-	}
-	refusedCount, finalLength := simulate(func(int) int { return 3 })
-	assert.InDelta(t, 4000, refusedCount, 50)
-	assert.InDelta(t, standingDelay.Milliseconds(), finalLength, 2)
-	refusedCount, _ = simulate(func(elapsed int) int { return 100 * (1 - min(elapsed%200, 1)) })
-	assert.Zero(t, refusedCount, "bursts within the capacity")
+		resume()
+		clients.Wait()
+		refusalCount := f.server.Counters.Refusals.Load()
+		assert.Positive(f, refusalCount)
+		assert.LessOrEqual(f, refusalCount, int64(clientCount*periodCount))
+	})
+}
+
+func TestQueuedRequestIsHandedBackAfterAMove(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		resume := f.stallPartition()
+		queued := f.startAt(1)
+		time.Sleep(relocateDelay)
+		f.hasMovedAll.Store(true)
+		resume()
+		assert.Equal(f, Reply_HANDED_BACK, (<-queued).State)
+		assert.Zero(f, f.server.Counters.Refusals.Load())
+	})
 }
