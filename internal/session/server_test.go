@@ -331,10 +331,10 @@ func (f *fixture) runAt(route byte, statement string) *Reply {
 	return f.run(request)
 }
 
-// startAt is runAt in the background. It returns once the request waits.
-func (f *fixture) startAt(route byte) <-chan *Reply {
+// queueRequest starts a request on the stalled partition, and returns once it waits.
+func (f *fixture) queueRequest() <-chan *Reply {
 	reply := make(chan *Reply, 1)
-	go func() { reply <- f.runAt(route, "SELECT 1") }()
+	go func() { reply <- f.runAt(1, "SELECT 1") }()
 	synctest.Wait()
 	return reply
 }
@@ -344,9 +344,9 @@ func TestStalledPartitionIsRefusedAlone(t *testing.T) {
 		const lastDelay = 150 * time.Millisecond
 		next := f.open("SELECT 1", "SELECT 2")
 		resume := f.stallPartition()
-		first, second := f.startAt(1), f.startAt(1)
+		first, second := f.queueRequest(), f.queueRequest()
 		time.Sleep(maxQueueDelay + time.Millisecond)
-		last := f.startAt(1)
+		last := f.queueRequest()
 		assert.Equal(f, "40001", (<-first).ErrorCode)
 		start := time.Now()
 		assert.Equal(f, Reply_COMMITTED, f.runAt(2, "SELECT 1").State)
@@ -388,7 +388,7 @@ func TestImmediateRetriesAreRefusedAtABoundedRate(t *testing.T) {
 func TestQueuedRequestIsHandedBackAfterAMove(t *testing.T) {
 	runWithServer(t, func(f *fixture) {
 		resume := f.stallPartition()
-		queued := f.startAt(1)
+		queued := f.queueRequest()
 		time.Sleep(relocateDelay)
 		f.hasMovedAll.Store(true)
 		resume()
