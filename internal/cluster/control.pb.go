@@ -67,7 +67,7 @@ func (x LookupResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LookupResponse_Status.Descriptor instead.
 func (LookupResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Empty struct {
@@ -253,8 +253,9 @@ type Heartbeat struct {
 	Partitions  []*PartitionLoad `protobuf:"bytes,12,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	MemoryBytes int64            `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// Transactions that the node coordinates now. Scale-in waits a while for them to end.
-	OpenTransactionCount uint32 `protobuf:"varint,14,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
-	Usage                *Usage `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
+	OpenTransactionCount uint32   `protobuf:"varint,14,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
+	Usage                *Usage   `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
+	Bursts               []*Burst `protobuf:"bytes,21,rep,name=bursts,proto3" json:"bursts,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -390,6 +391,13 @@ func (x *Heartbeat) GetOpenTransactionCount() uint32 {
 func (x *Heartbeat) GetUsage() *Usage {
 	if x != nil {
 		return x.Usage
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetBursts() []*Burst {
+	if x != nil {
+		return x.Bursts
 	}
 	return nil
 }
@@ -598,6 +606,69 @@ func (x *PartitionLoad) GetSamples() []*Access {
 	return nil
 }
 
+// Burst reports that requests for a range have left their usual rate since the previous heartbeat.
+type Burst struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RangeId uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	// Arrivals per second since the burst began.
+	RequestRate float64 `protobuf:"fixed64,2,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	// The routes of its first requests.
+	Routes        [][]byte `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Burst) Reset() {
+	*x = Burst{}
+	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Burst) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Burst) ProtoMessage() {}
+
+func (x *Burst) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Burst.ProtoReflect.Descriptor instead.
+func (*Burst) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Burst) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *Burst) GetRequestRate() float64 {
+	if x != nil {
+		return x.RequestRate
+	}
+	return 0
+}
+
+func (x *Burst) GetRoutes() [][]byte {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
 // Access holds the lowest and highest route that one transaction used in one partition. A boundary
 // above low and at or below high would make that transaction span partitions.
 type Access struct {
@@ -610,7 +681,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +693,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +706,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Access) GetLow() []byte {
@@ -669,7 +740,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +752,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +765,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeartbeatResponse) GetClock() uint64 {
@@ -746,7 +817,7 @@ type ReshapeRequest struct {
 
 func (x *ReshapeRequest) Reset() {
 	*x = ReshapeRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +829,7 @@ func (x *ReshapeRequest) String() string {
 func (*ReshapeRequest) ProtoMessage() {}
 
 func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +842,7 @@ func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeRequest.ProtoReflect.Descriptor instead.
 func (*ReshapeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReshapeRequest) GetIntent() *Intent {
@@ -800,7 +871,7 @@ type ReshapeResponse struct {
 
 func (x *ReshapeResponse) Reset() {
 	*x = ReshapeResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +883,7 @@ func (x *ReshapeResponse) String() string {
 func (*ReshapeResponse) ProtoMessage() {}
 
 func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +896,7 @@ func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResponse.ProtoReflect.Descriptor instead.
 func (*ReshapeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReshapeResponse) GetIsDeclined() bool {
@@ -864,7 +935,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +947,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +960,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Handoff) GetRange() *Range {
@@ -923,7 +994,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1006,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1019,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AcquireRequest) GetHandoffs() []*Handoff {
@@ -969,7 +1040,7 @@ type GetHandoffsRequest struct {
 
 func (x *GetHandoffsRequest) Reset() {
 	*x = GetHandoffsRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1052,7 @@ func (x *GetHandoffsRequest) String() string {
 func (*GetHandoffsRequest) ProtoMessage() {}
 
 func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1065,7 @@ func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoffsRequest.ProtoReflect.Descriptor instead.
 func (*GetHandoffsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetHandoffsRequest) GetRanges() []*Range {
@@ -1016,7 +1087,7 @@ type SuggestSplitRequest struct {
 
 func (x *SuggestSplitRequest) Reset() {
 	*x = SuggestSplitRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1099,7 @@ func (x *SuggestSplitRequest) String() string {
 func (*SuggestSplitRequest) ProtoMessage() {}
 
 func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1112,7 @@ func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestSplitRequest.ProtoReflect.Descriptor instead.
 func (*SuggestSplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SuggestSplitRequest) GetRangeId() uint64 {
@@ -1068,7 +1139,7 @@ type Boundaries struct {
 
 func (x *Boundaries) Reset() {
 	*x = Boundaries{}
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1151,7 @@ func (x *Boundaries) String() string {
 func (*Boundaries) ProtoMessage() {}
 
 func (x *Boundaries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1164,7 @@ func (x *Boundaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundaries.ProtoReflect.Descriptor instead.
 func (*Boundaries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Boundaries) GetRoutes() [][]byte {
@@ -1118,7 +1189,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1201,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1214,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupRequest) GetNode() uint64 {
@@ -1177,7 +1248,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1260,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1273,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupResponse) GetOutcomes() []*LookupResponse_Outcome {
@@ -1222,7 +1293,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1305,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1318,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchRequest) GetVersion() uint64 {
@@ -1269,7 +1340,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1352,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1365,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchResponse) GetDeltas() []*Delta {
@@ -1327,7 +1398,7 @@ type ProxyHeartbeat struct {
 
 func (x *ProxyHeartbeat) Reset() {
 	*x = ProxyHeartbeat{}
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1410,7 @@ func (x *ProxyHeartbeat) String() string {
 func (*ProxyHeartbeat) ProtoMessage() {}
 
 func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1423,7 @@ func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyHeartbeat.ProtoReflect.Descriptor instead.
 func (*ProxyHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProxyHeartbeat) GetAddress() string {
@@ -1401,7 +1472,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1484,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1497,7 @@ func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*LookupResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *LookupResponse_Outcome) GetStatus() LookupResponse_Status {
@@ -1456,7 +1527,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x05cores\x18\x04 \x01(\x01R\x05cores\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\fR\x05token\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\xe6\x04\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\x94\x05\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12!\n" +
@@ -1478,7 +1549,8 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"partitions\x12!\n" +
 	"\fmemory_bytes\x18\r \x01(\x03R\vmemoryBytes\x124\n" +
 	"\x16open_transaction_count\x18\x0e \x01(\rR\x14openTransactionCount\x12*\n" +
-	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\"\xb7\x01\n" +
+	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12,\n" +
+	"\x06bursts\x18\x15 \x03(\v2\x14.spate.cluster.BurstR\x06bursts\"\xb7\x01\n" +
 	"\x05Usage\x12.\n" +
 	"\x13single_node_commits\x18\x01 \x01(\x04R\x11singleNodeCommits\x12,\n" +
 	"\x12multi_node_commits\x18\x02 \x01(\x04R\x10multiNodeCommits\x12)\n" +
@@ -1493,7 +1565,11 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x0foperation_count\x18\x02 \x01(\x04R\x0eoperationCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12/\n" +
-	"\asamples\x18\x04 \x03(\v2\x15.spate.cluster.AccessR\asamples\".\n" +
+	"\asamples\x18\x04 \x03(\v2\x15.spate.cluster.AccessR\asamples\"]\n" +
+	"\x05Burst\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12!\n" +
+	"\frequest_rate\x18\x02 \x01(\x01R\vrequestRate\x12\x16\n" +
+	"\x06routes\x18\x03 \x03(\fR\x06routes\".\n" +
 	"\x06Access\x12\x10\n" +
 	"\x03low\x18\x01 \x01(\fR\x03low\x12\x12\n" +
 	"\x04high\x18\x02 \x01(\fR\x04high\"\xb9\x01\n" +
@@ -1567,7 +1643,7 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),     // 0: spate.cluster.LookupResponse.Status
 	(*Empty)(nil),                  // 1: spate.cluster.Empty
@@ -1577,45 +1653,47 @@ var file_internal_cluster_control_proto_goTypes = []any{
 	(*Usage)(nil),                  // 5: spate.cluster.Usage
 	(*RequestLoad)(nil),            // 6: spate.cluster.RequestLoad
 	(*PartitionLoad)(nil),          // 7: spate.cluster.PartitionLoad
-	(*Access)(nil),                 // 8: spate.cluster.Access
-	(*HeartbeatResponse)(nil),      // 9: spate.cluster.HeartbeatResponse
-	(*ReshapeRequest)(nil),         // 10: spate.cluster.ReshapeRequest
-	(*ReshapeResponse)(nil),        // 11: spate.cluster.ReshapeResponse
-	(*Handoff)(nil),                // 12: spate.cluster.Handoff
-	(*AcquireRequest)(nil),         // 13: spate.cluster.AcquireRequest
-	(*GetHandoffsRequest)(nil),     // 14: spate.cluster.GetHandoffsRequest
-	(*SuggestSplitRequest)(nil),    // 15: spate.cluster.SuggestSplitRequest
-	(*Boundaries)(nil),             // 16: spate.cluster.Boundaries
-	(*LookupRequest)(nil),          // 17: spate.cluster.LookupRequest
-	(*LookupResponse)(nil),         // 18: spate.cluster.LookupResponse
-	(*WatchRequest)(nil),           // 19: spate.cluster.WatchRequest
-	(*WatchResponse)(nil),          // 20: spate.cluster.WatchResponse
-	(*ProxyHeartbeat)(nil),         // 21: spate.cluster.ProxyHeartbeat
-	(*LookupResponse_Outcome)(nil), // 22: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),    // 23: spate.cluster.CheckpointReference
-	(*Intent)(nil),                 // 24: spate.cluster.Intent
-	(*Range)(nil),                  // 25: spate.cluster.Range
-	(*Delta)(nil),                  // 26: spate.cluster.Delta
+	(*Burst)(nil),                  // 8: spate.cluster.Burst
+	(*Access)(nil),                 // 9: spate.cluster.Access
+	(*HeartbeatResponse)(nil),      // 10: spate.cluster.HeartbeatResponse
+	(*ReshapeRequest)(nil),         // 11: spate.cluster.ReshapeRequest
+	(*ReshapeResponse)(nil),        // 12: spate.cluster.ReshapeResponse
+	(*Handoff)(nil),                // 13: spate.cluster.Handoff
+	(*AcquireRequest)(nil),         // 14: spate.cluster.AcquireRequest
+	(*GetHandoffsRequest)(nil),     // 15: spate.cluster.GetHandoffsRequest
+	(*SuggestSplitRequest)(nil),    // 16: spate.cluster.SuggestSplitRequest
+	(*Boundaries)(nil),             // 17: spate.cluster.Boundaries
+	(*LookupRequest)(nil),          // 18: spate.cluster.LookupRequest
+	(*LookupResponse)(nil),         // 19: spate.cluster.LookupResponse
+	(*WatchRequest)(nil),           // 20: spate.cluster.WatchRequest
+	(*WatchResponse)(nil),          // 21: spate.cluster.WatchResponse
+	(*ProxyHeartbeat)(nil),         // 22: spate.cluster.ProxyHeartbeat
+	(*LookupResponse_Outcome)(nil), // 23: spate.cluster.LookupResponse.Outcome
+	(*CheckpointReference)(nil),    // 24: spate.cluster.CheckpointReference
+	(*Intent)(nil),                 // 25: spate.cluster.Intent
+	(*Range)(nil),                  // 26: spate.cluster.Range
+	(*Delta)(nil),                  // 27: spate.cluster.Delta
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	23, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	24, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
 	6,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
 	7,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
 	5,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
-	8,  // 4: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	24, // 5: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	25, // 6: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
-	12, // 7: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	25, // 8: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	22, // 9: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	26, // 10: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
-	5,  // 11: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
-	0,  // 12: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
+	9,  // 5: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
+	25, // 6: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	26, // 7: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	13, // 8: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
+	26, // 9: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	23, // 10: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	27, // 11: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	5,  // 12: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
+	0,  // 13: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_proto_init() }
@@ -1630,7 +1708,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

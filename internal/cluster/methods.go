@@ -32,4 +32,6 @@ const (
 	MethodSuggestSplit                        // SuggestSplitRequest, Boundaries
 	// MethodLookup is also served by the controller, for sealed nodes.
 	MethodLookup // LookupRequest, LookupResponse
+	// MethodAnnounce lets the source of an urgent intent prepare while the intent is being recorded. It binds nobody.
+	MethodAnnounce // ReshapeRequest, Empty
 )

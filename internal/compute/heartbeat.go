@@ -19,12 +19,7 @@ const (
 	sizeInterval  = time.Second
 )
 
-func (n *Node) requestHeartbeat() {
-	select {
-	case n.heartbeatNeeded <- struct{}{}:
-	default:
-	}
-}
+func (n *Node) requestHeartbeat() { signal(n.heartbeatNeeded) }
 
 // reporter collects the parts of a heartbeat that need the engine's mutex.
 type reporter struct {
@@ -42,7 +37,7 @@ func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.H
 	includesSizes := time.Since(r.sizeAt) >= sizeInterval
 	report := &cluster.Heartbeat{
 		ResolvedBefore: n.Engine.GetResolvedBefore(), Partitions: n.Engine.TakeLoad(includesSizes), Requests: n.sessions.TakeLoad(),
-		OpenTransactionCount: uint32(n.sessions.GetTransactionCount()),
+		OpenTransactionCount: uint32(n.sessions.GetTransactionCount()), Bursts: n.bursts.takeBursts(),
 	}
 	now, cpuTime := time.Now(), n.config.ReadCPUTime()
 	report.IntervalNanos, report.CpuNanos = int64(now.Sub(r.reportedAt)), int64(cpuTime-r.cpuTime)

@@ -88,6 +88,7 @@ type Node struct {
 
 	checkpoints checkpointer
 	transfers   transfers
+	bursts      burstDetector
 }
 
 // Start registers a new node and starts it. It stops when ctx ends or storage rejects its write.
@@ -126,7 +127,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		Engine: sql.NewEngine(n.Engine, sql.Options{StatementMemoryBytes: config.MemoryBytes / statementDivisor, Split: n.split}),
 	})
 	n.checkpoints.lock = make(chan struct{}, 1)
-	n.transfers = newTransfers()
+	n.transfers, n.bursts.ranges = newTransfers(), map[uint64]*arrivals{}
 	n.Engine.Register(handlers)
 	n.sessions.Register(handlers)
 	n.registerTransferHandlers(handlers)
@@ -204,9 +205,12 @@ func (n *Node) IsReady() bool { return n.isReady.Load() && n.ctx.Err() == nil }
 // GetSessionCounters returns the counts of the requests of proxies.
 func (n *Node) GetSessionCounters() *session.Counters { return &n.sessions.Counters }
 
-// Locate implements session.Node.
+// Locate implements session.Node. Every routed request passes here on arrival, so it also detects bursts.
 func (n *Node) Locate(route []byte) (*cluster.Range, bool) {
 	located := n.cluster.Locate(route)
+	if located.Owner == n.ID && n.bursts.countArrival(located.Id, route) {
+		n.ReportOverload()
+	}
 	return located, located.Owner == n.ID
 }
 

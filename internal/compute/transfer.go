@@ -58,6 +58,7 @@ func newTransfers() transfers {
 
 func (n *Node) registerTransferHandlers(handlers *rpc.Handlers) {
 	rpc.Handle(handlers, cluster.MethodReshape, n.handleReshape)
+	rpc.Handle(handlers, cluster.MethodAnnounce, n.handleAnnounce)
 	rpc.Handle(handlers, cluster.MethodAcquire, n.handleAcquire)
 	rpc.Handle(handlers, cluster.MethodSuggestSplit, n.handleSuggestSplit)
 	rpc.Handle(handlers, cluster.MethodGetHandoffs, func(ctx context.Context, request *cluster.GetHandoffsRequest) (*cluster.AcquireRequest, error) {
@@ -79,6 +80,14 @@ func (n *Node) registerTransferHandlers(handlers *rpc.Handlers) {
 // never relieved of a grant, so such a grant or intent has been carried out.
 func isSuperseded(view *cluster.View, target *cluster.Range) bool {
 	return view.FindRange(target.Start).Epoch > target.Epoch
+}
+
+func (n *Node) handleAnnounce(_ context.Context, request *cluster.ReshapeRequest) (*cluster.Empty, error) {
+	n.overloadedAt.Store(new(time.Now()))
+	if err := n.warmTargets(request.Intent, request.PrefetchBytes); err != nil {
+		return nil, err
+	}
+	return &cluster.Empty{}, n.Engine.Announce(request.Intent)
 }
 
 func (n *Node) handleReshape(ctx context.Context, request *cluster.ReshapeRequest) (*cluster.ReshapeResponse, error) {

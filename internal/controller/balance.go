@@ -37,6 +37,11 @@ func (l *leader) addIntent(d *draft.Draft, reshape policy.Reshape) error {
 	if err != nil {
 		return err
 	}
+	if reshape.Reason == policy.ReasonOverload && len(intent.Outputs) > 1 {
+		// The source drains and the targets load their pieces during the update, which saves a storage round.
+		source, request := d.GetNode(intent.Source), &cluster.ReshapeRequest{Intent: intent, PrefetchBytes: urgentPrefetchBytes}
+		l.background.Go(func() { _ = l.callNode(l.ctx, source, cluster.MethodAnnounce, request, nil) })
+	}
 	l.trackerMu.Lock()
 	l.tracker.NoteIntent(time.Now(), intent, reshape.Shares)
 	l.trackerMu.Unlock()

@@ -20,13 +20,17 @@ const (
 	// releaseGrace is how long open transactions may keep their locks in routes that are leaving.
 	releaseGrace = 150 * time.Millisecond
 	// releaseTimeout is how long a release waits for prepared transactions before it declines.
-	releaseTimeout    = time.Second
-	drainPollInterval = time.Millisecond
+	releaseTimeout      = time.Second
+	announcementTimeout = 150 * time.Millisecond
+	drainPollInterval   = time.Millisecond
 )
 
 // closingRoutes are routes in which only transactions that already hold a lock there may take another.
 // Engine.closing ascends by route.
-type closingRoutes struct{ spans []keys.Span }
+type closingRoutes struct {
+	spans       []keys.Span
+	isAnnounced bool
+}
 
 // searchClosing returns the index of the first element of e.closing that ends above route.
 func (e *Engine) searchClosing(route []byte) int {
@@ -92,29 +96,60 @@ func (e *Engine) DescribeInputs(intent *cluster.Intent) (descriptors []*partitio
 	return descriptors, unflushedBytes, err
 }
 
-// Reshape drains the outputs of intent that go to other nodes, and logs and applies intent. The handoffs
-// must not leave the node before the returned stamp is durable. An error means that nothing changed.
-func (e *Engine) Reshape(ctx context.Context, intent *cluster.Intent) ([]*cluster.Handoff, hlc.Timestamp, error) {
+// closeRoutes stops new locks in the outputs of intent that go to other nodes. It requires e.mu, as does reopenRoutes.
+func (e *Engine) closeRoutes(intent *cluster.Intent) (*closingRoutes, error) {
+	if _, _, err := e.state.FindInputs(intent); err != nil {
+		return nil, err
+	}
 	closing := &closingRoutes{}
 	for _, output := range intent.Outputs {
 		if output.Owner != e.Node {
 			closing.spans = append(closing.spans, output.Span())
 		}
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if _, _, err := e.state.FindInputs(intent); err != nil {
-		return nil, 0, err
-	}
+	// These routes replace those of an announcement, which keeps e.closing disjoint.
+	inputs := keys.Span{Start: intent.Inputs[0].Start, End: intent.Inputs[len(intent.Inputs)-1].End}
+	e.closing = slices.DeleteFunc(e.closing, func(other *closingRoutes) bool { return other.isAnnounced && inputs.Overlaps(other.spans[0]) })
 	if len(closing.spans) > 0 {
 		e.closing = slices.Insert(e.closing, e.searchClosing(closing.spans[0].Start), closing)
-		defer func() {
-			e.closing = slices.DeleteFunc(e.closing, func(other *closingRoutes) bool { return other == closing })
-			e.wakeStalled()
-		}()
-		if err := e.drain(ctx, closing); err != nil {
-			return nil, 0, err
-		}
+	}
+	return closing, nil
+}
+
+func (e *Engine) reopenRoutes(closing *closingRoutes) {
+	e.closing = slices.DeleteFunc(e.closing, func(other *closingRoutes) bool { return other == closing })
+	e.wakeStalled()
+}
+
+// Announce starts the drain for an intent that may never be recorded. Nothing is logged, and the routes reopen
+// unless Reshape follows within announcementTimeout.
+func (e *Engine) Announce(intent *cluster.Intent) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	closing, err := e.closeRoutes(intent)
+	if err == nil {
+		closing.isAnnounced = true
+		time.AfterFunc(announcementTimeout, func() {
+			e.mu.Lock()
+			defer e.mu.Unlock()
+			e.reopenRoutes(closing)
+		})
+	}
+	return err
+}
+
+// Reshape drains the outputs of intent that go to other nodes, and logs and applies intent. The handoffs
+// must not leave the node before the returned stamp is durable. An error means that nothing changed.
+func (e *Engine) Reshape(ctx context.Context, intent *cluster.Intent) ([]*cluster.Handoff, hlc.Timestamp, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	closing, err := e.closeRoutes(intent)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer e.reopenRoutes(closing)
+	if err := e.drain(ctx, closing); err != nil {
+		return nil, 0, err
 	}
 	releases, err := e.state.Reshape(intent)
 	if err != nil {

@@ -67,16 +67,21 @@ func (p *planner) splitSurgingRanges(node *Node) (hasSplit bool) {
 		// A new piece always looks like a surge, because its share was estimated before the queue drained.
 		isNew := p.now.Sub(candidate.changedAt) < urgentRestTime
 		if load := candidate.Load[Recent]; !candidate.IsBusy && (node.IsSaturated || !isNew) && load > minLoad && load > surgeRatio*candidate.Load[Sustained] {
-			hidden := Load{Recent: (surgeMargin - 1) * load}
-			candidate.Load, node.Load = candidate.Load.add(hidden), node.Load.add(hidden)
-			if p.splitByLoad(candidate, Recent, ReasonOverload) {
-				hasSplit = true
-			} else {
-				candidate.Load[Recent], node.Load = load, node.Load.add(hidden.scale(-1))
-			}
+			hasSplit = p.splitWithMargin(candidate, surgeMargin) || hasSplit
 		}
 	}
 	return hasSplit
+}
+
+// splitWithMargin splits hot as if its recent load were margin times as high, and reports whether it could.
+func (p *planner) splitWithMargin(hot *Range, margin float64) bool {
+	node, hidden := hot.node, Load{Recent: (margin - 1) * hot.Load[Recent]}
+	hot.Load, node.Load = hot.Load.add(hidden), node.Load.add(hidden)
+	if p.splitByLoad(hot, Recent, ReasonOverload) {
+		return true
+	}
+	hot.Load, node.Load = hot.Load.add(hidden.scale(-1)), node.Load.add(hidden.scale(-1))
+	return false
 }
 
 // balanceLoad relieves nodes that risk overload, and puts idle nodes to work.

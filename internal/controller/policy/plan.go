@@ -63,6 +63,7 @@ func (s *Snapshot) Plan(isUrgentOnly bool) []Reshape {
 		}
 	}
 	p.mean = p.mean.scale(1 / cores)
+	p.splitBursts()
 	p.relieveOverload()
 	if !isUrgentOnly {
 		p.drainNodes()

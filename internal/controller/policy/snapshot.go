@@ -50,10 +50,10 @@ type Range struct {
 	// IsBusy reports that the range can take no intent now.
 	IsBusy bool
 
-	samples           []Sample
-	changedAt, warmAt time.Time
-	previousOwner     uint64
-	node              *Node // nil unless the owner is live
+	samples                    []Sample
+	changedAt, warmAt, burstAt time.Time
+	previousOwner              uint64
+	node                       *Node // nil unless the owner is live
 }
 
 // bytesPerWeight is the size that costs a node as much as owning one more range.
@@ -123,7 +123,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		described := &snapshot.Ranges[index]
 		*described = Range{
 			Range: current, Load: history.load.value, SizeBytes: history.sizeBytes, samples: history.samples,
-			changedAt: history.changedAt, warmAt: history.warmAt, previousOwner: history.previousOwner, node: node,
+			changedAt: history.changedAt, warmAt: history.warmAt, burstAt: history.burstAt, previousOwner: history.previousOwner, node: node,
 			IsBusy: true,
 		}
 		if reshaping[current.Id] {

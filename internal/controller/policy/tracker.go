@@ -82,6 +82,7 @@ type nodeHistory struct {
 	saturatedSince time.Time
 	// usualLoad and usualOperationRate are sustained averages of the served load and the operations per second.
 	usualLoad, usualOperationRate float64
+	usualRequestRate              float64
 	// handoffAt is when a significant share of the node's load was last seen in transit.
 	handoffAt time.Time
 }
@@ -96,6 +97,7 @@ type rangeHistory struct {
 	previousOwner uint64
 	warmAt        time.Time
 	declinedAt    time.Time
+	burstAt       time.Time
 	// seenAt is when the range was last in the cluster state or in a report.
 	seenAt time.Time
 }
@@ -195,7 +197,9 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 		}
 		tracked.samples = tracked.samples[max(0, len(tracked.samples)-maxSampleCount):]
 	}
-	return isAlarmed
+	requestRate := float64(heartbeat.Requests.GetCompletedCount()) / interval.Seconds()
+	history.usualRequestRate += (requestRate - history.usualRequestRate) * (1 - retention[Sustained])
+	return t.observeBursts(now, history, heartbeat.Bursts) || isAlarmed
 }
 
 // NoteIntent passes the history of an intent's inputs on to its outputs. shares holds each output's part

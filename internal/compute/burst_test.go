@@ -1,0 +1,44 @@
+package compute
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/cluster"
+)
+
+func TestBurstIsReportedEarlyAndSteadyLoadIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		detector := burstDetector{ranges: map[uint64]*arrivals{}}
+		// runUntilReport sends requests until the detector asks for a report or one is due.
+		runUntilReport := func(rate int) (bursts []*cluster.Burst, elapsed time.Duration) {
+			start := time.Now()
+			for !detector.countArrival(7, []byte("route")) && time.Since(start) < cluster.HeartbeatInterval {
+				time.Sleep(time.Second / time.Duration(rate))
+			}
+			return detector.takeBursts(), time.Since(start)
+		}
+		for range 20 {
+			bursts, _ := runUntilReport(50)
+			require.Empty(t, bursts)
+		}
+		bursts, elapsed := runUntilReport(20_000)
+		require.Len(t, bursts, 1)
+		require.InEpsilon(t, 20_000, bursts[0].RequestRate, 0.05)
+		require.GreaterOrEqual(t, len(bursts[0].Routes), minBurstRouteCount)
+		require.Less(t, elapsed, 12*time.Millisecond)
+
+		for report := range 50 {
+			if bursts, _ = runUntilReport(20_000); report >= 20 {
+				require.Empty(t, bursts, "the new rate has become the usual one")
+			}
+		}
+		for range 100 {
+			detector.takeBursts()
+		}
+		require.Empty(t, detector.ranges)
+	})
+}
