@@ -2,17 +2,26 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
 	"spate/internal/layout"
+	"spate/internal/objstore"
 	"spate/internal/rpc"
 )
 
-// growthProbeDistance is more slots than a node writes in one heartbeat interval, plus those in flight.
-const growthProbeDistance = 48
+const (
+	// A silent node is alive if it has written growthProbeTime's worth of slots, and minGrowthProbeDistance
+	// more, since its last heartbeat. One that was paused has written about half as many.
+	growthProbeTime        = 200 * time.Millisecond
+	minGrowthProbeDistance = 4
+	// stallProbeDistance is more slots than are in flight while storage is fast, and fewer than a log starts
+	// behind a stalled one.
+	stallProbeDistance = 16
+)
 
 func (l *leader) handleHeartbeat(request rpc.Request, heartbeat *cluster.Heartbeat) {
 	view, now := l.client.GetView(), time.Now()
@@ -65,22 +74,39 @@ func (l *leader) fence(node uint64, reason string) {
 	l.mustUpdate(func(d *draft.Draft) { d.SetLiveState(node, cluster.NodeState_SEALING) })
 }
 
-// probe finds out whether a silent node has exited, or still writes its log.
+// probe finds out whether a silent node has exited or still writes its log, and whether a node with a stalled
+// log is cut off from storage.
 func (l *leader) probe(view *cluster.View, key taskKey) error {
 	node, before := view.GetNode(key.id), l.monitor.getHealth(key.id)
 	if !node.IsLive() {
 		return nil
 	}
-	isGone, isLogGrowing := isRefused(l.ctx, l.pool, node.GetPeer()), before.isLogGrowing
-	if !isGone && !isLogGrowing && time.Since(before.heardAt) >= lateThreshold {
-		ctx, cancel := context.WithTimeout(l.ctx, lateThreshold)
-		_, err := l.Store.Head(ctx, layout.Slot.Name(node.Id, before.durableSlot+growthProbeDistance))
-		cancel()
-		isLogGrowing = err == nil
+	ctx, cancel := context.WithTimeout(l.ctx, lateThreshold)
+	defer cancel()
+	findSlot := func(slot uint64) error {
+		_, err := l.Store.Head(ctx, layout.Slot.Name(node.Id, slot))
+		return err
+	}
+	isGone, hasLogged := isRefused(l.ctx, l.pool, node.GetPeer()), false
+	growthSlot := max(before.durableSlot, before.probedSlot) + minGrowthProbeDistance + uint64(before.slotRate*growthProbeTime.Seconds())
+	switch {
+	case isGone:
+	case time.Since(before.heardAt) >= lateThreshold:
+		hasLogged = findSlot(growthSlot) == nil
+	case before.logStall >= stallThreshold:
+		// A seal would not help if storage is slow with the stalled slot, which the seal must replace, or
+		// if the node's later slots arrive.
+		stalledErr := findSlot(before.durableSlot)
+		isCutOff := (stalledErr == nil || errors.Is(stalledErr, objstore.ErrNotFound)) &&
+			errors.Is(findSlot(before.durableSlot+stallProbeDistance), objstore.ErrNotFound)
+		l.monitor.editHealth(node.Id, func(current *health) { current.isCutOff = isCutOff && current.durableSlot == before.durableSlot })
 	}
 	l.monitor.editHealth(node.Id, func(current *health) {
-		if current.heardAt.Equal(before.heardAt) {
-			current.isRefused, current.isLogGrowing = isGone, isLogGrowing
+		if !current.heardAt.Equal(before.heardAt) {
+			return
+		}
+		if current.isRefused = isGone; hasLogged {
+			current.probedSlot, current.loggedAt = growthSlot, time.Now()
 		}
 	})
 	return nil

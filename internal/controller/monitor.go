@@ -15,14 +15,22 @@ import (
 const (
 	// A node that is silent for lateThreshold gets no ranges, and is probed.
 	lateThreshold = 3 * cluster.HeartbeatInterval
-	// silenceTimeout normally ends in a seal. maxSilenceTimeout applies instead if the node's log still
-	// advances, if most nodes are silent, or if the rate limit is reached.
+	// silenceTimeout without a heartbeat or a new log slot normally ends in a seal. maxSilenceTimeout applies
+	// instead if most nodes are silent or the rate limit is reached. A node whose log still grows serves its
+	// clients, and is sealed only after maxHeartbeatGap.
 	silenceTimeout    = 600 * time.Millisecond
 	maxSilenceTimeout = 1500 * time.Millisecond
+	maxHeartbeatGap   = 4 * time.Second
+	// A silence or stall that ended by itself shows overload. It extends the timeouts of all nodes to a
+	// multiple of its length, which halves every delayHalfLife. See journal/failure-detection.md.
+	silenceRatio  = 2
+	stallRatio    = 4
+	delayHalfLife = 5 * time.Second
 	// firstHeartbeatGrace lets a node find a new controller, or start its loops after it registered.
 	firstHeartbeatGrace = time.Second
-	// A log stalled for stallTimeout is the node's fault if most other active logs advanced meanwhile.
-	// After maxStallTimeout it is, because this controller would have stepped down in a storage outage.
+	// A log stalled for stallTimeout is the node's fault if most other active logs advanced meanwhile,
+	// and a probe found it cut off. After maxStallTimeout it is, because this controller would have stepped
+	// down in a storage outage.
 	stallThreshold  = 300 * time.Millisecond
 	stallTimeout    = 1200 * time.Millisecond
 	maxStallTimeout = 10 * time.Second
@@ -39,13 +47,18 @@ const (
 // health is what heartbeats and probes say about one node.
 type health struct {
 	// heardAt is the last heartbeat, or a later time before which silence does not count.
-	heardAt      time.Time
-	hasReported  bool
-	conn         *rpc.Conn
-	isRefused    bool
-	isLogGrowing bool
+	heardAt     time.Time
+	hasReported bool
+	conn        *rpc.Conn
+	isRefused   bool
+	// loggedAt is when a probe last found a new slot of the silent node, and probedSlot is that slot.
+	loggedAt   time.Time
+	probedSlot uint64
+	// isCutOff reports that storage answered the last probe promptly, and had none of the stalled log's later slots.
+	isCutOff bool
 
 	durableSlot           uint64
+	slotRate              float64
 	advancedAt, stalledAt time.Time
 	logStall              time.Duration
 	unreachableSince      time.Time
@@ -60,6 +73,22 @@ type health struct {
 	requestRate, refusalRate float64
 	queueDelay               time.Duration
 	memoryBytes              int64
+}
+
+// decayingPeak is the longest of the recorded delays, each halved every delayHalfLife.
+type decayingPeak struct {
+	delay      time.Duration
+	recordedAt time.Time
+}
+
+func (p *decayingPeak) get(now time.Time) time.Duration {
+	return time.Duration(float64(p.delay) * math.Exp2(-max(now.Sub(p.recordedAt), 0).Seconds()/delayHalfLife.Seconds()))
+}
+
+func (p *decayingPeak) record(now time.Time, delay time.Duration) {
+	if delay > p.get(now) {
+		p.delay, p.recordedAt = delay, now
+	}
 }
 
 type processKey struct {
@@ -78,11 +107,12 @@ type processReport struct {
 type monitor struct {
 	clock *hlc.Clock
 
-	mu                sync.Mutex
-	nodes             map[uint64]*health
-	proxies, standbys map[processKey]processReport
-	startedAt         time.Time
-	checkedAt         time.Time
+	mu                         sync.Mutex
+	nodes                      map[uint64]*health
+	proxies, standbys          map[processKey]processReport
+	startedAt                  time.Time
+	checkedAt                  time.Time
+	endedSilences, endedStalls decayingPeak
 	// sealDebt is the used part of the rate limit's burst.
 	sealDebt float64
 	// resolvedBefore and nextNodeID come from one view.
@@ -141,9 +171,16 @@ func (m *monitor) observe(now time.Time, conn *rpc.Conn, heartbeat *cluster.Hear
 	response := &cluster.HeartbeatResponse{
 		Clock: m.clock.Now(), ResolvedBefore: m.resolvedBefore, NextNodeId: m.nextNodeID, NeedsAllSizes: node.conn != conn,
 	}
-	node.heardAt, node.hasReported, node.conn, node.isRefused, node.isLogGrowing = now, true, conn, false, false
+	// If this controller was paused, the gap says nothing about the node.
+	if gap := now.Sub(node.heardAt); node.hasReported && gap > 0 && now.Sub(m.checkedAt) <= pauseThreshold {
+		m.endedSilences.record(now, gap)
+		slotCount := max(heartbeat.DurableSlot, node.durableSlot) - node.durableSlot
+		node.slotRate += (1 - math.Exp(-gap.Seconds()/rateWindow.Seconds())) * (float64(slotCount)/gap.Seconds() - node.slotRate)
+	}
+	node.heardAt, node.hasReported, node.conn, node.isRefused, node.probedSlot = now, true, conn, false, 0
 	if heartbeat.DurableSlot > node.durableSlot {
-		node.durableSlot, node.advancedAt = heartbeat.DurableSlot, now
+		m.endedStalls.record(now, node.logStall)
+		node.durableSlot, node.advancedAt, node.isCutOff = heartbeat.DurableSlot, now, false
 	}
 	if node.logStall = time.Duration(heartbeat.LogStallNanos); node.logStall >= stallThreshold {
 		node.stalledAt = now
@@ -175,7 +212,7 @@ type suspicion struct {
 // census counts the live nodes by what their heartbeats show.
 type census struct{ live, late, stalled, advancing int }
 
-// check returns the nodes to seal, and those whose silence a probe could explain.
+// check returns the nodes to seal, and those whose silence or stall a probe could explain.
 func (m *monitor) check(now time.Time, view *cluster.View) (suspicions []suspicion, late []*cluster.Node) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -196,7 +233,7 @@ func (m *monitor) check(now time.Time, view *cluster.View) (suspicions []suspici
 		}
 		counts.live++
 		isLate := now.Sub(state.heardAt) >= lateThreshold
-		if isLate || state.conn == nil || state.conn.Context().Err() != nil {
+		if isLate || state.logStall >= stallTimeout/2 || state.conn == nil || state.conn.Context().Err() != nil {
 			late = append(late, node)
 		}
 		switch {
@@ -235,17 +272,19 @@ func (m *monitor) check(now time.Time, view *cluster.View) (suspicions []suspici
 
 // diagnose returns why the node should be sealed, or "". A certain failure is exempt from the rate limit.
 func (m *monitor) diagnose(now time.Time, node *health, counts census) (reason string, isCertain bool) {
-	silence := now.Sub(node.heardAt)
+	heartbeatGap := now.Sub(node.heardAt)
+	silence := min(heartbeatGap, now.Sub(node.loggedAt))
 	isMostlySilent := counts.late > 1 && 2*counts.late > counts.live
+	usualSilence, usualStall := silenceRatio*m.endedSilences.get(now), stallRatio*m.endedStalls.get(now)
 	switch {
 	case node.isRefused:
 		return "it refuses connections", true
-	case silence >= maxSilenceTimeout, silence >= silenceTimeout && !node.isLogGrowing && !isMostlySilent:
-		return fmt.Sprintf("no heartbeat for %s", silence.Round(time.Millisecond)), silence >= maxSilenceTimeout
-	case node.logStall >= stallTimeout && counts.advancing >= counts.stalled && silence < lateThreshold,
-		min(node.logStall, now.Sub(m.startedAt)) >= maxStallTimeout:
+	case silence >= maxSilenceTimeout, heartbeatGap >= maxHeartbeatGap, silence >= max(silenceTimeout, usualSilence) && !isMostlySilent:
+		return fmt.Sprintf("no heartbeat for %s", heartbeatGap.Round(time.Millisecond)), silence >= maxSilenceTimeout
+	case node.logStall >= max(stallTimeout, usualStall) && node.isCutOff && counts.advancing >= counts.stalled && heartbeatGap < lateThreshold,
+		min(node.logStall, now.Sub(m.startedAt)) >= max(maxStallTimeout, usualStall):
 		return fmt.Sprintf("its log has stalled for %s", node.logStall.Round(time.Millisecond)), false
-	case !node.unreachableSince.IsZero() && now.Sub(node.unreachableSince) >= unreachableTimeout:
+	case !node.unreachableSince.IsZero() && now.Sub(node.unreachableSince) >= max(unreachableTimeout, 2*usualSilence):
 		return "most proxies cannot reach it", false
 	}
 	return "", false

@@ -69,3 +69,52 @@ func TestResolvedBeforeWaitsForEveryUnrecoveredNode(t *testing.T) {
 	run.advance(time.Second, 1)
 	require.EqualValues(t, 102, run.getResolvedBefore())
 }
+
+func TestEndedSilenceExtendsTimeoutUntilItDecays(t *testing.T) {
+	run := newMonitorRun()
+	run.advance(time.Second, 0)
+	require.Zero(t, run.advance(500*time.Millisecond, 2))
+	run.advance(tickInterval, 0)
+	require.Zero(t, run.advance(800*time.Millisecond, 1))
+	run.advance(4*delayHalfLife, 0)
+	require.Equal(t, 1, run.advance(800*time.Millisecond, 1))
+}
+
+func TestNodeWithGrowingLogIsSealedOnlyAfterMaxHeartbeatGap(t *testing.T) {
+	run := newMonitorRun()
+	run.advance(time.Second, 0)
+	suspicionCount := 0
+	for start := run.now; suspicionCount == 0; suspicionCount = run.advance(lateThreshold, 1) {
+		require.Less(t, run.now.Sub(start), maxHeartbeatGap)
+		run.nodes[1].loggedAt = run.now
+	}
+	require.GreaterOrEqual(t, run.now.Sub(run.nodes[1].heardAt), maxHeartbeatGap)
+}
+
+// stallLog returns the time after which node stalledID is suspected while its log stalls and the others
+// advance, or limit.
+func (r *monitorRun) stallLog(stalledID uint64, isCutOff bool, limit time.Duration) (stall time.Duration) {
+	for ; stall < limit; stall, r.now = stall+tickInterval, r.now.Add(tickInterval) {
+		for _, node := range r.view.Nodes {
+			state := r.getNode(r.now, node.Id)
+			heartbeat := &cluster.Heartbeat{Node: node.Id, DurableSlot: state.durableSlot + 1}
+			if node.Id == stalledID {
+				heartbeat.DurableSlot, heartbeat.LogStallNanos, state.isCutOff = state.durableSlot, int64(stall), isCutOff
+			}
+			r.observe(r.now, nil, heartbeat, false)
+		}
+		if suspicions, _ := r.check(r.now, r.view); len(suspicions) > 0 {
+			break
+		}
+	}
+	return stall
+}
+
+func TestStallTimeoutDependsOnEvidenceAboutStorage(t *testing.T) {
+	require.Equal(t, stallTimeout, newMonitorRun().stallLog(1, true, time.Minute))
+	require.Equal(t, maxStallTimeout, newMonitorRun().stallLog(1, false, time.Minute))
+
+	run := newMonitorRun()
+	require.Equal(t, time.Second, run.stallLog(2, true, time.Second))
+	require.Greater(t, run.stallLog(1, true, time.Minute), 2*stallTimeout)
+}
