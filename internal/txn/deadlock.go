@@ -15,7 +15,7 @@ const maxProbeHops = 32
 // transaction of a cycle aborts, and none aborts merely for holding a lock that an older one wants.
 
 func (p *participant) startProbe() {
-	if p.txn != nil && len(p.txn.remotes) == 0 && len(p.holds) == 0 && len(p.rangeLocks) == 0 && p.catalogChanges == nil && p.spill == nil {
+	if p.txn != nil && p.engine.declarationCount.Load() == 0 && !p.isChild && len(p.txn.remotes) == 0 && len(p.holds) == 0 && len(p.rangeLocks) == 0 && p.catalogChanges == nil && p.spill == nil {
 		return // nobody can wait for p
 	}
 	probe := &Probe{
@@ -52,12 +52,17 @@ func (p *participant) listBlockers() (blockers []*participant) {
 // probe wherever the chain leaves the node.
 func (p *participant) followWaits(probe *Probe, visited map[*participant]bool) bool {
 	for _, next := range p.listBlockers() {
+		next = next.findInnermostChild()
 		age := cmp.Or(cmp.Compare(next.priority, probe.InitiatorPriority),
 			cmp.Compare(next.id.Coordinator, probe.InitiatorCoordinator), cmp.Compare(next.id.Start, probe.InitiatorStart))
 		switch {
 		case next.hasEnded || next.proposal != 0 || age > 0 || visited[next]:
 		case age == 0:
 			return true
+		case next.awaited != nil:
+			if visited[next] = true; next.awaited.Priority <= probe.InitiatorPriority {
+				p.engine.forwardProbe(probe, vote.TransactionID{Coordinator: next.awaited.Coordinator, Start: next.awaited.Start}, next.awaited.Coordinator)
+			}
 		case next.isRunning:
 			if visited[next] = true; next.followWaits(probe, visited) {
 				return true
@@ -84,11 +89,21 @@ func (e *Engine) forwardProbe(probe *Probe, target vote.TransactionID, node uint
 func (e *Engine) handleProbe(_ rpc.Request, probe *Probe) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	target := vote.TransactionID{Coordinator: probe.Coordinator, Start: probe.Start}
+	p := e.distributed[target]
+	// Through kv.WaitTracker, a probe can reach a transaction that has no remote participant.
+	if p == nil && target.Coordinator == e.Node && (e.declarationCount.Load() > 0 || len(e.children) > 0) {
+		p = e.findActive(func(candidate *participant) bool { return candidate.id == target })
+	}
+	if p == nil {
+		return
+	}
 	initiator := vote.TransactionID{Coordinator: probe.InitiatorCoordinator, Start: probe.InitiatorStart}
-	switch p := e.distributed[vote.TransactionID{Coordinator: probe.Coordinator, Start: probe.Start}]; {
-	case p == nil:
-	case p.id == initiator:
+	switch p = p.findInnermostChild(); {
+	case p.id == initiator && probe.Origin == e.Node:
 		p.abortDeadlock(probe)
+	case p.id == initiator:
+		e.forwardProbe(probe, initiator, probe.Origin)
 	case !p.isRunning && p.txn != nil:
 		e.forwardProbe(probe, p.id, p.txn.calledNode.Load())
 	case !p.followWaits(probe, map[*participant]bool{}):

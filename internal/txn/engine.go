@@ -26,9 +26,10 @@ import (
 )
 
 const (
-	methodOperate rpc.Method = vote.MethodQuery + 1 + iota // Operation, Result
-	methodOutcome                                          // Outcome
-	methodProbe                                            // Probe
+	methodOperate        rpc.Method = vote.MethodQuery + 1 + iota // Operation, Result
+	methodOutcome                                                 // Outcome
+	methodProbe                                                   // Probe
+	methodDeclareWaiters                                          // WaitDeclaration
 )
 
 // Config holds the parts of a compute node that the engine uses.
@@ -83,6 +84,10 @@ type Engine struct {
 	// active holds every participant; distributed holds those that other nodes know.
 	active      []*participant
 	distributed map[vote.TransactionID]*participant
+	// children holds, by priority and from the outermost, the transactions for which another one waits.
+	children map[uint64][]*participant
+	// declarationCount counts the calls of DeclareWaiters that are in effect.
+	declarationCount atomic.Int32
 	// participantConns holds the connections over which this node has coordinated transactions.
 	participantConns map[uint64]*rpc.Conn
 	// undurableOutcomes holds, in log order, the outcome records that may not be durable yet.
@@ -106,8 +111,8 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 		state: nodestate.NewState(config.Node, config.Files),
 		locks: map[string]*lockEntry{}, rangeLocks: map[keys.IndexID][]*rangeLock{},
 		distributed: map[vote.TransactionID]*participant{}, catalog: newCatalogState(),
-		participantConns: map[uint64]*rpc.Conn{},
-		random:           rand.New(rand.NewPCG(config.Seed, config.Node)),
+		participantConns: map[uint64]*rpc.Conn{}, children: map[uint64][]*participant{},
+		random: rand.New(rand.NewPCG(config.Seed, config.Node)),
 	}
 	e.resolver = vote.Resolver{
 		Pool: config.Pool, GetView: config.Cluster.GetView,

@@ -86,6 +86,9 @@ type participant struct {
 	activeIndex int
 
 	isRunning bool
+	// isChild and awaited are set through kv.WaitTracker.
+	isChild bool
+	awaited *WaitDeclaration
 	// queued holds the operations that arrived while one was running.
 	queued  []remoteOperation
 	read    partition.Read
@@ -122,6 +125,9 @@ func (p *participant) end(failure *kv.RetryError) {
 	e.active[last], e.active = nil, e.active[:last]
 	if p.txn == nil {
 		delete(e.distributed, p.id)
+	}
+	if p.isChild {
+		e.removeChild(p)
 	}
 	if e.catalog.writer == p {
 		e.catalog.writer = nil

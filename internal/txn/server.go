@@ -19,6 +19,7 @@ func (e *Engine) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, methodOperate, e.handleOperation)
 	rpc.HandleInline(handlers, methodOutcome, e.handleOutcome)
 	rpc.HandleInline(handlers, methodProbe, e.handleProbe)
+	rpc.HandleInline(handlers, methodDeclareWaiters, e.handleWaitDeclaration)
 	rpc.HandleInline(handlers, vote.MethodQuery, e.handleVoteQuery)
 }
 

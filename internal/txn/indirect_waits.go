@@ -1,0 +1,87 @@
+package txn
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"spate/internal/ctxtime"
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/rpc"
+)
+
+// declarationInterval is how often DeclareWaiters repeats its messages, which may be lost or reach a former owner.
+const declarationInterval = 50 * time.Millisecond
+
+var _ kv.WaitTracker = (*Engine)(nil)
+
+// DeclareChild implements kv.WaitTracker.
+func (e *Engine) DeclareChild(child kv.Txn) {
+	p := &child.(*Txn).local
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !p.hasEnded {
+		p.isChild, e.children[p.priority] = true, append(e.children[p.priority], p)
+	}
+}
+
+func (e *Engine) removeChild(child *participant) {
+	if remaining := slices.DeleteFunc(e.children[child.priority], func(p *participant) bool { return p == child }); len(remaining) > 0 {
+		e.children[child.priority] = remaining
+	} else {
+		delete(e.children, child.priority)
+	}
+}
+
+// findInnermostChild returns the child for which the transaction of p waits, or else p.
+func (p *participant) findInnermostChild() *participant {
+	if children := p.engine.children[p.priority]; p.txn != nil && len(children) > 0 {
+		return children[len(children)-1]
+	}
+	return p
+}
+
+// DeclareWaiters implements kv.WaitTracker.
+func (e *Engine) DeclareWaiters(priority uint64, lockedKeys [][]byte) (stop func()) {
+	ctx, cancel := context.WithCancel(e.ctx)
+	e.declarationCount.Add(1)
+	go func() {
+		defer e.declarationCount.Add(-1)
+		for ctxtime.Sleep(ctx, declarationInterval) {
+			e.mu.Lock()
+			awaited := e.findActive(func(p *participant) bool { return p.priority == priority && p.txn != nil && !p.isChild })
+			e.mu.Unlock()
+			if awaited == nil {
+				continue
+			}
+			keysByOwner := map[uint64][][]byte{}
+			for _, key := range lockedKeys {
+				owner := e.Cluster.Locate(keys.GetRoute(key)).Owner
+				keysByOwner[owner] = append(keysByOwner[owner], key)
+			}
+			for owner, owned := range keysByOwner {
+				e.send(owner, methodDeclareWaiters, &WaitDeclaration{Keys: owned, Coordinator: e.Node, Start: awaited.id.Start, Priority: priority})
+			}
+		}
+	}()
+	return cancel
+}
+
+func (e *Engine) handleWaitDeclaration(_ rpc.Request, declaration *WaitDeclaration) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, key := range declaration.Keys {
+		if entry := e.locks[string(key)]; entry != nil && entry.exclusive != nil {
+			entry.exclusive.owner.awaited = declaration
+		}
+	}
+}
+
+// findActive returns a participant that matches, or nil. It requires e.mu.
+func (e *Engine) findActive(matches func(*participant) bool) *participant {
+	if index := slices.IndexFunc(e.active, matches); index >= 0 {
+		return e.active[index]
+	}
+	return nil
+}
