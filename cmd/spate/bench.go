@@ -78,6 +78,7 @@ func (f *benchRunFlags) register(command *cobra.Command, options *driver.Options
 	flags.DurationVar(&options.QueueTimeout, "queue-timeout", driver.DefaultQueueTimeout, "wait for a connection after which a request counts as never sent")
 	flags.IntVar(&options.ThreadCount, "threads", 0, "threads that generate load (default: by the rate in an open-loop on-sale, otherwise one per core)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the schedule (default: random)")
+	flags.StringVar(&options.CommitBarrier, "commit-barrier", "", "statement that follows each committed write and counts in its latency, for a server that commits asynchronously")
 	flags.IntSliceVar(&options.ServerPIDs, "server-pids", nil, "report the CPU time per transaction of these processes and their descendants (Linux)")
 }
 

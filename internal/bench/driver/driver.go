@@ -53,6 +53,8 @@ type run struct {
 	options    Options
 	endpoints  *pgclient.Endpoints
 	statements []*pgclient.Statement
+	// commitBarrier has no SQL if there is none.
+	commitBarrier pgclient.Statement
 	// start has a monotonic reading, so offsets do not follow steps of the wall clock.
 	start    time.Time
 	arrivals chan Arrival
@@ -68,6 +70,7 @@ func Run(ctx context.Context, endpoints *pgclient.Endpoints, options Options, wo
 		return nil, err
 	}
 	r := &run{options: options, endpoints: endpoints, statements: workload.GetStatements()}
+	r.commitBarrier = pgclient.Statement{Name: "commit_barrier", SQL: options.CommitBarrier}
 	sessions := make([]*Session, options.ConnectionCount)
 	defer func() {
 		for _, session := range sessions {

@@ -14,6 +14,8 @@ import (
 type Session struct {
 	// Random is seeded from the run's seed, the shard and the session.
 	Random *rand.Rand
+	// IsReadOnly exempts the following requests from Options.CommitBarrier.
+	IsReadOnly bool
 
 	run   *run
 	index int
@@ -58,7 +60,9 @@ func (s *Session) Execute(arrival Arrival, attempt func(*pgclient.Conn) error) C
 			s.deadline = sent + timeout + timeout/16
 			s.conn.SetDeadline(start.Add(s.deadline))
 		}
-		err = attempt(s.conn)
+		if err = attempt(s.conn); err == nil && s.run.commitBarrier.SQL != "" && !s.IsReadOnly {
+			err = s.conn.Bind(&s.run.commitBarrier).Exec()
+		}
 		done = time.Since(start)
 		completion.Outcome = pgclient.GetOutcome(err)
 		if err == nil || !pgclient.IsRetryable(err) || s.conn.IsClosed() || done-arrival.Offset > timeout {
