@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 	"time"
@@ -16,20 +17,15 @@ import (
 	"spate/internal/partition"
 )
 
-const (
-	// releaseGrace is how long open transactions may keep their locks in routes that are leaving.
-	releaseGrace = 150 * time.Millisecond
-	// releaseTimeout is how long a release waits for prepared transactions before it declines.
-	releaseTimeout      = time.Second
-	announcementTimeout = 150 * time.Millisecond
-	drainPollInterval   = time.Millisecond
-)
+const announcementTimeout = 150 * time.Millisecond
 
 // closingRoutes are routes in which only transactions that already hold a lock there may take another.
 // Engine.closing ascends by route.
 type closingRoutes struct {
 	spans       []keys.Span
 	isAnnounced bool
+	// drain is set while a release waits for the locks in spans.
+	drain *drain
 }
 
 // searchClosing returns the index of the first element of e.closing that ends above route.
@@ -61,18 +57,34 @@ func (c *closingRoutes) isLockedBy(p *participant) bool {
 		p.spill != nil && slices.ContainsFunc(p.spill.bounds, c.overlapsKeys)
 }
 
+// findClosing returns the closing routes that contain key, or nil.
+func (e *Engine) findClosing(key []byte) *closingRoutes {
+	if index := e.searchClosing(keys.GetRoute(key)); index < len(e.closing) && e.closing[index].containsKey(key) {
+		return e.closing[index]
+	}
+	return nil
+}
+
+// listClosing yields the closing routes that overlap the keys of span.
+func (e *Engine) listClosing(span keys.Span) iter.Seq[*closingRoutes] {
+	return func(yield func(*closingRoutes) bool) {
+		routes := getRoutes(span)
+		for _, c := range e.closing[e.searchClosing(routes.Start):] {
+			if bytes.Compare(c.spans[0].Start, routes.End) >= 0 || slices.ContainsFunc(c.spans, routes.Overlaps) && !yield(c) {
+				return
+			}
+		}
+	}
+}
+
 func (p *participant) mustYieldToRelease(key []byte) bool {
-	e := p.engine
-	index := e.searchClosing(keys.GetRoute(key))
-	return index < len(e.closing) && e.closing[index].containsKey(key) && !e.closing[index].isLockedBy(p)
+	c := p.engine.findClosing(key)
+	return c != nil && !c.isLockedBy(p)
 }
 
 func (p *participant) mustYieldRangeToRelease(span keys.Span) bool {
-	e, routes := p.engine, getRoutes(span)
-	for _, c := range e.closing[e.searchClosing(routes.Start):] {
-		if bytes.Compare(c.spans[0].Start, routes.End) >= 0 {
-			break
-		} else if slices.ContainsFunc(c.spans, routes.Overlaps) && !c.isLockedBy(p) {
+	for c := range p.engine.listClosing(span) {
+		if !c.isLockedBy(p) {
 			return true
 		}
 	}
@@ -109,7 +121,13 @@ func (e *Engine) closeRoutes(intent *cluster.Intent) (*closingRoutes, error) {
 	}
 	// These routes replace those of an announcement, which keeps e.closing disjoint.
 	inputs := keys.Span{Start: intent.Inputs[0].Start, End: intent.Inputs[len(intent.Inputs)-1].End}
-	e.closing = slices.DeleteFunc(e.closing, func(other *closingRoutes) bool { return other.isAnnounced && inputs.Overlaps(other.spans[0]) })
+	overlaps := func(other *closingRoutes) bool {
+		return inputs.Overlaps(keys.Span{Start: other.spans[0].Start, End: other.spans[len(other.spans)-1].End})
+	}
+	if slices.ContainsFunc(e.closing, func(other *closingRoutes) bool { return !other.isAnnounced && overlaps(other) }) {
+		return nil, errors.New("the range is being released already")
+	}
+	e.closing = slices.DeleteFunc(e.closing, overlaps)
 	if len(closing.spans) > 0 {
 		e.closing = slices.Insert(e.closing, e.searchClosing(closing.spans[0].Start), closing)
 	}
@@ -140,17 +158,27 @@ func (e *Engine) Announce(intent *cluster.Intent) error {
 
 // Reshape drains the outputs of intent that go to other nodes, and logs and applies intent. The handoffs
 // must not leave the node before the returned stamp is durable. An error means that nothing changed.
-func (e *Engine) Reshape(ctx context.Context, intent *cluster.Intent) ([]*cluster.Handoff, hlc.Timestamp, error) {
+func (e *Engine) Reshape(ctx context.Context, intent *cluster.Intent) (handoffs []*cluster.Handoff, stamp hlc.Timestamp, err error) {
+	done := make(chan struct{})
 	e.mu.Lock()
-	defer e.mu.Unlock()
 	closing, err := e.closeRoutes(intent)
 	if err != nil {
+		e.mu.Unlock()
 		return nil, 0, err
 	}
-	defer e.reopenRoutes(closing)
-	if err := e.drain(ctx, closing); err != nil {
-		return nil, 0, err
-	}
+	e.startDrain(ctx, closing, func(drainErr error) {
+		if err = drainErr; err == nil {
+			handoffs, stamp, err = e.applyReshape(intent)
+		}
+		e.reopenRoutes(closing)
+		close(done)
+	})
+	e.mu.Unlock()
+	<-done
+	return handoffs, stamp, err
+}
+
+func (e *Engine) applyReshape(intent *cluster.Intent) ([]*cluster.Handoff, hlc.Timestamp, error) {
 	releases, err := e.state.Reshape(intent)
 	if err != nil {
 		return nil, 0, err
@@ -163,40 +191,6 @@ func (e *Engine) Reshape(ctx context.Context, intent *cluster.Intent) ([]*cluste
 	e.lastChange = e.lastRecord
 	e.state.RetainReleases(releases, e.lastRecord, nil)
 	return handoffs, e.lastRecord, nil
-}
-
-// drain waits until no transaction holds a lock in closing. It requires e.mu, and releases it while it waits.
-func (e *Engine) drain(ctx context.Context, closing *closingRoutes) error {
-	isUnlocked := func(p *participant) bool { return p.hasEnded || !closing.isLockedBy(p) }
-	var holders []*participant
-	for startedAt := time.Now(); ; {
-		// Only the first and the last poll visit every transaction, because no other may become a holder.
-		if holders = slices.DeleteFunc(holders, isUnlocked); len(holders) == 0 {
-			if holders = slices.DeleteFunc(append(holders, e.active...), isUnlocked); len(holders) == 0 {
-				return nil
-			}
-		}
-		isDrained, elapsed := true, time.Since(startedAt)
-		for _, p := range holders {
-			switch {
-			case p.proposal == 0 && p.spill != nil:
-				return errors.New("a large transaction is writing to the range")
-			case p.proposal == 0 && elapsed >= releaseGrace:
-				e.Statistics.MoveAborts.Add(1)
-				p.end(errMoved)
-			default:
-				isDrained = false
-			}
-		}
-		if isDrained {
-			continue
-		} else if elapsed >= releaseTimeout || ctx.Err() != nil {
-			return fmt.Errorf("a prepared transaction had no outcome within %v", releaseTimeout)
-		}
-		e.mu.Unlock()
-		time.Sleep(drainPollInterval)
-		e.mu.Lock()
-	}
 }
 
 // Acquire logs handoffs and serves them at once: every reply that depends on them waits for a later slot.
