@@ -6,12 +6,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/cluster"
 	"spate/internal/session"
 	"spate/internal/sql/advisory"
 )
 
-// advisoryLocks holds a client's session-level advisory locks. Each is kept by the node that acquired it, for
-// as long as the link to that node lasts.
+// unlockTimeout bounds the attempts to release a lock, which otherwise expires.
+const unlockTimeout = 10 * time.Second
+
+// advisoryLocks holds a client's session-level advisory locks. Each is kept by the node that acquired it, and by
+// another node once the link to that one has ended.
 type advisoryLocks struct {
 	// held goes with every request.
 	held    []*session.AdvisoryLock
@@ -20,9 +24,10 @@ type advisoryLocks struct {
 	isLost atomic.Bool
 }
 
+// lockWatch is the goroutine that keeps one lock.
 type lockWatch struct {
-	link       *link
-	isReleased atomic.Bool
+	release context.CancelFunc
+	ended   chan struct{}
 }
 
 // applyLocks records the locks that a reply on l reports, if they have changed.
@@ -34,33 +39,48 @@ func (c *client) applyLocks(l *link, changed *session.AdvisoryLocks) {
 	locks.held = changed.Locks
 	for _, lock := range locks.held {
 		if locks.watches[lock.Token] == nil {
-			c.watchLock(l, lock.Token)
+			c.startLockWatch(l, lock.CloneVT())
 		}
 	}
+	var released []*lockWatch
 	for token, watch := range locks.watches {
 		if !slices.ContainsFunc(locks.held, func(lock *session.AdvisoryLock) bool { return lock.Token == token }) {
-			watch.isReleased.Store(true)
-			watch.link.unlock(token)
+			watch.release()
+			released = append(released, watch)
 			delete(locks.watches, token)
 		}
+	}
+	for _, watch := range released {
+		<-watch.ended
 	}
 }
 
 func (c *client) releaseLocks() { c.applyLocks(nil, &session.AdvisoryLocks{}) }
 
-func (c *client) watchLock(l *link, token uint64) {
+func (c *client) startLockWatch(l *link, lock *session.AdvisoryLock) {
 	if c.locks.watches == nil {
 		c.locks.watches = map[uint64]*lockWatch{}
 	}
-	watch := &lockWatch{link: l}
-	c.locks.watches[token] = watch
-	l.conn.Go(session.MethodWatchLock, &session.LockToken{Token: token}, nil, func(error) {
-		if !watch.isReleased.Load() {
-			c.locks.isLost.Store(true)
-			_ = c.socket.SetReadDeadline(time.Now())
-			go c.cancelRequest()
+	r := c.proxy.router
+	ctx, release := context.WithCancel(r.ctx)
+	watch := &lockWatch{release, make(chan struct{})}
+	c.locks.watches[lock.Token] = watch
+	go func() {
+		defer close(watch.ended)
+		for l != nil && ctx.Err() == nil {
+			if l.conn.Call(ctx, session.MethodWatchLock, lock, nil) == nil {
+				c.locks.isLost.Store(true)
+				_ = c.socket.SetReadDeadline(time.Now())
+				go c.cancelRequest()
+				return
+			} else if ctx.Err() == nil {
+				l = r.waitForAnyLink(ctx)
+			}
 		}
-	})
+		ctx, cancel := context.WithTimeout(r.ctx, unlockTimeout)
+		defer cancel()
+		_ = r.callAnyNode(ctx, l, session.MethodUnlock, lock, &cluster.Empty{}) // the lock expires otherwise
+	}()
 }
 
 // checkLocks sets fatalErr if a lock is lost, and returns fatalErr.
@@ -69,11 +89,4 @@ func (c *client) checkLocks() error {
 		c.fatalErr = advisory.NewLostError()
 	}
 	return c.fatalErr
-}
-
-// unlock returns when the node has released a lock, or will do so because the link has ended.
-func (l *link) unlock(token uint64) {
-	l.countCall()
-	_ = l.conn.Call(context.Background(), session.MethodUnlock, &session.LockToken{Token: token}, nil) // fails only if the lock is gone
-	l.replyCount.Add(1)
 }

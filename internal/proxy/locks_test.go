@@ -2,6 +2,8 @@ package proxy_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/keys"
+	"spate/internal/proxy"
 	"spate/internal/sim"
 )
 
@@ -76,7 +79,7 @@ func TestRetriedRequestLocksOnce(t *testing.T) {
 	})
 }
 
-// lockFaults makes the owner of the advisory locks lose them.
+// lockFaults ends the transactions that have a lock at the owner of the advisory locks.
 var lockFaults = map[string]func(t *testing.T, p *testProxy, owner, other *sim.Node){
 	"kill":        func(_ *testing.T, _ *testProxy, owner, _ *sim.Node) { owner.Process.Kill(false) },
 	"silent kill": func(_ *testing.T, _ *testProxy, owner, _ *sim.Node) { owner.Process.Kill(true) },
@@ -108,17 +111,116 @@ func forEachLockFault(t *testing.T, test func(t *testing.T, p *testProxy, inject
 	}
 }
 
-func TestLostLockEndsConnection(t *testing.T) {
+func TestLockSurvivesMovesAndNodeFailures(t *testing.T) {
 	forEachLockFault(t, func(t *testing.T, p *testProxy, inject func()) {
-		holder := p.connect(t)
+		holder, waiter, other := p.connect(t), p.connect(t), p.connect(t)
 		execute(t, holder, "SELECT pg_advisory_lock(7)")
+		granted := startStatement(t, waiter, "SELECT pg_advisory_lock(7)")
 		inject()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		requireCode(t, "57P01", holder.PgConn().WaitForNotification(ctx))
-		time.Sleep(10 * time.Second)
-		assert.True(t, queryBoolean(t, p.connect(t), "pg_try_advisory_lock(7)"))
+		time.Sleep(20 * time.Second)
+		require.Empty(t, granted)
+		assert.False(t, queryBoolean(t, other, "pg_try_advisory_lock(7) OR pg_try_advisory_xact_lock(7)"))
+		execute(t, holder, "UPDATE counters SET total = 1 WHERE id = 1")
+		assert.True(t, queryBoolean(t, holder, "pg_advisory_unlock(7)"))
+		require.NoError(t, <-granted)
 	})
+}
+
+func TestLockSurvivesEveryNodeButOne(t *testing.T) {
+	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+		holder, other := p.connect(t), p.connect(t)
+		for key := range 8 {
+			execute(t, holder, "SELECT pg_advisory_lock($1)", key)
+		}
+		for _, node := range p.cluster.ListNodes()[1:] {
+			node.Process.Kill(false)
+			for range 10 {
+				time.Sleep(time.Second)
+				var isGranted bool
+				err := other.QueryRow(t.Context(), "SELECT bool_or(pg_try_advisory_lock(g)) FROM generate_series(0, 7) g").Scan(&isGranted)
+				require.False(t, isGranted, err)
+			}
+		}
+		assert.True(t, queryBoolean(t, holder, "SELECT bool_and(pg_advisory_unlock(g)) FROM generate_series(0, 7) g"))
+		assert.True(t, queryBoolean(t, other, "SELECT bool_and(pg_try_advisory_lock(g)) FROM generate_series(0, 7) g"))
+	})
+}
+
+func TestLockOfFailedProxyExpires(t *testing.T) {
+	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+		failing := startProxy(t, p.cluster, "failing", proxy.Config{})
+		defer failing.stop()
+		execute(t, failing.connect(t), "SELECT pg_advisory_lock(7)")
+		failing.process.Kill(false)
+		conn := p.connect(t)
+		time.Sleep(time.Second)
+		assert.False(t, queryBoolean(t, conn, "pg_try_advisory_lock(7)"))
+		time.Sleep(6 * time.Second)
+		assert.True(t, queryBoolean(t, conn, "pg_try_advisory_lock(7)"))
+	})
+}
+
+// startStatement returns once sql has had time to finish or to start waiting.
+func startStatement(t *testing.T, conn *pgx.Conn, sql string) chan error {
+	result := make(chan error, 1)
+	go func() {
+		_, err := conn.Exec(t.Context(), sql)
+		result <- err
+	}()
+	time.Sleep(time.Second)
+	return result
+}
+
+func TestDeadlockThroughSessionLockIsDetected(t *testing.T) {
+	const lockSession, lockRow = "SELECT pg_advisory_lock(%d)", "UPDATE counters SET total = 1 WHERE id = %d * 40"
+	for name, locks := range map[string][2]string{
+		"two session locks": {lockSession, lockSession},
+		"row first":         {lockRow, lockSession},
+		"row second":        {lockSession, lockRow},
+		"transaction lock":  {lockSession, "SELECT pg_advisory_xact_lock(%d)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+				conns := []*pgx.Conn{p.connect(t), p.connect(t)}
+				createSpreadTable(t, p, conns[0])
+				for index, conn := range conns {
+					execute(t, conn, "BEGIN; "+fmt.Sprintf(locks[index], index))
+				}
+				first, second := startStatement(t, conns[0], fmt.Sprintf(locks[1], 1)), startStatement(t, conns[1], fmt.Sprintf(locks[0], 0))
+				// The other session proceeds only once the victim has released its locks of both levels.
+				var errs [2]error
+				select {
+				case errs[0] = <-first:
+					require.NoError(t, conns[0].Close(t.Context()))
+					errs[1] = <-second
+				case errs[1] = <-second:
+					require.NoError(t, conns[1].Close(t.Context()))
+					errs[0] = <-first
+				}
+				require.NotEqual(t, errs[0] == nil, errs[1] == nil, "exactly one session fails: %v", errs)
+				requireCode(t, "40001", errors.Join(errs[:]...))
+			})
+		})
+	}
+}
+
+func TestNextvalWaitsForAlterSequence(t *testing.T) {
+	for end, expectedCode := range map[string]string{"COMMIT": "2200H", "ROLLBACK": ""} {
+		runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+			altering, advancing := p.connect(t), p.connect(t)
+			execute(t, altering, "CREATE SEQUENCE numbers")
+			execute(t, altering, "BEGIN; ALTER SEQUENCE numbers MAXVALUE 10")
+			advanced := startStatement(t, advancing, "SELECT nextval('numbers') FROM generate_series(1, 15)")
+			require.Empty(t, advanced)
+			assert.EqualValues(t, 1, queryInteger(t, altering, "SELECT nextval('numbers')"))
+			execute(t, altering, end)
+			if expectedCode == "" {
+				require.NoError(t, <-advanced)
+			} else {
+				requireCode(t, expectedCode, <-advanced)
+			}
+		})
+	}
 }
 
 // The version is read and written in different transactions, so only the lock keeps a step from running twice.

@@ -8,19 +8,15 @@ import (
 	"spate/internal/sql/advisory"
 )
 
-var errLockLost = errors.New("advisory lock is not held")
+var errHolderStopped = errors.New("the holder of the advisory lock has stopped")
 
-// heldLock is a session-level advisory lock that this node has acquired for a client of a link.
-type heldLock struct {
-	release context.CancelFunc
-	// ended is closed when the lock is no longer held.
-	ended chan struct{}
+func decodeLock(message *AdvisoryLock) advisory.Lock {
+	return advisory.Lock{Target: advisory.Target{Tuple: string(message.Tuple), IsShared: message.IsShared}, Count: message.Count, Token: message.Token}
 }
 
 func decodeLocks(messages []*AdvisoryLock) (locks []advisory.Lock) {
 	for _, message := range messages {
-		target := advisory.Target{Tuple: string(message.Tuple), IsShared: message.IsShared}
-		locks = append(locks, advisory.Lock{Target: target, Count: message.Count, Token: message.Token})
+		locks = append(locks, decodeLock(message))
 	}
 	return locks
 }
@@ -42,39 +38,53 @@ func (w *worker) settleLocks(reply *Reply) {
 	if reply.Locks == nil {
 		w.session.Locks.Revert()
 	}
-	for _, holder := range w.session.Locks.Settle() {
+	for _, holder := range w.session.Locks.Settle(w.link.conn.Context()) {
 		w.link.holdLock(holder)
 	}
 }
 
-// holdLock keeps a lock until it is released or lost, or the link ends.
+// holdLock keeps holder until its lock is released or lost, or the link ends.
 func (l *link) holdLock(holder *advisory.Holder) {
-	ctx, release := context.WithCancel(l.conn.Context())
-	lock := &heldLock{release, make(chan struct{})}
-	l.locks.Store(holder.Token, lock)
+	l.locks.Store(holder.Lock.Token, holder)
+	stopWatching := context.AfterFunc(l.conn.Context(), holder.Stop)
 	go func() {
-		defer release()
-		_ = holder.Hold(ctx) // the proxy knows whether it has asked for the release
-		l.locks.Delete(holder.Token)
-		close(lock.ended)
+		holder.Wait()
+		stopWatching()
+		l.locks.CompareAndDelete(holder.Lock.Token, holder)
 	}()
 }
 
-func (l *link) receiveWatchLock(call rpc.Request, id *LockToken) {
-	value, found := l.locks.Load(id.Token)
-	if !found {
-		call.Fail(errLockLost)
-		return
+func (l *link) findHolder(token uint64) *advisory.Holder {
+	value, _ := l.locks.Load(token)
+	holder, _ := value.(*advisory.Holder)
+	return holder
+}
+
+func (l *link) receiveWatchLock(call rpc.Request, message *AdvisoryLock) {
+	holder := l.findHolder(message.Token)
+	if holder == nil {
+		holder = advisory.StartHolder(l.server.config.DB, decodeLock(message))
+		l.holdLock(holder)
 	}
 	go func() {
-		<-value.(*heldLock).ended
-		call.Reply(nil)
+		if holder.Wait() {
+			call.Reply(nil)
+		} else {
+			call.Fail(errHolderStopped)
+		}
 	}()
 }
 
-func (l *link) receiveUnlock(call rpc.Request, id *LockToken) {
-	if value, found := l.locks.Load(id.Token); found {
-		value.(*heldLock).release()
-	}
-	l.receiveWatchLock(call, id)
+func (l *link) receiveUnlock(call rpc.Request, message *AdvisoryLock) {
+	go func() {
+		err := decodeLock(message).Release(l.conn.Context(), l.server.config.DB)
+		if holder := l.findHolder(message.Token); holder != nil {
+			holder.Stop()
+		}
+		if err != nil {
+			call.Fail(err)
+		} else {
+			call.Reply(nil)
+		}
+	}()
 }

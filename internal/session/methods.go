@@ -20,10 +20,10 @@ const (
 	MethodRollback // TransactionID, cluster.Empty
 	// MethodFence closes a link, and is answered when none of its requests is running or can still start.
 	MethodFence // LinkID, cluster.Empty
-	// MethodWatchLock is answered when an advisory lock is no longer held.
-	MethodWatchLock // LockToken, cluster.Empty
-	// MethodUnlock releases an advisory lock, and is answered like MethodWatchLock.
-	MethodUnlock // LockToken, cluster.Empty
+	// MethodWatchLock makes the node keep a granted advisory lock. It succeeds when that is found to have expired.
+	MethodWatchLock // AdvisoryLock, cluster.Empty
+	// MethodUnlock releases an advisory lock.
+	MethodUnlock // AdvisoryLock, cluster.Empty
 )
 
 // Sizes of a link's tables, which save resending statements and settings. The proxy chooses the slots.

@@ -142,7 +142,7 @@ func (x Reply_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_State.Descriptor instead.
 func (Reply_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // LinkID names one connection of a proxy to a node. It is random.
@@ -855,50 +855,6 @@ func (x *AdvisoryLocks) GetLocks() []*AdvisoryLock {
 	return nil
 }
 
-type LockToken struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LockToken) Reset() {
-	*x = LockToken{}
-	mi := &file_internal_session_session_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LockToken) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LockToken) ProtoMessage() {}
-
-func (x *LockToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LockToken.ProtoReflect.Descriptor instead.
-func (*LockToken) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *LockToken) GetToken() uint64 {
-	if x != nil {
-		return x.Token
-	}
-	return 0
-}
-
 // Reply answers a Request or a Continuation.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -926,7 +882,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_session_session_proto_msgTypes[10]
+	mi := &file_internal_session_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +894,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[10]
+	mi := &file_internal_session_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +907,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{10}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reply) GetState() Reply_State {
@@ -1037,7 +993,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_session_session_proto_msgTypes[11]
+	mi := &file_internal_session_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1005,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[11]
+	mi := &file_internal_session_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1018,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{11}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetOutput() []byte {
@@ -1105,7 +1061,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_internal_session_session_proto_msgTypes[12]
+	mi := &file_internal_session_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1073,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[12]
+	mi := &file_internal_session_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1086,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{12}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SettingChange) GetName() string {
@@ -1171,7 +1127,7 @@ type Continuation struct {
 
 func (x *Continuation) Reset() {
 	*x = Continuation{}
-	mi := &file_internal_session_session_proto_msgTypes[13]
+	mi := &file_internal_session_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1139,7 @@ func (x *Continuation) String() string {
 func (*Continuation) ProtoMessage() {}
 
 func (x *Continuation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[13]
+	mi := &file_internal_session_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1152,7 @@ func (x *Continuation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Continuation.ProtoReflect.Descriptor instead.
 func (*Continuation) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{13}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Continuation) GetTransaction() uint64 {
@@ -1243,7 +1199,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_session_session_proto_msgTypes[14]
+	mi := &file_internal_session_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1211,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[14]
+	mi := &file_internal_session_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1224,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{14}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransactionID) GetTransaction() uint64 {
@@ -1337,9 +1293,7 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x06R\x05token\"B\n" +
 	"\rAdvisoryLocks\x121\n" +
-	"\x05locks\x18\x01 \x03(\v2\x1b.spate.session.AdvisoryLockR\x05locks\"!\n" +
-	"\tLockToken\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x06R\x05token\"\xeb\x03\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1b.spate.session.AdvisoryLockR\x05locks\"\xeb\x03\n" +
 	"\x05Reply\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.spate.session.Reply.StateR\x05state\x12/\n" +
 	"\aresults\x18\x02 \x03(\v2\x15.spate.session.ResultR\aresults\x12\x14\n" +
@@ -1399,7 +1353,7 @@ func file_internal_session_session_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_session_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_session_session_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_session_session_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_session_session_proto_goTypes = []any{
 	(Placement)(0),        // 0: spate.session.Placement
 	(Reply_State)(0),      // 1: spate.session.Reply.State
@@ -1412,12 +1366,11 @@ var file_internal_session_session_proto_goTypes = []any{
 	(*Sequences)(nil),     // 8: spate.session.Sequences
 	(*AdvisoryLock)(nil),  // 9: spate.session.AdvisoryLock
 	(*AdvisoryLocks)(nil), // 10: spate.session.AdvisoryLocks
-	(*LockToken)(nil),     // 11: spate.session.LockToken
-	(*Reply)(nil),         // 12: spate.session.Reply
-	(*Result)(nil),        // 13: spate.session.Result
-	(*SettingChange)(nil), // 14: spate.session.SettingChange
-	(*Continuation)(nil),  // 15: spate.session.Continuation
-	(*TransactionID)(nil), // 16: spate.session.TransactionID
+	(*Reply)(nil),         // 11: spate.session.Reply
+	(*Result)(nil),        // 12: spate.session.Result
+	(*SettingChange)(nil), // 13: spate.session.SettingChange
+	(*Continuation)(nil),  // 14: spate.session.Continuation
+	(*TransactionID)(nil), // 15: spate.session.TransactionID
 }
 var file_internal_session_session_proto_depIdxs = []int32{
 	5,  // 0: spate.session.Request.steps:type_name -> spate.session.Step
@@ -1427,11 +1380,11 @@ var file_internal_session_session_proto_depIdxs = []int32{
 	6,  // 4: spate.session.Step.statement:type_name -> spate.session.Statement
 	9,  // 5: spate.session.AdvisoryLocks.locks:type_name -> spate.session.AdvisoryLock
 	1,  // 6: spate.session.Reply.state:type_name -> spate.session.Reply.State
-	13, // 7: spate.session.Reply.results:type_name -> spate.session.Result
+	12, // 7: spate.session.Reply.results:type_name -> spate.session.Result
 	8,  // 8: spate.session.Reply.sequences:type_name -> spate.session.Sequences
 	10, // 9: spate.session.Reply.locks:type_name -> spate.session.AdvisoryLocks
 	7,  // 10: spate.session.Result.description:type_name -> spate.session.Description
-	14, // 11: spate.session.Result.setting_changes:type_name -> spate.session.SettingChange
+	13, // 11: spate.session.Result.setting_changes:type_name -> spate.session.SettingChange
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -1444,14 +1397,14 @@ func file_internal_session_session_proto_init() {
 	if File_internal_session_session_proto != nil {
 		return
 	}
-	file_internal_session_session_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_session_session_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_session_session_proto_rawDesc), len(file_internal_session_session_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

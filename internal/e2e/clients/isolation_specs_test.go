@@ -101,11 +101,9 @@ func getSortedLines(h history) []string { return slices.Sorted(strings.Lines(h.S
 
 // knownDifferences are the permutations that do not pass. docs/sql.md explains each.
 var knownDifferences = map[string][]int{
-	"insert-conflict-specconflict": {1},                                    // depends on how often an index expression is evaluated
-	"lock-update-delete":           {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, // an undetected deadlock through a session-level lock
-	"multixact-no-forget":          {0},                                    // shows default_transaction_isolation
-	"sequence-ddl":                 {1},                                    // nextval does not wait for an uncommitted ALTER SEQUENCE
-	"vacuum-no-cleanup-lock":       {0, 1, 2, 3, 4},                        // show the planner statistics in pg_class
+	"insert-conflict-specconflict": {1},             // depends on how often an index expression is evaluated
+	"multixact-no-forget":          {0},             // shows default_transaction_isolation
+	"vacuum-no-cleanup-lock":       {0, 1, 2, 3, 4}, // show the planner statistics in pg_class
 }
 
 // TestIsolationSpecs requires of each permutation that PostgreSQL gives the same results in some serial order.

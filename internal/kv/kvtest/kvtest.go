@@ -1,7 +1,7 @@
 // Package kvtest is an in-memory kv.DB for tests of the layers above it.
 //
 // It is serializable by the simplest means: readers use a snapshot, and one transaction at a time may
-// lock or write. Keys of keys.SystemGroup have a lock of their own, so that sequence transactions can run
+// lock or write. Each index of keys.SystemGroup has a lock of its own, so that sequence transactions can run
 // during a user's. Rows have no locks, so wait policy Skip skips nothing.
 package kvtest
 
@@ -28,8 +28,8 @@ type tree = btree.Map[string, []byte]
 type DB struct {
 	mutex   sync.Mutex
 	catalog *kv.Catalog
-	// domains holds the user keys and the system keys.
-	domains [2]domain
+	// domains holds the user keys, and then the system keys by index.
+	domains [keys.FirstUserID]domain
 }
 
 type domain struct {
@@ -64,7 +64,7 @@ func (db *DB) Begin(_ context.Context, options kv.Options) (kv.Txn, error) {
 type transaction struct {
 	db                   *DB
 	options              kv.Options
-	views                [2]view
+	views                [keys.FirstUserID]view
 	catalog, baseCatalog *kv.Catalog
 	usedObjects          []kv.ObjectID
 	// undo has one record per change; savepoint n is the state before undo[n-1].
@@ -97,7 +97,7 @@ var errFinished = errors.New("kvtest: transaction has ended")
 
 func getDomain(key []byte) int {
 	if len(key) >= keys.PrefixLength && keys.GroupID(binary.BigEndian.Uint32(keys.GetRoute(key))) == keys.SystemGroup {
-		return 1
+		return int(min(max(keys.GetIndex(key), 1), keys.FirstUserID-1))
 	}
 	return 0
 }

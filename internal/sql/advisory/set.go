@@ -3,6 +3,7 @@ package advisory
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"spate/internal/kv"
@@ -17,7 +18,7 @@ type Lock struct {
 	Target
 	// Count is the number of unlock calls that release it.
 	Count int64
-	// Token is that of its Holder.
+	// Token is random, and identifies the grant.
 	Token uint64
 }
 
@@ -32,6 +33,14 @@ type Set struct {
 
 	settled  []Lock
 	acquired []*Holder
+	// declared describes the last call of kv.WaitTracker.DeclareWaiters, which stopDeclaring ends.
+	declared      declaration
+	stopDeclaring func()
+}
+
+type declaration struct {
+	priority  uint64
+	lockCount int
 }
 
 // Load starts a request of a session that has held.
@@ -43,17 +52,33 @@ func (s *Set) IsChanged() bool { return !slices.Equal(s.Held, s.settled) }
 // Revert undoes the changes since the last Load or Settle.
 func (s *Set) Revert() { s.Held = s.settled }
 
-// Settle makes the changes final, and returns the holders of the new locks. The caller calls Hold on each,
-// and ends the holders of the earlier locks that are no longer in Held.
-func (s *Set) Settle() (holders []*Holder) {
-	for _, holder := range s.acquired {
-		if s.findHeld(holder.target) >= 0 {
-			holders = append(holders, holder)
-		} else {
-			holder.txn.Rollback()
-		}
+// Settle makes the changes final, and returns the holders of the new locks. The caller stops each of them
+// eventually, and releases the earlier locks that are no longer in Held.
+func (s *Set) Settle(ctx context.Context) (holders []*Holder) {
+	s.endDeclaration()
+	if len(s.acquired) > 0 {
+		holders = s.releaseUnheld(ctx)
 	}
 	s.settled, s.acquired = s.Held, nil
+	return holders
+}
+
+// releaseUnheld releases the acquired locks that are not in Held, and returns the holders of the others.
+func (s *Set) releaseUnheld(ctx context.Context) (holders []*Holder) {
+	var releases sync.WaitGroup
+	defer releases.Wait()
+	for _, holder := range s.acquired {
+		if s.findHeld(holder.Lock.Target) >= 0 {
+			holders = append(holders, holder)
+			continue
+		}
+		releases.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, expiryDelay)
+			defer cancel()
+			_ = holder.Lock.Release(ctx, holder.db) // the lock expires otherwise
+			holder.Stop()
+		})
+	}
 	return holders
 }
 
@@ -67,7 +92,7 @@ func (s *Set) listGranted() (granted []Lock) {
 		granted = append(granted, Lock{Target: lock.Target, Token: lock.Token})
 	}
 	for _, holder := range s.acquired {
-		granted = append(granted, Lock{Target: holder.target, Token: holder.Token})
+		granted = append(granted, holder.Lock)
 	}
 	return granted
 }
@@ -82,8 +107,33 @@ func NewMixedUseError() error {
 	return sqlerr.NewUnsupported("a session-level advisory lock together with another mode or level of the same lock")
 }
 
-// Acquire takes a lock, or takes it once more. It reports false if wait is kv.NoWait and another session has it.
-func (s *Set) Acquire(ctx context.Context, db kv.DB, target Target, wait kv.WaitPolicy) (bool, error) {
+// DeclareWaiters tells deadlock detection that the session's holders wait for txn, until Settle.
+func (s *Set) DeclareWaiters(db kv.DB, txn kv.Txn) {
+	lockCount := len(s.settled) + len(s.acquired)
+	if lockCount == 0 {
+		return
+	}
+	current := declaration{txn.GetPriority(), lockCount}
+	if tracker, isTracker := db.(kv.WaitTracker); isTracker && current != s.declared {
+		var livenessKeys [][]byte
+		for _, lock := range s.listGranted() {
+			livenessKeys = append(livenessKeys, lock.getLivenessKey(lock.Token))
+		}
+		s.endDeclaration()
+		s.declared, s.stopDeclaring = current, tracker.DeclareWaiters(current.priority, livenessKeys)
+	}
+}
+
+func (s *Set) endDeclaration() {
+	if s.stopDeclaring != nil {
+		s.stopDeclaring()
+		s.declared, s.stopDeclaring = declaration{}, nil
+	}
+}
+
+// Acquire takes a lock, or takes it once more. It reports false if request.Wait is kv.NoWait and another session has it.
+func (s *Set) Acquire(ctx context.Context, request Request) (bool, error) {
+	target := request.Target
 	if index := s.findHeld(target); index >= 0 {
 		s.Held = slices.Clone(s.Held)
 		s.Held[index].Count++
@@ -98,11 +148,12 @@ func (s *Set) Acquire(ctx context.Context, db kv.DB, target Target, wait kv.Wait
 	case len(granted) >= MaxLocks:
 		return false, sqlerr.New(sqlerr.ProgramLimitExceeded, "session exceeds the limit of %d session-level advisory locks", MaxLocks)
 	default:
-		holder, err := acquireHolder(ctx, db, target, wait, s.Timeout)
+		holder, err := request.lockForSession(ctx)
 		if holder == nil {
 			return false, err
 		}
-		s.acquired, lock.Token = append(s.acquired, holder), holder.Token
+		s.acquired, lock.Token = append(s.acquired, holder), holder.Lock.Token
+		s.DeclareWaiters(request.DB, request.Txn)
 	}
 	s.Held = append(slices.Clip(s.Held), lock)
 	return true, nil
@@ -127,7 +178,7 @@ func (s *Set) Fence(ctx context.Context, txn kv.Txn) error {
 		if !txn.GetStatistics().HasWrites {
 			break
 		}
-		if err := lock.fence(ctx, txn, lock.Token); err != nil {
+		if err := lock.fence(ctx, txn); err != nil {
 			return err
 		}
 	}

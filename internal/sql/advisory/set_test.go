@@ -1,7 +1,6 @@
 package advisory_test
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -24,28 +23,30 @@ func TestFenceOrdersCommitsBeforeTheNextGrant(t *testing.T) {
 			require.NoError(t, txn.Write(t.Context(), []kv.Mutation{{Key: key, Value: []byte{}}}))
 			return txn
 		}
-		var first, second advisory.Set
-		_, err := first.Acquire(t.Context(), db, target, kv.Block)
-		require.NoError(t, err)
-		fenced, late := beginWrite("fenced"), beginWrite("late")
+		fenced, late, waiting := beginWrite("fenced"), beginWrite("late"), beginWrite("waiting")
 		defer late.Rollback()
+		defer waiting.Rollback()
+		var first, second advisory.Set
+		_, err := first.Acquire(t.Context(), advisory.Request{Target: target, DB: db, Txn: fenced})
+		require.NoError(t, err)
+		holder := first.Settle(t.Context())[0]
+		time.Sleep(time.Second)
 		require.NoError(t, first.Fence(t.Context(), fenced))
 
 		// The holder ends without the knowledge of its session.
-		ended, cancel := context.WithCancel(t.Context())
-		cancel()
-		require.NoError(t, first.Settle()[0].Hold(ended))
+		holder.Stop()
 		granted := make(chan error, 1)
 		go func() {
-			_, err := second.Acquire(t.Context(), db, target, kv.Block)
+			_, err := second.Acquire(t.Context(), advisory.Request{Target: target, DB: db, Txn: waiting})
 			granted <- err
 		}()
-		time.Sleep(time.Second)
+		time.Sleep(10 * time.Second)
 		require.Empty(t, granted)
 		require.NoError(t, fenced.Commit(t.Context(), kv.Receipt{}))
 		require.NoError(t, <-granted)
 		require.Equal(t, sqlerr.AdminShutdown, sqlerr.GetCode(first.Fence(t.Context(), late)))
+		require.True(t, advisory.StartHolder(db, holder.Lock).Wait(), "a new holder finds the lock lost")
 		second.Revert()
-		second.Settle()
+		second.Settle(t.Context())
 	})
 }

@@ -73,6 +73,11 @@ func (c *change) alterSequence(statement *ast.AlterSeqStmt) error {
 }
 
 func (c *change) applySequenceOptions(sequence *catalog.Sequence, options map[string]*ast.DefElem) error {
+	if c.schema.GetObject(sequence.OID) != nil {
+		if err := table.LockSequence(c.host, sequence); err != nil {
+			return err
+		}
+	}
 	numbers := map[string]int64{}
 	for name, option := range options {
 		var err error

@@ -56,11 +56,15 @@ func newAdvisoryFunctions(name string, wait kv.WaitPolicy, operation func(*Runti
 	return functions
 }
 
+func (r *Runtime) newLockRequest(target advisory.Target, wait kv.WaitPolicy) advisory.Request {
+	return advisory.Request{Target: target, DB: r.engine.db, Txn: r.txn, Wait: wait, Timeout: r.session.Locks.Timeout}
+}
+
 func (r *Runtime) lockForTransaction(target advisory.Target, wait kv.WaitPolicy) (bool, error) {
 	if r.session.Locks.IsGranted(target.Tuple) {
 		return false, advisory.NewMixedUseError()
 	}
-	isGranted, err := target.Lock(r.ctx, r.txn, wait)
+	isGranted, err := r.newLockRequest(target, wait).LockForTransaction(r.ctx)
 	if state := r.getTransactionState(); isGranted {
 		if state.advisoryTuples == nil {
 			state.advisoryTuples = map[string]bool{}
@@ -74,7 +78,7 @@ func (r *Runtime) lockForSession(target advisory.Target, wait kv.WaitPolicy) (bo
 	if r.getTransactionState().advisoryTuples[target.Tuple] {
 		return false, advisory.NewMixedUseError()
 	}
-	return r.session.Locks.Acquire(r.ctx, r.engine.db, target, wait)
+	return r.session.Locks.Acquire(r.ctx, r.newLockRequest(target, wait))
 }
 
 func (r *Runtime) unlockForSession(target advisory.Target, _ kv.WaitPolicy) (bool, error) {

@@ -105,6 +105,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 	if request.Literals != nil {
 		request.Parameters = request.Literals
 	}
+	session.Locks.DeclareWaiters(e.db, txn)
 	r := e.acquireRuntime(ctx, txn, session)
 	r.request, r.namespace, r.catalogSource = request, p.namespace, txn.GetCatalog()
 	rowCount, err = p.Run(r, request.Parameters, (*clientSink)(r))
@@ -120,7 +121,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 
 // RunDeferredChecks checks the constraints that txn has deferred until its commit.
 func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Session) error {
-	if session.transaction == nil {
+	if session.Locks.DeclareWaiters(e.db, txn); session.transaction == nil {
 		return nil
 	}
 	r := e.acquireRuntime(ctx, txn, session)

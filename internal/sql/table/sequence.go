@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -20,6 +21,8 @@ const (
 	// counterIndex holds one row per sequence counter: the last value given to any node.
 	counterIndex  keys.IndexID = 2
 	counterColumn row.ColumnID = 1
+	// definitionIndex holds no rows. A transaction that alters a sequence locks its key there.
+	definitionIndex keys.IndexID = 5
 
 	// A block is sized to last blockDuration, and is not used after blockLifetime, which bounds how far
 	// out of order the values of different nodes are.
@@ -33,6 +36,8 @@ const (
 	allocationTimeout  = 10 * time.Second
 	allocationAttempts = 8
 )
+
+var errDefinitionLocked = errors.New("an open transaction has altered the sequence")
 
 // Sequences hands out sequence values from blocks that this node allocates in separate transactions.
 // It is safe for concurrent use.
@@ -100,26 +105,56 @@ func (s *Sequences) Advance(host Host, oid types.OID) (int64, error) {
 	}
 	cache := s.getCache(sequence)
 	host.GetTransaction().UseCatalog(cache.dependencies)
-	for {
+	// A transaction with catalog changes has locked the catalog, so no other one is altering the sequence.
+	for isDefinitionStable := schema.IsUncommitted(); ; {
 		if value, ok := s.takeValue(cache, sequence); ok {
 			return value, nil
 		}
 		if err := routeToOwner(host, schema.GetTable(sequence.OwnerTable), sequence.OwnerColumn); err != nil {
 			return 0, err
 		}
-		pending := s.requestBlock(cache, sequence)
+		pending := s.requestBlock(cache, sequence, isDefinitionStable)
 		if pending == nil {
 			continue
 		}
 		select {
 		case <-pending.done:
-			if pending.err != nil {
+			if errors.Is(pending.err, errDefinitionLocked) {
+				if err := s.waitForDefinition(host, sequence); err != nil {
+					return 0, err
+				}
+				isDefinitionStable = true
+			} else if pending.err != nil {
 				return 0, sqlerr.Convert(pending.err)
 			}
 		case <-host.GetContext().Done():
 			return 0, context.Cause(host.GetContext())
 		}
 	}
+}
+
+// LockSequence makes nextval wait for the caller's transaction wherever it needs a new block. The blocks that
+// nodes already have precede the change.
+func LockSequence(host Host, sequence *catalog.Sequence) error {
+	_, err := host.GetTransaction().Get(host.GetContext(), getSequenceKey(definitionIndex, sequence), kv.ReadOptions{Mode: kv.Exclusive})
+	return err
+}
+
+// waitForDefinition waits for the transaction that has called LockSequence, and fails if it has changed sequence.
+func (s *Sequences) waitForDefinition(host Host, sequence *catalog.Sequence) error {
+	ctx, transaction := host.GetContext(), host.GetTransaction()
+	if _, err := transaction.Get(ctx, getSequenceKey(definitionIndex, sequence), kv.ReadOptions{Mode: kv.Shared}); err != nil || transaction.GetCatalog().Uncommitted {
+		return err
+	}
+	latest, err := s.db.Begin(ctx, kv.Options{})
+	if err != nil {
+		return err
+	}
+	defer latest.Rollback()
+	if id := sequence.GetObjectID(); !bytes.Equal(latest.GetCatalog().Objects[id], transaction.GetCatalog().Objects[id]) {
+		return &kv.RetryError{Cause: kv.SchemaChange, Detail: "a concurrent transaction changed sequence " + sequence.Name}
+	}
+	return nil
 }
 
 // routeToOwner reads the end of a table whose rows are appended there, if the transaction has touched no
@@ -170,13 +205,13 @@ func (s *Sequences) takeValue(c *sequenceCache, sequence *catalog.Sequence) (val
 	c.last = catalog.SequenceState{Value: value, IsCalled: true}
 	c.usedCount++
 	if c.size >= prefetchSize && c.current.count == c.size/2 && c.spare.count == 0 && c.pending == nil {
-		s.startAllocation(c, sequence, block{})
+		s.startAllocation(c, sequence, block{}, false)
 	}
 	return value, true
 }
 
 // requestBlock returns the allocation to wait for, or nil if a block has arrived meanwhile.
-func (s *Sequences) requestBlock(c *sequenceCache, sequence *catalog.Sequence) *allocation {
+func (s *Sequences) requestBlock(c *sequenceCache, sequence *catalog.Sequence, isDefinitionStable bool) *allocation {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.hasValue() {
@@ -188,12 +223,12 @@ func (s *Sequences) requestBlock(c *sequenceCache, sequence *catalog.Sequence) *
 			unused = c.spare
 		}
 		c.current, c.spare = block{}, block{}
-		s.startAllocation(c, sequence, unused)
+		s.startAllocation(c, sequence, unused, isDefinitionStable)
 	}
 	return c.pending
 }
 
-func (s *Sequences) startAllocation(c *sequenceCache, sequence *catalog.Sequence, unused block) {
+func (s *Sequences) startAllocation(c *sequenceCache, sequence *catalog.Sequence, unused block, isDefinitionStable bool) {
 	size := c.usedCount * int64(blockDuration) / max(int64(time.Since(c.allocatedAt)), 1)
 	size = min(max(min(size, c.size*blockGrowth), sequence.Cache, 1), maxBlockSize)
 	pending := &allocation{done: make(chan struct{})}
@@ -201,6 +236,14 @@ func (s *Sequences) startAllocation(c *sequenceCache, sequence *catalog.Sequence
 	go func() {
 		var allocated block
 		pending.err = s.runTransaction(context.Background(), func(ctx context.Context, transaction kv.Txn) (err error) {
+			if !isDefinitionStable {
+				_, err := transaction.Get(ctx, getSequenceKey(definitionIndex, sequence), kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait})
+				if errors.Is(err, kv.ErrLockUnavailable) {
+					return errDefinitionLocked
+				} else if err != nil {
+					return err
+				}
+			}
 			allocated, err = allocateBlock(ctx, transaction, sequence, size, unused)
 			return err
 		})
@@ -213,6 +256,9 @@ func (s *Sequences) startAllocation(c *sequenceCache, sequence *catalog.Sequence
 			} else {
 				c.spare = allocated
 			}
+		}
+		if errors.Is(pending.err, errDefinitionLocked) && c.current.count+c.spare.count == 0 {
+			c.current = unused // expired, and kept to avoid a gap
 		}
 		c.pending = nil
 		close(pending.done)
@@ -240,9 +286,11 @@ func (s *Sequences) runTransaction(ctx context.Context, run func(context.Context
 	}
 }
 
-func getCounterKey(sequence *catalog.Sequence) []byte {
-	return keys.AppendInteger(keys.AppendPrefix(nil, counterIndex, keys.SystemGroup), sequence.CounterID)
+func getSequenceKey(index keys.IndexID, sequence *catalog.Sequence) []byte {
+	return keys.AppendInteger(keys.AppendPrefix(nil, index, keys.SystemGroup), sequence.CounterID)
 }
+
+func getCounterKey(sequence *catalog.Sequence) []byte { return getSequenceKey(counterIndex, sequence) }
 
 func readCounter(ctx context.Context, transaction kv.Txn, sequence *catalog.Sequence, mode kv.ReadMode) (catalog.SequenceState, error) {
 	stored, err := transaction.Get(ctx, getCounterKey(sequence), kv.ReadOptions{Mode: mode})

@@ -1,0 +1,37 @@
+package proxy
+
+import (
+	"context"
+
+	"spate/internal/ctxtime"
+	"spate/internal/rpc"
+	"spate/internal/session"
+)
+
+// waitForAnyLink returns the link to a node that answers, or nil if ctx ends first.
+func (r *router) waitForAnyLink(ctx context.Context) *link {
+	for ctx.Err() == nil {
+		if l := r.findLink(&session.Request{}); l != nil {
+			return l
+		}
+		ctxtime.Sleep(ctx, redialDelay)
+	}
+	return nil
+}
+
+// callAnyNode repeats an idempotent call until a node answers it or ctx ends. It starts with preferred, which may be nil.
+func (r *router) callAnyNode(ctx context.Context, preferred *link, method rpc.Method, request, response rpc.Message) error {
+	for l := preferred; ; l = nil {
+		if !l.isUsable() {
+			if l = r.waitForAnyLink(ctx); l == nil {
+				return context.Cause(ctx)
+			}
+		}
+		l.countCall()
+		err := l.conn.Call(ctx, method, request, response)
+		if l.replyCount.Add(1); err == nil {
+			return nil
+		}
+		ctxtime.Sleep(ctx, redialDelay)
+	}
+}
