@@ -93,12 +93,42 @@ func (f *kubernetesFlags) newProvisioner() (*kubernetes.Provisioner, error) {
 	return kubernetes.New(cmp.Or(f.url, "https://"+net.JoinHostPort(host, os.Getenv("KUBERNETES_SERVICE_PORT"))), f.accountDirectory, f.template)
 }
 
+// witnessFlags configures the controller's part in the freshness proofs of reads.
+type witnessFlags struct {
+	isEnabled bool
+	port      int
+	timeout   time.Duration
+}
+
+func (f *witnessFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.BoolVar(&f.isEnabled, "witness", true, "let reads prove their freshness by asking two controllers; otherwise each waits for a storage round")
+	flags.IntVar(&f.port, "witness-port", 0, "port for those requests, on the host of --listen; 0 picks a free one")
+	flags.DurationVar(&f.timeout, "witness-timeout", 0, "resume failovers after the previous controllers and a compute node have been silent this long; a read can be stale if they still run (default: never)")
+}
+
+// configure requires config.Listener and config.Address.
+func (f *witnessFlags) configure(config *controller.Config) (err error) {
+	if config.WitnessTimeout = f.timeout; !f.isEnabled {
+		return nil
+	}
+	bound := *config.Listener.Addr().(*net.TCPAddr)
+	bound.Port = f.port
+	if config.WitnessListener, err = config.Network.Listen(bound.String()); err != nil {
+		return fmt.Errorf("--witness-port: %w", err)
+	}
+	host, _, _ := net.SplitHostPort(config.Address) // listenForPeers returns host:port
+	config.WitnessAddress = net.JoinHostPort(host, strconv.Itoa(config.WitnessListener.Addr().(*net.TCPAddr).Port))
+	return nil
+}
+
 func newControllerCommand() *cobra.Command {
 	var node nodeFlags
 	var scaling scalingFlags
 	var provisioner string
 	var agents []string
 	var pods kubernetesFlags
+	var witness witnessFlags
 	command := &cobra.Command{
 		Use:   "controller",
 		Short: "Run one controller; of several, one is active",
@@ -129,6 +159,9 @@ func newControllerCommand() *cobra.Command {
 				if config.Listener, config.Address, err = node.listenForPeers(config.Network); err != nil {
 					return err
 				}
+				if err := witness.configure(&config); err != nil {
+					return errors.Join(err, config.Listener.Close())
+				}
 				node.monitor.SetReadinessCheck(nil)
 				return controller.Run(ctx, config)
 			})
@@ -139,6 +172,7 @@ func newControllerCommand() *cobra.Command {
 	command.Flags().StringVar(&provisioner, "provisioner", "none", "what starts compute nodes: none (you do), local (processes on this machine), agents or kubernetes")
 	command.Flags().StringSliceVar(&agents, "agents", nil, "addresses of the 'spate agent' processes, for --provisioner agents")
 	pods.register(command)
+	witness.register(command)
 	scaling.register(command, "--min-nodes", "all", "2GiB")
 	return command
 }

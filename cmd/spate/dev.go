@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 
 	"github.com/pbnjay/memory"
 	"github.com/spf13/cobra"
@@ -42,7 +43,7 @@ func (f *devFlags) start(ctx context.Context) (_ *dev.Cluster, err error) {
 		return nil, err
 	}
 	config.Store, config.NodeCount, config.NodeStartDelay = f.store.Store, policy.MinNodes, f.scaling.startDelay
-	config.ControllerArguments = append(f.scaling.getArguments(), "--provisioner", "local")
+	config.ControllerArguments = slices.Concat(f.scaling.getArguments(), []string{"--provisioner", "local"}, config.ControllerArguments)
 	config.StorageArguments = append(config.StorageArguments, "--latency", f.latency.String())
 	return dev.Start(ctx, config)
 }
@@ -74,6 +75,7 @@ directory, it has the same data and credentials.`,
 	flags.IntVar(&f.config.AdminPort, "admin-port", 8433, "HTTP port on loopback; 0 picks a free one")
 	flags.Var(&f.latency, "storage-latency", "delay added to every storage request; 0 for none")
 	flags.StringArrayVar(&f.config.StorageArguments, "storage-flag", nil, "flag for each 'spate storage', such as --storage-flag=--tail-probability=0.01")
+	flags.StringArrayVar(&f.config.ControllerArguments, "controller-flag", nil, "flag for each 'spate controller', such as --controller-flag=--witness=false")
 	f.scaling.register(command, "by machine size", "by machine size", "by machine size")
 	f.store.register(command, "s3://bucket/prefix to use in place of the stand-in, with the AWS credential chain")
 	return command

@@ -100,8 +100,10 @@ type State struct {
 	Counters *Counters `protobuf:"bytes,9,opt,name=counters,proto3" json:"counters,omitempty"`
 	// The node count that an operator chose, or 0 if the autoscaler chooses.
 	PinnedNodeCount uint32 `protobuf:"varint,10,opt,name=pinned_node_count,json=pinnedNodeCount,proto3" json:"pinned_node_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent if nodes must prove their freshness with slots. Every earlier set has been revoked.
+	Witnesses     *WitnessSet `protobuf:"bytes,11,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -204,6 +206,129 @@ func (x *State) GetPinnedNodeCount() uint32 {
 	return 0
 }
 
+func (x *State) GetWitnesses() *WitnessSet {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+// WitnessSet names the controllers that confirm, all of them together, that a node is not fenced.
+type WitnessSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From next_epoch, so a later set has a higher ID.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The term of the controller that recorded the set.
+	Term          uint64     `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Members       []*Witness `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessSet) Reset() {
+	*x = WitnessSet{}
+	mi := &file_internal_cluster_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessSet) ProtoMessage() {}
+
+func (x *WitnessSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessSet.ProtoReflect.Descriptor instead.
+func (*WitnessSet) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WitnessSet) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WitnessSet) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *WitnessSet) GetMembers() []*Witness {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// Witness identifies one run of a controller.
+type Witness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_internal_cluster_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Witness) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Witness) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // Counters holds totals since the cluster was created.
 type Counters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -219,7 +344,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_state_proto_msgTypes[1]
+	mi := &file_internal_cluster_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +356,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[1]
+	mi := &file_internal_cluster_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +369,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Counters) GetMoves() uint64 {
@@ -306,7 +431,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_cluster_state_proto_msgTypes[2]
+	mi := &file_internal_cluster_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +443,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[2]
+	mi := &file_internal_cluster_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +456,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Node) GetId() uint64 {
@@ -449,7 +574,7 @@ type CheckpointReference struct {
 
 func (x *CheckpointReference) Reset() {
 	*x = CheckpointReference{}
-	mi := &file_internal_cluster_state_proto_msgTypes[3]
+	mi := &file_internal_cluster_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +586,7 @@ func (x *CheckpointReference) String() string {
 func (*CheckpointReference) ProtoMessage() {}
 
 func (x *CheckpointReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[3]
+	mi := &file_internal_cluster_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +599,7 @@ func (x *CheckpointReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReference.ProtoReflect.Descriptor instead.
 func (*CheckpointReference) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckpointReference) GetSequence() uint64 {
@@ -530,7 +655,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_cluster_state_proto_msgTypes[4]
+	mi := &file_internal_cluster_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +667,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[4]
+	mi := &file_internal_cluster_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +680,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Range) GetId() uint64 {
@@ -635,7 +760,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_cluster_state_proto_msgTypes[5]
+	mi := &file_internal_cluster_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +772,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[5]
+	mi := &file_internal_cluster_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +785,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Intent) GetId() uint64 {
@@ -705,7 +830,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_cluster_state_proto_msgTypes[6]
+	mi := &file_internal_cluster_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +842,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[6]
+	mi := &file_internal_cluster_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +855,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Delta) GetChanges() *State {
@@ -769,7 +894,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_internal_cluster_state_proto_msgTypes[7]
+	mi := &file_internal_cluster_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +906,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[7]
+	mi := &file_internal_cluster_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +919,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Root) GetSnapshotVersion() uint64 {
@@ -822,7 +947,7 @@ var File_internal_cluster_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/cluster/state.proto\x12\rspate.cluster\"\x90\x03\n" +
+	"\x1cinternal/cluster/state.proto\x12\rspate.cluster\"\xc9\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -836,7 +961,16 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\aintents\x18\b \x03(\v2\x15.spate.cluster.IntentR\aintents\x123\n" +
 	"\bcounters\x18\t \x01(\v2\x17.spate.cluster.CountersR\bcounters\x12*\n" +
 	"\x11pinned_node_count\x18\n" +
-	" \x01(\rR\x0fpinnedNodeCount\"f\n" +
+	" \x01(\rR\x0fpinnedNodeCount\x127\n" +
+	"\twitnesses\x18\v \x01(\v2\x19.spate.cluster.WitnessSetR\twitnesses\"b\n" +
+	"\n" +
+	"WitnessSet\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
+	"\amembers\x18\x03 \x03(\v2\x16.spate.cluster.WitnessR\amembers\"3\n" +
+	"\aWitness\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"f\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05moves\x18\x01 \x01(\x04R\x05moves\x12\x16\n" +
 	"\x06splits\x18\x02 \x01(\x04R\x06splits\x12\x16\n" +
@@ -911,34 +1045,38 @@ func file_internal_cluster_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_cluster_state_proto_goTypes = []any{
 	(NodeState)(0),              // 0: spate.cluster.NodeState
 	(*State)(nil),               // 1: spate.cluster.State
-	(*Counters)(nil),            // 2: spate.cluster.Counters
-	(*Node)(nil),                // 3: spate.cluster.Node
-	(*CheckpointReference)(nil), // 4: spate.cluster.CheckpointReference
-	(*Range)(nil),               // 5: spate.cluster.Range
-	(*Intent)(nil),              // 6: spate.cluster.Intent
-	(*Delta)(nil),               // 7: spate.cluster.Delta
-	(*Root)(nil),                // 8: spate.cluster.Root
+	(*WitnessSet)(nil),          // 2: spate.cluster.WitnessSet
+	(*Witness)(nil),             // 3: spate.cluster.Witness
+	(*Counters)(nil),            // 4: spate.cluster.Counters
+	(*Node)(nil),                // 5: spate.cluster.Node
+	(*CheckpointReference)(nil), // 6: spate.cluster.CheckpointReference
+	(*Range)(nil),               // 7: spate.cluster.Range
+	(*Intent)(nil),              // 8: spate.cluster.Intent
+	(*Delta)(nil),               // 9: spate.cluster.Delta
+	(*Root)(nil),                // 10: spate.cluster.Root
 }
 var file_internal_cluster_state_proto_depIdxs = []int32{
-	3,  // 0: spate.cluster.State.nodes:type_name -> spate.cluster.Node
-	5,  // 1: spate.cluster.State.ranges:type_name -> spate.cluster.Range
-	6,  // 2: spate.cluster.State.intents:type_name -> spate.cluster.Intent
-	2,  // 3: spate.cluster.State.counters:type_name -> spate.cluster.Counters
-	0,  // 4: spate.cluster.Node.state:type_name -> spate.cluster.NodeState
-	4,  // 5: spate.cluster.Node.checkpoint:type_name -> spate.cluster.CheckpointReference
-	5,  // 6: spate.cluster.Intent.inputs:type_name -> spate.cluster.Range
-	5,  // 7: spate.cluster.Intent.outputs:type_name -> spate.cluster.Range
-	1,  // 8: spate.cluster.Delta.changes:type_name -> spate.cluster.State
-	7,  // 9: spate.cluster.Root.deltas:type_name -> spate.cluster.Delta
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 0: spate.cluster.State.nodes:type_name -> spate.cluster.Node
+	7,  // 1: spate.cluster.State.ranges:type_name -> spate.cluster.Range
+	8,  // 2: spate.cluster.State.intents:type_name -> spate.cluster.Intent
+	4,  // 3: spate.cluster.State.counters:type_name -> spate.cluster.Counters
+	2,  // 4: spate.cluster.State.witnesses:type_name -> spate.cluster.WitnessSet
+	3,  // 5: spate.cluster.WitnessSet.members:type_name -> spate.cluster.Witness
+	0,  // 6: spate.cluster.Node.state:type_name -> spate.cluster.NodeState
+	6,  // 7: spate.cluster.Node.checkpoint:type_name -> spate.cluster.CheckpointReference
+	7,  // 8: spate.cluster.Intent.inputs:type_name -> spate.cluster.Range
+	7,  // 9: spate.cluster.Intent.outputs:type_name -> spate.cluster.Range
+	1,  // 10: spate.cluster.Delta.changes:type_name -> spate.cluster.State
+	9,  // 11: spate.cluster.Root.deltas:type_name -> spate.cluster.Delta
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_state_proto_init() }
@@ -952,7 +1090,7 @@ func file_internal_cluster_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_state_proto_rawDesc), len(file_internal_cluster_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,22 +95,27 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 		response = &cluster.HeartbeatResponse{}
 	}
 	clock.Observe(response.Clock)
-	log.SetPace(n.choosePace())
+	n.adaptToLoad(heartbeat)
 	if response.IsFenced || n.cluster.GetView().IsFenced(n.ID) {
 		log.StartProof() // only storage can fence the node, so an idle one must write to find out
 	}
 	return response
 }
 
-func (n *Node) choosePace() wal.Pace {
-	if fixed := n.config.SlotInterval; fixed != 0 {
-		return wal.Pace{Shortest: fixed, Longest: fixed}
-	}
+// adaptToLoad sets the intervals of slots and witness checks.
+func (n *Node) adaptToLoad(heartbeat *cluster.Heartbeat) {
 	liveCount := 0
 	for _, node := range n.cluster.GetView().Nodes {
 		if node.IsLive() {
 			liveCount++
 		}
 	}
-	return wal.ChoosePace(liveCount)
+	pace := wal.ChoosePace(liveCount)
+	if fixed := n.config.SlotInterval; fixed != 0 {
+		pace = wal.Pace{Shortest: fixed, Longest: fixed}
+	}
+	n.Engine.Log.SetPace(pace)
+	if capacity := float64(heartbeat.IntervalNanos) * n.config.Cores; capacity > 0 {
+		n.witnesses.ObserveLoad(float64(heartbeat.CpuNanos)/capacity, liveCount)
+	}
 }

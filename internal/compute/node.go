@@ -26,6 +26,7 @@ import (
 	"spate/internal/sql"
 	"spate/internal/txn"
 	"spate/internal/wal"
+	"spate/internal/witness"
 )
 
 // Shares of Config.MemoryBytes, as divisors. The rest is headroom for Go's collector.
@@ -52,7 +53,7 @@ type Config struct {
 	Cores    float64
 	// MemoryBytes is the memory limit of the process, caches included.
 	MemoryBytes int64
-	// SlotInterval defaults to 5 to 15 ms by the size of the cluster, CheckpointInterval to 3 s.
+	// SlotInterval defaults to 5 to 20 ms by the load and the size of the cluster, CheckpointInterval to 3 s.
 	SlotInterval, CheckpointInterval time.Duration
 	// ReadWallClock defaults to time.Now, ReadCPUTime to the process's CPU time, Seed to a random value.
 	ReadWallClock func() time.Time
@@ -71,13 +72,14 @@ type Node struct {
 	// Handlers serves other processes. The caller may add methods.
 	Handlers *rpc.Handlers
 
-	config   Config
-	logger   *slog.Logger
-	ctx      context.Context
-	stop     context.CancelCauseFunc
-	tasks    sync.WaitGroup
-	cluster  *cluster.Client
-	sessions *session.Server
+	config    Config
+	logger    *slog.Logger
+	ctx       context.Context
+	stop      context.CancelCauseFunc
+	tasks     sync.WaitGroup
+	cluster   *cluster.Client
+	sessions  *session.Server
+	witnesses *witness.Client
 
 	isReady, isLeaving atomic.Bool
 	overloadedAt       atomic.Pointer[time.Time]
@@ -128,6 +130,8 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	})
 	n.checkpoints.lock = make(chan struct{}, 1)
 	n.transfers, n.bursts.ranges = newTransfers(), map[uint64]*arrivals{}
+	n.witnesses = witness.NewClient(n.ctx, config.Network, n.ID, n.cluster.GetView)
+	n.witnesses.Register(handlers)
 	n.Engine.Register(handlers)
 	n.sessions.Register(handlers)
 	n.registerTransferHandlers(handlers)
@@ -135,6 +139,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)
 
 	n.tasks.Go(func() { n.stop(log.Run(n.ctx)) })
+	n.tasks.Go(func() { log.RunWitnessChecks(n.ctx, n.witnesses) })
 	n.tasks.Go(func() { rpc.Serve(n.ctx, config.Listener, n.ID, handlers) })
 	n.tasks.Go(func() { n.cluster.Run(n.ctx) })
 	n.tasks.Go(func() { n.Engine.RunSweeper(n.ctx) })

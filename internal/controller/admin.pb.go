@@ -24,10 +24,12 @@ const (
 
 // Standby to the active controller, so that Status lists it.
 type StandbyHeartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Pid           int64                  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
-	Usage         *cluster.Usage         `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Pid     int64                  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
+	Usage   *cluster.Usage         `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Absent if the standby is not a witness.
+	Witness       *cluster.Witness `protobuf:"bytes,4,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +81,13 @@ func (x *StandbyHeartbeat) GetPid() int64 {
 func (x *StandbyHeartbeat) GetUsage() *cluster.Usage {
 	if x != nil {
 		return x.Usage
+	}
+	return nil
+}
+
+func (x *StandbyHeartbeat) GetWitness() *cluster.Witness {
+	if x != nil {
+		return x.Witness
 	}
 	return nil
 }
@@ -953,11 +962,12 @@ var File_internal_controller_admin_proto protoreflect.FileDescriptor
 
 const file_internal_controller_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/controller/admin.proto\x12\x10spate.controller\x1a\x1einternal/cluster/control.proto\x1a\x1cinternal/cluster/state.proto\"j\n" +
+	"\x1finternal/controller/admin.proto\x12\x10spate.controller\x1a\x1einternal/cluster/control.proto\x1a\x1cinternal/cluster/state.proto\"\x9c\x01\n" +
 	"\x10StandbyHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12*\n" +
-	"\x05usage\x18\x03 \x01(\v2\x14.spate.cluster.UsageR\x05usage\"\xb4\x05\n" +
+	"\x05usage\x18\x03 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x120\n" +
+	"\awitness\x18\x04 \x01(\v2\x16.spate.cluster.WitnessR\awitness\"\xb4\x05\n" +
 	"\x06Status\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x122\n" +
@@ -1065,27 +1075,29 @@ var file_internal_controller_admin_proto_goTypes = []any{
 	(*MergeRequest)(nil),     // 10: spate.controller.MergeRequest
 	(*ScaleRequest)(nil),     // 11: spate.controller.ScaleRequest
 	(*cluster.Usage)(nil),    // 12: spate.cluster.Usage
-	(*cluster.Counters)(nil), // 13: spate.cluster.Counters
-	(cluster.NodeState)(0),   // 14: spate.cluster.NodeState
-	(*cluster.Range)(nil),    // 15: spate.cluster.Range
+	(*cluster.Witness)(nil),  // 13: spate.cluster.Witness
+	(*cluster.Counters)(nil), // 14: spate.cluster.Counters
+	(cluster.NodeState)(0),   // 15: spate.cluster.NodeState
+	(*cluster.Range)(nil),    // 16: spate.cluster.Range
 }
 var file_internal_controller_admin_proto_depIdxs = []int32{
 	12, // 0: spate.controller.StandbyHeartbeat.usage:type_name -> spate.cluster.Usage
-	2,  // 1: spate.controller.Status.nodes:type_name -> spate.controller.NodeStatus
-	3,  // 2: spate.controller.Status.controllers:type_name -> spate.controller.ProcessStatus
-	3,  // 3: spate.controller.Status.proxies:type_name -> spate.controller.ProcessStatus
-	13, // 4: spate.controller.Status.counters:type_name -> spate.cluster.Counters
-	4,  // 5: spate.controller.Status.decisions:type_name -> spate.controller.Decision
-	5,  // 6: spate.controller.Status.load_history:type_name -> spate.controller.LoadPoint
-	12, // 7: spate.controller.Status.usage:type_name -> spate.cluster.Usage
-	14, // 8: spate.controller.NodeStatus.state:type_name -> spate.cluster.NodeState
-	7,  // 9: spate.controller.PartitionList.partitions:type_name -> spate.controller.PartitionStatus
-	15, // 10: spate.controller.PartitionStatus.range:type_name -> spate.cluster.Range
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 1: spate.controller.StandbyHeartbeat.witness:type_name -> spate.cluster.Witness
+	2,  // 2: spate.controller.Status.nodes:type_name -> spate.controller.NodeStatus
+	3,  // 3: spate.controller.Status.controllers:type_name -> spate.controller.ProcessStatus
+	3,  // 4: spate.controller.Status.proxies:type_name -> spate.controller.ProcessStatus
+	14, // 5: spate.controller.Status.counters:type_name -> spate.cluster.Counters
+	4,  // 6: spate.controller.Status.decisions:type_name -> spate.controller.Decision
+	5,  // 7: spate.controller.Status.load_history:type_name -> spate.controller.LoadPoint
+	12, // 8: spate.controller.Status.usage:type_name -> spate.cluster.Usage
+	15, // 9: spate.controller.NodeStatus.state:type_name -> spate.cluster.NodeState
+	7,  // 10: spate.controller.PartitionList.partitions:type_name -> spate.controller.PartitionStatus
+	16, // 11: spate.controller.PartitionStatus.range:type_name -> spate.cluster.Range
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_admin_proto_init() }

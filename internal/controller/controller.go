@@ -22,6 +22,7 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/provision"
 	"spate/internal/rpc"
+	"spate/internal/witness"
 )
 
 // DefaultLogRetention is the default of Config.LogRetention.
@@ -51,6 +52,15 @@ type Config struct {
 	// Address is where other processes reach Listener, and defaults to its address. Each controller needs
 	// its own.
 	Address string
+	// WitnessListener, from Network.Listen too, lets reads prove their freshness without a storage round. It may
+	// be nil. Run closes it. WitnessAddress defaults to its address.
+	WitnessListener net.Listener
+	WitnessAddress  string
+	// WitnessTimeout, if not 0, is the time after which silent witnesses count as exited. That restores failover
+	// after both controllers and a compute node have vanished together. It is off because it trusts the clocks: a
+	// read can be stale if those three only stood still. Set it for one start, when they are known to be gone. See
+	// journal/witness-reads.md.
+	WitnessTimeout time.Duration
 	// Provisioner may be nil. Then nodes are started by hand and stay until they leave or fail.
 	Provisioner provision.Provisioner
 	Policy      policy.Config
@@ -70,6 +80,7 @@ type process struct {
 	pool     *rpc.Pool
 	client   *cluster.Client
 	listener *gatedListener
+	witness  *witness.Server // nil without a WitnessListener
 }
 
 // Run is a standby until no other controller is active, then the active controller until it is deposed,
@@ -81,6 +92,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer config.Listener.Close()
+	if config.WitnessListener != nil {
+		defer config.WitnessListener.Close()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if config.Policy, err = config.Policy.Resolve(); err != nil {
@@ -100,6 +114,10 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	background.Go(func() { p.listener.run(ctx) })
+	if listener := config.WitnessListener; listener != nil {
+		p.witness = witness.NewServer(p.random.Uint64(), cmp.Or(config.WitnessAddress, listener.Addr().String()), p.client.GetView)
+		background.Go(func() { p.witness.Serve(ctx, listener) })
+	}
 	for timeout := takeoverTimeout; ctx.Err() == nil; {
 		term, wasAnswered := p.waitAsStandby(ctx, timeout)
 		if wasAnswered {
@@ -124,8 +142,8 @@ func (p *process) waitAsStandby(ctx context.Context, timeout time.Duration) (ter
 	background.Go(func() { p.client.Run(ctx) })
 	background.Go(func() {
 		runPeriodically(ctx, cluster.ProxyHeartbeatInterval, func() {
-			// It fails only when ctx ends.
-			_ = p.client.CallController(ctx, methodStandbyHeartbeat, &StandbyHeartbeat{Address: p.Address, Pid: int64(os.Getpid()), Usage: cluster.NewUsage(p.Store)}, nil)
+			heartbeat := &StandbyHeartbeat{Address: p.Address, Pid: int64(os.Getpid()), Usage: cluster.NewUsage(p.Store), Witness: p.witness.GetIdentity()}
+			_ = p.client.CallController(ctx, methodStandbyHeartbeat, heartbeat, nil) // it fails only when ctx ends
 		})
 	})
 	start := time.Now()

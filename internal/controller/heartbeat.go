@@ -53,6 +53,7 @@ func (l *leader) handleProxyHeartbeat(request rpc.Request, heartbeat *cluster.Pr
 func (l *leader) handleStandbyHeartbeat(request rpc.Request, heartbeat *StandbyHeartbeat) {
 	key := processKey{address: heartbeat.Address, pid: heartbeat.Pid}
 	l.monitor.observeProcess(l.monitor.standbys, key, nil)
+	l.standbyWitness.observe(heartbeat.Witness)
 	l.reports.usage.observe(usageSource{process: key}, heartbeat.Usage)
 	request.Reply(nil)
 }

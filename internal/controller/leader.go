@@ -35,13 +35,14 @@ type pendingEdit struct {
 // leader is the active controller during one term.
 type leader struct {
 	*process
-	ctx      context.Context
-	term     uint64
-	writer   *cluster.Writer
-	recovery *recovery.Service
-	monitor  *monitor
-	reports  reports
-	edits    chan pendingEdit
+	ctx            context.Context
+	term           uint64
+	writer         *cluster.Writer
+	recovery       *recovery.Service
+	monitor        *monitor
+	reports        reports
+	standbyWitness standbyWitness
+	edits          chan pendingEdit
 	// alarm wakes the balancer when a node is overloaded.
 	alarm       chan struct{}
 	background  sync.WaitGroup
@@ -86,7 +87,7 @@ func (p *process) lead(ctx context.Context, failedTerm uint64) error {
 		func() { runPeriodically(ctx, tickInterval, l.detectFailures) },
 		func() { runPeriodically(ctx, time.Second, l.recordLoadPoint) },
 		func() { collector.Run(ctx, l.newCollectorConfig()) },
-		l.runReconciler, l.runRetention, l.runBalancer, l.runSizeSplitter,
+		l.runWitnessKeeper, l.runReconciler, l.runRetention, l.runBalancer, l.runSizeSplitter,
 	} {
 		l.background.Go(run)
 	}

@@ -263,6 +263,9 @@ func (l *leader) recoverNode(view *cluster.View, key taskKey) error {
 	if view.GetNode(key.id).GetState() != cluster.NodeState_SEALED {
 		return nil
 	}
+	if err := l.checkWitnesses(view.State); err != nil {
+		return err
+	}
 	checkpoint, err := l.recovery.Recover(l.ctx, key.id, l.term)
 	if err != nil {
 		return err

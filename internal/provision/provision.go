@@ -22,3 +22,10 @@ type Provisioner interface {
 	// List returns the instances that have neither exited nor been stopped.
 	List(ctx context.Context) ([]Instance, error)
 }
+
+// ExitConfirmer is a Provisioner whose instances lose their addresses when they exit, so that nothing refuses
+// a connection to one.
+type ExitConfirmer interface {
+	// HasExited reports whether the instance's process is known to have ended. Silence is not such knowledge.
+	HasExited(ctx context.Context, name string) (bool, error)
+}

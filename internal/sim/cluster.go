@@ -40,6 +40,8 @@ type Options struct {
 	MaxNetworkLatency time.Duration
 	// IgnoresStop makes the provisioner unable to stop a process, so that only storage ends a sealed node.
 	IgnoresStop bool
+	// WitnessTimeout is that of every controller.
+	WitnessTimeout time.Duration
 	// Objects, if not nil, is the contents of the store, in place of a new cluster.
 	Objects map[string][]byte
 }
@@ -186,10 +188,11 @@ func (c *Cluster) StartController() *Process {
 	c.controllers = append(c.controllers, p)
 	c.mu.Unlock()
 	listener, _ := p.Listen("rpc")
+	witnessListener, _ := p.Listen("witness")
 	config := controller.Config{
-		Store: p.Store, Network: p, Listener: listener, Provisioner: provisioner{c}, Seed: c.drawSeed(),
+		Store: p.Store, Network: p, Listener: listener, WitnessListener: witnessListener, Provisioner: provisioner{c}, Seed: c.drawSeed(),
 		Policy:       policy.Config{MinNodes: c.options.NodeCount, MaxNodes: 2 * c.options.NodeCount},
-		LogRetention: c.options.LogRetention, Logger: c.logger.With("process", p.Name),
+		LogRetention: c.options.LogRetention, WitnessTimeout: c.options.WitnessTimeout, Logger: c.logger.With("process", p.Name),
 	}
 	c.tasks.Go(func() {
 		defer p.Kill(false)

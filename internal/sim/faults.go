@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -81,22 +82,37 @@ func (f *faultInjector) cutFromControllers() func() {
 
 // wakeIsolated pauses a node until it has been replaced. It wakes with no sign of that, and with a lease that
 // its stopped clock has not reached, and only the clients of the kv layer reach it.
-func (f *faultInjector) wakeIsolated() func() {
-	nodes, others := f.ListNodes(), f.listProcesses()
+func (f *faultInjector) wakeIsolated() func() { return f.wakeIsolatedWith(nil) }
+
+// wakeIsolatedWithWitnesses is wakeIsolated for a node and one or all of the controllers, which reach each other.
+func (f *faultInjector) wakeIsolatedWithWitnesses() func() {
+	controllers := f.ListControllers()
+	if len(controllers) > 2 || f.random.IntN(2) == 0 {
+		return f.wakeIsolatedWith([]*Process{pick(f.random, controllers)})
+	}
+	f.StartController()
+	return f.wakeIsolatedWith(controllers)
+}
+
+func (f *faultInjector) wakeIsolatedWith(controllers []*Process) func() {
+	nodes := f.ListNodes()
 	if len(nodes) == 0 {
 		return nil
 	}
-	p := pick(f.random, nodes).Process
-	p.Pause(true)
-	p.SetTwoWayCuts(others, true)
-	p.SetCutFromStorage(true)
-	f.background.Go(func() {
-		time.Sleep(1500 * time.Millisecond)
-		p.Resume()
-		time.Sleep(500 * time.Millisecond)
-		p.SetTwoWayCuts(others, false)
-		p.SetCutFromStorage(false)
-	})
+	group := append([]*Process{pick(f.random, nodes).Process}, controllers...)
+	others := slices.DeleteFunc(f.listProcesses(), func(p *Process) bool { return slices.Contains(group, p) })
+	for _, p := range group {
+		p.Pause(true)
+		p.SetTwoWayCuts(others, true)
+		p.SetCutFromStorage(true)
+		f.background.Go(func() {
+			time.Sleep(time.Duration(min(len(group), 2)) * 1500 * time.Millisecond)
+			p.Resume()
+			time.Sleep(500 * time.Millisecond)
+			p.SetTwoWayCuts(others, false)
+			p.SetCutFromStorage(false)
+		})
+	}
 	return nil
 }
 
@@ -166,7 +182,7 @@ func (c *Cluster) InjectFaults(seed uint64, duration time.Duration, drawRoute fu
 	f := &faultInjector{Cluster: c, random: rand.New(rand.NewPCG(seed, 2)), drawRoute: drawRoute}
 	faults := []func() func(){
 		f.kill, f.killAllNodes, f.pause, f.pause, f.jumpClock, f.cutLink, f.cutFromControllers, f.cutFromStorage,
-		f.resetConnections, f.degradeStorage, f.wakeIsolated, f.scale, f.leave,
+		f.resetConnections, f.degradeStorage, f.wakeIsolated, f.wakeIsolatedWithWitnesses, f.scale, f.leave,
 	}
 	stepsPerFault := pick(f.random, []int{3, 8, 20})
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {

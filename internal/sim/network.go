@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -71,13 +72,15 @@ func (p *Process) Dial(ctx context.Context, address string) (net.Conn, error) {
 	defer n.mu.Unlock()
 	target := n.listeners[address]
 	if target == nil {
-		return nil, fmt.Errorf("no listener at %s", address)
+		return nil, fmt.Errorf("no listener at %s: %w", address, syscall.ECONNREFUSED)
 	}
 	if err := n.waitUntil(ctx, func() bool { return n.canDeliver(p, target.process) && n.canDeliver(target.process, p) }); err != nil {
 		return nil, err
 	}
-	if target.isClosed || target.process.isDead || p.isDead {
-		return nil, fmt.Errorf("connection to %s refused", address)
+	if p.isDead {
+		return nil, errProcessDead
+	} else if target.isClosed || target.process.isDead {
+		return nil, fmt.Errorf("dial %s: %w", address, syscall.ECONNREFUSED)
 	}
 	client, server := &stream{process: p, readable: sync.NewCond(&n.mu)}, &stream{process: target.process, readable: sync.NewCond(&n.mu)}
 	client.peer, server.peer = server, client

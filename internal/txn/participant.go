@@ -57,7 +57,7 @@ type participant struct {
 	snapshot hlc.Timestamp
 	// reading is this node's clock at first contact (I10).
 	reading hlc.Timestamp
-	// dependency is at or above reading and the stamp of every record that the transaction has observed.
+	// dependency is at or above the stamp of every record that the transaction has observed.
 	dependency hlc.Timestamp
 
 	holds      []*hold
@@ -106,8 +106,8 @@ type participant struct {
 // start registers p, whose engine and ID are set, and starts its freshness proof (I5).
 func (p *participant) start() {
 	e := p.engine
-	p.reading, _ = e.Log.StartProof()
-	p.dependency, p.activeIndex = p.reading, len(e.active)
+	p.reading = e.Log.StartRead()
+	p.dependency, p.activeIndex = e.catalog.lastChange, len(e.active)
 	e.active = append(e.active, p)
 }
 
@@ -140,7 +140,7 @@ func (p *participant) end(failure *kv.RetryError) {
 }
 
 func (p *participant) getBarrier() wal.Barrier {
-	return wal.Barrier{Stamp: p.dependency, Snapshot: p.snapshot}
+	return wal.Barrier{Stamp: p.dependency, Snapshot: p.snapshot, Arrival: p.reading}
 }
 
 // retain returns a copy of data that never changes.

@@ -38,8 +38,9 @@ type Payload interface {
 }
 
 // Barrier is satisfied by a durable slot whose clock is at least Stamp and whose lease is at least
-// Snapshot. The node's clock must have reached both.
-type Barrier struct{ Stamp, Snapshot hlc.Timestamp }
+// Snapshot, together with a slot or a witness check that began after Arrival. The node's clock must have
+// reached all three.
+type Barrier struct{ Stamp, Snapshot, Arrival hlc.Timestamp }
 
 func (b Barrier) getRequiredClock() hlc.Timestamp {
 	return max(b.Stamp, max(b.Snapshot, LeaseDuration)-LeaseDuration)
@@ -65,6 +66,7 @@ type Log struct {
 
 	durableClock atomic.Uint64
 	durableSlot  atomic.Uint64 // every lower slot is durable
+	witness      witnessState
 
 	mu sync.Mutex
 	// pending holds the slots in flight, then the open slot.
@@ -79,6 +81,7 @@ func NewLog(store objstore.Store, node uint64, clock *hlc.Clock, slotInterval ti
 	log := &Log{store: store, node: node, clock: clock, wake: make(chan struct{}, 1)}
 	log.SetPace(Pace{slotInterval, slotInterval})
 	log.openSlot(0, 0)
+	log.witness.wake = make(chan struct{}, 1)
 	return log
 }
 
@@ -143,15 +146,15 @@ func (l *Log) StartProof() (hlc.Timestamp, uint64) {
 
 // IsSatisfied reports whether barrier is already satisfied.
 func (l *Log) IsSatisfied(barrier Barrier) bool {
-	return barrier.getRequiredClock() <= l.durableClock.Load()
+	durableClock := l.durableClock.Load()
+	return barrier.getRequiredClock() <= durableClock && barrier.Arrival <= max(durableClock, l.witness.confirmedClock.Load())
 }
 
-// findSlot returns the first slot that will satisfy barrier, or nil if one has. It requires l.mu.
-func (l *Log) findSlot(barrier Barrier) *pendingSlot {
-	if l.IsSatisfied(barrier) {
+// findSlot returns the first slot whose clock will reach required, or nil if a durable one has. It requires l.mu.
+func (l *Log) findSlot(required hlc.Timestamp) *pendingSlot {
+	if required <= l.durableClock.Load() {
 		return nil
 	}
-	required := barrier.getRequiredClock()
 	slot := l.getOpenSlot()
 	for index := len(l.pending) - 2; index >= 0 && l.pending[index].clock >= required; index-- {
 		slot = l.pending[index]
@@ -162,40 +165,62 @@ func (l *Log) findSlot(barrier Barrier) *pendingSlot {
 	return slot
 }
 
+// findPending returns what barrier must wait for: nil, a slot that satisfies it, or a witness check after which
+// it must ask again. It requires l.mu.
+func (l *Log) findPending(barrier Barrier) (pending *pendingSlot, isCheck bool) {
+	if barrier.Arrival != 0 {
+		l.observeReader(barrier.Arrival)
+	}
+	slot := l.findSlot(barrier.getRequiredClock())
+	switch {
+	case barrier.Arrival <= max(l.durableClock.Load(), l.witness.confirmedClock.Load()), slot != nil && barrier.Arrival <= slot.clock:
+		return slot, false
+	case l.witness.isUsable.Load() && l.err == nil:
+		return l.witness.findCheck(barrier.Arrival), true
+	default:
+		return l.findSlot(barrier.Arrival), false
+	}
+}
+
 // Wait blocks until barrier is satisfied. If it fails, pending records may or may not be durable (I4).
 func (l *Log) Wait(ctx context.Context, barrier Barrier) error {
-	l.mu.Lock()
-	slot := l.findSlot(barrier)
-	l.mu.Unlock()
-	if slot == nil {
-		return nil
-	}
-	if ctx.Done() == nil {
-		<-slot.done
-		return slot.err
-	}
-	select {
-	case <-slot.done:
-		return slot.err
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	for {
+		l.mu.Lock()
+		pending, isCheck := l.findPending(barrier)
+		l.mu.Unlock()
+		if pending == nil {
+			return nil
+		}
+		select {
+		case <-pending.done:
+			if !isCheck {
+				return pending.err
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 	}
 }
 
 // Notify is Wait with a callback, which may run before Notify returns and must not block.
 func (l *Log) Notify(barrier Barrier, callback func(error)) {
 	l.mu.Lock()
-	slot, err := l.findSlot(barrier), l.err
-	if slot != nil && err == nil {
-		slot.callbacks = append(slot.callbacks, callback)
+	pending, isCheck := l.findPending(barrier)
+	err := l.err
+	switch {
+	case pending == nil:
 		l.mu.Unlock()
-		return
+		callback(nil)
+	case err != nil:
+		l.mu.Unlock()
+		callback(err)
+	case isCheck:
+		pending.callbacks = append(pending.callbacks, func(error) { l.Notify(barrier, callback) })
+		l.mu.Unlock()
+	default:
+		pending.callbacks = append(pending.callbacks, callback)
+		l.mu.Unlock()
 	}
-	l.mu.Unlock()
-	if slot == nil {
-		err = nil
-	}
-	callback(err)
 }
 
 // GetDurableSlot returns the index below which every slot is durable.
@@ -287,10 +312,14 @@ func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot) error {
 
 func finishSlots(slots []*pendingSlot, err error) {
 	for _, slot := range slots {
-		slot.err = err
-		close(slot.done)
-		for _, callback := range slot.callbacks {
-			callback(err)
-		}
+		slot.finish(err)
+	}
+}
+
+func (s *pendingSlot) finish(err error) {
+	s.err = err
+	close(s.done)
+	for _, callback := range s.callbacks {
+		callback(err)
 	}
 }

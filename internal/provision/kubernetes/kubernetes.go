@@ -121,6 +121,17 @@ func (p *Provisioner) Stop(ctx context.Context, name string) error {
 	return p.deletePods(ctx, "metadata.name="+name)
 }
 
+// HasExited implements provision.ExitConfirmer. Unless its deletion is forced, a pod remains until the kubelet
+// has ended its process.
+func (p *Provisioner) HasExited(ctx context.Context, name string) (bool, error) {
+	if !objectName.MatchString(name) {
+		return false, fmt.Errorf("instance name %q does not match %s", name, objectName)
+	}
+	var pods podList
+	err := p.client.call(ctx, http.MethodGet, p.getPodsPath("metadata.name="+name+",status.phase!=Succeeded,status.phase!=Failed"), nil, &pods)
+	return err == nil && len(pods.Items) == 0, err
+}
+
 func (p *Provisioner) deletePods(ctx context.Context, fieldSelector string) error {
 	// A grace period of 0 would remove the pod before the kubelet has ended its process.
 	return p.client.call(ctx, http.MethodDelete, p.getPodsPath(fieldSelector), map[string]any{"gracePeriodSeconds": 1}, nil)
