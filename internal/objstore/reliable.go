@@ -16,7 +16,7 @@ const (
 	// unsizedAttemptTimeout is for requests whose transfer size is unknown in advance.
 	unsizedAttemptTimeout = 5 * time.Second
 	maxAttemptTimeout     = 5 * time.Minute
-	minBytesPerSecond     = 2 << 20
+	minBytesPerSecond     = 512 << 10
 
 	initialBackoff = 2 * time.Millisecond
 	maxBackoff     = time.Second

@@ -201,3 +201,27 @@ func TestCost(t *testing.T) {
 		return newCreator(store, 2<<10)
 	})
 }
+
+// TestBulkLoad reports the latency of small PUTs, and the throughput of large ones, while many clients upload
+// without a break. It shows most on a link that the uploads saturate; see docs/storage.md.
+func TestBulkLoad(t *testing.T) {
+	const duration, fileSize, uploaderCount = 12 * time.Second, 5 << 20, 36
+	cluster := startProcessCluster(t, defaultMinLatency, defaultMaxLatency)
+	small, large := objstore.NewReliable(cluster.openClient(0, 1, 2)), objstore.NewReliable(cluster.openClient(0, 1, 2))
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
+	defer cancel()
+	var uploaders sync.WaitGroup
+	data := generateData(rand.New(rand.NewPCG(1, 1)), fileSize)
+	for index := range uploaderCount {
+		uploaders.Go(func() {
+			for round := 0; ctx.Err() == nil; round++ {
+				_, _ = large.Put(ctx, fmt.Sprint("file/", index, "/", round%3), data, objstore.Condition{}) // It fails only when ctx ends.
+			}
+		})
+	}
+	latencies := runOpenLoop(t, 400, duration, newCreator(small, 2<<10))
+	uploaders.Wait()
+	counters := large.GetCounters()[objstore.OpPut]
+	t.Logf("large: %d MiB/s, %d retries; small: p50 %v, p99 %v, max %v", counters.Bytes>>20/int64(duration.Seconds()), counters.Retries,
+		getPercentile(latencies, 50), getPercentile(latencies, 99), getPercentile(latencies, 100))
+}

@@ -57,6 +57,8 @@ type Node struct {
 	leaderHints                                      []atomic.Int32 // By shard: the rank of the replica to try first.
 	forwardedRequests, corruptBodies, repairedBodies atomic.Int64
 
+	throttle throttle
+
 	batchesMu sync.Mutex
 	batches   map[int64]*batch // By start time in microseconds.
 
@@ -90,6 +92,7 @@ func Open(options Options) (*Node, error) {
 		options: options, logger: options.Logger, transport: newPeerTransport(options.PeerTLS),
 		shards: make([]*shard, nodeCount), peers: make([]*peer, nodeCount), leaderHints: make([]atomic.Int32, nodeCount),
 		lastRequestID: rand.Uint64(), liveBytes: map[uint32]int64{}, batches: map[int64]*batch{},
+		throttle: throttle{limit: 4 * minBytesPerTick},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.handler = n.newPeerHandler()
@@ -268,9 +271,12 @@ func (n *Node) tick() {
 			p.tick()
 		}
 	}
+	isCommitSlow := false
 	for _, s := range n.localShards {
 		s.tick()
+		isCommitSlow = isCommitSlow || s.isSlow
 	}
+	n.throttle.tick(isCommitSlow)
 }
 
 func (n *Node) getReplicas(shardIndex int) (replicas [replicaCount]int) {

@@ -128,8 +128,8 @@ func (s *shard) handleUpload(w http.ResponseWriter, r *http.Request) ([]byte, er
 	uploadEpoch, err := s.storeFile(Object{Size: size, id: disk.BodyID(id)}, func(_, length int64) ([]byte, error) {
 		// The upload of a paused sender must end, since repair waits for it.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(peerRequestTimeout))
-		_, err := io.ReadFull(r.Body, chunk[:length])
-		return chunk[:length], err
+		// The sender has already received this body, so it precedes those of clients.
+		return chunk[:length], s.node.ReceiveLargeBody(r.Context(), time.Time{}, r.Body, chunk[:length])
 	})
 	return disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendUvarints(buffer, uploadEpoch) }), err
 }

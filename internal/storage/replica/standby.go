@@ -14,6 +14,8 @@ type standby struct {
 	// isStandby is set on a follower by the last message from its leader.
 	isStandby bool
 
+	// isSlow is set on the leader while a write or a read has been waiting for a whole tick.
+	isSlow              bool
 	remainingEagerTicks int
 	// The last index and the read round at the previous tick.
 	tickedIndex, tickedReadRound uint64
@@ -22,9 +24,9 @@ type standby struct {
 // chooseStandby runs at each tick of a leader. isCurrent holds, by node index, whether a follower keeps up.
 func (s *shard) chooseStandby(isCurrent map[int]bool) {
 	peers := s.getPeers()
-	isSlow := s.applied.index < s.tickedIndex || len(s.confirmingReads) > 0 && s.readRound == s.tickedReadRound
+	s.isSlow = s.applied.index < s.tickedIndex || len(s.confirmingReads) > 0 && s.readRound == s.tickedReadRound
 	s.tickedIndex, s.tickedReadRound = s.log.getLast().index, s.readRound
-	if isSlow || s.replicas[0] != s.node.options.NodeIndex || !isCurrent[peers[0].index] || !isCurrent[peers[1].index] {
+	if s.isSlow || s.replicas[0] != s.node.options.NodeIndex || !isCurrent[peers[0].index] || !isCurrent[peers[1].index] {
 		s.remainingEagerTicks = eagerTicks
 	}
 	if s.standbyPeer = peers[1]; s.remainingEagerTicks > 0 {

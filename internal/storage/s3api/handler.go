@@ -209,7 +209,13 @@ func (h *Handler) readBody(r *request) error {
 		defer controller.SetReadDeadline(time.Time{}) //nolint:errcheck // It fails only on a closed connection.
 	}
 	r.body = replica.NewBodyBuffer(size)
-	if _, err := io.ReadFull(r.Body, r.body); err != nil {
+	var err error
+	if node := h.options.GetNode(); node != nil && size > replica.MaxInlineSize {
+		err = node.ReceiveLargeBody(r.Context(), time.Now(), r.Body, r.body)
+	} else {
+		_, err = io.ReadFull(r.Body, r.body)
+	}
+	if err != nil {
 		return &apiError{http.StatusBadRequest, "IncompleteBody", "The body is shorter than its Content-Length."}
 	}
 	return nil
