@@ -18,7 +18,9 @@ import (
 
 const (
 	defaultMemoryLimit = 2 << 30
-	minMemoryLimit     = 64 << 20
+	minMemoryLimit     = 128 << 20
+	// fixedMemoryBytes covers the executable, the runtime and the cluster state. Caches and requests share the rest.
+	fixedMemoryBytes = 48 << 20
 	// leaveTimeout bounds how long a node that received SIGTERM waits to be drained.
 	leaveTimeout = 25 * time.Second
 )
@@ -43,7 +45,7 @@ func (f *capacityFlags) resolve() error {
 		f.memoryLimit = defaultMemoryLimit
 	}
 	if f.cores < 1 || f.memoryLimit < minMemoryLimit {
-		return fmt.Errorf("--node-cores is %d and --memory-limit is %d bytes: expected at least 1 core and 64MiB", f.cores, f.memoryLimit)
+		return fmt.Errorf("--node-cores is %d and --memory-limit is %d bytes: expected at least 1 core and 128MiB", f.cores, f.memoryLimit)
 	}
 	return nil
 }
@@ -68,7 +70,7 @@ func newComputeCommand() *cobra.Command {
 			runtime.GOMAXPROCS(capacity.cores)
 			configureHeap(int64(capacity.memoryLimit))
 			types.SetMemoryLimit(int64(capacity.memoryLimit))
-			config.Cores, config.MemoryBytes, config.PID = float64(capacity.cores), int64(capacity.memoryLimit), os.Getpid()
+			config.Cores, config.MemoryBytes, config.PID = float64(capacity.cores), int64(capacity.memoryLimit)-fixedMemoryBytes, os.Getpid()
 			return node.runNode(func(lifetime context.Context) error { return runCompute(lifetime, command.Context(), &node, config) })
 		},
 	}
@@ -94,6 +96,7 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 	if stopAtOnce(); err != nil {
 		return err
 	}
+	go node.RunCacheLimiter()
 	flags.monitor.WatchCompute(node)
 	admin.RegisterNode(node.Handlers, node.Engine, flags.monitor.RenderMetrics)
 	context.AfterFunc(signalled, func() {

@@ -25,8 +25,10 @@ const (
 	// requestBytes estimates the stack and buffers of a request in progress.
 	requestBytes = 32 << 10
 	// minRunningLimit lets a node with little memory keep its cores busy while commits wait for storage.
-	minRunningLimit = 8192
-	maxQueuedCount  = 1 << 16
+	minRunningLimit = 256
+	// queuedBytes estimates a request that waits for a worker.
+	queuedBytes                    = 2 << 10
+	minQueuedLimit, maxQueuedLimit = 1 << 12, 1 << 16
 )
 
 // partitionQueue holds the first requests for one range. Requests without a route share range ID 0.
@@ -48,6 +50,7 @@ type scheduler struct {
 	server       *Server
 	startLimit   int
 	runningLimit int
+	queuedLimit  int
 
 	mu          sync.Mutex
 	partitions  map[uint64]*partitionQueue
@@ -79,6 +82,7 @@ func newScheduler(server *Server) *scheduler {
 		server:       server,
 		startLimit:   startsPerCore * max(1, int(math.Ceil(server.config.Cores))),
 		runningLimit: max(minRunningLimit, int(server.config.MemoryBytes/requestBytes)),
+		queuedLimit:  min(max(minQueuedLimit, int(server.config.MemoryBytes/queuedBytes)), maxQueuedLimit),
 		partitions:   map[uint64]*partitionQueue{},
 	}
 }
@@ -103,7 +107,7 @@ func (s *scheduler) submit(t *transaction, rangeID uint64) {
 		refused = partition.waiting.Pop()
 		s.queuedCount--
 	}
-	if s.queuedCount >= maxQueuedCount {
+	if s.queuedCount >= s.queuedLimit {
 		refused = t
 	} else {
 		t.partition = partition

@@ -10,6 +10,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/kv"
+	"spate/internal/quota"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
@@ -20,15 +21,17 @@ import (
 type Engine struct {
 	db          kv.DB
 	memoryLimit int64
+	memory      *quota.Pool
 	catalogs    catalog.Cache
 	sequences   *table.Sequences
 	split       table.Splitter
 	runtimes    sync.Pool
 }
 
-// NewEngine returns an engine whose statements each use at most memoryLimit bytes for buffered rows.
+// NewEngine returns an engine whose statements each use at most memoryLimit bytes for buffered rows, and
+// together twice as much.
 func NewEngine(db kv.DB, memoryLimit int64, split table.Splitter) *Engine {
-	return &Engine{db: db, memoryLimit: memoryLimit, split: split, sequences: table.NewSequences(db)}
+	return &Engine{db: db, memoryLimit: memoryLimit, memory: quota.NewPool(memoryLimit, types.HasFreeMemory), split: split, sequences: table.NewSequences(db)}
 }
 
 // RowSink receives result rows. An error stops the statement.
@@ -63,6 +66,7 @@ func (e *Engine) acquireRuntime(ctx context.Context, txn kv.Txn, session *Sessio
 }
 
 func (e *Engine) releaseRuntime(r *Runtime) {
+	e.memory.Release(&r.account)
 	r.statementState = statementState{}
 	e.runtimes.Put(r)
 }
@@ -106,7 +110,13 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 		request.Parameters = request.Literals
 	}
 	session.Locks.DeclareWaiters(e.db, txn)
-	r := e.acquireRuntime(ctx, txn, session)
+	r, hasReturned := e.acquireRuntime(ctx, txn, session), false
+	defer func() {
+		// After a panic the runtime may be inconsistent, so only its memory is returned.
+		if !hasReturned {
+			e.memory.Release(&r.account)
+		}
+	}()
 	r.request, r.namespace, r.catalogSource = request, p.namespace, txn.GetCatalog()
 	rowCount, err = p.Run(r, request.Parameters, (*clientSink)(r))
 	if err == nil {
@@ -115,6 +125,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 	if command = p.command; command == "" {
 		command = r.command
 	}
+	hasReturned = true
 	e.releaseRuntime(r)
 	return command, rowCount, err
 }

@@ -6,7 +6,6 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/plpgsql"
-	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
@@ -106,24 +105,6 @@ func (f *frame) clearSlots(slots slotSet) {
 	for _, slot := range slots {
 		f.slots[slot] = types.Null
 	}
-}
-
-// memoryAccount is the share of one buffer in the statement's memory.
-type memoryAccount struct{ bytes int64 }
-
-func (a *memoryAccount) reserve(f *frame, bytes int) error {
-	a.bytes += int64(bytes)
-	f.runtime.memoryBytes += int64(bytes)
-	if limit := f.runtime.engine.memoryLimit; f.runtime.memoryBytes > limit {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement memory exceeds the limit of %d bytes", limit).
-			WithHint("Sorts, hash tables and materialized rows are held in memory. Add an index or select fewer rows.")
-	}
-	return nil
-}
-
-func (a *memoryAccount) release(f *frame) {
-	f.runtime.memoryBytes -= a.bytes
-	a.bytes = 0
 }
 
 // maxRetainedLength bounds the buffers that a pooled frame keeps.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"spate/internal/kv"
+	"spate/internal/quota"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
@@ -46,6 +47,7 @@ type statementState struct {
 
 	callDepth   int
 	memoryBytes int64
+	account     quota.Account
 	rowCounter  uint32
 	// declared holds recent programs whose dependencies txn already has.
 	declared     [8]*Program

@@ -22,6 +22,8 @@ const (
 const (
 	flushMutationCount = 8192
 	flushSize          = 512 << 10
+	// From 1/largeDivisor of either bound, a statement takes its memory from the pool of the node.
+	largeDivisor = 8
 )
 
 // Batch collects the row changes of one statement, on any number of tables, into few calls of
@@ -37,6 +39,7 @@ type Batch struct {
 	buffer  []byte
 	// rowCount counts the calls of Insert, Update and Delete.
 	rowCount, failedRow int64
+	isLarge             bool
 	references          referenceQueue
 	conflicts           conflictState
 }
@@ -49,7 +52,7 @@ type mutationSource struct {
 
 // Start begins a statement, and discards what an earlier one left.
 func (b *Batch) Start(host Host) {
-	b.host, b.lastWriter, b.rowCount, b.failedRow = host, nil, 0, 0
+	b.host, b.lastWriter, b.rowCount, b.failedRow, b.isLarge = host, nil, 0, 0, false
 	b.clearMutations()
 	b.references.reset()
 	b.conflicts = conflictState{}
@@ -269,8 +272,17 @@ func (b *Batch) addMutation(w *Writer, index *indexEncoder, mutation kv.Mutation
 }
 
 func (b *Batch) flushIfFull() error {
+	if !b.isLarge && (len(b.mutations) >= flushMutationCount/largeDivisor || len(b.buffer) >= flushSize/largeDivisor) {
+		b.isLarge = true
+		if err := b.host.ReserveWriteMemory(); err != nil {
+			return err
+		}
+	}
 	if len(b.mutations) < flushMutationCount && len(b.buffer) < flushSize {
 		return nil
+	}
+	if err := b.host.ReserveWriteMemory(); err != nil {
+		return err
 	}
 	if err := b.Flush(); err != nil {
 		return err

@@ -42,4 +42,6 @@ type Host interface {
 	GetSearchPath() catalog.SearchPath
 	// GetDeferredChecks returns the same value for the whole transaction.
 	GetDeferredChecks() *DeferredChecks
+	// ReserveWriteMemory waits while too many statements of the node write many rows. A repeated call reports progress.
+	ReserveWriteMemory() error
 }

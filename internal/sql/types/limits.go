@@ -64,6 +64,9 @@ func checkHeap(size int64) error {
 	return sqlerr.New(sqlerr.ProgramLimitExceeded, "value of %d bytes exceeds the free memory of the node", size)
 }
 
+// HasFreeMemory reports whether the live heap is far enough below the limit of the process for another large statement.
+func HasFreeMemory() bool { return maxHeapSize == 0 || getLiveHeapSize() <= maxHeapSize*2/3 }
+
 func getLiveHeapSize() int64 {
 	samples := [...]metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples[:])

@@ -1,0 +1,139 @@
+// Package quota shares a bounded amount of memory among the statements of a node.
+package quota
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// chunkBytes is the unit of reservations. The first chunk of each account is not counted.
+	chunkBytes = 128 << 10
+	// After stallDelay without a reservation or release, the holders may be waiting for their clients or for a
+	// lock of a waiter. After stallTimeout, the waiters fail.
+	stallDelay   = time.Second
+	stallTimeout = 30 * time.Second
+)
+
+// ErrExhausted reports that the accounts which hold the pool have made no progress for stallTimeout.
+var ErrExhausted = errors.New("memory pool is exhausted")
+
+// Pool makes accounts wait while their sum exceeds its capacity. One account at a time may overdraw it, so
+// that one can always finish. Callers bound each account.
+type Pool struct {
+	capacity int64
+	// hasFreeMemory lets further accounts overdraw during a stall.
+	hasFreeMemory func() bool
+
+	mu             sync.Mutex
+	usedBytes      int64
+	overdraftCount int
+	activeAt       time.Time
+	// waiters is in the order of arrival.
+	waiters []*waiter
+}
+
+type waiter struct {
+	account   *Account
+	byteCount int64
+	granted   chan struct{}
+}
+
+// Account is the reservation of one statement. The zero value is empty.
+type Account struct {
+	reservedBytes int64
+	canOverdraw   bool
+}
+
+// NewPool returns a pool of capacity bytes. hasFreeMemory reports whether the process has room for another account.
+func NewPool(capacity int64, hasFreeMemory func() bool) *Pool {
+	return &Pool{capacity: capacity, hasFreeMemory: hasFreeMemory}
+}
+
+// Covers reports whether the account may use byteCount bytes without a call of Reserve.
+func (a *Account) Covers(byteCount int64) bool { return byteCount <= a.reservedBytes+chunkBytes }
+
+// Reserve grows account until it covers byteCount bytes, and tells the waiters that its owner makes progress.
+func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) error {
+	w := &waiter{account, max(0, (byteCount-1)/chunkBytes*chunkBytes-account.reservedBytes), make(chan struct{})}
+	p.mu.Lock()
+	if w.byteCount == 0 || account.canOverdraw {
+		p.grant(w)
+	} else {
+		p.waiters = append(p.waiters, w)
+		p.grantWaiters()
+	}
+	p.mu.Unlock()
+	for start := time.Now(); ; {
+		select {
+		case <-w.granted:
+			return nil
+		case <-ctx.Done():
+		case <-time.After(stallDelay):
+		}
+		if err := p.checkStall(ctx, w, start); err != nil {
+			return err
+		}
+	}
+}
+
+// checkStall returns an error after it has removed w from the waiters.
+func (p *Pool) checkStall(ctx context.Context, w *waiter, start time.Time) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	index, stall := slices.Index(p.waiters, w), min(time.Since(p.activeAt), time.Since(start))
+	switch {
+	case index < 0:
+		return nil
+	case ctx.Err() != nil || stall >= stallTimeout:
+		p.waiters = slices.Delete(p.waiters, index, index+1)
+		p.grantWaiters()
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		return ErrExhausted
+	case index == 0 && stall >= stallDelay && p.hasFreeMemory():
+		w.account.canOverdraw = true
+		p.overdraftCount++
+		p.grantWaiters()
+	}
+	return nil
+}
+
+// Release empties account.
+func (p *Pool) Release(account *Account) {
+	if account.reservedBytes == 0 {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if account.canOverdraw {
+		p.overdraftCount--
+	}
+	p.usedBytes, p.activeAt = p.usedBytes-account.reservedBytes, time.Now()
+	*account = Account{}
+	p.grantWaiters()
+}
+
+func (p *Pool) grantWaiters() {
+	for len(p.waiters) > 0 {
+		first := p.waiters[0]
+		if !first.account.canOverdraw && p.usedBytes+first.byteCount > p.capacity {
+			if p.overdraftCount > 0 {
+				return
+			}
+			first.account.canOverdraw, p.overdraftCount = true, 1
+		}
+		p.waiters = slices.Delete(p.waiters, 0, 1)
+		p.grant(first)
+	}
+}
+
+func (p *Pool) grant(w *waiter) {
+	w.account.reservedBytes += w.byteCount
+	p.usedBytes, p.activeAt = p.usedBytes+w.byteCount, time.Now()
+	close(w.granted)
+}

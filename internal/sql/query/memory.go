@@ -1,0 +1,47 @@
+package query
+
+import (
+	"errors"
+
+	"spate/internal/quota"
+	"spate/internal/sql/sqlerr"
+)
+
+// largeWriteBytes approximates the batch, the locks and the file buffers of a statement that writes many rows.
+const largeWriteBytes = 6 << 20
+
+// memoryAccount is the share of one buffer in the statement's memory.
+type memoryAccount struct{ bytes int64 }
+
+func (a *memoryAccount) reserve(f *frame, bytes int) error {
+	r := f.runtime
+	a.bytes += int64(bytes)
+	r.memoryBytes += int64(bytes)
+	if limit := r.engine.memoryLimit; r.memoryBytes > limit {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement memory exceeds the limit of %d bytes", limit).
+			WithHint("Sorts, hash tables and materialized rows are held in memory. Add an index or select fewer rows.")
+	} else if r.account.Covers(r.memoryBytes) {
+		return nil
+	}
+	return r.reserveFromPool(r.memoryBytes)
+}
+
+func (a *memoryAccount) release(f *frame) {
+	f.runtime.memoryBytes -= a.bytes
+	a.bytes = 0
+}
+
+// ReserveWriteMemory implements table.Host.
+func (r *Runtime) ReserveWriteMemory() error {
+	return r.reserveFromPool(r.memoryBytes + largeWriteBytes)
+}
+
+// reserveFromPool waits while other statements of the node hold the memory that they share.
+func (r *Runtime) reserveFromPool(byteCount int64) error {
+	err := r.engine.memory.Reserve(r.ctx, &r.account, byteCount)
+	if errors.Is(err, quota.ErrExhausted) {
+		return sqlerr.New(sqlerr.OutOfMemory, "out of memory").
+			WithDetail("Other statements hold the node's statement memory of %d bytes and make no progress.", r.engine.memoryLimit)
+	}
+	return err
+}
