@@ -31,8 +31,9 @@ type witnessState struct {
 	// isUsable means that the last check succeeded; otherwise slots prove freshness.
 	isUsable, hasReaders atomic.Bool
 	// runningCheck and nextCheck hold only waiters and a clock. Each may be nil.
-	runningCheck, nextCheck *pendingSlot
-	wake                    chan struct{}
+	runningCheck, nextCheck    *pendingSlot
+	wake                       chan struct{}
+	successCount, failureCount atomic.Int64
 }
 
 // StartRead returns a new timestamp for Barrier.Arrival. Without witnesses it starts the slot that will cover
@@ -43,6 +44,11 @@ func (l *Log) StartRead() hlc.Timestamp {
 	}
 	arrival, _ := l.StartProof()
 	return arrival
+}
+
+// GetWitnessCounts returns how many checks succeeded, and how many failed or were not attempted.
+func (l *Log) GetWitnessCounts() (successCount, failureCount int64) {
+	return l.witness.successCount.Load(), l.witness.failureCount.Load()
 }
 
 // findCheck returns the first check that will cover arrival. It requires l.mu.
@@ -103,7 +109,9 @@ func (l *Log) runCheck(confirm func() bool) {
 	finished := []*pendingSlot{w.runningCheck, nil}
 	if w.runningCheck = nil; isConfirmed {
 		w.confirmedClock.Store(clock)
+		w.successCount.Add(1)
 	} else {
+		w.failureCount.Add(1)
 		finished[1], w.nextCheck = w.nextCheck, nil
 	}
 	w.isUsable.Store(isConfirmed)

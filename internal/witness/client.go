@@ -14,13 +14,13 @@ const (
 	// checkTimeout is how long reads wait for the witnesses before they fall back to a slot.
 	checkTimeout = 12 * time.Millisecond
 
-	// A check costs about as much CPU time as two requests, so checks are spaced out as the node's utilization
+	// A check costs about as much CPU time as four requests, so checks are spaced out as the node's utilization
 	// rises from idleUtilization to 1, and as the cluster grows beyond smallNodeCount. From maxGap a slot is as good.
-	idleUtilization = 0.4
-	gapAtSaturation = 24 * time.Millisecond
+	idleUtilization = 0.3
+	gapAtSaturation = 42 * time.Millisecond
 	smallNodeCount  = 4
 	gapPerNode      = 500 * time.Microsecond
-	maxGap          = 20 * time.Millisecond
+	maxGap          = 24 * time.Millisecond
 	// burstCount checks may follow each other at once after a pause.
 	burstCount = 4
 )
