@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/admin"
-	"spate/internal/datadir"
 	"spate/internal/monitor"
 	"spate/internal/proxy"
+	"spate/internal/verifier"
 )
 
 type proxyCommand struct {
@@ -28,8 +28,8 @@ func newProxyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "proxy",
 		Short: "Run one proxy, the endpoint of PostgreSQL clients",
-		Long: `Run one proxy, the endpoint of PostgreSQL clients. Clients log in as "spate" with the password in
-DATA_DIR/credentials/secrets.json, and must use TLS unless they connect from loopback.`,
+		Long: `Run one proxy, the endpoint of PostgreSQL clients. The superuser "spate" has the password in
+DATA_DIR/credentials/secrets.json. Clients must use TLS unless they connect from loopback.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return c.node.runUntilSignal(command, c.run) },
 	}
@@ -54,14 +54,14 @@ func (c *proxyCommand) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if config.User, config.TLS = datadir.User, nodeTLS.Clone(); c.certificateFile != "" {
+	if config.TLS = nodeTLS.Clone(); c.certificateFile != "" {
 		certificate, err := tls.LoadX509KeyPair(c.certificateFile, c.keyFile)
 		if err != nil {
 			return fmt.Errorf("--tls-cert: %w", err)
 		}
 		config.TLS.Certificates = []tls.Certificate{certificate}
 	}
-	if config.Verifier, err = proxy.NewVerifier(secrets.Password); err != nil {
+	if config.Verifier, err = verifier.New(secrets.Password); err != nil {
 		return err
 	}
 	if config.Store, config.Network, err = c.node.connect(ctx); err != nil {

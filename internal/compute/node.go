@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/activity"
 	"spate/internal/backup"
 	"spate/internal/cluster"
 	"spate/internal/cpu"
@@ -124,9 +125,10 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		MaxTransactionBytes: config.MemoryBytes / transactionDivisor,
 		MaxUnflushedBytes:   config.MemoryBytes / unflushedDivisor,
 	})
+	reporter := &activity.Service{Pool: pool, Cluster: n.cluster, ListLockWaits: n.Engine.ListLockWaits}
 	n.sessions = session.NewServer(session.Config{
-		DB: n.Engine, Node: n, Cores: config.Cores, MemoryBytes: config.MemoryBytes / requestDivisor,
-		Engine: sql.NewEngine(n.Engine, sql.Options{StatementMemoryBytes: config.MemoryBytes / statementDivisor, Split: n.split}),
+		DB: n.Engine, Node: n, Cores: config.Cores, MemoryBytes: config.MemoryBytes / requestDivisor, SlowLog: &reporter.SlowLog,
+		Engine: sql.NewEngine(n.Engine, sql.Options{StatementMemoryBytes: config.MemoryBytes / statementDivisor, Split: n.split, Activity: reporter}),
 	})
 	n.checkpoints.lock = make(chan struct{}, 1)
 	n.transfers, n.bursts.ranges = newTransfers(), map[uint64]*arrivals{}
@@ -134,6 +136,8 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.witnesses.Register(handlers)
 	n.Engine.Register(handlers)
 	n.sessions.Register(handlers)
+	reporter.FindStatements = n.sessions.FindStatements
+	reporter.Register(handlers)
 	n.registerTransferHandlers(handlers)
 	backup.Register(handlers, n.Engine)
 	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)

@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/admin"
@@ -38,6 +39,8 @@ func waitForCommits(t *testing.T, c *Cluster, count int64) {
 func TestBackupUnderLoadPassesTheChecker(t *testing.T) {
 	source, target := StartCluster(t, smallClusterFlags...), StartCluster(t, smallClusterFlags...)
 	s := loadSale(t, source, "--rate 1000 --duration 60s --partitions 16")
+	_, err := source.Connect().Exec(t.Context(), "CREATE USER reader PASSWORD 'reader'; GRANT SELECT ON shows TO reader")
+	require.NoError(t, err)
 	var output []byte
 	s.runDuring(func() {
 		waitForCommits(t, source, 1500)
@@ -49,9 +52,20 @@ func TestBackupUnderLoadPassesTheChecker(t *testing.T) {
 
 	history := s.arguments[slices.Index(s.arguments, "--history")+1]
 	target.Run("check", history, "--backup-time", string(regexp.MustCompile(`\S+Z`).Find(output)))
-	_, err := target.TryRun("check", history)
+	_, err = target.TryRun("check", history)
 	require.ErrorContains(t, err, "lost_commit", "the checker missed that the commits after the snapshot are absent")
 	target.Run("bench", "onsale", "--quiet", "--steps", "run", "--rate", "200", "--duration", "2s", "--history", t.TempDir())
+
+	config, err := pgx.ParseConfig(target.DSN)
+	require.NoError(t, err)
+	config.User, config.Password = "reader", "reader"
+	reader, err := pgx.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	defer reader.Close(t.Context())
+	_, err = reader.Exec(t.Context(), "SELECT count(*) FROM shows")
+	require.NoError(t, err)
+	_, err = reader.Exec(t.Context(), "SELECT count(*) FROM seats")
+	require.ErrorContains(t, err, "42501")
 }
 
 func TestRollingRestartCausesNoClientError(t *testing.T) {

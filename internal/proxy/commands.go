@@ -18,7 +18,9 @@ import (
 // isCommand reports whether node concerns the session, so that the proxy runs it.
 func isCommand(node *ast.Node) bool {
 	switch node.GetNode().(type) {
-	case *ast.Node_TransactionStmt, *ast.Node_VariableSetStmt, *ast.Node_VariableShowStmt,
+	case *ast.Node_VariableSetStmt:
+		return !parser.IsSetRole(node.GetVariableSetStmt())
+	case *ast.Node_TransactionStmt, *ast.Node_VariableShowStmt,
 		*ast.Node_PrepareStmt, *ast.Node_ExecuteStmt, *ast.Node_DeallocateStmt, *ast.Node_DiscardStmt,
 		*ast.Node_DeclareCursorStmt, *ast.Node_FetchStmt, *ast.Node_ClosePortalStmt:
 		return true

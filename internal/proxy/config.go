@@ -27,9 +27,7 @@ type Config struct {
 	Network rpc.Network
 	// TLS is offered to clients. Clients that are not on loopback must use it, so nil refuses them.
 	TLS *tls.Config
-	// User is the name of the only role.
-	User string
-	// Verifier is the result of NewVerifier for the password of User.
+	// Verifier is the result of verifier.New for the password of the bootstrap superuser.
 	Verifier string
 	// MaxConnections bounds the client connections. 0 selects DefaultMaxConnections.
 	MaxConnections int

@@ -14,6 +14,7 @@ import (
 
 	"spate/internal/proxy"
 	"spate/internal/sim"
+	"spate/internal/verifier"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 	testPassword = "correct horse"
 )
 
-var getVerifier = sync.OnceValues(func() (string, error) { return proxy.NewVerifier(testPassword) })
+var getVerifier = sync.OnceValues(func() (string, error) { return verifier.New(testPassword) })
 
 // testProxy is a proxy in a simulated cluster.
 type testProxy struct {
@@ -51,7 +52,7 @@ func startProxy(t *testing.T, cluster *sim.Cluster, name string, config proxy.Co
 	}
 	config.Verifier, err = getVerifier()
 	require.NoError(t, err)
-	config.Store, config.Network, config.User = p.process.Store, p.process, testUser
+	config.Store, config.Network = p.process.Store, p.process
 	config.Counters, config.Logger = &p.counters, slog.New(slog.DiscardHandler)
 	p.address = config.Listener.Addr().String()
 	ctx, cancel := context.WithCancel(p.process.Context())

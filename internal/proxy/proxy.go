@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/xdg-go/scram"
+	"spate/internal/verifier"
 
 	"spate/internal/epoll"
 )
@@ -29,7 +29,6 @@ type proxy struct {
 	Config
 	// stopping ends when the proxy should stop.
 	stopping context.Context
-	scram    *scram.Server
 	queries  *queryCache
 	router   *router
 	// poller is nil if clients wait for their messages in Read.
@@ -48,19 +47,13 @@ type proxy struct {
 // Run serves clients until ctx ends. It returns an error only if config is invalid.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
-	credentials, err := parseVerifier(config.Verifier)
-	if err != nil {
+	if _, err := verifier.Parse(config.Verifier); err != nil {
 		return err
 	}
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Counters = cmp.Or(config.Counters, &Counters{})
 	p := &proxy{Config: config, stopping: ctx, queries: newQueryCache(), clients: map[uint32]*client{}}
-	// PostgreSQL clients name the user in the start-up message, and not in the SCRAM exchange.
-	p.scram, err = scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return credentials, nil })
-	if err != nil {
-		return err
-	}
 
 	routerCtx, stopRouter := context.WithCancel(context.WithoutCancel(ctx))
 	p.router = newRouter(routerCtx, config)

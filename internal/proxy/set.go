@@ -1,13 +1,13 @@
 package proxy
 
 import (
-	"strconv"
 	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/session/pgwire"
 	"spate/internal/session/settings"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -24,7 +24,7 @@ func (c *client) runSet(statement *ast.VariableSetStmt) (tag string, err error) 
 	}
 	switch statement.Kind {
 	case ast.VariableSetKind_VAR_SET_VALUE:
-		value, err := formatSetArguments(name, statement.Args)
+		value, err := parser.FormatSetArguments(name, statement.Args)
 		if err != nil {
 			return "", err
 		}
@@ -39,7 +39,12 @@ func (c *client) runSet(statement *ast.VariableSetStmt) (tag string, err error) 
 		value, _ := c.initialSettings.Get(name)
 		return tag, c.setParameter(name, value, statement.IsLocal)
 	case ast.VariableSetKind_VAR_RESET_ALL:
-		return "RESET", c.resetSettings(c.initialSettings)
+		role, _ := c.settings.Session.Get("role")
+		target, err := c.initialSettings.With("role", role) // RESET ALL leaves the role alone
+		if err != nil {
+			return "", err
+		}
+		return "RESET", c.resetSettings(target)
 	default:
 	}
 	switch name {
@@ -62,7 +67,7 @@ func (c *client) setParameter(name, value string, isLocal bool) error {
 func (c *client) setTransactionModes(prefix string, modes []*ast.Node) error {
 	for _, mode := range modes {
 		name := prefix + mode.GetDefElem().GetDefname()
-		value, err := formatSetArguments(name, []*ast.Node{mode.GetDefElem().GetArg()})
+		value, err := parser.FormatSetArguments(name, []*ast.Node{mode.GetDefElem().GetArg()})
 		if err == nil {
 			err = c.setParameter(name, value, false)
 		}
@@ -88,28 +93,6 @@ func (c *client) copyTransactionModes(source *settings.Settings) error {
 		}
 	}
 	return nil
-}
-
-func formatSetArguments(name string, arguments []*ast.Node) (string, error) {
-	if len(arguments) > 1 && name != "search_path" && name != "datestyle" {
-		return "", sqlerr.New(sqlerr.InvalidParameterValue, "SET %s takes only one argument", name)
-	}
-	values := make([]string, len(arguments))
-	for index, argument := range arguments {
-		switch constant := argument.GetAConst().GetVal().(type) {
-		case *ast.A_Const_Ival:
-			values[index] = strconv.Itoa(int(constant.Ival.Ival))
-		case *ast.A_Const_Fval:
-			values[index] = constant.Fval.Fval
-		case *ast.A_Const_Sval:
-			if values[index] = constant.Sval.Sval; name == "search_path" {
-				values[index] = types.QuoteIdentifier(values[index])
-			}
-		default:
-			return "", sqlerr.NewUnsupported("this kind of value in SET %s", name)
-		}
-	}
-	return strings.Join(values, ", "), nil
 }
 
 func getShowColumns(statement *ast.VariableShowStmt) []types.Field {

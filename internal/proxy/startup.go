@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/tls"
 	"encoding/binary"
@@ -44,12 +43,16 @@ func (c *client) logIn() error {
 		return sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "connections from other hosts must use TLS").
 			WithHint("Connect with sslmode=require or stricter.")
 	}
-	user := parameters["user"]
-	if err := c.authenticate(user); err != nil {
+	user, database := parameters["user"], cmp.Or(parameters["database"], parameters["user"])
+	login, err := c.authenticate(user, database)
+	if err != nil {
 		return err
 	}
-	if c.initialSettings, err = applyStartupParameters(settings.New(user, cmp.Or(parameters["database"], user)), parameters); err != nil {
-		return err
+	c.initialSettings = settings.New(user, database).WithLogin(login.RoleId, login.IsSuperuser)
+	for _, source := range []map[string]string{login.Settings, parameters} {
+		if c.initialSettings, err = applyStartupParameters(c.initialSettings, source); err != nil {
+			return err
+		}
 	}
 	c.committedSettings = c.initialSettings
 	c.settings = settings.State{Current: c.initialSettings, Session: c.initialSettings}
@@ -123,44 +126,6 @@ func (c *client) decodeStartup(version uint32, body []byte) (map[string]string, 
 		})
 	}
 	return parameters, nil
-}
-
-// authenticate runs the whole exchange for an unknown user too, so that user names cannot be probed.
-func (c *client) authenticate(user string) error {
-	failure := sqlerr.New(sqlerr.InvalidPassword, `password authentication failed for user "%s"`, user)
-	conversation := c.proxy.scram.NewConversation()
-	body, err := c.exchangePassword(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}})
-	if err != nil {
-		return err
-	}
-	mechanism, body, _ := bytes.Cut(body, []byte{0})
-	if string(mechanism) != scramMechanism || len(body) < 4 {
-		return sqlerr.New(sqlerr.ProtocolViolation, "client selected an invalid SASL authentication mechanism")
-	}
-	challenge, err := conversation.Step(string(body[4:]))
-	if err != nil {
-		return failure
-	}
-	if body, err = c.exchangePassword(&pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)}); err != nil {
-		return err
-	}
-	signature, err := conversation.Step(string(body))
-	if err != nil || !conversation.Valid() || user != c.proxy.User {
-		return failure
-	}
-	c.output = pgwire.Append(c.output, &pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})
-	c.output = pgwire.Append(c.output, &pgproto3.AuthenticationOk{})
-	return nil
-}
-
-func (c *client) exchangePassword(request pgproto3.Message) ([]byte, error) {
-	c.output = pgwire.Append(c.output, request)
-	c.flushOutput()
-	messageType, body, err := c.input.readMessage(maxLoginMessageBytes)
-	if err == nil && messageType != 'p' {
-		err = sqlerr.New(sqlerr.ProtocolViolation, "expected SASL response, got message type %d", messageType)
-	}
-	return body, err
 }
 
 func applyStartupParameters(result *settings.Settings, parameters map[string]string) (_ *settings.Settings, err error) {

@@ -84,6 +84,8 @@ type transaction struct {
 	handBack *Reply
 
 	firstStatements [2]*statement
+	progress        progress
+	outcome         requestOutcome
 }
 
 type continuation struct {
@@ -171,6 +173,9 @@ func (t *transaction) saveSession(session *sql.Session) {
 // endRequest ends a request that the scheduler has started, and its transaction unless that stays open. It must precede
 // the last reply, because the proxy may send the next request as soon as it has that.
 func (t *transaction) endRequest(isOpen, isCompleted bool) {
+	if isCompleted {
+		t.logIfSlow()
+	}
 	server := t.link.server
 	server.scheduler.release(t.partition, isCompleted)
 	if t.partition = nil; isCompleted {

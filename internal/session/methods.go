@@ -24,6 +24,8 @@ const (
 	MethodWatchLock // AdvisoryLock, cluster.Empty
 	// MethodUnlock releases an advisory lock.
 	MethodUnlock // AdvisoryLock, cluster.Empty
+	// MethodFindLogin describes a role, as of every schema change acknowledged so far.
+	MethodFindLogin // LoginRequest, Login
 )
 
 // Sizes of a link's tables, which save resending statements and settings. The proxy chooses the slots.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"spate/internal/activity"
 	"spate/internal/cluster"
 	"spate/internal/kv"
 	"spate/internal/rpc"
@@ -39,6 +40,8 @@ type Config struct {
 	Cores float64
 	// MemoryBytes is the memory that requests in progress may use. It bounds their number.
 	MemoryBytes int64
+	// SlowLog may be nil.
+	SlowLog *activity.SlowLog
 }
 
 // Counters holds the metrics of a server. They only rise.
@@ -73,6 +76,7 @@ func NewServer(config Config) *Server {
 // Register adds the methods of the server to handlers.
 func (s *Server) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, MethodOpen, s.openLink)
+	rpc.Handle(handlers, MethodFindLogin, s.findLogin)
 	rpc.Handle(handlers, MethodFence, s.fenceLink)
 	handleOnLink(s, handlers, MethodPing, func(_ *link, call rpc.Request, _ *cluster.Empty) { call.Reply(s.getStatus()) })
 	handleOnLink(s, handlers, MethodRun, (*link).receiveRequest)

@@ -82,8 +82,9 @@ func (w *worker) runStep(step *Step) (err error) {
 	if err := w.ctx.Err(); err != nil {
 		return err
 	}
+	w.publishProgress()
 	current := w.state.Current
-	w.session.ReadOnly = current.IsReadOnly
+	w.session.ReadOnly, w.session.UserOID = current.IsReadOnly, current.UserID
 	w.txn.SetLockTimeout(current.LockTimeout)
 	w.session.Locks.Timeout = current.LockTimeout
 	if current.StatementTimeout > 0 {

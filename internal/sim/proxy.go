@@ -11,6 +11,7 @@ import (
 
 	"spate/internal/objstore"
 	"spate/internal/proxy"
+	"spate/internal/verifier"
 )
 
 const (
@@ -19,11 +20,11 @@ const (
 )
 
 var getVerifier = sync.OnceValue(func() string {
-	verifier, err := proxy.NewVerifier(proxyPassword)
+	stored, err := verifier.New(proxyPassword)
 	if err != nil {
 		panic(err)
 	}
-	return verifier
+	return stored
 })
 
 // Proxy is a proxy's process and counters.
@@ -41,7 +42,7 @@ func (c *Cluster) StartProxy() *Proxy {
 	listener, _ := p.Listen("sql")
 	p.address, c.proxies = listener.Addr().String(), append(c.proxies, p)
 	config := proxy.Config{
-		Listener: listener, Store: objstore.NewReliable(p.Store), Network: p.Process, User: proxyUser, Verifier: getVerifier(),
+		Listener: listener, Store: objstore.NewReliable(p.Store), Network: p.Process, Verifier: getVerifier(),
 		Logger: c.logger.With("process", p.Name), Counters: &p.Counters,
 	}
 	c.tasks.Go(func() { _ = proxy.Run(p.ctx, config) }) // fails only on an invalid verifier

@@ -13,7 +13,8 @@ import (
 
 // cacheKey holds everything besides the catalog that a compiled statement depends on.
 type cacheKey struct {
-	text, parameterOIDs, searchPath, user string
+	text, parameterOIDs, searchPath, role string
+	user                                  types.OID
 	// isTemplate is set if text has placeholders for literals.
 	isTemplate bool
 }
@@ -21,11 +22,11 @@ type cacheKey struct {
 // newCacheKey returns a key that aliases its arguments.
 func newCacheKey(session *Session, text string, parameterOIDs []types.OID) cacheKey {
 	oidBytes := unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(parameterOIDs))), len(parameterOIDs)*int(unsafe.Sizeof(types.OID(0))))
-	return cacheKey{text, oidBytes, session.GetSearchPath(), session.User, false}
+	return cacheKey{text, oidBytes, session.GetSearchPath(), session.GetRoleSetting(), session.UserOID, false}
 }
 
 func (k cacheKey) clone() cacheKey {
-	return cacheKey{strings.Clone(k.text), strings.Clone(k.parameterOIDs), strings.Clone(k.searchPath), strings.Clone(k.user), k.isTemplate}
+	return cacheKey{strings.Clone(k.text), strings.Clone(k.parameterOIDs), strings.Clone(k.searchPath), strings.Clone(k.role), k.user, k.isTemplate}
 }
 
 // statementCache holds prepared statements within a size limit. Its admission policy keeps frequent

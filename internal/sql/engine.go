@@ -16,6 +16,7 @@ import (
 	"spate/internal/kv"
 	sqlcopy "spate/internal/sql/copy"
 	"spate/internal/sql/parser"
+	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/query"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -44,6 +45,8 @@ type Options struct {
 	PlanCacheBytes int64
 	// Split makes routes partition boundaries, for spate_split. Without it that function does nothing.
 	Split func(ctx context.Context, routes [][]byte) error
+	// Activity supplies spate_slow_statements and spate_lock_waits. Without it they are empty.
+	Activity pgcatalog.Activity
 }
 
 // Engine prepares and executes statements. It is safe for concurrent use.
@@ -54,10 +57,12 @@ type Engine struct {
 
 // NewEngine returns an engine. It uses db for transactions of its own, such as those of sequences.
 func NewEngine(db kv.DB, options Options) *Engine {
-	return &Engine{
+	e := &Engine{
 		queries: query.NewEngine(db, cmp.Or(options.StatementMemoryBytes, 256<<20), options.Split),
 		cache:   newStatementCache(cmp.Or(options.PlanCacheBytes, 32<<20)),
 	}
+	e.queries.Activity = options.Activity
+	return e
 }
 
 // Statement is an immutable prepared statement, shared by sessions.

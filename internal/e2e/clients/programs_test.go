@@ -67,15 +67,17 @@ func TestPrograms(t *testing.T) {
 		runProgram(t, "", "java", "-cp", jdbcDriverPath, "JdbcClient.java", url)
 	})
 
-	// psql.out is the output on PostgreSQL 18, with the names of the schema and the user replaced.
-	t.Run("psql", func(t *testing.T) {
-		requireClient(t, "psql", "--version")
-		s := createSchema(t)
-		expected, err := os.ReadFile("testdata/psql.out")
-		require.NoError(t, err)
-		output := runProgram(t, "", "psql", "--no-psqlrc", "--no-align", "--set=ON_ERROR_STOP=1", "--file=psql.sql", s.dsn)
-		require.Equal(t, string(expected), strings.NewReplacer(s.name, "SCHEMA", "|spate", "|USER").Replace(output))
-	})
+	// Each .out file is the output on PostgreSQL 18, with the names of the schema and the user replaced.
+	for _, script := range []string{"psql", "features"} {
+		t.Run(script, func(t *testing.T) {
+			requireClient(t, "psql", "--version")
+			s := createSchema(t)
+			expected, err := os.ReadFile("testdata/" + script + ".out")
+			require.NoError(t, err)
+			output := runProgram(t, "", "psql", "--no-psqlrc", "--no-align", "--file="+script+".sql", s.dsn)
+			require.Equal(t, string(expected), strings.NewReplacer(s.name, "SCHEMA", "|spate", "|USER", "/spate", "/USER").Replace(output))
+		})
+	}
 
 	t.Run("pgbench", func(t *testing.T) {
 		requireClient(t, "pgbench", "--version")

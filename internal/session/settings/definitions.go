@@ -40,7 +40,8 @@ var definitions = map[string]definition{
 	"idle_in_transaction_session_timeout": {"0", normalizeDuration},
 	"idle_session_timeout":                {"0", normalizeDuration},
 	"lock_timeout":                        {"0", normalizeDuration},
-	"role":                                {"none", nil},
+	"log_min_duration_statement":          {"250ms", normalizeThreshold},
+	"role":                                {"none", acceptAny}, // a node checks it for every statement that it compiles
 	"search_path":                         {`"$user", public`, acceptAny},
 	"statement_timeout":                   {"0", normalizeDuration},
 	"timezone":                            {"UTC", normalizeTimeZone},
@@ -101,7 +102,6 @@ var definitions = map[string]definition{
 	"join_collapse_limit":              {"8", acceptAny},
 	"lc_messages":                      {"C", acceptAny},
 	"lc_monetary":                      {"C", acceptAny},
-	"log_min_duration_statement":       {"-1", acceptAny},
 	"log_statement":                    {"none", acceptAny},
 	"maintenance_work_mem":             {"64MB", acceptAny},
 	"max_parallel_maintenance_workers": {"0", acceptAny},
@@ -141,6 +141,7 @@ var definitions = map[string]definition{
 	"server_version":            {"18.0", nil},
 	"server_version_num":        {"180000", nil},
 	databaseName:                {"", nil},
+	userIDName:                  {"", nil},
 	userName:                    {"", nil},
 }
 
@@ -258,6 +259,14 @@ func parseDuration(value string) (duration time.Duration, ok bool) {
 		}
 	}
 	return 0, false
+}
+
+// normalizeThreshold also accepts -1, which disables what the threshold triggers.
+func normalizeThreshold(name, value string) (string, error) {
+	if duration, _ := parseDuration(value); duration == -time.Millisecond {
+		return "-1", nil
+	}
+	return normalizeDuration(name, value)
 }
 
 func normalizeDuration(name, value string) (string, error) {

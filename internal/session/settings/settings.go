@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unique"
@@ -26,22 +27,27 @@ const (
 const (
 	userName     = "session_authorization"
 	databaseName = "spate.database"
+	userIDName   = "spate.user_id"
 )
 
 // Settings is an immutable set of parameter values. Names are in lower case.
 type Settings struct {
 	User, Database string
+	// UserID is the OID of the role that has logged in.
+	UserID types.OID
 	// A timeout of 0 is disabled.
 	StatementTimeout, LockTimeout, IdleInTransactionTimeout, IdleSessionTimeout time.Duration
-	IsReadOnly, IsDeferrable                                                    bool
+	// SlowThreshold is negative if no statement counts as slow.
+	SlowThreshold            time.Duration
+	IsReadOnly, IsDeferrable bool
 	// Encoded holds the input of Decode, and Hash is its hash within this process.
 	Encoded unique.Handle[string]
 	Hash    uint64
 
 	values map[string]string
 	// The engine reads these for every statement.
-	searchPath, timeZone string
-	minNoticeLevel       int
+	searchPath, timeZone, role string
+	minNoticeLevel             int
 }
 
 var hashSeed = maphash.MakeSeed()
@@ -49,6 +55,15 @@ var hashSeed = maphash.MakeSeed()
 // New returns the default settings of a session.
 func New(user, database string) *Settings {
 	return newSettings(map[string]string{userName: user, databaseName: database})
+}
+
+// WithLogin returns s for the role with id, which is called s.User.
+func (s *Settings) WithLogin(id types.OID, isSuperuser bool) *Settings {
+	values := maps.Clone(s.values)
+	if values[userIDName] = strconv.FormatUint(uint64(id), 10); !isSuperuser {
+		values["is_superuser"] = "off"
+	}
+	return newSettings(values)
 }
 
 // Decode is the inverse of Settings.Encoded.
@@ -71,9 +86,12 @@ func newSettings(values map[string]string) *Settings {
 	getTimeout := func(name string) time.Duration { timeout, _ := parseDuration(getValue(name)); return timeout }
 	s.StatementTimeout, s.LockTimeout = getTimeout("statement_timeout"), getTimeout("lock_timeout")
 	s.IdleInTransactionTimeout = getTimeout("idle_in_transaction_session_timeout")
+	s.SlowThreshold = getTimeout("log_min_duration_statement")
 	s.IdleSessionTimeout = getTimeout("idle_session_timeout")
 	s.IsReadOnly, s.IsDeferrable = getValue(TransactionReadOnly) == "on", getValue(TransactionDeferrable) == "on"
-	s.searchPath, s.timeZone = getValue("search_path"), getValue("timezone")
+	s.searchPath, s.timeZone, s.role = getValue("search_path"), getValue("timezone"), getValue("role")
+	userID, _ := strconv.ParseUint(values[userIDName], 10, 32)
+	s.UserID = types.OID(userID)
 	s.minNoticeLevel = slices.Index(messageLevels, getValue("client_min_messages"))
 	return s
 }
@@ -83,6 +101,8 @@ func (s *Settings) Get(name string) (value string, found bool) {
 	switch name {
 	case "search_path":
 		return s.searchPath, true
+	case "role":
+		return s.role, true
 	case "timezone":
 		return s.timeZone, true
 	}
@@ -128,10 +148,10 @@ func (s *Settings) normalize(name, value string) (string, error) {
 	}
 	definition, found := definitions[name]
 	switch {
-	case name == userName && value == s.User, name == "role" && (value == s.User || value == "none"):
+	case name == userName && value == s.User:
 		return value, nil
-	case name == userName || name == "role":
-		return "", sqlerr.New(sqlerr.InvalidParameterValue, `role "%s" does not exist`, value)
+	case name == userName:
+		return "", sqlerr.NewUnsupported("SET SESSION AUTHORIZATION to another role").WithHint("Use SET ROLE.")
 	case !found && strings.Contains(name, "."):
 		return value, nil
 	case !found:

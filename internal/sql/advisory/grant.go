@@ -61,12 +61,10 @@ func (t Target) getLivenessKey(token uint64) []byte {
 	return t.getKey(firstLivenessIndex | keys.IndexID(token))
 }
 
-// GetTuple returns Target.Tuple if key is one of the keys of a lock, and otherwise nil.
-func GetTuple(key []byte) []byte {
-	if index := keys.GetIndex(key); index == lockIndex || index == grantIndex || index >= firstLivenessIndex {
-		return key[keys.PrefixLength:]
-	}
-	return nil
+// IsLockKey reports whether key is one of the keys of a lock.
+func IsLockKey(key []byte) bool {
+	index := keys.GetIndex(key)
+	return index == lockIndex || index == grantIndex || index >= firstLivenessIndex
 }
 
 // grant is the stored form of a session-level lock.

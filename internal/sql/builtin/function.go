@@ -21,7 +21,7 @@ type Session interface {
 	// GetStatementTime returns the start of the client's current statement.
 	GetStatementTime() time.Time
 	// GetSetting returns the value that SHOW prints. Besides the usual settings, functions read
-	// session_authorization (current_user), server_version (version) and search_path.
+	// server_version (version) and search_path.
 	GetSetting(name string) (value string, found bool)
 	// SetSetting is SET, or SET LOCAL if isLocal.
 	SetSetting(name, value string, isLocal bool) error

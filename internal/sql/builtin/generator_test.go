@@ -244,7 +244,10 @@ func (g generator) drawCases() (cases []testCase) {
 	for range 20 {
 		cases = append(cases, g.drawComposedCalls()...)
 	}
-	functions := slices.DeleteFunc(listOverloads(), func(function *Function) bool { return !isComparable(function) })
+	functions := slices.DeleteFunc(listOverloads(), func(function *Function) bool {
+		// These need WITHIN GROUP or a row type, and are compared in the scripts of package sql.
+		return !isComparable(function) || IsOrderedSet(function.Name) || strings.Contains(function.Name, "_populate_")
+	})
 	// Registration iterates over maps, so the order of overloads differs between processes.
 	slices.SortFunc(functions, func(a, b *Function) int {
 		return strings.Compare(fmt.Sprint(a.Name, a.Arguments), fmt.Sprint(b.Name, b.Arguments))

@@ -58,9 +58,6 @@ func defineSettingFunctions() {
 		}
 		return getSetting(session, arguments[:1])
 	})
-	defineEach("current_user session_user current_role user", "T() name stable", func(session Session, _ []value) (value, error) {
-		return getSetting(session, []value{types.NewText("session_authorization")})
-	})
 	defineEach("current_database current_catalog", "T() name stable", func(session Session, _ []value) (value, error) {
 		return types.NewText(session.GetDatabaseName()), nil
 	})

@@ -31,6 +31,7 @@ var getPostgreSQLSignatures = sync.OnceValue(func() map[string]string {
 // acceptsArguments cannot tell.
 var partialOverloads = map[string][]int{
 	"timezone": {1, 2}, "unnest": {2, 3, 4, 5, 6}, "row_to_json": {2}, "array_to_json": {2}, "width_bucket": {2},
+	"percentile_cont": {2}, "percentile_disc": {2}, "json_populate_record": {3}, "json_populate_recordset": {3},
 }
 
 // isUnimplemented reports whether a call that matches no overload may be valid in PostgreSQL.
@@ -57,4 +58,10 @@ func acceptsArguments(list string, arguments []*sqlType) bool {
 		declared := types.LookupName(typeName)
 		return argument.Is(types.Unknown) || declared != nil && CanCast(argument, declared, Implicit)
 	})
+}
+
+// IsPostgresFunction reports whether PostgreSQL has a built-in function called name.
+func IsPostgresFunction(name string) bool {
+	_, exists := getPostgreSQLSignatures()[name]
+	return exists || len(overloads[name]) > 0
 }

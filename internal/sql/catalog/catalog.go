@@ -18,6 +18,7 @@ type Catalog struct {
 	objects     map[types.OID]Object
 	sorted      []Object
 	schemas     map[string]*Schema
+	roles       map[string]*Role
 	relations   map[qualifiedName]Object
 	functions   map[qualifiedName][]*Function
 	typeOwners  map[qualifiedName]Object
@@ -40,14 +41,13 @@ func newCatalog(source *kv.Catalog) *Catalog {
 		},
 		objects:    make(map[types.OID]Object, len(source.Objects)),
 		schemas:    map[string]*Schema{},
+		roles:      map[string]*Role{},
 		relations:  make(map[qualifiedName]Object, len(source.Objects)),
 		functions:  map[qualifiedName][]*Function{},
 		typeOwners: map[qualifiedName]Object{},
 		types:      map[types.OID]*types.Type{},
 		references: map[types.OID][]*ForeignKey{},
 	}
-	c.addObject(&Schema{Header{OID: SystemSchemaOID, Name: "pg_catalog", Comment: "system catalog schema"}})
-	c.addObject(&Schema{Header{OID: InformationSchemaOID, Name: "information_schema"}})
 	return c
 }
 
@@ -64,7 +64,9 @@ func (c *Catalog) addObject(object Object) {
 	switch object := object.(type) {
 	case *Schema:
 		c.schemas[header.Name] = object
-	case *Function, *Enum:
+	case *Role:
+		c.roles[header.Name] = object
+	case *Function, *Enum, *Database:
 	case *Table:
 		c.relations[name] = object
 		for _, index := range object.ListDeclaredIndexes() {

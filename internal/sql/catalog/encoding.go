@@ -39,6 +39,8 @@ type envelope struct {
 	View        *View        `json:",omitempty"`
 	Sequence    *Sequence    `json:",omitempty"`
 	Function    *Function    `json:",omitempty"`
+	Role        *Role        `json:",omitempty"`
+	Database    *Database    `json:",omitempty"`
 }
 
 // Encode returns the stored form of an object that the caller owns, or of *Allocations.
@@ -59,6 +61,10 @@ func Encode(object any) ([]byte, error) {
 		stored.Sequence = object
 	case *Function:
 		stored.Function = object
+	case *Role:
+		stored.Role = object
+	case *Database:
+		stored.Database = object
 	default:
 		return nil, sqlerr.New(sqlerr.InternalError, "%T is not a stored catalog object", object)
 	}
@@ -82,6 +88,10 @@ func (e *envelope) getObject() Object {
 		return e.Sequence
 	case e.Function != nil:
 		return e.Function
+	case e.Role != nil:
+		return e.Role
+	case e.Database != nil:
+		return e.Database
 	}
 	return nil
 }
@@ -152,8 +162,10 @@ func Decode(source *kv.Catalog, previous *Catalog) (*Catalog, error) {
 		}
 		c.addObject(object)
 	}
-	if c.objects[PublicSchemaOID] == nil && !c.allocations.PublicDropped {
-		c.addObject(&Schema{Header{OID: PublicSchemaOID, Name: "public", Comment: "standard public schema"}})
+	for _, oid := range []types.OID{DatabaseOID, BootstrapRoleOID, SystemSchemaOID, InformationSchemaOID, PublicSchemaOID} {
+		if c.objects[oid] == nil && (oid != PublicSchemaOID || !c.allocations.PublicDropped) {
+			c.addObject(newPredefined(oid))
+		}
 	}
 	c.sortObjects()
 	return c, nil
@@ -215,8 +227,8 @@ func (c *Catalog) linkObject(object Object) error {
 func Clone[T Object](c *Catalog, object T) (T, error) {
 	id := object.GetHeader().GetObjectID()
 	data, isStored := c.source.Objects[id]
-	if !isStored { // A predefined schema.
-		return any(&Schema{*object.GetHeader()}).(T), nil
+	if !isStored {
+		return newPredefined(object.GetHeader().OID).(T), nil
 	}
 	stored, err := decodeEnvelope(id, data)
 	if err != nil {

@@ -207,7 +207,7 @@ func (c *Catalog) resolveColumnType(path SearchPath, names []string) (*types.Typ
 func (c *Catalog) IsVisible(path SearchPath, object Object) bool {
 	name := object.GetHeader().Name
 	switch object := object.(type) {
-	case *Schema:
+	case *Schema, *Role, *Database:
 		return true
 	case *Enum:
 		return c.FindType(path, "", name) == object.Type

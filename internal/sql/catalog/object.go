@@ -1,6 +1,6 @@
 // Package catalog is the decoded, immutable form of the schema.
 //
-// Each schema, table, view, sequence, function and enum is one JSON object in kv.Catalog, with its OID
+// Each schema, table, view, sequence, function, enum and role is one JSON object in kv.Catalog, with its OID
 // as the kv.ObjectID. Indexes and constraints are part of their table's object. Expressions are stored
 // as SQL text whose names resolve with StoredSearchPath.
 package catalog
@@ -16,6 +16,7 @@ import (
 
 // Fixed OIDs.
 const (
+	DatabaseOID          types.OID = 5
 	SystemSchemaOID      types.OID = 11
 	PublicSchemaOID      types.OID = 2200
 	InformationSchemaOID types.OID = 13000
@@ -29,6 +30,9 @@ type Header struct {
 	Schema  types.OID `json:",omitempty"`
 	Name    string
 	Comment string `json:",omitempty"`
+	// Owner and Grants are read through GetOwner and GetGrants. Grants is nil until they differ from the default.
+	Owner  types.OID `json:",omitempty"`
+	Grants Grants    `json:",omitzero"`
 }
 
 // GetHeader implements Object.
@@ -37,7 +41,7 @@ func (h *Header) GetHeader() *Header { return h }
 // GetObjectID returns the ID to pass to kv.Txn.UseCatalog. For an index, use that of its table.
 func (h *Header) GetObjectID() kv.ObjectID { return kv.ObjectID(h.OID) }
 
-// Object is a *Schema, *Table, *Index, *View, *Sequence, *Function or *Enum.
+// Object is a *Schema, *Table, *Index, *View, *Sequence, *Function, *Enum, *Role or *Database.
 type Object interface {
 	GetHeader() *Header
 	// GetKind returns the name of the kind in SQL, such as "table".
@@ -158,6 +162,8 @@ type Function struct {
 	SearchPath []string `json:",omitempty"`
 	Strict     bool     `json:",omitempty"`
 	Volatility builtin.Volatility
+	// IsSecurityDefiner makes Body run with the privileges of the owner.
+	IsSecurityDefiner bool `json:",omitempty"`
 	// Dependencies lists the objects that a RETURN or BEGIN ATOMIC body names.
 	Dependencies []types.OID `json:",omitempty"`
 }

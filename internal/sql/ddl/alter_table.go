@@ -51,7 +51,7 @@ func (c *change) alterTable(statement *ast.AlterTableStmt) error {
 		target := c.schema.GetTable(relation.GetHeader().OID)
 		switch isCascading := command.Behavior == ast.DropBehavior_DROP_CASCADE; {
 		case command.Subtype == ast.AlterTableType_AT_ChangeOwner:
-			err = c.checkOwner(command.Newowner)
+			err = c.changeOwner(c.schema.GetObject(relation.GetHeader().OID), command.Newowner)
 		case target == nil:
 			err = sqlerr.NewUnsupported("%s on a %s", formatCommand(command), relation.GetKind())
 		case command.Subtype == ast.AlterTableType_AT_DropColumn:

@@ -19,8 +19,9 @@ const maxNameLength = 63
 
 // change is the state of one statement.
 type change struct {
-	host Host
-	path catalog.SearchPath
+	host   Host
+	path   catalog.SearchPath
+	access *catalog.Access
 	// schema includes everything that the statement has stored so far.
 	schema      *catalog.Catalog
 	allocations *catalog.Allocations
@@ -28,7 +29,7 @@ type change struct {
 }
 
 func runChange(host Host, needsLock bool, run func(c *change) error) (err error) {
-	c := &change{host: host, path: host.GetSearchPath()}
+	c := &change{host: host}
 	if needsLock {
 		if err := host.GetTransaction().LockCatalog(host.GetContext()); err != nil {
 			return err
@@ -38,6 +39,10 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 		return err
 	}
 	before := c.schema
+	c.path, c.access = host.GetSearchPath(), host.GetAccess()
+	if c.access == catalog.NoAccess {
+		return newDenial("permission denied: the current role no longer exists or may not be set")
+	}
 	c.allocations = c.schema.GetAllocations()
 	if err := run(c); err != nil || c.schema == before {
 		return err
@@ -57,6 +62,9 @@ func (c *change) allocateOIDs(count types.OID) types.OID {
 
 // store writes an object that the statement owns.
 func (c *change) store(object catalog.Object) error {
+	if c.schema.GetObject(object.GetHeader().OID) == nil && object.GetKind() != "role" {
+		c.initializeOwner(object)
+	}
 	if table, ok := object.(*catalog.Table); ok {
 		table.Revision++
 		table.Link()
@@ -138,16 +146,24 @@ func (c *change) sendNotice(format string, arguments ...any) {
 	c.host.SendNotice(notice)
 }
 
+func (c *change) sendWarning(code sqlerr.Code, format string, arguments ...any) {
+	warning := sqlerr.New(code, format, arguments...)
+	warning.Severity = "WARNING"
+	c.host.SendNotice(warning)
+}
+
 // resolveCreationSchema returns the schema in which to create an object. name may be empty.
 func (c *change) resolveCreationSchema(name string) (*catalog.Schema, error) {
 	if name == "pg_temp" {
 		return nil, sqlerr.NewUnsupported("a temporary object")
 	}
 	schema, err := c.schema.ResolveSchema(c.path, name)
-	if err == nil && isSystemSchema(schema.OID) {
-		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for schema %s", schema.Name)
+	if err != nil {
+		return nil, err
+	} else if isSystemSchema(schema.OID) {
+		return nil, newDenial("permission denied for schema %s", schema.Name)
 	}
-	return schema, err
+	return schema, c.access.Check(schema, catalog.Create)
 }
 
 func isSystemSchema(oid types.OID) bool {

@@ -217,7 +217,7 @@ func (e *editor) resolveParent(name *ast.RangeVar) (*catalog.Table, error) {
 	if isOwnSchema && name.Relname == e.table.Name {
 		return e.table, nil
 	}
-	parent, err := e.resolveTable(name)
+	parent, err := e.resolveTable(name, catalog.References)
 	if err != nil {
 		return nil, err
 	}

@@ -104,7 +104,7 @@ func (e *editor) copyColumns(clause *ast.TableLikeClause) error {
 	if clause.Options&^includingDefaults != 0 {
 		return sqlerr.NewUnsupported("LIKE with an option other than INCLUDING DEFAULTS")
 	}
-	source, err := e.resolveTable(clause.Relation)
+	source, err := e.resolveTable(clause.Relation, catalog.Select)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,10 @@ import (
 type Host interface {
 	table.Host
 	GetSequences() *table.Sequences
+	// GetSessionRole returns the role that has logged in.
+	GetSessionRole() types.OID
+	// SaveSettings returns a function that undoes the later calls of SetSetting.
+	SaveSettings() (restore func())
 	SendNotice(notice *sqlerr.Error)
 	// DescribeQuery returns the result columns of query, whose names resolve with path.
 	DescribeQuery(query *ast.Node, path catalog.SearchPath) ([]types.Field, error)
@@ -114,6 +118,8 @@ func findHandler(statement *ast.Node) *handler {
 			return newHandler("CREATE PROCEDURE", node.CreateFunctionStmt, (*change).createFunction)
 		}
 		return newHandler("CREATE FUNCTION", node.CreateFunctionStmt, (*change).createFunction)
+	case *ast.Node_AlterFunctionStmt:
+		return newHandler("ALTER "+getKeyword(node.AlterFunctionStmt.Objtype), node.AlterFunctionStmt, (*change).alterFunction)
 	case *ast.Node_ViewStmt:
 		return newHandler("CREATE VIEW", node.ViewStmt, (*change).createView)
 	case *ast.Node_CreateEnumStmt:
@@ -127,7 +133,7 @@ func findHandler(statement *ast.Node) *handler {
 	case *ast.Node_AlterObjectSchemaStmt:
 		return newHandler("ALTER "+getKeyword(node.AlterObjectSchemaStmt.ObjectType), node.AlterObjectSchemaStmt, (*change).setSchema)
 	case *ast.Node_AlterOwnerStmt:
-		return newHandler("ALTER "+getKeyword(node.AlterOwnerStmt.ObjectType), node.AlterOwnerStmt, (*change).setOwner)
+		return newHandler("ALTER "+getKeyword(node.AlterOwnerStmt.ObjectType), node.AlterOwnerStmt, (*change).alterOwner)
 	case *ast.Node_DropStmt:
 		return newHandler("DROP "+getKeyword(node.DropStmt.RemoveType), node.DropStmt, (*change).drop)
 	case *ast.Node_TruncateStmt:
@@ -135,7 +141,7 @@ func findHandler(statement *ast.Node) *handler {
 	case *ast.Node_CommentStmt:
 		return newHandler("COMMENT", node.CommentStmt, (*change).setComment)
 	case *ast.Node_CreateExtensionStmt:
-		return newHandler("CREATE EXTENSION", node.CreateExtensionStmt, (*change).createExtension).withoutLock()
+		return newHandler("CREATE EXTENSION", node.CreateExtensionStmt, (*change).createExtension)
 	case *ast.Node_ConstraintsSetStmt:
 		return newHandler("SET CONSTRAINTS", node.ConstraintsSetStmt, (*change).setConstraints).withoutLock()
 	case *ast.Node_VacuumStmt:
@@ -143,6 +149,31 @@ func findHandler(statement *ast.Node) *handler {
 			return newHandler("VACUUM", node.VacuumStmt, (*change).vacuum).withoutLock()
 		}
 		return newHandler("ANALYZE", node.VacuumStmt, (*change).vacuum).withoutLock()
+	}
+	return findRoleHandler(statement)
+}
+
+func findRoleHandler(statement *ast.Node) *handler {
+	verbs := map[bool]string{true: "GRANT", false: "REVOKE"}
+	switch node := statement.GetNode().(type) {
+	case *ast.Node_CreateRoleStmt:
+		return newHandler("CREATE ROLE", node.CreateRoleStmt, (*change).createRole)
+	case *ast.Node_AlterRoleStmt:
+		return newHandler("ALTER ROLE", node.AlterRoleStmt, (*change).alterRole)
+	case *ast.Node_AlterRoleSetStmt:
+		return newHandler("ALTER ROLE", node.AlterRoleSetStmt, (*change).alterRoleSetting)
+	case *ast.Node_DropRoleStmt:
+		return newHandler("DROP ROLE", node.DropRoleStmt, (*change).dropRoles)
+	case *ast.Node_GrantRoleStmt:
+		return newHandler(verbs[node.GrantRoleStmt.IsGrant]+" ROLE", node.GrantRoleStmt, (*change).grantRoles)
+	case *ast.Node_GrantStmt:
+		return newHandler(verbs[node.GrantStmt.IsGrant], node.GrantStmt, (*change).grantPrivileges)
+	case *ast.Node_AlterDefaultPrivilegesStmt:
+		return newHandler("ALTER DEFAULT PRIVILEGES", node.AlterDefaultPrivilegesStmt, (*change).alterDefaultPrivileges)
+	case *ast.Node_DropOwnedStmt:
+		return newHandler("DROP OWNED", node.DropOwnedStmt, (*change).dropOwned)
+	case *ast.Node_ReassignOwnedStmt:
+		return newHandler("REASSIGN OWNED", node.ReassignOwnedStmt, (*change).reassignOwned)
 	}
 	return nil
 }

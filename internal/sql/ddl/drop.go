@@ -43,6 +43,12 @@ func (c *change) drop(statement *ast.DropStmt) error {
 		}
 	}
 	for _, object := range objects {
+		// The owner of a schema may drop everything in it.
+		if schema := c.schema.GetObject(object.GetHeader().Schema); schema == nil || c.access.CheckOwner(schema) != nil {
+			if err := c.access.CheckOwner(object); err != nil {
+				return err
+			}
+		}
 		if err := c.checkNotRequired(object); err != nil {
 			return err
 		}

@@ -68,6 +68,9 @@ func insertMember(enum *catalog.Enum, position int, label string) error {
 
 func (c *change) alterEnum(statement *ast.AlterEnumStmt) error {
 	target, err := c.resolveEnum(&ast.TypeName{Names: statement.TypeName})
+	if err == nil {
+		err = c.access.CheckOwner(target)
+	}
 	if err != nil {
 		return err
 	}

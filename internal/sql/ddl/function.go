@@ -54,7 +54,7 @@ func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 		if !statement.Replace {
 			return sqlerr.New(sqlerr.DuplicateFunction, `function "%s" already exists with same argument types`, name)
 		}
-		if err := checkReplacement(existing, function); err != nil {
+		if err := cmp.Or(c.access.CheckOwner(existing), checkReplacement(existing, function)); err != nil {
 			return err
 		}
 		function.Header = existing.Header
@@ -104,18 +104,10 @@ func (c *change) setFunctionOptions(function *catalog.Function, statement *ast.C
 			function.Body, hasBody = parser.GetNames(option.Arg.GetList().GetItems())[0], true
 		case "language":
 			function.Language = getOptionText(option)
-		case "strict":
-			function.Strict = getOptionText(option) == "true"
-		case "volatility":
-			function.Volatility = builtin.Volatility(slices.Index([]string{"immutable", "stable", "volatile"}, getOptionText(option)))
-		case "set":
-			if err := c.setFunctionSetting(function, option.Arg.GetVariableSetStmt()); err != nil {
+		default:
+			if err := c.setFunctionAttribute(function, option); err != nil {
 				return err
 			}
-		case "cost", "rows", "parallel", "leakproof", "security":
-			// Every session has every privilege, so none of these affects a result.
-		default:
-			return sqlerr.NewUnsupported("function option %s", strings.ToUpper(option.Defname))
 		}
 	}
 	switch {
@@ -133,6 +125,38 @@ func (c *change) setFunctionOptions(function *catalog.Function, statement *ast.C
 	return nil
 }
 
+func (c *change) setFunctionAttribute(function *catalog.Function, option *ast.DefElem) error {
+	switch option.Defname {
+	case "strict":
+		function.Strict = getOptionText(option) == "true"
+	case "security":
+		function.IsSecurityDefiner = getOptionText(option) == "true"
+	case "volatility":
+		function.Volatility = builtin.Volatility(slices.Index([]string{"immutable", "stable", "volatile"}, getOptionText(option)))
+	case "set":
+		return c.setFunctionSetting(function, option.Arg.GetVariableSetStmt())
+	case "cost", "rows", "parallel", "leakproof": // None affects a result.
+	default:
+		return sqlerr.NewUnsupported("function option %s", strings.ToUpper(option.Defname))
+	}
+	return nil
+}
+
+func (c *change) alterFunction(statement *ast.AlterFunctionStmt) error {
+	target, err := c.resolveAltered(statement.Objtype, nil, &ast.Node{Node: &ast.Node_ObjectWithArgs{ObjectWithArgs: statement.Func}})
+	if err != nil {
+		return err
+	}
+	return update(c, target.GetHeader().OID, func(function *catalog.Function) error {
+		for _, action := range statement.Actions {
+			if err := c.setFunctionAttribute(function, action.GetDefElem()); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 func (c *change) setFunctionSetting(function *catalog.Function, setting *ast.VariableSetStmt) error {
 	switch {
 	case setting.Name != "search_path":
@@ -144,6 +168,8 @@ func (c *change) setFunctionSetting(function *catalog.Function, setting *ast.Var
 		for _, argument := range setting.Args {
 			function.SearchPath = append(function.SearchPath, argument.GetAConst().GetSval().GetSval())
 		}
+	default:
+		function.SearchPath = nil
 	}
 	return nil
 }

@@ -288,7 +288,7 @@ func (c *change) createIndex(statement *ast.IndexStmt) error {
 
 // startIndex returns the new index, or nil if IF NOT EXISTS skips it.
 func (c *change) startIndex(statement *ast.IndexStmt, isWriteOnly bool) (index *catalog.Index, err error) {
-	target, err := c.resolveTable(statement.Relation)
+	target, err := c.resolveTable(statement.Relation, 0)
 	if err != nil {
 		return nil, err
 	}

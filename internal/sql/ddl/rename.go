@@ -26,6 +26,9 @@ func getRenamedKind(statement *ast.RenameStmt) ast.ObjectType {
 }
 
 func (c *change) rename(statement *ast.RenameStmt) error {
+	if statement.RenameType == ast.ObjectType_OBJECT_ROLE {
+		return c.renameRole(statement.Subname, statement.Newname)
+	}
 	if statement.RenameType == ast.ObjectType_OBJECT_SCHEMA {
 		statement.Object = oliphant.MakeStrNode(statement.Subname)
 	}
@@ -44,6 +47,9 @@ func (c *change) rename(statement *ast.RenameStmt) error {
 			return err
 		}
 		return c.editTable(object.GetHeader().OID, func(e *editor) error { return e.renameConstraint(statement.Subname, statement.Newname) })
+	}
+	if err := c.access.Check(c.schema.GetObject(cmp.Or(object.GetHeader().Schema, catalog.DatabaseOID)), catalog.Create); err != nil {
+		return err
 	}
 	return c.moveObject(object, object.GetHeader().Schema, statement.Newname)
 }

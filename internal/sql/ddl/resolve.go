@@ -27,13 +27,22 @@ func (c *change) resolveRelation(name *ast.RangeVar) (catalog.Object, error) {
 			return nil, err
 		}
 	}
+	if err := c.access.CheckSchemaName(c.schema, name.Schemaname); err != nil {
+		return nil, err
+	}
 	return c.schema.ResolveRelation(c.path, name.Schemaname, name.Relname)
 }
 
-func (c *change) resolveTable(name *ast.RangeVar) (*catalog.Table, error) {
+// resolveTable requires one of privileges on the table, or its ownership if that is 0.
+func (c *change) resolveTable(name *ast.RangeVar, privileges catalog.Privileges) (*catalog.Table, error) {
 	relation, err := c.resolveRelation(name)
 	if err == nil {
 		err = checkKind(relation, "table")
+	}
+	if err == nil && privileges == 0 {
+		err = c.access.CheckOwner(relation)
+	} else if err == nil {
+		err = c.access.Check(relation, privileges)
 	}
 	target, _ := relation.(*catalog.Table)
 	return target, err
@@ -50,17 +59,18 @@ func checkKind(object catalog.Object, kind string) error {
 	return sqlerr.New(sqlerr.WrongObjectType, `"%s" is not %s %s`, object.GetHeader().Name, article, kind)
 }
 
-// resolveAltered returns the object of an ALTER statement, which names it in relation or in name.
-// ALTER TABLE accepts any relation.
-func (c *change) resolveAltered(kind ast.ObjectType, relation *ast.RangeVar, name *ast.Node) (catalog.Object, error) {
+// resolveAltered returns the object of an ALTER statement, which names it in relation or in name, if the current
+// role owns it. ALTER TABLE accepts any relation.
+func (c *change) resolveAltered(kind ast.ObjectType, relation *ast.RangeVar, name *ast.Node) (object catalog.Object, err error) {
 	if relation == nil {
-		return c.resolveObject(kind, name)
+		object, err = c.resolveObject(kind, name)
+	} else if object, err = c.resolveRelation(relation); err == nil && kind != ast.ObjectType_OBJECT_TABLE {
+		err = checkKind(object, strings.ToLower(getKeyword(kind)))
 	}
-	object, err := c.resolveRelation(relation)
-	if err != nil || kind == ast.ObjectType_OBJECT_TABLE {
-		return object, err
+	if err != nil {
+		return nil, err
 	}
-	return object, checkKind(object, strings.ToLower(getKeyword(kind)))
+	return object, c.access.CheckOwner(object)
 }
 
 // resolveObject returns the object that name denotes in DROP, COMMENT or ALTER.

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -41,7 +42,7 @@ func (e *editor) createColumnSequence(column *catalog.Column, nodes []*ast.Node)
 	}
 	column.Sequence = e.allocateOIDs(1)
 	return e.storeNewSequence(&catalog.Sequence{
-		Header: catalog.Header{OID: column.Sequence, Schema: e.table.Schema, Name: name},
+		Header: catalog.Header{OID: column.Sequence, Schema: e.table.Schema, Name: name, Owner: e.table.Owner},
 		Typed:  catalog.Typed{Type: column.Type}, OwnerTable: e.table.OID, OwnerColumn: column.ID,
 	}, options)
 }
@@ -211,12 +212,14 @@ func (c *change) setSequenceOwner(sequence *catalog.Sequence, names []string) er
 		}
 		return nil
 	}
-	owner, err := c.resolveTable(newRangeVar(names[:len(names)-1]))
+	owner, err := c.resolveTable(newRangeVar(names[:len(names)-1]), 0)
 	if err != nil {
 		return err
 	}
 	column := owner.FindColumn(names[len(names)-1])
 	switch {
+	case catalog.GetOwner(owner) != cmp.Or(sequence.Owner, c.access.Role.OID):
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "sequence must have same owner as table it is linked to")
 	case owner.Schema != sequence.Schema:
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "sequence must be in same schema as table it is linked to")
 	case column == nil:

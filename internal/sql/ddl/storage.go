@@ -182,7 +182,7 @@ func (e *editor) scanRows(visit func(values []types.Value) error) error {
 func (c *change) truncate(statement *ast.TruncateStmt) error {
 	var oids []types.OID
 	for _, node := range statement.Relations {
-		target, err := c.resolveTable(node.GetRangeVar())
+		target, err := c.resolveTable(node.GetRangeVar(), catalog.Truncate)
 		if err != nil {
 			return err
 		}
@@ -200,6 +200,9 @@ func (c *change) truncate(statement *ast.TruncateStmt) error {
 				return sqlerr.New(sqlerr.FeatureNotSupported, "cannot truncate a table referenced in a foreign key constraint").
 					WithDetail(`Table "%s" references "%s".`, child.Name, c.schema.GetTable(oids[next]).Name).
 					WithHint(`Truncate table "%s" at the same time, or use TRUNCATE ... CASCADE.`, child.Name)
+			}
+			if err := c.access.Check(child, catalog.Truncate); err != nil {
+				return err
 			}
 			c.sendNotice(`truncate cascades to table "%s"`, child.Name)
 			oids = append(oids, child.OID)
@@ -223,6 +226,6 @@ func (e *editor) truncateTable(restartsSequences bool) error {
 	}
 	return e.updateOwnedSequences(e.table.OID, func(sequence *catalog.Sequence) error {
 		table.RestartSequence(sequence, catalog.SequenceState{Value: sequence.Start})
-		return nil
+		return e.access.CheckOwner(sequence)
 	})
 }

@@ -15,12 +15,18 @@ func (c *change) createSchema(statement *ast.CreateSchemaStmt) error {
 	if len(statement.SchemaElts) > 0 {
 		return sqlerr.NewUnsupported("CREATE SCHEMA with nested statements")
 	}
-	user, _ := c.host.GetSetting("session_authorization")
-	name := cmp.Or(statement.Schemaname, user)
-	if err := cmp.Or(c.checkOwner(statement.Authrole), c.checkSchemaName(name)); err != nil {
+	owner := c.access.Role
+	if statement.Authrole != nil {
+		var err error
+		if owner, err = c.resolveNewOwner(statement.Authrole); err != nil {
+			return err
+		}
+	}
+	name := cmp.Or(statement.Schemaname, owner.Name)
+	if err := cmp.Or(c.access.Check(c.schema.GetObject(catalog.DatabaseOID), catalog.Create), c.checkSchemaName(name)); err != nil {
 		return c.skipIf(statement.IfNotExists, err, sqlerr.DuplicateSchema)
 	}
-	return c.store(&catalog.Schema{Header: catalog.Header{OID: c.allocateOIDs(1), Name: name}})
+	return c.store(&catalog.Schema{Header: catalog.Header{OID: c.allocateOIDs(1), Name: name, Owner: owner.OID}})
 }
 
 func (c *change) checkSchemaName(name string) error {
@@ -31,26 +37,6 @@ func (c *change) checkSchemaName(name string) error {
 		return sqlerr.New(sqlerr.DuplicateSchema, `schema "%s" already exists`, name)
 	}
 	return nil
-}
-
-// checkOwner accepts the session's user, who owns every object. role may be nil.
-func (c *change) checkOwner(role *ast.RoleSpec) error {
-	if user, _ := c.host.GetSetting("session_authorization"); role.GetRolename() != "" && role.Rolename != user {
-		return sqlerr.New(sqlerr.UndefinedObject, `role "%s" does not exist`, role.Rolename)
-	}
-	return nil
-}
-
-func (c *change) setOwner(statement *ast.AlterOwnerStmt) error {
-	_, err := c.resolveAltered(statement.ObjectType, statement.Relation, statement.Object)
-	return cmp.Or(err, c.checkOwner(statement.Newowner))
-}
-
-func (c *change) createExtension(statement *ast.CreateExtensionStmt) error {
-	if statement.Extname != "plpgsql" {
-		return sqlerr.NewUnsupported(`extension "%s"`, statement.Extname)
-	}
-	return c.skipIf(statement.IfNotExists, sqlerr.New(sqlerr.DuplicateObject, `extension "plpgsql" already exists`), sqlerr.DuplicateObject)
 }
 
 // vacuum only resolves names: compaction is automatic, and the planner uses no statistics.
@@ -71,8 +57,12 @@ func (c *change) vacuum(statement *ast.VacuumStmt) error {
 }
 
 func (c *change) setComment(statement *ast.CommentStmt) error {
+	if statement.Objtype == ast.ObjectType_OBJECT_EXTENSION {
+		c.sendNotice("the comment of an extension is not stored") // every dump sets one
+		return nil
+	}
 	if statement.Objtype != ast.ObjectType_OBJECT_COLUMN && statement.Objtype != ast.ObjectType_OBJECT_TABCONSTRAINT {
-		object, err := c.resolveObject(statement.Objtype, statement.Object)
+		object, err := c.resolveAltered(statement.Objtype, nil, statement.Object)
 		if err != nil {
 			return err
 		}
@@ -82,7 +72,7 @@ func (c *change) setComment(statement *ast.CommentStmt) error {
 	if len(names) < 2 {
 		return sqlerr.New(sqlerr.SyntaxError, "column name must be qualified")
 	}
-	relation, err := c.resolveRelation(newRangeVar(names[:len(names)-1]))
+	relation, err := c.resolveAltered(ast.ObjectType_OBJECT_TABLE, newRangeVar(names[:len(names)-1]), nil)
 	if err != nil {
 		return err
 	}

@@ -91,7 +91,7 @@ func (c *change) defineQuery(query *ast.Node) (stored catalog.Expression, err er
 
 // prepareReplacement checks that view can replace existing, and gives it that identity.
 func (c *change) prepareReplacement(view *catalog.View, existing catalog.Object) error {
-	if err := checkKind(existing, "view"); err != nil {
+	if err := cmp.Or(checkKind(existing, "view"), c.access.CheckOwner(existing)); err != nil {
 		return err
 	}
 	old := existing.(*catalog.View)

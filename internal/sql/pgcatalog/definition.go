@@ -187,7 +187,7 @@ func (r Resolver) formatResult(function *catalog.Function) string {
 // formatFunction is pg_get_functiondef.
 func (r Resolver) formatFunction(function *catalog.Function) string {
 	attributes := includeIf(function.Volatility == builtin.Immutable, " IMMUTABLE") + includeIf(function.Volatility == builtin.Stable, " STABLE") +
-		includeIf(function.Strict, " STRICT")
+		includeIf(function.Strict, " STRICT") + includeIf(function.IsSecurityDefiner, " SECURITY DEFINER")
 	var schemas []string
 	for _, schema := range function.SearchPath {
 		schemas = append(schemas, types.QuoteLiteral(schema))

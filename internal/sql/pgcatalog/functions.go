@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,7 +30,8 @@ type registry map[string][]*builtin.Function
 // call is one call of a catalog function.
 type call struct {
 	Resolver
-	arguments []types.Value
+	arguments   []types.Value
+	sessionRole types.OID
 }
 
 // getArgument returns NULL for an omitted argument.
@@ -63,7 +65,7 @@ func (r registry) define(name string, result *types.Type, implement implementati
 			if err != nil {
 				return types.Null, err
 			}
-			value := implement(call{resolver, arguments})
+			value := implement(call{resolver, arguments, host.GetSessionRole()})
 			if err, isError := value.(error); isError {
 				return types.Null, err
 			}
@@ -90,6 +92,7 @@ var getRegistry = sync.OnceValue(func() registry {
 	r.defineDefinitions()
 	r.defineNames()
 	r.defineComments()
+	r.defineRoleFunctions()
 	r.defineFixedAnswers()
 	r.defineSetFunctions()
 	return r
@@ -186,7 +189,7 @@ func (r registry) defineNames() {
 		return chooseValue(t == nil, nil, t != nil && c.Catalog.FindType(c.Path, "", t.Name) == t)
 	}, "oid")
 	r.define("pg_get_userbyid", types.Name, func(c call) any {
-		return chooseValue(c.getOID(0) == ownerOID, c.User, "unknown (OID="+strconv.Itoa(int(c.getOID(0)))+")")
+		return cmp.Or(c.Catalog.GetRoleName(c.getOID(0)), "unknown (OID="+strconv.Itoa(int(c.getOID(0)))+")")
 	}, "oid")
 	for _, aliasType := range []*types.Type{types.RegClass, types.RegType, types.RegProc, types.RegNamespace, types.RegRole} {
 		r.define("to_"+aliasType.Name, aliasType, func(c call) any {
@@ -230,8 +233,7 @@ func (r registry) defineComments() {
 	r.define("col_description", types.Text, func(c call) any { return findComment(c, "pg_class", c.arguments[1].Int()) }, "oid int4")
 }
 
-// defineFixedAnswers adds the functions about kinds of object that Spate does not have, and about privileges,
-// all of which every session has.
+// defineFixedAnswers adds the functions about kinds of object that Spate does not have.
 func (r registry) defineFixedAnswers() {
 	for _, name := range strings.Fields("pg_get_triggerdef pg_get_ruledef pg_get_partkeydef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns") {
 		r.define(name, types.Text, returnConstant(nil), "oid", "oid bool")
@@ -251,11 +253,6 @@ func (r registry) defineFixedAnswers() {
 	r.define("pg_encoding_to_char", types.Name, func(c call) any {
 		return chooseValue(c.arguments[0].Int() == utf8Encoding, "UTF8", sqlerr.NewUnsupported("encoding %d", c.arguments[0].Int()))
 	}, "int4")
-	for _, kind := range strings.Fields("table sequence any_column schema database function type") {
-		r.define("has_"+kind+"_privilege", types.Bool, returnConstant(true), "text text", "oid text", "name text text", "name oid text")
-	}
-	r.define("has_column_privilege", types.Bool, returnConstant(true), "text text text", "oid text text", "oid int2 text")
-	r.define("pg_has_role", types.Bool, returnConstant(true), "name text", "oid text", "name name text", "name oid text")
 }
 
 // formatSize is pg_size_pretty.

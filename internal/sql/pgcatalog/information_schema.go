@@ -14,7 +14,7 @@ var informationFillers = map[string]func(*builder){
 	"check_constraints": (*builder).fillCheckConstraints,
 	"schemata": func(b *builder) {
 		for _, schema := range catalog.List[*catalog.Schema](b.Catalog) {
-			b.addRow(columns{"catalog_name": b.database, "schema_name": schema.Name, "schema_owner": b.User})
+			b.addRow(columns{"catalog_name": b.database, "schema_name": schema.Name, "schema_owner": b.getOwnerName(schema)})
 		}
 	},
 	"views": func(b *builder) {
@@ -36,7 +36,7 @@ func formatFlag(flag bool) any { return chooseValue(flag, "YES", "NO") }
 
 func (b *builder) fillStandardTables() {
 	for _, r := range b.listRelations() {
-		if r.kind == "r" || r.kind == "v" {
+		if (r.kind == "r" || r.kind == "v") && b.isAccessible(r.object) {
 			b.addRow(b.getNameColumns("table", r.Schema, r.Name), columns{
 				"table_type": chooseValue(r.kind == "r", "BASE TABLE", "VIEW"), "is_insertable_into": formatFlag(r.kind == "r"), "is_typed": "NO",
 			})
@@ -46,7 +46,7 @@ func (b *builder) fillStandardTables() {
 
 func (b *builder) fillStandardColumns() {
 	for _, r := range b.listRelations() {
-		if r.kind != "r" && r.kind != "v" {
+		if r.kind != "r" && r.kind != "v" || !b.isAccessible(r.object) {
 			continue
 		}
 		owner, _ := r.object.(*catalog.Table)

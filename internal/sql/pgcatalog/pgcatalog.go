@@ -15,6 +15,7 @@ import (
 	"spate/internal/row"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
@@ -24,6 +25,12 @@ type Host interface {
 	builtin.Session
 	LoadCatalog() (*catalog.Catalog, error)
 	GetSearchPath() catalog.SearchPath
+	// GetAccess returns that of the current role, and GetSessionRole the role that has logged in.
+	GetAccess() *catalog.Access
+	GetSessionRole() types.OID
+	// GetActivity returns nil if the engine is not part of a cluster.
+	GetActivity() Activity
+	SendNotice(notice *sqlerr.Error)
 }
 
 // Table is a read-only system table whose rows derive from the catalog.
@@ -74,8 +81,9 @@ func findTableByOID(oid types.OID) *Table {
 func getTableOID(name string) types.OID { return FindTable(nil, "", name).OID }
 
 type rowsKey struct {
-	table                *Table
-	path, user, database string
+	table          *Table
+	access         *catalog.Access
+	path, database string
 }
 
 // ListRows returns every row of t. The rows are cached and must not be modified.
@@ -91,10 +99,10 @@ func (t *Table) ListRows(host Host) ([][]types.Value, error) {
 		}
 		return b.rows, b.err
 	}
-	if t.Name == "pg_settings" || t.Name == "pg_sequences" {
+	if t.Name == "pg_settings" || t.Name == "pg_sequences" || strings.HasPrefix(t.Name, "spate_") {
 		return build()
 	}
-	return catalog.Memoize(resolver.Catalog, rowsKey{t, strings.Join(resolver.Path, "\x00"), resolver.User, host.GetDatabaseName()}, build)
+	return catalog.Memoize(resolver.Catalog, rowsKey{t, resolver.Access, strings.Join(resolver.Path, "\x00"), host.GetDatabaseName()}, build)
 }
 
 // findFiller returns the function that adds the rows of t, or nil if Spate has no such objects.
@@ -146,11 +154,13 @@ func (b *builder) addRow(parts ...columns) {
 	b.rows = append(b.rows, values)
 }
 
-// convertValue converts a Go boolean, number, string or slice to t. nil and an empty array are NULL.
+// convertValue converts a Go boolean, number, string or slice, or a types.Value, to t. nil and an empty array are NULL.
 func convertValue(t *types.Type, value any) types.Value {
 	switch source := reflect.ValueOf(value); {
 	case value == nil:
 		return types.Null
+	case source.Type() == reflect.TypeFor[types.Value]():
+		return value.(types.Value)
 	case source.Kind() == reflect.Bool:
 		return types.NewBool(source.Bool())
 	case source.Kind() == reflect.Slice:
@@ -191,6 +201,14 @@ type relation struct {
 	columns []*catalog.Column
 	// object is nil for a system table.
 	object catalog.Object
+}
+
+// getOwner returns the role that owns r.
+func (r relation) getOwner() types.OID {
+	if r.object == nil {
+		return ownerOID
+	}
+	return catalog.GetOwner(r.object)
 }
 
 func newColumns(fields ...types.Field) []*catalog.Column {

@@ -27,8 +27,9 @@ func (b *builder) fillClasses() {
 			details = columns{"relam": btreeOID}
 		}
 		b.addRow(columns{
-			"oid": r.OID, "relname": r.Name, "relnamespace": r.Schema, "relowner": ownerOID, "relfilenode": r.OID, "reltuples": -1,
+			"oid": r.OID, "relname": r.Name, "relnamespace": r.Schema, "relowner": r.getOwner(), "relfilenode": r.OID, "reltuples": -1,
 			"relpersistence": "p", "relkind": r.kind, "relnatts": len(r.columns), "relispopulated": true, "relreplident": "n",
+			"relacl": b.formatGrants(r.Grants, r.getOwner()),
 		}, details)
 	}
 }
@@ -217,7 +218,7 @@ func (b *builder) fillTableView() {
 	for _, r := range b.listRelations() {
 		if owner, _ := r.object.(*catalog.Table); r.kind == "r" {
 			b.addRow(columns{
-				"schemaname": b.Catalog.GetSchemaName(r.Schema), "tablename": r.Name, "tableowner": b.User,
+				"schemaname": b.Catalog.GetSchemaName(r.Schema), "tablename": r.Name, "tableowner": b.Catalog.GetRoleName(r.getOwner()),
 				"hasindexes": owner != nil && len(owner.ListDeclaredIndexes()) > 0, "hastriggers": owner != nil && b.hasForeignKeys(owner),
 			})
 		}
@@ -226,7 +227,7 @@ func (b *builder) fillTableView() {
 
 func (b *builder) fillViewView() {
 	for _, view := range catalog.List[*catalog.View](b.Catalog) {
-		b.addRow(columns{"schemaname": b.Catalog.GetSchemaName(view.Schema), "viewname": view.Name, "viewowner": b.User, "definition": formatView(view)})
+		b.addRow(columns{"schemaname": b.Catalog.GetSchemaName(view.Schema), "viewname": view.Name, "viewowner": b.getOwnerName(view), "definition": formatView(view)})
 	}
 }
 
@@ -253,9 +254,9 @@ func (b *builder) fillSequenceView() {
 			return
 		}
 		b.addRow(columns{
-			"schemaname": b.Catalog.GetSchemaName(s.Schema), "sequencename": s.Name, "sequenceowner": b.User, "data_type": s.Type.OID,
+			"schemaname": b.Catalog.GetSchemaName(s.Schema), "sequencename": s.Name, "sequenceowner": b.getOwnerName(s), "data_type": s.Type.OID,
 			"start_value": s.Start, "min_value": s.Minimum, "max_value": s.Maximum, "increment_by": s.Increment, "cycle": s.Cycles,
-			"cache_size": s.Cache, "last_value": chooseValue(state.IsCalled, state.Value, nil),
+			"cache_size": s.Cache, "last_value": chooseValue(state.IsCalled && b.Access.HasAny(s, catalog.Select|catalog.Usage), state.Value, nil),
 		})
 	}
 }

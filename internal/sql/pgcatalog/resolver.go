@@ -11,9 +11,8 @@ import (
 
 // OIDs that PostgreSQL fixes.
 const (
-	// ownerOID is the role of the session's user, who owns every object.
-	ownerOID            types.OID = 10
-	databaseOID         types.OID = 5
+	// ownerOID owns the system objects.
+	ownerOID                      = catalog.BootstrapRoleOID
 	heapOID             types.OID = 2
 	btreeOID            types.OID = 403
 	arrayInputOID       types.OID = 750
@@ -28,13 +27,12 @@ const (
 type Resolver struct {
 	Catalog *catalog.Catalog
 	Path    catalog.SearchPath
-	User    string
+	Access  *catalog.Access
 }
 
 func newResolver(host Host) (Resolver, error) {
 	schema, err := host.LoadCatalog()
-	user, _ := host.GetSetting("session_authorization")
-	return Resolver{schema, host.GetSearchPath(), user}, err
+	return Resolver{schema, host.GetSearchPath(), host.GetAccess()}, err
 }
 
 // LookupObjectID implements types.ObjectResolver.
@@ -65,10 +63,12 @@ func (r Resolver) LookupObjectID(aliasType *types.Type, text string) (types.OID,
 			return found.OID, nil
 		}
 		return 0, sqlerr.New(sqlerr.InvalidSchemaName, `schema "%s" does not exist`, name)
-	case name != r.User:
-		return 0, sqlerr.New(sqlerr.UndefinedObject, `role "%s" does not exist`, name)
 	}
-	return ownerOID, nil
+	role, err := r.Catalog.ResolveRole(name)
+	if err != nil {
+		return 0, err
+	}
+	return role.OID, nil
 }
 
 func (r Resolver) lookupRelation(schema, name string) (types.OID, error) {
@@ -102,15 +102,15 @@ func (r Resolver) LookupObjectName(aliasType *types.Type, oid types.OID) string 
 			return r.formatType(t)
 		}
 	case aliasType.Is(types.RegRole):
-		if oid == ownerOID {
-			return types.QuoteIdentifier(r.User)
+		if role := r.Catalog.GetRole(oid); role != nil {
+			return types.QuoteIdentifier(role.Name)
 		}
 	case aliasType.Is(types.RegProc) && oid == arrayInputOID:
 		return "array_in"
 	case aliasType.Is(types.RegClass) && findTableByOID(oid) != nil:
 		table := findTableByOID(oid)
 		return strings.TrimPrefix(table.Schema+"."+table.Name, "pg_catalog.")
-	case r.Catalog.GetObject(oid) != nil:
+	case r.Catalog.GetObject(oid) != nil && oid != catalog.DatabaseOID && r.Catalog.GetRole(oid) == nil:
 		return r.formatName(oid)
 	}
 	return ""

@@ -19,7 +19,7 @@ var catalogFillers = map[string]func(*builder){
 	"pg_proc": (*builder).fillFunctions, "pg_settings": (*builder).fillSettings,
 	"pg_namespace": func(b *builder) {
 		for _, schema := range catalog.List[*catalog.Schema](b.Catalog) {
-			b.addRow(columns{"oid": schema.OID, "nspname": schema.Name, "nspowner": ownerOID})
+			b.addRow(columns{"oid": schema.OID, "nspname": schema.Name}, b.getAccessColumns("nsp", schema))
 		}
 	},
 	"pg_am": func(b *builder) {
@@ -44,16 +44,13 @@ var catalogFillers = map[string]func(*builder){
 	},
 	"pg_database": func(b *builder) {
 		b.addRow(columns{
-			"oid": databaseOID, "datname": b.database, "datdba": ownerOID, "encoding": utf8Encoding, "datlocprovider": "c", "datallowconn": true,
+			"oid": catalog.DatabaseOID, "datname": b.database, "datdba": ownerOID, "encoding": utf8Encoding, "datlocprovider": "c", "datallowconn": true,
 			"datconnlimit": -1, "dattablespace": tablespaceOID, "datcollate": "C", "datctype": "C",
+			"datacl": b.formatGrants(b.Catalog.GetObject(catalog.DatabaseOID).GetHeader().Grants, ownerOID),
 		})
 	},
-	"pg_roles": func(b *builder) {
-		b.addRow(columns{"oid": ownerOID, "rolname": b.User, "rolsuper": true, "rolinherit": true, "rolcanlogin": true, "rolconnlimit": -1, "rolpassword": "********"})
-	},
-	"pg_user": func(b *builder) {
-		b.addRow(columns{"usename": b.User, "usesysid": ownerOID, "usesuper": true, "passwd": "********"})
-	},
+	"pg_roles": (*builder).fillRoles, "pg_user": (*builder).fillUsers, "pg_auth_members": (*builder).fillMemberships,
+	"pg_default_acl": (*builder).fillDefaultPrivileges, "spate_slow_statements": (*builder).fillSlowStatements, "spate_lock_waits": (*builder).fillLockWaits,
 }
 
 func (r Resolver) listTypes() []*types.Type {
@@ -82,6 +79,9 @@ func (b *builder) fillTypes() {
 		}
 		if array := t.GetArrayType(); array != nil {
 			details["typarray"] = array.OID
+		}
+		if definer := b.Catalog.GetTypeOwner(t); definer != nil {
+			details["typowner"] = catalog.GetOwner(definer)
 		}
 		if t.Category == types.CategoryComposite {
 			details["typrelid"] = b.Catalog.GetTypeOwner(t).GetHeader().OID
@@ -119,8 +119,8 @@ func (b *builder) fillFunctions() {
 			}
 		}
 		hasModes := slices.ContainsFunc(modes, func(mode catalog.ArgumentMode) bool { return mode != catalog.In })
-		b.addRow(columns{
-			"oid": function.OID, "proname": function.Name, "pronamespace": function.Schema, "proowner": ownerOID,
+		b.addRow(b.getAccessColumns("pro", function), columns{
+			"oid": function.OID, "proname": function.Name, "pronamespace": function.Schema, "prosecdef": function.IsSecurityDefiner,
 			"prolang": chooseValue(function.Language == "sql", sqlLanguageOID, plpgsqlLanguageOID), "procost": 100,
 			"prorows": chooseValue(function.ReturnsSet, 1000, 0), "prokind": function.GetKind()[:1], "proisstrict": function.Strict,
 			"proretset": function.ReturnsSet, "provolatile": string("isv"[function.Volatility]), "proparallel": "u", "pronargs": len(inputs),

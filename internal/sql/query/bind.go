@@ -407,12 +407,8 @@ func (s *scope) bindValueFunction(syntax *ast.SQLValueFunction) *expression {
 		panic(newUnsupported("CURRENT_TIME (type timetz)"))
 	case name == "current_catalog":
 		return s.callBuiltin("current_database")
-	case name == "current_schema":
-		return s.callBuiltin(name)
 	}
-	return s.addVolatility(newExpression(callKind, "current_user", types.Name, func(f *frame) (types.Value, error) {
-		return types.NewText(f.runtime.session.User), nil
-	}), builtin.Stable)
+	return s.callBuiltin(name)
 }
 
 // getColumnName returns the name that PostgreSQL gives to an entry of a select list without an alias.

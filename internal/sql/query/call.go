@@ -28,7 +28,9 @@ func (s *scope) bindCall(syntax *ast.FuncCall) *expression {
 	schema, name := catalog.SplitName(parser.GetNames(syntax.Funcname))
 	switch {
 	case syntax.AggWithinGroup:
-		panic(newUnsupported("WITHIN GROUP"))
+		syntax = convertOrderedSetCall(syntax, name)
+	case isSystemSchema(schema) && builtin.IsOrderedSet(name) && len(s.namespace.findFunctions(schema, name)) == 0:
+		panic(newFailure(sqlerr.WrongObjectType, "WITHIN GROUP is required for ordered-set aggregate %s", name))
 	case syntax.Over != nil:
 		return s.bindWindowCall(syntax, name)
 	case isSystemSchema(schema) && windowFunctions[name] != nil && len(s.namespace.findFunctions(schema, name)) == 0:
@@ -40,6 +42,9 @@ func (s *scope) bindCall(syntax *ast.FuncCall) *expression {
 	}
 	resolved := argumentScope.resolveCall(syntax, false)
 	if resolved.function.NewAggregator != nil {
+		if builtin.IsOrderedSet(name) && len(getInputs(resolved.arguments[1:]...)) > 0 {
+			panic(newUnsupported("a column in the direct argument of %s", name))
+		}
 		return s.bindAggregate(syntax, resolved, references)
 	}
 	checkPlainCall(syntax, name)
@@ -47,6 +52,17 @@ func (s *scope) bindCall(syntax *ast.FuncCall) *expression {
 		return s.addSetCall(resolved)
 	}
 	return s.newFunctionCall(resolved)
+}
+
+// convertOrderedSetCall rewrites f(a) WITHIN GROUP (ORDER BY b) as f(b, a ORDER BY b).
+func convertOrderedSetCall(syntax *ast.FuncCall, name string) *ast.FuncCall {
+	if !builtin.IsOrderedSet(name) || len(syntax.AggOrder) != 1 || syntax.Over != nil {
+		panic(newUnsupported("this use of WITHIN GROUP"))
+	}
+	return &ast.FuncCall{
+		Funcname: syntax.Funcname, Args: slices.Concat([]*ast.Node{syntax.AggOrder[0].GetSortBy().Node}, syntax.Args),
+		AggOrder: syntax.AggOrder, AggFilter: syntax.AggFilter, Location: syntax.Location,
+	}
 }
 
 func isSystemSchema(schema string) bool { return schema == "" || schema == "pg_catalog" }
@@ -83,6 +99,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 	if name == "make_interval" && isSystemSchema(schema) && hasNamedArguments(names) {
 		arguments, names = arrangeIntervalArguments(arguments, names), nil
 	}
+	s.checkAt(syntax.Location, s.namespace.access.CheckSchemaName(s.namespace.catalog, schema))
 	var candidates []*builtin.Function
 	for _, definition := range s.namespace.findFunctions(schema, name) {
 		if candidate := newCandidate(definition, names, syntax.FuncVariadic); candidate != nil {
@@ -245,6 +262,7 @@ func newCandidate(definition *catalog.Function, names []string, passesArray bool
 func (c *compiler) bindRoutineCall(mapping *argumentMapping, resolved call) call {
 	definition := mapping.definition
 	c.addDependency(definition)
+	c.requirePrivilege(c.namespace.access, definition, catalog.Execute)
 	if definition.Volatility == builtin.Volatile {
 		c.callsVolatileRoutine = true
 	}

@@ -80,7 +80,7 @@ func (p *environmentProbe) GetTransactionTime() time.Time {
 }
 
 func (p *environmentProbe) LookupObjectID(aliasType *types.Type, name string) (types.OID, error) {
-	return p.namespace.getResolver(p.session).LookupObjectID(aliasType, name)
+	return p.namespace.getResolver().LookupObjectID(aliasType, name)
 }
 
 func (c *compiler) inferParameter(e *expression, target *types.Type) *expression {

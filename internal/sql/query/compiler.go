@@ -31,6 +31,10 @@ const (
 type compiler struct {
 	runtime   *Runtime
 	namespace *namespace
+	// relationAccess is that of the current role, or of the owner of the view that is being bound.
+	relationAccess *catalog.Access
+	// denial reports the first privilege that the statement lacks.
+	denial *sqlerr.Error
 	// text is the client's statement, for error positions. It is empty in any other statement.
 	text string
 
@@ -178,7 +182,7 @@ func (c *compiler) noteWrite(command string) {
 // withStoredNames runs bind in the context of SQL text from the catalog.
 func (c *compiler) withStoredNames(bind func()) {
 	namespace, text, variables, infersParameters := c.namespace, c.text, c.variables, c.infersParameters
-	c.namespace, c.text, c.variables, c.infersParameters = getNamespace(namespace.catalog, catalog.StoredSearchPath), "", nil, false
+	c.namespace, c.text, c.variables, c.infersParameters = getNamespace(namespace.catalog, catalog.StoredSearchPath, nil), "", nil, false
 	bind()
 	c.namespace, c.text, c.variables, c.infersParameters = namespace, text, variables, infersParameters
 }

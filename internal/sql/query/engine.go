@@ -12,6 +12,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/quota"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -19,6 +20,9 @@ import (
 
 // Engine holds what the statements of one node share. It is safe for concurrent use.
 type Engine struct {
+	// Activity may be set before the first statement.
+	Activity pgcatalog.Activity
+
 	db          kv.DB
 	memoryLimit int64
 	memory      *quota.Pool
@@ -32,6 +36,11 @@ type Engine struct {
 // together twice as much.
 func NewEngine(db kv.DB, memoryLimit int64, split table.Splitter) *Engine {
 	return &Engine{db: db, memoryLimit: memoryLimit, memory: quota.NewPool(memoryLimit, types.HasFreeMemory), split: split, sequences: table.NewSequences(db)}
+}
+
+// LoadCatalog returns the decoded form of the catalog of txn.
+func (e *Engine) LoadCatalog(txn kv.Txn) (*catalog.Catalog, error) {
+	return e.catalogs.Load(txn.GetCatalog())
 }
 
 // RowSink receives result rows. An error stops the statement.
@@ -70,6 +79,9 @@ func (e *Engine) releaseRuntime(r *Runtime) {
 	r.statementState = statementState{}
 	e.runtimes.Put(r)
 }
+
+// GetActivity implements pgcatalog.Host.
+func (r *Runtime) GetActivity() pgcatalog.Activity { return r.engine.Activity }
 
 // foldingContext is already canceled. A constant expression that runs long enough to check it is therefore
 // not folded, but left for the execution, which the client can cancel.
@@ -136,7 +148,7 @@ func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Ses
 		return nil
 	}
 	r := e.acquireRuntime(ctx, txn, session)
-	err := r.GetDeferredChecks().Run(r)
+	err := r.hideRowValues(r.GetDeferredChecks().Run(r))
 	session.transaction = nil
 	e.releaseRuntime(r)
 	return err
@@ -149,7 +161,7 @@ func (p *Program) GetEnvironment(session *Session) types.Environment {
 			return struct {
 				types.Environment
 				types.ObjectResolver
-			}{session, p.namespace.getResolver(session)}
+			}{session, p.namespace.getResolver()}
 		}
 	}
 	return session

@@ -159,6 +159,7 @@ func (c *compiler) resolveRelation(name *ast.RangeVar) catalog.Object {
 	if name.Catalogname != "" {
 		panic(newUnsupported("a cross-database reference"))
 	}
+	c.checkAt(name.Location, c.namespace.access.CheckSchemaName(c.namespace.catalog, name.Schemaname))
 	object, err := c.namespace.catalog.ResolveRelation(c.namespace.path, name.Schemaname, name.Relname)
 	c.checkAt(name.Location, err)
 	c.addDependency(object)
@@ -172,7 +173,9 @@ func (s *scope) bindNamedRelation(name *ast.RangeVar, isNullable bool) *relation
 	if system := pgcatalog.FindTable(s.namespace.path, name.Schemaname, name.Relname); system != nil {
 		return s.newSystemRelation(system)
 	}
-	switch object := s.resolveRelation(name).(type) {
+	object := s.resolveRelation(name)
+	s.requirePrivilege(s.relationAccess, object, catalog.Select)
+	switch object := object.(type) {
 	case *catalog.Table:
 		return s.newTableRelation(s.newTableSource(object))
 	case *catalog.View:
@@ -228,7 +231,8 @@ func (c *compiler) bindView(view *catalog.View, isNullable bool) (result *relati
 	if slices.Contains(c.activeViews, view) {
 		panic(newFailure(sqlerr.InvalidObjectDefinition, `infinite recursion detected in rules for relation "%s"`, view.Name))
 	}
-	c.activeViews = append(c.activeViews, view)
+	readerAccess := c.relationAccess
+	c.activeViews, c.relationAccess = append(c.activeViews, view), c.namespace.catalog.GetAccess(catalog.GetOwner(view))
 	c.withStoredNames(func() {
 		q := c.newRootScope().newLevel().bindStatement(must(parser.ParseOne(view.Query.Text)))
 		if len(q.columns) < len(view.Columns) {
@@ -240,7 +244,7 @@ func (c *compiler) bindView(view *catalog.View, isNullable bool) (result *relati
 		}
 		result = c.newSubqueryRelation(q, isNullable)
 	})
-	c.activeViews = c.activeViews[:len(c.activeViews)-1]
+	c.activeViews, c.relationAccess = c.activeViews[:len(c.activeViews)-1], readerAccess
 	result.schema, result.rowType = c.namespace.catalog.GetSchemaName(view.Schema), view.RowType
 	return result
 }
@@ -370,8 +374,8 @@ type functionScan struct {
 func listFunctions(syntax *ast.RangeFunction) (calls []*ast.Node) {
 	for _, node := range syntax.Functions {
 		items := node.GetList().GetItems()
-		if len(syntax.Coldeflist) > 0 || len(items) > 1 && len(items[1].GetList().GetItems()) > 0 {
-			panic(newUnsupported("a column definition list"))
+		if len(syntax.Coldeflist) > 0 && syntax.IsRowsfrom || len(items) > 1 && len(items[1].GetList().GetItems()) > 0 {
+			panic(newUnsupported("a column definition list with ROWS FROM"))
 		}
 		function := items[0].GetFuncCall()
 		if len(function.GetFuncname()) != 1 || getLastName(function.Funcname) != "unnest" || len(function.Args) < 2 {
@@ -401,7 +405,7 @@ func (s *scope) bindFunctions(syntax *ast.RangeFunction) *relation {
 		if len(calls) == 1 {
 			name = cmp.Or(syntax.Alias.GetAliasname(), name)
 		}
-		scan := s.inClause("functions in FROM", 0).bindFunction(node, name)
+		scan := s.inClause("functions in FROM", 0).bindFunction(node, name, syntax.Coldeflist)
 		columns, slots := s.newSlotColumns(scan.fields)
 		result.columns = append(result.columns, columns...)
 		sources, targets, requires = append(sources, scan.source), append(targets, slots), requires.union(scan.inputs)
@@ -429,31 +433,34 @@ func (s *scope) bindFunctions(syntax *ast.RangeFunction) *relation {
 }
 
 // bindFunction binds one function in FROM. name is that of its column if the result is a scalar.
-func (s *scope) bindFunction(node *ast.Node, name string) functionScan {
-	var (
-		resolved call
-		value    *expression
-	)
-	if syntax := node.GetFuncCall(); syntax != nil && syntax.Over == nil && !builtin.IsAggregate(getLastName(syntax.Funcname)) {
-		checkPlainCall(syntax, name)
-		if resolved = s.resolveCall(syntax, false); resolved.function.Call != nil {
-			value = s.newFunctionCall(resolved)
+func (s *scope) bindFunction(node *ast.Node, name string, columnDefinitions []*ast.Node) functionScan {
+	syntax := node.GetFuncCall()
+	if len(columnDefinitions) > 0 {
+		return s.bindRecordFunction(syntax, columnDefinitions)
+	} else if syntax == nil || syntax.Over != nil || builtin.IsAggregate(getLastName(syntax.Funcname)) {
+		return s.newValueScan(s.bind(node), name)
+	}
+	checkPlainCall(syntax, name)
+	return s.newFunctionScan(s.resolveCall(syntax, false), name)
+}
+
+func (s *scope) newFunctionScan(resolved call, name string) functionScan {
+	if resolved.function.Call != nil {
+		if len(resolved.function.Columns) == 1 {
+			name = resolved.function.Columns[0].Name
 		}
-	} else {
-		value = s.bind(node)
+		return s.newValueScan(s.newFunctionCall(resolved), name)
 	}
-	if value == nil {
-		scan := functionScan{source: s.newRowSource(resolved), inputs: getInputs(resolved.arguments...), fields: resolved.function.Columns}
-		if result := resolved.function.Result; scan.fields == nil {
-			return s.expandResult(scan, result, name)
-		} else if result.Kind == types.KindRecord {
-			scan.rowType = result
-		}
-		return scan
+	scan := functionScan{source: s.newRowSource(resolved), inputs: getInputs(resolved.arguments...), fields: resolved.function.Columns}
+	if result := resolved.function.Result; scan.fields == nil {
+		return s.expandResult(scan, result, name)
+	} else if result.Kind == types.KindRecord {
+		scan.rowType = result
 	}
-	if resolved.function != nil && len(resolved.function.Columns) == 1 {
-		name = resolved.function.Columns[0].Name
-	}
+	return scan
+}
+
+func (s *scope) newValueScan(value *expression, name string) functionScan {
 	slot := slotSet{s.allocateSlots(1)}
 	return s.expandResult(functionScan{inputs: value.inputs, source: func(f *frame, emit func(row []types.Value) error) (err error) {
 		if f.slots[slot[0]], err = value.evaluate(f); err != nil {

@@ -80,7 +80,7 @@ func (c *compiler) compileNestedStatement(p *Program, node *ast.Node) {
 
 // CompileStoredExpression implements table.Compiler.
 func (r *Runtime) CompileStoredExpression(version *catalog.Catalog, owner *catalog.Table, text string, target *types.Type) (table.Expression, error) {
-	p, err := r.compile(getNamespace(version, catalog.StoredSearchPath), func(c *compiler, p *Program) {
+	p, err := r.compile(getNamespace(version, catalog.StoredSearchPath, nil), func(c *compiler, p *Program) {
 		s := c.newRootScope().inClause("a column default, constraint or index expression", 0)
 		s.isStored = true
 		if owner != nil {
@@ -111,7 +111,7 @@ func (r *Runtime) compileInnerQuery(node *ast.Node, path catalog.SearchPath) (*P
 	if err != nil {
 		return nil, err
 	}
-	return r.compile(getNamespace(version, path), func(c *compiler, p *Program) {
+	return r.compile(getNamespace(version, path, r.GetAccess()), func(c *compiler, p *Program) {
 		p.mayWrite = true
 		c.compileQuery(p, c.newRootScope().bindStatement(node), nil)
 	})

@@ -105,6 +105,7 @@ func (n *insertion) completeRow(targets []*catalog.Column, values []*expression)
 
 func (n *insertion) bindConflictClause(s *scope, clause *ast.OnConflictClause) {
 	if clause.GetInfer() != nil {
+		n.target.noteRead()
 		n.arbiters = n.findArbiters(s.withRelations(n.target).inClause("ON CONFLICT", 0), clause.Infer)
 	}
 	if clause.GetAction() != ast.OnConflictAction_ONCONFLICT_UPDATE {
@@ -113,8 +114,9 @@ func (n *insertion) bindConflictClause(s *scope, clause *ast.OnConflictClause) {
 	if n.arbiters == nil {
 		panic(newFailure(sqlerr.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name"))
 	}
+	n.requirePrivilege(n.relationAccess, n.writer.Table, catalog.Update)
 	n.candidate = s.newTableSource(n.writer.Table)
-	excluded := s.newTableRelation(n.candidate)
+	excluded := n.newTargetRelation(n.candidate)
 	excluded.name, excluded.schema = "excluded", ""
 	s = s.withRelations(n.target, excluded)
 	n.bindAssignments(s, clause.TargetList)

@@ -6,6 +6,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/kv"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 )
@@ -75,6 +76,7 @@ func (c *compiler) addLocks(q *query, node *fromNode, clause *ast.LockingClause,
 		panic(newFailure(sqlerr.FeatureNotSupported, "%s cannot be applied to the nullable side of an outer join", name))
 	default:
 		c.noteWrite("SELECT " + name)
+		c.requirePrivilege(c.relationAccess, node.table.table, catalog.Update)
 		index := slices.IndexFunc(q.locks, func(lock *rowLock) bool { return lock.source == node.table })
 		if index < 0 {
 			index, q.locks = len(q.locks), append(q.locks, &rowLock{source: node.table})

@@ -37,17 +37,25 @@ func (s *scope) newModification(command string, name *ast.RangeVar) *modificatio
 	} else if !isTable {
 		panic(newFailure(sqlerr.WrongObjectType, `cannot change %s "%s"`, object.GetKind(), name.Relname))
 	}
+	s.requirePrivilege(s.relationAccess, definition, catalog.ParsePrivilege(command))
 	s.noteWrite(command)
 	s.modificationCount++
 	m := &modification{
 		compiler: s.compiler, command: command, writer: must(table.GetWriter(s.runtime, s.namespace.catalog, definition)),
 		before: s.newTableSource(definition), after: s.newTableSource(definition),
 	}
-	m.target = s.newTableRelation(m.before)
+	m.target = m.newTargetRelation(m.before)
 	if name.Alias != nil {
 		m.target.name, m.target.schema = name.Alias.Aliasname, ""
 	}
 	return m
+}
+
+// newTargetRelation returns a row of the target, whose columns only a role with SELECT may name.
+func (m *modification) newTargetRelation(source *tableSource) *relation {
+	target := m.newTableRelation(source)
+	target.noteRead = func() { m.requirePrivilege(m.relationAccess, source.table, catalog.Select) }
+	return target
 }
 
 // finish binds RETURNING, in which the target's name means result, and makes planBody the FROM clause of q.
@@ -56,7 +64,7 @@ func (m *modification) finish(s *scope, q *query, clause *ast.ReturningClause, r
 	if len(clause.GetOptions()) > 0 {
 		panic(newUnsupported("RETURNING WITH"))
 	}
-	current := s.newTableRelation(result)
+	current := m.newTargetRelation(result)
 	current.name, current.schema = m.target.name, m.target.schema
 	s.relations = append([]*relation{current}, others...)
 	if s.variables == nil {
@@ -71,7 +79,7 @@ func (m *modification) finish(s *scope, q *query, clause *ast.ReturningClause, r
 }
 
 func (m *modification) newVersionRelation(name string, source *tableSource) *relation {
-	version := m.newTableRelation(source)
+	version := m.newTargetRelation(source)
 	version.name, version.schema, version.isQualifiedOnly = name, "", true
 	version.presence = source.columns[source.table.Primary.Keys[0].Position].value
 	return version

@@ -8,21 +8,28 @@ import (
 	"spate/internal/sql/pgcatalog"
 )
 
-// namespace decides what every name means: it is a catalog version with a search path. Equal
+// namespace decides what every name means: it is a catalog version with a search path and a role. Equal
 // namespaces have the same address.
 type namespace struct {
 	catalog *catalog.Catalog
 	path    catalog.SearchPath
+	// access is nil for stored text.
+	access *catalog.Access
 	// routines maps the OID of a function to its *routine.
 	routines sync.Map
 }
 
-type namespaceKey string
+type namespaceKey struct {
+	path   string
+	access *catalog.Access
+}
 
-func getNamespace(version *catalog.Catalog, path catalog.SearchPath) *namespace {
-	path = filterItems(path, func(name string) bool { return version.FindSchema(name) != nil })
-	result, _ := catalog.Memoize(version, namespaceKey(strings.Join(path, "\x00")), func() (*namespace, error) {
-		return &namespace{catalog: version, path: path}, nil
+func getNamespace(version *catalog.Catalog, path catalog.SearchPath, access *catalog.Access) *namespace {
+	path = filterItems(path, func(name string) bool {
+		return version.FindSchema(name) != nil && access.HasAny(version.FindSchema(name), catalog.Usage)
+	})
+	result, _ := catalog.Memoize(version, namespaceKey{strings.Join(path, "\x00"), access}, func() (*namespace, error) {
+		return &namespace{catalog: version, path: path, access: access}, nil
 	})
 	return result
 }
@@ -31,6 +38,6 @@ func (n *namespace) findFunctions(schema, name string) []*catalog.Function {
 	return n.catalog.FindFunctions(n.path, schema, name)
 }
 
-func (n *namespace) getResolver(session *Session) pgcatalog.Resolver {
-	return pgcatalog.Resolver{Catalog: n.catalog, Path: n.path, User: session.User}
+func (n *namespace) getResolver() pgcatalog.Resolver {
+	return pgcatalog.Resolver{Catalog: n.catalog, Path: n.path, Access: n.access}
 }

@@ -36,6 +36,7 @@ type Program struct {
 	slotCount, stateCount int
 	nodeCount             int
 	writeCommand          string
+	denial                *sqlerr.Error
 	conversions           []literalConversion
 	// hasBatch is set if the program changes rows, and mayWrite also if a routine that it calls can.
 	hasBatch, mayWrite bool
@@ -63,7 +64,7 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 	}
 	p.ParameterTypes, p.dependencies, p.writeCommand = c.parameterTypes, c.dependencies, c.writeCommand
 	p.slotCount, p.stateCount, p.nodeCount = c.slotCount, c.stateCount, c.nodeCount
-	p.hasBatch, p.namedObjects = c.modificationCount > 0, c.namedObjects
+	p.hasBatch, p.namedObjects, p.denial = c.modificationCount > 0, c.namedObjects, c.denial
 	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
 	// Some closures refer to the compiler, and must not keep the state of this session alive.
 	*c = compiler{}
@@ -146,7 +147,9 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
 			return nil, err
 		}
 	}
-	r.declareDependencies(p)
+	if r.declareDependencies(p); p.denial != nil {
+		return nil, new(*p.denial) // callers add context
+	}
 	f, _ := p.frames.Get().(*frame)
 	if f == nil {
 		f = &frame{slots: make([]types.Value, p.slotCount), states: make([]any, p.stateCount)}
@@ -186,7 +189,9 @@ func (p *Program) Run(host plpgsql.Host, parameters []types.Value, sink plpgsql.
 		return 0, err
 	}
 	f.sink = sink
-	err = p.run(f)
+	if err = p.run(f); err != nil {
+		err = f.runtime.hideRowValues(err)
+	}
 	rowCount = f.rowCount
 	p.finish(f)
 	return rowCount, err

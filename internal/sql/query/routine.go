@@ -65,14 +65,24 @@ func newRoutine(definition *catalog.Function) *routine {
 // callerState is the part of a Runtime that a routine changes for its duration.
 type callerState struct {
 	path     catalog.SearchPath
+	definer  types.OID
 	before   kv.Savepoint
 	isPinned bool
 }
 
 func (t *routine) enter(r *Runtime) (callerState, error) {
-	caller := callerState{r.routinePath, r.before, r.isPinned}
+	caller := callerState{r.routinePath, r.definer, r.before, r.isPinned}
 	if r.callDepth++; r.callDepth > maxCallDepth {
 		return caller, sqlerr.New(sqlerr.StatementTooComplex, "function calls exceed the nesting limit of %d levels", maxCallDepth)
+	}
+	// A view or a stored expression is not compiled for the role that runs it.
+	if t.definition.Grants != nil {
+		if err := r.GetAccess().Check(t.definition, catalog.Execute); err != nil {
+			return caller, err
+		}
+	}
+	if t.definition.IsSecurityDefiner {
+		r.definer, r.namespace = catalog.GetOwner(t.definition), nil
 	}
 	if r.isPinned = t.definition.Volatility != builtin.Volatile; !r.isPinned {
 		r.before = 0
@@ -86,8 +96,8 @@ func (t *routine) enter(r *Runtime) (callerState, error) {
 func (t *routine) leave(r *Runtime, caller callerState) {
 	r.callDepth--
 	r.before, r.isPinned = caller.before, caller.isPinned
-	if t.definition.SearchPath != nil {
-		r.routinePath, r.namespace = caller.path, nil
+	if t.definition.SearchPath != nil || t.definition.IsSecurityDefiner {
+		r.routinePath, r.definer, r.namespace = caller.path, caller.definer, nil
 	}
 }
 

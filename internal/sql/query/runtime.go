@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -37,8 +38,9 @@ type statementState struct {
 	// namespace belongs to catalogSource and the search path. It is nil until it is needed.
 	namespace     *namespace
 	catalogSource *kv.Catalog
-	// sessionPath caches the setting, and routinePath is the SET clause of the running routine.
-	sessionPath, routinePath catalog.SearchPath
+	// routinePath is the SET clause of the running routine, and definer its owner if it is SECURITY DEFINER.
+	routinePath catalog.SearchPath
+	definer     types.OID
 
 	// before is frame.before of the running statement. isPinned makes nested statements share it, as
 	// those of a STABLE or IMMUTABLE routine do.
@@ -92,7 +94,15 @@ func (r *Runtime) getNamespace() (*namespace, error) {
 		if err != nil {
 			return nil, err
 		}
-		r.namespace, r.catalogSource = getNamespace(version, r.GetSearchPath()), source
+		access, err := r.resolveAccess(version)
+		if err != nil {
+			return nil, err
+		}
+		path := r.routinePath
+		if path == nil {
+			path = catalog.ParseSearchPath(r.session.GetSearchPath(), access.Role.Name)
+		}
+		r.namespace, r.catalogSource = getNamespace(version, path, access), source
 	}
 	return r.namespace, nil
 }
@@ -104,7 +114,7 @@ func (r *Runtime) compile(names *namespace, bind func(c *compiler, p *Program)) 
 			return nil, err
 		}
 	}
-	c := &compiler{runtime: r, namespace: names}
+	c := &compiler{runtime: r, namespace: names, relationAccess: names.access}
 	return c.compile(func(p *Program) { bind(c, p) })
 }
 
@@ -139,8 +149,13 @@ func (r *Runtime) SetSetting(name, value string, isLocal bool) error {
 	if r.session.Settings == nil {
 		return sqlerr.NewUnsupported("set_config in a session without settings")
 	}
-	r.namespace, r.sessionPath = nil, nil
-	return r.session.Settings.SetSetting(strings.ToLower(name), value, isLocal)
+	if name = strings.ToLower(name); name == roleSetting {
+		if err := r.checkRoleSetting(value); err != nil {
+			return err
+		}
+	}
+	r.namespace = nil
+	return r.session.Settings.SetSetting(name, value, isLocal)
 }
 
 // SaveSettings implements plpgsql.Host.
@@ -160,6 +175,14 @@ func (r *Runtime) SendNotice(notice *sqlerr.Error) {
 
 // AdvanceSequence implements builtin.Session.
 func (r *Runtime) AdvanceSequence(sequence types.OID) (int64, error) {
+	if err := r.checkSequence(sequence, catalog.Usage|catalog.Update); err != nil {
+		return 0, err
+	}
+	return r.AdvanceIdentity(sequence)
+}
+
+// AdvanceIdentity implements table.Host.
+func (r *Runtime) AdvanceIdentity(sequence types.OID) (int64, error) {
 	if err := r.checkReadOnly("nextval()"); err != nil {
 		return 0, err
 	}
@@ -187,6 +210,9 @@ func (r *Runtime) GetSequenceValue(sequence types.OID) (int64, error) {
 	if sequence == 0 {
 		sequence = state.Last
 	}
+	if err := r.checkSequence(sequence, catalog.Usage|catalog.Select); err != nil {
+		return 0, err
+	}
 	if value, found := state.Values[sequence]; found {
 		return value, nil
 	}
@@ -196,7 +222,7 @@ func (r *Runtime) GetSequenceValue(sequence types.OID) (int64, error) {
 
 // SetSequenceValue implements builtin.Session.
 func (r *Runtime) SetSequenceValue(sequence types.OID, value int64, isCalled bool) error {
-	if err := r.checkReadOnly("setval()"); err != nil {
+	if err := cmp.Or(r.checkSequence(sequence, catalog.Update), r.checkReadOnly("setval()")); err != nil {
 		return err
 	}
 	err := table.SetSequenceValue(r, sequence, value, isCalled)
@@ -215,7 +241,7 @@ func (r *Runtime) LookupObjectID(aliasType *types.Type, name string) (types.OID,
 	if err != nil {
 		return 0, err
 	}
-	return names.getResolver(r.session).LookupObjectID(aliasType, name)
+	return names.getResolver().LookupObjectID(aliasType, name)
 }
 
 // LookupObjectName implements types.ObjectResolver.
@@ -224,7 +250,7 @@ func (r *Runtime) LookupObjectName(aliasType *types.Type, oid types.OID) string 
 	if err != nil {
 		return ""
 	}
-	return names.getResolver(r.session).LookupObjectName(aliasType, oid)
+	return names.getResolver().LookupObjectName(aliasType, oid)
 }
 
 // GetTransaction implements table.Host.
@@ -237,13 +263,10 @@ func (r *Runtime) LoadCatalog() (*catalog.Catalog, error) {
 
 // GetSearchPath implements table.Host.
 func (r *Runtime) GetSearchPath() catalog.SearchPath {
-	if r.routinePath != nil {
-		return r.routinePath
+	if names, err := r.getNamespace(); err == nil {
+		return names.path
 	}
-	if r.sessionPath == nil {
-		r.sessionPath = catalog.ParseSearchPath(r.session.GetSearchPath(), r.session.User)
-	}
-	return r.sessionPath
+	return nil
 }
 
 // GetDeferredChecks implements table.Host.
@@ -269,7 +292,7 @@ func (r *Runtime) CreateSavepoint() kv.Savepoint { return r.txn.CreateSavepoint(
 
 // RollbackTo implements plpgsql.Host.
 func (r *Runtime) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {
-	r.namespace, r.sessionPath = nil, nil // The handler has restored search_path.
+	r.namespace = nil // The handler has restored search_path and role.
 	r.session.RollBackTo(savepoint)
 	return r.txn.RollbackTo(ctx, savepoint)
 }

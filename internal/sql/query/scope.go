@@ -35,6 +35,8 @@ type relation struct {
 	// presence is NULL if an outer join has replaced the row. It is nil if none can.
 	presence *expression
 	node     *fromNode
+	// noteRead is called for each reference to a column of the target of a data change. It is nil otherwise.
+	noteRead func()
 }
 
 // queryLevel collects what the expressions of one SELECT, INSERT, UPDATE or DELETE refer to.
@@ -113,7 +115,9 @@ func (s *scope) noteInputs(owner *queryLevel, inputs slotSet) {
 
 func (s *scope) useColumn(owner *scope, source *relation, found column) *expression {
 	s.noteInputs(owner.level, found.value.inputs)
-	owner.level.references.own++
+	if owner.level.references.own++; source.noteRead != nil {
+		source.noteRead()
+	}
 	reference := *found.value
 	if reference.columnName == "" || source.name != "" {
 		reference.columnName = strings.TrimPrefix(source.name+"."+found.name, ".")

@@ -34,7 +34,9 @@ type SequenceState struct {
 // Session is the client state that a statement can reach. One statement uses it at a time.
 // It implements types.Environment.
 type Session struct {
+	// User is the name under which the role with UserOID has logged in. 0 stands for the bootstrap superuser.
 	User     string
+	UserOID  types.OID
 	Database string
 	// Settings may be nil, which gives the search path "public" and the time zone UTC.
 	Settings Settings
@@ -85,6 +87,12 @@ func (s *Session) GetSearchPath() string {
 		return path
 	}
 	return "public"
+}
+
+// GetRoleSetting returns the role of SET ROLE, or "none" or "".
+func (s *Session) GetRoleSetting() string {
+	name, _ := s.GetSetting(roleSetting)
+	return name
 }
 
 // GetTimeZone returns the TimeZone setting.

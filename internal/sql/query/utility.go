@@ -6,8 +6,10 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/kv"
+	"spate/internal/sql/catalog"
 	sqlcopy "spate/internal/sql/copy"
 	"spate/internal/sql/ddl"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -20,6 +22,8 @@ func (c *compiler) compileUtility(p *Program, node *ast.Node) bool {
 		c.compileSchemaChange(p, node)
 	case node.GetCopyStmt() != nil:
 		c.compileCopy(p, node.GetCopyStmt())
+	case parser.IsSetRole(node.GetVariableSetStmt()):
+		compileSetRole(p, node.GetVariableSetStmt())
 	case node.GetDoStmt() != nil:
 		compileDo(p, node.GetDoStmt())
 	case node.GetCallStmt() != nil:
@@ -79,8 +83,13 @@ func (r *Runtime) commitStep(txn kv.Txn, step func(host ddl.Host) error) error {
 }
 
 func (c *compiler) compileCopy(p *Program, statement *ast.CopyStmt) {
+	privilege := catalog.Select
 	if statement.IsFrom {
+		privilege = catalog.Insert
 		c.noteWrite("COPY FROM")
+	}
+	if statement.Relation != nil {
+		c.requirePrivilege(c.relationAccess, c.resolveRelation(statement.Relation), privilege)
 	}
 	p.command, p.Copy = "COPY", new(must(sqlcopy.Describe(c.runtime, statement)))
 	p.run = func(f *frame) (err error) {

@@ -7,6 +7,8 @@ type Code = string
 const (
 	SuccessfulCompletion                            Code = "00000"
 	Warning                                         Code = "01000"
+	WarningPrivilegeNotRevoked                      Code = "01006"
+	WarningPrivilegeNotGranted                      Code = "01007"
 	ConnectionException                             Code = "08000"
 	ConnectionDoesNotExist                          Code = "08003"
 	ConnectionFailure                               Code = "08006"
@@ -15,6 +17,7 @@ const (
 	TransactionResolutionUnknown                    Code = "08007"
 	ProtocolViolation                               Code = "08P01"
 	FeatureNotSupported                             Code = "0A000"
+	InvalidGrantOperation                           Code = "0LP01"
 	InvalidRoleSpecification                        Code = "0P000"
 	DiagnosticsException                            Code = "0Z000"
 	StackedDiagnosticsAccessedWithoutActiveHandler  Code = "0Z002"

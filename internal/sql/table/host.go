@@ -40,6 +40,10 @@ type Host interface {
 	// LoadCatalog returns the decoded form of GetTransaction().GetCatalog() at the time of the call.
 	LoadCatalog() (*catalog.Catalog, error)
 	GetSearchPath() catalog.SearchPath
+	// GetAccess returns that of the current role.
+	GetAccess() *catalog.Access
+	// AdvanceIdentity is AdvanceSequence without a check of privileges.
+	AdvanceIdentity(sequence types.OID) (int64, error)
 	// GetDeferredChecks returns the same value for the whole transaction.
 	GetDeferredChecks() *DeferredChecks
 	// ReserveWriteMemory waits while too many statements of the node write many rows. A repeated call reports progress.

@@ -69,6 +69,9 @@ func GetSplitRoute(host Host, relationName string, keyValues []types.Value) ([]b
 	}
 	schemaName, name := catalog.SplitName(names)
 	relation, err := schema.ResolveRelation(host.GetSearchPath(), schemaName, name)
+	if err == nil {
+		err = host.GetAccess().CheckOwner(relation)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -130,7 +130,13 @@ func (w *Writer) EvaluateDefault(host Host, position int) (types.Value, error) {
 	if column.Sequence == 0 {
 		return types.Null, nil
 	}
-	value, err := host.AdvanceSequence(column.Sequence)
+	var value int64
+	var err error
+	if column.Identity != catalog.NoIdentity {
+		value, err = host.AdvanceIdentity(column.Sequence)
+	} else {
+		value, err = host.AdvanceSequence(column.Sequence)
+	}
 	if err != nil {
 		return types.Null, err
 	}

@@ -85,9 +85,9 @@ SELECT s LIKE 'a%', s NOT ILIKE 'A', s SIMILAR TO '(a|c)', s ~ '^b', s || id, s 
 SELECT ('{"a": [1, 2]}'::jsonb)['a'][1], '{"a": 1}'::jsonb ->> 'a', 1 OPERATOR(pg_catalog.+) 2
     SELECT 1: jsonb jsonb, ?column? text, ?column? integer
     2|1|3
-SELECT current_user, current_schema, current_date = now()::date, localtimestamp(0) IS NULL
-    SELECT 1: current_user name, current_schema name, ?column? boolean, ?column? boolean
-    postgres|public|t|f
+SELECT current_user = session_user, current_schema, current_date = now()::date, localtimestamp(0) IS NULL
+    SELECT 1: ?column? boolean, current_schema name, ?column? boolean, ?column? boolean
+    t|public|t|f
 SELECT make_interval(days => 3, mins => 2), extract(year FROM date '2020-02-03'), substring('hello' FROM 2 FOR 2), trim(BOTH 'x' FROM 'xax'), position('l' IN 'hello')
     SELECT 1: make_interval interval, extract numeric, substring text, btrim text, position integer
     3 days 00:02:00|2020|el|a|3

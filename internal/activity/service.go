@@ -1,0 +1,110 @@
+// Package activity collects the slow statements and the lock waits of all compute nodes.
+package activity
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/rpc"
+)
+
+const methodReport rpc.Method = 176 // Request, Report
+
+const (
+	// MaxLockWaits bounds the lock waits that one node reports.
+	MaxLockWaits = 1000
+	// reportTimeout bounds the wait for one node.
+	reportTimeout = 5 * time.Second
+)
+
+// Service reports on one node, and queries all.
+type Service struct {
+	SlowLog SlowLog
+	Pool    *rpc.Pool
+	Cluster *cluster.Client
+	// ListLockWaits returns the waits on this node, without statements.
+	ListLockWaits func() []*LockWait
+	// FindStatements returns the statements of the transactions with priorities that this node coordinates.
+	FindStatements func(priorities []uint64) map[uint64]*Statement
+}
+
+// Register adds the method of s to handlers.
+func (s *Service) Register(handlers *rpc.Handlers) {
+	rpc.Handle(handlers, methodReport, func(_ context.Context, request *Request) (*Report, error) {
+		report := &Report{}
+		if request.IncludesSlowStatements {
+			report.SlowStatements = s.SlowLog.list()
+		}
+		if request.IncludesLockWaits {
+			report.LockWaits = s.ListLockWaits()
+		}
+		if len(request.Priorities) > 0 {
+			report.Statements = s.FindStatements(request.Priorities)
+		}
+		return report, nil
+	})
+}
+
+// queryNodes sends each live node the result of newRequest, unless that is nil.
+func (s *Service) queryNodes(ctx context.Context, newRequest func(node uint64) *Request) (reports map[uint64]*Report, silentNodes []uint64) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	reports = map[uint64]*Report{}
+	for _, node := range s.Cluster.GetView().GetNodes() {
+		if request := newRequest(node.Id); request != nil && node.IsLive() {
+			calls.Go(func() {
+				report := &Report{}
+				err := s.Pool.Call(ctx, node.GetPeer(), methodReport, request, report)
+				mu.Lock()
+				defer mu.Unlock()
+				if err == nil {
+					reports[node.Id] = report
+				} else {
+					silentNodes = append(silentNodes, node.Id)
+				}
+			})
+		}
+	}
+	calls.Wait()
+	slices.Sort(silentNodes)
+	return reports, silentNodes
+}
+
+// CollectSlowStatements returns the slow statements of the nodes that answer.
+func (s *Service) CollectSlowStatements(ctx context.Context) (statements []*SlowStatement, silentNodes []uint64) {
+	reports, silentNodes := s.queryNodes(ctx, func(uint64) *Request { return &Request{IncludesSlowStatements: true} })
+	for node, report := range reports {
+		for _, statement := range report.SlowStatements {
+			statement.Node, statements = node, append(statements, statement)
+		}
+	}
+	return statements, silentNodes
+}
+
+// CollectLockWaits returns the lock waits of the nodes that answer. A transaction that has ended meanwhile, or that
+// no client runs, has no statement.
+func (s *Service) CollectLockWaits(ctx context.Context) (waits []*LockWait, silentNodes []uint64) {
+	reports, silentNodes := s.queryNodes(ctx, func(uint64) *Request { return &Request{IncludesLockWaits: true} })
+	var transactions []*Transaction
+	for _, report := range reports {
+		for _, wait := range report.LockWaits {
+			waits, transactions = append(waits, wait), append(transactions, wait.Waiter, wait.Blocker)
+		}
+	}
+	requests := map[uint64]*Request{}
+	for _, transaction := range transactions {
+		if reports[transaction.Coordinator] != nil {
+			requests[transaction.Coordinator] = &Request{Priorities: append(requests[transaction.Coordinator].GetPriorities(), transaction.Priority)}
+		}
+	}
+	reports, _ = s.queryNodes(ctx, func(node uint64) *Request { return requests[node] })
+	for _, transaction := range transactions {
+		transaction.Statement = reports[transaction.Coordinator].GetStatements()[transaction.Priority]
+	}
+	return waits, silentNodes
+}

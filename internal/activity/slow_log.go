@@ -1,0 +1,60 @@
+package activity
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+)
+
+const (
+	slowLogLength = 256
+	// MaxTextBytes bounds the text of a Statement.
+	MaxTextBytes = 1 << 10
+)
+
+// SlowLog holds the latest slow statements of a node. The zero value is empty and safe for concurrent use.
+type SlowLog struct {
+	mu      sync.Mutex
+	entries [slowLogLength]*SlowStatement
+	count   int
+}
+
+// Add replaces the oldest entry. entry must not change afterwards.
+func (l *SlowLog) Add(entry *SlowStatement) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.entries[l.count%slowLogLength] = entry
+	l.count++
+}
+
+func (l *SlowLog) list() []*SlowStatement {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.entries[:min(l.count, slowLogLength)])
+}
+
+var literalStart = regexp.MustCompile(`'|\$\D`)
+
+// Redact returns a copy of the first MaxTextBytes of a statement. One that may set a password ends before its first string.
+func Redact(text string) string {
+	visible := text[:min(len(text), MaxTextBytes)]
+	// A routine's body can hold the password long before the keyword, so the whole text is searched.
+	if start := literalStart.FindStringIndex(visible); start != nil && containsPassword(text) {
+		visible = visible[:start[0]]
+	}
+	if len(visible) < len(text) {
+		return strings.ToValidUTF8(visible, "") + "..."
+	}
+	return strings.Clone(text)
+}
+
+func containsPassword(text string) bool {
+	const keyword = "password"
+	for index := 0; index+len(keyword) <= len(text); index++ {
+		if text[index]|0x20 == 'p' && strings.EqualFold(text[index:index+len(keyword)], keyword) {
+			return true
+		}
+	}
+	return false
+}

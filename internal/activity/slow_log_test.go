@@ -1,0 +1,33 @@
+package activity
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestRedact(t *testing.T) {
+	padding := strings.Repeat(" ", MaxTextBytes)
+	for text, expected := range map[string]string{
+		"SELECT 'text'":                                     "SELECT 'text'",
+		"UPDATE users SET password = $1":                    "UPDATE users SET password = $1",
+		"ALTER ROLE app PassWord E'secret'":                 "ALTER ROLE app PassWord E...",
+		"CREATE USER app PASSWORD $tag$secret$tag$":         "CREATE USER app PASSWORD ...",
+		"DO $$ DECLARE p = 'secret'" + padding + "PASSWORD": "DO ...",
+		padding[1:] + "é":                                   padding[1:] + "...",
+	} {
+		assert.Equal(t, expected, Redact(text))
+	}
+}
+
+func TestSlowLogKeepsTheLatestEntries(t *testing.T) {
+	var log SlowLog
+	for index := range int64(3 * slowLogLength) {
+		log.Add(&SlowStatement{DurationMicroseconds: index})
+	}
+	assert.Len(t, log.list(), slowLogLength)
+	for _, entry := range log.list() {
+		assert.GreaterOrEqual(t, entry.DurationMicroseconds, int64(2*slowLogLength))
+	}
+}

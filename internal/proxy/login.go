@@ -1,0 +1,110 @@
+package proxy
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/xdg-go/scram"
+
+	"spate/internal/session"
+	"spate/internal/session/pgwire"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/verifier"
+)
+
+// loginLookupTimeout bounds the search for a node that can describe a role.
+const loginLookupTimeout = 10 * time.Second
+
+// findLogin asks a node for every role but the bootstrap superuser, which can log in while no node is available.
+func (p *proxy) findLogin(user string) (*session.Login, error) {
+	if user == catalog.BootstrapRoleName {
+		return &session.Login{RoleId: catalog.BootstrapRoleOID, Verifier: p.Verifier, CanLogIn: true, CanConnect: true, IsSuperuser: true}, nil
+	}
+	ctx, cancel := context.WithTimeout(p.stopping, loginLookupTimeout)
+	defer cancel()
+	login := &session.Login{}
+	if p.router.callAnyNode(ctx, nil, session.MethodFindLogin, &session.LoginRequest{User: user}, login) != nil {
+		return nil, sqlerr.New(sqlerr.CannotConnectNow, "no compute node was available within %v", loginLookupTimeout)
+	}
+	return login, nil
+}
+
+// newMockCredentials returns credentials that no password matches, with a salt that is constant for user.
+func (p *proxy) newMockCredentials(user string) scram.StoredCredentials {
+	salt := hmac.New(sha256.New, []byte(p.Verifier))
+	salt.Write([]byte(user))
+	key := sha256.Sum256([]byte(rand.Text()))
+	return scram.StoredCredentials{
+		KeyFactors: scram.KeyFactors{Salt: string(salt.Sum(nil)[:verifier.SaltBytes]), Iters: verifier.Iterations}, StoredKey: key[:], ServerKey: key[:],
+	}
+}
+
+// authenticate runs the whole exchange for an unknown user too, so that user names cannot be probed.
+func (c *client) authenticate(user, database string) (*session.Login, error) {
+	login, err := c.proxy.findLogin(user)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := verifier.Parse(login.Verifier)
+	if err != nil {
+		credentials = c.proxy.newMockCredentials(user)
+	}
+	switch isValid, err := c.runSCRAM(credentials); {
+	case err != nil:
+		return nil, err
+	case !isValid:
+		return nil, sqlerr.New(sqlerr.InvalidPassword, `password authentication failed for user "%s"`, user)
+	case !login.CanLogIn:
+		return nil, sqlerr.New(sqlerr.InvalidAuthorizationSpecification, `role "%s" is not permitted to log in`, user)
+	case !login.CanConnect:
+		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied for database "%s"`, database).
+			WithDetail("User does not have CONNECT privilege.")
+	}
+	return login, nil
+}
+
+// runSCRAM reports whether the client knows the password of credentials.
+func (c *client) runSCRAM(credentials scram.StoredCredentials) (isValid bool, err error) {
+	// PostgreSQL clients name the user in the start-up message, and not in the SCRAM exchange.
+	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return credentials, nil })
+	if err != nil {
+		return false, err
+	}
+	conversation := server.NewConversation()
+	body, err := c.exchangePassword(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{verifier.Mechanism}})
+	if err != nil {
+		return false, err
+	}
+	mechanism, body, _ := bytes.Cut(body, []byte{0})
+	if string(mechanism) != verifier.Mechanism || len(body) < 4 {
+		return false, sqlerr.New(sqlerr.ProtocolViolation, "client selected an invalid SASL authentication mechanism")
+	}
+	// A step that fails leaves the conversation invalid.
+	if challenge, stepErr := conversation.Step(string(body[4:])); stepErr == nil {
+		if body, err = c.exchangePassword(&pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)}); err != nil {
+			return false, err
+		}
+		if signature, stepErr := conversation.Step(string(body)); stepErr == nil && conversation.Valid() {
+			c.output = pgwire.Append(c.output, &pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})
+			c.output = pgwire.Append(c.output, &pgproto3.AuthenticationOk{})
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (c *client) exchangePassword(request pgproto3.Message) ([]byte, error) {
+	c.output = pgwire.Append(c.output, request)
+	c.flushOutput()
+	messageType, body, err := c.input.readMessage(maxLoginMessageBytes)
+	if err == nil && messageType != 'p' {
+		err = sqlerr.New(sqlerr.ProtocolViolation, "expected SASL response, got message type %d", messageType)
+	}
+	return body, err
+}

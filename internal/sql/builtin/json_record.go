@@ -1,0 +1,121 @@
+package builtin
+
+import (
+	"strings"
+
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+func init() {
+	defineEach("json jsonb", "T_populate_record(anyelement, T) anyelement stable nonstrict", func(resolved *Function) any {
+		rowType := resolved.Arguments[0]
+		if err := checkRowType(rowType); err != nil {
+			return err
+		}
+		return func(session Session, base, document value) (value, error) {
+			if document.IsNull() {
+				return base, nil
+			}
+			root, err := document.JSON()
+			if err != nil {
+				return null, err
+			}
+			return populateRecord(session, rowType, base, &root)
+		}
+	})
+	defineEach("json jsonb", "T_populate_recordset(anyelement, T) anyelement stable nonstrict set", func(resolved *Function) any {
+		rowType := resolved.Arguments[0]
+		if err := checkRowType(rowType); err != nil {
+			return err
+		}
+		return func(session Session, arguments []value, emit func([]value) error) error {
+			if arguments[1].IsNull() {
+				return nil
+			}
+			root, err := arguments[1].JSON()
+			if err == nil {
+				err = checkJSONKind(&root, types.JSONArray, "populate a set of records from")
+			}
+			row := make([]value, 1)
+			for index := 0; err == nil && index < len(root.Children); index++ {
+				if row[0], err = populateRecord(session, rowType, arguments[0], &root.Children[index]); err == nil {
+					err = emit(row)
+				}
+			}
+			return err
+		}
+	})
+}
+
+func checkRowType(t *sqlType) error {
+	switch {
+	case t.Kind != types.KindRecord:
+		return sqlerr.New(sqlerr.DatatypeMismatch, "first argument must be a row type, not %s", t.GetSQLName())
+	case t.Fields == nil:
+		return sqlerr.NewUnsupported("populating a record of unknown type")
+	}
+	return nil
+}
+
+// populateRecord returns base, which may be NULL, with the fields that the object node names.
+func populateRecord(session Session, rowType *sqlType, base value, node *jsonNode) (result value, err error) {
+	if err := checkJSONKind(node, types.JSONObject, "populate a record from"); err != nil {
+		return null, err
+	}
+	fields := make([]value, len(rowType.Fields))
+	if !base.IsNull() {
+		copy(fields, base.Elements())
+	}
+	for index, field := range rowType.Fields {
+		if member := findMember(node, field.Name); member != nil {
+			if fields[index], err = convertJSONField(session, field.Type, member); err != nil {
+				return null, err
+			}
+		}
+	}
+	return types.NewRecord(rowType, fields), nil
+}
+
+func convertJSONField(session Session, target *sqlType, node *jsonNode) (value, error) {
+	switch {
+	case node.Kind == types.JSONNull:
+		return null, nil
+	case node.Kind == types.JSONString || target.Element == nil && target.Kind != types.KindRecord:
+		return target.ParseText(getInputText(target, node), session)
+	case target.Kind == types.KindRecord:
+		return populateRecord(session, target, null, node)
+	case target.Element.Kind == types.KindRecord:
+		return null, sqlerr.NewUnsupported("populating an array of records")
+	case node.Kind != types.JSONArray:
+		return null, sqlerr.New(sqlerr.InvalidTextRepresentation, "expected JSON array")
+	}
+	return target.ParseText(formatArrayLiteral(target.Element, node), session)
+}
+
+// getInputText returns node as the input of target.
+func getInputText(target *sqlType, node *jsonNode) string {
+	if node.Kind == types.JSONString && !target.Is(types.JSON) && !target.Is(types.JSONB) {
+		return node.Text
+	}
+	return node.Source
+}
+
+var arrayElementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+
+// formatArrayLiteral returns an array node as the input of an array of element. As in PostgreSQL, the first element
+// decides whether the others are further dimensions.
+func formatArrayLiteral(element *sqlType, node *jsonNode) string {
+	items := make([]string, len(node.Children))
+	for index := range node.Children {
+		switch child := &node.Children[index]; {
+		case child.Kind == types.JSONNull:
+			items[index] = "NULL"
+		case child.Kind == types.JSONArray && node.Children[0].Kind == types.JSONArray:
+			items[index] = formatArrayLiteral(element, child)
+		default:
+			items[index] = `"` + arrayElementEscaper.Replace(getInputText(element, child)) + `"`
+		}
+	}
+	return "{" + strings.Join(items, ",") + "}"
+}

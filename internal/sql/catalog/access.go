@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"slices"
+
+	"spate/internal/kv"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// Access decides what one role may do in one catalog version. Equal ones have the same address. A nil *Access
+// allows everything, for the names in stored text, which were checked when it was stored.
+type Access struct {
+	Role *Role
+	// Dependencies lists the roles whose change can withdraw a privilege.
+	Dependencies []kv.ObjectID
+
+	catalog *Catalog
+	// inherited lists the roles whose privileges Role has, itself included.
+	inherited []types.OID
+}
+
+type accessKey types.OID
+
+// NoAccess allows only what everyone may do.
+var NoAccess = &Access{Role: &Role{}}
+
+// GetAccess returns the access of the role with oid, or NoAccess if it does not exist.
+func (c *Catalog) GetAccess(oid types.OID) *Access {
+	role := c.GetRole(oid)
+	if role == nil {
+		return NoAccess
+	}
+	access, _ := Memoize(c, accessKey(oid), func() (*Access, error) {
+		access := &Access{Role: role, catalog: c, inherited: c.ListReachableRoles(oid, func(m Membership) bool { return m.Inherits })}
+		for _, inherited := range access.inherited {
+			if inherited != BootstrapRoleOID {
+				access.Dependencies = append(access.Dependencies, kv.ObjectID(inherited))
+			}
+		}
+		return access, nil
+	})
+	return access
+}
+
+// IsSuperuser reports whether a passes every check.
+func (a *Access) IsSuperuser() bool { return a == nil || a.Role.IsSuperuser }
+
+// Inherits reports whether a has the privileges of role.
+func (a *Access) Inherits(role types.OID) bool {
+	return a.IsSuperuser() || slices.Contains(a.inherited, role)
+}
+
+// CanSetRole reports whether a may act as role.
+func (a *Access) CanSetRole(role types.OID) bool {
+	return a.IsSuperuser() ||
+		a != NoAccess && slices.Contains(a.catalog.ListReachableRoles(a.Role.OID, func(m Membership) bool { return m.CanSet }), role)
+}
+
+// IsAdmin reports whether a may change the members of role.
+func (a *Access) IsAdmin(role *Role) bool {
+	if a.IsSuperuser() || role.IsSuperuser {
+		return a.IsSuperuser()
+	}
+	return slices.ContainsFunc(a.inherited, func(member types.OID) bool {
+		return slices.ContainsFunc(a.catalog.GetRole(member).Memberships, func(m Membership) bool { return m.Role == role.OID && m.IsAdmin })
+	})
+}
+
+// HasAny reports whether a has one of privileges on object.
+func (a *Access) HasAny(object Object, privileges Privileges) bool {
+	if a.IsSuperuser() {
+		return true
+	}
+	grants := object.GetHeader().Grants
+	if grants == nil {
+		return a.Inherits(GetOwner(object)) || publicPrivileges[GetPrivilegeKind(object)]&privileges != 0
+	}
+	return slices.ContainsFunc(grants, func(grant Grant) bool {
+		return grant.Privileges&privileges != 0 && (grant.Role == PublicRoleOID || a.Inherits(grant.Role))
+	})
+}
+
+// Check is HasAny with PostgreSQL's error.
+func (a *Access) Check(object Object, privileges Privileges) error {
+	if a.HasAny(object, privileges) {
+		return nil
+	}
+	return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for %s %s", object.GetKind(), object.GetHeader().Name)
+}
+
+// CheckOwner fails unless a has the privileges of the owner of object.
+func (a *Access) CheckOwner(object Object) error {
+	if a.Inherits(GetOwner(object)) {
+		return nil
+	}
+	return sqlerr.New(sqlerr.InsufficientPrivilege, "must be owner of %s %s", object.GetKind(), object.GetHeader().Name)
+}
+
+// CheckSchemaName fails if name, which qualifies another name and may be empty, is a schema that a may not use.
+func (a *Access) CheckSchemaName(c *Catalog, name string) error {
+	if schema := c.FindSchema(name); schema != nil {
+		return a.Check(schema, Usage)
+	}
+	return nil
+}

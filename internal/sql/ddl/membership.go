@@ -1,0 +1,96 @@
+package ddl
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+)
+
+func (c *change) checkAdmin(group *catalog.Role) error {
+	if c.access.IsAdmin(group) {
+		return nil
+	}
+	return newDenial(`permission denied to change the members of role "%s"`, group.Name).
+		WithDetail("Only superusers, and roles with the ADMIN option on a role that is not a superuser, may do so.")
+}
+
+func (c *change) grantRoles(statement *ast.GrantRoleStmt) error {
+	if statement.Grantor != nil {
+		return sqlerr.NewUnsupported("GRANTED BY")
+	}
+	options := map[string]bool{}
+	for _, node := range statement.Opt {
+		option := node.GetDefElem()
+		if !slices.Contains([]string{"admin", "inherit", "set"}, option.Defname) {
+			return sqlerr.New(sqlerr.SyntaxError, `unrecognized role option "%s"`, option.Defname)
+		}
+		options[option.Defname] = getOptionText(option) == "true"
+	}
+	for _, node := range statement.GrantedRoles {
+		if len(node.GetAccessPriv().Cols) > 0 {
+			return sqlerr.New(sqlerr.InvalidGrantOperation, "column names cannot be included in GRANT/REVOKE ROLE")
+		}
+		group, err := c.schema.ResolveRole(node.GetAccessPriv().PrivName)
+		if err == nil {
+			err = c.checkAdmin(group)
+		}
+		if err != nil {
+			return err
+		}
+		if err := c.forEachRole(statement.GranteeRoles, func(member *catalog.Role) error {
+			if statement.IsGrant {
+				return c.addMember(group, member, options)
+			}
+			return c.removeMember(group, member, options)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func findMembership(member, group *catalog.Role) int {
+	return slices.IndexFunc(member.Memberships, func(membership catalog.Membership) bool { return membership.Role == group.OID })
+}
+
+// applyMembershipOptions sets the options "admin", "inherit" and "set" that options contains.
+func applyMembershipOptions(membership *catalog.Membership, options map[string]bool) {
+	for name, field := range map[string]*bool{"admin": &membership.IsAdmin, "inherit": &membership.Inherits, "set": &membership.CanSet} {
+		if value, isGiven := options[name]; isGiven {
+			*field = value
+		}
+	}
+}
+
+func (c *change) addMember(group, member *catalog.Role, options map[string]bool) error {
+	if c.schema.IsMember(group.OID, member.OID) {
+		return sqlerr.New(sqlerr.InvalidGrantOperation, `role "%s" is a member of role "%s"`, group.Name, member.Name)
+	}
+	return update(c, member.OID, func(member *catalog.Role) error {
+		if findMembership(member, group) < 0 {
+			member.Memberships = append(member.Memberships, catalog.Membership{Role: group.OID, Inherits: member.Inherits, CanSet: true})
+		} else if len(options) == 0 {
+			c.sendNotice(`role "%s" has already been granted membership in role "%s"`, member.Name, group.Name)
+		}
+		applyMembershipOptions(&member.Memberships[findMembership(member, group)], options)
+		return nil
+	})
+}
+
+// removeMember ends a membership, or only applies options if there are any.
+func (c *change) removeMember(group, member *catalog.Role, options map[string]bool) error {
+	index := findMembership(member, group)
+	if index < 0 {
+		c.sendWarning(sqlerr.Warning, `role "%s" has not been granted membership in role "%s"`, member.Name, group.Name)
+		return nil
+	}
+	return update(c, member.OID, func(member *catalog.Role) error {
+		if applyMembershipOptions(&member.Memberships[index], options); len(options) == 0 {
+			member.Memberships = slices.Delete(member.Memberships, index, index+1)
+		}
+		return nil
+	})
+}

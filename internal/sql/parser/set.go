@@ -1,0 +1,40 @@
+package parser
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// IsSetRole reports whether statement, which may be nil, is SET ROLE with the name of a role.
+func IsSetRole(statement *ast.VariableSetStmt) bool {
+	return strings.EqualFold(statement.GetName(), "role") && statement.Kind == ast.VariableSetKind_VAR_SET_VALUE &&
+		statement.Args[0].GetAConst().GetSval().GetSval() != "none"
+}
+
+// FormatSetArguments returns the value that the arguments of SET give to the parameter called name.
+func FormatSetArguments(name string, arguments []*ast.Node) (string, error) {
+	if len(arguments) > 1 && name != "search_path" && name != "datestyle" {
+		return "", sqlerr.New(sqlerr.InvalidParameterValue, "SET %s takes only one argument", name)
+	}
+	values := make([]string, len(arguments))
+	for index, argument := range arguments {
+		switch constant := argument.GetAConst().GetVal().(type) {
+		case *ast.A_Const_Ival:
+			values[index] = strconv.Itoa(int(constant.Ival.Ival))
+		case *ast.A_Const_Fval:
+			values[index] = constant.Fval.Fval
+		case *ast.A_Const_Sval:
+			if values[index] = constant.Sval.Sval; name == "search_path" {
+				values[index] = types.QuoteIdentifier(values[index])
+			}
+		default:
+			return "", sqlerr.NewUnsupported("this kind of value in SET %s", name)
+		}
+	}
+	return strings.Join(values, ", "), nil
+}

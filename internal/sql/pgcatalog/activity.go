@@ -1,0 +1,88 @@
+package pgcatalog
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"spate/internal/activity"
+	"spate/internal/keys"
+	"spate/internal/sql/advisory"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+const hiddenText = "<insufficient privilege>"
+
+// Activity is the source of spate_slow_statements and spate_lock_waits.
+type Activity interface {
+	CollectSlowStatements(ctx context.Context) (statements []*activity.SlowStatement, silentNodes []uint64)
+	CollectLockWaits(ctx context.Context) (waits []*activity.LockWait, silentNodes []uint64)
+}
+
+// collectActivity returns no entries if the engine is not part of a cluster.
+func collectActivity[T any](b *builder, collect func(Activity, context.Context) ([]T, []uint64)) []T {
+	if b.host.GetActivity() == nil {
+		return nil
+	}
+	entries, silentNodes := collect(b.host.GetActivity(), b.host.GetContext())
+	if b.err = b.host.GetContext().Err(); b.err == nil && len(silentNodes) > 0 {
+		warning := sqlerr.New(sqlerr.Warning, "%s lacks the rows of nodes %v, which did not answer", b.table.Name, silentNodes)
+		warning.Severity = "WARNING"
+		b.host.SendNotice(warning)
+	}
+	return entries
+}
+
+// getStatementColumns returns the columns of statement, which may be nil, with prefix before each name.
+func (b *builder) getStatementColumns(prefix string, statement *activity.Statement) columns {
+	if statement == nil {
+		return nil
+	}
+	isVisible := b.Access.IsSuperuser() || statement.RoleId == b.Access.Role.OID
+	return columns{
+		prefix + "role": statement.RoleName, prefix + "application": statement.Application, prefix + "query": chooseValue(isVisible, statement.Text, hiddenText),
+		prefix + "query_start": types.NewTimestamp(time.UnixMicro(statement.StartedAt)),
+		prefix + "xact_start":  types.NewTimestamp(time.UnixMicro(statement.TransactionStartedAt)),
+	}
+}
+
+func (b *builder) fillSlowStatements() {
+	for _, slow := range collectActivity(b, Activity.CollectSlowStatements) {
+		b.addRow(b.getStatementColumns("", slow.Statement), columns{
+			"node": slow.Node, "duration_ms": float64(slow.DurationMicroseconds) / 1000, "sqlstate": getOptional(slow.ErrorCode),
+			"node_count": slow.NodeCount, "storage_reads": slow.StorageReadCount,
+		})
+	}
+}
+
+func (b *builder) fillLockWaits() {
+	indexes := map[keys.IndexID]*catalog.Index{}
+	for _, owner := range catalog.List[*catalog.Table](b.Catalog) {
+		for _, index := range owner.ListIndexes() {
+			indexes[index.ID] = index
+		}
+	}
+	for _, wait := range collectActivity(b, Activity.CollectLockWaits) {
+		b.addRow(columns{"relation": nil}, b.getStatementColumns("waiter_", wait.Waiter.Statement), b.getStatementColumns("blocker_", wait.Blocker.Statement),
+			b.describeLockedKey(wait.Key, indexes), columns{"node": wait.Node, "waiter_id": wait.Waiter.Priority, "blocker_id": wait.Blocker.Priority})
+	}
+}
+
+func (b *builder) describeLockedKey(key []byte, indexes map[keys.IndexID]*catalog.Index) columns {
+	if len(key) < keys.PrefixLength {
+		return columns{"lock_type": "transaction"}
+	}
+	_, tuple, _ := strings.Cut(keys.FormatRoute(keys.GetRoute(key))[1:], "/")
+	switch index := indexes[keys.GetIndex(key)]; {
+	case advisory.IsLockKey(key):
+		return columns{"lock_type": "advisory", "key": tuple}
+	case index != nil:
+		return columns{
+			"lock_type": "row", "relation": index.Table.OID, "index_name": index.Name,
+			"key": chooseValue(b.Access.HasAny(index.Table, catalog.Select), tuple, hiddenText),
+		}
+	}
+	return columns{"lock_type": chooseValue(keys.GetIndex(key) < keys.FirstUserID, "schema", "row")}
+}

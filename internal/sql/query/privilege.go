@@ -1,0 +1,118 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/kv"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// Privileges are checked when a statement is compiled. The current role is part of a namespace, so no program
+// runs for another role or after a change of the catalog.
+
+const roleSetting = "role"
+
+// requirePrivilege makes the program fail when it starts, unless access has one of privileges on object. As in
+// PostgreSQL, the statement can still be described, and stored in a view or routine.
+func (c *compiler) requirePrivilege(access *catalog.Access, object catalog.Object, privileges catalog.Privileges) {
+	if access == nil || access.Role.OID == catalog.BootstrapRoleOID {
+		return
+	}
+	if c.denial == nil {
+		c.denial = sqlerr.Convert(access.Check(object, privileges))
+	}
+	for _, id := range append(slices.Clip(access.Dependencies), kv.ObjectID(object.GetHeader().Schema)) {
+		if !slices.Contains(c.dependencies, id) {
+			c.dependencies = append(c.dependencies, id)
+		}
+	}
+}
+
+// resolveAccess returns the access of the current role in version.
+func (r *Runtime) resolveAccess(version *catalog.Catalog) (*catalog.Access, error) {
+	if r.definer != 0 {
+		return version.GetAccess(r.definer), nil
+	}
+	return r.resolveRoleSetting(version, r.session.GetRoleSetting())
+}
+
+func (r *Runtime) resolveRoleSetting(version *catalog.Catalog, name string) (*catalog.Access, error) {
+	user := version.GetAccess(r.GetSessionRole())
+	if user == catalog.NoAccess {
+		return nil, sqlerr.New(sqlerr.UndefinedObject, `role "%s" was dropped`, r.session.User)
+	} else if name == "" || name == "none" {
+		return user, nil
+	}
+	role := version.FindRole(name)
+	if role == nil {
+		return nil, sqlerr.New(sqlerr.InvalidParameterValue, `role "%s" does not exist`, name)
+	} else if !user.CanSetRole(role.OID) {
+		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied to set role "%s"`, name)
+	}
+	return version.GetAccess(role.OID), nil
+}
+
+func (r *Runtime) checkRoleSetting(name string) error {
+	if r.definer != 0 {
+		return sqlerr.New(sqlerr.InsufficientPrivilege, `cannot set parameter "role" within security-definer function`)
+	}
+	version, err := r.LoadCatalog()
+	if err == nil {
+		_, err = r.resolveRoleSetting(version, name)
+	}
+	return err
+}
+
+// compileSetRole compiles SET ROLE, the only SET that needs the catalog.
+func compileSetRole(p *Program, statement *ast.VariableSetStmt) {
+	name := must(parser.FormatSetArguments(roleSetting, statement.Args))
+	p.command, p.run = "SET", func(f *frame) error { return f.runtime.SetSetting(roleSetting, name, statement.IsLocal) }
+}
+
+// GetAccess implements table.Host.
+func (r *Runtime) GetAccess() *catalog.Access {
+	if names, err := r.getNamespace(); err == nil {
+		return names.access
+	}
+	return catalog.NoAccess
+}
+
+// GetSessionRole implements ddl.Host and pgcatalog.Host.
+func (r *Runtime) GetSessionRole() types.OID {
+	return cmp.Or(r.session.UserOID, catalog.BootstrapRoleOID)
+}
+
+// checkSequence fails if oid is a sequence on which the current role has none of privileges.
+func (r *Runtime) checkSequence(oid types.OID, privileges catalog.Privileges) error {
+	names, err := r.getNamespace()
+	if err != nil || names.access.IsSuperuser() {
+		return err
+	}
+	if sequence, ok := names.catalog.GetObject(oid).(*catalog.Sequence); ok {
+		return names.access.Check(sequence, privileges)
+	}
+	return nil
+}
+
+// hideRowValues removes the detail of a constraint violation in a table that the current role may not read.
+func (r *Runtime) hideRowValues(err error) error {
+	if violation, ok := errors.AsType[*sqlerr.Error](err); ok && violation.Table != "" && strings.HasPrefix(violation.Code, "23") {
+		version, loadErr := r.LoadCatalog()
+		if loadErr != nil {
+			return loadErr
+		}
+		// A table that an aborted statement has created is not found.
+		if object := version.FindRelation(nil, violation.Schema, violation.Table); object != nil && !r.GetAccess().HasAny(object, catalog.Select) {
+			violation.Detail = ""
+		}
+	}
+	return err
+}

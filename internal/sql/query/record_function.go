@@ -1,0 +1,38 @@
+package query
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+var recordFunctions = strings.Fields("json_to_record json_to_recordset jsonb_to_record jsonb_to_recordset")
+
+// bindRecordFunction binds a call with a column definition list, as one that populates a row of those columns.
+func (s *scope) bindRecordFunction(syntax *ast.FuncCall, definitions []*ast.Node) functionScan {
+	schema, name := catalog.SplitName(parser.GetNames(syntax.GetFuncname()))
+	if !isSystemSchema(schema) || !slices.Contains(recordFunctions, name) || len(syntax.Args) != 1 {
+		panic(newUnsupported("a column definition list for a function other than json[b]_to_record[set]"))
+	}
+	checkPlainCall(syntax, name)
+	checkColumnCount(len(definitions))
+	var fields []types.Field
+	for _, node := range definitions {
+		definition := node.GetColumnDef()
+		if slices.ContainsFunc(fields, func(field types.Field) bool { return field.Name == definition.Colname }) {
+			panic(newFailure(sqlerr.DuplicateColumn, `column name "%s" specified more than once`, definition.Colname))
+		}
+		fields = append(fields, types.Field{Name: definition.Colname, Type: s.resolveType(definition.TypeName)})
+	}
+	rowType := types.NewRecordType(fields)
+	arguments := []*expression{newConstant(types.Null, rowType), s.bind(syntax.Args[0])}
+	function := must(builtin.ResolveFunction(strings.Replace(name, "_to_", "_populate_", 1), getTypes(arguments)))
+	return s.newFunctionScan(s.newResolvedCall(function, arguments), name)
+}

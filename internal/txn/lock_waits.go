@@ -1,0 +1,32 @@
+package txn
+
+import (
+	"bytes"
+
+	"spate/internal/activity"
+)
+
+// ListLockWaits returns one entry for each transaction that waits on this node and each one that blocks it.
+func (e *Engine) ListLockWaits() (waits []*activity.LockWait) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, p := range e.active {
+		for _, other := range p.listBlockers() {
+			wait := &activity.LockWait{Node: e.Node, IsExclusive: p.blocker.isExclusive, Waiter: p.identify(), Blocker: other.identify()}
+			if p.blocker.entry != nil {
+				wait.Key = bytes.Clone(p.blocker.entry.key)
+			}
+			if waits = append(waits, wait); len(waits) == activity.MaxLockWaits {
+				return waits
+			}
+		}
+	}
+	return waits
+}
+
+func (p *participant) identify() *activity.Transaction {
+	if p.awaited != nil {
+		return &activity.Transaction{Coordinator: p.awaited.Coordinator, Priority: p.awaited.Priority}
+	}
+	return &activity.Transaction{Coordinator: p.id.Coordinator, Priority: p.priority}
+}
