@@ -36,6 +36,7 @@ type partitionQueue struct {
 	rangeID      uint64
 	waiting      fifo.Queue[*transaction]
 	runningCount int
+	shedder      shedder
 	// isListed is set while the queue is in scheduler.turns.
 	isListed bool
 }
@@ -61,6 +62,8 @@ type scheduler struct {
 	queuedCount int
 	// runningCount counts the requests that have started and not ended, deferred ones included.
 	runningCount int
+	// startCount counts the first requests that have started.
+	startCount int
 	// burstCount counts the starts since a worker last yielded or found no request.
 	burstCount int
 	// hasSpare is set while a worker is runnable and will then look for a request.
@@ -103,11 +106,12 @@ func (s *scheduler) submit(t *transaction, rangeID uint64) {
 	if partition.waiting.Len() > 0 {
 		delay = t.arrival.Sub(partition.waiting.Peek().arrival)
 	}
-	if delay > maxQueueDelay {
+	isAdmitted := partition.shedder.admit(t.arrival, partition.waiting.Len(), s.startCount)
+	if isAdmitted && delay > maxQueueDelay {
 		refused = partition.waiting.Pop()
 		s.queuedCount--
 	}
-	if s.queuedCount >= s.queuedLimit {
+	if !isAdmitted || s.queuedCount >= s.queuedLimit {
 		refused = t
 	} else {
 		t.partition = partition
@@ -225,6 +229,8 @@ func (s *scheduler) startNext() (t *transaction, delay time.Duration) {
 	partition := s.turns.Pop()
 	partition.isListed = false
 	partition.runningCount++
+	partition.shedder.window.startCount++
+	s.startCount++
 	s.queuedCount--
 	t = partition.waiting.Pop()
 	s.updatePartition(partition)
