@@ -239,6 +239,11 @@ func checkProvisioner(t *testing.T, s *apiServer) {
 		require.NoError(t, provisioner.Stop(ctx, name))
 	}
 	require.Error(t, provisioner.Stop(ctx, ""))
+	for name, expected := range map[string]bool{"a": false, "terminating": false, "b": true, "exited": true} {
+		hasExited, err := provisioner.HasExited(ctx, name)
+		require.NoError(t, err)
+		require.Equal(t, expected, hasExited, name)
+	}
 	requireInstances(provisioner, "a")
 	requireInstances(newProvisioner("spate-compute"), "a")
 	require.Equal(t, []string{"a", "foreign", "terminating"}, s.listPodNames())

@@ -157,3 +157,26 @@ func TestWitnessReadWaitsOnlyForTheCommitThatItSaw(t *testing.T) {
 		require.NoError(t, write.wait(t))
 	})
 }
+
+// Only a cluster of one node applies a schema change before it is durable.
+func TestWitnessReadWaitsForTheSchemaChangeThatItSaw(t *testing.T) {
+	Run(t, Options{Seed: *firstSeed, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		const object = 1000
+		s := &scenario{Cluster: c, t: t, nodes: c.ListNodes()}
+		node := s.nodes[0]
+		s.write(0, 0)
+		s.waitForWitnessReads()
+		change := s.begin(node)
+		require.NoError(t, change.LockCatalog(s.ctx))
+		require.NoError(t, change.WriteCatalog(s.ctx, object, []byte{1}))
+		slots := s.holdRequests(matchObjects(node.Process, objstore.OpPut, layout.Slot, memstore.BeforeEffect))
+		previous, commit := s.begin(node).GetCatalog(), startCall(change.commit)
+		var reader *scriptedTxn
+		WaitUntil(t, "the change is visible", func() bool { reader = s.begin(node); return reader.GetCatalog() != previous })
+		read := startCall(reader.commit)
+		read.requireBlocked(t)
+		slots.release()
+		require.NoError(t, read.wait(t))
+		require.NoError(t, commit.wait(t))
+	})
+}
