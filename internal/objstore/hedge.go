@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	hedgePercentile = 98
+	hedgePercentile = 97
 	// requestsPerHedge limits hedges to 5% of requests.
-	requestsPerHedge = 20
+	requestsPerHedge    = 20
+	maxHedgesPerAttempt = 2
 	// maxSavedHedges limits the burst of hedges after a period without any.
 	maxSavedHedges = 32
 	minHedgeDelay  = 2 * time.Millisecond

@@ -66,9 +66,11 @@ func (r *Reliable) GetCounters() (counters [OperationCount]Counters) {
 
 // Put implements Store.
 func (r *Reliable) Put(ctx context.Context, name string, data []byte, condition Condition) (string, error) {
-	etag, err := runWithRetries(ctx, r, OpPut, int64(len(data)), func(ctx context.Context) (string, error) {
-		return r.store.Put(ctx, name, data, condition)
-	})
+	return r.runPut(ctx, data, func(ctx context.Context) (string, error) { return r.store.Put(ctx, name, data, condition) })
+}
+
+func (r *Reliable) runPut(ctx context.Context, data []byte, attempt func(context.Context) (string, error)) (string, error) {
+	etag, err := runWithRetries(ctx, r, OpPut, int64(len(data)), attempt)
 	if err == nil {
 		r.operations[OpPut].bytes.Add(int64(len(data)))
 	}
@@ -169,8 +171,8 @@ func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size 
 	}
 }
 
-// runWithHedge makes one attempt on the calling goroutine, and a second one if the first is still
-// running after hedgeDelay. The first definite result cancels the other attempt.
+// runWithHedge makes one attempt on the calling goroutine, and a further one after each hedgeDelay, up to
+// maxHedgesPerAttempt. The first definite result cancels the others.
 func runWithHedge[T any](ctx context.Context, r *Reliable, op Operation, hedgeDelay, timeout time.Duration,
 	attempt func(context.Context) (T, error),
 ) (T, error) {
@@ -184,17 +186,21 @@ func runWithHedge[T any](ctx context.Context, r *Reliable, op Operation, hedgeDe
 		err    error
 	}
 	var hedgeOutcome atomic.Pointer[outcome]
-	timer := time.AfterFunc(hedgeDelay, func() {
-		if !r.budget.takeHedge() {
+	var runHedge func(number int)
+	runHedge = func(number int) {
+		if ctx.Err() != nil || !r.budget.takeHedge() {
 			return
+		}
+		if number < maxHedgesPerAttempt {
+			time.AfterFunc(hedgeDelay, func() { runHedge(number + 1) })
 		}
 		r.operations[op].hedges.Add(1)
 		if result, err := attempt(ctx); !IsTransient(err) {
-			hedgeOutcome.Store(&outcome{result, err})
+			hedgeOutcome.CompareAndSwap(nil, &outcome{result, err})
 			cancel()
 		}
-	})
-	defer timer.Stop()
+	}
+	defer time.AfterFunc(hedgeDelay, func() { runHedge(1) }).Stop()
 	result, err := attempt(ctx)
 	if hedge := hedgeOutcome.Load(); hedge != nil && IsTransient(err) {
 		return hedge.result, hedge.err
