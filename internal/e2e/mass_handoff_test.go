@@ -3,10 +3,8 @@
 package e2e
 
 import (
-	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,48 +15,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/admin"
-	"spate/internal/datadir"
 	"spate/internal/layout"
 	"spate/internal/objstore"
 )
 
 const movedPartitionCount = 2000
 
-var measureDataDirectory = flag.String("measure-data-dir", "",
-	"directory in which TestMeasureMassHandoff keeps its data, so that a later run need not load it (default: a temporary one)")
-
-// TestMeasureMassHandoff prints what clients see when many partitions move at once from four nodes, whose caches
-// hold a tenth of the data, to four new ones. It asserts nothing about time.
+// TestMeasureMassHandoff prints what clients see when many partitions move at once from four nodes to four new
+// ones. It asserts nothing about time.
 func TestMeasureMassHandoff(t *testing.T) {
-	if *measureCount == 0 {
-		t.Skip("pass -measure-count")
-	}
-	c := NewCluster(t, "--max-nodes", strconv.Itoa(measuredNodeCount), "--node-cores", "3", "--memory-limit", "1GiB")
-	if *measureDataDirectory != "" {
-		c.Directory = datadir.Directory(*measureDataDirectory)
-	}
-	s := &sale{t, c, strings.Fields(fmt.Sprintf(
-		"bench onsale --quiet --json --rate %d --duration 10m --hot-share 0 --show-skew 0.8 --rows 35000000 --customers 1000000 --partitions %d --parallelism 64",
-		*measureRate, measuredPartitionCount))}
-	s.arguments = append(s.arguments, "--history", c.Directory.Join("history"))
-	if _, err := os.Stat(c.Directory.Join("history")); err != nil {
-		require.NoError(t, os.MkdirAll(c.Directory.Join("history"), 0o700))
-		c.Start()
-		c.Run(s.getArguments("load")...)
-		c.Stop()
-	}
-	c.arguments = []string{"--max-nodes", strconv.Itoa(2 * measuredNodeCount), "--node-cores", "2", "--memory-limit", *measureMemoryLimit}
-	for range *measureCount {
-		c.Start()
-		measureMassHandoff(t, s)
-		c.Run("scale", strconv.Itoa(measuredNodeCount))
-		c.Stop()
-	}
-	if *measureDataDirectory == "" {
-		c.arguments = nil
-		c.Start()
-		c.Run(s.getArguments("check")...)
-	}
+	flags := fmt.Sprintf("--rate %d --duration 1m --hot-share 0 --show-skew 0.8 --connections 3000", *measureRate)
+	repeatOnColdData(t, fmt.Sprintf("--max-nodes %d --node-cores 2", 2*measuredNodeCount), flags, measureMassHandoff)
 }
 
 func measureMassHandoff(t *testing.T, s *sale) {
@@ -97,6 +64,7 @@ func measureMassHandoff(t *testing.T, s *sale) {
 	})
 	probes.stop()
 	probes.check(t, c.Connect())
+	c.Run("scale", "auto")
 
 	fmt.Fprintf(&report, "worst 5 s p99 of any class: %s ms without moves, %s ms with them\n", steady.WorstClass.WorstWindowP99, result.WorstClass.WorstWindowP99)
 	var gaps []time.Duration

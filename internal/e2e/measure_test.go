@@ -22,7 +22,7 @@ import (
 var (
 	measureCount       = flag.Int("measure-count", 0, "repetitions of each TestMeasure test; 0 skips them")
 	measureRate        = flag.Int("measure-rate", 10000, "on-sale requests per second in TestMeasureOutages and TestMeasureMassHandoff")
-	measureMemoryLimit = flag.String("measure-memory-limit", "128MiB", "memory of a compute node in TestMeasureMemory and TestMeasureMassHandoff")
+	measureMemoryLimit = flag.String("measure-memory-limit", "128MiB", "memory of a compute node in TestMeasureMemory")
 )
 
 const (

@@ -36,6 +36,12 @@ type saleResult struct {
 		RequestCount   int `json:"request_count"`
 		CompletedCount int `json:"completed_count"`
 	} `json:"all"`
+	HotShifts []struct {
+		StartSeconds float64 `json:"start_s"`
+		// These are numbers of milliseconds, or "inf".
+		FirstSecondP99 json.RawMessage `json:"first_second_p99_ms"`
+		Recovery       json.RawMessage `json:"recovery_ms"`
+	} `json:"hot_shifts"`
 	WorstClass struct {
 		Name string `json:"name"`
 		// WorstWindowP99 is a number of milliseconds, or "inf".
