@@ -36,8 +36,11 @@ const (
 	unflushedDivisor   = 6
 	transactionDivisor = 4
 	statementDivisor   = 8
+	planCacheDivisor   = 16
 	requestDivisor     = 8
 )
+
+const maxPlanCacheBytes = 32 << 20
 
 const catalogRetryDelay = 20 * time.Millisecond
 
@@ -128,7 +131,10 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	reporter := &activity.Service{Pool: pool, Cluster: n.cluster, ListLockWaits: n.Engine.ListLockWaits}
 	n.sessions = session.NewServer(session.Config{
 		DB: n.Engine, Node: n, Cores: config.Cores, MemoryBytes: config.MemoryBytes / requestDivisor, SlowLog: &reporter.SlowLog,
-		Engine: sql.NewEngine(n.Engine, sql.Options{StatementMemoryBytes: config.MemoryBytes / statementDivisor, Split: n.split, Activity: reporter}),
+		Engine: sql.NewEngine(n.Engine, sql.Options{
+			StatementMemoryBytes: config.MemoryBytes / statementDivisor, PlanCacheBytes: min(config.MemoryBytes/planCacheDivisor, maxPlanCacheBytes),
+			Split: n.split, Activity: reporter,
+		}),
 	})
 	n.checkpoints.lock = make(chan struct{}, 1)
 	n.transfers, n.bursts.ranges = newTransfers(), map[uint64]*arrivals{}
@@ -214,13 +220,17 @@ func (n *Node) IsReady() bool { return n.isReady.Load() && n.ctx.Err() == nil }
 // GetSessionCounters returns the counts of the requests of proxies.
 func (n *Node) GetSessionCounters() *session.Counters { return &n.sessions.Counters }
 
-// Locate implements session.Node. Every routed request passes here on arrival, so it also detects bursts.
+// Locate implements session.Node.
 func (n *Node) Locate(route []byte) (*cluster.Range, bool) {
 	located := n.cluster.Locate(route)
-	if located.Owner == n.ID && n.bursts.countArrival(located.Id, route) {
+	return located, located.Owner == n.ID
+}
+
+// CountArrival implements session.Node.
+func (n *Node) CountArrival(rangeID uint64, route []byte) {
+	if n.bursts.countArrival(rangeID, route) {
 		n.ReportOverload()
 	}
-	return located, located.Owner == n.ID
 }
 
 // GetDurableSlot implements session.Node.

@@ -223,6 +223,8 @@ func (l *link) receiveRequest(call rpc.Request, request *Request) {
 		if rangeID, reply = l.server.place(request); reply != nil {
 			l.server.sendReply(call, reply)
 			return
+		} else if len(request.Route) > 0 {
+			l.server.config.Node.CountArrival(rangeID, request.Route)
 		}
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())

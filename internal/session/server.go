@@ -21,6 +21,8 @@ type Node interface {
 	// Locate returns the best known range that contains route, or nil. isLocal reports whether this node
 	// serves it.
 	Locate(route []byte) (r *cluster.Range, isLocal bool)
+	// CountArrival is called once for each first request that has a route and is not handed back at once.
+	CountArrival(rangeID uint64, route []byte)
 	// GetDurableSlot returns a slot below which every slot of the node's log is durable.
 	GetDurableSlot() uint64
 	// IsReady reports whether the node can coordinate transactions without waiting.

@@ -43,10 +43,11 @@ type fixture struct {
 func (f *fixture) Locate(route []byte) (*cluster.Range, bool) {
 	return &cluster.Range{Id: uint64(route[0])}, route[0] != 0xff && !f.hasMovedAll.Load()
 }
-func (f *fixture) GetDurableSlot() uint64 { return 7 }
-func (f *fixture) IsReady() bool          { return true }
-func (f *fixture) IsDraining() bool       { return f.isDraining.Load() }
-func (f *fixture) ReportOverload()        { f.overloadCount.Add(1) }
+func (f *fixture) GetDurableSlot() uint64      { return 7 }
+func (f *fixture) IsReady() bool               { return true }
+func (f *fixture) IsDraining() bool            { return f.isDraining.Load() }
+func (f *fixture) ReportOverload()             { f.overloadCount.Add(1) }
+func (f *fixture) CountArrival(uint64, []byte) {}
 
 func (f *fixture) setIntercept(intercept func(operation string, options kv.Options) error) {
 	f.intercept.Store(&intercept)
