@@ -45,6 +45,14 @@ func (s *State) GetNode(id uint64) *Node {
 	return nil
 }
 
+// FindLivePeer returns the identity of a node for rpc.Pool, or rpc.ErrUnreachable unless the node is live.
+func (s *State) FindLivePeer(id uint64) (rpc.Peer, error) {
+	if node := s.GetNode(id); node.IsLive() {
+		return node.GetPeer(), nil
+	}
+	return rpc.Peer{}, rpc.ErrUnreachable
+}
+
 // IsFenced reports whether the node is SEALING or beyond, or has been removed.
 func (s *State) IsFenced(id uint64) bool {
 	return id != 0 && id < s.NextNodeId && !s.GetNode(id).IsLive()

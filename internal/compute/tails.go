@@ -8,7 +8,7 @@ import (
 
 const (
 	tailRetentionInterval = 3 * time.Second
-	minTailRetentionGap   = 250 * time.Millisecond
+	minTailRetentionGap   = 500 * time.Millisecond
 )
 
 // runTailRetention keeps the index and filter of every table of the node in the cache.

@@ -26,6 +26,11 @@ const (
 	// urgencyDuration is how long a node counts as overloaded after an alarm.
 	urgencyDuration = 500 * time.Millisecond
 	prefetchTimeout = 500 * time.Millisecond
+	// copiedBytes of a move's hottest blocks go with the request to prefetch. They cost the source as much as
+	// one transaction, and save the target and storage a GET each. See journal/mass-handoff.md.
+	copiedBytes = 64 << 10
+	// releaseConcurrency bounds the moves that prefetch or drain at once, so that each prefetch ends before its release.
+	releaseConcurrency = 32
 	// handoffTimeout bounds the source's own delivery of handoffs; the controller completes the rest.
 	handoffTimeout = 500 * time.Millisecond
 	maxPieceCount  = 1024
@@ -37,6 +42,9 @@ type transfers struct {
 	reshapes map[uint64]*reshape
 	// acquired is keyed by epoch.
 	acquired map[uint64]acquisition
+	// prunedVersion is the version of the cluster state for which reshapes was last pruned.
+	prunedVersion uint64
+	releaseSlots  chan struct{}
 }
 
 type reshape struct {
@@ -53,7 +61,7 @@ type acquisition struct {
 }
 
 func newTransfers() transfers {
-	return transfers{mu: &sync.Mutex{}, reshapes: map[uint64]*reshape{}, acquired: map[uint64]acquisition{}}
+	return transfers{mu: &sync.Mutex{}, reshapes: map[uint64]*reshape{}, acquired: map[uint64]acquisition{}, releaseSlots: make(chan struct{}, releaseConcurrency)}
 }
 
 func (n *Node) registerTransferHandlers(handlers *rpc.Handlers) {
@@ -99,9 +107,12 @@ func (n *Node) handleReshape(ctx context.Context, request *cluster.ReshapeReques
 	t.mu.Lock()
 	current := t.reshapes[intent.Id]
 	if current == nil {
-		maps.DeleteFunc(t.reshapes, func(_ uint64, old *reshape) bool {
-			return old.firstOutput != nil && view.FindRange(old.firstOutput.Start).Epoch >= old.firstOutput.Epoch
-		})
+		if view.Version > t.prunedVersion {
+			t.prunedVersion = view.Version
+			maps.DeleteFunc(t.reshapes, func(_ uint64, old *reshape) bool {
+				return old.firstOutput != nil && view.FindRange(old.firstOutput.Start).Epoch >= old.firstOutput.Epoch
+			})
+		}
 		current = &reshape{done: make(chan struct{})}
 		t.reshapes[intent.Id] = current
 		go func() {
@@ -124,6 +135,10 @@ func (n *Node) handleReshape(ctx context.Context, request *cluster.ReshapeReques
 
 func (n *Node) runReshape(request *cluster.ReshapeRequest) (*cluster.ReshapeResponse, error) {
 	intent := request.Intent
+	isMove := len(intent.Outputs) == 1 // a split may be urgent
+	if isMove {
+		n.transfers.releaseSlots <- struct{}{}
+	}
 	startedAt := time.Now()
 	err := n.warmTargets(intent, request.PrefetchBytes)
 	warmedAt := time.Now()
@@ -131,6 +146,9 @@ func (n *Node) runReshape(request *cluster.ReshapeRequest) (*cluster.ReshapeResp
 	var stamp hlc.Timestamp
 	if err == nil {
 		handoffs, stamp, err = n.Engine.Reshape(n.ctx, intent)
+	}
+	if isMove {
+		<-n.transfers.releaseSlots
 	}
 	if err != nil {
 		n.logger.Info("declined an intent", "intent", intent.Id, "reason", err)
@@ -177,11 +195,11 @@ func (n *Node) runReshape(request *cluster.ReshapeRequest) (*cluster.ReshapeResp
 }
 
 func (n *Node) callNode(ctx context.Context, id uint64, method rpc.Method, request rpc.Message) error {
-	node := n.cluster.GetView().GetNode(id)
-	if node == nil || !node.IsLive() {
-		return rpc.ErrUnreachable
+	peer, err := n.cluster.GetView().FindLivePeer(id)
+	if err != nil {
+		return err
 	}
-	return n.Engine.Pool.Call(ctx, node.GetPeer(), method, request, nil)
+	return n.Engine.Pool.Call(ctx, peer, method, request, nil)
 }
 
 // warmTargets shrinks the handoffs of intent by a flush, and lets each target prefetch, while the node
@@ -221,7 +239,7 @@ func (n *Node) warmTargets(intent *cluster.Intent, budgetBytes int64) error {
 			defer cancel()
 			request := &PrefetchRequest{Descriptors: parts, BudgetBytes: budgetBytes, IsHot: isUrgent && len(intent.Outputs) > 1}
 			if !request.IsHot {
-				request.HotBlocks = n.Engine.Files.ListHotBlocks(parts, budgetBytes)
+				request.HotBlocks = n.Engine.Files.ListHotBlocks(parts, budgetBytes, copiedBytes)
 			}
 			_ = n.callNode(ctx, owner, methodPrefetch, request)
 		})

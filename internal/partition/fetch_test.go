@@ -179,12 +179,16 @@ func TestPrefetchWarmsTailsAndHotBlocks(t *testing.T) {
 	require.NoError(t, target.store.Prefetch(context.Background(), descriptors, nil, 1<<20))
 	require.EqualValues(t, 2, target.countRequests(objstore.OpGetRange), "the tails of a file are contiguous")
 
-	hot := source.store.ListHotBlocks(descriptors, 100*8200)
-	require.NoError(t, target.store.Prefetch(context.Background(), descriptors, hot, 1<<20))
-	for index, descriptor := range descriptors {
-		value, ok := target.open(&Image{Layout: descriptor}).Get(&Read{Snapshot: hlc.Max}, makeKey(1, 500*index))
-		require.True(t, ok)
-		require.NotNil(t, value)
+	for copiedBytes, expectsGets := range map[int64]bool{0: true, 500_000: true, 2 << 20: false} {
+		target := source.newPeer(1 << 26)
+		getCount := target.countRequests(objstore.OpGetRange)
+		require.NoError(t, target.store.Prefetch(context.Background(), descriptors, source.store.ListHotBlocks(descriptors, 2<<20, copiedBytes), 2<<20))
+		require.Equal(t, expectsGets, target.countRequests(objstore.OpGetRange) > getCount)
+		for index, descriptor := range descriptors {
+			value, ok := target.open(&Image{Layout: descriptor}).Get(&Read{Snapshot: hlc.Max}, makeKey(1, 500*index))
+			require.True(t, ok)
+			require.Equal(t, makeRow(int64(500*index), 60), value)
+		}
 	}
 }
 

@@ -87,7 +87,7 @@ func (p *Partition) Split(routes [][]byte) []*Partition {
 			if len(pending) > 0 && len(children) < len(routes) && bytes.Equal(piece.routes.Start, routes[len(children)]) {
 				children, pending = append(children, p.store.newPartition(pending, view.oldestSnapshot)), nil
 			}
-			piece.removeTables(func(reference *FileReference) bool { return !reference.mayOverlap(piece.routes) })
+			piece.dropOutlyingTables()
 			pending = append(pending, piece)
 		}
 	}

@@ -468,11 +468,14 @@ func (x *RemainderLayer) GetVersions() []byte {
 
 // BlockReference names a block of a sorted file.
 type BlockReference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Offset        uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Node     uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Offset   uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length   uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	// Only between nodes: the block without its trailer, if the sender has copied it from its cache.
+	Payload       []byte `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	IsTail        bool   `protobuf:"varint,6,opt,name=is_tail,json=isTail,proto3" json:"is_tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +538,20 @@ func (x *BlockReference) GetLength() uint32 {
 	return 0
 }
 
+func (x *BlockReference) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *BlockReference) GetIsTail() bool {
+	if x != nil {
+		return x.IsTail
+	}
+	return false
+}
+
 var File_internal_partition_partition_proto protoreflect.FileDescriptor
 
 const file_internal_partition_partition_proto_rawDesc = "" +
@@ -580,12 +597,14 @@ const file_internal_partition_partition_proto_rawDesc = "" +
 	"\x0eRemainderLayer\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\rR\asegment\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x1a\n" +
-	"\bversions\x18\x03 \x01(\fR\bversions\"p\n" +
+	"\bversions\x18\x03 \x01(\fR\bversions\"\xa3\x01\n" +
 	"\x0eBlockReference\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\rR\x06lengthB\x1aZ\x18spate/internal/partitionb\x06proto3"
+	"\x06length\x18\x04 \x01(\rR\x06length\x12\x18\n" +
+	"\apayload\x18\x05 \x01(\fR\apayload\x12\x17\n" +
+	"\ais_tail\x18\x06 \x01(\bR\x06isTailB\x1aZ\x18spate/internal/partitionb\x06proto3"
 
 var (
 	file_internal_partition_partition_proto_rawDescOnce sync.Once

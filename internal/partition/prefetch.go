@@ -22,9 +22,16 @@ const (
 	retainedPercent = 66
 )
 
-// Prefetch loads the tails of descriptors into the cache, then the blocks of hot in order of
-// priority, until budgetBytes of blocks or the size of the cache is reached.
+// Prefetch caches the blocks of hot that have a payload. It then loads the tails of descriptors and the other
+// blocks of hot in order of priority, until budgetBytes of blocks or the size of the cache is reached.
 func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*BlockReference, budgetBytes int64) error {
+	for _, reference := range hot {
+		if len(reference.Payload) > 0 && reference.IsTail {
+			s.cache.insert(newBlock(reference.getAddress(), typeTail, reference.Payload))
+		} else if len(reference.Payload) > 0 {
+			s.cache.insert(newBlock(reference.getAddress(), typeData, reference.Payload))
+		}
+	}
 	var tails, blocks []blockAddress
 	budgetBytes = min(budgetBytes, s.cache.getCapacity())
 	seen := map[blockAddress]bool{}
@@ -42,7 +49,7 @@ func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*
 		}
 	}
 	for _, reference := range hot {
-		blocks = admit(blocks, blockAddress{FileID{reference.Node, reference.Sequence}, reference.Offset, reference.Length})
+		blocks = admit(blocks, reference.getAddress())
 	}
 
 	group, groupContext := errgroup.WithContext(ctx)
@@ -103,7 +110,7 @@ func (s *Store) listUncachedBlocks(ctx context.Context, read *Read, segments []s
 // RetainTails loads the tails of descriptors, which must be all those of the node, and exempts them from eviction
 // until the next call. A cold read then takes one round. If they need too much of the cache, none is exempt.
 func (s *Store) RetainTails(ctx context.Context, descriptors []*Descriptor) error {
-	retained, budgetBytes := map[blockAddress]bool{}, s.cache.getCapacity()*retainedPercent/100
+	retained, budgetBytes := make(map[blockAddress]bool, len(descriptors)*s.limits.runCount), s.cache.getCapacity()*retainedPercent/100
 	for _, descriptor := range descriptors {
 		for _, reference := range descriptor.GetFiles() {
 			if address := reference.getTailAddress(); !retained[address] {
@@ -119,15 +126,26 @@ func (s *Store) RetainTails(ctx context.Context, descriptors []*Descriptor) erro
 	return s.Prefetch(ctx, descriptors, nil, s.cache.getCapacity())
 }
 
-// ListHotBlocks returns the cached data blocks within the bounds of descriptors that reads have recently found
-// there, most used first, up to budgetBytes in all.
-func (s *Store) ListHotBlocks(descriptors []*Descriptor, budgetBytes int64) []*BlockReference {
+func (r *BlockReference) getAddress() blockAddress {
+	return blockAddress{FileID{r.Node, r.Sequence}, r.Offset, r.Length}
+}
+
+// ListHotBlocks returns the cached tails of descriptors, and then the data blocks within their bounds that reads
+// have recently found in the cache, most used first, up to budgetBytes in all. The first that fit into
+// copiedBytes include their payload.
+func (s *Store) ListHotBlocks(descriptors []*Descriptor, budgetBytes, copiedBytes int64) []*BlockReference {
+	var tails []*block
 	var byUses [maxUses + 1][]*block
 	seen := map[*block]bool{}
 	for _, descriptor := range descriptors {
 		for _, reference := range descriptor.GetFiles() {
 			found := s.cache.find(reference.getTailAddress(), nil)
-			if found == nil || found.tail.isInline() {
+			if found == nil {
+				continue
+			} else if !seen[found] {
+				seen[found], tails = true, append(tails, found)
+			}
+			if found.tail.isInline() {
 				continue
 			}
 			found.tail.visitBlocks(keys.Span{Start: descriptor.Start, End: descriptor.End}, func(blockIndex int) {
@@ -140,13 +158,16 @@ func (s *Store) ListHotBlocks(descriptors []*Descriptor, budgetBytes int64) []*B
 		}
 	}
 	var hot []*BlockReference
-	for _, cached := range slices.Concat(byUses[:maxUses]...) {
-		if address := cached.address; int64(address.length) <= budgetBytes {
-			budgetBytes -= int64(address.length)
-			hot = append(hot, &BlockReference{
-				Node: address.file.Node, Sequence: address.file.Sequence, Offset: address.offset, Length: address.length,
-			})
+	for _, cached := range append(tails, slices.Concat(byUses[:maxUses]...)...) {
+		address, length := cached.address, int64(cached.address.length)
+		if length > budgetBytes {
+			continue
 		}
+		reference := &BlockReference{Node: address.file.Node, Sequence: address.file.Sequence, Offset: address.offset, Length: address.length}
+		if length <= copiedBytes {
+			reference.Payload, reference.IsTail, copiedBytes = cached.payload, cached.isTail(), copiedBytes-length
+		}
+		hot, budgetBytes = append(hot, reference), budgetBytes-length
 	}
 	return hot
 }

@@ -121,8 +121,6 @@ type aggregateRunner struct {
 	evaluators []evaluator
 	scratch    slotSet
 	isGrowing  bool
-	// addReduced is set if the input has a reduction.
-	addReduced func(f *frame, aggregator builtin.Aggregator) error
 }
 
 func (r *aggregateRunner) addRow(f *frame, state *groupState, a accumulator) error {
@@ -130,9 +128,6 @@ func (r *aggregateRunner) addRow(f *frame, state *groupState, a accumulator) err
 		if isIncluded, err := r.filter.evaluate(f); err != nil || !isIncluded.Bool() {
 			return err
 		}
-	}
-	if r.addReduced != nil {
-		return r.addReduced(f, a.Aggregator)
 	}
 	values := f.getRange(r.scratch)
 	if err := f.evaluateAll(r.evaluators, values); err != nil {
@@ -168,8 +163,7 @@ func (r *aggregateRunner) getResult(f *frame, a accumulator) (types.Value, error
 // planGrouping plans the FROM clause of q and its aggregation. calls precede the aggregation.
 func (c *compiler) planGrouping(q *query, calls []*setCall, needed slotSet) *plan {
 	aggregates := q.level.aggregates
-	groupInputs := needed.union(getInputs(q.groupKeys...), getAssignmentInputs(q.groupValues))
-	request := planRequest{needed: groupInputs}
+	request := planRequest{needed: needed.union(getInputs(q.groupKeys...), getAssignmentInputs(q.groupValues))}
 	for _, aggregate := range aggregates {
 		request.needed = request.needed.union(aggregate.getInputs())
 	}
@@ -180,17 +174,10 @@ func (c *compiler) planGrouping(q *query, calls []*setCall, needed slotSet) *pla
 		}
 		input = c.planExtremum(source, conjuncts, aggregates[0], request.needed)
 	}
-	var reduced *reduction
 	if input == nil {
-		if len(calls) == 0 {
-			input, reduced = c.planReducedFrom(q, groupInputs)
-		}
-		if input == nil {
-			input = c.planSetCalls(c.planFrom(q.from, request), calls)
-		}
-		input = c.planAssignments(input, q.groupValues)
+		input = c.planAssignments(c.planSetCalls(c.planFrom(q.from, request), calls), q.groupValues)
 	}
-	return c.planAggregate(input, q.groupKeys, aggregates, input.provides.intersect(needed), reduced)
+	return c.planAggregate(input, q.groupKeys, aggregates, input.provides.intersect(needed))
 }
 
 // planCount leaves count(*) to the owners of the data, or returns nil if they cannot evaluate conjuncts.
@@ -227,15 +214,10 @@ func (c *compiler) planExtremum(source *tableSource, conjuncts []*expression, ag
 	return limit.plan(scan.plan())
 }
 
-// planAggregate takes the reduction of input, or nil.
-func (c *compiler) planAggregate(input *plan, keys []*expression, aggregates []*aggregateCall, saved slotSet, reduced *reduction) *plan {
+func (c *compiler) planAggregate(input *plan, keys []*expression, aggregates []*aggregateCall, saved slotSet) *plan {
 	runners := mapItems(aggregates, func(a *aggregateCall) aggregateRunner {
 		evaluators := getEvaluators(slices.Concat(a.arguments, getSortValues(a.order)))
-		runner := aggregateRunner{a, evaluators, newSlotRange(c.allocateSlots(len(evaluators)), len(evaluators)), a.retainsInput(), nil}
-		if reduced != nil {
-			runner.addReduced = reduced.newAdder(runner)
-		}
-		return runner
+		return aggregateRunner{a, evaluators, newSlotRange(c.allocateSlots(len(evaluators)), len(evaluators)), a.retainsInput()}
 	})
 	addGroup := func(f *frame, state *groupState) error {
 		for _, aggregate := range aggregates {
