@@ -291,11 +291,28 @@ func (l *leader) regrantOrphans(view *cluster.View, key taskKey) (err error) {
 			return err
 		}
 	}
-	if !slices.ContainsFunc(view.Nodes, func(node *cluster.Node) bool { return node.IsLive() && l.monitor.isHealthy(node.Id) }) {
-		ctxtime.Sleep(l.ctx, tickInterval)
+	if !l.hasHealthyNode(view) {
+		l.waitForSuccessors()
 		return nil // the reconciler starts the task again
 	}
 	return l.update(l.ctx, func(d *draft.Draft) error { return l.regrant(d, key.id, final) })
+}
+
+func (l *leader) hasHealthyNode(view *cluster.View) bool {
+	return slices.ContainsFunc(view.Nodes, func(node *cluster.Node) bool { return node.IsLive() && l.monitor.isHealthy(node.Id) })
+}
+
+// waitForSuccessors waits for a healthy node, and then briefly for the nodes that were started with it, so
+// that the first one to register does not get every range.
+func (l *leader) waitForSuccessors() {
+	const maxRegistrationSpread = 500 * time.Millisecond
+	for !l.hasHealthyNode(l.client.GetView()) && ctxtime.Sleep(l.ctx, tickInterval) {
+	}
+	for deadline := time.Now().Add(maxRegistrationSpread); l.reports.startingNodeCount.Load() > 0 && time.Now().Before(deadline); {
+		if !ctxtime.Sleep(l.ctx, tickInterval) {
+			return
+		}
+	}
 }
 
 func (l *leader) regrant(d *draft.Draft, node uint64, final draft.Final) error {
