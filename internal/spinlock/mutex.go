@@ -1,0 +1,75 @@
+// Package spinlock provides a mutex for short critical sections that thousands of goroutines enter.
+package spinlock
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// spinCount polls take about 10 µs, longer than nearly every critical section.
+const spinCount = 20_000
+
+// Mutex spins briefly, then sleeps until the next Unlock. The zero value is unlocked.
+//
+// Unlike sync.Mutex it never hands the lock to a waiter. Once sync.Mutex does, every acquisition waits for the
+// whole queue, and a goroutine that serves many messages, such as a connection's reader, gets one turn per
+// round. See journal/mutex-convoy.md.
+type Mutex struct {
+	isLocked    atomic.Bool
+	hasSleepers atomic.Bool
+
+	// sleepMu orders a goroutine's decision to sleep with the broadcast that wakes it.
+	sleepMu  sync.Mutex
+	unlocked sync.Cond
+}
+
+// Lock acquires m.
+func (m *Mutex) Lock() {
+	if !m.isLocked.CompareAndSwap(false, true) {
+		for !m.spin() && !m.lockOrSleep() {
+		}
+	}
+}
+
+// spin tries to acquire m while its holder is likely to be running.
+func (m *Mutex) spin() bool {
+	attemptCount := 1
+	if !m.hasSleepers.Load() && runtime.GOMAXPROCS(0) > 1 {
+		attemptCount = spinCount
+	}
+	for range attemptCount {
+		if !m.isLocked.Load() && m.isLocked.CompareAndSwap(false, true) {
+			return true
+		}
+	}
+	return false
+}
+
+// lockOrSleep acquires m, or returns false after an Unlock.
+func (m *Mutex) lockOrSleep() bool {
+	m.sleepMu.Lock()
+	defer m.sleepMu.Unlock()
+	m.hasSleepers.Store(true)
+	if m.isLocked.CompareAndSwap(false, true) {
+		return true
+	}
+	if m.unlocked.L == nil {
+		m.unlocked.L = &m.sleepMu
+	}
+	m.unlocked.Wait()
+	return false
+}
+
+// Unlock releases m and wakes all sleepers, which then run in the order of Go's scheduler.
+func (m *Mutex) Unlock() {
+	if !m.isLocked.Swap(false) {
+		panic("spinlock: Unlock of an unlocked Mutex")
+	}
+	if m.hasSleepers.Load() {
+		m.sleepMu.Lock()
+		m.hasSleepers.Store(false)
+		m.sleepMu.Unlock()
+		m.unlocked.Broadcast()
+	}
+}
