@@ -178,3 +178,21 @@ func BenchmarkWriteBulk(b *testing.B) {
 	})
 	require.NoError(b, err)
 }
+
+// BenchmarkScan reads a flushed run below a memtable that has every hundredth row.
+func BenchmarkScan(b *testing.B) {
+	const rowCount = 100_000
+	h := newHarness(b, 256<<20)
+	p := h.openEmpty(0, rowCount)
+	putRows(p, 0, rowCount, 10)
+	h.flush(10, p)
+	for number := 0; number < rowCount; number += 100 {
+		putRows(p, number, number+1, 20)
+	}
+	for b.Loop() {
+		for span, ok := makeSpan(1, 0, rowCount), true; !span.IsEmpty(); require.True(b, ok) {
+			span, ok = p.Scan(&Read{Snapshot: 20}, span, false, func(_, _ []byte) bool { return true })
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/rowCount, "ns/row")
+}

@@ -141,12 +141,46 @@ func (s *scan) visitRows(visit func(key, value []byte) bool) scanOutcome {
 			ok = s.skipTo(s.unread.Start)
 			continue
 		}
-		if isVisited && !visit(key, value) {
+		if isVisited && (!visit(key, value) || !s.reverse && !s.visitPlainRows(visit)) {
 			return scanStopped
 		}
 		ok = s.advance()
 	}
 	return scanMissed
+}
+
+// visitPlainRows continues a forward scan within the block of the current key, without merging, while no other layer
+// has a key and the newest version is a visible put. It returns false if visit does.
+func (s *scan) visitPlainRows(visit func(key, value []byte) bool) bool {
+	var c *cursor
+	end := s.span.End
+	for index := range s.cursors {
+		switch other := &s.cursors[index]; {
+		case other.isCurrent && (c != nil || other.memory != nil):
+			return true
+		case other.isCurrent:
+			c = other
+		case other.key != nil && bytes.Compare(other.key, end) < 0:
+			end = other.key
+		}
+	}
+	reference, endsInBlock := c.layer.tables[c.tableIndex].reference, bytes.Compare(c.tail.getLastKey(c.blockIndex), end) >= 0
+	for last := c.data.getCount() - 1; c.slot < last && s.remainingSteps > 0; {
+		key, records := c.data.getEntry(c.slot + 1)
+		if endsInBlock && bytes.Compare(key, end) >= 0 {
+			break
+		}
+		version := Version{Commit: reference.NewestCommit, Proposal: reference.IngestProposal}
+		if decodeRecord(records, &version); version.Kind != Put || version.Commit > s.read.Snapshot {
+			break
+		}
+		s.read.observe(version.Commit, version.Proposal)
+		c.slot, s.lastKey, s.remainingSteps = c.slot+1, key, s.remainingSteps-1
+		if !visit(key, version.Value) {
+			return false
+		}
+	}
+	return true
 }
 
 // resolveKey returns the row of the merger's current key. ok is false if a block is missing.
