@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"runtime"
 	"strconv"
 	"sync"
 
@@ -191,6 +192,8 @@ func (j *Journal) Run(ctx context.Context, onSync func(position int64)) error {
 			return nil
 		case <-j.wake:
 		}
+		// The fsync holds this processor until the runtime notices, so the packets to the other replicas leave first.
+		runtime.Gosched()
 		j.mu.Lock()
 		writes, position := j.pending, j.position
 		j.pending = nil
