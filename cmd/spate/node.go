@@ -46,6 +46,9 @@ func (f *storeFlags) resolve(directory datadir.Directory) (datadir.Store, error)
 
 // nodeFlags holds what every role takes.
 type nodeFlags struct {
+	// minProcessorCount is the least GOMAXPROCS of a role without a fixed core count.
+	minProcessorCount int
+
 	directory         datadir.Directory
 	store             storeFlags
 	listen, advertise string
@@ -97,7 +100,7 @@ func (f *nodeFlags) runUntilSignal(command *cobra.Command, run func(context.Cont
 		ctx, cancel := context.WithCancel(lifetime)
 		defer cancel()
 		defer context.AfterFunc(command.Context(), cancel)()
-		go cpu.RunGovernor(ctx)
+		go cpu.RunGovernor(ctx, f.minProcessorCount)
 		if err := run(ctx); ctx.Err() == nil {
 			return err
 		}

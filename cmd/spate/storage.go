@@ -11,7 +11,7 @@ import (
 )
 
 func newStorageCommand() *cobra.Command {
-	var node nodeFlags
+	node := nodeFlags{minProcessorCount: 2} // an fsync holds one processor until the runtime notices
 	var config storage.Config
 	var latency latencyRange
 	command := &cobra.Command{

@@ -47,20 +47,22 @@ func (g *governor) update(usedCores float64, runDelay time.Duration) int {
 	return g.current
 }
 
-// RunGovernor varies GOMAXPROCS between 1 and CoreCount until ctx ends. It does nothing if the
+// RunGovernor varies GOMAXPROCS between minCount and CoreCount until ctx ends. It does nothing if the
 // environment variable GOMAXPROCS is set.
-func RunGovernor(ctx context.Context) {
+func RunGovernor(ctx context.Context, minCount int) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	g := &governor{limit: CoreCount, current: 1}
+	minCount = min(max(minCount, 1), CoreCount)
+	g := &governor{limit: CoreCount, current: minCount}
 	defer runtime.GOMAXPROCS(g.limit)
 	runtime.GOMAXPROCS(g.current)
 	var delays runDelays
 	for lastTime, lastCPUTime := time.Now(), ReadTime(); ctx.Err() == nil; {
 		time.Sleep(governorInterval)
 		now, cpuTime := time.Now(), ReadTime()
-		runtime.GOMAXPROCS(g.update(float64(cpuTime-lastCPUTime)/float64(now.Sub(lastTime)), delays.takePercentile()))
+		g.current = max(minCount, g.update(float64(cpuTime-lastCPUTime)/float64(now.Sub(lastTime)), delays.takePercentile()))
+		runtime.GOMAXPROCS(g.current)
 		lastTime, lastCPUTime = now, cpuTime
 	}
 }
