@@ -146,7 +146,7 @@ func (c *Catalog) FindType(path SearchPath, schema, name string) *types.Type {
 // unsupportedTypes lists PostgreSQL's built-in types that package types lacks.
 var unsupportedTypes = strings.Fields(`bit varbit money xml cidr macaddr macaddr8 point line lseg box path
 	polygon circle tsvector tsquery timetz int4range int8range numrange tsrange tstzrange daterange int4multirange
-	int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath pg_lsn refcursor trigger
+	int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath pg_lsn refcursor
 	event_trigger xid xid8 tid cid regprocedure regoper regoperator regconfig regdictionary regcollation`)
 
 // ResolveType resolves type syntax, with its modifiers, array bounds and %TYPE.

@@ -28,6 +28,8 @@ type Table struct {
 	Indexes     []*Index      `json:",omitempty"`
 	Checks      []*Check      `json:",omitempty"`
 	ForeignKeys []*ForeignKey `json:",omitempty"`
+	// Triggers is in the order of the names, in which they fire.
+	Triggers []*RowTrigger `json:",omitempty"`
 	// Options holds the storage parameters as name=value.
 	Options []string `json:",omitempty"`
 	// RowType is the composite type of the visible columns. Its OID is OID+1, and that of its array type OID+2.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -109,8 +110,15 @@ func (l *loader) insertRecord(fields []rawField) (err error) {
 		}
 	}
 	lineNumber, _ := l.reader.getLine()
+	change := table.RowChange{Writer: l.writer, Event: catalog.OnInsert, New: l.values}
+	if isKept, err := l.batch.RunBeforeTriggers(change); !isKept {
+		return err
+	}
 	l.rowCount, l.lineNumbers = l.rowCount+1, append(l.lineNumbers, lineNumber)
-	if err := l.batch.Insert(l.writer, l.values); err != nil || len(l.lineNumbers) < linesPerFlush {
+	if err := l.batch.Insert(l.writer, l.values); err != nil {
+		return err
+	}
+	if err := l.batch.QueueAfterTriggers(change); err != nil || len(l.lineNumbers) < linesPerFlush {
 		return err
 	}
 	if err := l.batch.Flush(); err != nil {

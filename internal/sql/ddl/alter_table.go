@@ -113,9 +113,12 @@ func (e *editor) runCommand(command *ast.AlterTableCmd) error {
 		return e.setOptions(command.Def.GetList().GetItems())
 	case ast.AlterTableType_AT_ResetRelOptions:
 		return e.resetOptions(command.Def.GetList().GetItems())
+	case ast.AlterTableType_AT_EnableTrig, ast.AlterTableType_AT_EnableTrigAll, ast.AlterTableType_AT_EnableTrigUser:
+		return e.setTriggersDisabled(command.Name, false)
+	case ast.AlterTableType_AT_DisableTrig, ast.AlterTableType_AT_DisableTrigUser:
+		return e.setTriggersDisabled(command.Name, true)
 	case ast.AlterTableType_AT_SetLogged, ast.AlterTableType_AT_SetUnLogged, ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_ReplicaIdentity,
-		ast.AlterTableType_AT_DisableRowSecurity, ast.AlterTableType_AT_EnableTrigAll, ast.AlterTableType_AT_EnableTrigUser,
-		ast.AlterTableType_AT_DisableTrigUser:
+		ast.AlterTableType_AT_DisableRowSecurity:
 		return nil // None affects a result.
 	}
 	run := columnCommands[command.Subtype]
@@ -142,6 +145,9 @@ var columnCommands = map[ast.AlterTableType]columnCommand{
 		return e.dropNotNull(column)
 	},
 	ast.AlterTableType_AT_AlterColumnType: func(e *editor, column *catalog.Column, command *ast.AlterTableCmd) error {
+		if err := checkNotInTrigger(e.table, column.Name, "changing the type of"); err != nil {
+			return err
+		}
 		return e.setColumnType(column, command.Def.GetColumnDef())
 	},
 	ast.AlterTableType_AT_SetExpression:  (*editor).setExpression,

@@ -120,6 +120,8 @@ func findHandler(statement *ast.Node) *handler {
 		return newHandler("CREATE FUNCTION", node.CreateFunctionStmt, (*change).createFunction)
 	case *ast.Node_AlterFunctionStmt:
 		return newHandler("ALTER "+getKeyword(node.AlterFunctionStmt.Objtype), node.AlterFunctionStmt, (*change).alterFunction)
+	case *ast.Node_CreateTrigStmt:
+		return newHandler("CREATE TRIGGER", node.CreateTrigStmt, (*change).createTrigger)
 	case *ast.Node_ViewStmt:
 		return newHandler("CREATE VIEW", node.ViewStmt, (*change).createView)
 	case *ast.Node_CreateEnumStmt:

@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/row"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -34,6 +35,9 @@ func (c *change) newDropper(isCascading bool) *dropper {
 }
 
 func (c *change) drop(statement *ast.DropStmt) error {
+	if statement.RemoveType == ast.ObjectType_OBJECT_TRIGGER {
+		return c.skipMissing(statement.MissingOk, c.dropTrigger(parser.GetNames(statement.Objects[0].GetList().GetItems())))
+	}
 	var objects []catalog.Object
 	for _, name := range statement.Objects {
 		if object, err := c.resolveObject(statement.RemoveType, name); err == nil {
@@ -228,7 +232,9 @@ func (c *change) isDefinedBy(t *types.Type, oid types.OID) bool {
 
 // listDependentParts returns the parts of owner that depend on the object with oid.
 func (d *dropper) listDependentParts(owner *catalog.Table, oid types.OID) []dependent {
-	var dependents []dependent
+	dependents := d.listTriggerDependents(owner, func(trigger *catalog.RowTrigger) bool {
+		return trigger.Function == oid || dependsOn(trigger.Condition, oid)
+	})
 	for _, column := range owner.Columns {
 		if d.isDefinedBy(column.Type, oid) || dependsOn(column.Generated, oid) {
 			dependents = append(dependents, d.newColumnDependent(owner, column))
@@ -315,7 +321,7 @@ func (d *dropper) dropColumn(oid types.OID, id row.ColumnID) error {
 
 // listColumnDependents returns what only CASCADE drops with column.
 func (d *dropper) listColumnDependents(owner *catalog.Table, column *catalog.Column) ([]dependent, error) {
-	var dependents []dependent
+	dependents := d.listTriggerDependents(owner, func(trigger *catalog.RowTrigger) bool { return trigger.UsesColumn(column.ID) })
 	for _, foreignKey := range d.schema.ListReferences(owner.OID) {
 		isOwnPart := foreignKey.Table.OID == owner.OID && slices.Contains(foreignKey.Columns, column.ID)
 		if slices.Contains(foreignKey.ParentColumns, column.ID) && !isOwnPart {

@@ -260,7 +260,12 @@ func listExpressions(object catalog.Object) []*catalog.Expression {
 	var expressions []*catalog.Expression
 	switch object := object.(type) {
 	case *catalog.Table:
-		return object.ListExpressions()
+		for _, trigger := range object.Triggers {
+			if trigger.Condition != nil {
+				expressions = append(expressions, trigger.Condition)
+			}
+		}
+		return append(expressions, object.ListExpressions()...)
 	case *catalog.View:
 		return append(expressions, &object.Query)
 	case *catalog.Function:

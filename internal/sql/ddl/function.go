@@ -262,6 +262,8 @@ func (c *change) setResultType(function *catalog.Function, declared *ast.TypeNam
 		return err
 	case implied != nil && !implied.Is(t):
 		return newFunctionError("function result type must be %s because of OUT parameters", implied.GetSQLName())
+	case t.Is(types.Trigger) && (function.Language != "plpgsql" || len(function.Arguments) > 0 || declared.Setof):
+		return newFunctionError("a trigger function must be in PL/pgSQL, and have no arguments")
 	case t.IsPolymorphic():
 		return newFunctionError("cannot determine result data type")
 	}

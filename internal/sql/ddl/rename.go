@@ -41,6 +41,11 @@ func (c *change) rename(statement *ast.RenameStmt) error {
 	}
 	switch statement.RenameType {
 	case ast.ObjectType_OBJECT_COLUMN:
+		if owner, isTable := object.(*catalog.Table); isTable {
+			if err := checkNotInTrigger(owner, statement.Subname, "renaming"); err != nil {
+				return err
+			}
+		}
 		return c.renameColumn(object, statement.Subname, statement.Newname)
 	case ast.ObjectType_OBJECT_TABCONSTRAINT:
 		if err := checkKind(object, "table"); err != nil {

@@ -129,6 +129,7 @@ func (r registry) defineDefinitions() {
 	} {
 		r.define(name, types.Text, withObject(format), "oid")
 	}
+	r.define("pg_get_triggerdef", types.Text, getTriggerDefinition, "oid", "oid bool")
 	r.define("pg_get_serial_sequence", types.Text, withRelationName(withObject(getSerialSequence)), "text text")
 }
 
@@ -235,7 +236,7 @@ func (r registry) defineComments() {
 
 // defineFixedAnswers adds the functions about kinds of object that Spate does not have.
 func (r registry) defineFixedAnswers() {
-	for _, name := range strings.Fields("pg_get_triggerdef pg_get_ruledef pg_get_partkeydef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns") {
+	for _, name := range strings.Fields("pg_get_ruledef pg_get_partkeydef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns") {
 		r.define(name, types.Text, returnConstant(nil), "oid", "oid bool")
 	}
 	r.define("pg_get_function_sqlbody", types.Text, returnConstant(nil), "oid")

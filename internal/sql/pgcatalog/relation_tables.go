@@ -19,7 +19,7 @@ func (b *builder) fillClasses() {
 		case *catalog.Table:
 			details = columns{
 				"reltype": object.RowType.OID, "relam": heapOID, "relhasindex": len(object.ListDeclaredIndexes()) > 0, "relchecks": len(object.Checks),
-				"relhastriggers": b.hasForeignKeys(object), "relreplident": "d", "reloptions": object.Options, "relnatts": object.NextColumnID - 1,
+				"relhastriggers": b.hasTriggers(object), "relreplident": "d", "reloptions": object.Options, "relnatts": object.NextColumnID - 1,
 			}
 		case *catalog.View:
 			details = columns{"reltype": object.RowType.OID, "relhasrules": true, "relfilenode": 0}
@@ -34,9 +34,9 @@ func (b *builder) fillClasses() {
 	}
 }
 
-// hasForeignKeys stands for relhastriggers, which psql reads before it looks for foreign keys.
-func (b *builder) hasForeignKeys(owner *catalog.Table) bool {
-	return len(owner.ForeignKeys) > 0 || len(b.Catalog.ListReferences(owner.OID)) > 0
+// hasTriggers includes foreign keys, because psql looks for those only if relhastriggers is set.
+func (b *builder) hasTriggers(owner *catalog.Table) bool {
+	return len(owner.Triggers)+len(owner.ForeignKeys) > 0 || len(b.Catalog.ListReferences(owner.OID)) > 0
 }
 
 func getCollation(t *types.Type) types.OID {
@@ -219,7 +219,7 @@ func (b *builder) fillTableView() {
 		if owner, _ := r.object.(*catalog.Table); r.kind == "r" {
 			b.addRow(columns{
 				"schemaname": b.Catalog.GetSchemaName(r.Schema), "tablename": r.Name, "tableowner": b.Catalog.GetRoleName(r.getOwner()),
-				"hasindexes": owner != nil && len(owner.ListDeclaredIndexes()) > 0, "hastriggers": owner != nil && b.hasForeignKeys(owner),
+				"hasindexes": owner != nil && len(owner.ListDeclaredIndexes()) > 0, "hastriggers": owner != nil && b.hasTriggers(owner),
 			})
 		}
 	}

@@ -50,7 +50,7 @@ var catalogFillers = map[string]func(*builder){
 		})
 	},
 	"pg_roles": (*builder).fillRoles, "pg_user": (*builder).fillUsers, "pg_auth_members": (*builder).fillMemberships,
-	"pg_default_acl": (*builder).fillDefaultPrivileges, "spate_slow_statements": (*builder).fillSlowStatements, "spate_lock_waits": (*builder).fillLockWaits,
+	"pg_trigger": (*builder).fillTriggers, "pg_default_acl": (*builder).fillDefaultPrivileges, "spate_slow_statements": (*builder).fillSlowStatements, "spate_lock_waits": (*builder).fillLockWaits,
 }
 
 func (r Resolver) listTypes() []*types.Type {

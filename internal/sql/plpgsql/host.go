@@ -128,5 +128,7 @@ type Definition struct {
 	ReturnsSet bool
 	// IsProcedure makes the result a record even for one output argument.
 	IsProcedure bool
-	Body        string
+	// IsTrigger is set if Arguments holds the special variables, which the signature omits.
+	IsTrigger bool
+	Body      string
 }

@@ -83,7 +83,9 @@ func (c *compiler) declareArguments() {
 		}
 	}
 	r.foundSlot = c.declareVariable("found", types.Bool).slot
-	if r.signature = r.definition.Name; r.signature != "inline_code_block" {
+	if r.signature = r.definition.Name; r.definition.IsTrigger {
+		r.signature += "()"
+	} else if r.signature != "inline_code_block" {
 		r.signature += "(" + strings.Join(inputTypes, ",") + ")"
 	}
 	switch {

@@ -261,6 +261,9 @@ func newCandidate(definition *catalog.Function, names []string, passesArray bool
 // bindRoutineCall arranges the arguments of a stored routine, and supplies defaults.
 func (c *compiler) bindRoutineCall(mapping *argumentMapping, resolved call) call {
 	definition := mapping.definition
+	if definition.Result.Type.Is(types.Trigger) {
+		panic(newFailure(sqlerr.FeatureNotSupported, "trigger functions can only be called as triggers"))
+	}
 	c.addDependency(definition)
 	c.requirePrivilege(c.namespace.access, definition, catalog.Execute)
 	if definition.Volatility == builtin.Volatile {

@@ -167,10 +167,10 @@ func (n *insertion) plan(slotSet) *plan {
 	}
 	return newPlan("Insert on "+n.writer.Table.Name, n.before.slots.union(n.after.slots), func(next step) step {
 		if n.statement.OnConflictClause == nil {
-			return n.build(input, n.newInserter(next))
+			return n.build(input, n.withBeforeTriggers(catalog.OnInsert, n.candidate, n.newInserter(next)))
 		}
 		if n.source == nil && len(n.rows) == 1 || n.isVolatileAfterSource || n.callsVolatileRoutine || n.modificationCount > 1 {
-			return n.build(input, n.newUpserter(next))
+			return n.build(input, n.withBeforeTriggers(catalog.OnInsert, n.candidate, n.newUpserter(next)))
 		}
 		return n.buildStaged(input, n.newUpserter(next))
 	}, input)
@@ -203,7 +203,7 @@ func (n *insertion) buildStaged(input *plan, upsert step) step {
 
 func (n *insertion) newInserter(next step) step {
 	writer, after := n.writer, n.after.slots
-	next = n.newFlusher(next)
+	next = n.withAfterTriggers(catalog.OnInsert, n.newFlusher(next))
 	return func(f *frame) error {
 		if err := f.batch.Insert(writer, f.getRange(after)); err != nil {
 			return err

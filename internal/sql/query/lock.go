@@ -143,7 +143,7 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 }
 
 // newLockingScan returns a scan by primary key that takes the locks of q itself, or nil if that would
-// lock rows that another transaction may expect to be free.
+// lock rows that another transaction may expect to be free, as it does while a volatile condition waits.
 func (c *compiler) newLockingScan(q *query, request planRequest) *tableScan {
 	source, conjuncts := q.from.getOnlyTable()
 	if source == nil || c.modificationCount > 1 || c.callsVolatileRoutine {
@@ -154,7 +154,7 @@ func (c *compiler) newLockingScan(q *query, request planRequest) *tableScan {
 	scan := c.newTableScan(source, request)
 	path := scan.path
 	if !path.isPoint || !path.index.IsPrimary() || path.list != nil && (q.limit != nil || request.demand != nil) ||
-		lock.wait != kv.Block && len(path.residual) > 0 {
+		lock.wait != kv.Block && len(path.residual) > 0 || slices.ContainsFunc(conjuncts, (*expression).isVolatile) {
 		return nil
 	}
 	scan.options = lock.getOptions(scan.decoder)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
-	"spate/internal/kv"
+	"spate/internal/row"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/pgcatalog"
@@ -24,6 +24,8 @@ type modification struct {
 	target        *relation
 	// assignments computes the changed columns of after, for UPDATE and for ON CONFLICT DO UPDATE.
 	assignments []assignment
+	// assigned lists their targets.
+	assigned []row.ColumnID
 }
 
 func (s *scope) newModification(command string, name *ast.RangeVar) *modification {
@@ -44,6 +46,7 @@ func (s *scope) newModification(command string, name *ast.RangeVar) *modificatio
 		compiler: s.compiler, command: command, writer: must(table.GetWriter(s.runtime, s.namespace.catalog, definition)),
 		before: s.newTableSource(definition), after: s.newTableSource(definition),
 	}
+	s.callsVolatileRoutine = s.callsVolatileRoutine || m.writer.HasTriggers()
 	m.target = m.newTargetRelation(m.before)
 	if name.Alias != nil {
 		m.target.name, m.target.schema = name.Alias.Aliasname, ""
@@ -134,7 +137,7 @@ func (m *modification) bindAssignments(s *scope, nodes []*ast.Node) {
 		if earlier := assigned[target]; earlier != nil && (earlier.Indirection == nil || syntax.Indirection == nil) {
 			panic(newFailure(sqlerr.SyntaxError, `multiple assignments to same column "%s"`, target.Name))
 		}
-		assigned[target] = syntax
+		assigned[target], m.assigned = syntax, append(m.assigned, target.ID)
 		switch {
 		case value == nil && syntax.Indirection == nil:
 			value = m.newDefault(target)
@@ -230,13 +233,13 @@ func (s *scope) bindDelete(statement *ast.DeleteStmt) *query {
 		m.finish(s, q, statement.ReturningClause, m.before, s.relations[1:], func(needed slotSet) *plan {
 			return m.planChange(selection, needed, "Delete", func(next step) step {
 				writer, before := m.writer, m.before.slots
-				next = m.newFlusher(next)
-				return func(f *frame) error {
+				next = m.withAfterTriggers(catalog.OnDelete, m.newFlusher(next))
+				return m.withBeforeTriggers(catalog.OnDelete, nil, func(f *frame) error {
 					if err := f.batch.Delete(writer, f.getRange(before)); err != nil {
 						return err
 					}
 					return next(f)
-				}
+				})
 			})
 		})
 	})
@@ -290,7 +293,7 @@ func (c *compiler) newFlusher(next step) step {
 // newUpdater returns the step that replaces the locked row in m.before and calls next.
 func (m *modification) newUpdater(next step) step {
 	writer, before, after := m.writer, m.before.slots, m.after.slots
-	next = m.newFlusher(next)
+	next = m.withAfterTriggers(catalog.OnUpdate, m.newFlusher(next))
 	write := func(f *frame) error {
 		if err := f.batch.Update(writer, f.getRange(before), f.getRange(after)); err != nil {
 			return err
@@ -300,7 +303,7 @@ func (m *modification) newUpdater(next step) step {
 	if m.callsVolatileRoutine || m.command == "INSERT" && m.modificationCount > 1 {
 		write = m.newConflictCheck(write)
 	}
-	assign := newAssigner(m.assignments, write)
+	assign := newAssigner(m.assignments, m.withBeforeTriggers(catalog.OnUpdate, m.after, write))
 	return func(f *frame) error {
 		copy(f.getRange(after), f.getRange(before))
 		return assign(f)
@@ -308,26 +311,12 @@ func (m *modification) newUpdater(next step) step {
 }
 
 // newConflictCheck returns a step that calls next unless a routine or a WITH query has changed the row
-// in m.before since it was locked. Overwriting that change would leave the indexes inconsistent.
+// in m.before since it was locked.
 func (m *modification) newConflictCheck(next step) step {
-	source, decoder := m.before, table.NewFullDecoder(m.writer.Table.Primary)
+	writer, before := m.writer, m.before.slots
 	return func(f *frame) error {
-		if err := f.batch.Flush(); err != nil {
+		if err := f.batch.CheckUnchanged(writer, f.getRange(before)); err != nil {
 			return err
-		}
-		locked := f.getRange(source.slots)
-		key := table.AppendPrimaryKey(nil, source.table, locked)
-		value, err := f.runtime.txn.Get(f.runtime.ctx, key, kv.ReadOptions{Mode: kv.Exclusive})
-		latest := make([]types.Value, len(locked))
-		if err == nil && value != nil {
-			err = decoder.Decode(key, value, latest)
-		}
-		switch {
-		case err != nil:
-			return err
-		case slices.CompareFunc(locked, latest, types.Compare) != 0:
-			return sqlerr.New(sqlerr.TriggeredDataChangeViolation,
-				"tuple to be updated was already modified by an operation triggered by the current command")
 		}
 		return next(f)
 	}

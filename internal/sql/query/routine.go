@@ -26,6 +26,7 @@ type routine struct {
 	definition *catalog.Function
 	// function calls the routine with its input arguments.
 	function   *builtin.Function
+	isTrigger  bool
 	procedural atomic.Pointer[plpgsql.Routine]
 	statements atomic.Pointer[[]routineStatement]
 }
@@ -162,7 +163,7 @@ func (t *routine) getProcedural(r *Runtime) (*plpgsql.Routine, error) {
 	}
 	definition := plpgsql.Definition{
 		Name: t.definition.Name, Result: t.function.Result, ReturnsSet: t.definition.ReturnsSet,
-		IsProcedure: t.definition.IsProcedure, Body: t.definition.Body,
+		IsProcedure: t.definition.IsProcedure, Body: t.definition.Body, IsTrigger: t.isTrigger,
 	}
 	for _, declared := range t.definition.Arguments {
 		argument := plpgsql.Argument{Name: declared.Name, Type: declared.Type, Mode: plpgsql.Out}
@@ -322,6 +323,9 @@ func (*argumentScope) GetConflictPolicy() plpgsql.ConflictPolicy { return plpgsq
 // ValidateFunction implements ddl.Host.
 func (r *Runtime) ValidateFunction(definition *catalog.Function) (dependencies []types.OID, err error) {
 	t := newRoutine(definition)
+	if definition.Result.Type.Is(types.Trigger) {
+		t = newTriggerRoutine(*definition, types.AnyRecord)
+	}
 	caller, err := t.enter(r)
 	defer t.leave(r, caller)
 	if err != nil {

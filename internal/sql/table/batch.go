@@ -42,6 +42,8 @@ type Batch struct {
 	isLarge             bool
 	references          referenceQueue
 	conflicts           conflictState
+	afterCalls          []TriggerCall
+	afterBytes          int64
 }
 
 type mutationSource struct {
@@ -55,7 +57,7 @@ func (b *Batch) Start(host Host) {
 	b.host, b.lastWriter, b.rowCount, b.failedRow, b.isLarge = host, nil, 0, 0, false
 	b.clearMutations()
 	b.references.reset()
-	b.conflicts = conflictState{}
+	b.conflicts, b.afterCalls, b.afterBytes = conflictState{}, nil, 0
 }
 
 func (b *Batch) clearMutations() {
@@ -311,10 +313,14 @@ func (b *Batch) Flush() error {
 // GetFailedRow returns the number, counted from 1 since Start, of the row that had a unique violation, or 0.
 func (b *Batch) GetFailedRow() int64 { return b.failedRow }
 
-// Finish ends the statement: it flushes, runs referential actions and checks foreign keys.
+// Finish ends the statement: it flushes, runs referential actions, checks foreign keys and runs AFTER triggers.
 func (b *Batch) Finish() error {
-	if err := b.Flush(); err != nil || b.references.isEmpty() {
+	err := b.Flush()
+	if err == nil && !b.references.isEmpty() {
+		err = b.enforceReferences()
+	}
+	if err != nil || b.afterCalls == nil {
 		return err
 	}
-	return b.enforceReferences()
+	return b.runAfterTriggers()
 }

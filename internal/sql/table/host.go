@@ -44,6 +44,8 @@ type Host interface {
 	GetAccess() *catalog.Access
 	// AdvanceIdentity is AdvanceSequence without a check of privileges.
 	AdvanceIdentity(sequence types.OID) (int64, error)
+	// RunTrigger returns the row that the trigger returns, or the unchanged one if its condition does not hold.
+	RunTrigger(call TriggerCall) (types.Value, error)
 	// GetDeferredChecks returns the same value for the whole transaction.
 	GetDeferredChecks() *DeferredChecks
 	// ReserveWriteMemory waits while too many statements of the node write many rows. A repeated call reports progress.

@@ -268,7 +268,8 @@ func (b *Batch) runActions(changes []parentChange, group []int) error {
 
 func (b *Batch) runAction(w *Writer, change parentChange, oldValues []types.Value) (err error) {
 	if change.action == catalog.Cascade && change.newTuple == nil {
-		return b.Delete(w, oldValues)
+		_, err = b.Apply(RowChange{Writer: w, Event: catalog.OnDelete, Old: oldValues})
+		return err
 	}
 	newValues := slices.Clone(oldValues)
 	for index, position := range change.reference.childPositions {
@@ -284,7 +285,8 @@ func (b *Batch) runAction(w *Writer, change parentChange, oldValues []types.Valu
 			return err
 		}
 	}
-	return b.Update(w, oldValues, newValues)
+	_, err = b.Apply(RowChange{Writer: w, Event: catalog.OnUpdate, Old: oldValues, New: newValues, Assigned: change.reference.Columns})
+	return err
 }
 
 // fitValue assigns value to a type of the same kind.

@@ -28,6 +28,7 @@ type Writer struct {
 	checks     []compiledCheck
 	parents    []*reference
 	children   []*reference
+	triggers   []*catalog.RowTrigger
 	keyColumns row.Mask
 	hasRowID   bool
 }
@@ -58,11 +59,17 @@ func GetWriter(compiler Compiler, schema *catalog.Catalog, table *catalog.Table)
 		for _, foreignKey := range schema.ListReferences(table.OID) {
 			writer.children = append(writer.children, newReference(schema, foreignKey))
 		}
+		for _, trigger := range table.Triggers {
+			if !trigger.IsDisabled {
+				writer.triggers = append(writer.triggers, trigger)
+				writer.addDependencies(trigger.Function)
+			}
+		}
 		return writer, nil
 	})
 }
 
-// CompileRowWriter returns a writer that ignores foreign keys. table need not be part of schema.
+// CompileRowWriter returns a writer that ignores foreign keys and triggers. table need not be part of schema.
 func CompileRowWriter(compiler Compiler, schema *catalog.Catalog, table *catalog.Table) (*Writer, error) {
 	w := &Writer{Table: table, schema: schema, defaults: make([]Expression, len(table.Columns)), hasRowID: !table.HasPrimaryKey()}
 	w.addDependencies(table.OID)

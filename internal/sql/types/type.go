@@ -109,6 +109,7 @@ var (
 
 	// Unknown is the type of a quoted literal or an untyped parameter.
 	Unknown            = define(705, 0, "unknown", "unknown", -2, KindText, CategoryUnknown, textCodec{})
+	Trigger            = define(2279, 0, "trigger", "trigger", 4, KindText, CategoryPseudo, textCodec{})
 	Void               = define(2278, 0, "void", "void", 4, KindText, CategoryPseudo, textCodec{})
 	AnyRecord          = define(2249, 2287, "record", "record", -1, KindRecord, CategoryPseudo, recordCodec{})
 	Any                = definePseudo(2276, "any", `"any"`)

@@ -1,0 +1,175 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// triggerBefore is the value of CreateTrigStmt.Timing for BEFORE. That for AFTER is 0.
+const triggerBefore = 2
+
+func (c *change) createTrigger(statement *ast.CreateTrigStmt) error {
+	events := catalog.TriggerEvents(statement.Events)
+	if !statement.Row || statement.Isconstraint || statement.Timing&^triggerBefore != 0 || len(statement.TransitionRels) > 0 ||
+		events&^(catalog.OnInsert|catalog.OnDelete|catalog.OnUpdate) != 0 {
+		return sqlerr.NewUnsupported("a statement-level, constraint or INSTEAD OF trigger, or one with transition tables,")
+	}
+	owner, err := c.resolveTable(statement.Relation, catalog.Trigger)
+	if err != nil {
+		return err
+	}
+	function, err := c.resolveTriggerFunction(statement.Funcname)
+	if err != nil {
+		return err
+	}
+	trigger := &catalog.RowTrigger{
+		OID: c.allocateOIDs(1), Name: statement.Trigname, Events: events, IsBefore: statement.Timing == triggerBefore,
+		Function: function.OID, Arguments: parser.GetNames(statement.Args),
+	}
+	if owner.FindTrigger(trigger.Name) != nil && !statement.Replace {
+		return sqlerr.New(sqlerr.DuplicateObject, `trigger "%s" for relation "%s" already exists`, trigger.Name, owner.Name)
+	}
+	for _, name := range parser.GetNames(statement.Columns) {
+		column := owner.FindColumn(name)
+		if column == nil {
+			return newUndefinedColumnError(name, owner.Name)
+		}
+		trigger.UpdateColumns = append(trigger.UpdateColumns, column.ID)
+	}
+	if statement.WhenClause != nil {
+		if trigger.Condition, err = c.defineTriggerCondition(owner, events, statement.WhenClause); err != nil {
+			return err
+		}
+	}
+	return update(c, owner.OID, func(owner *catalog.Table) error {
+		removeTrigger(owner, trigger.Name)
+		owner.Triggers = append(owner.Triggers, trigger)
+		slices.SortFunc(owner.Triggers, func(a, b *catalog.RowTrigger) int { return cmp.Compare(a.Name, b.Name) })
+		return nil
+	})
+}
+
+func (c *change) resolveTriggerFunction(names []*ast.Node) (*catalog.Function, error) {
+	if builtin.IsPostgresFunction(getLastName(names)) && len(names) == 1 && len(c.schema.FindFunctions(c.path, "", getLastName(names))) == 0 {
+		return nil, sqlerr.NewUnsupported("built-in trigger function %s", getLastName(names))
+	}
+	function, err := c.resolveFunction("function", &ast.ObjectWithArgs{Objname: names})
+	if err != nil {
+		return nil, err
+	} else if !function.Result.Type.Is(types.Trigger) {
+		return nil, sqlerr.New(sqlerr.InvalidObjectDefinition, "function %s must return type trigger", function.Name)
+	}
+	return function, c.access.Check(function, catalog.Execute)
+}
+
+func (c *change) defineTriggerCondition(owner *catalog.Table, events catalog.TriggerEvents, condition *ast.Node) (*catalog.Expression, error) {
+	stored := &catalog.Expression{}
+	if err := visitTree(condition, func(message proto.Message) error {
+		switch message := message.(type) {
+		case *ast.SubLink:
+			return sqlerr.New(sqlerr.FeatureNotSupported, "cannot use subquery in trigger WHEN condition")
+		case *ast.ColumnRef:
+			version := message.Fields[0].GetString_().GetSval()
+			if version == "old" && events&catalog.OnInsert != 0 || version == "new" && events&catalog.OnDelete != 0 {
+				return sqlerr.New(sqlerr.InvalidObjectDefinition, "the WHEN condition of this trigger cannot reference %s values", version)
+			} else if column := owner.FindColumn(getLastName(message.Fields)); column != nil {
+				stored.Columns = append(stored.Columns, column.ID)
+			}
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	node := catalog.NewSelect(nil)
+	query := node.GetSelectStmt()
+	query.WhereClause = condition
+	for _, alias := range []string{"old", "new"} {
+		relation := &ast.RangeVar{Schemaname: c.schema.GetSchemaName(owner.Schema), Relname: owner.Name, Alias: &ast.Alias{Aliasname: alias}}
+		query.FromClause = append(query.FromClause, &ast.Node{Node: &ast.Node_RangeVar{RangeVar: relation}})
+	}
+	if _, err := c.host.DescribeQuery(node, c.path); err != nil {
+		return nil, err
+	}
+	names := c.newBinder()
+	if err := names.bindNames(condition); err != nil {
+		return nil, err
+	} else if slices.ContainsFunc(names.dependencies, func(oid types.OID) bool { return c.schema.GetObject(oid).GetKind() != "type" }) {
+		return nil, sqlerr.NewUnsupported("a user-defined function or a sequence in the WHEN condition of a trigger")
+	}
+	var err error
+	stored.Dependencies = names.dependencies
+	stored.Text, err = catalog.DeparseExpression(condition)
+	return stored, err
+}
+
+func removeTrigger(owner *catalog.Table, name string) {
+	owner.Triggers = slices.DeleteFunc(owner.Triggers, func(trigger *catalog.RowTrigger) bool { return trigger.Name == name })
+}
+
+func newUndefinedTriggerError(owner *catalog.Table, name string) error {
+	return sqlerr.New(sqlerr.UndefinedObject, `trigger "%s" for table "%s" does not exist`, name, owner.Name)
+}
+
+// dropTrigger takes the name of a table followed by that of its trigger.
+func (c *change) dropTrigger(names []string) error {
+	owner, err := c.resolveTable(newRangeVar(names[:len(names)-1]), 0)
+	if err != nil {
+		return err
+	} else if owner.FindTrigger(names[len(names)-1]) == nil {
+		return newUndefinedTriggerError(owner, names[len(names)-1])
+	}
+	return c.newTriggerDependent(owner, names[len(names)-1]).drop()
+}
+
+func (c *change) newTriggerDependent(owner *catalog.Table, name string) dependent {
+	return dependent{"trigger " + name + " on " + c.describeObject(owner), owner.OID, func() error {
+		return update(c, owner.OID, func(current *catalog.Table) error {
+			removeTrigger(current, name)
+			return nil
+		})
+	}}
+}
+
+// listTriggerDependents returns the triggers of owner that match.
+func (c *change) listTriggerDependents(owner *catalog.Table, matches func(*catalog.RowTrigger) bool) (dependents []dependent) {
+	for _, trigger := range owner.Triggers {
+		if matches(trigger) {
+			dependents = append(dependents, c.newTriggerDependent(owner, trigger.Name))
+		}
+	}
+	return dependents
+}
+
+// checkNotInTrigger refuses to change a column that the definition of a trigger names.
+func checkNotInTrigger(owner *catalog.Table, name, action string) error {
+	column := owner.FindColumn(name)
+	for _, trigger := range owner.Triggers {
+		if column != nil && trigger.UsesColumn(column.ID) {
+			return sqlerr.NewUnsupported(`%s column "%s", which trigger "%s" names,`, action, name, trigger.Name).
+				WithHint("Drop the trigger first, and create it again afterwards.")
+		}
+	}
+	return nil
+}
+
+// setTriggersDisabled changes the trigger called name, or all if that is empty.
+func (e *editor) setTriggersDisabled(name string, isDisabled bool) error {
+	if name != "" && e.table.FindTrigger(name) == nil {
+		return newUndefinedTriggerError(e.table, name)
+	}
+	for _, trigger := range e.table.Triggers {
+		if name == "" || trigger.Name == name {
+			trigger.IsDisabled = isDisabled
+		}
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package pgcatalog
+
+import (
+	"strings"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/types"
+)
+
+func (b *builder) fillTriggers() {
+	const forEachRow, before = 1, 2
+	for _, owner := range catalog.List[*catalog.Table](b.Catalog) {
+		for _, trigger := range owner.Triggers {
+			b.addRow(columns{
+				"oid": trigger.OID, "tgrelid": owner.OID, "tgname": trigger.Name, "tgfoid": trigger.Function, "tgnargs": len(trigger.Arguments),
+				"tgtype": int(trigger.Events) | forEachRow | chooseValue(trigger.IsBefore, before, 0).(int), "tgattr": trigger.UpdateColumns,
+				"tgenabled": chooseValue(trigger.IsDisabled, "D", "O"),
+			})
+		}
+	}
+}
+
+// getTriggerDefinition is pg_get_triggerdef.
+func getTriggerDefinition(c call) any {
+	for _, owner := range catalog.List[*catalog.Table](c.Catalog) {
+		for _, trigger := range owner.Triggers {
+			if trigger.OID == c.getOID(0) {
+				return c.formatTrigger(owner, trigger, c.getArgument(1).Bool())
+			}
+		}
+	}
+	return nil
+}
+
+func (r Resolver) formatTrigger(owner *catalog.Table, trigger *catalog.RowTrigger, isPretty bool) string {
+	var columnNames, arguments []string
+	for _, id := range trigger.UpdateColumns {
+		columnNames = append(columnNames, types.QuoteIdentifier(owner.GetColumn(id).Name))
+	}
+	for _, argument := range trigger.Arguments {
+		arguments = append(arguments, "'"+strings.ReplaceAll(argument, "'", "''")+"'")
+	}
+	text := "CREATE TRIGGER " + types.QuoteIdentifier(trigger.Name) + " " + trigger.GetTiming() + " " + strings.Join(trigger.Events.ListNames(), " OR ") +
+		includeIf(columnNames != nil, " OF "+strings.Join(columnNames, ", ")) +
+		" ON " + chooseValue(isPretty, r.formatName(owner.OID), r.formatQualifiedName(&owner.Header)).(string) + " FOR EACH ROW "
+	if trigger.Condition != nil {
+		text += "WHEN (" + trigger.Condition.Text + ") "
+	}
+	return text + "EXECUTE FUNCTION " + r.formatName(trigger.Function) + "(" + strings.Join(arguments, ", ") + ")"
+}

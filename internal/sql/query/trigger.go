@@ -1,0 +1,122 @@
+package query
+
+import (
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// A trigger function is compiled for each trigger, as a routine whose arguments are the special variables.
+
+// newTriggerRoutine returns definition for rows of rowType. Privileges were checked when the trigger was created.
+func newTriggerRoutine(definition catalog.Function, rowType *types.Type) *routine {
+	definition.Result.Type, definition.Grants, definition.Arguments = rowType, nil, nil
+	for _, variable := range []types.Field{
+		{Name: "new", Type: rowType}, {Name: "old", Type: rowType}, {Name: "tg_op", Type: types.Text}, {Name: "tg_name", Type: types.Name},
+		{Name: "tg_when", Type: types.Text}, {Name: "tg_level", Type: types.Text}, {Name: "tg_relid", Type: types.ObjectID},
+		{Name: "tg_table_name", Type: types.Name}, {Name: "tg_relname", Type: types.Name}, {Name: "tg_table_schema", Type: types.Name},
+		{Name: "tg_nargs", Type: types.Int4}, {Name: "tg_argv", Type: types.Text.GetArrayType()},
+	} {
+		definition.Arguments = append(definition.Arguments, &catalog.Argument{Name: variable.Name, Typed: catalog.Typed{Type: variable.Type}, Mode: catalog.In})
+	}
+	created := newRoutine(&definition)
+	created.isTrigger = true
+	return created
+}
+
+// compiledTrigger is a trigger in one namespace.
+type compiledTrigger struct {
+	function *routine
+	// condition is nil if the trigger has no WHEN clause.
+	condition *routine
+}
+
+func (n *namespace) getTrigger(owner *catalog.Table, trigger *catalog.RowTrigger) *compiledTrigger {
+	if existing, found := n.routines.Load(trigger); found {
+		return existing.(*compiledTrigger)
+	}
+	compiled := &compiledTrigger{function: newTriggerRoutine(*n.catalog.GetObject(trigger.Function).(*catalog.Function), owner.RowType)}
+	if trigger.Condition != nil {
+		compiled.condition = newRoutine(&catalog.Function{
+			Header: catalog.Header{Name: trigger.Name}, Arguments: compiled.function.definition.Arguments[:2], Result: catalog.Typed{Type: types.Bool},
+			Language: "plpgsql", Body: "BEGIN RETURN (" + trigger.Condition.Text + "); END", SearchPath: catalog.StoredSearchPath, Volatility: builtin.Volatile,
+		})
+	}
+	n.routines.Store(trigger, compiled)
+	return compiled
+}
+
+// RunTrigger implements table.Host.
+func (r *Runtime) RunTrigger(call table.TriggerCall) (types.Value, error) {
+	names, err := r.getNamespace()
+	if err != nil {
+		return types.Null, err
+	}
+	trigger, owner := call.Trigger, call.Table
+	if current := names.catalog.GetTable(owner.OID); current == nil || current.Revision != owner.Revision {
+		return types.Null, sqlerr.New(sqlerr.ObjectInUse, `table "%s" was altered while its triggers were running`, owner.Name)
+	}
+	compiled := names.getTrigger(owner, trigger)
+	if compiled.condition != nil {
+		if isMet, err := compiled.condition.call(r, []types.Value{call.New, call.Old}); err != nil {
+			return types.Null, err
+		} else if !isMet.Bool() && call.New.IsNull() {
+			return call.Old, nil
+		} else if !isMet.Bool() {
+			return call.New, nil
+		}
+	}
+	arguments := types.Null
+	if len(trigger.Arguments) > 0 {
+		arguments = types.NewVector(mapItems(trigger.Arguments, types.NewText))
+	}
+	return compiled.function.call(r, []types.Value{
+		call.New, call.Old, types.NewText(call.Event.ListNames()[0]), types.NewText(trigger.Name), types.NewText(trigger.GetTiming()), types.NewText("ROW"),
+		types.NewInt(int64(owner.OID)), types.NewText(owner.Name), types.NewText(owner.Name), types.NewText(names.catalog.GetSchemaName(owner.Schema)),
+		types.NewInt(int64(len(trigger.Arguments))), arguments,
+	})
+}
+
+// newRowChange returns a function that describes the change of the current row.
+func (m *modification) newRowChange(event catalog.TriggerEvents, after *tableSource) func(f *frame) table.RowChange {
+	return func(f *frame) table.RowChange {
+		change := table.RowChange{Writer: m.writer, Event: event, Assigned: m.assigned}
+		if event != catalog.OnInsert {
+			change.Old = f.getRange(m.before.slots)
+		}
+		if event != catalog.OnDelete {
+			change.New = f.getRange(after.slots)
+		}
+		return change
+	}
+}
+
+// withBeforeTriggers returns a step that runs the triggers on the row in after, and then next unless they suppress the change.
+func (m *modification) withBeforeTriggers(event catalog.TriggerEvents, after *tableSource, next step) step {
+	if !m.writer.HasTriggers() {
+		return next
+	}
+	getChange := m.newRowChange(event, after)
+	return func(f *frame) error {
+		if isKept, err := f.batch.RunBeforeTriggers(getChange(f)); !isKept {
+			return err
+		}
+		return next(f)
+	}
+}
+
+// withAfterTriggers returns next, preceded by queueing the triggers of the change that has just been made.
+func (m *modification) withAfterTriggers(event catalog.TriggerEvents, next step) step {
+	if !m.writer.HasTriggers() {
+		return next
+	}
+	getChange := m.newRowChange(event, m.after)
+	return func(f *frame) error {
+		if err := f.batch.QueueAfterTriggers(getChange(f)); err != nil {
+			return err
+		}
+		return next(f)
+	}
+}

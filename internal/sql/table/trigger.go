@@ -1,0 +1,151 @@
+package table
+
+import (
+	"slices"
+
+	"spate/internal/kv"
+	"spate/internal/row"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// maxAfterTriggerBytes bounds the rows that wait for the AFTER triggers of one statement.
+const maxAfterTriggerBytes = 32 << 20
+
+// RowChange describes the change of one row to its triggers.
+type RowChange struct {
+	Writer *Writer
+	Event  catalog.TriggerEvents
+	// Old is nil for an insertion, and New for a deletion. The caller has locked Old.
+	Old, New []types.Value
+	// Assigned lists the targets of an update.
+	Assigned []row.ColumnID
+}
+
+// TriggerCall is one call of a trigger. Old and New are records of the table's row type, or NULL.
+type TriggerCall struct {
+	Table    *catalog.Table
+	Trigger  *catalog.RowTrigger
+	Event    catalog.TriggerEvents
+	Old, New types.Value
+}
+
+// HasTriggers reports whether the callers of a Batch must use RunBeforeTriggers and QueueAfterTriggers.
+func (w *Writer) HasTriggers() bool { return len(w.triggers) > 0 }
+
+func (c *RowChange) fires(trigger *catalog.RowTrigger, isBefore bool) bool {
+	if trigger.IsBefore != isBefore || trigger.Events&c.Event == 0 {
+		return false
+	}
+	return c.Event != catalog.OnUpdate || trigger.UpdateColumns == nil || slices.ContainsFunc(trigger.UpdateColumns, func(id row.ColumnID) bool {
+		generated := c.Writer.Table.GetColumn(id).Generated
+		return slices.Contains(c.Assigned, id) ||
+			generated != nil && slices.ContainsFunc(generated.Columns, func(input row.ColumnID) bool { return slices.Contains(c.Assigned, input) })
+	})
+}
+
+func (c *RowChange) newCall(trigger *catalog.RowTrigger) TriggerCall {
+	rowType := c.Writer.Table.RowType
+	newRecord := func(values []types.Value) types.Value {
+		if values == nil {
+			return types.Null
+		}
+		return types.NewRecord(rowType, slices.Clone(values[:len(rowType.Fields)]))
+	}
+	return TriggerCall{c.Writer.Table, trigger, c.Event, newRecord(c.Old), newRecord(c.New)}
+}
+
+// RunBeforeTriggers lets the triggers modify change.New, and reports whether the change is to be made.
+func (b *Batch) RunBeforeTriggers(change RowChange) (isKept bool, err error) {
+	w, hasFired := change.Writer, false
+	b.useWriter(w)
+	for _, trigger := range w.triggers {
+		if !change.fires(trigger, true) {
+			continue
+		}
+		if err := b.Flush(); err != nil {
+			return false, err
+		}
+		for _, generated := range w.generated {
+			if change.New != nil {
+				change.New[generated.position] = types.Null
+			}
+		}
+		result, err := b.host.RunTrigger(change.newCall(trigger))
+		if err != nil || result.IsNull() {
+			return false, err
+		}
+		copy(change.New, result.Elements())
+		hasFired = true
+	}
+	if hasFired && change.Old != nil {
+		err = b.CheckUnchanged(w, change.Old)
+	}
+	return err == nil, err
+}
+
+// CheckUnchanged fails if the transaction has changed a row since it read locked. Overwriting that change would
+// leave the indexes inconsistent.
+func (b *Batch) CheckUnchanged(w *Writer, locked []types.Value) error {
+	if err := b.Flush(); err != nil {
+		return err
+	}
+	key := AppendPrimaryKey(nil, w.Table, locked)
+	stored, err := b.host.GetTransaction().Get(b.host.GetContext(), key, kv.ReadOptions{Mode: kv.Exclusive})
+	var latest []types.Value
+	if err == nil && stored != nil {
+		latest, err = w.decodeEntry(w.indexes[0], key, stored)
+	}
+	if err == nil && slices.CompareFunc(locked, latest, types.Compare) != 0 {
+		return sqlerr.New(sqlerr.TriggeredDataChangeViolation,
+			"tuple to be updated was already modified by an operation triggered by the current command")
+	}
+	return err
+}
+
+// QueueAfterTriggers records a change that has been made. Finish runs its triggers.
+func (b *Batch) QueueAfterTriggers(change RowChange) error {
+	for _, trigger := range change.Writer.triggers {
+		if !change.fires(trigger, false) {
+			continue
+		}
+		call := change.newCall(trigger)
+		b.afterCalls = append(b.afterCalls, call)
+		if b.afterBytes += int64(call.Old.GetSize() + call.New.GetSize()); b.afterBytes > maxAfterTriggerBytes {
+			return sqlerr.New(sqlerr.ProgramLimitExceeded, "the rows for the AFTER triggers of a statement exceed the limit of %d bytes", maxAfterTriggerBytes).
+				WithHint("Change fewer rows per statement, or disable the trigger.")
+		}
+	}
+	return nil
+}
+
+func (b *Batch) runAfterTriggers() error {
+	calls := b.afterCalls
+	b.afterCalls = nil
+	for _, call := range calls {
+		if _, err := b.host.RunTrigger(call); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Apply makes a change, with its triggers. It reports false if a trigger has suppressed it.
+func (b *Batch) Apply(change RowChange) (isKept bool, err error) {
+	if isKept, err = b.RunBeforeTriggers(change); !isKept {
+		return false, err
+	}
+	switch change.Event {
+	case catalog.OnInsert:
+		err = b.Insert(change.Writer, change.New)
+	case catalog.OnDelete:
+		err = b.Delete(change.Writer, change.Old)
+	case catalog.OnUpdate:
+		err = b.Update(change.Writer, change.Old, change.New)
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, b.QueueAfterTriggers(change)
+}
