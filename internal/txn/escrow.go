@@ -24,8 +24,34 @@ type counter struct {
 	guard kv.Interval
 }
 
+// getLimit returns the interval in which the committed value plus the changes of all stakes must lie. A
+// guard excludes the change of its own stake, so that is added back.
+func (c *counter) getLimit() kv.Interval { return addIntervals(c.guard, c.change) }
+
+// columnTotal combines the stakes in one column of a row.
+type columnTotal struct {
+	column row.ColumnID
+	// change is the sum of their changes.
+	change kv.Interval
+	// limit lies within the limit of each. It may still reflect stakes that have ended.
+	limit kv.Interval
+}
+
+func newUnboundedInterval() kv.Interval { return kv.Interval{Min: -unbounded, Max: unbounded} }
+
+func (entry *lockEntry) getTotal(column row.ColumnID) *columnTotal {
+	for index := range entry.totals {
+		if entry.totals[index].column == column {
+			return &entry.totals[index]
+		}
+	}
+	entry.totals = append(entry.totals, columnTotal{column: column, limit: newUnboundedInterval()})
+	return &entry.totals[len(entry.totals)-1]
+}
+
+// findCounter accepts a nil h.
 func (h *hold) findCounter(column row.ColumnID) *counter {
-	for index := range h.counters {
+	for index := 0; h != nil && index < len(h.counters); index++ {
 		if h.counters[index].column == column {
 			return &h.counters[index]
 		}
@@ -33,15 +59,46 @@ func (h *hold) findCounter(column row.ColumnID) *counter {
 	return nil
 }
 
-func (h *hold) addCounter(column row.ColumnID, guard kv.Interval) *counter {
-	stake := h.findCounter(column)
+// extendCounter narrows the guard of the stake in column, and widens its change to include netAmount.
+func (h *hold) extendCounter(column row.ColumnID, guard kv.Interval, netAmount int64) {
+	stake, total := h.findCounter(column), h.entry.getTotal(column)
 	if stake == nil {
 		h.counters = append(h.counters, counter{column: column, guard: guard})
 		stake = &h.counters[len(h.counters)-1]
 	}
-	stake.guard = intersect(stake.guard, guard)
-	return stake
+	change := kv.Interval{Min: min(stake.change.Min, netAmount), Max: max(stake.change.Max, netAmount)}
+	total.change = addIntervals(subtractIntervals(total.change, stake.change), change)
+	stake.guard, stake.change = intersect(stake.guard, guard), change
+	total.limit = intersect(total.limit, stake.getLimit())
 }
+
+func (h *hold) releaseCounters() {
+	for _, stake := range h.counters {
+		total := h.entry.getTotal(stake.column)
+		total.change = subtractIntervals(total.change, stake.change)
+	}
+}
+
+// computeLimit returns the exact limit of the stakes in column other than that of own, which may be nil.
+// It also drops the stakes that have ended from the column's total.
+func (entry *lockEntry) computeLimit(column row.ColumnID, own *hold) kv.Interval {
+	limit, total := newUnboundedInterval(), entry.getTotal(column)
+	for _, other := range entry.holds {
+		if stake := other.findCounter(column); stake != nil && other != own {
+			limit = intersect(limit, stake.getLimit())
+		}
+	}
+	total.limit = limit
+	if stake := own.findCounter(column); stake != nil {
+		total.limit = intersect(limit, stake.getLimit())
+	}
+	return limit
+}
+
+func addIntervals(a, b kv.Interval) kv.Interval { return kv.Interval{Min: a.Min + b.Min, Max: a.Max + b.Max} }
+
+// subtractIntervals is the inverse of addIntervals.
+func subtractIntervals(a, b kv.Interval) kv.Interval { return kv.Interval{Min: a.Min - b.Min, Max: a.Max - b.Max} }
 
 func intersect(a, b kv.Interval) kv.Interval {
 	return kv.Interval{Min: max(a.Min, b.Min), Max: min(a.Max, b.Max)}
@@ -60,32 +117,29 @@ func shift(interval kv.Interval, amount int64) kv.Interval {
 type escrowColumn struct {
 	// possible spans the committed value plus every outcome of the other transactions' deltas.
 	possible kv.Interval
-	// allowed spans the net amounts that keep every other transaction's guard.
-	allowed kv.Interval
 	// own is the transaction's net amount so far.
 	own int64
 }
 
 func (p *participant) inspectColumn(entry *lockEntry, column row.ColumnID, committed int64) escrowColumn {
-	state := escrowColumn{possible: kv.Interval{Min: committed, Max: committed}, allowed: kv.Interval{Min: -unbounded, Max: unbounded}}
+	state := escrowColumn{possible: kv.Interval{Min: committed, Max: committed}}
 	if entry == nil {
 		return state
 	}
-	// Another stake's guard excludes that stake's own change, so add the change back before comparing.
-	tightest := state.allowed
-	for _, other := range entry.holds {
-		if other.owner == p {
-			if write := other.getVisibleWrite(0); write != nil {
-				state.own = row.FindField(write.value, column).Integer
-			}
-		} else if stake := other.findCounter(column); stake != nil {
-			state.possible.Min += stake.change.Min
-			state.possible.Max += stake.change.Max
-			tightest = intersect(tightest, kv.Interval{Min: stake.guard.Min + stake.change.Min, Max: stake.guard.Max + stake.change.Max})
-		}
+	state.possible = addIntervals(state.possible, entry.getTotal(column).change)
+	own := p.findHold(entry)
+	if stake := own.findCounter(column); stake != nil {
+		state.possible = subtractIntervals(state.possible, stake.change)
 	}
-	state.allowed = kv.Interval{Min: tightest.Min - state.possible.Min, Max: tightest.Max - state.possible.Max}
+	if write := own.getVisibleWrite(0); write != nil {
+		state.own = row.FindField(write.value, column).Integer
+	}
 	return state
+}
+
+// keepsGuards reports whether every other transaction's guard holds for the values in result.
+func (p *participant) keepsGuards(entry *lockEntry, column row.ColumnID, result kv.Interval) bool {
+	return entry == nil || contains(entry.getTotal(column).limit, result) || contains(entry.computeLimit(column, p.findHold(entry)), result)
 }
 
 // add decides a conditional change only if the decision holds for every outcome of the pending deltas
@@ -113,7 +167,7 @@ func (p *participant) add(op *request, result *Result) blocker {
 		return blocker{isMiss: true}
 	}
 	if stored == nil {
-		p.addHold(entry, key, true).shared |= row.Existence
+		p.addHold(entry, key, true).lockShared(row.Existence)
 		p.acceptLatestRead(owned, result)
 		return result.finishAdd(kv.NotMatched)
 	}
@@ -129,20 +183,20 @@ func (p *participant) add(op *request, result *Result) blocker {
 		state := p.inspectColumn(entry, delta.Column, field.Integer)
 		condition, bounds := shift(delta.Condition, -state.own), shift(delta.Bounds, -state.own-delta.Amount)
 		if overlap := intersect(condition, state.possible); overlap.Min > overlap.Max {
-			guard := kv.Interval{Min: -unbounded, Max: unbounded}
+			guard := newUnboundedInterval()
 			if state.possible.Max < condition.Min {
 				guard.Max = condition.Min - 1
 			} else if state.possible.Min > condition.Max {
 				guard.Min = condition.Max + 1
 			}
-			p.addHold(entry, key, true).addCounter(delta.Column, guard)
+			p.addHold(entry, key, true).extendCounter(delta.Column, guard, 0)
 			p.acceptLatestRead(owned, result)
 			return result.finishAdd(kv.NotMatched)
 		}
 		overlap, total := intersect(bounds, state.possible), state.own+delta.Amount
 		isOutOfBounds = isOutOfBounds || overlap.Min > overlap.Max
 		isDecided = isDecided && contains(intersect(condition, bounds), state.possible) &&
-			contains(state.allowed, kv.Interval{Min: total, Max: total})
+			p.keepsGuards(entry, delta.Column, shift(state.possible, total))
 		states, columns = append(states, state), columns|row.GetMask(delta.Column)
 	}
 	if isOutOfBounds {
@@ -162,8 +216,7 @@ func (p *participant) applyDeltas(op *request, target *hold, states []escrowColu
 	encoded := buffer[:0]
 	for index, delta := range op.deltas {
 		own := states[index].own
-		stake := target.addCounter(delta.Column, intersect(shift(delta.Condition, -own), shift(delta.Bounds, -own-delta.Amount)))
-		stake.change = kv.Interval{Min: min(stake.change.Min, own+delta.Amount), Max: max(stake.change.Max, own+delta.Amount)}
+		target.extendCounter(delta.Column, intersect(shift(delta.Condition, -own), shift(delta.Bounds, -own-delta.Amount)), own+delta.Amount)
 		encoded = row.AppendInteger(encoded, delta.Column, delta.Amount)
 	}
 	if previous := target.getVisibleWrite(0); previous != nil {

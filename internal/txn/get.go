@@ -146,7 +146,7 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 	case kv.Unlocked:
 		p.dependency = max(p.dependency, read.NewestProposal)
 	case kv.Shared:
-		p.addHold(entry, key, true).shared |= columns
+		p.addHold(entry, key, true).lockShared(columns)
 		p.acceptLatestRead(owned, result)
 	case kv.Exclusive:
 		locked := p.addHold(entry, key, true)

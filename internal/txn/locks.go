@@ -22,12 +22,18 @@ type lockEntry struct {
 	// waiters is in arrival order, except that those with a hold come first.
 	waiters            []*participant
 	preparedWriteCount int
+	// sharedColumns is a superset of what holds read, and preparedColumns of what prepared ones write. With
+	// totals they keep the cost of an operation on a hot row independent of the number of holds.
+	sharedColumns, preparedColumns row.Mask
+	totals                        []columnTotal
 }
 
 // hold is what one participant has on one key.
 type hold struct {
 	owner *participant
 	entry *lockEntry
+	// index is the position in entry.holds.
+	index int
 	// shared is the columns that others must not change before owner ends.
 	shared row.Mask
 	// writes holds deltas, then puts and deletes. Each element is the sum of those before it and itself.
@@ -70,6 +76,11 @@ func (h *hold) getWrittenColumns() row.Mask {
 		return 0
 	}
 	return h.writes[len(h.writes)-1].columns
+}
+
+func (h *hold) lockShared(columns row.Mask) {
+	h.shared |= columns
+	h.entry.sharedColumns |= columns
 }
 
 // isComplete reports whether w, which may be nil, determines the row without its stored version.
@@ -130,7 +141,7 @@ func (p *participant) addHold(entry *lockEntry, key []byte, mustCopy bool) *hold
 		e.locks[asString(key)] = entry
 	}
 	added := takeFree(&e.freeHolds)
-	added.owner, added.entry = p, entry
+	added.owner, added.entry, added.index = p, entry, len(entry.holds)
 	entry.holds, p.holds = append(entry.holds, added), append(p.holds, added)
 	p.memoryBytes += holdOverheadBytes
 	return added
@@ -173,8 +184,9 @@ func (p *participant) releaseLocks() {
 func (p *participant) releaseHold(released *hold) {
 	e, entry := p.engine, released.entry
 	last := len(entry.holds) - 1
-	entry.holds[slices.Index(entry.holds, released)] = entry.holds[last]
+	entry.holds[released.index], entry.holds[last].index = entry.holds[last], released.index
 	entry.holds = entry.holds[:last]
+	released.releaseCounters()
 	if entry.exclusive == released {
 		entry.exclusive = nil
 	}
@@ -196,7 +208,7 @@ func (e *Engine) wakeOrDelete(entry *lockEntry) {
 	if len(entry.holds) == 0 && len(entry.waiters) == 0 {
 		delete(e.locks, asString(entry.key))
 		if len(e.freeEntries) < maxFreeListLength {
-			*entry = lockEntry{holds: entry.holds}
+			*entry = lockEntry{holds: entry.holds, totals: entry.totals[:0]}
 			e.freeEntries = append(e.freeEntries, entry)
 		}
 		return
@@ -228,7 +240,7 @@ func (p *participant) canLockExclusively(entry *lockEntry) bool {
 
 // canLockShared reports whether p may lock columns of entry, which may be nil.
 func (p *participant) canLockShared(entry *lockEntry, columns row.Mask) bool {
-	if entry == nil {
+	if entry == nil || columns == row.Existence && entry.exclusive == nil {
 		return true
 	}
 	if columns != row.Existence && p.isBehindExclusive(entry) {
@@ -256,12 +268,15 @@ func (p *participant) isBehindExclusive(entry *lockEntry) bool {
 
 // findReader returns another transaction whose read lock keeps p from changing columns of key, or nil.
 func (p *participant) findReader(entry *lockEntry, key []byte, columns row.Mask) *participant {
-	if entry != nil {
+	if entry != nil && entry.sharedColumns&columns != 0 {
+		var shared row.Mask
 		for _, other := range entry.holds {
 			if other.shared&columns != 0 && other.owner != p {
 				return other.owner
 			}
+			shared |= other.shared
 		}
+		entry.sharedColumns = shared
 	}
 	if len(p.engine.rangeLocks) > 0 {
 		for _, lock := range p.engine.rangeLocks[keys.GetIndex(key)] {
@@ -273,18 +288,22 @@ func (p *participant) findReader(entry *lockEntry, key []byte, columns row.Mask)
 	return nil
 }
 
-// findPreparedWriter returns a transaction that changes columns of entry, which may be nil, and was
-// prepared at or below through.
-func (entry *lockEntry) findPreparedWriter(columns row.Mask, through hlc.Timestamp) *participant {
-	if entry == nil || entry.preparedWriteCount == 0 {
+// findPreparedWriter returns the last transaction that changes columns of entry, which may be nil, and was
+// prepared at or below through. The earlier ones usually end before it, so the caller waits once.
+func (entry *lockEntry) findPreparedWriter(columns row.Mask, through hlc.Timestamp) (writer *participant) {
+	if entry == nil || entry.preparedWriteCount == 0 || entry.preparedColumns&columns == 0 {
 		return nil
 	}
+	var written row.Mask
 	for _, other := range entry.holds {
-		if proposal := other.owner.proposal; proposal != 0 && proposal <= through && other.getWrittenColumns()&columns != 0 {
-			return other.owner
+		written |= other.getWrittenColumns()
+		proposal := other.owner.proposal
+		if proposal != 0 && proposal <= through && other.getWrittenColumns()&columns != 0 && (writer == nil || proposal > writer.proposal) {
+			writer = other.owner
 		}
 	}
-	return nil
+	entry.preparedColumns = written
+	return writer
 }
 
 // findPreparedWriter is lockEntry.findPreparedWriter for a span, or for the key span.Start if span.End is nil.

@@ -99,6 +99,7 @@ func (p *participant) markPrepared(proposal hlc.Timestamp) {
 	p.proposal, p.preparedAt = proposal, time.Now()
 	for _, written := range p.holds {
 		if entry := written.entry; len(written.writes) > 0 {
+			entry.preparedColumns |= written.getWrittenColumns()
 			if entry.preparedWriteCount++; entry.preparedWriteCount == 1 {
 				e.preparedKeys.Set(asString(entry.key), entry)
 			}
@@ -106,7 +107,7 @@ func (p *participant) markPrepared(proposal hlc.Timestamp) {
 	}
 	for _, tracked := range p.reads {
 		if key := tracked.span.Start; tracked.span.End == nil {
-			p.addHold(e.locks[string(key)], key, false).shared |= tracked.columns
+			p.addHold(e.locks[string(key)], key, false).lockShared(tracked.columns)
 		} else {
 			p.addRangeLock(tracked.span, tracked.columns)
 		}
