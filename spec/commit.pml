@@ -1,10 +1,12 @@
 // One transaction on three nodes: prepares, outcomes, resolution from votes, forgetting, recovery by
 // two controllers, node removal, and the proxy's outcome lookup. Node 0 coordinates. A sealed node
-// keeps running, but nothing that it logs becomes durable. Any message may be lost or delayed.
+// keeps running, but nothing that it logs becomes durable. Any message may be lost or delayed. The Prepare
+// is the first message that node 2 gets, so a query may find no participant there to end.
 //
 // variant NO_DURABLE_VOTE violates commit_has_all_prepares
 // variant NO_DURABLE_OWN_PREPARE violates commit_has_all_prepares
 // variant NO_BINDING_REFUSAL violates abort_lacks_a_prepare
+// variant NO_REMEMBERED_REFUSAL violates abort_lacks_a_prepare
 // variant NO_WAIT_AFTER_PREPARE violates abort_lacks_a_prepare
 // variant NO_SEAL_BEFORE_VOTE violates abort_lacks_a_prepare
 // variant NO_DURABLE_WATERMARK violates abort_lacks_a_prepare
@@ -111,7 +113,9 @@ inline count_vote(votes, node, answer) {
 }
 
 inline query_process(votes, node) {
-#ifndef NO_BINDING_REFUSAL
+#if defined(NO_REMEMBERED_REFUSAL)
+  if :: memory[node] == OPEN && node != 2 -> memory[node] = ENDED :: else fi;
+#elif !defined(NO_BINDING_REFUSAL)
   if :: memory[node] == OPEN -> memory[node] = ENDED :: else fi;
 #endif
   count_vote(votes, node, memory[node])

@@ -1,7 +1,9 @@
 // Read validation and read locks at commit. Node k owns key k. Two transactions each read any of the keys
 // at a snapshot and write at least one, on one node or on both. Each committed transaction must have read
 // the state just below its commit timestamp, so that timestamp order is a serial order. Two that are
-// prepared must never wait for each other. Durability is left to commit.pml.
+// prepared must never wait for each other. A write on another node may travel with the Prepare. A transaction
+// may take over the lock of a prepared one, and must then commit later. Durability is left to commit.pml and
+// dependency.pml.
 //
 // variant NO_READ_VALIDATION violates reads_hold_at_commit
 // variant NO_PREPARED_WRITER_CHECK violates reads_hold_at_commit
@@ -9,17 +11,20 @@
 // variant NO_HIGHEST_PROPOSAL violates reads_hold_at_commit
 // variant NO_OBSERVED_OUTCOME violates reads_hold_at_commit
 // variant NO_REFUSAL violates prepares_never_cross
+// variant NO_REFUSAL_OF_CARRIED_WRITE violates prepares_never_cross
+// variant NO_TAKEOVER_BEFORE_PREPARE violates dependencies_never_cross
+// variant NO_VOTE_ABOVE_DEPENDENCY violates dependent_commits_later
 
 #define SKEW 4
 #define BIT(index) (1 << (index))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
-bool reads_hold_at_commit, prepares_never_cross;
+bool reads_hold_at_commit, prepares_never_cross, dependencies_never_cross, dependent_commits_later;
 
 // Every mask has one bit per key, and so per node. seen_mask holds the reads that saw the other's write.
 typedef Transaction {
   byte coordinator; byte reads; byte writes; byte snapshot; byte read_mask; byte seen_mask; byte locked_mask;
-  byte prepared_mask; byte applied_mask; byte waiting_mask; byte proposal[2]; byte commit
+  byte prepared_mask; byte applied_mask; byte waiting_mask; byte inherited_mask; byte proposal[2]; byte commit
 }
 Transaction transaction[2];
 byte clock[2];
@@ -51,11 +56,19 @@ bool has_started;
 #define MEETS_READER (HAS(T.writes) && HAS(U.prepared_mask) && HAS(U.reads))
 #endif
 
+#define MEETS_LOCK (HAS(T.writes) && !HAS(T.locked_mask) && HAS(U.locked_mask))
+
+#ifdef NO_TAKEOVER_BEFORE_PREPARE
+#define MAY_TAKE_OVER true
+#else
+#define MAY_TAKE_OVER (T.prepared_mask == 0)
+#endif
+
 // The coordinator's participant prepares first.
-#define CAN_PREPARE (T.snapshot != 0 && T.commit == 0 && T.read_mask == T.reads && T.locked_mask == T.writes && \
+#define CAN_PREPARE (T.snapshot != 0 && T.commit == 0 && T.read_mask == T.reads && (T.writes & ~T.locked_mask & BIT(T.coordinator)) == 0 && \
                      HAS(PARTICIPANTS) && !HAS(T.prepared_mask) && (n == T.coordinator || T.prepared_mask != 0))
 
-inline abort_transaction() { T.snapshot = 0; T.read_mask = 0; T.seen_mask = 0; T.locked_mask = 0; T.prepared_mask = 0; T.waiting_mask = 0; T.writes = 0 }
+inline abort_transaction() { T.snapshot = 0; T.read_mask = 0; T.seen_mask = 0; T.locked_mask = 0; T.prepared_mask = 0; T.waiting_mask = 0; T.inherited_mask = 0; T.writes = 0 }
 
 // One process for each transaction and node.
 active [4] proctype Participant() {
@@ -72,18 +85,26 @@ active [4] proctype Participant() {
        if :: HAS_OTHER_WRITTEN && U.commit <= T.snapshot -> T.seen_mask = T.seen_mask | BIT(n) :: else fi
      }
   :: d_step { T.commit == 0 && HAS(T.writes) && !HAS(T.locked_mask) && !HAS(U.locked_mask) -> T.locked_mask = T.locked_mask | BIT(n) }
+  :: d_step { // takeOverLock
+       T.commit == 0 && MEETS_LOCK && HAS(U.prepared_mask) && MAY_TAKE_OVER ->
+       T.locked_mask = T.locked_mask | BIT(n); T.inherited_mask = T.inherited_mask | BIT(n);
+       assert(dependencies_never_cross || !U.inherited_mask)
+     }
 
   // logWrites
   :: d_step {
-       CAN_PREPARE && !IS_STALE && !MEETS_WRITER && !MEETS_READER ->
+       CAN_PREPARE && !IS_STALE && !MEETS_WRITER && !MEETS_READER && !MEETS_LOCK ->
+       T.locked_mask = T.locked_mask | (T.writes & BIT(n));
        clock[n] = MAX(clock[n], T.snapshot) + 1; T.proposal[n] = clock[n];
        T.prepared_mask = T.prepared_mask | BIT(n); T.waiting_mask = 0
      }
   :: d_step { CAN_PREPARE && IS_STALE -> abort_transaction() }
   :: d_step {
-       CAN_PREPARE && (MEETS_WRITER || MEETS_READER) ->
-#ifdef NO_REFUSAL
+       CAN_PREPARE && (MEETS_WRITER || MEETS_READER || MEETS_LOCK) ->
+#if defined(NO_REFUSAL)
        T.waiting_mask = BIT(n);
+#elif defined(NO_REFUSAL_OF_CARRIED_WRITE)
+       if :: n == T.coordinator || MEETS_LOCK -> T.waiting_mask = BIT(n) :: else -> abort_transaction() fi;
 #else
        if :: n == T.coordinator -> T.waiting_mask = BIT(n) :: else -> abort_transaction() fi;
 #endif
@@ -91,12 +112,16 @@ active [4] proctype Participant() {
      }
 
   :: d_step {
-       n == T.coordinator && T.commit == 0 && T.snapshot != 0 && T.prepared_mask == PARTICIPANTS ->
+       n == T.coordinator && T.commit == 0 && T.snapshot != 0 && T.prepared_mask == PARTICIPANTS && (T.inherited_mask & ~U.applied_mask) == 0 ->
 #ifdef NO_HIGHEST_PROPOSAL
-       T.commit = T.proposal[n]
+       T.commit = T.proposal[n];
 #else
-       T.commit = MAX(T.proposal[0], T.proposal[1])
+       T.commit = MAX(T.proposal[0], T.proposal[1]);
 #endif
+#ifndef NO_VOTE_ABOVE_DEPENDENCY
+       T.commit = MAX(T.commit, (T.inherited_mask -> U.commit + 1 : 0));
+#endif
+       assert(dependent_commits_later || !T.inherited_mask || T.commit > U.commit)
      }
   :: d_step { // the outcome
        T.commit != 0 && HAS(T.prepared_mask) ->

@@ -22,11 +22,13 @@ const (
 	Deadlock
 	Move
 	Overload
+	// Cascade means that a transaction whose lock this one took over has aborted.
+	Cascade
 	SchemaChange
 )
 
 func (c Cause) String() string {
-	return [...]string{"conflict", "deadlock", "move", "overload", "schema change"}[c]
+	return [...]string{"conflict", "deadlock", "move", "overload", "cascading abort", "schema change"}[c]
 }
 
 // RetryError reports that the transaction did not and will not commit, and that a retry may succeed.

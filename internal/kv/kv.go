@@ -27,6 +27,10 @@ type Options struct {
 	// Priority is Txn.GetPriority of the first attempt, or 0 for the first attempt itself.
 	// The youngest transaction of a deadlock aborts, so a retry that keeps its priority cannot starve.
 	Priority uint64
+	// MayTakeOverLocks lets the transaction, until its first Confirm, lock a row whose writer is committing, and
+	// read that write. If the writer aborts, so does this transaction, and RestartFrom fails. Until Confirm or
+	// Commit succeeds, its other reads may lack the writer's changes. LockReads and a lock timeout override it.
+	MayTakeOverLocks bool
 	// Redirect makes the first operation fail with *RedirectError if another node owns its key.
 	Redirect bool
 	// OwnerDeadline ends a wait for a partition's owner that starts before it, for a request that has already
@@ -96,7 +100,7 @@ type Txn interface {
 	Rollback()
 }
 
-// Speculator is a Txn that can send writes and expected reads to other nodes without waiting for them.
+// Speculator is a Txn that can buffer writes and expected reads on other nodes until its next request to them.
 type Speculator interface {
 	// Speculate allows or forbids that until the next Confirm, in a first attempt. If such an operation does not have
 	// its expected result, a later call fails with *RetryError, and the retry reports the exact result.

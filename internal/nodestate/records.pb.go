@@ -104,7 +104,11 @@ type Record struct {
 	// ACQUIRE
 	Handoffs []*cluster.Handoff `protobuf:"bytes,11,rep,name=handoffs,proto3" json:"handoffs,omitempty"`
 	// COMMIT and PREPARE: sorted files that hold a large write set, oldest first. They precede writes.
-	Ingests       []*Ingest `protobuf:"bytes,12,rep,name=ingests,proto3" json:"ingests,omitempty"`
+	Ingests []*Ingest `protobuf:"bytes,12,rep,name=ingests,proto3" json:"ingests,omitempty"`
+	// PREPARE: the transactions, prepared on this node and undecided, whose locks this one took over. The vote
+	// counts only if they commit, and lies above their commit timestamps. The abort of a dependent is logged
+	// before that of its dependency.
+	Dependencies  []*Dependency `protobuf:"bytes,13,rep,name=dependencies,proto3" json:"dependencies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +227,65 @@ func (x *Record) GetIngests() []*Ingest {
 	return nil
 }
 
+func (x *Record) GetDependencies() []*Dependency {
+	if x != nil {
+		return x.Dependencies
+	}
+	return nil
+}
+
+type Dependency struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Coordinator   uint64                 `protobuf:"varint,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dependency) Reset() {
+	*x = Dependency{}
+	mi := &file_internal_nodestate_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dependency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dependency) ProtoMessage() {}
+
+func (x *Dependency) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_nodestate_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dependency.ProtoReflect.Descriptor instead.
+func (*Dependency) Descriptor() ([]byte, []int) {
+	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Dependency) GetCoordinator() uint64 {
+	if x != nil {
+		return x.Coordinator
+	}
+	return 0
+}
+
+func (x *Dependency) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 type File struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -233,7 +296,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_nodestate_records_proto_msgTypes[1]
+	mi := &file_internal_nodestate_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +308,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodestate_records_proto_msgTypes[1]
+	mi := &file_internal_nodestate_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +321,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{1}
+	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *File) GetNode() uint64 {
@@ -284,7 +347,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_internal_nodestate_records_proto_msgTypes[2]
+	mi := &file_internal_nodestate_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +359,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodestate_records_proto_msgTypes[2]
+	mi := &file_internal_nodestate_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +372,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{2}
+	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ingest) GetFiles() []*partition.FileReference {
@@ -335,7 +398,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_nodestate_records_proto_msgTypes[3]
+	mi := &file_internal_nodestate_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +410,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodestate_records_proto_msgTypes[3]
+	mi := &file_internal_nodestate_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +423,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{3}
+	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Checkpoint) GetTimestamp() uint64 {
@@ -415,7 +478,7 @@ type OwnedImage struct {
 
 func (x *OwnedImage) Reset() {
 	*x = OwnedImage{}
-	mi := &file_internal_nodestate_records_proto_msgTypes[4]
+	mi := &file_internal_nodestate_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +490,7 @@ func (x *OwnedImage) String() string {
 func (*OwnedImage) ProtoMessage() {}
 
 func (x *OwnedImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodestate_records_proto_msgTypes[4]
+	mi := &file_internal_nodestate_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +503,7 @@ func (x *OwnedImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnedImage.ProtoReflect.Descriptor instead.
 func (*OwnedImage) Descriptor() ([]byte, []int) {
-	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OwnedImage) GetRange() *cluster.Range {
@@ -468,7 +531,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_nodestate_records_proto_msgTypes[5]
+	mi := &file_internal_nodestate_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +543,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodestate_records_proto_msgTypes[5]
+	mi := &file_internal_nodestate_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +556,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Release) GetHandoff() *cluster.Handoff {
@@ -521,7 +584,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_nodestate_records_proto_msgTypes[6]
+	mi := &file_internal_nodestate_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +596,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodestate_records_proto_msgTypes[6]
+	mi := &file_internal_nodestate_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +609,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Prepared) GetProposal() uint64 {
@@ -576,7 +639,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_nodestate_records_proto_msgTypes[7]
+	mi := &file_internal_nodestate_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +651,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_nodestate_records_proto_msgTypes[7]
+	mi := &file_internal_nodestate_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +664,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_nodestate_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Decision) GetCoordinator() uint64 {
@@ -636,7 +699,7 @@ var File_internal_nodestate_records_proto protoreflect.FileDescriptor
 
 const file_internal_nodestate_records_proto_rawDesc = "" +
 	"\n" +
-	" internal/nodestate/records.proto\x12\x0fspate.nodestate\x1a\x1cinternal/cluster/state.proto\x1a\x1einternal/cluster/control.proto\x1a\"internal/partition/partition.proto\"\xa4\x04\n" +
+	" internal/nodestate/records.proto\x12\x0fspate.nodestate\x1a\x1cinternal/cluster/state.proto\x1a\x1einternal/cluster/control.proto\x1a\"internal/partition/partition.proto\"\xe5\x04\n" +
 	"\x06Record\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.spate.nodestate.Record.KindR\x04kind\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\fR\x06writes\x12\x1d\n" +
@@ -652,14 +715,19 @@ const file_internal_nodestate_records_proto_rawDesc = "" +
 	"sent_files\x18\n" +
 	" \x03(\v2\x15.spate.nodestate.FileR\tsentFiles\x122\n" +
 	"\bhandoffs\x18\v \x03(\v2\x16.spate.cluster.HandoffR\bhandoffs\x121\n" +
-	"\aingests\x18\f \x03(\v2\x17.spate.nodestate.IngestR\aingests\"F\n" +
+	"\aingests\x18\f \x03(\v2\x17.spate.nodestate.IngestR\aingests\x12?\n" +
+	"\fdependencies\x18\r \x03(\v2\x1b.spate.nodestate.DependencyR\fdependencies\"F\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x00\x12\v\n" +
 	"\aPREPARE\x10\x01\x12\v\n" +
 	"\aOUTCOME\x10\x02\x12\v\n" +
 	"\aRESHAPE\x10\x03\x12\v\n" +
-	"\aACQUIRE\x10\x04\"6\n" +
+	"\aACQUIRE\x10\x04\"D\n" +
+	"\n" +
+	"Dependency\x12 \n" +
+	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\"6\n" +
 	"\x04File\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\">\n" +
@@ -704,44 +772,46 @@ func file_internal_nodestate_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_nodestate_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_nodestate_records_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_nodestate_records_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_nodestate_records_proto_goTypes = []any{
 	(Record_Kind)(0),                // 0: spate.nodestate.Record.Kind
 	(*Record)(nil),                  // 1: spate.nodestate.Record
-	(*File)(nil),                    // 2: spate.nodestate.File
-	(*Ingest)(nil),                  // 3: spate.nodestate.Ingest
-	(*Checkpoint)(nil),              // 4: spate.nodestate.Checkpoint
-	(*OwnedImage)(nil),              // 5: spate.nodestate.OwnedImage
-	(*Release)(nil),                 // 6: spate.nodestate.Release
-	(*Prepared)(nil),                // 7: spate.nodestate.Prepared
-	(*Decision)(nil),                // 8: spate.nodestate.Decision
-	(*cluster.Intent)(nil),          // 9: spate.cluster.Intent
-	(*cluster.Handoff)(nil),         // 10: spate.cluster.Handoff
-	(*partition.FileReference)(nil), // 11: spate.partition.FileReference
-	(*cluster.Range)(nil),           // 12: spate.cluster.Range
-	(*partition.Image)(nil),         // 13: spate.partition.Image
+	(*Dependency)(nil),              // 2: spate.nodestate.Dependency
+	(*File)(nil),                    // 3: spate.nodestate.File
+	(*Ingest)(nil),                  // 4: spate.nodestate.Ingest
+	(*Checkpoint)(nil),              // 5: spate.nodestate.Checkpoint
+	(*OwnedImage)(nil),              // 6: spate.nodestate.OwnedImage
+	(*Release)(nil),                 // 7: spate.nodestate.Release
+	(*Prepared)(nil),                // 8: spate.nodestate.Prepared
+	(*Decision)(nil),                // 9: spate.nodestate.Decision
+	(*cluster.Intent)(nil),          // 10: spate.cluster.Intent
+	(*cluster.Handoff)(nil),         // 11: spate.cluster.Handoff
+	(*partition.FileReference)(nil), // 12: spate.partition.FileReference
+	(*cluster.Range)(nil),           // 13: spate.cluster.Range
+	(*partition.Image)(nil),         // 14: spate.partition.Image
 }
 var file_internal_nodestate_records_proto_depIdxs = []int32{
 	0,  // 0: spate.nodestate.Record.kind:type_name -> spate.nodestate.Record.Kind
-	9,  // 1: spate.nodestate.Record.intent:type_name -> spate.cluster.Intent
-	2,  // 2: spate.nodestate.Record.sent_files:type_name -> spate.nodestate.File
-	10, // 3: spate.nodestate.Record.handoffs:type_name -> spate.cluster.Handoff
-	3,  // 4: spate.nodestate.Record.ingests:type_name -> spate.nodestate.Ingest
-	11, // 5: spate.nodestate.Ingest.files:type_name -> spate.partition.FileReference
-	5,  // 6: spate.nodestate.Checkpoint.partitions:type_name -> spate.nodestate.OwnedImage
-	6,  // 7: spate.nodestate.Checkpoint.releases:type_name -> spate.nodestate.Release
-	7,  // 8: spate.nodestate.Checkpoint.prepared:type_name -> spate.nodestate.Prepared
-	8,  // 9: spate.nodestate.Checkpoint.decisions:type_name -> spate.nodestate.Decision
-	12, // 10: spate.nodestate.OwnedImage.range:type_name -> spate.cluster.Range
-	13, // 11: spate.nodestate.OwnedImage.image:type_name -> spate.partition.Image
-	10, // 12: spate.nodestate.Release.handoff:type_name -> spate.cluster.Handoff
-	2,  // 13: spate.nodestate.Release.files:type_name -> spate.nodestate.File
-	1,  // 14: spate.nodestate.Prepared.record:type_name -> spate.nodestate.Record
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 1: spate.nodestate.Record.intent:type_name -> spate.cluster.Intent
+	3,  // 2: spate.nodestate.Record.sent_files:type_name -> spate.nodestate.File
+	11, // 3: spate.nodestate.Record.handoffs:type_name -> spate.cluster.Handoff
+	4,  // 4: spate.nodestate.Record.ingests:type_name -> spate.nodestate.Ingest
+	2,  // 5: spate.nodestate.Record.dependencies:type_name -> spate.nodestate.Dependency
+	12, // 6: spate.nodestate.Ingest.files:type_name -> spate.partition.FileReference
+	6,  // 7: spate.nodestate.Checkpoint.partitions:type_name -> spate.nodestate.OwnedImage
+	7,  // 8: spate.nodestate.Checkpoint.releases:type_name -> spate.nodestate.Release
+	8,  // 9: spate.nodestate.Checkpoint.prepared:type_name -> spate.nodestate.Prepared
+	9,  // 10: spate.nodestate.Checkpoint.decisions:type_name -> spate.nodestate.Decision
+	13, // 11: spate.nodestate.OwnedImage.range:type_name -> spate.cluster.Range
+	14, // 12: spate.nodestate.OwnedImage.image:type_name -> spate.partition.Image
+	11, // 13: spate.nodestate.Release.handoff:type_name -> spate.cluster.Handoff
+	3,  // 14: spate.nodestate.Release.files:type_name -> spate.nodestate.File
+	1,  // 15: spate.nodestate.Prepared.record:type_name -> spate.nodestate.Record
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_nodestate_records_proto_init() }
@@ -755,7 +825,7 @@ func file_internal_nodestate_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_nodestate_records_proto_rawDesc), len(file_internal_nodestate_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -158,10 +158,26 @@ func (s *State) applyWrites(record *Record, commit, proposal hlc.Timestamp) (err
 	return nil
 }
 
-// GetVote returns what the applied records say about a transaction.
+// GetTransactionID returns the transaction that d names.
+func (d *Dependency) GetTransactionID() vote.TransactionID {
+	return vote.TransactionID{Coordinator: d.Coordinator, Start: d.Start}
+}
+
+// GetVoteTimestamp returns the proposal of prepared, raised above the dependencies that have committed. One
+// that has been forgotten committed below the proposal.
+func (s *State) GetVoteTimestamp(prepared *Prepared) hlc.Timestamp {
+	timestamp := prepared.Proposal
+	for _, dependency := range prepared.Record.Dependencies {
+		timestamp = max(timestamp, s.decisions[dependency.GetTransactionID()].commit+1)
+	}
+	return timestamp
+}
+
+// GetVote returns what the applied records say about a transaction. The answer PREPARED is conditional while
+// one of the transaction's dependencies is prepared too.
 func (s *State) GetVote(id vote.TransactionID) *vote.Vote {
 	if prepared := s.Prepared[id]; prepared != nil {
-		return &vote.Vote{Status: vote.Vote_PREPARED, Timestamp: prepared.Proposal}
+		return &vote.Vote{Status: vote.Vote_PREPARED, Timestamp: s.GetVoteTimestamp(prepared)}
 	}
 	if decided, ok := s.decisions[id]; ok {
 		return &vote.Vote{Status: vote.Vote_COMMITTED, Timestamp: decided.commit}
@@ -172,6 +188,10 @@ func (s *State) GetVote(id vote.TransactionID) *vote.Vote {
 // ForgetDecisions drops the commits that no participant can ask about any more (I9): every node below
 // nextNode has durably resolved its proposals below resolvedBefore.
 func (s *State) ForgetDecisions(resolvedBefore hlc.Timestamp, nextNode uint64) {
+	// resolvedBefore ignores this node once it has been recovered, but its votes must stay what they were.
+	for _, prepared := range s.Prepared {
+		resolvedBefore = min(resolvedBefore, prepared.Proposal)
+	}
 	for id, decided := range s.decisions {
 		if decided.commit < resolvedBefore && decided.highestParticipant < nextNode {
 			delete(s.decisions, id)

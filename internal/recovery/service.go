@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"spate/internal/cluster"
@@ -37,7 +36,7 @@ type sealedLog struct {
 	state *nodestate.State
 	files *partition.Store
 	// prepared holds the votes in the log, which stay the answer whatever Recover concludes.
-	prepared map[vote.TransactionID]*nodestate.Prepared
+	prepared map[vote.TransactionID]*inDoubt
 	floor    hlc.Timestamp
 }
 
@@ -114,7 +113,7 @@ func (s *Service) loadSealed(ctx context.Context, node *cluster.Node) (*sealedLo
 		if err != nil {
 			return nil, err
 		}
-		return &sealedLog{state: state, files: files, floor: floor, prepared: maps.Clone(state.Prepared)}, nil
+		return &sealedLog{state: state, files: files, floor: floor, prepared: listInDoubt(state)}, nil
 	})
 }
 
@@ -140,20 +139,7 @@ func (s *Service) Recover(ctx context.Context, id, term uint64) (*cluster.Checkp
 	if err != nil {
 		return nil, err
 	}
-	group, groupCtx := errgroup.WithContext(ctx)
-	for transaction, prepared := range log.prepared {
-		group.Go(func() error {
-			commit, err := s.resolver.Resolve(groupCtx, transaction, prepared.Record.Participants, id, prepared.Proposal)
-			log.mu.Lock()
-			defer log.mu.Unlock()
-			if err != nil || log.state.Prepared[transaction] == nil {
-				return err
-			}
-			log.floor = max(log.floor, commit)
-			return log.state.ApplyOutcome(transaction, commit)
-		})
-	}
-	if err := group.Wait(); err != nil {
+	if err := s.resolveInDoubt(ctx, id, log); err != nil {
 		return nil, err
 	}
 	sequence := (term + 1) << termShift
@@ -240,7 +226,11 @@ func (s *Service) queryVote(ctx context.Context, query *vote.Query) (*vote.Vote,
 		return nil, err
 	}
 	if prepared := log.prepared[id]; prepared != nil {
-		return &vote.Vote{Status: vote.Vote_PREPARED, Timestamp: prepared.Proposal}, nil
+		timestamp, err := prepared.waitForVote(ctx)
+		if timestamp == 0 {
+			return &vote.Vote{Status: vote.Vote_REFUSED}, err
+		}
+		return &vote.Vote{Status: vote.Vote_PREPARED, Timestamp: timestamp}, nil
 	}
 	log.mu.Lock()
 	defer log.mu.Unlock()

@@ -142,6 +142,8 @@ func (w *worker) runWithRetries() *Reply {
 	options := kv.Options{
 		Deferrable: w.settings.IsDeferrable && w.settings.IsReadOnly,
 		Redirect:   w.request.Placement == Placement_BY_FIRST_KEY,
+		// The replies of an interactive transaction would wait for the previous holder's outcome anyway.
+		MayTakeOverLocks: w.request.IsFirst && w.request.IsLast,
 	}
 	if waited := time.Duration(w.request.WaitedNanos); waited > 0 {
 		options.OwnerDeadline = w.arrival.Add(max(MaxPartitionWait-waited-replyMargin, replyMargin))
@@ -171,10 +173,12 @@ func (w *worker) runWithRetries() *Reply {
 		if !ok || !w.isRetryAllowed(retry, attemptCount) {
 			return w.newFailureReply(err)
 		}
-		if retry.Cause != kv.Move {
+		if retry.Cause == kv.Move {
+			if reply := w.handBackIfMoved(); reply != nil {
+				return reply
+			}
+		} else if retry.Cause != kv.Cascade {
 			conflictCount++
-		} else if reply := w.handBackIfMoved(); reply != nil {
-			return reply
 		}
 		w.server.Counters.Retries.Add(1)
 		w.pauseBeforeRetry(attemptCount)

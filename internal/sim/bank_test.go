@@ -68,7 +68,11 @@ func (b *bank) change(ctx context.Context, random *rand.Rand, account int64, bod
 	b.outcomes = append(b.outcomes, inDoubt)
 	b.mu.Unlock()
 	key := encodeKey(ledgerIndex, account, int64(id))
-	err := runOnce(ctx, b.cluster.PickNode().Engine, kv.Options{LockReads: random.IntN(8) == 0}, func(txn kv.Txn) error { return body(txn, key) })
+	options := kv.Options{LockReads: random.IntN(8) == 0, MayTakeOverLocks: random.IntN(4) > 0}
+	err := runOnce(ctx, b.cluster.PickNode().Engine, options, func(txn kv.Txn) error {
+		txn.(kv.Speculator).Speculate(random.IntN(2) == 0)
+		return body(txn, key)
+	})
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	switch {

@@ -33,10 +33,11 @@ const (
 var requiredCounters = []string{
 	"txn.SingleNodeCommits", "txn.MultiNodeCommits", "txn.Conflicts", "txn.Deadlocks", "txn.RefusedPrepares", "txn.Resolutions",
 	"txn.SnapshotAdvances", "txn.LockWaits", "txn.StorageReads", "txn.MoveAborts", "txn.FailedSpeculations",
+	"txn.LockTakeovers", "txn.CascadingAborts",
 	"proxy.Redirects", "proxy.RetryableErrors", "proxy.UnavailableErrors", "proxy.Lookups", "proxy.Reruns",
 	"store.PreconditionFailures", "store.Tails", "store.Errors", "store.LostReplies", "store.Duplicates",
 	"cluster.Moves", "cluster.Splits", "cluster.Merges", "cluster.Seals", "cluster.Takeovers", "node.FencedExits",
-	"bank.Acknowledged", "bank.Audits", "sql.Lists", "sql.Increments", "sql.Sales", "sql.Claims", "sql.LostClaims", "sql.SoldOut", "sql.SchemaChanges", "sql.IndexChecks",
+	"bank.Acknowledged", "bank.Audits", "sql.Lists", "sql.Increments", "sql.Sales", "sql.Claims", "sql.Numbers", "sql.LostClaims", "sql.SoldOut", "sql.SchemaChanges", "sql.IndexChecks",
 }
 
 // workload is what the clients of a random run do.

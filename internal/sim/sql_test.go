@@ -52,9 +52,10 @@ type sqlWorkload struct {
 	lastID   int64
 	history  []listappend.Transaction
 	// increments holds the acknowledged and the possible increments of each row of counters.
-	increments [keyCount]struct{ acknowledged, possible int64 }
-	sales      map[int64]check.Outcome
-	claims     []claim
+	increments     [keyCount]struct{ acknowledged, possible int64 }
+	sales          map[int64]check.Outcome
+	claims         []claim
+	numberRequests []numberRequest
 	// addedColumn is the number of the last column whose addition was acknowledged, or 0.
 	addedColumn int64
 }
@@ -64,7 +65,7 @@ func newSQLWorkload(t *testing.T, c *Cluster) *sqlWorkload {
 	c.StartProxy()
 	w := &sqlWorkload{t: t, cluster: c, counters: Counters{}, sales: map[int64]check.Outcome{}}
 	w.admin = newSQLClient(t, c, rand.New(rand.NewPCG(c.options.Seed, 3)))
-	w.admin.mustRunScript(sqlSchema + ";" + claimSchema)
+	w.admin.mustRunScript(sqlSchema + ";" + claimSchema + ";" + numberSchema)
 	w.group = splitTable(w.admin, "lists", keyCount/6, keyCount)
 	return w
 }
@@ -93,7 +94,7 @@ func (w *sqlWorkload) drawRoute(random *rand.Rand) []byte {
 func (w *sqlWorkload) runClient(index int, random *rand.Rand, isRunning func() bool) {
 	client := newSQLClient(w.t, w.cluster, random)
 	increment := func(client *sqlClient) { w.increment(client, int64(index)) }
-	operations := []func(*sqlClient){w.runLists, w.runLists, w.runLists, w.runLists, increment, increment, w.buySeat, w.claimSeats, w.writeItem, w.writeItem}
+	operations := []func(*sqlClient){w.runLists, w.runLists, w.runLists, w.runLists, increment, increment, w.buySeat, w.claimSeats, w.takeNumbers, w.writeItem, w.writeItem}
 	if index == 0 {
 		operations = []func(*sqlClient){w.runLists, w.writeItem, w.changeSchema}
 	}
@@ -215,6 +216,7 @@ func (w *sqlWorkload) checkFinalState() {
 	}
 
 	w.checkClaims()
+	w.checkNumbers()
 	w.admin.mustRunScript(createIndex)
 	w.compareIndex(w.admin.mustRunScript(readIndexAndTable))
 }

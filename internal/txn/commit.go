@@ -23,6 +23,9 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 	if err := t.settle(ctx); err != nil {
 		return err
 	}
+	if err := t.resolveDependencies(ctx); err != nil {
+		return err
+	}
 	if _, err := t.runAt(ctx, e.Node, t.newRequest(Operation_CONFIRM)); err != nil {
 		return err
 	}
@@ -109,10 +112,10 @@ func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
 		}
 		return err
 	}
-	if err := t.settle(ctx); err != nil {
+	if err := t.announceCatalogChanges(ctx); err != nil {
 		return err
 	}
-	if err := t.announceCatalogChanges(ctx); err != nil {
+	if err := t.addBufferedRemotes(ctx); err != nil {
 		return err
 	}
 	op := t.newRequest(Operation_COMMIT)
@@ -138,36 +141,57 @@ func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
 	return nil
 }
 
-// collectVotes completes a commit whose local participant is prepared. It never aborts on a timeout: a
-// vote that does not arrive is resolved from the participant or its sealed log (I9).
-func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
-	e, p := t.engine, &t.local
-	t.isFinished = true
-	missingCount, commit := len(t.remotes)+1, proposal
-	countVote := func(result *Result, err error) {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		switch {
-		case err != nil:
-			p.startResolving()
-		case result.Status != Result_OK:
-			p.decide(0, &kv.RetryError{Cause: kv.Cause(min(result.Cause, uint32(kv.SchemaChange))), Detail: result.Detail})
-		default:
-			commit = max(commit, result.Timestamp)
-			if missingCount--; missingCount == 0 {
-				p.decide(commit, nil)
-			}
-		}
+// ballot counts the votes for a transaction whose local participant is prepared. Engine.mu guards it.
+type ballot struct {
+	participant  *participant
+	missingCount int
+	commit       hlc.Timestamp
+}
+
+func (b *ballot) addVote(timestamp hlc.Timestamp) {
+	b.commit = max(b.commit, timestamp)
+	if b.missingCount--; b.missingCount == 0 {
+		b.participant.decide(b.commit, nil)
 	}
-	op.IsFirst = false
+}
+
+// addReply never aborts on a timeout: a vote that does not arrive is resolved from the participant or its
+// sealed log (I9).
+func (b *ballot) addReply(result *Result, err error) {
+	e, p := b.participant.engine, b.participant
+	if err == nil && result.GetHint() != nil {
+		e.Cluster.Learn(result.Hint)
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	switch {
+	case err != nil:
+		p.startResolving()
+	case result.GetStatus() != Result_OK:
+		p.decide(0, &kv.RetryError{Cause: kv.Cause(min(result.Cause, uint32(kv.SchemaChange))), Detail: result.Detail})
+	default:
+		b.addVote(result.GetTimestamp())
+	}
+}
+
+// collectVotes completes a commit whose local participant is prepared. Without remote participants it only waits
+// for its dependencies, and is applied before it is durable, like any commit on one node.
+func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
+	e, p, barrier := t.engine, &t.local, wal.Barrier{Stamp: proposal}
+	t.isFinished = true
+	votes := &ballot{participant: p, missingCount: 1}
+	if len(t.remotes) > 0 {
+		votes.missingCount += len(t.remotes) + 1
+		e.Log.Notify(barrier, func(err error) { votes.addReply(nil, err) })
+	}
 	for _, r := range t.remotes {
 		result := &Result{}
-		r.conn.Go(methodOperate, op.Operation, result, func(err error) { countVote(result, err) })
+		op.Preceding = t.speculation.takeBuffered(r.node)
+		r.send(op, result, func(err error) { votes.addReply(result, err) })
 	}
 	t.releaseScratch()
-	e.Log.Notify(wal.Barrier{Stamp: proposal}, func(err error) { countVote(&Result{}, err) })
 	e.mu.Lock()
-	if p.wake == nil {
+	if p.notifyVote(votes.addVote); p.wake == nil {
 		p.wake = make(chan struct{}, 1)
 	}
 	for !p.hasEnded {
@@ -181,10 +205,16 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 	}
 	e.mu.Unlock()
 	t.finish(p.commit)
-	if p.commit == 0 {
+	switch {
+	case p.commit == 0:
 		return p.failure
+	case len(t.remotes) > 0:
+		e.Statistics.MultiNodeCommits.Add(1)
+	case e.Log.Wait(context.Background(), barrier) != nil:
+		return kv.ErrInDoubt
+	default:
+		e.Statistics.SingleNodeCommits.Add(1)
 	}
-	e.Statistics.MultiNodeCommits.Add(1)
 	return nil
 }
 

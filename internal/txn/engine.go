@@ -54,6 +54,7 @@ type Config struct {
 type Statistics struct {
 	SingleNodeCommits, MultiNodeCommits, Conflicts, Deadlocks, RefusedPrepares, Resolutions atomic.Uint64
 	FailedSpeculations, SnapshotAdvances, LockWaits, StorageReads, MoveAborts               atomic.Uint64
+	LockTakeovers, CascadingAborts                                                          atomic.Uint64
 }
 
 // Engine is the transaction layer of one compute node. It implements kv.DB.
@@ -94,6 +95,8 @@ type Engine struct {
 	undurableOutcomes []loggedOutcome
 	// resolvedAt is the clock at the last GetResolvedBefore.
 	resolvedAt hlc.Timestamp
+	// refusedThrough is at or above the start of every transaction for which a vote query got a refusal.
+	refusedThrough hlc.Timestamp
 
 	catalog catalogState
 	// closing holds the routes that are being released.

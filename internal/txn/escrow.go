@@ -95,10 +95,14 @@ func (entry *lockEntry) computeLimit(column row.ColumnID, own *hold) kv.Interval
 	return limit
 }
 
-func addIntervals(a, b kv.Interval) kv.Interval { return kv.Interval{Min: a.Min + b.Min, Max: a.Max + b.Max} }
+func addIntervals(a, b kv.Interval) kv.Interval {
+	return kv.Interval{Min: a.Min + b.Min, Max: a.Max + b.Max}
+}
 
 // subtractIntervals is the inverse of addIntervals.
-func subtractIntervals(a, b kv.Interval) kv.Interval { return kv.Interval{Min: a.Min - b.Min, Max: a.Max - b.Max} }
+func subtractIntervals(a, b kv.Interval) kv.Interval {
+	return kv.Interval{Min: a.Min - b.Min, Max: a.Max - b.Max}
+}
 
 func intersect(a, b kv.Interval) kv.Interval {
 	return kv.Interval{Min: max(a.Min, b.Min), Max: min(a.Max, b.Max)}

@@ -40,8 +40,8 @@ func (p *participant) startSnapshotRead(op *request, owned *nodestate.Owned, col
 
 // acceptSnapshotRead reports whether p.read is valid at the snapshot; otherwise it asks for a later one.
 func (p *participant) acceptSnapshotRead(owned *nodestate.Owned, result *Result) bool {
-	if required := max(p.read.Uncertain, owned.OldestSnapshot()); required > p.snapshot {
-		result.Status, result.AdvanceTo = Result_SNAPSHOT_TOO_OLD, required
+	if required := max(p.read.Uncertain, owned.OldestSnapshot(), p.dependencyCommit); required > p.snapshot {
+		result.Status, result.AdvanceTo = Result_SNAPSHOT_TOO_OLD, max(result.AdvanceTo, required)
 		return false
 	}
 	p.dependency = max(p.dependency, p.read.NewestProposal)
@@ -101,6 +101,8 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 		return nil, blocker{isMiss: true}
 	} else if own.isComplete() {
 		return own.applyTo(nil), blocker{}
+	} else if inherited := p.findHold(entry).getInheritedWrite(); inherited != nil {
+		return inherited.applyTo(nil), blocker{}
 	}
 	if mode != kv.Snapshot {
 		if next := p.findSpilledLock(key); next.other != nil && (mode == kv.Unlocked || kv.WaitPolicy(op.Wait) == kv.Skip) {
@@ -131,8 +133,12 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 	case kv.WaitPolicy(op.Wait) == kv.NoWait:
 		result.Status = Result_LOCK_UNAVAILABLE
 		return nil, blocker{}
+	case mode != kv.Exclusive:
+		return nil, blocker{entry: entry}
+	case p.takeOverLock(op, entry):
+		return p.getKey(op, key, result)
 	default:
-		return nil, blocker{entry: entry, isExclusive: mode == kv.Exclusive}
+		return nil, blocker{entry: entry, isExclusive: true, mayTakeOver: op.MayTakeOver}
 	}
 	stored, ok := owned.Get(read, key)
 	if !ok {

@@ -16,8 +16,9 @@ const maxFreeListLength = 4096
 
 // lockEntry exists for each key that is locked or waited for.
 type lockEntry struct {
-	key       []byte
-	holds     []*hold
+	key   []byte
+	holds []*hold
+	// exclusive is the last of a chain of holds, all but the last of which are prepared.
 	exclusive *hold
 	// waiters is in arrival order, except that those with a hold come first.
 	waiters            []*participant
@@ -25,7 +26,7 @@ type lockEntry struct {
 	// sharedColumns is a superset of what holds read, and preparedColumns of what prepared ones write. With
 	// totals they keep the cost of an operation on a hot row independent of the number of holds.
 	sharedColumns, preparedColumns row.Mask
-	totals                        []columnTotal
+	totals                         []columnTotal
 }
 
 // hold is what one participant has on one key.
@@ -39,6 +40,8 @@ type hold struct {
 	// writes holds deltas, then puts and deletes. Each element is the sum of those before it and itself.
 	writes   []pendingWrite
 	counters []counter
+	// previous passed the exclusive lock to this hold, and next took it over.
+	previous, next *hold
 }
 
 type pendingWrite struct {
@@ -187,9 +190,7 @@ func (p *participant) releaseHold(released *hold) {
 	entry.holds[released.index], entry.holds[last].index = entry.holds[last], released.index
 	entry.holds = entry.holds[:last]
 	released.releaseCounters()
-	if entry.exclusive == released {
-		entry.exclusive = nil
-	}
+	released.releaseExclusive()
 	if p.proposal != 0 && len(released.writes) > 0 {
 		if entry.preparedWriteCount--; entry.preparedWriteCount == 0 {
 			e.preparedKeys.Delete(asString(entry.key))
@@ -212,6 +213,9 @@ func (e *Engine) wakeOrDelete(entry *lockEntry) {
 			e.freeEntries = append(e.freeEntries, entry)
 		}
 		return
+	}
+	if len(entry.waiters) > 0 && entry.waiters[0].blocker.mayTakeOver && entry.canPassLock() {
+		entry.waiters[0].signal()
 	}
 	for index, waiter := range entry.waiters {
 		if entry.exclusive != nil || index > 0 && waiter.blocker.isExclusive {

@@ -35,6 +35,8 @@ type request struct {
 	receipt    kv.Receipt
 	// expectedCount is the number of keys or writes of an operation that may be sent speculatively.
 	expectedCount int
+	// preceding holds the buffered operations that have yet to run before this one.
+	preceding []precedingOperation
 }
 
 // trackedRead is a snapshot read that must still hold when the snapshot advances or the transaction commits.
@@ -85,12 +87,12 @@ type participant struct {
 	failure     *kv.RetryError
 	activeIndex int
 
+	commitOrder
+
 	isRunning bool
 	// isChild and awaited are set through kv.WaitTracker.
 	isChild bool
 	awaited *WaitDeclaration
-	// queued holds the operations that arrived while one was running.
-	queued  []remoteOperation
 	read    partition.Read
 	blocker blocker
 	// waitNumber identifies the current wait for deadlock probes.
@@ -161,7 +163,7 @@ func (p *participant) beginOperation(op *request) {
 
 func (p *participant) finishOperation(result *Result) {
 	p.isRunning, p.read = false, partition.Read{}
-	result.HasReads = len(p.reads) > 0
+	result.HasReads, result.HasDependencies = len(p.reads) > 0, len(p.dependencies) > 0 || p.dependencyCommit > p.snapshot
 }
 
 // runOperation repeats step until the operation is complete. It requires Engine.mu, and releases it
@@ -169,11 +171,11 @@ func (p *participant) finishOperation(result *Result) {
 func (p *participant) runOperation(ctx context.Context, op *request, result *Result) (err error) {
 	var wait waitState
 	for err == nil {
-		next := p.step(op, result)
+		next := p.stepPreceding(op, result)
 		if next == (blocker{}) {
 			break
 		}
-		err = p.waitFor(ctx, next, op, result, &wait)
+		err = p.waitFor(ctx, next, op.getRunning(), result, &wait)
 	}
 	p.stopWaiting(&wait)
 	return err
@@ -206,6 +208,8 @@ func (p *participant) step(op *request, result *Result) blocker {
 		p.rollBackTo(op.Before, op.ForgetsReads)
 	case Operation_CONFIRM:
 		return p.validateCatalog(p.snapshot, result)
+	case Operation_WAIT_FOR_DEPENDENCIES:
+		return p.waitForDependencies(result)
 	case Operation_JOIN:
 	case Operation_CHANGE_CATALOG:
 		return p.announceCatalogChanges(op.CatalogChanges)

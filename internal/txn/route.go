@@ -25,10 +25,17 @@ const (
 type remote struct {
 	node uint64
 	conn *rpc.Conn
+	// isContacted is set once a request has been sent, which creates the participant.
+	isContacted bool
 	// hasServed is set once an operation there has had an effect.
 	hasServed    bool
 	hasReads     bool
 	needsConfirm bool
+}
+
+func (r *remote) send(op *request, result *Result, done func(error)) {
+	op.IsFirst, r.isContacted = !r.isContacted, true
+	r.conn.Go(methodOperate, op.Operation, result, done)
 }
 
 // listNodes returns this node, then the remote participants that match.
@@ -45,6 +52,7 @@ func (t *Txn) listNodes(matches func(*remote) bool) []uint64 {
 func (t *Txn) fillHeader(op *request) {
 	op.Coordinator, op.Start, op.Priority = t.local.id.Coordinator, t.local.id.Start, t.local.priority
 	op.Snapshot, op.Position, op.LockTimeoutNanos, op.IsDeferrable = t.snapshot, t.position, int64(t.lockTimeout), t.options.Deferrable
+	op.MayTakeOver = t.options.MayTakeOverLocks && !t.options.LockReads && t.lockTimeout == 0
 }
 
 // call runs op at the participant on node. An unreachable node that is not a participant yet answers NOT_OWNER.
@@ -53,11 +61,6 @@ func (t *Txn) call(ctx context.Context, node uint64, op *request, result *Result
 		return errFinished
 	} else if err := cmp.Or(t.failure, t.conflict); err != nil {
 		return err
-	}
-	if node != t.engine.Node {
-		if err := t.settle(ctx); err != nil {
-			return err
-		}
 	}
 	t.fillHeader(op)
 	var err error
@@ -71,6 +74,7 @@ func (t *Txn) call(ctx context.Context, node uint64, op *request, result *Result
 		err = t.callRemote(ctx, node, op, result)
 	}
 	t.addStatistics(result)
+	t.hasDependencies = t.hasDependencies || result.HasDependencies
 	if err != nil && result.AdvanceTo > t.snapshot {
 		t.conflict = errConflict // the operation was cut short after it locked a version above the snapshot
 	}
@@ -82,11 +86,10 @@ func (t *Txn) addStatistics(result *Result) {
 	t.statistics.PartitionCount += int(result.PartitionCount)
 }
 
-// findRemote returns the participant on node, adding it if op is its first operation, or nil if node is unreachable.
-func (t *Txn) findRemote(ctx context.Context, node uint64, op *request) *remote {
+// findRemote returns the participant on node, adding it if needed, or nil if node is unreachable.
+func (t *Txn) findRemote(ctx context.Context, node uint64) *remote {
 	e := t.engine
-	index := slices.IndexFunc(t.remotes, func(r *remote) bool { return r.node == node })
-	if op.IsFirst = index < 0; !op.IsFirst {
+	if index := slices.IndexFunc(t.remotes, func(r *remote) bool { return r.node == node }); index >= 0 {
 		return t.remotes[index]
 	}
 	conn, err := e.connect(ctx, node)
@@ -102,12 +105,18 @@ func (t *Txn) findRemote(ctx context.Context, node uint64, op *request) *remote 
 }
 
 func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *Result) error {
-	r := t.findRemote(ctx, node, op)
+	r := t.findRemote(ctx, node)
 	if r == nil {
 		result.Status = Result_NOT_OWNER
 		return context.Cause(ctx)
 	}
+	// Only the callers of accesses act on the AdvanceTo of a buffered operation.
+	isAccess := op.Kind <= Operation_ADD
+	if op.Preceding = nil; isAccess {
+		op.Preceding = t.speculation.takeBuffered(node)
+	}
 	op.encode()
+	op.IsFirst, r.isContacted = !r.isContacted, true
 	t.calledNode.Store(node)
 	err := r.conn.Call(ctx, methodOperate, op.Operation, result)
 	t.calledNode.Store(0)
@@ -124,10 +133,10 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 	for _, index := range result.Absent {
 		result.Values[index] = nil
 	}
-	if op.IsFirst && result.Status == Result_NOT_OWNER && result.DoneCount == 0 {
+	if op.IsFirst && op.Preceding == nil && result.Status == Result_NOT_OWNER && result.DoneCount == 0 {
 		t.removeRemote(slices.Index(t.remotes, r))
 	} else {
-		t.recordReply(r, op.Kind <= Operation_ADD, result)
+		t.recordReply(r, isAccess, result)
 	}
 	return nil
 }
@@ -136,6 +145,10 @@ func (t *Txn) recordReply(r *remote, isAccess bool, result *Result) {
 	t.engine.Clock.Observe(result.Timestamp)
 	r.hasServed = r.hasServed || isAccess
 	r.hasReads, r.needsConfirm = result.HasReads, r.hasServed && !result.IsConfirmed
+	if result.Status == Result_RETRY && result.Hint != nil { // a buffered operation found its partition gone
+		t.engine.Cluster.Learn(result.Hint)
+		t.located = nil
+	}
 }
 
 func (t *Txn) removeRemote(index int) {
@@ -192,7 +205,7 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 	if owner != e.Node && t.options.Redirect && !t.hasOperated {
 		return nil, false, &kv.RedirectError{Route: bytes.Clone(route)}
 	}
-	if result = t.newResult(); owner != e.Node && t.sendSpeculatively(ctx, owner, op, result) {
+	if result = t.newResult(); owner != e.Node && t.bufferOperation(owner, op, result) {
 		t.hasOperated = true
 		return result, true, nil
 	}

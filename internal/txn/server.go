@@ -45,16 +45,29 @@ func isValidSpan(span keys.Span) bool {
 		keys.GetIndex(span.Start) == keys.GetIndex(span.End) && bytes.Compare(span.Start, span.End) < 0
 }
 
-func decodeRequest(op *Operation, node uint64) (*request, error) {
+func isValidOperation(op *Operation, node uint64) bool {
 	switch {
 	case op.Kind < 0 || op.Kind > Operation_PREPARE || op.Mode > uint32(kv.Unlocked) || max(op.Snapshot, op.Target) >= hlc.Max,
 		slices.ContainsFunc(op.Keys, func(key []byte) bool { return len(key) < keys.PrefixLength }),
 		op.Kind == Operation_ADD && len(op.Keys) != 1,
 		op.Kind == Operation_SCAN && !isValidSpan(keys.Span{Start: op.SpanStart, End: op.SpanEnd}),
-		op.Kind == Operation_PREPARE && (op.IsFirst || !slices.Contains(op.Participants, node)):
+		op.Kind == Operation_PREPARE && !slices.Contains(op.Participants, node):
+		return false
+	}
+	return true
+}
+
+func decodeRequest(op *Operation, node uint64) (*request, error) {
+	if !isValidOperation(op, node) {
 		return nil, errInvalidOperation
 	}
-	decoded := &request{Operation: op}
+	decoded := &request{Operation: op, preceding: make([]precedingOperation, len(op.Preceding))}
+	for index, buffered := range op.Preceding {
+		if buffered.Kind != Operation_GET && buffered.Kind != Operation_WRITE || !isValidOperation(buffered, node) || buffered.MayTakeOver {
+			return nil, errInvalidOperation
+		}
+		decoded.preceding[index].Operation = buffered
+	}
 	for _, condition := range op.Conditions {
 		decoded.conditions = append(decoded.conditions, row.Condition{
 			Operand: row.Field{Column: condition.Column, Integer: condition.Integer, Bytes: condition.Bytes}, Accepted: row.Ordering(condition.Accepted),
@@ -87,7 +100,11 @@ func (e *Engine) handleOperation(call rpc.Request, operation *Operation) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	p := e.distributed[id]
-	if p == nil && op.IsFirst {
+	if p == nil && op.IsFirst && op.Kind == Operation_PREPARE && op.Start <= e.refusedThrough {
+		next.result.fail(errSpeculation)
+		call.Reply(next.result)
+		return
+	} else if p == nil && op.IsFirst {
 		p = &participant{engine: e, id: id, priority: op.Priority, conn: call.Conn}
 		e.distributed[id] = p
 		e.Clock.Observe(op.Snapshot)
@@ -97,33 +114,25 @@ func (e *Engine) handleOperation(call rpc.Request, operation *Operation) {
 	case p == nil:
 		next.result.fail(errEnded)
 		call.Reply(next.result)
-	case p.conn != call.Conn || p.proposal != 0 || p.isRunning && (op.Kind > Operation_WRITE || len(p.queued) >= maxSpeculativeCount):
+	case p.conn != call.Conn || p.proposal != 0 || p.isRunning:
 		call.Fail(errInvalidOperation)
-	case p.isRunning:
-		p.queued = append(p.queued, next)
 	default:
-		if p.beginOperation(op); p.step(op, next.result) == (blocker{}) {
+		if p.beginOperation(op); p.stepPreceding(op, next.result) == (blocker{}) {
 			p.reply(next)
 		} else {
-			go p.runQueued(next)
+			go p.completeOperation(next)
 		}
 	}
 }
 
-// runQueued completes current, which has begun, and then the queued operations.
-func (p *participant) runQueued(current remoteOperation) {
+// completeOperation runs the rest of an operation that must wait.
+func (p *participant) completeOperation(current remoteOperation) {
 	p.engine.mu.Lock()
 	defer p.engine.mu.Unlock()
-	for {
-		if err := p.runOperation(current.call.Conn.Context(), current.op, current.result); err != nil {
-			current.result.Status, current.result.Detail = Result_FAILED, err.Error()
-		}
-		if p.reply(current); len(p.queued) == 0 {
-			return
-		}
-		current, p.queued = p.queued[0], p.queued[1:]
-		p.beginOperation(current.op)
+	if err := p.runOperation(current.call.Conn.Context(), current.op, current.result); err != nil {
+		current.result.Status, current.result.Detail = Result_FAILED, err.Error()
 	}
+	p.reply(current)
 }
 
 func (p *participant) reply(finished remoteOperation) {
@@ -146,7 +155,14 @@ func (p *participant) reply(finished remoteOperation) {
 	}
 	switch {
 	case result.Status == Result_OK && isPrepare:
-		e.replyWhenDurable(call, wal.Barrier{Stamp: result.Timestamp}, result)
+		p.notifyVote(func(timestamp hlc.Timestamp) {
+			if result.Timestamp = timestamp; timestamp == 0 {
+				result.fail(p.failure)
+				call.Reply(result)
+			} else {
+				e.replyWhenDurable(call, wal.Barrier{Stamp: p.proposal}, result)
+			}
+		})
 	case result.Status == Result_OK && op.Kind == Operation_CONFIRM:
 		e.replyWhenDurable(call, barrier, result)
 	default:

@@ -1,30 +1,38 @@
 package txn
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"spate/internal/kv"
 )
 
 const (
-	// maxSpeculativeCount bounds the operations in flight, and maxSpeculativeKeys the size of each, so that
-	// a failure wastes little work.
+	// maxSpeculativeCount bounds the operations buffered for one node, and maxSpeculativeKeys the size of each,
+	// so that a failure wastes little work.
 	maxSpeculativeCount = 16
 	maxSpeculativeKeys  = 64
 )
 
-// speculation holds the operations that were sent to other nodes without waiting. Those for one node leave in
-// one packet, so a transaction that inserts several rows there pays one round trip instead of one per statement.
+// speculation holds the operations for other nodes whose results the transaction has assumed. They travel with
+// the next request to their node, usually the prepare, so inserting rows there costs no round trip of its own.
 type speculation struct {
 	isAllowed, isDisabled bool
-	sent                  []*speculativeOperation
+	buffered              []bufferedOperations
 }
 
-type speculativeOperation struct {
-	remote *remote
+// bufferedOperations is never empty.
+type bufferedOperations struct {
+	node       uint64
+	operations []*Operation
+}
+
+// precedingOperation is a buffered operation at its participant.
+type precedingOperation struct {
+	request
 	result Result
-	done   chan error
 }
 
 var _ kv.Speculator = (*Txn)(nil)
@@ -36,41 +44,95 @@ func (t *Txn) Speculate(isAllowed bool) {
 	t.speculation.isAllowed = isAllowed && t.options.Priority == 0
 }
 
-// sendSpeculatively sends op to node and fills in its expected result, or returns false.
-func (t *Txn) sendSpeculatively(ctx context.Context, node uint64, op *request, expected *Result) bool {
+func (s *speculation) findNode(node uint64) int {
+	return slices.IndexFunc(s.buffered, func(buffered bufferedOperations) bool { return buffered.node == node })
+}
+
+// bufferOperation keeps op for the next request to node and fills in its expected result, or returns false.
+func (t *Txn) bufferOperation(node uint64, op *request, expected *Result) bool {
 	s := &t.speculation
-	if !s.isAllowed || s.isDisabled || len(s.sent) >= maxSpeculativeCount || op.expectedCount == 0 || op.expectedCount > maxSpeculativeKeys ||
+	if !s.isAllowed || s.isDisabled || op.expectedCount == 0 || op.expectedCount > maxSpeculativeKeys ||
 		t.isFinished || cmp.Or(t.failure, t.conflict) != nil {
 		return false
 	}
-	r := t.findRemote(ctx, node, op)
-	if r == nil {
+	index := s.findNode(node)
+	if index < 0 {
+		index, s.buffered = len(s.buffered), append(s.buffered, bufferedOperations{node: node})
+	} else if len(s.buffered[index].operations) >= maxSpeculativeCount {
 		return false
 	}
-	t.fillHeader(op)
-	sent := &speculativeOperation{remote: r, done: make(chan error, 1)}
-	r.conn.Go(methodOperate, op.Operation, &sent.result, func(err error) { sent.done <- err })
-	s.sent, expected.DoneCount = append(s.sent, sent), uint32(op.expectedCount)
-	for range op.Keys {
-		expected.Values = append(expected.Values, []byte{})
+	kept := &Operation{Kind: op.Kind, Position: t.position, Mode: op.Mode, Wait: op.Wait, Columns: op.Columns, Before: op.Before, Writes: op.Writes}
+	for _, key := range op.Keys {
+		kept.Keys, expected.Values = append(kept.Keys, bytes.Clone(key)), append(expected.Values, []byte{})
 	}
+	s.buffered[index].operations, expected.DoneCount = append(s.buffered[index].operations, kept), uint32(op.expectedCount)
 	return true
 }
 
-// settle waits for the speculative operations, and dooms the transaction unless each had its expected result.
-func (t *Txn) settle(ctx context.Context) error {
-	sent := t.speculation.sent
-	if len(sent) == 0 {
-		return nil
+// takeBuffered removes and returns the operations for node.
+func (s *speculation) takeBuffered(node uint64) (operations []*Operation) {
+	if index := s.findNode(node); index >= 0 {
+		operations = s.buffered[index].operations
+		s.buffered = slices.Delete(s.buffered, index, index+1)
 	}
-	t.speculation.sent = nil
+	return operations
+}
+
+// dropSince forgets the operations made since savepoint.
+func (s *speculation) dropSince(savepoint uint32) {
+	for index := range s.buffered {
+		buffered := &s.buffered[index]
+		buffered.operations = slices.DeleteFunc(buffered.operations, func(op *Operation) bool { return op.Position >= savepoint })
+	}
+	s.buffered = slices.DeleteFunc(s.buffered, func(buffered bufferedOperations) bool { return len(buffered.operations) == 0 })
+}
+
+// addBufferedRemotes makes the node of each buffered operation a participant.
+func (t *Txn) addBufferedRemotes(ctx context.Context) error {
+	if err := cmp.Or(t.failure, t.conflict); err != nil {
+		return err
+	}
+	for _, buffered := range t.speculation.buffered {
+		if t.findRemote(ctx, buffered.node) == nil {
+			t.conflict, t.located = errSpeculation, nil
+			return cmp.Or(context.Cause(ctx), t.conflict)
+		}
+	}
+	return nil
+}
+
+// settle runs the buffered operations, on all their nodes at once, and dooms the transaction unless each has
+// its expected result.
+func (t *Txn) settle(ctx context.Context) error {
+	if len(t.speculation.buffered) == 0 {
+		return nil
+	} else if t.isFinished {
+		return errFinished
+	} else if err := t.addBufferedRemotes(ctx); err != nil {
+		return err
+	}
+	type pendingCall struct {
+		remote *remote
+		result Result
+		done   chan error
+	}
+	var calls []*pendingCall
+	op := &request{Operation: &Operation{Kind: Operation_JOIN}}
+	t.fillHeader(op)
+	for _, r := range t.remotes {
+		if op.Preceding = t.speculation.takeBuffered(r.node); op.Preceding != nil {
+			call := &pendingCall{remote: r, done: make(chan error, 1)}
+			r.send(op, &call.result, func(err error) { call.done <- err })
+			calls = append(calls, call)
+		}
+	}
 	defer t.calledNode.Store(0)
 	advanceTo := t.snapshot
-	for _, operation := range sent {
-		t.calledNode.Store(operation.remote.node)
+	for _, call := range calls {
+		t.calledNode.Store(call.remote.node)
 		var err error
 		select {
-		case err = <-operation.done:
+		case err = <-call.done:
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
@@ -78,19 +140,41 @@ func (t *Txn) settle(ctx context.Context) error {
 			t.failure = errNodeLost
 			return cmp.Or(context.Cause(ctx), t.failure)
 		}
-		result := &operation.result
-		t.recordReply(operation.remote, true, result)
-		t.addStatistics(result)
-		if advanceTo = max(advanceTo, result.AdvanceTo); result.Status != Result_OK || len(result.Absent) > 0 {
-			t.engine.Statistics.FailedSpeculations.Add(1)
-			t.conflict, t.located = errSpeculation, nil
-			if result.Hint != nil {
-				t.engine.Cluster.Learn(result.Hint)
-			}
+		t.recordReply(call.remote, true, &call.result)
+		t.addStatistics(&call.result)
+		if advanceTo = max(advanceTo, call.result.AdvanceTo); call.result.Status != Result_OK {
+			t.conflict = errSpeculation
 		}
 	}
-	if t.conflict != nil {
-		return t.conflict
+	return cmp.Or(t.conflict, t.advance(ctx, advanceTo))
+}
+
+// stepPreceding runs the buffered operations that op carries. With a prepare they wait for no transaction and no
+// release, because the coordinator is prepared already.
+func (p *participant) stepPreceding(op *request, result *Result) blocker {
+	for ; len(op.preceding) > 0 && result.Status == Result_OK; op.preceding = op.preceding[1:] {
+		current := &op.preceding[0]
+		next := p.step(&current.request, &current.result)
+		if next != (blocker{}) && (op.Kind != Operation_PREPARE || next.isMiss || next.isSpill) {
+			return next
+		}
+		result.PartitionCount += current.result.PartitionCount
+		result.AdvanceTo = max(result.AdvanceTo, current.result.AdvanceTo)
+		if next != (blocker{}) || current.result.Status != Result_OK || slices.ContainsFunc(current.result.Values, isAbsent) {
+			p.engine.Statistics.FailedSpeculations.Add(1)
+			result.Hint = current.result.Hint
+			return result.fail(errSpeculation)
+		}
 	}
-	return t.advance(ctx, advanceTo)
+	return p.step(op, result)
+}
+
+func isAbsent(value []byte) bool { return value == nil }
+
+// getRunning returns the operation that r is running: a buffered one that it carries, or itself.
+func (r *request) getRunning() *request {
+	if len(r.preceding) > 0 {
+		return &r.preceding[0].request
+	}
+	return r
 }

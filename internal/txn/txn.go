@@ -36,6 +36,8 @@ type Txn struct {
 	// hasOperated is set once an operation has had an effect.
 	hasOperated bool
 	isFinished  bool
+	// hasDependencies is set if Confirm must first call resolveDependencies.
+	hasDependencies bool
 	// conflict is the error that RestartFrom can clear; failure is final.
 	conflict, failure error
 
@@ -289,7 +291,7 @@ func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, forgetsRea
 
 // RestartFrom implements kv.Txn.
 func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
-	_ = t.settle(ctx) // the restart undoes whatever failed
+	t.speculation.dropSince(uint32(savepoint))
 	t.conflict, t.speculation.isDisabled = nil, true
 	err := t.rollBackTo(ctx, savepoint, true)
 	if err == nil {
@@ -302,12 +304,6 @@ func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
 // advance moves the snapshot to target, if every read so far still holds there.
 func (t *Txn) advance(ctx context.Context, target hlc.Timestamp) error {
 	if target <= t.snapshot {
-		return nil
-	}
-	if err := t.settle(ctx); err != nil {
-		t.conflict = cmp.Or(t.conflict, error(errConflict))
-		return err
-	} else if target <= t.snapshot {
 		return nil
 	}
 	t.engine.Statistics.SnapshotAdvances.Add(1)

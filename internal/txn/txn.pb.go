@@ -38,11 +38,13 @@ const (
 	Operation_JOIN Operation_Kind = 7
 	// Announces catalog_changes and waits for the prepared transactions that depend on them.
 	Operation_CHANGE_CATALOG Operation_Kind = 8
-	// Replies once the vote is durable, or at once with a refusal.
-	Operation_PREPARE Operation_Kind = 9
+	// Replies once the transactions whose locks the participant took over have committed.
+	Operation_WAIT_FOR_DEPENDENCIES Operation_Kind = 9
+	// Replies once the vote is durable and its dependencies have committed, or at once with a refusal.
+	Operation_PREPARE Operation_Kind = 10
 	// The remaining kinds are used within the coordinator's node only.
-	Operation_COMMIT       Operation_Kind = 10
-	Operation_READ_CATALOG Operation_Kind = 11
+	Operation_COMMIT       Operation_Kind = 11
+	Operation_READ_CATALOG Operation_Kind = 12
 )
 
 // Enum value maps for Operation_Kind.
@@ -57,23 +59,25 @@ var (
 		6:  "CONFIRM",
 		7:  "JOIN",
 		8:  "CHANGE_CATALOG",
-		9:  "PREPARE",
-		10: "COMMIT",
-		11: "READ_CATALOG",
+		9:  "WAIT_FOR_DEPENDENCIES",
+		10: "PREPARE",
+		11: "COMMIT",
+		12: "READ_CATALOG",
 	}
 	Operation_Kind_value = map[string]int32{
-		"GET":            0,
-		"SCAN":           1,
-		"WRITE":          2,
-		"ADD":            3,
-		"VALIDATE":       4,
-		"ROLLBACK_TO":    5,
-		"CONFIRM":        6,
-		"JOIN":           7,
-		"CHANGE_CATALOG": 8,
-		"PREPARE":        9,
-		"COMMIT":         10,
-		"READ_CATALOG":   11,
+		"GET":                   0,
+		"SCAN":                  1,
+		"WRITE":                 2,
+		"ADD":                   3,
+		"VALIDATE":              4,
+		"ROLLBACK_TO":           5,
+		"CONFIRM":               6,
+		"JOIN":                  7,
+		"CHANGE_CATALOG":        8,
+		"WAIT_FOR_DEPENDENCIES": 9,
+		"PREPARE":               10,
+		"COMMIT":                11,
+		"READ_CATALOG":          12,
 	}
 )
 
@@ -212,7 +216,12 @@ type Operation struct {
 	// CHANGE_CATALOG
 	CatalogChanges []*CatalogChange `protobuf:"bytes,25,rep,name=catalog_changes,json=catalogChanges,proto3" json:"catalog_changes,omitempty"`
 	// PREPARE
-	Participants  []uint64 `protobuf:"varint,26,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	Participants []uint64 `protobuf:"varint,26,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	// GET and WRITE operations, without a header, that run first. This operation fails unless each finds all
+	// its rows or applies all its writes.
+	Preceding []*Operation `protobuf:"bytes,27,rep,name=preceding,proto3" json:"preceding,omitempty"`
+	// GET: an exclusive lock may be taken over from a prepared transaction.
+	MayTakeOver   bool `protobuf:"varint,28,opt,name=may_take_over,json=mayTakeOver,proto3" json:"may_take_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +436,20 @@ func (x *Operation) GetParticipants() []uint64 {
 		return x.Participants
 	}
 	return nil
+}
+
+func (x *Operation) GetPreceding() []*Operation {
+	if x != nil {
+		return x.Preceding
+	}
+	return nil
+}
+
+func (x *Operation) GetMayTakeOver() bool {
+	if x != nil {
+		return x.MayTakeOver
+	}
+	return false
 }
 
 // Condition is a row.Condition.
@@ -654,7 +677,7 @@ type Result struct {
 	DoneCount uint32 `protobuf:"varint,5,opt,name=done_count,json=doneCount,proto3" json:"done_count,omitempty"`
 	// The coordinator must advance the snapshot to this before it uses the result.
 	AdvanceTo uint64 `protobuf:"varint,6,opt,name=advance_to,json=advanceTo,proto3" json:"advance_to,omitempty"`
-	// The participant's clock. PREPARE: its proposal.
+	// The participant's clock. PREPARE: its vote.
 	Timestamp uint64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// CONFIRM would reply at once.
 	IsConfirmed bool `protobuf:"varint,8,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
@@ -671,8 +694,10 @@ type Result struct {
 	Count          int64  `protobuf:"varint,14,opt,name=count,proto3" json:"count,omitempty"`
 	StorageReads   uint32 `protobuf:"varint,15,opt,name=storage_reads,json=storageReads,proto3" json:"storage_reads,omitempty"`
 	PartitionCount uint32 `protobuf:"varint,16,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The participant has read a write that is undecided, or committed above the snapshot.
+	HasDependencies bool `protobuf:"varint,17,opt,name=has_dependencies,json=hasDependencies,proto3" json:"has_dependencies,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -815,6 +840,13 @@ func (x *Result) GetPartitionCount() uint32 {
 		return x.PartitionCount
 	}
 	return 0
+}
+
+func (x *Result) GetHasDependencies() bool {
+	if x != nil {
+		return x.HasDependencies
+	}
+	return false
 }
 
 // Outcome ends a transaction at a participant. It has no reply.
@@ -986,7 +1018,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xf6\a\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xe9\b\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1018,7 +1050,9 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x06target\x18\x17 \x01(\x04R\x06target\x12#\n" +
 	"\rforgets_reads\x18\x18 \x01(\bR\fforgetsReads\x12A\n" +
 	"\x0fcatalog_changes\x18\x19 \x03(\v2\x18.spate.txn.CatalogChangeR\x0ecatalogChanges\x12\"\n" +
-	"\fparticipants\x18\x1a \x03(\x04R\fparticipants\"\xa2\x01\n" +
+	"\fparticipants\x18\x1a \x03(\x04R\fparticipants\x122\n" +
+	"\tpreceding\x18\x1b \x03(\v2\x14.spate.txn.OperationR\tpreceding\x12\"\n" +
+	"\rmay_take_over\x18\x1c \x01(\bR\vmayTakeOver\"\xbd\x01\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\t\n" +
@@ -1028,12 +1062,13 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\vROLLBACK_TO\x10\x05\x12\v\n" +
 	"\aCONFIRM\x10\x06\x12\b\n" +
 	"\x04JOIN\x10\a\x12\x12\n" +
-	"\x0eCHANGE_CATALOG\x10\b\x12\v\n" +
-	"\aPREPARE\x10\t\x12\n" +
+	"\x0eCHANGE_CATALOG\x10\b\x12\x19\n" +
+	"\x15WAIT_FOR_DEPENDENCIES\x10\t\x12\v\n" +
+	"\aPREPARE\x10\n" +
+	"\x12\n" +
 	"\n" +
-	"\x06COMMIT\x10\n" +
-	"\x12\x10\n" +
-	"\fREAD_CATALOG\x10\v\"o\n" +
+	"\x06COMMIT\x10\v\x12\x10\n" +
+	"\fREAD_CATALOG\x10\f\"o\n" +
 	"\tCondition\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\rR\baccepted\x12\x18\n" +
@@ -1052,7 +1087,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xf2\x04\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\x9d\x05\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +
@@ -1072,7 +1107,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x06resume\x18\r \x01(\fR\x06resume\x12\x14\n" +
 	"\x05count\x18\x0e \x01(\x03R\x05count\x12#\n" +
 	"\rstorage_reads\x18\x0f \x01(\rR\fstorageReads\x12'\n" +
-	"\x0fpartition_count\x18\x10 \x01(\rR\x0epartitionCount\"\x81\x01\n" +
+	"\x0fpartition_count\x18\x10 \x01(\rR\x0epartitionCount\x12)\n" +
+	"\x10has_dependencies\x18\x11 \x01(\bR\x0fhasDependencies\"\x81\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x14\n" +
@@ -1130,13 +1166,14 @@ var file_internal_txn_txn_proto_depIdxs = []int32{
 	3, // 1: spate.txn.Operation.conditions:type_name -> spate.txn.Condition
 	4, // 2: spate.txn.Operation.deltas:type_name -> spate.txn.Delta
 	5, // 3: spate.txn.Operation.catalog_changes:type_name -> spate.txn.CatalogChange
-	1, // 4: spate.txn.Result.status:type_name -> spate.txn.Result.Status
-	9, // 5: spate.txn.Result.hint:type_name -> spate.cluster.Range
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 4: spate.txn.Operation.preceding:type_name -> spate.txn.Operation
+	1, // 5: spate.txn.Result.status:type_name -> spate.txn.Result.Status
+	9, // 6: spate.txn.Result.hint:type_name -> spate.cluster.Range
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_txn_txn_proto_init() }

@@ -54,6 +54,9 @@ func (p *participant) logWrites(op *request, result *Result) blocker {
 		writes = nodestate.AppendWrite(writes, &write)
 	}
 	e.addUnflushed(int64(size + min(size, len(p.undo))*memtableOverheadBytes))
+	if op.Kind == Operation_COMMIT && len(p.dependencies) > 0 {
+		op.Kind, op.Participants = Operation_PREPARE, []uint64{e.Node}
+	}
 	if op.Kind == Operation_COMMIT {
 		e.record = nodestate.Record{Writes: writes, Ingests: p.spill.listIngests(), RequestId: op.receipt.RequestID, Result: op.receipt.Result}
 		result.Timestamp = e.appendRecord(&e.record)
@@ -64,7 +67,7 @@ func (p *participant) logWrites(op *request, result *Result) blocker {
 	result.Timestamp = e.appendRecord(&nodestate.Record{
 		Kind: nodestate.Record_PREPARE, Writes: writes, Ingests: p.spill.listIngests(),
 		RequestId: bytes.Clone(op.receipt.RequestID), Result: bytes.Clone(op.receipt.Result),
-		Coordinator: p.id.Coordinator, Start: p.id.Start, Participants: op.Participants,
+		Coordinator: p.id.Coordinator, Start: p.id.Start, Participants: op.Participants, Dependencies: p.listDependencies(),
 	})
 	p.markPrepared(result.Timestamp)
 	return blocker{}
@@ -103,6 +106,9 @@ func (p *participant) markPrepared(proposal hlc.Timestamp) {
 			if entry.preparedWriteCount++; entry.preparedWriteCount == 1 {
 				e.preparedKeys.Set(asString(entry.key), entry)
 			}
+			if entry.exclusive == written {
+				e.wakeOrDelete(entry)
+			}
 		}
 	}
 	for _, tracked := range p.reads {
@@ -129,6 +135,11 @@ func (p *participant) decide(commit hlc.Timestamp, failure *kv.RetryError) {
 		p.end(failure)
 		return
 	}
+	if commit == 0 {
+		p.abortDependents()
+	} else if len(p.dependencies) > 0 {
+		return // This node has not voted, so its sealed log has. Its versions must still be applied in order.
+	}
 	e.Clock.Observe(commit)
 	e.record = nodestate.Record{Kind: nodestate.Record_OUTCOME, Coordinator: p.id.Coordinator, Start: p.id.Start, CommitTimestamp: commit}
 	e.undurableOutcomes = append(e.undurableOutcomes, loggedOutcome{e.appendRecord(&e.record), p.proposal})
@@ -136,7 +147,9 @@ func (p *participant) decide(commit hlc.Timestamp, failure *kv.RetryError) {
 		p.end(failure)
 	} else {
 		p.endCommitted(commit)
+		p.releaseDependents()
 	}
+	p.runVoteCallbacks()
 }
 
 // startResolving determines the outcome of prepared p from the votes, without its coordinator.
@@ -158,10 +171,15 @@ func (p *participant) startResolving() {
 			proof, _ := e.Log.StartProof()
 			err = e.Log.Wait(e.ctx, wal.Barrier{Stamp: proof})
 		}
-		if err == nil {
-			e.mu.Lock()
-			p.decide(commit, errNodeLost)
-			e.mu.Unlock()
+		if err != nil {
+			return
+		}
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if commit == 0 {
+			p.decide(0, errNodeLost)
+		} else {
+			p.notifyVote(func(ownVote hlc.Timestamp) { p.decide(max(commit, ownVote), nil) })
 		}
 	}()
 }
@@ -194,21 +212,32 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 	}
 }
 
-// handleVoteQuery answers for this node. A participant that is not prepared yet ends, which makes the
-// refusal binding: its coordinator sends no further operation that could create it again.
+// handleVoteQuery answers for this node. A refusal is binding: a participant that is not prepared yet ends, and
+// refusedThrough keeps a prepare that is still on its way from creating one.
 func (e *Engine) handleVoteQuery(call rpc.Request, query *vote.Query) {
 	id := vote.TransactionID{Coordinator: query.Coordinator, Start: query.Start}
 	e.mu.Lock()
-	if p := e.distributed[id]; p != nil && p.proposal == 0 {
+	defer e.mu.Unlock()
+	if p := e.distributed[id]; p != nil && p.proposal != 0 {
+		p.notifyVote(func(hlc.Timestamp) { e.replyWithVote(call, id) })
+		return
+	} else if p != nil {
 		p.end(errNodeLost)
 	}
+	e.replyWithVote(call, id)
+}
+
+func (e *Engine) replyWithVote(call rpc.Request, id vote.TransactionID) {
 	answer := e.state.GetVote(id)
-	e.mu.Unlock()
 	if answer.Status == vote.Vote_PREPARED {
-		e.replyWhenDurable(call, wal.Barrier{Stamp: answer.Timestamp}, answer)
-	} else {
-		call.Reply(answer)
+		e.replyWhenDurable(call, wal.Barrier{Stamp: e.state.Prepared[id].Proposal}, answer)
+		return
 	}
+	if answer.Status == vote.Vote_REFUSED {
+		e.Clock.Observe(id.Start)
+		e.refusedThrough = max(e.refusedThrough, id.Start)
+	}
+	call.Reply(answer)
 }
 
 func (e *Engine) replyWhenDurable(call rpc.Request, barrier wal.Barrier, response rpc.Message) {

@@ -13,6 +13,9 @@ const (
 	// A waiter looks for a deadlock after firstProbeDelay, then at doubling intervals up to maxProbeDelay.
 	firstProbeDelay = 4 * time.Millisecond
 	maxProbeDelay   = 64 * time.Millisecond
+	// queuedProbeDelay replaces them for a transaction that has nothing locked and is not first in its queue.
+	// Shorter timers would take most of the CPU time of a node with thousands of waiters for one row.
+	queuedProbeDelay = 512 * time.Millisecond
 	// maxMissingFileRetries covers a file that was compacted and collected while its block was fetched.
 	maxMissingFileRetries = 3
 )
@@ -24,6 +27,8 @@ type blocker struct {
 	// other is a transaction that must end first.
 	other       *participant
 	isExclusive bool
+	// mayTakeOver is set if the holder's prepare ends the wait for entry.
+	mayTakeOver bool
 	// isStall waits for Engine.wakeStalled.
 	isStall bool
 	// isMiss waits for the blocks that participant.read lacks.
@@ -93,12 +98,18 @@ func (p *participant) stopWaiting(wait *waitState) {
 	}
 }
 
+func (p *participant) isQueuedWithoutLocks() bool {
+	return p.blocker.isExclusive && p.blocker.entry.waiters[0] != p && p.txn != nil && len(p.txn.remotes) == 0 && len(p.holds) == 0 && len(p.rangeLocks) == 0
+}
+
 // waitFor releases Engine.mu until next may have changed.
 func (p *participant) waitFor(ctx context.Context, next blocker, op *request, result *Result, wait *waitState) error {
 	e := p.engine
 	if next != p.blocker {
 		p.setBlocker(next)
-		wait.probeDelay, wait.startedAt = firstProbeDelay, time.Now()
+		if wait.probeDelay, wait.startedAt = firstProbeDelay, time.Now(); op.LockTimeoutNanos == 0 && p.isQueuedWithoutLocks() {
+			wait.probeDelay = queuedProbeDelay
+		}
 		if next.entry != nil || next.other != nil {
 			e.Statistics.LockWaits.Add(1)
 		}
@@ -133,7 +144,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	case op.LockTimeoutNanos > 0 && !next.isStall && time.Since(wait.startedAt) >= time.Duration(op.LockTimeoutNanos):
 		result.Status = Result_LOCK_UNAVAILABLE
 	case isTimerDue:
-		wait.probeDelay = min(2*wait.probeDelay, maxProbeDelay)
+		wait.probeDelay = max(wait.probeDelay, min(2*wait.probeDelay, maxProbeDelay))
 		p.startProbe()
 	}
 	return nil

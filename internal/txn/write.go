@@ -57,6 +57,9 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 	var existing []byte
 	if write.MustNotExist {
 		own, ok := p.findOwnWrite(entry, write.Key, 0)
+		if own == nil {
+			own = p.findHold(entry).getInheritedWrite()
+		}
 		if !ok {
 			return blocker{isMiss: true}
 		} else if !own.isComplete() {
