@@ -44,7 +44,11 @@ func newHotRowCommand() *cobra.Command {
 		if summary == nil {
 			return err
 		}
-		return errors.Join(common.addRun(summary, summary), summary.Err(), common.output.addVerdict(verdict, err))
+		runErr := summary.Err()
+		if runErr == nil && config.IsSpanning && config.ReadsPerDecrement == 0 {
+			runErr = summary.CheckSpanning(1)
+		}
+		return errors.Join(common.addRun(summary, summary), runErr, common.output.addVerdict(verdict, err))
 	}
 	command := &cobra.Command{
 		Use:     "hotrow",
@@ -59,6 +63,8 @@ func newHotRowCommand() *cobra.Command {
 	flags.BoolVar(&config.IsExact, "exact", false, "return the counter's new value from each transaction")
 	flags.BoolVar(&config.IsSpanning, "span", false, "also insert a row into another partition in each transaction")
 	flags.IntVar(&config.PartitionCount, "partitions", config.PartitionCount, "on Spate, partitions that receive the rows of --span")
+	flags.Int64Var(&config.ReadsPerDecrement, "reads-per-decrement", 0,
+		"with --span, transactions that only read the counter and refer to it by a foreign key, for each one that decrements it")
 	flags.Int64Var(&config.Stock, "stock", config.Stock, "initial value of the counter; set it low to test the sale of the last unit")
 	return command
 }

@@ -17,6 +17,8 @@ const (
 	ruleFalseExhausted check.Rule = "false_sold_out"
 	// ruleValue: returned values are distinct, in range, and fall in real-time order.
 	ruleValue check.Rule = "wrong_value"
+	// ruleRead: the counter had the value that a request read at some time during that request.
+	ruleRead check.Rule = "stale_read"
 )
 
 func checkHistory(config Config, records []record, state finalState) *check.Report {
@@ -25,7 +27,7 @@ func checkHistory(config Config, records []record, state finalState) *check.Repo
 	for _, id := range state.entryIDs {
 		isEntryPresent[id] = true
 	}
-	var acknowledged, exhausted []*record
+	var acknowledged, exhausted, reads []*record
 	var changes []check.CounterChange // of every decrement that may have committed
 	for i := range records {
 		r := &records[i]
@@ -33,11 +35,17 @@ func checkHistory(config Config, records []record, state finalState) *check.Repo
 		case r.Outcome == check.Committed && r.Request.isExhausted:
 			exhausted = append(exhausted, r)
 		case r.Outcome == check.Committed:
-			acknowledged = append(acknowledged, r)
-			changes = append(changes, check.CounterChange{Start: r.SentAt, End: r.DoneAt, Delta: -1})
+			if r.Request.isRead {
+				reads = append(reads, r)
+			} else {
+				acknowledged = append(acknowledged, r)
+				changes = append(changes, check.CounterChange{Start: r.SentAt, End: r.DoneAt, Delta: -1})
+			}
 			if config.IsSpanning && !isEntryPresent[r.Request.id] {
 				report.Addf(ruleEntry, "request_id=%d was acknowledged but has no entry", r.Request.id)
 			}
+			delete(isEntryPresent, r.Request.id)
+		case r.Outcome == check.Unknown && r.Request.isRead:
 			delete(isEntryPresent, r.Request.id)
 		case r.Outcome == check.Unknown && (!config.IsSpanning || isEntryPresent[r.Request.id]):
 			changes = append(changes, check.CounterChange{Start: r.SentAt, End: math.MaxInt64, Delta: -1})
@@ -61,10 +69,16 @@ func checkHistory(config Config, records []record, state finalState) *check.Repo
 			report.Addf(ruleFalseExhausted, "request_id=%d was refused while the counter was at least %d", r.Request.id, max(lowest, state.remaining))
 		}
 	}
+	for _, r := range reads {
+		if lowest, highest := counter.GetBounds(r.SentAt, r.DoneAt); r.Request.value < lowest || r.Request.value > highest {
+			report.Addf(ruleRead, "request_id=%d read value=%d while the counter was in [%d, %d]", r.Request.id, r.Request.value, lowest, highest)
+		}
+	}
 	if config.IsExact {
 		checkValues(report, acknowledged, state.remaining, config.Stock)
 	}
 	report.Count("decrements", len(acknowledged))
+	report.Count("reads", len(reads))
 	report.Count("sold_out_replies", len(exhausted))
 	return report
 }

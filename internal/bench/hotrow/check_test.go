@@ -56,4 +56,19 @@ func TestOnPostgreSQL(t *testing.T) {
 			require.True(t, report.Passed(), report.String())
 		}
 	}
+	config.ReadsPerDecrement = 3
+	_, report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.True(t, report.Passed(), report.String())
+}
+
+func TestStaleReadIsReported(t *testing.T) {
+	for value, expected := range map[int64][]check.Rule{2: nil, 3: {ruleRead}} {
+		records := make([]record, 2)
+		records[0].Outcome, records[0].SentAt, records[0].DoneAt = check.Committed, 1, 2
+		records[1].Outcome, records[1].SentAt, records[1].DoneAt = check.Committed, 3, 4
+		records[1].Request = decrement{id: 1, isRead: true, value: value}
+		report := checkHistory(Config{IsSpanning: true, Stock: 3}, records, finalState{remaining: 2, entryIDs: []int64{0, 1}})
+		require.ElementsMatch(t, expected, report.ViolatedRules())
+	}
 }

@@ -1,4 +1,4 @@
-// Package hotrow measures transactions that all decrement one row, and checks their answers.
+// Package hotrow measures transactions that all decrement or read one row, and checks their answers.
 package hotrow
 
 import (
@@ -21,6 +21,7 @@ var (
 
 	insertCounter = library.GetStatement("insert_counter", pgclient.Int4, pgclient.Int8)
 	getCounter    = library.GetStatement("get_counter", pgclient.Int4)
+	readValue     = library.GetStatement("read_value", pgclient.Int4, pgclient.Int4, pgclient.Int8)
 	scanEntries   = library.GetStatement("scan_entries", pgclient.Int4)
 )
 
@@ -38,6 +39,9 @@ type Config struct {
 	// IsSpanning makes each transaction also insert a row into one of PartitionCount other partitions.
 	IsSpanning     bool
 	PartitionCount int
+	// ReadsPerDecrement is the number of transactions that only read the counter, and insert a row whose foreign key
+	// refers to it, for each one that decrements it. It requires IsSpanning.
+	ReadsPerDecrement int64
 	// Stock is the counter's initial value.
 	Stock int64
 }
@@ -67,7 +71,8 @@ func (c Config) getStatement() *pgclient.Statement {
 type decrement struct {
 	id          int64
 	isExhausted bool
-	value       int64 // the counter's new value, if Config.IsExact
+	isRead      bool  // the request leaves the counter unchanged
+	value       int64 // the counter's new value, if Config.IsExact or isRead
 }
 
 type record = driver.Record[decrement]
@@ -77,16 +82,25 @@ func Run(ctx context.Context, config Config) (*driver.Summary, *check.Report, er
 	if config.Stock < 0 {
 		return nil, nil, fmt.Errorf("stock=%d: expected at least 0", config.Stock)
 	}
+	if config.ReadsPerDecrement < 0 || config.ReadsPerDecrement > 0 && !config.IsSpanning {
+		return nil, nil, fmt.Errorf("reads per decrement=%d: expected 0, or more with spanning transactions", config.ReadsPerDecrement)
+	}
 	if _, err := config.Driver.Resolve(); err != nil {
 		return nil, nil, err
 	}
 	if err := createSchema(ctx, config); err != nil {
 		return nil, nil, err
 	}
-	statement := config.getStatement()
-	records, summary, err := driver.Collect(ctx, config.Endpoints, config.Driver, []*pgclient.Statement{statement},
+	statements := []*pgclient.Statement{config.getStatement()}
+	if config.ReadsPerDecrement > 0 {
+		statements = append(statements, readValue)
+	}
+	records, summary, err := driver.Collect(ctx, config.Endpoints, config.Driver, statements,
 		func(session *driver.Session, arrival driver.Arrival) record {
-			request := decrement{id: arrival.Sequence}
+			request, statement := decrement{id: arrival.Sequence}, statements[0]
+			if request.isRead = arrival.Sequence%(config.ReadsPerDecrement+1) != 0; request.isRead {
+				statement = readValue
+			}
 			completion := session.Execute(arrival, func(conn *pgclient.Conn) error {
 				return request.send(conn.Bind(statement), config.IsSpanning)
 			})
@@ -117,6 +131,9 @@ func (d *decrement) send(call *pgclient.Call, isSpanning bool) error {
 func createSchema(ctx context.Context, config Config) error {
 	endpoints := config.Endpoints
 	script := append([]string{library.GetStatement("drop_tables").SQL}, library.GetDefinitions("sql/schema.sql")...)
+	if config.ReadsPerDecrement > 0 {
+		script = append(append(script, library.GetStatement("add_reference").SQL), library.GetDefinitions("sql/parent.sql")...)
+	}
 	if err := endpoints.RunScript(ctx, script...); err != nil {
 		return err
 	}
@@ -136,16 +153,34 @@ type finalState struct {
 	entryIDs  []int64
 }
 
+// readState reads the tables between two equal readings of the counter, because requests whose connections were
+// dropped may still be committing.
 func readState(ctx context.Context, endpoints *pgclient.Endpoints) (finalState, error) {
 	var state finalState
-	var entryIDs [bucketCount][]int64
-	tasks := []pgclient.Task{func(conn *pgclient.Conn, _ bool) error {
-		rowCount, err := conn.Bind(getCounter).Int4(counterID).Query(func(row *pgclient.Row) { state.remaining = row.Int8(0) })
+	remaining, err := readCounter(ctx, endpoints)
+	for isChanging := true; isChanging && err == nil; isChanging = remaining != state.remaining {
+		state.remaining = remaining
+		if state.entryIDs, err = readEntries(ctx, endpoints); err == nil {
+			remaining, err = readCounter(ctx, endpoints)
+		}
+	}
+	return state, err
+}
+
+func readCounter(ctx context.Context, endpoints *pgclient.Endpoints) (remaining int64, err error) {
+	err = endpoints.RunTasks(ctx, 1, func(conn *pgclient.Conn, _ bool) error {
+		rowCount, err := conn.Bind(getCounter).Int4(counterID).Query(func(row *pgclient.Row) { remaining = row.Int8(0) })
 		if err == nil && rowCount != 1 {
 			return fmt.Errorf("the counter has %d rows, expected 1", rowCount)
 		}
 		return err
-	}}
+	})
+	return remaining, err
+}
+
+func readEntries(ctx context.Context, endpoints *pgclient.Endpoints) ([]int64, error) {
+	var entryIDs [bucketCount][]int64
+	var tasks []pgclient.Task
 	for bucket := range int32(bucketCount) {
 		tasks = append(tasks, func(conn *pgclient.Conn, _ bool) error {
 			entryIDs[bucket] = nil
@@ -155,6 +190,5 @@ func readState(ctx context.Context, endpoints *pgclient.Endpoints) (finalState, 
 	}
 	const parallelism = 16
 	err := endpoints.RunTasks(ctx, parallelism, tasks...)
-	state.entryIDs = slices.Concat(entryIDs[:]...)
-	return state, err
+	return slices.Concat(entryIDs[:]...), err
 }

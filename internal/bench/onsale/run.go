@@ -79,6 +79,10 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err == nil && len(result.Cluster) > 0 && result.Cluster[0].PartitionCount < config.Sizes.PartitionCount {
 		result.VoidReason = fmt.Sprintf("the cluster had %d partitions at the start, expected at least %d",
 			result.Cluster[0].PartitionCount, config.Sizes.PartitionCount)
+	} else if err == nil && result.VoidReason == "" && config.Traffic.Mix == MixStress {
+		if spanningErr := result.CheckSpanning(result.SpanningShare); spanningErr != nil {
+			result.VoidReason = spanningErr.Error()
+		}
 	}
 	return result, err
 }
