@@ -207,7 +207,8 @@ func TestRetryKeepsPriorityAndThenLocksReads(t *testing.T) {
 		reply := f.run(f.newRequest("INSERT INTO t VALUES (2, '')"))
 		assert.Equal(f, Reply_COMMITTED, reply.State)
 		assert.Len(f, reply.Results, 1)
-		assert.Equal(f, []kv.Options{{}, {Priority: 42}, {Priority: 42, LockReads: true}}, attempts)
+		expected := []kv.Options{{MayTakeOverLocks: true}, {MayTakeOverLocks: true, Priority: 42}, {MayTakeOverLocks: true, Priority: 42, LockReads: true}}
+		assert.Equal(f, expected, attempts)
 	})
 }
 
