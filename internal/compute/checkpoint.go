@@ -3,6 +3,7 @@ package compute
 import (
 	"cmp"
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -28,11 +29,16 @@ type checkpointer struct {
 }
 
 func (n *Node) runCheckpoints() {
-	ticker := time.NewTicker(cmp.Or(n.config.CheckpointInterval, defaultCheckpointInterval))
-	defer ticker.Stop()
+	interval := cmp.Or(n.config.CheckpointInterval, defaultCheckpointInterval)
+	// Nodes that start together would otherwise all upload at once. Multiples of the golden ratio spread
+	// consecutive IDs evenly over the interval.
+	_, phase := math.Modf(float64(n.ID) * math.Phi)
+	timer := time.NewTimer(time.Duration(phase * float64(interval)))
+	defer timer.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(interval)
 		case <-n.Engine.FlushNeeded():
 		case <-n.ctx.Done():
 			return

@@ -15,6 +15,10 @@ const (
 	// least saturatedUtilization of its cores. Below that, the cause is not one that more CPU removes.
 	saturatedQueueDelay  = 10 * time.Millisecond
 	saturatedUtilization = 0.4
+	// Saturation for less than backlogTime may be the backlog after a stall. After that, a queue of
+	// doublingQueueDelay or more counts as twice the served load.
+	backlogTime        = 600 * time.Millisecond
+	doublingQueueDelay = 200 * time.Millisecond
 	// maxOfferedRatio bounds offered load relative to served load, because refused clients retry.
 	maxOfferedRatio = 4
 )
@@ -31,19 +35,26 @@ func RemoveOverhead(usedCores, cores, requestRate float64) float64 {
 	return usedCores - idleShare*min(usedCores, maxIdleOverhead+requestRate*maxRequestOverhead.Seconds())
 }
 
-// estimateLoad returns the load that the node served, and the further load that it would have had to serve
-// to complete every request in time. The latter is 0 unless the node is saturated.
-func estimateLoad(heartbeat *cluster.Heartbeat, cores float64) (served, unserved float64) {
+// observeLoad returns the load that the node served, and the further load that it would have had to serve to
+// complete every request in time. It updates h.saturatedSince.
+func (h *nodeHistory) observeLoad(now time.Time, heartbeat *cluster.Heartbeat) (served, unserved float64) {
+	interval, requests := time.Duration(heartbeat.IntervalNanos).Seconds(), heartbeat.Requests
 	// CPU time is accounted in ticks, so a short interval can show more than the node has.
-	usedCores := min(float64(max(heartbeat.CpuNanos, 0))/float64(heartbeat.IntervalNanos), 1.25*cores)
-	requests := heartbeat.Requests
-	served = RemoveOverhead(usedCores, cores, float64(requests.GetCompletedCount())/time.Duration(heartbeat.IntervalNanos).Seconds())
+	usedCores := min(time.Duration(max(heartbeat.CpuNanos, 0)).Seconds()/interval, 1.25*h.cores)
+	served = RemoveOverhead(usedCores, h.cores, float64(requests.GetCompletedCount())/interval)
 	queueDelay := time.Duration(requests.GetQueueDelayNanos())
-	if usedCores < saturatedUtilization*cores || (requests.GetRefusedCount() == 0 && queueDelay < saturatedQueueDelay) {
+	if usedCores < saturatedUtilization*h.cores || (requests.GetRefusedCount() == 0 && queueDelay < saturatedQueueDelay) {
+		h.saturatedSince = time.Time{}
 		return served, 0
 	}
+	if h.saturatedSince.IsZero() {
+		h.saturatedSince = now
+	}
 	ratio := 1 + float64(requests.GetRefusedCount())/float64(max(requests.GetCompletedCount(), 1))
-	// A queue hides demand: the longer it is, the further demand exceeds what was served.
-	ratio *= 1 + min(queueDelay.Seconds()/cluster.HeartbeatInterval.Seconds(), 0.5)
+	// A standing queue hides demand, because clients wait in it instead of sending more. The requests of a
+	// backlog that drains are counted when they are served.
+	if now.Sub(h.saturatedSince) >= backlogTime {
+		ratio *= 1 + min(queueDelay.Seconds()/doublingQueueDelay.Seconds(), 1)
+	}
 	return served, served * (min(ratio, maxOfferedRatio) - 1)
 }

@@ -9,9 +9,8 @@ import (
 const (
 	// Above overloadUtilization, a node gets attention at once.
 	overloadUtilization = 0.75
-	// Saturation for less than burstTime may be the backlog after a stall, unless one range explains it: one
-	// with minSurgeShare of the node's load, at surgeRatio times its sustained load.
-	burstTime     = 300 * time.Millisecond
+	// A range surges if it has minSurgeShare of its node's load, and has grown surgeRatio times as much as the
+	// node's other ranges, which share the backlog after a stall.
 	minSurgeShare = 0.25
 	surgeRatio    = 3
 	// surgeMargin splits a surging range wider than its measured load needs, because most of that load is
@@ -21,6 +20,9 @@ const (
 	highRatio       = 1.3
 	lowRatio        = 0.5
 	hysteresisRatio = 1.12
+	// Below balancedLoadShare of the target utilization, a node keeps its load while no other is underloaded.
+	// A range that is split later than that has no headroom to absorb the pause.
+	balancedLoadShare = 0.75
 	// Below lowLoadShare of the target utilization, a node is balanced by range count instead of load.
 	lowLoadShare = 0.5
 	// fitTolerance lets a move overshoot, so that it does not take many small ones to finish.
@@ -33,7 +35,7 @@ const (
 func (p *planner) getHighUtilization() float64 {
 	target, mean := p.config.TargetUtilization, p.mean[Sustained]
 	// Near full utilization, a smaller excess already causes queues.
-	return max(min(highRatio*max(target, mean), 0.9), 1.1*mean)
+	return max(min(highRatio*mean, 0.9), 1.1*mean, balancedLoadShare*target)
 }
 
 // sortByUtilization returns the healthy nodes, busiest first.
@@ -53,7 +55,7 @@ func (p *planner) relieveOverload() {
 		if node.IsSettling || utilization <= highRatio*p.mean[Recent] || !node.IsSaturated && utilization <= surgeLimit {
 			continue
 		}
-		if !p.splitSurgingRanges(node) && isOverloaded && node.IsSaturated && p.now.Sub(node.saturatedSince) >= burstTime {
+		if !p.splitSurgingRanges(node) && isOverloaded && node.IsSaturated && p.now.Sub(node.saturatedSince) >= backlogTime {
 			p.shedLoad(node, Recent, ReasonOverload)
 		}
 	}
@@ -66,7 +68,9 @@ func (p *planner) splitSurgingRanges(node *Node) (hasSplit bool) {
 	for _, candidate := range node.ranges {
 		// A new piece always looks like a surge, because its share was estimated before the queue drained.
 		isNew := p.now.Sub(candidate.changedAt) < urgentRestTime
-		if load := candidate.Load[Recent]; !candidate.IsBusy && (node.IsSaturated || !isNew) && load > minLoad && load > surgeRatio*candidate.Load[Sustained] {
+		load, other := candidate.Load, node.Load.add(candidate.Load.scale(-1))
+		otherGrowth := max(1, other[Recent]/max(other[Sustained], p.config.getMinPieceLoad(node.Cores)))
+		if !candidate.IsBusy && (node.IsSaturated || !isNew) && load[Recent] > max(minLoad, surgeRatio*otherGrowth*load[Sustained]) {
 			hasSplit = p.splitWithMargin(candidate, surgeMargin) || hasSplit
 		}
 	}

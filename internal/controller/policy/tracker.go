@@ -155,15 +155,9 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	if interval <= 0 {
 		return false
 	}
-	served, unserved := estimateLoad(heartbeat, history.cores)
+	served, unserved := history.observeLoad(now, heartbeat)
 	retention := getRetention(interval)
-	isSaturated := unserved > 0
-	isAlarmed = isSaturated || served > overloadUtilization*history.cores
-	if !isSaturated {
-		history.saturatedSince = time.Time{}
-	} else if history.saturatedSince.IsZero() {
-		history.saturatedSince = now
-	}
+	isAlarmed = !history.saturatedSince.IsZero() || served > overloadUtilization*history.cores
 	for horizon := range history.offered {
 		history.offered[horizon] += (served + unserved - history.offered[horizon]) * (1 - retention[horizon])
 	}
