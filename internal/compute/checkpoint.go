@@ -17,6 +17,8 @@ const (
 	// maxEmptyReplaySlots is how many slots without a record, written for reads, call for a checkpoint.
 	maxEmptyReplaySlots = 256
 	compactionInterval  = 500 * time.Millisecond
+	// queueingDuration spans two alarms of a queue that stands.
+	queueingDuration = 120 * time.Millisecond
 )
 
 type checkpointer struct {
@@ -97,3 +99,6 @@ func (n *Node) runCompactions() {
 		}
 	}
 }
+
+// isQueueing reports whether requests have just had to wait for the CPU.
+func (n *Node) isQueueing() bool { return time.Since(*n.overloadedAt.Load()) < queueingDuration }

@@ -136,6 +136,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 			Split: n.split, Activity: reporter,
 		}),
 	})
+	n.Engine.Files.IsOverloaded = n.isQueueing
 	n.checkpoints.lock = make(chan struct{}, 1)
 	n.transfers, n.bursts.ranges = newTransfers(), map[uint64]*arrivals{}
 	n.witnesses = witness.NewClient(n.ctx, config.Network, n.ID, n.cluster.GetView)

@@ -103,8 +103,8 @@ func (s *Store) runJobs(ctx context.Context, jobs []*job, retention Retention, f
 	}
 	r := rewriter{writer: s.newWriter(ctx, fileBytes, inputBytes), retention: retention}
 	r.folder.summaryBytes = s.limits.summaryBytes
-	if isCompaction {
-		r.pause = compactionPause
+	if r.pacing = flushPacing; isCompaction {
+		r.pacing = compactionPacing
 	}
 	var err error
 	for remaining := jobs; len(remaining) > 0 && err == nil; {

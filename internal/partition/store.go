@@ -24,6 +24,9 @@ type FileID struct{ Node, Sequence uint64 }
 
 // Store holds what the partitions of one node share: the block cache and the file sequence.
 type Store struct {
+	// IsOverloaded, if set before the first write, slows flushes and compactions while it returns true.
+	IsOverloaded func() bool
+
 	objects objstore.Store
 	node    uint64
 	limits  limits

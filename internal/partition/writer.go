@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// The writer yields the processor after about this many bytes.
-	yieldBytes = 64 << 10
+	// The writer checks its time slice after about this many bytes.
+	yieldBytes = 8 << 10
 	// bulkSampleCount is the number of pieces into which the route samples divide a bulk table.
 	bulkSampleCount = 32
 	// bulkTableKeys bounds the filter that a cold read of a bulk table must load.
@@ -40,9 +40,8 @@ type writer struct {
 	files         []FileID
 	writtenBytes  int64
 	yieldedBytes  int64
-	// pause is how long the writer sleeps after each timeSlice.
-	pause     time.Duration
-	resumedAt time.Time
+	pacing        pacing
+	resumedAt     time.Time
 
 	// The current file. Its tails follow all data blocks, so that one GET can read many.
 	file      FileID
@@ -73,7 +72,7 @@ type pendingTail struct {
 func (s *Store) newWriter(ctx context.Context, fileBytes int, expectedBytes int64) *writer {
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(1)
-	return &writer{pause: timeSlice, store: s, ctx: ctx, uploads: uploads, fileBytes: fileBytes, expectedBytes: expectedBytes}
+	return &writer{pacing: bulkPacing, resumedAt: time.Now(), store: s, ctx: ctx, uploads: uploads, fileBytes: fileBytes, expectedBytes: expectedBytes}
 }
 
 // addEntry adds a key above all others of the current run. wasCached says that its source was in
@@ -124,8 +123,12 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 	w.yieldedBytes = w.writtenBytes
 	// Go polls the network only when nothing is runnable, or every 10 ms. On a node with one core, yielding
 	// without sleeping would therefore add 10 ms to every message while a file is written.
-	if time.Since(w.resumedAt) >= timeSlice {
-		time.Sleep(w.pause)
+	if slice := time.Since(w.resumedAt); slice >= timeSlice {
+		ratio := w.pacing.usualRatio
+		if w.store.IsOverloaded != nil && w.store.IsOverloaded() {
+			ratio = w.pacing.overloadRatio
+		}
+		time.Sleep(ratio * min(slice, maxChargedSlice))
 		w.resumedAt = time.Now()
 	}
 	return context.Cause(w.ctx)
@@ -258,8 +261,19 @@ func (w *writer) finish(err error) error {
 	return err
 }
 
-// A flush uses at most half of a processor, and a compaction a quarter.
 const (
-	timeSlice       = time.Millisecond
-	compactionPause = 3 * timeSlice
+	timeSlice = time.Millisecond
+	// A slice longer than maxChargedSlice has mostly waited for storage.
+	maxChargedSlice = 2 * timeSlice
+)
+
+// pacing gives the pause after a time slice as a multiple of the slice: usually, and while requests queue.
+type pacing struct{ usualRatio, overloadRatio time.Duration }
+
+// Background work that takes the rest of a busy core builds a queue that lasts for seconds. See
+// journal/spike-latency.md.
+var (
+	bulkPacing       = pacing{1, 1}
+	flushPacing      = pacing{2, 9}
+	compactionPacing = pacing{5, 19}
 )
