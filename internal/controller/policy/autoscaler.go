@@ -9,11 +9,15 @@ import (
 )
 
 const (
-	// The trend compares the median demand in trendBucketCount consecutive periods of trendBucket.
+	// The trend compares the median request rate in trendBucketCount consecutive periods of trendBucket.
 	trendBucket      = 1500 * time.Millisecond
 	trendBucketCount = 4
-	// minTrendShare is the least rise over all buckets, relative to demand, that is not taken for noise.
-	minTrendShare = 0.08
+	// A rise over all buckets is taken for noise below minTrendShare of the rate, or below minTrendDeviations
+	// standard deviations of random arrivals.
+	minTrendShare      = 0.03
+	minTrendDeviations = 4
+	// maxCostRatio bounds the present load per request relative to its median over all buckets.
+	maxCostRatio = 1.05
 	// handoffTime is the time from a node's start until it carries its share, plus the trend's own lag.
 	handoffTime = 3 * time.Second
 	// maxGrowth bounds the forecast relative to present demand.
@@ -53,8 +57,8 @@ type Bounds struct {
 }
 
 type observation struct {
-	at   time.Time
-	load float64
+	at                time.Time
+	load, requestRate float64
 }
 
 // Autoscaler derives the node count from the history of demand.
@@ -82,33 +86,43 @@ func NewAutoscaler(now time.Time, config Config) *Autoscaler {
 	return &Autoscaler{config: config, quietSince: now, floor: config.MinNodes}
 }
 
-// estimateTrend returns present demand and its growth per second. Demand must have risen in every
-// bucket, so a single step is not extrapolated.
-func (a *Autoscaler) estimateTrend(now time.Time) (load, slope float64) {
+func getMedian(values []float64) float64 {
+	slices.Sort(values)
+	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
+}
+
+// estimateTrend returns present demand and its relative growth per second.
+//
+// Growth is that of the request rate, which unlike load does not depend on background work or on the node
+// count. The rate must have risen in every bucket, so a single step is not extrapolated.
+func (a *Autoscaler) estimateTrend(now time.Time) (load, growth float64) {
+	var loads, costs []float64
 	var buckets [trendBucketCount][]float64
 	for _, observed := range a.recent {
 		index := now.Sub(observed.at) / trendBucket
-		buckets[index] = append(buckets[index], observed.load)
-	}
-	// Medians leave out the queue of a hot shift and the burst after a stall.
-	var medians [trendBucketCount]float64
-	for index, bucket := range buckets {
-		if len(bucket) == 0 {
-			return medians[0], 0
+		if buckets[index] = append(buckets[index], observed.requestRate); index == 0 {
+			loads = append(loads, observed.load)
 		}
-		slices.Sort(bucket)
-		medians[index] = (bucket[(len(bucket)-1)/2] + bucket[len(bucket)/2]) / 2
+		costs = append(costs, observed.load/max(observed.requestRate, 1))
 	}
-	load = medians[0]
+	// Load that rises without more requests is an incident, such as a hot shift, until it has lasted for half
+	// of the buckets.
+	var rates [trendBucketCount]float64
+	rates[0] = getMedian(buckets[0])
+	load = min(getMedian(loads), maxCostRatio*getMedian(costs)*max(rates[0], 1))
 	leastRise := math.Inf(1)
-	for index := range trendBucketCount - 1 {
-		leastRise = min(leastRise, medians[index]-medians[index+1])
+	for index := 1; index < trendBucketCount; index++ {
+		if len(buckets[index]) == 0 {
+			return load, 0
+		}
+		rates[index] = getMedian(buckets[index])
+		leastRise = min(leastRise, rates[index-1]-rates[index])
 	}
-	totalRise := load - medians[trendBucketCount-1]
-	if totalRise < minTrendShare*load {
+	totalRise, noise := rates[0]-rates[trendBucketCount-1], math.Sqrt(rates[0]/trendBucket.Seconds())
+	if totalRise <= max(minTrendShare*rates[0], minTrendDeviations*noise) {
 		return load, 0
 	}
-	return load, max(0, min(totalRise/(trendBucketCount-1), 2*leastRise)) / trendBucket.Seconds()
+	return load, max(0, min(totalRise/(trendBucketCount-1), 2*leastRise)) / trendBucket.Seconds() / rates[0]
 }
 
 // repricePeaks lowers the recorded peaks by as much as a scale-in has lowered the cost of a request. A
@@ -125,13 +139,13 @@ func (a *Autoscaler) repricePeaks(now time.Time, cost float64) {
 
 // Decide records demand and returns the bounds on the node count. Call it a few times a second.
 func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
-	a.recent = slices.DeleteFunc(append(a.recent, observation{now, demand.OfferedLoad}),
+	a.recent = slices.DeleteFunc(append(a.recent, observation{now, demand.OfferedLoad, demand.RequestRate}),
 		func(old observation) bool { return now.Sub(old.at) >= trendBucketCount*trendBucket })
-	load, slope := a.estimateTrend(now)
+	load, growth := a.estimateTrend(now)
 	horizon := demand.StartTime + handoffTime
-	forecast := min(load+slope*horizon.Seconds(), maxGrowth*load)
+	forecast := load * min(1+growth*horizon.Seconds(), maxGrowth)
 	a.peaks = slices.DeleteFunc(a.peaks, func(old observation) bool { return old.load < load || now.Sub(old.at) > a.config.ScaleInDelay })
-	a.peaks = append(a.peaks, observation{now, load})
+	a.peaks = append(a.peaks, observation{at: now, load: load})
 
 	if demand.NodeCount < a.previousCount {
 		a.neededAt = now

@@ -11,7 +11,7 @@ import (
 
 // Defaults of Config.
 const (
-	DefaultTargetUtilization = 0.6
+	DefaultTargetUtilization = 0.4
 	DefaultScaleInDelay      = 5 * time.Minute
 	DefaultNodeStartTime     = 10 * time.Second
 	DefaultMaxPartitionBytes = 256 << 20

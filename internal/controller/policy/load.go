@@ -92,7 +92,7 @@ func (p *planner) splitWithMargin(hot *Range, margin float64) bool {
 func (p *planner) balanceLoad() {
 	mean := p.mean[Sustained]
 	isUnderloaded := func(node *Node) bool {
-		return max(node.getUtilization(Sustained), node.getUtilization(Recent)) < lowRatio*min(mean, p.mean[Recent])
+		return !node.isSteady && max(node.getUtilization(Sustained), node.getUtilization(Recent)) < lowRatio*min(mean, p.mean[Recent])
 	}
 	limit := p.getHighUtilization()
 	// Once one node is above the limit, those near it are relieved too. Otherwise noise would push them over
@@ -103,10 +103,11 @@ func (p *planner) balanceLoad() {
 		if node.IsSettling || utilization <= 1.1*mean {
 			continue
 		}
-		if utilization > limit {
+		isHigh := utilization > limit && !node.isSteady
+		if isHigh {
 			limit = nearLimit
 		}
-		if utilization > limit || (utilization > lowLoadShare*p.config.TargetUtilization && slices.ContainsFunc(p.receivers, isUnderloaded)) {
+		if isHigh || (utilization > lowLoadShare*p.config.TargetUtilization && slices.ContainsFunc(p.receivers, isUnderloaded)) {
 			p.shedLoad(node, Sustained, ReasonLoad)
 		}
 	}

@@ -101,7 +101,8 @@ func runAutoscaler(t *testing.T, seconds int, getLoad func(second float64) float
 	autoscaler := NewAutoscaler(start, resolveConfig(t))
 	for step := range 5 * seconds {
 		elapsed := time.Duration(step) * time.Second / 5
-		bounds := autoscaler.Decide(start.Add(elapsed), Demand{OfferedLoad: getLoad(elapsed.Seconds()), CoresPerNode: 2, NodeCount: count, StartTime: 10 * time.Second})
+		load := getLoad(elapsed.Seconds())
+		bounds := autoscaler.Decide(start.Add(elapsed), Demand{OfferedLoad: load, RequestRate: 10_000 * load, CoresPerNode: 2, NodeCount: count, StartTime: 10 * time.Second})
 		if count = min(max(count, bounds.Floor), bounds.Ceiling); step%5 == 0 {
 			counts = append(counts, count)
 		}
@@ -136,4 +137,28 @@ func TestAutoscalerKeepsNodesWhileLoadRises(t *testing.T) {
 		return 2 + second/100
 	})
 	require.True(t, slices.IsSorted(counts))
+}
+
+func TestAutoscalerIgnoresShortRiseOfLoadWithoutMoreRequests(t *testing.T) {
+	start := time.Unix(0, 0)
+	autoscaler := NewAutoscaler(start, resolveConfig(t))
+	for step := range 75 {
+		elapsed := time.Duration(step) * time.Second / 5
+		demand := Demand{OfferedLoad: 2, RequestRate: 30_000, CoresPerNode: 1, NodeCount: 4, StartTime: 10 * time.Second}
+		if elapsed >= 10*time.Second {
+			demand.OfferedLoad = 5
+		}
+		if floor := autoscaler.Decide(start.Add(elapsed), demand).Floor; elapsed < 12500*time.Millisecond {
+			require.Equal(t, 4, floor)
+		} else if elapsed > 14*time.Second {
+			require.Equal(t, 10, floor)
+		}
+	}
+}
+
+func TestRemoveOverheadDiscountsOnlyCheapRequestsOnNodesWithIdleTime(t *testing.T) {
+	require.InDelta(t, 0.25, RemoveOverhead(0.5, 1, 2000), 0.001)
+	require.InDelta(t, 0.4, RemoveOverhead(0.5, 1, 50), 0.001)
+	require.InDelta(t, 2, RemoveOverhead(2, 2, 30_000), 0.001)
+	require.Less(t, RemoveOverhead(0.05, 1, 0), 0.003)
 }

@@ -12,6 +12,8 @@ const (
 	// settleTime is how long a node's reports still reflect the pause and the burst of a handoff.
 	settleTime    = 200 * time.Millisecond
 	pruneInterval = 10 * time.Second
+	// steadyTime is long enough for every range to have rested.
+	steadyTime = restTime + 2*time.Second
 )
 
 // Node is a live node as it will be when the recorded intents have completed.
@@ -35,6 +37,8 @@ type Node struct {
 	ranges         []*Range
 	saturatedSince time.Time
 	joinedAt       time.Time
+	// isSteady reports that the load is still near a level at which no plan moved anything.
+	isSteady bool
 }
 
 func (n *Node) getUtilization(horizon Horizon) float64 { return n.Load[horizon] / n.Cores }
@@ -74,6 +78,15 @@ type Snapshot struct {
 	isOversized bool
 }
 
+// updateSteadyLoad reports whether load is near a level at which every plan left the cluster as it was.
+// Without that, noise would sooner or later tip a node that rests near a threshold.
+func (h *nodeHistory) updateSteadyLoad(now time.Time, load float64, reshapedAt time.Time) bool {
+	if load > h.steadyLoad*hysteresisRatio || load < h.steadyLoad/hysteresisRatio || reshapedAt.After(h.steadySince) {
+		h.steadyLoad, h.steadySince = load, now
+	}
+	return now.Sub(h.steadySince) > steadyTime
+}
+
 // TakeSnapshot joins state with the load history.
 func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy func(node uint64) bool) *Snapshot {
 	snapshot := &Snapshot{now: now, config: t.config, isOversized: t.IsOversized, Ranges: make([]Range, len(state.Ranges))}
@@ -82,7 +95,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		if node.IsLive() {
 			history := t.getNode(node)
 			if history.joinedAt.IsZero() {
-				history.joinedAt = now
+				history.joinedAt, t.reshapedAt = now, now
 			}
 			nodes[node.Id] = &Node{
 				ID: node.Id, Cores: history.cores, IsDraining: node.State == cluster.NodeState_DRAINING,
@@ -140,6 +153,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 			history.handoffAt = now
 		}
 		node.IsSettling = now.Sub(history.handoffAt) < settleTime
+		node.isSteady = history.updateSteadyLoad(now, node.Load[Sustained], t.reshapedAt)
 	}
 	if now.Sub(t.prunedAt) >= pruneInterval {
 		t.prunedAt = now

@@ -85,6 +85,9 @@ type nodeHistory struct {
 	usualRequestRate              float64
 	// handoffAt is when a significant share of the node's load was last seen in transit.
 	handoffAt time.Time
+	// The sustained load has been near steadyLoad, and the cluster unchanged, since steadySince.
+	steadyLoad  float64
+	steadySince time.Time
 }
 
 type rangeHistory struct {
@@ -111,6 +114,8 @@ type Tracker struct {
 	nodes    map[uint64]*nodeHistory
 	ranges   map[uint64]*rangeHistory
 	prunedAt time.Time
+	// reshapedAt is when a node last joined or an intent last moved a range.
+	reshapedAt time.Time
 }
 
 // NewTracker returns a tracker with no history. config must be resolved.
@@ -219,7 +224,7 @@ func (t *Tracker) NoteIntent(now time.Time, intent *cluster.Intent, shares []flo
 		history := t.getRange(now, output.Id)
 		history.changedAt = now
 		if output.Owner != intent.Source {
-			history.previousOwner = intent.Source
+			history.previousOwner, t.reshapedAt = intent.Source, now
 		}
 		if output.Id == intent.Inputs[0].Id {
 			continue

@@ -20,6 +20,7 @@ func main() {
 	flag.IntVar(&base.partitionCount, "partitions", 100_000, "partitions at the start")
 	flag.DurationVar(&base.startDelay, "node-start-delay", 10*time.Second, "time that a node takes to start")
 	flag.Uint64Var(&base.seed, "seed", 1, "seed of the workload")
+	flag.BoolVar(&base.isVerbose, "v", false, "print every intent")
 	name := flag.String("trace", "", "name of the only trace to run")
 	parallelism := flag.Int("parallel", 4, "traces that run at once")
 	flag.Parse()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -40,6 +41,7 @@ type setup struct {
 	peakNodeCount, partitionCount int
 	startDelay                    time.Duration
 	seed                          uint64
+	isVerbose                     bool
 }
 
 type result struct {
@@ -247,6 +249,10 @@ func (s *simulation) balance(isUrgentOnly bool) (intents []*cluster.Intent, err 
 			return nil, err
 		}
 		s.tracker.NoteIntent(s.now, intent, reshape.Shares)
+		if s.isVerbose {
+			fmt.Printf("%.1fs %s: range %d of node %d in %d pieces, the first to node %d\n",
+				s.now.Sub(time.Unix(0, 0)).Seconds(), reshape.Reason, intent.Inputs[0].Id, intent.Source, len(intent.Outputs), intent.Outputs[0].Owner)
+		}
 		intents = append(intents, intent)
 	}
 	return intents, nil
