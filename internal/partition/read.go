@@ -38,6 +38,9 @@ type Read struct {
 type workspace struct {
 	history history
 	sum     accumulator
+	// activeSum holds the deltas of the active memtable while sum takes the other layers.
+	activeSum accumulator
+	sums      sumCache
 	// hasInvisible is set if the current key has a version above the snapshot.
 	hasInvisible bool
 	stepCount    int
@@ -166,24 +169,43 @@ func (p *Partition) Get(read *Read, key []byte) (value []byte, ok bool) {
 			w.addHistory(read)
 		}
 	}
-	layers := p.view.segments[p.view.findSegment(keys.GetRoute(key))].layers
-	ok = true
+	if !w.sum.isComplete() {
+		if cached, found := w.sums.find(p.view, key, hash, read.Snapshot); found {
+			w.sum.addOlder(&cached)
+		} else if !w.addLayers(read, p.view, key, hash) {
+			return nil, false
+		}
+	}
+	return w.finishKey(read), true
+}
+
+// addLayers adds the versions of key in view to the current key. It returns false if a block is missing.
+func (w *workspace) addLayers(read *Read, view *View, key []byte, hash uint64) bool {
+	w.sum, w.activeSum = w.activeSum, w.sum
+	w.startKey()
+	layers := view.segments[view.findSegment(keys.GetRoute(key))].layers
+	ok, foundCount := true, 0
 	for index := 0; index < len(layers) && !w.sum.isComplete(); index++ {
 		switch w.history.openKey(read, &layers[index], key, hash, 0) {
 		case keyAbsent:
 		case keyFound:
 			if !ok {
-				return nil, false
+				return false
 			}
-			ok = w.addHistory(read)
+			ok, foundCount = w.addHistory(read), foundCount+1
 		case tailMissing:
 			ok = false // The loop continues, so that one Fetch loads all the tails.
 		case blockMissing:
-			return nil, false
+			return false
 		}
 	}
-	if !ok {
-		return nil, false
+	if ok && foundCount > 1 && !w.hasInvisible && w.sum.Kind == Put {
+		w.sums.add(view, key, hash, &w.sum.Version)
 	}
-	return w.finishKey(read), true
+	if w.activeSum.isSet {
+		if w.sum, w.activeSum = w.activeSum, w.sum; w.activeSum.isSet {
+			w.sum.addOlder(&w.activeSum.Version)
+		}
+	}
+	return ok
 }

@@ -189,12 +189,7 @@ func (c *Conn) wakeWriter() {
 
 func (c *Conn) runWriter() {
 	var batch []byte
-	for {
-		select {
-		case <-c.wake:
-		case <-c.ctx.Done():
-			return
-		}
+	for <-c.wake; c.ctx.Err() == nil; <-c.wake {
 		runtime.Gosched() // lets runnable senders join this write
 		c.mu.Lock()
 		batch, c.queued = c.queued, batch[:0]
@@ -216,6 +211,7 @@ func (c *Conn) runReader() {
 		err = c.readFrame(reader)
 	}
 	c.cancel(fmt.Errorf("%w: %s", ErrClosed, err.Error()))
+	c.wakeWriter()
 	c.mu.Lock()
 	pending := c.pending
 	c.pending, c.queued = nil, nil

@@ -141,11 +141,14 @@ func (w *worker) prepare(step *Step) (*sql.Statement, error) {
 }
 
 func (w *worker) describe(entry *statement, parameterTypes []types.OID) (*describedStatement, error) {
+	described := entry.latest.Load()
+	if described != nil && described.prepared.IsCurrent(w.txn, &w.session, entry.definition.Text, parameterTypes) {
+		return described, nil
+	}
 	prepared, err := w.server.config.Engine.Prepare(w.txn, &w.session, entry.definition.Text, parameterTypes)
 	if err != nil {
 		return nil, err
 	}
-	described := entry.latest.Load()
 	if described == nil || described.prepared != prepared {
 		described = &describedStatement{prepared, NewDescription(prepared.ParameterTypes, prepared.Columns)}
 		entry.latest.Store(described)

@@ -82,6 +82,8 @@ type Statement struct {
 	program *query.Program
 	// catalog is the version for which program was compiled.
 	catalog *kv.Catalog
+	// key is set if Prepare has cached the statement.
+	key *cacheKey
 	// If program is a template, isVariable marks the literals that it takes as parameters, and literals holds those.
 	isVariable []bool
 	literals   []types.Value
@@ -132,9 +134,15 @@ func (e *Engine) Prepare(txn kv.Txn, session *Session, text string, parameterOID
 		return nil, err
 	}
 	if statement.catalog = catalog; !catalog.Uncommitted {
+		statement.key = new(key)
 		e.cache.add(key, statement)
 	}
 	return statement, nil
+}
+
+// IsCurrent reports whether s may be used in place of a call of Prepare with these arguments, which takes longer.
+func (s *Statement) IsCurrent(txn kv.Txn, session *Session, text string, parameterOIDs []types.OID) bool {
+	return s.key != nil && s.catalog == txn.GetCatalog() && *s.key == newCacheKey(session, text, parameterOIDs)
 }
 
 func (e *Engine) compile(txn kv.Txn, session *Session, text string, parameterOIDs []types.OID) (_ *Statement, err error) {
