@@ -39,15 +39,16 @@ func repeatOnColdData(t *testing.T, clusterFlags, saleFlags string, measure func
 	if *measureDataDirectory != "" {
 		c.Directory = datadir.Directory(*measureDataDirectory)
 	}
-	history := c.Directory.Join("history")
+	history, marker := c.Directory.Join("history"), c.Directory.Join("is-loaded")
 	newSale := func(flags string) *sale {
 		return &sale{t, c, append(strings.Fields("bench onsale --quiet --json "+flags), "--history", history)}
 	}
-	if _, err := os.Stat(history); err != nil {
+	if _, err := os.Stat(marker); err != nil {
 		require.NoError(t, os.MkdirAll(history, 0o700))
 		c.Start()
 		c.Run(newSale(coldDataFlags).getArguments("load")...)
 		c.Stop()
+		require.NoError(t, os.WriteFile(marker, nil, 0o600))
 	}
 	c.arguments = append(strings.Fields(clusterFlags), "--memory-limit", coldMemoryLimit)
 	for range *measureCount {
