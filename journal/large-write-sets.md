@@ -21,3 +21,5 @@ included, and the log record names the files.
 
 Limits: deletes, and the writes of many small statements, stay in memory until commit and count against the
 transaction size limit. A range that a large transaction is writing declines to move.
+
+Deletes have since learned to spill too, and inserts to bypass the lock table: see [bulk-load.md](bulk-load.md).

@@ -45,5 +45,6 @@ func newQueriesCommand() *cobra.Command {
 	flags.Float64Var(&config.SaleRate, "sale-rate", config.SaleRate, "updates per second during the scenarios that read seats")
 	flags.IntVar(&config.StreamCount, "streams", config.StreamCount, "connections of a parallel load")
 	flags.IntVar(&config.WriterCount, "writers", config.WriterCount, "connections that claim rows, insert serial keys or update one row")
+	flags.IntVar(&config.MaxConnectionCount, "max-connections", config.MaxConnectionCount, "bound on the scenario that opens one connection per 100 rows")
 	return command
 }

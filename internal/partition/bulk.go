@@ -155,14 +155,13 @@ func (r *bulkRun) build() layer {
 	return run
 }
 
-// dropOutlyingTables removes the ingested tables that have no key within the routes of s.
-func (s *segment) dropOutlyingTables() {
+// removeTables removes the ingested tables that match. The sizes of the layers stay, as far as they can.
+func (s *segment) removeTables(matches func(*FileReference) bool) {
 	kept := make([]layer, 0, len(s.layers))
 	for _, l := range s.layers {
 		if l.isIngested() {
 			run := newBulkRun(l)
-			run.references = slices.DeleteFunc(run.references, func(reference *FileReference) bool { return !reference.mayOverlap(s.routes) })
-			if len(run.references) == 0 {
+			if run.references = slices.DeleteFunc(run.references, matches); len(run.references) == 0 {
 				continue
 			}
 			l = run.build()
@@ -170,6 +169,32 @@ func (s *segment) dropOutlyingTables() {
 		kept = append(kept, l)
 	}
 	s.layers = kept
+}
+
+// RemoveDroppedTables removes the ingested tables of dropped indexes, and reports whether there were any. No
+// compaction would, because a loaded partition has too few runs to need one.
+func (p *Partition) RemoveDroppedTables(retention Retention) bool {
+	matches := func(reference *FileReference) bool { return retention.IsDropped(keys.GetIndex(reference.FirstKey)) }
+	hasMatch := func(current segment) bool {
+		for _, l := range current.layers {
+			for index := 0; l.isIngested() && index < len(l.tables); index++ {
+				if matches(l.tables[index].reference) {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	if !slices.ContainsFunc(p.view.segments, hasMatch) {
+		return false
+	}
+	segments := slices.Clone(p.view.segments)
+	for index := range segments {
+		segments[index].removeTables(matches)
+	}
+	// A snapshot from before the drop could otherwise read the index as empty.
+	p.view = newView(segments, max(p.view.oldestSnapshot, retention.Horizon))
+	return true
 }
 
 func estimateBulkBytes(reference *FileReference, routes keys.Span) int64 {

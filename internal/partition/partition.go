@@ -87,7 +87,7 @@ func (p *Partition) Split(routes [][]byte) []*Partition {
 			if len(pending) > 0 && len(children) < len(routes) && bytes.Equal(piece.routes.Start, routes[len(children)]) {
 				children, pending = append(children, p.store.newPartition(pending, view.oldestSnapshot)), nil
 			}
-			piece.dropOutlyingTables()
+			piece.removeTables(func(reference *FileReference) bool { return !reference.mayOverlap(piece.routes) })
 			pending = append(pending, piece)
 		}
 	}

@@ -221,6 +221,22 @@ func TestDisjointIngestsFormOneRun(t *testing.T) {
 	require.Equal(t, 6, h.countRows(children[1], makeSpan(1, 60, 1000)))
 }
 
+func TestDroppedIndexReleasesItsIngestedTables(t *testing.T) {
+	h := newHarness(t, 0)
+	p := h.openEmpty(0, 1000)
+	bulk, err := h.store.WriteBulk(context.Background(), func(yield func(key, value []byte) bool) {
+		_ = yield(makeKey(1, 5), makeRow(1, 60)) && yield(makeKey(2, 5), makeRow(2, 60))
+	})
+	require.NoError(t, err)
+	p.Ingest(bulk.Files, 20, 15)
+	retention := Retention{Horizon: 30, IsDropped: func(index keys.IndexID) bool { return index == 1 }}
+	require.True(t, p.RemoveDroppedTables(retention))
+	require.False(t, p.RemoveDroppedTables(retention))
+	require.EqualValues(t, 30, p.OldestSnapshot())
+	require.Len(t, p.GetDescriptor().Files, 1)
+	require.Equal(t, 1, h.countRows(h.open(&Image{Layout: p.GetDescriptor()}), makeSpan(2, 0, 1000)))
+}
+
 func TestWriteBulkRejectsUnsortedKeys(t *testing.T) {
 	h := newHarness(t, 0)
 	_, err := h.store.WriteBulk(context.Background(), generateRows(1, 2, 2))

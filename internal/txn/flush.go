@@ -91,17 +91,19 @@ func (e *Engine) install(rewrite *partition.Rewrite) {
 	rewrite.Finish()
 }
 
-// Compact runs one compaction, and reports whether there was one to run. The next checkpoint publishes it.
+// Compact runs one compaction, and reports whether it changed any partition. The next checkpoint publishes it.
 func (e *Engine) Compact(ctx context.Context) (bool, error) {
 	e.mu.Lock()
 	partitions := make([]*partition.Partition, len(e.state.Partitions))
+	retention, hasRemovedTables := e.getRetention(), false
 	for index, owned := range e.state.Partitions {
 		partitions[index] = owned.Partition
+		hasRemovedTables = owned.RemoveDroppedTables(retention) || hasRemovedTables
 	}
-	compaction, retention := e.Files.PlanCompaction(partitions), e.getRetention()
+	compaction := e.Files.PlanCompaction(partitions)
 	e.mu.Unlock()
 	if compaction == nil {
-		return false, nil
+		return hasRemovedTables, nil
 	}
 	rewrite, err := e.Files.Compact(ctx, compaction, retention)
 	if err != nil {

@@ -36,6 +36,8 @@ type Config struct {
 	SaleRate float64
 	// StreamCount is the number of connections of a parallel load, and WriterCount that of contending writers.
 	StreamCount, WriterCount int
+	// MaxConnectionCount bounds the scenario that opens one connection per rowsPerConnection rows.
+	MaxConnectionCount int
 	// OnResult, if set, is called after each scenario.
 	OnResult func(Result)
 }
@@ -44,7 +46,7 @@ type Config struct {
 func NewConfig(endpoints *pgclient.Endpoints) Config {
 	return Config{
 		Endpoints: endpoints, RowCounts: []int{200_000, 2_000_000}, Duration: 3 * time.Second,
-		SaleRate: 1000, StreamCount: 8, WriterCount: 256,
+		SaleRate: 1000, StreamCount: 8, WriterCount: 256, MaxConnectionCount: 20_000,
 	}
 }
 
@@ -63,7 +65,7 @@ type Result struct {
 }
 
 func (r Result) String() string {
-	text := fmt.Sprintf("%-26s %9d", r.Scenario, r.RowCount)
+	text := fmt.Sprintf("%-28s %9d", r.Scenario, r.RowCount)
 	for _, figure := range r.Figures {
 		precision := 1
 		if figure.Value >= 1000 {
@@ -131,8 +133,8 @@ func Run(ctx context.Context, config Config) (results Results, err error) {
 	if slices.ContainsFunc(config.RowCounts, func(count int) bool { return count < minRowCount || count > maxRowCount }) {
 		return nil, fmt.Errorf("rows=%v: expected %d to %d", config.RowCounts, minRowCount, maxRowCount)
 	}
-	if config.StreamCount < 1 || config.WriterCount < 1 {
-		return nil, fmt.Errorf("streams=%d writers=%d: expected at least 1", config.StreamCount, config.WriterCount)
+	if min(config.StreamCount, config.WriterCount, config.MaxConnectionCount) < 1 {
+		return nil, fmt.Errorf("streams=%d writers=%d max_connections=%d: expected at least 1", config.StreamCount, config.WriterCount, config.MaxConnectionCount)
 	}
 	// Every transaction is one statement, whose answer is the same at every level.
 	config.Endpoints = config.Endpoints.WithIsolation("read committed")
@@ -208,8 +210,9 @@ func (r *runner) runTask(task func(*pgclient.Conn) error) error {
 
 // execute runs a statement once, and returns the number of rows that it affected.
 func (r *runner) execute(name string, parameters ...int) (rowCount int, err error) {
+	statement := getStatement(name, len(parameters))
 	err = r.runTask(func(conn *pgclient.Conn) (err error) {
-		call := conn.Bind(getStatement(name, len(parameters)))
+		call := conn.Bind(statement)
 		for _, parameter := range parameters {
 			call.Int4(int32(parameter))
 		}
@@ -217,6 +220,12 @@ func (r *runner) execute(name string, parameters ...int) (rowCount int, err erro
 		return err
 	})
 	return rowCount, err
+}
+
+// checkAnswer runs a statement without parameters once, and checks the one number that it returns.
+func (r *runner) checkAnswer(name string, expected int64) error {
+	statement := getStatement(name, 0)
+	return r.runTask(func(conn *pgclient.Conn) error { return checkColumn(conn.Bind(statement), expected) })
 }
 
 // measureOnce adds the time that action takes as a figure.
@@ -274,7 +283,7 @@ func (r *runner) repeat(ctx context.Context, options driver.Options, send reques
 	if index := slices.IndexFunc(records, func(record driver.Record[error]) bool { return record.Request != nil }); index >= 0 {
 		return nil, records[index].Request
 	}
-	if summary.All.CompletedCount < max(len(records), 1) {
+	if summary.All.CompletedCount < len(records) {
 		return nil, fmt.Errorf("%d of %d requests completed", summary.All.CompletedCount, len(records))
 	}
 	return summary, nil
@@ -284,7 +293,8 @@ func (r *runner) repeat(ctx context.Context, options driver.Options, send reques
 func (r *runner) measureRepeated(options driver.Options, send request) error {
 	summary, err := r.repeat(r.ctx, options, send)
 	if err == nil {
-		r.addFigure(float64(summary.All.CompletedCount)/summary.DurationSeconds, "/s")
+		// The last request of a closed loop can outlast the profile by far.
+		r.addFigure(float64(summary.All.CompletedCount)/max(summary.DurationSeconds, summary.All.Max.Milliseconds()/1000), "/s")
 		r.addFigure(summary.All.P50.Milliseconds(), "ms p50")
 		r.addFigure(summary.All.P99.Milliseconds(), "ms p99")
 	}

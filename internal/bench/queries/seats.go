@@ -171,7 +171,7 @@ func (r *runner) readOverManyConnections() error {
 	if err := r.ensureSeats(); err != nil {
 		return err
 	}
-	options := driver.Options{Profile: driver.NewSteadyProfile(5*r.SaleRate, r.Duration), ConnectionCount: r.rowCount / rowsPerConnection}
+	options := driver.Options{Profile: driver.NewSteadyProfile(5*r.SaleRate, r.Duration), ConnectionCount: min(r.rowCount/rowsPerConnection, r.MaxConnectionCount)}
 	statement := getStatement("get_seat_code", 3)
 	r.addFigure(float64(options.ConnectionCount), "connections")
 	return r.measureOnce("ms in all", func() error {

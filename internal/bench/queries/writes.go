@@ -23,8 +23,9 @@ func (r *runner) replaceHolds(showCount, holdsPerShow int) error {
 }
 
 func (r *runner) checkHoldCount(status string, expected int) error {
+	statement := library.GetStatement("count_holds", pgclient.Text)
 	return r.runTask(func(conn *pgclient.Conn) error {
-		return checkColumn(conn.Bind(library.GetStatement("count_holds", pgclient.Text)).Text(status), int64(expected))
+		return checkColumn(conn.Bind(statement).Text(status), int64(expected))
 	})
 }
 
@@ -93,9 +94,7 @@ func (r *runner) insertSerialKeys() error {
 	if err != nil {
 		return err
 	}
-	return r.runTask(func(conn *pgclient.Conn) error {
-		return checkColumn(conn.Bind(getStatement("sum_events", 0)), int64(insertedCount))
-	})
+	return r.checkAnswer("sum_events", int64(insertedCount))
 }
 
 // readUpdatedRow updates one row half as many times as other tables have rows, or until the time is up.

@@ -49,7 +49,19 @@ func convertToNumeric(number value) value {
 	return number
 }
 
+// Combiner is an Aggregator that can take several rows at once.
+type Combiner interface {
+	// AddPartial accumulates count rows that are not NULL. partial is their sum for sum and avg, is ignored by
+	// count, and is otherwise their aggregate.
+	AddPartial(session Session, partial types.Value, count int64) error
+}
+
 type counter int64
+
+func (c *counter) AddPartial(_ Session, _ value, count int64) error {
+	*c += counter(count)
+	return nil
+}
 
 func (c *counter) Add(Session, []value) error {
 	*c++
@@ -68,12 +80,15 @@ type fold struct {
 	count   int64
 }
 
-func (f *fold) Add(session Session, arguments []value) (err error) {
-	input := arguments[0]
+func (f *fold) Add(session Session, arguments []value) error {
+	return f.AddPartial(session, arguments[0], 1)
+}
+
+func (f *fold) AddPartial(session Session, input value, count int64) (err error) {
 	if f.convert != nil {
 		input = f.convert(input)
 	}
-	if f.count++; f.count == 1 {
+	if f.count += count; f.count == count {
 		f.state = input
 		return nil
 	}

@@ -20,6 +20,8 @@ type tableSource struct {
 	// isUnlocked selects kv.Unlocked reads, for SKIP LOCKED.
 	isUnlocked bool
 	indexes    []*boundIndex
+	// reduction, if not nil, asks a scan to combine rows.
+	reduction *reduction
 }
 
 // boundIndex is an index whose expressions read the slots of a tableSource.

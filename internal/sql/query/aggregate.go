@@ -121,6 +121,8 @@ type aggregateRunner struct {
 	evaluators []evaluator
 	scratch    slotSet
 	isGrowing  bool
+	// addReduced is set if the input has a reduction.
+	addReduced func(f *frame, aggregator builtin.Aggregator) error
 }
 
 func (r *aggregateRunner) addRow(f *frame, state *groupState, a accumulator) error {
@@ -128,6 +130,9 @@ func (r *aggregateRunner) addRow(f *frame, state *groupState, a accumulator) err
 		if isIncluded, err := r.filter.evaluate(f); err != nil || !isIncluded.Bool() {
 			return err
 		}
+	}
+	if r.addReduced != nil {
+		return r.addReduced(f, a.Aggregator)
 	}
 	values := f.getRange(r.scratch)
 	if err := f.evaluateAll(r.evaluators, values); err != nil {
@@ -163,7 +168,8 @@ func (r *aggregateRunner) getResult(f *frame, a accumulator) (types.Value, error
 // planGrouping plans the FROM clause of q and its aggregation. calls precede the aggregation.
 func (c *compiler) planGrouping(q *query, calls []*setCall, needed slotSet) *plan {
 	aggregates := q.level.aggregates
-	request := planRequest{needed: needed.union(getInputs(q.groupKeys...), getAssignmentInputs(q.groupValues))}
+	groupInputs := needed.union(getInputs(q.groupKeys...), getAssignmentInputs(q.groupValues))
+	request := planRequest{needed: groupInputs}
 	for _, aggregate := range aggregates {
 		request.needed = request.needed.union(aggregate.getInputs())
 	}
@@ -174,10 +180,17 @@ func (c *compiler) planGrouping(q *query, calls []*setCall, needed slotSet) *pla
 		}
 		input = c.planExtremum(source, conjuncts, aggregates[0], request.needed)
 	}
+	var reduced *reduction
 	if input == nil {
-		input = c.planAssignments(c.planSetCalls(c.planFrom(q.from, request), calls), q.groupValues)
+		if len(calls) == 0 {
+			input, reduced = c.planReducedFrom(q, groupInputs)
+		}
+		if input == nil {
+			input = c.planSetCalls(c.planFrom(q.from, request), calls)
+		}
+		input = c.planAssignments(input, q.groupValues)
 	}
-	return c.planAggregate(input, q.groupKeys, aggregates, input.provides.intersect(needed))
+	return c.planAggregate(input, q.groupKeys, aggregates, input.provides.intersect(needed), reduced)
 }
 
 // planCount leaves count(*) to the owners of the data, or returns nil if they cannot evaluate conjuncts.
@@ -214,10 +227,15 @@ func (c *compiler) planExtremum(source *tableSource, conjuncts []*expression, ag
 	return limit.plan(scan.plan())
 }
 
-func (c *compiler) planAggregate(input *plan, keys []*expression, aggregates []*aggregateCall, saved slotSet) *plan {
+// planAggregate takes the reduction of input, or nil.
+func (c *compiler) planAggregate(input *plan, keys []*expression, aggregates []*aggregateCall, saved slotSet, reduced *reduction) *plan {
 	runners := mapItems(aggregates, func(a *aggregateCall) aggregateRunner {
 		evaluators := getEvaluators(slices.Concat(a.arguments, getSortValues(a.order)))
-		return aggregateRunner{a, evaluators, newSlotRange(c.allocateSlots(len(evaluators)), len(evaluators)), a.retainsInput()}
+		runner := aggregateRunner{a, evaluators, newSlotRange(c.allocateSlots(len(evaluators)), len(evaluators)), a.retainsInput(), nil}
+		if reduced != nil {
+			runner.addReduced = reduced.newAdder(runner)
+		}
+		return runner
 	})
 	addGroup := func(f *frame, state *groupState) error {
 		for _, aggregate := range aggregates {

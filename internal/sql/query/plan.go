@@ -21,6 +21,8 @@ type plan struct {
 	isOrdered bool
 	// isSingleRow is set if there is at most one row.
 	isSingleRow bool
+	// scan is set if the operator is a tableScan.
+	scan *tableScan
 	// counters holds the counts of EXPLAIN ANALYZE.
 	counters stateKey[planCounters]
 }

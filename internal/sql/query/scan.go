@@ -32,6 +32,9 @@ type tableScan struct {
 	filter []*expression
 	// decodesTextKey is set if decoded values can alias the key.
 	decodesTextKey bool
+	// With reduced or threshold, which may be nil, the scan returns rows in no particular order.
+	reduced   *reducedScan
+	threshold *sortThreshold
 
 	// prefixValues holds the values of the path's prefix during a run.
 	prefixValues slotSet
@@ -51,12 +54,13 @@ type scanState struct {
 	prefixes, fetchKeys                   [][]byte
 	request                               kv.ScanRequest
 	entries                               []kv.Entry
+	partials                              []kv.Partial
 }
 
 func (s *scanState) reset(*frame) {
 	s.prefixBuffer, s.fetchBuffer = recycle(s.prefixBuffer), recycle(s.fetchBuffer)
 	s.prefixes, s.fetchKeys, s.entries = recycle(s.prefixes), recycle(s.fetchKeys), recycle(s.entries)
-	s.request = kv.ScanRequest{Conditions: recycle(s.request.Conditions)}
+	s.request, s.partials = kv.ScanRequest{Conditions: recycle(s.request.Conditions)}, recycle(s.partials)
 }
 
 func (c *compiler) newTableScan(source *tableSource, request planRequest) *tableScan {
@@ -112,6 +116,7 @@ func (s *tableScan) pushCondition(conjunct *expression) (condition pushedConditi
 }
 
 func (s *tableScan) plan() *plan {
+	s.reduced = s.planReduction(s.source.reduction)
 	result := s.describe(func(next step) step {
 		consume := newFilter(s.filter, next)
 		switch {
@@ -122,7 +127,10 @@ func (s *tableScan) plan() *plan {
 		}
 		return func(f *frame) error { return s.readSpans(f, s.state.get(f), consume) }
 	})
-	result.isOrdered, result.isSingleRow = s.path.isOrdered, s.path.isSingleKey()
+	result.isOrdered, result.isSingleRow, result.scan = s.path.isOrdered, s.path.isSingleKey(), s
+	if s.reduced != nil {
+		result.provides = result.provides.union(s.source.reduction.slots)
+	}
 	return result
 }
 
@@ -176,6 +184,12 @@ func (s *tableScan) listDetails() (details []string) {
 		addDetail("Key Range", getNames(elements[len(s.path.prefix)].inputs))
 	}
 	addDetail("Filter at Owner", mapItems(s.pushed, func(condition pushedCondition) string { return condition.column.Name }))
+	if s.threshold != nil {
+		addDetail("Sort Limit at Owner", []string{s.threshold.column.Name})
+	}
+	if s.reduced != nil {
+		addDetail("Mode", []string{"partial aggregation at owner"})
+	}
 	addDetail("Filter", getNames(getInputs(s.filter...)))
 	if s.fetchDecoder != nil {
 		addDetail("Fetch", []string{"primary index"})
@@ -330,10 +344,15 @@ func (f *frame) readBatch(keys [][]byte, options kv.ReadOptions, consume func(in
 }
 
 // emitEntries decodes the entries of state, fetches their rows if necessary and calls next for each.
-func (s *tableScan) emitEntries(f *frame, state *scanState, next step) error {
+func (s *tableScan) emitEntries(f *frame, state *scanState, next step) (err error) {
 	values := f.getRange(s.source.slots)
 	state.fetchKeys, state.fetchBuffer = state.fetchKeys[:0], state.fetchBuffer[:0]
 	for _, entry := range state.entries {
+		if s.reduced != nil {
+			if entry.Value, err = s.reduced.decodeGroup(f, state, entry.Value); err != nil {
+				return err
+			}
+		}
 		if err := s.decoder.Decode(entry.Key, entry.Value, values); err != nil {
 			return err
 		}
@@ -383,6 +402,9 @@ func (s *tableScan) readSpans(f *frame, state *scanState, next step) error {
 	}
 	for _, prefix := range prefixes {
 		request.Span, err = s.buildSpan(f, state, prefix)
+		if err == nil && (request.CountOnly || s.reduced != nil || s.threshold != nil) {
+			err = s.scanUnordered(f, state, next)
+		}
 		for err == nil && !request.Span.IsEmpty() {
 			if s.demand != nil {
 				request.Limit = s.getBatchSize(f, request.Limit)

@@ -107,6 +107,10 @@ const minPrunedRows = 1024
 // planSort sorts input. If bound is not nil, the consumer reads at most that many rows.
 func (c *compiler) planSort(input *plan, keys []sortKey, needed slotSet, bound demand) *plan {
 	saved, evaluators := input.provides.intersect(needed), getEvaluators(getSortValues(keys))
+	var threshold *sortThreshold
+	if bound != nil && input.scan != nil && len(keys) > 0 && !slices.ContainsFunc(getSortValues(keys), (*expression).isVolatile) {
+		threshold = input.scan.pushThreshold(keys[0])
+	}
 	result := newPlan("Sort", input.provides, func(next step) step {
 		key := newState[sortBuffer](c)
 		run := c.build(input, func(f *frame) error {
@@ -115,14 +119,18 @@ func (c *compiler) planSort(input *plan, keys []sortKey, needed slotSet, bound d
 				return err
 			}
 			if count := bound(f); int64(buffer.rowCount-minPrunedRows)/2 >= count {
-				buffer.sort(keys, len(saved))
+				if buffer.sort(keys, len(saved)); threshold != nil {
+					f.slots[threshold.slot] = buffer.getSorted(int(count) - 1)[len(saved)]
+				}
 				return buffer.keepFirst(f, int(count))
 			}
 			return nil
 		})
 		return func(f *frame) error {
 			buffer := key.get(f)
-			buffer.reset(f)
+			if buffer.reset(f); threshold != nil {
+				f.slots[threshold.slot] = types.Null
+			}
 			if err := run(f); err != nil {
 				return err
 			}

@@ -124,6 +124,19 @@ func NewFullDecoder(index *catalog.Index) *Decoder {
 // GetMask returns the kv.ReadOptions.Columns that cover what Decode reads.
 func (d *Decoder) GetMask() row.Mask { return d.mask }
 
+// GetSources returns the key elements, as bits, and the fields that Decode reads. ok is false if the bits do not suffice.
+func (d *Decoder) GetSources() (keyElements uint64, fields []row.ColumnID, ok bool) {
+	for position, column := range d.elements {
+		if column != nil {
+			keyElements |= 1 << position
+		}
+	}
+	for _, column := range d.fields {
+		fields = append(fields, column.ID)
+	}
+	return keyElements, fields, len(d.elements) <= 64
+}
+
 // Decode sets the decoder's columns in values, and leaves the others alone. The results may alias key
 // and value, which must never change.
 func (d *Decoder) Decode(key, value []byte, values []types.Value) (err error) {

@@ -1,0 +1,75 @@
+package partition
+
+import (
+	"iter"
+
+	"spate/internal/keys"
+)
+
+const (
+	// A scan reads ahead maxReadAheadBytes at a time, or 1/readAheadDivisor of the cache if that is less.
+	maxReadAheadBytes = 8 << 20
+	readAheadDivisor  = 16
+	// minTableCostBytes bounds the number of requests that small tables cause.
+	minTableCostBytes = 64 << 10
+)
+
+// ReadAhead adds to the misses of read the blocks that a forward scan of all of span will need next, so that one
+// Fetch loads them in parallel. partitions ascends from the one that holds span.Start. It also adds the tails
+// that the following call will need, which would otherwise cost a storage round of their own.
+func (s *Store) ReadAhead(read *Read, span keys.Span, partitions iter.Seq[*Partition]) {
+	read.cache = s.cache
+	window := min(maxReadAheadBytes, s.cache.capacity/readAheadDivisor)
+	for _, pass := range []readAheadPass{{read, window, true}, {read, 2 * window, false}} {
+		for p := range partitions {
+			if pass.remainingBytes <= 0 || s.workspace.clipSpan(span, keys.Span{Start: p.Span().Start, End: keys.GetRoute(span.End)}).IsEmpty() {
+				break
+			}
+			for _, current := range p.view.segments {
+				if part := s.workspace.clipSpan(span, current.routes); !part.IsEmpty() && pass.remainingBytes > 0 {
+					pass.addSegment(current.layers, part)
+				}
+			}
+		}
+	}
+}
+
+type readAheadPass struct {
+	read           *Read
+	remainingBytes int64
+	includesData   bool
+}
+
+// addSegment divides the remaining bytes among layers by their size, because a scan consumes them in that ratio.
+func (r *readAheadPass) addSegment(layers []layer, span keys.Span) {
+	available, total := r.remainingBytes, sumBytes(layers)
+	r.remainingBytes -= 1 << 10 // so that the number of partitions is bounded too
+	for index := range layers {
+		if l := &layers[index]; l.memory == nil {
+			r.remainingBytes -= r.addRun(l, span, max(scaleBytes(available, l.bytes, total), minTableCostBytes))
+		}
+	}
+}
+
+// addRun returns the bytes of l that it has passed, which exceed limitBytes by at most one table.
+func (r *readAheadPass) addRun(l *layer, span keys.Span, limitBytes int64) (passedBytes int64) {
+	for index, last := l.findTable(span.Start), l.findTable(span.End); index <= last && passedBytes < limitBytes; index++ {
+		t := &l.tables[index]
+		tail := r.read.findTail(t)
+		if tail == nil {
+			passedBytes += max(min(int64(t.reference.TableBytes), l.bytes), minTableCostBytes)
+			continue
+		}
+		if tail.isInline() || !tail.hasIndex(keys.GetIndex(span.Start)) {
+			continue
+		}
+		var tableBytes int64
+		for blockIndex, end := tail.findBlocks(span); blockIndex < end && passedBytes+tableBytes < limitBytes; blockIndex++ {
+			if tableBytes += int64(tail.getAddress(t.tail.file, blockIndex).length); r.includesData {
+				r.read.findData(t, tail, blockIndex)
+			}
+		}
+		passedBytes += max(tableBytes, minTableCostBytes)
+	}
+	return passedBytes
+}

@@ -1,0 +1,231 @@
+package query
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"spate/internal/kv"
+	"spate/internal/row"
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// reduction lets the owners of one table combine the rows that an aggregation cannot tell apart, before any
+// filter or join that follows the scan. Each resulting row counts as the number of rows in slot rowCount.
+type reduction struct {
+	rowCount int
+	// partials holds the aggregates over a column of that table, which the owners compute.
+	partials map[*aggregateCall]partialAggregate
+	slots    slotSet
+	// isApplied is set once a scan has been planned that sets slots.
+	isApplied bool
+}
+
+// partialAggregate has the slots of a kv.Partial.
+type partialAggregate struct {
+	column       *catalog.Column
+	role         kv.Role
+	value, count int
+}
+
+// getRole returns how rows with equal arguments can be combined for a, or false if its result depends on their order.
+func (a *aggregateCall) getRole() (role kv.Role, isCombinable bool) {
+	if len(a.order) > 0 || a.filter.isVolatile() || slices.ContainsFunc(a.arguments, (*expression).isVolatile) {
+		return 0, false
+	}
+	switch a.function.Name {
+	case "count":
+		return kv.Count, true
+	case "sum", "avg":
+		return kv.Sum, a.arguments[0].valueType.IsInteger() || a.arguments[0].valueType.Kind == types.KindNumeric
+	case "min", "bool_and", "every":
+		return kv.Min, a.arguments[0].valueType.IsFieldOrdered()
+	case "max", "bool_or":
+		return kv.Max, a.arguments[0].valueType.IsFieldOrdered()
+	}
+	return 0, false
+}
+
+// planReducedFrom plans an inner join of tables with one of them reduced, or returns nil. needed holds the slots
+// that the consumer reads apart from aggregates.
+func (c *compiler) planReducedFrom(q *query, needed slotSet) (*plan, *reduction) {
+	if q.from.kind != innerJoin || q.from.isPresenceUsed || slices.ContainsFunc(q.groupKeys, (*expression).isVolatile) ||
+		slices.ContainsFunc(q.groupValues, func(a assignment) bool { return a.value.isVolatile() }) {
+		return nil, nil
+	}
+	items, conditions := q.from.flatten()
+	if len(items) == 0 || slices.ContainsFunc(conditions, (*expression).isVolatile) ||
+		slices.ContainsFunc(items, func(item *fromNode) bool { return item.table == nil }) {
+		return nil, nil
+	}
+	// Without statistics, the table with the longest key is taken for the largest.
+	largest := slices.MaxFunc(items, func(a, b *fromNode) int { return len(a.table.table.Primary.Keys) - len(b.table.table.Primary.Keys) })
+	leaf, source := *largest, *largest.table
+	r := &reduction{rowCount: c.allocateSlots(1), partials: map[*aggregateCall]partialAggregate{}}
+	r.slots = slotSet{r.rowCount}
+	for _, aggregate := range q.level.aggregates {
+		role, isCombinable := aggregate.getRole()
+		if !isCombinable {
+			return nil, nil
+		}
+		var column *catalog.Column
+		if len(aggregate.arguments) == 1 {
+			column = source.getColumn(aggregate.arguments[0])
+		}
+		if column == nil || !table.CanFilter(source.table.Primary, column) {
+			needed = needed.union(aggregate.getInputs())
+			continue
+		}
+		first := c.allocateSlots(2)
+		r.partials[aggregate], r.slots = partialAggregate{column, role, first, first + 1}, r.slots.union(slotSet{first, first + 1})
+		needed = needed.union(aggregate.filter.inputs)
+	}
+	source.reduction, leaf.table, leaf.provides = r, &source, leaf.provides.union(r.slots)
+	items[slices.Index(items, largest)] = &leaf
+	result := c.planFrom(newJoin(innerJoin, conditions, items...), planRequest{needed: needed.union(r.slots)})
+	if !r.isApplied {
+		return nil, nil
+	}
+	return result, r
+}
+
+// reducedScan is the part of a tableScan that decodes reduced entries.
+type reducedScan struct {
+	kv.Reduction
+	rowCount int
+	partials []partialAggregate
+	// fieldIndexes has the index in Fields of each of partials.
+	fieldIndexes []int
+}
+
+// planReduction returns nil unless s reads spans of an index that has the aggregated columns, and rows can agree in
+// all that it decodes.
+func (s *tableScan) planReduction(r *reduction) *reducedScan {
+	if r == nil || s.path.isPoint || s.fetchDecoder != nil {
+		return nil
+	}
+	reduced := &reducedScan{rowCount: r.rowCount}
+	var columns []row.ColumnID
+	var isSupported bool
+	if reduced.KeyElements, columns, isSupported = s.decoder.GetSources(); !isSupported {
+		return nil
+	}
+	if (reduced.KeyElements|(1<<len(s.path.prefix)-1))+1 == 1<<len(s.path.index.elements) {
+		return nil
+	}
+	for _, column := range columns {
+		reduced.Fields = append(reduced.Fields, kv.ReducedField{Column: column, Role: kv.Group})
+	}
+	for _, partial := range r.partials {
+		if !table.CanFilter(s.path.index.Index, partial.column) {
+			return nil
+		}
+		reduced.partials = append(reduced.partials, partial)
+		reduced.Fields = append(reduced.Fields, kv.ReducedField{Column: partial.column.ID, Role: partial.role})
+	}
+	slices.SortFunc(reduced.Fields, func(a, b kv.ReducedField) int {
+		return cmp.Or(cmp.Compare(a.Column, b.Column), cmp.Compare(a.Role, b.Role))
+	})
+	reduced.Fields = slices.Compact(reduced.Fields)
+	for _, partial := range reduced.partials {
+		reduced.fieldIndexes = append(reduced.fieldIndexes, slices.Index(reduced.Fields, kv.ReducedField{Column: partial.column.ID, Role: partial.role}))
+		s.options.Columns |= row.GetMask(partial.column.ID)
+	}
+	r.isApplied = true
+	return reduced
+}
+
+// decodeGroup sets the slots of the reduction from the value of an entry, and returns the row of its other columns.
+func (s *reducedScan) decodeGroup(f *frame, state *scanState, value []byte) (_ []byte, err error) {
+	state.partials = slices.Grow(state.partials[:0], len(s.Fields))[:len(s.Fields)]
+	rowCount, grouped := s.DecodeGroup(value, state.partials)
+	f.slots[s.rowCount] = types.NewInt(rowCount)
+	for index, target := range s.partials {
+		partial := &state.partials[s.fieldIndexes[index]]
+		f.slots[target.count] = types.NewInt(partial.Count)
+		if f.slots[target.value], err = target.column.Type.DecodeField(partial.Value); err != nil {
+			return nil, err
+		}
+	}
+	return grouped, nil
+}
+
+// newAdder returns the function that adds a reduced row to the aggregator of runner, after its FILTER.
+func (r *reduction) newAdder(runner aggregateRunner) func(f *frame, aggregator builtin.Aggregator) error {
+	if partial, isPartial := r.partials[runner.aggregateCall]; isPartial {
+		return func(f *frame, aggregator builtin.Aggregator) error {
+			if count := f.slots[partial.count].Int(); count > 0 {
+				return aggregator.(builtin.Combiner).AddPartial(f.runtime, f.slots[partial.value], count)
+			}
+			return nil
+		}
+	}
+	role, _ := runner.getRole()
+	return func(f *frame, aggregator builtin.Aggregator) (err error) {
+		value, count := trueValue, f.slots[r.rowCount].Int()
+		if len(runner.evaluators) > 0 {
+			if value, err = runner.evaluators[0](f); err != nil || value.IsNull() {
+				return err
+			}
+		}
+		combiner := aggregator.(builtin.Combiner)
+		switch {
+		case role != kv.Sum:
+			return combiner.AddPartial(f.runtime, value, count)
+		case value.Kind() == types.KindInt && value.Int() <= math.MaxInt64/count && value.Int() >= math.MinInt64/count:
+			return combiner.AddPartial(f.runtime, types.NewInt(value.Int()*count), count)
+		}
+		for ; err == nil && count > 0; count-- {
+			err = combiner.AddPartial(f.runtime, value, 1)
+		}
+		return err
+	}
+}
+
+// sortThreshold lets the owners omit the rows that a bounded sort would discard.
+type sortThreshold struct {
+	// slot holds the first sort key of the last row that the sort has kept, or NULL.
+	slot     int
+	column   *catalog.Column
+	accepted row.Ordering
+}
+
+// pushThreshold returns nil unless the owners can compare key.
+func (s *tableScan) pushThreshold(key sortKey) *sortThreshold {
+	column := s.source.getColumn(key.value)
+	if column == nil || s.path.isPoint || s.demand != nil || s.options.Mode != kv.Snapshot || !table.CanFilter(s.path.index.Index, column) ||
+		slices.ContainsFunc(s.filter, (*expression).isVolatile) {
+		return nil
+	}
+	s.threshold = &sortThreshold{slot: s.allocateSlots(1), column: column, accepted: row.Less | row.Equal}
+	if key.isDescending {
+		s.threshold.accepted = row.Greater | row.Equal
+	}
+	if key.nullsFirst {
+		s.threshold.accepted |= row.IsNull
+	}
+	return s.threshold
+}
+
+// scanUnordered reads state.request.Span on all its owners at once.
+func (s *tableScan) scanUnordered(f *frame, state *scanState, next step) error {
+	var pushed *kv.Reduction
+	if s.reduced != nil {
+		pushed = &s.reduced.Reduction
+	}
+	request := &state.request
+	return kv.ScanUnordered(f.runtime.ctx, f.runtime.txn, request, pushed, func(entries []kv.Entry) error {
+		state.entries = append(state.entries[:0], entries...)
+		if err := s.emitEntries(f, state, next); err != nil {
+			return err
+		}
+		if t := s.threshold; t != nil && !f.slots[t.slot].IsNull() {
+			condition := row.Condition{Operand: t.column.Type.EncodeField(t.column.ID, f.slots[t.slot]), Accepted: t.accepted}
+			request.Conditions = append(request.Conditions[:len(s.pushed)], condition)
+		}
+		return f.runtime.checkCancellation()
+	})
+}
