@@ -17,8 +17,9 @@ import (
 // NewCheckpoint captures the state. The caller fills in the timestamps and the image of each partition.
 func (s *State) NewCheckpoint() *Checkpoint {
 	checkpoint := &Checkpoint{
-		Releases: slices.Collect(maps.Values(s.Releases)),
-		Prepared: slices.Collect(maps.Values(s.Prepared)),
+		Releases:    slices.Collect(maps.Values(s.Releases)),
+		Prepared:    slices.Collect(maps.Values(s.Prepared)),
+		CopyHolders: s.CopyHolders,
 	}
 	for _, owned := range s.Partitions {
 		checkpoint.Partitions = append(checkpoint.Partitions, &OwnedImage{Range: owned.Range})
@@ -34,6 +35,7 @@ func (s *State) NewCheckpoint() *Checkpoint {
 
 // Restore loads a checkpoint into a new state.
 func (s *State) Restore(checkpoint *Checkpoint) error {
+	s.CopyHolders = checkpoint.CopyHolders
 	for _, owned := range checkpoint.Partitions {
 		opened, err := s.store.Open(owned.Image)
 		if err != nil {

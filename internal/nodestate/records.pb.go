@@ -34,6 +34,8 @@ const (
 	// A split, merge or release. Replay derives the released contents from the state before it.
 	Record_RESHAPE Record_Kind = 3
 	Record_ACQUIRE Record_Kind = 4
+	// Replaces the list of nodes that may hold read copies of this node's rows.
+	Record_COPY_HOLDERS Record_Kind = 5
 )
 
 // Enum value maps for Record_Kind.
@@ -44,13 +46,15 @@ var (
 		2: "OUTCOME",
 		3: "RESHAPE",
 		4: "ACQUIRE",
+		5: "COPY_HOLDERS",
 	}
 	Record_Kind_value = map[string]int32{
-		"COMMIT":  0,
-		"PREPARE": 1,
-		"OUTCOME": 2,
-		"RESHAPE": 3,
-		"ACQUIRE": 4,
+		"COMMIT":       0,
+		"PREPARE":      1,
+		"OUTCOME":      2,
+		"RESHAPE":      3,
+		"ACQUIRE":      4,
+		"COPY_HOLDERS": 5,
 	}
 )
 
@@ -108,7 +112,9 @@ type Record struct {
 	// PREPARE: the transactions, prepared on this node and undecided, whose locks this one took over. The vote
 	// counts only if they commit, and lies above their commit timestamps. The abort of a dependent is logged
 	// before that of its dependency.
-	Dependencies  []*Dependency `protobuf:"bytes,13,rep,name=dependencies,proto3" json:"dependencies,omitempty"`
+	Dependencies []*Dependency `protobuf:"bytes,13,rep,name=dependencies,proto3" json:"dependencies,omitempty"`
+	// COPY_HOLDERS
+	CopyHolders   []uint64 `protobuf:"varint,14,rep,packed,name=copy_holders,json=copyHolders,proto3" json:"copy_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +236,13 @@ func (x *Record) GetIngests() []*Ingest {
 func (x *Record) GetDependencies() []*Dependency {
 	if x != nil {
 		return x.Dependencies
+	}
+	return nil
+}
+
+func (x *Record) GetCopyHolders() []uint64 {
+	if x != nil {
+		return x.CopyHolders
 	}
 	return nil
 }
@@ -392,6 +405,7 @@ type Checkpoint struct {
 	Releases      []*Release    `protobuf:"bytes,4,rep,name=releases,proto3" json:"releases,omitempty"`
 	Prepared      []*Prepared   `protobuf:"bytes,5,rep,name=prepared,proto3" json:"prepared,omitempty"`
 	Decisions     []*Decision   `protobuf:"bytes,6,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	CopyHolders   []uint64      `protobuf:"varint,7,rep,packed,name=copy_holders,json=copyHolders,proto3" json:"copy_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +478,13 @@ func (x *Checkpoint) GetPrepared() []*Prepared {
 func (x *Checkpoint) GetDecisions() []*Decision {
 	if x != nil {
 		return x.Decisions
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetCopyHolders() []uint64 {
+	if x != nil {
+		return x.CopyHolders
 	}
 	return nil
 }
@@ -699,7 +720,7 @@ var File_internal_nodestate_records_proto protoreflect.FileDescriptor
 
 const file_internal_nodestate_records_proto_rawDesc = "" +
 	"\n" +
-	" internal/nodestate/records.proto\x12\x0fspate.nodestate\x1a\x1cinternal/cluster/state.proto\x1a\x1einternal/cluster/control.proto\x1a\"internal/partition/partition.proto\"\xe5\x04\n" +
+	" internal/nodestate/records.proto\x12\x0fspate.nodestate\x1a\x1cinternal/cluster/state.proto\x1a\x1einternal/cluster/control.proto\x1a\"internal/partition/partition.proto\"\x9a\x05\n" +
 	"\x06Record\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.spate.nodestate.Record.KindR\x04kind\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\fR\x06writes\x12\x1d\n" +
@@ -716,14 +737,16 @@ const file_internal_nodestate_records_proto_rawDesc = "" +
 	" \x03(\v2\x15.spate.nodestate.FileR\tsentFiles\x122\n" +
 	"\bhandoffs\x18\v \x03(\v2\x16.spate.cluster.HandoffR\bhandoffs\x121\n" +
 	"\aingests\x18\f \x03(\v2\x17.spate.nodestate.IngestR\aingests\x12?\n" +
-	"\fdependencies\x18\r \x03(\v2\x1b.spate.nodestate.DependencyR\fdependencies\"F\n" +
+	"\fdependencies\x18\r \x03(\v2\x1b.spate.nodestate.DependencyR\fdependencies\x12!\n" +
+	"\fcopy_holders\x18\x0e \x03(\x04R\vcopyHolders\"X\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x00\x12\v\n" +
 	"\aPREPARE\x10\x01\x12\v\n" +
 	"\aOUTCOME\x10\x02\x12\v\n" +
 	"\aRESHAPE\x10\x03\x12\v\n" +
-	"\aACQUIRE\x10\x04\"D\n" +
+	"\aACQUIRE\x10\x04\x12\x10\n" +
+	"\fCOPY_HOLDERS\x10\x05\"D\n" +
 	"\n" +
 	"Dependency\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -732,7 +755,7 @@ const file_internal_nodestate_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\">\n" +
 	"\x06Ingest\x124\n" +
-	"\x05files\x18\x01 \x03(\v2\x1e.spate.partition.FileReferenceR\x05files\"\xa3\x02\n" +
+	"\x05files\x18\x01 \x03(\v2\x1e.spate.partition.FileReferenceR\x05files\"\xc6\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
@@ -742,7 +765,8 @@ const file_internal_nodestate_records_proto_rawDesc = "" +
 	"partitions\x124\n" +
 	"\breleases\x18\x04 \x03(\v2\x18.spate.nodestate.ReleaseR\breleases\x125\n" +
 	"\bprepared\x18\x05 \x03(\v2\x19.spate.nodestate.PreparedR\bprepared\x127\n" +
-	"\tdecisions\x18\x06 \x03(\v2\x19.spate.nodestate.DecisionR\tdecisions\"f\n" +
+	"\tdecisions\x18\x06 \x03(\v2\x19.spate.nodestate.DecisionR\tdecisions\x12!\n" +
+	"\fcopy_holders\x18\a \x03(\x04R\vcopyHolders\"f\n" +
 	"\n" +
 	"OwnedImage\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.spate.cluster.RangeR\x05range\x12,\n" +

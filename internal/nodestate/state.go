@@ -44,10 +44,12 @@ type State struct {
 	// Partitions is ascending by range.
 	Partitions []*Owned
 	// Releases is keyed by the epoch under which the range was released.
-	Releases  map[uint64]*Release
-	Prepared  map[vote.TransactionID]*Prepared
-	decisions map[vote.TransactionID]decision
-	lastFound *Owned
+	Releases map[uint64]*Release
+	Prepared map[vote.TransactionID]*Prepared
+	// CopyHolders is replaced, never changed.
+	CopyHolders []uint64
+	decisions   map[vote.TransactionID]decision
+	lastFound   *Owned
 }
 
 // NewState returns the state of node before its first record.
@@ -118,6 +120,9 @@ func (s *State) Apply(stamp hlc.Timestamp, record *Record) error {
 		return err
 	case Record_ACQUIRE:
 		return s.acquire(stamp, record.Handoffs)
+	case Record_COPY_HOLDERS:
+		s.CopyHolders = record.CopyHolders
+		return nil
 	}
 	return fmt.Errorf("log record has unknown kind %d: upgrade Spate", record.Kind)
 }

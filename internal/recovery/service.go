@@ -129,7 +129,7 @@ func (s *Service) LoadFinal(ctx context.Context, node uint64, reference *cluster
 }
 
 // Recover replays the log of a SEALED node, resolves its undecided transactions and writes its final
-// checkpoint. It waits while another participant is neither reachable nor sealed.
+// checkpoint. It waits while another participant, or a holder of its read copies, is neither reachable nor sealed.
 func (s *Service) Recover(ctx context.Context, id, term uint64) (*cluster.CheckpointReference, error) {
 	node := s.getView().GetNode(id)
 	if node.GetState() != cluster.NodeState_SEALED {
@@ -140,6 +140,9 @@ func (s *Service) Recover(ctx context.Context, id, term uint64) (*cluster.Checkp
 		return nil, err
 	}
 	if err := s.resolveInDoubt(ctx, id, log); err != nil {
+		return nil, err
+	}
+	if err := s.revokeCopies(ctx, id, log); err != nil {
 		return nil, err
 	}
 	sequence := (term + 1) << termShift

@@ -33,7 +33,7 @@ const (
 var requiredCounters = []string{
 	"txn.SingleNodeCommits", "txn.MultiNodeCommits", "txn.Conflicts", "txn.Deadlocks", "txn.RefusedPrepares", "txn.Resolutions",
 	"txn.SnapshotAdvances", "txn.LockWaits", "txn.StorageReads", "txn.MoveAborts", "txn.FailedSpeculations",
-	"txn.LockTakeovers", "txn.CascadingAborts",
+	"txn.LockTakeovers", "txn.CascadingAborts", "txn.CopyReads", "txn.CopyRevocations",
 	"proxy.Redirects", "proxy.RetryableErrors", "proxy.UnavailableErrors", "proxy.Lookups", "proxy.Reruns",
 	"store.PreconditionFailures", "store.Tails", "store.Errors", "store.LostReplies", "store.Duplicates",
 	"cluster.Moves", "cluster.Splits", "cluster.Merges", "cluster.Seals", "cluster.Takeovers", "node.FencedExits",

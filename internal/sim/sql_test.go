@@ -56,6 +56,8 @@ type sqlWorkload struct {
 	sales          map[int64]check.Outcome
 	claims         []claim
 	numberRequests []numberRequest
+	// knownPrice is the highest price that a client has been told.
+	knownPrice int64
 	// addedColumn is the number of the last column whose addition was acknowledged, or 0.
 	addedColumn int64
 }
@@ -65,7 +67,7 @@ func newSQLWorkload(t *testing.T, c *Cluster) *sqlWorkload {
 	c.StartProxy()
 	w := &sqlWorkload{t: t, cluster: c, counters: Counters{}, sales: map[int64]check.Outcome{}}
 	w.admin = newSQLClient(t, c, rand.New(rand.NewPCG(c.options.Seed, 3)))
-	w.admin.mustRunScript(sqlSchema + ";" + claimSchema + ";" + numberSchema)
+	w.admin.mustRunScript(sqlSchema + ";" + claimSchema + ";" + numberSchema + ";" + priceSchema)
 	w.group = splitTable(w.admin, "lists", keyCount/6, keyCount)
 	return w
 }
@@ -94,7 +96,7 @@ func (w *sqlWorkload) drawRoute(random *rand.Rand) []byte {
 func (w *sqlWorkload) runClient(index int, random *rand.Rand, isRunning func() bool) {
 	client := newSQLClient(w.t, w.cluster, random)
 	increment := func(client *sqlClient) { w.increment(client, int64(index)) }
-	operations := []func(*sqlClient){w.runLists, w.runLists, w.runLists, w.runLists, increment, increment, w.buySeat, w.claimSeats, w.takeNumbers, w.writeItem, w.writeItem}
+	operations := []func(*sqlClient){w.runLists, w.runLists, w.runLists, w.runLists, increment, increment, w.buySeat, w.claimSeats, w.takeNumbers, w.usePrice, w.usePrice, w.writeItem, w.writeItem}
 	if index == 0 {
 		operations = []func(*sqlClient){w.runLists, w.writeItem, w.changeSchema}
 	}
@@ -217,6 +219,7 @@ func (w *sqlWorkload) checkFinalState() {
 
 	w.checkClaims()
 	w.checkNumbers()
+	w.checkPrices()
 	w.admin.mustRunScript(createIndex)
 	w.compareIndex(w.admin.mustRunScript(readIndexAndTable))
 }

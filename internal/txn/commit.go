@@ -115,6 +115,9 @@ func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
 	if err := t.announceCatalogChanges(ctx); err != nil {
 		return err
 	}
+	if err := t.replaceRevokedCopies(ctx); err != nil {
+		return err
+	}
 	if err := t.addBufferedRemotes(ctx); err != nil {
 		return err
 	}

@@ -103,7 +103,9 @@ func (e *Engine) pruneHolders(c *closingRoutes) error {
 			e.Statistics.MoveAborts.Add(1)
 			p.end(errMoved)
 		default:
-			isBlocked = true
+			if isBlocked = true; p.loan != nil {
+				p.loan.revoke()
+			}
 		}
 	}
 	if !isBlocked {

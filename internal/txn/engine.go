@@ -30,6 +30,7 @@ const (
 	methodOutcome                                                 // Outcome
 	methodProbe                                                   // Probe
 	methodDeclareWaiters                                          // WaitDeclaration
+	methodBorrow                                                  // Borrow, Grant
 )
 
 // Config holds the parts of a compute node that the engine uses.
@@ -54,7 +55,7 @@ type Config struct {
 type Statistics struct {
 	SingleNodeCommits, MultiNodeCommits, Conflicts, Deadlocks, RefusedPrepares, Resolutions atomic.Uint64
 	FailedSpeculations, SnapshotAdvances, LockWaits, StorageReads, MoveAborts               atomic.Uint64
-	LockTakeovers, CascadingAborts                                                          atomic.Uint64
+	LockTakeovers, CascadingAborts, CopyReads, CopyRevocations                              atomic.Uint64
 }
 
 // Engine is the transaction layer of one compute node. It implements kv.DB.
@@ -99,6 +100,8 @@ type Engine struct {
 	refusedThrough hlc.Timestamp
 
 	catalog catalogState
+	copies  copyTable
+	loans   loanTable
 	// closing holds the routes that are being released.
 	closing []*closingRoutes
 	// stalled holds the participants that wait for a release, a flush or the catalog.
@@ -114,6 +117,7 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 		state: nodestate.NewState(config.Node, config.Files),
 		locks: map[string]*lockEntry{}, rangeLocks: map[keys.IndexID][]*rangeLock{},
 		distributed: map[vote.TransactionID]*participant{}, catalog: newCatalogState(),
+		copies: copyTable{byID: map[uint64]*rowCopy{}, byKey: map[string]*rowCopy{}}, loans: loanTable{countByHolder: map[uint64]int{}},
 		participantConns: map[uint64]*rpc.Conn{}, children: map[uint64][]*participant{},
 		random: rand.New(rand.NewPCG(config.Seed, config.Node)),
 	}

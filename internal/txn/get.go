@@ -94,6 +94,9 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 	owned := p.findOwned(key, result)
 	if owned == nil {
 		return nil, blocker{}
+	} else if op.IsTrackingOnly {
+		p.trackCopyRead(op, key)
+		return nil, blocker{}
 	}
 	entry, columns, mode := p.engine.locks[string(key)], getReadColumns(op), kv.ReadMode(op.Mode)
 	own, ok := p.findOwnWrite(entry, key, op.Before)

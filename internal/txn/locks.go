@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"slices"
+	"time"
 	"unsafe"
 
 	"spate/internal/hlc"
@@ -27,7 +28,20 @@ type lockEntry struct {
 	// totals they keep the cost of an operation on a hot row independent of the number of holds.
 	sharedColumns, preparedColumns row.Mask
 	totals                         []columnTotal
+	// priority is set by a writer that had to wait for a prepared reader.
+	priority *writerPriority
 }
+
+// writerPriority keeps further readers of columns from preparing, because an unbroken series of them would starve
+// writer. It lapses soon, so that an open transaction cannot keep them out.
+type writerPriority struct {
+	writer    *participant
+	columns   row.Mask
+	expiresAt time.Time
+}
+
+// writerPriorityDuration covers the pause between two steps of a waiting writer, and a round trip to its prepare.
+const writerPriorityDuration = 100 * time.Millisecond
 
 // hold is what one participant has on one key.
 type hold struct {
@@ -276,6 +290,10 @@ func (p *participant) findReader(entry *lockEntry, key []byte, columns row.Mask)
 		var shared row.Mask
 		for _, other := range entry.holds {
 			if other.shared&columns != 0 && other.owner != p {
+				if other.owner.proposal != 0 {
+					entry.priority = &writerPriority{p, columns, time.Now().Add(writerPriorityDuration)}
+				}
+				other.owner.revokeLoans(columns)
 				return other.owner
 			}
 			shared |= other.shared
@@ -290,6 +308,18 @@ func (p *participant) findReader(entry *lockEntry, key []byte, columns row.Mask)
 		}
 	}
 	return nil
+}
+
+// mustYieldToWriter reports whether a prepare of p would lock a read against a writer with priority.
+func (p *participant) mustYieldToWriter() bool {
+	return slices.ContainsFunc(p.reads, func(tracked trackedRead) bool {
+		entry := p.engine.locks[string(tracked.span.Start)]
+		if tracked.span.End != nil || entry == nil || entry.priority == nil {
+			return false
+		}
+		priority := entry.priority
+		return priority.writer != p && !priority.writer.hasEnded && priority.columns&tracked.columns != 0 && time.Now().Before(priority.expiresAt)
+	})
 }
 
 // findPreparedWriter returns the last transaction that changes columns of entry, which may be nil, and was

@@ -88,6 +88,10 @@ type participant struct {
 	activeIndex int
 
 	commitOrder
+	// outcomeCallbacks run under Engine.mu once a prepared participant has ended.
+	outcomeCallbacks []func()
+	// loan is set if the participant stands for a read copy on another node.
+	loan *loan
 
 	isRunning bool
 	// isChild and awaited are set through kv.WaitTracker.

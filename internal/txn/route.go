@@ -205,7 +205,7 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 	if owner != e.Node && t.options.Redirect && !t.hasOperated {
 		return nil, false, &kv.RedirectError{Route: bytes.Clone(route)}
 	}
-	if result = t.newResult(); owner != e.Node && t.bufferOperation(owner, op, result) {
+	if result = t.newResult(); owner != e.Node && (t.readCopies(owner, op, result) || t.bufferOperation(owner, op, result)) {
 		t.hasOperated = true
 		return result, true, nil
 	}

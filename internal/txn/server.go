@@ -21,6 +21,8 @@ func (e *Engine) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, methodProbe, e.handleProbe)
 	rpc.HandleInline(handlers, methodDeclareWaiters, e.handleWaitDeclaration)
 	rpc.HandleInline(handlers, vote.MethodQuery, e.handleVoteQuery)
+	rpc.HandleInline(handlers, methodBorrow, e.handleBorrow)
+	rpc.HandleInline(handlers, vote.MethodRevoke, e.handleRevocation)
 }
 
 var errInvalidOperation = errors.New("invalid transaction operation")

@@ -42,7 +42,10 @@ type Txn struct {
 	conflict, failure error
 
 	speculation speculation
-	deferral    deferral
+	// copyUses changes under Engine.mu. requiredNodes has bit (ID mod 64) set for each node that no copy can stand for.
+	copyUses      []copyUse
+	requiredNodes uint64
+	deferral      deferral
 	// located is the range of the last route, which the next one usually shares.
 	located *cluster.Range
 
@@ -292,6 +295,7 @@ func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, forgetsRea
 // RestartFrom implements kv.Txn.
 func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
 	t.speculation.dropSince(uint32(savepoint))
+	t.forgetCopyUses(func(use copyUse) bool { return use.position >= uint32(savepoint) })
 	t.conflict, t.speculation.isDisabled = nil, true
 	err := t.rollBackTo(ctx, savepoint, true)
 	if err == nil {
@@ -304,6 +308,12 @@ func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
 // advance moves the snapshot to target, if every read so far still holds there.
 func (t *Txn) advance(ctx context.Context, target hlc.Timestamp) error {
 	if target <= t.snapshot {
+		return nil
+	}
+	if err := t.replaceRevokedCopies(ctx); err != nil {
+		t.conflict = cmp.Or(t.conflict, error(errConflict))
+		return err
+	} else if target <= t.snapshot {
 		return nil
 	}
 	t.engine.Statistics.SnapshotAdvances.Add(1)

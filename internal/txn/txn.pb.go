@@ -221,9 +221,11 @@ type Operation struct {
 	// its rows or applies all its writes.
 	Preceding []*Operation `protobuf:"bytes,27,rep,name=preceding,proto3" json:"preceding,omitempty"`
 	// GET: an exclusive lock may be taken over from a prepared transaction.
-	MayTakeOver   bool `protobuf:"varint,28,opt,name=may_take_over,json=mayTakeOver,proto3" json:"may_take_over,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayTakeOver bool `protobuf:"varint,28,opt,name=may_take_over,json=mayTakeOver,proto3" json:"may_take_over,omitempty"`
+	// GET: only adds the keys to the reads that are validated, at position before.
+	IsTrackingOnly bool `protobuf:"varint,29,opt,name=is_tracking_only,json=isTrackingOnly,proto3" json:"is_tracking_only,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -448,6 +450,13 @@ func (x *Operation) GetPreceding() []*Operation {
 func (x *Operation) GetMayTakeOver() bool {
 	if x != nil {
 		return x.MayTakeOver
+	}
+	return false
+}
+
+func (x *Operation) GetIsTrackingOnly() bool {
+	if x != nil {
+		return x.IsTrackingOnly
 	}
 	return false
 }
@@ -1014,11 +1023,141 @@ func (x *Probe) GetHopCount() uint32 {
 	return 0
 }
 
+// Borrow asks the owner of key for a read copy of some columns.
+type Borrow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        uint64                 `protobuf:"varint,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	CopyId        uint64                 `protobuf:"varint,2,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Columns       uint64                 `protobuf:"varint,4,opt,name=columns,proto3" json:"columns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Borrow) Reset() {
+	*x = Borrow{}
+	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Borrow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Borrow) ProtoMessage() {}
+
+func (x *Borrow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Borrow.ProtoReflect.Descriptor instead.
+func (*Borrow) Descriptor() ([]byte, []int) {
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Borrow) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Borrow) GetCopyId() uint64 {
+	if x != nil {
+		return x.CopyId
+	}
+	return 0
+}
+
+func (x *Borrow) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Borrow) GetColumns() uint64 {
+	if x != nil {
+		return x.Columns
+	}
+	return 0
+}
+
+type Grant struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	IsGranted bool                   `protobuf:"varint,1,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
+	Value     []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// The lowest snapshot at which value is the row.
+	ValidFrom     uint64 `protobuf:"varint,3,opt,name=valid_from,json=validFrom,proto3" json:"valid_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Grant) GetIsGranted() bool {
+	if x != nil {
+		return x.IsGranted
+	}
+	return false
+}
+
+func (x *Grant) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Grant) GetValidFrom() uint64 {
+	if x != nil {
+		return x.ValidFrom
+	}
+	return 0
+}
+
 var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xe9\b\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x93\t\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1052,7 +1191,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x0fcatalog_changes\x18\x19 \x03(\v2\x18.spate.txn.CatalogChangeR\x0ecatalogChanges\x12\"\n" +
 	"\fparticipants\x18\x1a \x03(\x04R\fparticipants\x122\n" +
 	"\tpreceding\x18\x1b \x03(\v2\x14.spate.txn.OperationR\tpreceding\x12\"\n" +
-	"\rmay_take_over\x18\x1c \x01(\bR\vmayTakeOver\"\xbd\x01\n" +
+	"\rmay_take_over\x18\x1c \x01(\bR\vmayTakeOver\x12(\n" +
+	"\x10is_tracking_only\x18\x1d \x01(\bR\x0eisTrackingOnly\"\xbd\x01\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\t\n" +
@@ -1133,7 +1273,18 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"waitNumber\x12 \n" +
 	"\vcoordinator\x18\x06 \x01(\x04R\vcoordinator\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12\x1b\n" +
-	"\thop_count\x18\b \x01(\rR\bhopCountB\x14Z\x12spate/internal/txnb\x06proto3"
+	"\thop_count\x18\b \x01(\rR\bhopCount\"e\n" +
+	"\x06Borrow\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x17\n" +
+	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x18\n" +
+	"\acolumns\x18\x04 \x01(\x04R\acolumns\"[\n" +
+	"\x05Grant\x12\x1d\n" +
+	"\n" +
+	"is_granted\x18\x01 \x01(\bR\tisGranted\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
+	"\n" +
+	"valid_from\x18\x03 \x01(\x04R\tvalidFromB\x14Z\x12spate/internal/txnb\x06proto3"
 
 var (
 	file_internal_txn_txn_proto_rawDescOnce sync.Once
@@ -1148,7 +1299,7 @@ func file_internal_txn_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_txn_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_txn_txn_proto_goTypes = []any{
 	(Operation_Kind)(0),   // 0: spate.txn.Operation.Kind
 	(Result_Status)(0),    // 1: spate.txn.Result.Status
@@ -1159,21 +1310,23 @@ var file_internal_txn_txn_proto_goTypes = []any{
 	(*Result)(nil),        // 6: spate.txn.Result
 	(*Outcome)(nil),       // 7: spate.txn.Outcome
 	(*Probe)(nil),         // 8: spate.txn.Probe
-	(*cluster.Range)(nil), // 9: spate.cluster.Range
+	(*Borrow)(nil),        // 9: spate.txn.Borrow
+	(*Grant)(nil),         // 10: spate.txn.Grant
+	(*cluster.Range)(nil), // 11: spate.cluster.Range
 }
 var file_internal_txn_txn_proto_depIdxs = []int32{
-	0, // 0: spate.txn.Operation.kind:type_name -> spate.txn.Operation.Kind
-	3, // 1: spate.txn.Operation.conditions:type_name -> spate.txn.Condition
-	4, // 2: spate.txn.Operation.deltas:type_name -> spate.txn.Delta
-	5, // 3: spate.txn.Operation.catalog_changes:type_name -> spate.txn.CatalogChange
-	2, // 4: spate.txn.Operation.preceding:type_name -> spate.txn.Operation
-	1, // 5: spate.txn.Result.status:type_name -> spate.txn.Result.Status
-	9, // 6: spate.txn.Result.hint:type_name -> spate.cluster.Range
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: spate.txn.Operation.kind:type_name -> spate.txn.Operation.Kind
+	3,  // 1: spate.txn.Operation.conditions:type_name -> spate.txn.Condition
+	4,  // 2: spate.txn.Operation.deltas:type_name -> spate.txn.Delta
+	5,  // 3: spate.txn.Operation.catalog_changes:type_name -> spate.txn.CatalogChange
+	2,  // 4: spate.txn.Operation.preceding:type_name -> spate.txn.Operation
+	1,  // 5: spate.txn.Result.status:type_name -> spate.txn.Result.Status
+	11, // 6: spate.txn.Result.hint:type_name -> spate.cluster.Range
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_txn_txn_proto_init() }
@@ -1187,7 +1340,7 @@ func file_internal_txn_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_txn_txn_proto_rawDesc), len(file_internal_txn_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,9 @@ func (p *participant) validate(through hlc.Timestamp, result *Result) blocker {
 	if next := p.validateCatalog(through, result); next != (blocker{}) || result.Status != Result_OK {
 		return next
 	}
+	if p.validateCopies(through, result); result.Status != Result_OK {
+		return blocker{}
+	}
 	isMiss := false
 	for index := range p.reads {
 		tracked := &p.reads[index]

@@ -11,6 +11,7 @@ import (
 	"spate/internal/hlc"
 	"spate/internal/kv"
 	"spate/internal/nodestate"
+	"spate/internal/row"
 	"spate/internal/rpc"
 	"spate/internal/vote"
 	"spate/internal/wal"
@@ -46,6 +47,8 @@ func (p *participant) logWrites(op *request, result *Result) blocker {
 		return next
 	case op.Kind == Operation_PREPARE && p.hasReadClosingRoutes():
 		return result.fail(errMoved)
+	case op.Kind == Operation_PREPARE && p.mustYieldToWriter():
+		return result.fail(errPrepareConflict)
 	case size > maxLoggedBytes && !p.spill.isFinal():
 		return blocker{isSpill: true}
 	}
@@ -82,7 +85,9 @@ func (p *participant) findBlockingReader() *participant {
 			}
 		}
 	}
-	return p.findSpillReader()
+	reader := p.findSpillReader()
+	reader.revokeLoans(row.AllColumns)
+	return reader
 }
 
 // listLoggedWrites yields the writes that go into the log record rather than into files.
@@ -150,6 +155,9 @@ func (p *participant) decide(commit hlc.Timestamp, failure *kv.RetryError) {
 		p.releaseDependents()
 	}
 	p.runVoteCallbacks()
+	for _, callback := range p.outcomeCallbacks {
+		callback()
+	}
 }
 
 // startResolving determines the outcome of prepared p from the votes, without its coordinator.
@@ -195,7 +203,7 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 				coordinator := view.GetNode(p.id.Coordinator)
 				isOrphan = p.conn.Context().Err() != nil || p.id.Coordinator < view.NextNodeId && (coordinator == nil || !coordinator.IsLive())
 			}
-			if p.proposal != 0 && (isOrphan || time.Since(p.preparedAt) > resolveDelay) {
+			if p.proposal != 0 && p.loan == nil && (isOrphan || time.Since(p.preparedAt) > resolveDelay) {
 				p.startResolving()
 			} else if isOrphan {
 				p.end(errNodeLost)
@@ -262,7 +270,7 @@ func (e *Engine) GetResolvedBefore() hlc.Timestamp {
 		e.Log.StartProof()
 	}
 	resolvedBefore := e.Clock.Now()
-	e.resolvedAt = resolvedBefore
+	e.resolvedAt, resolvedBefore = resolvedBefore, min(resolvedBefore, e.getLoanWatermark())
 	for _, outcome := range e.undurableOutcomes {
 		resolvedBefore = min(resolvedBefore, outcome.proposal)
 	}

@@ -186,6 +186,114 @@ func (x *Vote) GetTimestamp() uint64 {
 	return 0
 }
 
+// Revocation takes read copies of the rows of owner back from the node that holds them.
+type Revocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner uint64                 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// 0 stands for all copies.
+	CopyId uint64 `protobuf:"varint,2,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
+	// The holder keeps a copy that was read since the previous revocation.
+	IsIfUnused    bool `protobuf:"varint,3,opt,name=is_if_unused,json=isIfUnused,proto3" json:"is_if_unused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_internal_vote_vote_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vote_vote_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_internal_vote_vote_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Revocation) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *Revocation) GetCopyId() uint64 {
+	if x != nil {
+		return x.CopyId
+	}
+	return 0
+}
+
+func (x *Revocation) GetIsIfUnused() bool {
+	if x != nil {
+		return x.IsIfUnused
+	}
+	return false
+}
+
+type Revoked struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Above the snapshot and the commit of every transaction that relied on the copies. 0 if the copy is kept.
+	Timestamp     uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revoked) Reset() {
+	*x = Revoked{}
+	mi := &file_internal_vote_vote_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revoked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revoked) ProtoMessage() {}
+
+func (x *Revoked) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vote_vote_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
+func (*Revoked) Descriptor() ([]byte, []int) {
+	return file_internal_vote_vote_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Revoked) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 var File_internal_vote_vote_proto protoreflect.FileDescriptor
 
 const file_internal_vote_vote_proto_rawDesc = "" +
@@ -202,7 +310,15 @@ const file_internal_vote_vote_proto_rawDesc = "" +
 	"\x06Status\x12\v\n" +
 	"\aREFUSED\x10\x00\x12\f\n" +
 	"\bPREPARED\x10\x01\x12\r\n" +
-	"\tCOMMITTED\x10\x02B\x15Z\x13spate/internal/voteb\x06proto3"
+	"\tCOMMITTED\x10\x02\"]\n" +
+	"\n" +
+	"Revocation\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x17\n" +
+	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12 \n" +
+	"\fis_if_unused\x18\x03 \x01(\bR\n" +
+	"isIfUnused\"'\n" +
+	"\aRevoked\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestampB\x15Z\x13spate/internal/voteb\x06proto3"
 
 var (
 	file_internal_vote_vote_proto_rawDescOnce sync.Once
@@ -217,11 +333,13 @@ func file_internal_vote_vote_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_vote_vote_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_vote_vote_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_vote_vote_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_vote_vote_proto_goTypes = []any{
-	(Vote_Status)(0), // 0: spate.vote.Vote.Status
-	(*Query)(nil),    // 1: spate.vote.Query
-	(*Vote)(nil),     // 2: spate.vote.Vote
+	(Vote_Status)(0),   // 0: spate.vote.Vote.Status
+	(*Query)(nil),      // 1: spate.vote.Query
+	(*Vote)(nil),       // 2: spate.vote.Vote
+	(*Revocation)(nil), // 3: spate.vote.Revocation
+	(*Revoked)(nil),    // 4: spate.vote.Revoked
 }
 var file_internal_vote_vote_proto_depIdxs = []int32{
 	0, // 0: spate.vote.Vote.status:type_name -> spate.vote.Vote.Status
@@ -243,7 +361,7 @@ func file_internal_vote_vote_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vote_vote_proto_rawDesc), len(file_internal_vote_vote_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

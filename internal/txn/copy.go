@@ -1,0 +1,247 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"hash/fnv"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/hlc"
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/row"
+	"spate/internal/rpc"
+	"spate/internal/vote"
+)
+
+// A node whose transactions keep reading one row of another node, such as the parent of a foreign key, borrows
+// a copy of the columns that they read. The owner then does not become their participant. It holds a read lock
+// for the copy, which a writer must revoke (loan.go). See spec/copy.pml and journal/read-copies.md.
+
+const (
+	// A row is borrowed at its borrowThreshold-th remote read within borrowWindow.
+	borrowThreshold = 16
+	borrowWindow    = time.Second
+	// borrowInterval is the least time between two requests for one row.
+	borrowInterval  = 100 * time.Millisecond
+	readCounterSize = 256
+	maxCopyCount    = 1024
+	maxCopyBytes    = 8 << 10
+	// maxCopyKeys is the largest batch that counts towards a copy.
+	maxCopyKeys = 4
+)
+
+// rowCopy is a borrowed row. Engine.mu guards it.
+type rowCopy struct {
+	owner   uint64
+	key     []byte
+	columns row.Mask
+	// value is nil until the owner has granted the copy. It is the row at every snapshot from validFrom to revokedAt.
+	value     []byte
+	validFrom hlc.Timestamp
+	revokedAt atomic.Uint64
+	// isUsed says that a transaction read it since the owner last asked.
+	isUsed bool
+}
+
+// copyUse is a transaction's read of a copy.
+type copyUse struct {
+	*rowCopy
+	readColumns row.Mask
+	position    uint32
+}
+
+// readCounter counts the remote reads of the key with one hash.
+type readCounter struct {
+	hash               uint64
+	start, requestedAt time.Time
+	count              int
+	columns            row.Mask
+}
+
+// copyTable holds the copies that a node has borrowed or asked for.
+type copyTable struct {
+	// byID is keyed by a timestamp of this node. byKey holds the latest granted copy of each key.
+	byID     map[uint64]*rowCopy
+	byKey    map[string]*rowCopy
+	counters [readCounterSize]readCounter
+}
+
+// noteNodeAccess records that op gives node a part in the transaction that no copy can replace.
+func (t *Txn) noteNodeAccess(node uint64, op *request) {
+	if op.Kind != Operation_GET || kv.ReadMode(op.Mode) != kv.Snapshot {
+		t.requiredNodes |= 1 << (node % 64)
+	}
+}
+
+func (t *Txn) isNodeRequired(node uint64) bool { return t.requiredNodes&(1<<(node%64)) != 0 }
+
+// readCopies fills in the result of op, which is for another node, or returns false. The transaction's own writes
+// are on required nodes, so a copy never hides one.
+func (t *Txn) readCopies(node uint64, op *request, result *Result) bool {
+	if t.noteNodeAccess(node, op); t.isNodeRequired(node) || op.IsTrackingOnly || t.isFinished || t.failure != nil || t.conflict != nil {
+		return false
+	}
+	e, columns := t.engine, getReadColumns(op)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	isComplete := true
+	for _, key := range op.Keys {
+		if held := e.copies.byKey[string(key)]; held == nil || columns&^held.columns != 0 {
+			if isComplete = false; len(op.Keys) <= maxCopyKeys {
+				e.countRemoteRead(node, key, columns)
+			}
+		} else if held.validFrom > t.snapshot || t.isNodeRequired(held.owner) {
+			isComplete = false
+		}
+	}
+	if !isComplete {
+		return false
+	}
+	for _, key := range op.Keys {
+		held := e.copies.byKey[string(key)]
+		held.isUsed, result.Values = true, append(result.Values, held.value)
+		if !slices.ContainsFunc(t.copyUses, func(use copyUse) bool { return use.rowCopy == held && columns&^use.readColumns == 0 }) {
+			t.copyUses = append(t.copyUses, copyUse{held, columns, t.position})
+		}
+	}
+	result.DoneCount = uint32(len(op.Keys))
+	e.Statistics.CopyReads.Add(uint64(len(op.Keys)))
+	return true
+}
+
+func (e *Engine) countRemoteRead(owner uint64, key []byte, columns row.Mask) {
+	hasher := fnv.New64a()
+	_, _ = hasher.Write(key) // cannot fail
+	hash, now := hasher.Sum64(), time.Now()
+	counter := &e.copies.counters[hash%readCounterSize]
+	if now.Sub(counter.start) > borrowWindow || counter.hash != hash && counter.count <= 1 {
+		*counter = readCounter{hash: hash, start: now}
+	} else if counter.hash != hash {
+		counter.count-- // the key with most reads keeps the counter
+		return
+	}
+	counter.columns |= columns
+	if counter.count++; counter.count < borrowThreshold || now.Sub(counter.requestedAt) < borrowInterval || len(e.copies.byID) >= maxCopyCount {
+		return
+	}
+	counter.start, counter.requestedAt, counter.count = now, now, borrowThreshold/2
+	// It is registered first, because its revocation can overtake the grant.
+	id, pending := e.Clock.Now(), &rowCopy{owner: owner, key: bytes.Clone(key), columns: counter.columns}
+	if held := e.copies.byKey[string(key)]; held != nil {
+		pending.columns |= held.columns
+	}
+	e.copies.byID[id] = pending
+	go e.borrowCopy(id, pending)
+}
+
+func (e *Engine) borrowCopy(id uint64, pending *rowCopy) {
+	ctx, cancel := context.WithTimeout(e.ctx, unavailableTimeout)
+	defer cancel()
+	grant := &Grant{}
+	conn, err := e.connect(ctx, pending.owner)
+	if err == nil {
+		err = conn.Call(ctx, methodBorrow, &Borrow{Holder: e.Node, CopyId: id, Key: pending.key, Columns: pending.columns}, grant)
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if err != nil || !grant.IsGranted || pending.revokedAt.Load() != 0 {
+		delete(e.copies.byID, id)
+		return
+	}
+	e.Clock.Observe(grant.ValidFrom)
+	pending.value, pending.validFrom = append([]byte{}, grant.Value...), grant.ValidFrom
+	e.copies.byKey[string(pending.key)] = pending
+}
+
+func (p *participant) usesCopy(matches func(*rowCopy) bool) bool {
+	return p.txn != nil && slices.ContainsFunc(p.txn.copyUses, func(use copyUse) bool { return matches(use.rowCopy) })
+}
+
+// validateCopies is validate for the copies that the transaction read.
+func (p *participant) validateCopies(through hlc.Timestamp, result *Result) {
+	if p.usesCopy(func(held *rowCopy) bool {
+		revokedAt := held.revokedAt.Load()
+		return revokedAt != 0 && revokedAt < through
+	}) {
+		result.fail(errConflict)
+	}
+}
+
+// handleRevocation replies with a timestamp above the commit and the snapshot of every user of the copies.
+func (e *Engine) handleRevocation(call rpc.Request, revocation *vote.Revocation) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if held := e.copies.byID[revocation.CopyId]; held != nil && revocation.IsIfUnused {
+		isHeld := func(other *rowCopy) bool { return other == held }
+		if held.isUsed || slices.ContainsFunc(e.active, func(p *participant) bool { return p.usesCopy(isHeld) }) {
+			held.isUsed = false
+			call.Reply(&vote.Revoked{})
+			return
+		}
+	}
+	now := e.Clock.Now()
+	maps.DeleteFunc(e.copies.byID, func(id uint64, held *rowCopy) bool {
+		if held.owner != revocation.Owner || revocation.CopyId != 0 && id != revocation.CopyId {
+			return false
+		}
+		if held.revokedAt.Store(now); e.copies.byKey[string(held.key)] == held {
+			delete(e.copies.byKey, string(held.key))
+		}
+		return true
+	})
+	// This includes copies that an earlier revocation, whose reply was lost, has removed.
+	isRevoked := func(held *rowCopy) bool { return held.owner == revocation.Owner && held.revokedAt.Load() != 0 }
+	missingCount := 1
+	countUser := func() {
+		if missingCount--; missingCount == 0 {
+			call.Reply(&vote.Revoked{Timestamp: e.Clock.Now()})
+		}
+	}
+	for _, p := range e.active {
+		if p.proposal != 0 && p.usesCopy(isRevoked) {
+			missingCount++
+			p.outcomeCallbacks = append(p.outcomeCallbacks, countUser)
+		}
+	}
+	countUser()
+}
+
+// replaceRevokedCopies hands the reads of revoked copies to the rows' owners, which validate them like any other.
+// So a revocation by itself, as for a move or for the transaction's own write, is no conflict.
+func (t *Txn) replaceRevokedCopies(ctx context.Context) error {
+	for {
+		index := slices.IndexFunc(t.copyUses, func(use copyUse) bool { return use.revokedAt.Load() != 0 })
+		if index < 0 {
+			return nil
+		}
+		use, callerScratch := t.copyUses[index], t.scratch
+		t.scratch = nil
+		op := t.newRequest(Operation_GET)
+		op.Keys, op.Columns, op.Before, op.IsTrackingOnly = [][]byte{use.key}, use.readColumns, use.position, true
+		_, err := t.runAtOwner(ctx, keys.GetRoute(use.key), op)
+		t.releaseScratch()
+		if t.scratch = callerScratch; err != nil {
+			return err
+		}
+		t.forgetCopyUses(func(other copyUse) bool { return other == use })
+	}
+}
+
+func (t *Txn) forgetCopyUses(matches func(copyUse) bool) {
+	t.engine.mu.Lock()
+	defer t.engine.mu.Unlock()
+	t.copyUses = slices.DeleteFunc(t.copyUses, matches)
+}
+
+// trackCopyRead adds a read that the transaction made from a copy at position op.Before.
+func (p *participant) trackCopyRead(op *request, key []byte) {
+	index := slices.IndexFunc(p.reads, func(tracked trackedRead) bool { return tracked.position > op.Before })
+	if index < 0 {
+		index = len(p.reads)
+	}
+	p.reads = slices.Insert(p.reads, index, trackedRead{keys.Span{Start: p.retain(key)}, getReadColumns(op), op.Before})
+}
