@@ -204,6 +204,9 @@ func (r *rewriter) runJob(current *job) error {
 	slices.Sort(indexes)
 	for _, index := range slices.Compact(indexes) {
 		if r.retention.IsDropped != nil && r.retention.IsDropped(index) {
+			for _, piece := range current.pieces {
+				piece.oldestSnapshot = r.folder.horizon // a snapshot from before the drop would read the index as empty
+			}
 			continue
 		}
 		for _, piece := range current.pieces {

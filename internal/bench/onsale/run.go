@@ -29,6 +29,7 @@ func (w *workload) NewHandler(session *driver.Session) func(driver.Arrival) {
 	attempt, r := t.attempt, &t.request
 	return func(arrival driver.Arrival) {
 		*r = w.generator.generateRequest(session.Random, arrival, !session.IsExpired(arrival))
+		session.IsReadOnly = !r.Kind.IsWrite()
 		completion := session.Execute(arrival, attempt)
 		r.Outcome, r.RetryCount = completion.Outcome, uint16(min(completion.RetryCount, math.MaxUint16))
 		r.ScheduledAt, r.SentAt, r.DoneAt = completion.ScheduledAt, completion.SentAt, completion.DoneAt
