@@ -35,7 +35,6 @@ func encodeChangedLocks(set *advisory.Set) *AdvisoryLocks {
 
 // settleLocks must precede the sending of reply. It keeps the new locks that reply reports, and releases the others.
 func (w *worker) settleLocks(reply *Reply) {
-	w.noteOutcome(reply)
 	if reply.Locks == nil {
 		w.session.Locks.Revert()
 	}

@@ -84,7 +84,7 @@ func (w *worker) runStep(step *Step) (err error) {
 	}
 	w.publishProgress()
 	current := w.state.Current
-	w.session.ReadOnly, w.session.UserOID = current.IsReadOnly, current.UserID
+	w.session.ReadOnly = current.IsReadOnly
 	w.txn.SetLockTimeout(current.LockTimeout)
 	w.session.Locks.Timeout = current.LockTimeout
 	if current.StatementTimeout > 0 {

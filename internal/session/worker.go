@@ -109,6 +109,7 @@ func (w *worker) serveRequest(t *transaction) {
 	w.loadSession()
 	w.output.reset(t.call)
 	reply := w.runWithRetries()
+	w.noteOutcome(reply)
 	if w.settleLocks(reply); w.isDeferred {
 		w.deferReply(reply)
 	} else {
@@ -161,7 +162,7 @@ func (w *worker) runWithRetries() *Reply {
 				return reply
 			}
 		}
-		if redirect, ok := errors.AsType[*kv.RedirectError](err); ok && w.canRerun() && redirect.Route != nil {
+		if redirect, ok := errors.AsType[*kv.RedirectError](err); ok && w.canHandBack() && redirect.Route != nil {
 			located, _ := w.server.config.Node.Locate(redirect.Route)
 			return newHandBack(redirect.Route, located)
 		} else if ok && w.isRedirectable() && w.restart.isValid {
@@ -200,10 +201,16 @@ func (w *worker) runWithRetries() *Reply {
 // canRerun reports whether the client has seen nothing of the transaction.
 func (w *worker) canRerun() bool { return w.request.IsFirst && !w.output.hasSent }
 
+// canHandBack reports whether the request may still go to another node. The proxy counts the time that it has
+// run here as a wait for a partition.
+func (w *worker) canHandBack() bool { return w.canRerun() && time.Since(w.arrival) < moveRetryWindow }
+
 func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int) bool {
 	switch {
 	case attemptCount >= maxAttempts || w.ctx.Err() != nil || retry.Cause == kv.Overload:
 		return false
+	case retry.Cause == kv.Deadlock && len(w.request.Locks) > 0 && attemptCount > lockReadsAfter:
+		return false // a retry keeps the session-level locks, so a deadlock through them recurs
 	case !w.canRerun() && !w.restart.isValid:
 		return false
 	}
@@ -249,7 +256,7 @@ func (w *worker) begin(options kv.Options) (err error) {
 	}
 	w.savepoints = w.savepoints[:0]
 	w.session = sql.Session{
-		User: w.settings.User, Database: w.settings.Database, Settings: w, SendNotice: w.sendNotice,
+		User: w.settings.User, UserOID: w.settings.UserID, Database: w.settings.Database, Settings: w, SendNotice: w.sendNotice,
 		TransactionTime: w.arrival, StatementTime: w.arrival, Sequences: w.session.Sequences, Locks: w.session.Locks,
 	}
 	if w.txn, err = w.server.config.DB.Begin(w.ctx, options); err != nil {

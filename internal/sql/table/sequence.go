@@ -110,7 +110,7 @@ func (s *Sequences) Advance(host Host, oid types.OID) (int64, error) {
 		if value, ok := s.takeValue(cache, sequence); ok {
 			return value, nil
 		}
-		if err := routeToOwner(host, schema.GetTable(sequence.OwnerTable), sequence.OwnerColumn); err != nil {
+		if err := settleCoordinator(host, schema.GetTable(sequence.OwnerTable), sequence); err != nil {
 			return 0, err
 		}
 		pending := s.requestBlock(cache, sequence, isDefinitionStable)
@@ -157,14 +157,16 @@ func (s *Sequences) waitForDefinition(host Host, sequence *catalog.Sequence) err
 	return nil
 }
 
-// routeToOwner reads the end of a table whose rows are appended there, if the transaction has touched no
-// key yet. A transaction that is to be redirected to that node is then redirected before it wastes a value.
-func routeToOwner(host Host, owner *catalog.Table, column row.ColumnID) error {
-	transaction := host.GetTransaction()
-	if owner == nil || owner.HasPrimaryKey() && owner.Primary.Keys[0].Column != column || transaction.GetHomeRoute() != nil {
-		return nil
+// settleCoordinator reads a key, if the transaction has touched none yet, so that it is redirected to another node
+// before it wastes a value and not afterwards. For a table whose rows are appended, that key is the table's end.
+func settleCoordinator(host Host, owner *catalog.Table, sequence *catalog.Sequence) (err error) {
+	switch transaction := host.GetTransaction(); {
+	case owner == nil || transaction.GetHomeRoute() != nil:
+	case owner.HasPrimaryKey() && owner.Primary.Keys[0].Column != sequence.OwnerColumn:
+		_, err = transaction.Get(host.GetContext(), getSequenceKey(definitionIndex, sequence), kv.ReadOptions{})
+	default:
+		_, err = transaction.Get(host.GetContext(), keys.AppendNull(AppendPrefix(nil, owner.Primary)), kv.ReadOptions{Mode: kv.Unlocked, Columns: row.Existence})
 	}
-	_, err := transaction.Get(host.GetContext(), keys.AppendNull(AppendPrefix(nil, owner.Primary)), kv.ReadOptions{Mode: kv.Unlocked, Columns: row.Existence})
 	return err
 }
 
