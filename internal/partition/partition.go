@@ -27,6 +27,11 @@ func (s *Store) newPartition(segments []segment, oldestSnapshot hlc.Timestamp) *
 // Span returns the routes of p.
 func (p *Partition) Span() keys.Span { return p.view.getSpan() }
 
+// ClipSpan returns the keys of span, which lies within one index, that belong to p.
+func (p *Partition) ClipSpan(span keys.Span) keys.Span {
+	return p.store.workspace.clipSpan(span, p.Span())
+}
+
 // OldestSnapshot returns the lowest snapshot that p can serve.
 func (p *Partition) OldestSnapshot() hlc.Timestamp { return p.view.oldestSnapshot }
 

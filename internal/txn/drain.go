@@ -143,7 +143,7 @@ func (e *Engine) scanHolders() {
 			addSpanHolder(lock.span)
 		}
 		if p.spill != nil {
-			for _, span := range p.spill.bounds {
+			for _, span := range p.listPinnedSpans() {
 				addSpanHolder(span)
 			}
 		}

@@ -54,7 +54,7 @@ func (c *closingRoutes) overlapsKeys(span keys.Span) bool {
 func (c *closingRoutes) isLockedBy(p *participant) bool {
 	return slices.ContainsFunc(p.holds, func(h *hold) bool { return c.containsKey(h.entry.key) }) ||
 		slices.ContainsFunc(p.rangeLocks, func(lock *rangeLock) bool { return c.overlapsKeys(lock.span) }) ||
-		p.spill != nil && slices.ContainsFunc(p.spill.bounds, c.overlapsKeys)
+		p.spill != nil && slices.ContainsFunc(p.listPinnedSpans(), c.overlapsKeys)
 }
 
 // findClosing returns the closing routes that contain key, or nil.

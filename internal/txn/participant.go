@@ -192,6 +192,9 @@ func (p *participant) step(op *request, result *Result) blocker {
 		return blocker{}
 	case p.hasEnded:
 		return result.fail(p.failure)
+	case op.IsLarge && p.spill == nil:
+		p.ensureSpill()
+		return p.step(op, result)
 	case p.memoryBytes > p.engine.MaxTransactionBytes && op.Kind <= Operation_ADD:
 		result.Status, result.Count = Result_TOO_LARGE, p.engine.MaxTransactionBytes
 		return blocker{}

@@ -50,6 +50,7 @@ func (t *Txn) listNodes(matches func(*remote) bool) []uint64 {
 }
 
 func (t *Txn) fillHeader(op *request) {
+	op.IsLarge = t.isLarge
 	op.Coordinator, op.Start, op.Priority = t.local.id.Coordinator, t.local.id.Start, t.local.priority
 	op.Snapshot, op.Position, op.LockTimeoutNanos, op.IsDeferrable = t.snapshot, t.position, int64(t.lockTimeout), t.options.Deferrable
 	op.MayTakeOver = t.options.MayTakeOverLocks && !t.options.LockReads && t.lockTimeout == 0

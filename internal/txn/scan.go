@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -9,13 +10,16 @@ import (
 	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/nodestate"
+	"spate/internal/partition"
 	"spate/internal/row"
 )
 
 // Bounds of one scan batch.
 const (
-	maxScanEntries = 1024
+	maxScanEntries = 4096
 	maxScanBytes   = 1 << 20
+	// maxScanCalls calls of Partition.Scan hold the engine's mutex for about a millisecond.
+	maxScanCalls = 12
 )
 
 type ownWrite struct {
@@ -29,7 +33,9 @@ type scanner struct {
 	op     *request
 	result *Result
 	// own holds the participant's unmerged writes, in scan order.
-	own       []ownWrite
+	own []ownWrite
+	// reducer has a nil Reduction unless the operation has one.
+	reducer   kv.Reducer
 	limit     int
 	byteCount int
 	// lastKey is set once the batch is full.
@@ -55,11 +61,41 @@ func (s *scanner) emit(key, value []byte) bool {
 	if s.op.IsCountOnly {
 		return true
 	}
-	s.result.Keys, s.result.Values = append(s.result.Keys, key), append(s.result.Values, value)
-	if s.byteCount += len(key) + len(value); len(s.result.Keys) >= s.limit || s.byteCount >= maxScanBytes {
+	var entryCount int
+	if s.reducer.Reduction != nil {
+		s.reducer.Add(key, value)
+		entryCount, s.byteCount = s.reducer.GetSize()
+	} else {
+		s.addEntry(key, value)
+		entryCount, s.byteCount = len(s.result.Keys), s.byteCount+len(key)+len(value)
+	}
+	if entryCount >= s.limit || s.byteCount >= maxScanBytes {
 		s.lastKey = key
 	}
 	return s.lastKey == nil
+}
+
+func (s *scanner) addEntry(key, value []byte) bool {
+	s.result.Keys, s.result.Values = append(s.result.Keys, key), append(s.result.Values, value)
+	return true
+}
+
+// readAhead adds to the misses of an unlimited forward scan the blocks that it will need next, also in later partitions.
+func (p *participant) readAhead(op *request, owned *nodestate.Owned) {
+	if op.Limit > 0 || op.IsReverse {
+		return
+	}
+	span, partitions := keys.Span{Start: op.SpanStart, End: op.SpanEnd}, p.engine.state.Partitions
+	if wider := (keys.Span{Start: op.SpanStart, End: op.ReadAheadEnd}); isValidSpan(wider) {
+		span = wider
+	}
+	p.engine.Files.ReadAhead(&p.read, span, func(yield func(*partition.Partition) bool) {
+		for _, next := range partitions[slices.Index(partitions, owned):] {
+			if !yield(next.Partition) {
+				return
+			}
+		}
+	})
 }
 
 func (s *scanner) emitOwn(stored []byte) bool {
@@ -150,17 +186,6 @@ func (s *scanner) collectSpilled(span keys.Span) (covered keys.Span, ok bool) {
 	return s.subtract(span, unread), ok
 }
 
-// clipSpan returns the keys of span, which lies within one index, that belong to owned.
-func clipSpan(span keys.Span, owned *nodestate.Owned) keys.Span {
-	if bytes.Compare(keys.GetRoute(span.Start), owned.Range.Start) < 0 {
-		span.Start = keys.Join(keys.GetIndex(span.Start), owned.Range.Start)
-	}
-	if bytes.Compare(keys.GetRoute(span.End), owned.Range.End) > 0 {
-		span.End = keys.Join(keys.GetIndex(span.End), owned.Range.End)
-	}
-	return span
-}
-
 // scan reads one batch from the partition at the leading end of the span.
 func (p *participant) scan(op *request, result *Result) blocker {
 	e, mode, columns := p.engine, kv.ReadMode(op.Mode), getReadColumns(op)
@@ -174,11 +199,11 @@ func (p *participant) scan(op *request, result *Result) blocker {
 		return blocker{}
 	}
 	result.Keys, result.Values, result.Count = result.Keys[:0], result.Values[:0], 0
-	s := scanner{p: p, op: op, result: result, limit: maxScanEntries}
+	s := scanner{p: p, op: op, result: result, limit: maxScanEntries, reducer: kv.Reducer{Reduction: kv.DecodeReduction(op.Reduction)}}
 	if op.Limit > 0 {
 		s.limit = min(s.limit, int(op.Limit))
 	}
-	covered := s.collectOwn(clipSpan(keys.Span{Start: op.SpanStart, End: op.SpanEnd}, owned))
+	covered := s.collectOwn(owned.ClipSpan(keys.Span{Start: op.SpanStart, End: op.SpanEnd}))
 	if p.spill.overlaps(covered) {
 		if p.spill.rows.HasBufferedWrites(p.startSpillRead(op.Before).Snapshot) {
 			return blocker{isSpill: true}
@@ -193,6 +218,9 @@ func (p *participant) scan(op *request, result *Result) blocker {
 		p.startSnapshotRead(op, owned, columns)
 	}
 	unread, ok := owned.Scan(read, covered, op.IsReverse, s.visit)
+	for callCount := 1; ok && s.lastKey == nil && !unread.IsEmpty() && op.Limit == 0 && callCount < maxScanCalls; callCount++ {
+		unread, ok = owned.Scan(read, unread, op.IsReverse, s.visit)
+	}
 	if s.lastKey == nil {
 		covered = s.subtract(covered, unread)
 	}
@@ -201,8 +229,12 @@ func (p *participant) scan(op *request, result *Result) blocker {
 	}
 	if s.lastKey != nil {
 		covered = s.truncate(covered, s.lastKey)
-	} else if !ok && len(result.Keys) == 0 && (!op.IsCountOnly || covered.IsEmpty()) {
+	} else if !ok && len(result.Keys) == 0 && (op.Limit > 0 && !op.IsCountOnly || covered.IsEmpty()) {
+		p.readAhead(op, owned)
 		return blocker{isMiss: true}
+	}
+	if s.reducer.Reduction != nil {
+		s.reducer.ListGroups(s.addEntry)
 	}
 	owned.Load.OperationCount += uint64(result.Count) / 8
 	if result.Resume = covered.End; op.IsReverse {

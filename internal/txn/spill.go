@@ -22,6 +22,10 @@ const (
 	bulkInsertBytes    = 2 << 20
 	bulkInsertInterval = 256
 	spillDivisor       = 8
+	// maxHeldBytes bounds the latter, because a large lock table is slow.
+	maxHeldBytes = 8 << 20
+	// largeTransactionBytes is the size at which a transaction has a spill at every participant.
+	largeTransactionBytes = 1 << 20
 	// maxBufferBytes bounds the writes that one upload takes to files.
 	maxBufferBytes = 24 << 20
 )
@@ -173,6 +177,15 @@ func (p *participant) findSpilledLock(key []byte) blocker {
 	return blocker{}
 }
 
+// listPinnedSpans returns what a move must not take from a participant with a spill, apart from its locks.
+func (p *participant) listPinnedSpans() []keys.Span {
+	spans := append(make([]keys.Span, 0, len(p.spill.bounds)+len(p.reads)), p.spill.bounds...)
+	for _, tracked := range p.reads {
+		spans = append(spans, tracked.span)
+	}
+	return spans
+}
+
 // findSpillReader returns a transaction with a read lock within the bounds of p's files, or nil.
 func (p *participant) findSpillReader() *participant {
 	if p.spill == nil {
@@ -216,7 +229,7 @@ func (p *participant) prepareSpill(position uint32) bool {
 	if p.spill != nil {
 		grownBytes -= p.spill.retainedBytes
 	}
-	if startsBulkInsert := p.startsBulkInsert(position); startsBulkInsert || grownBytes > e.MaxTransactionBytes/spillDivisor {
+	if startsBulkInsert := p.startsBulkInsert(position); startsBulkInsert || grownBytes > min(maxHeldBytes, e.MaxTransactionBytes/spillDivisor) {
 		s := p.ensureSpill()
 		if s.position != position && s.isInMemory() {
 			return false

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,12 @@ type Txn struct {
 	hasDependencies bool
 	// conflict is the error that RestartFrom can clear; failure is final.
 	conflict, failure error
+
+	// joinedIndex is the index of the latest joinOwners, or 0.
+	joinedIndex keys.IndexID
+	// writtenBytes estimates the memory that the writes would take in lock tables.
+	writtenBytes int
+	isLarge      bool
 
 	speculation speculation
 	// copyUses changes under Engine.mu. requiredNodes has bit (ID mod 64) set for each node that no copy can stand for.
@@ -188,6 +195,16 @@ func (t *Txn) GetBatch(ctx context.Context, batch [][]byte, options kv.ReadOptio
 
 // Scan implements kv.Txn.
 func (t *Txn) Scan(ctx context.Context, scan *kv.ScanRequest, entries []kv.Entry) ([]kv.Entry, error) {
+	if t.isWideScan(scan) {
+		if err := t.joinOwners(ctx, scan.Span); err != nil {
+			return entries, err
+		}
+	}
+	return t.scanBatch(ctx, scan, nil, entries)
+}
+
+// scanBatch is Scan with an encoded kv.Reduction, which may be empty.
+func (t *Txn) scanBatch(ctx context.Context, scan *kv.ScanRequest, reduction []byte, entries []kv.Entry) ([]kv.Entry, error) {
 	span := &scan.Span
 	if span.IsEmpty() {
 		return entries, nil
@@ -199,25 +216,39 @@ func (t *Txn) Scan(ctx context.Context, scan *kv.ScanRequest, entries []kv.Entry
 	if scan.Reverse {
 		route = getRouteBefore(keys.GetRoute(span.End))
 	}
-	op := t.newReadRequest(Operation_SCAN, scan.ReadOptions)
-	op.SpanStart, op.SpanEnd, op.IsReverse, op.IsCountOnly = span.Start, span.End, scan.Reverse, scan.CountOnly
-	op.Limit, op.conditions = uint32(min(max(scan.Limit, 0), maxScanEntries)), scan.Conditions
-	result, err := t.runAtOwner(ctx, route, op)
+	result, err := t.runAtOwner(ctx, route, t.newScanRequest(scan, reduction))
 	if err != nil {
 		return entries, err
 	}
+	return collectEntries(scan, result, entries), nil
+}
+
+func (t *Txn) newScanRequest(scan *kv.ScanRequest, reduction []byte) *request {
+	op := t.newReadRequest(Operation_SCAN, scan.ReadOptions)
+	op.SpanStart, op.SpanEnd, op.IsReverse, op.IsCountOnly = scan.Span.Start, scan.Span.End, scan.Reverse, scan.CountOnly
+	op.Limit, op.Reduction, op.conditions = uint32(min(max(scan.Limit, 0), maxScanEntries)), reduction, scan.Conditions
+	return op
+}
+
+// collectEntries appends the entries of result, and moves scan past them.
+func collectEntries(scan *kv.ScanRequest, result *Result, entries []kv.Entry) []kv.Entry {
 	if scan.Reverse {
-		span.End = result.Resume
+		scan.Span.End = result.Resume
 	} else {
-		span.Start = result.Resume
+		scan.Span.Start = result.Resume
 	}
 	if scan.CountOnly {
 		scan.Count += result.Count
 	}
+	entries = slices.Grow(entries, len(result.Keys))
 	for index, key := range result.Keys {
-		entries = append(entries, kv.Entry{Key: key, Value: result.Values[index]})
+		value := result.Values[index]
+		if value == nil { // the wire cannot tell an empty row from none
+			value = []byte{}
+		}
+		entries = append(entries, kv.Entry{Key: key, Value: value})
 	}
-	return entries, nil
+	return entries
 }
 
 func convertMutation(mutation *kv.Mutation) nodestate.Write {
@@ -233,6 +264,9 @@ func convertMutation(mutation *kv.Mutation) nodestate.Write {
 
 // Write implements kv.Txn.
 func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
+	if err := t.markLarge(ctx); err != nil {
+		return err
+	}
 	return t.runBatch(ctx, len(mutations), true, func(index int) []byte { return mutations[index].Key },
 		func(indexes []int) *request {
 			size := 0
@@ -240,6 +274,7 @@ func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
 				write := convertMutation(&mutations[index])
 				size += write.GetEncodedSize()
 			}
+			t.writtenBytes += size + len(indexes)*holdOverheadBytes
 			op := t.newRequest(Operation_WRITE)
 			op.Writes, op.expectedCount = make([]byte, 0, size), len(indexes)
 			for _, index := range indexes {

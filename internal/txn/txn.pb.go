@@ -224,8 +224,14 @@ type Operation struct {
 	MayTakeOver bool `protobuf:"varint,28,opt,name=may_take_over,json=mayTakeOver,proto3" json:"may_take_over,omitempty"`
 	// GET: only adds the keys to the reads that are validated, at position before.
 	IsTrackingOnly bool `protobuf:"varint,29,opt,name=is_tracking_only,json=isTrackingOnly,proto3" json:"is_tracking_only,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// SCAN: an encoded kv.Reduction, or empty.
+	Reduction []byte `protobuf:"bytes,30,opt,name=reduction,proto3" json:"reduction,omitempty"`
+	// SCAN: if set, later operations will read this node's keys from span_end up to here.
+	ReadAheadEnd []byte `protobuf:"bytes,31,opt,name=read_ahead_end,json=readAheadEnd,proto3" json:"read_ahead_end,omitempty"`
+	// A move of what the transaction has locked or read is declined, instead of aborting it.
+	IsLarge       bool `protobuf:"varint,32,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -457,6 +463,27 @@ func (x *Operation) GetMayTakeOver() bool {
 func (x *Operation) GetIsTrackingOnly() bool {
 	if x != nil {
 		return x.IsTrackingOnly
+	}
+	return false
+}
+
+func (x *Operation) GetReduction() []byte {
+	if x != nil {
+		return x.Reduction
+	}
+	return nil
+}
+
+func (x *Operation) GetReadAheadEnd() []byte {
+	if x != nil {
+		return x.ReadAheadEnd
+	}
+	return nil
+}
+
+func (x *Operation) GetIsLarge() bool {
+	if x != nil {
+		return x.IsLarge
 	}
 	return false
 }
@@ -1157,7 +1184,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x93\t\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xf2\t\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1192,7 +1219,10 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\fparticipants\x18\x1a \x03(\x04R\fparticipants\x122\n" +
 	"\tpreceding\x18\x1b \x03(\v2\x14.spate.txn.OperationR\tpreceding\x12\"\n" +
 	"\rmay_take_over\x18\x1c \x01(\bR\vmayTakeOver\x12(\n" +
-	"\x10is_tracking_only\x18\x1d \x01(\bR\x0eisTrackingOnly\"\xbd\x01\n" +
+	"\x10is_tracking_only\x18\x1d \x01(\bR\x0eisTrackingOnly\x12\x1c\n" +
+	"\treduction\x18\x1e \x01(\fR\treduction\x12$\n" +
+	"\x0eread_ahead_end\x18\x1f \x01(\fR\freadAheadEnd\x12\x19\n" +
+	"\bis_large\x18  \x01(\bR\aisLarge\"\xbd\x01\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\t\n" +

@@ -11,9 +11,6 @@ import (
 // snapshot. With hlc.Max it checks them against everything committed or prepared so far.
 func (p *participant) validate(through hlc.Timestamp, result *Result) blocker {
 	e := p.engine
-	if through == hlc.Max && p.spill.isInMemory() {
-		return blocker{isSpill: true} // the record that follows refers to files only
-	}
 	if next := p.validateCatalog(through, result); next != (blocker{}) || result.Status != Result_OK {
 		return next
 	}
@@ -52,7 +49,7 @@ func (p *participant) validateRead(tracked *trackedRead, through hlc.Timestamp, 
 		p.dependency = max(p.dependency, owned.AcquiredAt)
 		part := span
 		if span.End != nil {
-			part = clipSpan(span, owned)
+			part = owned.ClipSpan(span)
 		}
 		hasChanged, ok := owned.HasChanged(p.startRead(tracked.columns), part, p.snapshot, through)
 		if hasChanged {

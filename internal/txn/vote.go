@@ -49,7 +49,7 @@ func (p *participant) logWrites(op *request, result *Result) blocker {
 		return result.fail(errMoved)
 	case op.Kind == Operation_PREPARE && p.mustYieldToWriter():
 		return result.fail(errPrepareConflict)
-	case size > maxLoggedBytes && !p.spill.isFinal():
+	case p.spill.isInMemory(), size > maxLoggedBytes && !p.spill.isFinal():
 		return blocker{isSpill: true}
 	}
 	writes := make([]byte, 0, size)

@@ -1,0 +1,235 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+)
+
+var _ kv.ParallelScanner = (*Txn)(nil)
+
+// nodeCall is one of the operations that callAll runs.
+type nodeCall struct {
+	node   uint64
+	op     request
+	result Result
+}
+
+// callAll runs operations that wait for no lock, each on another node, at the same time. An unreachable node that
+// is not a participant yet answers NOT_OWNER.
+func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
+	if t.isFinished {
+		return errFinished
+	} else if err := cmp.Or(t.failure, t.conflict, t.settle(ctx)); err != nil {
+		return err
+	}
+	remotes, done, pendingCount := make([]*remote, len(calls)), make(chan error, len(calls)), 0
+	for index, call := range calls {
+		if call.node == t.engine.Node {
+			continue
+		} else if remotes[index] = t.findRemote(ctx, call.node); remotes[index] == nil {
+			call.result.Status = Result_NOT_OWNER
+			continue
+		}
+		t.fillHeader(&call.op)
+		call.op.encode()
+		remotes[index].send(&call.op, &call.result, func(err error) { done <- err })
+		pendingCount++
+	}
+	var localErr error
+	if index := slices.IndexFunc(calls, func(call *nodeCall) bool { return call.node == t.engine.Node }); index >= 0 {
+		localErr = t.call(ctx, t.engine.Node, &calls[index].op, &calls[index].result)
+	}
+	for range pendingCount {
+		var err error
+		select {
+		case err = <-done:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		if err != nil {
+			t.failure = errNodeLost // operations may still be running
+			return cmp.Or(context.Cause(ctx), t.failure)
+		}
+	}
+	for index, r := range remotes {
+		if call := calls[index]; r != nil {
+			t.recordReply(r, call.op.Kind == Operation_SCAN, &call.result)
+			t.addStatistics(&call.result)
+			t.hasDependencies = t.hasDependencies || call.result.HasDependencies
+		}
+	}
+	return localErr
+}
+
+// joinNodes makes each of nodes that can be reached a participant.
+func (t *Txn) joinNodes(ctx context.Context, nodes []uint64) error {
+	calls := make([]*nodeCall, len(nodes))
+	for index, node := range nodes {
+		calls[index] = &nodeCall{node: node, op: request{Operation: &Operation{Kind: Operation_JOIN}}}
+	}
+	return t.callAll(ctx, calls)
+}
+
+// ownerSpans holds the ascending parts of a scan that one node owns.
+type ownerSpans struct {
+	node  uint64
+	spans []keys.Span
+}
+
+// divideSpans assigns the parts of spans to their owners.
+func (t *Txn) divideSpans(spans ...keys.Span) (owners []ownerSpans) {
+	indexes := map[uint64]int{}
+	for _, rest := range spans {
+		for !rest.IsEmpty() {
+			located, part := t.engine.Cluster.Locate(keys.GetRoute(rest.Start)), rest
+			if bytes.Compare(keys.GetRoute(rest.End), located.End) > 0 {
+				part.End = keys.Join(keys.GetIndex(rest.End), located.End)
+			}
+			index, isKnown := indexes[located.Owner]
+			if !isKnown {
+				index, indexes[located.Owner], owners = len(owners), len(owners), append(owners, ownerSpans{node: located.Owner})
+			}
+			// Adjacent parts stay together, so that their owner can read ahead from one into the next.
+			if parts := owners[index].spans; isKnown && bytes.Equal(parts[len(parts)-1].End, part.Start) {
+				parts[len(parts)-1].End = part.End
+			} else {
+				owners[index].spans = append(owners[index].spans, part)
+			}
+			rest.Start = part.End
+		}
+	}
+	return owners
+}
+
+// isWideScan reports whether scan reads all of a span that crosses partitions at the snapshot, and is not about to
+// be redirected.
+func (t *Txn) isWideScan(scan *kv.ScanRequest) bool {
+	if scan.Limit > 0 || scan.Mode != kv.Snapshot || t.options.LockReads || !isValidSpan(scan.Span) {
+		return false
+	}
+	isRedirected := t.locateOwner(keys.GetRoute(scan.Span.Start)) != t.engine.Node && t.options.Redirect && !t.hasOperated
+	return !isRedirected && bytes.Compare(keys.GetRoute(scan.Span.End), t.located.End) > 0
+}
+
+// joinOwners takes the reading (I10) of every node that a long scan will reach. A node first contacted in its middle
+// would find every version since the start uncertain, so on a busy table the scan would never complete. If nothing
+// has been read yet, the snapshot moves above these readings, and no version is uncertain at all.
+func (t *Txn) joinOwners(ctx context.Context, span keys.Span) error {
+	if t.joinedIndex == keys.GetIndex(span.Start) {
+		return nil
+	}
+	t.joinedIndex = keys.GetIndex(span.Start)
+	var nodes []uint64
+	for _, owner := range t.divideSpans(span) {
+		if owner.node != t.engine.Node && !slices.ContainsFunc(t.remotes, func(r *remote) bool { return r.node == owner.node }) {
+			nodes = append(nodes, owner.node)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil
+	}
+	if err := t.joinNodes(ctx, nodes); err != nil || t.hasOperated {
+		return err
+	}
+	return t.advance(ctx, t.engine.Clock.Now())
+}
+
+// ScanParallel implements kv.ParallelScanner. It reads in rounds of one batch per node, so that visit runs while no
+// operation does.
+func (t *Txn) ScanParallel(ctx context.Context, scan *kv.ScanRequest, reduction *kv.Reduction, visit func([]kv.Entry) error) (err error) {
+	var encoded []byte
+	if reduction != nil {
+		encoded = reduction.Encode()
+	}
+	var entries []kv.Entry
+	scanNext := func(part *kv.ScanRequest) (err error) {
+		if entries, err = t.scanBatch(ctx, part, encoded, entries[:0]); err != nil {
+			return err
+		}
+		return visit(entries)
+	}
+	if scan.Reverse || !t.isWideScan(scan) {
+		for err == nil && !scan.Span.IsEmpty() {
+			err = scanNext(scan)
+		}
+		return err
+	}
+	t.noteHome(keys.GetRoute(scan.Span.Start), false)
+	if err := t.joinOwners(ctx, scan.Span); err != nil {
+		return err
+	}
+	t.hasOperated = true
+	end := scan.Span.End
+	defer func() { scan.Span = keys.Span{Start: end, End: end} }()
+	for owners := t.divideSpans(scan.Span); len(owners) > 0; {
+		calls, err := t.scanRound(ctx, scan, encoded, owners)
+		if err != nil {
+			return err
+		}
+		var misrouted []keys.Span
+		for index, call := range calls {
+			owner := &owners[index]
+			if scan.Span = owner.spans[0]; call.result.Status == Result_OK {
+				entries = collectEntries(scan, &call.result, entries[:0])
+				err = visit(entries)
+			} else {
+				err = scanNext(scan) // it waits for a new owner, or advances the snapshot
+			}
+			if err != nil {
+				return err
+			}
+			if owner.spans[0] = scan.Span; call.result.Status != Result_OK {
+				misrouted, owner.spans = append(misrouted, owner.spans...), nil
+			} else if scan.Span.IsEmpty() {
+				owner.spans = owner.spans[1:]
+			}
+		}
+		if owners = slices.DeleteFunc(owners, func(owner ownerSpans) bool { return len(owner.spans) == 0 }); misrouted != nil {
+			for _, owner := range owners {
+				misrouted = append(misrouted, owner.spans...)
+			}
+			slices.SortFunc(misrouted, func(a, b keys.Span) int { return bytes.Compare(a.Start, b.Start) })
+			owners = t.divideSpans(misrouted...)
+		}
+	}
+	return nil
+}
+
+// scanRound reads one batch from each of owners. A result that is not OK has read nothing and can be tried again.
+func (t *Txn) scanRound(ctx context.Context, scan *kv.ScanRequest, reduction []byte, owners []ownerSpans) ([]*nodeCall, error) {
+	calls := make([]*nodeCall, len(owners))
+	for index, owner := range owners {
+		scan.Span = owner.spans[0]
+		op := t.newScanRequest(scan, reduction)
+		op.ReadAheadEnd = owner.spans[len(owner.spans)-1].End
+		calls[index] = &nodeCall{node: owner.node, op: request{Operation: op.CloneVT(), conditions: op.conditions}}
+	}
+	if err := t.callAll(ctx, calls); err != nil {
+		return nil, err
+	}
+	advanceTo := t.snapshot
+	for _, call := range calls {
+		if status := call.result.Status; status != Result_NOT_OWNER && status != Result_SNAPSHOT_TOO_OLD {
+			if err := t.convertStatus(&call.result); err != nil {
+				return nil, err
+			}
+		}
+		advanceTo = max(advanceTo, call.result.AdvanceTo)
+	}
+	return calls, t.advance(ctx, advanceTo)
+}
+
+// markLarge tells every participant, once t has written largeTransactionBytes, that moves must not abort t: that would
+// waste much work, and the input of a COPY cannot be read again.
+func (t *Txn) markLarge(ctx context.Context) error {
+	if t.isLarge || t.writtenBytes < largeTransactionBytes {
+		return nil
+	}
+	t.isLarge = true
+	return t.joinNodes(ctx, t.listNodes(func(*remote) bool { return true }))
+}
