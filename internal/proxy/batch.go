@@ -171,7 +171,7 @@ func (c *client) exchangeBatch(isLast bool) error {
 	if err == nil {
 		c.transaction.keptSavepoints = int(c.exchange.request.SavepointCount)
 	}
-	for err == nil {
+	for copiedBytes := 0; err == nil; {
 		for _, result := range reply.Results {
 			if err := c.mergeResult(result); err != nil {
 				return c.abandonRequest(err)
@@ -189,7 +189,8 @@ func (c *client) exchangeBatch(isLast bool) error {
 			continuation.DiscardsRows = !p.isHeld
 		}
 		if c.flushOutput(); reply.State == session.Reply_NEEDS_INPUT {
-			c.readCopyData(continuation)
+			c.readCopyData(continuation, copiedBytes)
+			copiedBytes += len(continuation.Input)
 		}
 		if c.fatalErr != nil {
 			return c.abandonRequest(c.fatalErr)

@@ -7,12 +7,13 @@ import (
 	"spate/internal/sql/sqlerr"
 )
 
-// copyChunkBytes is the amount of COPY data that one continuation carries.
-const copyChunkBytes = 256 << 10
+// The COPY data in a continuation grows with what has been sent, from minCopyChunkBytes to copyChunkBytes. A
+// statement that waits for memory at its start therefore holds little.
+const minCopyChunkBytes, copyChunkBytes = 32 << 10, 256 << 10
 
 // readCopyData reads the client's next portion of COPY FROM STDIN into continuation, or sets fatalErr.
-func (c *client) readCopyData(continuation *session.Continuation) {
-	for len(continuation.Input) < copyChunkBytes {
+func (c *client) readCopyData(continuation *session.Continuation, sentBytes int) {
+	for len(continuation.Input) < min(max(sentBytes/4, minCopyChunkBytes), copyChunkBytes) {
 		messageType, body, err := c.readMessage()
 		if err != nil {
 			return
