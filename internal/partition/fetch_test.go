@@ -239,7 +239,7 @@ func TestRetainedTailsSurviveAScan(t *testing.T) {
 	putRows(idle, 0, 1000, 10)
 	putRows(scanned, 1000, 100_000, 10)
 	source.flush(10, idle, scanned)
-	for cacheBytes, expectedGetCount := range map[int64]int{1 << 20: 1, 256 << 10: 2} {
+	for cacheBytes, expectedGetCount := range map[int64]int{1 << 20: 1, 256 << 10: 1, 5 << 10: 2} {
 		h := source.newPeer(cacheBytes)
 		require.NoError(t, h.store.RetainTails(t.Context(), []*Descriptor{idle.GetDescriptor(), scanned.GetDescriptor()}))
 		require.Equal(t, 99_000, h.countRows(h.open(scanned.Export()), makeSpan(1, 1000, 100_000)))

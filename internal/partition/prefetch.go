@@ -108,22 +108,30 @@ func (s *Store) listUncachedBlocks(ctx context.Context, read *Read, segments []s
 }
 
 // RetainTails loads the tails of descriptors, which must be all those of the node, and exempts them from eviction
-// until the next call. A cold read then takes one round. If they need too much of the cache, none is exempt.
+// until the next call. A cold read then takes one round. If they need too much of the cache, only the smallest are exempt.
 func (s *Store) RetainTails(ctx context.Context, descriptors []*Descriptor) error {
 	retained, budgetBytes := make(map[blockAddress]bool, len(descriptors)*s.limits.runCount), s.cache.getCapacity()*retainedPercent/100
+	getBytes := func(reference *FileReference) int64 { return int64(reference.TailLength) + blockOverheadBytes }
+	var references []*FileReference
+	var totalBytes int64
 	for _, descriptor := range descriptors {
 		for _, reference := range descriptor.GetFiles() {
 			if address := reference.getTailAddress(); !retained[address] {
-				retained[address] = true
-				if budgetBytes -= int64(address.length) + blockOverheadBytes; budgetBytes < 0 {
-					s.cache.setRetained(nil)
-					return nil
-				}
+				retained[address], references, totalBytes = true, append(references, reference), totalBytes+getBytes(reference)
 			}
 		}
 	}
+	if totalBytes > budgetBytes {
+		// The others compete with data blocks, so they get half of the budget.
+		slices.SortStableFunc(references, func(a, b *FileReference) int { return cmp.Compare(a.TailLength, b.TailLength) })
+		for totalBytes > budgetBytes/2 {
+			largest := references[len(references)-1]
+			references, totalBytes = references[:len(references)-1], totalBytes-getBytes(largest)
+			delete(retained, largest.getTailAddress())
+		}
+	}
 	s.cache.setRetained(retained)
-	return s.Prefetch(ctx, descriptors, nil, s.cache.getCapacity())
+	return s.Prefetch(ctx, []*Descriptor{{Files: references}}, nil, totalBytes)
 }
 
 func (r *BlockReference) getAddress() blockAddress {
