@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -42,9 +43,9 @@ func measureMassHandoff(t *testing.T, s *sale) {
 	var moved []admin.Partition
 	var report strings.Builder
 	s.runDuring(func() { time.Sleep(warmUpTime) })
-	filesBefore, steadyStart := listFiles(t, store), time.Now()
+	filesBefore, steadyStart := listObjects(t, store, layout.File), time.Now()
 	steady := s.runDuring(func() { time.Sleep(2 * observationTime) })
-	filesBetween, before, start := listFiles(t, store), c.GetStatus(), time.Now()
+	filesBetween, before, start := listObjects(t, store, layout.File), c.GetStatus(), time.Now()
 	report.WriteString("without moves, " + describeNewFiles(filesBefore, filesBetween, steadyStart))
 	result := s.runDuring(func() {
 		time.Sleep(observationTime)
@@ -54,7 +55,7 @@ func measureMassHandoff(t *testing.T, s *sale) {
 		moved = moveToNodes(t, client, targets, shows)
 		fmt.Fprintf(&report, "%d partitions moved to %d new nodes in %v\n", len(moved), len(targets), time.Since(movesStart).Round(time.Millisecond))
 		time.Sleep(observationTime)
-		report.WriteString("with moves, " + describeNewFiles(filesBetween, listFiles(t, store), start))
+		report.WriteString("with moves, " + describeNewFiles(filesBetween, listObjects(t, store, layout.File), start))
 		var dataBytes, peakBytes int64
 		for _, node := range c.ListServing(admin.RoleCompute) {
 			dataBytes, peakBytes = dataBytes+node.SizeBytes, max(peakBytes, readResidentPeak(t, node.PID))
@@ -63,6 +64,9 @@ func measureMassHandoff(t *testing.T, s *sale) {
 		fmt.Fprintf(&report, "partitions per node, the balancer's moves included; %d MiB of data; highest resident memory %d MiB\n", dataBytes>>20, peakBytes>>20)
 	})
 	probes.stop()
+	checkpoints := listObjects(t, store, layout.Checkpoint)
+	largest := slices.MaxFunc(checkpoints, func(a, b objstore.Object) int { return cmp.Compare(a.Size, b.Size) })
+	fmt.Fprintf(&report, "the largest checkpoint has %d KB\n", largest.Size/1000)
 	probes.check(t, c.Connect())
 	c.Run("scale", "auto")
 
@@ -120,12 +124,12 @@ func moveToNodes(t *testing.T, client *admin.Client, targets []admin.Node, shows
 	return partitions[:movedPartitionCount]
 }
 
-func listFiles(t *testing.T, store objstore.Store) []objstore.Object {
+func listObjects(t *testing.T, store objstore.Store, kind layout.Kind) []objstore.Object {
 	objects, err := store.List(t.Context(), "")
 	require.NoError(t, err)
 	return slices.DeleteFunc(objects, func(object objstore.Object) bool {
-		_, _, isFile := layout.File.ParseName(object.Name)
-		return !isFile
+		_, _, ok := kind.ParseName(object.Name)
+		return !ok
 	})
 }
 
