@@ -79,8 +79,9 @@ func (s *scaler) resize(view *cluster.View, startingCount, overdueCount int) {
 		}
 		liveCount++
 		state := s.monitor.getHealth(node.Id)
-		demand.OfferedLoad += s.getOfferedLoad(node)[policy.Recent]
-		demand.RequestRate += state.requestRate
+		s.trackerMu.Lock()
+		s.tracker.AddDemand(&demand, node)
+		s.trackerMu.Unlock()
 		demand.CoresPerNode += (node.Cores - demand.CoresPerNode) / float64(liveCount)
 		if node.State == cluster.NodeState_SERVING {
 			servingCount++

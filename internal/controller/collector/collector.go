@@ -26,6 +26,9 @@ import (
 const (
 	deleteBatchSize = 1000
 	concurrency     = 8
+	// Marking replays the tail of every log. One replay at a time for nodesPerMarker nodes spreads that load
+	// over several seconds.
+	nodesPerMarker = 16
 	// sweepPeriod is the number of cycles between listings of all log slots, which are costly.
 	sweepPeriod = 40
 )
@@ -173,6 +176,7 @@ func (c *Collector) findGarbageFiles(ctx context.Context, view *cluster.View) er
 	}
 	var mu sync.Mutex
 	group, ctx := newGroup(ctx)
+	group.SetLimit(1 + len(view.Nodes)/nodesPerMarker)
 	for _, node := range view.Nodes {
 		group.Go(func() error {
 			files, err := recovery.ListFiles(ctx, c.config.Store, node)

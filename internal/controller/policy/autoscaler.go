@@ -9,19 +9,10 @@ import (
 )
 
 const (
-	// The trend compares the median request rate in trendBucketCount consecutive periods of trendBucket.
-	trendBucket      = 1500 * time.Millisecond
-	trendBucketCount = 4
-	// A rise over all buckets is taken for noise below minTrendShare of the rate, or below minTrendDeviations
-	// standard deviations of random arrivals.
-	minTrendShare      = 0.03
-	minTrendDeviations = 4
-	// maxCostRatio bounds the present load per request relative to its median over all buckets.
-	maxCostRatio = 1.05
 	// handoffTime is the time from a node's start until it carries its share, plus the trend's own lag.
 	handoffTime = 3 * time.Second
 	// maxGrowth bounds the forecast relative to present demand.
-	maxGrowth = 6
+	maxGrowth = 10
 	// Nodes are added above scaleOutRatio times the target utilization, at least minGrowth times as many,
 	// and removed as far as the rest stay below scaleInRatio times the target.
 	scaleOutRatio = 1.1
@@ -56,16 +47,10 @@ type Bounds struct {
 	IsOversized bool
 }
 
-type observation struct {
-	at                time.Time
-	load, requestRate float64
-}
-
 // Autoscaler derives the node count from the history of demand.
 type Autoscaler struct {
 	config Config
-	// recent covers the trend's buckets, oldest first.
-	recent []observation
+	recent history
 	// peaks holds the loads within the scale-in delay that no later one exceeded, highest first.
 	peaks []observation
 	// quietSince is the start of the history, or the last scale-out.
@@ -86,45 +71,6 @@ func NewAutoscaler(now time.Time, config Config) *Autoscaler {
 	return &Autoscaler{config: config, quietSince: now, floor: config.MinNodes}
 }
 
-func getMedian(values []float64) float64 {
-	slices.Sort(values)
-	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
-}
-
-// estimateTrend returns present demand and its relative growth per second.
-//
-// Growth is that of the request rate, which unlike load does not depend on background work or on the node
-// count. The rate must have risen in every bucket, so a single step is not extrapolated.
-func (a *Autoscaler) estimateTrend(now time.Time) (load, growth float64) {
-	var loads, costs []float64
-	var buckets [trendBucketCount][]float64
-	for _, observed := range a.recent {
-		index := now.Sub(observed.at) / trendBucket
-		if buckets[index] = append(buckets[index], observed.requestRate); index == 0 {
-			loads = append(loads, observed.load)
-		}
-		costs = append(costs, observed.load/max(observed.requestRate, 1))
-	}
-	// Load that rises without more requests is an incident, such as a hot shift, until it has lasted for half
-	// of the buckets.
-	var rates [trendBucketCount]float64
-	rates[0] = getMedian(buckets[0])
-	load = min(getMedian(loads), maxCostRatio*getMedian(costs)*max(rates[0], 1))
-	leastRise := math.Inf(1)
-	for index := 1; index < trendBucketCount; index++ {
-		if len(buckets[index]) == 0 {
-			return load, 0
-		}
-		rates[index] = getMedian(buckets[index])
-		leastRise = min(leastRise, rates[index-1]-rates[index])
-	}
-	totalRise, noise := rates[0]-rates[trendBucketCount-1], math.Sqrt(rates[0]/trendBucket.Seconds())
-	if totalRise <= max(minTrendShare*rates[0], minTrendDeviations*noise) {
-		return load, 0
-	}
-	return load, max(0, min(totalRise/(trendBucketCount-1), 2*leastRise)) / trendBucket.Seconds() / rates[0]
-}
-
 // repricePeaks lowers the recorded peaks by as much as a scale-in has lowered the cost of a request. A
 // lightly loaded node spends most of its CPU on log writes, whose number depends on the node count, so
 // without this every further step would wait for a whole scale-in delay.
@@ -139,9 +85,8 @@ func (a *Autoscaler) repricePeaks(now time.Time, cost float64) {
 
 // Decide records demand and returns the bounds on the node count. Call it a few times a second.
 func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
-	a.recent = slices.DeleteFunc(append(a.recent, observation{now, demand.OfferedLoad, demand.RequestRate}),
-		func(old observation) bool { return now.Sub(old.at) >= trendBucketCount*trendBucket })
-	load, growth := a.estimateTrend(now)
+	a.recent = a.recent.add(observation{now, demand.OfferedLoad, demand.RequestRate})
+	load, growth := a.recent.estimateTrend()
 	horizon := demand.StartTime + handoffTime
 	forecast := load * min(1+growth*horizon.Seconds(), maxGrowth)
 	a.peaks = slices.DeleteFunc(a.peaks, func(old observation) bool { return old.load < load || now.Sub(old.at) > a.config.ScaleInDelay })
@@ -171,7 +116,7 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	// Nodes that present load needs are replaced even if an earlier controller started them.
 	a.floor = max(a.floor, min(demand.NodeCount, getCount(load/nodeLoad)))
 	ceiling := getCount(max(a.peaks[0].load, forecast) / nodeLoad / scaleInRatio)
-	isRising := now.Sub(a.peaks[0].at) < min(trendBucketCount*trendBucket, a.config.ScaleInDelay/2)
+	isRising := now.Sub(a.peaks[0].at) < min(trendWindow, a.config.ScaleInDelay/2)
 	if now.Sub(a.quietSince) < a.config.ScaleInDelay || isRising || ceiling >= max(a.floor, demand.NodeCount) {
 		a.neededAt = now
 	} else if now.Sub(a.neededAt) >= a.config.ScaleInDelay/scaleInStepDivisor {

@@ -162,3 +162,20 @@ func TestRemoveOverheadDiscountsOnlyCheapRequestsOnNodesWithIdleTime(t *testing.
 	require.InDelta(t, 2, RemoveOverhead(2, 2, 30_000), 0.001)
 	require.Less(t, RemoveOverhead(0.05, 1, 0), 0.003)
 }
+
+func TestAutoscalerExtrapolatesSteepRampWithinThreeSeconds(t *testing.T) {
+	counts := runAutoscaler(t, 24, func(second float64) float64 { return 1 + 1.5*max(0, second-20) })
+	require.GreaterOrEqual(t, counts[23], 18)
+}
+
+func TestAutoscalerDoesNotExtrapolateEndOfOutage(t *testing.T) {
+	for _, recoveryTime := range []float64{2, 6} {
+		counts := runAutoscaler(t, 40, func(second float64) float64 {
+			if second < 20 {
+				return 4
+			}
+			return 4 * min(1, (second-20)/recoveryTime)
+		})
+		require.Equal(t, 4, slices.Max(counts))
+	}
+}

@@ -81,8 +81,8 @@ type nodeHistory struct {
 	// saturatedSince is zero unless the last report showed saturation.
 	saturatedSince time.Time
 	// usualLoad and usualOperationRate are sustained averages of the served load and the operations per second.
-	usualLoad, usualOperationRate float64
-	usualRequestRate              float64
+	usualLoad, usualOperationRate       float64
+	usualRequestRate, recentRequestRate float64
 	// handoffAt is when a significant share of the node's load was last seen in transit.
 	handoffAt time.Time
 	// The sustained load has been near steadyLoad, and the cluster unchanged, since steadySince.
@@ -198,6 +198,7 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	}
 	requestRate := float64(heartbeat.Requests.GetCompletedCount()) / interval.Seconds()
 	history.usualRequestRate += (requestRate - history.usualRequestRate) * (1 - retention[Sustained])
+	history.recentRequestRate += (requestRate - history.recentRequestRate) * (1 - getRetention(interval)[Recent])
 	return t.observeBursts(now, history, heartbeat.Bursts) || isAlarmed
 }
 
@@ -264,3 +265,10 @@ func (t *Tracker) getReportTime(node uint64) time.Time {
 
 // GetOfferedLoad returns the load of a node, including work that belongs to no range.
 func (t *Tracker) GetOfferedLoad(node *cluster.Node) Load { return t.getNode(node).offered }
+
+// AddDemand adds the recent load and request rate of node to demand.
+func (t *Tracker) AddDemand(demand *Demand, node *cluster.Node) {
+	history := t.getNode(node)
+	demand.OfferedLoad += history.offered[Recent]
+	demand.RequestRate += history.recentRequestRate
+}

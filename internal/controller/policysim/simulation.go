@@ -71,7 +71,6 @@ type simulation struct {
 	// spans caches the cells of state.Ranges, by index.
 	spans       []cachedSpan
 	departures  map[departure]time.Time
-	requestRate float64
 	returnCount int
 	planTimes   []time.Duration
 }
@@ -132,7 +131,6 @@ func simulate(base setup, source trace) (result, error) {
 		neededNodeCount := source.getRate(elapsed) * float64(base.peakNodeCount)
 		offeredCount, refusedCount, isAlarmed := s.serveRequests(neededNodeCount * targetRate * tick.Seconds())
 		offered, refused = append(offered, offeredCount), append(refused, refusedCount)
-		s.requestRate = (offeredCount - refusedCount) / tick.Seconds()
 		s.inFlight[index%handoffTicks] = nil
 		isPeriodic := index%2 == 0
 		if isPeriodic {
@@ -263,10 +261,9 @@ func (s *simulation) scale() {
 		s.registerNode()
 	}
 	demand := policy.Demand{CoresPerNode: 1, NodeCount: len(s.pendingStarts), StartTime: s.startDelay}
-	demand.RequestRate = s.requestRate
 	var draining []uint64
 	for _, node := range s.state.Nodes {
-		demand.OfferedLoad += s.tracker.GetOfferedLoad(node)[policy.Recent]
+		s.tracker.AddDemand(&demand, node)
 		if node.State == cluster.NodeState_DRAINING {
 			draining = append(draining, node.Id)
 		} else {

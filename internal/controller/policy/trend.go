@@ -1,0 +1,85 @@
+package policy
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// A trend compares the median request rates of trendBucketCount consecutive buckets.
+	trendBucketCount = 4
+	trendBucket      = 1500 * time.Millisecond
+	trendWindow      = trendBucketCount * trendBucket
+	// A steep trend is taken from shorter buckets, because it outgrows the running nodes within a start time.
+	steepTrendBucket = 600 * time.Millisecond
+	// A rise over all buckets is taken for noise below these shares of the rate, or below minTrendDeviations
+	// standard deviations of random arrivals.
+	minTrendShare      = 0.03
+	minSteepTrendShare = 0.25
+	minTrendDeviations = 4
+	// maxCostRatio bounds the present load per request relative to its median over trendWindow. A higher one is
+	// an incident, such as a hot shift, until it has lasted for half of that window.
+	maxCostRatio = 1.05
+)
+
+type observation struct {
+	at                time.Time
+	load, requestRate float64
+}
+
+func (o observation) getLoad() float64        { return o.load }
+func (o observation) getRequestRate() float64 { return o.requestRate }
+func (o observation) getCost() float64        { return o.load / max(o.requestRate, 1) }
+
+// history holds the observations of twice trendWindow, oldest first.
+type history []observation
+
+func (h history) add(latest observation) history {
+	return slices.DeleteFunc(append(h, latest), func(old observation) bool { return latest.at.Sub(old.at) >= 2*trendWindow })
+}
+
+// getMedian covers the observations from minAge up to maxAge before the latest. It returns NaN if there is none.
+func (h history) getMedian(minAge, maxAge time.Duration, getValue func(observation) float64) float64 {
+	var values []float64
+	for _, observed := range h {
+		if age := h[len(h)-1].at.Sub(observed.at); age >= minAge && age < maxAge {
+			values = append(values, getValue(observed))
+		}
+	}
+	if len(values) == 0 {
+		return math.NaN()
+	}
+	slices.Sort(values)
+	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
+}
+
+// estimateTrend returns present load and its relative growth per second. Growth is that of the request rate,
+// which unlike load depends neither on background work nor on the node count.
+func (h history) estimateTrend() (load, growth float64) {
+	rate := max(h.getMedian(0, trendBucket, observation.getRequestRate), 1)
+	load = min(h.getMedian(0, trendBucket, observation.getLoad), maxCostRatio*rate*h.getMedian(0, trendWindow, observation.getCost))
+	return load, max(h.estimateSlope(trendBucket, minTrendShare), h.estimateSlope(steepTrendBucket, minSteepTrendShare)) / rate
+}
+
+// estimateSlope returns the growth of the request rate per second. The rate must have risen in every bucket,
+// and above what it was before them, so neither a step nor the end of an outage is extrapolated.
+func (h history) estimateSlope(bucket time.Duration, minShare float64) float64 {
+	var rates [trendBucketCount]float64
+	earlierRate := h.getMedian(trendBucketCount*bucket, 2*trendWindow, observation.getRequestRate)
+	leastRise := math.Inf(1)
+	for index := range rates {
+		age := time.Duration(index) * bucket
+		if rates[index] = h.getMedian(age, age+bucket, observation.getRequestRate); rates[index] < earlierRate {
+			rates[index] = earlierRate
+		}
+		if index > 0 {
+			leastRise = min(leastRise, rates[index-1]-rates[index])
+		}
+	}
+	totalRise, deviation := rates[0]-rates[trendBucketCount-1], math.Sqrt(rates[0]/bucket.Seconds())
+	if leastRise > 0 && totalRise > max(minShare*rates[0], minTrendDeviations*deviation) {
+		return min(totalRise/(trendBucketCount-1), 2*leastRise) / bucket.Seconds()
+	}
+	return 0
+}
