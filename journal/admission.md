@@ -8,11 +8,10 @@ the backlog sits in Go's run queue, where it cannot be measured or refused, and 
 
 ## Decision
 
-At most 8 workers per core are woken and not yet running. The last of them yields and then wakes the next
-ones, one per partition in turn. The backlog thus stays in the partitions' queues. Requests of open
-transactions skip them.
+Workers take requests from the partitions' queues in turn, and yield after 16 per core. One spare worker is runnable while
+requests wait. The backlog thus stays in those queues. Requests of open transactions skip them.
 
-## When to refuse
+## When to refuse: clients that do not retry
 
 One node with one core, `pgbench -M prepared` on a statement of about 0.45 ms, capacity about 2,200/s, on a
 shared machine with a load average of 40 to 80. One run each, so only the large differences count.
@@ -26,15 +25,41 @@ shared machine with a load average of 40 to 80. One run each, so only the large 
 | The same | 7,000/s | 2,000 to 2,500/s | 80 to 90 ms |
 
 An age limit was the wrong guess. At eightfold overload, 30 ms of arrivals are 240 ms of work, and the
-queue then drains completely and counts as a new burst. The chosen rule limits the length. The age limit of
-150 ms remains for bursts and for a partition that has stalled.
+queue then drains completely and counts as a new burst. The last rule was the default up to commit `a977cd1`.
 
 Refusing `Parse` made pgbench abort, so requests that only describe have their own queue.
 
+## When to refuse: clients that retry
+
+Applications retry 40001 on the same connection. Each retry costs the proxy and the client as much as a request. Two one-core
+nodes on a shared machine, the on-sale, one run each:
+
+| Rule | Closed loop, 3,000 connections | 80,000/s on 15,000 connections |
+|---|---|---|
+| Queues limited to 30 ms | 34,100/s, p99 up to 660 ms, 176,000 retries | 12,600 to 30,900/s, 763,000 retries |
+| In order, refused after 500 ms | 41,700/s, p99 up to 250 ms, no retry | 36,600 to 56,800/s, 62,000 retries |
+
+A connection has one request at a time, so the connections bound the queue, and a refusal after 500 ms bounds each to two retries
+a second. Refusing in the proxy was the plan. It was not built, because it would still pay the two system calls that are most
+of a refusal's cost.
+
+Waiting alone fails when one partition is the cause: its requests take every connection of a shared pool. With
+`scripts/measure-hot-partition`, three times the capacity of one row, and a client that does not retry:
+
+| Rule | Requests for other rows | Mean latency of all, after 5 s |
+|---|---|---|
+| In order, refused after 500 ms | 824 of 2,240/s | 3 to 8.6 s, growing |
+| The same, but limited to 30 ms once one partition has had most of the node's starts and a standing queue for 1 s | All | 30 to 40 ms |
+
+The second is the decision. Its refusals are limited to three per start, beyond which requests wait again, so clients that retry
+cannot take the node. The first second is left to a split, and the client's own backlog from it took 3 s to drain.
+
 ## Limits
 
-- A client that queues without bound, and retries while it holds its connection, still sees no goodput
-  within 1 s: `spate bench onsale` at twice the capacity showed that while the node kept completing requests.
+- Under overload of a whole node, a client that does not retry now waits up to 500 ms instead of 30.
+- A client that queues without bound sees no goodput within 1 s, although the node keeps completing requests. So does one with
+  more connections than the cluster completes requests in 0.5 s, in part, because its retries wait again.
+- A client that retries a hot partition's refusals on the same pooled connection still exhausts its pool.
 - Requests that wait for a row lock count as running. A partition may hold three quarters of the workers,
   at least 6,144, before its queue grows.
 

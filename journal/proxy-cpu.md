@@ -36,10 +36,34 @@ stack costs as much. It was not kept.
 
 ## Not tried
 
-- Delaying writes to nodes by a fraction of a millisecond. At 15,000 requests/s on three nodes they take 12%
-  of the proxy's time, and each also wakes the node.
-- An event loop with io_uring in place of a goroutine per connection.
+io_uring. It saves entries into the kernel, but the time there goes to cache misses on the sockets.
 
 ## Memory
 
 18,000 connections, each with one prepared statement, raised the resident size from 39 to 250 MB.
+
+## Second round: an event loop
+
+In the on-sale at 40,000 requests/s, the proxy took 57 µs per request. A third of it was the runtime: two wake-ups of a goroutine
+with a cold stack, a futile read, the monitor thread, and 0.27 packets to nodes.
+
+- Package `epoll` watches the client sockets. It knows which are readable, so no read is futile. TLS runs on top, because a
+  non-blocking read returns a temporary error.
+- A client has no goroutine while it is idle or waits for the reply that ends a series of messages. A few workers run all
+  clients. The protocol code is still written as blocking code: one spare worker is always runnable, and takes over when
+  another blocks in `COPY`, a login or a lookup. Without epoll (macOS, the simulator) an idle client blocks a worker in `Read`.
+- A busy proxy polls once a millisecond, and corks its links meanwhile, so each node gets one packet and one wake-up. It does not
+  when requests are fast or leave transactions open, because a lock holder would pay the delay for each statement.
+
+| Change | Proxy µs | Whole server µs | p50 ms | Conditions |
+|---|---|---|---|---|
+| Before | 57 | 180 | | Shared machine, one run |
+| All three | 37 | 158 | | The same |
+| Without pacing | | 117.7, 116.2 | 33.7, 33.5 | Quiet machine, with later changes |
+| Paced at 1 ms | | 109.1, 108.6 | 35.0, 34.6 | The same |
+| Paced at 3 ms | | 107.2, 109.1 | 37.0, 37.1 | The same |
+
+The send (12 µs, which on loopback includes waking the client) and the receive (5 µs) are now half of the proxy's time.
+
+The poller waits in Go's own poller, through a second epoll instance that it disarms while it paces. Without that, every arriving
+packet would wake a thread although nobody reads it yet.
