@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 )
 
-// spinCount polls take about 10 µs, longer than nearly every critical section.
-const spinCount = 20_000
+// spinCount polls take about 100 µs, longer than nearly every critical section.
+const spinCount = 250_000
 
 // Mutex spins briefly, then sleeps until the next Unlock. The zero value is unlocked.
 //

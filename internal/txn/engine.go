@@ -9,7 +9,6 @@ package txn
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 	"spate/internal/nodestate"
 	"spate/internal/partition"
 	"spate/internal/rpc"
+	"spate/internal/spinlock"
 	"spate/internal/vote"
 	"spate/internal/wal"
 )
@@ -67,7 +67,7 @@ type Engine struct {
 	resolver    vote.Resolver
 	flushNeeded chan struct{}
 
-	mu    sync.Mutex
+	mu    spinlock.Mutex
 	state *nodestate.State
 	// lastChange is at or above every commit timestamp applied and every change of ownership.
 	lastChange hlc.Timestamp
