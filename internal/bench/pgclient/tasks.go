@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// taskTimeout bounds one attempt of a task, and taskRetryWindow the start of its last attempt.
+	// taskTimeout bounds one attempt of a task, and taskRetryWindow the time from its first failure to its last attempt.
 	taskTimeout     = 10 * time.Minute
 	taskRetryWindow = time.Minute
 )
@@ -53,12 +53,15 @@ type taskRunner struct {
 }
 
 func (r *taskRunner) run(ctx context.Context, task Task) error {
-	retryUntil := time.Now().Add(taskRetryWindow)
+	var retryUntil time.Time
 	isOutcomeUnknown := false
 	for retryCount := 0; ; retryCount++ {
 		err := r.attempt(ctx, task, isOutcomeUnknown)
 		if err == nil || ctx.Err() != nil {
 			return ctx.Err()
+		}
+		if retryCount == 0 {
+			retryUntil = time.Now().Add(taskRetryWindow)
 		}
 		isTransient := IsRetryable(err) || r.conn.IsClosed() || GetSQLState(err) == CompletionUnknown
 		if !isTransient || time.Now().After(retryUntil) {
