@@ -31,7 +31,11 @@ session's advisory lock, which hung five specs until the replay got a `lock_time
 |---|---|---|
 | `RowDescription` named no table or column, so JDBC's `isAutoIncrement` returned false for a serial column | JDBC | Fixed |
 | `SET seq_page_cost` and other planner parameters failed with 42704 | Four specs | Fixed |
-| A deadlock through a session-level advisory lock is not detected | `lock-update-delete` | Open. The detector needs an edge from a lock's holder to its session's current transaction, which may be on any node. |
+| A deadlock through a session-level advisory lock is not detected | `lock-update-delete` | Detected now; see [session-locks.md](session-locks.md). That alone did not fix the spec: its victim can no longer unlock. The cause was a row lock taken before a volatile condition, which now runs first. |
+| The first value of a serial column outside the key was 2 in about half of the runs | `tuplelock-update`, intermittently | A redirection came after `nextval`. Fixed |
+| A request whose first key came after 2 s failed with 40001 | A test of the slow log | Its run time counted as a wait for a partition. Fixed |
+| Triggers, `uuid-ossp`, `json_to_recordset` and `WITHIN GROUP` gave 0A000 | An invented shop schema and its `pg_dump` | Built. Still 0A000: `LOCK TABLE`, temporary tables, domains, GIN, `MERGE`, `LISTEN`, ranges, text search, `ROLLUP`, `xmax` |
+| None in 71 variants of a CSV file, as spreadsheets and people write them | Loading each into both servers | Both accept the same variants, with the same rows |
 | With `--memory-limit 128MiB`, a compute node peaked at 189 MiB resident during a 512 MiB `COPY` | The import test | Open. The test requires less than 256 MiB. |
 
 The expectation was that Django and SQLAlchemy's reflection would find the most. Both passed at once.

@@ -128,8 +128,16 @@ var onSaleRequests = []onSaleRequest{
 }
 
 // newReplay returns a function that prepares and executes request over recorded reads.
-func newReplay(t testing.TB, request onSaleRequest) func() {
+func newReplay(t testing.TB, request onSaleRequest, isSuperuser bool) func() {
 	c := loadOnSale(t, newClient(t, sql.Options{}))
+	if !isSuperuser {
+		for _, statement := range []string{
+			"CREATE ROLE app", "GRANT ALL ON ALL TABLES IN SCHEMA public TO app", "GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO app",
+			"GRANT ALL ON ALL FUNCTIONS IN SCHEMA public TO app", "SET ROLE app",
+		} {
+			c.mustRun(t, statement)
+		}
+	}
 	txn := &recordingTxn{Txn: c.begin()}
 	t.Cleanup(txn.Rollback)
 	statement, err := c.engine.Prepare(txn, &c.session, request.text, nil)
@@ -155,13 +163,15 @@ func newReplay(t testing.TB, request onSaleRequest) func() {
 
 func BenchmarkOnSale(b *testing.B) {
 	for _, request := range onSaleRequests {
-		b.Run(request.name, func(b *testing.B) {
-			execute := newReplay(b, request)
-			b.ReportAllocs()
-			for b.Loop() {
-				execute()
-			}
-		})
+		for _, suffix := range []string{"", "WithGrants"} {
+			b.Run(request.name+suffix, func(b *testing.B) {
+				execute := newReplay(b, request, suffix == "")
+				b.ReportAllocs()
+				for b.Loop() {
+					execute()
+				}
+			})
+		}
 	}
 }
 

@@ -25,7 +25,7 @@ func isOverload(err error) bool {
 }
 
 // TestPoolSeesNoErrorWhileClusterChanges runs prepared statements without retries, alone and in interactive
-// transactions. Each client has its own rows.
+// transactions. Each client has its own rows. Another connection holds advisory locks throughout.
 func TestPoolSeesNoErrorWhileClusterChanges(t *testing.T) {
 	const clientCount = 10
 	c := startCluster(t)
@@ -35,6 +35,7 @@ func TestPoolSeesNoErrorWhileClusterChanges(t *testing.T) {
 	pool, err := pgxpool.New(t.Context(), s.dsn+"&pool_max_conns=10")
 	require.NoError(t, err)
 	defer pool.Close()
+	execute(t, s.conn, "SELECT pg_advisory_lock(key) FROM generate_series(1, 3) key")
 
 	const increment = "UPDATE counters SET value = value + 1 WHERE counter_id = $1 RETURNING value"
 	var commitCount atomic.Int64
@@ -70,5 +71,7 @@ func TestPoolSeesNoErrorWhileClusterChanges(t *testing.T) {
 	stop()
 	require.NoError(t, group.Wait())
 	require.EqualValues(t, commitCount.Load(), queryInteger(t, s.conn, "SELECT sum(value) FROM counters"))
+	require.Zero(t, queryInteger(t, connect(t, s.dsn), "SELECT pg_try_advisory_lock(1)::int"))
+	require.Equal(t, 1, queryInteger(t, s.conn, "SELECT pg_advisory_unlock(1)::int"))
 	require.LessOrEqual(t, pool.Stat().NewConnsCount(), int64(clientCount))
 }

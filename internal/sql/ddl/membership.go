@@ -19,7 +19,10 @@ func (c *change) checkAdmin(group *catalog.Role) error {
 
 func (c *change) grantRoles(statement *ast.GrantRoleStmt) error {
 	if statement.Grantor != nil {
-		return sqlerr.NewUnsupported("GRANTED BY")
+		if !c.access.IsSuperuser() {
+			return sqlerr.NewUnsupported("GRANTED BY for a role that is not a superuser")
+		}
+		c.sendNotice("the grantor of a membership is not stored") // every dump of roles names one
 	}
 	options := map[string]bool{}
 	for _, node := range statement.Opt {

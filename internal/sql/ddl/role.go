@@ -140,7 +140,8 @@ func (c *change) setRoleAttributes(role *catalog.Role, options map[string]*ast.D
 				err = sqlerr.NewUnsupported("CONNECTION LIMIT")
 			}
 		case "isreplication", "bypassrls":
-			if isOn {
+			// A dump of roles gives both to each superuser, for which they change nothing.
+			if isOn && (options["superuser"] == nil || getOptionText(options["superuser"]) != "true") {
 				err = sqlerr.NewUnsupported("role attribute %s", strings.ToUpper(strings.TrimPrefix(name, "is")))
 			}
 		case "addroleto", "rolemembers", "adminmembers":
