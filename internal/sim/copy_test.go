@@ -162,11 +162,26 @@ func TestPreparedReadersDoNotStarveWriter(t *testing.T) {
 		prepare := s.holdRequests(matchRecords(s.nodes[1].Process, memstore.BeforeEffect, isPrepare))
 		commit := startCall(first.commit)
 		commit.requireBlocked(t)
-		write := startCall(func() error { return s.begin(s.nodes[0]).put(0, 5).commit() })
-		write.requireBlocked(t)
+		write := startCall(func() error {
+			return runOnce(s.ctx, s.nodes[0].Engine, kv.Options{}, func(txn kv.Txn) error {
+				_, err := addAmount(s.ctx, txn, getAccountKey(0), 5)
+				return err
+			})
+		})
+		time.Sleep(settleDelay / 4)
 		requireRetryable(t, kv.Conflict, startCall(second.commit).wait(t))
+		var value []byte
+		lockingRead := startCall(func() error {
+			return runOnce(s.ctx, s.nodes[0].Engine, kv.Options{LockReads: true}, func(txn kv.Txn) (err error) {
+				value, err = txn.Get(s.ctx, getAccountKey(0), kv.ReadOptions{})
+				return err
+			})
+		})
+		time.Sleep(settleDelay / 4)
 		prepare.release()
-		require.NoError(t, commit.wait(t))
-		require.NoError(t, write.wait(t))
+		for _, call := range []pendingCall{commit, write, lockingRead} {
+			require.NoError(t, call.wait(t))
+		}
+		require.EqualValues(t, 5, decodeAmount(value))
 	})
 }

@@ -117,6 +117,11 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 			return nil, next
 		}
 	}
+	if mode == kv.Shared && kv.WaitPolicy(op.Wait) == kv.Block && p.findHold(entry) == nil {
+		if writer := p.findPriorityWriter(entry, columns); writer != nil {
+			return nil, blocker{other: writer}
+		}
+	}
 	read := p.startRead(columns)
 	switch {
 	case mode == kv.Snapshot:

@@ -32,7 +32,7 @@ type lockEntry struct {
 	priority *writerPriority
 }
 
-// writerPriority keeps further readers of columns from preparing, because an unbroken series of them would starve
+// writerPriority keeps further readers of columns from locking them, because an unbroken series of them would starve
 // writer. It lapses soon, so that an open transaction cannot keep them out.
 type writerPriority struct {
 	writer    *participant
@@ -310,15 +310,21 @@ func (p *participant) findReader(entry *lockEntry, key []byte, columns row.Mask)
 	return nil
 }
 
+// findPriorityWriter returns a transaction other than p that has priority for columns of entry, which may be nil.
+func (p *participant) findPriorityWriter(entry *lockEntry, columns row.Mask) *participant {
+	if entry == nil || entry.priority == nil {
+		return nil
+	}
+	if priority := entry.priority; priority.writer != p && !priority.writer.hasEnded && priority.columns&columns != 0 && time.Now().Before(priority.expiresAt) {
+		return priority.writer
+	}
+	return nil
+}
+
 // mustYieldToWriter reports whether a prepare of p would lock a read against a writer with priority.
 func (p *participant) mustYieldToWriter() bool {
 	return slices.ContainsFunc(p.reads, func(tracked trackedRead) bool {
-		entry := p.engine.locks[string(tracked.span.Start)]
-		if tracked.span.End != nil || entry == nil || entry.priority == nil {
-			return false
-		}
-		priority := entry.priority
-		return priority.writer != p && !priority.writer.hasEnded && priority.columns&tracked.columns != 0 && time.Now().Before(priority.expiresAt)
+		return tracked.span.End == nil && p.findPriorityWriter(p.engine.locks[string(tracked.span.Start)], tracked.columns) != nil
 	})
 }
 
