@@ -25,6 +25,8 @@ import (
 
 const (
 	demoPause = 15 * time.Second
+	// demoSettleTime lets the load of the loading phase leave the autoscaler's history.
+	demoSettleTime = 3 * time.Second
 	// demoShrinkTimeout bounds the wait for the cluster to return to its minimum.
 	demoShrinkTimeout = 30 * time.Second
 )
@@ -61,6 +63,7 @@ func newDemo(output io.Writer, directory string, cores int) *demo {
 	d.flags.scaling.policy = policy.Config{MinNodes: 4, MaxNodes: 16, TargetUtilization: 0.1, ScaleInDelay: 10 * time.Second}
 	if cores < 16 {
 		d.flags.scaling.policy.MinNodes, d.flags.scaling.policy.MaxNodes = 2, 2+cores
+		d.flags.scaling.policy.TargetUtilization = 0.025
 	}
 	return d
 }
@@ -97,11 +100,16 @@ func (d *demo) runOnSale(ctx context.Context) error {
 	config := onsale.NewConfig(endpoints, d.flags.config.Directory.Join("history"))
 	config.Driver.Profile, config.Driver.OnProgress, config.Sizes.PartitionCount = d.profile, d.printProgress, 16
 	config.Driver.GetClusterStatus = newStatusPoller(d.cluster.Admin.GetStatus)
+	// Loading would otherwise grow the cluster before the sale.
+	if err := d.cluster.Admin.Controller.Scale(ctx, uint32(d.flags.scaling.policy.MinNodes)); err != nil {
+		return err
+	}
 	dataset, err := onsale.Load(ctx, config)
 	if err != nil {
 		return fmt.Errorf("load: %w", err)
 	}
-	if _, err := d.waitForShrink(ctx); err != nil { // loading has made the cluster grow
+	ctxtime.Sleep(ctx, demoSettleTime)
+	if err := d.cluster.Admin.Controller.Scale(ctx, 0); err != nil {
 		return err
 	}
 	d.printf("Loaded %d shows with %d seats. The sale goes from %.0f to %.0f requests/s.\n", dataset.ShowCount(), dataset.CountSeats(), d.profile.BaseRate, d.profile.PeakRate)
