@@ -24,9 +24,15 @@ to agree, because after a shift the long one counts the old and the new hot show
 | The source's load is its total minus the hot range | It looked idle, kept 30% of the show and needed a second split after 3 of 3 shifts | Use its sustained load; compare pieces with its load before the split | Mostly one split per shift |
 | Samples keep their weight | Samples of a bulk load gave pieces of 45%, 28%, 22%, 2% and 2% | Weights decay in 300 ms | Ten pieces of 8 to 13% |
 | A range is cold below half the least piece load | 571 moves and 421 merges in 10 steady minutes on 1,000 simulated nodes, undoing the first splits | Cold below an eighth | 35 moves, no merge; the cause of the 35 was not traced |
+| Any queue of 300 ms is overload, and its estimate goes to the busiest range | 12 nodes at 100,000/s: 44 to 58 log lines of urgent plans in 33 s, most after a stall and not after a shift | A queue counts after 0.6 s; a surge must outgrow the node's other ranges; a range's cost per operation is a sustained average | 16 nodes: 2 urgent splits for 2 shifts (with the changes in [spike-latency.md](spike-latency.md)) |
+| A node keeps its load below 1.3 times the target | The hot show's node reached 83% of its core before the first split, which then took 300 ms | The limit is 1.3 times the mean, from three quarters of the target | Not measured separately |
+| Thresholds alone | On 12 simulated nodes with a hot row, noise caused a split 38 s into a steady trace. Remembering only the nodes that could not be relieved did not help: this one had rested just below the limit | After 12 s without a move, a node is left alone until its load changes by 12% | 0 moves |
 
-Not measured separately: the factor of 3 on a surging range's load; the cap on cost per operation, which keeps
-compaction from looking like a surge; merging in time steps; and postponing scale-in while load rises, after
+The 35 moves on 1,000 nodes disappeared before the last row's change, with the new [demand estimate](demand-estimate.md) and the
+first two rows' changes, so their cause was never seen directly. `policysim -v` prints every intent.
+
+Not measured separately: the factor of 3 on a surging range's load;
+merging in time steps; and postponing scale-in while load rises, after
 a 10 s delay drained 3 of 12 nodes during a ramp.
 
 ## Wrong guesses
