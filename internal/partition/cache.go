@@ -8,37 +8,45 @@ import (
 
 const (
 	maxUses = 3
-	// blockOverheadBytes approximates the block structure and its map entry.
-	blockOverheadBytes = 400
+	// blockOverheadBytes approximates the block structure and its entries in the cache, tailOverheadBytes a tableTail.
+	blockOverheadBytes = 200
+	tailOverheadBytes  = 200
 )
 
-// block is a verified block in memory. Its payload is immutable and never reused.
+// block is a verified block in memory. Its payload is immutable and never reused. A full cache has about 100,000, which
+// decide how long the collector marks, so it is small and has few pointers. See journal/cpu-warm-state.md.
 type block struct {
-	// uses counts recent reads up to maxUses; each pass of the eviction hand takes one away.
-	uses    atomic.Int32
 	payload []byte
-	tail    tableTail // only for typeTail
-	address blockAddress
-
-	// The cache's mutex guards these.
-	shortcuts      []*atomic.Pointer[block]
-	previous, next *block
+	tail    *tableTail // only for typeTail
+	// shortcut is the first that points to the block. The cache's mutex guards it.
+	shortcut *atomic.Pointer[block]
+	address  blockAddress
+	// uses counts recent reads up to maxUses; each pass of the eviction hand takes one away.
+	uses atomic.Int32
 }
 
 func newBlock(address blockAddress, kind blockType, payload []byte) *block {
-	b := &block{address: address, payload: payload}
-	if kind == typeTail {
-		b.tail.decode(payload)
-		b.uses.Store(1)
+	if kind != typeTail {
+		return &block{address: address, payload: payload}
 	}
-	return b
+	adjacent := &struct {
+		block
+		decoded tableTail
+	}{block: block{address: address, payload: payload}}
+	adjacent.tail = &adjacent.decoded
+	adjacent.tail.decode(payload)
+	adjacent.uses.Store(1)
+	return &adjacent.block
 }
 
 func (b *block) getMemoryBytes() int64 {
-	return int64(cap(b.payload) + 8*len(b.tail.blocks) + blockOverheadBytes)
+	if b.isTail() {
+		return int64(cap(b.payload) + 8*len(b.tail.blocks) + blockOverheadBytes + tailOverheadBytes)
+	}
+	return int64(cap(b.payload) + blockOverheadBytes)
 }
 
-func (b *block) isTail() bool { return b.tail.filter != nil }
+func (b *block) isTail() bool { return b.tail != nil }
 
 func (b *block) recordUse() {
 	if uses := b.uses.Load(); uses < maxUses {
@@ -52,21 +60,34 @@ type cache struct {
 	mutex     sync.Mutex
 	capacity  int64
 	usedBytes int64
-	blocks    map[blockAddress]*block
 	loads     map[blockAddress]*load
-	// ring is the sentinel of a circular list; ring.next is the next candidate for eviction.
-	ring block
+	// indexes locates each cached block in entries.
+	indexes map[blockAddress]int32
+	// entries[0] is the sentinel of a circular list, whose next is the next candidate for eviction.
+	entries     []cacheEntry
+	freeIndexes []int32
+	// moreShortcuts holds the shortcuts of a block other than block.shortcut.
+	moreShortcuts map[blockAddress][]*atomic.Pointer[block]
 	// retained holds the tails that are evicted only when nothing else is left.
 	retained map[blockAddress]bool
 	// regionsPaidAt is when the budget of regions will be full again.
 	regionsPaidAt time.Time
 }
 
-func newCache(capacity int64) *cache {
-	c := &cache{capacity: capacity, blocks: map[blockAddress]*block{}, loads: map[blockAddress]*load{}}
-	c.ring.previous, c.ring.next = &c.ring, &c.ring
-	return c
+type cacheEntry struct {
+	block          *block
+	previous, next int32
 }
+
+func newCache(capacity int64) *cache {
+	return &cache{
+		capacity: capacity, loads: map[blockAddress]*load{}, indexes: map[blockAddress]int32{}, entries: make([]cacheEntry, 1),
+		moreShortcuts: map[blockAddress][]*atomic.Pointer[block]{},
+	}
+}
+
+// getLocked returns the cached block at address, or nil.
+func (c *cache) getLocked(address blockAddress) *block { return c.entries[c.indexes[address]].block }
 
 func (c *cache) getUsedBytes() int64 {
 	c.mutex.Lock()
@@ -100,9 +121,13 @@ func (c *cache) setRetained(tails map[blockAddress]bool) {
 func (c *cache) find(address blockAddress, shortcut *atomic.Pointer[block]) *block {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	b := c.blocks[address]
-	if b != nil && shortcut != nil && shortcut.Swap(b) != b {
-		b.shortcuts = append(b.shortcuts, shortcut)
+	b := c.getLocked(address)
+	switch {
+	case b == nil || shortcut == nil || shortcut.Swap(b) == b:
+	case b.shortcut == nil:
+		b.shortcut = shortcut
+	default:
+		c.moreShortcuts[address] = append(c.moreShortcuts[address], shortcut)
 	}
 	return b
 }
@@ -111,25 +136,32 @@ func (c *cache) insert(b *block) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	size := b.getMemoryBytes()
-	if size > c.capacity || c.blocks[b.address] != nil {
+	if size > c.capacity || c.getLocked(b.address) != nil {
 		return
 	}
 	c.evictDownTo(c.capacity - size)
-	c.blocks[b.address] = b
+	index := int32(len(c.entries))
+	if last := len(c.freeIndexes) - 1; last >= 0 {
+		index, c.freeIndexes = c.freeIndexes[last], c.freeIndexes[:last]
+	} else {
+		c.entries = append(c.entries, cacheEntry{})
+	}
+	c.indexes[b.address], c.entries[index].block = index, b
 	c.usedBytes += size
-	c.link(b)
+	c.link(index)
 }
 
 func (c *cache) evictDownTo(byteCount int64) {
 	// Concurrent readers raise uses, so the number of second chances is bounded.
-	for chances := (maxUses + 1) * len(c.blocks); c.usedBytes > byteCount; chances-- {
-		candidate := c.ring.next
+	for chances := (maxUses + 1) * len(c.indexes); c.usedBytes > byteCount; chances-- {
+		index := c.entries[0].next
+		candidate := c.entries[index].block
 		if uses := candidate.uses.Load(); chances > 0 && (uses > 0 || candidate.isTail() && c.retained[candidate.address]) {
 			candidate.uses.Store(max(uses-1, 0))
-			candidate.unlink()
-			c.link(candidate)
+			c.unlink(index)
+			c.link(index)
 		} else {
-			c.removeLocked(candidate)
+			c.removeLocked(index)
 		}
 	}
 }
@@ -137,27 +169,34 @@ func (c *cache) evictDownTo(byteCount int64) {
 func (c *cache) remove(address blockAddress) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if b := c.blocks[address]; b != nil {
-		c.removeLocked(b)
+	if index, found := c.indexes[address]; found {
+		c.removeLocked(index)
 	}
 }
 
-func (c *cache) removeLocked(b *block) {
-	for _, shortcut := range b.shortcuts {
+func (c *cache) removeLocked(index int32) {
+	b := c.entries[index].block
+	if b.shortcut != nil {
+		b.shortcut.Store(nil)
+		b.shortcut = nil
+	}
+	for _, shortcut := range c.moreShortcuts[b.address] {
 		shortcut.Store(nil)
 	}
-	b.shortcuts = nil
-	b.unlink()
-	delete(c.blocks, b.address)
+	delete(c.moreShortcuts, b.address)
+	delete(c.indexes, b.address)
+	c.unlink(index)
+	c.entries[index].block, c.freeIndexes = nil, append(c.freeIndexes, index)
 	c.usedBytes -= b.getMemoryBytes()
 }
 
-func (c *cache) link(b *block) {
-	b.previous, b.next = c.ring.previous, &c.ring
-	b.previous.next, c.ring.previous = b, b
+func (c *cache) link(index int32) {
+	last := c.entries[0].previous
+	c.entries[index].previous, c.entries[index].next = last, 0
+	c.entries[last].next, c.entries[0].previous = index, index
 }
 
-func (b *block) unlink() {
-	b.previous.next, b.next.previous = b.next, b.previous
-	b.previous, b.next = nil, nil
+func (c *cache) unlink(index int32) {
+	entry := c.entries[index]
+	c.entries[entry.previous].next, c.entries[entry.next].previous = entry.next, entry.previous
 }

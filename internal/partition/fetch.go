@@ -70,7 +70,7 @@ func (r *Read) findTail(t *table) *tableTail {
 	} else if found = r.findBlock(t.tail, &t.shortcut); found == nil {
 		return nil
 	}
-	return &found.tail
+	return found.tail
 }
 
 // findData returns a data block of t, or nil if it must be fetched.
@@ -248,7 +248,7 @@ func (c *cache) claimLoads(addresses []blockAddress) (loads []*load, claimed []b
 	for _, address := range addresses {
 		pending := c.loads[address]
 		if pending == nil {
-			pending = &load{done: make(chan struct{}), block: c.blocks[address]}
+			pending = &load{done: make(chan struct{}), block: c.getLocked(address)}
 			if pending.block != nil {
 				close(pending.done)
 			} else {

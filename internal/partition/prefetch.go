@@ -111,7 +111,9 @@ func (s *Store) listUncachedBlocks(ctx context.Context, read *Read, segments []s
 // until the next call. A cold read then takes one round. If they need too much of the cache, only the smallest are exempt.
 func (s *Store) RetainTails(ctx context.Context, descriptors []*Descriptor) error {
 	retained, budgetBytes := make(map[blockAddress]bool, len(descriptors)*s.limits.runCount), s.cache.getCapacity()*retainedPercent/100
-	getBytes := func(reference *FileReference) int64 { return int64(reference.TailLength) + blockOverheadBytes }
+	getBytes := func(reference *FileReference) int64 {
+		return int64(reference.TailLength) + blockOverheadBytes + tailOverheadBytes
+	}
 	var references []*FileReference
 	var totalBytes int64
 	for _, descriptor := range descriptors {
