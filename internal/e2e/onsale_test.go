@@ -152,7 +152,7 @@ func TestKillsLoseNoAcknowledgedCommit(t *testing.T) {
 }
 
 func TestAutoscalerGrowsAndShrinks(t *testing.T) {
-	c := StartCluster(t, "--max-nodes", "16", "--node-cores", "1", "--target-utilization", "0.1", "--scale-in-delay", "8s")
+	c := StartCluster(t, "--max-nodes", "16", "--node-cores", "1", "--target-utilization", "0.05", "--scale-in-delay", "8s")
 	s := loadSale(t, c, "--profile spike --base-rate 300 --rate 24000 --lead 3s --ramp 15s --duration 20s --tail 45s --partitions 8")
 	result, err := s.run(func() {})
 	require.NoError(t, err)
