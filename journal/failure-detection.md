@@ -21,4 +21,4 @@ A failure in a calm cluster is detected as fast as before. After an overload, or
 - Heartbeats from a node that is already sealed could count as an ended silence. One long pause would then slow the next failover.
 
 The three changes were not measured separately. Afterwards, one steep spike on separate machines, with a worst window of 12 s,
-sealed one healthy node.
+sealed one healthy node, after 601 ms of silence. It was overloaded, so a node that has just reported a long queue now gets 1.5 s.

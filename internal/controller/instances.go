@@ -113,6 +113,9 @@ func (s *instanceSet) recordStartTime(measured time.Duration) {
 }
 
 func (s *instanceSet) delayStarts(cause error) {
+	if time.Now().Before(s.nextStartAt) {
+		return // more instances of the start that failed
+	}
 	s.startBackoff = min(max(2*s.startBackoff, minStartBackoff), maxStartBackoff)
 	s.nextStartAt = time.Now().Add(s.startBackoff)
 	s.recordDecision(fmt.Sprintf("start no node for %s", s.startBackoff), cause.Error())

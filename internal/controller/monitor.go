@@ -21,6 +21,9 @@ const (
 	silenceTimeout    = 600 * time.Millisecond
 	maxSilenceTimeout = 1500 * time.Millisecond
 	maxHeartbeatGap   = 4 * time.Second
+	// A node that reported a queue of overloadQueueDelay within overloadMemory also gets maxSilenceTimeout.
+	overloadQueueDelay = 90 * time.Millisecond
+	overloadMemory     = 2 * time.Second
 	// A silence or stall that ended by itself shows overload. It extends the timeouts of all nodes to a
 	// multiple of its length, which halves every delayHalfLife. See journal/failure-detection.md.
 	silenceRatio  = 2
@@ -68,8 +71,8 @@ type health struct {
 	resolvedBefore uint64
 
 	isReady, isLeaving, isAlarmed bool
-	// activeAt is when the node last coordinated a transaction.
-	activeAt                 time.Time
+	// activeAt is when the node last coordinated a transaction, and overloadedAt when it last had a long queue.
+	activeAt, overloadedAt   time.Time
 	requestRate, refusalRate float64
 	queueDelay               time.Duration
 	memoryBytes              int64
@@ -198,7 +201,9 @@ func (m *monitor) observe(now time.Time, conn *rpc.Conn, heartbeat *cluster.Hear
 		weight := 1 - math.Exp(-interval/rateWindow.Seconds())
 		node.requestRate += weight * (float64(requests.GetCompletedCount())/interval - node.requestRate)
 		node.refusalRate += weight * (float64(requests.GetRefusedCount())/interval - node.refusalRate)
-		node.queueDelay = time.Duration(requests.GetQueueDelayNanos())
+		if node.queueDelay = time.Duration(requests.GetQueueDelayNanos()); node.queueDelay >= overloadQueueDelay {
+			node.overloadedAt = now
+		}
 	}
 	return response
 }
@@ -274,12 +279,12 @@ func (m *monitor) check(now time.Time, view *cluster.View) (suspicions []suspici
 func (m *monitor) diagnose(now time.Time, node *health, counts census) (reason string, isCertain bool) {
 	heartbeatGap := now.Sub(node.heardAt)
 	silence := min(heartbeatGap, now.Sub(node.loggedAt))
-	isMostlySilent := counts.late > 1 && 2*counts.late > counts.live
+	isExplained := counts.late > 1 && 2*counts.late > counts.live || node.heardAt.Sub(node.overloadedAt) < overloadMemory
 	usualSilence, usualStall := silenceRatio*m.endedSilences.get(now), stallRatio*m.endedStalls.get(now)
 	switch {
 	case node.isRefused:
 		return "it refuses connections", true
-	case silence >= maxSilenceTimeout, heartbeatGap >= maxHeartbeatGap, silence >= max(silenceTimeout, usualSilence) && !isMostlySilent:
+	case silence >= maxSilenceTimeout, heartbeatGap >= maxHeartbeatGap, silence >= max(silenceTimeout, usualSilence) && !isExplained:
 		return fmt.Sprintf("no heartbeat for %s", heartbeatGap.Round(time.Millisecond)), silence >= maxSilenceTimeout
 	case node.logStall >= max(stallTimeout, usualStall) && node.isCutOff && counts.advancing >= counts.stalled && heartbeatGap < lateThreshold,
 		min(node.logStall, now.Sub(m.startedAt)) >= max(maxStallTimeout, usualStall):

@@ -118,3 +118,12 @@ func TestStallTimeoutDependsOnEvidenceAboutStorage(t *testing.T) {
 	require.Equal(t, time.Second, run.stallLog(2, true, time.Second))
 	require.Greater(t, run.stallLog(1, true, time.Minute), 2*stallTimeout)
 }
+
+func TestSilenceOfOverloadedNodeWaitsForLongerTimeout(t *testing.T) {
+	run := newMonitorRun()
+	run.advance(time.Second, 0)
+	requests := &cluster.RequestLoad{QueueDelayNanos: int64(overloadQueueDelay)}
+	run.observe(run.now, nil, &cluster.Heartbeat{Node: 1, IntervalNanos: int64(tickInterval), Requests: requests}, true)
+	require.Zero(t, run.advance(2*silenceTimeout, 1))
+	require.Equal(t, 1, run.advance(silenceTimeout, 1))
+}

@@ -55,10 +55,14 @@ func (p *planner) relieveOverload() {
 		if node.IsSettling || utilization <= highRatio*p.mean[Recent] || !node.IsSaturated && utilization <= surgeLimit {
 			continue
 		}
-		if !p.splitSurgingRanges(node) && isOverloaded && node.IsSaturated && p.now.Sub(node.saturatedSince) >= backlogTime {
+		if !p.splitSurgingRanges(node) && isOverloaded && p.hasStandingQueue(node) {
 			p.shedLoad(node, Recent, ReasonOverload)
 		}
 	}
+}
+
+func (p *planner) hasStandingQueue(node *Node) bool {
+	return node.IsSaturated && p.now.Sub(node.saturatedSince) >= backlogTime
 }
 
 // splitSurgingRanges splits the ranges of node that have just become hot, and reports whether
@@ -138,6 +142,8 @@ func (p *planner) shedLoad(source *Node, horizon Horizon, reason Reason) {
 		target := p.findReceiver(candidate, func(node *Node) float64 { return node.getUtilization(horizon) })
 		if target == nil {
 			continue
+		} else if p.hasStandingQueue(target) {
+			return // no node has room, and a move would cost both of them
 		}
 		room := p.mean[horizon]*target.Cores - target.Load[horizon]
 		isRested := p.now.Sub(candidate.changedAt) >= minRest

@@ -23,7 +23,7 @@ const (
 const (
 	// maxTransferCount bounds the ranges in transit to or from one node. Moves that do not relieve load stop
 	// at maxBackgroundTransferCount.
-	maxTransferCount           = 256
+	maxTransferCount           = 1024
 	maxBackgroundTransferCount = 64
 	// returnDelay is how long a range stays away from a node that it left.
 	returnDelay = time.Minute
