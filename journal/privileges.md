@@ -27,3 +27,13 @@ A session keeps the OID of its role, so a new role with the same name gives it n
 
 The proxy has no catalog. It asks a node for the verifier at each login, and sends `SET ROLE` to a node. A cache of verifiers would
 save a storage round per connection, and accept a changed password for a while.
+
+## Cost
+
+`go test ./internal/sql -run '^$' -bench 'OnSale/(Hold|Availability)'`, medians on 12 cores of a loaded machine. Runs of one
+binary differ by up to 30%, more than any pair below. Allocations are unchanged.
+
+| Statement | Before roles, after (3 runs) | Superuser, role with grants (5 runs) |
+|---|---|---|
+| `hold_seats` | 6.9 µs, 6.5 µs | 7.0 µs, 6.6 µs |
+| Read by key | 0.38 µs, 0.47 µs | 0.47 µs, 0.41 µs |

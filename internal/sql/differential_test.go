@@ -166,7 +166,13 @@ func spreadRunningPartitions(t *testing.T, administrator *admin.Client) {
 		if target := nodes[index%len(nodes)].ID; partition.Owner != target {
 			id, err := strconv.ParseUint(target, 10, 64)
 			require.NoError(t, err)
-			require.NoError(t, administrator.Run(t.Context(), "move", admin.Command{Partition: partition.ID, Node: id}))
+			// The balancer may have merged the partition since it was listed, or be changing it.
+			if err := administrator.Run(t.Context(), "move", admin.Command{Partition: partition.ID, Node: id}); err != nil {
+				t.Log(err)
+			}
 		}
 	}
+	partitions, err = administrator.ListPartitions(t.Context())
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(partitions, func(p admin.Partition) bool { return p.Owner != partitions[0].Owner }), "one node owns everything")
 }
