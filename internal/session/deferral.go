@@ -17,6 +17,8 @@ type deferredReply struct {
 	isInterruptible bool
 	// isPending is guarded by link.mu. Whoever clears it sends the reply.
 	isPending bool
+	// retry is the error of a deferred commit after which the request runs again.
+	retry error
 }
 
 // SizeVT implements rpc.Message.
@@ -53,7 +55,7 @@ func (w *worker) getDeferrer() (kv.Deferrer, bool) {
 // it is small, and if a failure would end the transaction without touching advisory locks.
 func (w *worker) allowDeferral() {
 	if deferrer, ok := w.getDeferrer(); ok && len(w.output.buffer) <= maxRetainedBytes && len(w.savepoints) == 0 && !w.session.Locks.IsChanged() {
-		deferrer.AllowDeferral()
+		deferrer.AllowDeferral(w.canRerun())
 	}
 }
 
@@ -77,7 +79,6 @@ func (w *worker) deferReply(reply *Reply) {
 		t.saveSession(&w.session)
 	} else {
 		t.txn.Rollback() // does nothing after a commit
-		t.txn, t.request = nil, nil
 	}
 	t.link.mu.Lock()
 	if t.deferred = deferred; t.ctx.Err() != nil {
@@ -96,6 +97,9 @@ func (t *transaction) sendDeferred(err error) {
 	t.link.mu.Unlock()
 	switch {
 	case !isPending:
+	case err != nil && errors.As(err, new(*kv.RetryError)):
+		deferred.retry = err
+		go newWorker(server).serveRequest(t)
 	case err != nil:
 		t.endRequest(false, true)
 		server.sendReply(t.call, &Reply{State: Reply_IN_DOUBT})

@@ -150,7 +150,9 @@ func (w *worker) runWithRetries() *Reply {
 		options.OwnerDeadline = w.arrival.Add(max(MaxPartitionWait-waited-replyMargin, replyMargin))
 	}
 	var err error
-	if w.request.IsFirst {
+	if w.deferred.retry != nil {
+		err, w.deferred.retry = w.deferred.retry, nil
+	} else if w.request.IsFirst {
 		err = w.begin(options)
 	} else {
 		err = w.updateSavepoints()

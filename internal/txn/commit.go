@@ -194,7 +194,11 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 	}
 	t.releaseScratch()
 	e.mu.Lock()
-	if p.notifyVote(votes.addVote); p.wake == nil {
+	if p.notifyVote(votes.addVote); t.takeDeferralPermission() && t.deferral.canRetry {
+		e.mu.Unlock()
+		t.deferral.needsOutcome = true
+		return kv.ErrDeferred
+	} else if p.wake == nil {
 		p.wake = make(chan struct{}, 1)
 	}
 	for !p.hasEnded {
@@ -207,18 +211,30 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 		e.mu.Lock()
 	}
 	e.mu.Unlock()
-	t.finish(p.commit)
-	switch {
+	completed := make(chan error, 1)
+	t.completeCommit(func(err error) { completed <- err })
+	return <-completed
+}
+
+// completeCommit sends the outcome of a transaction that has been decided, and calls done with the result of Commit.
+func (t *Txn) completeCommit(done func(error)) {
+	e, p := t.engine, &t.local
+	switch t.finish(p.commit); {
 	case p.commit == 0:
-		return p.failure
+		done(p.failure)
 	case len(t.remotes) > 0:
 		e.Statistics.MultiNodeCommits.Add(1)
-	case e.Log.Wait(context.Background(), barrier) != nil:
-		return kv.ErrInDoubt
+		done(nil)
 	default:
-		e.Statistics.SingleNodeCommits.Add(1)
+		e.Log.Notify(wal.Barrier{Stamp: p.proposal}, func(err error) {
+			if err != nil {
+				err = kv.ErrInDoubt
+			} else {
+				e.Statistics.SingleNodeCommits.Add(1)
+			}
+			done(err)
+		})
 	}
-	return nil
 }
 
 // runOnAllNodes runs the request of build on every node that is live in a current cluster state, and raises

@@ -7,17 +7,84 @@ import (
 
 // deferral is the state of kv.Deferrer.
 type deferral struct {
-	isAllowed bool
-	barrier   wal.Barrier
+	isAllowed, canRetry bool
+	barrier             wal.Barrier
+	// needsOutcome is set if the deferred wait is for the outcome of a prepare. Engine.mu guards done.
+	needsOutcome bool
+	done         func(error)
 }
 
 var _ kv.Deferrer = (*Txn)(nil)
 
 // AllowDeferral implements kv.Deferrer.
-func (t *Txn) AllowDeferral() { t.deferral.isAllowed = true }
+func (t *Txn) AllowDeferral(canRetry bool) {
+	t.deferral.isAllowed, t.deferral.canRetry = true, canRetry && t.options.Priority == 0
+}
 
 // NotifyDeferred implements kv.Deferrer.
-func (t *Txn) NotifyDeferred(done func(error)) { t.engine.Log.Notify(t.deferral.barrier, done) }
+func (t *Txn) NotifyDeferred(done func(error)) {
+	e := t.engine
+	if !t.deferral.needsOutcome {
+		e.Log.Notify(t.deferral.barrier, done)
+		return
+	}
+	e.mu.Lock()
+	if !t.local.hasEnded && e.ctx.Err() == nil {
+		t.deferral.done = done
+		e.mu.Unlock()
+		return
+	}
+	hasEnded := t.local.hasEnded
+	if e.mu.Unlock(); hasEnded {
+		t.completeCommit(done)
+	} else {
+		done(kv.ErrInDoubt)
+	}
+}
+
+// queueCompletion hands the coordinator of p, which has been decided, to runCompletions if its caller has left.
+func (p *participant) queueCompletion() {
+	if e := p.engine; p.txn != nil && p.txn.deferral.done != nil {
+		e.decided = append(e.decided, completion{p.txn, p.txn.deferral.done})
+		p.txn.deferral.done = nil
+		select {
+		case e.hasDecided <- struct{}{}:
+		default:
+		}
+	}
+}
+
+type completion struct {
+	txn  *Txn
+	done func(error)
+}
+
+// runCompletions completes the deferred commits outside Engine.mu, until the engine stops.
+func (e *Engine) runCompletions() {
+	var batch []completion
+	for isStopped := false; !isStopped; clear(batch) {
+		select {
+		case <-e.hasDecided:
+		case <-e.ctx.Done():
+			isStopped = true
+		}
+		var undecided []func(error)
+		e.mu.Lock()
+		batch, e.decided = e.decided, batch[:0]
+		for index := 0; isStopped && index < len(e.active); index++ {
+			if t := e.active[index].txn; t != nil && t.deferral.done != nil {
+				undecided, t.deferral.done = append(undecided, t.deferral.done), nil
+			}
+		}
+		e.mu.Unlock()
+		for _, decided := range batch {
+			decided.txn.completeCommit(decided.done)
+		}
+		for _, done := range undecided {
+			done(kv.ErrInDoubt)
+		}
+	}
+}
 
 // takeDeferralPermission reports whether AllowDeferral was called since the previous call.
 func (t *Txn) takeDeferralPermission() bool {

@@ -66,6 +66,7 @@ type Engine struct {
 	ctx         context.Context
 	resolver    vote.Resolver
 	flushNeeded chan struct{}
+	hasDecided  chan struct{}
 
 	mu    spinlock.Mutex
 	state *nodestate.State
@@ -94,6 +95,8 @@ type Engine struct {
 	participantConns map[uint64]*rpc.Conn
 	// undurableOutcomes holds, in log order, the outcome records that may not be durable yet.
 	undurableOutcomes []loggedOutcome
+	// decided holds the deferred commits that runCompletions has yet to complete.
+	decided []completion
 	// resolvedAt is the clock at the last GetResolvedBefore.
 	resolvedAt hlc.Timestamp
 	// refusedThrough is at or above the start of every transaction for which a vote query got a refusal.
@@ -113,7 +116,7 @@ type Engine struct {
 // NewEngine returns an engine that owns nothing. ctx must end when the node stops or its log fails.
 func NewEngine(ctx context.Context, config Config) *Engine {
 	e := &Engine{
-		Config: config, ctx: ctx, flushNeeded: make(chan struct{}, 1),
+		Config: config, ctx: ctx, flushNeeded: make(chan struct{}, 1), hasDecided: make(chan struct{}, 1),
 		state: nodestate.NewState(config.Node, config.Files),
 		locks: map[string]*lockEntry{}, rangeLocks: map[keys.IndexID][]*rangeLock{},
 		distributed: map[vote.TransactionID]*participant{}, catalog: newCatalogState(),
@@ -128,6 +131,7 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 			return response, config.Cluster.CallController(ctx, vote.MethodQuery, query, response)
 		},
 	}
+	go e.runCompletions()
 	return e
 }
 

@@ -155,6 +155,7 @@ func (p *participant) decide(commit hlc.Timestamp, failure *kv.RetryError) {
 		p.releaseDependents()
 	}
 	p.runVoteCallbacks()
+	p.queueCompletion()
 	for _, callback := range p.outcomeCallbacks {
 		callback()
 	}
