@@ -288,17 +288,20 @@ func (p *participant) isBehindExclusive(entry *lockEntry) bool {
 func (p *participant) findReader(entry *lockEntry, key []byte, columns row.Mask) *participant {
 	if entry != nil && entry.sharedColumns&columns != 0 {
 		var shared row.Mask
+		var reader *participant
 		for _, other := range entry.holds {
-			if other.shared&columns != 0 && other.owner != p {
-				if other.owner.proposal != 0 {
-					entry.priority = &writerPriority{p, columns, time.Now().Add(writerPriorityDuration)}
-				}
-				other.owner.revokeLoans(columns)
-				return other.owner
+			if shared |= other.shared; other.shared&columns == 0 || other.owner == p {
+				continue
 			}
-			shared |= other.shared
+			if reader = other.owner; reader.proposal != 0 {
+				entry.priority = &writerPriority{p, columns, time.Now().Add(writerPriorityDuration)}
+				reader.revokeLoans(columns)
+				return reader
+			}
 		}
-		entry.sharedColumns = shared
+		if entry.sharedColumns = shared; reader != nil {
+			return reader
+		}
 	}
 	if len(p.engine.rangeLocks) > 0 {
 		for _, lock := range p.engine.rangeLocks[keys.GetIndex(key)] {
