@@ -150,11 +150,12 @@ func (w *worker) runWithRetries() *Reply {
 		options.OwnerDeadline = w.arrival.Add(max(MaxPartitionWait-waited-replyMargin, replyMargin))
 	}
 	var err error
-	if w.deferred.retry != nil {
+	switch {
+	case w.deferred.retry != nil:
 		err, w.deferred.retry = w.deferred.retry, nil
-	} else if w.request.IsFirst {
+	case w.request.IsFirst:
 		err = w.begin(options)
-	} else {
+	default:
 		err = w.updateSavepoints()
 	}
 	for attemptCount, conflictCount := 1, 0; ; attemptCount++ {
