@@ -1,4 +1,4 @@
-# Remote inserts are sent without waiting
+# Remote writes travel with the prepare
 
 ## Problem
 
@@ -14,9 +14,14 @@ between machines, and eleven messages.
 
 ## Decision
 
-Option 2. A duplicate key or a missing parent fails the attempt as a conflict, and the rerun, which does not speculate, reports the
-exact error. So it is allowed only where a rerun is: not in `COPY`, and not in the request that commits an open transaction. Its
-gain was not measured alone; see cpu-per-transaction.md.
+Option 2 came first, and option 1 replaced it. A payment now takes three messages and one round trip. The refusal is remembered
+in one timestamp per node: a first message that is a prepare is refused if its transaction started before one that a query found
+missing. A carried operation never waits for a lock, because its coordinator is prepared already. For the gains, see hot-counters.md
+and passing-locks.md; the latter needs it most.
+
+A duplicate key, a missing parent or a lock fails the attempt as a conflict, and the rerun, which does not speculate, reports the
+exact error. So it is allowed only where a rerun is: not in `COPY`, and not in the request that commits an open transaction. Unlike
+option 2, a failure now costs a prepare and an abort record at the coordinator.
 
 ## What was wrong at first
 
