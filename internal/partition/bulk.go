@@ -190,7 +190,13 @@ func (p *Partition) RemoveDroppedTables(retention Retention) bool {
 	}
 	segments := slices.Clone(p.view.segments)
 	for index := range segments {
-		segments[index].removeTables(matches)
+		segments[index].removeTables(func(reference *FileReference) bool {
+			if !matches(reference) {
+				return false
+			}
+			p.store.evictTable(reference.getTailAddress(), keys.AllRoutes())
+			return true
+		})
 	}
 	// A snapshot from before the drop could otherwise read the index as empty.
 	p.view = newView(segments, max(p.view.oldestSnapshot, retention.Horizon))

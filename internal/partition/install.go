@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"spate/internal/hlc"
+	"spate/internal/keys"
 )
 
 // Rewrite is the uploaded result of a flush or compaction.
@@ -55,22 +56,22 @@ func (r *Rewrite) Finish() {
 		}
 		for _, l := range piece.layers {
 			for index := range l.tables {
-				r.store.evictTable(&l.tables[index], piece)
+				r.store.evictTable(l.tables[index].tail, piece.routes)
 			}
 		}
 	}
 }
 
-// evictTable removes t from the cache unless it has keys outside piece, which others may still read.
-func (s *Store) evictTable(t *table, piece *replacement) {
-	found := s.cache.find(t.tail, nil)
-	if found == nil || !found.tail.isWithin(piece.routes) {
+// evictTable removes the table with tail from the cache unless it has keys outside routes, which others may still read.
+func (s *Store) evictTable(tail blockAddress, routes keys.Span) {
+	found := s.cache.find(tail, nil)
+	if found == nil || !found.tail.isWithin(routes) {
 		return
 	}
 	for blockIndex := range found.tail.blocks {
-		s.cache.remove(found.tail.getAddress(t.tail.file, blockIndex))
+		s.cache.remove(found.tail.getAddress(tail.file, blockIndex))
 	}
-	s.cache.remove(t.tail)
+	s.cache.remove(tail)
 }
 
 // applyReplacements returns view itself if no replacement applies.

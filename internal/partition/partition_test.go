@@ -222,7 +222,7 @@ func TestDisjointIngestsFormOneRun(t *testing.T) {
 }
 
 func TestDroppedIndexReleasesItsIngestedTables(t *testing.T) {
-	h := newHarness(t, 0)
+	h := newHarness(t, 1<<20)
 	p := h.openEmpty(0, 1000)
 	bulk, err := h.store.WriteBulk(context.Background(), func(yield func(key, value []byte) bool) {
 		_ = yield(makeKey(1, 5), makeRow(1, 60)) && yield(makeKey(2, 5), makeRow(2, 60))
@@ -230,7 +230,9 @@ func TestDroppedIndexReleasesItsIngestedTables(t *testing.T) {
 	require.NoError(t, err)
 	p.Ingest(bulk.Files, 20, 15)
 	retention := Retention{Horizon: 30, IsDropped: func(index keys.IndexID) bool { return index == 1 }}
+	cachedBytes := h.store.GetCacheBytes()
 	require.True(t, p.RemoveDroppedTables(retention))
+	require.Less(t, h.store.GetCacheBytes(), cachedBytes)
 	require.False(t, p.RemoveDroppedTables(retention))
 	require.EqualValues(t, 30, p.OldestSnapshot())
 	require.Len(t, p.GetDescriptor().Files, 1)
