@@ -25,6 +25,8 @@ const (
 type burstDetector struct {
 	mu     sync.Mutex
 	ranges map[uint64]*arrivals
+	// count and usualCount are the sums over ranges.
+	count, usualCount float64
 }
 
 // arrivals describes the requests for one range since the last report.
@@ -46,7 +48,10 @@ func (d *burstDetector) countArrival(rangeID uint64, route []byte) bool {
 		a = &arrivals{}
 		d.ranges[rangeID] = a
 	}
-	if a.count++; a.count <= burstRatio*a.usualCount+burstSlack {
+	a.count, d.count = a.count+1, d.count+1
+	// After a stall of a proxy or a client, the requests for all ranges arrive together.
+	otherGrowth := max(1, (d.count-a.count)/max(d.usualCount-a.usualCount, burstSlack))
+	if a.count <= burstRatio*otherGrowth*a.usualCount+burstSlack {
 		return false
 	}
 	if a.burstCount++; a.burstCount == 1 {
@@ -66,6 +71,7 @@ func (d *burstDetector) countArrival(rangeID uint64, route []byte) bool {
 func (d *burstDetector) takeBursts() (bursts []*cluster.Burst) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.count, d.usualCount = 0, 0
 	for id, a := range d.ranges {
 		if a.isSignaled {
 			bursts = append(bursts, &cluster.Burst{RangeId: id, RequestRate: float64(a.burstCount) / time.Since(a.startedAt).Seconds(), Routes: a.routes})
@@ -73,6 +79,7 @@ func (d *burstDetector) takeBursts() (bursts []*cluster.Burst) {
 		if *a = (arrivals{usualCount: a.usualCount + (a.count-a.usualCount)*usualCountWeight}); a.usualCount < usualCountWeight/2 {
 			delete(d.ranges, id)
 		}
+		d.usualCount += a.usualCount
 	}
 	return bursts
 }

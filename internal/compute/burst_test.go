@@ -42,3 +42,21 @@ func TestBurstIsReportedEarlyAndSteadyLoadIsNot(t *testing.T) {
 		require.Empty(t, detector.ranges)
 	})
 }
+
+func TestBacklogOfAllRangesIsNoBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		detector := burstDetector{ranges: map[uint64]*arrivals{}}
+		// Range 0 gets a third of the requests.
+		sendRequests := func(count int) []*cluster.Burst {
+			for index := range count {
+				detector.countArrival(uint64(max(0, index%30-9)), []byte("route"))
+				time.Sleep(cluster.HeartbeatInterval / time.Duration(count))
+			}
+			return detector.takeBursts()
+		}
+		for range 40 {
+			sendRequests(300)
+		}
+		require.Empty(t, sendRequests(3000))
+	})
+}
