@@ -128,7 +128,7 @@ func TestLocateReturnsHighestEpoch(t *testing.T) {
 				state = state.Copy()
 				state.Version++
 				splitRange(state, getRoute(first))
-				client.publishView(&View{state})
+				client.publishView(&View{State: state})
 			} else {
 				end, epoch := rapid.IntRange(first+1, routeCount).Draw(t, "end"), rapid.Uint64Range(1, 15).Draw(t, "epoch")
 				client.Learn(&Range{Start: getRoute(first), End: getRoute(end), Epoch: epoch})

@@ -74,7 +74,7 @@ func (v *View) applyDeltas(deltas []*Delta) (*View, error) {
 		if next.Ranges, ok = v.replaceRanges(delta.Changes.Ranges); !ok {
 			return nil, fmt.Errorf("ranges of cluster state version %d overlap or leave a gap", version)
 		}
-		v = &View{next}
+		v = &View{State: next}
 	}
 	return v, nil
 }

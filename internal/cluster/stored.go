@@ -96,7 +96,7 @@ func readState(ctx context.Context, store objstore.Store, known *View) (storedSt
 		}
 		base := known
 		if known.Version < root.SnapshotVersion {
-			base = &View{&State{}}
+			base = &View{State: &State{}}
 			_, err := readObject(ctx, store, getSnapshotName(root.SnapshotVersion), base.State)
 			if errors.Is(err, objstore.ErrNotFound) && missingVersion != root.SnapshotVersion {
 				missingVersion = root.SnapshotVersion // superseded and deleted since the root was read

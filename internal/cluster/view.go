@@ -13,12 +13,15 @@ import (
 
 // View is one durable version of the cluster state. Neither it nor anything that it refers to may be
 // modified.
-type View struct{ *State }
+type View struct {
+	*State
+	index rangeIndex
+}
 
 // newEmptyView returns version 0, which precedes every stored version.
 func newEmptyView() *View {
 	all := keys.AllRoutes()
-	return &View{&State{Ranges: []*Range{{Start: all.Start, End: all.End}}}}
+	return &View{State: &State{Ranges: []*Range{{Start: all.Start, End: all.End}}}}
 }
 
 // FindRangeIndex returns the index in Ranges of the last range that starts at or below route, or 0.

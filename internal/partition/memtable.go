@@ -76,9 +76,9 @@ type memtable struct {
 }
 
 type leaf struct {
-	// last is a copy of the last entry.
-	last    abbreviation
-	entries []abbreviation
+	// last is a copy of the last entry. The Index of an entry is that of its row.
+	last    keys.Abbreviation
+	entries []keys.Abbreviation
 }
 
 type memoryRow struct {
@@ -211,9 +211,9 @@ func (m *memtable) insertSlot(slot uint64) {
 }
 
 func (m *memtable) insertInOrder(key []byte, rowIndex uint32) {
-	entry := abbreviateKey(key, rowIndex)
+	entry := keys.Abbreviate(key, rowIndex)
 	if len(m.leaves) == 0 {
-		m.leaves = []leaf{{entry, []abbreviation{entry}}}
+		m.leaves = []leaf{{entry, []keys.Abbreviation{entry}}}
 		return
 	}
 	at := m.seek(key)
@@ -222,7 +222,7 @@ func (m *memtable) insertInOrder(key []byte, rowIndex uint32) {
 	}
 	entries := slices.Insert(m.leaves[at.leaf].entries, at.slot, entry)
 	if len(entries) == leafCapacity {
-		upper := append(make([]abbreviation, 0, leafCapacity), entries[leafCapacity/2:]...)
+		upper := append(make([]keys.Abbreviation, 0, leafCapacity), entries[leafCapacity/2:]...)
 		m.leaves, entries = slices.Insert(m.leaves, at.leaf+1, leaf{upper[len(upper)-1], upper}), entries[:leafCapacity/2]
 	}
 	m.leaves[at.leaf] = leaf{entries[len(entries)-1], entries}
@@ -231,9 +231,15 @@ func (m *memtable) insertInOrder(key []byte, rowIndex uint32) {
 // position addresses a row in key order. A leaf out of range stands for either end.
 type position struct{ leaf, slot int }
 
+// isBelow reports whether the key of stored is below key, whose abbreviation is target.
+func (m *memtable) isBelow(stored, target *keys.Abbreviation, key []byte) bool {
+	isBelow, isKnown := stored.IsBelow(target)
+	return isBelow || !isKnown && bytes.Compare(m.getKey(stored.Index), key) < 0
+}
+
 // seek returns the position of the first row at or above key.
 func (m *memtable) seek(key []byte) position {
-	target := abbreviateKey(key, 0)
+	target := keys.Abbreviate(key, 0)
 	leafIndex := 0
 	for high := len(m.leaves); leafIndex < high; {
 		if middle := (leafIndex + high) >> 1; m.isBelow(&m.leaves[middle].last, &target, key) {
@@ -258,7 +264,7 @@ func (m *memtable) seek(key []byte) position {
 
 func (m *memtable) isValid(at position) bool { return at.leaf >= 0 && at.leaf < len(m.leaves) }
 
-func (m *memtable) getRow(at position) uint32 { return m.leaves[at.leaf].entries[at.slot].rowIndex }
+func (m *memtable) getRow(at position) uint32 { return m.leaves[at.leaf].entries[at.slot].Index }
 
 func (m *memtable) getNext(at position) position {
 	if at.slot+1 < len(m.leaves[at.leaf].entries) {

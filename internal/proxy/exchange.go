@@ -104,7 +104,7 @@ func (c *client) setCancelTarget(l *link, transaction uint64) {
 // sendAhead sends the batch that finishRequest would send, if that needs no wait, and sets isSentAhead.
 func (c *client) sendAhead() bool {
 	e, t := &c.exchange, &c.transaction
-	if c.batch.isEmpty() || t.isLost || t.restoresSavepoint || c.portals.streaming != nil {
+	if c.fatalErr != nil || c.batch.isEmpty() || t.isLost || t.restoresSavepoint || c.portals.streaming != nil {
 		return false
 	}
 	c.buildRequest(!t.isExplicit)
