@@ -59,7 +59,8 @@ cannot take the node. The first second is left to a split, and the client's own 
 - Under overload of a whole node, a client that does not retry now waits up to 500 ms instead of 30.
 - A client that queues without bound sees no goodput within 1 s, although the node keeps completing requests. So does one with
   more connections than the cluster completes requests in 0.5 s, in part, because its retries wait again.
-- A client that retries a hot partition's refusals on the same pooled connection still exhausts its pool.
+- A client that retries a hot partition's refusals on the same pooled connection still exhausts its pool. On two
+  saturated nodes the on-sale's hot show meets the condition, and causes up to one retry per three requests.
 - Requests that wait for a row lock count as running. A partition may hold three quarters of the workers,
   at least 6,144, before its queue grows.
 
