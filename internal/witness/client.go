@@ -14,13 +14,16 @@ const (
 	// checkTimeout is how long reads wait for the witnesses before they fall back to a slot.
 	checkTimeout = 12 * time.Millisecond
 
-	// A check costs about as much CPU time as four requests, so checks are spaced out as the node's utilization
-	// rises from idleUtilization to 1, and as the cluster grows beyond smallNodeCount. From maxGap a slot is as good.
-	idleUtilization = 0.3
-	gapAtSaturation = 42 * time.Millisecond
-	smallNodeCount  = 4
-	gapPerNode      = 500 * time.Microsecond
-	maxGap          = 24 * time.Millisecond
+	// A check costs about as much CPU time as five requests. So the gap between checks rises to busyGap from
+	// idleUtilization to busyUtilization, and checks stop at saturatedUtilization. See journal/witness-reads.md.
+	idleUtilization      = 0.3
+	busyUtilization      = 0.42
+	saturatedUtilization = 0.7
+	busyGap              = 20 * time.Millisecond
+	// The gap also rises as the cluster grows beyond smallNodeCount. From maxGap, slots prove freshness.
+	smallNodeCount = 4
+	gapPerNode     = 500 * time.Microsecond
+	maxGap         = 24 * time.Millisecond
 	// burstCount checks may follow each other at once after a pause.
 	burstCount = 4
 )
@@ -53,7 +56,10 @@ func NewClient(ctx context.Context, network rpc.Network, node uint64, getView fu
 // the previous call and the number of nodes that share the witnesses. One goroutine calls it.
 func (c *Client) ObserveLoad(utilization float64, nodeCount int) {
 	c.utilization += (min(utilization, 1) - c.utilization) / 4
-	byUtilization := time.Duration((c.utilization - idleUtilization) / (1 - idleUtilization) * float64(gapAtSaturation))
+	byUtilization := time.Duration(min(1, (c.utilization-idleUtilization)/(busyUtilization-idleUtilization)) * float64(busyGap))
+	if c.utilization >= saturatedUtilization {
+		byUtilization = maxGap
+	}
 	c.gap.Store(int64(max(0, byUtilization, time.Duration(nodeCount-smallNodeCount)*gapPerNode)))
 }
 
