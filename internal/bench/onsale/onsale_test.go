@@ -11,6 +11,7 @@ import (
 
 	"spate/internal/bench/driver"
 	"spate/internal/bench/pgtest"
+	"spate/internal/bench/stats"
 	"spate/internal/check"
 	"spate/internal/check/sales"
 )
@@ -145,6 +146,8 @@ func TestShardsMerge(t *testing.T) {
 	require.NoError(t, result.Err())
 	require.InDelta(t, 2000, result.Goodput, 1)
 	require.EqualValues(t, 40_000, result.WorstClass.WorstWindowP99)
+	require.Equal(t, slices.Repeat([]stats.Latency{40_000}, 6), result.WindowP99s)
+	require.EqualValues(t, 40_000, result.LongestOutages[0].Duration)
 }
 
 func TestWindowBelowAFloorVoidsTheRun(t *testing.T) {

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"spate/internal/bench/driver"
@@ -36,6 +38,8 @@ type Result struct {
 	HotShifts []HotShift `json:"hot_shifts"`
 	// WorstClass is the element of Classes with the highest p99 in any window.
 	WorstClass stats.Summary `json:"worst_class"`
+	// WindowP99s has, for the window that starts at each second, the highest p99 of any class.
+	WindowP99s []stats.Latency `json:"window_p99_ms"`
 	// LongestOutages has the shows with the longest outages, longest first.
 	LongestOutages []Outage `json:"longest_outages"`
 
@@ -89,9 +93,6 @@ func computeResult(directory string, shards []*runManifest) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(shards) > 1 {
-		slices.SortFunc(requests, func(a, b sales.Request) int { return cmp.Compare(a.DoneAt, b.DoneAt) })
-	}
 	first := shards[0]
 	result := &Result{Traffic: first.Traffic, MergedShardCount: len(shards), LoadedRowCount: first.Dataset.CountRows()}
 	var measurements []*driver.Measurements
@@ -105,21 +106,50 @@ func computeResult(directory string, shards []*runManifest) (*Result, error) {
 			}
 		}
 	}, measurements...)
-	result.addClasses(requests)
-	result.addHotShifts(requests)
-	result.addFloors(requests)
+	var parts sync.WaitGroup
+	parts.Go(func() { result.addClasses(requests) })
+	parts.Go(func() { result.addOutages(mergeByCompletion(requests, shards)) })
+	parts.Go(func() { result.addHotShifts(requests) })
+	parts.Go(func() { result.addFloors(requests) })
+	parts.Wait()
 	return result, nil
+}
+
+// mergeByCompletion yields requests, which lists the requests of one shard after another, in the order of completion.
+func mergeByCompletion(requests []sales.Request, shards []*runManifest) iter.Seq[*sales.Request] {
+	return func(yield func(*sales.Request) bool) {
+		var queues [][]sales.Request
+		remaining := requests
+		for _, shard := range shards {
+			if shard.RequestCount > 0 {
+				queues, remaining = append(queues, remaining[:shard.RequestCount]), remaining[shard.RequestCount:]
+			}
+		}
+		for len(queues) > 0 {
+			first := 0
+			for i, queue := range queues {
+				if queue[0].DoneAt < queues[first][0].DoneAt {
+					first = i
+				}
+			}
+			if !yield(&queues[first][0]) {
+				return
+			}
+			if queues[first] = queues[first][1:]; len(queues[first]) == 0 {
+				queues = slices.Delete(queues, first, first+1)
+			}
+		}
+	}
 }
 
 func getCompletion(r *sales.Request) driver.Completion {
 	return driver.Completion{Outcome: r.Outcome, ScheduledAt: r.ScheduledAt, SentAt: r.SentAt, DoneAt: r.DoneAt, RetryCount: int(r.RetryCount)}
 }
 
-// addClasses computes the figures by kind and by show. requests are in the order of completion.
+// addClasses computes the figures by kind.
 func (r *Result) addClasses(requests []sales.Request) {
 	var hotShow stats.Series
 	var byKind [sales.KindCount]stats.Series
-	outages := map[int32]*stats.OutageTracker{}
 	for i := range requests {
 		request := &requests[i]
 		offset := r.Options.GetOffset(request.ScheduledAt)
@@ -127,12 +157,6 @@ func (r *Result) addClasses(requests []sales.Request) {
 		byKind[request.Kind].Add(offset, latency)
 		if request.IsHot {
 			hotShow.Add(offset, latency)
-		}
-		if request.Kind.HasSection() {
-			if outages[request.Show] == nil {
-				outages[request.Show] = &stats.OutageTracker{}
-			}
-			outages[request.Show].Add(offset, r.Options.GetOffset(request.DoneAt), latency != stats.Infinite)
 		}
 		if request.Reply == sales.SoldOut {
 			r.SoldOutCount++
@@ -144,6 +168,25 @@ func (r *Result) addClasses(requests []sales.Request) {
 		r.Classes = append(r.Classes, byKind[kind].Summarize(sales.Kind(kind).String()))
 	}
 	r.WorstClass = slices.MaxFunc(r.Classes, func(a, b stats.Summary) int { return cmp.Compare(a.WorstWindowP99, b.WorstWindowP99) })
+	r.WindowP99s = make([]stats.Latency, stats.CountWindows(len(r.Timeline)))
+	for _, class := range r.Classes {
+		for start, p99 := range class.WindowP99s {
+			r.WindowP99s[start] = max(r.WindowP99s[start], p99)
+		}
+	}
+}
+
+// addOutages needs the requests in the order of completion.
+func (r *Result) addOutages(requests iter.Seq[*sales.Request]) {
+	outages := map[int32]*stats.OutageTracker{}
+	for request := range requests {
+		if request.Kind.HasSection() {
+			if outages[request.Show] == nil {
+				outages[request.Show] = &stats.OutageTracker{}
+			}
+			outages[request.Show].Add(r.Options.GetOffset(request.ScheduledAt), r.Options.GetOffset(request.DoneAt), request.Outcome == check.Committed)
+		}
+	}
 	for show, outage := range outages {
 		r.LongestOutages = append(r.LongestOutages, Outage{show, stats.NewLatency(outage.Longest), outage.LongestStart.Seconds()})
 	}
@@ -188,6 +231,19 @@ func (r *Result) addFloors(requests []sales.Request) {
 	}
 }
 
+// formatPeakWindows describes the windows that lie within the peak of a profile with a ramp.
+func (r *Result) formatPeakWindows() string {
+	profile := r.Options.Profile
+	first := int((profile.Lead + profile.Ramp + time.Second - 1) / time.Second)
+	end := min(int((profile.Lead+profile.Ramp+profile.Hold)/time.Second)-stats.WindowSeconds+1, len(r.WindowP99s))
+	if profile.Ramp == 0 || first >= end {
+		return ""
+	}
+	windows := stats.NewSamples(slices.Clone(r.WindowP99s[first:end]))
+	return fmt.Sprintf("at the peak, the worst class's p99 by window: median %v, 90th percentile %v, highest %v\n",
+		windows.GetQuantile(0.5), windows.GetQuantile(0.9), windows.GetQuantile(1))
+}
+
 func (r *Result) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "on-sale: mix=%s style=%s hot_share=%g seed=%d rows=%d connections=%d\n",
@@ -201,6 +257,7 @@ func (r *Result) String() string {
 	}
 	text.WriteString(formatHotShifts(r.HotShifts))
 	fmt.Fprintf(&text, "worst 5 s window: p99 %v, class %s, from %d s\n", r.WorstClass.WorstWindowP99, r.WorstClass.Name, r.WorstClass.WorstWindowStart)
+	text.WriteString(r.formatPeakWindows())
 	if r.VoidReason != "" {
 		text.WriteString("VOID: " + r.VoidReason + "\n")
 	}

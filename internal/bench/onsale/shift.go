@@ -58,10 +58,20 @@ func measureHotShifts(requests []timedLatency, interval time.Duration) (shifts [
 		}
 		return stats.NewSamples(latencies).GetQuantile(0.99)
 	}
+	slowCounts := make([]int32, len(requests)+1) // of the requests before each index
+	for index, request := range requests {
+		if slowCounts[index+1] = slowCounts[index]; request.latency >= recoveredLatency {
+			slowCounts[index+1]++
+		}
+	}
+	isRecovered := func(start time.Duration) bool {
+		first, end := search(start), search(start+recoveryWindow)
+		return int(slowCounts[end]-slowCounts[first]) <= (end-first)/100
+	}
 	for start := interval; search(start+recoveryWindow) < len(requests); start += interval {
 		shift := HotShift{StartSeconds: start.Seconds(), FirstSecondP99: getP99(start), Recovery: stats.Infinite}
 		for elapsed := time.Duration(0); elapsed < interval && search(start+elapsed+recoveryWindow) < len(requests); elapsed += recoveryStep {
-			if getP99(start+elapsed) < recoveredLatency {
+			if isRecovered(start + elapsed) {
 				shift.Recovery = stats.NewLatency(elapsed)
 				break
 			}

@@ -37,6 +37,8 @@ type Summary struct {
 	// WorstWindowP99 is the p99 of the worst window, which starts at second WorstWindowStart.
 	WorstWindowP99   Latency `json:"worst_window_p99_ms"`
 	WorstWindowStart int     `json:"worst_window_start_s"`
+	// WindowP99s is indexed by the second at which a window starts.
+	WindowP99s []Latency `json:"-"`
 	// Seconds describes each second of the run.
 	Seconds []Second `json:"-"`
 }
@@ -46,6 +48,7 @@ type Second struct {
 	Offered int     `json:"offered"`
 	Goodput int     `json:"goodput"`
 	P99     Latency `json:"p99_ms"`
+	Max     Latency `json:"max_ms"`
 }
 
 // Summarize computes the summary of the requests added so far.
@@ -66,10 +69,11 @@ func (s *Series) Summarize(name string) Summary {
 	}
 	for start := range all {
 		second := all[start : start+1]
-		summary.Seconds = append(summary.Seconds, Second{len(all[start]), second.CountUpTo(GoodputLimit), second.GetQuantile(0.99)})
+		summary.Seconds = append(summary.Seconds, Second{len(all[start]), second.CountUpTo(GoodputLimit), second.GetQuantile(0.99), second.GetQuantile(1)})
 	}
 	for start := range CountWindows(len(all)) {
-		if p99 := all[start:min(start+WindowSeconds, len(all))].GetQuantile(0.99); p99 > summary.WorstWindowP99 {
+		p99 := all[start:min(start+WindowSeconds, len(all))].GetQuantile(0.99)
+		if summary.WindowP99s = append(summary.WindowP99s, p99); p99 > summary.WorstWindowP99 {
 			summary.WorstWindowP99, summary.WorstWindowStart = p99, start
 		}
 	}

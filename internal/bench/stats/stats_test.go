@@ -39,7 +39,7 @@ func TestWorstWindowFindsFailuresThatTheTotalHides(t *testing.T) {
 	require.Equal(t, []int{6000, 5994, 5993}, []int{summary.RequestCount, summary.CompletedCount, summary.GoodCount})
 	encoded, err := json.Marshal(summary.Seconds[21:23])
 	require.NoError(t, err)
-	require.JSONEq(t, `[{"offered":100,"goodput":100,"p99_ms":1},{"offered":100,"goodput":97,"p99_ms":"inf"}]`, string(encoded))
+	require.JSONEq(t, `[{"offered":100,"goodput":100,"p99_ms":1,"max_ms":1},{"offered":100,"goodput":97,"p99_ms":"inf","max_ms":"inf"}]`, string(encoded))
 }
 
 func TestOutage(t *testing.T) {
