@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -22,6 +23,9 @@ const (
 	// resolveDelay is how long a prepared participant waits for the outcome before it collects the votes.
 	resolveDelay = 400 * time.Millisecond
 )
+
+// errVotePending makes the sender of a vote query ask again.
+var errVotePending = errors.New("the participant is still writing its files")
 
 type loggedOutcome struct{ stamp, proposal hlc.Timestamp }
 
@@ -229,6 +233,10 @@ func (e *Engine) handleVoteQuery(call rpc.Request, query *vote.Query) {
 	defer e.mu.Unlock()
 	if p := e.distributed[id]; p != nil && p.proposal != 0 {
 		p.notifyVote(func(hlc.Timestamp) { e.replyWithVote(call, id) })
+		return
+	} else if p != nil && p.blocker.isSpill {
+		// The upload of a large prepare can outlast resolveDelay, and would be refused on every attempt.
+		call.Fail(errVotePending)
 		return
 	} else if p != nil {
 		p.end(errNodeLost)
