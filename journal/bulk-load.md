@@ -32,6 +32,9 @@ and on its tree, and a load in key order needs neither. The array is `partition.
   the tables that overlap it.
 - Runs that no compaction visits would keep a dropped table for ever, so such tables are removed by their bounds.
 
+One `COPY` of 30 million rows into a node with 256 MiB peaked at 221 MiB. It left 720 MiB of data and 2.2 GB on the three replicas, so
+nothing was written twice, and the table then split into four partitions on four nodes. It took 55 s on an overloaded machine.
+
 ## Known costs
 
 - One stream is limited by one core: the parser waits for the owner, so a second node gains nothing.

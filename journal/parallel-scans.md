@@ -32,6 +32,9 @@ A miss of an unlimited scan loads up to 8 MiB ahead, across layers, tables and t
 following 8 MiB. Rows of one block that no other layer interleaves skip the merge: `BenchmarkScan` went from 56 to 70 ns per row
 to 34 to 38.
 
+With all of these, on a busier machine, the `GROUP BY` took 117 ms, the updates kept a p99 of 57 ms, and the count had a p99 of 51 ms.
+The changes were not timed one by one. `TestReportOverBusyTableNeedsNoRetry` fails without the first.
+
 ## Known costs
 
 - An aggregate over an expression, such as `sum(a + b)`, groups by `a` and `b`. If they rarely repeat, every row still travels, and
