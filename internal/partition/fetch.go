@@ -104,6 +104,12 @@ func (s *Store) Fetch(ctx context.Context, read *Read) (storageReads int, err er
 		read.releasePins()
 	}
 	read.attempt++
+	var byteCount int64
+	for _, addresses := range ranges {
+		byteCount += getRangeBytes(addresses)
+	}
+	s.fetchingBytes.Add(byteCount)
+	defer s.fetchingBytes.Add(-byteCount)
 
 	loaded := make([][]*block, len(ranges))
 	var requestCount atomic.Int64

@@ -14,6 +14,7 @@ import (
 	"spate/internal/layout"
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
+	"spate/internal/row"
 )
 
 // newColdPartition returns a node with an empty cache and a flushed partition of rowCount even keys.
@@ -249,4 +250,26 @@ func TestRetainedTailsSurviveAScan(t *testing.T) {
 		h.store.SetCacheCapacity(1000)
 		require.LessOrEqual(t, h.store.GetCacheBytes(), int64(1000))
 	}
+}
+
+func TestColdCounterIsReadInTwoRounds(t *testing.T) {
+	source := newHarness(t, 0)
+	p, key := source.openEmpty(0, 1000), makeKey(1, 500)
+	putRows(p, 0, 1000, 10)
+	source.flush(0, p)
+	for commit := hlc.Timestamp(11); commit < 15; commit++ {
+		putRows(p, 0, 400, commit) // so that the table is not inline
+		p.Apply(key, makeVersion(Delta, commit, row.AppendInteger(nil, 1, 1)))
+		source.flush(0, p)
+	}
+	h := source.newPeer(1 << 20)
+	require.NoError(t, h.store.RetainTails(t.Context(), []*Descriptor{p.GetDescriptor()}))
+	cold, read, attemptCount := h.open(p.Export()), &Read{Snapshot: 20}, 0
+	h.retryRead(read, func() bool {
+		attemptCount++
+		_, ok := cold.Get(read, key)
+		return ok
+	})
+	require.Equal(t, 3, attemptCount)
+	require.Equal(t, makeRow(504, 60), h.get(cold, read, key))
 }

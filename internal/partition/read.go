@@ -179,6 +179,9 @@ func (p *Partition) Get(read *Read, key []byte) (value []byte, ok bool) {
 	return w.finishKey(read), true
 }
 
+// hasDeltas reports whether addLayers, which has not completed the current key, has met a version of it.
+func (w *workspace) hasDeltas() bool { return w.sum.isSet || w.activeSum.isSet }
+
 // addLayers adds the versions of key in view to the current key. It returns false if a block is missing.
 func (w *workspace) addLayers(read *Read, view *View, key []byte, hash uint64) bool {
 	w.sum, w.activeSum = w.activeSum, w.sum
@@ -189,14 +192,18 @@ func (w *workspace) addLayers(read *Read, view *View, key []byte, hash uint64) b
 		switch w.history.openKey(read, &layers[index], key, hash, 0) {
 		case keyAbsent:
 		case keyFound:
-			if !ok {
+			if ok {
+				ok, foundCount = w.addHistory(read), foundCount+1
+			} else if !w.hasDeltas() {
 				return false
 			}
-			ok, foundCount = w.addHistory(read), foundCount+1
 		case tailMissing:
 			ok = false // The loop continues, so that one Fetch loads all the tails.
 		case blockMissing:
-			return false
+			// A counter has deltas in most layers, so one Fetch loads all their blocks.
+			if ok = false; !w.hasDeltas() {
+				return false
+			}
 		}
 	}
 	if ok && foundCount > 1 && !w.hasInvisible && w.sum.Kind == Put {

@@ -19,7 +19,9 @@ const (
 // that the following call will need, which would otherwise cost a storage round of their own.
 func (s *Store) ReadAhead(read *Read, span keys.Span, partitions iter.Seq[*Partition]) {
 	read.cache = s.cache
-	window := min(maxReadAheadBytes, s.cache.capacity/readAheadDivisor)
+	window := min(maxReadAheadBytes, s.cache.getCapacity()/readAheadDivisor)
+	// Concurrent scans share the memory for GETs in flight.
+	window = min(window, max((s.limits.fetchWindowBytes-s.fetchingBytes.Load())/4, minTableCostBytes))
 	for _, pass := range []readAheadPass{{read, window, true}, {read, 2 * window, false}} {
 		for p := range partitions {
 			if pass.remainingBytes <= 0 || s.workspace.clipSpan(span, keys.Span{Start: p.Span().Start, End: keys.GetRoute(span.End)}).IsEmpty() {

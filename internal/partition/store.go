@@ -10,6 +10,7 @@ package partition
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -33,6 +34,8 @@ type Store struct {
 	cache   *cache
 	// These count the bytes of all GETs in flight, and of those in the background.
 	fetchWindow, prefetchWindow *semaphore.Weighted
+	// fetchingBytes counts the blocks that calls of Fetch are waiting for.
+	fetchingBytes atomic.Int64
 
 	uploadMutex  sync.Mutex
 	lastSequence uint64
