@@ -161,9 +161,9 @@ func (e *Engine) send(node uint64, method rpc.Method, message rpc.Message) {
 const connectTimeout = 40 * time.Millisecond
 
 func (e *Engine) connect(ctx context.Context, id uint64) (*rpc.Conn, error) {
-	node := e.Cluster.GetView().GetNode(id)
-	if node == nil || !node.IsLive() {
-		return nil, rpc.ErrUnreachable
+	peer, err := e.Cluster.GetView().FindLivePeer(id)
+	if err != nil {
+		return nil, err
 	}
-	return e.Pool.ConnectWithin(ctx, node.GetPeer(), connectTimeout)
+	return e.Pool.ConnectWithin(ctx, peer, connectTimeout)
 }
