@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -24,16 +25,22 @@ const (
 var (
 	measureDataDirectory = flag.String("measure-data-dir", "",
 		"directory that keeps the 13 GB of TestMeasureMassHandoff and TestMeasureHotShift for later runs (default: a temporary one)")
-	measureShiftRate  = flag.Int("measure-shift-rate", 100_000, "on-sale requests per second in TestMeasureHotShift")
-	measureShiftNodes = flag.Int("measure-shift-nodes", 16, "one-core nodes in TestMeasureHotShift")
+	measureShiftRate  = flag.Int("measure-shift-rate", 60_000, "on-sale requests per second in TestMeasureHotShift")
+	measureShiftNodes = flag.Int("measure-shift-nodes", 14, "one-core nodes in TestMeasureHotShift")
 )
 
-// repeatOnColdData calls measure on a cluster that has just been started with empty caches, measureCount times.
-// It then checks the history, unless the data directory is kept.
+// repeatOnColdData calls measure measureCount times, each on new data and with empty caches, and checks the history.
+// A data directory that is kept is loaded once and is not checked.
 func repeatOnColdData(t *testing.T, clusterFlags, saleFlags string, measure func(*testing.T, *sale)) {
 	if *measureCount == 0 {
 		t.Skip("pass -measure-count")
 	}
+	for index := range *measureCount {
+		t.Run(strconv.Itoa(index+1), func(t *testing.T) { runOnColdData(t, clusterFlags, saleFlags, measure) })
+	}
+}
+
+func runOnColdData(t *testing.T, clusterFlags, saleFlags string, measure func(*testing.T, *sale)) {
 	loadArguments := strings.Fields("--max-nodes 4 --node-cores 4 --memory-limit 2GiB")
 	c := NewCluster(t, loadArguments...)
 	if *measureDataDirectory != "" {
@@ -51,11 +58,9 @@ func repeatOnColdData(t *testing.T, clusterFlags, saleFlags string, measure func
 		require.NoError(t, os.WriteFile(marker, nil, 0o600))
 	}
 	c.arguments = append(strings.Fields(clusterFlags), "--memory-limit", coldMemoryLimit)
-	for range *measureCount {
-		c.Start()
-		measure(t, newSale(saleFlags))
-		c.Stop()
-	}
+	c.Start()
+	measure(t, newSale(saleFlags))
+	c.Stop()
 	if *measureDataDirectory == "" {
 		c.arguments = loadArguments
 		c.Start()
