@@ -70,4 +70,6 @@ first three rows are `spate bench queries --scenarios claimers,serial-keys,updat
 | `pgbench -b tpcb-like`, 1 and 10 branches | 2,226 and 2,041 | 648 and 3,630 | The branch and teller updates are escrow operations, and each reply waits until the deltas before it are durable |
 
 No rate falls with size, and a read of the row takes 1.3 ms after 100,000 updates and 1.6 ms after 221,000. The tpcb-like runs
-are from before reads were proved by witnesses, and only 6,976 of about 21,000 commits there were on several nodes.
+are from before reads were proved by witnesses, and only 6,976 of about 21,000 commits there were on several nodes. Later runs
+with 10 branches, nearly all commits on several nodes, gave 3,400 to 3,900/s, and 1,700 and 2,300/s when a move aborted clients
+during their first `Parse`, which pgbench does not retry.
