@@ -18,6 +18,8 @@ import (
 const (
 	maxScanEntries = 4096
 	maxScanBytes   = 1 << 20
+	// On a node with little memory, a batch takes 1/scanDivisor of MaxTransactionBytes.
+	scanDivisor = 128
 	// maxScanCalls calls of Partition.Scan hold the engine's mutex for about a millisecond.
 	maxScanCalls = 12
 )
@@ -69,7 +71,7 @@ func (s *scanner) emit(key, value []byte) bool {
 		s.addEntry(key, value)
 		entryCount, s.byteCount = len(s.result.Keys), s.byteCount+len(key)+len(value)
 	}
-	if entryCount >= s.limit || s.byteCount >= maxScanBytes {
+	if entryCount >= s.limit || s.byteCount >= min(maxScanBytes, int(s.p.engine.MaxTransactionBytes/scanDivisor)) {
 		s.lastKey = key
 	}
 	return s.lastKey == nil
