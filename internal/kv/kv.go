@@ -33,6 +33,8 @@ type Options struct {
 	MayTakeOverLocks bool
 	// Redirect makes the first operation fail with *RedirectError if another node owns its key.
 	Redirect bool
+	// IsRerunnable says that the caller repeats the transaction after a *RetryError, so a move need not wait for it.
+	IsRerunnable bool
 	// OwnerDeadline ends a wait for a partition's owner that starts before it, for a request that has already
 	// waited elsewhere (I12).
 	OwnerDeadline time.Time

@@ -145,6 +145,8 @@ func (w *worker) runWithRetries() *Reply {
 		Redirect:   w.request.Placement == Placement_BY_FIRST_KEY,
 		// The replies of an interactive transaction would wait for the previous holder's outcome anyway.
 		MayTakeOverLocks: w.request.IsFirst && w.request.IsLast,
+		// The input of COPY, which runs on any node, cannot be read again.
+		IsRerunnable: w.request.IsFirst && w.request.IsLast && w.request.Placement != Placement_ANY_NODE,
 	}
 	if waited := time.Duration(w.request.WaitedNanos); waited > 0 {
 		options.OwnerDeadline = w.arrival.Add(max(MaxPartitionWait-waited-replyMargin, replyMargin))

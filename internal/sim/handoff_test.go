@@ -107,3 +107,22 @@ func TestHandoffArrivesTwiceLate(t *testing.T) {
 		s.requireDurableAmounts(3)
 	})
 }
+
+func TestMoveDoesNotWaitForRerunnableTransaction(t *testing.T) {
+	for _, isRerunnable := range []bool{false, true} {
+		runScenario(t, func(t *testing.T, s *scenario) {
+			txn, err := s.nodes[0].Engine.Begin(s.ctx, kv.Options{IsRerunnable: isRerunnable})
+			require.NoError(t, err)
+			holder := (&scriptedTxn{txn, t, s.ctx}).put(0, 1)
+			input := s.getView().FindRange(encodeRoute(0))
+			move := startCall(func() error { return s.Admin.MovePartition(s.ctx, input.Id, s.nodes[1].ID) })
+			time.Sleep(130 * time.Millisecond) // the intent is recorded, and the ordinary grace has not ended
+			if isRerunnable {
+				requireRetryable(t, kv.Move, holder.commit())
+			} else {
+				require.NoError(t, holder.commit())
+			}
+			require.NoError(t, move.wait(t))
+		})
+	}
+}

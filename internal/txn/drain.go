@@ -13,6 +13,9 @@ import (
 const (
 	// releaseGrace is how long open transactions may keep their locks in routes that are leaving.
 	releaseGrace = 150 * time.Millisecond
+	// rerunGrace applies to a transaction of at most maxRerunBytes whose abort the client does not see. It may be
+	// waiting for storage or for another drain, while every other writer of the routes waits for it.
+	rerunGrace, maxRerunBytes = 10 * time.Millisecond, 32 << 10
 	// releaseTimeout is how long a release waits for prepared transactions before it declines.
 	releaseTimeout    = time.Second
 	drainPollInterval = time.Millisecond
@@ -99,7 +102,7 @@ func (e *Engine) pruneHolders(c *closingRoutes) error {
 		switch {
 		case p.proposal == 0 && p.spill != nil:
 			return errors.New("a large transaction is writing to the range")
-		case p.proposal == 0 && elapsed >= releaseGrace:
+		case p.proposal == 0 && elapsed >= p.getReleaseGrace():
 			e.Statistics.MoveAborts.Add(1)
 			p.end(errMoved)
 		default:
@@ -114,6 +117,13 @@ func (e *Engine) pruneHolders(c *closingRoutes) error {
 		return fmt.Errorf("a prepared transaction had no outcome within %v", releaseTimeout)
 	}
 	return nil
+}
+
+func (p *participant) getReleaseGrace() time.Duration {
+	if p.txn != nil && p.txn.options.IsRerunnable && p.memoryBytes <= maxRerunBytes {
+		return rerunGrace
+	}
+	return releaseGrace
 }
 
 // scanHolders finds the holders of every drain in one pass over the transactions.
