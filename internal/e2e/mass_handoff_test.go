@@ -56,6 +56,12 @@ func measureMassHandoff(t *testing.T, s *sale) {
 		fmt.Fprintf(&report, "%d partitions moved to %d new nodes in %v\n", len(moved), len(targets), time.Since(movesStart).Round(time.Millisecond))
 		time.Sleep(observationTime)
 		report.WriteString("with moves, " + describeNewFiles(filesBetween, listObjects(t, store, layout.File), start))
+		var err error
+		moved, err = client.ListPartitions(t.Context())
+		require.NoError(t, err)
+		moved = slices.DeleteFunc(moved, func(p admin.Partition) bool { // the balancer's moves count too
+			return !slices.ContainsFunc(targets, func(node admin.Node) bool { return node.ID == p.Owner })
+		})
 		var dataBytes, peakBytes int64
 		for _, node := range c.ListServing(admin.RoleCompute) {
 			dataBytes, peakBytes = dataBytes+node.SizeBytes, max(peakBytes, readResidentPeak(t, node.PID))
