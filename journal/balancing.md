@@ -47,4 +47,4 @@ a 10 s delay drained 3 of 12 nodes during a ramp.
 ## Not tried
 
 Owner-driven handoff to spare nodes granted in advance. It would save the update that records the intent
-(one storage round) and part of the wait for a heartbeat, out of about 250 ms.
+(one storage round) and part of the wait for a heartbeat, out of about 250 ms. See [hot-shift.md](hot-shift.md).

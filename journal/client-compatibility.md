@@ -36,7 +36,7 @@ session's advisory lock, which hung five specs until the replay got a `lock_time
 | A request whose first key came after 2 s failed with 40001 | A test of the slow log | Its run time counted as a wait for a partition. Fixed |
 | Triggers, `uuid-ossp`, `json_to_recordset` and `WITHIN GROUP` gave 0A000 | An invented shop schema and its `pg_dump` | Built. Still 0A000: `LOCK TABLE`, temporary tables, domains, GIN, `MERGE`, `LISTEN`, ranges, text search, `ROLLUP`, `xmax` |
 | None in 71 variants of a CSV file, as spreadsheets and people write them | Loading each into both servers | Both accept the same variants, with the same rows |
-| With `--memory-limit 128MiB`, a compute node peaked at 189 MiB resident during a 512 MiB `COPY` | The import test | Open. The test requires less than 256 MiB. |
+| With `--memory-limit 128MiB`, a compute node peaked at 189 MiB resident during a 512 MiB `COPY` | The import test | Fixed; see [node-memory.md](node-memory.md). |
 
 The expectation was that Django and SQLAlchemy's reflection would find the most. Both passed at once.
 
@@ -56,5 +56,5 @@ No test here asserts a time or a rate. "Does not wait" is shown by keeping all t
 | Simultaneous migrators, a column hidden from its own transaction, generated scripts | `TestMigrations` |
 | An import larger than memory | `TestImportLargerThanMemory` |
 | Ambiguous commits | `TestOutcomeIsExactWhenNodesFail` in `internal/proxy`, `TestScalingAndNodeFailuresKeepConnections` in `internal/e2e` |
-| Latency during a mass handoff | `TestMeasureOutagesAndMoves` in `internal/e2e` |
+| Latency during a mass handoff | `TestMeasureMassHandoff` in `internal/e2e` |
 | Latency over a million updates of one row; rates of queue workers, of identity columns, and of a fixed pool on more nodes | Not measured here |

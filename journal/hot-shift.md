@@ -1,0 +1,77 @@
+# The hot shift
+
+## Problem
+
+A show that is cold in every cache suddenly takes 30% of the requests. At 20,000 requests/s on seven one-core nodes, the p99
+of that show stayed above 100 ms for 1.2 to 3.9 s after a shift. The heartbeats and the phases of each handoff showed where
+the time went:
+
+| Step | Serial storage rounds | Before | Now |
+|---|---|---|---|
+| The first requests miss the cache: tail, section, seats | 3 | Hundreds of GETs saturate the owner | Tails are resident; three misses read a region ([cold-reads.md](cold-reads.md)) |
+| The controller learns of it | 0 | 130 to 200 ms: requests that wait for storage use no CPU and form no queue | 10 to 30 ms, from arrivals |
+| The intent is recorded | 1 | 20 to 40 ms | The same, but it overlaps the next step |
+| Lock holders finish | 1 to 3 | 30 to 80 ms | 1 to 30 ms remain after the record |
+| The release becomes durable | 1 | 30 ms | The same |
+| Each target misses its cache | 3 | After it acquires | 0: it loads its whole piece during the previous three steps |
+| The first commit there | 1 | | |
+
+From the shift to the first reply of a new owner there were 10 to 12 rounds. There are now 3, or 4 if a prepared transaction
+outlasts the record.
+
+## What each change gains
+
+Milliseconds until the p99 of the following second is below 100 ms. Each row is one run, on 34 million rows in 8,192 partitions.
+The rows of the first table also differ by unrelated savings of CPU time.
+
+| Version | 20,000/s, 7 nodes, busy machine, storage in memory, same data for each |
+|---|---|
+| Before | never, 1,230, 3,640, 3,010, 3,230, never |
+| Regions, resident tails, targets load their pieces | 190, 260, 1,050, 270, 450, never |
+| Also bursts and the announcement | 100, 150, 120, 560, 130, 140 |
+
+| Version, in the order of the runs | 60,000/s, 14 nodes, quiet machine | Splits for overload |
+|---|---|---|
+| Everything | 90, 90, 100, 100, 90 | 7 |
+| No announcement | 20, 70, 870, 190, 70 | 6 |
+| No bursts, no announcement | 150, 1,030, 10, 0, 780 | 11 |
+| None of the changes except resident tails | 180, 910, 610, 660, 300 | 10 |
+| Everything | 320, 960, 740, 420, 790 | 5 |
+| Everything, 100,000/s on 18 nodes | 1,230, 1,100, 1,820, 850, 1,430 | 21 |
+
+The second table is a failed comparison. The runs shared one data set, so later ones found shows already split, and partitions
+with many runs of deltas. In the fifth run the first second after a shift was no worse than in the first, but the p99 between
+shifts was near 100 ms. That led to reading a counter's layers in parallel, and the test now loads new data for each run. Only
+the first row had the intended conditions, and the gain of the announcement alone is not established by it.
+
+## Owner-driven handoff
+
+Not built. The owner would split by itself and release to spare nodes with epochs granted in advance. That needs a second way
+for a range to change owner under I8, and a controller that adopts such releases from a sealed log. It would save the round
+that records the intent. Most of that is had without touching I8:
+
+- The owner does the detection, which was the largest part. It sends the arrival rate and up to 256 routes at once.
+- The controller announces its plan while it records it. The source closes the routes and the targets load their pieces.
+  Nothing is logged, and the routes reopen after 150 ms if no recorded intent follows.
+
+In seven of eight handoffs of the first run above, the source still waited 6 to 76 ms for lock holders after the record had
+arrived. There the record was not on the critical path, and an owner could have started only one round trip and one plan earlier.
+The targets also need two rounds to load their pieces, as many as the record and the release take together.
+
+## Load that no split helps
+
+`pgbench` for 15 s each on four one-core nodes, with the partition's owner far from saturation at 900 connections and up to 76% at 4,500:
+
+| Load | Splits and moves for load, 900 / 4,500 connections |
+|---|---|
+| One counter | 0 / 0 |
+| The head of an index, with `SKIP LOCKED` | 0 / 0 |
+| Inserts of `bigserial` keys | 0 / 2 splits |
+
+In the last case a node was also sealed after 604 ms without a heartbeat, on a machine with a load average of 43. The cause was not found.
+
+## Wrong guesses
+
+- The protocol's rounds were expected to dominate. Cold reads and detection did.
+- Bursts were first acted on only if the estimated load exceeded the owner's capacity. A cold request costs about twice a
+  usual one, so half of the shifts were left to the slow path.
