@@ -37,11 +37,19 @@ func (d Directory) InitializeStore(ctx context.Context, store Store) error {
 		return err
 	}
 	reliable := objstore.NewReliable(client)
-	if err = objstore.Probe(ctx, reliable); errors.Is(err, objstore.ErrRejected) && client.CreateBucket(ctx) == nil {
-		err = objstore.Probe(ctx, reliable)
+	if err = objstore.Probe(ctx, reliable); errors.Is(err, objstore.ErrRejected) {
+		if createErr := client.CreateBucket(ctx); createErr != nil {
+			err = fmt.Errorf("%w; create the bucket: %w", err, createErr)
+		} else {
+			err = objstore.Probe(ctx, reliable)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("use %s at %v: %w; check the address and the credentials", store.URL, store.Endpoints, err)
+	}
+	// Initialize cannot tell an earlier command's first state from its own, since the two are equal.
+	if _, err := reliable.Head(ctx, cluster.RootName); err == nil {
+		return cluster.ErrAlreadyInitialized
 	}
 	return cluster.Initialize(ctx, reliable)
 }

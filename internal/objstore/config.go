@@ -1,29 +1,28 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net/http"
-	"net/url"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 
 	"spate/internal/socket"
 )
 
-const defaultRegion = "us-east-1"
-
 // Addressing selects where a request names its bucket.
 type Addressing int
 
 const (
-	// AddressingAuto uses the host name on Amazon S3, unless the bucket name has a dot, and the path elsewhere.
+	// AddressingAuto uses the host name on Amazon S3, if the bucket name is one DNS label, and the path elsewhere.
 	AddressingAuto Addressing = iota
 	// AddressingPath sends endpoint/bucket/key.
 	AddressingPath
@@ -39,11 +38,12 @@ type Config struct {
 	// the client uses Amazon S3 in Region.
 	Endpoints []string
 	// Region defaults to the AWS environment's when the credentials come from there, else to us-east-1.
+	// The client changes to the region that the store names for the bucket.
 	Region     string
 	Addressing Addressing
 	// Without AccessKeyID the client uses the standard AWS credential chain.
 	AccessKeyID, SecretAccessKey, SessionToken string
-	// RootCAs replaces the system's roots for https endpoints.
+	// RootCAs replaces the system's roots for https endpoints. With the AWS credential chain it defaults to AWS_CA_BUNDLE.
 	RootCAs *x509.CertPool
 }
 
@@ -58,17 +58,18 @@ func Open(ctx context.Context, config Config) (*S3, error) {
 	if prefix = strings.Trim(prefix, "/"); prefix != "" {
 		prefix += "/"
 	}
-	credentials, region, err := loadCredentials(ctx, config)
+	retrieveCredentials, err := loadEnvironment(ctx, &config)
 	if err != nil {
 		return nil, err
 	}
-	endpoints, err := parseEndpoints(config, bucket, region)
+	endpoints, err := parseEndpoints(config.Endpoints, config.Addressing, bucket, config.Region)
 	if err != nil {
 		return nil, err
 	}
 	s := &S3{
-		bucket: bucket, prefix: prefix, region: region, credentials: credentials,
-		signer: v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
+		bucket: bucket, prefix: prefix, addressing: config.Addressing, hasExplicitEndpoints: len(config.Endpoints) > 0,
+		credentials: &credentialCache{retrieve: retrieveCredentials},
+		signer:      v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
 		transport: &http.Transport{
 			DialContext:         socket.NewDialer(5 * time.Second),
 			TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS12},
@@ -82,62 +83,42 @@ func Open(ctx context.Context, config Config) (*S3, error) {
 			ReadBufferSize:  20 << 10,
 		},
 	}
-	if len(config.Endpoints) == 0 {
+	if !s.hasExplicitEndpoints {
 		s.transport.Proxy = http.ProxyFromEnvironment
 	}
-	s.endpoints = newEndpointSet(endpoints, s.probeEndpoint)
+	s.location.Store(&bucketLocation{config.Region, newEndpointSet(endpoints, s.probeEndpoint)})
 	return s, nil
 }
 
-func loadCredentials(ctx context.Context, config Config) (aws.CredentialsProvider, string, error) {
+// loadEnvironment returns the source of credentials, and fills in config.Region and config.RootCAs.
+func loadEnvironment(ctx context.Context, config *Config) (func(context.Context) (aws.Credentials, error), error) {
 	if (config.AccessKeyID == "") != (config.SecretAccessKey == "") {
-		return nil, "", fmt.Errorf("store %s: set both the access key ID and the secret access key, or neither", config.URL)
+		return nil, fmt.Errorf("store %s: set both the access key ID and the secret access key, or neither", config.URL)
 	}
 	if config.AccessKeyID != "" {
 		static := aws.Credentials{
 			AccessKeyID: config.AccessKeyID, SecretAccessKey: config.SecretAccessKey, SessionToken: config.SessionToken,
 		}
-		if config.Region == "" {
-			config.Region = defaultRegion
-		}
-		provider := func(context.Context) (aws.Credentials, error) { return static, nil }
-		return aws.CredentialsProviderFunc(provider), config.Region, nil
+		config.Region = cmp.Or(config.Region, defaultRegion)
+		return func(context.Context) (aws.Credentials, error) { return static, nil }, nil
 	}
-	loaded, err := awsconfig.LoadDefaultConfig(ctx, awsconfig.WithRegion(config.Region),
-		awsconfig.WithDefaultRegion(defaultRegion),
-		// Without a margin, a request signed just before expiry arrives with an expired token.
-		awsconfig.WithCredentialsCacheOptions(func(options *aws.CredentialsCacheOptions) {
-			options.ExpiryWindow = time.Minute
-		}))
+	options := []func(*awsconfig.LoadOptions) error{awsconfig.WithRegion(config.Region), awsconfig.WithDefaultRegion(defaultRegion)}
+	loaded, err := awsconfig.LoadDefaultConfig(ctx, options...)
 	if err != nil {
-		return nil, "", fmt.Errorf("load the AWS configuration: %w", err)
+		return nil, fmt.Errorf("load the AWS configuration: %w", err)
 	}
-	return loaded.Credentials, loaded.Region, nil
-}
-
-func parseEndpoints(config Config, bucket, region string) ([]*endpoint, error) {
-	addresses := config.Endpoints
-	if len(addresses) == 0 {
-		address := "https://s3." + region + ".amazonaws.com"
-		if strings.HasPrefix(region, "cn-") {
-			address += ".cn"
-		}
-		addresses = []string{address}
-	}
-	endpoints := make([]*endpoint, len(addresses))
-	for i, address := range addresses {
-		parsed, err := url.Parse(address)
-		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" ||
-			strings.Trim(parsed.Path, "/") != "" || parsed.User != nil {
-			return nil, fmt.Errorf("store endpoint %d must have the form http://host:port or https://host:port", i+1)
-		}
-		// Amazon's wildcard certificate does not match a bucket name that has a dot.
-		prefersHost := strings.Contains(parsed.Host, ".amazonaws.com") && !strings.Contains(bucket, ".")
-		if config.Addressing == AddressingVirtualHost || (config.Addressing == AddressingAuto && prefersHost) {
-			endpoints[i] = &endpoint{scheme: parsed.Scheme, host: bucket + "." + parsed.Host}
-		} else {
-			endpoints[i] = &endpoint{scheme: parsed.Scheme, host: parsed.Host, bucketPath: "/" + bucket}
+	config.Region = loaded.Region
+	if client, ok := loaded.HTTPClient.(*awshttp.BuildableClient); ok && config.RootCAs == nil {
+		if clientTLS := client.GetTransport().TLSClientConfig; clientTLS != nil {
+			config.RootCAs = clientTLS.RootCAs // AWS_CA_BUNDLE
 		}
 	}
-	return endpoints, nil
+	return func(ctx context.Context) (aws.Credentials, error) {
+		// A new configuration has an empty cache, and reads the shared credentials file again.
+		reloaded, err := awsconfig.LoadDefaultConfig(ctx, options...)
+		if err != nil {
+			return aws.Credentials{}, err
+		}
+		return reloaded.Credentials.Retrieve(ctx)
+	}, nil
 }

@@ -20,6 +20,8 @@ const (
 
 	initialBackoff = 2 * time.Millisecond
 	maxBackoff     = time.Second
+	// throttledBackoffFactor replaces the factor 2 after a response such as 503 SlowDown.
+	throttledBackoffFactor = 4
 )
 
 // Reliable is a Store that retries transient errors until the context ends, bounds each attempt
@@ -148,7 +150,7 @@ func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size 
 		timeout = unsizedAttemptTimeout
 	}
 	window := &state.windows[getSizeClass(size)]
-	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
+	for backoff := initialBackoff; ; {
 		start := time.Now()
 		result, err := runWithHedge(ctx, r, op, time.Duration(window.hedgeDelay.Load()), timeout, attempt)
 		elapsed := time.Since(start)
@@ -163,12 +165,20 @@ func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size 
 			select {
 			case <-time.After(r.addJitter(backoff)):
 				state.retries.Add(1)
+				backoff = getNextBackoff(backoff, err)
 				continue
 			case <-ctx.Done():
 			}
 		}
 		return result, fmt.Errorf("object store %s: %w (last attempt: %w)", op, ctx.Err(), err)
 	}
+}
+
+func getNextBackoff(backoff time.Duration, err error) time.Duration {
+	if isThrottled(err) {
+		return min(throttledBackoffFactor*backoff, maxBackoff)
+	}
+	return min(2*backoff, maxBackoff)
 }
 
 // runWithHedge makes one attempt on the calling goroutine, and a further one after each hedgeDelay, up to

@@ -3,9 +3,10 @@ package objstore
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
-	"encoding/xml"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -34,6 +35,8 @@ type request struct {
 	header  http.Header
 	body    []byte
 	isLarge bool
+	// hasContentMD5 adds that header, which DeleteObjects always requires.
+	hasContentMD5 bool
 }
 
 type response struct {
@@ -43,69 +46,30 @@ type response struct {
 	body   []byte
 }
 
-// ResponseError is an error response from the store.
-type ResponseError struct {
-	StatusCode int    `xml:"-"`
-	Code       string `xml:"Code"`
-	Message    string `xml:"Message"`
-	// BucketRegion is set when the store names the bucket's region.
-	BucketRegion string `xml:"-"`
-}
-
-func (e *ResponseError) Error() string {
-	text := strings.TrimSpace(fmt.Sprintf("HTTP %d %s %s", e.StatusCode, e.Code, e.Message))
-	if e.BucketRegion != "" && e.StatusCode < http.StatusForbidden {
-		text += " (the bucket is in region " + e.BucketRegion + ")"
-	}
-	return text
-}
-
-// Unwrap returns the error of the Store contract that the response means, or nil if it is transient.
-func (e *ResponseError) Unwrap() error {
-	switch e.Code {
-	case "NoSuchKey":
-		return ErrNotFound
-	case "RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch",
-		// A request signed before a long pause is stale on arrival; its retry is signed afresh.
-		"RequestTimeTooSkewed", "ExpiredToken", "TokenRefreshRequired":
-		return nil
-	}
-	switch e.StatusCode {
-	case http.StatusPreconditionFailed:
-		return ErrPreconditionFailed
-	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests,
-		http.StatusTemporaryRedirect: // S3 redirects until a new bucket's DNS record has propagated.
-		return nil
-	case http.StatusNotImplemented:
-		return ErrRejected
-	}
-	if e.StatusCode >= http.StatusInternalServerError {
-		return nil
-	}
-	return ErrRejected
-}
-
 // send makes one attempt at r and turns an error response into a *ResponseError.
 func (s *S3) send(ctx context.Context, r request) (response, error) {
 	keyHash := rand.Uint32()
 	if r.key != "" {
 		keyHash = crc32.ChecksumIEEE([]byte(s.bucket + "/" + r.key))
 	}
-	ctx, call := s.endpoints.beginCall(ctx, keyHash, r.isLarge)
-	reply, err := s.sendTo(ctx, call.endpoint, r)
+	location := s.location.Load()
+	ctx, call := location.endpoints.beginCall(ctx, keyHash, r.isLarge)
+	reply, err := s.sendTo(ctx, location.region, call.endpoint, r)
 	switch {
 	case err == nil && reply.status >= http.StatusInternalServerError:
-		s.endpoints.endCall(call, callUnavailable)
+		location.endpoints.endCall(call, callUnavailable)
 	case err == nil:
-		s.endpoints.endCall(call, callAnswered)
+		location.endpoints.endCall(call, callAnswered)
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)
-		s.endpoints.endCall(call, callCancelled)
+		location.endpoints.endCall(call, callCancelled)
 	default:
-		s.endpoints.endCall(call, callFailed)
+		location.endpoints.endCall(call, callFailed)
 	}
 	if err == nil && reply.status >= http.StatusMultipleChoices {
-		err = parseResponseError(r, reply)
+		failure := parseResponseError(r, reply)
+		failure.isCorrected = s.correctClient(location, r, reply, failure)
+		err = failure
 	}
 	if err != nil {
 		return response{}, fmt.Errorf("%s s3://%s/%s at %s: %w", r.method, s.bucket, r.key, call.endpoint.host, err)
@@ -113,17 +77,8 @@ func (s *S3) send(ctx context.Context, r request) (response, error) {
 	return reply, nil
 }
 
-func parseResponseError(r request, reply response) *ResponseError {
-	failure := &ResponseError{StatusCode: reply.status, BucketRegion: reply.header.Get("X-Amz-Bucket-Region")}
-	_ = xml.Unmarshal(reply.body, failure) // The status alone classifies a response without XML.
-	if r.method == http.MethodHead && r.key != "" && reply.status == http.StatusNotFound {
-		failure.Code = "NoSuchKey" // A response to HEAD has no body.
-	}
-	return failure
-}
-
-func (s *S3) sendTo(ctx context.Context, e *endpoint, r request) (response, error) {
-	httpRequest, err := s.buildSignedRequest(ctx, e, r)
+func (s *S3) sendTo(ctx context.Context, region string, e *endpoint, r request) (response, error) {
+	httpRequest, err := s.buildSignedRequest(ctx, region, e, r)
 	if err != nil {
 		return response{}, err
 	}
@@ -144,10 +99,10 @@ func (s *S3) sendTo(ctx context.Context, e *endpoint, r request) (response, erro
 	return reply, err
 }
 
-func (s *S3) buildSignedRequest(ctx context.Context, e *endpoint, r request) (*http.Request, error) {
-	credentials, err := s.credentials.Retrieve(ctx)
+func (s *S3) buildSignedRequest(ctx context.Context, region string, e *endpoint, r request) (*http.Request, error) {
+	credentials, err := s.credentials.getCredentials(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("retrieve AWS credentials: %w", err)
+		return nil, err
 	}
 	path := e.bucketPath
 	if r.key != "" || path == "" {
@@ -170,12 +125,17 @@ func (s *S3) buildSignedRequest(ctx context.Context, e *endpoint, r request) (*h
 		httpRequest.Body, _ = httpRequest.GetBody()
 	}
 	httpRequest.Header["X-Amz-Content-Sha256"] = []string{payloadHash}
-	return httpRequest, s.signer.SignHTTP(ctx, credentials, httpRequest, payloadHash, "s3", s.region, time.Now())
+	if r.hasContentMD5 {
+		digest := md5.Sum(r.body)
+		httpRequest.Header["Content-Md5"] = []string{base64.StdEncoding.EncodeToString(digest[:])}
+	}
+	signingTime := time.Now().Add(time.Duration(s.clockOffset.Load()))
+	return httpRequest, s.signer.SignHTTP(ctx, credentials, httpRequest, payloadHash, "s3", region, signingTime)
 }
 
 // probeEndpoint reports whether e answers. A 403 counts, since HEAD on a bucket needs a permission of its own.
 func (s *S3) probeEndpoint(ctx context.Context, e *endpoint) bool {
-	reply, err := s.sendTo(ctx, e, request{method: http.MethodHead})
+	reply, err := s.sendTo(ctx, s.location.Load().region, e, request{method: http.MethodHead})
 	return err == nil && reply.status < http.StatusInternalServerError
 }
 

@@ -2,8 +2,6 @@ package objstore
 
 import (
 	"context"
-	"crypto/md5"
-	"encoding/base64"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -11,8 +9,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"golang.org/x/sync/errgroup"
 )
@@ -25,11 +23,17 @@ const (
 
 // S3 is a Store in one prefix of an S3 bucket.
 type S3 struct {
-	bucket, prefix, region string
-	credentials            aws.CredentialsProvider
-	signer                 *v4.Signer
-	transport              *http.Transport
-	endpoints              *endpointSet
+	bucket, prefix       string
+	addressing           Addressing
+	hasExplicitEndpoints bool
+	credentials          *credentialCache
+	signer               *v4.Signer
+	transport            *http.Transport
+
+	// Error responses correct the fields below; see correctClient.
+	location        atomic.Pointer[bucketLocation]
+	clockOffset     atomic.Int64 // The store's clock minus the local one, in nanoseconds.
+	needsContentMD5 atomic.Bool
 }
 
 var _ Store = (*S3)(nil)
@@ -57,8 +61,10 @@ func (s *S3) Put(ctx context.Context, name string, data []byte, condition Condit
 	if condition.IfMatch != "" {
 		header["If-Match"] = []string{condition.IfMatch}
 	}
-	reply, err := s.sendToObject(ctx, name,
-		request{method: http.MethodPut, header: header, body: data, isLarge: len(data) >= largeTransferBytes})
+	reply, err := s.sendToObject(ctx, name, request{
+		method: http.MethodPut, header: header, body: data, isLarge: len(data) >= largeTransferBytes,
+		hasContentMD5: s.needsContentMD5.Load(),
+	})
 	if errors.Is(err, ErrNotFound) { // S3 answers If-Match on an absent object with 404.
 		return "", fmt.Errorf("put %q with If-Match: the object is absent: %w", name, ErrPreconditionFailed)
 	}
@@ -229,9 +235,7 @@ func (s *S3) deleteBatch(ctx context.Context, names []string) error {
 	if err != nil {
 		return err
 	}
-	digest := md5.Sum(body) // DeleteObjects requires a checksum header.
-	header := http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(digest[:])}}
-	reply, err := s.send(ctx, request{method: http.MethodPost, query: url.Values{"delete": {""}}, header: header, body: body})
+	reply, err := s.send(ctx, request{method: http.MethodPost, query: url.Values{"delete": {""}}, body: body, hasContentMD5: true})
 	if err != nil {
 		return err
 	}
@@ -243,16 +247,16 @@ func (s *S3) deleteBatch(ctx context.Context, names []string) error {
 	if err := xml.Unmarshal(reply.body, &result); err != nil {
 		return fmt.Errorf("parse the result of deleting %d objects: %w", len(names), err)
 	}
+	// A transient error takes precedence, so that one refused key does not keep the others from being retried.
+	var rejection error
 	for _, failure := range result.Error {
-		switch failure.Code {
-		case "NoSuchKey":
-		case "AccessDenied":
-			return fmt.Errorf("delete %q: %w: %s", failure.Key, ErrRejected, failure.Message)
-		default:
-			return fmt.Errorf("delete %q: %s %s", failure.Key, failure.Code, failure.Message)
+		if isTransientCode(failure.Code) {
+			return fmt.Errorf("delete %q: %w", failure.Key, &ResponseError{StatusCode: reply.status, Code: failure.Code, Message: failure.Message})
+		} else if failure.Code != "NoSuchKey" {
+			rejection = fmt.Errorf("delete %q: %w: %s %s", failure.Key, ErrRejected, failure.Code, failure.Message)
 		}
 	}
-	return nil
+	return rejection
 }
 
 // CreateBucket creates the bucket unless it exists. It retries transient errors until ctx ends.
@@ -269,9 +273,9 @@ func (s *S3) createBucketOnce(ctx context.Context) error {
 		return err
 	}
 	var body []byte
-	if s.region != defaultRegion { // us-east-1 refuses to be named as a location constraint.
+	if region := s.location.Load().region; region != defaultRegion { // us-east-1 refuses to be named as a location constraint.
 		body = fmt.Appendf(nil, `<CreateBucketConfiguration xmlns=%q><LocationConstraint>%s</LocationConstraint></CreateBucketConfiguration>`,
-			s3Namespace, s.region)
+			s3Namespace, region)
 	}
 	_, err := s.send(ctx, request{method: http.MethodPut, body: body})
 	if failure, ok := errors.AsType[*ResponseError](err); ok {

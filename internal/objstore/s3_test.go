@@ -30,6 +30,14 @@ func openTestClient(t *testing.T, handlers ...http.HandlerFunc) *S3 {
 	return client
 }
 
+// buildTestRequest builds a GET without sending it.
+func buildTestRequest(t *testing.T, client *S3, key string) *http.Request {
+	location := client.location.Load()
+	built, err := client.buildSignedRequest(t.Context(), location.region, location.endpoints.endpoints[0], request{method: http.MethodGet, key: key})
+	require.NoError(t, err)
+	return built
+}
+
 func writeError(w http.ResponseWriter, status int, code string) {
 	w.WriteHeader(status)
 	fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
@@ -51,6 +59,8 @@ func TestErrorResponsesAreClassified(t *testing.T) {
 		{501, "NotImplemented", ErrRejected},
 		{409, "ConditionalRequestConflict", nil},
 		{503, "SlowDown", nil},
+		{400, "KMS.ThrottlingException", nil},
+		{400, "ThrottlingException", nil},
 		{500, "InternalError", nil},
 		{400, "RequestTimeout", nil},
 		{400, "ExpiredToken", nil},
@@ -158,6 +168,11 @@ func TestAddressing(t *testing.T) {
 		expected string
 	}{
 		{Config{URL: "s3://bucket", Region: "eu-west-1"}, "https://bucket.s3.eu-west-1.amazonaws.com/a%20b%2Bc"},
+		{Config{URL: "s3://bucket", Region: "cn-north-1"}, "https://bucket.s3.cn-north-1.amazonaws.com.cn/a%20b%2Bc"},
+		{Config{URL: "s3://bucket", Region: "eusc-de-east-1"}, "https://bucket.s3.eusc-de-east-1.amazonaws.eu/a%20b%2Bc"},
+		{Config{URL: "s3://bucket", Endpoints: []string{"https://s3-fips.us-east-2.amazonaws.com"}}, "https://bucket.s3-fips.us-east-2.amazonaws.com/a%20b%2Bc"},
+		{Config{URL: "s3://bucket", Endpoints: []string{"http://minio.us-east-1.elb.amazonaws.com"}}, "http://minio.us-east-1.elb.amazonaws.com/bucket/a%20b%2Bc"},
+		{Config{URL: "s3://Legacy_Bucket"}, "https://s3.us-east-1.amazonaws.com/Legacy_Bucket/a%20b%2Bc"},
 		{Config{URL: "s3://my.bucket"}, "https://s3.us-east-1.amazonaws.com/my.bucket/a%20b%2Bc"},
 		{Config{URL: "s3://bucket", Addressing: AddressingPath}, "https://s3.us-east-1.amazonaws.com/bucket/a%20b%2Bc"},
 		{Config{URL: "s3://bucket", Endpoints: []string{"http://store.test:9000"}}, "http://store.test:9000/bucket/a%20b%2Bc"},
@@ -166,9 +181,7 @@ func TestAddressing(t *testing.T) {
 		c.config.AccessKeyID, c.config.SecretAccessKey = "key", "secret"
 		client, err := Open(t.Context(), c.config)
 		require.NoError(t, err)
-		built, err := client.buildSignedRequest(t.Context(), client.endpoints.endpoints[0], request{method: http.MethodGet, key: "a b+c"})
-		require.NoError(t, err)
-		require.Equal(t, c.expected, built.URL.String())
+		require.Equal(t, c.expected, buildTestRequest(t, client, "a b+c").URL.String())
 	}
 	for _, config := range []Config{{URL: "bucket"}, {URL: "s3:///prefix"}, {URL: "s3://bucket", Endpoints: []string{"host:9000"}}} {
 		config.AccessKeyID, config.SecretAccessKey = "key", "secret"
@@ -190,8 +203,7 @@ func TestCredentialChainReadsTheEnvironment(t *testing.T) {
 	}
 	client, err := Open(t.Context(), Config{URL: "s3://bucket", Endpoints: []string{"http://store.test"}})
 	require.NoError(t, err)
-	built, err := client.buildSignedRequest(t.Context(), client.endpoints.endpoints[0], request{method: http.MethodGet, key: "name"})
-	require.NoError(t, err)
+	built := buildTestRequest(t, client, "name")
 	require.Regexp(t, `Credential=environment-key/\d+/eu-north-1/s3/`, built.Header.Get("Authorization"))
 	require.Equal(t, "token", built.Header.Get("X-Amz-Security-Token"))
 }

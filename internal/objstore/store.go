@@ -22,7 +22,7 @@ type Condition struct {
 	// IfAbsent sends If-None-Match: *.
 	IfAbsent bool
 	// IfMatch sends If-Match with this ETag. An absent object fails the precondition. Equal contents
-	// have equal ETags, so an object updated this way must contain a version number.
+	// may have equal ETags, so an object updated this way must contain a version number.
 	IfMatch string
 }
 
