@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"time"
 
@@ -57,6 +58,7 @@ listen on free ports of the --listen host, and outlive the agent.`,
 						sink.AddGauge("agent_nodes", "Compute nodes on this machine.", float64(len(instances)))
 					}
 				})
+				slog.Info("the agent is listening", "address", address, "max_nodes", maxNodes, "node_logs", host.LogDirectory)
 				rpc.Serve(ctx, listener, 0, handlers)
 				return nil
 			})

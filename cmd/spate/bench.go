@@ -39,7 +39,7 @@ type benchTargetFlags struct {
 func (f *benchTargetFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringArrayVar(&f.dsns, "dsn", nil, "connection URL; repeat it, or list several hosts, to spread connections over proxies")
-	flags.StringVar(&f.dataDirectory, "data-dir", "", "data directory of a running dev cluster, in place of --dsn")
+	flags.StringVar(&f.dataDirectory, "data-dir", "", "data directory of the cluster; without --dsn, that of a running dev cluster")
 }
 
 func (f *benchTargetFlags) getEndpoints() (*pgclient.Endpoints, error) {
@@ -71,7 +71,7 @@ func (f *benchRunFlags) register(command *cobra.Command, options *driver.Options
 	f.output.register(command)
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&f.adminURL, "admin-url", "", "admin API from which to record nodes and moves (default: that of the dev cluster on --data-dir)")
+	flags.StringVar(&f.adminURL, "admin-url", "", "admin API from which to record nodes and moves (needs --data-dir; default: the one recorded there)")
 	flags.StringVar(&f.htmlPath, "html", "", "write a report with charts of the run to this file")
 	flags.IntVar(&options.ConnectionCount, "connections", options.ConnectionCount, connectionUsage)
 	flags.DurationVar(&options.Timeout, "timeout", driver.DefaultTimeout, "limit of one attempt, and of a request's retries")

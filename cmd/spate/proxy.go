@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 
@@ -84,6 +85,7 @@ func (c *proxyCommand) run(ctx context.Context) error {
 		server := admin.NewServer(ctx, config.Store, config.Network, secrets.AdminToken)
 		group.Go(func() error { return server.Serve(ctx, listener) })
 	}
+	slog.Info("the proxy is listening", "address", config.Listener.Addr(), "admin_address", c.adminAddress)
 	group.Go(func() error { return proxy.Run(ctx, config) })
 	return group.Wait()
 }

@@ -43,7 +43,7 @@ func (f *adminFlags) newClient() (*admin.Client, error) {
 	if url == "" {
 		recorded, err := os.ReadFile(f.directory.Join(datadir.AdminURLFile))
 		if err != nil {
-			return nil, fmt.Errorf("%w; start `spate dev` on that directory, or pass --admin-url", err)
+			return nil, fmt.Errorf("%w; start `spate dev` on that directory, pass --admin-url, or record one with `spate init --admin-url`", err)
 		}
 		url = strings.TrimSpace(string(recorded))
 	}
@@ -92,11 +92,11 @@ func newStatusCommand() *cobra.Command {
 
 func writeStatus(output io.Writer, status *admin.Status) error {
 	const shownDecisionCount = 5
-	table := newTable(output, "ROLE\tID\tSTATE\tPID\tPARTITIONS\tDATA\tREQUESTS/S\tLOAD\tMEMORY")
+	table := newTable(output, "ROLE\tID\tSTATE\tPID\tPARTITIONS\tDATA\tREQUESTS/S\tLOAD\tMEMORY\tADDRESS")
 	for _, node := range status.Nodes {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t", node.Role, node.ID, node.State, node.PID)
 		if node.Role == admin.RoleCompute {
-			fmt.Fprintf(table, "%d\t%s\t%.0f\t%.2f\t%s", node.PartitionCount, humanize.IBytes(uint64(node.SizeBytes)), node.RequestRate, node.Load, humanize.IBytes(uint64(node.MemoryBytes)))
+			fmt.Fprintf(table, "%d\t%s\t%.0f\t%.2f\t%s\t%s", node.PartitionCount, humanize.IBytes(uint64(node.SizeBytes)), node.RequestRate, node.Load, humanize.IBytes(uint64(node.MemoryBytes)), node.Address)
 		}
 		fmt.Fprintln(table)
 	}
