@@ -28,6 +28,9 @@ Rows marked * rest on the reviewer's knowledge of S3, with no source opened.
 | The partition `eusc` | `amazonaws.com` | `amazonaws.eu` |
 | A failed `CreateBucket` | `spate init` dropped its error | Shown |
 
+MinIO with the region `eu-west-1` and a private certificate confirmed two rows. With no `AWS_REGION`, `spate init` failed
+before the change. Now it succeeds with `AWS_CA_BUNDLE`, as does a backup to a prefix with a space, `+` and `é`.
+
 ## No mismatch found
 
 | Subject | Behaviour |
