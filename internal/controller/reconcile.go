@@ -306,7 +306,10 @@ func (l *leader) hasHealthyNode(view *cluster.View) bool {
 // that the first one to register does not get every range.
 func (l *leader) waitForSuccessors() {
 	const maxRegistrationSpread = 500 * time.Millisecond
-	for !l.hasHealthyNode(l.client.GetView()) && ctxtime.Sleep(l.ctx, tickInterval) {
+	for !l.hasHealthyNode(l.client.GetView()) {
+		if !ctxtime.Sleep(l.ctx, tickInterval) {
+			return
+		}
 	}
 	for deadline := time.Now().Add(maxRegistrationSpread); l.reports.startingNodeCount.Load() > 0 && time.Now().Before(deadline); {
 		if !ctxtime.Sleep(l.ctx, tickInterval) {

@@ -190,8 +190,10 @@ func BenchmarkScan(b *testing.B) {
 		putRows(p, number, number+1, 20)
 	}
 	for b.Loop() {
-		for span, ok := makeSpan(1, 0, rowCount), true; !span.IsEmpty(); require.True(b, ok) {
+		for span := makeSpan(1, 0, rowCount); !span.IsEmpty(); {
+			var ok bool
 			span, ok = p.Scan(&Read{Snapshot: 20}, span, false, func(_, _ []byte) bool { return true })
+			require.True(b, ok)
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/rowCount, "ns/row")

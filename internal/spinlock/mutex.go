@@ -26,9 +26,8 @@ type Mutex struct {
 
 // Lock acquires m.
 func (m *Mutex) Lock() {
-	if !m.isLocked.CompareAndSwap(false, true) {
-		for !m.spin() && !m.lockOrSleep() {
-		}
+	for isAcquired := m.isLocked.CompareAndSwap(false, true); !isAcquired; {
+		isAcquired = m.spin() || m.lockOrSleep()
 	}
 }
 
