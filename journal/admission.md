@@ -54,6 +54,13 @@ Waiting alone fails when one partition is the cause: its requests take every con
 The second is the decision. Its refusals are limited to three per start, beyond which requests wait again, so clients that retry
 cannot take the node. The first second is left to a split, and the client's own backlog from it took 3 s to drain.
 
+## The length of a turn
+
+One start per turn starved busy partitions when a whole node was overloaded: among hundreds of waiting partitions, the pieces of a hot
+show had a quarter of the arrivals and 0.4% of the starts, and were refused while the others waited 10 ms. A turn now covers the
+partition's queue, up to the number of requests that all others have waiting. Oldest first was not built, because one hot partition
+would then delay all others until it is split or limited.
+
 ## Limits
 
 - Under overload of a whole node, a client that does not retry now waits up to 500 ms instead of 30.

@@ -20,6 +20,8 @@ const (
 	maxQueueDelay = 500 * time.Millisecond
 	// A request that has waited for relocateDelay is handed back if its route has moved meanwhile.
 	relocateDelay = time.Millisecond
+	// minTurnLength is the least bound on the starts in one turn of a partition.
+	minTurnLength = 8
 	// startsPerCore is the number of requests that start before the workers yield to other goroutines.
 	startsPerCore = 16
 	// requestBytes estimates the stack and buffers of a request in progress.
@@ -57,6 +59,8 @@ type scheduler struct {
 	partitions  map[uint64]*partitionQueue
 	spareQueues []*partitionQueue
 	turns       fifo.Queue[*partitionQueue]
+	// turnRemaining is the number of starts that the first of turns has left, or 0 if its turn has not begun.
+	turnRemaining int
 	// continuing holds the requests of open transactions, which start first.
 	continuing  fifo.Queue[*transaction]
 	queuedCount int
@@ -152,13 +156,17 @@ func (s *scheduler) getPartition(rangeID uint64) *partitionQueue {
 func (s *scheduler) updatePartition(partition *partitionQueue) {
 	switch {
 	case partition.isListed:
-	case partition.waiting.Len() > 0 && partition.runningCount < s.runningLimit*3/4:
+	case partition.waiting.Len() > 0 && s.isBelowRunningShare(partition):
 		partition.isListed = true
 		s.turns.Push(partition)
 	case partition.waiting.Len() == 0 && partition.runningCount == 0:
 		delete(s.partitions, partition.rangeID)
 		s.spareQueues = append(s.spareQueues, partition)
 	}
+}
+
+func (s *scheduler) isBelowRunningShare(partition *partitionQueue) bool {
+	return partition.runningCount < s.runningLimit*3/4
 }
 
 func (s *scheduler) canStart() bool {
@@ -219,21 +227,28 @@ func (s *scheduler) takeRequest(w *worker) (_ *transaction, isAdmitted bool) {
 	}
 }
 
-// startNext returns a request of an open transaction, or else one of each partition in turn and its wait.
+// startNext returns a request of an open transaction, or else one of the partition whose turn it is, and its wait.
+// A turn covers the partition's whole queue, so that busy and quiet partitions wait about equally long, but no more
+// requests than all other partitions have waiting, so that one partition takes at most about half of the starts from them.
 func (s *scheduler) startNext() (t *transaction, delay time.Duration) {
 	s.runningCount++
 	s.burstCount++
 	if s.continuing.Len() > 0 {
 		return s.continuing.Pop(), 0
 	}
-	partition := s.turns.Pop()
-	partition.isListed = false
+	partition := s.turns.Peek()
+	if length := partition.waiting.Len(); s.turnRemaining == 0 {
+		s.turnRemaining = min(length, max(minTurnLength, s.queuedCount-length))
+	}
 	partition.runningCount++
 	partition.shedder.window.startCount++
 	s.startCount++
 	s.queuedCount--
 	t = partition.waiting.Pop()
-	s.updatePartition(partition)
+	if s.turnRemaining--; s.turnRemaining == 0 || !s.isBelowRunningShare(partition) {
+		s.turnRemaining, s.turns.Pop().isListed = 0, false
+		s.updatePartition(partition)
+	}
 	delay = max(0, time.Since(t.arrival))
 	s.delayCounts[min(bits.Len64(uint64(delay.Microseconds())), len(s.delayCounts)-1)]++
 	if delay > maxQueueDelay {
