@@ -134,6 +134,12 @@ func (c *client) runBatch(isLast bool) error {
 	if err == nil {
 		err = c.exchangeBatch(isLast)
 	}
+	// Clients retry after a failed Execute but not after a failed Parse, so the loss of the transaction is
+	// reported by its next statement, and the descriptions come from outside it.
+	if err != nil && t.isLost && !isLast && !b.isEmpty() && b.firstExecute == 0 && b.next == 0 &&
+		getErrorCode(err) == sqlerr.SerializationFailure && c.exchangeBatch(false) == nil {
+		t.unreportedErr, err = err, nil
+	}
 	c.discardBatch()
 	return err
 }

@@ -187,6 +187,25 @@ func TestSavepointDoesNotReviveLostTransaction(t *testing.T) {
 	})
 }
 
+func TestLostTransactionIsReportedAfterParse(t *testing.T) {
+	const update = "UPDATE counters SET total = total + 1 WHERE id = 2"
+	for _, next := range []string{update, "COMMIT"} {
+		runWithProxy(t, 2, func(t *testing.T, p *testProxy) {
+			conn := p.connect(t)
+			createSpreadTable(t, p, conn)
+			execute(t, conn, "BEGIN; UPDATE counters SET total = 1 WHERE id = 1")
+			findOwner(t, p, 1).Process.Kill(false)
+			_, err := conn.Prepare(t.Context(), update, update)
+			require.NoError(t, err)
+			_, err = conn.Exec(t.Context(), next)
+			requireCode(t, "40001", err)
+			execute(t, conn, "ROLLBACK")
+			execute(t, conn, update)
+			assert.EqualValues(t, 1, queryInteger(t, conn, "SELECT sum(total)::bigint FROM counters"))
+		})
+	}
+}
+
 func TestWaitForPartitionIsBounded(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		conn := p.connect(t)

@@ -22,6 +22,8 @@ type transaction struct {
 	isFailed bool
 	// isLost means that the node has rolled everything back, so no savepoint leads to a commit.
 	isLost bool
+	// unreportedErr is the cause of isLost, if the client has not been told of it.
+	unreportedErr error
 	// hasSkippedSteps tells the error of a step from that of the commit which follows it.
 	hasSkippedSteps bool
 
@@ -42,6 +44,13 @@ type savepoint struct {
 	portalSequence uint64
 }
 
+func (t *transaction) getLossError() error {
+	if t.unreportedErr != nil {
+		return t.unreportedErr
+	}
+	return errTransactionLost
+}
+
 // checkRunnable returns an error unless the state of the transaction admits q.
 func (c *client) checkRunnable(q *query) error {
 	t := &c.transaction
@@ -51,7 +60,7 @@ func (c *client) checkRunnable(q *query) error {
 	case t.isFailed && !endsFailure(q.command.GetTransactionStmt().GetKind()):
 		return sqlerr.New(sqlerr.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 	case q.command.GetTransactionStmt() == nil:
-		return errTransactionLost
+		return t.getLossError()
 	}
 	return nil
 }
@@ -64,7 +73,7 @@ func endsFailure(kind ast.TransactionStmtKind) bool {
 // commit runs the queued steps and commits. If one of them fails, an explicit transaction stays open.
 func (c *client) commit() error {
 	c.transaction.hasSkippedSteps = false
-	err := error(errTransactionLost)
+	err := c.transaction.getLossError()
 	if !c.transaction.isLost {
 		err = c.runBatch(true)
 	}
