@@ -78,6 +78,9 @@ type Partition struct {
 	SizeBytes int64   `json:"size_bytes"`
 	IsPinned  bool    `json:"pinned"`
 	IsBusy    bool    `json:"busy"`
+	// HottestKey is the key that the share HottestShare of recent transactions used. Only the busiest partitions have one.
+	HottestKey   string  `json:"hottest_key,omitempty"`
+	HottestShare float64 `json:"hottest_share,omitempty"`
 	// Tables names the tables and indexes whose keys the partition covers. It is empty if no node answered.
 	Tables []string `json:"tables,omitempty"`
 }
@@ -152,8 +155,12 @@ func convertStatus(source *controller.Status) *Status {
 
 func convertPartition(source *controller.PartitionStatus) Partition {
 	r := source.Range
-	return Partition{
+	partition := Partition{
 		ID: r.Id, Start: keys.FormatRoute(r.Start), End: keys.FormatRoute(r.End), Owner: strconv.FormatUint(r.Owner, 10),
 		Load: source.Load, SizeBytes: max(source.SizeBytes, 0), IsPinned: r.IsPinned, IsBusy: source.IsBusy,
 	}
+	if len(source.HottestRoute) > 0 {
+		partition.HottestKey, partition.HottestShare = keys.FormatRoute(source.HottestRoute), source.HottestShare
+	}
+	return partition
 }

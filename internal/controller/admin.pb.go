@@ -699,8 +699,11 @@ type PartitionStatus struct {
 	Range *cluster.Range         `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	Load  float64                `protobuf:"fixed64,2,opt,name=load,proto3" json:"load,omitempty"`
 	// Negative until the owner has reported it.
-	SizeBytes     int64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	IsBusy        bool  `protobuf:"varint,4,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	SizeBytes int64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	IsBusy    bool  `protobuf:"varint,4,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	// The most used route and its share of the transactions. Set only for the busiest partitions.
+	HottestRoute  []byte  `protobuf:"bytes,5,opt,name=hottest_route,json=hottestRoute,proto3" json:"hottest_route,omitempty"`
+	HottestShare  float64 `protobuf:"fixed64,6,opt,name=hottest_share,json=hottestShare,proto3" json:"hottest_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,6 +764,20 @@ func (x *PartitionStatus) GetIsBusy() bool {
 		return x.IsBusy
 	}
 	return false
+}
+
+func (x *PartitionStatus) GetHottestRoute() []byte {
+	if x != nil {
+		return x.HottestRoute
+	}
+	return nil
+}
+
+func (x *PartitionStatus) GetHottestShare() float64 {
+	if x != nil {
+		return x.HottestShare
+	}
+	return 0
 }
 
 type MoveRequest struct {
@@ -1028,13 +1045,15 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\rPartitionList\x12A\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2!.spate.controller.PartitionStatusR\n" +
-	"partitions\"\x89\x01\n" +
+	"partitions\"\xd3\x01\n" +
 	"\x0fPartitionStatus\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.spate.cluster.RangeR\x05range\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x01R\x04load\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x17\n" +
-	"\ais_busy\x18\x04 \x01(\bR\x06isBusy\"<\n" +
+	"\ais_busy\x18\x04 \x01(\bR\x06isBusy\x12#\n" +
+	"\rhottest_route\x18\x05 \x01(\fR\fhottestRoute\x12#\n" +
+	"\rhottest_share\x18\x06 \x01(\x01R\fhottestShare\"<\n" +
 	"\vMoveRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x04R\x04node\"J\n" +

@@ -30,8 +30,20 @@ func (m *StandbyHeartbeat) CloneVT() *StandbyHeartbeat {
 	r := new(StandbyHeartbeat)
 	r.Address = m.Address
 	r.Pid = m.Pid
-	r.Usage = m.Usage.CloneVT()
-	r.Witness = m.Witness.CloneVT()
+	if rhs := m.Usage; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *cluster.Usage }); ok {
+			r.Usage = vtpb.CloneVT()
+		} else {
+			r.Usage = proto.Clone(rhs).(*cluster.Usage)
+		}
+	}
+	if rhs := m.Witness; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *cluster.Witness }); ok {
+			r.Witness = vtpb.CloneVT()
+		} else {
+			r.Witness = proto.Clone(rhs).(*cluster.Witness)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -52,12 +64,10 @@ func (m *Status) CloneVT() *Status {
 	r.Term = m.Term
 	r.PartitionCount = m.PartitionCount
 	r.BusyPartitionCount = m.BusyPartitionCount
-	r.Counters = m.Counters.CloneVT()
 	r.MinNodes = m.MinNodes
 	r.MaxNodes = m.MaxNodes
 	r.PinnedNodeCount = m.PinnedNodeCount
 	r.StartingNodeCount = m.StartingNodeCount
-	r.Usage = m.Usage.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -79,6 +89,13 @@ func (m *Status) CloneVT() *Status {
 		}
 		r.Proxies = tmpContainer
 	}
+	if rhs := m.Counters; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *cluster.Counters }); ok {
+			r.Counters = vtpb.CloneVT()
+		} else {
+			r.Counters = proto.Clone(rhs).(*cluster.Counters)
+		}
+	}
 	if rhs := m.Decisions; rhs != nil {
 		tmpContainer := make([]*Decision, len(rhs))
 		for k, v := range rhs {
@@ -92,6 +109,13 @@ func (m *Status) CloneVT() *Status {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.LoadHistory = tmpContainer
+	}
+	if rhs := m.Usage; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *cluster.Usage }); ok {
+			r.Usage = vtpb.CloneVT()
+		} else {
+			r.Usage = proto.Clone(rhs).(*cluster.Usage)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -230,10 +254,22 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 		return (*PartitionStatus)(nil)
 	}
 	r := new(PartitionStatus)
-	r.Range = m.Range.CloneVT()
 	r.Load = m.Load
 	r.SizeBytes = m.SizeBytes
 	r.IsBusy = m.IsBusy
+	r.HottestShare = m.HottestShare
+	if rhs := m.Range; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *cluster.Range }); ok {
+			r.Range = vtpb.CloneVT()
+		} else {
+			r.Range = proto.Clone(rhs).(*cluster.Range)
+		}
+	}
+	if rhs := m.HottestRoute; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.HottestRoute = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -346,22 +382,46 @@ func (m *StandbyHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Witness != nil {
-		size, err := m.Witness.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Witness).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Witness)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x22
 	}
 	if m.Usage != nil {
-		size, err := m.Usage.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Usage).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Usage)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -411,12 +471,24 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Usage != nil {
-		size, err := m.Usage.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Usage).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Usage)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -467,12 +539,24 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x48
 	}
 	if m.Counters != nil {
-		size, err := m.Counters.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Counters).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Counters)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	}
@@ -926,6 +1010,19 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HottestShare != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.HottestShare))))
+		i--
+		dAtA[i] = 0x31
+	}
+	if len(m.HottestRoute) > 0 {
+		i -= len(m.HottestRoute)
+		copy(dAtA[i:], m.HottestRoute)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HottestRoute)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.IsBusy {
 		i--
 		if m.IsBusy {
@@ -948,12 +1045,24 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 	}
 	if m.Range != nil {
-		size, err := m.Range.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Range).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Range)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1136,11 +1245,23 @@ func (m *StandbyHeartbeat) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pid))
 	}
 	if m.Usage != nil {
-		l = m.Usage.SizeVT()
+		if size, ok := interface{}(m.Usage).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Usage)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Witness != nil {
-		l = m.Witness.SizeVT()
+		if size, ok := interface{}(m.Witness).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Witness)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1184,7 +1305,13 @@ func (m *Status) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyPartitionCount))
 	}
 	if m.Counters != nil {
-		l = m.Counters.SizeVT()
+		if size, ok := interface{}(m.Counters).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Counters)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MinNodes != 0 {
@@ -1212,7 +1339,13 @@ func (m *Status) SizeVT() (n int) {
 		}
 	}
 	if m.Usage != nil {
-		l = m.Usage.SizeVT()
+		if size, ok := interface{}(m.Usage).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Usage)
+		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1378,7 +1511,13 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Range != nil {
-		l = m.Range.SizeVT()
+		if size, ok := interface{}(m.Range).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Range)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Load != 0 {
@@ -1389,6 +1528,13 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	}
 	if m.IsBusy {
 		n += 2
+	}
+	l = len(m.HottestRoute)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HottestShare != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1564,8 +1710,16 @@ func (m *StandbyHeartbeat) UnmarshalVT(dAtA []byte) error {
 			if m.Usage == nil {
 				m.Usage = &cluster.Usage{}
 			}
-			if err := m.Usage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Usage).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Usage); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -1600,8 +1754,16 @@ func (m *StandbyHeartbeat) UnmarshalVT(dAtA []byte) error {
 			if m.Witness == nil {
 				m.Witness = &cluster.Witness{}
 			}
-			if err := m.Witness.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Witness).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Witness); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -1865,8 +2027,16 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			if m.Counters == nil {
 				m.Counters = &cluster.Counters{}
 			}
-			if err := m.Counters.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Counters).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Counters); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 9:
@@ -2045,8 +2215,16 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			if m.Usage == nil {
 				m.Usage = &cluster.Usage{}
 			}
-			if err := m.Usage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Usage).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Usage); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -3050,8 +3228,16 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 			if m.Range == nil {
 				m.Range = &cluster.Range{}
 			}
-			if err := m.Range.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Range).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Range); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -3104,6 +3290,51 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBusy = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HottestRoute", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HottestRoute = append(m.HottestRoute[:0], dAtA[iNdEx:postIndex]...)
+			if m.HottestRoute == nil {
+				m.HottestRoute = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HottestShare", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.HottestShare = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3560,8 +3791,16 @@ func (m *StandbyHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Usage == nil {
 				m.Usage = &cluster.Usage{}
 			}
-			if err := m.Usage.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Usage).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Usage); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -3596,8 +3835,16 @@ func (m *StandbyHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Witness == nil {
 				m.Witness = &cluster.Witness{}
 			}
-			if err := m.Witness.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Witness).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Witness); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -3861,8 +4108,16 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Counters == nil {
 				m.Counters = &cluster.Counters{}
 			}
-			if err := m.Counters.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Counters).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Counters); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 9:
@@ -4041,8 +4296,16 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Usage == nil {
 				m.Usage = &cluster.Usage{}
 			}
-			if err := m.Usage.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Usage).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Usage); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -5070,8 +5333,16 @@ func (m *PartitionStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Range == nil {
 				m.Range = &cluster.Range{}
 			}
-			if err := m.Range.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Range).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Range); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -5124,6 +5395,48 @@ func (m *PartitionStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBusy = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HottestRoute", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HottestRoute = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HottestShare", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.HottestShare = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

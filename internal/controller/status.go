@@ -117,11 +117,20 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 }
 
 func (l *leader) listPartitions(context.Context, *cluster.Empty) (*PartitionList, error) {
-	list := &PartitionList{}
-	for _, current := range l.takeSnapshot(l.client.GetView().State).Ranges {
+	const hotPartitionCount = 16
+	list, ranges := &PartitionList{}, l.takeSnapshot(l.client.GetView().State).Ranges
+	var loadedIndexes []int
+	for index, current := range ranges {
+		if current.Load[policy.Sustained] > 0 {
+			loadedIndexes = append(loadedIndexes, index)
+		}
 		list.Partitions = append(list.Partitions, &PartitionStatus{
 			Range: current.Range, Load: current.Load[policy.Sustained], SizeBytes: current.SizeBytes, IsBusy: current.IsBusy,
 		})
+	}
+	slices.SortFunc(loadedIndexes, func(a, b int) int { return cmp.Compare(list.Partitions[b].Load, list.Partitions[a].Load) })
+	for _, index := range loadedIndexes[:min(len(loadedIndexes), hotPartitionCount)] {
+		list.Partitions[index].HottestRoute, list.Partitions[index].HottestShare = ranges[index].FindHottestRoute(time.Now())
 	}
 	return list, nil
 }

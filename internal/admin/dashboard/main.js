@@ -19,6 +19,7 @@ const sumField = (items, field) => items.reduce((sum, item) => sum + (item[field
 const sortByLoad = (items) => items.toSorted((a, b) => b.load - a.load);
 const formatTables = (partition) => partition.tables?.join(", ") || "(none)";
 const formatRange = (partition) => `${partition.start} to ${partition.end}`;
+const formatHottestKey = (partition) => (partition.hottest_key ? `${partition.hottest_key} (${Math.round(100 * partition.hottest_share)}%)` : "");
 
 function renderSummary({ nodes, counters, ...status }) {
   const countNodes = (role) => nodes.filter((node) => node.role === role).length;
@@ -60,6 +61,7 @@ function renderLoadByTable(partitions) {
   setContent("ranges", createTable([
     ["Tables", "wrap", formatTables],
     ["Keys", "wrap", formatRange],
+    ["Hottest row", "wrap", formatHottestKey],
     ["Node", "number", (partition) => partition.owner],
     ["Cores", "number", (partition) => formatNumber(partition.load)],
   ], sortByLoad(partitions.filter((partition) => partition.load >= 0.001)).slice(0, hotRangeCount)));
