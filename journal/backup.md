@@ -42,6 +42,10 @@ The cold scan took about one storage round per batch of 1,024 entries, whatever 
 table, which probably explains it, but I did not confirm that. At this rate 100 GB takes hours, and one failed node restarts
 it. That size needs the first option, or several transactions that share one timestamp.
 
+With the read-ahead of [parallel-scans.md](parallel-scans.md) and no change to the backup, the same data took 10.6 s, and 10.4 s
+with empty caches: about 33 MiB/s for small rows and 50 for large ones. The restore took 6.3 s. These runs had 12 cores at a raised
+priority, so not all of the gain is the code's. At 47 MiB/s, 100 GB takes about 35 minutes.
+
 ## Checking a restore
 
 The on-sale checker reported lost commits on a restored cluster, rightly: the history continues after the snapshot.

@@ -14,6 +14,7 @@ not slow a transaction or a node's start.
 | Keeping them across controllers | No | In the cluster state: a write per interval, for figures that are used as rates |
 | Scraping compute nodes | Through the admin port, with service discovery | A port per node, which discovery would have to learn |
 | p99 | Proxies time one request in 16; fixed buckets, so that counts add up | Every request: two clock reads and a shared cache line. On the nodes: it misses the wait during a failover. |
+| Hot rows | The most frequent key in the samples that the controller keeps for splits | Counting keys on the nodes: exact, but work in every operation |
 | Health checks | With a token, by `spate health` | Open endpoints: simpler for a kubelet, but every other listener authenticates |
 | Dashboard login | Basic authentication with a read-only token | A token in the URL stays in the history. Browsers resend basic passwords across sites, so they never permit a POST. |
 
