@@ -61,13 +61,16 @@ show had a quarter of the arrivals and 0.4% of the starts, and were refused whil
 partition's queue, up to the number of requests that all others have waiting. Oldest first was not built, because one hot partition
 would then delay all others until it is split or limited.
 
+On two saturated nodes with the hot show, alternately: 30,900 and 27,900/s with 23,000 and 97,000 retries before; 29,900 and 28,900/s
+with none after. The gain in a spike has not been measured.
+
 ## Limits
 
 - Under overload of a whole node, a client that does not retry now waits up to 500 ms instead of 30.
 - A client that queues without bound sees no goodput within 1 s, although the node keeps completing requests. So does one with
   more connections than the cluster completes requests in 0.5 s, in part, because its retries wait again.
 - A client that retries a hot partition's refusals on the same pooled connection still exhausts its pool. On two
-  saturated nodes the on-sale's hot show meets the condition, and causes up to one retry per three requests.
+  saturated nodes the on-sale's hot show can meet the condition; one later run had 18,000 retries in 225,000 requests.
 - Requests that wait for a row lock count as running. A partition may hold three quarters of the workers,
   at least 6,144, before its queue grows.
 
