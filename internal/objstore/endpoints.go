@@ -14,6 +14,14 @@ const (
 	// minSilentTicks is the shortest silence after which an endpoint is down. A probe goes out halfway,
 	// so one slow request alone never marks an endpoint down.
 	minSilentTicks = 6
+	// With many endpoints each gets few requests from one client, so silence says less, and many clients
+	// share it, so a false alarm costs more. The shortest silence is then a tick for every two endpoints, up
+	// to maxBaseSilentTicks. See journal/endpoint-cascade.md.
+	maxBaseSilentTicks = 20
+	// Each time that a silent endpoint answers its probe, that silence doubles, up to maxFalseAlarmCount times.
+	// It returns to normal after falseAlarmMemory.
+	maxFalseAlarmCount = 2
+	falseAlarmMemory   = 10 * time.Second
 	// silenceLatencyRatio lengthens that silence to a multiple of the endpoint's usual latency.
 	silenceLatencyRatio = 4
 	// transferSilenceRatio lengthens it again for large transfers, which are costly to repeat.
@@ -36,6 +44,9 @@ type endpoint struct {
 	meanLatency time.Duration
 	isDown      bool
 	isProbing   bool
+
+	falseAlarmCount int
+	falseAlarmAt    time.Time
 }
 
 // call is a request in flight.
@@ -144,7 +155,7 @@ func (s *endpointSet) checkEndpoints(tick int) bool {
 	defer s.mu.Unlock()
 	s.idleTicks++
 	for _, e := range s.endpoints {
-		if e.isDown && tick%probeIntervalTicks == 0 {
+		if e.isDown && tick%max(probeIntervalTicks, len(s.endpoints)) == 0 {
 			s.startProbe(e)
 		}
 		if len(e.calls) > 0 {
@@ -153,7 +164,7 @@ func (s *endpointSet) checkEndpoints(tick int) bool {
 			continue
 		}
 		e.silentTicks++
-		limit := max(minSilentTicks, int(silenceLatencyRatio*e.meanLatency/watchdogInterval))
+		limit := s.getSilenceLimit(e)
 		if e.silentTicks == limit/2 || (e.silentTicks > limit && !e.isDown) {
 			s.startProbe(e)
 		}
@@ -171,6 +182,15 @@ func (s *endpointSet) checkEndpoints(tick int) bool {
 	return s.watchdogRunning
 }
 
+// getSilenceLimit returns the ticks of silence after which e is down.
+func (s *endpointSet) getSilenceLimit(e *endpoint) int {
+	if e.falseAlarmCount > 0 && time.Since(e.falseAlarmAt) > falseAlarmMemory {
+		e.falseAlarmCount = 0
+	}
+	baseTicks := max(minSilentTicks, min(len(s.endpoints)/2, maxBaseSilentTicks))
+	return max(baseTicks<<e.falseAlarmCount, int(silenceLatencyRatio*e.meanLatency/watchdogInterval))
+}
+
 func (s *endpointSet) hasAlternative(silent *endpoint) bool {
 	for _, e := range s.endpoints {
 		if e != silent && !e.isDown {
@@ -186,6 +206,7 @@ func (s *endpointSet) startProbe(e *endpoint) {
 		return
 	}
 	e.isProbing = true
+	wasDown := e.isDown
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 		defer cancel()
@@ -193,6 +214,9 @@ func (s *endpointSet) startProbe(e *endpoint) {
 		isUp := s.probe(ctx, e)
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		if isUp && e.isDown && !wasDown {
+			e.falseAlarmCount, e.falseAlarmAt = min(e.falseAlarmCount+1, maxFalseAlarmCount), time.Now()
+		}
 		e.isProbing, e.isDown = false, !isUp
 		if isUp {
 			e.silentTicks = 0
