@@ -75,8 +75,8 @@ func newEndpointSet(endpoints []*endpoint, probe func(context.Context, *endpoint
 	return &endpointSet{endpoints: endpoints, probe: probe}
 }
 
-// beginCall picks the first endpoint from keyHash onwards that is not down. Sending a key to the same
-// endpoint each time lets a server that partitions by that hash answer without forwarding.
+// beginCall picks the endpoint of keyHash, which lets a server that partitions by that hash answer without
+// forwarding. The keys of one that is down are spread over all others: its neighbour alone would be overloaded next.
 func (s *endpointSet) beginCall(ctx context.Context, keyHash uint32, isLarge bool) (context.Context, *call) {
 	if len(s.endpoints) == 1 {
 		return ctx, &call{endpoint: s.endpoints[0]}
@@ -86,10 +86,10 @@ func (s *endpointSet) beginCall(ctx context.Context, keyHash uint32, isLarge boo
 	ctx, c.cancel = context.WithCancelCause(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i := range s.endpoints {
-		if e := s.endpoints[(first+i)%len(s.endpoints)]; !e.isDown {
+	otherCount := len(s.endpoints) - 1
+	for i, offset := 0, int(keyHash/uint32(len(s.endpoints))); i < otherCount && c.endpoint.isDown; i++ {
+		if e := s.endpoints[(first+1+(offset+i)%otherCount)%len(s.endpoints)]; !e.isDown {
 			c.endpoint = e
-			break
 		}
 	}
 	c.endpoint.calls[c] = struct{}{}

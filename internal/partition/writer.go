@@ -23,6 +23,7 @@ const (
 	bulkSampleCount = 32
 	// bulkTableKeys bounds the filter that a cold read of a bulk table must load.
 	bulkTableKeys = 64 << 10
+	bulkFileKeys  = 64 << 10
 	// maxEntryBytes keeps the offsets of a file within 32 bits.
 	maxEntryBytes = math.MaxInt32
 )
@@ -44,10 +45,11 @@ type writer struct {
 	resumedAt     time.Time
 
 	// The current file. Its tails follow all data blocks, so that one GET can read many.
-	file      FileID
-	data      []byte
-	tails     []pendingTail
-	tailBytes int
+	file         FileID
+	data         []byte
+	tails        []pendingTail
+	tailBytes    int
+	fileKeyCount int
 
 	// The current run and its last table, which is open if reference is not nil.
 	run        []*FileReference
@@ -85,9 +87,12 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 	if len(w.block) > 0 && len(w.block)+len(w.offsets)/2*3+entryBytes+8 > w.store.limits.blockBytes {
 		w.finishBlock(false)
 	}
-	if len(w.block) == 0 && len(w.data)+w.tailBytes >= w.fileBytes {
+	// A range of narrow rows that becomes hot is read by many nodes at once, and a store serves one object from
+	// few machines. See journal/endpoint-cascade.md.
+	if len(w.block) == 0 && len(w.data)+w.tailBytes >= w.fileBytes || w.isBulk && w.fileKeyCount >= bulkFileKeys {
 		w.finishFile()
 	}
+	w.fileKeyCount++
 	if w.isBulk && w.reference != nil && (len(w.hashes) >= bulkTableKeys || keys.GetIndex(key) != keys.GetIndex(w.lastKey)) {
 		w.finishTable()
 	}
@@ -236,7 +241,7 @@ func (w *writer) finishFile() {
 		tail.reference.TailOffset, tail.reference.TailLength, tail.reference.FileBytes = address.offset, address.length, fileBytes
 	}
 	name, data := layout.FileName(w.file.Node, w.file.Sequence), w.data
-	w.data, w.tails, w.tailBytes = nil, nil, 0
+	w.data, w.tails, w.tailBytes, w.fileKeyCount = nil, nil, 0, 0
 	w.uploads.Go(func() error {
 		// The name is never reused and retries are byte-identical, so the PUT needs no condition.
 		if _, err := w.store.objects.Put(w.ctx, name, data, objstore.Condition{}); err != nil {

@@ -51,6 +51,7 @@ type Bounds struct {
 type Autoscaler struct {
 	config Config
 	recent history
+	slopes slopeHistory
 	// peaks holds the loads within the scale-in delay that no later one exceeded, highest first.
 	peaks []observation
 	// quietSince is the start of the history, or the last scale-out.
@@ -86,7 +87,7 @@ func (a *Autoscaler) repricePeaks(now time.Time, cost float64) {
 // Decide records demand and returns the bounds on the node count. Call it a few times a second.
 func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	a.recent = a.recent.add(observation{now, demand.OfferedLoad, demand.RequestRate})
-	load, growth := a.recent.estimateTrend()
+	load, growth := a.recent.estimateTrend(&a.slopes)
 	horizon := demand.StartTime + handoffTime
 	forecast := load * min(1+growth*horizon.Seconds(), maxGrowth)
 	a.peaks = slices.DeleteFunc(a.peaks, func(old observation) bool { return old.load < load || now.Sub(old.at) > a.config.ScaleInDelay })

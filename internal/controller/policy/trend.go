@@ -21,6 +21,10 @@ const (
 	// maxCostRatio bounds the present load per request relative to its median over trendWindow. A higher one is
 	// an incident, such as a hot shift, until it has lasted for half of that window.
 	maxCostRatio = 1.05
+	// A backlog that drains looks like a much steeper ramp. So a slope may exceed the steepest one that is
+	// between trendWindow and slopeMemory old by at most maxSlopeRatio, if there was a ramp then.
+	maxSlopeRatio = 1.25
+	slopeMemory   = 20 * time.Second
 )
 
 type observation struct {
@@ -56,10 +60,38 @@ func (h history) getMedian(minAge, maxAge time.Duration, getValue func(observati
 
 // estimateTrend returns present load and its relative growth per second. Growth is that of the request rate,
 // which unlike load depends neither on background work nor on the node count.
-func (h history) estimateTrend() (load, growth float64) {
+func (h history) estimateTrend(earlier *slopeHistory) (load, growth float64) {
 	rate := max(h.getMedian(0, trendBucket, observation.getRequestRate), 1)
 	load = min(h.getMedian(0, trendBucket, observation.getLoad), maxCostRatio*rate*h.getMedian(0, trendWindow, observation.getCost))
-	return load, max(h.estimateSlope(trendBucket, minTrendShare), h.estimateSlope(steepTrendBucket, minSteepTrendShare)) / rate
+	slope := max(h.estimateSlope(trendBucket, minTrendShare), h.estimateSlope(steepTrendBucket, minSteepTrendShare))
+	return load, earlier.limit(h[len(h)-1].at, slope, rate) / rate
+}
+
+type timedSlope struct {
+	at    time.Time
+	slope float64
+}
+
+// slopeHistory holds the slopes of the ramps within slopeMemory, oldest first.
+type slopeHistory []timedSlope
+
+// limit returns slope, bounded by the earlier ones, and records the result.
+func (h *slopeHistory) limit(now time.Time, slope, rate float64) float64 {
+	*h = slices.DeleteFunc(*h, func(old timedSlope) bool { return now.Sub(old.at) > slopeMemory })
+	var steepest float64
+	for _, old := range *h {
+		if now.Sub(old.at) >= trendWindow {
+			steepest = max(steepest, old.slope)
+		}
+	}
+	if steepest > 0 {
+		slope = min(slope, maxSlopeRatio*steepest)
+	}
+	// A drift that would take minutes to double the rate must not hold back a ramp that follows it.
+	if slope*time.Minute.Seconds() > rate {
+		*h = append(*h, timedSlope{now, slope})
+	}
+	return slope
 }
 
 // estimateSlope returns the growth of the request rate per second. The rate must have risen in every bucket,
