@@ -35,6 +35,13 @@ Not measured separately: the factor of 3 on a surging range's load;
 merging in time steps; and postponing scale-in while load rises, after
 a 10 s delay drained 3 of 12 nodes during a ramp.
 
+## Steady load on a real cluster
+
+Four one-core nodes, 1,026 partitions, 8,000 requests/s with a fixed hot show for 11 minutes, on a shared machine. The first run made
+8 moves in its sixth minute, when other work starved the cluster: the requests that then arrived together were taken for a burst.
+With a burst measured against the node's other ranges, the second run made none. It met no such starvation, so only a unit test
+shows that change's effect.
+
 ## Wrong guesses
 
 - Load was expected to be proportional to requests. An active node spends about 0.15 cores on log writes at

@@ -16,12 +16,19 @@ machine with other work, so only causes that recur, or that show in one node's f
 | The run began with 5 to 7 nodes | Loading grew the cluster | `scripts/run-spike` pins 4 nodes while loading | |
 | The controller used 1 to 2 cores, and storage one more, every 15 s | The collector replayed 8 logs at once | One log at a time per 16 nodes | Not measured |
 
+## Result
+
+`scripts/run-spike` at commit `11ea219`, three checked runs on a quiet virtual machine with 32 cores. Every request completed.
+
+| Worst 5 s p99, ms | vCPU-seconds that the host withheld | Peak nodes | CPU per request, µs | Worst window |
+|---|---|---|---|---|
+| 354 | 120 | 21 | 168 | In the ramp, at 4 to 6 nodes; not traced |
+| 190 | 14 | 16 | 148 | At the peak, 15 s from any shift; not traced |
+| 125 | 23 | 14 | 141 | A hot shift at the peak |
+
+In the last two runs most seconds at the peak have a p99 of 50 to 65 ms, and the first second of a shift 100 to 200 ms.
+
 ## Wrong guesses
 
 - Go's collector. A cycle on a compute node takes 10 to 25 ms of CPU time every 3 to 4 s.
 - Slow fsyncs. A probe beside the cluster saw none above 60 ms while logs stalled for 130 and 230 ms.
-
-## Not tried
-
-A node serves its partitions' queues in turn, so in a short overload a hot piece takes nearly all of the delay. Turns in proportion
-to queue length would spread it.
