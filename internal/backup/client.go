@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/cluster"
+	"spate/internal/ctxtime"
 	"spate/internal/layout"
 	"spate/internal/objstore"
 	"spate/internal/rpc"
@@ -95,14 +96,7 @@ func (c *connection) callNode(ctx context.Context, node *cluster.Node, method rp
 
 // waitBeforeRetry reports whether err is worth another attempt.
 func waitBeforeRetry(ctx context.Context, err error, delay time.Duration) bool {
-	if !errors.Is(err, errRetryable) {
-		return false
-	}
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return errors.Is(err, errRetryable) && ctxtime.Sleep(ctx, delay)
 }
 
 // Create stores a snapshot that includes every commit acknowledged before the call. It starts again with a

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/ctxtime"
 	"spate/internal/hlc"
 	"spate/internal/nodestate"
 )
@@ -92,9 +93,7 @@ func (n *Node) runCompactions() {
 		if err != nil && n.ctx.Err() == nil {
 			n.logger.Warn("compaction failed", "error", err)
 		}
-		select {
-		case <-time.After(compactionInterval):
-		case <-n.ctx.Done():
+		if !ctxtime.Sleep(n.ctx, compactionInterval) {
 			return
 		}
 	}

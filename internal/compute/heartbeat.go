@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/wakeup"
 	"spate/internal/wal"
 )
 
@@ -19,7 +20,7 @@ const (
 	sizeInterval  = time.Second
 )
 
-func (n *Node) requestHeartbeat() { signal(n.heartbeatNeeded) }
+func (n *Node) requestHeartbeat() { wakeup.Send(n.heartbeatNeeded) }
 
 // reporter collects the parts of a heartbeat that need the engine's mutex.
 type reporter struct {

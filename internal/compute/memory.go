@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+
+	"spate/internal/wakeup"
 )
 
 const (
@@ -20,7 +22,7 @@ func (n *Node) RunCacheLimiter() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	for collected := make(chan struct{}, 1); ; {
 		// An object with a pointer has an allocation of its own, so the next collection frees it.
-		runtime.AddCleanup(new(*byte), signal, collected)
+		runtime.AddCleanup(new(*byte), wakeup.Send, collected)
 		select {
 		case <-collected:
 		case <-n.ctx.Done():

@@ -186,14 +186,6 @@ func (n *Node) loadCatalog() {
 	}
 }
 
-// signal wakes the receiver of channel, which has a buffer of one.
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
 func (n *Node) split(ctx context.Context, routes [][]byte) error {
 	return n.cluster.CallController(ctx, cluster.MethodSplit, &cluster.Boundaries{Routes: routes}, nil)
 }

@@ -14,6 +14,7 @@ import (
 	"spate/internal/keys"
 	"spate/internal/partition"
 	"spate/internal/rpc"
+	"spate/internal/wakeup"
 	"spate/internal/wal"
 )
 
@@ -292,7 +293,7 @@ func (n *Node) acquireOnce(handoffs []*cluster.Handoff) (stamp hlc.Timestamp, er
 		t.acquired[target.Epoch] = acquisition{target, stamp}
 	}
 	n.cluster.Learn(targets...)
-	signal(n.tailsNeeded)
+	wakeup.Send(n.tailsNeeded)
 	return stamp, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"spate/internal/layout"
 	"spate/internal/objstore"
 	"spate/internal/rpc"
+	"spate/internal/wakeup"
 )
 
 const (
@@ -38,7 +39,7 @@ func (l *leader) handleHeartbeat(request rpc.Request, heartbeat *cluster.Heartbe
 	l.trackerMu.Unlock()
 	request.Reply(l.monitor.observe(time.Now(), request.Conn, heartbeat, isAlarmed))
 	if isAlarmed {
-		signal(l.alarm)
+		wakeup.Send(l.alarm)
 	}
 	l.reports.usage.observe(usageSource{node: heartbeat.Node}, heartbeat.Usage)
 }

@@ -13,6 +13,7 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
 	"spate/internal/ctxtime"
+	"spate/internal/wakeup"
 	"spate/internal/wal"
 )
 
@@ -81,15 +82,8 @@ func (l *leader) startTask(key taskKey, step func(*cluster.View, taskKey) error)
 		l.tasks.mu.Lock()
 		delete(l.tasks.running, key)
 		l.tasks.mu.Unlock()
-		signal(l.tasks.finished)
+		wakeup.Send(l.tasks.finished)
 	})
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }
 
 // waitForChange waits for changed, but at most retryDelay.

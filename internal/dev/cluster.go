@@ -21,6 +21,7 @@ import (
 
 	"spate/internal/admin"
 	"spate/internal/cluster"
+	"spate/internal/ctxtime"
 	"spate/internal/datadir"
 	"spate/internal/provision"
 	"spate/internal/rpc"
@@ -236,9 +237,7 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-time.After(readyPollDelay):
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, readyPollDelay) {
 			return fmt.Errorf("the cluster did not become ready: %w", err)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"spate/internal/ctxtime"
 )
 
 const restartDelay = 500 * time.Millisecond
@@ -33,9 +35,7 @@ func (c *Cluster) supervise(ctx context.Context, p *process) {
 			return
 		}
 		c.logger.Warn("process exited; restarting it", "process", p.name, "status", err, "log", c.getLogPath(p.name))
-		select {
-		case <-time.After(restartDelay):
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, restartDelay) {
 			return
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"spate/internal/wakeup"
 )
 
 // Conn is a net.Conn whose socket a Poller watches. One goroutine at a time may read, write or close it. Any may set
@@ -51,10 +53,7 @@ func (c *Conn) notify(events uint32) {
 
 func (c *Conn) signal() {
 	if c.isWaiting.Load() {
-		select {
-		case c.wake <- struct{}{}:
-		default:
-		}
+		wakeup.Send(c.wake)
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"spate/internal/ctxtime"
 )
 
 const (
@@ -154,9 +156,7 @@ func (l *Local) Stop(ctx context.Context, name string) error {
 				return fmt.Errorf("stop instance %s with process ID %d: %w", name, found.pid, err)
 			}
 		}
-		select {
-		case <-time.After(stopPollInterval):
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, stopPollInterval) {
 			return fmt.Errorf("stop instance %s: %w", name, context.Cause(ctx))
 		}
 	}

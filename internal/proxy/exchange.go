@@ -13,6 +13,7 @@ import (
 	"spate/internal/session"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
+	"spate/internal/wakeup"
 )
 
 const (
@@ -81,10 +82,7 @@ func (c *client) cancelRequest() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.isCancelled.Store(true)
-	select {
-	case e.cancelled <- struct{}{}:
-	default:
-	}
+	wakeup.Send(e.cancelled)
 	if e.link != nil {
 		e.link.conn.Send(session.MethodCancel, &session.TransactionID{Transaction: e.transaction})
 	}

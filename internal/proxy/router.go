@@ -15,6 +15,7 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/rpc"
 	"spate/internal/session"
+	"spate/internal/wakeup"
 )
 
 const redialDelay = 25 * time.Millisecond
@@ -131,10 +132,7 @@ func (r *router) setSuspected(n *node, isSuspected bool) {
 		return
 	}
 	r.logger.Warn("compute node does not answer", "node", n.peer.Node, "address", n.peer.Address)
-	select {
-	case r.heartbeatNeeded <- struct{}{}:
-	default:
-	}
+	wakeup.Send(r.heartbeatNeeded)
 }
 
 // getLink returns nil unless the node is answering.

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"spate/internal/wakeup"
 )
 
 // Message is a Protocol Buffers message with vtprotobuf methods.
@@ -181,10 +183,7 @@ func (c *Conn) enqueue(kind frameKind, method Method, callID uint64, message Mes
 }
 
 func (c *Conn) wakeWriter() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	wakeup.Send(c.wake)
 }
 
 func (c *Conn) runWriter() {

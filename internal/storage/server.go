@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"spate/internal/ctxtime"
 	"spate/internal/socket"
 	"spate/internal/storage/disk"
 	"spate/internal/storage/replica"
@@ -212,10 +213,8 @@ func (s *Server) superviseNode(ctx context.Context) error {
 		if ctx.Err() == nil {
 			options.Logger.Error("the storage node failed; recovering from its disk", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, reopenDelay) {
 			return nil
-		case <-time.After(reopenDelay):
 		}
 	}
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"spate/internal/kv"
+	"spate/internal/wakeup"
 	"spate/internal/wal"
 )
 
@@ -47,10 +48,7 @@ func (p *participant) queueCompletion() {
 	if e := p.engine; p.txn != nil && p.txn.deferral.done != nil {
 		e.decided = append(e.decided, completion{p.txn, p.txn.deferral.done})
 		p.txn.deferral.done = nil
-		select {
-		case e.hasDecided <- struct{}{}:
-		default:
-		}
+		wakeup.Send(e.hasDecided)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"spate/internal/keys"
 	"spate/internal/nodestate"
 	"spate/internal/partition"
+	"spate/internal/wakeup"
 	"spate/internal/wal"
 )
 
@@ -17,10 +18,7 @@ const versionRetention = hlc.Timestamp(time.Second)
 
 func (e *Engine) addUnflushed(byteCount int64) {
 	if e.unflushedBytes += byteCount; e.unflushedBytes > e.MaxUnflushedBytes/3 {
-		select {
-		case e.flushNeeded <- struct{}{}:
-		default:
-		}
+		wakeup.Send(e.flushNeeded)
 	}
 }
 

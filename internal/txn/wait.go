@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"spate/internal/objstore"
+	"spate/internal/wakeup"
 )
 
 const (
@@ -46,10 +47,7 @@ type waitState struct {
 }
 
 func (p *participant) signal() {
-	select {
-	case p.wake <- struct{}{}:
-	default:
-	}
+	wakeup.Send(p.wake)
 }
 
 func (e *Engine) wakeStalled() {

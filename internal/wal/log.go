@@ -19,6 +19,7 @@ import (
 	"spate/internal/hlc"
 	"spate/internal/layout"
 	"spate/internal/objstore"
+	"spate/internal/wakeup"
 )
 
 const (
@@ -107,10 +108,7 @@ func (l *Log) requestSlot() {
 }
 
 func (l *Log) signalWriter() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
+	wakeup.Send(l.wake)
 }
 
 // Append adds a record and returns its stamp. It never blocks.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spate/internal/hlc"
+	"spate/internal/wakeup"
 )
 
 const (
@@ -58,10 +59,7 @@ func (w *witnessState) findCheck(arrival hlc.Timestamp) *pendingSlot {
 	}
 	if w.nextCheck == nil {
 		w.nextCheck = &pendingSlot{done: make(chan struct{})}
-		select {
-		case w.wake <- struct{}{}:
-		default:
-		}
+		wakeup.Send(w.wake)
 	}
 	return w.nextCheck
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/cluster"
+	"spate/internal/ctxtime"
 	"spate/internal/layout"
 	"spate/internal/objstore"
 	"spate/internal/partition"
@@ -63,9 +64,7 @@ func New(config Config) *Collector { return &Collector{config: config, sealCount
 func Run(ctx context.Context, config Config) {
 	collector := New(config)
 	for cycle := 1; ; cycle++ {
-		select {
-		case <-time.After(config.Interval):
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, config.Interval) {
 			return
 		}
 		if err := collector.Collect(ctx, cycle%sweepPeriod == 0); err != nil && ctx.Err() == nil {

@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"spate/internal/wakeup"
 )
 
 const (
@@ -175,10 +177,7 @@ func (j *Journal) GetPosition() int64 {
 
 // Flush wakes Run.
 func (j *Journal) Flush() {
-	select {
-	case j.wake <- struct{}{}:
-	default:
-	}
+	wakeup.Send(j.wake)
 }
 
 // Run writes and syncs queued records, as many at a time as have accumulated, and calls onSync with

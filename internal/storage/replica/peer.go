@@ -13,6 +13,7 @@ import (
 
 	"spate/internal/ctxtime"
 	"spate/internal/storage/disk"
+	"spate/internal/wakeup"
 )
 
 const (
@@ -163,10 +164,7 @@ func appendRaftMessage(buffer []byte, message *raftpb.Message) []byte {
 func (p *peer) flush() {
 	if p.stream != nil && p.stream.isUrgent {
 		p.stream.isUrgent = false
-		select {
-		case p.stream.wake <- struct{}{}:
-		default:
-		}
+		wakeup.Send(p.stream.wake)
 	}
 }
 
