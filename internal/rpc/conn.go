@@ -25,8 +25,8 @@ type Message interface {
 	UnmarshalVT(data []byte) error
 }
 
-// Method identifies a request type. Package cluster uses 1 to 63, txn 64 to 95, session 96 to 127,
-// provision 128 to 135.
+// Method identifies a request type. Packages cluster, controller and compute use 1 to 63, vote and txn 64 to 95,
+// session 96 to 127. Provision, admin, backup, activity and witness have 16 each, in that order from 128.
 type Method uint8
 
 // Size limits in bytes. A connection whose peer leaves maxQueuedBytes unread is closed.

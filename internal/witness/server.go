@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	methodCheck  rpc.Method = 176 + iota // Check, no payload
+	methodCheck  rpc.Method = 192 + iota // Check, no payload
 	methodRevoke                         // Revocation, no payload; compute nodes serve it too
 )
 
