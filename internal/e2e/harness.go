@@ -112,9 +112,6 @@ func (c *Cluster) Stop() int {
 	return c.process.ProcessState.ExitCode()
 }
 
-// GetPID returns the process ID of `spate dev`.
-func (c *Cluster) GetPID() int { return c.process.Process.Pid }
-
 // KillEverything sends SIGKILL to `spate dev` and every node.
 func (c *Cluster) KillEverything() {
 	nodes := c.GetStatus().Nodes

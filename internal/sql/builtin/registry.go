@@ -137,11 +137,6 @@ func ListFunctions() []*Function {
 	return slices.DeleteFunc(listOverloads(), func(function *Function) bool { return isOperatorName(function.Name) })
 }
 
-// ListOperators is ListFunctions for operators.
-func ListOperators() []*Function {
-	return slices.DeleteFunc(listOverloads(), func(function *Function) bool { return !isOperatorName(function.Name) })
-}
-
 func listOverloads() (functions []*Function) {
 	for _, name := range slices.Sorted(maps.Keys(overloads)) {
 		functions = append(functions, overloads[name]...)

@@ -182,5 +182,5 @@ func findRoleHandler(statement *ast.Node) *handler {
 
 // IsReadOnly reports whether a statement for Execute is allowed in a read-only transaction.
 func IsReadOnly(statement *ast.Node) bool {
-	return statement.GetConstraintsSetStmt() != nil || statement.GetVacuumStmt() != nil
+	return statement.GetConstraintsSetStmt() != nil || statement.GetVacuumStmt() != nil || statement.GetLockStmt() != nil
 }

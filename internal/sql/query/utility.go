@@ -37,7 +37,7 @@ func (c *compiler) compileUtility(p *Program, node *ast.Node) bool {
 }
 
 func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
-	if node.GetVacuumStmt() == nil && node.GetConstraintsSetStmt() == nil && node.GetLockStmt() == nil {
+	if !ddl.IsReadOnly(node) {
 		c.noteWrite("a schema change")
 	}
 	p.IsStandalone = ddl.IsStandalone(node)

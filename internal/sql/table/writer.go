@@ -124,9 +124,6 @@ func (w *Writer) addDependencies(oids ...types.OID) {
 	}
 }
 
-// GetDependencies returns the catalog objects on which writes depend. A Batch declares them itself.
-func (w *Writer) GetDependencies() []kv.ObjectID { return w.dependencies }
-
 // EvaluateDefault returns the default of the column at position. It is NULL for a generated column and
 // for the row ID, which a Batch computes.
 func (w *Writer) EvaluateDefault(host Host, position int) (types.Value, error) {

@@ -77,9 +77,6 @@ func (v Value) Float() float64 { return math.Float64frombits(uint64(v.number)) }
 // NewText returns a value of any type of KindText.
 func NewText(value string) Value { return newString(KindText, value) }
 
-// NewPaddedText returns a character(n) value.
-func NewPaddedText(value string) Value { return newString(KindPaddedText, value) }
-
 // NewBytes is NewText without a copy. value must never change afterwards.
 func NewBytes(value []byte) Value { return NewText(aliasString(value)) }
 
