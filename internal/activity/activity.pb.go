@@ -382,9 +382,8 @@ type LockWait struct {
 	Node  uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Empty if the waiter waits for the whole of the blocker.
 	Key           []byte       `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	IsExclusive   bool         `protobuf:"varint,3,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
-	Waiter        *Transaction `protobuf:"bytes,4,opt,name=waiter,proto3" json:"waiter,omitempty"`
-	Blocker       *Transaction `protobuf:"bytes,5,opt,name=blocker,proto3" json:"blocker,omitempty"`
+	Waiter        *Transaction `protobuf:"bytes,3,opt,name=waiter,proto3" json:"waiter,omitempty"`
+	Blocker       *Transaction `protobuf:"bytes,4,opt,name=blocker,proto3" json:"blocker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,13 +430,6 @@ func (x *LockWait) GetKey() []byte {
 		return x.Key
 	}
 	return nil
-}
-
-func (x *LockWait) GetIsExclusive() bool {
-	if x != nil {
-		return x.IsExclusive
-	}
-	return false
 }
 
 func (x *LockWait) GetWaiter() *Transaction {
@@ -495,13 +487,12 @@ const file_internal_activity_activity_proto_rawDesc = "" +
 	"\vTransaction\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x04R\bpriority\x127\n" +
-	"\tstatement\x18\x03 \x01(\v2\x19.spate.activity.StatementR\tstatement\"\xbf\x01\n" +
+	"\tstatement\x18\x03 \x01(\v2\x19.spate.activity.StatementR\tstatement\"\x9c\x01\n" +
 	"\bLockWait\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +
-	"\fis_exclusive\x18\x03 \x01(\bR\visExclusive\x123\n" +
-	"\x06waiter\x18\x04 \x01(\v2\x1b.spate.activity.TransactionR\x06waiter\x125\n" +
-	"\ablocker\x18\x05 \x01(\v2\x1b.spate.activity.TransactionR\ablockerB\x19Z\x17spate/internal/activityb\x06proto3"
+	"\x03key\x18\x02 \x01(\fR\x03key\x123\n" +
+	"\x06waiter\x18\x03 \x01(\v2\x1b.spate.activity.TransactionR\x06waiter\x125\n" +
+	"\ablocker\x18\x04 \x01(\v2\x1b.spate.activity.TransactionR\ablockerB\x19Z\x17spate/internal/activityb\x06proto3"
 
 var (
 	file_internal_activity_activity_proto_rawDescOnce sync.Once

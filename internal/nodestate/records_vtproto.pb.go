@@ -30,6 +30,7 @@ func (m *Record) CloneVT() *Record {
 	r.Coordinator = m.Coordinator
 	r.Start = m.Start
 	r.CommitTimestamp = m.CommitTimestamp
+	r.Intent = m.Intent.CloneVT()
 	if rhs := m.Writes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -50,13 +51,6 @@ func (m *Record) CloneVT() *Record {
 		copy(tmpContainer, rhs)
 		r.Participants = tmpContainer
 	}
-	if rhs := m.Intent; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *cluster.Intent }); ok {
-			r.Intent = vtpb.CloneVT()
-		} else {
-			r.Intent = proto.Clone(rhs).(*cluster.Intent)
-		}
-	}
 	if rhs := m.SentFiles; rhs != nil {
 		tmpContainer := make([]*File, len(rhs))
 		for k, v := range rhs {
@@ -67,11 +61,7 @@ func (m *Record) CloneVT() *Record {
 	if rhs := m.Handoffs; rhs != nil {
 		tmpContainer := make([]*cluster.Handoff, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *cluster.Handoff }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*cluster.Handoff)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Handoffs = tmpContainer
 	}
@@ -149,13 +139,7 @@ func (m *Ingest) CloneVT() *Ingest {
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*partition.FileReference, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface {
-				CloneVT() *partition.FileReference
-			}); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*partition.FileReference)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Files = tmpContainer
 	}
@@ -226,20 +210,8 @@ func (m *OwnedImage) CloneVT() *OwnedImage {
 		return (*OwnedImage)(nil)
 	}
 	r := new(OwnedImage)
-	if rhs := m.Range; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *cluster.Range }); ok {
-			r.Range = vtpb.CloneVT()
-		} else {
-			r.Range = proto.Clone(rhs).(*cluster.Range)
-		}
-	}
-	if rhs := m.Image; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *partition.Image }); ok {
-			r.Image = vtpb.CloneVT()
-		} else {
-			r.Image = proto.Clone(rhs).(*partition.Image)
-		}
-	}
+	r.Range = m.Range.CloneVT()
+	r.Image = m.Image.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -256,13 +228,7 @@ func (m *Release) CloneVT() *Release {
 		return (*Release)(nil)
 	}
 	r := new(Release)
-	if rhs := m.Handoff; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *cluster.Handoff }); ok {
-			r.Handoff = vtpb.CloneVT()
-		} else {
-			r.Handoff = proto.Clone(rhs).(*cluster.Handoff)
-		}
-	}
+	r.Handoff = m.Handoff.CloneVT()
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*File, len(rhs))
 		for k, v := range rhs {
@@ -395,24 +361,12 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Handoffs) > 0 {
 		for iNdEx := len(m.Handoffs) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Handoffs[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Handoffs[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Handoffs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x5a
 		}
@@ -430,24 +384,12 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if m.Intent != nil {
-		if vtmsg, ok := interface{}(m.Intent).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Intent)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Intent.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x4a
 	}
@@ -633,24 +575,12 @@ func (m *Ingest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Files) > 0 {
 		for iNdEx := len(m.Files) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Files[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Files[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Files[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0xa
 		}
@@ -800,46 +730,22 @@ func (m *OwnedImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Image != nil {
-		if vtmsg, ok := interface{}(m.Image).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Image)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Image.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
 	if m.Range != nil {
-		if vtmsg, ok := interface{}(m.Range).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Range)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Range.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -889,24 +795,12 @@ func (m *Release) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if m.Handoff != nil {
-		if vtmsg, ok := interface{}(m.Handoff).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Handoff)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Handoff.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1052,13 +946,7 @@ func (m *Record) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimestamp))
 	}
 	if m.Intent != nil {
-		if size, ok := interface{}(m.Intent).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Intent)
-		}
+		l = m.Intent.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.SentFiles) > 0 {
@@ -1069,13 +957,7 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if len(m.Handoffs) > 0 {
 		for _, e := range m.Handoffs {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -1142,13 +1024,7 @@ func (m *Ingest) SizeVT() (n int) {
 	_ = l
 	if len(m.Files) > 0 {
 		for _, e := range m.Files {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -1210,23 +1086,11 @@ func (m *OwnedImage) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Range != nil {
-		if size, ok := interface{}(m.Range).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Range)
-		}
+		l = m.Range.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Image != nil {
-		if size, ok := interface{}(m.Image).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Image)
-		}
+		l = m.Image.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1240,13 +1104,7 @@ func (m *Release) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Handoff != nil {
-		if size, ok := interface{}(m.Handoff).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Handoff)
-		}
+		l = m.Handoff.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Files) > 0 {
@@ -1613,16 +1471,8 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			if m.Intent == nil {
 				m.Intent = &cluster.Intent{}
 			}
-			if unmarshal, ok := interface{}(m.Intent).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Intent); err != nil {
-					return err
-				}
+			if err := m.Intent.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 10:
@@ -1689,16 +1539,8 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Handoffs = append(m.Handoffs, &cluster.Handoff{})
-			if unmarshal, ok := interface{}(m.Handoffs[len(m.Handoffs)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Handoffs[len(m.Handoffs)-1]); err != nil {
-					return err
-				}
+			if err := m.Handoffs[len(m.Handoffs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 12:
@@ -2104,16 +1946,8 @@ func (m *Ingest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Files = append(m.Files, &partition.FileReference{})
-			if unmarshal, ok := interface{}(m.Files[len(m.Files)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Files[len(m.Files)-1]); err != nil {
-					return err
-				}
+			if err := m.Files[len(m.Files)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -2500,16 +2334,8 @@ func (m *OwnedImage) UnmarshalVT(dAtA []byte) error {
 			if m.Range == nil {
 				m.Range = &cluster.Range{}
 			}
-			if unmarshal, ok := interface{}(m.Range).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Range); err != nil {
-					return err
-				}
+			if err := m.Range.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -2544,16 +2370,8 @@ func (m *OwnedImage) UnmarshalVT(dAtA []byte) error {
 			if m.Image == nil {
 				m.Image = &partition.Image{}
 			}
-			if unmarshal, ok := interface{}(m.Image).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Image); err != nil {
-					return err
-				}
+			if err := m.Image.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -2639,16 +2457,8 @@ func (m *Release) UnmarshalVT(dAtA []byte) error {
 			if m.Handoff == nil {
 				m.Handoff = &cluster.Handoff{}
 			}
-			if unmarshal, ok := interface{}(m.Handoff).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Handoff); err != nil {
-					return err
-				}
+			if err := m.Handoff.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -3246,16 +3056,8 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Intent == nil {
 				m.Intent = &cluster.Intent{}
 			}
-			if unmarshal, ok := interface{}(m.Intent).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Intent); err != nil {
-					return err
-				}
+			if err := m.Intent.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 10:
@@ -3322,16 +3124,8 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Handoffs = append(m.Handoffs, &cluster.Handoff{})
-			if unmarshal, ok := interface{}(m.Handoffs[len(m.Handoffs)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Handoffs[len(m.Handoffs)-1]); err != nil {
-					return err
-				}
+			if err := m.Handoffs[len(m.Handoffs)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 12:
@@ -3737,16 +3531,8 @@ func (m *Ingest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Files = append(m.Files, &partition.FileReference{})
-			if unmarshal, ok := interface{}(m.Files[len(m.Files)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Files[len(m.Files)-1]); err != nil {
-					return err
-				}
+			if err := m.Files[len(m.Files)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -4133,16 +3919,8 @@ func (m *OwnedImage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Range == nil {
 				m.Range = &cluster.Range{}
 			}
-			if unmarshal, ok := interface{}(m.Range).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Range); err != nil {
-					return err
-				}
+			if err := m.Range.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -4177,16 +3955,8 @@ func (m *OwnedImage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Image == nil {
 				m.Image = &partition.Image{}
 			}
-			if unmarshal, ok := interface{}(m.Image).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Image); err != nil {
-					return err
-				}
+			if err := m.Image.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -4272,16 +4042,8 @@ func (m *Release) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Handoff == nil {
 				m.Handoff = &cluster.Handoff{}
 			}
-			if unmarshal, ok := interface{}(m.Handoff).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Handoff); err != nil {
-					return err
-				}
+			if err := m.Handoff.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:

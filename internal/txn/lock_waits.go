@@ -12,7 +12,7 @@ func (e *Engine) ListLockWaits() (waits []*activity.LockWait) {
 	defer e.mu.Unlock()
 	for _, p := range e.active {
 		for _, other := range p.listBlockers() {
-			wait := &activity.LockWait{Node: e.Node, IsExclusive: p.blocker.isExclusive, Waiter: p.identify(), Blocker: other.identify()}
+			wait := &activity.LockWait{Node: e.Node, Waiter: p.identify(), Blocker: other.identify()}
 			if p.blocker.entry != nil {
 				wait.Key = bytes.Clone(p.blocker.entry.key)
 			}
