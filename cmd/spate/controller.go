@@ -136,6 +136,8 @@ func newControllerCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			return node.runUntilSignal(command, func(ctx context.Context) (err error) {
 				config := controller.Config{Policy: scaling.policy}
+				// A start that takes longer than assumed would get a substitute.
+				config.Policy.NodeStartTime = max(policy.DefaultNodeStartTime, scaling.startDelay)
 				if config.Store, config.Network, err = node.connect(ctx); err != nil {
 					return err
 				}
