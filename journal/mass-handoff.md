@@ -35,6 +35,18 @@ a lock in one leaving partition while it waits for another. Transactions that th
 on a busy machine, the gap's median and p99 were 97 and 152 ms with that, and 138 and 259 ms without. An earlier run with it, on 12 cores
 under heavier contention, gave 300 and 492 ms.
 
+## Open: six slow runs
+
+Six later runs had 12 virtual cores of a machine with a load average of 26 to 51. All missed by far, although an earlier version
+had given 86 / 123 ms and gaps of 98 / 127 ms under similar conditions. Neither the shorter grace nor the number of concurrent moves
+explains it. Whether it is a lack of CPU time or a regression has not been established.
+
+| Version | All moved, s | Worst 5 s p99 without / with moves, ms | Gap, median / p99, ms |
+|---|---|---|---|
+| Current | 2.8, 3.8, 2.5 | 140 / 1,175; 105 / 1,781; 122 / 897 | 558 / 747; 948 / 1,690; 385 / 585 |
+| Grace of 150 ms for all | 2.1, 3.1 | 119 / 712; 145 / 1,190 | 444 / 527; 692 / 1,388 |
+| 8 concurrent moves | 3.1 | 116 / 874 | 618 / 798 |
+
 ## Bytes written
 
 `go test ./internal/sim -run TestMoveWritesNoFile -v -moved-megabytes 256` counts every PUT in the 10 s from one move:
