@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -51,26 +50,6 @@ func formatHeader(columns, parameters []string) string {
 	return strings.TrimSpace(header)
 }
 
-type settings map[string]string
-
-func (s settings) GetSetting(name string) (string, bool) {
-	value, found := s[name]
-	return value, found
-}
-
-func (s settings) SetSetting(name, value string, _ bool) error {
-	s[name] = value
-	return nil
-}
-
-func (s settings) SaveSettings() (restore func()) {
-	saved := maps.Clone(s)
-	return func() {
-		clear(s)
-		maps.Copy(s, saved)
-	}
-}
-
 // client is one session of an engine.
 type client struct {
 	ctx     context.Context
@@ -94,7 +73,7 @@ func newClient(t testing.TB, options sql.Options, schema ...string) *client {
 
 func (c *client) newSession() *client {
 	return &client{c.ctx, c.db, c.engine, sql.Session{
-		User: "postgres", Database: "test", Settings: settings{"search_path": "public"}, TransactionTime: time.Now(),
+		User: "postgres", Database: "test", Settings: pgtest.Settings{"search_path": "public"}, TransactionTime: time.Now(),
 	}}
 }
 

@@ -2,24 +2,17 @@ package sql_test
 
 import (
 	"flag"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"spate/internal/sql"
+	"spate/internal/sql/pgtest"
 )
 
-// A script in testdata has one statement per line, followed by the indented outcome that PostgreSQL 18
-// gave. Parameters follow the statement, each after parameterSeparator. The rows of a statement that
-// does not end with ORDER BY are sorted.
-const (
-	indentation        = "    "
-	parameterSeparator = " <<< "
-)
+// In a script for pgtest.RunScript, parameters follow the statement, each after parameterSeparator. The rows of a
+// statement that does not end with ORDER BY are sorted.
+const parameterSeparator = " <<< "
 
 var updatesScripts = flag.Bool("update", false, "record the outcomes of SPATE_TEST_POSTGRES_DSN in testdata")
 
@@ -42,50 +35,21 @@ func (o outcome) format(text string) []string {
 
 // runScript returns script with the outcomes of db, and reports those that differ if isChecked.
 func runScript(t *testing.T, db database, script string, isChecked bool) string {
-	var recorded strings.Builder
-	lines := strings.Split(strings.TrimSuffix(script, "\n"), "\n")
-	for number := 0; number < len(lines); {
-		line := lines[number]
-		recorded.WriteString(line + "\n")
-		if number++; line == "" || strings.HasPrefix(line, "--") {
-			continue
-		}
-		var expected []string
-		for ; number < len(lines) && strings.HasPrefix(lines[number], indentation); number++ {
-			expected = append(expected, strings.TrimPrefix(lines[number], indentation))
-		}
+	return pgtest.RunScript(t, script, isChecked, func(line string) ([]string, any) {
 		parts := strings.Split(line, parameterSeparator)
 		result := db.run(parts[0], parts[1:]...)
-		actual := result.format(parts[0])
-		if isChecked && !slices.Equal(expected, actual) {
-			t.Errorf("line %d: %s\nexpected: %q\nactual:   %q %v", number-len(expected), line, expected, actual, result.err)
-		}
-		recorded.WriteString(indentation + strings.Join(actual, "\n"+indentation) + "\n")
-	}
-	return recorded.String()
-}
-
-func forEachScript(t *testing.T, run func(t *testing.T, path, script string)) {
-	paths, err := filepath.Glob("testdata/*.sql")
-	require.NoError(t, err)
-	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			script, err := os.ReadFile(path)
-			require.NoError(t, err)
-			run(t, path, string(script))
-		})
-	}
+		return result.format(parts[0]), result.err
+	})
 }
 
 func TestScriptsOnPostgres(t *testing.T) {
-	forEachScript(t, func(t *testing.T, path, script string) {
-		recorded := runScript(t, connectPostgres(t), script, !*updatesScripts)
-		if *updatesScripts {
-			require.NoError(t, os.WriteFile(path, []byte(recorded), 0o644))
-		}
+	pgtest.ForEachScript(t, *updatesScripts, func(t *testing.T, script string) string {
+		return runScript(t, connectPostgres(t), script, !*updatesScripts)
 	})
 }
 
 func TestScripts(t *testing.T) {
-	forEachScript(t, func(t *testing.T, _, script string) { runScript(t, newClient(t, sql.Options{}), script, true) })
+	pgtest.ForEachScript(t, false, func(t *testing.T, script string) string {
+		return runScript(t, newClient(t, sql.Options{}), script, true)
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv/kvtest"
+	"spate/internal/sql/pgtest"
 )
 
 var seedCount = flag.Int("seeds", 4, "number of seeds of TestRandomSchemaChanges")
@@ -88,8 +89,8 @@ func TestRandomSchemaChanges(t *testing.T) {
 			t.Parallel()
 			random, session := rand.New(rand.NewPCG(uint64(seed), 0)), openSession(kvtest.New())
 			var reference runner
-			if dsn := os.Getenv("SPATE_TEST_POSTGRES_DSN"); dsn != "" {
-				reference = connectPostgres(t, dsn)
+			if os.Getenv(pgtest.DSNVariable) != "" {
+				reference = connectPostgres(t)
 			}
 			var history []string
 			for range 400 {

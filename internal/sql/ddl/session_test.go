@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -16,6 +14,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql"
+	"spate/internal/sql/pgtest"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -50,26 +49,6 @@ func formatOutcome(rows []string, output, tag string) []string {
 	return []string{tag}
 }
 
-type settings map[string]string
-
-func (s settings) GetSetting(name string) (string, bool) {
-	value, found := s[name]
-	return value, found
-}
-
-func (s settings) SetSetting(name, value string, _ bool) error {
-	s[name] = value
-	return nil
-}
-
-func (s settings) SaveSettings() (restore func()) {
-	saved := maps.Clone(s)
-	return func() {
-		clear(s)
-		maps.Copy(s, saved)
-	}
-}
-
 // spateSession does what the proxy does for BEGIN, COMMIT, ROLLBACK and single statements.
 type spateSession struct {
 	db          kv.DB
@@ -82,7 +61,7 @@ type spateSession struct {
 
 func newSpateSession(db kv.DB, engine *sql.Engine) *spateSession {
 	return &spateSession{db: db, engine: engine, session: sql.Session{
-		User: "postgres", Database: "test", Settings: settings{"search_path": "public"}, TransactionTime: time.Now(),
+		User: "postgres", Database: "test", Settings: pgtest.Settings{"search_path": "public"}, TransactionTime: time.Now(),
 	}}
 }
 
@@ -141,20 +120,9 @@ func (s *spateSession) executeStatement(ctx context.Context, text string, reques
 type postgresSession struct{ connection *pgconn.PgConn }
 
 // connectPostgres returns a session in a new database.
-func connectPostgres(t *testing.T, dsn string) *postgresSession {
-	config, err := pgconn.ParseConfig(dsn)
-	require.NoError(t, err)
-	admin, err := pgconn.ConnectConfig(t.Context(), config)
-	require.NoError(t, err)
-	config = config.Copy()
-	config.Database, config.RuntimeParams["timezone"] = fmt.Sprintf("spate_ddl_%x", rand.Uint64()), "UTC"
-	require.NoError(t, admin.Exec(t.Context(), "CREATE DATABASE "+config.Database+" TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C'").Close())
-	connection, err := pgconn.ConnectConfig(t.Context(), config)
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		ctx := context.Background()
-		require.NoError(t, errors.Join(connection.Close(ctx), admin.Exec(ctx, "DROP DATABASE "+config.Database+" (FORCE)").Close(), admin.Close(ctx)))
-	})
+func connectPostgres(t *testing.T) *postgresSession {
+	connection := pgtest.Connect(t, nil)
+	require.NoError(t, connection.Exec(t.Context(), "SET timezone = 'UTC'").Close())
 	return &postgresSession{connection}
 }
 

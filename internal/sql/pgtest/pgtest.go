@@ -1,4 +1,4 @@
-// Package pgtest connects differential tests to a reference PostgreSQL server.
+// Package pgtest supports the tests that compare the SQL engine with a reference PostgreSQL server.
 package pgtest
 
 import (
