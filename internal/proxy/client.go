@@ -265,7 +265,7 @@ func (c *client) reportError(err error) {
 
 func (c *client) sendWarning(code sqlerr.Code, message string) {
 	if c.settings.Current.IsNoticeSent("WARNING") {
-		c.output = pgwire.AppendError(c.output, &sqlerr.Error{Severity: "WARNING", Code: code, Message: message})
+		c.output = pgwire.AppendError(c.output, sqlerr.NewWarning(code, "%s", message))
 	}
 }
 

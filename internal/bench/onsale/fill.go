@@ -139,7 +139,7 @@ func (b batch) countRows() int64 { return int64(b.end-b.start) * int64(b.rowsPer
 func (b batch) encodeRows() []byte {
 	var header, trailer string
 	if b.statementName == "copy_tickets" { // in binary format, because hex would double its size
-		header, trailer = "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00", "\xff\xff"
+		header, trailer = pgclient.BinaryCopyHeader, pgclient.BinaryCopyTrailer
 	}
 	data := b.appendRows([]byte(header), b.start)
 	data = slices.Grow(data, len(data)*int(b.end-b.start)+len(trailer))

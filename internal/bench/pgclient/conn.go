@@ -130,6 +130,12 @@ func (c *Conn) ExecSimple(sql string) error {
 	return c.reclaimSocket(ctx, c.pgConn.Exec(ctx, sql).Close())
 }
 
+// The rows of COPY's binary format lie between these.
+const (
+	BinaryCopyHeader  = "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00"
+	BinaryCopyTrailer = "\xff\xff"
+)
+
 // CopyFrom runs a COPY FROM STDIN statement on data.
 func (c *Conn) CopyFrom(statement *Statement, data []byte) error {
 	ctx := context.Background()

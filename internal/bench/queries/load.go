@@ -70,7 +70,7 @@ func appendTextRow(data []byte, values ...int64) []byte {
 // generateItems returns the input of one COPY, for the owners from first up to end.
 func (l itemLoad) generateItems(first, end, itemsPerOwner int) (data []byte) {
 	if l.documentBytes > 0 {
-		data = append(make([]byte, 0, (end-first)*itemsPerOwner*(l.documentBytes+40)), "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00"...)
+		data = append(make([]byte, 0, (end-first)*itemsPerOwner*(l.documentBytes+40)), pgclient.BinaryCopyHeader...)
 	}
 	document, random := make([]byte, l.documentBytes), rand.NewChaCha8([32]byte{byte(first), byte(first >> 8)})
 	for number := first * itemsPerOwner; number < end*itemsPerOwner; number++ {
@@ -89,7 +89,7 @@ func (l itemLoad) generateItems(first, end, itemsPerOwner int) (data []byte) {
 		data = append(data, document...)
 	}
 	if l.documentBytes > 0 {
-		data = append(data, "\xff\xff"...)
+		data = append(data, pgclient.BinaryCopyTrailer...)
 	}
 	return data
 }

@@ -147,9 +147,7 @@ func (c *change) sendNotice(format string, arguments ...any) {
 }
 
 func (c *change) sendWarning(code sqlerr.Code, format string, arguments ...any) {
-	warning := sqlerr.New(code, format, arguments...)
-	warning.Severity = "WARNING"
-	c.host.SendNotice(warning)
+	c.host.SendNotice(sqlerr.NewWarning(code, format, arguments...))
 }
 
 // resolveCreationSchema returns the schema in which to create an object. name may be empty.

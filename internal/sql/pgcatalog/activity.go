@@ -28,9 +28,7 @@ func collectActivity[T any](b *builder, collect func(Activity, context.Context) 
 	}
 	entries, silentNodes := collect(b.host.GetActivity(), b.host.GetContext())
 	if b.err = b.host.GetContext().Err(); b.err == nil && len(silentNodes) > 0 {
-		warning := sqlerr.New(sqlerr.Warning, "%s lacks the rows of nodes %v, which did not answer", b.table.Name, silentNodes)
-		warning.Severity = "WARNING"
-		b.host.SendNotice(warning)
+		b.host.SendNotice(sqlerr.NewWarning(sqlerr.Warning, "%s lacks the rows of nodes %v, which did not answer", b.table.Name, silentNodes))
 	}
 	return entries
 }

@@ -88,7 +88,7 @@ func (r *Runtime) unlockForSession(target advisory.Target, _ kv.WaitPolicy) (boo
 		if target.IsShared {
 			mode = "ShareLock"
 		}
-		r.SendNotice(&sqlerr.Error{Severity: "WARNING", Code: "01000", Message: "you don't own a lock of type " + mode})
+		r.SendNotice(sqlerr.NewWarning(sqlerr.Warning, "you don't own a lock of type %s", mode))
 	}
 	return isReleased, nil
 }

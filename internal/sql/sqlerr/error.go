@@ -36,6 +36,13 @@ func New(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
+// NewWarning is New for a notice of severity WARNING.
+func NewWarning(code Code, format string, arguments ...any) *Error {
+	warning := New(code, format, arguments...)
+	warning.Severity = "WARNING"
+	return warning
+}
+
 // NewUnsupported returns the 0A000 error "<construct> is not supported".
 func NewUnsupported(format string, arguments ...any) *Error {
 	return New(FeatureNotSupported, format+" is not supported", arguments...)
