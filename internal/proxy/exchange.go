@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -144,37 +143,6 @@ func (c *client) buildRequest(isLast bool) {
 	}
 }
 
-// predictRoute places a first request by the route that its first statement is expected to use.
-func (c *client) predictRoute(first *step) {
-	e, q := &c.exchange, first.statement.query
-	if e.request.Placement = session.Placement_BY_FIRST_KEY; q.isCopy {
-		e.request.Placement = session.Placement_ANY_NODE
-		return
-	}
-	e.learner, e.literalTypes = &q.learner, nil
-	if c.binding.Decode(first.portal.binding) != nil || len(c.binding.Parameters) == 0 {
-		var shape string
-		shape, e.literalTypes = extractLiterals(first.portal.statement.query.definition.Text, &c.binding)
-		e.learner = c.proxy.queries.getShapeLearner(shape)
-	}
-	e.request.NeedsHomeRoute = e.learner.needsSample()
-	if e.route = e.learner.appendRoute(e.route[:0], &c.binding); len(e.route) > 0 {
-		e.request.Route, e.request.Placement = e.route, session.Placement_BY_ROUTE
-	}
-}
-
-// learnRoute compares the prediction with the home route in reply.
-func (c *client) learnRoute(reply *session.Reply) {
-	e, q := &c.exchange, c.batch.steps[c.batch.firstExecute-1].statement.query
-	parameterTypes := e.literalTypes
-	if e.learner == &q.learner {
-		for _, oid := range session.DecodeTypes(q.description.Load().GetParameterTypes()) {
-			parameterTypes = append(parameterTypes, types.LookupOID(oid))
-		}
-	}
-	e.learner.observe(reply.Route, e.route, &c.binding, parameterTypes)
-}
-
 // sendRequest sends the batch, unless sendAhead has, and returns its first reply, which is valid until the next call.
 func (c *client) sendRequest(isLast bool) (*session.Reply, error) {
 	e := &c.exchange
@@ -198,77 +166,6 @@ func (c *client) beginTransaction(l *link) {
 	t := &c.transaction
 	t.link, t.id = l, l.lastTransaction.Add(1)
 	c.exchange.request.Transaction = t.id
-}
-
-// sendFirstRequest finds a node that runs the first request of a transaction.
-func (c *client) sendFirstRequest() (*session.Reply, error) {
-	request, t, start := &c.exchange.request, &c.transaction, c.exchange.start
-	for handBackCount, rerunCount := 0, 0; ; {
-		if !c.exchange.isSentAhead {
-			l, err := c.waitForLink(start)
-			if err != nil {
-				return nil, err
-			}
-			c.beginTransaction(l)
-		}
-		l := t.link
-		reply, err := c.callNode(nil)
-		switch {
-		case errors.Is(err, errNodeLost) && rerunCount < maxReruns:
-			rerunCount++
-			c.proxy.Counters.Reruns.Add(1)
-			// The node's last silence counts as waiting (I12). The time in which it worked, and a lookup, do not.
-			waited := min(time.Since(start), time.Duration(l.silenceNanos.Load()))
-			start, request.WaitedNanos = time.Now().Add(-waited), int64(waited)
-			continue
-		case err != nil || reply.State != session.Reply_HANDED_BACK:
-			return reply, err
-		}
-		t.link = nil
-		c.proxy.Counters.Redirects.Add(1)
-		if located := (&cluster.Range{}); len(reply.Range) > 0 && located.UnmarshalVT(reply.Range) == nil {
-			c.proxy.router.cluster.Learn(located)
-		}
-		if len(reply.Route) > 0 {
-			request.Route, request.Placement = reply.Route, session.Placement_BY_ROUTE
-		}
-		if handBackCount++; handBackCount >= maxHandBacks {
-			request.Placement = session.Placement_THIS_NODE
-		}
-		request.WaitedNanos = int64(time.Since(start))
-	}
-}
-
-// waitForLink returns the link on which to send a first request, whose wait began at start (I12).
-func (c *client) waitForLink(start time.Time) (*link, error) {
-	e, r := &c.exchange, c.proxy.router
-	if e.isCancelled.Load() {
-		return nil, context.Canceled
-	}
-	remaining := session.MaxPartitionWait - time.Duration(e.request.WaitedNanos)
-	if l := r.findLink(&e.request); l != nil && remaining > 0 {
-		return l, nil
-	}
-	timer := time.NewTimer(session.MaxPartitionWait - time.Since(start))
-	defer timer.Stop()
-	for remaining > 0 {
-		changed := r.getChanged()
-		if l := r.findLink(&e.request); l != nil {
-			e.request.WaitedNanos = int64(time.Since(start))
-			return l, nil
-		}
-		select {
-		case <-changed:
-		case <-e.cancelled:
-			if e.isCancelled.Load() {
-				return nil, context.Canceled
-			}
-		case <-timer.C:
-			remaining = 0
-		}
-	}
-	c.proxy.Counters.UnavailableErrors.Add(1)
-	return nil, errUnavailable
 }
 
 // continueRequest returns the reply that follows a partial one.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"spate/internal/kv"
@@ -17,16 +16,6 @@ import (
 )
 
 const (
-	// maxAttempts bounds how often one request runs. A retry keeps its priority and locks what it reads,
-	// so few are needed.
-	maxAttempts = 100
-	// lockReadsAfter is the number of conflicts after which a transaction locks what it reads.
-	lockReadsAfter = 2
-	// moveRetryWindow is how long a request is retried for a moving partition. The last attempt may itself
-	// wait for the rest of MaxPartitionWait.
-	moveRetryWindow = MaxPartitionWait / 5
-	// replyMargin is the part of MaxPartitionWait that is left for the last attempt and the reply.
-	replyMargin = 100 * time.Millisecond
 	// maxReceiptBytes bounds the result that is stored in the log with a commit.
 	maxReceiptBytes   = 8 << 10
 	stackReserveBytes = 8 << 10
@@ -136,122 +125,6 @@ func (w *worker) loadSession() {
 	loadSequences(&w.session.Sequences, w.request.Sequences)
 	w.restart.locks = decodeLocks(w.request.Locks)
 	w.session.Locks.Load(w.restart.locks)
-}
-
-// runWithRetries returns the last reply of the request.
-func (w *worker) runWithRetries() *Reply {
-	options := kv.Options{
-		Deferrable: w.settings.IsDeferrable && w.settings.IsReadOnly,
-		Redirect:   w.request.Placement == Placement_BY_FIRST_KEY,
-		// The replies of an interactive transaction would wait for the previous holder's outcome anyway.
-		MayTakeOverLocks: w.request.IsFirst && w.request.IsLast,
-		// The input of COPY, which runs on any node, cannot be read again.
-		IsRerunnable: w.request.IsFirst && w.request.IsLast && w.request.Placement != Placement_ANY_NODE,
-	}
-	if waited := time.Duration(w.request.WaitedNanos); waited > 0 {
-		options.OwnerDeadline = w.arrival.Add(max(MaxPartitionWait-waited-replyMargin, replyMargin))
-	}
-	var err error
-	switch {
-	case w.deferred.retry != nil:
-		err, w.deferred.retry = w.deferred.retry, nil
-	case w.request.IsFirst:
-		err = w.begin(options)
-	default:
-		err = w.updateSavepoints()
-	}
-	for attemptCount, conflictCount := 1, 0; ; attemptCount++ {
-		var reply *Reply
-		if err == nil {
-			if reply, err = w.runAttempt(); err == nil {
-				return reply
-			}
-		}
-		if redirect, ok := errors.AsType[*kv.RedirectError](err); ok && w.canHandBack() && redirect.Route != nil {
-			located, _ := w.server.config.Node.Locate(redirect.Route)
-			return newHandBack(redirect.Route, located)
-		} else if ok && w.isRedirectable() && w.restart.isValid {
-			options.Redirect = false
-			err = w.stayOnThisNode(options)
-			continue
-		}
-		retry, ok := errors.AsType[*kv.RetryError](err)
-		if !ok || !w.isRetryAllowed(retry, attemptCount) {
-			return w.newFailureReply(err)
-		}
-		if retry.Cause == kv.Move {
-			if reply := w.handBackIfMoved(); reply != nil {
-				return reply
-			}
-		} else if retry.Cause != kv.Cascade {
-			conflictCount++
-		}
-		w.server.Counters.Retries.Add(1)
-		w.pauseBeforeRetry(attemptCount)
-		if w.canRerun() {
-			options.LockReads = conflictCount >= lockReadsAfter
-			w.restart = restartPoint{isValid: true, state: settings.State{Current: w.settings, Session: w.settings}, locks: decodeLocks(w.request.Locks)}
-			w.rewind()
-			err = w.begin(options)
-			continue
-		}
-		if w.txn.RestartFrom(w.ctx, w.restart.savepoint) != nil {
-			return w.newFailureReply(err)
-		}
-		w.rewind()
-		err = nil
-	}
-}
-
-// canRerun reports whether the client has seen nothing of the transaction.
-func (w *worker) canRerun() bool { return w.request.IsFirst && !w.output.hasSent }
-
-// canHandBack reports whether the request may still go to another node. The proxy counts the time that it has
-// run here as a wait for a partition.
-func (w *worker) canHandBack() bool { return w.canRerun() && time.Since(w.arrival) < moveRetryWindow }
-
-func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int) bool {
-	switch {
-	case attemptCount >= maxAttempts || w.ctx.Err() != nil || retry.Cause == kv.Overload:
-		return false
-	case retry.Cause == kv.Deadlock && len(w.request.Locks) > 0 && attemptCount > lockReadsAfter:
-		return false // a retry keeps the session-level locks, so a deadlock through them recurs
-	case !w.canRerun() && !w.restart.isValid:
-		return false
-	}
-	return retry.Cause != kv.Move || time.Since(w.arrival)+time.Duration(w.request.WaitedNanos) < moveRetryWindow
-}
-
-// handBackIfMoved returns a reply if the transaction's route now belongs to another node.
-func (w *worker) handBackIfMoved() *Reply {
-	route := w.request.Route
-	if len(route) == 0 && w.txn != nil {
-		route = w.txn.GetHomeRoute()
-	}
-	if !w.canRerun() || len(route) == 0 {
-		return nil
-	}
-	if located, isLocal := w.server.config.Node.Locate(route); !isLocal {
-		return newHandBack(route, located)
-	}
-	return nil
-}
-
-// pauseBeforeRetry waits for a random time that grows with attemptCount, without the locks of a
-// transaction that starts again.
-func (w *worker) pauseBeforeRetry(attemptCount int) {
-	if attemptCount > lockReadsAfter+1 {
-		if w.canRerun() && w.txn != nil {
-			w.txn.Rollback()
-		}
-		time.Sleep(rand.N(time.Duration(min(attemptCount, 20)) * time.Millisecond))
-	}
-}
-
-func (w *worker) rewind() {
-	w.nextStep, w.state, w.session.Locks.Held = w.restart.step, w.restart.state, w.restart.locks
-	w.session.RollBackTo(w.restart.savepoint)
-	w.output.truncate(w.restart.resultCount)
 }
 
 func (w *worker) begin(options kv.Options) (err error) {
@@ -439,46 +312,4 @@ func isTransactionError(err error) bool {
 	_, isRedirect := errors.AsType[*kv.RedirectError](err)
 	_, isUnconfirmed := errors.AsType[outputError](err)
 	return isRetry || isRedirect || isUnconfirmed || sqlerr.GetCode(err) == sqlerr.InternalError
-}
-
-// GetSetting implements sql.Settings.
-func (w *worker) GetSetting(name string) (string, bool) { return w.state.Current.Get(name) }
-
-// SetSetting implements sql.Settings.
-func (w *worker) SetSetting(name, value string, isLocal bool) error {
-	if err := w.state.SetAfterQuery(name, value, isLocal); err != nil {
-		return err
-	}
-	return w.output.addSettingChange(&SettingChange{Name: name, Value: value, IsLocal: isLocal})
-}
-
-// SaveSettings implements sql.Settings.
-func (w *worker) SaveSettings() (restore func()) {
-	state, changeCount := w.state, w.output.countSettingChanges()
-	return func() {
-		w.state = state
-		w.output.truncateSettingChanges(changeCount)
-	}
-}
-
-func loadSequences(state *sql.SequenceState, saved *Sequences) {
-	clear(state.Values)
-	state.Last, state.IsChanged = saved.GetLastId(), false
-	for index := range min(len(saved.GetIds()), len(saved.GetValues())) {
-		if state.Values == nil {
-			state.Values = map[types.OID]int64{}
-		}
-		state.Values[saved.Ids[index]] = saved.Values[index]
-	}
-}
-
-func saveSequences(state *sql.SequenceState) *Sequences {
-	if !state.IsChanged {
-		return nil
-	}
-	saved := &Sequences{LastId: state.Last}
-	for id, value := range state.Values {
-		saved.Ids, saved.Values = append(saved.Ids, id), append(saved.Values, value)
-	}
-	return saved
 }

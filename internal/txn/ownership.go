@@ -1,101 +1,17 @@
 package txn
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"iter"
-	"slices"
-	"sort"
 	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/hlc"
-	"spate/internal/keys"
 	"spate/internal/nodestate"
 	"spate/internal/partition"
 )
 
 const announcementTimeout = 150 * time.Millisecond
-
-// closingRoutes are routes in which only transactions that already hold a lock there may take another.
-// Engine.closing ascends by route.
-type closingRoutes struct {
-	spans       []keys.Span
-	isAnnounced bool
-	// drain is set while a release waits for the locks in spans.
-	drain *drain
-}
-
-// searchClosing returns the index of the first element of e.closing that ends above route.
-func (e *Engine) searchClosing(route []byte) int {
-	return sort.Search(len(e.closing), func(index int) bool {
-		spans := e.closing[index].spans
-		return bytes.Compare(spans[len(spans)-1].End, route) > 0
-	})
-}
-
-func getRoutes(span keys.Span) keys.Span {
-	if span.End == nil {
-		span.End = keys.Next(span.Start)
-	}
-	return keys.Span{Start: keys.GetRoute(span.Start), End: keys.GetRoute(span.End)}
-}
-
-func (c *closingRoutes) containsKey(key []byte) bool {
-	return slices.ContainsFunc(c.spans, func(span keys.Span) bool { return span.Contains(keys.GetRoute(key)) })
-}
-
-func (c *closingRoutes) overlapsKeys(span keys.Span) bool {
-	return slices.ContainsFunc(c.spans, getRoutes(span).Overlaps)
-}
-
-func (c *closingRoutes) isLockedBy(p *participant) bool {
-	return slices.ContainsFunc(p.holds, func(h *hold) bool { return c.containsKey(h.entry.key) }) ||
-		slices.ContainsFunc(p.rangeLocks, func(lock *rangeLock) bool { return c.overlapsKeys(lock.span) }) ||
-		p.spill != nil && slices.ContainsFunc(p.listPinnedSpans(), c.overlapsKeys)
-}
-
-// findClosing returns the closing routes that contain key, or nil.
-func (e *Engine) findClosing(key []byte) *closingRoutes {
-	if index := e.searchClosing(keys.GetRoute(key)); index < len(e.closing) && e.closing[index].containsKey(key) {
-		return e.closing[index]
-	}
-	return nil
-}
-
-// listClosing yields the closing routes that overlap the keys of span.
-func (e *Engine) listClosing(span keys.Span) iter.Seq[*closingRoutes] {
-	return func(yield func(*closingRoutes) bool) {
-		routes := getRoutes(span)
-		for _, c := range e.closing[e.searchClosing(routes.Start):] {
-			if bytes.Compare(c.spans[0].Start, routes.End) >= 0 || slices.ContainsFunc(c.spans, routes.Overlaps) && !yield(c) {
-				return
-			}
-		}
-	}
-}
-
-func (p *participant) mustYieldToRelease(key []byte) bool {
-	c := p.engine.findClosing(key)
-	return c != nil && !c.isLockedBy(p)
-}
-
-func (p *participant) mustYieldRangeToRelease(span keys.Span) bool {
-	for c := range p.engine.listClosing(span) {
-		if !c.isLockedBy(p) {
-			return true
-		}
-	}
-	return false
-}
-
-// hasReadClosingRoutes reports whether a prepare would add p to the transactions that a release waits for.
-func (p *participant) hasReadClosingRoutes() bool {
-	return len(p.engine.closing) > 0 &&
-		slices.ContainsFunc(p.reads, func(tracked trackedRead) bool { return p.mustYieldRangeToRelease(tracked.span) })
-}
 
 // DescribeInputs returns the descriptors of the inputs of intent and the size of their unflushed rows.
 func (e *Engine) DescribeInputs(intent *cluster.Intent) (descriptors []*partition.Descriptor, unflushedBytes int64, err error) {
@@ -106,37 +22,6 @@ func (e *Engine) DescribeInputs(intent *cluster.Intent) (descriptors []*partitio
 		descriptors, unflushedBytes = append(descriptors, input.GetDescriptor()), unflushedBytes+input.MemoryBytes()
 	}
 	return descriptors, unflushedBytes, err
-}
-
-// closeRoutes stops new locks in the outputs of intent that go to other nodes. It requires e.mu, as does reopenRoutes.
-func (e *Engine) closeRoutes(intent *cluster.Intent) (*closingRoutes, error) {
-	if _, _, err := e.state.FindInputs(intent); err != nil {
-		return nil, err
-	}
-	closing := &closingRoutes{}
-	for _, output := range intent.Outputs {
-		if output.Owner != e.Node {
-			closing.spans = append(closing.spans, output.Span())
-		}
-	}
-	// These routes replace those of an announcement, which keeps e.closing disjoint.
-	inputs := keys.Span{Start: intent.Inputs[0].Start, End: intent.Inputs[len(intent.Inputs)-1].End}
-	overlaps := func(other *closingRoutes) bool {
-		return inputs.Overlaps(keys.Span{Start: other.spans[0].Start, End: other.spans[len(other.spans)-1].End})
-	}
-	if slices.ContainsFunc(e.closing, func(other *closingRoutes) bool { return !other.isAnnounced && overlaps(other) }) {
-		return nil, errors.New("the range is being released already")
-	}
-	e.closing = slices.DeleteFunc(e.closing, overlaps)
-	if len(closing.spans) > 0 {
-		e.closing = slices.Insert(e.closing, e.searchClosing(closing.spans[0].Start), closing)
-	}
-	return closing, nil
-}
-
-func (e *Engine) reopenRoutes(closing *closingRoutes) {
-	e.closing = slices.DeleteFunc(e.closing, func(other *closingRoutes) bool { return other == closing })
-	e.wakeStalled()
 }
 
 // Announce starts the drain for an intent that may never be recorded. Nothing is logged, and the routes reopen

@@ -223,13 +223,3 @@ func (t *Txn) scanRound(ctx context.Context, scan *kv.ScanRequest, reduction []b
 	}
 	return calls, t.advance(ctx, advanceTo)
 }
-
-// markLarge tells every participant, once t has written largeTransactionBytes, that moves must not abort t: that would
-// waste much work, and the input of a COPY cannot be read again.
-func (t *Txn) markLarge(ctx context.Context) error {
-	if t.isLarge || t.writtenBytes < largeTransactionBytes {
-		return nil
-	}
-	t.isLarge = true
-	return t.joinNodes(ctx, t.listNodes(func(*remote) bool { return true }))
-}

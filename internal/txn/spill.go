@@ -274,6 +274,16 @@ func (p *participant) spillHolds() {
 	s.retainedBytes = p.memoryBytes
 }
 
+// markLarge tells every participant, once t has written largeTransactionBytes, that moves must not abort t: that would
+// waste much work, and the input of a COPY cannot be read again.
+func (t *Txn) markLarge(ctx context.Context) error {
+	if t.isLarge || t.writtenBytes < largeTransactionBytes {
+		return nil
+	}
+	t.isLarge = true
+	return t.joinNodes(ctx, t.listNodes(func(*remote) bool { return true }))
+}
+
 // isNewRow reports whether a write replaces every column and the existence of a row, as an insert does.
 func isNewRow(kind partition.Kind, columns row.Mask) bool {
 	return kind == partition.Put && columns == row.AllColumns

@@ -1,0 +1,48 @@
+package session
+
+import (
+	"spate/internal/sql"
+	"spate/internal/sql/types"
+)
+
+// GetSetting implements sql.Settings.
+func (w *worker) GetSetting(name string) (string, bool) { return w.state.Current.Get(name) }
+
+// SetSetting implements sql.Settings.
+func (w *worker) SetSetting(name, value string, isLocal bool) error {
+	if err := w.state.SetAfterQuery(name, value, isLocal); err != nil {
+		return err
+	}
+	return w.output.addSettingChange(&SettingChange{Name: name, Value: value, IsLocal: isLocal})
+}
+
+// SaveSettings implements sql.Settings.
+func (w *worker) SaveSettings() (restore func()) {
+	state, changeCount := w.state, w.output.countSettingChanges()
+	return func() {
+		w.state = state
+		w.output.truncateSettingChanges(changeCount)
+	}
+}
+
+func loadSequences(state *sql.SequenceState, saved *Sequences) {
+	clear(state.Values)
+	state.Last, state.IsChanged = saved.GetLastId(), false
+	for index := range min(len(saved.GetIds()), len(saved.GetValues())) {
+		if state.Values == nil {
+			state.Values = map[types.OID]int64{}
+		}
+		state.Values[saved.Ids[index]] = saved.Values[index]
+	}
+}
+
+func saveSequences(state *sql.SequenceState) *Sequences {
+	if !state.IsChanged {
+		return nil
+	}
+	saved := &Sequences{LastId: state.Last}
+	for id, value := range state.Values {
+		saved.Ids, saved.Values = append(saved.Ids, id), append(saved.Values, value)
+	}
+	return saved
+}
