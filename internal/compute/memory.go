@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Unless garbage may take garbagePercent of Go's memory limit, the collector runs almost without a break.
+	// Unless garbage may take garbagePercent of Go's memory limit, the collector runs almost continuously.
 	garbagePercent = 15
 	// The cache keeps at least 1/minCacheDivisor of its share.
 	minCacheDivisor = 4

@@ -214,8 +214,8 @@ type suspicion struct {
 	reason string
 }
 
-// census counts the live nodes by what their heartbeats show.
-type census struct{ live, late, stalled, advancing int }
+// nodeCounts counts the live nodes by what their heartbeats show.
+type nodeCounts struct{ live, late, stalled, advancing int }
 
 // check returns the nodes to seal, and those whose silence or stall a probe could explain.
 func (m *monitor) check(now time.Time, view *cluster.View) (suspicions []suspicion, late []*cluster.Node) {
@@ -230,7 +230,7 @@ func (m *monitor) check(now time.Time, view *cluster.View) (suspicions []suspici
 		}
 	}
 	m.updateResolvedBefore(now, view)
-	var counts census
+	var counts nodeCounts
 	for _, node := range view.Nodes {
 		state := m.nodes[node.Id]
 		if !node.IsLive() || state.isSuspected {
@@ -276,7 +276,7 @@ func (m *monitor) check(now time.Time, view *cluster.View) (suspicions []suspici
 }
 
 // diagnose returns why the node should be sealed, or "". A certain failure is exempt from the rate limit.
-func (m *monitor) diagnose(now time.Time, node *health, counts census) (reason string, isCertain bool) {
+func (m *monitor) diagnose(now time.Time, node *health, counts nodeCounts) (reason string, isCertain bool) {
 	heartbeatGap := now.Sub(node.heardAt)
 	silence := min(heartbeatGap, now.Sub(node.loggedAt))
 	isExplained := counts.late > 1 && 2*counts.late > counts.live || node.heardAt.Sub(node.overloadedAt) < overloadMemory

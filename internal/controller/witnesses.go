@@ -86,7 +86,7 @@ func (l *leader) removeForeignWitnesses(view *cluster.View) {
 	}
 	defer time.AfterFunc(revocationWarningDelay, func() {
 		l.Logger.Error("failovers wait until one of the previous controllers, or every compute node, answers or refuses a connection; "+
-			"if their machines are gone for good, restart this controller once with --witness-timeout", "witnesses", view.Witnesses.Members)
+			"if their machines are permanently lost, restart this controller once with --witness-timeout", "witnesses", view.Witnesses.Members)
 	}).Stop()
 	coversAllNodes, err := witness.Revoker{Network: l.Network, HasExited: l.hasExited}.Revoke(ctx, view)
 	if l.ctx.Err() != nil {

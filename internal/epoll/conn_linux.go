@@ -18,7 +18,7 @@ import (
 // its deadlines. Its system calls never block, so they bypass Go's scheduler.
 type Conn struct {
 	descriptor int // -1 once closed
-	// isReadable is set by an event, and cleared by a read that empties the socket, so no read is in vain. The end of
+	// isReadable is set by an event, and cleared by a read that empties the socket, so no read gets EAGAIN. The end of
 	// the stream raises no event after the data that precedes it has been read, so isHungUp stays set.
 	isReadable, isHungUp, isWritable atomic.Bool
 	// isWaiting asks for a signal on wake.

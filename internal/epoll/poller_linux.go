@@ -102,7 +102,7 @@ func (p *Poller) setArmed(isArmed bool) error {
 	return unix.EpollCtl(p.triggerDescriptor, unix.EPOLL_CTL_MOD, p.descriptor, &event)
 }
 
-// notifyConns may notify a connection that has reused a descriptor, which then reads once in vain.
+// notifyConns may notify a connection that has reused a descriptor, whose next read then gets EAGAIN.
 func (p *Poller) notifyConns(events []unix.EpollEvent) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -151,7 +151,7 @@ func (p *participant) readCatalog(result *Result) blocker {
 	}
 	if p.validateCatalog(now, result); result.Status == Result_OK {
 		use := &p.txn.catalog
-		p.dependency = max(p.dependency, catalog.lastChange)
+		p.observedStamp = max(p.observedStamp, catalog.lastChange)
 		if use.stamp = now; use.committed != catalog.current {
 			use.committed, use.changed = catalog.current, nil
 		}

@@ -144,24 +144,24 @@ func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
 	return nil
 }
 
-// ballot counts the votes for a transaction whose local participant is prepared. Engine.mu guards it.
-type ballot struct {
+// voteCounter counts the votes for a transaction whose local participant is prepared. Engine.mu guards it.
+type voteCounter struct {
 	participant  *participant
 	missingCount int
 	commit       hlc.Timestamp
 }
 
-func (b *ballot) addVote(timestamp hlc.Timestamp) {
-	b.commit = max(b.commit, timestamp)
-	if b.missingCount--; b.missingCount == 0 {
-		b.participant.decide(b.commit, nil)
+func (c *voteCounter) addVote(timestamp hlc.Timestamp) {
+	c.commit = max(c.commit, timestamp)
+	if c.missingCount--; c.missingCount == 0 {
+		c.participant.decide(c.commit, nil)
 	}
 }
 
 // addReply never aborts on a timeout: a vote that does not arrive is resolved from the participant or its
 // sealed log (I9).
-func (b *ballot) addReply(result *Result, err error) {
-	e, p := b.participant.engine, b.participant
+func (c *voteCounter) addReply(result *Result, err error) {
+	e, p := c.participant.engine, c.participant
 	if err == nil && result.GetHint() != nil {
 		e.Cluster.Learn(result.Hint)
 	}
@@ -173,7 +173,7 @@ func (b *ballot) addReply(result *Result, err error) {
 	case result.GetStatus() != Result_OK:
 		p.decide(0, &kv.RetryError{Cause: kv.Cause(min(result.Cause, uint32(kv.SchemaChange))), Detail: result.Detail})
 	default:
-		b.addVote(result.GetTimestamp())
+		c.addVote(result.GetTimestamp())
 	}
 }
 
@@ -182,7 +182,7 @@ func (b *ballot) addReply(result *Result, err error) {
 func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 	e, p, barrier := t.engine, &t.local, wal.Barrier{Stamp: proposal}
 	t.isFinished = true
-	votes := &ballot{participant: p, missingCount: 1}
+	votes := &voteCounter{participant: p, missingCount: 1}
 	if len(t.remotes) > 0 {
 		votes.missingCount += len(t.remotes) + 1
 		e.Log.Notify(barrier, func(err error) { votes.addReply(nil, err) })

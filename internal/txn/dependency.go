@@ -45,7 +45,7 @@ func (p *participant) takeOverLock(op *request, entry *lockEntry) bool {
 	taken.previous, entry.exclusive = previous, taken
 	if dependency := previous.owner; !slices.Contains(p.dependencies, dependency) {
 		p.dependencies, dependency.dependents = append(p.dependencies, dependency), append(dependency.dependents, p)
-		p.dependency = max(p.dependency, dependency.proposal)
+		p.observedStamp = max(p.observedStamp, dependency.proposal)
 	}
 	p.engine.Statistics.LockTakeovers.Add(1)
 	return true

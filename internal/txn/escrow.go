@@ -14,7 +14,7 @@ const (
 	unbounded       = 1 << 62
 )
 
-// counter is one transaction's stake in one integer column of a row.
+// counter is one transaction's reservation in one integer column of a row.
 type counter struct {
 	column row.ColumnID
 	// change spans every net amount that the transaction can commit, rollbacks to savepoints included.
@@ -24,16 +24,16 @@ type counter struct {
 	guard kv.Interval
 }
 
-// getLimit returns the interval in which the committed value plus the changes of all stakes must lie. A
-// guard excludes the change of its own stake, so that is added back.
+// getLimit returns the interval in which the committed value plus the changes of all reservations must lie. A
+// guard excludes the change of its own reservation, so that is added back.
 func (c *counter) getLimit() kv.Interval { return addIntervals(c.guard, c.change) }
 
-// columnTotal combines the stakes in one column of a row.
+// columnTotal combines the reservations in one column of a row.
 type columnTotal struct {
 	column row.ColumnID
 	// change is the sum of their changes.
 	change kv.Interval
-	// limit lies within the limit of each. It may still reflect stakes that have ended.
+	// limit lies within the limit of each. It may still reflect reservations that have ended.
 	limit kv.Interval
 }
 
@@ -59,38 +59,38 @@ func (h *hold) findCounter(column row.ColumnID) *counter {
 	return nil
 }
 
-// extendCounter narrows the guard of the stake in column, and widens its change to include netAmount.
+// extendCounter narrows the guard of the reservation in column, and widens its change to include netAmount.
 func (h *hold) extendCounter(column row.ColumnID, guard kv.Interval, netAmount int64) {
-	stake, total := h.findCounter(column), h.entry.getTotal(column)
-	if stake == nil {
+	reservation, total := h.findCounter(column), h.entry.getTotal(column)
+	if reservation == nil {
 		h.counters = append(h.counters, counter{column: column, guard: guard})
-		stake = &h.counters[len(h.counters)-1]
+		reservation = &h.counters[len(h.counters)-1]
 	}
-	change := kv.Interval{Min: min(stake.change.Min, netAmount), Max: max(stake.change.Max, netAmount)}
-	total.change = addIntervals(subtractIntervals(total.change, stake.change), change)
-	stake.guard, stake.change = intersect(stake.guard, guard), change
-	total.limit = intersect(total.limit, stake.getLimit())
+	change := kv.Interval{Min: min(reservation.change.Min, netAmount), Max: max(reservation.change.Max, netAmount)}
+	total.change = addIntervals(subtractIntervals(total.change, reservation.change), change)
+	reservation.guard, reservation.change = intersect(reservation.guard, guard), change
+	total.limit = intersect(total.limit, reservation.getLimit())
 }
 
 func (h *hold) releaseCounters() {
-	for _, stake := range h.counters {
-		total := h.entry.getTotal(stake.column)
-		total.change = subtractIntervals(total.change, stake.change)
+	for _, reservation := range h.counters {
+		total := h.entry.getTotal(reservation.column)
+		total.change = subtractIntervals(total.change, reservation.change)
 	}
 }
 
-// computeLimit returns the exact limit of the stakes in column other than that of own, which may be nil.
-// It also drops the stakes that have ended from the column's total.
+// computeLimit returns the exact limit of the reservations in column other than that of own, which may be nil.
+// It also drops the reservations that have ended from the column's total.
 func (entry *lockEntry) computeLimit(column row.ColumnID, own *hold) kv.Interval {
 	limit, total := newUnboundedInterval(), entry.getTotal(column)
 	for _, other := range entry.holds {
-		if stake := other.findCounter(column); stake != nil && other != own {
-			limit = intersect(limit, stake.getLimit())
+		if reservation := other.findCounter(column); reservation != nil && other != own {
+			limit = intersect(limit, reservation.getLimit())
 		}
 	}
 	total.limit = limit
-	if stake := own.findCounter(column); stake != nil {
-		total.limit = intersect(limit, stake.getLimit())
+	if reservation := own.findCounter(column); reservation != nil {
+		total.limit = intersect(limit, reservation.getLimit())
 	}
 	return limit
 }
@@ -132,8 +132,8 @@ func (p *participant) inspectColumn(entry *lockEntry, column row.ColumnID, commi
 	}
 	state.possible = addIntervals(state.possible, entry.getTotal(column).change)
 	own := p.findHold(entry)
-	if stake := own.findCounter(column); stake != nil {
-		state.possible = subtractIntervals(state.possible, stake.change)
+	if reservation := own.findCounter(column); reservation != nil {
+		state.possible = subtractIntervals(state.possible, reservation.change)
 	}
 	if write := own.getVisibleWrite(0); write != nil {
 		state.own = row.FindField(write.value, column).Integer

@@ -44,13 +44,13 @@ func (p *participant) acceptSnapshotRead(owned *nodestate.Owned, result *Result)
 		result.Status, result.AdvanceTo = Result_SNAPSHOT_TOO_OLD, max(result.AdvanceTo, required)
 		return false
 	}
-	p.dependency = max(p.dependency, p.read.NewestProposal)
+	p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
 	return true
 }
 
 // acceptLatestRead makes the snapshot reach the versions in p.read, which a lock now keeps the latest.
 func (p *participant) acceptLatestRead(owned *nodestate.Owned, result *Result) {
-	p.dependency = max(p.dependency, p.read.NewestProposal)
+	p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
 	result.AdvanceTo = max(result.AdvanceTo, p.read.NewestCommit, owned.OldestSnapshot())
 }
 
@@ -158,7 +158,7 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 			p.trackRead(op, keys.Span{Start: key}, columns)
 		}
 	case kv.Unlocked:
-		p.dependency = max(p.dependency, read.NewestProposal)
+		p.observedStamp = max(p.observedStamp, read.NewestProposal)
 	case kv.Shared:
 		p.addHold(entry, key, true).lockShared(columns)
 		p.acceptLatestRead(owned, result)

@@ -59,8 +59,8 @@ type participant struct {
 	snapshot hlc.Timestamp
 	// reading is this node's clock at first contact (I10).
 	reading hlc.Timestamp
-	// dependency is at or above the stamp of every record that the transaction has observed.
-	dependency hlc.Timestamp
+	// observedStamp is at or above the stamp of every record that the transaction has observed.
+	observedStamp hlc.Timestamp
 
 	holds      []*hold
 	rangeLocks []*rangeLock
@@ -113,7 +113,7 @@ type participant struct {
 func (p *participant) start() {
 	e := p.engine
 	p.reading = e.Log.StartRead()
-	p.dependency, p.activeIndex = e.catalog.lastChange, len(e.active)
+	p.observedStamp, p.activeIndex = e.catalog.lastChange, len(e.active)
 	e.active = append(e.active, p)
 }
 
@@ -146,7 +146,7 @@ func (p *participant) end(failure *kv.RetryError) {
 }
 
 func (p *participant) getBarrier() wal.Barrier {
-	return wal.Barrier{Stamp: p.dependency, Snapshot: p.snapshot, Arrival: p.reading}
+	return wal.Barrier{Stamp: p.observedStamp, Snapshot: p.snapshot, Arrival: p.reading}
 }
 
 // retain returns a copy of data that never changes.
@@ -260,7 +260,7 @@ func (p *participant) useOwned(owned *nodestate.Owned, route []byte, result *Res
 		result.Status, result.Hint = Result_NOT_OWNER, p.engine.Cluster.Locate(route)
 		return nil
 	}
-	p.dependency = max(p.dependency, owned.AcquiredAt)
+	p.observedStamp = max(p.observedStamp, owned.AcquiredAt)
 	p.countUse(owned, route, result)
 	return owned
 }

@@ -257,7 +257,7 @@ func (p *participant) protectScan(op *request, owned *nodestate.Owned, covered k
 			p.trackRead(op, covered, columns)
 		}
 	case kv.Unlocked:
-		p.dependency = max(p.dependency, p.read.NewestProposal)
+		p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
 	case kv.Shared, kv.Exclusive:
 		if p.mustYieldRangeToRelease(covered) {
 			return blocker{isStall: true}

@@ -46,7 +46,7 @@ func (p *participant) validateRead(tracked *trackedRead, through hlc.Timestamp, 
 			result.fail(errSnapshotTooOld)
 			return true
 		}
-		p.dependency = max(p.dependency, owned.AcquiredAt)
+		p.observedStamp = max(p.observedStamp, owned.AcquiredAt)
 		part := span
 		if span.End != nil {
 			part = owned.ClipSpan(span)
