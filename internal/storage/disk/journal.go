@@ -56,6 +56,7 @@ type Journal struct {
 	segmentsMu sync.Mutex
 	sizes      map[uint32]int64 // By segment. A recycled file can be longer than its records.
 	recycled   []uint32
+	written    Location // Records from here on are only queued.
 }
 
 type pendingWrite struct {
@@ -87,6 +88,7 @@ func OpenJournal(directory *Directory, segmentSize int) (*Journal, error) {
 		j.sizes[uint32(number)] = info.Size()
 		j.tail.Segment = max(j.tail.Segment, uint32(number)+1)
 	}
+	j.written = j.tail
 	return j, nil
 }
 
@@ -94,6 +96,7 @@ func OpenJournal(directory *Directory, segmentSize int) (*Journal, error) {
 // that is missing or corrupt. A payload is valid only during its visit. Call it before Append.
 func (j *Journal) Replay(firstSegment uint32, visit func(payload []byte, location Location) error) error {
 	j.tail.Segment = max(j.tail.Segment, firstSegment)
+	j.written = j.tail
 	for number := firstSegment; j.sizes[number] > 0; number++ {
 		if isComplete, err := j.replaySegment(number, visit); err != nil || !isComplete {
 			return err
@@ -250,7 +253,7 @@ func (w *segmentWriter) writeDurably(write pendingWrite) error {
 		w.fileSize = w.size + int64(count)
 	}
 	j.segmentsMu.Lock()
-	j.sizes[w.number] = w.size
+	j.sizes[w.number], j.written = w.size, Location{w.number, uint32(w.size)}
 	j.segmentsMu.Unlock()
 	return w.file.SyncData()
 }
@@ -274,6 +277,13 @@ func (w *segmentWriter) close() {
 		_ = w.file.Close() // Everything acknowledged has been synced.
 		w.file = nil
 	}
+}
+
+// IsQueued reports whether the record at location has been appended but is not in its file yet.
+func (j *Journal) IsQueued(location Location) bool {
+	j.segmentsMu.Lock()
+	defer j.segmentsMu.Unlock()
+	return location.Segment > j.written.Segment || location.Segment == j.written.Segment && location.Offset >= j.written.Offset
 }
 
 // ReadAt fills buffer from location. The caller verifies the contents. It opens the file each time,

@@ -147,7 +147,8 @@ func (s *shard) readLocalBlocks(object Object, encodedOffset, encodedLength int6
 	n.mu.Lock()
 	address := s.findBody(object)
 	n.mu.Unlock()
-	if address == (bodyAddress{}) {
+	// A snapshot can make a body live before the journal has written it. Reading it then would look like damage.
+	if address == (bodyAddress{}) || n.journal.IsQueued(address.location) {
 		return nil, ErrBodyUnavailable
 	}
 	encoded := make([]byte, encodedLength)
