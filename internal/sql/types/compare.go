@@ -3,9 +3,7 @@ package types
 import (
 	"bytes"
 	"cmp"
-	"hash/maphash"
 	"math"
-	"math/bits"
 	"slices"
 	"strings"
 )
@@ -75,23 +73,6 @@ func (a *Array) getShapeOrder() []int {
 		order[1+index], order[1+len(dimensions)+index] = dimension.Length, dimension.LowerBound
 	}
 	return order
-}
-
-var hashSeed = maphash.MakeSeed()
-
-// Hash mixes value into seed. Values that compare equal hash equally within one process.
-func Hash(seed uint64, value Value) uint64 {
-	var hash uint64
-	switch value.kind {
-	case KindNull, KindBool, KindInt:
-		hash = maphash.Comparable(hashSeed, value.number)
-	case KindText:
-		hash = maphash.String(hashSeed, value.Text())
-	default:
-		hash = maphash.Bytes(hashSeed, AppendKey(nil, value, false))
-	}
-	const oddMultiplier = 0x9e3779b97f4a7c15
-	return (bits.RotateLeft64(seed, 23) ^ hash) * oddMultiplier
 }
 
 // IsOrdered reports whether t has equality and order, and so can be a key. json has neither.

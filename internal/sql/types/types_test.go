@@ -61,7 +61,6 @@ func TestCompareHashAndKeysAgree(t *testing.T) {
 				require.Equal(t, expected, Compare(a, b), pair)
 				require.Equal(t, expected, bytes.Compare(AppendKey(nil, a, false), AppendKey(nil, b, false)), pair)
 				require.Equal(t, -expected, bytes.Compare(AppendKey(nil, a, true), AppendKey(nil, b, true)), pair)
-				require.True(t, expected != 0 || Hash(1, a) == Hash(1, b), pair)
 			}
 		}
 	}
