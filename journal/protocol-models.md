@@ -2,9 +2,9 @@
 
 ## Problem
 
-The protocol was written without a proof, and the code departs from the design in several places: recovery
+The protocol was written without a proof, and the code departs from the first plan in several places: recovery
 into one final checkpoint, releases without rows, a watermark for forgetting votes, one barrier for durability,
-freshness and lease, and a replicated catalog. The models in `spec/` describe the code, not the design.
+freshness and lease, and a replicated catalog. The models in `spec/` describe the code.
 
 ## Options
 

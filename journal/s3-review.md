@@ -9,7 +9,7 @@ compared it with these sources. The tests use local mocks, so they show that the
 - aws-sdk-go-v2: `aws/retry`, `aws/credential_cache.go`, `aws/signer/v4`, `partitions.json`, `ec2rolecreds`, `handle_200_error.go`.
 - Amazon's error text for Object Lock, as quoted in supabase/storage issue 423 and kopia issue 711.
 
-Rows marked * rest on the reviewer's knowledge of S3, with no source opened.
+Rows marked * rest on that model's recollection of S3, with no source opened.
 
 ## Mismatches
 

@@ -4,7 +4,7 @@
 
 A transaction makes about ten reads within a budget of 60 µs for the whole system, under one node-wide
 mutex. A read must therefore cost well under a microsecond, and must report a missing block instead of
-waiting for it. The design proposed Pebble's `sstable`. An earlier trial had measured 1 to 4 µs per warm
+waiting for it. The first plan proposed Pebble's `sstable`. An earlier trial had measured 1 to 4 µs per warm
 hit per file, and its reader has no non-blocking mode. The own format was written on that evidence and
 compared afterwards.
 
