@@ -160,6 +160,29 @@ func TestLockOfFailedProxyExpires(t *testing.T) {
 	})
 }
 
+func TestLostLockEndsConnection(t *testing.T) {
+	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+		isolated := startProxy(t, p.cluster, "isolated", proxy.Config{})
+		defer isolated.stop()
+		holder := isolated.connect(t)
+		execute(t, holder, "SELECT pg_advisory_lock(7)")
+		var nodes []*sim.Process
+		for _, node := range p.cluster.ListNodes() {
+			nodes = append(nodes, node.Process)
+		}
+		isolated.process.SetTwoWayCuts(nodes, true)
+		for _, node := range nodes {
+			isolated.process.ResetConnections(node)
+		}
+		execute(t, p.connect(t), "SELECT pg_advisory_lock(7)")
+		isolated.process.SetTwoWayCuts(nodes, false)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		requireCode(t, "57P01", holder.PgConn().WaitForNotification(ctx))
+		assert.False(t, queryBoolean(t, p.connect(t), "pg_try_advisory_lock(7)"), "the new holder keeps the lock")
+	})
+}
+
 // startStatement returns once sql has had time to finish or to start waiting.
 func startStatement(t *testing.T, conn *pgx.Conn, sql string) chan error {
 	result := make(chan error, 1)

@@ -110,7 +110,8 @@ func Run(ctx context.Context, config Config) (*driver.Summary, *check.Report, er
 		return nil, nil, err
 	}
 	// An interrupted run is checked too.
-	state, err := readState(context.WithoutCancel(ctx), config.Endpoints)
+	mayChange := slices.ContainsFunc(records, func(r record) bool { return r.Outcome == check.Unknown })
+	state, err := readState(context.WithoutCancel(ctx), config.Endpoints, mayChange)
 	if err != nil {
 		return summary, nil, fmt.Errorf("read the final state: %w", err)
 	}
@@ -153,14 +154,14 @@ type finalState struct {
 	entryIDs  []int64
 }
 
-// readState reads the tables between two equal readings of the counter, because requests whose connections were
-// dropped may still be committing.
-func readState(ctx context.Context, endpoints *pgclient.Endpoints) (finalState, error) {
+// readState reads the tables. mayChange says that requests with an unknown outcome may still be committing, so that it
+// must repeat until two readings of the counter agree. Otherwise a repetition would hide a stale read.
+func readState(ctx context.Context, endpoints *pgclient.Endpoints, mayChange bool) (finalState, error) {
 	var state finalState
 	remaining, err := readCounter(ctx, endpoints)
 	for isChanging := true; isChanging && err == nil; isChanging = remaining != state.remaining {
 		state.remaining = remaining
-		if state.entryIDs, err = readEntries(ctx, endpoints); err == nil {
+		if state.entryIDs, err = readEntries(ctx, endpoints); err == nil && mayChange {
 			remaining, err = readCounter(ctx, endpoints)
 		}
 	}
