@@ -10,7 +10,7 @@ ran a clone detector and `deadcode -test -tags faults` over the whole tree. No c
 
 | Finding | Change |
 |---|---|
-| Nothing enforced the import order. The package table lacked five packages and had several in the wrong row. | `internal/imports_test.go` reads the table, so the two cannot diverge. No import of the code had to change. |
+| Nothing enforced the import order. The package table lacked four packages and had several in the wrong row. | `internal/imports_test.go` reads the table, so the two cannot diverge. No import of the code had to change. |
 | 13 copies of the non-blocking wake-up, and 7 of the interruptible sleep | `wakeup.Send`, `ctxtime.Sleep` |
 | The SQL and DDL tests each had a script runner, a settings stub and a way to create a PostgreSQL database | All in `sql/pgtest` |
 | `ddl.IsReadOnly` was unused, and its copy in `query` had gained `LOCK` | One function |

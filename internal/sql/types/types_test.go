@@ -44,7 +44,7 @@ var orderedSamples = []struct {
 
 func TestValueIsCompact(t *testing.T) { require.LessOrEqual(t, unsafe.Sizeof(Value{}), uintptr(32)) }
 
-func TestCompareHashAndKeysAgree(t *testing.T) {
+func TestCompareAndKeysAgree(t *testing.T) {
 	for _, samples := range orderedSamples {
 		values, ranks := []Value{Null}, []int{len(samples.texts)}
 		for rank, group := range samples.texts {
