@@ -59,8 +59,7 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 	for index, r := range remotes {
 		if call := calls[index]; r != nil {
 			t.recordReply(r, call.op.Kind == Operation_SCAN, &call.result)
-			t.addStatistics(&call.result)
-			t.hasDependencies = t.hasDependencies || call.result.HasDependencies
+			t.recordResult(&call.result)
 		}
 	}
 	return localErr

@@ -74,15 +74,16 @@ func (t *Txn) call(ctx context.Context, node uint64, op *request, result *Result
 	} else {
 		err = t.callRemote(ctx, node, op, result)
 	}
-	t.addStatistics(result)
-	t.hasDependencies = t.hasDependencies || result.HasDependencies
+	t.recordResult(result)
 	if err != nil && result.AdvanceTo > t.snapshot {
 		t.conflict = errConflict // the operation was cut short after it locked a version above the snapshot
 	}
 	return err
 }
 
-func (t *Txn) addStatistics(result *Result) {
+// recordResult must follow every operation, local or remote.
+func (t *Txn) recordResult(result *Result) {
+	t.hasDependencies = t.hasDependencies || result.HasDependencies
 	t.statistics.StorageReads += int(result.StorageReads)
 	t.statistics.PartitionCount += int(result.PartitionCount)
 }

@@ -141,7 +141,7 @@ func (t *Txn) settle(ctx context.Context) error {
 			return cmp.Or(context.Cause(ctx), t.failure)
 		}
 		t.recordReply(call.remote, true, &call.result)
-		t.addStatistics(&call.result)
+		t.recordResult(&call.result)
 		if advanceTo = max(advanceTo, call.result.AdvanceTo); call.result.Status != Result_OK {
 			t.conflict = errSpeculation
 		}
