@@ -29,6 +29,13 @@ const (
 	fitTolerance = 1.25
 	// urgentRestTime is how long a range stays in place before it moves again because of overload.
 	urgentRestTime = 2 * time.Second
+	// Above swampedUtilization a node serves so little of its load that the loads of its ranges are a sparse and
+	// inflated sample. See journal/swamped-node.md.
+	swampedUtilization = 2
+	// minEvacuatedRangeCount keeps evacuation from a node whose few ranges are all measured.
+	minEvacuatedRangeCount = 64
+	// With fewer receivers, half of a swamped node's load would swamp them.
+	minEvacuationReceiverCount = 8
 )
 
 // getHighUtilization returns the sustained utilization above which a node gives up load.
@@ -55,7 +62,7 @@ func (p *planner) relieveOverload() {
 		if node.IsSettling || utilization <= highRatio*p.mean[Recent] || !node.IsSaturated && utilization <= surgeLimit {
 			continue
 		}
-		if !p.splitSurgingRanges(node) && isOverloaded && p.hasStandingQueue(node) {
+		if !p.splitSurgingRanges(node) && !p.evacuate(node) && isOverloaded && p.hasStandingQueue(node) {
 			p.shedLoad(node, Recent, ReasonOverload)
 		}
 	}
@@ -63,6 +70,36 @@ func (p *planner) relieveOverload() {
 
 func (p *planner) hasStandingQueue(node *Node) bool {
 	return node.IsSaturated && p.now.Sub(node.saturatedSince) >= backlogTime
+}
+
+// evacuate moves up to half of the ranges of a node that has been swamped for a second, whole and busiest first,
+// to nodes that have room. It leaves a range that dominates the node to the other rules, and reports whether it moved any.
+func (p *planner) evacuate(source *Node) (hasMoved bool) {
+	if source.getUtilization(Recent) < swampedUtilization || !source.IsSaturated || p.now.Sub(source.saturatedSince) < time.Second ||
+		source.RangeCount < minEvacuatedRangeCount {
+		return false
+	}
+	ranges := slices.DeleteFunc(slices.Clone(source.ranges), func(candidate *Range) bool { return candidate.IsBusy })
+	slices.SortStableFunc(ranges, func(a, b *Range) int { return cmp.Compare(b.Load[Sustained], a.Load[Sustained]) })
+	if len(ranges) == 0 || ranges[0].Load[Sustained] > minSurgeShare*source.Load[Sustained] {
+		return false
+	}
+	// What a range will really cost is unknown, so receivers are judged by their own load and share the ranges evenly.
+	receivers := slices.DeleteFunc(slices.Clone(p.receivers), func(node *Node) bool {
+		return node.IsSaturated || node.getUtilization(Sustained) > overloadUtilization
+	})
+	slices.SortStableFunc(receivers, func(a, b *Node) int { return cmp.Compare(a.getUtilization(Recent), b.getUtilization(Recent)) })
+	if len(receivers) < minEvacuationReceiverCount {
+		return false
+	}
+	for index, moved := range ranges[:len(ranges)/2] {
+		target := receivers[index%len(receivers)]
+		if source.transferCount < maxTransferCount && p.canTake(target, moved) {
+			p.addMove(moved, target, ReasonOverload)
+			hasMoved = true
+		}
+	}
+	return hasMoved
 }
 
 // splitSurgingRanges splits the ranges of node that have just become hot, and reports whether

@@ -22,3 +22,11 @@ func TestDriftDoesNotBoundLaterRamp(t *testing.T) {
 	slopes.limit(start, 30, 3000)
 	require.InDelta(t, 4000, slopes.limit(start.Add(10*time.Second), 4000, 9000), 0)
 }
+
+func TestStepDoesNotBoundLaterRamp(t *testing.T) {
+	var slopes slopeHistory
+	start := time.Unix(0, 0)
+	slopes.limit(start, 400, 3000)
+	slopes.limit(start.Add(2*time.Second), 0, 3000)
+	require.InDelta(t, 4000, slopes.limit(start.Add(10*time.Second), 4000, 9000), 0)
+}

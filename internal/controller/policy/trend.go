@@ -25,6 +25,8 @@ const (
 	// between trendWindow and slopeMemory old by at most maxSlopeRatio, if there was a ramp then.
 	maxSlopeRatio = 1.25
 	slopeMemory   = 20 * time.Second
+	// rateMemory is the longest outage whose end is not taken for a ramp.
+	rateMemory = 8 * trendWindow
 )
 
 type observation struct {
@@ -36,11 +38,11 @@ func (o observation) getLoad() float64        { return o.load }
 func (o observation) getRequestRate() float64 { return o.requestRate }
 func (o observation) getCost() float64        { return o.load / max(o.requestRate, 1) }
 
-// history holds the observations of twice trendWindow, oldest first.
+// history holds the observations of rateMemory, oldest first.
 type history []observation
 
 func (h history) add(latest observation) history {
-	return slices.DeleteFunc(append(h, latest), func(old observation) bool { return latest.at.Sub(old.at) >= 2*trendWindow })
+	return slices.DeleteFunc(append(h, latest), func(old observation) bool { return latest.at.Sub(old.at) >= rateMemory })
 }
 
 // getMedian covers the observations from minAge up to maxAge before the latest. It returns NaN if there is none.
@@ -68,8 +70,8 @@ func (h history) estimateTrend(earlier *slopeHistory) (load, growth float64) {
 }
 
 type timedSlope struct {
-	at    time.Time
-	slope float64
+	at          time.Time
+	slope, rate float64
 }
 
 // slopeHistory holds the slopes of the ramps within slopeMemory, oldest first.
@@ -77,7 +79,11 @@ type slopeHistory []timedSlope
 
 // limit returns slope, bounded by the earlier ones, and records the result.
 func (h *slopeHistory) limit(now time.Time, slope, rate float64) float64 {
-	*h = slices.DeleteFunc(*h, func(old timedSlope) bool { return now.Sub(old.at) > slopeMemory })
+	*h = slices.DeleteFunc(*h, func(old timedSlope) bool {
+		// If the rate did not go on to rise, that was a step and not a ramp.
+		age := now.Sub(old.at)
+		return age > slopeMemory || age >= trendBucket && age < 2*trendBucket && rate-old.rate < old.slope*age.Seconds()/2
+	})
 	var steepest float64
 	for _, old := range *h {
 		if now.Sub(old.at) >= trendWindow {
@@ -89,7 +95,7 @@ func (h *slopeHistory) limit(now time.Time, slope, rate float64) float64 {
 	}
 	// A drift that would take minutes to double the rate must not hold back a ramp that follows it.
 	if slope*time.Minute.Seconds() > rate {
-		*h = append(*h, timedSlope{now, slope})
+		*h = append(*h, timedSlope{now, slope, rate})
 	}
 	return slope
 }
@@ -99,6 +105,11 @@ func (h *slopeHistory) limit(now time.Time, slope, rate float64) float64 {
 func (h history) estimateSlope(bucket time.Duration, minShare float64) float64 {
 	var rates [trendBucketCount]float64
 	earlierRate := h.getMedian(trendBucketCount*bucket, 2*trendWindow, observation.getRequestRate)
+	for age := 2 * trendWindow; age < rateMemory; age += trendWindow {
+		if rate := h.getMedian(age, age+trendWindow, observation.getRequestRate); rate > earlierRate {
+			earlierRate = rate
+		}
+	}
 	leastRise := math.Inf(1)
 	for index := range rates {
 		age := time.Duration(index) * bucket
