@@ -59,10 +59,10 @@ func (p *planner) relieveOverload() {
 	for _, node := range p.sortByUtilization(Recent) {
 		utilization := node.getUtilization(Recent)
 		isOverloaded := utilization > overloadUtilization
-		if node.IsSettling || utilization <= highRatio*p.mean[Recent] || !node.IsSaturated && utilization <= surgeLimit {
+		if utilization <= highRatio*p.mean[Recent] || !node.IsSaturated && utilization <= surgeLimit || p.evacuate(node) || node.IsSettling {
 			continue
 		}
-		if !p.splitSurgingRanges(node) && !p.evacuate(node) && isOverloaded && p.hasStandingQueue(node) {
+		if !p.splitSurgingRanges(node) && isOverloaded && p.hasStandingQueue(node) {
 			p.shedLoad(node, Recent, ReasonOverload)
 		}
 	}
@@ -73,7 +73,8 @@ func (p *planner) hasStandingQueue(node *Node) bool {
 }
 
 // evacuate moves up to half of the ranges of a node that has been swamped for a second, whole and busiest first,
-// to nodes that have room. It leaves a range that dominates the node to the other rules, and reports whether it moved any.
+// to nodes that have room. It waits for most of its earlier moves, leaves a node with a dominant range to the other
+// rules, and reports whether it moved any.
 func (p *planner) evacuate(source *Node) (hasMoved bool) {
 	if source.getUtilization(Recent) < swampedUtilization || !source.IsSaturated || p.now.Sub(source.saturatedSince) < time.Second ||
 		source.RangeCount < minEvacuatedRangeCount {
@@ -81,7 +82,7 @@ func (p *planner) evacuate(source *Node) (hasMoved bool) {
 	}
 	ranges := slices.DeleteFunc(slices.Clone(source.ranges), func(candidate *Range) bool { return candidate.IsBusy })
 	slices.SortStableFunc(ranges, func(a, b *Range) int { return cmp.Compare(b.Load[Sustained], a.Load[Sustained]) })
-	if len(ranges) == 0 || ranges[0].Load[Sustained] > minSurgeShare*source.Load[Sustained] {
+	if len(ranges) == 0 || ranges[0].Load[Sustained] > minSurgeShare*source.Load[Sustained] || source.transferCount > len(ranges)/4 {
 		return false
 	}
 	// What a range will really cost is unknown, so receivers are judged by their own load and share the ranges evenly.

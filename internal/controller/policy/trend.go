@@ -25,7 +25,7 @@ const (
 	// between trendWindow and slopeMemory old by at most maxSlopeRatio, if there was a ramp then.
 	maxSlopeRatio = 1.25
 	slopeMemory   = 20 * time.Second
-	// rateMemory is the longest outage whose end is not taken for a ramp.
+	// rateMemory covers an outage of 30 s and the load before it, so that its end is not taken for a ramp.
 	rateMemory = 8 * trendWindow
 )
 
@@ -105,8 +105,13 @@ func (h *slopeHistory) limit(now time.Time, slope, rate float64) float64 {
 func (h history) estimateSlope(bucket time.Duration, minShare float64) float64 {
 	var rates [trendBucketCount]float64
 	earlierRate := h.getMedian(trendBucketCount*bucket, 2*trendWindow, observation.getRequestRate)
-	for age := 2 * trendWindow; age < rateMemory; age += trendWindow {
-		if rate := h.getMedian(age, age+trendWindow, observation.getRequestRate); rate > earlierRate {
+	// Before that, only a rate that lasted counts: a burst must not hide a later ramp.
+	for age := trendWindow; age+3*trendWindow <= rateMemory; age += trendWindow {
+		rate := math.Inf(1)
+		for start := age; start < age+3*trendWindow; start += trendWindow {
+			rate = min(rate, h.getMedian(start, start+trendWindow, observation.getRequestRate))
+		}
+		if rate > earlierRate {
 			earlierRate = rate
 		}
 	}
