@@ -121,7 +121,13 @@ func (c *client) queueExecute(p *portal, statement *preparedStatement, arguments
 
 // runBatch runs the queued steps, merges their results into the output, and commits if isLast. After an
 // error the output ends where the error belongs.
-func (c *client) runBatch(isLast bool) error {
+func (c *client) runBatch(isLast bool) error { return c.runSteps(isLast, false) }
+
+// flushBatch is runBatch for Sync and Flush. Only they may defer the loss of the transaction: any other caller has
+// passed checkRunnable already, and would go on outside the transaction.
+func (c *client) flushBatch() error { return c.runSteps(false, true) }
+
+func (c *client) runSteps(isLast, mayDeferLoss bool) error {
 	b, t := &c.batch, &c.transaction
 	if b.isEmpty() && (t.link == nil || !isLast && !t.restoresSavepoint) {
 		return nil
@@ -136,7 +142,7 @@ func (c *client) runBatch(isLast bool) error {
 	}
 	// Clients retry after a failed Execute but not after a failed Parse, so the loss of the transaction is
 	// reported by its next statement, and the descriptions come from outside it.
-	if err != nil && t.isLost && !isLast && !b.isEmpty() && b.firstExecute == 0 && b.next == 0 &&
+	if err != nil && t.isLost && mayDeferLoss && !b.isEmpty() && b.firstExecute == 0 && b.next == 0 &&
 		getErrorCode(err) == sqlerr.SerializationFailure && c.exchangeBatch(false) == nil {
 		t.unreportedErr, err = err, nil
 	}

@@ -187,7 +187,7 @@ func (c *client) handleMessage(messageType byte, body []byte) {
 	case messageType == 'd' || messageType == 'c' || messageType == 'f': // the rest of a failed COPY
 	case messageType == 'H':
 		if !c.isSkipping {
-			if err = c.runBatch(false); err == nil {
+			if err = c.flushBatch(); err == nil {
 				c.flushOutput()
 			}
 		}
@@ -228,7 +228,7 @@ func (c *client) endSeries(err error) {
 func (c *client) finishRequest(err error) {
 	if err == nil && !c.isSkipping {
 		if c.transaction.isExplicit {
-			err = c.runBatch(false)
+			err = c.flushBatch()
 		} else {
 			err = c.commit()
 		}

@@ -206,6 +206,20 @@ func TestLostTransactionIsReportedAfterParse(t *testing.T) {
 	}
 }
 
+func TestCommandAfterParseDoesNotRunOutsideLostTransaction(t *testing.T) {
+	runWithProxy(t, 2, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		createSpreadTable(t, p, conn)
+		execute(t, conn, "BEGIN; UPDATE counters SET total = 1 WHERE id = 1")
+		findOwner(t, p, 1).Process.Kill(false)
+		results, err := conn.PgConn().Exec(t.Context(), "PREPARE q AS SELECT total FROM counters WHERE id = 1; EXECUTE q").ReadAll()
+		for _, result := range results {
+			require.Empty(t, result.Rows)
+		}
+		requireCode(t, "40001", err)
+	})
+}
+
 func TestWaitForPartitionIsBounded(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		conn := p.connect(t)
