@@ -2,9 +2,12 @@ package query
 
 import (
 	"errors"
+	"math/rand/v2"
+	"time"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/ctxtime"
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	sqlcopy "spate/internal/sql/copy"
@@ -53,10 +56,12 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 	}
 }
 
-// runTransaction implements ddl.RunTransaction.
+// runTransaction implements ddl.RunTransaction. It pauses before a retry: a deadlock victim that took its range lock
+// again before the waiting writer had run would repeat the deadlock without end.
 func (r *Runtime) runTransaction(step func(host ddl.Host) error) error {
+	const maxRetryDelay = 64 * time.Millisecond
 	var options kv.Options
-	for {
+	for delay := time.Millisecond; ; delay = min(2*delay, maxRetryDelay) {
 		txn, err := r.engine.db.Begin(r.ctx, options)
 		if err != nil {
 			return err
@@ -66,8 +71,8 @@ func (r *Runtime) runTransaction(step func(host ddl.Host) error) error {
 		if _, isRetryable := errors.AsType[*kv.RetryError](err); !isRetryable {
 			return err
 		}
-		if err := r.ctx.Err(); err != nil {
-			return err
+		if !ctxtime.Sleep(r.ctx, delay+rand.N(delay)) {
+			return r.ctx.Err()
 		}
 	}
 }
