@@ -15,4 +15,7 @@ The rule needs eight such nodes, because half of a swamped node's load would swa
 The same run showed two faults of the trend. The step from idle to 3,000 requests/s counted as a ramp and bounded the real one, so nodes started two at a time;
 a slope is now forgotten if the rate does not go on rising. The end of a 25 s outage looked like a ramp, and 184 nodes started; the trend now remembers 48 s.
 
-The three changes were not measured apart. [full-scale.md](../docs/full-scale.md) has the runs with all of them.
+In the next run, splits of surging ranges kept the rule from applying, and the generators' prepared statements counted as an earlier high rate. Evacuation now comes first,
+and only a rate held for 18 s counts. That ramp's worst window went from failed requests to 3.3 s, but a later run collapsed all the same: the swamped node's releases timed out.
+
+The changes were not measured apart. [full-scale.md](../docs/full-scale.md) has the runs with all of them.
