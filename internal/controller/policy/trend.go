@@ -18,6 +18,9 @@ const (
 	minTrendShare      = 0.03
 	minSteepTrendShare = 0.25
 	minTrendDeviations = 4
+	// maxRampGrowth, per second, is that of a linear ramp from zero that has lasted for all steep buckets. A larger
+	// slope relative to the median rate comes from a step in the latest buckets.
+	maxRampGrowth = 0.75
 	// maxCostRatio bounds the present load per request relative to its median over trendWindow. A higher one is
 	// an incident, such as a hot shift, until it has lasted for half of that window.
 	maxCostRatio = 1.05
@@ -66,6 +69,9 @@ func (h history) estimateTrend(earlier *slopeHistory) (load, growth float64) {
 	rate := max(h.getMedian(0, trendBucket, observation.getRequestRate), 1)
 	load = min(h.getMedian(0, trendBucket, observation.getLoad), maxCostRatio*rate*h.getMedian(0, trendWindow, observation.getCost))
 	slope := max(h.estimateSlope(trendBucket, minTrendShare), h.estimateSlope(steepTrendBucket, minSteepTrendShare))
+	if slope > maxRampGrowth*rate {
+		slope = 0
+	}
 	return load, earlier.limit(h[len(h)-1].at, slope, rate) / rate
 }
 
