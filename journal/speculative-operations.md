@@ -27,3 +27,10 @@ option 2, a failure now costs a prepare and an abort record at the coordinator.
 
 A speculative write waits for its lock after its statement has ended. `statement_timeout` did not cover that wait, and
 `lock_timeout` applied once per queued operation: 1 s became 11 s. A session with either timeout now does not speculate.
+
+## A prepare must not be the first message to a silent node
+
+`TestUnavailablePartitionIsRefusedInTime` once saw five requests wait 8.3 s, although they began 2 s after a node was paused. From
+reading the code: a connection counts as silent only while calls are pending, so an idle one looked healthy, and a write that
+travels with the prepare cannot time out. Writes are now buffered only for a node that has sent a frame within 1.5 s. After a
+longer idle time the first one costs a round trip. The failure was not reproduced on demand, and the cost was not measured.

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"spate/internal/wakeup"
 )
@@ -70,6 +71,8 @@ type Conn struct {
 	cancel   context.CancelCauseFunc
 	// silentCount counts the calls of CloseIfSilent that found calls pending since the last frame arrived.
 	silentCount atomic.Int32
+	// receivedNanos is the Unix time of the last frame.
+	receivedNanos atomic.Int64
 
 	mu         sync.Mutex
 	queued     []byte
@@ -226,6 +229,7 @@ func (c *Conn) readFrame(reader *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
+	c.receivedNanos.Store(time.Now().UnixNano())
 	c.silentCount.Store(0)
 	size, kind := int(binary.LittleEndian.Uint32(header)), frameKind(header[4])
 	request := Request{Conn: c, method: Method(header[5]), callID: binary.LittleEndian.Uint64(header[6:])}

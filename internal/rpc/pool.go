@@ -117,6 +117,22 @@ func (p *Pool) ConnectWithin(ctx context.Context, peer Peer, timeout time.Durati
 	return p.Connect(ctx, peer)
 }
 
+// HasReceivedWithin reports whether a frame from peer has arrived within maxAge. It does not dial.
+func (p *Pool) HasReceivedWithin(peer Peer, maxAge time.Duration) bool {
+	p.mu.Lock()
+	entry := p.entries[peer]
+	p.mu.Unlock()
+	if entry == nil {
+		return false
+	}
+	select {
+	case <-entry.ready:
+		return entry.conn != nil && time.Now().UnixNano()-entry.conn.receivedNanos.Load() < int64(maxAge)
+	default:
+		return false
+	}
+}
+
 // Call is Connect followed by Conn.Call.
 func (p *Pool) Call(ctx context.Context, peer Peer, method Method, request, response Message) error {
 	conn, err := p.Connect(ctx, peer)

@@ -57,6 +57,10 @@ func (t *Txn) bufferOperation(node uint64, op *request, expected *Result) bool {
 	}
 	index := s.findNode(node)
 	if index < 0 {
+		// A prepare cannot time out (I9), so it must not be the first message to a node that may long have been paused.
+		if peer, err := t.engine.Cluster.GetView().FindLivePeer(node); err != nil || !t.engine.Pool.HasReceivedWithin(peer, unavailableTimeout) {
+			return false
+		}
 		index, s.buffered = len(s.buffered), append(s.buffered, bufferedOperations{node: node})
 	} else if len(s.buffered[index].operations) >= maxSpeculativeCount {
 		return false
