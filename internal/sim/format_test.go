@@ -73,6 +73,39 @@ const archiveRows = `
 	INSERT INTO sales.documents (body) VALUES ('first');
 	SELECT nextval('sales.receipts')`
 
+const archiveRolesAndTriggers = `
+	CREATE ROLE staff;
+	CREATE USER clerk PASSWORD 'simulated' IN ROLE staff;
+	ALTER ROLE clerk SET statement_timeout = '5s';
+	GRANT SELECT ON shows TO staff;
+	ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk;
+	CREATE TABLE notes (id int PRIMARY KEY, body text, body_length int);
+	CREATE FUNCTION measure_note() RETURNS trigger LANGUAGE plpgsql AS $$
+	BEGIN NEW.body_length := length(NEW.body); RETURN NEW; END $$;
+	CREATE TRIGGER measure BEFORE INSERT OR UPDATE OF body ON notes FOR EACH ROW WHEN (NEW.id > 0) EXECUTE FUNCTION measure_note();
+	INSERT INTO notes VALUES (1, 'first');
+	ALTER TABLE notes OWNER TO clerk`
+
+// archiveCaseMapping stores results of case mapping and character classes for text outside ASCII.
+const archiveCaseMapping = `
+	CREATE TABLE artists (
+		id int PRIMARY KEY, name text, code text CHECK (code = lower(code)), sort_name text GENERATED ALWAYS AS (upper(name)) STORED);
+	CREATE UNIQUE INDEX artists_lower ON artists (lower(name));
+	CREATE INDEX artists_initcap ON artists (initcap(name));
+	CREATE INDEX artists_sort_name ON artists (sort_name);
+	CREATE INDEX artists_accented ON artists (id) WHERE name ILIKE 'é%';
+	CREATE INDEX artists_alphabetic ON artists (id) WHERE name ~ '^[[:alpha:]]+$';
+	INSERT INTO artists (id, name) VALUES (1, 'ÉDITH'), (2, 'Björk'), (3, 'élodie'), (4, 'Prince'), (5, 'ЗЕМФИРА'), (6, 'U2');
+	CREATE TABLE cities (id int PRIMARY KEY, name text);
+	CREATE INDEX cities_lower ON cities (lower(name));
+	INSERT INTO cities VALUES (1, 'ÖREBRO'), (2, 'örebro'), (3, 'Oslo');
+	CREATE TABLE members (id int PRIMARY KEY, email text, visit_count int DEFAULT 0);
+	CREATE UNIQUE INDEX members_email ON members (lower(email));
+	INSERT INTO members (id, email) VALUES (1, 'ÉMILE@x.fr'), (2, 'émile@x.fr'), (3, 'ZOË@x.fr'), (4, 'Ada@x.fr') ON CONFLICT DO NOTHING;
+	CREATE TABLE tags (id int PRIMARY KEY, name text, folded text GENERATED ALWAYS AS (lower(name)) STORED UNIQUE);
+	INSERT INTO tags (id, name) VALUES (1, 'ÉTÉ'), (2, 'été'), (3, 'NOËL') ON CONFLICT DO NOTHING;
+	UPDATE artists SET code = lower('ÉP') WHERE id = 1`
+
 // archiveQueries read every table and index. They change nothing but sequences.
 var archiveQueries = []string{
 	"SELECT * FROM shows ORDER BY show_id",
@@ -89,6 +122,15 @@ var archiveQueries = []string{
 	"BEGIN; SELECT hold(1, 100, 'Grace'); ROLLBACK",
 	"BEGIN; INSERT INTO sales.documents (body) VALUES ('next') RETURNING id > 1; ROLLBACK",
 	"BEGIN; DELETE FROM shows WHERE show_id = 1; SELECT count(*) FROM seats; ROLLBACK",
+	"SELECT rolname, rolcanlogin, rolconfig, pg_has_role(rolname, 'staff', 'member') FROM pg_roles WHERE rolname IN ('clerk', 'staff') ORDER BY 1",
+	"SELECT has_table_privilege('clerk', name, 'select') FROM unnest(ARRAY['shows', 'seats', 'artists', 'notes']) name",
+	"BEGIN; SET LOCAL ROLE clerk; INSERT INTO notes VALUES (2, 'second'); SELECT * FROM notes ORDER BY id; ROLLBACK",
+	"SELECT id, name, code FROM artists ORDER BY id",
+	"SELECT * FROM cities ORDER BY id",
+	"SELECT * FROM members ORDER BY id",
+	"SELECT id, name FROM tags ORDER BY id",
+	"SELECT id FROM artists WHERE lower(name) = lower('ÉDITH')",
+	"SELECT id FROM members WHERE lower(email) = lower('ZOË@x.fr')",
 }
 
 func queryText(client *sqlClient, query string) string {
@@ -140,6 +182,7 @@ func TestWriteStoreArchive(t *testing.T) {
 		for _, script := range []string{
 			archiveSchema, "SELECT spate_split('shows', n::text) FROM generate_series(1, 400) n", archiveRows,
 			"ALTER TABLE shows DROP COLUMN dropped, ADD COLUMN venue text DEFAULT 'arena'; DROP TABLE temporary_rows",
+			archiveRolesAndTriggers, archiveCaseMapping,
 		} {
 			client.mustRunScript(script)
 		}
@@ -160,6 +203,9 @@ func TestWriteStoreArchive(t *testing.T) {
 		client.mustRunScript("SELECT hold(1, 1, 'ADA'), hold(3, 1, 'Alan'); DELETE FROM seats WHERE show_id = 4 AND seat > 250")
 		client.mustRunScript("UPDATE shows SET remaining = remaining - 50 WHERE show_id = 4")
 		client.mustRunScript("INSERT INTO sales.documents (body) SELECT repeat(n::text, 200000) FROM generate_series(10, 21) n")
+		for range 3 { // the owner of show 1 borrows a read copy of show 3
+			client.mustRunScript("SELECT title FROM shows WHERE show_id = 1;" + strings.Repeat("SELECT title FROM shows WHERE show_id = 3;", 20))
+		}
 		for _, query := range archiveQueries {
 			archive.Results[query] = queryText(client, query)
 			t.Logf("%s\n%s", query, archive.Results[query])
@@ -174,20 +220,23 @@ func TestWriteStoreArchive(t *testing.T) {
 		time.Sleep(time.Second)
 		archive.Objects, archive.Backup = readObjects(t, c.Store), readObjects(t, backupStore)
 	})
-	requireEveryFormat(t, archive.Objects)
+	requireFormats(t, archive.Objects, requiredFormats+" COPY_HOLDERS witnesses")
 	file, err := os.OpenFile(*storeArchivePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	require.NoError(t, err)
 	compressor, _ := gzip.NewWriterLevel(file, gzip.BestCompression) // the level is valid
 	require.NoError(t, errors.Join(json.NewEncoder(compressor).Encode(archive), compressor.Close(), file.Close()))
 }
 
-// requireEveryFormat decodes the cluster state, and each node's checkpoint and the log after it.
-func requireEveryFormat(t *testing.T, objects map[string][]byte) {
+// requiredFormats are in every archive.
+const requiredFormats = "snapshot file SERVING RECOVERED COMMIT PREPARE OUTCOME RESHAPE ACQUIRE ingest"
+
+// requireFormats decodes the cluster state, and each node's checkpoint and the log after it.
+func requireFormats(t *testing.T, objects map[string][]byte, formats string) {
 	store := memstore.New(memstore.Options{})
 	putObjects(t, store, objects)
 	view, err := cluster.NewClient(store, nil).Refresh(t.Context())
 	require.NoError(t, err)
-	found := map[string]bool{}
+	found := map[string]bool{"witnesses": view.Witnesses != nil}
 	for name := range objects {
 		found["snapshot"] = found["snapshot"] || strings.HasPrefix(name, "cluster/snapshot/")
 	}
@@ -211,7 +260,7 @@ func requireEveryFormat(t *testing.T, objects map[string][]byte) {
 			return nil
 		}))
 	}
-	for _, expected := range strings.Fields("snapshot file SERVING RECOVERED COMMIT PREPARE OUTCOME RESHAPE ACQUIRE ingest") {
+	for _, expected := range strings.Fields(formats) {
 		require.True(t, found[expected], "the store has no %s", expected)
 	}
 }
@@ -233,7 +282,7 @@ func TestStoresOfEarlierBuildsOpen(t *testing.T) {
 			}
 		}
 		t.Run(filepath.Base(path)+"/store", func(t *testing.T) {
-			requireEveryFormat(t, archive.Objects)
+			requireFormats(t, archive.Objects, requiredFormats)
 			Run(t, Options{Seed: 2, NodeCount: 2, Objects: archive.Objects}, func(t *testing.T, c *Cluster) {
 				client := startSQLClient(t, c)
 				requireResults(t, client)
