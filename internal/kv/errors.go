@@ -11,6 +11,8 @@ var (
 	// ErrInDoubt reports that this node cannot learn the outcome of a commit, because it is fenced or
 	// stopping. The outcome must be looked up; the transaction must never be rerun blindly.
 	ErrInDoubt = errors.New("transaction outcome is unknown")
+	// ErrDeferred reports that Commit or Confirm has succeeded except for a wait, whose result NotifyDeferred delivers.
+	ErrDeferred = errors.New("the wait for storage is deferred")
 )
 
 // Cause classifies a RetryError.

@@ -16,7 +16,17 @@ import (
 // DB starts transactions that this node coordinates.
 type DB interface {
 	Begin(ctx context.Context, options Options) (Txn, error)
+
+	// DeclareChild tells deadlock detection that the transaction with the priority of child waits until child ends.
+	// Pass that priority as Options.Priority of child.
+	DeclareChild(child Txn)
+	// DeclareWaiters tells deadlock detection that whoever has locked one of keys exclusively waits for the transaction
+	// with priority, which this DB coordinates, until stop is called.
+	DeclareWaiters(priority uint64, keys [][]byte) (stop func())
 }
+
+// OldestPriority is the Options.Priority of a transaction that a deadlock never aborts.
+const OldestPriority = 1
 
 // Options configures a transaction.
 type Options struct {
@@ -51,6 +61,10 @@ type Txn interface {
 	// part. It may append none; the scan is complete when request.Span.IsEmpty(). Only the part that was
 	// read is validated, so a small Limit also avoids conflicts.
 	Scan(ctx context.Context, request *ScanRequest, entries []Entry) ([]Entry, error)
+	// ScanParallel reads all of request.Span, on several nodes at once, and passes its entries to visit in batches of any
+	// order. With a reduction, each entry stands for a group of rows; see DecodeGroup. visit may use the transaction, and
+	// may make request.Conditions stricter.
+	ScanParallel(ctx context.Context, request *ScanRequest, reduction *Reduction, visit func([]Entry) error) error
 	// Write locks and applies mutations in order, with one message per node. After *KeyExistsError an
 	// unspecified subset is applied, and the caller must roll back to a savepoint or altogether.
 	Write(ctx context.Context, mutations []Mutation) error
@@ -81,6 +95,13 @@ type Txn interface {
 	// DropIndex lets compaction discard every key of index once the transaction has committed.
 	DropIndex(ctx context.Context, index keys.IndexID) error
 
+	// Speculate allows or forbids, until the next Confirm of a first attempt, buffering writes and expected reads on other
+	// nodes until the next request to them. If such an operation does not have its expected result, a later call fails with
+	// *RetryError, and the retry reports the exact result. The caller must therefore be able to run everything again that it
+	// does until that Confirm.
+	Speculate(isAllowed bool)
+	// DisableRedirect clears Options.Redirect. The transaction stays usable after a *RedirectError.
+	DisableRedirect()
 	// SetLockTimeout bounds each later lock wait, which then fails with ErrLockUnavailable. 0 is no bound.
 	SetLockTimeout(timeout time.Duration)
 	// GetPriority returns the value for Options.Priority of a retry.
@@ -100,14 +121,14 @@ type Txn interface {
 	Commit(ctx context.Context, receipt Receipt) error
 	// Rollback ends the transaction. It does nothing after Commit or Rollback.
 	Rollback()
-}
 
-// Speculator is a Txn that can buffer writes and expected reads on other nodes until its next request to them.
-type Speculator interface {
-	// Speculate allows or forbids that until the next Confirm, in a first attempt. If such an operation does not have
-	// its expected result, a later call fails with *RetryError, and the retry reports the exact result.
-	// The caller must therefore be able to run everything again that it does until that Confirm.
-	Speculate(isAllowed bool)
+	// AllowDeferral lets the next Commit or Confirm return ErrDeferred, so that no goroutine waits for storage. canRetry says
+	// that the caller can still run the transaction again after that, which a commit on several nodes requires.
+	AllowDeferral(canRetry bool)
+	// NotifyDeferred must follow ErrDeferred. It calls done once, possibly before it returns. done must not block.
+	// A *RetryError is possible only with canRetry, in a first attempt. Any other error means that the node is
+	// stopping, and leaves the outcome of a commit unknown.
+	NotifyDeferred(done func(error))
 }
 
 // ReadMode selects the version that a read returns and how the read is protected.
@@ -150,7 +171,7 @@ type ReadOptions struct {
 	// see its own changes. 0 hides nothing.
 	Before Savepoint
 	// IsExpected says that the rows of a Get or GetBatch normally exist, and that the caller uses nothing but
-	// their existence. See Speculator.
+	// their existence. See Txn.Speculate.
 	IsExpected bool
 }
 

@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"slices"
 
@@ -12,39 +11,6 @@ import (
 	"spate/internal/keys"
 	"spate/internal/row"
 )
-
-// ParallelScanner is a Txn that can scan on several nodes at once, and reduce the rows there.
-type ParallelScanner interface {
-	// ScanParallel implements ScanUnordered.
-	ScanParallel(ctx context.Context, request *ScanRequest, reduction *Reduction, visit func([]Entry) error) error
-}
-
-// ScanUnordered reads all of request.Span and passes its entries to visit, in batches of any order. With a
-// reduction, each entry stands for a group of rows; see DecodeGroup. visit may use txn, and may make
-// request.Conditions stricter.
-func ScanUnordered(ctx context.Context, txn Txn, request *ScanRequest, reduction *Reduction, visit func([]Entry) error) (err error) {
-	if scanner, ok := txn.(ParallelScanner); ok {
-		return scanner.ScanParallel(ctx, request, reduction, visit)
-	}
-	for err == nil && !request.Span.IsEmpty() {
-		var entries []Entry
-		if entries, err = txn.Scan(ctx, request, nil); err != nil {
-			return err
-		}
-		if reduction != nil {
-			reducer := Reducer{Reduction: reduction}
-			for _, entry := range entries {
-				reducer.Add(entry.Key, entry.Value)
-			}
-			entries = entries[:0]
-			for key, value := range reducer.ListGroups {
-				entries = append(entries, Entry{key, value})
-			}
-		}
-		err = visit(entries)
-	}
-	return err
-}
 
 // Reduction says which rows a scan may combine into one entry, and what it computes for them. It needs no schema.
 // One group can arrive as any number of entries.

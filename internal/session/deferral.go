@@ -42,20 +42,11 @@ func appendReply(buffer []byte, reply *Reply) []byte {
 	return buffer
 }
 
-func (w *worker) getDeferrer() (kv.Deferrer, bool) {
-	txn := w.txn
-	if redirectable, ok := txn.(*redirectableTxn); ok {
-		txn = redirectable.Txn
-	}
-	deferrer, ok := txn.(kv.Deferrer)
-	return deferrer, ok
-}
-
 // allowDeferral must directly precede the Commit or Confirm that the last reply waits for. A reply is deferred only if
 // it is small, and if a failure would end the transaction without touching advisory locks.
 func (w *worker) allowDeferral() {
-	if deferrer, ok := w.getDeferrer(); ok && len(w.output.buffer) <= maxRetainedBytes && len(w.savepoints) == 0 && !w.session.Locks.IsChanged() {
-		deferrer.AllowDeferral(w.canRerun())
+	if len(w.output.buffer) <= maxRetainedBytes && len(w.savepoints) == 0 && !w.session.Locks.IsChanged() {
+		w.txn.AllowDeferral(w.canRerun())
 	}
 }
 
@@ -70,7 +61,6 @@ func (w *worker) noteDeferral(err error) error {
 // deferReply sends reply once the deferred wait has ended. The worker must not use the transaction afterwards.
 func (w *worker) deferReply(reply *Reply) {
 	t := w.transaction
-	deferrer, _ := w.getDeferrer()
 	deferred := deferredReply{
 		encoded: appendReply(make([]byte, 0, reply.SizeVT()+maxStatusBytes), reply), isOpen: reply.State == Reply_OPEN, isPending: true,
 	}
@@ -85,7 +75,7 @@ func (w *worker) deferReply(reply *Reply) {
 		t.interruptDeferred()
 	}
 	t.link.mu.Unlock()
-	deferrer.NotifyDeferred(t.sendDeferred)
+	t.txn.NotifyDeferred(t.sendDeferred)
 }
 
 // sendDeferred ends the request with the result of its deferred wait.

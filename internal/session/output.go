@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"io"
 
-	"spate/internal/kv"
 	"spate/internal/rpc"
 	"spate/internal/session/pgwire"
 	"spate/internal/sql"
@@ -149,9 +148,7 @@ func (o *output) waitForCall() error {
 // delivers it.
 func (o *output) sendPartial(state Reply_State) error {
 	w := o.worker
-	if w.canRerun() && w.isRedirectable() && w.txn.GetHomeRoute() == nil {
-		return &kv.RedirectError{} // runs the statement again without Redirect, while that is still possible
-	}
+	w.txn.DisableRedirect() // a statement whose output has been sent cannot run again
 	if err := o.waitForCall(); err != nil {
 		return outputError{err}
 	}

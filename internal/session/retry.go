@@ -51,12 +51,14 @@ func (w *worker) runWithRetries() *Reply {
 				return reply
 			}
 		}
-		if redirect, ok := errors.AsType[*kv.RedirectError](err); ok && w.canHandBack() && redirect.Route != nil {
+		if redirect, ok := errors.AsType[*kv.RedirectError](err); ok && w.canHandBack() {
 			located, _ := w.server.config.Node.Locate(redirect.Route)
 			return newHandBack(redirect.Route, located)
-		} else if ok && w.isRedirectable() && w.restart.isValid {
+		} else if ok && w.restart.isValid {
 			options.Redirect = false
-			err = w.stayOnThisNode(options)
+			w.txn.DisableRedirect()
+			w.rewind()
+			err = nil
 			continue
 		}
 		retry, ok := errors.AsType[*kv.RetryError](err)

@@ -27,9 +27,9 @@ var errConflict = &kv.RetryError{Cause: kv.Conflict, Detail: "injected"}
 type fixture struct {
 	*testing.T
 	server *Server
-	db     *kvtest.DB
-	pool   *rpc.Pool
-	conn   *rpc.Conn
+	*kvtest.DB
+	pool *rpc.Pool
+	conn *rpc.Conn
 
 	// intercept runs before "Begin", "Get", "Confirm", "Commit" and "RestartFrom". Its error replaces the operation.
 	intercept       atomic.Pointer[func(operation string, options kv.Options) error]
@@ -68,7 +68,7 @@ func (f *fixture) Begin(ctx context.Context, options kv.Options) (kv.Txn, error)
 	txn := &interceptedTxn{fixture: f, options: options}
 	err := txn.call("Begin")
 	if err == nil {
-		txn.Txn, err = f.db.Begin(ctx, options)
+		txn.Txn, err = f.DB.Begin(ctx, options)
 	}
 	return txn, err
 }
@@ -118,8 +118,8 @@ func runWithServer(t *testing.T, test func(*fixture)) {
 		defer time.Sleep(time.Second) // lets the goroutines of package rpc end
 		defer cancel()
 		network, handlers := &memnet.Network{}, &rpc.Handlers{}
-		f := &fixture{T: t, db: kvtest.New(), pool: rpc.NewPool(ctx, network, nil)}
-		f.server = NewServer(Config{DB: f, Engine: sql.NewEngine(f.db, sql.Options{}), Node: f, Cores: 1})
+		f := &fixture{T: t, DB: kvtest.New(), pool: rpc.NewPool(ctx, network, nil)}
+		f.server = NewServer(Config{DB: f, Engine: sql.NewEngine(f.DB, sql.Options{}), Node: f, Cores: 1})
 		f.server.Register(handlers)
 		for _, address := range []string{"first", "second"} {
 			listener, err := network.Listen(address)
@@ -219,13 +219,13 @@ func TestOpenTransactionRestartsOnlyUnseenStatements(t *testing.T) {
 		reply := f.run(next)
 		assert.Equal(f, Reply_COMMITTED, reply.State)
 		assert.Len(f, reply.Results, 2)
-		assert.Equal(f, 3, f.db.CountKeys())
+		assert.Equal(f, 3, f.CountKeys())
 		assert.EqualValues(f, 1, f.server.Counters.Retries.Load())
 
 		next = f.open("INSERT INTO t VALUES (4, '')")
 		f.failOnce("Commit", errConflict)
 		assert.Equal(f, "40001", f.run(next).ErrorCode)
-		assert.Equal(f, 3, f.db.CountKeys())
+		assert.Equal(f, 3, f.CountKeys())
 	})
 }
 
@@ -279,7 +279,7 @@ func TestFenceWaitsForRunningCommit(t *testing.T) {
 		f.conn.Go(MethodRun, f.newRequest("INSERT INTO t VALUES (2, '')"), nil, func(error) {})
 		synctest.Wait()
 		require.NoError(f, f.pool.Call(f.Context(), rpc.Peer{Address: "second", Node: 1}, MethodFence, &LinkID{Id: 1}, nil))
-		assert.Equal(f, 2, f.db.CountKeys())
+		assert.Equal(f, 2, f.CountKeys())
 		assert.Zero(f, f.server.GetTransactionCount())
 	})
 }

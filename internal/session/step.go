@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spate/internal/kv"
 	"spate/internal/session/pgwire"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
@@ -177,9 +176,7 @@ func (w *worker) execute(step *Step, prepared *sql.Statement) error {
 	// The input of COPY cannot be read again, and the commit of an open transaction cannot be retried.
 	// A speculative operation waits for its locks after the statement has ended, where no timeout applies.
 	hasTimeout := w.state.Current.StatementTimeout > 0 || w.state.Current.LockTimeout > 0
-	if speculator, ok := w.txn.(kv.Speculator); ok {
-		speculator.Speculate(prepared.Copy == nil && !hasTimeout && (w.canRerun() || !w.request.IsLast))
-	}
+	w.txn.Speculate(prepared.Copy == nil && !hasTimeout && (w.canRerun() || !w.request.IsLast))
 	if prepared.Copy != nil {
 		out.beginCopy(prepared.Copy)
 		request.CopyInput, request.CopyOutput = (*copyInput)(out), (*copyOutput)(out)

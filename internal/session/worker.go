@@ -44,7 +44,7 @@ type worker struct {
 	homeRoute []byte
 	// timer enforces statement_timeout. It is nil if there is none.
 	timer *time.Timer
-	// isDeferred is set if the last reply must wait for kv.Deferrer.
+	// isDeferred is set if the last reply must wait for kv.Txn.NotifyDeferred.
 	isDeferred bool
 
 	binding    pgwire.Binding
@@ -141,42 +141,7 @@ func (w *worker) begin(options kv.Options) (err error) {
 		w.txn = nil
 		return err
 	}
-	if options.Redirect {
-		w.txn = &redirectableTxn{Txn: w.txn}
-	}
 	return w.updateSavepoints()
-}
-
-// redirectableTxn is a transaction with kv.Options.Redirect. Its first key may come after the client has
-// seen output, when it is too late to hand it back. It has then done nothing, and is replaced by one
-// without that option. The engine, which keeps state per transaction, does not notice.
-type redirectableTxn struct {
-	kv.Txn
-	isReplaced bool
-}
-
-func (w *worker) isRedirectable() bool {
-	txn, ok := w.txn.(*redirectableTxn)
-	return ok && !txn.isReplaced
-}
-
-// stayOnThisNode replaces a redirectable transaction, and returns to the restart point.
-func (w *worker) stayOnThisNode(options kv.Options) error {
-	replacement, err := w.server.config.DB.Begin(w.ctx, options)
-	if err != nil {
-		w.restart.isValid, w.savepoints = false, nil
-		return err
-	}
-	txn := w.txn.(*redirectableTxn)
-	// The savepoints keep their positions, because the engine has recorded some too.
-	for last, position := txn.CreateSavepoint(), kv.Savepoint(0); position < last; {
-		position = replacement.CreateSavepoint()
-	}
-	txn.Rollback()
-	txn.Txn, txn.isReplaced = replacement, true
-	w.rewind()
-	w.restart.savepoint = 0
-	return nil
 }
 
 func (w *worker) updateSavepoints() error {

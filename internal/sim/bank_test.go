@@ -70,7 +70,7 @@ func (b *bank) change(ctx context.Context, random *rand.Rand, account int64, bod
 	key := encodeKey(ledgerIndex, account, int64(id))
 	options := kv.Options{LockReads: random.IntN(8) == 0, MayTakeOverLocks: random.IntN(4) > 0}
 	err := runOnce(ctx, b.cluster.PickNode().Engine, options, func(txn kv.Txn) error {
-		txn.(kv.Speculator).Speculate(random.IntN(2) == 0)
+		txn.Speculate(random.IntN(2) == 0)
 		return body(txn, key)
 	})
 	b.mu.Lock()

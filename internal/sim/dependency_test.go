@@ -15,7 +15,7 @@ import (
 func (s *scenario) beginOneShot(coordinator *Node) *scriptedTxn {
 	txn, err := coordinator.Engine.Begin(s.ctx, kv.Options{MayTakeOverLocks: true})
 	require.NoError(s.t, err)
-	txn.(kv.Speculator).Speculate(true)
+	txn.Speculate(true)
 	return &scriptedTxn{txn, s.t, s.ctx}
 }
 

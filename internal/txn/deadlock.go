@@ -91,7 +91,7 @@ func (e *Engine) handleProbe(_ rpc.Request, probe *Probe) {
 	defer e.mu.Unlock()
 	target := vote.TransactionID{Coordinator: probe.Coordinator, Start: probe.Start}
 	p := e.distributed[target]
-	// Through kv.WaitTracker, a probe can reach a transaction that has no remote participant.
+	// Through kv.DB, a probe can reach a transaction that has no remote participant.
 	if p == nil && target.Coordinator == e.Node && (e.declarationCount.Load() > 0 || len(e.children) > 0) {
 		p = e.findActive(func(candidate *participant) bool { return candidate.id == target })
 	}

@@ -6,7 +6,7 @@ import (
 	"spate/internal/wal"
 )
 
-// deferral is the state of kv.Deferrer.
+// deferral is the state of AllowDeferral and NotifyDeferred.
 type deferral struct {
 	isAllowed, canRetry bool
 	barrier             wal.Barrier
@@ -15,14 +15,12 @@ type deferral struct {
 	done         func(error)
 }
 
-var _ kv.Deferrer = (*Txn)(nil)
-
-// AllowDeferral implements kv.Deferrer.
+// AllowDeferral implements kv.Txn.
 func (t *Txn) AllowDeferral(canRetry bool) {
 	t.deferral.isAllowed, t.deferral.canRetry = true, canRetry && t.options.Priority == 0
 }
 
-// NotifyDeferred implements kv.Deferrer.
+// NotifyDeferred implements kv.Txn.
 func (t *Txn) NotifyDeferred(done func(error)) {
 	e := t.engine
 	if !t.deferral.needsOutcome {

@@ -14,9 +14,7 @@ import (
 // declarationInterval is how often DeclareWaiters repeats its messages, which may be lost or reach a former owner.
 const declarationInterval = 50 * time.Millisecond
 
-var _ kv.WaitTracker = (*Engine)(nil)
-
-// DeclareChild implements kv.WaitTracker.
+// DeclareChild implements kv.DB.
 func (e *Engine) DeclareChild(child kv.Txn) {
 	p := &child.(*Txn).local
 	e.mu.Lock()
@@ -42,7 +40,7 @@ func (p *participant) findInnermostChild() *participant {
 	return p
 }
 
-// DeclareWaiters implements kv.WaitTracker.
+// DeclareWaiters implements kv.DB.
 func (e *Engine) DeclareWaiters(priority uint64, lockedKeys [][]byte) (stop func()) {
 	ctx, cancel := context.WithCancel(e.ctx)
 	e.declarationCount.Add(1)

@@ -10,8 +10,6 @@ import (
 	"spate/internal/kv"
 )
 
-var _ kv.ParallelScanner = (*Txn)(nil)
-
 // nodeCall is one of the operations that callAll runs.
 type nodeCall struct {
 	node   uint64
@@ -138,7 +136,7 @@ func (t *Txn) joinOwners(ctx context.Context, span keys.Span) error {
 	return t.advance(ctx, t.engine.Clock.Now())
 }
 
-// ScanParallel implements kv.ParallelScanner. It reads in rounds of one batch per node, so that visit runs while no
+// ScanParallel implements kv.Txn. It reads in rounds of one batch per node, so that visit runs while no
 // operation does.
 func (t *Txn) ScanParallel(ctx context.Context, scan *kv.ScanRequest, reduction *kv.Reduction, visit func([]kv.Entry) error) (err error) {
 	var encoded []byte

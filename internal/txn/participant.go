@@ -94,7 +94,7 @@ type participant struct {
 	loan *loan
 
 	isRunning bool
-	// isChild and awaited are set through kv.WaitTracker.
+	// isChild and awaited are set through kv.DB.
 	isChild bool
 	awaited *WaitDeclaration
 	read    partition.Read

@@ -35,11 +35,9 @@ type precedingOperation struct {
 	result Result
 }
 
-var _ kv.Speculator = (*Txn)(nil)
-
 var errSpeculation = &kv.RetryError{Cause: kv.Conflict, Detail: "an operation on another node did not have its expected result"}
 
-// Speculate implements kv.Speculator.
+// Speculate implements kv.Txn.
 func (t *Txn) Speculate(isAllowed bool) {
 	t.speculation.isAllowed = isAllowed && t.options.Priority == 0
 }

@@ -61,6 +61,12 @@ func (db *DB) Begin(_ context.Context, options kv.Options) (kv.Txn, error) {
 	return &transaction{db: db, options: options, catalog: db.catalog, baseCatalog: db.catalog}, nil
 }
 
+// DeclareChild implements kv.DB. There is no deadlock detection.
+func (*DB) DeclareChild(kv.Txn) {}
+
+// DeclareWaiters implements kv.DB.
+func (*DB) DeclareWaiters(uint64, [][]byte) (stop func()) { return func() {} }
+
 type transaction struct {
 	db                   *DB
 	options              kv.Options
@@ -257,6 +263,29 @@ func (t *transaction) Scan(ctx context.Context, request *kv.ScanRequest, entries
 	return entries, nil
 }
 
+func (t *transaction) ScanParallel(ctx context.Context, request *kv.ScanRequest, reduction *kv.Reduction, visit func([]kv.Entry) error) error {
+	for !request.Span.IsEmpty() {
+		entries, err := t.Scan(ctx, request, nil)
+		if err != nil {
+			return err
+		}
+		if reduction != nil {
+			reducer := kv.Reducer{Reduction: reduction}
+			for _, entry := range entries {
+				reducer.Add(entry.Key, entry.Value)
+			}
+			entries = entries[:0]
+			for key, value := range reducer.ListGroups {
+				entries = append(entries, kv.Entry{Key: key, Value: value})
+			}
+		}
+		if err := visit(entries); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (t *transaction) Write(ctx context.Context, mutations []kv.Mutation) error {
 	for index, mutation := range mutations {
 		rows, err := t.openForRead(ctx, mutation.Key, kv.ReadOptions{Mode: kv.Exclusive})
@@ -371,6 +400,13 @@ func (t *transaction) DropIndex(_ context.Context, index keys.IndexID) error {
 	t.undo = append(t.undo, undoRecord{dropped: index})
 	return nil
 }
+
+// One node without storage never speculates, redirects or defers.
+
+func (*transaction) Speculate(bool)             {}
+func (*transaction) DisableRedirect()           {}
+func (*transaction) AllowDeferral(bool)         {}
+func (*transaction) NotifyDeferred(func(error)) { panic("NotifyDeferred without kv.ErrDeferred") }
 
 func (t *transaction) SetLockTimeout(timeout time.Duration) { t.lockTimeout = timeout }
 

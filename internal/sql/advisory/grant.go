@@ -130,13 +130,12 @@ func runTransaction(ctx context.Context, db kv.DB, parent kv.Txn, run func(txn k
 }
 
 func beginChild(ctx context.Context, db kv.DB, parent kv.Txn) (kv.Txn, error) {
-	tracker, isTracker := db.(kv.WaitTracker)
-	if !isTracker || parent == nil {
+	if parent == nil {
 		return db.Begin(ctx, kv.Options{})
 	}
 	child, err := db.Begin(ctx, kv.Options{Priority: parent.GetPriority()})
 	if err == nil {
-		tracker.DeclareChild(child)
+		db.DeclareChild(child)
 	}
 	return child, err
 }

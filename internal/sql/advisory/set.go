@@ -33,7 +33,7 @@ type Set struct {
 
 	settled  []Lock
 	acquired []*Holder
-	// declared describes the last call of kv.WaitTracker.DeclareWaiters, which stopDeclaring ends.
+	// declared describes the last call of kv.DB.DeclareWaiters, which stopDeclaring ends.
 	declared      declaration
 	stopDeclaring func()
 }
@@ -114,13 +114,13 @@ func (s *Set) DeclareWaiters(db kv.DB, txn kv.Txn) {
 		return
 	}
 	current := declaration{txn.GetPriority(), lockCount}
-	if tracker, isTracker := db.(kv.WaitTracker); isTracker && current != s.declared {
+	if current != s.declared {
 		var livenessKeys [][]byte
 		for _, lock := range s.listGranted() {
 			livenessKeys = append(livenessKeys, lock.getLivenessKey(lock.Token))
 		}
 		s.endDeclaration()
-		s.declared, s.stopDeclaring = current, tracker.DeclareWaiters(current.priority, livenessKeys)
+		s.declared, s.stopDeclaring = current, db.DeclareWaiters(current.priority, livenessKeys)
 	}
 }
 

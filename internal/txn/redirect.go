@@ -1,0 +1,4 @@
+package txn
+
+// DisableRedirect implements kv.Txn.
+func (t *Txn) DisableRedirect() { t.options.Redirect = false }
