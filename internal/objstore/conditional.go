@@ -3,12 +3,8 @@ package objstore
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // maxReadBackBytes is the largest object that a hedge reads back without having been refused.
@@ -79,67 +75,4 @@ func (r *Reliable) putAndReadBack(ctx context.Context, name string, data []byte)
 		return nil
 	}
 	return err
-}
-
-// ErrUnsupportedStore reports that Probe saw the store ignore or misapply a condition.
-var ErrUnsupportedStore = errors.New("the object store does not support conditional writes")
-
-// Probe returns ErrUnsupportedStore unless If-None-Match and If-Match work. It takes four sequential
-// rounds on one temporary object under "probe/". Pass a Reliable store to survive transient errors.
-func Probe(ctx context.Context, store Store) error {
-	name := "probe/" + rand.Text()
-	first, second, refused := []byte("first"), []byte("second"), []byte("refused")
-
-	etag, err := putOwnObject(ctx, store, name, first, Condition{IfAbsent: true})
-	if err == nil {
-		_, err = putOwnObject(ctx, store, name, second, Condition{IfMatch: etag})
-	}
-	if err == nil {
-		var checks errgroup.Group
-		checks.Go(func() error { return expectRefusal(ctx, store, name, refused, Condition{IfMatch: etag}) })
-		checks.Go(func() error { return expectRefusal(ctx, store, name, refused, Condition{IfAbsent: true}) })
-		checks.Go(func() error { return expectAbsence(ctx, store, name+"-absent") })
-		err = checks.Wait()
-	}
-	if err != nil && !errors.Is(err, ErrUnsupportedStore) {
-		return fmt.Errorf("probe object %q: %w", name, err)
-	}
-	return errors.Join(err, store.Delete(ctx, []string{name}))
-}
-
-// putOwnObject makes a PUT that has no competing writer, so its condition must hold.
-func putOwnObject(ctx context.Context, store Store, name string, data []byte, condition Condition) (string, error) {
-	etag, err := store.Put(ctx, name, data, condition)
-	if !errors.Is(err, ErrPreconditionFailed) {
-		return etag, err
-	}
-	stored, etag, err := store.Get(ctx, name)
-	if errors.Is(err, ErrNotFound) || (err == nil && !bytes.Equal(stored, data)) {
-		return "", fmt.Errorf("%w: it refused a PUT whose condition %+v held", ErrUnsupportedStore, condition)
-	}
-	return etag, err
-}
-
-func expectRefusal(ctx context.Context, store Store, name string, data []byte, condition Condition) error {
-	_, err := store.Put(ctx, name, data, condition)
-	switch {
-	case err == nil:
-		return fmt.Errorf("%w: it accepted a PUT whose condition %+v did not hold", ErrUnsupportedStore, condition)
-	case errors.Is(err, ErrPreconditionFailed):
-		return nil
-	default:
-		return err
-	}
-}
-
-func expectAbsence(ctx context.Context, store Store, name string) error {
-	_, _, err := store.Get(ctx, name)
-	switch {
-	case errors.Is(err, ErrNotFound):
-		return nil
-	case errors.Is(err, ErrRejected):
-		return fmt.Errorf("read an absent object (Amazon S3 answers 403 without the s3:ListBucket permission): %w", err)
-	default:
-		return err
-	}
 }

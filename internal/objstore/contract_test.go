@@ -43,10 +43,10 @@ func TestContractOnStandInThroughOneOfFiveNodes(t *testing.T) {
 }
 
 func TestContractOnMinIO(t *testing.T) {
-	runContract(t, startMinIO(t))
+	runContract(t, startMinIO(t, t.TempDir()))
 }
 
-func startMinIO(t *testing.T) *objstore.S3 {
+func startMinIO(t *testing.T, pools ...string) *objstore.S3 {
 	program := os.Getenv("SPATE_TEST_MINIO")
 	if program == "" {
 		var err error
@@ -59,9 +59,10 @@ func startMinIO(t *testing.T) *objstore.S3 {
 	address := listener.Addr().String()
 	require.NoError(t, listener.Close())
 
-	server := exec.CommandContext(t.Context(), program, "server", "--quiet", "--address", address, t.TempDir())
+	server := exec.CommandContext(t.Context(), program, append([]string{"server", "--quiet", "--address", address}, pools...)...)
 	server.Env = []string{
 		"HOME=" + t.TempDir(), "MINIO_UPDATE=off", "MINIO_CALLHOME_ENABLE=off", "MINIO_BROWSER=off",
+		"MINIO_CI_CD=1", // Accepts several drives on the root file system.
 		"MINIO_ROOT_USER=" + storagetest.AccessKeyID, "MINIO_ROOT_PASSWORD=" + storagetest.SecretAccessKey,
 	}
 	require.NoError(t, server.Start())

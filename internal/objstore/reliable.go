@@ -31,6 +31,8 @@ type Reliable struct {
 	store      Store
 	budget     hedgeBudget
 	operations [OperationCount]operationState
+	failures   failureSet
+	atomicity  atomicityCheck
 
 	mu     sync.Mutex
 	jitter *rand.Rand
@@ -54,7 +56,11 @@ func NewReliable(store Store) *Reliable {
 		return reliable
 	}
 	// The clock is the seed so that a simulation in virtual time repeats exactly.
-	return &Reliable{store: store, jitter: rand.New(rand.NewPCG(uint64(time.Now().UnixNano()), 0))}
+	jitter := rand.New(rand.NewPCG(uint64(time.Now().UnixNano()), 0))
+	return &Reliable{
+		store: store, jitter: jitter,
+		failures: failureSet{retrying: map[*failingRequest]struct{}{}}, atomicity: atomicityCheck{lock: make(chan struct{}, 1)},
+	}
 }
 
 // GetCounters returns the totals so far, indexed by Operation.
@@ -150,14 +156,17 @@ func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size 
 		timeout = unsizedAttemptTimeout
 	}
 	window := &state.windows[getSizeClass(size)]
+	var failing *failingRequest
 	for backoff := initialBackoff; ; {
 		start := time.Now()
 		result, err := runWithHedge(ctx, r, op, time.Duration(window.hedgeDelay.Load()), timeout, attempt)
 		elapsed := time.Since(start)
 		if !IsTransient(err) {
 			window.addSample(elapsed)
+			r.failures.recordAnswer(op, failing)
 			return result, err
 		}
+		failing = r.failures.recordFailure(failing, start, err)
 		if elapsed >= timeout {
 			timeout = min(2*timeout, maxAttemptTimeout)
 		}
@@ -170,6 +179,7 @@ func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size 
 			case <-ctx.Done():
 			}
 		}
+		r.failures.recordAbandonment(op, failing)
 		return result, fmt.Errorf("object store %s: %w (last attempt: %w)", op, ctx.Err(), err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"golang.org/x/sync/errgroup"
@@ -34,6 +35,8 @@ type S3 struct {
 	location        atomic.Pointer[bucketLocation]
 	clockOffset     atomic.Int64 // The store's clock minus the local one, in nanoseconds.
 	needsContentMD5 atomic.Bool
+
+	lastExpiry atomic.Pointer[expiryNotice]
 }
 
 var _ Store = (*S3)(nil)
@@ -49,7 +52,26 @@ func (s *S3) sendToObject(ctx context.Context, name string, r request) (response
 		return response{}, fmt.Errorf("%w: the object name is empty", ErrRejected)
 	}
 	r.key = s.prefix + name
-	return s.send(ctx, r)
+	reply, err := s.send(ctx, r)
+	// A directory bucket sends this header with the value NotImplemented.
+	if expiration := reply.header.Get("X-Amz-Expiration"); strings.Contains(expiration, "expiry-date") {
+		s.lastExpiry.Store(&expiryNotice{r.key, expiration, time.Now()})
+	}
+	return reply, err
+}
+
+// isSingleDriveMinIO asks MinIO's health check, which takes no signature, for the write quorum.
+func (s *S3) isSingleDriveMinIO(ctx context.Context) (bool, error) {
+	e := s.location.Load().endpoints.endpoints[0]
+	check, err := http.NewRequestWithContext(ctx, http.MethodHead, e.scheme+"://"+e.host+"/minio/health/cluster", nil)
+	if err != nil {
+		return false, err
+	}
+	reply, err := s.transport.RoundTrip(check)
+	if err != nil {
+		return false, err
+	}
+	return reply.Header.Get("X-Minio-Write-Quorum") == "1", reply.Body.Close()
 }
 
 // Put implements Store.

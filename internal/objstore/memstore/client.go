@@ -64,6 +64,9 @@ func (c *Client) SetHook(hook Hook) {
 func (c *Client) Put(ctx context.Context, name string, data []byte, condition objstore.Condition) (string, error) {
 	next := newObject(data)
 	request := Request{Operation: objstore.OpPut, Name: name, Data: data, Condition: condition}
+	if condition.IfAbsent && c.store.passesEarlyCheck(name) {
+		condition.IfAbsent = false
+	}
 	if err := c.runRequest(ctx, request, func() error { return c.store.putObject(name, next, condition) }); err != nil {
 		return "", err
 	}

@@ -34,6 +34,8 @@ type Options struct {
 	// DuplicateProbability is the share of writes that arrive again up to MaxDuplicateDelay later.
 	DuplicateProbability float64
 	MaxDuplicateDelay    time.Duration
+	// ChecksAbsenceEarly breaks the Store contract: IfAbsent holds if the name was absent when the request began.
+	ChecksAbsenceEarly bool
 }
 
 // Stats counts what the store has seen, so that a test can assert that a rare branch ran.
@@ -128,6 +130,14 @@ func isWrite(op objstore.Operation) bool {
 func newObject(data []byte) object {
 	digest := sha256.Sum256(data)
 	return object{data: data, etag: fmt.Sprintf(`"%x"`, digest[:16])}
+}
+
+// passesEarlyCheck implements Options.ChecksAbsenceEarly.
+func (s *Store) passesEarlyCheck(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, exists := s.objects.Get(name)
+	return s.options.ChecksAbsenceEarly && !exists
 }
 
 func (s *Store) putObject(name string, next object, condition objstore.Condition) error {

@@ -1,0 +1,147 @@
+package objstore
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// unavailableAge is the age from which a request without a successful attempt makes the store unavailable.
+	unavailableAge = 2 * time.Second
+	// abandonmentMemory is how long a request is reported after its caller gave up. It covers the first attempt of the next.
+	abandonmentMemory = unsizedAttemptTimeout + time.Second
+	// expiryMemory is how long a response with an expiry date is reported. Every process reads the cluster state
+	// more often than that.
+	expiryMemory = 30 * time.Second
+)
+
+var (
+	// ErrFull reports that the store refuses writes for lack of space.
+	ErrFull = errors.New("object storage is full")
+	// ErrUnavailable reports that a request keeps failing or timing out.
+	ErrUnavailable = errors.New("object storage is unavailable")
+)
+
+// CheckHealth reports what this client's recent requests show, and sends none. The error includes the store's
+// last response, and wraps one of these:
+//
+//   - ErrFull, while a request whose last attempt got HTTP 507 is being retried.
+//   - ErrUnavailable, while a request that began at least 2 s ago is being retried.
+//   - ErrUnsupportedStore, if objects have an expiry date or CheckAtomicity has failed. Requests still work then.
+//
+// If the caller of such a request gives up, its error remains for 6 s, or until a request of that operation is answered.
+func (r *Reliable) CheckHealth() error {
+	if err := r.failures.getError(); err != nil {
+		return err
+	}
+	return r.CheckSafety()
+}
+
+// CheckSafety is the part of CheckHealth that returns ErrUnsupportedStore.
+func (r *Reliable) CheckSafety() error {
+	if violation := r.atomicity.violation.Load(); violation != nil {
+		return *violation
+	}
+	return r.getExpiryError()
+}
+
+// expiryNotice is a response's X-Amz-Expiration header.
+type expiryNotice struct {
+	key, header string
+	receivedAt  time.Time
+}
+
+func (r *Reliable) getExpiryError() error {
+	client, isS3 := r.store.(*S3)
+	if !isS3 {
+		return nil
+	}
+	notice := client.lastExpiry.Load()
+	if notice == nil || time.Since(notice.receivedAt) > expiryMemory {
+		return nil
+	}
+	return fmt.Errorf("%w: a lifecycle rule of bucket %q will delete %q (%s); remove the rule", ErrUnsupportedStore, client.bucket, notice.key, notice.header)
+}
+
+// failingRequest is a request whose attempts have all failed. failureSet.mu guards its fields.
+type failingRequest struct {
+	startedAt, abandonedAt time.Time
+	lastErr                error
+}
+
+func (f *failingRequest) isRefusedAsFull() bool {
+	failure, ok := errors.AsType[*ResponseError](f.lastErr)
+	return ok && failure.StatusCode == http.StatusInsufficientStorage
+}
+
+func (f *failingRequest) isReportable() bool {
+	return time.Since(f.startedAt) >= unavailableAge || f.isRefusedAsFull()
+}
+
+// failureSet holds the failing requests of one client.
+type failureSet struct {
+	mu       sync.Mutex
+	retrying map[*failingRequest]struct{}
+	// abandoned holds, by operation, the last reportable request whose context ended.
+	abandoned [OperationCount]atomic.Pointer[failingRequest]
+}
+
+// recordFailure records an attempt that began at start. request is nil for a first attempt, and otherwise the
+// previous result.
+func (s *failureSet) recordFailure(request *failingRequest, start time.Time, err error) *failingRequest {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if request == nil {
+		request = &failingRequest{startedAt: start}
+		s.retrying[request] = struct{}{}
+	}
+	request.lastErr = err
+	return request
+}
+
+// recordAnswer ends a request. request is nil if no attempt failed.
+func (s *failureSet) recordAnswer(op Operation, request *failingRequest) {
+	if s.abandoned[op].Load() != nil {
+		s.abandoned[op].Store(nil)
+	}
+	if request != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.retrying, request)
+	}
+}
+
+func (s *failureSet) recordAbandonment(op Operation, request *failingRequest) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.retrying, request)
+	if request.isReportable() {
+		request.abandonedAt = time.Now()
+		s.abandoned[op].Store(request)
+	}
+}
+
+func (s *failureSet) getError() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	requests := slices.Collect(maps.Keys(s.retrying))
+	for op := range s.abandoned {
+		if request := s.abandoned[op].Load(); request != nil && time.Since(request.abandonedAt) < abandonmentMemory {
+			requests = append(requests, request)
+		}
+	}
+	slices.SortFunc(requests, func(a, b *failingRequest) int { return a.startedAt.Compare(b.startedAt) })
+	if index := slices.IndexFunc(requests, (*failingRequest).isRefusedAsFull); index >= 0 {
+		return fmt.Errorf("%w: %s", ErrFull, requests[index].lastErr.Error())
+	}
+	if len(requests) > 0 && requests[0].isReportable() {
+		return fmt.Errorf("%w: %s", ErrUnavailable, requests[0].lastErr.Error())
+	}
+	return nil
+}
