@@ -201,15 +201,12 @@ func normalizeIsolation(name, value string) (string, error) {
 	return "serializable", err
 }
 
-func normalizeTimeZone(name, value string) (string, error) {
+func normalizeTimeZone(_, value string) (string, error) {
 	location, err := types.LoadTimeZone(value)
 	if err != nil {
-		return "", newValueError(name, value)
+		return "", err
 	}
-	if strings.EqualFold(location.String(), value) {
-		return location.String(), nil
-	}
-	return value, nil
+	return location.String(), nil
 }
 
 func normalizeEncoding(name, value string) (string, error) {

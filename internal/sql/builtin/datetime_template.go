@@ -237,7 +237,8 @@ func (f templateFields) getText(item templateItem) (text string, ok bool) {
 	if f.local == nil {
 		return "", false
 	}
-	abbreviation, offset := f.local.Zone()
+	_, offset := f.local.Zone()
+	abbreviation := types.GetZoneAbbreviation(*f.local)
 	width := 0
 	switch item.keyword {
 	case "FX":

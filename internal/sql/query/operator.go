@@ -61,7 +61,13 @@ func (c *compiler) resolveOperator(name string, left, right *expression, locatio
 	if left.valueType.Fields != nil && right.valueType.Fields != nil && !haveSameFields(left.valueType, right.valueType) {
 		panic(newFailure(sqlerr.DatatypeMismatch, "cannot compare records with dissimilar column types"))
 	}
-	return function, c.coerceOperand(left, function.Arguments[0]), c.coerceOperand(right, function.Arguments[1])
+	convert := func(operand *expression, target *types.Type) *expression {
+		if cast := builtin.FindComparisonCast(operand.valueType, target); cast != nil && function.Accepted != 0 {
+			return c.applyFunction(cast, []*expression{operand})
+		}
+		return c.coerceOperand(operand, target)
+	}
+	return function, convert(left, function.Arguments[0]), convert(right, function.Arguments[1])
 }
 
 // refreshParameter returns e with its inferred type, if it is a parameter that a construct uses twice.

@@ -91,16 +91,20 @@ func (t *Type) getLastIntervalUnit() TimeUnit {
 	return Year
 }
 
-func (t *Type) applyIntervalRange(duration Duration) Duration {
+func (t *Type) applyIntervalRange(duration Duration) (Value, error) {
 	if duration.GetInfinitySign() != 0 {
-		return duration
+		return NewInterval(duration), nil
 	}
 	if unit := t.getLastIntervalUnit(); unit != Second {
-		return duration.Truncate(unit)
+		return NewInterval(duration.Truncate(unit)), nil
 	}
 	_, precision := t.getIntervalRange()
-	duration.Microseconds = roundMicroseconds(duration.Microseconds, precision)
-	return duration
+	rounded := roundMicroseconds(duration.Microseconds, precision)
+	if rounded != 0 && (rounded < 0) != (duration.Microseconds < 0) {
+		return Null, sqlerr.New(sqlerr.DatetimeFieldOverflow, "interval out of range")
+	}
+	duration.Microseconds = rounded
+	return NewInterval(duration), nil
 }
 
 // Truncate discards the parts of d that are smaller than unit, which must not be Week.

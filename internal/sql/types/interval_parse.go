@@ -205,7 +205,7 @@ func (p *intervalParser) addAmount(text string, unit TimeUnit) error {
 	// A tie rounds toward zero.
 	addend := whole*size.Microseconds + int64(math.Copysign(math.Ceil(math.Abs(fraction)-0.5), fraction))
 	sum := p.microseconds + addend
-	if (sum < p.microseconds) != (addend < 0) || p.days != int64(int32(p.days)) {
+	if addend != 0 && (addend < 0) != isNegative || (sum < p.microseconds) != (addend < 0) || p.days != int64(int32(p.days)) {
 		return errFieldOverflow
 	}
 	p.microseconds = sum
@@ -213,15 +213,18 @@ func (p *intervalParser) addAmount(text string, unit TimeUnit) error {
 }
 
 var (
-	iso8601Amount      = regexp.MustCompile(`^(-?(?:\d+\.?\d*|\.\d+))([A-Z])`)
-	iso8601Alternative = regexp.MustCompile(`^P(\d+)-(\d+)-(\d+)(?:T(\d+):(\d+):(\d+\.?\d*))?$`)
-	iso8601DateUnits   = map[string]TimeUnit{"Y": Year, "M": Month, "W": Week, "D": Day}
-	iso8601TimeUnits   = map[string]TimeUnit{"H": Hour, "M": Minute, "S": Second}
+	iso8601Amount = regexp.MustCompile(`^(-?(?:\d+\.?\d*|\.\d+))([A-Z])`)
+	// The alternative format has a basic form without separators, and an extended one whose last fields are optional.
+	iso8601AlternativeDate = regexp.MustCompile(`^P(?:(\d{4})(\d\d)(\d\d)|(\d+)(?:-(\d+)(?:-(\d+))?)?)(T|$)`)
+	iso8601AlternativeTime = regexp.MustCompile(`T(?:(\d\d)(\d\d)(\d\d)|(\d+)(?::(\d+)(?::(\d+\.?\d*))?)?)$`)
+	iso8601DateUnits       = map[string]TimeUnit{"Y": Year, "M": Month, "W": Week, "D": Day}
+	iso8601TimeUnits       = map[string]TimeUnit{"H": Hour, "M": Minute, "S": Second}
 )
 
 // parseISO8601 reads P1Y2M3DT4H5M6S or P0001-02-03T04:05:06.
 func (p *intervalParser) parseISO8601(text string) error {
-	text = iso8601Alternative.ReplaceAllString(text, "P${1}Y${2}M${3}DT0${4}H0${5}M0${6}S")[1:]
+	text = iso8601AlternativeDate.ReplaceAllString(text, "P0${1}${4}Y0${2}${5}M0${3}${6}D${7}")
+	text = iso8601AlternativeTime.ReplaceAllString(text, "T0${1}${4}H0${2}${5}M0${3}${6}S")[1:]
 	if text == "" {
 		return errTimeSyntax
 	}

@@ -118,7 +118,7 @@ func (t *Type) ApplyModifier(value Value, isExplicit bool) (Value, error) {
 			value.number = roundMicroseconds(value.number, t.Modifier)
 		}
 	case Interval.OID:
-		return NewInterval(t.applyIntervalRange(value.Interval())), nil
+		return t.applyIntervalRange(value.Interval())
 	}
 	if value.kind == KindArray {
 		return value.Array().MapElements(func(element Value) (Value, error) { return t.Element.ApplyModifier(element, isExplicit) })

@@ -57,6 +57,9 @@ func (v Value) Numeric() *apd.Decimal {
 	if v.pointer == nil {
 		return apd.New(v.number, int32(-v.extra))
 	}
+	if v.kind != KindNumeric {
+		return nil
+	}
 	return (*apd.Decimal)(v.pointer)
 }
 

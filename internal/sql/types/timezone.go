@@ -70,13 +70,16 @@ func LoadTimeZone(name string) (*time.Location, error) {
 	if zone := findNamedZone(name); zone != nil {
 		return zone, nil
 	}
+	if posixDaylightZone.MatchString(name) {
+		return nil, sqlerr.NewUnsupported(`the POSIX time zone "%s" with daylight saving time`, name)
+	}
 	return nil, sqlerr.New(sqlerr.InvalidParameterValue, `invalid value for parameter "TimeZone": "%s"`, name)
 }
 
 // LookupTimeZone resolves the zone of AT TIME ZONE or of a timestamp: an abbreviation, a name or a POSIX offset.
 func LookupTimeZone(name string) (*time.Location, error) {
-	if minutes, ok := zoneAbbreviations[FoldCase(name)]; ok {
-		return time.FixedZone(strings.ToUpper(name), 60*minutes), nil
+	if zone := findAbbreviatedZone(name); zone != nil {
+		return zone, nil
 	}
 	if zone := findNamedZone(name); zone != nil {
 		return zone, nil
@@ -87,23 +90,15 @@ func LookupTimeZone(name string) (*time.Location, error) {
 	return nil, sqlerr.New(sqlerr.InvalidParameterValue, `time zone "%s" not recognized`, name)
 }
 
-// zoneAbbreviations maps the common abbreviations of PostgreSQL's default set to minutes east of UTC.
-var zoneAbbreviations = map[string]int{
-	"z": 0, "zulu": 0, "ut": 0, "utc": 0, "uct": 0, "gmt": 0, "wet": 0, "bst": 60, "cet": 60, "met": 60, "wat": 60,
-	"cest": 120, "mest": 120, "eet": 120, "sast": 120, "ist": 120, "eest": 180, "eat": 180, "pkt": 300, "hkt": 480,
-	"awst": 480, "jst": 540, "kst": 540, "acst": 570, "aest": 600, "acdt": 630, "aedt": 660, "nzst": 720, "nzdt": 780,
-	"ndt": -150, "nst": -210, "adt": -180, "brt": -180, "ast": -240, "edt": -240, "est": -300, "cdt": -300, "cst": -360,
-	"mdt": -360, "mst": -420, "pdt": -420, "pst": -480, "akdt": -480, "akst": -540, "hst": -600,
-}
-
 const maxZoneHours = 168
 
 var (
 	// namedZones caches IANA zones by lower-case name, which bounds its size.
-	namedZones   sync.Map
-	ianaName     = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_/+-]{0,63}$`)
-	posixZone    = regexp.MustCompile(`^(?:[A-Za-z]*|<[A-Za-z0-9+:-]*>)([+-]?)(\d{1,3})(?::([0-5]?\d))?(?::([0-5]?\d))?$`)
-	zoneNameWord = regexp.MustCompile(`[a-z]+`)
+	namedZones        sync.Map
+	ianaName          = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_/+-]{0,63}$`)
+	posixZone         = regexp.MustCompile(`^(?:[A-Za-z]*|<[A-Za-z0-9+:-]*>)([+-]?)(\d{1,3})(?::([0-5]?\d))?(?::([0-5]?\d))?$`)
+	posixDaylightZone = regexp.MustCompile(`^(?:[A-Za-z]*|<[^>]*>)[+-]?\d[\d:]*[A-Za-z<]`)
+	zoneNameWord      = regexp.MustCompile(`[a-z]+`)
 	// irregularZoneWords lists the words of IANA names that are not simply capitalized.
 	irregularZoneWords = map[string]string{
 		"us": "US", "gmt": "GMT", "utc": "UTC", "uct": "UCT", "of": "of", "au": "au", "es": "es", "mcmurdo": "McMurdo",
@@ -150,6 +145,15 @@ func findNamedZone(name string) *time.Location {
 		seconds = -seconds
 	}
 	return time.FixedZone(strings.ToUpper(name), seconds)
+}
+
+// GetZoneAbbreviation returns the abbreviation of the zone of local. That of a POSIX zone is the part before its offset.
+func GetZoneAbbreviation(local time.Time) string {
+	abbreviation, _ := local.Zone()
+	if match := posixZone.FindStringSubmatchIndex(abbreviation); match != nil && abbreviation == local.Location().String() {
+		return strings.Trim(abbreviation[:match[2]], "<>")
+	}
+	return abbreviation
 }
 
 // LookupTimestampZone is LookupTimeZone, except that a bare offset such as +05:30 counts eastward, as it
