@@ -52,14 +52,14 @@ func TestLogin(t *testing.T) {
 			requireCode(t, code, err)
 		}
 		conn, err := pgx.ConnectConfig(t.Context(), p.newConfig(t,
-			`dbname=shop max_protocol_version=3.2 TimeZone=Asia/Tokyo options='-c lock_timeout=5000 --app.name=a\\ b'`))
+			`max_protocol_version=3.2 TimeZone=Asia/Tokyo options='-c lock_timeout=5000 --app.name=a\\ b'`))
 		require.NoError(t, err)
 		assert.Equal(t, "Asia/Tokyo", conn.PgConn().ParameterStatus("TimeZone"))
 		execute(t, conn, "SET lock_timeout = 1; RESET ALL")
 		var values string
 		require.NoError(t, conn.QueryRow(t.Context(),
 			"SELECT concat_ws(',', current_database(), current_setting('lock_timeout'), current_setting('app.name'))").Scan(&values))
-		assert.Equal(t, "shop,5s,a b", values)
+		assert.Equal(t, "spate,5s,a b", values)
 
 		listener, err := p.process.Listen("tls")
 		require.NoError(t, err)

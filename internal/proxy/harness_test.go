@@ -67,7 +67,7 @@ func startProxy(t *testing.T, cluster *sim.Cluster, name string, config proxy.Co
 
 // newConfig returns the configuration of a client. parameters overrides parts of its connection string.
 func (p *testProxy) newConfig(t testing.TB, parameters string) *pgx.ConnConfig {
-	config, err := pgx.ParseConfig(fmt.Sprintf("host=127.0.0.1 user=%s password='%s' sslmode=disable %s", testUser, testPassword, parameters))
+	config, err := pgx.ParseConfig(fmt.Sprintf("host=127.0.0.1 dbname=spate user=%s password='%s' sslmode=disable %s", testUser, testPassword, parameters))
 	require.NoError(t, err)
 	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return p.clients.Dial(ctx, p.address) }
 	return config

@@ -62,6 +62,8 @@ func (c *client) authenticate(user, database string) (*session.Login, error) {
 		return nil, sqlerr.New(sqlerr.InvalidPassword, `password authentication failed for user "%s"`, user)
 	case !login.CanLogIn:
 		return nil, sqlerr.New(sqlerr.InvalidAuthorizationSpecification, `role "%s" is not permitted to log in`, user)
+	case database != catalog.DefaultDatabaseName:
+		return nil, catalog.NewUndefinedDatabaseError(database)
 	case !login.CanConnect:
 		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied for database "%s"`, database).
 			WithDetail("User does not have CONNECT privilege.")

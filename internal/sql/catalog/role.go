@@ -66,7 +66,7 @@ func newPredefined(oid types.OID) Object {
 	case PublicSchemaOID:
 		return &Schema{Header{OID: oid, Name: "public", Comment: "standard public schema", Grants: publicUsage}}
 	case DatabaseOID:
-		return &Database{Header{OID: oid, Name: BootstrapRoleName}}
+		return &Database{Header{OID: oid, Name: DefaultDatabaseName}}
 	case BootstrapRoleOID:
 		return &Role{
 			Header: Header{OID: oid, Name: BootstrapRoleName}, IsSuperuser: true, CanLogin: true, Inherits: true, CanCreateRole: true, CanCreateDatabase: true,

@@ -115,6 +115,9 @@ func (c *change) resolveGrantTargets(statement *ast.GrantStmt, name *ast.Node) (
 		return c.listSchemaMembers(name.GetString_().GetSval(), kind)
 	case kind == ast.ObjectType_OBJECT_DATABASE:
 		object = c.schema.GetObject(catalog.DatabaseOID)
+		if database := name.GetString_().GetSval(); database != object.GetHeader().Name {
+			err = catalog.NewUndefinedDatabaseError(database)
+		}
 	case name.GetRangeVar() == nil:
 		object, err = c.resolveObject(kind, name)
 	default:
