@@ -56,15 +56,15 @@ func newDevCommand() *cobra.Command {
 		Long: `Run a whole cluster on this machine in the foreground: three storage nodes, two controllers, a proxy
 and the compute nodes, each as a process. SIGINT or SIGTERM stops everything. Started again on the same
 directory, it has the same data and credentials.`,
-		Example: "  spate dev\n  psql \"$(cat spate-data/dsn)\"",
+		Example: "  spate dev\n  PGSERVICEFILE=spate-data/pg_service.conf psql service=spate",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := f.start(command.Context())
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Spate accepts queries. Connect with:\n  psql \"$(cat %s)\"\nThe dashboard is at %s; for its password, run:\n  spate dashboard --data-dir %s\n",
-				f.config.Directory.Join(datadir.DSNFile), cluster.AdminURL, f.config.Directory)
+			fmt.Fprintf(command.OutOrStdout(), "Spate accepts queries. Connect with:\n  PGSERVICEFILE=%q psql service=spate\nThe dashboard is at %s; for its password, run:\n  spate dashboard --data-dir %s\n",
+				f.config.Directory.Join(datadir.ServiceFile), cluster.AdminURL, f.config.Directory)
 			<-command.Context().Done()
 			return cluster.Stop()
 		},

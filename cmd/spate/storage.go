@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
+	"net"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -23,8 +25,17 @@ func newStorageCommand() *cobra.Command {
 			return node.runUntilSignal(command, func(ctx context.Context) error {
 				key, keyErr := node.directory.ReadStoreKey()
 				peerTLS, tlsErr := node.directory.ReadNodeTLS()
-				if err := errors.Join(keyErr, tlsErr); err != nil {
+				serverTLS, serverErr := node.directory.ReadServerTLS()
+				if err := cmp.Or(keyErr, tlsErr, serverErr); err != nil {
 					return err
+				}
+				address, err := net.ResolveTCPAddr("tcp", config.S3Address)
+				if err != nil {
+					return fmt.Errorf("--listen: %w", err)
+				}
+				if !address.IP.IsLoopback() {
+					serverTLS.DynamicRecordSizingDisabled = true
+					config.S3TLS = serverTLS
 				}
 				config.AccessKeyID, config.SecretAccessKey, config.PeerTLS = key.AccessKeyID, key.SecretAccessKey, peerTLS
 				config.MinLatency, config.MaxLatency = latency.low, latency.high
@@ -42,7 +53,7 @@ func newStorageCommand() *cobra.Command {
 	flags.IntVar(&config.NodeIndex, "index", 0, "position of this node in --peers, from 0")
 	flags.StringSliceVar(&config.PeerAddresses, "peers", nil, "peer addresses of all storage nodes, at least three, in the same order on each")
 	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "address on which other storage nodes connect (default: this node's entry in --peers)")
-	flags.StringVar(&config.S3Address, "listen", "127.0.0.1:9000", "address of the S3 API")
+	flags.StringVar(&config.S3Address, "listen", "127.0.0.1:9000", "address of the S3 API: HTTP on loopback, else HTTPS")
 	flags.StringVar(&config.DataDirectory, "replica-dir", "", "directory of this node's replicas (default: DATA_DIR/storage/INDEX)")
 	flags.BoolVar(&config.TrustDisk, "trust-disk", false, "vote without comparing logs with the other replicas; loses data if the disk is old")
 	flags.Var(&latency, "latency", "delay added to every request, such as 10ms-30ms")

@@ -52,6 +52,8 @@ const (
 	// DSNFile and AdminURLFile exist while `spate dev` accepts queries. `spate init` can write the latter too.
 	DSNFile      = "dsn"
 	AdminURLFile = "admin-url"
+	// ServiceFile holds the parameters of DSNFile as the libpq service "spate", which keeps the password out of process arguments.
+	ServiceFile = "pg_service.conf"
 )
 
 // CreateCredentials generates the certificates and passwords unless they exist, and reports whether it did.

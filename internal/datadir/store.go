@@ -16,13 +16,9 @@ const storeTimeout = time.Minute
 func (d Directory) OpenStore(ctx context.Context, store Store) (*objstore.S3, error) {
 	config := objstore.Config{URL: store.URL, Endpoints: store.Endpoints}
 	if store.IsStandIn {
-		key, err := d.ReadStoreKey()
-		if err != nil {
+		if err := d.configureStandIn(&config); err != nil {
 			return nil, err
-		} else if len(store.Endpoints) == 0 {
-			return nil, errors.New("the stand-in needs --store-endpoint")
 		}
-		config.AccessKeyID, config.SecretAccessKey = key.AccessKeyID, key.SecretAccessKey
 	}
 	return objstore.Open(ctx, config)
 }

@@ -114,7 +114,7 @@ func (c *Cluster) lockDirectory() (err error) {
 // stopMembers waits for the processes of the directory, whose supervisor lock must be free.
 func (c *Cluster) stopMembers() error {
 	directory := c.config.Directory
-	for _, name := range []string{datadir.DSNFile, datadir.AdminURLFile} {
+	for _, name := range []string{datadir.DSNFile, datadir.ServiceFile, datadir.AdminURLFile} {
 		if err := os.Remove(directory.Join(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -180,8 +180,14 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.waitUntilReady(ctx); err != nil {
 		return err
 	}
+	host, port, err := net.SplitHostPort(proxyAddress)
+	if err != nil {
+		return err
+	}
+	service := fmt.Appendf(nil, "[spate]\nhost=%s\nport=%s\ndbname=%s\nuser=%[3]s\npassword=%s\nsslmode=disable\n", host, port, datadir.User, secrets.Password)
 	return errors.Join(
 		datadir.WriteFile(directory.Join(datadir.AdminURLFile), []byte(c.AdminURL+"\n")),
+		datadir.WriteFile(directory.Join(datadir.ServiceFile), service),
 		datadir.WriteFile(directory.Join(datadir.DSNFile), []byte(c.DSN+"\n")),
 	)
 }

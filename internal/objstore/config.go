@@ -45,6 +45,8 @@ type Config struct {
 	AccessKeyID, SecretAccessKey, SessionToken string
 	// RootCAs replaces the system's roots for https endpoints. With the AWS credential chain it defaults to AWS_CA_BUNDLE.
 	RootCAs *x509.CertPool
+	// ServerName, if set, is the name that the certificate of every https endpoint must have, in place of its host name.
+	ServerName string
 }
 
 // Open returns a client without sending a request to the store. Each of its calls makes one attempt,
@@ -72,7 +74,7 @@ func Open(ctx context.Context, config Config) (*S3, error) {
 		signer:      v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
 		transport: &http.Transport{
 			DialContext:         socket.NewDialer(5 * time.Second),
-			TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS12},
+			TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs, ServerName: config.ServerName, MinVersion: tls.VersionTLS12},
 			TLSHandshakeTimeout: 10 * time.Second,
 			MaxIdleConnsPerHost: 512,
 			// Amazon S3 closes a connection that has been idle for about 20 s.

@@ -36,7 +36,7 @@ type Config struct {
 	// PeerTLS is used both to accept and to dial peer connections, so it needs Certificates, RootCAs
 	// and ClientCAs. It is required unless the peer listener is on loopback.
 	PeerTLS *tls.Config
-	// S3TLS, if set, makes the S3 listener serve HTTPS.
+	// S3TLS, if set, makes the S3 listener serve HTTPS. It is required unless that listener is on loopback.
 	S3TLS *tls.Config
 
 	// MinLatency and MaxLatency bound a uniform delay added to every S3 request, part before and part

@@ -1,0 +1,49 @@
+//go:build faults
+
+package e2e
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/datadir"
+)
+
+func TestStandInOnAllInterfacesServesOnlyTLS(t *testing.T) {
+	addresses := pickAddresses(t, 2*machineCount)
+	d := &deployment{Cluster: NewCluster(t), peers: addresses[machineCount:]}
+	d.Run("init")
+	for index, address := range addresses[:machineCount] {
+		_, port, err := net.SplitHostPort(address)
+		require.NoError(t, err)
+		d.endpoints = append(d.endpoints, "https://"+address)
+		d.startServer(d.Directory, "storage", "--index", strconv.Itoa(index), "--peers", strings.Join(d.peers, ","), "--listen", ":"+port)
+	}
+	d.Run("init", "--store", "s3://spate", "--stand-in", "--store-endpoint", strings.Join(d.endpoints, ","))
+
+	response, err := http.Get("http://" + addresses[0])
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body) // The server can reset the connection after its message.
+	require.Contains(t, string(body), "HTTP request to an HTTPS server")
+}
+
+func TestServiceFileConnectsWithoutPasswordArgument(t *testing.T) {
+	c := StartCluster(t, "--min-nodes", "1")
+	path := c.Directory.Join(datadir.ServiceFile)
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o600), info.Mode().Perm())
+	t.Setenv("PGSERVICEFILE", path)
+	conn, err := pgx.Connect(t.Context(), "service=spate")
+	require.NoError(t, err)
+	require.NoError(t, conn.Ping(t.Context()))
+}
