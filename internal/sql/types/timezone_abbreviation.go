@@ -45,6 +45,8 @@ var getMoscowStandardTime = sync.OnceValue(func() *time.Location {
 })
 
 // abbreviationOffsets maps abbreviations to minutes east of UTC.
+//
+//nolint:misspell // TAHT is Tahiti Time.
 var abbreviationOffsets = map[string]int{
 	"acdt": 630, "acsst": 630, "acst": 570, "act": -300, "acwst": 525, "adt": -180, "aedt": 660, "aesst": 660, "aest": 600,
 	"aft": 270, "akdt": -480, "akst": -540, "almst": 420, "almt": 360, "amt": -240, "ast": -240, "awsst": 540, "awst": 480,
