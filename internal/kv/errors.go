@@ -13,6 +13,8 @@ var (
 	ErrInDoubt = errors.New("transaction outcome is unknown")
 	// ErrDeferred reports that Commit or Confirm has succeeded except for a wait, whose result NotifyDeferred delivers.
 	ErrDeferred = errors.New("the wait for storage is deferred")
+	// ErrVoteTimeout is an ErrInDoubt of a node that keeps running, so a lookup would learn nothing more.
+	ErrVoteTimeout = fmt.Errorf("%w: a participant has neither voted nor been recovered", ErrInDoubt)
 )
 
 // Cause classifies a RetryError.

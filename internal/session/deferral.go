@@ -90,6 +90,9 @@ func (t *transaction) sendDeferred(err error) {
 	case err != nil && errors.As(err, new(*kv.RetryError)):
 		deferred.retry = err
 		go newWorker(server).serveRequest(t)
+	case errors.Is(err, kv.ErrVoteTimeout):
+		t.endRequest(false, true)
+		server.sendReply(t.call, newErrorReply(err))
 	case err != nil:
 		t.endRequest(false, true)
 		server.sendReply(t.call, &Reply{State: Reply_IN_DOUBT})

@@ -81,7 +81,7 @@ func (Placement) EnumDescriptor() ([]byte, []int) {
 type Reply_State int32
 
 const (
-	// The transaction did not and will not commit.
+	// The transaction has ended. Unless error_code is 40003, it did not and will not commit.
 	Reply_ABORTED   Reply_State = 0
 	Reply_COMMITTED Reply_State = 1
 	// The request is complete and the transaction stays open.

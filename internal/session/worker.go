@@ -230,7 +230,9 @@ func (w *worker) commit() (*Reply, error) {
 	}
 	w.allowDeferral()
 	err := w.noteDeferral(w.txn.Commit(w.ctx, kv.Receipt{RequestID: w.receipt[:idLength:idLength], Result: w.receipt[idLength:]}))
-	if errors.Is(err, kv.ErrInDoubt) {
+	if errors.Is(err, kv.ErrVoteTimeout) {
+		return newErrorReply(err), nil
+	} else if errors.Is(err, kv.ErrInDoubt) {
 		return &Reply{State: Reply_IN_DOUBT}, nil
 	}
 	return reply, err

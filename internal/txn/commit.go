@@ -26,7 +26,10 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 	if err := t.resolveDependencies(ctx); err != nil {
 		return err
 	}
-	if _, err := t.runAt(ctx, e.Node, t.newRequest(Operation_CONFIRM)); err != nil {
+	op := t.newRequest(Operation_CONFIRM)
+	op.ProvesLocks = isLast && t.hasConfirmed
+	t.hasConfirmed = true
+	if _, err := t.runAt(ctx, e.Node, op); err != nil {
 		return err
 	}
 	if isLast {
@@ -35,7 +38,7 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 	var confirmations chan error
 	expected := 0
 	for _, r := range t.remotes {
-		if r.needsConfirm {
+		if r.needsConfirm || op.ProvesLocks && r.hasLocks {
 			if expected++; confirmations == nil {
 				confirmations = make(chan error, len(t.remotes))
 			}
@@ -72,29 +75,25 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 }
 
 func (t *Txn) endLocal() {
-	t.engine.mu.Lock()
-	t.local.end(nil)
-	t.engine.mu.Unlock()
+	t.engine.runLocked(func() { t.local.end(nil) })
 }
 
 // finish tells the remote participants the outcome.
 func (t *Txn) finish(commit hlc.Timestamp) {
-	t.isFinished = true
 	if len(t.remotes) > 0 {
 		outcome := &Outcome{Coordinator: t.local.id.Coordinator, Start: t.local.id.Start, CommitTimestamp: commit}
 		for _, r := range t.remotes {
 			r.conn.Send(methodOutcome, outcome)
 		}
 		// Until now deadlock probes had to find the coordinator, even if its local participant had been aborted.
-		t.engine.mu.Lock()
-		delete(t.engine.distributed, t.local.id)
-		t.engine.mu.Unlock()
+		t.engine.runLocked(func() { delete(t.engine.distributed, t.local.id) })
 	}
 }
 
 // Rollback implements kv.Txn.
 func (t *Txn) Rollback() {
 	if !t.isFinished {
+		t.isFinished = true
 		t.endLocal()
 		t.finish(0)
 	}
@@ -104,13 +103,10 @@ func (t *Txn) Rollback() {
 // Commit implements kv.Txn.
 func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
 	defer t.Rollback()
+	defer exitOnPanic()
 	e := t.engine
 	if !t.statistics.HasWrites {
-		err := t.confirm(ctx, true)
-		if err == nil {
-			t.finish(0)
-		}
-		return err
+		return t.confirm(ctx, true)
 	}
 	if err := t.announceCatalogChanges(ctx); err != nil {
 		return err
@@ -193,26 +189,13 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 		r.send(op, result, func(err error) { votes.addReply(result, err) })
 	}
 	t.releaseScratch()
-	e.mu.Lock()
-	if p.notifyVote(votes.addVote); t.takeDeferralPermission() && t.deferral.canRetry {
-		e.mu.Unlock()
-		t.deferral.needsOutcome = true
+	e.runLocked(func() { p.notifyVote(votes.addVote) })
+	t.deferral.needsOutcome = true
+	if t.takeDeferralPermission() && t.deferral.canRetry {
 		return kv.ErrDeferred
-	} else if p.wake == nil {
-		p.wake = make(chan struct{}, 1)
 	}
-	for !p.hasEnded {
-		e.mu.Unlock()
-		select {
-		case <-p.wake:
-		case <-e.ctx.Done():
-			return kv.ErrInDoubt
-		}
-		e.mu.Lock()
-	}
-	e.mu.Unlock()
 	completed := make(chan error, 1)
-	t.completeCommit(func(err error) { completed <- err })
+	t.NotifyDeferred(func(err error) { completed <- err })
 	return <-completed
 }
 

@@ -88,6 +88,7 @@ func (t *Txn) readCopies(node uint64, op *request, result *Result) bool {
 	e, columns := t.engine, getReadColumns(op)
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	defer exitOnPanic()
 	isComplete := true
 	for _, key := range op.Keys {
 		if held := e.copies.byKey[string(key)]; held == nil || columns&^held.columns != 0 {
@@ -232,9 +233,7 @@ func (t *Txn) replaceRevokedCopies(ctx context.Context) error {
 }
 
 func (t *Txn) forgetCopyUses(matches func(copyUse) bool) {
-	t.engine.mu.Lock()
-	defer t.engine.mu.Unlock()
-	t.copyUses = slices.DeleteFunc(t.copyUses, matches)
+	t.engine.runLocked(func() { t.copyUses = slices.DeleteFunc(t.copyUses, matches) })
 }
 
 // trackCopyRead adds a read that the transaction made from a copy at position op.Before.

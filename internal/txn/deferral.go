@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"time"
+
 	"spate/internal/kv"
 	"spate/internal/wakeup"
 	"spate/internal/wal"
@@ -48,6 +50,17 @@ func (p *participant) queueCompletion() {
 		p.txn.deferral.done = nil
 		wakeup.Send(e.hasDecided)
 	}
+}
+
+// takeOverdueCompletion returns the callback of a commit that has had no outcome for voteTimeout, or nil. The
+// transaction stays prepared, and its outcome is still sent to the participants. It requires Engine.mu.
+func (p *participant) takeOverdueCompletion() func(error) {
+	if p.txn == nil || p.txn.deferral.done == nil || time.Since(p.preparedAt) < voteTimeout {
+		return nil
+	}
+	done := p.txn.deferral.done
+	p.txn.deferral.done = func(error) {}
+	return done
 }
 
 type completion struct {

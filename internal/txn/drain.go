@@ -102,6 +102,11 @@ func (e *Engine) pruneHolders(c *closingRoutes) error {
 		switch {
 		case p.proposal == 0 && p.spill != nil:
 			return errors.New("a large transaction is writing to the range")
+		case p.proposal == 0 && slices.ContainsFunc(p.pinnedKeys, c.containsKey):
+			if elapsed >= releaseGrace {
+				return errors.New("a transaction holds an advisory lock in the range")
+			}
+			isBlocked = true
 		case p.proposal == 0 && elapsed >= p.getReleaseGrace():
 			e.Statistics.MoveAborts.Add(1)
 			p.end(errMoved)

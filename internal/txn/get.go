@@ -167,6 +167,9 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 		locked.entry.exclusive = locked
 		p.acceptLatestRead(owned, result)
 	}
+	if op.IsPinned {
+		p.pinnedKeys = append(p.pinnedKeys, p.retain(key))
+	}
 	return own.applyTo(stored), blocker{}
 }
 

@@ -59,12 +59,16 @@ type participant struct {
 	snapshot hlc.Timestamp
 	// reading is this node's clock at first contact (I10).
 	reading hlc.Timestamp
+	// proofStart is the time after which the node must prove that it was unfenced (I5).
+	proofStart hlc.Timestamp
 	// observedStamp is at or above the stamp of every record that the transaction has observed.
 	observedStamp hlc.Timestamp
 
 	holds      []*hold
 	rangeLocks []*rangeLock
 	reads      []trackedRead
+	// pinnedKeys holds the keys that were locked with kv.ReadOptions.IsPinned.
+	pinnedKeys [][]byte
 	// undo names the hold of each write, in order.
 	undo []*hold
 	// ordered holds the holds of undo[:orderedCount], for scans.
@@ -113,6 +117,7 @@ type participant struct {
 func (p *participant) start() {
 	e := p.engine
 	p.reading = e.Log.StartRead()
+	p.proofStart = p.reading
 	p.observedStamp, p.activeIndex = e.catalog.lastChange, len(e.active)
 	e.active = append(e.active, p)
 }
@@ -145,8 +150,10 @@ func (p *participant) end(failure *kv.RetryError) {
 	p.reads, p.waiters, p.arena, p.lastUsed, p.sample = nil, nil, nil, nil, nil
 }
 
+func (p *participant) hasLocks() bool { return len(p.holds) > 0 || len(p.rangeLocks) > 0 }
+
 func (p *participant) getBarrier() wal.Barrier {
-	return wal.Barrier{Stamp: p.observedStamp, Snapshot: p.snapshot, Arrival: p.reading}
+	return wal.Barrier{Stamp: p.observedStamp, Snapshot: p.snapshot, Arrival: p.proofStart}
 }
 
 // retain returns a copy of data that never changes.
@@ -167,6 +174,7 @@ func (p *participant) beginOperation(op *request) {
 
 func (p *participant) finishOperation(result *Result) {
 	p.isRunning, p.read = false, partition.Read{}
+	result.HasLocks = p.hasLocks()
 	result.HasReads, result.HasDependencies = len(p.reads) > 0, len(p.dependencies) > 0 || p.dependencyCommit > p.snapshot
 }
 
@@ -214,6 +222,9 @@ func (p *participant) step(op *request, result *Result) blocker {
 	case Operation_ROLLBACK_TO:
 		p.rollBackTo(op.Before, op.ForgetsReads)
 	case Operation_CONFIRM:
+		if op.ProvesLocks && p.hasLocks() {
+			p.proofStart = p.engine.Log.StartRead()
+		}
 		return p.validateCatalog(p.snapshot, result)
 	case Operation_WAIT_FOR_DEPENDENCIES:
 		return p.waitForDependencies(result)

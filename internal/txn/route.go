@@ -30,6 +30,7 @@ type remote struct {
 	// hasServed is set once an operation there has had an effect.
 	hasServed    bool
 	hasReads     bool
+	hasLocks     bool
 	needsConfirm bool
 }
 
@@ -66,6 +67,7 @@ func (t *Txn) call(ctx context.Context, node uint64, op *request, result *Result
 	t.fillHeader(op)
 	var err error
 	if e, p := t.engine, &t.local; node == e.Node {
+		defer exitOnPanic()
 		e.mu.Lock()
 		p.beginOperation(op)
 		err = p.runOperation(ctx, op, result)
@@ -98,11 +100,11 @@ func (t *Txn) findRemote(ctx context.Context, node uint64) *remote {
 	if err != nil || conn.Context().Err() != nil {
 		return nil
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.distributed[t.local.id] = &t.local
-	e.participantConns[node] = conn
-	t.remotes = append(t.remotes, &remote{node: node, conn: conn})
+	e.runLocked(func() {
+		e.distributed[t.local.id] = &t.local
+		e.participantConns[node] = conn
+		t.remotes = append(t.remotes, &remote{node: node, conn: conn})
+	})
 	return t.remotes[len(t.remotes)-1]
 }
 
@@ -146,6 +148,7 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 func (t *Txn) recordReply(r *remote, isAccess bool, result *Result) {
 	t.engine.Clock.Observe(result.Timestamp)
 	r.hasServed = r.hasServed || isAccess
+	r.hasLocks = result.HasLocks
 	r.hasReads, r.needsConfirm = result.HasReads, r.hasServed && !result.IsConfirmed
 	if result.Status == Result_RETRY && result.Hint != nil { // a buffered operation found its partition gone
 		t.engine.Cluster.Learn(result.Hint)
@@ -156,11 +159,12 @@ func (t *Txn) recordReply(r *remote, isAccess bool, result *Result) {
 func (t *Txn) removeRemote(index int) {
 	e := t.engine
 	t.remotes[index].conn.Send(methodOutcome, &Outcome{Coordinator: e.Node, Start: t.local.id.Start})
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if t.remotes = slices.Delete(t.remotes, index, index+1); len(t.remotes) == 0 {
-		delete(e.distributed, t.local.id)
-	}
+	e.runLocked(func() {
+		t.remotes = slices.Delete(t.remotes, index, index+1)
+		if len(t.remotes) == 0 {
+			delete(e.distributed, t.local.id)
+		}
+	})
 }
 
 // convertStatus returns the error that result reports, and records it if it dooms the transaction.

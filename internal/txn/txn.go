@@ -37,6 +37,8 @@ type Txn struct {
 	// hasOperated is set once an operation has had an effect.
 	hasOperated bool
 	isFinished  bool
+	// hasConfirmed is set once the client may know of the transaction's reads and locks.
+	hasConfirmed bool
 	// hasDependencies is set if Confirm must first call resolveDependencies.
 	hasDependencies bool
 	// conflict is the error that RestartFrom can clear; failure is final.
@@ -110,6 +112,7 @@ func (e *Engine) Begin(ctx context.Context, options kv.Options) (kv.Txn, error) 
 }
 
 func (e *Engine) begin(ctx context.Context, options kv.Options, needsCatalog bool) (*Txn, error) {
+	defer exitOnPanic()
 	t := &Txn{engine: e, options: options}
 	p := &t.local
 	p.engine, p.txn = e, t
@@ -145,6 +148,7 @@ func (t *Txn) newReadRequest(kind Operation_Kind, options kv.ReadOptions) *reque
 	}
 	op := t.newRequest(kind)
 	op.Mode, op.Wait, op.Columns, op.Before = uint32(options.Mode), uint32(options.Wait), options.Columns, uint32(options.Before)
+	op.IsPinned = options.IsPinned
 	return op
 }
 

@@ -229,7 +229,11 @@ type Operation struct {
 	// SCAN: if set, later operations will read this node's keys from span_end up to here.
 	ReadAheadEnd []byte `protobuf:"bytes,31,opt,name=read_ahead_end,json=readAheadEnd,proto3" json:"read_ahead_end,omitempty"`
 	// A move of what the transaction has locked or read is declined, instead of aborting it.
-	IsLarge       bool `protobuf:"varint,32,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`
+	IsLarge bool `protobuf:"varint,32,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`
+	// GET: kv.ReadOptions.IsPinned.
+	IsPinned bool `protobuf:"varint,33,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	// CONFIRM: a participant with locks proves that its node is still unfenced, so nobody else can have had them.
+	ProvesLocks   bool `protobuf:"varint,34,opt,name=proves_locks,json=provesLocks,proto3" json:"proves_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +492,20 @@ func (x *Operation) GetIsLarge() bool {
 	return false
 }
 
+func (x *Operation) GetIsPinned() bool {
+	if x != nil {
+		return x.IsPinned
+	}
+	return false
+}
+
+func (x *Operation) GetProvesLocks() bool {
+	if x != nil {
+		return x.ProvesLocks
+	}
+	return false
+}
+
 // Condition is a row.Condition.
 type Condition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -732,6 +750,7 @@ type Result struct {
 	PartitionCount uint32 `protobuf:"varint,16,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	// The participant has read a write that is undecided, or committed above the snapshot.
 	HasDependencies bool `protobuf:"varint,17,opt,name=has_dependencies,json=hasDependencies,proto3" json:"has_dependencies,omitempty"`
+	HasLocks        bool `protobuf:"varint,18,opt,name=has_locks,json=hasLocks,proto3" json:"has_locks,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -881,6 +900,13 @@ func (x *Result) GetPartitionCount() uint32 {
 func (x *Result) GetHasDependencies() bool {
 	if x != nil {
 		return x.HasDependencies
+	}
+	return false
+}
+
+func (x *Result) GetHasLocks() bool {
+	if x != nil {
+		return x.HasLocks
 	}
 	return false
 }
@@ -1184,7 +1210,8 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xf2\t\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xb2\n" +
+	"\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1222,7 +1249,9 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x10is_tracking_only\x18\x1d \x01(\bR\x0eisTrackingOnly\x12\x1c\n" +
 	"\treduction\x18\x1e \x01(\fR\treduction\x12$\n" +
 	"\x0eread_ahead_end\x18\x1f \x01(\fR\freadAheadEnd\x12\x19\n" +
-	"\bis_large\x18  \x01(\bR\aisLarge\"\xbd\x01\n" +
+	"\bis_large\x18  \x01(\bR\aisLarge\x12\x1b\n" +
+	"\tis_pinned\x18! \x01(\bR\bisPinned\x12!\n" +
+	"\fproves_locks\x18\" \x01(\bR\vprovesLocks\"\xbd\x01\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\t\n" +
@@ -1257,7 +1286,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\x9d\x05\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xba\x05\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +
@@ -1278,7 +1307,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x05count\x18\x0e \x01(\x03R\x05count\x12#\n" +
 	"\rstorage_reads\x18\x0f \x01(\rR\fstorageReads\x12'\n" +
 	"\x0fpartition_count\x18\x10 \x01(\rR\x0epartitionCount\x12)\n" +
-	"\x10has_dependencies\x18\x11 \x01(\bR\x0fhasDependencies\"\x81\x01\n" +
+	"\x10has_dependencies\x18\x11 \x01(\bR\x0fhasDependencies\x12\x1b\n" +
+	"\thas_locks\x18\x12 \x01(\bR\bhasLocks\"\x81\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x14\n" +

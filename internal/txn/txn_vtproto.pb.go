@@ -46,6 +46,8 @@ func (m *Operation) CloneVT() *Operation {
 	r.MayTakeOver = m.MayTakeOver
 	r.IsTrackingOnly = m.IsTrackingOnly
 	r.IsLarge = m.IsLarge
+	r.IsPinned = m.IsPinned
+	r.ProvesLocks = m.ProvesLocks
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -211,6 +213,7 @@ func (m *Result) CloneVT() *Result {
 	r.StorageReads = m.StorageReads
 	r.PartitionCount = m.PartitionCount
 	r.HasDependencies = m.HasDependencies
+	r.HasLocks = m.HasLocks
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -369,6 +372,30 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProvesLocks {
+		i--
+		if m.ProvesLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.IsPinned {
+		i--
+		if m.IsPinned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.IsLarge {
 		i--
@@ -867,6 +894,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLocks {
+		i--
+		if m.HasLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.HasDependencies {
 		i--
 		if m.HasDependencies {
@@ -1363,6 +1402,12 @@ func (m *Operation) SizeVT() (n int) {
 	if m.IsLarge {
 		n += 3
 	}
+	if m.IsPinned {
+		n += 3
+	}
+	if m.ProvesLocks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1506,6 +1551,9 @@ func (m *Result) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionCount))
 	}
 	if m.HasDependencies {
+		n += 3
+	}
+	if m.HasLocks {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2458,6 +2506,46 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLarge = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPinned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPinned = bool(v != 0)
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvesLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProvesLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3406,6 +3494,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDependencies = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

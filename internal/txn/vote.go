@@ -22,6 +22,8 @@ const (
 	sweepInterval = 50 * time.Millisecond
 	// resolveDelay is how long a prepared participant waits for the outcome before it collects the votes.
 	resolveDelay = 400 * time.Millisecond
+	// voteTimeout is how long Commit waits for the votes before it returns kv.ErrVoteTimeout.
+	voteTimeout = 30 * time.Second
 )
 
 // errVotePending makes the sender of a vote query ask again.
@@ -201,8 +203,12 @@ func (p *participant) startResolving() {
 func (e *Engine) RunSweeper(ctx context.Context) {
 	for ctxtime.Sleep(ctx, sweepInterval) {
 		view := e.Cluster.GetView()
+		var overdue []func(error)
 		e.mu.Lock()
 		for _, p := range slices.Clone(e.active) {
+			if done := p.takeOverdueCompletion(); done != nil {
+				overdue = append(overdue, done)
+			}
 			isOrphan := false
 			if p.conn != nil {
 				coordinator := view.GetNode(p.id.Coordinator)
@@ -219,6 +225,9 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 		maps.DeleteFunc(e.participantConns, func(_ uint64, conn *rpc.Conn) bool { return conn.Context().Err() != nil })
 		conns := slices.Collect(maps.Values(e.participantConns))
 		e.mu.Unlock()
+		for _, done := range overdue {
+			done(kv.ErrVoteTimeout)
+		}
 		for _, conn := range conns {
 			conn.CloseIfSilent(int32(unavailableTimeout / sweepInterval))
 		}

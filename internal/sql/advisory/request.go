@@ -66,7 +66,7 @@ func (r Request) lockForSession(ctx context.Context) (*Holder, error) {
 
 // lock locks the key in txn, which excludes new conflicting grants, and waits for the existing ones.
 func (r Request) lock(ctx context.Context, txn kv.Txn, ownToken uint64) error {
-	options := kv.ReadOptions{Mode: kv.Exclusive, Wait: r.Wait}
+	options := kv.ReadOptions{Mode: kv.Exclusive, Wait: r.Wait, IsPinned: txn == r.Txn}
 	if r.IsShared {
 		options.Mode = kv.Shared
 	}

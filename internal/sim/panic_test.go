@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/kv"
+)
+
+func TestPanicUnderEngineMutexEndsProcess(t *testing.T) {
+	const childVariable = "SPATE_TEST_PANIC_CHILD"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1")
+		output, err := child.CombinedOutput()
+		require.Error(t, err, "the caller recovered from the panic")
+		require.Contains(t, string(output), "panic in the transaction layer")
+		return
+	}
+	runScenario(t, func(_ *testing.T, s *scenario) {
+		txn := s.begin(s.nodes[0])
+		synctest.Wait()
+		s.nodes[0].Engine.Clock = nil // every operation uses the clock under the mutex
+		defer func() {
+			_ = recover() // as the SQL layer does
+			os.Exit(0)
+		}()
+		txn.read(0, kv.Snapshot)
+	})
+}

@@ -1,0 +1,27 @@
+package txn
+
+import (
+	"fmt"
+	"runtime/debug"
+)
+
+// exitOnPanic ends the process after a panic, which leaves the node's log to recovery. Every function that takes
+// Engine.mu on a caller's goroutine must defer it: the SQL layer recovers from panics, and would leave the mutex
+// locked or the engine's state half changed.
+func exitOnPanic() {
+	value := recover()
+	if value == nil {
+		return
+	}
+	message := fmt.Sprintf("panic in the transaction layer: %v\n%s", value, debug.Stack())
+	go func() { panic(message) }()
+	select {}
+}
+
+// runLocked calls action under e.mu.
+func (e *Engine) runLocked(action func()) {
+	defer exitOnPanic()
+	e.mu.Lock()
+	action()
+	e.mu.Unlock()
+}
