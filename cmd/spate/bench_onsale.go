@@ -43,6 +43,7 @@ request fails with an unexpected error, or the run is void. See docs/benchmark.m
 	flags.StringSliceVar(&c.steps, "steps", []string{"load", "run", "check"}, "steps to do: load (create and fill), run, check, report (the last run's figures, merged over its shards)")
 	flags.StringVar(&c.config.HistoryDirectory, "history", defaultHistoryDirectory, "directory of the recorded history")
 
+	flags.StringVar((*string)(&c.config.Schema), "schema", string(c.config.Schema), "tables to create: keyed (composite keys) or orm (serial ids and secondary indexes)")
 	traffic := &c.config.Traffic
 	flags.StringVar((*string)(&traffic.Mix), "mix", string(traffic.Mix), "stress or realistic")
 	flags.StringVar((*string)(&traffic.Style), "style", string(traffic.Style), "functions or interactive")

@@ -42,7 +42,7 @@ func Check(ctx context.Context, config Config) (*check.Report, error) {
 	var sectionTasks, customerTasks []pgclient.Task
 	for _, sections := range dataset.splitSections(sectionsPerScan) {
 		sectionTasks = append(sectionTasks, func(conn *pgclient.Conn, _ bool) error {
-			states, err := readSections(conn, sections)
+			states, err := readSections(conn, dataset, sections)
 			for i := range states {
 				checker.CheckSection(&states[i])
 			}
@@ -51,12 +51,15 @@ func Check(ctx context.Context, config Config) (*check.Report, error) {
 	}
 	for start := int32(0); start < dataset.Customers; start += customersPerScan {
 		customerTasks = append(customerTasks, func(conn *pgclient.Conn, _ bool) error {
-			state, err := readCustomers(conn, start, min(start+customersPerScan, dataset.Customers))
+			state, err := readCustomers(conn, dataset.getStatements(), start, min(start+customersPerScan, dataset.Customers))
 			if err == nil {
 				checker.CheckCustomers(state)
 			}
 			return err
 		})
+	}
+	if dataset.isORM() {
+		customerTasks = append(customerTasks, func(conn *pgclient.Conn, _ bool) error { return checkShows(conn, dataset, checker) })
 	}
 	for _, tasks := range [][]pgclient.Task{sectionTasks, customerTasks} {
 		if err := config.Endpoints.RunTasks(ctx, config.Parallelism, tasks...); err != nil {
@@ -64,6 +67,19 @@ func Check(ctx context.Context, config Config) (*check.Report, error) {
 		}
 	}
 	return checker.Finish()
+}
+
+func checkShows(conn *pgclient.Conn, dataset *Dataset, checker *sales.Checker) error {
+	availableByShow := map[int32]int32{}
+	if _, err := conn.Bind(ormScanShows).Query(func(row *pgclient.Row) { availableByShow[row.Int4(0)] = row.Int4(1) }); err != nil {
+		return err
+	}
+	for show := range dataset.ShowCount() {
+		if available, isPresent := availableByShow[show]; isPresent {
+			checker.CheckShow(show, available)
+		}
+	}
+	return nil
 }
 
 // forgetRepliesAfter gives an unknown outcome to the requests that a backup need not contain.
@@ -99,7 +115,7 @@ func verifyHistoryIsComplete(ctx context.Context, endpoints *pgclient.Endpoints,
 }
 
 // readSections returns the state of each section in the range, or nil and an error.
-func readSections(conn *pgclient.Conn, sections sectionRange) ([]sales.SectionState, error) {
+func readSections(conn *pgclient.Conn, dataset *Dataset, sections sectionRange) ([]sales.SectionState, error) {
 	states := make([]sales.SectionState, sections.end-sections.start)
 	for i := range states {
 		states[i] = sales.SectionState{Show: sections.show, Section: sections.start + int32(i), Seats: make([]sales.SeatRow, 0, sales.SeatsPerSection)}
@@ -121,13 +137,16 @@ func readSections(conn *pgclient.Conn, sections sectionRange) ([]sales.SectionSt
 			err = rangeErr
 		}
 	}
-	scan(scanSections, func(state *sales.SectionState, row *pgclient.Row) {
-		state.Available = append(state.Available, row.Int4(1))
+	statements := dataset.getStatements()
+	if !dataset.isORM() {
+		scan(scanSections, func(state *sales.SectionState, row *pgclient.Row) {
+			state.Available = append(state.Available, row.Int4(1))
+		})
+	}
+	scan(statements.scanSeats, func(state *sales.SectionState, row *pgclient.Row) {
+		state.Seats = append(state.Seats, sales.SeatRow{Seat: row.Int4(1), HoldID: row.Int8(2), HasWrongStatus: dataset.isORM() && !row.Bool(3)})
 	})
-	scan(scanSeats, func(state *sales.SectionState, row *pgclient.Row) {
-		state.Seats = append(state.Seats, sales.SeatRow{Seat: row.Int4(1), HoldID: row.Int8(2)})
-	})
-	scan(scanHolds, func(state *sales.SectionState, row *pgclient.Row) {
+	scan(statements.scanHolds, func(state *sales.SectionState, row *pgclient.Row) {
 		state.Holds = append(state.Holds, sales.HoldRow{
 			HoldID: row.Int8(1), Customer: row.Int4(2), Seats: row.AppendInt4Array(nil, 3),
 			AmountCents: row.Int4(4), Status: sales.HoldStatus(row.Bytes(5)),
@@ -139,9 +158,9 @@ func readSections(conn *pgclient.Conn, sections sectionRange) ([]sales.SectionSt
 	return states, nil
 }
 
-func readCustomers(conn *pgclient.Conn, start, end int32) (*sales.CustomerState, error) {
+func readCustomers(conn *pgclient.Conn, statements *statements, start, end int32) (*sales.CustomerState, error) {
 	state := &sales.CustomerState{Start: start, End: end}
-	_, err := conn.Bind(scanOrders).Int4(start).Int4(end).Query(func(row *pgclient.Row) {
+	_, err := conn.Bind(statements.scanOrders).Int4(start).Int4(end).Query(func(row *pgclient.Row) {
 		state.Orders = append(state.Orders, sales.OrderRow{
 			Customer: row.Int4(0), OrderID: row.Int8(1), Show: row.Int4(2), Section: row.Int4(3), TotalCents: row.Int4(4),
 		})
@@ -149,7 +168,7 @@ func readCustomers(conn *pgclient.Conn, start, end int32) (*sales.CustomerState,
 	if err != nil {
 		return nil, err
 	}
-	_, err = conn.Bind(scanPayments).Int4(start).Int4(end).Query(func(row *pgclient.Row) {
+	_, err = conn.Bind(statements.scanPayments).Int4(start).Int4(end).Query(func(row *pgclient.Row) {
 		state.Payments = append(state.Payments, sales.PaymentRow{
 			Customer: row.Int4(0), OrderID: row.Int8(1), PaymentID: row.Int8(2), AmountCents: row.Int4(3),
 		})

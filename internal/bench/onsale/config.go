@@ -57,6 +57,16 @@ const (
 	StyleInteractive Style = "interactive"
 )
 
+// Schema names a set of tables for the same sale.
+type Schema string
+
+const (
+	// SchemaKeyed has composite keys that start with the show or the customer.
+	SchemaKeyed Schema = "keyed"
+	// SchemaORM has serial ids and secondary indexes, a ticket limit, one counter per show, expiry by sweeps, and a report.
+	SchemaORM Schema = "orm"
+)
+
 // Traffic describes the requests.
 type Traffic struct {
 	Mix   Mix   `json:"mix"`
@@ -99,9 +109,11 @@ type Config struct {
 	Endpoints *pgclient.Endpoints
 	// HistoryDirectory receives two files per Run.
 	HistoryDirectory string
-	Traffic          Traffic
-	Sizes            Sizes
-	Driver           driver.Options
+	// Schema is that which Create creates. The other steps take it from the data set.
+	Schema  Schema
+	Traffic Traffic
+	Sizes   Sizes
+	Driver  driver.Options
 	// Parallelism is the number of connections that Load and Check use.
 	Parallelism int
 	// BatchBytes is the approximate size of one COPY.
@@ -122,6 +134,7 @@ func NewConfig(endpoints *pgclient.Endpoints, historyDirectory string) Config {
 	return Config{
 		Endpoints:        endpoints,
 		HistoryDirectory: historyDirectory,
+		Schema:           SchemaKeyed,
 		Traffic: Traffic{
 			Mix: MixStress, Style: StyleFunctions, HotShare: 0.3, HotInterval: 30 * time.Second,
 			ShowSkew: 0.8, CustomerSkew: 0.5, BestSeatShare: 0.2,
@@ -142,6 +155,8 @@ func (c Config) Validate() error {
 		}
 	}
 	t, s := c.Traffic, c.Sizes
+	require(c.Schema == SchemaKeyed || c.Schema == SchemaORM, "schema=%q: expected keyed or orm", c.Schema)
+	require(c.Schema != SchemaORM || s.PartitionCount == 0, "partitions=%d: the orm schema is not split by hand", s.PartitionCount)
 	require(t.Mix == MixStress || t.Mix == MixRealistic, "mix=%q: expected stress or realistic", t.Mix)
 	require(t.Style == StyleFunctions || t.Style == StyleInteractive, "style=%q: expected functions or interactive", t.Style)
 	require(t.HotShare >= 0 && t.HotShare <= 0.85, "hot_share=%g: expected 0 to 0.85", t.HotShare)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sort"
+	"sync"
 
 	"spate/internal/check/sales"
 )
@@ -16,6 +17,8 @@ import (
 // size flags. It implements sales.Inventory.
 type Dataset struct {
 	ID int64 `json:"id,string"`
+	// Schema is SchemaKeyed if it is empty.
+	Schema Schema `json:"schema"`
 	// SectionCounts is indexed by show_id.
 	SectionCounts []int32 `json:"section_counts"`
 	// Tours are the shows that can become hot. A run picks their order.
@@ -25,6 +28,34 @@ type Dataset struct {
 	TicketBytes int     `json:"ticket_bytes"`
 	// CustomerPartitionCount is the number of equal ranges into which the customers are split.
 	CustomerPartitionCount int `json:"customer_partition_count"`
+
+	// firstSectionIDs is indexed by show_id.
+	firstSectionIDs []int32
+	numberSections  sync.Once
+}
+
+func (d *Dataset) isORM() bool { return d.Schema == SchemaORM }
+
+// getSectionKey returns the value by which statements select a section: in SchemaORM its id, else its number in the show.
+func (d *Dataset) getSectionKey(show, section int32) int32 {
+	if !d.isORM() {
+		return section
+	}
+	d.numberSections.Do(func() {
+		d.firstSectionIDs = make([]int32, len(d.SectionCounts)+1)
+		for show, count := range d.SectionCounts {
+			d.firstSectionIDs[show+1] = d.firstSectionIDs[show] + count
+		}
+	})
+	return d.firstSectionIDs[show] + section
+}
+
+// TicketLimit implements sales.Inventory.
+func (d *Dataset) TicketLimit() int64 {
+	if d.isORM() {
+		return ticketLimit
+	}
+	return 0
 }
 
 // seatCountWeights[n-1] of every 100 holds are for n seats.
@@ -48,10 +79,15 @@ func planDataset(config Config) (*Dataset, error) {
 	if showCount < tourCount {
 		return nil, fmt.Errorf("shows=%d: the run has %d hot shows; raise shows or hot_interval", showCount, tourCount)
 	}
+	requestsPerCustomer := 50.0
+	if config.Schema == SchemaORM {
+		requestsPerCustomer = 10 // so that few customers reach the ticket limit
+	}
 	dataset := &Dataset{
+		Schema:        config.Schema,
 		ID:            rand.Int64(),
 		SectionCounts: make([]int32, showCount),
-		Customers:     int32(cmp.Or(sizes.CustomerCount, max(min(int(requestCount/50), 1_000_000), 10_000, sizes.PartitionCount))),
+		Customers:     int32(cmp.Or(sizes.CustomerCount, max(min(int(requestCount/requestsPerCustomer), 1_000_000), 10_000, sizes.PartitionCount))),
 		TicketCount:   int32(sizes.TicketCount),
 		TicketBytes:   sizes.TicketBytes,
 
@@ -116,7 +152,11 @@ func (d *Dataset) PriceCents(show, section int32) int32 { return 4000 + 500*((sh
 
 // PreloadedOrder implements sales.Inventory. The order is for a past show, which has no rows.
 func (d *Dataset) PreloadedOrder(customer int32) sales.OrderRow {
-	return sales.OrderRow{Customer: customer, Show: d.ShowCount() + customer%1000, TotalCents: 3000 + customer%9000}
+	order := sales.OrderRow{Customer: customer, TotalCents: 3000 + customer%9000}
+	if !d.isORM() { // There an order names its show only through a hold.
+		order.Show = d.ShowCount() + customer%1000
+	}
+	return order
 }
 
 // TicketChecksum implements sales.Inventory.

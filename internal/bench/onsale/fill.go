@@ -1,11 +1,8 @@
 package onsale
 
 import (
-	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"sync"
 
 	"spate/internal/bench/pgclient"
@@ -61,7 +58,7 @@ func (b batch) split(maxKeyCount int32) (batches []batch) {
 }
 
 func (l *loader) planShows() []pgclient.Task {
-	shows := batch{"copy_shows", 0, l.dataset.ShowCount(), 1, appendShow}
+	shows := batch{"copy_shows", 0, l.dataset.ShowCount(), 1, l.dataset.appendShow}
 	return []pgclient.Task{l.newTask(shows.split(l.countKeysPerBatch(narrowRowBytes)))}
 }
 
@@ -84,7 +81,7 @@ func (l *loader) planChains() (chains []chain) {
 				return d.appendSection(data, sections.show, section)
 			}},
 			{"copy_seats", sections.start, sections.end, sales.SeatsPerSection, func(data []byte, section int32) []byte {
-				return appendSeats(data, sections.show, section)
+				return d.appendSeats(data, sections.show, section)
 			}},
 		})
 	}
@@ -114,7 +111,7 @@ func (l *loader) newTask(batches chain) pgclient.Task {
 	}
 	return func(conn *pgclient.Conn, isOutcomeUnknown bool) error {
 		for ; len(batches) > 0; batches, isOutcomeUnknown = batches[1:], false {
-			err := conn.CopyFrom(library.GetStatement(batches[0].statementName), batches[0].encodeRows())
+			err := conn.CopyFrom(l.dataset.getStatements().library.GetStatement(batches[0].statementName), batches[0].encodeRows())
 			isAlreadyLoaded := (isOutcomeUnknown || l.isResumed) && pgclient.GetSQLState(err) == pgclient.UniqueViolation
 			if err != nil && !isAlreadyLoaded {
 				return err
@@ -147,47 +144,4 @@ func (b batch) encodeRows() []byte {
 		data = b.appendRows(data, key)
 	}
 	return append(data, trailer...)
-}
-
-func appendShow(data []byte, show int32) []byte {
-	return fmt.Appendf(data, "%d\tShow %d\n", show, show)
-}
-
-func (d *Dataset) appendSection(data []byte, show, section int32) []byte {
-	return fmt.Appendf(data, "%d\t%d\t%d\t%d\n", show, section, d.PriceCents(show, section), sales.SeatsPerSection)
-}
-
-func appendSeats(data []byte, show, section int32) []byte {
-	prefix := fmt.Sprintf("%d\t%d\t", show, section)
-	for seat := range int64(sales.SeatsPerSection) {
-		data = append(strconv.AppendInt(append(data, prefix...), seat, 10), '\n')
-	}
-	return data
-}
-
-func appendCustomer(data []byte, customer int32) []byte {
-	return fmt.Appendf(data, "%d\tCustomer %d\tcustomer%d@example.com\n", customer, customer, customer)
-}
-
-func (d *Dataset) appendOrder(data []byte, customer int32) []byte {
-	order := d.PreloadedOrder(customer)
-	return fmt.Appendf(data, "%d\t0\t%d\t%d\t%d\n", customer, order.Show, order.Section, order.TotalCents)
-}
-
-func (d *Dataset) appendPayment(data []byte, customer int32) []byte {
-	const nilUUID = "00000000-0000-0000-0000-000000000000"
-	return fmt.Appendf(data, "%d\t0\t0\t%s\t%d\n", customer, nilUUID, d.PreloadedOrder(customer).TotalCents)
-}
-
-func (d *Dataset) appendTickets(data []byte, customer int32) []byte {
-	for ticket := range d.TicketCount {
-		const columnCount = 4
-		data = binary.BigEndian.AppendUint16(data, columnCount)
-		// Each column is a length and a value: customer_id, order_id 0, ticket_id, document.
-		for _, word := range [...]uint32{4, uint32(customer), 8, 0, 0, 4, uint32(ticket), uint32(d.TicketBytes)} {
-			data = binary.BigEndian.AppendUint32(data, word)
-		}
-		data = d.appendTicket(data, customer, ticket)
-	}
-	return data
 }

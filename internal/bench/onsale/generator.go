@@ -27,6 +27,10 @@ type openHold struct {
 	id                      int64
 	show, section, customer int32
 	seatCount               uint8
+	// key identifies the hold in the database: in SchemaORM its serial id, else id.
+	key int64
+	// scheduledAt is the offset of the request that created the hold.
+	scheduledAt time.Duration
 }
 
 // generator turns arrivals into requests. It is safe for concurrent use.
@@ -45,6 +49,7 @@ type generator struct {
 	// with payments or follow them closely.
 	recentOrders [recentOrderCount]atomic.Pointer[openHold]
 	paymentCount atomic.Uint64
+	jobs         jobScheduler
 }
 
 func newGenerator(dataset *Dataset, traffic Traffic, seed uint64, runID int32) *generator {
@@ -82,14 +87,18 @@ func (g *generator) getHotShow(offset time.Duration) int32 {
 	return g.hotShows[int(offset/g.traffic.HotInterval)%len(g.hotShows)]
 }
 
-// generateRequest fills in the parameters of a request. A payment or release for which no hold is
-// open becomes a hold. A request that will not be sent consumes no open hold.
-func (g *generator) generateRequest(random *rand.Rand, arrival driver.Arrival, willBeSent bool) sales.Request {
-	r := sales.Request{ID: int64(g.runID)<<sequenceBits | arrival.Sequence, Kind: g.deck[arrival.Sequence%deckSize]}
+// generateRequest returns the parameters of a request, and the key of its hold in the database. A payment or release
+// for which no hold is open becomes a hold. A request that will not be sent consumes no open hold.
+func (g *generator) generateRequest(random *rand.Rand, arrival driver.Arrival, willBeSent bool) (r sales.Request, holdKey int64) {
+	r = sales.Request{ID: int64(g.runID)<<sequenceBits | arrival.Sequence, Kind: g.deck[arrival.Sequence%deckSize]}
 	hotShow := g.getHotShow(arrival.Offset)
+	if r.Kind == sales.Expire && g.dataset.isORM() {
+		tryReceive(g.openHolds) // The buyer abandons a hold, which a sweep will find.
+		r.Kind = g.jobs.takeJob(arrival.Offset, sales.ReadAvailability)
+	}
 	var hold *openHold
-	if r.Kind > sales.Hold && willBeSent {
-		if hold = g.takeHold(random, r.Kind); hold == nil {
+	if r.Kind.ClosesHold() && willBeSent {
+		if hold = g.takeHold(random, r.Kind, arrival.Offset); hold == nil {
 			r.Kind = sales.Hold
 		}
 	}
@@ -124,8 +133,12 @@ func (g *generator) generateRequest(random *rand.Rand, arrival driver.Arrival, w
 		if random.Float64() >= g.traffic.BestSeatShare {
 			r.FirstSeat = uint16(random.IntN(sales.SeatsPerSection))
 		}
+		holdKey = r.ID
 	}
-	return r
+	if hold != nil {
+		holdKey = hold.key
+	}
+	return r, holdKey
 }
 
 func (g *generator) drawCustomer(random *rand.Rand) int32 {
@@ -133,13 +146,17 @@ func (g *generator) drawCustomer(random *rand.Rand) int32 {
 }
 
 // takeHold returns the hold that a payment, release or expiry targets, or nil if none is open.
-func (g *generator) takeHold(random *rand.Rand, kind sales.Kind) *openHold {
+func (g *generator) takeHold(random *rand.Rand, kind sales.Kind, offset time.Duration) *openHold {
 	var hold *openHold
 	if kind != sales.Release {
 		hold = tryReceive(g.contestedHolds)
 	}
 	if hold == nil {
 		hold = tryReceive(g.openHolds)
+		// Few buyers come back to a hold that is about to expire.
+		for hold != nil && g.dataset.isORM() && offset-hold.scheduledAt > holdLifetime/2 && random.IntN(contestPeriod) != 0 {
+			hold = tryReceive(g.openHolds)
+		}
 		if hold != nil && kind != sales.Release && random.IntN(contestPeriod) == 0 {
 			trySend(g.contestedHolds, hold)
 		}
@@ -152,12 +169,14 @@ func (g *generator) takeHold(random *rand.Rand, kind sales.Kind) *openHold {
 
 // observeResult makes an acknowledged hold available to later requests, and resubmits one whose
 // payment or release has an unknown outcome.
-func (g *generator) observeResult(r *sales.Request) {
+func (g *generator) observeResult(r *sales.Request, holdKey int64, offset time.Duration) {
 	switch {
 	case r.Kind == sales.Hold && r.IsAcknowledged():
-		trySend(g.openHolds, &openHold{r.ID, r.Show, r.Section, r.Customer, r.SeatCount})
-	case r.Kind > sales.Hold && r.Outcome == check.Unknown:
-		trySend(g.contestedHolds, &openHold{r.HoldID, r.Show, r.Section, r.Customer, r.SeatCount})
+		trySend(g.openHolds, &openHold{r.ID, r.Show, r.Section, r.Customer, r.SeatCount, holdKey, offset})
+	case r.Kind == sales.Sweep:
+		g.jobs.finishSweep()
+	case r.Kind.ClosesHold() && r.Outcome == check.Unknown:
+		trySend(g.contestedHolds, &openHold{r.HoldID, r.Show, r.Section, r.Customer, r.SeatCount, holdKey, offset})
 	}
 }
 

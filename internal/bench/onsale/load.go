@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"spate/internal/bench/pgclient"
 )
@@ -30,7 +31,7 @@ func Create(ctx context.Context, config Config) error {
 		return err
 	}
 	endpoints := config.Endpoints
-	if err := createSchema(ctx, endpoints); err != nil {
+	if err := createSchema(ctx, endpoints, dataset); err != nil {
 		return err
 	}
 	if err := removeHistory(config.HistoryDirectory); err != nil {
@@ -50,6 +51,11 @@ func Create(ctx context.Context, config Config) error {
 		return err
 	}
 	return endpoints.RunTasks(ctx, 1, func(conn *pgclient.Conn, _ bool) error {
+		if dataset.isORM() {
+			if err := conn.Bind(ormSkipLoadedIDs).Int8(int64(dataset.Customers)).Exec(); err != nil {
+				return err
+			}
+		}
 		return conn.Bind(insertDataset).Int8(dataset.ID).Text(string(definition)).Exec()
 	})
 }
@@ -78,8 +84,9 @@ func Fill(ctx context.Context, config Config) (*Dataset, error) {
 
 // createSchema drops the tables only if onsale_datasets exists. That table is created after the
 // others, so an application's own "orders" or "customers" is never dropped.
-func createSchema(ctx context.Context, endpoints *pgclient.Endpoints) error {
-	statements := library.GetDefinitions("sql/schema.sql", "sql/functions.sql")
+func createSchema(ctx context.Context, endpoints *pgclient.Endpoints, dataset *Dataset) error {
+	tables := dataset.getStatements().library
+	statements := slices.Concat(tables.GetDefinitions("sql/schema.sql"), library.GetDefinitions("sql/bookkeeping.sql"), tables.GetDefinitions("sql/functions.sql"))
 	err := endpoints.RunTasks(ctx, 1, func(conn *pgclient.Conn, _ bool) error { return conn.Bind(getDataset).Exec() })
 	if err == nil {
 		statements = append([]string{library.GetStatement("drop_tables").SQL}, statements...)

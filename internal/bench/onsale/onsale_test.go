@@ -24,10 +24,10 @@ func generateRun(config Config, dataset *Dataset, runID int32) []sales.Request {
 	random, profile := rand.New(rand.NewPCG(uint64(runID), 0)), config.Driver.Profile
 	var requests []sales.Request
 	for offset := time.Duration(0); offset < profile.GetDuration(); offset += time.Duration(float64(time.Second) / profile.GetRate(offset)) {
-		r := g.generateRequest(random, driver.Arrival{Sequence: int64(len(requests) + 1), Offset: offset}, true)
+		r, holdKey := g.generateRequest(random, driver.Arrival{Sequence: int64(len(requests) + 1), Offset: offset}, true)
 		r.Outcome, r.ScheduledAt = check.Committed, testStart.Add(offset).UnixNano()
 		r.SentAt, r.DoneAt = r.ScheduledAt+1, r.ScheduledAt+int64(40*time.Millisecond)
-		g.observeResult(&r)
+		g.observeResult(&r, holdKey, offset)
 		requests = append(requests, r)
 	}
 	return requests
@@ -167,7 +167,8 @@ func TestWindowBelowAFloorVoidsTheRun(t *testing.T) {
 }
 
 func TestSchemaFilesAreReadWhole(t *testing.T) {
-	require.Len(t, library.GetDefinitions("sql/schema.sql"), 11)
+	require.Len(t, library.GetDefinitions("sql/schema.sql", "sql/bookkeeping.sql"), 11)
+	require.Len(t, ormLibrary.GetDefinitions("sql/schema.sql", "sql/functions.sql"), 8+16+3)
 	require.Len(t, library.GetDefinitions("sql/functions.sql"), 3)
 }
 

@@ -26,6 +26,7 @@ const (
 
 // Result holds the figures of a run.
 type Result struct {
+	Schema  Schema  `json:"schema"`
 	Traffic Traffic `json:"traffic"`
 	// MergedShardCount of the run's Options.ShardCount shards are included.
 	MergedShardCount int   `json:"merged_shard_count"`
@@ -36,7 +37,8 @@ type Result struct {
 	HotShow stats.Summary   `json:"hot_show"`
 	// HotShifts describes each change of the hot show.
 	HotShifts []HotShift `json:"hot_shifts"`
-	// WorstClass is the element of Classes with the highest p99 in any window.
+	// WorstClass is the element of Classes with the highest p99 in any window. The report, of which
+	// a window has five, does not compete.
 	WorstClass stats.Summary `json:"worst_class"`
 	// WindowP99s has, for the window that starts at each second, the highest p99 of any class.
 	WindowP99s []stats.Latency `json:"window_p99_ms"`
@@ -94,7 +96,18 @@ func computeResult(directory string, shards []*runManifest) (*Result, error) {
 		return nil, err
 	}
 	first := shards[0]
-	result := &Result{Traffic: first.Traffic, MergedShardCount: len(shards), LoadedRowCount: first.Dataset.CountRows()}
+	byShard := make([][]sales.Request, len(shards))
+	remaining := requests
+	for i, shard := range shards {
+		byShard[i], remaining = remaining[:shard.RequestCount], remaining[shard.RequestCount:]
+	}
+	if first.Dataset.isORM() { // An expiry is part of a sweep there, and not a request.
+		for i := range byShard {
+			byShard[i] = slices.DeleteFunc(byShard[i], func(r sales.Request) bool { return r.Kind == sales.Expire })
+		}
+		requests = slices.Concat(byShard...)
+	}
+	result := &Result{Schema: cmp.Or(first.Dataset.Schema, SchemaKeyed), Traffic: first.Traffic, MergedShardCount: len(shards), LoadedRowCount: first.Dataset.CountRows()}
 	var measurements []*driver.Measurements
 	for _, shard := range shards {
 		measurements = append(measurements, shard.Measurements)
@@ -108,23 +121,17 @@ func computeResult(directory string, shards []*runManifest) (*Result, error) {
 	}, measurements...)
 	var parts sync.WaitGroup
 	parts.Go(func() { result.addClasses(requests) })
-	parts.Go(func() { result.addOutages(mergeByCompletion(requests, shards)) })
+	parts.Go(func() { result.addOutages(mergeByCompletion(byShard)) })
 	parts.Go(func() { result.addHotShifts(requests) })
 	parts.Go(func() { result.addFloors(requests) })
 	parts.Wait()
 	return result, nil
 }
 
-// mergeByCompletion yields requests, which lists the requests of one shard after another, in the order of completion.
-func mergeByCompletion(requests []sales.Request, shards []*runManifest) iter.Seq[*sales.Request] {
+// mergeByCompletion yields the requests of all shards in the order of completion.
+func mergeByCompletion(byShard [][]sales.Request) iter.Seq[*sales.Request] {
 	return func(yield func(*sales.Request) bool) {
-		var queues [][]sales.Request
-		remaining := requests
-		for _, shard := range shards {
-			if shard.RequestCount > 0 {
-				queues, remaining = append(queues, remaining[:shard.RequestCount]), remaining[shard.RequestCount:]
-			}
-		}
+		queues := slices.DeleteFunc(slices.Clone(byShard), func(queue []sales.Request) bool { return len(queue) == 0 })
 		for len(queues) > 0 {
 			first := 0
 			for i, queue := range queues {
@@ -164,8 +171,14 @@ func (r *Result) addClasses(requests []sales.Request) {
 	}
 
 	r.HotShow = hotShow.Summarize("hot_show")
-	for kind := range byKind {
-		r.Classes = append(r.Classes, byKind[kind].Summarize(sales.Kind(kind).String()))
+	absentKinds := []sales.Kind{sales.Sweep, sales.Report}
+	if r.Schema == SchemaORM {
+		absentKinds = []sales.Kind{sales.Expire, sales.Report}
+	}
+	for kind := range sales.KindCount {
+		if !slices.Contains(absentKinds, kind) {
+			r.Classes = append(r.Classes, byKind[kind].Summarize(kind.String()))
+		}
 	}
 	r.WorstClass = slices.MaxFunc(r.Classes, func(a, b stats.Summary) int { return cmp.Compare(a.WorstWindowP99, b.WorstWindowP99) })
 	r.WindowP99s = make([]stats.Latency, stats.CountWindows(len(r.Timeline)))
@@ -173,6 +186,9 @@ func (r *Result) addClasses(requests []sales.Request) {
 		for start, p99 := range class.WindowP99s {
 			r.WindowP99s[start] = max(r.WindowP99s[start], p99)
 		}
+	}
+	if r.Schema == SchemaORM {
+		r.Classes = append(r.Classes, byKind[sales.Report].Summarize(sales.Report.String()))
 	}
 }
 
@@ -246,8 +262,8 @@ func (r *Result) formatPeakWindows() string {
 
 func (r *Result) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "on-sale: mix=%s style=%s hot_share=%g seed=%d rows=%d connections=%d\n",
-		r.Traffic.Mix, r.Traffic.Style, r.Traffic.HotShare, r.Options.Seed, r.LoadedRowCount, r.Options.ConnectionCount*r.MergedShardCount)
+	fmt.Fprintf(&text, "on-sale: schema=%s mix=%s style=%s hot_share=%g seed=%d rows=%d connections=%d\n",
+		r.Schema, r.Traffic.Mix, r.Traffic.Style, r.Traffic.HotShare, r.Options.Seed, r.LoadedRowCount, r.Options.ConnectionCount*r.MergedShardCount)
 	text.WriteString(r.Format(append(slices.Clone(r.Classes), r.HotShow)...))
 	fmt.Fprintf(&text, "%d holds found their section sold out; in every window at least %.1f%% changed state and %.1f%% of those spanned partitions\n",
 		r.SoldOutCount, 100*r.StateChangeShare, 100*r.SpanningShare)

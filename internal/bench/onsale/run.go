@@ -21,14 +21,14 @@ type workload struct {
 }
 
 func (w *workload) GetStatements() []*pgclient.Statement {
-	return w.generator.traffic.Style.getStatements()
+	return w.generator.dataset.listPrepared(w.generator.traffic.Style)
 }
 
 func (w *workload) NewHandler(session *driver.Session) func(driver.Arrival) {
-	t := &transaction{dataset: w.generator.dataset, style: w.generator.traffic.Style}
+	t := &transaction{dataset: w.generator.dataset, style: w.generator.traffic.Style, statements: w.generator.dataset.getStatements()}
 	attempt, r := t.attempt, &t.request
 	return func(arrival driver.Arrival) {
-		*r = w.generator.generateRequest(session.Random, arrival, !session.IsExpired(arrival))
+		*r, t.holdKey = w.generator.generateRequest(session.Random, arrival, !session.IsExpired(arrival))
 		session.IsReadOnly = !r.Kind.IsWrite()
 		completion := session.Execute(arrival, attempt)
 		r.Outcome, r.RetryCount = completion.Outcome, uint16(min(completion.RetryCount, math.MaxUint16))
@@ -36,8 +36,16 @@ func (w *workload) NewHandler(session *driver.Session) func(driver.Arrival) {
 		if r.Outcome != check.Committed {
 			r.Reply = sales.OK // rows that precede an error are not a result
 		}
-		w.generator.observeResult(r)
+		w.generator.observeResult(r, t.holdKey, arrival.Offset)
 		w.recorder.record(r)
+		if r.Kind != sales.Sweep || r.Outcome != check.Committed {
+			return
+		}
+		for _, expiry := range t.expiries {
+			expiry.ID, expiry.Outcome = r.ID, r.Outcome
+			expiry.ScheduledAt, expiry.SentAt, expiry.DoneAt = r.ScheduledAt, r.SentAt, r.DoneAt
+			w.recorder.record(&expiry)
+		}
 	}
 }
 
@@ -70,6 +78,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	if err = registerRun(ctx, config.Endpoints, run.ID); err == nil {
 		w := &workload{newGenerator(dataset, config.Traffic, options.Seed, run.ID), recorder}
+		w.generator.jobs.runsReports = options.ShardIndex == 0
 		run.Measurements, err = driver.Run(ctx, config.Endpoints, options, w)
 	}
 	// A run that failed to start gets a manifest too, because the database may list it.
@@ -80,7 +89,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err == nil && len(result.Cluster) > 0 && result.Cluster[0].PartitionCount < config.Sizes.PartitionCount {
 		result.VoidReason = fmt.Sprintf("the cluster had %d partitions at the start, expected at least %d",
 			result.Cluster[0].PartitionCount, config.Sizes.PartitionCount)
-	} else if err == nil && result.VoidReason == "" && config.Traffic.Mix == MixStress {
+	} else if err == nil && result.VoidReason == "" && config.Traffic.Mix == MixStress && !dataset.isORM() {
 		if spanningErr := result.CheckSpanning(result.SpanningShare); spanningErr != nil {
 			result.VoidReason = spanningErr.Error()
 		}

@@ -15,13 +15,23 @@ type transaction struct {
 	conn    *pgclient.Conn
 	request sales.Request
 	seats   []int32
+
+	statements *statements
+	// holdKey identifies the hold of the request in the database.
+	holdKey  int64
+	expiries []sales.Request
 }
 
 // attempt runs the request once.
 func (t *transaction) attempt(conn *pgclient.Conn) error {
 	r := &t.request
 	t.conn, t.seats, r.Reply, r.Value = conn, t.seats[:0], sales.OK, 0
+	t.expiries = t.expiries[:0]
 	switch {
+	case r.Kind == sales.Sweep:
+		return t.sweepHolds()
+	case r.Kind == sales.Report:
+		return t.reportSales()
 	case r.Kind == sales.ReadAvailability:
 		return t.readAvailability()
 	case r.Kind == sales.ReadSeatMap:
@@ -32,6 +42,8 @@ func (t *transaction) attempt(conn *pgclient.Conn) error {
 		return t.readTicket()
 	case t.style == StyleInteractive:
 		return conn.RunTransaction(t.runInteractiveBody)
+	case r.Kind == sales.Hold && t.dataset.isORM():
+		return t.callCreateHold()
 	case r.Kind == sales.Hold:
 		return t.callHoldSeats()
 	case r.Kind == sales.Pay:
@@ -42,7 +54,7 @@ func (t *transaction) attempt(conn *pgclient.Conn) error {
 
 // bindSection starts a call whose first parameters are the request's show and section.
 func (t *transaction) bindSection(statement *pgclient.Statement) *pgclient.Call {
-	return t.conn.Bind(statement).Int4(t.request.Show).Int4(t.request.Section)
+	return t.conn.Bind(statement).Int4(t.request.Show).Int4(t.dataset.getSectionKey(t.request.Show, t.request.Section))
 }
 
 // expect marks the result as malformed unless isWellFormed.
@@ -61,7 +73,7 @@ func (t *transaction) expectRows(expectedCount int, call *pgclient.Call, onRow f
 
 func (t *transaction) readAvailability() error {
 	r := &t.request
-	return t.expectRows(1, t.bindSection(getAvailability), func(row *pgclient.Row) {
+	return t.expectRows(1, t.bindSection(t.statements.getAvailability), func(row *pgclient.Row) {
 		r.Value = uint32(row.Int4(0))
 		t.expect(row.Int4(1) == t.dataset.PriceCents(r.Show, r.Section))
 	})
@@ -70,7 +82,7 @@ func (t *transaction) readAvailability() error {
 func (t *transaction) readSeatMap() error {
 	r := &t.request
 	firstSeat := int32(r.FirstSeat)
-	_, err := t.bindSection(getSeatMap).Int4(firstSeat).Int4(firstSeat + sales.SeatsPerMap).Query(func(row *pgclient.Row) {
+	_, err := t.bindSection(t.statements.getSeatMap).Int4(firstSeat).Int4(firstSeat + sales.SeatsPerMap).Query(func(row *pgclient.Row) {
 		position := uint32(row.Int4(0) - firstSeat)
 		t.expect(position < sales.SeatsPerMap && r.Value>>position&1 == 0)
 		r.Value |= 1 << position
@@ -80,7 +92,7 @@ func (t *transaction) readSeatMap() error {
 
 func (t *transaction) readOrder() error {
 	r := &t.request
-	_, err := t.conn.Bind(getOrder).Int4(r.Customer).Int8(r.HoldID).Query(func(row *pgclient.Row) {
+	_, err := t.conn.Bind(t.statements.getOrder).Int4(r.Customer).Int8(t.holdKey).Query(func(row *pgclient.Row) {
 		// An order has exactly one payment, of the same amount.
 		t.expect(r.Value == 0 && row.Int4(0) > 0 && row.Int4(0) == row.Int4(1))
 		r.Value = uint32(row.Int4(0))
@@ -90,7 +102,7 @@ func (t *transaction) readOrder() error {
 
 func (t *transaction) readTicket() error {
 	r := &t.request
-	return t.expectRows(1, t.conn.Bind(getTicket).Int4(r.Customer).Int8(0).Int4(int32(r.FirstSeat)), func(row *pgclient.Row) {
+	return t.expectRows(1, t.conn.Bind(t.statements.getTicket).Int4(r.Customer).Int8(0).Int4(int32(r.FirstSeat)), func(row *pgclient.Row) {
 		r.Value = crc32.ChecksumIEEE(row.Bytes(0))
 	})
 }
@@ -119,7 +131,7 @@ func (t *transaction) recordSeats() {
 
 func (t *transaction) callPayHold() error {
 	r := &t.request
-	call := t.bindSection(payHold).Int8(r.HoldID).Int4(r.Customer).Int8(r.ID).UUID(getIdempotencyKey(r.HoldID))
+	call := t.bindSection(t.statements.payHold).Int8(t.holdKey).Int4(r.Customer).Int8(r.ID).UUID(getIdempotencyKey(r.HoldID))
 	return t.expectRows(1, call, func(row *pgclient.Row) {
 		switch string(row.Bytes(0)) {
 		case "paid":
@@ -134,7 +146,7 @@ func (t *transaction) callPayHold() error {
 }
 
 func (t *transaction) callReleaseHold() error {
-	call := t.bindSection(releaseHold).Int8(t.request.HoldID).Text(t.getClosingStatus())
+	call := t.bindSection(t.statements.releaseHold).Int8(t.holdKey).Text(t.getClosingStatus())
 	return t.expectRows(1, call, func(row *pgclient.Row) {
 		if !row.Bool(0) {
 			t.request.Reply = sales.Closed

@@ -37,7 +37,7 @@ type Library struct {
 var (
 	namedStatement = regexp.MustCompile(`(?ms)^-- name: (\w+)\n(.*?);$`)
 	// A definition ends on the first unindented line that closes it.
-	definition = regexp.MustCompile(`(?ms)^CREATE (?:TABLE .*?^\)[^;]*|OR REPLACE FUNCTION .*?^END \$\$);`)
+	definition = regexp.MustCompile(`(?ms)^CREATE (?:INDEX [^;]*|TABLE .*?^\)[^;]*|OR REPLACE FUNCTION .*?^END \$\$);`)
 )
 
 // NewLibrary indexes the statements in the sql directory of files that follow a "-- name:" line.
@@ -69,7 +69,7 @@ func (l *Library) GetStatement(name string, parameterTypes ...uint32) *Statement
 	return &Statement{Name: name, SQL: strings.TrimSpace(sql), ParameterTypes: parameterTypes}
 }
 
-// GetDefinitions returns the CREATE TABLE and CREATE OR REPLACE FUNCTION statements of the files.
+// GetDefinitions returns the CREATE TABLE, CREATE INDEX and CREATE OR REPLACE FUNCTION statements of the files.
 func (l *Library) GetDefinitions(paths ...string) []string {
 	var definitions []string
 	for _, path := range paths {

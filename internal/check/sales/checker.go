@@ -35,6 +35,8 @@ const (
 	RuleFreshRead check.Rule = "stale_or_dirty_read"
 	// RuleWrongResult: a result has the right shape and immutable data is returned unchanged.
 	RuleWrongResult check.Rule = "wrong_result"
+	// RuleTicketLimit: a hold is refused for the ticket limit exactly if it would exceed that limit.
+	RuleTicketLimit check.Rule = "ticket_limit"
 )
 
 const (
@@ -49,7 +51,8 @@ type interval struct{ start, end int64 }
 var neverHappened = interval{never, never}
 
 // Checker checks one history. Pass every section to CheckSection, then every customer to
-// CheckCustomers, then call Finish. Calls within one phase may be concurrent.
+// CheckCustomers and, if shows have counters, every show to CheckShow, then call Finish.
+// Calls within one phase may be concurrent.
 type Checker struct {
 	inventory Inventory
 	requests  []Request
@@ -62,8 +65,13 @@ type Checker struct {
 	// isHoldPaid is indexed like requests. For a Pay, CheckSection sets it from the hold's row.
 	isHoldPaid []bool
 
-	availableByShow             []atomic.Int64
-	sectionCount, customerCount atomic.Int64
+	availableByShow                        []atomic.Int64
+	sectionCount, customerCount, showCount atomic.Int64
+
+	hasShowCounters bool
+	changesByShow   []showChanges
+	// firstUnknownSweep is when the first Sweep was sent whose expired holds are unknown.
+	firstUnknownSweep int64
 }
 
 // NewChecker indexes requests, which must hold every request sent since the load. clockSkew bounds
@@ -76,6 +84,10 @@ func NewChecker(inventory Inventory, requests []Request, clockSkew time.Duration
 		firstSection:    make([]int, inventory.ShowCount()+1),
 		isHoldPaid:      make([]bool, len(requests)),
 		availableByShow: make([]atomic.Int64, inventory.ShowCount()),
+
+		hasShowCounters:   inventory.TicketLimit() > 0,
+		changesByShow:     make([]showChanges, inventory.ShowCount()),
+		firstUnknownSweep: never,
 	}
 	for show := range inventory.ShowCount() {
 		c.firstSection[show+1] = c.firstSection[show] + int(inventory.SectionCount(show))
@@ -84,6 +96,9 @@ func NewChecker(inventory Inventory, requests []Request, clockSkew time.Duration
 		r := &requests[i]
 		if !c.isInRange(r) {
 			return nil, fmt.Errorf("%v is outside the data set: the history belongs to another load", r)
+		}
+		if r.Kind == Sweep && r.Outcome == check.Unknown {
+			c.firstUnknownSweep = min(c.firstUnknownSweep, r.SentAt)
 		}
 		if r.Reply == Malformed {
 			c.report.Addf(RuleWrongResult, "%v returned a malformed result", r)
@@ -96,7 +111,7 @@ func NewChecker(inventory Inventory, requests []Request, clockSkew time.Duration
 		return c.firstSection[r.Show] + int(r.Section), true
 	})
 	c.byCustomer = groupRequests(requests, int(inventory.CustomerCount()), func(r *Request) (int, bool) {
-		return int(r.Customer), r.Outcome != check.NotSent && (r.Kind == Pay || !r.Kind.HasSection())
+		return int(r.Customer), r.Outcome != check.NotSent && (r.Kind == Pay || r.Kind == ReadOrder || r.Kind == ReadTicket)
 	})
 	c.report.Count("requests", len(requests))
 	return c, nil
@@ -119,6 +134,12 @@ func (c *Checker) Finish() (*check.Report, error) {
 	if c.sectionCount.Load() != sectionCount || c.customerCount.Load() != customerCount {
 		return nil, fmt.Errorf("checked %d of %d sections and %d of %d customers",
 			c.sectionCount.Load(), sectionCount, c.customerCount.Load(), customerCount)
+	}
+	if c.hasShowCounters {
+		if c.showCount.Load() != int64(c.inventory.ShowCount()) {
+			c.report.Addf(RuleLostCommit, "found %d of %d shows", c.showCount.Load(), c.inventory.ShowCount())
+		}
+		c.checkReports()
 	}
 	for show := range c.availableByShow {
 		if c.availableByShow[show].Load() == 0 {

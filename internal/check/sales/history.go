@@ -26,6 +26,10 @@ const (
 	Pay
 	Release
 	Expire
+	// Sweep expires holds of the server's choice. The history also has an Expire, with the same times, for each that it returned.
+	Sweep
+	// Report counts the orders of the last ReportPeriod.
+	Report
 	KindCount
 )
 
@@ -33,14 +37,19 @@ func (k Kind) String() string {
 	if k >= KindCount {
 		return fmt.Sprintf("kind(%d)", uint8(k))
 	}
-	return [...]string{"availability", "seat_map", "order", "ticket", "hold", "payment", "release", "expiry"}[k]
+	return [...]string{"availability", "seat_map", "order", "ticket", "hold", "payment", "release", "expiry", "sweep", "report"}[k]
 }
 
 // IsWrite reports whether a request of this kind can change state.
-func (k Kind) IsWrite() bool { return k >= Hold }
+func (k Kind) IsWrite() bool { return k >= Hold && k != Report }
+
+// ClosesHold reports whether a request of this kind targets Request.HoldID.
+func (k Kind) ClosesHold() bool { return k == Pay || k == Release || k == Expire }
 
 // HasSection reports whether a request of this kind accesses Request.Show and Request.Section.
-func (k Kind) HasSection() bool { return k != ReadOrder && k != ReadTicket }
+func (k Kind) HasSection() bool {
+	return k != ReadOrder && k != ReadTicket && k != Sweep && k != Report
+}
 
 // Reply is the application-level answer to a request.
 type Reply uint8
@@ -56,6 +65,8 @@ const (
 	Closed
 	// Malformed means that no state of the database could produce the result.
 	Malformed
+	// OverLimit means that the customer would have had more than Inventory.TicketLimit seats of the show.
+	OverLimit
 )
 
 // Request is one client request with its result. Times are Unix nanoseconds.
@@ -111,6 +122,9 @@ type Inventory interface {
 	PriceCents(show, section int32) int32
 	PreloadedOrder(customer int32) OrderRow
 	TicketChecksum(customer, ticket int32) uint32
+	// TicketLimit is the number of seats that a customer may have for one show. If it is positive, each show has one
+	// counter. If it is 0, there is no limit and each section has a counter.
+	TicketLimit() int64
 }
 
 // HoldStatus is the status column of a hold.
@@ -137,6 +151,8 @@ type SectionState struct {
 type SeatRow struct {
 	Seat   int32
 	HoldID int64
+	// HasWrongStatus is set if the row has a status column that contradicts the status of its hold.
+	HasWrongStatus bool
 }
 
 // HoldRow is a row of the holds table.

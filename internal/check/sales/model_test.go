@@ -17,6 +17,7 @@ type testInventory struct{ sectionCount, customerCount int32 }
 const testPriceCents = 100
 
 func (testInventory) ShowCount() int32                        { return 1 }
+func (testInventory) TicketLimit() int64                      { return 0 }
 func (i testInventory) SectionCount(int32) int32              { return i.sectionCount }
 func (i testInventory) CustomerCount() int32                  { return i.customerCount }
 func (testInventory) PriceCents(_, _ int32) int32             { return testPriceCents }

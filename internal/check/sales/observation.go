@@ -6,11 +6,7 @@ import "spate/internal/check"
 func (s *sectionChecker) checkObservations() {
 	changes := make([]check.CounterChange, 0, 2*len(s.holds))
 	for _, hold := range s.holds {
-		seatCount := int64(len(hold.seats))
-		changes = append(changes, check.CounterChange{Start: hold.created.start, End: hold.created.end, Delta: -seatCount})
-		if freed := hold.getFreedInterval(); freed != neverHappened {
-			changes = append(changes, check.CounterChange{Start: freed.start, End: freed.end, Delta: seatCount})
-		}
+		changes = hold.appendChanges(changes)
 	}
 	counter := check.NewCounter(SeatsPerSection, changes)
 
@@ -24,13 +20,9 @@ func (s *sectionChecker) checkObservations() {
 			if lowest, _ := counter.GetBounds(during.start, during.end); lowest >= int64(r.SeatCount) {
 				s.addViolationf(RuleFalseSoldOut, "%v asked for %d seats while at least %d were available", r, r.SeatCount, lowest)
 			}
-		case r.Kind == ReadAvailability && r.IsAcknowledged():
+		case r.Kind == ReadAvailability && r.IsAcknowledged() && !s.hasShowCounters:
 			readCount++
-			if !counter.IsPossible(during.start, during.end, int64(r.Value)) {
-				lowest, highest := counter.GetBounds(during.start, during.end)
-				s.addViolationf(RuleFreshRead, "%v read available=%d, which no subset of the concurrent commits produces (bounds %d to %d)",
-					r, r.Value, lowest, highest)
-			}
+			s.checkAvailability(r, counter)
 		case r.Kind == ReadSeatMap && r.IsAcknowledged():
 			readCount++
 			s.checkSeatMap(r, during)
@@ -38,6 +30,25 @@ func (s *sectionChecker) checkObservations() {
 	}
 	s.report.Count("reads", readCount)
 	s.report.Count("sold_out_replies", soldOutCount)
+}
+
+// appendChanges appends the hold's changes to the number of available seats.
+func (h *committedHold) appendChanges(changes []check.CounterChange) []check.CounterChange {
+	seatCount := int64(len(h.seats))
+	changes = append(changes, check.CounterChange{Start: h.created.start, End: h.created.end, Delta: -seatCount})
+	if freed := h.getFreedInterval(); freed != neverHappened {
+		changes = append(changes, check.CounterChange{Start: freed.start, End: freed.end, Delta: seatCount})
+	}
+	return changes
+}
+
+func (c *Checker) checkAvailability(r *Request, counter *check.Counter) {
+	during := c.getInterval(r)
+	if !counter.IsPossible(during.start, during.end, int64(r.Value)) {
+		lowest, highest := counter.GetBounds(during.start, during.end)
+		c.report.Addf(RuleFreshRead, "%v read available=%d, which no subset of the concurrent commits produces (bounds %d to %d)",
+			r, r.Value, lowest, highest)
+	}
 }
 
 func (s *sectionChecker) checkSeatMap(r *Request, during interval) {

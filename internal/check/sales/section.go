@@ -10,10 +10,11 @@ import (
 
 // committedHold is a hold that was acknowledged or is present in the final state.
 type committedHold struct {
-	id      int64
-	seats   []int32
-	status  HoldStatus // empty if the row is missing
-	created interval
+	id       int64
+	customer int32
+	seats    []int32
+	status   HoldStatus // empty if the row is missing
+	created  interval
 	// closed is the payment, release or expiry that produced status; neverHappened while held.
 	closed interval
 	// acknowledgedCloser is the payment, release or expiry that was acknowledged, if any.
@@ -50,6 +51,9 @@ func (c *Checker) CheckSection(state *SectionState) {
 	s.checkExclusiveSeats()
 	s.checkSeatRows()
 	s.checkObservations()
+	if c.hasShowCounters {
+		c.changesByShow[state.Show].add(s.holds)
+	}
 	c.sectionCount.Add(1)
 	c.report.Count("seats", len(state.Seats))
 	c.report.Count("holds", len(s.holds))
@@ -80,7 +84,7 @@ func (s *sectionChecker) resolveHolds() {
 		if row == nil && !r.IsAcknowledged() {
 			continue
 		}
-		hold := &committedHold{id: r.ID, created: s.getInterval(r), closed: neverHappened}
+		hold := &committedHold{id: r.ID, customer: r.Customer, created: s.getInterval(r), closed: neverHappened}
 		s.holds[r.ID] = hold
 		if r.IsAcknowledged() {
 			for _, seat := range r.Seats[:r.SeatCount] {
@@ -116,7 +120,7 @@ func (s *sectionChecker) resolveClosers() {
 	var rejected []*Request
 	for _, index := range s.indexes {
 		r := &s.requests[index]
-		if r.Kind <= Hold {
+		if !r.Kind.ClosesHold() {
 			continue
 		}
 		hold := s.holds[r.HoldID]
@@ -139,6 +143,9 @@ func (s *sectionChecker) resolveClosers() {
 		}
 	}
 	for _, hold := range s.holds {
+		if hold.status == StatusExpired && hold.closed == neverHappened && s.firstUnknownSweep != never {
+			hold.closed = interval{max(s.firstUnknownSweep, hold.created.start), neverAcknowledged}
+		}
 		if hold.status != StatusHeld && hold.status != "" && hold.closed == neverHappened {
 			s.addViolationf(RuleAbortedWrite, "hold_id=%d has status=%s, but no request can have committed that", hold.id, hold.status)
 		}
@@ -214,6 +221,9 @@ func (s *sectionChecker) checkSeatRows() {
 		if row.HoldID == 0 {
 			availableCount++
 		}
+		if row.HasWrongStatus {
+			s.addViolationf(RuleAtomicity, "the status of seat=%d contradicts that of hold_id=%d", row.Seat, row.HoldID)
+		}
 		var expectedHoldID int64
 		if i := slices.IndexFunc(s.bySeat[row.Seat], (*committedHold).isActive); i >= 0 {
 			expectedHoldID = s.bySeat[row.Seat][i].id
@@ -225,7 +235,7 @@ func (s *sectionChecker) checkSeatRows() {
 	if seat := slices.Index(isPresent[:], false); seat >= 0 {
 		s.addViolationf(RuleLostCommit, "the row of seat=%d is missing", seat)
 	}
-	if len(s.state.Available) != 1 || s.state.Available[0] != availableCount {
+	if !s.hasShowCounters && !slices.Equal(s.state.Available, []int32{availableCount}) {
 		s.addViolationf(RuleCounter, "available=%v, but %d seats are available", s.state.Available, availableCount)
 	}
 	s.availableByShow[s.state.Show].Add(int64(availableCount))
