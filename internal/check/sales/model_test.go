@@ -136,7 +136,7 @@ func (m *model) executeRandom(random *rand.Rand, requestCount int, maxLatency in
 	var holds []Request
 	for range requestCount {
 		request := Request{
-			Kind: Kind(random.IntN(int(KindCount))), Section: random.Int32N(m.inventory.sectionCount), Customer: random.Int32N(m.inventory.customerCount),
+			Kind: Kind(random.IntN(int(Expire + 1))), Section: random.Int32N(m.inventory.sectionCount), Customer: random.Int32N(m.inventory.customerCount),
 			FirstSeat: uint16(random.IntN(SeatsPerSection/SeatsPerMap) * SeatsPerMap), SeatCount: uint8(1 + random.IntN(MaxSeatsPerHold)),
 		}
 		earliestSend := int64(0)
