@@ -156,6 +156,10 @@ func (c *client) sendRequest(isLast bool) (*session.Reply, error) {
 		return c.callNode(nil)
 	}
 	reply, err := c.sendFirstRequest()
+	if len(e.request.ResumeToken) > 0 && (reply.GetErrorCode() == sqlerr.SerializationFailure || errors.As(err, new(*kv.RetryError))) {
+		c.loseTransaction()
+		return nil, sqlerr.Convert(kv.ErrInDoubt).WithDetail("The statement was interrupted after it had committed some of its transactions.")
+	}
 	if err == nil && e.request.NeedsHomeRoute && (len(reply.Error) == 0 || len(reply.Route) > 0) {
 		c.learnRoute(reply)
 	}
@@ -224,7 +228,7 @@ func (c *client) callNode(continuation *session.Continuation) (*session.Reply, e
 		return nil, errNodeLost
 	case cluster.LookupResponse_COMMITTED:
 		e.reply = session.Reply{}
-		if e.reply.UnmarshalVT(outcome.Result) != nil || e.reply.State != session.Reply_COMMITTED {
+		if e.reply.UnmarshalVT(outcome.Result) != nil || e.reply.State != session.Reply_COMMITTED && e.reply.State != session.Reply_HANDED_BACK {
 			return nil, sqlerr.Convert(kv.ErrInDoubt).WithDetail("The transaction committed, but its result was too large to be kept.")
 		}
 		c.applyLocks(l, e.reply.Locks)

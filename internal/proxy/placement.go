@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -54,6 +55,11 @@ func (c *client) sendFirstRequest() (*session.Reply, error) {
 		}
 		l := t.link
 		reply, err := c.callNode(nil)
+		if reply.GetResumeToken() != nil && !bytes.Equal(reply.ResumeToken, request.ResumeToken) {
+			// The statement has made progress, so its limits start again.
+			request.ResumeToken, start = reply.ResumeToken, time.Now()
+			handBackCount, rerunCount = 0, 0
+		}
 		switch {
 		case errors.Is(err, errNodeLost) && rerunCount < maxReruns:
 			rerunCount++

@@ -90,7 +90,7 @@ const (
 	Reply_PARTIAL Reply_State = 3
 	// Like PARTIAL, and the Continuation carries data of COPY FROM STDIN.
 	Reply_NEEDS_INPUT Reply_State = 4
-	// The request had no effect, and should run at the owner of route, or on any other node.
+	// The request had no effect beyond resume_token, and should run at the owner of route, or on any other node.
 	Reply_HANDED_BACK Reply_State = 5
 	// The node cannot learn the outcome of the commit.
 	Reply_IN_DOUBT Reply_State = 6
@@ -275,8 +275,10 @@ type Request struct {
 	SavepointCount uint32 `protobuf:"varint,14,opt,name=savepoint_count,json=savepointCount,proto3" json:"savepoint_count,omitempty"`
 	// Rolls back to the last kept savepoint first.
 	RestoresSavepoint bool `protobuf:"varint,15,opt,name=restores_savepoint,json=restoresSavepoint,proto3" json:"restores_savepoint,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Reply.resume_token of the previous run of this request.
+	ResumeToken   []byte `protobuf:"bytes,17,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -419,6 +421,13 @@ func (x *Request) GetRestoresSavepoint() bool {
 		return x.RestoresSavepoint
 	}
 	return false
+}
+
+func (x *Request) GetResumeToken() []byte {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return nil
 }
 
 // Step describes or executes one statement.
@@ -874,8 +883,10 @@ type Reply struct {
 	// With HANDED_BACK, the cluster.Range that contains route, if the node knows it.
 	Range []byte `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`
 	// As in Status.
-	DurableSlot   uint64 `protobuf:"varint,8,opt,name=durable_slot,json=durableSlot,proto3" json:"durable_slot,omitempty"`
-	IsRestricted  bool   `protobuf:"varint,9,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
+	DurableSlot  uint64 `protobuf:"varint,8,opt,name=durable_slot,json=durableSlot,proto3" json:"durable_slot,omitempty"`
+	IsRestricted bool   `protobuf:"varint,9,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
+	// The progress that a statement with several transactions has committed, if it is incomplete. Absent means unchanged.
+	ResumeToken   []byte `protobuf:"bytes,10,opt,name=resume_token,json=resumeToken,proto3,oneof" json:"resume_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,6 +989,13 @@ func (x *Reply) GetIsRestricted() bool {
 		return x.IsRestricted
 	}
 	return false
+}
+
+func (x *Reply) GetResumeToken() []byte {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return nil
 }
 
 type Result struct {
@@ -1243,7 +1261,7 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xed\x04\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\x90\x05\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
@@ -1261,7 +1279,8 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\bis_block\x18\f \x01(\bR\aisBlock\x12'\n" +
 	"\x0fkept_savepoints\x18\r \x01(\rR\x0ekeptSavepoints\x12'\n" +
 	"\x0fsavepoint_count\x18\x0e \x01(\rR\x0esavepointCount\x12-\n" +
-	"\x12restores_savepoint\x18\x0f \x01(\bR\x11restoresSavepoint\"\xd7\x03\n" +
+	"\x12restores_savepoint\x18\x0f \x01(\bR\x11restoresSavepoint\x12!\n" +
+	"\fresume_token\x18\x11 \x01(\fR\vresumeToken\"\xd7\x03\n" +
 	"\x04Step\x12%\n" +
 	"\x0estatement_slot\x18\x01 \x01(\rR\rstatementSlot\x126\n" +
 	"\tstatement\x18\x02 \x01(\v2\x18.spate.session.StatementR\tstatement\x12(\n" +
@@ -1293,7 +1312,7 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x06R\x05token\"B\n" +
 	"\rAdvisoryLocks\x121\n" +
-	"\x05locks\x18\x01 \x03(\v2\x1b.spate.session.AdvisoryLockR\x05locks\"\xeb\x03\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1b.spate.session.AdvisoryLockR\x05locks\"\xa4\x04\n" +
 	"\x05Reply\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.spate.session.Reply.StateR\x05state\x12/\n" +
 	"\aresults\x18\x02 \x03(\v2\x15.spate.session.ResultR\aresults\x12\x14\n" +
@@ -1305,7 +1324,9 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x05route\x18\x06 \x01(\fR\x05route\x12\x14\n" +
 	"\x05range\x18\a \x01(\fR\x05range\x12!\n" +
 	"\fdurable_slot\x18\b \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\t \x01(\bR\fisRestricted\"j\n" +
+	"\ris_restricted\x18\t \x01(\bR\fisRestricted\x12&\n" +
+	"\fresume_token\x18\n" +
+	" \x01(\fH\x00R\vresumeToken\x88\x01\x01\"j\n" +
 	"\x05State\x12\v\n" +
 	"\aABORTED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\b\n" +
@@ -1313,7 +1334,8 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\aPARTIAL\x10\x03\x12\x0f\n" +
 	"\vNEEDS_INPUT\x10\x04\x12\x0f\n" +
 	"\vHANDED_BACK\x10\x05\x12\f\n" +
-	"\bIN_DOUBT\x10\x06\"\xc6\x01\n" +
+	"\bIN_DOUBT\x10\x06B\x0f\n" +
+	"\r_resume_token\"\xc6\x01\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\fR\x06output\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -1397,6 +1419,7 @@ func file_internal_session_session_proto_init() {
 	if File_internal_session_session_proto != nil {
 		return
 	}
+	file_internal_session_session_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_session_session_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

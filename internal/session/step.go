@@ -169,6 +169,9 @@ func (w *worker) execute(step *Step, prepared *sql.Statement) error {
 		return err
 	}
 	request := sql.Request{Parameters: w.parameters, Rows: out}
+	if prepared.IsStandalone {
+		request.CommitProgress, request.ResumeToken = w.commitProgress, w.request.ResumeToken
+	}
 	out.columns, out.formats, out.isPortal = prepared.Columns, w.binding.ResultFormats, step.HasRowLimit
 	if step.SendsRowDescription && prepared.Columns != nil {
 		out.buffer = pgwire.AppendRowDescription(out.buffer, w.descriptions[w.nextStep].Columns, nil)

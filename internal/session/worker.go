@@ -98,6 +98,9 @@ func (w *worker) serveRequest(t *transaction) {
 	w.loadSession()
 	w.output.reset(t.call)
 	reply := w.runWithRetries()
+	if reply.State != Reply_COMMITTED {
+		reply.ResumeToken = w.request.ResumeToken
+	}
 	w.noteOutcome(reply)
 	if w.settleLocks(reply); w.isDeferred {
 		w.deferReply(reply)
@@ -166,6 +169,9 @@ func (w *worker) runAttempt() (*Reply, error) {
 	if stepErr == nil && w.request.IsLast {
 		w.restart.isValid, w.savepoints = false, w.savepoints[:0]
 		stepErr = w.server.config.Engine.PrepareCommit(w.ctx, w.txn, &w.session)
+	}
+	if errors.Is(stepErr, kv.ErrInDoubt) && w.canRerun() {
+		return &Reply{State: Reply_IN_DOUBT}, nil // only the log has the last resume token
 	}
 	if stepErr != nil && (w.ctx.Err() != nil || isTransactionError(stepErr)) {
 		return nil, stepErr

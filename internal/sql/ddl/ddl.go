@@ -39,15 +39,11 @@ type Result struct {
 	RowCount int64
 }
 
-// RunTransaction runs step with a Host on a new transaction and commits it. It repeats step after a
-// retryable error.
-type RunTransaction func(step func(host Host) error) error
-
-// IsSchemaStatement reports whether statement is one for Execute or ExecuteStandalone. These include
+// IsSchemaStatement reports whether statement is one for Execute or CreateIndexConcurrently. These include
 // TRUNCATE, VACUUM, ANALYZE, SET CONSTRAINTS and SELECT INTO.
 func IsSchemaStatement(statement *ast.Node) bool { return findHandler(statement) != nil }
 
-// IsStandalone reports whether statement cannot run in a transaction block, and needs ExecuteStandalone.
+// IsStandalone reports whether statement cannot run in a transaction block.
 func IsStandalone(statement *ast.Node) bool {
 	return statement.GetIndexStmt().GetConcurrent() || statement.GetDropStmt().GetConcurrent() || statement.GetVacuumStmt().GetIsVacuumcmd()
 }
@@ -62,18 +58,6 @@ func Execute(host Host, statement *ast.Node) (result Result, err error) {
 		c.result.Command = handler.command
 		defer func() { result = c.result }()
 		return handler.run(c)
-	})
-	return result, err
-}
-
-// ExecuteStandalone runs statement in as many transactions as it needs.
-func ExecuteStandalone(runTransaction RunTransaction, statement *ast.Node) (result Result, err error) {
-	if statement.GetIndexStmt().GetConcurrent() {
-		return Result{Command: "CREATE INDEX"}, createIndexConcurrently(runTransaction, statement.GetIndexStmt())
-	}
-	err = runTransaction(func(host Host) (err error) {
-		result, err = Execute(host, statement)
-		return err
 	})
 	return result, err
 }

@@ -7,19 +7,12 @@ import (
 	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
-	"google.golang.org/protobuf/proto"
 
-	"spate/internal/keys"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
-)
-
-const (
-	// backfillRowCount bounds the rows that one transaction of CREATE INDEX CONCURRENTLY locks.
-	backfillRowCount = 2048
 )
 
 // findIndex returns the index of owner with oid, or nil.
@@ -300,63 +293,4 @@ func (c *change) startIndex(statement *ast.IndexStmt, isWriteOnly bool) (index *
 		return e.addIndex(index)
 	})
 	return index, c.skipIf(statement.IfNotExists, err, sqlerr.DuplicateTable)
-}
-
-// createIndexConcurrently publishes a write-only index, which every later writer maintains, adds the
-// existing rows in short transactions, and then lets queries read it.
-func createIndexConcurrently(runTransaction RunTransaction, statement *ast.IndexStmt) error {
-	runLocked := func(run func(c *change) error) error {
-		return runTransaction(func(host Host) error { return runChange(host, true, run) })
-	}
-	var index *catalog.Index
-	err := runLocked(func(c *change) (err error) {
-		index, err = c.startIndex(proto.CloneOf(statement), true)
-		return err
-	})
-	if err != nil || index == nil {
-		return err
-	}
-	if err := backfillIndex(runTransaction, index); err != nil {
-		// If this fails too, the index stays invalid until DROP INDEX, as in PostgreSQL.
-		_ = runLocked(func(c *change) error { return c.dropObjects([]catalog.Object{index}, false) })
-		return err
-	}
-	return runLocked(func(c *change) error {
-		if c.schema.GetObject(index.OID) == nil {
-			return sqlerr.New(sqlerr.UndefinedObject, `index "%s" was dropped while it was being built`, index.Name)
-		}
-		return c.editTable(index.Table.OID, func(e *editor) error {
-			findIndex(e.table, index.OID).WriteOnly = false
-			return nil
-		})
-	})
-}
-
-func backfillIndex(runTransaction RunTransaction, index *catalog.Index) error {
-	for remaining := table.GetSpan(index.Table.Primary); !remaining.IsEmpty(); {
-		var rest keys.Span
-		err := runTransaction(func(host Host) error {
-			rest = keys.Span{}
-			schema, err := host.LoadCatalog()
-			if err != nil {
-				return err
-			}
-			// TRUNCATE and every rewrite of the table give the index a new ID, and leave it complete.
-			current, _ := schema.GetObject(index.OID).(*catalog.Index)
-			if current == nil || current.ID != index.ID {
-				return nil
-			}
-			writer, err := table.GetWriter(host, schema, current.Table)
-			if err != nil {
-				return err
-			}
-			rest, err = table.BackfillIndex(host, writer, index.OID, remaining, backfillRowCount)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		remaining = rest
-	}
-	return nil
 }

@@ -62,6 +62,10 @@ type Request struct {
 	CopyInput io.Reader
 	// CopyOutput receives the data of COPY TO STDOUT, in one Write per CopyData message.
 	CopyOutput io.Writer
+	// CommitProgress, if set, commits each transaction of a statement that has several. Such a statement may run again only
+	// with the last committed resumeToken as ResumeToken.
+	CommitProgress func(txn kv.Txn, resumeToken []byte) error
+	ResumeToken    []byte
 }
 
 func (e *Engine) acquireRuntime(ctx context.Context, txn kv.Txn, session *Session) *Runtime {

@@ -20,7 +20,7 @@ type Program struct {
 	ParameterTypes []*types.Type
 	// Columns is nil if the statement returns no rows.
 	Columns []types.Field
-	// IsStandalone is set if the statement runs transactions of its own.
+	// IsStandalone is set if the statement cannot run inside a transaction block.
 	IsStandalone bool
 	// Copy is set for COPY.
 	Copy *sqlcopy.Description

@@ -46,8 +46,9 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 	p.IsStandalone = ddl.IsStandalone(node)
 	p.run = func(f *frame) (err error) {
 		var result ddl.Result
-		if r := f.runtime; p.IsStandalone {
-			result, err = ddl.ExecuteStandalone(r.runTransaction, node)
+		if r := f.runtime; node.GetIndexStmt().GetConcurrent() {
+			result.Command = "CREATE INDEX"
+			err = ddl.CreateIndexConcurrently(r.runTransaction, node.GetIndexStmt(), r.request.ResumeToken)
 		} else {
 			result, err = ddl.Execute(r, node)
 		}
@@ -58,7 +59,7 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 
 // runTransaction implements ddl.RunTransaction. It pauses before a retry: a deadlock victim that took its range lock
 // again before the waiting writer had run would repeat the deadlock without end.
-func (r *Runtime) runTransaction(step func(host ddl.Host) error) error {
+func (r *Runtime) runTransaction(step func(host ddl.Host) (resumeToken []byte, err error)) error {
 	const maxRetryDelay = 64 * time.Millisecond
 	var options kv.Options
 	for delay := time.Millisecond; ; delay = min(2*delay, maxRetryDelay) {
@@ -77,12 +78,16 @@ func (r *Runtime) runTransaction(step func(host ddl.Host) error) error {
 	}
 }
 
-func (r *Runtime) commitStep(txn kv.Txn, step func(host ddl.Host) error) error {
+func (r *Runtime) commitStep(txn kv.Txn, step func(host ddl.Host) (resumeToken []byte, err error)) error {
 	defer txn.Rollback()
 	inner := r.engine.acquireRuntime(r.ctx, txn, r.session)
 	defer r.engine.releaseRuntime(inner)
-	if err := step(inner); err != nil {
+	resumeToken, err := step(inner)
+	if err != nil {
 		return err
+	}
+	if r.request.CommitProgress != nil {
+		return r.request.CommitProgress(txn, resumeToken)
 	}
 	return txn.Commit(r.ctx, kv.Receipt{})
 }

@@ -1,0 +1,19 @@
+package session
+
+import "spate/internal/kv"
+
+// commitProgress implements sql.Request.CommitProgress. The receipt makes a proxy that loses this node run the request
+// again with resumeToken (I11).
+func (w *worker) commitProgress(txn kv.Txn, resumeToken []byte) error {
+	if resumeToken == nil {
+		resumeToken = []byte{} // an absent token would keep the previous one
+	}
+	err := txn.Commit(w.ctx, kv.Receipt{
+		RequestID: AppendRequestID(nil, w.link.id, w.id),
+		Result:    appendReply(nil, &Reply{State: Reply_HANDED_BACK, ResumeToken: resumeToken}),
+	})
+	if err == nil {
+		w.request.ResumeToken = resumeToken
+	}
+	return err
+}

@@ -1,0 +1,132 @@
+package ddl
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// backfillRowCount bounds the rows that one transaction of CREATE INDEX CONCURRENTLY locks.
+const backfillRowCount = 2048
+
+// RunTransaction runs step with a Host on a new transaction, and commits that atomically with resumeToken. It repeats
+// step after a retryable error.
+type RunTransaction func(step func(host Host) (resumeToken []byte, err error)) error
+
+// buildState is the resume token of CREATE INDEX CONCURRENTLY. OID is 0 while no index exists.
+type buildState struct {
+	OID types.OID
+	ID  keys.IndexID
+	// Remaining holds the primary keys of the rows that are not backfilled yet.
+	Remaining keys.Span
+}
+
+type indexBuild struct {
+	runTransaction RunTransaction
+	committed      buildState
+}
+
+// CreateIndexConcurrently publishes a write-only index, which every later writer maintains, adds the existing rows in short
+// transactions, and then lets queries read it. resumeToken is the last one that an earlier run has committed, or empty.
+func CreateIndexConcurrently(runTransaction RunTransaction, statement *ast.IndexStmt, resumeToken []byte) error {
+	b := &indexBuild{runTransaction: runTransaction}
+	var err error
+	if len(resumeToken) > 0 {
+		err = json.Unmarshal(resumeToken, &b.committed)
+	} else {
+		err = b.commitChange(func(state *buildState, c *change) error { return state.publishIndex(c, statement) })
+	}
+	if err != nil || b.committed.OID == 0 {
+		return err
+	}
+	for err == nil && !b.committed.Remaining.IsEmpty() {
+		err = b.commitStep((*buildState).backfillRows)
+	}
+	if err == nil {
+		return b.commitChange((*buildState).markValid)
+	}
+	// If this fails too, the index stays invalid until DROP INDEX, as in PostgreSQL.
+	if dropErr := b.commitChange((*buildState).dropIndex); errors.Is(dropErr, kv.ErrInDoubt) {
+		return dropErr
+	}
+	return err
+}
+
+// commitStep commits one transaction in which step modifies a copy of the state.
+func (b *indexBuild) commitStep(step func(*buildState, Host) error) error {
+	var next buildState
+	err := b.runTransaction(func(host Host) ([]byte, error) {
+		next = b.committed
+		if err := step(&next, host); err != nil || next.OID == 0 {
+			return nil, err
+		}
+		return json.Marshal(next)
+	})
+	if err == nil {
+		b.committed = next
+	}
+	return err
+}
+
+// commitChange is commitStep with the catalog locked.
+func (b *indexBuild) commitChange(step func(*buildState, *change) error) error {
+	return b.commitStep(func(state *buildState, host Host) error {
+		return runChange(host, true, func(c *change) error { return step(state, c) })
+	})
+}
+
+func (s *buildState) publishIndex(c *change, statement *ast.IndexStmt) error {
+	index, err := c.startIndex(proto.CloneOf(statement), true)
+	if err == nil && index != nil {
+		*s = buildState{OID: index.OID, ID: index.ID, Remaining: table.GetSpan(index.Table.Primary)}
+	}
+	return err
+}
+
+func (s *buildState) backfillRows(host Host) error {
+	schema, err := host.LoadCatalog()
+	if err != nil {
+		return err
+	}
+	// TRUNCATE and every rewrite of the table give the index a new ID, and leave it complete.
+	index, _ := schema.GetObject(s.OID).(*catalog.Index)
+	if index == nil || index.ID != s.ID {
+		s.Remaining = keys.Span{}
+		return nil
+	}
+	writer, err := table.GetWriter(host, schema, index.Table)
+	if err != nil {
+		return err
+	}
+	s.Remaining, err = table.BackfillIndex(host, writer, s.OID, s.Remaining, backfillRowCount)
+	return err
+}
+
+func (s *buildState) markValid(c *change) error {
+	index, _ := c.schema.GetObject(s.OID).(*catalog.Index)
+	if index == nil {
+		return sqlerr.New(sqlerr.UndefinedObject, "index with OID %d was dropped while it was being built", s.OID)
+	}
+	return c.editTable(index.Table.OID, func(e *editor) error {
+		findIndex(e.table, s.OID).WriteOnly = false
+		return nil
+	})
+}
+
+func (s *buildState) dropIndex(c *change) error {
+	index := c.schema.GetObject(s.OID)
+	*s = buildState{}
+	if index == nil {
+		return nil
+	}
+	return c.dropObjects([]catalog.Object{index}, false)
+}
