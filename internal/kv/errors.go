@@ -3,6 +3,8 @@ package kv
 import (
 	"errors"
 	"fmt"
+
+	"spate/internal/row"
 )
 
 var (
@@ -39,6 +41,9 @@ func (c Cause) String() string {
 type RetryError struct {
 	Cause  Cause
 	Detail string
+	// Key is the key on which the transaction conflicted, or nil. Columns holds those that it read and another changed.
+	Key     []byte
+	Columns row.Mask
 }
 
 func (e *RetryError) Error() string { return fmt.Sprintf("%s: %s", e.Cause, e.Detail) }

@@ -65,6 +65,10 @@ type Txn interface {
 	// order. With a reduction, each entry stands for a group of rows; see DecodeGroup. visit may use the transaction, and
 	// may make request.Conditions stricter.
 	ScanParallel(ctx context.Context, request *ScanRequest, reduction *Reduction, visit func([]Entry) error) error
+	// Unlock releases the locks that a claiming Scan took on keys, unless the transaction has locked or written them otherwise.
+	Unlock(ctx context.Context, keys [][]byte) error
+	// Prefetch asks the owners of keys to load their blocks from storage. It reads nothing and does not wait.
+	Prefetch(keys [][]byte)
 	// Write locks and applies mutations in order, with one message per node. After *KeyExistsError an
 	// unspecified subset is applied, and the caller must roll back to a savepoint or altogether.
 	Write(ctx context.Context, mutations []Mutation) error
@@ -140,8 +144,8 @@ const (
 	Snapshot ReadMode = iota
 	// Shared reads the latest version and blocks conflicting writers until the transaction ends.
 	Shared
-	// Exclusive reads the latest version and locks the key, whether or not a row exists. It is valid
-	// for Get and GetBatch only; to lock a range, scan it and lock the rows that match.
+	// Exclusive reads the latest version and locks the key, whether or not a row exists. A Scan takes it only with wait
+	// policy Skip, and then claims: it reads as Unlocked does, and locks the entries that it returns.
 	Exclusive
 	// Unlocked finds candidates for SKIP LOCKED: it reads the latest versions, omits rows that others
 	// have locked, never waits and is not validated. Lock each candidate with wait policy Skip, and
@@ -176,6 +180,13 @@ type ReadOptions struct {
 	// IsPinned postpones a planned move of the key of a Shared or Exclusive Get until the transaction ends. It is for
 	// a lock that guards something outside the database, which an abort would not undo.
 	IsPinned bool
+	// IsForUpdate says that the statement changes the table of a Snapshot read. If the read takes a lock, that is then
+	// an update lock, which needs no upgrade.
+	IsForUpdate bool
+	// Site identifies the plan step of a Snapshot read, or is 0.
+	Site ReadSite
+	// Filter lets an Exclusive Get return nil, and keep no lock, for a row that fails it. It may be ignored.
+	Filter []row.Condition
 }
 
 // ScanRequest is the state of a scan.
@@ -186,8 +197,10 @@ type ScanRequest struct {
 	Reverse bool
 	// Limit bounds the entries of one call; 0 leaves the batch size to the owner.
 	Limit int
-	// Conditions are evaluated at the owner, which returns only matching rows.
-	Conditions []row.Condition
+	// Conditions and KeyConditions are evaluated at the owner, which returns only matching rows. A write conflicts
+	// with the scan only if its old or its new row matches.
+	Conditions    []row.Condition
+	KeyConditions []KeyCondition
 	// CountOnly adds the number of matching rows to Count and returns no entries.
 	CountOnly bool
 	Count     int64

@@ -54,7 +54,7 @@ func (q *changeQuery) searchLayer(l *layer, span keys.Span) bool {
 	case span.End == nil:
 		result := q.history.openKey(q.read, l, span.Start, hashKey(span.Start), q.after+1)
 		q.isMissing = q.isMissing || result == tailMissing || result == blockMissing
-		return result == keyFound && q.searchHistory()
+		return result == keyFound && q.searchHistory(span.Start)
 	case span.IsEmpty():
 		return false
 	case l.memory != nil:
@@ -63,7 +63,7 @@ func (q *changeQuery) searchLayer(l *layer, span keys.Span) bool {
 			if bytes.Compare(l.memory.getKey(rowIndex), span.End) >= 0 {
 				break
 			}
-			if q.history.openMemory(l.memory, rowIndex); q.searchHistory() {
+			if q.history.openMemory(l.memory, rowIndex); q.searchHistory(l.memory.getKey(rowIndex)) {
 				return true
 			}
 		}
@@ -97,7 +97,7 @@ func (q *changeQuery) searchTable(t *table, span keys.Span) bool {
 			if bytes.Compare(key, span.End) >= 0 {
 				break
 			}
-			if q.history.openRecords(t, records); q.searchHistory() {
+			if q.history.openRecords(t, records); q.searchHistory(key) {
 				return true
 			}
 		}
@@ -105,7 +105,7 @@ func (q *changeQuery) searchTable(t *table, span keys.Span) bool {
 	return false
 }
 
-func (q *changeQuery) searchHistory() bool {
+func (q *changeQuery) searchHistory(key []byte) bool {
 	h := q.history
 	for h.next(q.read) {
 		if h.Commit <= q.after {
@@ -114,7 +114,9 @@ func (q *changeQuery) searchHistory() bool {
 				return false
 			}
 		} else if !h.isSummary && h.Commit <= q.through && h.Columns&normalizeColumns(q.read.Columns) != 0 {
-			return true
+			if q.read.Filter == nil || q.read.Filter.MatchesVersion(key, &h.Version) {
+				return true
+			}
 		}
 	}
 	q.isMissing = q.isMissing || h.isMissing

@@ -17,6 +17,8 @@ type Read struct {
 	Snapshot, Reading hlc.Timestamp
 	// Columns lists the columns that the reader uses; 0 means all.
 	Columns row.Mask
+	// Filter, if not nil, excludes what the reader does not depend on.
+	Filter Filter
 
 	// Uncertain is raised to the Commit of each version met that changes one of Columns, with
 	// Commit > Snapshot and Proposal <= Reading.
@@ -32,6 +34,14 @@ type Read struct {
 	attempt     int // counts fetches
 	// isBackground keeps the read from changing what the cache holds.
 	isBackground bool
+}
+
+// Filter narrows what a read depends on.
+type Filter interface {
+	// MatchesKey reports whether the versions of key must count towards the timestamps that a Scan reports.
+	MatchesKey(key []byte) bool
+	// MatchesVersion reports whether version counts as a change for HasChanged. It must not retain its arguments.
+	MatchesVersion(key []byte, version *Version) bool
 }
 
 // workspace is the scratch memory of reads, which therefore do not allocate.

@@ -126,7 +126,7 @@ func (s *scan) visitRows(visit func(key, value []byte) bool) scanOutcome {
 		if s.remainingSteps <= 0 {
 			return scanStopped
 		}
-		value, isResolved := s.resolveKey()
+		value, isResolved := s.resolveFilteredKey(key)
 		if !isResolved {
 			break
 		}
@@ -181,6 +181,18 @@ func (s *scan) visitPlainRows(visit func(key, value []byte) bool) bool {
 		}
 	}
 	return true
+}
+
+// resolveFilteredKey is resolveKey that leaves the read's timestamps unchanged if its filter rejects key.
+func (s *scan) resolveFilteredKey(key []byte) (value []byte, ok bool) {
+	read := s.read
+	if read.Filter == nil || read.Filter.MatchesKey(key) {
+		return s.resolveKey()
+	}
+	uncertain, commit, proposal := read.Uncertain, read.NewestCommit, read.NewestProposal
+	value, ok = s.resolveKey()
+	read.Uncertain, read.NewestCommit, read.NewestProposal = uncertain, commit, proposal
+	return value, ok
 }
 
 // resolveKey returns the row of the merger's current key. ok is false if a block is missing.

@@ -31,6 +31,7 @@ const (
 	methodProbe                                                   // Probe
 	methodDeclareWaiters                                          // WaitDeclaration
 	methodBorrow                                                  // Borrow, Grant
+	methodPrefetch                                                // Prefetch
 )
 
 // Config holds the parts of a compute node that the engine uses.
@@ -108,7 +109,9 @@ type Engine struct {
 	// closing holds the routes that are being released.
 	closing []*closingRoutes
 	// stalled holds the participants that wait for a release, a flush or the catalog.
-	stalled        []*participant
+	stalled []*participant
+	// prefetchCount counts the fetches that Txn.Prefetch has started and that still run.
+	prefetchCount  atomic.Int32
 	unflushedBytes int64
 	random         *rand.Rand
 }

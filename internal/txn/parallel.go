@@ -204,7 +204,7 @@ func (t *Txn) scanRound(ctx context.Context, scan *kv.ScanRequest, reduction []b
 		scan.Span = owner.spans[0]
 		op := t.newScanRequest(scan, reduction)
 		op.ReadAheadEnd = owner.spans[len(owner.spans)-1].End
-		calls[index] = &nodeCall{node: owner.node, op: request{Operation: op.CloneVT(), conditions: op.conditions}}
+		calls[index] = &nodeCall{node: owner.node, op: request{Operation: op.CloneVT(), conditions: op.conditions, keyConditions: op.keyConditions}}
 	}
 	if err := t.callAll(ctx, calls); err != nil {
 		return nil, err

@@ -30,9 +30,10 @@ const (
 // request is an Operation in progress.
 type request struct {
 	*Operation
-	conditions []row.Condition
-	deltas     []kv.Delta
-	receipt    kv.Receipt
+	conditions    []row.Condition
+	keyConditions []kv.KeyCondition
+	deltas        []kv.Delta
+	receipt       kv.Receipt
 	// expectedCount is the number of keys or writes of an operation that may be sent speculatively.
 	expectedCount int
 	// preceding holds the buffered operations that have yet to run before this one.

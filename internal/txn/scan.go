@@ -53,7 +53,7 @@ func (s *scanner) isBefore(a, b []byte) bool {
 
 // emit returns false once the batch is full.
 func (s *scanner) emit(key, value []byte) bool {
-	if value == nil || !row.Matches(value, s.op.conditions) {
+	if value == nil || !kv.MatchesKey(key, s.op.keyConditions) || !row.Matches(value, s.op.conditions) {
 		return true
 	}
 	if kv.ReadMode(s.op.Mode) == kv.Unlocked && s.p.isLockedByOther(s.p.engine.locks[string(key)]) {

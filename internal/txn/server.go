@@ -1,14 +1,7 @@
 package txn
 
 import (
-	"bytes"
-	"errors"
-	"slices"
-
 	"spate/internal/hlc"
-	"spate/internal/keys"
-	"spate/internal/kv"
-	"spate/internal/row"
 	"spate/internal/rpc"
 	"spate/internal/vote"
 	"spate/internal/wal"
@@ -21,67 +14,9 @@ func (e *Engine) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, methodProbe, e.handleProbe)
 	rpc.HandleInline(handlers, methodDeclareWaiters, e.handleWaitDeclaration)
 	rpc.HandleInline(handlers, vote.MethodQuery, e.handleVoteQuery)
+	rpc.HandleInline(handlers, methodPrefetch, e.handlePrefetch)
 	rpc.HandleInline(handlers, methodBorrow, e.handleBorrow)
 	rpc.HandleInline(handlers, vote.MethodRevoke, e.handleRevocation)
-}
-
-var errInvalidOperation = errors.New("invalid transaction operation")
-
-// encode completes the Operation of r for the wire.
-func (r *request) encode() {
-	r.Conditions, r.Deltas = nil, nil
-	for _, condition := range r.conditions {
-		operand := condition.Operand
-		r.Conditions = append(r.Conditions, &Condition{Column: operand.Column, Accepted: uint32(condition.Accepted), Integer: operand.Integer, Bytes: operand.Bytes})
-	}
-	for _, delta := range r.deltas {
-		r.Deltas = append(r.Deltas, &Delta{
-			Column: delta.Column, Amount: delta.Amount, ConditionMin: delta.Condition.Min, ConditionMax: delta.Condition.Max,
-			BoundsMin: delta.Bounds.Min, BoundsMax: delta.Bounds.Max,
-		})
-	}
-}
-
-func isValidSpan(span keys.Span) bool {
-	return len(span.Start) >= keys.PrefixLength && len(span.End) >= keys.PrefixLength &&
-		keys.GetIndex(span.Start) == keys.GetIndex(span.End) && bytes.Compare(span.Start, span.End) < 0
-}
-
-func isValidOperation(op *Operation, node uint64) bool {
-	switch {
-	case op.Kind < 0 || op.Kind > Operation_PREPARE || op.Mode > uint32(kv.Unlocked) || max(op.Snapshot, op.Target) >= hlc.Max,
-		slices.ContainsFunc(op.Keys, func(key []byte) bool { return len(key) < keys.PrefixLength }),
-		op.Kind == Operation_ADD && len(op.Keys) != 1,
-		op.Kind == Operation_SCAN && !isValidSpan(keys.Span{Start: op.SpanStart, End: op.SpanEnd}),
-		op.Kind == Operation_PREPARE && !slices.Contains(op.Participants, node):
-		return false
-	}
-	return true
-}
-
-func decodeRequest(op *Operation, node uint64) (*request, error) {
-	if !isValidOperation(op, node) {
-		return nil, errInvalidOperation
-	}
-	decoded := &request{Operation: op, preceding: make([]precedingOperation, len(op.Preceding))}
-	for index, buffered := range op.Preceding {
-		if buffered.Kind != Operation_GET && buffered.Kind != Operation_WRITE || !isValidOperation(buffered, node) || buffered.MayTakeOver {
-			return nil, errInvalidOperation
-		}
-		decoded.preceding[index].Operation = buffered
-	}
-	for _, condition := range op.Conditions {
-		decoded.conditions = append(decoded.conditions, row.Condition{
-			Operand: row.Field{Column: condition.Column, Integer: condition.Integer, Bytes: condition.Bytes}, Accepted: row.Ordering(condition.Accepted),
-		})
-	}
-	for _, delta := range op.Deltas {
-		decoded.deltas = append(decoded.deltas, kv.Delta{
-			Column: delta.Column, Amount: delta.Amount,
-			Condition: kv.Interval{Min: delta.ConditionMin, Max: delta.ConditionMax}, Bounds: kv.Interval{Min: delta.BoundsMin, Max: delta.BoundsMax},
-		})
-	}
-	return decoded, nil
 }
 
 // remoteOperation is an operation from a coordinator on another node.

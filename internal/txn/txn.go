@@ -231,6 +231,10 @@ func (t *Txn) newScanRequest(scan *kv.ScanRequest, reduction []byte) *request {
 	op := t.newReadRequest(Operation_SCAN, scan.ReadOptions)
 	op.SpanStart, op.SpanEnd, op.IsReverse, op.IsCountOnly = scan.Span.Start, scan.Span.End, scan.Reverse, scan.CountOnly
 	op.Limit, op.Reduction, op.conditions = uint32(min(max(scan.Limit, 0), maxScanEntries)), reduction, scan.Conditions
+	op.keyConditions = scan.KeyConditions
+	if scan.Mode == kv.Exclusive && scan.Wait == kv.Skip {
+		op.Mode = uint32(kv.Unlocked)
+	}
 	return op
 }
 
@@ -388,3 +392,6 @@ func (t *Txn) GetStatistics() kv.Statistics {
 	statistics.NodeCount = 1 + len(t.remotes)
 	return statistics
 }
+
+// Unlock implements kv.Txn. A claiming Scan takes no lock on keys.
+func (t *Txn) Unlock(context.Context, [][]byte) error { return nil }

@@ -233,7 +233,9 @@ type Operation struct {
 	// GET: kv.ReadOptions.IsPinned.
 	IsPinned bool `protobuf:"varint,33,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	// CONFIRM: a participant with locks proves that its node is still unfenced, so nobody else can have had them.
-	ProvesLocks   bool `protobuf:"varint,34,opt,name=proves_locks,json=provesLocks,proto3" json:"proves_locks,omitempty"`
+	ProvesLocks bool `protobuf:"varint,34,opt,name=proves_locks,json=provesLocks,proto3" json:"proves_locks,omitempty"`
+	// SCAN: kv.KeyCondition, whose element is in column and whose operand is in bytes.
+	KeyConditions []*Condition `protobuf:"bytes,35,rep,name=key_conditions,json=keyConditions,proto3" json:"key_conditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +506,13 @@ func (x *Operation) GetProvesLocks() bool {
 		return x.ProvesLocks
 	}
 	return false
+}
+
+func (x *Operation) GetKeyConditions() []*Condition {
+	if x != nil {
+		return x.KeyConditions
+	}
+	return nil
 }
 
 // Condition is a row.Condition.
@@ -1076,6 +1085,51 @@ func (x *Probe) GetHopCount() uint32 {
 	return 0
 }
 
+// Prefetch asks an owner to load the blocks of keys. It has no reply.
+type Prefetch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prefetch) Reset() {
+	*x = Prefetch{}
+	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prefetch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prefetch) ProtoMessage() {}
+
+func (x *Prefetch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
+func (*Prefetch) Descriptor() ([]byte, []int) {
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Prefetch) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // Borrow asks the owner of key for a read copy of some columns.
 type Borrow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1089,7 +1143,7 @@ type Borrow struct {
 
 func (x *Borrow) Reset() {
 	*x = Borrow{}
-	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	mi := &file_internal_txn_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1155,7 @@ func (x *Borrow) String() string {
 func (*Borrow) ProtoMessage() {}
 
 func (x *Borrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	mi := &file_internal_txn_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1168,7 @@ func (x *Borrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Borrow.ProtoReflect.Descriptor instead.
 func (*Borrow) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{7}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Borrow) GetHolder() uint64 {
@@ -1157,7 +1211,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1223,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1236,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{8}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Grant) GetIsGranted() bool {
@@ -1210,7 +1264,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xb2\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xef\n" +
 	"\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
@@ -1251,7 +1305,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x0eread_ahead_end\x18\x1f \x01(\fR\freadAheadEnd\x12\x19\n" +
 	"\bis_large\x18  \x01(\bR\aisLarge\x12\x1b\n" +
 	"\tis_pinned\x18! \x01(\bR\bisPinned\x12!\n" +
-	"\fproves_locks\x18\" \x01(\bR\vprovesLocks\"\xbd\x01\n" +
+	"\fproves_locks\x18\" \x01(\bR\vprovesLocks\x12;\n" +
+	"\x0ekey_conditions\x18# \x03(\v2\x14.spate.txn.ConditionR\rkeyConditions\"\xbd\x01\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\t\n" +
@@ -1333,7 +1388,9 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"waitNumber\x12 \n" +
 	"\vcoordinator\x18\x06 \x01(\x04R\vcoordinator\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12\x1b\n" +
-	"\thop_count\x18\b \x01(\rR\bhopCount\"e\n" +
+	"\thop_count\x18\b \x01(\rR\bhopCount\"\x1e\n" +
+	"\bPrefetch\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"e\n" +
 	"\x06Borrow\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12\x10\n" +
@@ -1359,7 +1416,7 @@ func file_internal_txn_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_txn_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_txn_txn_proto_goTypes = []any{
 	(Operation_Kind)(0),   // 0: spate.txn.Operation.Kind
 	(Result_Status)(0),    // 1: spate.txn.Result.Status
@@ -1370,9 +1427,10 @@ var file_internal_txn_txn_proto_goTypes = []any{
 	(*Result)(nil),        // 6: spate.txn.Result
 	(*Outcome)(nil),       // 7: spate.txn.Outcome
 	(*Probe)(nil),         // 8: spate.txn.Probe
-	(*Borrow)(nil),        // 9: spate.txn.Borrow
-	(*Grant)(nil),         // 10: spate.txn.Grant
-	(*cluster.Range)(nil), // 11: spate.cluster.Range
+	(*Prefetch)(nil),      // 9: spate.txn.Prefetch
+	(*Borrow)(nil),        // 10: spate.txn.Borrow
+	(*Grant)(nil),         // 11: spate.txn.Grant
+	(*cluster.Range)(nil), // 12: spate.cluster.Range
 }
 var file_internal_txn_txn_proto_depIdxs = []int32{
 	0,  // 0: spate.txn.Operation.kind:type_name -> spate.txn.Operation.Kind
@@ -1380,13 +1438,14 @@ var file_internal_txn_txn_proto_depIdxs = []int32{
 	4,  // 2: spate.txn.Operation.deltas:type_name -> spate.txn.Delta
 	5,  // 3: spate.txn.Operation.catalog_changes:type_name -> spate.txn.CatalogChange
 	2,  // 4: spate.txn.Operation.preceding:type_name -> spate.txn.Operation
-	1,  // 5: spate.txn.Result.status:type_name -> spate.txn.Result.Status
-	11, // 6: spate.txn.Result.hint:type_name -> spate.cluster.Range
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	3,  // 5: spate.txn.Operation.key_conditions:type_name -> spate.txn.Condition
+	1,  // 6: spate.txn.Result.status:type_name -> spate.txn.Result.Status
+	12, // 7: spate.txn.Result.hint:type_name -> spate.cluster.Range
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_txn_txn_proto_init() }
@@ -1400,7 +1459,7 @@ func file_internal_txn_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_txn_txn_proto_rawDesc), len(file_internal_txn_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

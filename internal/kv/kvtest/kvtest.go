@@ -223,8 +223,8 @@ func (t *transaction) GetBatch(ctx context.Context, batch [][]byte, options kv.R
 const scanBatchSize = 100
 
 func (t *transaction) Scan(ctx context.Context, request *kv.ScanRequest, entries []kv.Entry) ([]kv.Entry, error) {
-	if request.Mode == kv.Exclusive {
-		return entries, errors.New("kvtest: Scan does not accept mode Exclusive")
+	if request.Mode == kv.Exclusive && request.Wait != kv.Skip {
+		return entries, errors.New("kvtest: a Scan in mode Exclusive requires wait policy Skip")
 	}
 	rows, err := t.openForRead(ctx, request.Span.Start, request.ReadOptions)
 	if err != nil {
@@ -239,6 +239,9 @@ func (t *transaction) Scan(ctx context.Context, request *kv.ScanRequest, entries
 		key := []byte(text)
 		if !span.Contains(key) {
 			return request.Reverse && bytes.Equal(key, span.End)
+		}
+		if !kv.MatchesKey(key, request.KeyConditions) {
+			return true
 		}
 		if whole := t.getVisible(text, value, kv.ReadOptions{Before: request.Before}); whole == nil || !row.Matches(whole, request.Conditions) {
 			return true
@@ -285,6 +288,12 @@ func (t *transaction) ScanParallel(ctx context.Context, request *kv.ScanRequest,
 	}
 	return nil
 }
+
+// Unlock does nothing, because rows have no locks.
+func (*transaction) Unlock(context.Context, [][]byte) error { return nil }
+
+// Prefetch does nothing, because all rows are in memory.
+func (*transaction) Prefetch([][]byte) {}
 
 func (t *transaction) Write(ctx context.Context, mutations []kv.Mutation) error {
 	for index, mutation := range mutations {

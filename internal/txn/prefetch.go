@@ -1,0 +1,66 @@
+package txn
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"spate/internal/hlc"
+	"spate/internal/keys"
+	"spate/internal/partition"
+	"spate/internal/rpc"
+)
+
+// maxPrefetchCount bounds a node's fetches that no operation waits for. Further requests are dropped.
+const maxPrefetchCount = 512
+
+// Prefetch implements kv.Txn.
+func (t *Txn) Prefetch(batch [][]byte) {
+	e := t.engine
+	var remoteKeys map[uint64][][]byte
+	for _, key := range batch {
+		if owner := t.locateOwner(keys.GetRoute(key)); owner != e.Node {
+			if remoteKeys == nil {
+				remoteKeys = map[uint64][][]byte{}
+			}
+			remoteKeys[owner] = append(remoteKeys[owner], bytes.Clone(key))
+		}
+	}
+	e.prefetchKeys(batch)
+	if remoteKeys == nil {
+		return
+	}
+	for _, owner := range slices.Sorted(maps.Keys(remoteKeys)) {
+		e.send(owner, methodPrefetch, &Prefetch{Keys: remoteKeys[owner]})
+	}
+}
+
+func (e *Engine) handlePrefetch(_ rpc.Request, prefetch *Prefetch) { e.prefetchKeys(prefetch.Keys) }
+
+// prefetchKeys starts to load the missing blocks of those keys that this node owns.
+func (e *Engine) prefetchKeys(batch [][]byte) {
+	if e.prefetchCount.Load() >= maxPrefetchCount {
+		return
+	}
+	read, isCached := &partition.Read{Snapshot: hlc.Max}, true
+	e.runLocked(func() {
+		for _, key := range batch {
+			if len(key) < keys.PrefixLength {
+				continue
+			}
+			if owned := e.state.Find(keys.GetRoute(key)); owned != nil {
+				_, ok := owned.Get(read, key)
+				isCached = isCached && ok
+			}
+		}
+	})
+	if isCached {
+		return
+	}
+	e.prefetchCount.Add(1)
+	go func() {
+		defer e.prefetchCount.Add(-1)
+		count, _ := e.Files.Fetch(e.ctx, read) // the read that needs the blocks reports an error
+		e.Statistics.StorageReads.Add(uint64(count))
+	}()
+}
