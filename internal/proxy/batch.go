@@ -20,6 +20,8 @@ const (
 	parseStep stepKind = iota
 	// validateStep checks at the node that the description of a statement still holds.
 	validateStep
+	// cursorStep opens a portal or fetches from it. Its output is buffered.
+	cursorStep
 	executeStep
 	// registerStep stands for the Parse message of a command, which an earlier error undoes.
 	registerStep
@@ -109,14 +111,23 @@ func (c *client) queueValidation(statement *preparedStatement) error {
 
 // queueExecute queues statement with the binding of p, or with the arguments of an EXECUTE command.
 func (c *client) queueExecute(p *portal, statement *preparedStatement, arguments []string) error {
-	b := &c.batch
+	if err := c.openBoundPortals(); err != nil {
+		return err
+	}
+	c.batch.addExecution(p, statement).Arguments = arguments
+	return c.queue(step{kind: executeStep, statement: statement, portal: p})
+}
+
+// addExecution is addMessage for the next step, which runs statement with the binding of p.
+func (b *batch) addExecution(p *portal, statement *preparedStatement) *session.Step {
 	message := b.addMessage(statement)
-	message.Binding, message.Arguments, message.HasRowLimit = p.binding, arguments, p.rowLimit != 0
+	message.Binding, message.HasRowLimit = p.binding, p.rowLimit != 0
 	message.SendsRowDescription, message.PositionOffset = p.isSimple, uint32(p.positionOffset)
-	if b.size += len(p.binding); b.firstExecute == 0 {
+	b.size += len(p.binding)
+	if b.firstExecute == 0 {
 		b.firstExecute = len(b.steps) + 1
 	}
-	return c.queue(step{kind: executeStep, statement: statement, portal: p})
+	return message
 }
 
 // runBatch runs the queued steps, merges their results into the output, and commits if isLast. After an
@@ -232,7 +243,11 @@ func (c *client) mergeResult(result *session.Result) error {
 	if err := c.applySettingChanges(result); err != nil {
 		return err
 	}
-	if p := s.portal; p == nil || p.rowLimit == 0 {
+	if p := s.portal; s.kind == cursorStep {
+		if err := c.portals.mergeCursorResult(p, result); err != nil {
+			return err
+		}
+	} else if p == nil || p.rowLimit == 0 {
 		c.output = append(c.output, result.Output...)
 	} else if rest := c.deliverRows(p, result.Output, false); !c.exchange.request.IsLast || p.isHeld {
 		if err := c.portals.bufferOutput(p, rest); err != nil {

@@ -42,11 +42,17 @@ func (c *client) runDeclare(p *portal, statement *ast.DeclareCursorStmt) error {
 	if err != nil {
 		return err
 	}
-	cursor.isHeld, cursor.isStarted, cursor.isSuspended, cursor.rowLimit = isHeld, true, true, noRows
 	if err := c.queueParse(cursor.statement); err != nil {
 		return err
 	}
-	if err := c.queueExecute(cursor, cursor.statement, nil); err != nil {
+	if isHeld {
+		// Its rows must outlive the transaction, so the statement runs to its end.
+		cursor.isHeld, cursor.isStarted, cursor.isSuspended, cursor.rowLimit = true, true, true, noRows
+		err = c.queueExecute(cursor, cursor.statement, nil)
+	} else {
+		err = c.queueOpen(cursor)
+	}
+	if err != nil {
 		return err
 	}
 	return c.runBatch(false)
@@ -70,26 +76,31 @@ func (c *client) runFetch(p *portal, statement *ast.FetchStmt) (tag string, err 
 	case !cursor.isStarted || cursor.statement.description == nil || len(cursor.resultFormats) > 0 || slices.Contains(p.resultFormats, 1):
 		return "", sqlerr.NewUnsupported("FETCH in the binary format, or from a portal that DECLARE did not create,")
 	}
+	var description []byte // precedes the first row or the tag, but not an error
 	if tag = "FETCH "; statement.Ismove {
 		tag = "MOVE "
 	} else if p.isSimple {
-		c.output = pgwire.AppendRowDescription(c.output, cursor.statement.description.Columns, nil)
+		description = pgwire.AppendRowDescription(nil, cursor.statement.description.Columns, nil)
 	}
 	rowCount, rowLimit := 0, int(min(statement.HowMany, math.MaxInt))
 	cursor.isSuspended = false
-	err = c.fetchRows(cursor, func(messages []byte) []byte {
+	err = c.fetchRows(cursor, rowLimit, func(messages []byte) []byte {
 		for len(messages) > 0 && rowCount < rowLimit {
 			var message []byte
 			if message, messages = pgwire.SplitMessage(messages); message[0] == pgwire.DataRow {
 				rowCount++
 			}
 			if message[0] != pgwire.CommandComplete && !statement.Ismove {
-				c.output = append(c.output, message...)
+				c.output = append(append(c.output, description...), message...)
+				description = nil
 			}
 		}
 		cursor.isSuspended = rowCount == rowLimit
 		return messages
 	})
+	if err == nil {
+		c.output = append(c.output, description...)
+	}
 	return tag + strconv.Itoa(rowCount), err
 }
 

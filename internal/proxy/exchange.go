@@ -133,7 +133,9 @@ func (c *client) buildRequest(isLast bool) {
 		IsBlock: t.isExplicit || t.isImplicitBlock, Placement: session.Placement_THIS_NODE,
 		KeptSavepoints: uint32(t.keptSavepoints), SavepointCount: uint32(len(t.savepoints)), RestoresSavepoint: t.restoresSavepoint,
 	}
-	switch t.restoresSavepoint = false; {
+	e.request.ClosedCursors = c.portals.closedCursors
+	c.portals.closedCursors, t.restoresSavepoint = nil, false
+	switch {
 	case t.link != nil:
 	case c.batch.firstExecute == 0:
 		// Descriptions alone must not tie the transaction to a node that does not own its keys.

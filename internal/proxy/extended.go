@@ -121,6 +121,9 @@ func (c *client) handleBind(body []byte) error {
 	if err != nil {
 		return err
 	}
+	if len(portalName) > 0 {
+		c.portals.bound = append(c.portals.bound, p)
+	}
 	p.resultFormats = p.binding[len(p.binding)-len(c.binding.ResultFormats):]
 	c.output = pgwire.BeginMessage(c.output, pgwire.BindComplete)
 	return nil
@@ -201,6 +204,11 @@ func (c *client) handleExecute(body []byte) error {
 	}
 	if err := c.checkRunnable(p.statement.query); err != nil {
 		return err
+	}
+	if p.isOpened && !p.isStarted {
+		if err := c.runBatch(false); err != nil {
+			return err
+		}
 	}
 	if p.isStarted {
 		return c.resumePortal(p, rowLimit)

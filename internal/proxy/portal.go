@@ -2,6 +2,9 @@ package proxy
 
 import (
 	"bytes"
+	"cmp"
+	"math"
+	"slices"
 	"strconv"
 
 	"spate/internal/session"
@@ -32,6 +35,10 @@ type portal struct {
 
 	isStarted bool
 	isClosed  bool
+	// isOpened is set by queueOpen. isOnNode is set if the node keeps the statement as a cursor.
+	isOpened, isOnNode, hasRowsOnNode bool
+	// deferredErr follows the last row.
+	deferredErr error
 	// buffered holds the messages that wait to be fetched.
 	buffered []byte
 	// The current fetch has delivered rowCount of rowLimit rows. A limit of 0 is none.
@@ -45,6 +52,10 @@ type portalSet struct {
 	named   map[string]*portal
 	// spare is the last unnamed portal, for reuse.
 	spare *portal
+	// bound holds the named portals that were bound since the last statement started.
+	bound []*portal
+	// closedCursors is session.Request.ClosedCursors of the next request.
+	closedCursors []uint64
 	// streaming is the portal whose statement is still running on the node, or nil.
 	streaming    *portal
 	lastSequence uint64
@@ -112,6 +123,12 @@ func (s *portalSet) remove(name string) {
 		s.usedBytes -= portalOverheadBytes + len(name) + len(p.binding)
 		s.dropRows(p)
 		p.isClosed = true
+		if p.isOnNode {
+			s.closedCursors = append(s.closedCursors, p.sequence)
+		}
+	}
+	if len(s.bound) > 2*len(s.named) {
+		s.bound = slices.DeleteFunc(s.bound, func(p *portal) bool { return p.isClosed })
 	}
 }
 
@@ -202,17 +219,27 @@ func (c *client) resumePortal(p *portal, rowLimit int) error {
 		return nil
 	}
 	p.rowLimit, p.rowCount, p.isSuspended = rowLimit, 0, false
-	return c.fetchRows(p, func(messages []byte) []byte { return c.deliverRows(p, messages, true) })
+	return c.fetchRows(p, cmp.Or(rowLimit, math.MaxInt), func(messages []byte) []byte { return c.deliverRows(p, messages, true) })
 }
 
-// fetchRows passes the remaining output of p to consume, until that suspends p. consume returns what it
+// fetchRows passes the remaining output of p to consume, until that suspends p at rowLimit rows. consume returns what it
 // has not used.
-func (c *client) fetchRows(p *portal, consume func(messages []byte) []byte) error {
+func (c *client) fetchRows(p *portal, rowLimit int, consume func(messages []byte) []byte) error {
 	for {
 		rest := consume(p.buffered)
 		c.portals.usedBytes -= len(p.buffered) - len(rest)
-		if p.buffered = rest; p.isSuspended || p != c.portals.streaming {
+		p.buffered = rest
+		switch {
+		case p.isSuspended:
 			return nil
+		case p != c.portals.streaming && !p.hasRowsOnNode:
+			return p.deferredErr
+		case p != c.portals.streaming:
+			if err := c.fetchFromNode(p, rowLimit); err != nil {
+				return err
+			}
+			p.isSuspended = false
+			continue
 		}
 		if c.flushOutput(); c.fatalErr != nil {
 			return c.fatalErr
@@ -235,7 +262,7 @@ func (c *client) receiveChunk() error {
 		if err := c.applySettingChanges(result); err != nil {
 			return c.abandonRequest(err)
 		}
-		if err := c.portals.bufferOutput(p, result.Output); err != nil {
+		if err := c.portals.bufferResult(p, result); err != nil {
 			return c.abandonRequest(err)
 		}
 	}

@@ -57,7 +57,7 @@ func (c *client) runSet(statement *ast.VariableSetStmt) (tag string, err error) 
 }
 
 func (c *client) setParameter(name, value string, isLocal bool) error {
-	if c.transaction.link != nil {
+	if c.transaction.link != nil || len(c.transaction.savepoints) > 0 {
 		return c.settings.SetAfterQuery(name, value, isLocal)
 	}
 	return c.settings.Set(name, value, isLocal)

@@ -127,11 +127,7 @@ func (c *client) runTransactionCommand(statement *ast.TransactionStmt) (tag stri
 	case ast.TransactionStmtKind_TRANS_STMT_SAVEPOINT:
 		return "SAVEPOINT", c.createSavepoint(statement.SavepointName)
 	case ast.TransactionStmtKind_TRANS_STMT_RELEASE:
-		index, err := c.findSavepoint("RELEASE SAVEPOINT", statement.SavepointName)
-		if err == nil {
-			t.savepoints, t.keptSavepoints = t.savepoints[:index], min(t.keptSavepoints, index)
-		}
-		return "RELEASE", err
+		return "RELEASE", c.releaseSavepoint(statement.SavepointName)
 	case ast.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
 		return "ROLLBACK", c.rollBackTo(statement.SavepointName)
 	default:
@@ -197,6 +193,18 @@ func (c *client) findSavepoint(command, name string) (index int, err error) {
 		}
 	}
 	return 0, sqlerr.New(sqlerr.InvalidSavepointSpecification, `savepoint "%s" does not exist`, name)
+}
+
+// releaseSavepoint keeps the settings, except that the access mode returns to that of the savepoint.
+func (c *client) releaseSavepoint(name string) error {
+	t := &c.transaction
+	index, err := c.findSavepoint("RELEASE SAVEPOINT", name)
+	if err != nil {
+		return err
+	}
+	accessMode, _ := t.savepoints[index].settings.Current.Get(settings.TransactionReadOnly)
+	t.savepoints, t.keptSavepoints = t.savepoints[:index], min(t.keptSavepoints, index)
+	return c.settings.Set(settings.TransactionReadOnly, accessMode, true)
 }
 
 func (c *client) rollBackTo(name string) error {

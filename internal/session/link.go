@@ -71,6 +71,7 @@ type transaction struct {
 	savepoints []kv.Savepoint
 	// pausedSession holds the engine's state between two requests.
 	pausedSession *sql.Session
+	cursors       map[uint64]*cursor
 
 	ctx        context.Context
 	call       rpc.Request
@@ -145,6 +146,7 @@ func (t *transaction) abort() {
 
 // end rolls back whatever has not committed, and forgets the transaction.
 func (t *transaction) end() {
+	t.closeAllCursors()
 	if t.txn != nil {
 		t.txn.Rollback()
 	}

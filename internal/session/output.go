@@ -87,8 +87,15 @@ func (o *output) addResult() *Result {
 	return result
 }
 
+func (o *output) getCurrentResult() *Result { return o.results[o.resultCount-1] }
+
+func (o *output) addCommandTag(result sql.Result) {
+	start := len(o.buffer)
+	o.buffer = pgwire.EndMessage(append(result.AppendTag(pgwire.BeginMessage(o.buffer, pgwire.CommandComplete)), 0), start)
+}
+
 func (o *output) completeResult() error {
-	o.results[o.resultCount-1].IsComplete = true
+	o.getCurrentResult().IsComplete = true
 	if w := o.worker; len(o.buffer) >= chunkBytes && w.nextStep+1 < len(w.request.Steps) {
 		return o.sendPartial(Reply_PARTIAL)
 	}
@@ -98,7 +105,7 @@ func (o *output) completeResult() error {
 // discardFailedRows removes the rows of a statement that has failed, such as those of RETURNING, unless
 // the client is already receiving the result in parts.
 func (o *output) discardFailedRows() {
-	if o.resultCount == 0 || o.results[o.resultCount-1].IsComplete || o.hasSent && o.resultCount == 1 {
+	if o.resultCount == 0 || o.getCurrentResult().IsComplete || o.hasSent && o.resultCount == 1 {
 		return
 	}
 	rest := o.buffer[o.starts[o.resultCount-1]:]
@@ -168,7 +175,7 @@ func (o *output) sendPartial(state Reply_State) error {
 	if isAborted {
 		return errRolledBack
 	}
-	isComplete := o.results[o.resultCount-1].IsComplete
+	isComplete := o.getCurrentResult().IsComplete
 	reply := o.buildReply(state)
 	w.settleLocks(reply)
 	w.server.sendReply(o.call, reply)
@@ -210,7 +217,7 @@ func (o *output) addNotice(notice *sqlerr.Error) {
 }
 
 func (o *output) addSettingChange(change *SettingChange) error {
-	result := o.results[o.resultCount-1]
+	result := o.getCurrentResult()
 	if len(result.SettingChanges) >= maxSettingChanges {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement exceeds the limit of %d calls of set_config", maxSettingChanges)
 	}
@@ -223,12 +230,12 @@ func (o *output) countSettingChanges() int {
 	if o.resultCount == 0 {
 		return 0
 	}
-	return len(o.results[o.resultCount-1].SettingChanges)
+	return len(o.getCurrentResult().SettingChanges)
 }
 
 func (o *output) truncateSettingChanges(count int) {
 	if o.countSettingChanges() > count {
-		result := o.results[o.resultCount-1]
+		result := o.getCurrentResult()
 		result.SettingChanges = result.SettingChanges[:count]
 	}
 }

@@ -78,6 +78,57 @@ func (Placement) EnumDescriptor() ([]byte, []int) {
 	return file_internal_session_session_proto_rawDescGZIP(), []int{0}
 }
 
+type CursorState int32
+
+const (
+	CursorState_EXHAUSTED CursorState = 0
+	// The node evaluates further rows when they are fetched.
+	CursorState_SUSPENDED CursorState = 1
+	// The statement is not a query, so it takes its snapshot when it is executed.
+	CursorState_NOT_STARTED CursorState = 2
+)
+
+// Enum value maps for CursorState.
+var (
+	CursorState_name = map[int32]string{
+		0: "EXHAUSTED",
+		1: "SUSPENDED",
+		2: "NOT_STARTED",
+	}
+	CursorState_value = map[string]int32{
+		"EXHAUSTED":   0,
+		"SUSPENDED":   1,
+		"NOT_STARTED": 2,
+	}
+)
+
+func (x CursorState) Enum() *CursorState {
+	p := new(CursorState)
+	*p = x
+	return p
+}
+
+func (x CursorState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CursorState) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_session_session_proto_enumTypes[1].Descriptor()
+}
+
+func (CursorState) Type() protoreflect.EnumType {
+	return &file_internal_session_session_proto_enumTypes[1]
+}
+
+func (x CursorState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CursorState.Descriptor instead.
+func (CursorState) EnumDescriptor() ([]byte, []int) {
+	return file_internal_session_session_proto_rawDescGZIP(), []int{1}
+}
+
 type Reply_State int32
 
 const (
@@ -129,11 +180,11 @@ func (x Reply_State) String() string {
 }
 
 func (Reply_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_session_session_proto_enumTypes[1].Descriptor()
+	return file_internal_session_session_proto_enumTypes[2].Descriptor()
 }
 
 func (Reply_State) Type() protoreflect.EnumType {
-	return &file_internal_session_session_proto_enumTypes[1]
+	return &file_internal_session_session_proto_enumTypes[2]
 }
 
 func (x Reply_State) Number() protoreflect.EnumNumber {
@@ -276,7 +327,9 @@ type Request struct {
 	// Rolls back to the last kept savepoint first.
 	RestoresSavepoint bool `protobuf:"varint,15,opt,name=restores_savepoint,json=restoresSavepoint,proto3" json:"restores_savepoint,omitempty"`
 	// Reply.resume_token of the previous run of this request.
-	ResumeToken   []byte `protobuf:"bytes,17,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	ResumeToken []byte `protobuf:"bytes,17,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	// The values of Step.cursor that the client has closed.
+	ClosedCursors []uint64 `protobuf:"varint,18,rep,packed,name=closed_cursors,json=closedCursors,proto3" json:"closed_cursors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +483,13 @@ func (x *Request) GetResumeToken() []byte {
 	return nil
 }
 
+func (x *Request) GetClosedCursors() []uint64 {
+	if x != nil {
+		return x.ClosedCursors
+	}
+	return nil
+}
+
 // Step describes or executes one statement.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -455,7 +515,10 @@ type Step struct {
 	// Added to the position of an error.
 	PositionOffset uint32 `protobuf:"varint,11,opt,name=position_offset,json=positionOffset,proto3" json:"position_offset,omitempty"`
 	// The client fetches the rows in portions, so waiting for it does not count towards statement_timeout.
-	HasRowLimit   bool `protobuf:"varint,12,opt,name=has_row_limit,json=hasRowLimit,proto3" json:"has_row_limit,omitempty"`
+	HasRowLimit bool `protobuf:"varint,12,opt,name=has_row_limit,json=hasRowLimit,proto3" json:"has_row_limit,omitempty"`
+	// The ID of the cursor that the step opens or, with fetch_count, fetches from.
+	Cursor        uint64 `protobuf:"varint,13,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	FetchCount    uint64 `protobuf:"varint,14,opt,name=fetch_count,json=fetchCount,proto3" json:"fetch_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +635,20 @@ func (x *Step) GetHasRowLimit() bool {
 		return x.HasRowLimit
 	}
 	return false
+}
+
+func (x *Step) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *Step) GetFetchCount() uint64 {
+	if x != nil {
+		return x.FetchCount
+	}
+	return 0
 }
 
 type Statement struct {
@@ -1005,8 +1082,13 @@ type Result struct {
 	IsComplete     bool             `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	Description    *Description     `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
 	SettingChanges []*SettingChange `protobuf:"bytes,4,rep,name=setting_changes,json=settingChanges,proto3" json:"setting_changes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The state of Step.cursor.
+	Cursor CursorState `protobuf:"varint,5,opt,name=cursor,proto3,enum=spate.session.CursorState" json:"cursor,omitempty"`
+	// An ErrorResponse message for the fetch that goes past output.
+	CursorError     []byte `protobuf:"bytes,6,opt,name=cursor_error,json=cursorError,proto3" json:"cursor_error,omitempty"`
+	CursorErrorCode string `protobuf:"bytes,7,opt,name=cursor_error_code,json=cursorErrorCode,proto3" json:"cursor_error_code,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1065,6 +1147,27 @@ func (x *Result) GetSettingChanges() []*SettingChange {
 		return x.SettingChanges
 	}
 	return nil
+}
+
+func (x *Result) GetCursor() CursorState {
+	if x != nil {
+		return x.Cursor
+	}
+	return CursorState_EXHAUSTED
+}
+
+func (x *Result) GetCursorError() []byte {
+	if x != nil {
+		return x.CursorError
+	}
+	return nil
+}
+
+func (x *Result) GetCursorErrorCode() string {
+	if x != nil {
+		return x.CursorErrorCode
+	}
+	return ""
 }
 
 // SettingChange is a call of set_config.
@@ -1261,7 +1364,7 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\x90\x05\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xb7\x05\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
@@ -1280,7 +1383,8 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x0fkept_savepoints\x18\r \x01(\rR\x0ekeptSavepoints\x12'\n" +
 	"\x0fsavepoint_count\x18\x0e \x01(\rR\x0esavepointCount\x12-\n" +
 	"\x12restores_savepoint\x18\x0f \x01(\bR\x11restoresSavepoint\x12!\n" +
-	"\fresume_token\x18\x11 \x01(\fR\vresumeToken\"\xd7\x03\n" +
+	"\fresume_token\x18\x11 \x01(\fR\vresumeToken\x12%\n" +
+	"\x0eclosed_cursors\x18\x12 \x03(\x04R\rclosedCursors\"\x90\x04\n" +
 	"\x04Step\x12%\n" +
 	"\x0estatement_slot\x18\x01 \x01(\rR\rstatementSlot\x126\n" +
 	"\tstatement\x18\x02 \x01(\v2\x18.spate.session.StatementR\tstatement\x12(\n" +
@@ -1294,7 +1398,10 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x15sends_row_description\x18\n" +
 	" \x01(\bR\x13sendsRowDescription\x12'\n" +
 	"\x0fposition_offset\x18\v \x01(\rR\x0epositionOffset\x12\"\n" +
-	"\rhas_row_limit\x18\f \x01(\bR\vhasRowLimit\"H\n" +
+	"\rhas_row_limit\x18\f \x01(\bR\vhasRowLimit\x12\x16\n" +
+	"\x06cursor\x18\r \x01(\x04R\x06cursor\x12\x1f\n" +
+	"\vfetch_count\x18\x0e \x01(\x04R\n" +
+	"fetchCount\"H\n" +
 	"\tStatement\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12'\n" +
 	"\x0fparameter_types\x18\x02 \x03(\rR\x0eparameterTypes\"s\n" +
@@ -1335,13 +1442,16 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\vNEEDS_INPUT\x10\x04\x12\x0f\n" +
 	"\vHANDED_BACK\x10\x05\x12\f\n" +
 	"\bIN_DOUBT\x10\x06B\x0f\n" +
-	"\r_resume_token\"\xc6\x01\n" +
+	"\r_resume_token\"\xc9\x02\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\fR\x06output\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x12<\n" +
 	"\vdescription\x18\x03 \x01(\v2\x1a.spate.session.DescriptionR\vdescription\x12E\n" +
-	"\x0fsetting_changes\x18\x04 \x03(\v2\x1c.spate.session.SettingChangeR\x0esettingChanges\"T\n" +
+	"\x0fsetting_changes\x18\x04 \x03(\v2\x1c.spate.session.SettingChangeR\x0esettingChanges\x122\n" +
+	"\x06cursor\x18\x05 \x01(\x0e2\x1a.spate.session.CursorStateR\x06cursor\x12!\n" +
+	"\fcursor_error\x18\x06 \x01(\fR\vcursorError\x12*\n" +
+	"\x11cursor_error_code\x18\a \x01(\tR\x0fcursorErrorCode\"T\n" +
 	"\rSettingChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x19\n" +
@@ -1360,7 +1470,11 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\bBY_ROUTE\x10\x00\x12\x10\n" +
 	"\fBY_FIRST_KEY\x10\x01\x12\f\n" +
 	"\bANY_NODE\x10\x02\x12\r\n" +
-	"\tTHIS_NODE\x10\x03B\x18Z\x16spate/internal/sessionb\x06proto3"
+	"\tTHIS_NODE\x10\x03*<\n" +
+	"\vCursorState\x12\r\n" +
+	"\tEXHAUSTED\x10\x00\x12\r\n" +
+	"\tSUSPENDED\x10\x01\x12\x0f\n" +
+	"\vNOT_STARTED\x10\x02B\x18Z\x16spate/internal/sessionb\x06proto3"
 
 var (
 	file_internal_session_session_proto_rawDescOnce sync.Once
@@ -1374,44 +1488,46 @@ func file_internal_session_session_proto_rawDescGZIP() []byte {
 	return file_internal_session_session_proto_rawDescData
 }
 
-var file_internal_session_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_session_session_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_session_session_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_session_session_proto_goTypes = []any{
 	(Placement)(0),        // 0: spate.session.Placement
-	(Reply_State)(0),      // 1: spate.session.Reply.State
-	(*LinkID)(nil),        // 2: spate.session.LinkID
-	(*Status)(nil),        // 3: spate.session.Status
-	(*Request)(nil),       // 4: spate.session.Request
-	(*Step)(nil),          // 5: spate.session.Step
-	(*Statement)(nil),     // 6: spate.session.Statement
-	(*Description)(nil),   // 7: spate.session.Description
-	(*Sequences)(nil),     // 8: spate.session.Sequences
-	(*AdvisoryLock)(nil),  // 9: spate.session.AdvisoryLock
-	(*AdvisoryLocks)(nil), // 10: spate.session.AdvisoryLocks
-	(*Reply)(nil),         // 11: spate.session.Reply
-	(*Result)(nil),        // 12: spate.session.Result
-	(*SettingChange)(nil), // 13: spate.session.SettingChange
-	(*Continuation)(nil),  // 14: spate.session.Continuation
-	(*TransactionID)(nil), // 15: spate.session.TransactionID
+	(CursorState)(0),      // 1: spate.session.CursorState
+	(Reply_State)(0),      // 2: spate.session.Reply.State
+	(*LinkID)(nil),        // 3: spate.session.LinkID
+	(*Status)(nil),        // 4: spate.session.Status
+	(*Request)(nil),       // 5: spate.session.Request
+	(*Step)(nil),          // 6: spate.session.Step
+	(*Statement)(nil),     // 7: spate.session.Statement
+	(*Description)(nil),   // 8: spate.session.Description
+	(*Sequences)(nil),     // 9: spate.session.Sequences
+	(*AdvisoryLock)(nil),  // 10: spate.session.AdvisoryLock
+	(*AdvisoryLocks)(nil), // 11: spate.session.AdvisoryLocks
+	(*Reply)(nil),         // 12: spate.session.Reply
+	(*Result)(nil),        // 13: spate.session.Result
+	(*SettingChange)(nil), // 14: spate.session.SettingChange
+	(*Continuation)(nil),  // 15: spate.session.Continuation
+	(*TransactionID)(nil), // 16: spate.session.TransactionID
 }
 var file_internal_session_session_proto_depIdxs = []int32{
-	5,  // 0: spate.session.Request.steps:type_name -> spate.session.Step
-	8,  // 1: spate.session.Request.sequences:type_name -> spate.session.Sequences
-	9,  // 2: spate.session.Request.locks:type_name -> spate.session.AdvisoryLock
+	6,  // 0: spate.session.Request.steps:type_name -> spate.session.Step
+	9,  // 1: spate.session.Request.sequences:type_name -> spate.session.Sequences
+	10, // 2: spate.session.Request.locks:type_name -> spate.session.AdvisoryLock
 	0,  // 3: spate.session.Request.placement:type_name -> spate.session.Placement
-	6,  // 4: spate.session.Step.statement:type_name -> spate.session.Statement
-	9,  // 5: spate.session.AdvisoryLocks.locks:type_name -> spate.session.AdvisoryLock
-	1,  // 6: spate.session.Reply.state:type_name -> spate.session.Reply.State
-	12, // 7: spate.session.Reply.results:type_name -> spate.session.Result
-	8,  // 8: spate.session.Reply.sequences:type_name -> spate.session.Sequences
-	10, // 9: spate.session.Reply.locks:type_name -> spate.session.AdvisoryLocks
-	7,  // 10: spate.session.Result.description:type_name -> spate.session.Description
-	13, // 11: spate.session.Result.setting_changes:type_name -> spate.session.SettingChange
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 4: spate.session.Step.statement:type_name -> spate.session.Statement
+	10, // 5: spate.session.AdvisoryLocks.locks:type_name -> spate.session.AdvisoryLock
+	2,  // 6: spate.session.Reply.state:type_name -> spate.session.Reply.State
+	13, // 7: spate.session.Reply.results:type_name -> spate.session.Result
+	9,  // 8: spate.session.Reply.sequences:type_name -> spate.session.Sequences
+	11, // 9: spate.session.Reply.locks:type_name -> spate.session.AdvisoryLocks
+	8,  // 10: spate.session.Result.description:type_name -> spate.session.Description
+	14, // 11: spate.session.Result.setting_changes:type_name -> spate.session.SettingChange
+	1,  // 12: spate.session.Result.cursor:type_name -> spate.session.CursorState
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_session_session_proto_init() }
@@ -1426,7 +1542,7 @@ func file_internal_session_session_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_session_session_proto_rawDesc), len(file_internal_session_session_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -91,6 +91,12 @@ func (w *worker) runStep(step *Step) (err error) {
 		w.timer = time.AfterFunc(current.StatementTimeout, func() { cancel(context.DeadlineExceeded) })
 	}
 	result := w.output.beginResult()
+	if step.FetchCount > 0 {
+		if err := w.fetchFromCursor(step); err != nil {
+			return err
+		}
+		return w.output.completeResult()
+	}
 	prepared, err := w.prepare(step)
 	switch {
 	case err != nil:
@@ -161,13 +167,22 @@ func (w *worker) execute(step *Step, prepared *sql.Statement) error {
 		out.buffer = pgwire.BeginMessage(out.buffer, pgwire.EmptyQueryResponse)
 		return nil
 	}
-	if prepared.IsStandalone && !w.isAlone() {
+	if prepared.IsStandalone && step.Cursor == 0 && !w.isAlone() {
 		return sqlerr.New(sqlerr.ActiveSQLTransaction, "this statement cannot run inside a transaction block")
 	}
 	prepared, err := w.bind(step, prepared)
 	if err != nil {
 		return err
 	}
+	if step.Cursor != 0 {
+		return w.openCursor(step, prepared)
+	}
+	return w.executeBound(step, prepared)
+}
+
+// executeBound runs prepared with w.parameters.
+func (w *worker) executeBound(step *Step, prepared *sql.Statement) error {
+	out := &w.output
 	request := sql.Request{Parameters: w.parameters, Rows: out}
 	if prepared.IsStandalone {
 		request.CommitProgress, request.ResumeToken = w.commitProgress, w.request.ResumeToken
@@ -191,8 +206,7 @@ func (w *worker) execute(step *Step, prepared *sql.Statement) error {
 	if err != nil {
 		return err
 	}
-	start := len(out.buffer)
-	out.buffer = pgwire.EndMessage(append(result.AppendTag(pgwire.BeginMessage(out.buffer, pgwire.CommandComplete)), 0), start)
+	out.addCommandTag(result)
 	return nil
 }
 

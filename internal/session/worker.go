@@ -122,6 +122,9 @@ func (w *worker) loadSession() {
 		w.session = *w.pausedSession
 		w.session.Settings, w.session.SendNotice, w.session.StatementTime = w, w.sendNotice, w.arrival
 	}
+	for _, id := range w.request.ClosedCursors {
+		w.closeCursor(id)
+	}
 	w.state = settings.State{Current: w.settings, Session: w.settings}
 	w.restart, w.nextStep, w.homeRoute = restartPoint{isValid: true, state: w.state}, 0, nil
 	w.descriptions = append(w.descriptions[:0], make([]*Description, len(w.request.Steps))...)
@@ -133,6 +136,7 @@ func (w *worker) loadSession() {
 func (w *worker) begin(options kv.Options) (err error) {
 	if w.txn != nil {
 		options.Priority = w.txn.GetPriority()
+		w.closeAllCursors()
 		w.txn.Rollback()
 	}
 	w.savepoints = w.savepoints[:0]

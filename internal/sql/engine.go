@@ -89,6 +89,12 @@ type Statement struct {
 	literals   []types.Value
 }
 
+// IsQuery reports whether s is a SELECT without data-modifying CTEs.
+func (s *Statement) IsQuery() bool { return !s.IsEmpty && s.program.IsQuery() }
+
+// IsVolatile reports whether s calls volatile functions, locks rows or writes.
+func (s *Statement) IsVolatile() bool { return !s.IsEmpty && s.program.IsVolatile() }
+
 // CopyDescription holds the contents of CopyInResponse or CopyOutResponse.
 type CopyDescription = sqlcopy.Description
 

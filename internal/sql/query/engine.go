@@ -66,6 +66,9 @@ type Request struct {
 	// with the last committed resumeToken as ResumeToken.
 	CommitProgress func(txn kv.Txn, resumeToken []byte) error
 	ResumeToken    []byte
+	// WaitForFetch is set for a cursor. It is called before any row is evaluated, and returns the savepoint from which on the
+	// transaction's writes are hidden. Other statements may use the transaction during this call and those of Rows.
+	WaitForFetch func() (kv.Savepoint, error)
 }
 
 func (e *Engine) acquireRuntime(ctx context.Context, txn kv.Txn, session *Session) *Runtime {
@@ -134,7 +137,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 		}
 	}()
 	r.request, r.namespace, r.catalogSource = request, p.namespace, txn.GetCatalog()
-	rowCount, err = p.Run(r, request.Parameters, (*clientSink)(r))
+	rowCount, err = p.runRequest(r)
 	if err == nil {
 		err = r.splitRoutes.Flush(ctx, e.split)
 	}

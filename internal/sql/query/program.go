@@ -40,6 +40,7 @@ type Program struct {
 	conversions           []literalConversion
 	// hasBatch is set if the program changes rows, and mayWrite also if a routine that it calls can.
 	hasBatch, mayWrite bool
+	isVolatile         bool
 	frames             sync.Pool
 	// namedObjects holds the dependencies of a routine's statement, without those of views and defaults.
 	namedObjects []types.OID
@@ -66,6 +67,7 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 	p.slotCount, p.stateCount, p.nodeCount = c.slotCount, c.stateCount, c.nodeCount
 	p.hasBatch, p.namedObjects, p.denial = c.modificationCount > 0, c.namedObjects, c.denial
 	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
+	p.isVolatile = p.mayWrite || c.volatileCount > 0
 	// Some closures refer to the compiler, and must not keep the state of this session alive.
 	*c = compiler{}
 	return p, nil
@@ -188,6 +190,10 @@ func (p *Program) Run(host plpgsql.Host, parameters []types.Value, sink plpgsql.
 	if err != nil {
 		return 0, err
 	}
+	return p.runFrame(f, sink)
+}
+
+func (p *Program) runFrame(f *frame, sink plpgsql.RowSink) (rowCount int64, err error) {
 	f.sink = sink
 	if err = p.run(f); err != nil {
 		err = f.runtime.hideRowValues(err)

@@ -46,6 +46,8 @@ type statementState struct {
 	// those of a STABLE or IMMUTABLE routine do.
 	before   kv.Savepoint
 	isPinned bool
+	// cursorPosition is the result of Request.WaitForFetch, or 0.
+	cursorPosition kv.Savepoint
 
 	callDepth   int
 	memoryBytes int64

@@ -282,6 +282,9 @@ func (s *tableScan) retainKey(key []byte) []byte {
 }
 
 func (s *tableScan) readSingleKey(f *frame, next step) (err error) {
+	if f.isCursorLock(s.getOptions(f)) {
+		return s.readKeys(f, next)
+	}
 	state := s.state.get(f)
 	if state.prefixBuffer, err = s.appendSingleKey(f, state.prefixBuffer[:0]); err != nil || len(state.prefixBuffer) == 0 {
 		return err
@@ -299,6 +302,9 @@ func (s *tableScan) readSingleKey(f *frame, next step) (err error) {
 // getBatchSize returns the rows of the next read, given those of the previous one. It starts with the
 // consumer's demand and doubles, so that a filter that rejects many rows costs few round trips.
 func (s *tableScan) getBatchSize(f *frame, previous int) int {
+	if f.isCursorLock(s.getOptions(f)) {
+		return 1
+	}
 	if s.demand == nil {
 		return maxBatchRows
 	}
@@ -326,6 +332,9 @@ func (s *tableScan) readKeys(f *frame, next step) error {
 
 // readBatch reads keys in one call, and passes each row, or nil, to consume.
 func (f *frame) readBatch(keys [][]byte, options kv.ReadOptions, consume func(index int, value []byte) error) error {
+	if f.isCursorLock(options) {
+		return f.lockCursorRows(keys, options, consume)
+	}
 	switch len(keys) {
 	case 0:
 		return nil

@@ -1,0 +1,158 @@
+package session
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"spate/internal/kv"
+	"spate/internal/session/pgwire"
+	"spate/internal/sql"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// maxCursorCount bounds the suspended statements of a transaction.
+const maxCursorCount = 1024
+
+// cursor is a volatile query that runs as a coroutine, so that it calls functions and locks rows when they are fetched.
+// Any other query gives the same rows at any time, so it runs when it is opened, and the proxy buffers its rows.
+type cursor struct {
+	statement  *sql.Statement
+	parameters []types.Value
+	formats    pgwire.Formats
+	// position hides the later writes of the transaction.
+	position kv.Savepoint
+	// firstFetch is the request that has fetched first, or nil.
+	firstFetch *Request
+
+	resume func() (_ struct{}, isSuspended bool)
+	stop   func()
+	yield  func(struct{}) bool
+	cancel context.CancelCauseFunc
+	// session and output are those of the worker that has resumed the statement.
+	session           sql.Session
+	output            *output
+	remainingRowCount uint64
+	result            sql.Result
+	err               error
+}
+
+// openCursor runs a step with Step.cursor that is not a fetch.
+func (w *worker) openCursor(step *Step, prepared *sql.Statement) error {
+	switch {
+	case !prepared.IsQuery():
+		w.output.getCurrentResult().Cursor = CursorState_NOT_STARTED
+		return nil
+	case !prepared.IsVolatile():
+		return w.deferCursorError(w.executeBound(step, prepared))
+	case len(w.cursors) >= maxCursorCount:
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "transaction exceeds the limit of %d cursors that lock rows or call volatile functions", maxCursorCount)
+	case w.cursors == nil:
+		w.cursors = map[uint64]*cursor{}
+	}
+	w.closeCursor(step.Cursor) // of an earlier attempt
+	c := &cursor{statement: prepared, parameters: slices.Clone(w.parameters), formats: w.binding.ResultFormats, position: w.txn.CreateSavepoint()}
+	w.cursors[step.Cursor] = c
+	return w.reportCursor(step.Cursor, c.start(w))
+}
+
+// deferCursorError leaves an error in a row of a query without side effects to the fetch that reaches that row.
+func (w *worker) deferCursorError(err error) error {
+	if err == nil || w.ctx.Err() != nil || isTransactionError(err) || sqlerr.GetCode(err) == sqlerr.InsufficientPrivilege {
+		return err
+	}
+	failure, result := newErrorReply(err), w.output.getCurrentResult()
+	result.CursorError, result.CursorErrorCode = failure.Error, failure.ErrorCode
+	return nil
+}
+
+// fetchFromCursor runs a step with Step.fetch_count.
+func (w *worker) fetchFromCursor(step *Step) error {
+	c := w.cursors[step.Cursor]
+	if c == nil || c.err != nil && c.firstFetch != w.request {
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal cannot be run")
+	}
+	w.txn.Speculate(false)
+	w.txn.DisableRedirect()
+	switch c.firstFetch {
+	case nil:
+		c.firstFetch = w.request
+	case w.request: // a retry
+		c.stop()
+		if !c.start(w) {
+			w.restart.isValid = false
+			return c.err
+		}
+	default:
+		w.restart.isValid = false // the client has seen rows of the statement
+	}
+	c.remainingRowCount = step.FetchCount
+	return w.reportCursor(step.Cursor, c.runOn(w))
+}
+
+// reportCursor completes the result of a step that has run the cursor with id.
+func (w *worker) reportCursor(id uint64, isSuspended bool) error {
+	c := w.cursors[id]
+	if isSuspended {
+		w.output.getCurrentResult().Cursor = CursorState_SUSPENDED
+	} else if c.err == nil {
+		w.output.addCommandTag(c.result)
+	}
+	return c.err
+}
+
+func (t *transaction) closeCursor(id uint64) {
+	if c := t.cursors[id]; c != nil {
+		c.stop()
+		delete(t.cursors, id)
+	}
+}
+
+func (t *transaction) closeAllCursors() {
+	for id := range t.cursors {
+		t.closeCursor(id)
+	}
+}
+
+// start runs the statement up to the evaluation of its first row.
+func (c *cursor) start(w *worker) (isSuspended bool) {
+	var ctx context.Context
+	ctx, c.cancel = context.WithCancelCause(context.Background())
+	engine, txn := w.server.config.Engine, w.txn
+	c.err = nil
+	c.resume, c.stop = iter.Pull(func(yield func(struct{}) bool) {
+		c.yield = yield
+		waitForFetch := func() (kv.Savepoint, error) { return c.position, c.suspend() }
+		request := sql.Request{Parameters: c.parameters, Rows: c, WaitForFetch: waitForFetch}
+		c.result, c.err = engine.Execute(ctx, txn, &c.session, c.statement, request)
+	})
+	return c.runOn(w)
+}
+
+// runOn resumes the statement as a part of the request of w.
+func (c *cursor) runOn(w *worker) (isSuspended bool) {
+	ctx, cancel := w.ctx, c.cancel
+	defer context.AfterFunc(ctx, func() { cancel(context.Cause(ctx)) })()
+	w.output.columns, w.output.formats = c.statement.Columns, c.formats
+	c.session, c.output = w.session, &w.output
+	_, isSuspended = c.resume()
+	w.session, c.session = c.session, sql.Session{}
+	return isSuspended
+}
+
+func (c *cursor) suspend() error {
+	if !c.yield(struct{}{}) {
+		return context.Canceled
+	}
+	return nil
+}
+
+// AddRow implements sql.RowSink.
+func (c *cursor) AddRow(row []types.Value, environment types.Environment) error {
+	c.remainingRowCount--
+	if err := c.output.AddRow(row, environment); err != nil || c.remainingRowCount > 0 {
+		return err
+	}
+	return c.suspend()
+}

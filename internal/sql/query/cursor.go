@@ -1,0 +1,59 @@
+package query
+
+import (
+	"bytes"
+
+	"spate/internal/kv"
+)
+
+// IsQuery reports whether p is a SELECT without data-modifying CTEs.
+func (p *Program) IsQuery() bool { return p.command == "SELECT" && !p.hasBatch }
+
+// IsVolatile reports whether p calls volatile functions, locks rows or writes.
+func (p *Program) IsVolatile() bool { return p.isVolatile }
+
+// runRequest runs p for the client's request.
+func (p *Program) runRequest(r *Runtime) (rowCount int64, err error) {
+	f, err := p.start(r, r.request.Parameters)
+	if err != nil {
+		return 0, err
+	}
+	if r.request.WaitForFetch != nil {
+		if r.cursorPosition, err = r.request.WaitForFetch(); err != nil {
+			p.finish(f)
+			return 0, err
+		}
+		f.before, r.before = r.cursorPosition, r.cursorPosition
+	}
+	return p.runFrame(f, (*clientSink)(r))
+}
+
+// isCursorLock reports whether options are those of a locking read of a cursor.
+func (f *frame) isCursorLock(options kv.ReadOptions) bool {
+	return options.Before != 0 && options.Before == f.runtime.cursorPosition && (options.Mode == kv.Shared || options.Mode == kv.Exclusive)
+}
+
+// lockCursorRows is readBatch that locks each row only when it is fetched. As in PostgreSQL, it omits a row that the
+// transaction has changed since the cursor was opened.
+func (f *frame) lockCursorRows(keys [][]byte, options kv.ReadOptions, consume func(index int, value []byte) error) error {
+	r, currentOptions := f.runtime, options
+	currentOptions.Before = 0
+	for index, key := range keys {
+		value, err := r.txn.Get(r.ctx, key, options)
+		if err != nil {
+			return err
+		}
+		if value != nil {
+			current, err := r.txn.Get(r.ctx, key, currentOptions)
+			if err != nil {
+				return err
+			} else if current == nil || !bytes.Equal(current, value) {
+				value = nil
+			}
+		}
+		if err := consume(index, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
