@@ -32,3 +32,37 @@ transaction, because the caller may hold the catalog lock; the price is that a r
 
 The counter key is random rather than the OID. OIDs of a rolled-back `CREATE` are reused, but the counter
 updates made meanwhile have committed. Each restart leaves one dead counter row of about 25 bytes.
+
+## Order within a session
+
+Blocks gave three wrong answers on four nodes: twelve inserts of one session got IDs out of order; a sequence with
+`MAXVALUE 12` ended after nine values, because other nodes held the rest; and a prefetch reset the age of the current block,
+so values were 3.2 s out of order. The last is fixed by an expiry time per block.
+
+The session already carries its `currval` to every node, so a node can refuse to go below it. The question is what it does next.
+
+| Option | Cost |
+|---|---|
+| Allocate a new block | Computed: with sessions on random nodes, all but the newest block are unusable, so nearly every call waits for a commit |
+| A fixed residue class per node | 1,000 nodes need a stride of 1,000, which exhausts `int4` after 2 million rows |
+| Windows: the counter row describes a range of rows × stride values, and each node takes columns in proportion to its rate | A node skips to the next row, like a Lamport clock, with no allocation |
+
+Windows were built (`sequence_block.go`). One opens only after a session has overtaken a live block, and a node that is alone in
+one returns to plain blocks, so a sequence used on one node or rarely has no gaps. Columns have a width because with equal lanes
+one bulk insert beside 299 idle nodes would consume 300 values per row.
+
+`go test ./internal/sql/ddl -run Monotonic -v`, in virtual time, with 30 ms per allocation and a call every 40 ms per session:
+
+| Nodes | Sessions | Calls | Calls that waited | Allocations | Values consumed per call |
+|---|---|---|---|---|---|
+| 4 | 8 | 1,200 | 2.0% | 58 | 2.0 |
+| 4 | 100 | 15,000 | 1.7% | 52 | 1.6 |
+| 32 | 200 | 30,000 | 2.2% | 451 | 2.0 |
+
+A `currval` from before a restart must not count. It is recognized by lying beyond the counter, or inside the node's own unused values.
+
+## Bounded sequences
+
+Any value that a node holds can be the one that another node lacks, and taking values back needs a message to every node. So near
+its end a sequence allocates one value per waiting call, all waiters of a node in one commit. A bulk insert would then take 30 ms per
+row; from its ninth wait a statement doubles a surplus, and returns the rest when it ends.

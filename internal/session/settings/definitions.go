@@ -2,6 +2,7 @@ package settings
 
 import (
 	"cmp"
+	_ "embed"
 	"maps"
 	"math"
 	"slices"
@@ -41,6 +42,7 @@ var definitions = map[string]definition{
 	"idle_session_timeout":                {"0", normalizeDuration},
 	"lock_timeout":                        {"0", normalizeDuration},
 	"log_min_duration_statement":          {"250ms", normalizeThreshold},
+	"plpgsql.check_asserts":               {"on", normalizeBool},
 	"role":                                {"none", acceptAny}, // a node checks it for every statement that it compiles
 	"search_path":                         {`"$user", public`, acceptAny},
 	"statement_timeout":                   {"0", normalizeDuration},
@@ -56,6 +58,13 @@ var definitions = map[string]definition{
 	"datestyle":                   {"ISO, MDY", normalizeDateStyle},
 	"extra_float_digits":          {"1", normalizeFloatDigits},
 	"intervalstyle":               {"postgres", requireValue("postgres", acceptOneOf("postgres", "postgres_verbose", "sql_standard", "iso_8601"))},
+	"lc_numeric":                  {"C", normalizeLocale},
+	"lc_time":                     {"C", normalizeLocale},
+	"plpgsql.extra_errors":        {"none", requireValue("none", normalizeCase)},
+	"plpgsql.extra_warnings":      {"none", requireValue("none", normalizeCase)},
+	"plpgsql.print_strict_params": {"off", requireValue("off", normalizeBool)},
+	"plpgsql.variable_conflict":   {"error", requireValue("error", acceptOneOf("error", "use_variable", "use_column"))},
+	"quote_all_identifiers":       {"off", requireValue("off", normalizeBool)},
 	"session_replication_role":    {"origin", requireValue("origin", acceptOneOf("origin", "replica", "local"))},
 	"standard_conforming_strings": {"on", requireValue("on", normalizeBool)},
 	"transaction_timeout":         {"0", requireValue("0", normalizeDuration)},
@@ -73,6 +82,7 @@ var definitions = map[string]definition{
 	"default_statistics_target":        {"100", acceptAny},
 	"default_table_access_method":      {"heap", acceptAny},
 	"default_tablespace":               {"", acceptAny},
+	"default_toast_compression":        {"pglz", acceptOneOf("pglz", "lz4")},
 	"effective_cache_size":             {"4GB", acceptAny},
 	"effective_io_concurrency":         {"16", acceptAny},
 	"enable_bitmapscan":                {"on", normalizeBool},
@@ -89,6 +99,8 @@ var definitions = map[string]definition{
 	"enable_parallel_append":           {"on", normalizeBool},
 	"enable_parallel_hash":             {"on", normalizeBool},
 	"enable_partition_pruning":         {"on", normalizeBool},
+	"enable_partitionwise_aggregate":   {"off", normalizeBool},
+	"enable_partitionwise_join":        {"off", normalizeBool},
 	"enable_seqscan":                   {"on", normalizeBool},
 	"enable_sort":                      {"on", normalizeBool},
 	"enable_tidscan":                   {"on", normalizeBool},
@@ -145,6 +157,11 @@ var definitions = map[string]definition{
 	userName:                    {"", nil},
 }
 
+// postgreSQLNames has the name of each parameter of PostgreSQL 18, in lower case.
+//
+//go:embed postgresql_parameters.txt
+var postgreSQLNames string
+
 var displayNames = map[string]string{"datestyle": "DateStyle", "intervalstyle": "IntervalStyle", "timezone": "TimeZone"}
 
 // GetDisplayName returns name as PostgreSQL capitalises it.
@@ -162,6 +179,16 @@ func newUnsupportedError(name, value string) error {
 }
 
 func acceptAny(_, value string) (string, error) { return value, nil }
+
+func normalizeCase(_, value string) (string, error) { return strings.ToLower(value), nil }
+
+// normalizeLocale accepts the locales that format numbers and dates as C does.
+func normalizeLocale(name, value string) (string, error) {
+	if language, _, _ := strings.Cut(value, "."); language != "C" && language != "POSIX" {
+		return "", newUnsupportedError(name, value)
+	}
+	return value, nil
+}
 
 func acceptOneOf(choices ...string) normalizer {
 	return func(name, value string) (string, error) {

@@ -172,6 +172,9 @@ func (s *Settings) IsNoticeSent(severity string) bool {
 
 // NewUnknownError returns the error for a parameter that does not exist.
 func NewUnknownError(name string) error {
+	if slices.Contains(strings.Fields(postgreSQLNames), name) {
+		return sqlerr.NewUnsupported(`parameter "%s"`, name)
+	}
 	return sqlerr.New(sqlerr.UndefinedObject, `unrecognized configuration parameter "%s"`, name)
 }
 

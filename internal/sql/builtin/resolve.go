@@ -39,7 +39,7 @@ func ResolveFunction(name string, arguments []*types.Type, candidates ...*Functi
 	case len(matches) > 1:
 		return nil, sqlerr.New(sqlerr.AmbiguousFunction, "function %s is not unique", call).
 			WithHint("Could not choose a best candidate function. You might need to add explicit type casts.")
-	case len(candidates) == 0 && isUnimplemented(name, arguments):
+	case isUnimplemented(name, arguments, len(candidates) > 0), len(arguments) == 1 && types.IsUnimplemented("", name):
 		return nil, sqlerr.NewUnsupported("function %s", call)
 	}
 	return nil, sqlerr.New(sqlerr.UndefinedFunction, "function %s does not exist", call).
@@ -85,7 +85,7 @@ func ResolveOperator(name string, left, right *types.Type) (*Function, error) {
 	case len(matches) > 1:
 		return nil, sqlerr.New(sqlerr.AmbiguousFunction, "operator is not unique: %s", operation).
 			WithHint("Could not choose a best candidate operator. You might need to add explicit type casts.")
-	case isUnimplemented(name, arguments):
+	case isUnimplemented(name, arguments, false):
 		return nil, sqlerr.NewUnsupported("operator %s", operation)
 	}
 	return nil, sqlerr.New(sqlerr.UndefinedFunction, "operator does not exist: %s", operation).

@@ -35,13 +35,13 @@ var partialOverloads = map[string][]int{
 }
 
 // isUnimplemented reports whether a call that matches no overload may be valid in PostgreSQL.
-func isUnimplemented(name string, arguments []*sqlType) bool {
+func isUnimplemented(name string, arguments []*sqlType, hasOtherCandidates bool) bool {
 	if isOperatorName(name) {
 		return slices.ContainsFunc(arguments, types.Inet.Is) && slices.Contains(strings.Fields("+ - & | ~"), name) ||
 			len(overloads[name]) == 0 && slices.Contains(strings.Fields(postgreSQLOperators), name)
 	}
 	argumentLists, exists := getPostgreSQLSignatures()[name]
-	if len(overloads[name]) == 0 {
+	if len(overloads[name]) == 0 && !hasOtherCandidates {
 		return exists
 	}
 	return slices.Contains(partialOverloads[name], len(arguments)) ||

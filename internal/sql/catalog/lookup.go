@@ -143,12 +143,6 @@ func (c *Catalog) FindType(path SearchPath, schema, name string) *types.Type {
 	return nil
 }
 
-// unsupportedTypes lists PostgreSQL's built-in types that package types lacks.
-var unsupportedTypes = strings.Fields(`bit varbit money xml cidr macaddr macaddr8 point line lseg box path
-	polygon circle tsvector tsquery timetz int4range int8range numrange tsrange tstzrange daterange int4multirange
-	int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath pg_lsn refcursor
-	event_trigger xid xid8 tid cid regprocedure regoper regoperator regconfig regdictionary regcollation`)
-
 // ResolveType resolves type syntax, with its modifiers, array bounds and %TYPE.
 func (c *Catalog) ResolveType(path SearchPath, syntax *ast.TypeName) (*types.Type, error) {
 	names := parser.GetNames(syntax.Names)
@@ -159,7 +153,7 @@ func (c *Catalog) ResolveType(path SearchPath, syntax *ast.TypeName) (*types.Typ
 	resolved := c.FindType(path, schema, name)
 	switch {
 	case resolved != nil:
-	case slices.Contains(unsupportedTypes, name):
+	case types.IsUnimplemented(schema, name):
 		return nil, sqlerr.NewUnsupported("type %s", name)
 	case schema != "" && c.FindSchema(schema) == nil:
 		return nil, sqlerr.New(sqlerr.InvalidSchemaName, `schema "%s" does not exist`, schema)

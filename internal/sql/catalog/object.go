@@ -108,6 +108,9 @@ type SequenceState struct {
 // GetKind implements Object.
 func (*Sequence) GetKind() string { return "sequence" }
 
+// EnumOrderGap separates the stored values of adjacent members. It allows 24 insertions at one point.
+const EnumOrderGap = 1 << 24
+
 // Enum is an enumerated type.
 type Enum struct {
 	Header

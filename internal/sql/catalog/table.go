@@ -32,6 +32,8 @@ type Table struct {
 	Triggers []*RowTrigger `json:",omitempty"`
 	// Options holds the storage parameters as name=value.
 	Options []string `json:",omitempty"`
+	// IsUnlogged records the declaration. Every table is durable.
+	IsUnlogged bool `json:",omitempty"`
 	// RowType is the composite type of the visible columns. Its OID is OID+1, and that of its array type OID+2.
 	RowType *types.Type `json:"-"`
 }
@@ -123,6 +125,8 @@ type Check struct {
 	// NotValid is set if existing rows may violate the constraint.
 	NotValid bool   `json:",omitempty"`
 	Comment  string `json:",omitempty"`
+	// NoInherit records the declaration. No table has children.
+	NoInherit bool `json:",omitempty"`
 }
 
 // Action is pg_constraint.confdeltype.

@@ -117,7 +117,10 @@ func (e *editor) runCommand(command *ast.AlterTableCmd) error {
 		return e.setTriggersDisabled(command.Name, false)
 	case ast.AlterTableType_AT_DisableTrig, ast.AlterTableType_AT_DisableTrigUser:
 		return e.setTriggersDisabled(command.Name, true)
-	case ast.AlterTableType_AT_SetLogged, ast.AlterTableType_AT_SetUnLogged, ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_ReplicaIdentity,
+	case ast.AlterTableType_AT_SetLogged, ast.AlterTableType_AT_SetUnLogged:
+		e.table.IsUnlogged = command.Subtype == ast.AlterTableType_AT_SetUnLogged
+		return nil
+	case ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_ReplicaIdentity,
 		ast.AlterTableType_AT_DisableRowSecurity:
 		return nil // None affects a result.
 	}

@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,6 +32,12 @@ type change struct {
 func runChange(host Host, needsLock bool, run func(c *change) error) (err error) {
 	c := &change{host: host}
 	if needsLock {
+		progress := host.GetProgress()
+		if progress.isRunning {
+			return sqlerr.NewUnsupported("a schema change within another schema change")
+		}
+		progress.isRunning = true
+		defer func() { *progress = Progress{} }()
 		if err := host.GetTransaction().LockCatalog(host.GetContext()); err != nil {
 			return err
 		}
@@ -76,7 +83,29 @@ func (c *change) store(object catalog.Object) error {
 	return c.writeObject(object, data)
 }
 
-func (c *change) writeObject(object catalog.Object, data []byte) (err error) {
+func (c *change) writeObject(object catalog.Object, data []byte) error {
+	if old := c.schema.GetTable(object.GetHeader().OID); old != nil && !slices.Contains(layoutPreservingCommands, c.result.Command) {
+		if err := c.checkTableUnused(old); err != nil {
+			return err
+		}
+	}
+	return c.writeUnchecked(object, data)
+}
+
+// layoutPreservingCommands may change a table that a running statement uses.
+var layoutPreservingCommands = []string{"COMMENT", "GRANT", "REVOKE", "CREATE TRIGGER"}
+
+func (c *change) checkTableUnused(target *catalog.Table) error {
+	if err := c.host.CheckTableUnused(target, c.result.Command); err != nil {
+		return err
+	}
+	if c.host.GetDeferredChecks().IsPending(target.OID) {
+		return sqlerr.New(sqlerr.ObjectInUse, `cannot %s "%s" because it has pending trigger events`, c.result.Command, target.Name)
+	}
+	return nil
+}
+
+func (c *change) writeUnchecked(object catalog.Object, data []byte) (err error) {
 	if err := c.host.GetTransaction().WriteCatalog(c.host.GetContext(), object.GetHeader().GetObjectID(), data); err != nil {
 		return err
 	}
@@ -117,7 +146,20 @@ func (c *change) updateHeader(object catalog.Object, modify func(header *catalog
 
 // invalidateTable makes concurrent transactions that use a table retry.
 func (c *change) invalidateTable(oid types.OID) error {
-	return update(c, oid, func(*catalog.Table) error { return nil })
+	current := c.schema.GetTable(oid)
+	if current == nil {
+		return nil
+	}
+	revised, err := catalog.Clone(c.schema, current)
+	if err != nil {
+		return err
+	}
+	revised.Revision++
+	data, err := catalog.Encode(revised)
+	if err != nil {
+		return err
+	}
+	return c.writeUnchecked(revised, data)
 }
 
 // skipIf turns err into a notice if isOptional, which stands for IF EXISTS or IF NOT EXISTS, and err has

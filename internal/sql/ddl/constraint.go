@@ -40,6 +40,9 @@ func getConstraintOrder(constraint declaredConstraint) int {
 func (e *editor) addConstraints(constraints []declaredConstraint) error {
 	slices.SortStableFunc(constraints, func(a, b declaredConstraint) int { return getConstraintOrder(a) - getConstraintOrder(b) })
 	for _, constraint := range constraints {
+		e.reservedNames = append(e.reservedNames, constraint.Conname)
+	}
+	for _, constraint := range constraints {
 		if err := e.addConstraint(constraint); err != nil {
 			return err
 		}
@@ -110,6 +113,9 @@ func (e *editor) resolveConstraint(name string) (any, error) {
 
 // isConstraintNameUsed reports whether any table in the schema of the edited one has a constraint called name.
 func (e *editor) isConstraintNameUsed(name string) bool {
+	if slices.Contains(e.reservedNames, name) {
+		return true
+	}
 	return findConstraint(e.table, name) != nil || slices.ContainsFunc(catalog.List[*catalog.Table](e.schema), func(other *catalog.Table) bool {
 		return other.Schema == e.table.Schema && other.OID != e.table.OID && findConstraint(other, name) != nil
 	})
@@ -138,7 +144,7 @@ func (e *editor) addCheck(constraint *ast.Constraint) error {
 	if len(expression.Columns) == 1 {
 		columns = e.table.GetColumnNames(expression.Columns)
 	}
-	check := &catalog.Check{OID: e.allocateOIDs(1), Expression: *expression, NotValid: constraint.SkipValidation && !e.isNew}
+	check := &catalog.Check{OID: e.allocateOIDs(1), Expression: *expression, NoInherit: constraint.IsNoInherit, NotValid: constraint.SkipValidation && !e.isNew}
 	if check.Name, err = e.nameConstraint(constraint.Conname, columns, "check"); err != nil {
 		return err
 	}

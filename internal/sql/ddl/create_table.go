@@ -19,11 +19,16 @@ type editor struct {
 	table *catalog.Table
 	// isNew is set until a new table is stored. It has no rows, and its indexes have no IDs yet.
 	isNew bool
+	// reservedNames holds the explicit names of the constraints being added, which a chosen name avoids.
+	reservedNames []string
 }
 
 // editTable runs modify on the table with oid, unless it is gone, and stores the result.
 func (c *change) editTable(oid types.OID, modify func(e *editor) error) error {
-	return update(c, oid, func(table *catalog.Table) error { return modify(&editor{change: c, table: table}) })
+	return update(c, oid, func(table *catalog.Table) error {
+		c.host.GetProgress().EditedTable = table
+		return modify(&editor{change: c, table: table})
+	})
 }
 
 func (c *change) newTable(relation *ast.RangeVar, options []*ast.Node, onCommit ast.OnCommitAction, accessMethod string) (*editor, error) {
@@ -36,7 +41,7 @@ func (c *change) newTable(relation *ast.RangeVar, options []*ast.Node, onCommit 
 	case accessMethod != "" && accessMethod != "heap":
 		return nil, sqlerr.NewUnsupported(`table access method "%s"`, accessMethod)
 	}
-	e := &editor{change: c, table: &catalog.Table{Header: header, NextColumnID: 1}, isNew: true}
+	e := &editor{change: c, table: &catalog.Table{Header: header, NextColumnID: 1, IsUnlogged: relation.Relpersistence == "u"}, isNew: true}
 	e.useRowID()
 	return e, e.setOptions(options)
 }

@@ -17,6 +17,10 @@ import (
 type Host interface {
 	table.Host
 	GetSequences() *table.Sequences
+	// GetProgress returns the same value for the whole client statement.
+	GetProgress() *Progress
+	// CheckTableUnused fails if a statement that has called this one depends on the layout of target.
+	CheckTableUnused(target *catalog.Table, command string) error
 	// GetSessionRole returns the role that has logged in.
 	GetSessionRole() types.OID
 	// SaveSettings returns a function that undoes the later calls of SetSetting.
@@ -30,6 +34,13 @@ type Host interface {
 	// ValidateFunction compiles the body of function, which is already part of the catalog. For the
 	// language SQL, it returns the objects that the body names.
 	ValidateFunction(function *catalog.Function) (dependencies []types.OID, err error)
+}
+
+// Progress describes a running schema change to the routines that its expressions call.
+type Progress struct {
+	isRunning bool
+	// EditedTable is the table whose rows the change may be scanning, or nil.
+	EditedTable *catalog.Table
 }
 
 // Result describes a completed statement.

@@ -13,9 +13,6 @@ import (
 	"spate/internal/sql/types"
 )
 
-// enumOrderGap separates the stored values of adjacent members. It allows 24 insertions at one point.
-const enumOrderGap = 1 << 24
-
 func (c *change) createEnum(statement *ast.CreateEnumStmt) error {
 	schemaName, name := catalog.SplitName(parser.GetNames(statement.TypeName))
 	schema, err := c.resolveCreationSchema(schemaName)
@@ -53,9 +50,9 @@ func insertMember(enum *catalog.Enum, position int, label string) error {
 	switch members := enum.Members; {
 	case len(members) == 0:
 	case position == len(members):
-		order = members[position-1].Order + enumOrderGap
+		order = members[position-1].Order + catalog.EnumOrderGap
 	case position == 0:
-		order = members[0].Order - enumOrderGap
+		order = members[0].Order - catalog.EnumOrderGap
 	default:
 		gap := members[position].Order - members[position-1].Order
 		if order = members[position-1].Order + gap/2; gap < 2 {

@@ -233,6 +233,8 @@ func bindColumn(reference *ast.ColumnRef, kind expressionKind, owner *catalog.Ta
 		return sqlerr.New(sqlerr.UndefinedTable, `missing FROM-clause entry for table "%s"`, qualifier)
 	case column == nil && (name == "" || name == owner.Name):
 		return sqlerr.NewUnsupported("a whole-row reference in a %s", kind.clause)
+	case column == nil && checkColumnName(name) != nil:
+		return sqlerr.NewUnsupported("system column %s", name)
 	case column == nil:
 		return sqlerr.New(sqlerr.UndefinedColumn, `column "%s" does not exist`, name)
 	case !slices.Contains(stored.Columns, column.ID):

@@ -100,7 +100,7 @@ func (r Resolver) formatConstraint(c *constraint, isPretty bool) string {
 	case "n":
 		text = "NOT NULL " + types.QuoteIdentifier(c.notNull.Name)
 	case "c":
-		text = "CHECK (" + printer{r, c.table, isPretty}.formatExpression(c.check.Expression.Text, nil) + ")"
+		text = "CHECK (" + printer{r, c.table, isPretty}.formatExpression(c.check.Expression.Text, nil) + ")" + includeIf(c.check.NoInherit, " NO INHERIT")
 	case "f":
 		text = "FOREIGN KEY " + formatColumns(c.table, c.columns) + " REFERENCES " + r.formatName(key.Parent) +
 			formatColumns(r.Catalog.GetTable(key.Parent), key.ParentColumns) + includeIf(key.MatchFull, " MATCH FULL") +

@@ -244,6 +244,7 @@ func (r registry) defineFixedAnswers() {
 	for _, name := range strings.Fields("pg_table_size pg_indexes_size pg_relation_size pg_total_relation_size") {
 		r.define(name, types.Int8, returnConstant(nil), "regclass")
 	}
+	r.define("pg_relation_size", types.Int8, returnConstant(nil), "regclass text")
 	r.define("pg_size_pretty", types.Text, formatSize, "int8")
 	r.define("shobj_description", types.Text, returnConstant(nil), "oid name")
 	r.define("pg_relation_is_publishable", types.Bool, returnConstant(false), "regclass")

@@ -20,6 +20,7 @@ func (b *builder) fillClasses() {
 			details = columns{
 				"reltype": object.RowType.OID, "relam": heapOID, "relhasindex": len(object.ListDeclaredIndexes()) > 0, "relchecks": len(object.Checks),
 				"relhastriggers": b.hasTriggers(object), "relreplident": "d", "reloptions": object.Options, "relnatts": object.NextColumnID - 1,
+				"relpersistence": chooseValue(object.IsUnlogged, "u", "p"),
 			}
 		case *catalog.View:
 			details = columns{"reltype": object.RowType.OID, "relhasrules": true, "relfilenode": 0}
@@ -148,7 +149,7 @@ func (b *builder) fillConstraints() {
 		b.addRow(columns{
 			"oid": c.oid, "conname": c.name, "connamespace": c.table.Schema, "contype": c.kind, "conenforced": true, "convalidated": c.isValidated(),
 			"conrelid": c.table.OID, "confupdtype": " ", "confdeltype": " ", "confmatchtype": " ", "conislocal": true,
-			"connoinherit": c.index != nil || c.foreignKey != nil, "conkey": c.columns,
+			"connoinherit": c.index != nil || c.foreignKey != nil || c.check != nil && c.check.NoInherit, "conkey": c.columns,
 		}, details)
 	}
 }

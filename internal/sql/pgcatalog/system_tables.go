@@ -96,8 +96,9 @@ func (b *builder) fillTypes() {
 
 func (b *builder) fillEnums() {
 	for _, enum := range catalog.List[*catalog.Enum](b.Catalog) {
-		for position, member := range enum.Members {
-			b.addRow(columns{"oid": firstDerivedOID + types.OID(len(b.rows)), "enumtypid": enum.OID, "enumsortorder": position + 1, "enumlabel": member.Label})
+		for _, member := range enum.Members {
+			order := 1 + float64(member.Order)/catalog.EnumOrderGap
+			b.addRow(columns{"oid": firstDerivedOID + types.OID(len(b.rows)), "enumtypid": enum.OID, "enumsortorder": order, "enumlabel": member.Label})
 		}
 	}
 }

@@ -1,15 +1,37 @@
 package pgcatalog
 
 import (
+	"fmt"
 	"strings"
 
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )
 
+// Bits of pg_trigger.tgtype.
+const forEachRow, before = 1, 2
+
+// addReferenceTriggers adds the four internal triggers with which PostgreSQL implements a foreign key.
+func (b *builder) addReferenceTriggers(key *catalog.ForeignKey) {
+	add := func(kind string, owner, other types.OID, event catalog.TriggerEvents, action catalog.Action) {
+		oid := firstDerivedOID + types.OID(len(b.rows))
+		b.addRow(columns{
+			"oid": oid, "tgrelid": owner, "tgname": fmt.Sprintf("RI_ConstraintTrigger_%s_%d", kind, oid), "tgtype": int(event) | forEachRow,
+			"tgenabled": "O", "tgisinternal": true, "tgconstrrelid": other, "tgconstrindid": key.ParentIndex, "tgconstraint": key.OID,
+			"tgdeferrable": key.Deferrable && action == catalog.NoAction, "tginitdeferred": key.InitiallyDeferred && action == catalog.NoAction,
+		})
+	}
+	add("a", key.Parent, key.Table.OID, catalog.OnDelete, key.OnDelete)
+	add("a", key.Parent, key.Table.OID, catalog.OnUpdate, key.OnUpdate)
+	add("c", key.Table.OID, key.Parent, catalog.OnInsert, catalog.NoAction)
+	add("c", key.Table.OID, key.Parent, catalog.OnUpdate, catalog.NoAction)
+}
+
 func (b *builder) fillTriggers() {
-	const forEachRow, before = 1, 2
 	for _, owner := range catalog.List[*catalog.Table](b.Catalog) {
+		for _, key := range owner.ForeignKeys {
+			b.addReferenceTriggers(key)
+		}
 		for _, trigger := range owner.Triggers {
 			b.addRow(columns{
 				"oid": trigger.OID, "tgrelid": owner.OID, "tgname": trigger.Name, "tgfoid": trigger.Function, "tgnargs": len(trigger.Arguments),

@@ -129,6 +129,9 @@ func (c *compiler) parseAssert() action {
 		message = c.parseExpression(";")
 	}
 	return func(f *frame) error {
+		if setting, _ := f.host.GetSetting("plpgsql.check_asserts"); setting == "off" {
+			return nil
+		}
 		if isTrue, err := condition.isTrue(f); isTrue || err != nil {
 			return err
 		}

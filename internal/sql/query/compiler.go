@@ -60,6 +60,7 @@ type compiler struct {
 	callsVolatileRoutine bool
 	dependencies         []kv.ObjectID
 	namedObjects         []types.OID
+	usedRelations        []types.OID
 	activeViews          []*catalog.View
 
 	// deferred holds the planning of subqueries, which waits until the whole statement is bound.

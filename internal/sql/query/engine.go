@@ -141,6 +141,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 	if err == nil {
 		err = r.splitRoutes.Flush(ctx, e.split)
 	}
+	e.sequences.ReleaseSurplus(ctx, &r.sequenceUsage)
 	if command = p.command; command == "" {
 		command = r.command
 	}

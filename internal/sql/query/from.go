@@ -163,6 +163,7 @@ func (c *compiler) resolveRelation(name *ast.RangeVar) catalog.Object {
 	object, err := c.namespace.catalog.ResolveRelation(c.namespace.path, name.Schemaname, name.Relname)
 	c.checkAt(name.Location, err)
 	c.addDependency(object)
+	c.usedRelations = append(c.usedRelations, object.GetHeader().OID)
 	return object
 }
 

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/sqlc-dev/oliphant/ast"
@@ -44,6 +45,8 @@ type Program struct {
 	frames             sync.Pool
 	// namedObjects holds the dependencies of a routine's statement, without those of views and defaults.
 	namedObjects []types.OID
+	// usedRelations holds the relations that the program reads or writes.
+	usedRelations []types.OID
 }
 
 // EstimateSize returns the approximate bytes of memory that p retains.
@@ -66,6 +69,7 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 	p.ParameterTypes, p.dependencies, p.writeCommand = c.parameterTypes, c.dependencies, c.writeCommand
 	p.slotCount, p.stateCount, p.nodeCount = c.slotCount, c.stateCount, c.nodeCount
 	p.hasBatch, p.namedObjects, p.denial = c.modificationCount > 0, c.namedObjects, c.denial
+	p.usedRelations = c.usedRelations
 	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
 	p.isVolatile = p.mayWrite || c.volatileCount > 0
 	// Some closures refer to the compiler, and must not keep the state of this session alive.
@@ -145,7 +149,7 @@ func isDataError(err error) bool {
 // start returns a frame for one execution, which finish ends.
 func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
 	if p.writeCommand != "" {
-		if err := r.checkWritable(p.writeCommand); err != nil {
+		if err := cmp.Or(r.checkWritable(p.writeCommand), r.checkWithinSchemaChange(p)); err != nil {
 			return nil, err
 		}
 	}
@@ -160,6 +164,7 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
 		}
 	}
 	f.runtime, f.parameters, f.rowCount, f.callerBefore = r, parameters, 0, r.before
+	r.running = append(r.running, p)
 	if !r.isPinned {
 		if r.before = 0; p.mayWrite {
 			r.before = r.txn.CreateSavepoint()
@@ -177,6 +182,7 @@ func (p *Program) finish(f *frame) {
 	}
 	clear(f.slots)
 	f.runtime.before = f.callerBefore
+	f.runtime.running = f.runtime.running[:len(f.runtime.running)-1]
 	f.runtime, f.parameters, f.sink = nil, nil, nil
 	p.frames.Put(f)
 }

@@ -10,6 +10,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/quota"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/ddl"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
@@ -24,6 +25,8 @@ type Runtime struct {
 	callStack plpgsql.CallStack
 	// scratch evaluates the expressions that need no slot.
 	scratch frame
+	// running holds the programs that have started and not finished, outermost first.
+	running []*Program
 }
 
 type statementState struct {
@@ -32,8 +35,10 @@ type statementState struct {
 	session *Session
 	request Request
 	// command is the tag of the last schema change.
-	command     string
-	splitRoutes table.SplitRoutes
+	command       string
+	splitRoutes   table.SplitRoutes
+	schemaChange  ddl.Progress
+	sequenceUsage table.SequenceUsage
 
 	// namespace belongs to catalogSource and the search path. It is nil until it is needed.
 	namespace     *namespace
@@ -188,7 +193,8 @@ func (r *Runtime) AdvanceIdentity(sequence types.OID) (int64, error) {
 	if err := r.checkReadOnly("nextval()"); err != nil {
 		return 0, err
 	}
-	value, err := r.engine.sequences.Advance(r, sequence)
+	previous, isCalled := r.session.Sequences.Values[sequence]
+	value, err := r.engine.sequences.Advance(r, sequence, catalog.SequenceState{Value: previous, IsCalled: isCalled}, &r.sequenceUsage)
 	if err == nil {
 		r.session.Sequences.setValue(sequence, value)
 		r.session.Sequences.Last = sequence

@@ -13,10 +13,28 @@ import (
 // examines the rows as they are when it runs, so rolling back to a savepoint need not remove any.
 type DeferredChecks struct {
 	checks []referenceCheck
+	// pending holds the constraints whose checks have not run, each with the table whose change caused them.
+	pending map[pendingCheck]bool
 	// modes holds the results of SET CONSTRAINTS by constraint OID, with 0 for ALL. True is DEFERRED.
 	modes map[types.OID]bool
 	// history holds the earlier values of modes, oldest first.
 	history []modeChange
+}
+
+type pendingCheck struct {
+	foreignKey *catalog.ForeignKey
+	table      types.OID
+}
+
+// IsPending reports whether a change of the table with oid awaits a check. After a rollback to a savepoint, it
+// considers only later changes.
+func (d *DeferredChecks) IsPending(oid types.OID) bool {
+	for check := range d.pending {
+		if check.table == oid {
+			return true
+		}
+	}
+	return false
 }
 
 type modeChange struct {
@@ -26,6 +44,7 @@ type modeChange struct {
 
 // RollBackTo undoes the calls of SetMode since savepoint.
 func (d *DeferredChecks) RollBackTo(savepoint kv.Savepoint) {
+	clear(d.pending)
 	for last := len(d.history) - 1; last >= 0 && d.history[last].position > savepoint; last-- {
 		d.modes, d.history = d.history[last].previous, d.history[:last]
 	}
@@ -53,6 +72,14 @@ func (d *DeferredChecks) add(check referenceCheck) bool {
 	}
 	check.tuple, check.parentKey = slices.Clone(check.tuple), nil
 	d.checks = append(d.checks, check)
+	cause := pendingCheck{check.reference.ForeignKey, check.reference.Table.OID}
+	if check.isParentChange {
+		cause.table = check.reference.Parent
+	}
+	if d.pending == nil {
+		d.pending = map[pendingCheck]bool{}
+	}
+	d.pending[cause] = true
 	return true
 }
 
@@ -79,6 +106,7 @@ func (d *DeferredChecks) SetMode(host Host, oids []types.OID, isDeferred bool) e
 	if err := runDeferred(host, due); err != nil {
 		return err
 	}
+	maps.DeleteFunc(d.pending, func(check pendingCheck, _ bool) bool { return !updated.isDeferred(check.foreignKey) })
 	if !maps.Equal(d.modes, updated.modes) {
 		d.modes, d.history = updated.modes, append(d.history, modeChange{host.GetTransaction().CreateSavepoint(), d.modes})
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,20 +19,15 @@ import (
 )
 
 const (
-	// counterIndex holds one row per sequence counter: the last value given to any node.
+	// counterIndex holds one row per sequence counter: the last value given to any node, then the fields of its window.
 	counterIndex  keys.IndexID = 2
 	counterColumn row.ColumnID = 1
 	// definitionIndex holds no rows. A transaction that alters a sequence locks its key there.
 	definitionIndex keys.IndexID = 5
 
-	// A block is sized to last blockDuration, and is not used after blockLifetime, which bounds how far
-	// out of order the values of different nodes are.
-	blockDuration = 500 * time.Millisecond
-	blockLifetime = 2 * time.Second
-	blockGrowth   = 4
-	maxBlockSize  = 1 << 20
-	// From prefetchSize upward, the next block is allocated when half of the current one is left.
-	prefetchSize = 32
+	// After surplusWaitCount allocations for one statement, each takes twice the surplus of the one before.
+	surplusWaitCount = 8
+	maxSurplusShift  = 16
 
 	allocationTimeout  = 10 * time.Second
 	allocationAttempts = 8
@@ -54,26 +50,11 @@ type counterRules struct {
 	cycles                                 bool
 }
 
-// block holds count values, from next in steps of the increment.
-type block struct{ next, count int64 }
-
-type sequenceCache struct {
-	dependencies []kv.ObjectID
-
-	mutex sync.Mutex
-	// spare is used after current.
-	current, spare block
-	// size was requested at allocatedAt, and usedCount values have been handed out since.
-	size, usedCount int64
-	allocatedAt     time.Time
-	pending         *allocation
-	// last is the latest value handed out, if last.IsCalled.
-	last catalog.SequenceState
-}
-
-type allocation struct {
-	done chan struct{}
-	err  error
+// SequenceUsage is the state of one statement. The zero value is ready.
+type SequenceUsage struct {
+	waitCount int
+	// bounded lists the sequences near their end from which the statement may have taken surplus values.
+	bounded []*catalog.Sequence
 }
 
 // NewSequences returns the sequence state of a node.
@@ -97,39 +78,59 @@ func findSequence(host Host, oid types.OID) (*catalog.Catalog, *catalog.Sequence
 	}
 }
 
-// Advance is nextval.
-func (s *Sequences) Advance(host Host, oid types.OID) (int64, error) {
+// Advance is nextval. The result follows previous, the session's last value, unless the sequence cycles or has restarted.
+func (s *Sequences) Advance(host Host, oid types.OID, previous catalog.SequenceState, usage *SequenceUsage) (int64, error) {
 	schema, sequence, err := findSequence(host, oid)
 	if err != nil {
 		return 0, err
 	}
 	cache := s.getCache(sequence)
 	host.GetTransaction().UseCatalog(cache.dependencies)
+	previous.IsCalled = previous.IsCalled && !sequence.Cycles
+	if value, ok := cache.tryAdvance(sequence, previous); ok {
+		return value, nil
+	}
+	if err := settleCoordinator(host, schema.GetTable(sequence.OwnerTable), sequence); err != nil {
+		return 0, err
+	}
 	// A transaction with catalog changes has locked the catalog, so no other one is altering the sequence.
-	for isDefinitionStable := schema.IsUncommitted(); ; {
-		if value, ok := s.takeValue(cache, sequence); ok {
-			return value, nil
-		}
-		if err := settleCoordinator(host, schema.GetTable(sequence.OwnerTable), sequence); err != nil {
+	waiter := sequenceWaiter{previous: previous, isDefinitionStable: schema.IsUncommitted()}
+	usage.waitCount++
+	if usage.waitCount > surplusWaitCount {
+		waiter.surplusCount = 1 << min(usage.waitCount-surplusWaitCount, maxSurplusShift)
+	}
+	value, err := waitForValue(host.GetContext(), cache, sequence, waiter)
+	for errors.Is(err, errDefinitionLocked) {
+		if err := s.waitForDefinition(host, sequence); err != nil {
 			return 0, err
 		}
-		pending := s.requestBlock(cache, sequence, isDefinitionStable)
-		if pending == nil {
-			continue
+		waiter.isDefinitionStable = true
+		value, err = waitForValue(host.GetContext(), cache, sequence, waiter)
+	}
+	if err == nil && waiter.surplusCount > 0 && countSteps(sequence, value) < exactThreshold && !slices.Contains(usage.bounded, sequence) {
+		usage.bounded = append(usage.bounded, sequence)
+	}
+	return value, err
+}
+
+func waitForValue(ctx context.Context, cache *sequenceCache, sequence *catalog.Sequence, waiter sequenceWaiter) (int64, error) {
+	waiter.done = make(chan struct{})
+	cache.addWaiter(sequence, &waiter)
+	select {
+	case <-waiter.done:
+		if waiter.err != nil && !errors.Is(waiter.err, errDefinitionLocked) {
+			return 0, new(*sqlerr.Convert(waiter.err)) // callers add context
 		}
-		select {
-		case <-pending.done:
-			if errors.Is(pending.err, errDefinitionLocked) {
-				if err := s.waitForDefinition(host, sequence); err != nil {
-					return 0, err
-				}
-				isDefinitionStable = true
-			} else if pending.err != nil {
-				return 0, sqlerr.Convert(pending.err)
-			}
-		case <-host.GetContext().Done():
-			return 0, context.Cause(host.GetContext())
-		}
+		return waiter.value, waiter.err
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
+}
+
+// ReleaseSurplus returns the values that a completed statement has not used. A failure only leaves a gap.
+func (s *Sequences) ReleaseSurplus(ctx context.Context, usage *SequenceUsage) {
+	for _, sequence := range usage.bounded {
+		_, _, _ = s.ReleaseBlock(ctx, sequence)
 	}
 }
 
@@ -182,95 +183,16 @@ func (s *Sequences) getCache(sequence *catalog.Sequence) *sequenceCache {
 	defer s.mutex.Unlock()
 	if s.caches[rules] == nil {
 		maps.DeleteFunc(s.caches, func(other counterRules, _ *sequenceCache) bool { return other.oid == rules.oid })
-		s.caches[rules] = &sequenceCache{dependencies: []kv.ObjectID{sequence.GetObjectID()}}
+		s.caches[rules] = &sequenceCache{owner: s, increment: sequence.Increment, dependencies: []kv.ObjectID{sequence.GetObjectID()}}
 	}
 	return s.caches[rules]
-}
-
-// hasValue reports whether the current block is usable. The caller holds the mutex.
-func (c *sequenceCache) hasValue() bool {
-	if c.current.count == 0 {
-		c.current, c.spare = c.spare, block{}
-	}
-	return c.current.count > 0 && time.Since(c.allocatedAt) <= blockLifetime
-}
-
-// takeValue returns the next value, unless a block must be allocated first.
-func (s *Sequences) takeValue(c *sequenceCache, sequence *catalog.Sequence) (value int64, ok bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if !c.hasValue() {
-		return 0, false
-	}
-	value = c.current.next
-	c.current = block{value + sequence.Increment, c.current.count - 1}
-	c.last = catalog.SequenceState{Value: value, IsCalled: true}
-	c.usedCount++
-	if c.size >= prefetchSize && c.current.count == c.size/2 && c.spare.count == 0 && c.pending == nil {
-		s.startAllocation(c, sequence, block{}, false)
-	}
-	return value, true
-}
-
-// requestBlock returns the allocation to wait for, or nil if a block has arrived meanwhile.
-func (s *Sequences) requestBlock(c *sequenceCache, sequence *catalog.Sequence, isDefinitionStable bool) *allocation {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.hasValue() {
-		return nil
-	}
-	if c.pending == nil {
-		unused := c.current
-		if c.spare.count > 0 {
-			unused = c.spare
-		}
-		c.current, c.spare = block{}, block{}
-		s.startAllocation(c, sequence, unused, isDefinitionStable)
-	}
-	return c.pending
-}
-
-func (s *Sequences) startAllocation(c *sequenceCache, sequence *catalog.Sequence, unused block, isDefinitionStable bool) {
-	size := c.usedCount * int64(blockDuration) / max(int64(time.Since(c.allocatedAt)), 1)
-	size = min(max(min(size, c.size*blockGrowth), sequence.Cache, 1), maxBlockSize)
-	pending := &allocation{done: make(chan struct{})}
-	c.pending = pending
-	go func() {
-		var allocated block
-		pending.err = s.runTransaction(context.Background(), func(ctx context.Context, transaction kv.Txn) (err error) {
-			if !isDefinitionStable {
-				_, err := transaction.Get(ctx, getSequenceKey(definitionIndex, sequence), kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait})
-				if errors.Is(err, kv.ErrLockUnavailable) {
-					return errDefinitionLocked
-				} else if err != nil {
-					return err
-				}
-			}
-			allocated, err = allocateBlock(ctx, transaction, sequence, size, unused)
-			return err
-		})
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if pending.err == nil {
-			c.size, c.usedCount, c.allocatedAt = size, 0, time.Now()
-			if c.current.count > 0 && c.current.next+c.current.count*sequence.Increment == allocated.next {
-				c.current.count += allocated.count
-			} else {
-				c.spare = allocated
-			}
-		}
-		if errors.Is(pending.err, errDefinitionLocked) && c.current.count+c.spare.count == 0 {
-			c.current = unused // expired, and kept to avoid a gap
-		}
-		c.pending = nil
-		close(pending.done)
-	}()
 }
 
 // GetState returns the state of sequence, in which the values of allocated blocks count as used.
 func (s *Sequences) GetState(ctx context.Context, sequence *catalog.Sequence) (state catalog.SequenceState, err error) {
 	err = s.runTransaction(ctx, func(ctx context.Context, transaction kv.Txn) (err error) {
-		state, err = readCounter(ctx, transaction, sequence, kv.Shared)
+		stored, err := readCounter(ctx, transaction, sequence, kv.Shared)
+		state = stored.state
 		return err
 	})
 	return state, err
@@ -281,8 +203,8 @@ func (s *Sequences) GetState(ctx context.Context, sequence *catalog.Sequence) (s
 func (s *Sequences) ReleaseBlock(ctx context.Context, sequence *catalog.Sequence) (state catalog.SequenceState, isExact bool, err error) {
 	var last catalog.SequenceState
 	var end int64
-	if cache, increment := s.findCache(sequence); cache != nil {
-		last, end = cache.takeUnusedValues(increment)
+	if cache := s.findCache(sequence); cache != nil {
+		last, end = cache.takeUnusedValues()
 	}
 	err = s.runTransaction(ctx, func(ctx context.Context, transaction kv.Txn) error {
 		stored, err := transaction.Get(ctx, getCounterKey(sequence), kv.ReadOptions{Mode: kv.Exclusive})
@@ -301,34 +223,15 @@ func (s *Sequences) ReleaseBlock(ctx context.Context, sequence *catalog.Sequence
 }
 
 // findCache returns the cache of the counter of sequence, whatever its other rules, or nil.
-func (s *Sequences) findCache(sequence *catalog.Sequence) (cache *sequenceCache, increment int64) {
+func (s *Sequences) findCache(sequence *catalog.Sequence) *sequenceCache {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for rules, cache := range s.caches {
 		if rules.oid == sequence.OID && rules.counterID == sequence.CounterID {
-			return cache, rules.increment
+			return cache
 		}
 	}
-	return nil, 0
-}
-
-// takeUnusedValues removes the values that directly follow last from c. end is the final one, or last.Value if
-// there is none.
-func (c *sequenceCache) takeUnusedValues(increment int64) (last catalog.SequenceState, end int64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if pending := c.pending; pending != nil {
-		c.mutex.Unlock()
-		<-pending.done // within allocationTimeout
-		c.mutex.Lock()
-	}
-	end = c.last.Value
-	for _, unused := range []*block{&c.current, &c.spare} {
-		if c.last.IsCalled && unused.count > 0 && unused.next == end+increment {
-			end, *unused = end+unused.count*increment, block{}
-		}
-	}
-	return c.last, end
+	return nil
 }
 
 // RestartSequence gives sequence, which the caller owns, a new counter with the given state.

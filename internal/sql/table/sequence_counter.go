@@ -8,7 +8,6 @@ import (
 	"spate/internal/kv"
 	"spate/internal/row"
 	"spate/internal/sql/catalog"
-	"spate/internal/sql/sqlerr"
 )
 
 func (s *Sequences) runTransaction(ctx context.Context, run func(context.Context, kv.Txn) error) error {
@@ -38,49 +37,39 @@ func getSequenceKey(index keys.IndexID, sequence *catalog.Sequence) []byte {
 
 func getCounterKey(sequence *catalog.Sequence) []byte { return getSequenceKey(counterIndex, sequence) }
 
-func readCounter(ctx context.Context, transaction kv.Txn, sequence *catalog.Sequence, mode kv.ReadMode) (catalog.SequenceState, error) {
+// listFields returns the stored fields of w, whose columns follow counterColumn.
+func (w *window) listFields() []*int64 {
+	return []*int64{&w.first, &w.rowCount, &w.stride, &w.usedWidth, &w.openedAt}
+}
+
+func readCounter(ctx context.Context, transaction kv.Txn, sequence *catalog.Sequence, mode kv.ReadMode) (counter, error) {
 	stored, err := transaction.Get(ctx, getCounterKey(sequence), kv.ReadOptions{Mode: mode})
 	if stored == nil {
-		return sequence.Initial, err
+		return counter{state: sequence.Initial}, err
 	}
-	return catalog.SequenceState{Value: row.FindField(stored, counterColumn).Integer, IsCalled: true}, err
+	result := counter{state: catalog.SequenceState{Value: row.FindField(stored, counterColumn).Integer, IsCalled: true}}
+	for index, field := range result.window.listFields() {
+		*field = row.FindField(stored, counterColumn+1+row.ColumnID(index)).Integer
+	}
+	return result, err
 }
 
-// allocateBlock takes up to size values. If no node has allocated since this one took unused, it starts
-// with those, so that a sequence used on one node has no gaps.
-func allocateBlock(ctx context.Context, transaction kv.Txn, sequence *catalog.Sequence, size int64, unused block) (block, error) {
-	state, err := readCounter(ctx, transaction, sequence, kv.Exclusive)
+// advanceCounter allocates a block, and also returns the earlier state of the counter.
+func advanceCounter(ctx context.Context, transaction kv.Txn, sequence *catalog.Sequence, request blockRequest) (counter, block, error) {
+	before, err := readCounter(ctx, transaction, sequence, kv.Exclusive)
 	if err != nil {
-		return block{}, err
+		return before, block{}, err
 	}
-	first := state.Value
-	switch {
-	case !state.IsCalled:
-	case unused.count > 0 && unused.next+(unused.count-1)*sequence.Increment == state.Value:
-		first = unused.next
-	case countSteps(sequence, state.Value) > 0:
-		first += sequence.Increment
-	case sequence.Increment > 0 && sequence.Cycles:
-		first = sequence.Minimum
-	case sequence.Cycles:
-		first = sequence.Maximum
-	case sequence.Increment > 0:
-		return block{}, sqlerr.New(sqlerr.SequenceGeneratorLimitExceeded, `nextval: reached maximum value of sequence "%s" (%d)`, sequence.Name, sequence.Maximum)
-	default:
-		return block{}, sqlerr.New(sqlerr.SequenceGeneratorLimitExceeded, `nextval: reached minimum value of sequence "%s" (%d)`, sequence.Name, sequence.Minimum)
+	after := before
+	allocated, err := after.allocateBlock(sequence, request)
+	if err != nil {
+		return before, block{}, err
 	}
-	steps := int64(min(countSteps(sequence, first), uint64(size-1)))
-	counter := row.AppendInteger(nil, counterColumn, first+steps*sequence.Increment)
-	return block{first, steps + 1}, transaction.Write(ctx, []kv.Mutation{{Key: getCounterKey(sequence), Value: counter}})
-}
-
-// countSteps returns the number of values after value within the bounds of sequence.
-func countSteps(sequence *catalog.Sequence, value int64) uint64 {
-	switch {
-	case sequence.Increment > 0 && value < sequence.Maximum:
-		return uint64(sequence.Maximum-value) / uint64(sequence.Increment)
-	case sequence.Increment < 0 && value > sequence.Minimum:
-		return uint64(value-sequence.Minimum) / uint64(-sequence.Increment)
+	encoded := row.AppendInteger(nil, counterColumn, after.state.Value)
+	if after.window.rowCount > 0 {
+		for index, field := range after.window.listFields() {
+			encoded = row.AppendInteger(encoded, counterColumn+1+row.ColumnID(index), *field)
+		}
 	}
-	return 0
+	return before, allocated, transaction.Write(ctx, []kv.Mutation{{Key: getCounterKey(sequence), Value: encoded}})
 }
