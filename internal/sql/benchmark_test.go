@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
+	"spate/internal/kv/kvtest"
 	"spate/internal/sql"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/types"
@@ -74,6 +75,10 @@ func (r *recordingTxn) GetBatch(ctx context.Context, keys [][]byte, options kv.R
 	values, err := r.Txn.GetBatch(ctx, keys, options)
 	r.calls = append(r.calls, recordedCall{name: "GetBatch" + modeNames[options.Mode], values: values})
 	return values, err
+}
+
+func (r *recordingTxn) ScanParallel(ctx context.Context, request *kv.ScanRequest, reduction *kv.Reduction, visit func([]kv.Entry) error) error {
+	return kvtest.ScanSequentially(ctx, r, request, reduction, visit)
 }
 
 func (r *recordingTxn) Scan(ctx context.Context, request *kv.ScanRequest, entries []kv.Entry) ([]kv.Entry, error) {

@@ -267,6 +267,11 @@ func (t *transaction) Scan(ctx context.Context, request *kv.ScanRequest, entries
 }
 
 func (t *transaction) ScanParallel(ctx context.Context, request *kv.ScanRequest, reduction *kv.Reduction, visit func([]kv.Entry) error) error {
+	return ScanSequentially(ctx, t, request, reduction, visit)
+}
+
+// ScanSequentially implements kv.Txn.ScanParallel with t.Scan.
+func ScanSequentially(ctx context.Context, t kv.Txn, request *kv.ScanRequest, reduction *kv.Reduction, visit func([]kv.Entry) error) error {
 	for !request.Span.IsEmpty() {
 		entries, err := t.Scan(ctx, request, nil)
 		if err != nil {
