@@ -230,6 +230,9 @@ func parseDateTime(t *Type, text string, environment Environment) (Value, error)
 	days := GetDayNumber(p.year, time.Month(p.month), p.day)
 	switch t.OID {
 	case Time.OID:
+		if p.zone != nil && !p.hasDate() && !hasFixedOffset(p.zone) {
+			return Null, errTimeSyntax
+		}
 		return NewInt(p.clock), nil
 	case Date.OID:
 		return MakeDate(days)
@@ -240,6 +243,11 @@ func parseDateTime(t *Type, text string, environment Environment) (Value, error)
 		p.zone = GetTimeZone(environment)
 	}
 	return MakeZonedTimestamp(days, p.clock, p.zone)
+}
+
+func hasFixedOffset(zone *time.Location) bool {
+	start, end := time.Unix(0, 0).In(zone).ZoneBounds()
+	return start.IsZero() && end.IsZero()
 }
 
 func (p *dateTimeParser) hasDate() bool { return p.fields&dateFields == dateFields }
