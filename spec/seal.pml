@@ -5,6 +5,7 @@
 // variant NO_PREFIX_DURABILITY violates acknowledged_is_replayed
 // variant NO_SEAL violates acknowledged_is_replayed
 // variant NO_COMPLETE_PROBE violates log_is_readable
+// variant NO_DURABLE_SKIP violates log_is_readable
 // variant NO_PROBE_FROM_TRUNCATION violates acknowledged_is_replayed
 // variant NO_FROZEN_TRUNCATION violates acknowledged_is_replayed
 // variant NO_RECORDED_TRUNCATION violates log_is_readable
@@ -35,7 +36,7 @@
 // Assertion names. They stay false, and only label the verifier's message.
 bool acknowledged_is_replayed, log_is_readable, checkpoint_is_in_log;
 
-byte slot[SLOT_COUNT];
+byte slot[SLOT_COUNT], header_durable_count[WRITE_COUNT];
 
 // The writer. stored_mask holds the slots in flight whose PUT is known to have succeeded.
 byte started_count, durable_count, stored_mask, written_checkpoint;
@@ -102,7 +103,7 @@ inline probe_slot(offset) {
 
 active proctype Writer() {
   do
-  :: d_step { started_count < WRITE_COUNT && started_count - durable_count < WINDOW -> started_count++ }
+  :: d_step { started_count < WRITE_COUNT && started_count - durable_count < WINDOW -> header_durable_count[started_count] = durable_count; started_count++ }
   :: d_step {
        stored_mask & BIT(durable_count) ->
        stored_mask = stored_mask & ~BIT(durable_count); durable_count++;
@@ -161,6 +162,19 @@ active [2] proctype Controllers() {
   :: d_step { CAN_UPDATE && C.view.state == SERVING -> C.view.state = SEALING; update_cluster(); start_probe() }
   :: d_step { C.view.state == SEALING && !(C.probed_mask & 1) -> probe_slot(0) }
   :: d_step { C.view.state == SEALING && !(C.probed_mask & 2) -> probe_slot(1) }
+  // A spread probe. Its seal is no end of the log, and its data allow a skip only to the DurableCount in the header.
+  :: d_step {
+       C.view.state == SEALING && C.probed_mask == 0 && C.cursor + PROBE_WIDTH < WRITE_COUNT ->
+       if
+       :: slot[C.cursor + PROBE_WIDTH] == EMPTY -> slot[C.cursor + PROBE_WIDTH] = SEAL
+#ifdef NO_DURABLE_SKIP
+       :: slot[C.cursor + PROBE_WIDTH] == DATA -> C.cursor = C.cursor + PROBE_WIDTH
+#else
+       :: slot[C.cursor + PROBE_WIDTH] == DATA -> C.cursor = header_durable_count[C.cursor + PROBE_WIDTH]
+#endif
+       :: else
+       fi
+     }
   :: d_step { C.view.state == SEALING && IS_PROBE_DONE && C.seal_mask == 0 -> C.cursor = C.cursor + PROBE_WIDTH; C.probed_mask = 0 }
   :: d_step {
        CAN_UPDATE && C.view.state == SEALING && IS_PROBE_DONE && C.seal_mask != 0 ->

@@ -97,6 +97,9 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 	}
 	clock.Observe(response.Clock)
 	n.adaptToLoad(heartbeat)
+	if err := n.checkHistory(n.cluster.GetView()); err != nil {
+		n.stop(err)
+	}
 	if response.IsFenced || n.cluster.GetView().IsFenced(n.ID) {
 		log.StartProof() // only storage can fence the node, so an idle one must write to find out
 	}

@@ -122,6 +122,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 
 	clock := hlc.NewClock(config.ReadWallClock)
 	log := wal.NewLog(n.Store, n.ID, clock, cmp.Or(config.SlotInterval, wal.DefaultSlotInterval))
+	log.CheckHistory = n.checkStoredHistory
 	n.Engine = txn.NewEngine(n.ctx, txn.Config{
 		Node: n.ID, Clock: clock, Log: log, Cluster: n.cluster, Pool: pool, Seed: config.Seed, Fail: n.stop,
 		Files:               partition.NewStore(n.Store, n.ID, config.MemoryBytes/cacheDivisor),

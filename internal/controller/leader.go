@@ -87,7 +87,7 @@ func (p *process) lead(ctx context.Context, failedTerm uint64) error {
 		func() { runPeriodically(ctx, tickInterval, l.detectFailures) },
 		func() { runPeriodically(ctx, time.Second, l.recordLoadPoint) },
 		func() { collector.Run(ctx, l.newCollectorConfig()) },
-		l.runWitnessKeeper, l.runReconciler, l.runRetention, l.runBalancer, l.runSizeSplitter,
+		l.runWitnessKeeper, l.runReconciler, l.runRetention, l.runStoreChecks, l.runBalancer, l.runSizeSplitter,
 	} {
 		l.background.Go(run)
 	}

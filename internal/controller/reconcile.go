@@ -237,6 +237,9 @@ func (l *leader) seal(view *cluster.View, key taskKey) error {
 	if node.GetState() != cluster.NodeState_SEALING {
 		return nil
 	}
+	if err := l.checkAtomicity(); err != nil {
+		return err
+	}
 	end, err := wal.Seal(l.ctx, l.Store, node.Id, max(l.monitor.getHealth(node.Id).durableSlot, node.Checkpoint.GetReplaySlot()))
 	if err != nil {
 		return err

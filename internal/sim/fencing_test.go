@@ -28,6 +28,7 @@ func TestOldOwnerWakesAfterItsLogIsCollected(t *testing.T) {
 		_, err := s.Store.Head(s.ctx, layout.Slot.Name(old.ID, old.GetDurableSlot()-1))
 		require.ErrorIs(t, err, objstore.ErrNotFound, "the last slot of the old owner")
 
+		s.holdViews(old.Process) // Only the seal may stop it.
 		old.Process.Resume()
 		require.ErrorIs(t, commit.wait(t), kv.ErrInDoubt)
 		require.ErrorIs(t, old.Wait(), wal.ErrFenced)

@@ -27,6 +27,8 @@ const (
 	LeaseDuration = hlc.Timestamp(300 * time.Millisecond)
 	// window is the most slots in flight. Seal relies on it.
 	window = 24
+	// historyCheckGap is the time between two slots from which the second needs Log.CheckHistory.
+	historyCheckGap = hlc.Timestamp(5 * time.Second)
 )
 
 // ErrFenced reports that storage rejected a slot because a seal occupies it.
@@ -60,6 +62,10 @@ type pendingSlot struct {
 
 // Log is the writer of one node's log.
 type Log struct {
+	// CheckHistory, if set before Run, fails if storage shows that this log has already advanced further. A machine that
+	// was reverted to a memory snapshot would otherwise create slots that the collector has deleted.
+	CheckHistory func(context.Context) error
+
 	store objstore.Store
 	node  uint64
 	clock *hlc.Clock
@@ -241,6 +247,7 @@ func (l *Log) GetStall() time.Duration {
 func (l *Log) Run(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	var previousClock hlc.Timestamp
 	for ctx.Err() == nil {
 		select {
 		case <-l.wake:
@@ -251,12 +258,14 @@ func (l *Log) Run(ctx context.Context) error {
 			if slot == nil {
 				break
 			}
-			go func() {
-				if err := l.storeSlot(ctx, slot); err != nil {
-					fail(err)
-				}
-			}()
-			time.Sleep(interval)
+			if l.CheckHistory != nil && slot.clock-previousClock >= historyCheckGap {
+				// The next slot waits too, because it could extend the log of the other history.
+				l.storeSlot(ctx, slot, l.createSlotAndCheckHistory, fail)
+			} else {
+				go l.storeSlot(ctx, slot, l.createSlot, fail)
+			}
+			previousClock = slot.clock
+			time.Sleep(interval - time.Since(slot.startedAt))
 		}
 	}
 	l.mu.Lock()
@@ -275,20 +284,36 @@ func (l *Log) closeSlot() (*pendingSlot, time.Duration) {
 	}
 	slot := l.getOpenSlot()
 	slot.clock, slot.startedAt, l.isRequested = l.clock.Now(), time.Now(), false
-	slot.data[0] = dataSlot
-	binary.LittleEndian.PutUint64(slot.data[1:], slot.clock)
-	binary.LittleEndian.PutUint64(slot.data[9:], slot.clock+LeaseDuration)
+	encodeHeader(slot.data, slot.clock, l.durableSlot.Load())
 	l.openSlot(slot.index+1, len(slot.data)*5/4)
 	return slot, l.pacer.closeSlot(slot.startedAt)
 }
 
-func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot) error {
+func (l *Log) createSlot(ctx context.Context, slot *pendingSlot) error {
 	name := layout.Slot.Name(l.node, slot.index)
 	existing, err := objstore.Create(ctx, l.store, name, layout.Wrap(name, slot.data))
 	if err != nil {
 		return fmt.Errorf("write slot %s: %w", name, err)
 	} else if existing != nil {
 		return fmt.Errorf("write slot %s: %w", name, ErrFenced)
+	}
+	return nil
+}
+
+func (l *Log) createSlotAndCheckHistory(ctx context.Context, slot *pendingSlot) error {
+	historyErr := make(chan error, 1)
+	go func() { historyErr <- l.CheckHistory(ctx) }()
+	if err := l.createSlot(ctx, slot); err != nil {
+		return err
+	}
+	return <-historyErr
+}
+
+// storeSlot runs create, and then either finishes the slots that have become durable or calls fail.
+func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot, create func(context.Context, *pendingSlot) error, fail func(error)) {
+	if err := create(ctx, slot); err != nil {
+		fail(err)
+		return
 	}
 	l.mu.Lock()
 	slot.isStored = true
@@ -305,7 +330,6 @@ func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot) error {
 	}
 	l.mu.Unlock()
 	finishSlots(durable, nil)
-	return nil
 }
 
 func finishSlots(slots []*pendingSlot, err error) {

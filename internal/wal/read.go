@@ -19,26 +19,35 @@ const readAhead = 256
 // ErrMissingSlot reports a slot below the recorded end that is absent or a seal (I3).
 var ErrMissingSlot = errors.New("log slot below the recorded end holds no data")
 
+// ErrLostSlot reports that storage no longer has a slot that a later one shows to have been durable.
+var ErrLostSlot = errors.New("object storage has lost a log slot with acknowledged commits")
+
+func newLostSlotError(node, index uint64, later *Slot) error {
+	return fmt.Errorf("%w: %s is gone, although %s shows that it was durable; restore that object, or restore a backup",
+		ErrLostSlot, layout.Slot.Name(node, index), layout.Slot.Name(node, later.Index))
+}
+
+type readResult struct {
+	slot *Slot
+	err  error
+}
+
 // Read calls visit for the slots from first up to end, in order.
 func Read(ctx context.Context, store objstore.Store, node, first, end uint64, visit func(*Slot) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type result struct {
-		slot *Slot
-		err  error
-	}
-	var queue []chan result
+	var queue []chan readResult
 	depth := readAhead
 	if end == UnknownEnd {
-		depth = 1 // grows with each slot found, so that a short tail costs few requests
+		depth = 2 // grows with each slot found, so that a short tail costs few requests
 	}
 	for index, next := first, first; index < end; index++ {
 		for ; next < end && len(queue) < depth; next++ {
-			fetched := make(chan result, 1)
+			fetched := make(chan readResult, 1)
 			queue = append(queue, fetched)
 			go func(index uint64) {
 				slot, err := readSlot(ctx, store, node, index)
-				fetched <- result{slot, err}
+				fetched <- readResult{slot, err}
 			}(next)
 		}
 		head := <-queue[0]
@@ -47,13 +56,29 @@ func Read(ctx context.Context, store objstore.Store, node, first, end uint64, vi
 		case head.err != nil:
 			return head.err
 		case head.slot == nil && end == UnknownEnd:
-			return nil
+			return checkEnd(ctx, store, node, index, queue)
 		case head.slot == nil:
 			return fmt.Errorf("%w: node %d, slot %d, end %d", ErrMissingSlot, node, index, end)
 		}
 		if err := visit(head.slot); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkEnd returns ErrLostSlot if one of the later slots shows that the log does not end at index.
+func checkEnd(ctx context.Context, store objstore.Store, node, index uint64, later []chan readResult) error {
+	for _, fetched := range later {
+		result := <-fetched
+		if result.slot == nil || result.slot.DurableCount <= index {
+			continue
+		}
+		slot, err := readSlot(ctx, store, node, index) // A live writer may have created it after the first read.
+		if slot == nil && err == nil {
+			return newLostSlotError(node, index, result.slot)
+		}
+		return err
 	}
 	return nil
 }

@@ -10,32 +10,62 @@ import (
 	"spate/internal/objstore"
 )
 
+// probeCount is the number of slots that one round of Seal tries to occupy.
+const probeCount = 2 * window
+
 // Seal fences the log of node and returns the index of its lowest seal (I2). The node must be marked
 // as sealing first, and every slot below first must have held data.
+//
+// A live writer can fill consecutive slots as fast as Seal finds them occupied. So after a round without a seal,
+// the probes spread out until one lands ahead of the writer, and then close in again. See journal/sealing.md.
 func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end uint64, err error) {
-	// A writer has at most window slots in flight, so a probe of twice as many overtakes it.
-	for ; ; first += 2 * window {
-		isSeal := make([]bool, 2*window)
-		group, groupCtx := errgroup.WithContext(ctx)
-		for offset := range isSeal {
-			group.Go(func() error {
-				index := first + uint64(offset)
-				name := layout.Slot.Name(node, index)
-				existing, err := objstore.Create(groupCtx, store, name, encodeSeal(name))
-				isSeal[offset] = existing == nil
-				if existing != nil {
-					var slot *Slot
-					slot, err = decodeSlot(node, index, existing)
-					isSeal[offset] = slot == nil
-				}
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
+	for stride := uint64(1); ; {
+		slots, err := createSeals(ctx, store, node, first, stride)
+		if err != nil {
 			return 0, err
 		}
-		if offset := slices.Index(isSeal, true); offset >= 0 {
-			return first + uint64(offset), nil
+		sealOffset := slices.Index(slots, nil)
+		if sealOffset < 0 {
+			first = max(first, slots[probeCount-1].DurableCount)
+			stride *= window
+			continue
+		}
+		end = first + uint64(sealOffset)*stride
+		if err := checkNotDurable(node, end, slots); err != nil {
+			return 0, err
+		}
+		if stride == 1 || sealOffset == 0 {
+			return end, nil
+		}
+		first = max(first, slots[sealOffset-1].DurableCount)
+		stride = (end - first + probeCount - 2) / (probeCount - 1) // The last probe is at or after end.
+	}
+}
+
+// createSeals tries to seal probeCount slots that lie stride apart. It returns their contents, nil for a seal.
+func createSeals(ctx context.Context, store objstore.Store, node, first, stride uint64) ([]*Slot, error) {
+	slots := make([]*Slot, probeCount)
+	group, ctx := errgroup.WithContext(ctx)
+	for offset := range slots {
+		group.Go(func() error {
+			index := first + uint64(offset)*stride
+			name := layout.Slot.Name(node, index)
+			existing, err := objstore.Create(ctx, store, name, encodeSeal(name))
+			if existing != nil {
+				slots[offset], err = decodeSlot(node, index, existing)
+			}
+			return err
+		})
+	}
+	return slots, group.Wait()
+}
+
+// checkNotDurable returns ErrLostSlot if one of slots shows that the slot at end, which now holds a seal, was durable.
+func checkNotDurable(node, end uint64, slots []*Slot) error {
+	for _, slot := range slots {
+		if slot != nil && slot.DurableCount > end {
+			return newLostSlotError(node, end, slot)
 		}
 	}
+	return nil
 }

@@ -8,19 +8,26 @@ import (
 	"spate/internal/layout"
 )
 
-// A data slot is the byte dataSlot, the clock and the lease (8 bytes each), then its records, each a
-// stamp (8 bytes), a length (4 bytes) and a payload. A seal is the single byte sealSlot.
+// A data slot is the byte dataSlot, then the clock, the lease and Slot.DurableCount (8 bytes each), then its records,
+// each a stamp (8 bytes), a length (4 bytes) and a payload. A version1DataSlot has no DurableCount. A seal is the
+// single byte sealSlot.
 const (
-	dataSlot byte = iota
+	version1DataSlot byte = iota
 	sealSlot
+	dataSlot
 
-	slotHeaderLength   = 17
-	recordHeaderLength = 12
+	version1HeaderLength = 17
+	slotHeaderLength     = 25
+	recordHeaderLength   = 12
+	// version1Window is the most slots that a writer of version1DataSlot had in flight.
+	version1Window = 24
 )
 
 // Slot is a decoded data slot.
 type Slot struct {
 	Index uint64
+	// DurableCount is the number of slots that were durable when this one was closed.
+	DurableCount uint64
 	// Clock is above the stamps of the slot's records. Lease bounds the timestamps that the node served.
 	Clock, Lease hlc.Timestamp
 	Records      []Record
@@ -32,6 +39,14 @@ type Record struct {
 	Payload []byte
 }
 
+// encodeHeader fills the first slotHeaderLength bytes of data.
+func encodeHeader(data []byte, clock hlc.Timestamp, durableCount uint64) {
+	data[0] = dataSlot
+	binary.LittleEndian.PutUint64(data[1:], clock)
+	binary.LittleEndian.PutUint64(data[9:], clock+LeaseDuration)
+	binary.LittleEndian.PutUint64(data[17:], durableCount)
+}
+
 func encodeSeal(name string) []byte { return layout.Wrap(name, []byte{sealSlot}) }
 
 // decodeSlot returns nil for a seal.
@@ -41,11 +56,17 @@ func decodeSlot(node, index uint64, object []byte) (*Slot, error) {
 	if err != nil || len(data) == 1 && data[0] == sealSlot {
 		return nil, err
 	}
-	if len(data) < slotHeaderLength || data[0] != dataSlot {
+	slot, header := &Slot{Index: index}, data
+	switch {
+	case len(header) >= slotHeaderLength && header[0] == dataSlot:
+		slot.DurableCount, data = binary.LittleEndian.Uint64(header[17:]), data[slotHeaderLength:]
+	case len(header) >= version1HeaderLength && header[0] == version1DataSlot:
+		slot.DurableCount, data = max(index+1, version1Window)-version1Window, data[version1HeaderLength:]
+	default:
 		return nil, fmt.Errorf("%w: invalid slot header in %s", layout.ErrCorrupt, name)
 	}
-	slot := &Slot{Index: index, Clock: binary.LittleEndian.Uint64(data[1:]), Lease: binary.LittleEndian.Uint64(data[9:])}
-	for data = data[slotHeaderLength:]; len(data) >= recordHeaderLength; {
+	slot.Clock, slot.Lease = binary.LittleEndian.Uint64(header[1:]), binary.LittleEndian.Uint64(header[9:])
+	for len(data) >= recordHeaderLength {
 		end := recordHeaderLength + int(binary.LittleEndian.Uint32(data[8:]))
 		if end > len(data) {
 			break

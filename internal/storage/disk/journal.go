@@ -111,7 +111,14 @@ func (j *Journal) replaySegment(number uint32, visit func([]byte, Location) erro
 		return false, err
 	}
 	defer file.Close()
-	// A killed process leaves records that are readable and not yet durable.
+	// A killed process leaves records that are readable and not yet durable. After a failed fsync, Linux even marks
+	// their pages as clean, so that only another write makes them durable. A writer stops at its first error.
+	if j.sizes[number+1] == 0 {
+		contents := io.NewSectionReader(file, 0, j.sizes[number])
+		if _, err := io.CopyBuffer(io.NewOffsetWriter(file, 0), contents, make([]byte, writeChunkSize)); err != nil {
+			return false, err
+		}
+	}
 	if err := file.SyncData(); err != nil {
 		return false, err
 	}

@@ -1,0 +1,37 @@
+package controller
+
+import (
+	"time"
+
+	"spate/internal/ctxtime"
+	"spate/internal/objstore"
+)
+
+const (
+	// storeReportInterval is the time between two log messages about a store that can lose data.
+	storeReportInterval = 10 * time.Second
+	// atomicityCheckInterval is the time between two routine races of conditional creates.
+	atomicityCheckInterval = 10 * time.Minute
+)
+
+// runStoreChecks reports a store that has become unsafe. Every seal is preceded by a race of its own, so the routine
+// ones only warn earlier, and an idle cluster is spared their PUTs.
+func (l *leader) runStoreChecks() {
+	checkedAt, previousVersion := time.Now(), uint64(0)
+	for ctxtime.Sleep(l.ctx, storeReportInterval) {
+		version := l.client.GetView().Version
+		if version != previousVersion && time.Since(checkedAt) >= atomicityCheckInterval {
+			checkedAt = time.Now()
+			_ = l.checkAtomicity() // CheckSafety reports a violation
+		}
+		previousVersion = version
+		if err := objstore.NewReliable(l.Store).CheckSafety(); err != nil {
+			l.Logger.Error("object storage is unsafe", "error", err)
+		}
+	}
+}
+
+// checkAtomicity fails if a seal could replace a slot that its writer creates at the same time.
+func (l *leader) checkAtomicity() error {
+	return objstore.NewReliable(l.Store).CheckAtomicity(l.ctx)
+}

@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/cluster"
+	"spate/internal/hlc"
+	"spate/internal/kv"
+	"spate/internal/layout"
+	"spate/internal/objstore"
+	"spate/internal/objstore/memstore"
+	"spate/internal/wal"
+)
+
+// appendEmptySlots continues the log of a paused node, as the node itself did before its machine was reverted.
+func (s *scenario) appendEmptySlots(node *Node, count uint64) {
+	source := memstore.New(memstore.Options{})
+	log := wal.NewLog(source, node.ID, hlc.NewClock(time.Now), time.Nanosecond)
+	go func() { _ = log.Run(s.ctx) }()
+	for index := range node.GetDurableSlot() + count {
+		proof, _ := log.StartProof()
+		require.NoError(s.t, log.Wait(s.ctx, wal.Barrier{Stamp: proof}))
+		name := layout.Slot.Name(node.ID, index)
+		data, _, err := source.Get(s.ctx, name)
+		require.NoError(s.t, err)
+		if index >= node.GetDurableSlot() {
+			go func() { _, _ = s.Store.Put(s.ctx, name, data, objstore.Condition{IfAbsent: true}) }()
+		}
+	}
+}
+
+// revertOwner returns the owner of account 0, paused at a slot that lies below its seal and has been collected.
+func (s *scenario) revertOwner(stopsClock bool) *Node {
+	old := s.nodes[0]
+	old.Process.Pause(stopsClock)
+	s.appendEmptySlots(old, 100)
+	s.waitForOwner(0, old)
+	s.write(0, 2)
+	s.waitForRemoval(old)
+	_, err := s.Store.Head(s.ctx, layout.Slot.Name(old.ID, old.GetDurableSlot()))
+	require.ErrorIs(s.t, err, objstore.ErrNotFound, "the next slot of the old owner")
+	return old
+}
+
+// holdViews keeps process from learning newer versions of the cluster state, until the breakpoint is released.
+func (s *scenario) holdViews(process *Process) *breakpoint {
+	process.SetTwoWayCuts(s.ListControllers(), true)
+	return s.holdRequests(func(p *Process, request memstore.Request) bool {
+		return p == process && request.Name == cluster.RootName
+	})
+}
+
+func TestRevertedNodeAcknowledgesNothingBelowItsSeal(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		time.Sleep(2 * time.Second) // The last checkpoint, which starts a slot, is written.
+		late := s.begin(s.nodes[0]).put(0, 99)
+		old := s.revertOwner(false)
+		views := s.holdViews(old.Process)
+		old.Process.Resume()
+		commit := startCall(late.commit)
+		commit.requireBlocked(t)
+		views.release()
+		require.ErrorIs(t, commit.wait(t), kv.ErrInDoubt)
+		s.requireDurableAmounts(2)
+	})
+}
+
+func TestRevertedNodeWithStoppedClockExits(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		old := s.revertOwner(true)
+		old.Process.Resume()
+		time.Sleep(time.Second)
+		require.True(t, old.Process.IsDead())
+		require.ErrorIs(t, old.Wait(), wal.ErrFenced)
+	})
+}
+
+func TestLostSlotStopsRecoveryUntilItIsRestored(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		old := s.nodes[0]
+		for _, controller := range s.ListControllers() {
+			controller.Kill(false)
+		}
+		name := layout.Slot.Name(old.ID, old.GetDurableSlot()+1)
+		for amount := range int64(5) {
+			require.NoError(t, s.begin(old).put(0, amount).commit())
+		}
+		old.Process.Kill(false)
+		data, _, err := s.Store.Get(s.ctx, name)
+		require.NoError(t, err)
+		require.NoError(t, s.Store.Delete(s.ctx, []string{name}))
+
+		s.StartController()
+		time.Sleep(15 * time.Second)
+		require.Equal(t, cluster.NodeState_SEALING, s.getView().GetNode(old.ID).GetState())
+		putObjects(t, s.Store, map[string][]byte{name: data})
+		s.requireAmounts(4)
+	})
+}
+
+func TestNoSealIsWrittenAfterStoreLosesAtomicity(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		options := StoreOptions
+		options.ChecksAbsenceEarly = true
+		s.Store.SetOptions(options)
+		seals := s.recordRequests(matchObjects(s.getActiveController(), objstore.OpPut, layout.Slot, memstore.BeforeEffect))
+		s.nodes[0].Process.SetTwoWayCuts(s.ListControllers(), true)
+		s.waitForState(s.nodes[0], cluster.NodeState_SEALING)
+		time.Sleep(10 * time.Second)
+		require.Empty(t, seals.listHits())
+	})
+}
