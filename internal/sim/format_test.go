@@ -265,17 +265,22 @@ func requireFormats(t *testing.T, objects map[string][]byte, formats string) {
 	}
 }
 
+func readArchive(t *testing.T, path string) storeArchive {
+	compressed, err := os.ReadFile(path)
+	require.NoError(t, err)
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	require.NoError(t, err)
+	var archive storeArchive
+	require.NoError(t, json.NewDecoder(reader).Decode(&archive))
+	return archive
+}
+
 func TestStoresOfEarlierBuildsOpen(t *testing.T) {
 	paths, err := filepath.Glob("testdata/stores/*.json.gz")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
-		compressed, err := os.ReadFile(path)
-		require.NoError(t, err)
-		reader, err := gzip.NewReader(bytes.NewReader(compressed))
-		require.NoError(t, err)
-		var archive storeArchive
-		require.NoError(t, json.NewDecoder(reader).Decode(&archive))
+		archive := readArchive(t, path)
 		requireResults := func(t *testing.T, client *sqlClient) {
 			for query, expected := range archive.Results {
 				require.Equal(t, expected, queryText(client, query), query)

@@ -38,7 +38,7 @@ func matchKeyword(template string) (keyword, spelling string) {
 	for _, keyword := range templateKeywords {
 		spelling = template[:min(len(keyword), len(template))]
 		isName := keyword == "DAY" || keyword == "DY" || strings.HasPrefix(keyword, "MON")
-		if spelling == keyword || spelling == types.FoldCase(keyword) || isName && spelling == capitalizeWords(keyword) {
+		if spelling == keyword || spelling == types.FoldCase(keyword) || isName && spelling == getASCIILocale().capitalizeWords(keyword) {
 			return keyword, spelling
 		}
 	}
@@ -225,10 +225,10 @@ func matchCase(text, example string) string {
 	switch example {
 	case types.FoldCase(example):
 		return types.FoldCase(text)
-	case convertToUpper(example):
-		return convertToUpper(text)
+	case strings.ToUpper(example):
+		return strings.ToUpper(text)
 	}
-	return capitalizeWords(text)
+	return getASCIILocale().capitalizeWords(text)
 }
 
 var romanMonths = strings.Fields("I II III IV V VI VII VIII IX X XI XII")

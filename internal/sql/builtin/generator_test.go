@@ -267,6 +267,9 @@ var composedCalls = []struct {
 	{"~ regexp_match regexp_count regexp_split_to_array", "text text", [][]string{
 		splitSamples("a¦b¦ab¦c¦ "), splitSamples(`a¦b¦.¦a*¦b+¦c?¦.*¦.+?¦(a|ab)¦(b*)¦(c|bc)?¦(a)+¦[ab]{1,2}¦(.*)¦(a?)¦|¦^¦$¦\y¦(?:a|b)*`),
 	}},
+	{"regexp_split_to_array", "text text", [][]string{
+		splitSamples("a¦é¦É¦ǅ¦ ¦٣¦«¦_"), splitSamples(`(?i)é¦(?i)[à-ǆ]¦a¦\y¦\Y¦\w¦\W+¦\d¦[^[:upper:]]¦[[:punct:]]`),
+	}},
 	{"~~", "text text", [][]string{splitSamples("a¦b¦é¦%"), splitSamples(`a¦b¦%¦_¦\%`)}},
 	{"to_char", "numeric text", [][]string{nil, splitSamples("9¦99¦0¦,¦.9¦.00¦FM9¦FM0")}},
 	{"to_char", "timestamptz text", [][]string{nil, splitSamples(`FM¦YYYY¦Mon¦DD¦th¦HH¦MI¦MS¦ ¦"¦OF¦IW¦D¦Y¦AM¦CC¦T`)}},

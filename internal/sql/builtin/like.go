@@ -14,7 +14,8 @@ func init() {
 			return matchLike(session, text.Text(), pattern.Text(), getCharacterLength)
 		})
 		defineWithNegation("~~*"+operands, func(session Session, text, pattern value) (value, error) {
-			return matchLike(session, types.FoldCase(text.Text()), types.FoldCase(pattern.Text()), getCharacterLength)
+			l := getLocale(session)
+			return matchLike(session, l.convertToLower(text.Text()), l.convertToLower(pattern.Text()), getCharacterLength)
 		})
 	}
 	defineWithNegation("~~(bytea, bytea) bool", func(session Session, text, pattern value) (value, error) {

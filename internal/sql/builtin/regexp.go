@@ -39,11 +39,11 @@ func init() {
 }
 
 func matchPattern(session Session, text, source value, flags string) (value, error) {
-	compiled, err := compilePattern(source.Text(), flags)
+	compiled, err := compilePattern(patternKey{source.Text(), flags, getLocale(session), isASCII(text.Text())})
 	if err != nil {
 		return null, err
 	}
-	if reader := newCancellableReader(session, compiled.Regexp, text.Text()); reader != nil {
+	if reader := compiled.newReader(session, compiled.Regexp, text.Text()); reader != nil {
 		isMatch := compiled.MatchReader(reader)
 		return types.NewBool(isMatch), reader.steps.err
 	}
@@ -84,7 +84,7 @@ func (s search) findMatches() ([][]int, error) {
 	if !s.start.IsNull() && s.start.Int() <= 0 {
 		return nil, newPatternArgumentError("start", s.start.Int())
 	}
-	compiled, err := compilePattern(s.source, s.flags)
+	compiled, err := compilePattern(patternKey{s.source, s.flags, getLocale(s.session), isASCII(s.text)})
 	switch {
 	case err != nil:
 		return nil, err

@@ -21,40 +21,49 @@ type pattern struct {
 	// continuation matches one character and then the pattern, so that anchors and word boundaries see what
 	// precedes a search that starts inside the text. Group 1 is the match.
 	continuation *regexp.Regexp
+	// alphabet is nil, or translates the text for both expressions.
+	alphabet *alphabet
 	// hasDefinedExtent is false if the engines agree on whether there is a match, but not on where it ends.
 	// hasDefinedGroups is false if they may disagree on the captured groups.
 	hasDefinedExtent, hasDefinedGroups bool
 }
 
-type patternKey struct{ source, flags string }
+type patternKey struct {
+	source, flags string
+	locale        *locale
+	// isTextASCII lets the pattern omit the rest of each character class, which is far larger.
+	isTextASCII bool
+}
 
 var getPatternCache = sync.OnceValue(func() *otter.Cache[patternKey, *pattern] {
-	return otter.Must(&otter.Options[patternKey, *pattern]{MaximumSize: 256})
+	return otter.Must(&otter.Options[patternKey, *pattern]{
+		MaximumWeight: 256 * patternWeight,
+		Weigher:       func(_ patternKey, p *pattern) uint32 { return uint32(patternWeight + len(p.String())) },
+	})
 })
 
-const maxPatternBytes = 64 << 10
+const (
+	maxPatternBytes = 64 << 10
+	// maxTranslatedBytes bounds a pattern with its character classes expanded.
+	maxTranslatedBytes = 4 << 20
+	// patternWeight is the fixed cost of a cached pattern, in bytes of translated text.
+	patternWeight = 16 << 10
+)
 
 // compilePattern accepts the flags of PostgreSQL's functions, except g.
-func compilePattern(source, flags string) (*pattern, error) {
-	if cached, ok := getPatternCache().GetIfPresent(patternKey{source, flags}); ok {
+func compilePattern(key patternKey) (*pattern, error) {
+	if cached, ok := getPatternCache().GetIfPresent(key); ok {
 		return cached, nil
 	}
-	if len(source) > maxPatternBytes {
+	if len(key.source) > maxPatternBytes {
 		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "regular expression exceeds the limit of %d bytes", maxPatternBytes)
 	}
-	translated, err := translatePattern(source, flags)
+	translated, err := translatePattern(key)
 	if err != nil {
 		return nil, err
 	}
 	tree, err := syntax.Parse(translated, syntax.Perl)
 	if err != nil {
-		return nil, convertPatternError(err)
-	}
-	compiled := new(pattern)
-	if compiled.Regexp, err = regexp.Compile(translated); err != nil {
-		return nil, convertPatternError(err)
-	}
-	if compiled.continuation, err = regexp.Compile("(?s:.)(" + translated + ")"); err != nil {
 		return nil, convertPatternError(err)
 	}
 	// PostgreSQL takes the longest match, or the shortest if the first quantifier is lazy. Go's rule for
@@ -63,24 +72,41 @@ func compilePattern(source, flags string) (*pattern, error) {
 	hasGreedy := containsNode(tree, func(node *syntax.Regexp) bool {
 		return node.Op == syntax.OpAlternate || isRepetition(node) && node.Flags&syntax.NonGreedy == 0
 	})
+	compiled := new(pattern)
+	compiled.hasDefinedExtent = !hasLazy || !hasGreedy
+	compiled.hasDefinedGroups = tree.MaxCap() == 0 || !containsNode(tree, isAmbiguousGroup) && !containsNode(tree, isAmbiguousChoice)
+	if !key.isTextASCII && containsNode(tree, isWordBoundary) {
+		compiled.alphabet, err = replaceAlphabet(tree, key.locale.classes["word"])
+		if err != nil {
+			return nil, err
+		}
+		translated = tree.String()
+	}
+	compiled.Regexp, err = regexp.Compile(translated)
+	if err != nil {
+		return nil, convertPatternError(err)
+	}
+	compiled.continuation, err = regexp.Compile("(?s:.)(" + translated + ")")
+	if err != nil {
+		return nil, convertPatternError(err)
+	}
 	if !hasLazy {
 		compiled.Longest()
 		compiled.continuation.Longest()
 	}
-	compiled.hasDefinedExtent = !hasLazy || !hasGreedy
-	compiled.hasDefinedGroups = tree.MaxCap() == 0 || !containsNode(tree, isAmbiguousGroup) && !containsNode(tree, isAmbiguousChoice)
-	getPatternCache().Set(patternKey{strings.Clone(source), strings.Clone(flags)}, compiled)
+	key.source, key.flags = strings.Clone(key.source), strings.Clone(key.flags)
+	getPatternCache().Set(key, compiled)
 	return compiled, nil
 }
 
 // findMatch returns the offsets of the first match that starts at or after offset, and of its groups.
 func (p *pattern) findMatch(session Session, text string, offset int) ([]int, error) {
 	if offset == 0 {
-		return findSubmatches(session, p.Regexp, text)
+		return p.findSubmatches(session, p.Regexp, text)
 	}
 	_, previousLength := utf8.DecodeLastRuneInString(text[:offset])
 	offset -= previousLength
-	match, err := findSubmatches(session, p.continuation, text[offset:])
+	match, err := p.findSubmatches(session, p.continuation, text[offset:])
 	if match == nil {
 		return nil, err
 	}
@@ -92,8 +118,8 @@ func (p *pattern) findMatch(session Session, text string, offset int) ([]int, er
 	return match[2:], err
 }
 
-func findSubmatches(session Session, expression *regexp.Regexp, text string) ([]int, error) {
-	if reader := newCancellableReader(session, expression, text); reader != nil {
+func (p *pattern) findSubmatches(session Session, expression *regexp.Regexp, text string) ([]int, error) {
+	if reader := p.newReader(session, expression, text); reader != nil {
 		match := expression.FindReaderSubmatchIndex(reader)
 		return match, reader.steps.err
 	}
@@ -106,22 +132,27 @@ type cancellableReader struct {
 	steps stepCounter
 	// runeCost estimates the steps that one character takes.
 	runeCost int
+	alphabet *alphabet
 }
 
-// newCancellableReader returns nil if the search is short, because a search in a string is faster.
-func newCancellableReader(session Session, expression *regexp.Regexp, text string) *cancellableReader {
+// newReader returns nil if the search is short and needs no alphabet, because a search in a string is faster.
+func (p *pattern) newReader(session Session, expression *regexp.Regexp, text string) *cancellableReader {
 	runeCost := 1 + len(expression.String())
-	if len(text)*runeCost < 16*cancellationInterval {
+	if len(text)*runeCost < 16*cancellationInterval && p.alphabet == nil {
 		return nil
 	}
-	return &cancellableReader{*strings.NewReader(text), stepCounter{session: session}, runeCost}
+	return &cancellableReader{*strings.NewReader(text), stepCounter{session: session}, runeCost, p.alphabet}
 }
 
 func (r *cancellableReader) ReadRune() (character rune, size int, err error) {
 	if !r.steps.addSteps(r.runeCost) {
 		return 0, 0, r.steps.err
 	}
-	return r.text.ReadRune()
+	character, size, err = r.text.ReadRune()
+	if r.alphabet != nil {
+		character = r.alphabet.getSymbol(character)
+	}
+	return character, size, err
 }
 
 func isRepetition(node *syntax.Regexp) bool {

@@ -3,6 +3,7 @@ package builtin
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -10,10 +11,12 @@ import (
 	"spate/internal/sql/types"
 )
 
-// patternTranslator rewrites PostgreSQL's syntax to Go's. Case is ignored for ASCII letters only.
+// patternTranslator rewrites PostgreSQL's syntax to Go's.
 type patternTranslator struct {
-	rest   string
-	output strings.Builder
+	rest    string
+	output  strings.Builder
+	locale  *locale
+	classes map[string]runeSet
 
 	ignoresCase, isExpanded, isLiteral bool
 	// dotStopsAtNewline also applies to negated brackets.
@@ -22,9 +25,13 @@ type patternTranslator struct {
 
 var embeddedOptions = regexp.MustCompile(`^\(\?([a-z]+)\)`)
 
-func translatePattern(source, flags string) (string, error) {
-	t := patternTranslator{rest: source}
-	if err := t.applyFlags(flags); err != nil {
+func translatePattern(key patternKey) (string, error) {
+	source := key.source
+	t := patternTranslator{rest: source, locale: key.locale, classes: key.locale.classes}
+	if key.isTextASCII {
+		t.classes = getASCIILocale().classes
+	}
+	if err := t.applyFlags(key.flags); err != nil {
 		return "", err
 	}
 	if match := embeddedOptions.FindStringSubmatch(source); match != nil && !t.isLiteral {
@@ -40,6 +47,9 @@ func translatePattern(source, flags string) (string, error) {
 		if canRepeat, err = t.translateItem(canRepeat); err != nil {
 			return "", err
 		}
+	}
+	if t.output.Len() > maxTranslatedBytes {
+		return "", sqlerr.New(sqlerr.ProgramLimitExceeded, "regular expression exceeds the limit of %d bytes with its character classes expanded", maxTranslatedBytes)
 	}
 	return t.output.String(), nil
 }
@@ -91,7 +101,7 @@ func (t *patternTranslator) translateItem(canRepeat bool) (bool, error) {
 	switch {
 	case t.isLiteral:
 		t.writeLiteral(character)
-	case t.isExpanded && strings.ContainsRune(" \t\n\r\f\v", character):
+	case t.isExpanded && t.locale.classes["space"].contains(character):
 		return canRepeat, nil
 	case t.isExpanded && character == '#':
 		_, t.rest, _ = strings.Cut(t.rest, "\n")
@@ -139,23 +149,54 @@ func (t *patternTranslator) translateGroupStart() error {
 
 func (t *patternTranslator) writeLiteral(character rune) {
 	t.output.WriteByte('[')
-	t.writeRange(character, character)
+	t.writeCharacter(character)
 	t.output.WriteByte(']')
 }
 
-// writeRange writes a member of a bracket expression.
-func (t *patternTranslator) writeRange(low, high rune) {
-	const format = `\x{%x}-\x{%x}`
-	fmt.Fprintf(&t.output, format, low, high)
-	for _, first := range "aA" {
-		if letterLow, letterHigh := max(low, first), min(high, first+25); t.ignoresCase && letterLow <= letterHigh {
-			fmt.Fprintf(&t.output, format, letterLow^0x20, letterHigh^0x20)
+// writeSet writes members of a bracket expression.
+func (t *patternTranslator) writeSet(set runeSet) {
+	for bounds := range slices.Chunk(set, 2) {
+		if t.output.Len() <= maxTranslatedBytes {
+			fmt.Fprintf(&t.output, `\x{%x}-\x{%x}`, bounds[0], bounds[1])
 		}
 	}
 }
 
+// writeCharacter writes a member of a bracket expression. As in PostgreSQL, a title case letter that ignores case
+// matches only its other two forms.
+func (t *patternTranslator) writeCharacter(character rune) {
+	if !t.ignoresCase {
+		t.writeSet(runeSet{character, character})
+		return
+	}
+	lower, upper := t.locale.lower.mapCharacter(character), t.locale.upper.mapCharacter(character)
+	t.writeSet(runeSet{lower, lower, upper, upper})
+}
+
+// writeRange writes a member of a bracket expression.
+func (t *patternTranslator) writeRange(low, high rune) {
+	t.writeSet(runeSet{low, high})
+	if !t.ignoresCase {
+		return
+	}
+	first, _ := slices.BinarySearch(t.locale.casedCharacters, low)
+	end, _ := slices.BinarySearch(t.locale.casedCharacters, high+1)
+	for _, character := range t.locale.casedCharacters[first:end] {
+		t.writeCharacter(character)
+	}
+}
+
+// writeClass writes a member of a bracket expression. A prefix ^ of name negates the class.
+func (t *patternTranslator) writeClass(name string) {
+	if name, isNegated := strings.CutPrefix(name, "^"); isNegated {
+		t.writeSet(t.classes[name].getComplement())
+	} else {
+		t.writeSet(t.classes[name])
+	}
+}
+
 var (
-	classEscapes      = map[rune]string{'d': "[:digit:]", 'D': "[:^digit:]", 's': "[:space:]", 'S': "[:^space:]", 'w': "[:word:]", 'W': "[:^word:]"}
+	classEscapes      = map[rune]string{'d': "digit", 'D': "^digit", 's': "space", 'S': "^space", 'w': "word", 'W': "^word"}
 	constraintEscapes = map[string]string{"A": `\A`, "Z": `\z`, "y": `\b`, "Y": `\B`}
 	characterEscapes  = map[rune]rune{'a': '\a', 'b': '\b', 'B': '\\', 'e': 0x1b, 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t', 'v': '\v'}
 	codePointEscape   = regexp.MustCompile(`^(?:u[[:xdigit:]]{4}|U[[:xdigit:]]{8}|x[[:xdigit:]]+)`)
@@ -169,14 +210,16 @@ func (t *patternTranslator) translateEscape() (canRepeat bool, err error) {
 	}
 	character, class, err := t.readEscape()
 	if class != "" {
-		t.output.WriteString("[" + class + "]")
+		t.output.WriteByte('[')
+		t.writeClass(class)
+		t.output.WriteByte(']')
 	} else {
 		t.writeLiteral(character)
 	}
 	return true, err
 }
 
-// readEscape reads what follows a backslash: a character, or a class in Go's syntax.
+// readEscape reads what follows a backslash: a character, or a class for writeClass.
 func (t *patternTranslator) readEscape() (character rune, class string, err error) {
 	if escape := codePointEscape.FindString(t.rest); escape != "" {
 		t.rest = t.rest[len(escape):]
@@ -212,10 +255,10 @@ func (t *patternTranslator) readBracketItem() (character rune, class string, err
 		if class, t.rest, _ = strings.Cut(t.rest, ":]"); t.ignoresCase && (class == "upper" || class == "lower") {
 			class = "alpha"
 		}
-		if class == "" || strings.IndexFunc(class, func(letter rune) bool { return !isLowerLetter(letter) }) >= 0 {
+		if t.classes[class] == nil {
 			return 0, "", newPatternError("invalid character class")
 		}
-		return 0, "[:" + class + ":]", nil
+		return 0, class, nil
 	}
 	return t.readCharacter(), "", nil
 }
@@ -223,14 +266,16 @@ func (t *patternTranslator) readBracketItem() (character rune, class string, err
 func (t *patternTranslator) translateBracket() error {
 	if t.output.WriteByte('['); t.accept("^") {
 		if t.output.WriteByte('^'); t.dotStopsAtNewline {
-			t.writeRange('\n', '\n')
+			t.writeSet(runeSet{'\n', '\n'})
 		}
 	}
 	isAtRange := func() bool { return strings.HasPrefix(t.rest, "-") && !strings.HasPrefix(t.rest, "-]") }
 	for isFirst := true; isFirst || !t.accept("]"); isFirst = false {
 		low, class, err := t.readBracketItem()
 		high := low
-		if err == nil && class == "" && isAtRange() && t.accept("-") {
+		isRange := err == nil && class == "" && isAtRange()
+		if isRange {
+			t.accept("-")
 			if high, class, err = t.readBracketItem(); class != "" {
 				high = -1
 			}
@@ -241,7 +286,9 @@ func (t *patternTranslator) translateBracket() error {
 		case high < low || isAtRange():
 			return newPatternError("invalid character range")
 		case class != "":
-			t.output.WriteString(class)
+			t.writeClass(class)
+		case !isRange:
+			t.writeCharacter(low)
 		default:
 			t.writeRange(low, high)
 		}

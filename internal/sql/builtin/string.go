@@ -19,8 +19,14 @@ func init() {
 	defineSubstringFunctions()
 	defineTrimFunctions()
 
+	for name, convert := range map[string]func(*locale, string) string{
+		"lower": (*locale).convertToLower, "upper": (*locale).convertToUpper, "casefold": (*locale).foldCase, "initcap": (*locale).capitalizeWords,
+	} {
+		define(name+"(text) text", func(session Session, text value) (value, error) {
+			return types.NewText(convert(getLocale(session), text.Text())), nil
+		})
+	}
 	for name, function := range map[string]func(string) string{
-		"lower": types.FoldCase, "casefold": types.FoldCase, "upper": convertToUpper, "initcap": capitalizeWords,
 		"reverse": reverseText, "quote_ident": types.QuoteIdentifier, "quote_literal": types.QuoteLiteral,
 	} {
 		define(name+"(text) text", func(_ Session, text value) (value, error) { return types.NewText(function(text.Text())), nil })
@@ -215,25 +221,6 @@ func isLowerLetter(character rune) bool { return character >= 'a' && character <
 func isDigit(character rune) bool { return character >= '0' && character <= '9' }
 
 func isAlphanumeric(character rune) bool { return isLowerLetter(character|0x20) || isDigit(character) }
-
-func convertLetterToUpper(character rune) rune {
-	if isLowerLetter(character) {
-		return character - ('a' - 'A')
-	}
-	return character
-}
-
-func convertToUpper(text string) string { return strings.Map(convertLetterToUpper, text) }
-
-func capitalizeWords(text string) string {
-	characters := []rune(types.FoldCase(text))
-	for index, character := range characters {
-		if index == 0 || !isAlphanumeric(characters[index-1]) {
-			characters[index] = convertLetterToUpper(character)
-		}
-	}
-	return string(characters)
-}
 
 func reverseText(text string) string {
 	characters := []rune(text)

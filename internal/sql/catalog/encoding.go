@@ -13,7 +13,7 @@ import (
 	"spate/internal/sql/types"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // AllocationsID is the object that holds Allocations. No transaction depends on it.
 const AllocationsID kv.ObjectID = 1
@@ -70,6 +70,10 @@ func Encode(object any) ([]byte, error) {
 	}
 	for _, typed := range ListTyped(stored.getObject()) {
 		typed.TypeOID, typed.TypeModifier = typed.Type.OID, typed.Type.Modifier
+		typed.Collation = ""
+		if typed.Type.Collation != types.DefaultCollation {
+			typed.Collation = typed.Type.Collation.GetDefinition().Name
+		}
 	}
 	return json.Marshal(stored)
 }
@@ -129,9 +133,14 @@ func decodeEnvelope(id kv.ObjectID, data []byte) (*envelope, error) {
 	if err := json.Unmarshal(data, &stored); err != nil {
 		return nil, sqlerr.New(sqlerr.DataCorrupted, "catalog object %d is invalid: %v", id, err)
 	}
-	if stored.Version != formatVersion || stored.Allocations == nil && stored.getObject() == nil {
+	if stored.Version < 1 || stored.Version > formatVersion || stored.Allocations == nil && stored.getObject() == nil {
 		return nil, sqlerr.New(sqlerr.DataCorrupted, "catalog object %d has unknown format version %d", id, stored.Version).
 			WithHint("Upgrade this node.")
+	}
+	if stored.Version == 1 && stored.Table != nil {
+		for _, expression := range stored.Table.ListExpressions() {
+			expression.HasASCIIResults = true
+		}
 	}
 	return &stored, nil
 }
@@ -203,6 +212,13 @@ func (c *Catalog) linkObject(object Object) error {
 		}
 		if typed.TypeModifier != typed.Type.Modifier {
 			typed.Type = typed.Type.WithModifier(typed.TypeModifier)
+		}
+		if typed.Collation != "" {
+			collated, err := typed.Type.ApplyCollateClause(typed.Collation, 0)
+			if err != nil {
+				return err
+			}
+			typed.Type = collated
 		}
 	}
 	switch object := object.(type) {

@@ -57,9 +57,10 @@ func (*Schema) GetKind() string { return "schema" }
 // Typed holds an SQL type together with its stored form.
 type Typed struct {
 	Type *types.Type `json:"-"`
-	// TypeOID and TypeModifier are set by Encode.
+	// The other fields are set by Encode.
 	TypeOID      types.OID
 	TypeModifier int32
+	Collation    string `json:",omitempty"`
 }
 
 // Expression is stored SQL text.
@@ -69,6 +70,8 @@ type Expression struct {
 	Columns []row.ColumnID `json:",omitempty"`
 	// Dependencies lists the functions, sequences, types and relations that Text names.
 	Dependencies []types.OID `json:",omitempty"`
+	// HasASCIIResults is set if stored rows or index entries were computed with the ASCII case mappings of version 1.
+	HasASCIIResults bool `json:",omitempty"`
 }
 
 // View is a stored query.

@@ -86,6 +86,9 @@ type Index struct {
 	Include          []row.ColumnID `json:",omitempty"`
 	Unique           bool           `json:",omitempty"`
 	NullsNotDistinct bool           `json:",omitempty"`
+	// RejectsNewDuplicates replaces Unique in an index whose rows became duplicates in an upgrade. It is stored like an
+	// index that is not unique, and a writer checks that its key is new.
+	RejectsNewDuplicates bool `json:",omitempty"`
 	// Predicate is the WHERE clause of a partial index.
 	Predicate *Expression `json:",omitempty"`
 	// ConstraintOID is nonzero if the index implements a PRIMARY KEY or UNIQUE constraint of the same name.
@@ -98,6 +101,9 @@ type Index struct {
 
 // GetKind implements Object.
 func (*Index) GetKind() string { return "index" }
+
+// IsDeclaredUnique reports whether a new row must differ from all others in i.
+func (i *Index) IsDeclaredUnique() bool { return i.Unique || i.RejectsNewDuplicates }
 
 // IsPrimary reports whether i holds the rows of its table.
 func (i *Index) IsPrimary() bool { return i.Table.Primary == i }

@@ -67,9 +67,6 @@ func newDuplicateColumnError(name, relation string) error {
 
 // defineColumn appends a column with its type. The caller adds the constraints, which include its default.
 func (e *editor) defineColumn(definition *ast.ColumnDef) (column *catalog.Column, constraints []declaredConstraint, err error) {
-	if err := checkCollation(definition.CollClause.GetCollname()); err != nil {
-		return nil, nil, err
-	}
 	columnType := serialTypes[getLastName(definition.TypeName.Names)]
 	isSerial := columnType != nil
 	switch {
@@ -81,6 +78,10 @@ func (e *editor) defineColumn(definition *ast.ColumnDef) (column *catalog.Column
 		if columnType, err = e.schema.ResolveType(e.path, definition.TypeName); err != nil {
 			return nil, nil, err
 		}
+	}
+	columnType, err = applyCollation(columnType, definition.CollClause)
+	if err != nil {
+		return nil, nil, err
 	}
 	if column, err = e.appendColumn(definition.Colname, columnType); err != nil {
 		return nil, nil, err

@@ -19,7 +19,11 @@ func (e *editor) setColumnType(column *catalog.Column, definition *ast.ColumnDef
 	if err != nil {
 		return err
 	}
-	err = cmp.Or(checkCollation(definition.CollClause.GetCollname()), checkColumnType(column.Name, newType), e.checkTypeChange(column, newType))
+	newType, err = applyCollation(newType, definition.CollClause)
+	if err != nil {
+		return err
+	}
+	err = cmp.Or(checkColumnType(column.Name, newType), e.checkTypeChange(column, newType))
 	if err != nil {
 		return err
 	}

@@ -118,7 +118,7 @@ func getExpressionName(node *ast.Node) string {
 }
 
 func (e *editor) defineIndexKey(element *ast.IndexElem) (*catalog.IndexKey, error) {
-	if err := checkCollation(element.Collation); err != nil {
+	if _, err := types.FindCollation(getLastName(element.Collation)); err != nil {
 		return nil, err
 	}
 	key := &catalog.IndexKey{Descending: element.Ordering == ast.SortByDir_SORTBY_DESC}

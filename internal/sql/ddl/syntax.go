@@ -9,7 +9,7 @@ import (
 
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
-	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
 // visitTree calls visit for message and then for its descendants.
@@ -70,10 +70,10 @@ func getLastName(nodes []*ast.Node) string {
 	return name
 }
 
-// checkCollation accepts the collations that compare bytewise.
-func checkCollation(names []*ast.Node) error {
-	if name := getLastName(names); !slices.Contains([]string{"", "default", "C", "POSIX", "ucs_basic"}, name) {
-		return sqlerr.NewUnsupported(`collation "%s"`, name)
+// applyCollation returns the type of a column that is declared with clause, which may be nil.
+func applyCollation(columnType *types.Type, clause *ast.CollateClause) (*types.Type, error) {
+	if clause == nil {
+		return columnType, nil
 	}
-	return nil
+	return columnType.ApplyCollateClause(getLastName(clause.Collname), 0)
 }

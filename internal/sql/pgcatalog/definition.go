@@ -147,7 +147,7 @@ func (r Resolver) formatIndex(index *catalog.Index, isPretty bool) string {
 			includeIf(key.Descending, " DESC") + includeIf(key.NullsReversed, chooseValue(key.Descending, " NULLS LAST", " NULLS FIRST").(string))
 	}
 	tableName := chooseValue(isPretty, r.formatName(index.Table.OID), r.formatQualifiedName(&index.Table.Header)).(string)
-	text := "CREATE " + includeIf(index.Unique, "UNIQUE ") + "INDEX " + types.QuoteIdentifier(index.Name) + " ON " + tableName +
+	text := "CREATE " + includeIf(index.IsDeclaredUnique(), "UNIQUE ") + "INDEX " + types.QuoteIdentifier(index.Name) + " ON " + tableName +
 		" USING btree (" + strings.Join(elements, ", ") + ")" + formatInclude(index) + includeIf(index.NullsNotDistinct, " NULLS NOT DISTINCT")
 	if index.Predicate != nil {
 		text += " WHERE " + printer{r, index.Table, isPretty}.formatExpression(index.Predicate.Text, nil)

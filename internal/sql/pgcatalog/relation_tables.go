@@ -41,8 +41,8 @@ func (b *builder) hasTriggers(owner *catalog.Table) bool {
 }
 
 func getCollation(t *types.Type) types.OID {
-	if t.Category == types.CategoryString || t.Element != nil && t.Element.Category == types.CategoryString {
-		return defaultCollationOID
+	if t.IsCollatable() && !t.Is(types.Unknown) {
+		return t.Collation.GetDefinition().OID
 	}
 	return 0
 }
@@ -125,7 +125,7 @@ func (b *builder) fillIndexes() {
 		}
 		b.addRow(columns{
 			"indexrelid": index.OID, "indrelid": index.Table.OID, "indnatts": len(index.Keys) + len(index.Include), "indnkeyatts": len(index.Keys),
-			"indisunique": index.Unique, "indnullsnotdistinct": index.NullsNotDistinct, "indisprimary": index.IsPrimary(), "indimmediate": true,
+			"indisunique": index.IsDeclaredUnique(), "indnullsnotdistinct": index.NullsNotDistinct, "indisprimary": index.IsPrimary(), "indimmediate": true,
 			"indisvalid": !index.WriteOnly, "indisready": true, "indislive": true, "indkey": slices.Concat(index.GetKeyColumns(), index.Include),
 			"indcollation": collations, "indclass": classes, "indoption": options, "indexprs": getOptional(strings.Join(expressions, ", ")), "indpred": predicate,
 		})

@@ -12,15 +12,14 @@ import (
 // OIDs that PostgreSQL fixes.
 const (
 	// ownerOID owns the system objects.
-	ownerOID                      = catalog.BootstrapRoleOID
-	heapOID             types.OID = 2
-	btreeOID            types.OID = 403
-	arrayInputOID       types.OID = 750
-	defaultCollationOID types.OID = 100
-	tablespaceOID       types.OID = 1663
-	sqlLanguageOID      types.OID = 14
-	plpgsqlLanguageOID  types.OID = 13999
-	utf8Encoding                  = 6
+	ownerOID                     = catalog.BootstrapRoleOID
+	heapOID            types.OID = 2
+	btreeOID           types.OID = 403
+	arrayInputOID      types.OID = 750
+	tablespaceOID      types.OID = 1663
+	sqlLanguageOID     types.OID = 14
+	plpgsqlLanguageOID types.OID = 13999
+	utf8Encoding                 = 6
 )
 
 // Resolver implements types.ObjectResolver.

@@ -28,9 +28,13 @@ var catalogFillers = map[string]func(*builder){
 	},
 	"pg_collation": func(b *builder) {
 		common := columns{"collnamespace": catalog.SystemSchemaOID, "collowner": ownerOID, "collisdeterministic": true, "collencoding": -1}
-		b.addRow(common, columns{"oid": defaultCollationOID, "collname": "default", "collprovider": "d"})
-		b.addRow(common, columns{"oid": 950, "collname": "C", "collprovider": "c", "collcollate": "C", "collctype": "C"})
-		b.addRow(common, columns{"oid": 951, "collname": "POSIX", "collprovider": "c", "collcollate": "POSIX", "collctype": "POSIX"})
+		for _, collation := range types.Collations {
+			locale := columns{"colllocale": getOptional(collation.Locale)}
+			if collation.Provider == "c" {
+				locale = columns{"collcollate": collation.Locale, "collctype": collation.Locale}
+			}
+			b.addRow(common, locale, columns{"oid": collation.OID, "collname": collation.Name, "collprovider": collation.Provider})
+		}
 	},
 	"pg_language": func(b *builder) {
 		b.addRow(columns{"oid": sqlLanguageOID, "lanname": "sql", "lanowner": ownerOID, "lanpltrusted": true})
@@ -44,8 +48,8 @@ var catalogFillers = map[string]func(*builder){
 	},
 	"pg_database": func(b *builder) {
 		b.addRow(columns{
-			"oid": catalog.DatabaseOID, "datname": b.database, "datdba": ownerOID, "encoding": utf8Encoding, "datlocprovider": "c", "datallowconn": true,
-			"datconnlimit": -1, "dattablespace": tablespaceOID, "datcollate": "C", "datctype": "C",
+			"oid": catalog.DatabaseOID, "datname": b.database, "datdba": ownerOID, "encoding": utf8Encoding, "datlocprovider": "b", "datallowconn": true,
+			"datconnlimit": -1, "dattablespace": tablespaceOID, "datcollate": "C", "datctype": "C", "datlocale": "C.UTF-8", "datcollversion": "1",
 			"datacl": b.formatGrants(b.Catalog.GetObject(catalog.DatabaseOID).GetHeader().Grants, ownerOID),
 		})
 	},

@@ -15,7 +15,7 @@ import (
 // DSNVariable names the environment variable that holds the server's connection string.
 const DSNVariable = "SPATE_TEST_POSTGRES_DSN"
 
-// Connect returns a connection to a new database with the C locale, which is dropped after the test.
+// Connect returns a connection to a new database with the builtin locale C.UTF-8, which is dropped after the test.
 // It skips the test if DSNVariable is unset. onNotice may be nil.
 func Connect(t testing.TB, onNotice pgconn.NoticeHandler) *pgconn.PgConn {
 	t.Helper()
@@ -32,7 +32,7 @@ func Connect(t testing.TB, onNotice pgconn.NoticeHandler) *pgconn.PgConn {
 		return connection
 	}
 	administrator, database := connect(), "spate_test_"+strings.ToLower(rand.Text())
-	require.NoError(t, administrator.Exec(ctx, "CREATE DATABASE "+database+" TEMPLATE template0 LOCALE 'C' ENCODING 'UTF8'").Close())
+	require.NoError(t, administrator.Exec(ctx, "CREATE DATABASE "+database+" TEMPLATE template0 LOCALE 'C' LOCALE_PROVIDER builtin BUILTIN_LOCALE 'C.UTF-8' ENCODING 'UTF8'").Close())
 	t.Cleanup(func() { require.NoError(t, administrator.Exec(ctx, "DROP DATABASE "+database+" WITH (FORCE)").Close()) })
 	config.Database, config.OnNotice = database, onNotice
 	return connect()

@@ -10,8 +10,6 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/builtin"
-	"spate/internal/sql/catalog"
-	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -137,21 +135,6 @@ func (s *scope) bindCast(cast *ast.TypeCast) *expression {
 		return s.coerce(s.bindArray(array, target.Element.GetArrayType()), target, builtin.Explicit)
 	}
 	return s.coerce(s.bind(cast.Arg), target, builtin.Explicit)
-}
-
-func (s *scope) bindCollation(clause *ast.CollateClause) *expression {
-	argument := s.bind(clause.Arg)
-	if _, name := catalog.SplitName(parser.GetNames(clause.Collname)); !slices.Contains([]string{"C", "POSIX", "default", "ucs_basic"}, name) {
-		panic(newUnsupported(`collation "%s"`, name))
-	}
-	collated := argument.valueType
-	if collated.Element != nil {
-		collated = collated.Element
-	}
-	if collated.Category != types.CategoryString && !argument.isUnknown() {
-		panic(newFailure(sqlerr.DatatypeMismatch, "collations are not supported by type %s", argument.valueType.GetSQLName()))
-	}
-	return argument
 }
 
 // evaluateOnce returns the expression that body builds from a reference to the value of operand.

@@ -157,7 +157,7 @@ func (c *compiler) newResolvedCall(function *builtin.Function, arguments []*expr
 	for index, argument := range arguments {
 		converted[index] = c.coerceOperand(c.refreshParameter(argument), function.Arguments[index])
 	}
-	return call{function, converted}
+	return call{function.WithCollation(deriveCollation(converted...)), converted}
 }
 
 func (c *compiler) callBuiltin(name string, arguments ...*expression) *expression {

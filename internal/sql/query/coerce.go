@@ -12,6 +12,7 @@ import (
 
 // coerce converts e to target, the modifier of target included.
 func (c *compiler) coerce(e *expression, target *types.Type, context builtin.CastContext) *expression {
+	target = inheritCollation(target, e)
 	switch {
 	case target.Kind == types.KindNull: // A pseudo-type accepts the value as it is.
 		return e
@@ -92,7 +93,7 @@ func (c *compiler) inferParameter(e *expression, target *types.Type) *expression
 		panic(compileFailure{sqlerr.New(sqlerr.AmbiguousParameter, "inconsistent types deduced for parameter $%d", e.index+1).
 			WithDetail("%s versus %s", earlier.GetSQLName(), target.GetSQLName())})
 	}
-	c.parameterTypes[e.index] = target
+	c.parameterTypes[e.index] = target.WithCollation(types.DefaultCollation)
 	return e.withType(target)
 }
 
@@ -159,6 +160,7 @@ func (c *compiler) coerceToCommonType(construct string, branches []*expression) 
 	if common.Is(types.AnyRecord) && slices.ContainsFunc(branches, func(e *expression) bool { return !e.isUnknown() && !haveSameFields(e.valueType, common) }) {
 		common = types.AnyRecord
 	}
+	common = inheritCollation(common, branches...)
 	return c.coerceAll(branches, common, builtin.Implicit), common
 }
 

@@ -30,6 +30,7 @@ type Engine struct {
 	sequences   *table.Sequences
 	split       table.Splitter
 	runtimes    sync.Pool
+	upgrade     upgradeState
 }
 
 // NewEngine returns an engine whose statements each use at most memoryLimit bytes for buffered rows, and
@@ -124,6 +125,9 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 	if len(request.Parameters) != len(p.ParameterTypes) {
 		return "", 0, sqlerr.New(sqlerr.ProtocolViolation,
 			"bind message supplies %d parameters, but prepared statement requires %d", len(request.Parameters), len(p.ParameterTypes))
+	}
+	if err := e.requireUpgraded(ctx, txn); err != nil {
+		return "", 0, err
 	}
 	if request.Literals != nil {
 		request.Parameters = request.Literals

@@ -76,7 +76,7 @@ var (
 
 func newExpression(kind expressionKind, name string, valueType *types.Type, evaluate evaluator, arguments ...*expression) *expression {
 	e := &expression{
-		kind: kind, name: name, valueType: valueType, evaluate: evaluate, arguments: arguments,
+		kind: kind, name: name, valueType: inheritCollation(valueType, arguments...), evaluate: evaluate, arguments: arguments,
 		inputs: getInputs(arguments...), nodeCount: 1,
 	}
 	for _, argument := range arguments {
@@ -157,6 +157,8 @@ func (e *expression) isEqual(other *expression) bool {
 	case e == other:
 		return true
 	case e.kind != other.kind || e.name != other.name || e.index != other.index:
+		return false
+	case e.kind == callKind && deriveCollation(e.arguments...).IsASCII() != deriveCollation(other.arguments...).IsASCII():
 		return false
 	case e.kind == constantKind:
 		return e.valueType.Is(other.valueType) && e.value.IsNull() == other.value.IsNull() &&

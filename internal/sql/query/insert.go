@@ -139,9 +139,9 @@ func (n *insertion) findArbiters(s *scope, target *ast.InferClause) (arbiters []
 	})
 	conjuncts := splitConjuncts(s.bindCondition(target.WhereClause, "WHERE", 0))
 	for _, index := range n.listIndexes(n.before) {
-		elements := getSortValues(index.elements)
+		elements := getSortValues(index.elements[:len(index.Keys)])
 		if target.Conname == index.Name && index.ConstraintOID != 0 ||
-			target.Conname == "" && index.Unique && containsAll(keys, elements) && containsAll(elements, keys) && implies(conjuncts, index.predicate) {
+			target.Conname == "" && index.IsDeclaredUnique() && containsAll(keys, elements) && containsAll(elements, keys) && implies(conjuncts, index.predicate) {
 			arbiters = append(arbiters, index.Index)
 		}
 	}

@@ -58,6 +58,7 @@ func (c *compiler) resolveOperator(name string, left, right *expression, locatio
 	left, right = c.refreshParameter(left), c.refreshParameter(right)
 	function, err := builtin.ResolveOperator(name, left.valueType, right.valueType)
 	c.checkAt(location, err)
+	function = function.WithCollation(deriveCollation(left, right))
 	if left.valueType.Fields != nil && right.valueType.Fields != nil && !haveSameFields(left.valueType, right.valueType) {
 		panic(newFailure(sqlerr.DatatypeMismatch, "cannot compare records with dissimilar column types"))
 	}

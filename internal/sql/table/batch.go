@@ -82,6 +82,9 @@ func (b *Batch) Insert(w *Writer, values []types.Value) error {
 	if err := w.completeRow(b.host, values); err != nil {
 		return b.PreferEarlierError(err)
 	}
+	if err := b.rejectNewDuplicates(w, nil, values); err != nil {
+		return err
+	}
 	for _, index := range w.indexes {
 		if err := b.putEntry(w, index, values); err != nil {
 			return err
@@ -102,6 +105,9 @@ func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value) error {
 	b.rowCount++
 	if err := w.completeRow(b.host, newValues); err != nil {
 		return b.PreferEarlierError(err)
+	}
+	if err := b.rejectNewDuplicates(w, oldValues, newValues); err != nil {
+		return err
 	}
 	changed := b.findChanges(w.Table, oldValues, newValues)
 	if changed&w.keyColumns == 0 && changed != 0 {

@@ -93,7 +93,7 @@ func (c *conflictState) noteMutation(mutation *kv.Mutation) {
 }
 
 func (w *Writer) isArbiter(index *indexEncoder, arbiters []*catalog.Index) bool {
-	return index.Unique && !index.WriteOnly && (index != w.indexes[0] || !w.hasRowID) && (arbiters == nil || slices.Contains(arbiters, index.Index))
+	return index.IsDeclaredUnique() && !index.WriteOnly && (index != w.indexes[0] || !w.hasRowID) && (arbiters == nil || slices.Contains(arbiters, index.Index))
 }
 
 // FindConflict implements ON CONFLICT. It returns the existing row, locked, with which values collides in
@@ -112,7 +112,12 @@ func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalo
 		if err != nil {
 			return nil, b.PreferEarlierError(err)
 		}
-		if canCollide {
+		if index.RejectsNewDuplicates {
+			existing, err := b.lockDuplicate(w, index, values)
+			if existing != nil || err != nil {
+				return existing, err
+			}
+		} else if canCollide {
 			if existing, err := b.lockRow(w, index, key); existing != nil || err != nil {
 				return existing, err
 			}

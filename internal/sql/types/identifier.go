@@ -28,7 +28,7 @@ func QuoteLiteral(text string) string {
 	return quoted
 }
 
-// FoldCase converts ASCII letters to lower case, as the C locale does.
+// FoldCase converts ASCII letters to lower case, for identifiers and keywords.
 func FoldCase(text string) string {
 	return strings.Map(func(character rune) rune {
 		if character >= 'A' && character <= 'Z' {

@@ -38,6 +38,8 @@ type Type struct {
 	Name string
 	// Modifier is PostgreSQL's typmod. An array type shares the modifier of its element type.
 	Modifier int32
+	// Collation is shared by an array type and its element type.
+	Collation Collation
 	// Size is pg_type.typlen: -1 for variable length.
 	Size      int16
 	Kind      Kind
@@ -143,6 +145,9 @@ func define(oid, arrayOID OID, name, sqlName string, size int16, kind Kind, cate
 	t := newType(oid, arrayOID, Type{
 		Name: name, Size: size, Kind: kind, Category: category, Preferred: preferred, sqlName: sqlName, codec: codec,
 	})
+	if name == "name" {
+		t = t.WithCollation(cCollation)
+	}
 	for _, defined := range []*Type{t, t.array} {
 		if defined != nil {
 			builtinTypes = append(builtinTypes, defined)
@@ -228,14 +233,18 @@ func (t *Type) WithModifier(modifier int32) *Type {
 	if t.Modifier == modifier {
 		return t
 	}
+	return t.withAttributes(modifier, t.Collation)
+}
+
+func (t *Type) withAttributes(modifier int32, collation Collation) *Type {
 	if t.Element != nil && t.Element.array != nil && t.Element.array.Is(t) {
-		return t.Element.WithModifier(modifier).array
+		return t.Element.withAttributes(modifier, collation).array
 	}
 	modified := *t
-	modified.Modifier = modifier
+	modified.Modifier, modified.Collation = modifier, collation
 	if t.array != nil {
 		array := *t.array
-		array.Modifier, array.Element = modifier, &modified
+		array.Modifier, array.Collation, array.Element = modifier, collation, &modified
 		modified.array = &array
 	}
 	return &modified

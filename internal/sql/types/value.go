@@ -1,5 +1,5 @@
 // Package types defines SQL values and types: their order, their text and binary wire formats, and
-// their stored forms in rows and keys. Behaviour follows PostgreSQL 18 with the C collation and UTF-8.
+// their stored forms in rows and keys. Behaviour follows PostgreSQL 18 with the builtin locale C.UTF-8.
 package types
 
 import (

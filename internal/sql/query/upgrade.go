@@ -1,0 +1,55 @@
+package query
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"spate/internal/kv"
+	"spate/internal/sql/ddl"
+)
+
+// upgradeState lets the statements of a node share one run of ddl.Upgrade.
+type upgradeState struct {
+	// verified is a catalog that needs no upgrade.
+	verified atomic.Pointer[kv.Catalog]
+	runs     singleflight.Group
+}
+
+// requireUpgraded returns nil if the catalog of txn needs no upgrade. Otherwise it waits for the upgrade and returns a
+// *kv.RetryError. The upgrade outlives ctx, so that statement timeouts cannot keep it from finishing.
+func (e *Engine) requireUpgraded(ctx context.Context, txn kv.Txn) error {
+	if txn.GetCatalog() == e.upgrade.verified.Load() {
+		return nil
+	}
+	version, err := e.LoadCatalog(txn)
+	if err != nil {
+		return err
+	}
+	if !ddl.NeedsUpgrade(version) {
+		e.upgrade.verified.Store(txn.GetCatalog())
+		return nil
+	}
+	done := e.upgrade.runs.DoChan("", func() (any, error) {
+		r := e.acquireRuntime(context.Background(), nil, &Session{})
+		defer e.releaseRuntime(r)
+		// After a retryable error, the retry of a waiting statement continues the upgrade.
+		return nil, ddl.Upgrade(func(step func(ddl.Host) error) error {
+			stepTxn, err := e.db.Begin(r.ctx, kv.Options{})
+			if err != nil {
+				return err
+			}
+			return r.commitStep(stepTxn, func(host ddl.Host) ([]byte, error) { return nil, step(host) })
+		})
+	})
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case result := <-done:
+		if result.Err != nil {
+			return result.Err
+		}
+		return &kv.RetryError{Cause: kv.SchemaChange, Detail: "the catalog was upgraded"}
+	}
+}
