@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -74,7 +73,7 @@ func listGroups(ctx context.Context, db kv.DB) (groupNames, error) {
 func (g groupNames) listTables(r *cluster.Range) (tables []string) {
 	for group, names := range g {
 		start := keys.AppendGroup(nil, group)
-		if r.Span().Overlaps(keys.Span{Start: start, End: binary.BigEndian.AppendUint32(nil, uint32(group)+1)}) {
+		if r.Span().Overlaps(keys.Span{Start: start, End: keys.AppendGroup(nil, group.GetEnd())}) {
 			tables = append(tables, names...)
 		}
 	}

@@ -128,8 +128,7 @@ func listSpans(source *kv.Catalog) (spans []keys.Span, err error) {
 		return nil, err
 	}
 	addIndex := func(index keys.IndexID, group keys.GroupID) {
-		prefix := keys.AppendPrefix(nil, index, group)
-		spans = append(spans, keys.Span{Start: prefix, End: keys.PrefixEnd(prefix)})
+		spans = append(spans, keys.GetIndexSpan(index, group))
 	}
 	for index := keys.CatalogIndex + 1; index < keys.FirstUserID; index++ {
 		if index != importIndex {

@@ -76,6 +76,11 @@ type Span struct{ Start, End []byte }
 // AllRoutes returns the span that contains every route. Group 0xffffffff is never allocated.
 func AllRoutes() Span { return Span{Start: []byte{0, 0, 0, 0}, End: []byte{0xff, 0xff, 0xff, 0xff}} }
 
+// GetIndexSpan returns the span of all keys of index.
+func GetIndexSpan(index IndexID, group GroupID) Span {
+	return Span{Start: AppendPrefix(nil, index, group), End: AppendPrefix(nil, index, group.GetEnd())}
+}
+
 // Contains reports whether key lies in s.
 func (s Span) Contains(key []byte) bool {
 	return bytes.Compare(s.Start, key) <= 0 && bytes.Compare(key, s.End) < 0

@@ -78,6 +78,7 @@ func (l *routeLearner) appendRoute(buffer []byte, binding *pgwire.Binding) []byt
 			return buffer
 		}
 	}
+	keys.SetShard(route[len(buffer):])
 	return route
 }
 
@@ -118,7 +119,10 @@ func (l *routeLearner) observe(route, predicted []byte, binding *pgwire.Binding,
 
 func newObservation(route []byte, binding *pgwire.Binding, parameterTypes []*types.Type) observation {
 	elements, _ := keys.SplitRoute(route)
-	observed := observation{group: route[:min(len(route), keys.GroupLength)], elements: elements[:min(len(elements), maxHintElements)]}
+	observed := observation{elements: elements[:min(len(elements), maxHintElements)]}
+	if len(route) >= keys.GroupLength {
+		observed.group = keys.AppendGroup(nil, keys.GetGroup(route))
+	}
 	var encoded []byte
 	for position, element := range observed.elements {
 		for index, parameterType := range parameterTypes {

@@ -61,7 +61,7 @@ func TestPartitionGroups(t *testing.T) {
 		members[index.Group] = append(members[index.Group], index.Name)
 	}
 	assert.ElementsMatch(t, [][]string{
-		{"shows_pkey", "seats_pkey", "seats_by_show", "loaded_pkey"}, {"seats_by_customer", "customers_pkey"}, {"names_pkey"}, {"apart_pkey", "beside_pkey"},
+		{"shows_pkey", "seats_pkey", "seats_by_show"}, {"loaded_pkey"}, {"seats_by_customer", "customers_pkey"}, {"names_pkey"}, {"apart_pkey", "beside_pkey"},
 	}, slices.Collect(maps.Values(members)))
 }
 

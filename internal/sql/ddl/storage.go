@@ -2,12 +2,9 @@ package ddl
 
 import (
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
@@ -32,81 +29,12 @@ func (e *editor) allocateIndexStorage(index *catalog.Index) {
 	}
 }
 
-// chooseGroup returns the partition group of index, which follows from its first key element.
-func (e *editor) chooseGroup(index *catalog.Index) keys.GroupID {
-	first, primary := index.Keys[0], e.table.Primary
-	if index != primary && haveSameOrder(first, primary.Keys[0]) && first.Column == primary.Keys[0].Column {
-		return primary.Group
-	}
-	for _, option := range e.table.Options {
-		if index == primary && strings.HasPrefix(option, partitionGroupOption+"=") {
-			return e.getNamedGroup(option)
-		}
-	}
-	if first.Column == 0 || first.Column == catalog.RowIDColumn {
-		return e.allocateGroup()
-	}
-	if group := e.findParentGroup(first); group != 0 {
-		return group
-	}
-	name := "column=" + e.table.Columns[first.Position].Name + " " + getKeyFamily(first.Type)
-	if first.Descending {
-		name += " desc"
-	}
-	return e.getNamedGroup(name)
-}
-
-// findParentGroup returns the group of an index that starts with the column that first references, or 0.
-func (e *editor) findParentGroup(first *catalog.IndexKey) keys.GroupID {
-	for _, foreignKey := range e.table.ForeignKeys {
-		if match := slices.Index(foreignKey.Columns, first.Column); match >= 0 {
-			for _, index := range e.getTable(foreignKey.Parent).ListIndexes() {
-				if index.Group != 0 && index.Keys[0].Column == foreignKey.ParentColumns[match] && haveSameOrder(first, index.Keys[0]) {
-					return index.Group
-				}
-			}
-		}
-	}
-	return 0
-}
-
 // getTable returns the table with oid, in its edited form if it is the edited one.
 func (e *editor) getTable(oid types.OID) *catalog.Table {
 	if oid == e.table.OID {
 		return e.table
 	}
 	return e.schema.GetTable(oid)
-}
-
-func haveSameOrder(a, b *catalog.IndexKey) bool {
-	return a.Descending == b.Descending && getKeyFamily(a.Type) == getKeyFamily(b.Type)
-}
-
-// getKeyFamily returns a name shared by the types whose equal values have equal keys.
-func getKeyFamily(t *types.Type) string {
-	switch {
-	case t.IsInteger():
-		return "integer"
-	case t.Is(types.Varchar):
-		return "text"
-	case t.Element != nil:
-		return getKeyFamily(t.Element) + "[]"
-	case t.Category == types.CategoryEnum:
-		return "enum " + strconv.Itoa(int(t.OID))
-	}
-	return t.Name
-}
-
-func (c *change) getNamedGroup(name string) keys.GroupID {
-	if c.allocations.Groups[name] == 0 {
-		c.allocations.Groups[name] = c.allocateGroup()
-	}
-	return c.allocations.Groups[name]
-}
-
-func (c *change) allocateGroup() keys.GroupID {
-	c.allocations.NextGroupID++
-	return c.allocations.NextGroupID - 1
 }
 
 func (c *change) dropStorage(indexes ...*catalog.Index) error {

@@ -217,7 +217,7 @@ func (s *tableScan) scanUnordered(f *frame, state *scanState, next step) error {
 		pushed = &s.reduced.Reduction
 	}
 	request := &state.request
-	return f.runtime.txn.ScanParallel(f.runtime.ctx, request, pushed, func(entries []kv.Entry) error {
+	return table.ScanParallel(f.runtime.ctx, f.runtime.txn, request, pushed, func(entries []kv.Entry) error {
 		state.entries = append(state.entries[:0], entries...)
 		if err := s.emitEntries(f, state, next); err != nil {
 			return err

@@ -216,10 +216,12 @@ func (s *tableScan) evaluatePrefix(f *frame) (values []types.Value, isEmpty bool
 }
 
 func (s *tableScan) appendPrefix(buffer []byte, values []types.Value) []byte {
+	start := len(buffer)
 	buffer = table.AppendPrefix(buffer, s.path.index.Index)
 	for index, value := range values {
 		buffer = types.AppendKey(buffer, value, s.path.index.elements[index].isDescending)
 	}
+	keys.SetShard(keys.GetRoute(buffer[start:]))
 	return buffer
 }
 
@@ -259,7 +261,7 @@ func (s *tableScan) listPrefixes(f *frame, state *scanState) ([][]byte, error) {
 			state.prefixes = append(state.prefixes, slices.Clip(state.prefixBuffer[start:]))
 		}
 	}
-	slices.SortFunc(state.prefixes, bytes.Compare)
+	slices.SortFunc(state.prefixes, keys.CompareTuples)
 	state.prefixes = slices.CompactFunc(state.prefixes, bytes.Equal)
 	if s.path.isReverse {
 		slices.Reverse(state.prefixes)
@@ -414,11 +416,15 @@ func (s *tableScan) readSpans(f *frame, state *scanState, next step) error {
 		if err == nil && (request.CountOnly || s.reduced != nil || s.threshold != nil) {
 			err = s.scanUnordered(f, state, next)
 		}
-		for err == nil && !request.Span.IsEmpty() {
+		var scanner table.Scanner
+		if err == nil {
+			err = scanner.Start(f.runtime.ctx, f.runtime.txn, request)
+		}
+		for err == nil && !scanner.IsDone() {
 			if s.demand != nil {
 				request.Limit = s.getBatchSize(f, request.Limit)
 			}
-			if state.entries, err = f.runtime.txn.Scan(f.runtime.ctx, request, state.entries[:0]); err == nil {
+			if state.entries, err = scanner.Next(f.runtime.ctx, f.runtime.txn, state.entries[:0]); err == nil {
 				err = s.emitEntries(f, state, next)
 			}
 			if err == nil {

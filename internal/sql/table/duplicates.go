@@ -42,7 +42,7 @@ func (b *Batch) findDuplicate(index *indexEncoder, oldValues, values []types.Val
 	if err := b.Flush(); err != nil {
 		return nil, err
 	}
-	request := kv.ScanRequest{ReadOptions: kv.ReadOptions{Mode: kv.Shared}, Span: getPrefixSpan(prefix), Limit: 1}
+	request := kv.ScanRequest{ReadOptions: kv.ReadOptions{Mode: kv.Shared}, Span: keys.Span{Start: prefix, End: keys.PrefixEnd(prefix)}, Limit: 1}
 	for !request.Span.IsEmpty() {
 		entries, err := b.host.GetTransaction().Scan(b.host.GetContext(), &request, nil)
 		if err != nil {

@@ -10,7 +10,7 @@ import (
 	"spate/internal/sql/types"
 )
 
-// AppendPrefix appends the bytes that every key of index starts with.
+// AppendPrefix appends the index ID and the group of index. A key also needs keys.SetShard.
 func AppendPrefix(buffer []byte, index *catalog.Index) []byte {
 	return keys.AppendPrefix(buffer, index.ID, index.Group)
 }
@@ -18,28 +18,28 @@ func AppendPrefix(buffer []byte, index *catalog.Index) []byte {
 // AppendKey appends the prefix of the keys of index whose first elements are elements. With one
 // non-NULL value per key element of a unique index, the result is a whole key.
 func AppendKey(buffer []byte, index *catalog.Index, elements []types.Value) []byte {
+	start := len(buffer)
 	buffer = AppendPrefix(buffer, index)
 	for position, element := range elements {
 		buffer = types.AppendKey(buffer, element, index.Keys[position].Descending)
 	}
+	keys.SetShard(keys.GetRoute(buffer[start:]))
 	return buffer
 }
 
 // AppendPrimaryKey appends the key of a row of table. It reads only the primary-key columns of values.
 func AppendPrimaryKey(buffer []byte, table *catalog.Table, values []types.Value) []byte {
+	start := len(buffer)
 	buffer = AppendPrefix(buffer, table.Primary)
 	for _, key := range table.Primary.Keys {
 		buffer = types.AppendKey(buffer, values[key.Position], key.Descending)
 	}
+	keys.SetShard(keys.GetRoute(buffer[start:]))
 	return buffer
 }
 
-// GetSpan returns the span of all keys of index.
-func GetSpan(index *catalog.Index) keys.Span { return getPrefixSpan(AppendPrefix(nil, index)) }
-
-func getPrefixSpan(prefix []byte) keys.Span {
-	return keys.Span{Start: prefix, End: keys.PrefixEnd(prefix)}
-}
+// GetSpan returns the span of all keys of index. Only a Scanner reads it in the order of the tuples.
+func GetSpan(index *catalog.Index) keys.Span { return keys.GetIndexSpan(index.ID, index.Group) }
 
 func hasKeyColumn(index *catalog.Index, column *catalog.Column) bool {
 	return slices.ContainsFunc(index.Keys, func(key *catalog.IndexKey) bool { return key.Column == column.ID })
@@ -221,6 +221,7 @@ func (e *indexEncoder) appendKey(host Host, buffer []byte, values []types.Value)
 			return buffer, false, err
 		}
 	}
+	start := len(buffer)
 	buffer, canCollide = AppendPrefix(buffer, e.Index), e.Unique
 	for position, key := range e.Keys {
 		var element types.Value
@@ -239,6 +240,7 @@ func (e *indexEncoder) appendKey(host Host, buffer []byte, values []types.Value)
 			buffer = types.AppendKey(buffer, values[key.Position], key.Descending)
 		}
 	}
+	keys.SetShard(keys.GetRoute(buffer[start:]))
 	return buffer, canCollide, nil
 }
 

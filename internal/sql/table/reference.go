@@ -61,10 +61,12 @@ func matchKeyPrefix(index *catalog.Index, columns []row.ColumnID) []int {
 }
 
 func appendOrderedKey(buffer []byte, index *catalog.Index, order []int, tuple []types.Value) []byte {
+	start := len(buffer)
 	buffer = AppendPrefix(buffer, index)
 	for element, source := range order {
 		buffer = types.AppendKey(buffer, tuple[source], index.Keys[element].Descending)
 	}
+	keys.SetShard(keys.GetRoute(buffer[start:]))
 	return buffer
 }
 

@@ -22,11 +22,15 @@ func scanSpan(host Host, table *catalog.Table, decoder *Decoder, span keys.Span,
 	}
 	values := make([]types.Value, len(table.Columns))
 	var entries []kv.Entry
-	for !request.Span.IsEmpty() {
+	var scanner Scanner
+	if err := scanner.Start(host.GetContext(), transaction, &request); err != nil {
+		return err
+	}
+	for !scanner.IsDone() {
 		if err := host.GetContext().Err(); err != nil {
 			return err
 		}
-		if entries, err = transaction.Scan(host.GetContext(), &request, entries[:0]); err != nil {
+		if entries, err = scanner.Next(host.GetContext(), transaction, entries[:0]); err != nil {
 			return err
 		}
 		for _, entry := range entries {

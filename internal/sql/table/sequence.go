@@ -90,8 +90,10 @@ func (s *Sequences) Advance(host Host, oid types.OID, previous catalog.SequenceS
 	if value, ok := cache.tryAdvance(sequence, previous); ok {
 		return value, nil
 	}
-	if err := settleCoordinator(host, schema.GetTable(sequence.OwnerTable), sequence); err != nil {
-		return 0, err
+	if previous.Value < keys.FirstSpreadInteger {
+		if err := settleCoordinator(host, schema.GetTable(sequence.OwnerTable), sequence); err != nil {
+			return 0, err
+		}
 	}
 	// A transaction with catalog changes has locked the catalog, so no other one is altering the sequence.
 	waiter := sequenceWaiter{previous: previous, isDefinitionStable: schema.IsUncommitted()}
@@ -159,7 +161,8 @@ func (s *Sequences) waitForDefinition(host Host, sequence *catalog.Sequence) err
 }
 
 // settleCoordinator reads a key, if the transaction has touched none yet, so that it is redirected to another node
-// before it wastes a value and not afterwards. For a table whose rows are appended, that key is the table's end.
+// before it wastes a value and not afterwards. For a table whose rows are appended, that key is the end of its
+// first shard.
 func settleCoordinator(host Host, owner *catalog.Table, sequence *catalog.Sequence) (err error) {
 	switch transaction := host.GetTransaction(); {
 	case owner == nil || transaction.GetHomeRoute() != nil:

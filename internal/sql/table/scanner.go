@@ -1,0 +1,147 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/row"
+)
+
+// shardBatchRows bounds the entries that a Scanner buffers for one shard.
+const shardBatchRows = 512
+
+// Scanner reads a range of tuples of one index in their order, also if its group is sharded. It can be reused.
+type Scanner struct {
+	request *kv.ScanRequest
+	// remaining holds the spans that follow request.Span, and cursors the unfinished shards of a merge.
+	remaining []keys.Span
+	cursors   []shardCursor
+}
+
+type shardCursor struct {
+	unread  keys.Span
+	entries []kv.Entry
+}
+
+// listSpans is keys.SplitByShard without the shards that a small table leaves empty.
+func listSpans(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest) (spans []keys.Span, isOrdered bool, err error) {
+	spans, isOrdered = keys.SplitByShard(request.Span)
+	if sharding, _ := keys.GetGroup(keys.GetRoute(request.Span.Start)).GetSharding(); isOrdered || sharding == keys.ByHash {
+		return spans, isOrdered, nil
+	}
+	probe := kv.ScanRequest{ReadOptions: request.ReadOptions, Span: keys.Span{Start: spans[1].Start, End: spans[keys.ShardCount].End}, Limit: 1}
+	probe.Columns = row.Existence
+	for !probe.Span.IsEmpty() {
+		if entries, err := transaction.Scan(ctx, &probe, nil); err != nil || len(entries) > 0 {
+			return spans, false, err
+		}
+	}
+	return spans[:1], true, nil
+}
+
+func isSharded(span keys.Span) bool {
+	return !span.IsEmpty() && keys.GetGroup(keys.GetRoute(span.Start)).IsSharded()
+}
+
+// Start begins a scan of request.Span, whose bounds have the same shard. Next modifies request, of which the caller
+// may change Limit and Conditions.
+func (s *Scanner) Start(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest) error {
+	*s = Scanner{request: request}
+	if !isSharded(request.Span) {
+		return nil
+	}
+	spans, isOrdered, err := listSpans(ctx, transaction, request)
+	request.Span = keys.Span{}
+	if request.Reverse {
+		slices.Reverse(spans)
+	}
+	if isOrdered {
+		s.remaining = spans
+		return err
+	}
+	for _, span := range spans {
+		s.cursors = append(s.cursors, shardCursor{unread: span})
+	}
+	return err
+}
+
+// IsDone reports whether Next has returned every entry.
+func (s *Scanner) IsDone() bool {
+	return s.request.Span.IsEmpty() && len(s.remaining)+len(s.cursors) == 0
+}
+
+// Next appends the next entries to entries. It may append none.
+func (s *Scanner) Next(ctx context.Context, transaction kv.Txn, entries []kv.Entry) ([]kv.Entry, error) {
+	if len(s.cursors) > 0 {
+		if err := s.fillCursors(ctx, transaction); err != nil {
+			return entries, err
+		}
+		return s.mergeCursors(entries), nil
+	}
+	if s.request.Span.IsEmpty() {
+		s.request.Span, s.remaining = s.remaining[0], s.remaining[1:]
+	}
+	return transaction.Scan(ctx, s.request, entries)
+}
+
+// fillCursors gives each cursor an entry, and removes those that have no more.
+func (s *Scanner) fillCursors(ctx context.Context, transaction kv.Txn) (err error) {
+	request := *s.request
+	request.Limit = min(cmp.Or(request.Limit, shardBatchRows), shardBatchRows)
+	for index := range s.cursors {
+		cursor := &s.cursors[index]
+		for len(cursor.entries) == 0 && !cursor.unread.IsEmpty() {
+			request.Span = cursor.unread
+			if cursor.entries, err = transaction.Scan(ctx, &request, nil); err != nil {
+				return err
+			}
+			cursor.unread = request.Span
+		}
+	}
+	s.cursors = slices.DeleteFunc(s.cursors, func(cursor shardCursor) bool { return len(cursor.entries) == 0 })
+	return nil
+}
+
+// mergeCursors appends entries in order, up to the limit or until a cursor has none left.
+func (s *Scanner) mergeCursors(entries []kv.Entry) []kv.Entry {
+	compare := func(a, b shardCursor) int {
+		if s.request.Reverse {
+			a, b = b, a
+		}
+		return keys.CompareTuples(a.entries[0].Key, b.entries[0].Key)
+	}
+	slices.SortFunc(s.cursors, compare)
+	for count := 0; len(s.cursors) > 0 && (s.request.Limit == 0 || count < s.request.Limit); count++ {
+		first := &s.cursors[0]
+		entries, first.entries = append(entries, first.entries[0]), first.entries[1:]
+		if len(first.entries) == 0 && !first.unread.IsEmpty() {
+			break
+		} else if len(first.entries) == 0 {
+			s.cursors = s.cursors[1:]
+		}
+		for index := 1; index < len(s.cursors) && compare(s.cursors[index-1], s.cursors[index]) > 0; index++ {
+			s.cursors[index-1], s.cursors[index] = s.cursors[index], s.cursors[index-1]
+		}
+	}
+	return entries
+}
+
+// ScanParallel is kv.Txn.ScanParallel for a range of tuples, as in Scanner.Start.
+func ScanParallel(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, reduction *kv.Reduction, visit func([]kv.Entry) error) error {
+	if !isSharded(request.Span) {
+		return transaction.ScanParallel(ctx, request, reduction, visit)
+	}
+	if start := request.Span.Start; len(start) == keys.PrefixLength && len(request.Span.End) <= keys.PrefixLength {
+		request.Span = keys.GetIndexSpan(keys.GetIndex(start), keys.GetGroup(keys.GetRoute(start)))
+		return transaction.ScanParallel(ctx, request, reduction, visit)
+	}
+	spans, _, err := listSpans(ctx, transaction, request)
+	for index := 0; err == nil && index < len(spans); index++ {
+		request.Span = spans[index]
+		err = transaction.ScanParallel(ctx, request, reduction, visit)
+	}
+	return err
+}
