@@ -1,6 +1,7 @@
 // One compute node that proves its freshness by asking the witnesses, and three controllers, each of which is
 // a witness and may be elected. Every view of the cluster state may lag, every process may pause or die, and
-// a deposed controller keeps running. No step reads a clock.
+// a deposed controller keeps running. The network may refuse a connection to a running process, and Kubernetes may
+// delete the pod of one. A port is free only once its process has exited. No step reads a clock.
 //
 // variant NO_ALL_WITNESSES violates read_is_fresh
 // variant NO_FENCE_CHECK violates read_is_fresh
@@ -9,6 +10,9 @@
 // variant NO_REVOCATION violates read_is_fresh
 // variant NO_OWN_REVOCATION violates read_is_fresh
 // variant NO_EVIDENCE_OF_EXIT violates read_is_fresh
+// variant NO_HOST_CHECK violates read_is_fresh
+// variant EARLY_EXIT_RECORD violates read_is_fresh
+// variant ABSENT_POD_IS_EXIT violates read_is_fresh
 // variant NO_NODE_RECHECK violates read_is_fresh
 // variant NO_OWN_ENTRY violates read_is_fresh
 
@@ -62,6 +66,28 @@ inline forget_revocation() { is_set_revoked = false; are_nodes_informed = false;
 #define CAN_REPLACE (members == 0 || is_set_revoked || NO_NODE_USES_SET)
 #endif
 
+// A controller that shuts down stops answering, and then records its exit in storage.
+#ifdef EARLY_EXIT_RECORD
+#define HAS_EXIT_RECORD true
+#else
+#define HAS_EXIT_RECORD (!IS_ALIVE)
+#endif
+
+// A process on the member's host listens on the member's port, and is reached at the member's address. On another
+// host that has been given the same address, the port is always free.
+#ifdef NO_HOST_CHECK
+#define IS_ADDRESS_TAKEN_OVER true
+#else
+#define IS_ADDRESS_TAKEN_OVER (!IS_ALIVE)
+#endif
+
+// The same evidence, or the kubelet's report that the node's container has terminated.
+#ifdef ABSENT_POD_IS_EXIT
+#define IS_NODE_EXIT_CONFIRMED true
+#else
+#define IS_NODE_EXIT_CONFIRMED is_node_dead
+#endif
+
 inline replace_set(next_members) {
   set_id = (next_members != 0 -> set_id + 1 : set_id); members = next_members; forget_revocation()
 }
@@ -83,12 +109,11 @@ active [CONTROLLER_COUNT] proctype Controller() {
   :: d_step { CAN_UPDATE && CAN_REPLACE && members != 0 -> replace_set(0) }
   :: d_step { CAN_UPDATE && CAN_REPLACE && set_id < SET_COUNT && c < 2 -> replace_set(BIT(c) | BIT(c + 1)) }
 
-  // The leader's revocation reaches this member, which may be the leader itself, or finds that it has exited.
+  // The leader's revocation reaches this member, which may be the leader itself.
   :: d_step { leader != NONE && IS_MEMBER && IS_ALIVE -> revoked_id[c] = set_id; is_set_revoked = true }
+  :: d_step { leader != NONE && IS_MEMBER && (HAS_EXIT_RECORD || IS_ADDRESS_TAKEN_OVER) -> is_set_revoked = true }
 #ifdef NO_EVIDENCE_OF_EXIT
-  :: d_step { leader != NONE && IS_MEMBER -> is_set_revoked = true } // a timeout
-#else
-  :: d_step { leader != NONE && IS_MEMBER && !IS_ALIVE -> is_set_revoked = true }
+  :: d_step { leader != NONE && IS_MEMBER -> is_set_revoked = true } // a timeout and a refusal are always possible
 #endif
 
   :: d_step { // the witness answers
@@ -113,8 +138,11 @@ active proctype Node() {
   // If no member answers, the leader informs every node of its view.
   :: d_step { leader != NONE && members != 0 && state == UNREGISTERED -> are_nodes_informed = true }
   :: d_step {
-       leader != NONE && members != 0 && state != UNREGISTERED ->
-       if :: !is_node_dead -> node_revoked_id = set_id :: else fi;
+       leader != NONE && members != 0 && state != UNREGISTERED && !is_node_dead ->
+       node_revoked_id = set_id; are_nodes_informed = true; is_node_listed = true
+     }
+  :: d_step {
+       leader != NONE && members != 0 && state != UNREGISTERED && IS_NODE_EXIT_CONFIRMED ->
        are_nodes_informed = true; is_node_listed = true
      }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 	"spate/internal/monitor"
 	"spate/internal/provision"
 	"spate/internal/rpc"
+	"spate/internal/witness"
 )
 
 func newAgentCommand() *cobra.Command {
@@ -49,7 +51,12 @@ listen on free ports of the --listen host, and outlive the agent.`,
 				listenHost, _, _ := net.SplitHostPort(node.listen) // both addresses have been used already
 				advertisedHost, _, _ := net.SplitHostPort(address)
 				host.Arguments = append(host.Arguments, "--listen", net.JoinHostPort(listenHost, "0"), "--advertise", advertisedHost)
+				hostName, err := os.Hostname()
+				if err != nil {
+					return err
+				}
 				handlers := &rpc.Handlers{}
+				witness.Host{Network: network, Name: hostName, ListenAddress: node.listen}.Register(handlers)
 				provision.RegisterAgent(handlers, host, maxNodes)
 				node.monitor.SetReadinessCheck(nil)
 				node.monitor.AddSource(func(sink monitor.Sink) {

@@ -92,6 +92,9 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 	if config.Listener, config.Address, err = flags.listenForPeers(config.Network); err != nil {
 		return err
 	}
+	if config.HostName, err = os.Hostname(); err != nil {
+		return err
+	}
 	node, err := compute.Start(ctx, config)
 	if stopAtOnce(); err != nil {
 		return err

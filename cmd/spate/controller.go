@@ -135,7 +135,10 @@ func newControllerCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return node.runUntilSignal(command, func(ctx context.Context) (err error) {
-				config := controller.Config{Policy: scaling.policy}
+				config := controller.Config{Policy: scaling.policy, AgentAddresses: agents}
+				if config.HostName, err = os.Hostname(); err != nil {
+					return err
+				}
 				// A start that takes longer than assumed would get a substitute.
 				config.Policy.NodeStartTime = max(policy.DefaultNodeStartTime, scaling.startDelay)
 				if config.Store, config.Network, err = node.connect(ctx); err != nil {

@@ -114,6 +114,7 @@ type RegisterRequest struct {
 	Pid           int64                  `protobuf:"varint,3,opt,name=pid,proto3" json:"pid,omitempty"`
 	Cores         float64                `protobuf:"fixed64,4,opt,name=cores,proto3" json:"cores,omitempty"`
 	Token         []byte                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	HostName      string                 `protobuf:"bytes,10,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +182,13 @@ func (x *RegisterRequest) GetToken() []byte {
 		return x.Token
 	}
 	return nil
+}
+
+func (x *RegisterRequest) GetHostName() string {
+	if x != nil {
+		return x.HostName
+	}
+	return ""
 }
 
 type RegisterResponse struct {
@@ -1519,13 +1527,15 @@ var File_internal_cluster_control_proto protoreflect.FileDescriptor
 const file_internal_cluster_control_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/cluster/control.proto\x12\rspate.cluster\x1a\x1cinternal/cluster/state.proto\"\a\n" +
-	"\x05Empty\"\x85\x01\n" +
+	"\x05Empty\"\xa2\x01\n" +
 	"\x0fRegisterRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\x03R\x03pid\x12\x14\n" +
 	"\x05cores\x18\x04 \x01(\x01R\x05cores\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\fR\x05token\"&\n" +
+	"\x05token\x18\x05 \x01(\fR\x05token\x12\x1b\n" +
+	"\thost_name\x18\n" +
+	" \x01(\tR\bhostName\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\"\x94\x05\n" +
 	"\tHeartbeat\x12\x12\n" +

@@ -278,9 +278,11 @@ func (x *WitnessSet) GetMembers() []*Witness {
 
 // Witness identifies one run of a controller.
 type Witness struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Empty if an earlier release recorded the set.
+	HostName      string `protobuf:"bytes,3,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *Witness) GetId() uint64 {
 func (x *Witness) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *Witness) GetHostName() string {
+	if x != nil {
+		return x.HostName
 	}
 	return ""
 }
@@ -425,8 +434,10 @@ type Node struct {
 	NextTruncatedSlot           uint64 `protobuf:"varint,12,opt,name=next_truncated_slot,json=nextTruncatedSlot,proto3" json:"next_truncated_slot,omitempty"`
 	NextTruncatedSinceUnixNanos int64  `protobuf:"varint,13,opt,name=next_truncated_since_unix_nanos,json=nextTruncatedSinceUnixNanos,proto3" json:"next_truncated_since_unix_nanos,omitempty"`
 	RecoveredUnixNanos          int64  `protobuf:"varint,14,opt,name=recovered_unix_nanos,json=recoveredUnixNanos,proto3" json:"recovered_unix_nanos,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// Empty if the node runs an earlier release.
+	HostName      string `protobuf:"bytes,20,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -555,6 +566,13 @@ func (x *Node) GetRecoveredUnixNanos() int64 {
 		return x.RecoveredUnixNanos
 	}
 	return 0
+}
+
+func (x *Node) GetHostName() string {
+	if x != nil {
+		return x.HostName
+	}
+	return ""
 }
 
 type CheckpointReference struct {
@@ -967,15 +985,16 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"WitnessSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
-	"\amembers\x18\x03 \x03(\v2\x16.spate.cluster.WitnessR\amembers\"3\n" +
+	"\amembers\x18\x03 \x03(\v2\x16.spate.cluster.WitnessR\amembers\"P\n" +
 	"\aWitness\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"f\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
+	"\thost_name\x18\x03 \x01(\tR\bhostName\"f\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05moves\x18\x01 \x01(\x04R\x05moves\x12\x16\n" +
 	"\x06splits\x18\x02 \x01(\x04R\x06splits\x12\x16\n" +
 	"\x06merges\x18\x03 \x01(\x04R\x06merges\x12\x14\n" +
-	"\x05seals\x18\x04 \x01(\x04R\x05seals\"\x8f\x04\n" +
+	"\x05seals\x18\x04 \x01(\x04R\x05seals\"\xac\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +
@@ -993,7 +1012,8 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x0ecollected_slot\x18\v \x01(\x04R\rcollectedSlot\x12.\n" +
 	"\x13next_truncated_slot\x18\f \x01(\x04R\x11nextTruncatedSlot\x12D\n" +
 	"\x1fnext_truncated_since_unix_nanos\x18\r \x01(\x03R\x1bnextTruncatedSinceUnixNanos\x120\n" +
-	"\x14recovered_unix_nanos\x18\x0e \x01(\x03R\x12recoveredUnixNanos\"\x9b\x01\n" +
+	"\x14recovered_unix_nanos\x18\x0e \x01(\x03R\x12recoveredUnixNanos\x12\x1b\n" +
+	"\thost_name\x18\x14 \x01(\tR\bhostName\"\x9b\x01\n" +
 	"\x13CheckpointReference\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vreplay_slot\x18\x02 \x01(\x04R\n" +

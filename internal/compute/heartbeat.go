@@ -2,6 +2,7 @@ package compute
 
 import (
 	"context"
+	"fmt"
 	"runtime/metrics"
 	"time"
 
@@ -18,7 +19,12 @@ const (
 	// that a node busy with one large commit is not taken for dead.
 	reportTimeout = 50 * time.Millisecond
 	sizeInterval  = time.Second
+	// maxMissedReportCount is how many consecutive heartbeats may lack the engine's figures before the node stops.
+	// Unlike a duration, a count does not advance while the process is paused.
+	maxMissedReportCount = 50
 )
+
+var errEngineStuck = fmt.Errorf("the transaction engine has not answered for %d heartbeats", maxMissedReportCount)
 
 func (n *Node) requestHeartbeat() { wakeup.Send(n.heartbeatNeeded) }
 
@@ -54,21 +60,27 @@ func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.H
 
 func (n *Node) runHeartbeats() {
 	collector := reporter{node: n, reportedAt: time.Now(), cpuTime: n.config.ReadCPUTime()}
-	reports, isCollecting := make(chan *cluster.Heartbeat, 1), false
+	reports := make(chan *cluster.Heartbeat, 1)
+	missedReportCount := 0
 	response := &cluster.HeartbeatResponse{}
 	var resolvedBefore uint64
 	ticker := time.NewTicker(cluster.HeartbeatInterval)
 	defer ticker.Stop()
 	for n.ctx.Err() == nil {
-		if !isCollecting {
+		if missedReportCount == 0 {
 			go func(previous *cluster.HeartbeatResponse) { reports <- collector.collectReport(previous) }(response)
 		}
 		heartbeat := &cluster.Heartbeat{ResolvedBefore: resolvedBefore}
 		select {
 		case heartbeat = <-reports:
-			resolvedBefore, isCollecting = heartbeat.ResolvedBefore, false
+			resolvedBefore = heartbeat.ResolvedBefore
+			missedReportCount = 0
 		case <-time.After(reportTimeout):
-			isCollecting = true
+			missedReportCount++
+		}
+		if missedReportCount == maxMissedReportCount {
+			n.stop(errEngineStuck)
+			return
 		}
 		response = n.sendHeartbeat(heartbeat)
 		time.Sleep(minHeartbeatGap)

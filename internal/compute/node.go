@@ -42,7 +42,10 @@ const (
 
 const maxPlanCacheBytes = 32 << 20
 
-const catalogRetryDelay = 20 * time.Millisecond
+const (
+	catalogRetryDelay = 20 * time.Millisecond
+	shutdownTimeout   = 5 * time.Second
+)
 
 // Config configures a node.
 type Config struct {
@@ -54,6 +57,8 @@ type Config struct {
 	// Instance and PID identify the process to the provisioner.
 	Instance string
 	PID      int
+	// HostName names the machine.
+	HostName string
 	Cores    float64
 	// MemoryBytes is the memory limit of the process, caches included.
 	MemoryBytes int64
@@ -142,6 +147,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.transfers, n.bursts.ranges = newTransfers(), map[uint64]*arrivals{}
 	n.witnesses = witness.NewClient(n.ctx, config.Network, n.ID, n.cluster.GetView)
 	n.witnesses.Register(handlers)
+	witness.Host{Network: config.Network, Name: config.HostName, ListenAddress: config.Listener.Addr().String()}.Register(handlers)
 	n.Engine.Register(handlers)
 	n.sessions.Register(handlers)
 	reporter.FindStatements = n.sessions.FindStatements
@@ -166,7 +172,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 func (n *Node) register() error {
 	response := &cluster.RegisterResponse{}
 	err := n.cluster.CallController(n.ctx, cluster.MethodRegister, &cluster.RegisterRequest{
-		Address: cmp.Or(n.config.Address, n.config.Listener.Addr().String()), Instance: n.config.Instance,
+		Address: cmp.Or(n.config.Address, n.config.Listener.Addr().String()), Instance: n.config.Instance, HostName: n.config.HostName,
 		Pid: int64(n.config.PID), Cores: n.config.Cores, Token: binary.LittleEndian.AppendUint64(nil, n.config.Seed),
 	}, response)
 	n.ID = response.Node
@@ -200,6 +206,22 @@ func (n *Node) Leave() {
 // Wait blocks until the node has stopped. It returns nil if the node was drained or its context was
 // cancelled, and otherwise the cause, which wraps wal.ErrFenced if the node was sealed while serving.
 func (n *Node) Wait() error {
+	<-n.ctx.Done()
+	if err := context.Cause(n.ctx); errors.Is(err, errEngineStuck) {
+		return err
+	}
+	result := make(chan error, 1)
+	go func() { result <- n.waitForTasks() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(shutdownTimeout):
+		return fmt.Errorf("%w; the node's tasks did not end within %v", context.Cause(n.ctx), shutdownTimeout)
+	}
+}
+
+// waitForTasks is Wait, but never returns if the engine is deadlocked.
+func (n *Node) waitForTasks() error {
 	n.tasks.Wait()
 	err := context.Cause(n.ctx)
 	if errors.Is(err, context.Canceled) || errors.Is(err, wal.ErrFenced) && n.Engine.GetPartitionCount() == 0 {

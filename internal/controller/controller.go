@@ -61,6 +61,11 @@ type Config struct {
 	// read can be stale if those three only stood still. Set it for one start, when they are known to be gone. See
 	// journal/witness-reads.md.
 	WitnessTimeout time.Duration
+	// HostName names the machine, and AgentAddresses those of the agents. Both serve to confirm that a process has exited.
+	HostName       string
+	AgentAddresses []string
+	// ReadClock measures the witness's lease, and defaults to time.Now.
+	ReadClock func() time.Time
 	// Provisioner may be nil. Then nodes are started by hand and stay until they leave or fail.
 	Provisioner provision.Provisioner
 	Policy      policy.Config
@@ -104,6 +109,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.Address = cmp.Or(config.Address, config.Listener.Addr().String())
 	config.LogRetention = cmp.Or(config.LogRetention, DefaultLogRetention)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.ReadClock == nil {
+		config.ReadClock = time.Now
+	}
 	if config.Seed == 0 {
 		config.Seed = rand.Uint64()
 	}
@@ -115,8 +123,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	background.Go(func() { p.listener.run(ctx) })
 	if listener := config.WitnessListener; listener != nil {
-		p.witness = witness.NewServer(p.random.Uint64(), cmp.Or(config.WitnessAddress, listener.Addr().String()), p.client.GetView)
-		background.Go(func() { p.witness.Serve(ctx, listener) })
+		p.witness = witness.NewServer(p.random.Uint64(), cmp.Or(config.WitnessAddress, listener.Addr().String()), p.getHost(), p.client.GetView, p.ReadClock)
+		background.Go(func() { p.runWitness(ctx) })
 	}
 	for timeout := takeoverTimeout; ctx.Err() == nil; {
 		term, wasAnswered := p.waitAsStandby(ctx, timeout)

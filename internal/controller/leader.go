@@ -63,10 +63,12 @@ func (p *process) lead(ctx context.Context, failedTerm uint64) error {
 		return cluster.ErrDeposed
 	}
 	start, elected := time.Now(), view.Copy()
+	leaseStart := p.ReadClock()
 	elected.Term, elected.ControllerAddress = failedTerm+1, p.Address
 	if view, err = writer.Commit(ctx, elected); err != nil {
 		return err
 	}
+	p.witness.RenewLease(view.Term, leaseStart)
 	p.Logger.Info("controller is active", "term", view.Term, "nodes", len(view.Nodes), "ranges", len(view.Ranges))
 	ctx, stepDown := context.WithCancelCause(ctx)
 	defer stepDown(nil)
@@ -87,7 +89,7 @@ func (p *process) lead(ctx context.Context, failedTerm uint64) error {
 		func() { runPeriodically(ctx, tickInterval, l.detectFailures) },
 		func() { runPeriodically(ctx, time.Second, l.recordLoadPoint) },
 		func() { collector.Run(ctx, l.newCollectorConfig()) },
-		l.runWitnessKeeper, l.runReconciler, l.runRetention, l.runStoreChecks, l.runBalancer, l.runSizeSplitter,
+		l.runWitnessKeeper, l.runExitedInstanceDeletion, l.runReconciler, l.runRetention, l.runStoreChecks, l.runBalancer, l.runSizeSplitter,
 	} {
 		l.background.Go(run)
 	}
@@ -182,7 +184,7 @@ func (l *leader) runCommits(view *cluster.View) error {
 
 func (l *leader) runTermChecks() error {
 	for ctxtime.Sleep(l.ctx, termCheckInterval) {
-		start := time.Now()
+		start, leaseStart := time.Now(), l.ReadClock()
 		ctx, cancel := context.WithTimeout(l.ctx, storageTimeout)
 		view, err := l.client.Refresh(ctx)
 		cancel()
@@ -193,6 +195,7 @@ func (l *leader) runTermChecks() error {
 			return cluster.ErrDeposed
 		}
 		l.confirmedAt.Store(&start)
+		l.witness.RenewLease(l.term, leaseStart)
 	}
 	return nil
 }

@@ -8,7 +8,9 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
+	"spate/internal/ctxtime"
 	"spate/internal/provision"
+	"spate/internal/rpc"
 	"spate/internal/witness"
 )
 
@@ -18,6 +20,11 @@ const (
 	standbyWitnessTimeout = 6 * cluster.ProxyHeartbeatInterval
 	// revocationWarningDelay is how long a revocation takes before it is logged.
 	revocationWarningDelay = 5 * time.Second
+	// previousLeaseDuration is witness.LeaseDuration with a margin for clock rates and for a check in flight.
+	previousLeaseDuration = witness.LeaseDuration + 100*time.Millisecond
+	// exitRecordTimeout bounds the delay that unreachable storage adds to a shutdown.
+	exitRecordTimeout              = 500 * time.Millisecond
+	exitedInstanceDeletionInterval = time.Minute
 )
 
 var errWitnessesNotRevoked = errors.New("the previous controllers' witness set is not revoked yet")
@@ -48,6 +55,20 @@ func (s *standbyWitness) getIdentity() *cluster.Witness {
 	return s.identity
 }
 
+func (p *process) getHost() witness.Host {
+	return witness.Host{Network: p.Network, Name: p.HostName, ListenAddress: p.Listener.Addr().String()}
+}
+
+// runWitness answers checks until ctx ends, and then records the witness's exit.
+func (p *process) runWitness(ctx context.Context) {
+	p.witness.Serve(ctx, p.WitnessListener)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), exitRecordTimeout)
+	defer cancel()
+	if err := p.witness.RecordExit(ctx, p.Store); err != nil {
+		p.Logger.Info("the witness's exit was not recorded in storage", "error", err)
+	}
+}
+
 // checkWitnesses returns an error unless a node that is fenced in state can no longer pass a witness check.
 func (l *leader) checkWitnesses(state *cluster.State) error {
 	if state.Witnesses != nil && !l.witness.IsMember(state.Witnesses) {
@@ -59,6 +80,7 @@ func (l *leader) checkWitnesses(state *cluster.State) error {
 // runWitnessKeeper keeps the witness set at this controller and a standby. Alone it forms no set, because its
 // successor could not revoke that while it is paused.
 func (l *leader) runWitnessKeeper() {
+	electedBefore := time.Now()
 	runPeriodically(l.ctx, witnessInterval, func() {
 		view := l.client.GetView()
 		var members []*cluster.Witness
@@ -68,7 +90,7 @@ func (l *leader) runWitnessKeeper() {
 		switch set := view.Witnesses; {
 		case view.Term != l.term, set == nil && members == nil:
 		case l.checkWitnesses(view.State) != nil:
-			l.removeForeignWitnesses(view)
+			l.removeForeignWitnesses(view, electedBefore)
 		// A set of an earlier term may have been revoked by a controller that did not get to replace it.
 		case set == nil || set.Term != l.term || members == nil || set.Members[1].Id != members[1].Id:
 			l.witness.Revoke(set.GetId())
@@ -78,26 +100,64 @@ func (l *leader) runWitnessKeeper() {
 }
 
 // removeForeignWitnesses revokes and removes a set of which this controller is not a member.
-func (l *leader) removeForeignWitnesses(view *cluster.View) {
+func (l *leader) removeForeignWitnesses(view *cluster.View, electedBefore time.Time) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	if l.WitnessTimeout > 0 {
 		defer time.AfterFunc(l.WitnessTimeout, cancel).Stop()
 	}
 	defer time.AfterFunc(revocationWarningDelay, func() {
-		l.Logger.Error("failovers wait until one of the previous controllers, or every compute node, answers or refuses a connection; "+
+		l.Logger.Error("failovers wait until one of the previous controllers, or every compute node, answers, "+
+			"or a controller, agent or compute node on its machine confirms that it has exited; "+
 			"if their machines are permanently lost, restart this controller once with --witness-timeout", "witnesses", view.Witnesses.Members)
 	}).Stop()
-	coversAllNodes, err := witness.Revoker{Network: l.Network, HasExited: l.hasExited}.Revoke(ctx, view)
+	revoker := witness.Revoker{Host: l.getHost(), Store: l.Store, ListHosts: l.listHosts, HasExited: l.hasExited}
+	evidence, err := revoker.Revoke(ctx, view)
+	if err != nil { // WitnessTimeout has passed, or the term has ended
+		evidence = witness.Evidence{CoversAllNodes: true, IsIndirect: true}
+	}
+	if evidence.IsIndirect {
+		ctxtime.Sleep(l.ctx, previousLeaseDuration-time.Since(electedBefore))
+	}
 	if l.ctx.Err() != nil {
 		return
 	}
-	hasTimedOut := err != nil
 	l.mustUpdate(func(d *draft.Draft) {
-		if hasTimedOut || coversAllNodes || d.NextNodeId == view.NextNodeId {
+		if evidence.CoversAllNodes || d.NextNodeId == view.NextNodeId {
 			d.SetWitnesses(nil)
 		}
 	})
+}
+
+// listHosts returns the other processes that can confirm an exit on their machines.
+func (l *leader) listHosts() (peers []rpc.Peer) {
+	for _, address := range l.AgentAddresses {
+		peers = append(peers, rpc.Peer{Address: address})
+	}
+	if standby := l.standbyWitness.getIdentity(); standby != nil {
+		peers = append(peers, rpc.Peer{Address: standby.Address, Node: standby.Id})
+	}
+	for _, node := range l.client.GetView().Nodes {
+		if node.IsLive() && l.monitor.isHealthy(node.Id) {
+			peers = append(peers, node.GetPeer())
+		}
+	}
+	return peers
+}
+
+// runExitedInstanceDeletion deletes the provisioner's records of exited instances while no revocation needs them.
+func (l *leader) runExitedInstanceDeletion() {
+	confirmer, canConfirm := l.Provisioner.(provision.ExitConfirmer)
+	for canConfirm && ctxtime.Sleep(l.ctx, exitedInstanceDeletionInterval) {
+		if l.checkWitnesses(l.client.GetView().State) != nil {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(l.ctx, provisionTimeout)
+		if err := confirmer.DeleteExited(ctx); err != nil {
+			l.Logger.Warn("exited instances were not deleted", "error", err)
+		}
+		cancel()
+	}
 }
 
 func (l *leader) hasExited(ctx context.Context, node *cluster.Node) bool {

@@ -224,7 +224,7 @@ func checkProvisioner(t *testing.T, s *apiServer) {
 		require.Equal(t, expected, names)
 	}
 	WaitUntil(t, time.Minute, "the role binding is in effect", func() bool { _, err := provisioner.List(ctx); return err == nil })
-	for _, name := range []string{"a", "b", "exited", "foreign", "terminating"} {
+	for _, name := range []string{"a", "b", "exited", "foreign", "orphaned", "terminating"} {
 		require.NoError(t, provisioner.Start(ctx, name))
 	}
 	require.ErrorContains(t, provisioner.Start(ctx, "a"), "already exists")
@@ -232,20 +232,22 @@ func checkProvisioner(t *testing.T, s *apiServer) {
 	patchPod := func(name, patch string) {
 		require.NoError(t, s.tryCall(http.MethodPatch, podsPath+"/"+name, "application/merge-patch+json", patch, nil))
 	}
-	require.NoError(t, s.setPhase("exited", "Failed"))
+	require.NoError(t, s.setPhase("orphaned", "Failed")) // as the pod garbage collector does without a kubelet
+	patchPod("exited/status", `{"status": {"phase": "Failed", "containerStatuses": [{"name": "spate", "state": {"terminated": {"exitCode": 1}}}]}}`)
 	patchPod("foreign", `{"metadata": {"labels": {"`+kubernetes.TemplateLabel+`": "other"}}}`)
 	patchPod("terminating", `{"metadata": {"finalizers": ["example.com/test"]}}`)
 	for _, name := range []string{"b", "b", "foreign", "terminating"} {
 		require.NoError(t, provisioner.Stop(ctx, name))
 	}
 	require.Error(t, provisioner.Stop(ctx, ""))
-	for name, expected := range map[string]bool{"a": false, "terminating": false, "b": true, "exited": true} {
+	for name, expected := range map[string]bool{"a": false, "terminating": false, "b": false, "foreign": false, "orphaned": false, "exited": true} {
 		hasExited, err := provisioner.HasExited(ctx, name)
 		require.NoError(t, err)
 		require.Equal(t, expected, hasExited, name)
 	}
 	requireInstances(provisioner, "a")
 	requireInstances(newProvisioner("spate-compute"), "a")
+	require.NoError(t, provisioner.DeleteExited(ctx))
 	require.Equal(t, []string{"a", "foreign", "terminating"}, s.listPodNames())
 	patchPod("terminating", `{"metadata": {"finalizers": null}}`)
 	require.NoError(t, s.tryCall(http.MethodDelete, podsPath, "", "", nil))

@@ -23,9 +23,11 @@ type Provisioner interface {
 	List(ctx context.Context) ([]Instance, error)
 }
 
-// ExitConfirmer is a Provisioner whose instances lose their addresses when they exit, so that nothing refuses
-// a connection to one.
+// ExitConfirmer is a Provisioner that keeps a record of each instance that has exited.
 type ExitConfirmer interface {
-	// HasExited reports whether the instance's process is known to have ended. Silence is not such knowledge.
+	// HasExited reports whether the supervisor on the instance's machine has seen its process end. It is false for
+	// an instance without a record.
 	HasExited(ctx context.Context, name string) (bool, error)
+	// DeleteExited deletes the records of the instances that have exited.
+	DeleteExited(ctx context.Context) error
 }

@@ -3,17 +3,15 @@ package rpc
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"io"
-	"syscall"
 )
 
-// HasExited reports whether the machine at peer's address shows that peer no longer serves there: it refuses the
-// connection, or another process answers. Any other failure proves nothing. peer.Node must not be 0.
-func HasExited(ctx context.Context, network Network, peer Peer) bool {
+// IsReplaced reports whether an authenticated process other than peer answers at peer's address. A failed dial proves
+// nothing: a firewall refuses connections to a running process too. peer.Node must not be 0.
+func IsReplaced(ctx context.Context, network Network, peer Peer) bool {
 	stream, err := network.Dial(ctx, peer.Address)
 	if err != nil {
-		return errors.Is(err, syscall.ECONNREFUSED)
+		return false
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { _ = stream.SetDeadline(pastDeadline) })()

@@ -150,8 +150,9 @@ func (c *Cluster) drawSeed() uint64 {
 
 // NewProcess returns a process that runs nothing yet.
 func (c *Cluster) NewProcess(name string) *Process {
-	p := &Process{Name: name, network: c.network}
+	p := &Process{Name: name, Host: name, network: c.network}
 	p.ctx, p.cancel = context.WithCancel(c.ctx)
+	p.running, p.terminate = context.WithCancel(p.ctx)
 	p.Store = c.Store.NewClient(func(_ context.Context, request memstore.Request) error { return c.interceptRequest(p, request) })
 	context.AfterFunc(p.ctx, func() { p.Kill(false) })
 	return p
@@ -181,24 +182,37 @@ func (c *Cluster) interceptRequest(p *Process, request memstore.Request) error {
 	return p.waitForStorage()
 }
 
-// StartController starts another controller.
+// StartController starts another controller. As a supervisor does, it uses the host of a dead one if there is any.
 func (c *Cluster) StartController() *Process {
 	c.mu.Lock()
 	p := c.NewProcess(fmt.Sprintf("controller-%d", len(c.controllers)))
+	for _, earlier := range c.controllers {
+		if !slices.ContainsFunc(c.controllers, func(other *Process) bool { return other.Host == earlier.Host && !other.IsDead() }) {
+			p.Host = earlier.Host
+		}
+	}
+	c.mu.Unlock()
+	c.runController(p)
+	return p
+}
+
+// runController runs a controller in p, on ports that no earlier process has used.
+func (c *Cluster) runController(p *Process) {
+	c.mu.Lock()
 	c.controllers = append(c.controllers, p)
 	c.mu.Unlock()
-	listener, _ := p.Listen("rpc")
-	witnessListener, _ := p.Listen("witness")
+	listener, _ := p.Listen("rpc-" + p.Name)
+	witnessListener, _ := p.Listen("witness-" + p.Name)
 	config := controller.Config{
 		Store: p.Store, Network: p, Listener: listener, WitnessListener: witnessListener, Provisioner: provisioner{c}, Seed: c.drawSeed(),
-		Policy:       policy.Config{MinNodes: c.options.NodeCount, MaxNodes: 2 * c.options.NodeCount},
+		Policy:   policy.Config{MinNodes: c.options.NodeCount, MaxNodes: 2 * c.options.NodeCount},
+		HostName: p.Host, ReadClock: p.ReadWallClock,
 		LogRetention: c.options.LogRetention, WitnessTimeout: c.options.WitnessTimeout, Logger: c.logger.With("process", p.Name),
 	}
 	c.tasks.Go(func() {
 		defer p.Kill(false)
-		_ = controller.Run(p.ctx, config) // fails only if the process dies while it starts
+		_ = controller.Run(p.running, config) // fails only if the process dies while it starts
 	})
-	return p
 }
 
 // ListControllers returns the controllers that are not dead.
@@ -261,7 +275,7 @@ func (c provisioner) Start(_ context.Context, name string) error {
 	c.mu.Unlock()
 	listener, _ := p.Listen("rpc")
 	config := compute.Config{
-		Store: p.Store, Network: p, Listener: listener, Instance: name, Cores: 1, Seed: c.drawSeed(),
+		Store: p.Store, Network: p, Listener: listener, Instance: name, HostName: p.Host, Cores: 1, Seed: c.drawSeed(),
 		MemoryBytes: cmp.Or(c.options.MemoryBytes, 256<<20), CheckpointInterval: time.Second, Logger: c.logger,
 		ReadWallClock: p.ReadWallClock, ReadCPUTime: func() time.Duration { return 0 },
 	}

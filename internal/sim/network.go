@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -25,6 +26,8 @@ type network struct {
 	isCut       map[[2]*Process]bool
 	streams     []*stream
 	fingerprint uint64
+	// isRejecting makes a dial across a cut fail with ECONNREFUSED, as the iptables target REJECT does.
+	isRejecting bool
 }
 
 func newNetwork(getLatency func() time.Duration) *network {
@@ -74,6 +77,9 @@ func (p *Process) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if target == nil {
 		return nil, fmt.Errorf("no listener at %s: %w", address, syscall.ECONNREFUSED)
 	}
+	if n.isRejecting && n.isCut[[2]*Process{p, target.process}] {
+		return nil, fmt.Errorf("dial %s: %w", address, syscall.ECONNREFUSED)
+	}
 	if err := n.waitUntil(ctx, func() bool { return n.canDeliver(p, target.process) && n.canDeliver(target.process, p) }); err != nil {
 		return nil, err
 	}
@@ -89,10 +95,17 @@ func (p *Process) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return client, nil
 }
 
-// Listen implements rpc.Network. The listener's address is the process's name, a colon and port.
-func (p *Process) Listen(port string) (net.Listener, error) {
-	l := &listener{process: p, address: address(p.Name + ":" + port)}
-	p.network.update(func() { p.network.listeners[string(l.address)] = l })
+// Listen implements rpc.Network. It listens on the process's host, whatever host precedes the port.
+func (p *Process) Listen(hostAndPort string) (net.Listener, error) {
+	port := hostAndPort[strings.LastIndex(hostAndPort, ":")+1:]
+	l := &listener{process: p, address: address(p.Host + ":" + port)}
+	n := p.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if previous := n.listeners[string(l.address)]; previous != nil && !previous.isClosed && !previous.process.isDead {
+		return nil, fmt.Errorf("listen on %s: %w", l.address, syscall.EADDRINUSE)
+	}
+	n.listeners[string(l.address)] = l
 	return l, nil
 }
 

@@ -13,12 +13,17 @@ var errProcessDead = errors.New("the process is dead")
 // Process is one simulated machine: its lifetime, its wall clock and its access to the network and storage.
 type Process struct {
 	Name string
+	// Host is Name, unless the process runs on the machine of an earlier one.
+	Host string
 	// Store is the process's view of storage.
 	Store *memstore.Client
 
 	network *network
 	ctx     context.Context
 	cancel  context.CancelFunc
+	// running ends when the process dies or is asked to shut down.
+	running   context.Context
+	terminate context.CancelFunc
 
 	// network.mu guards the rest.
 	isPaused, isDead bool
@@ -57,6 +62,9 @@ func (p *Process) Kill(isSilent bool) {
 	})
 	p.cancel()
 }
+
+// Terminate asks a controller to shut down, as SIGTERM does.
+func (p *Process) Terminate() { p.terminate() }
 
 // IsDead reports whether the process has ended.
 func (p *Process) IsDead() bool { return p.ctx.Err() != nil }

@@ -99,7 +99,7 @@ func (s *scenario) waitForTruncation(node *Node) {
 
 func (s *scenario) getActiveController() *Process {
 	address, controllers := s.getView().ControllerAddress, s.ListControllers()
-	return controllers[slices.IndexFunc(controllers, func(p *Process) bool { return p.Name+":rpc" == address })]
+	return controllers[slices.IndexFunc(controllers, func(p *Process) bool { return p.Host+":rpc-"+p.Name == address })]
 }
 
 // pauseUntilTakeover pauses the active controller and returns once the standby has replaced it.

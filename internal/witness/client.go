@@ -99,7 +99,7 @@ func (c *Client) Confirm(ctx context.Context) bool {
 }
 
 func (c *Client) sendChecks(ctx context.Context) bool {
-	check, replies := &Check{Node: c.node, SetId: c.set.Id}, c.replies
+	check, replies := &Check{Node: c.node, SetId: c.set.Id, SetTerm: c.set.Term}, c.replies
 	for _, member := range c.set.Members {
 		conn, err := c.pool.ConnectWithin(ctx, getPeer(member), checkTimeout)
 		if err != nil {

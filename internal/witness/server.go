@@ -1,4 +1,4 @@
-// Package witness proves in one network round trip that a compute node is not fenced (I5). It reads no clock.
+// Package witness proves in one network round trip that a compute node is not fenced (I5).
 //
 // The cluster state names a set of witnesses: the active controller and a standby. A proof needs the
 // confirmation of every member, and a member confirms only a node that is live in its own view. A controller
@@ -11,15 +11,24 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/rpc"
 )
 
 const (
-	methodCheck  rpc.Method = 192 + iota // Check, no payload
-	methodRevoke                         // Revocation, no payload; compute nodes serve it too
+	methodCheck       rpc.Method = 192 + iota // Check, no payload
+	methodRevoke                              // Revocation, no payload; compute nodes serve it too
+	methodConfirmExit                         // Process, no payload; compute nodes and agents serve it too
 )
+
+// LeaseDuration is how long the controller that recorded a set confirms nodes after storage last showed its term.
+// Only Evidence.IsIndirect relies on it, and only as a second safeguard.
+const LeaseDuration = 1500 * time.Millisecond
+
+// aboveNodeIDs is set in the ID of every witness.
+const aboveNodeIDs = 1 << 63
 
 // revocations holds the highest ID of a revoked set.
 type revocations struct{ lastID atomic.Uint64 }
@@ -44,14 +53,37 @@ func (r *revocations) Register(handlers *rpc.Handlers) {
 // Server is the witness in a controller, whether that is active or not.
 type Server struct {
 	revocations
-	identity *cluster.Witness
-	getView  func() *cluster.View
+	identity  *cluster.Witness
+	host      Host
+	getView   func() *cluster.View
+	readClock func() time.Time
+	lease     atomic.Pointer[lease]
+}
+
+// lease belongs to the last term in which the witness's controller was active.
+type lease struct {
+	term      uint64
+	expiresAt time.Time
 }
 
 // NewServer returns a witness with a new identity. getView must never return an older version than before.
-func NewServer(random uint64, address string, getView func() *cluster.View) *Server {
-	const aboveNodeIDs = 1 << 63
-	return &Server{identity: &cluster.Witness{Id: random | aboveNodeIDs, Address: address}, getView: getView}
+func NewServer(random uint64, address string, host Host, getView func() *cluster.View, readClock func() time.Time) *Server {
+	identity := &cluster.Witness{Id: random | aboveNodeIDs, Address: address, HostName: host.Name}
+	return &Server{identity: identity, host: host, getView: getView, readClock: readClock}
+}
+
+// RenewLease records that a storage request which began at startedAt showed the witness's controller as active in
+// term. s may be nil.
+func (s *Server) RenewLease(term uint64, startedAt time.Time) {
+	if s != nil {
+		s.lease.Store(&lease{term: term, expiresAt: startedAt.Add(LeaseDuration)})
+	}
+}
+
+// isLeaseExpired is false for a set that the witness joined as a standby, and has not been active since.
+func (s *Server) isLeaseExpired(setTerm uint64) bool {
+	current := s.lease.Load()
+	return current != nil && (setTerm < current.term || setTerm == current.term && s.readClock().After(current.expiresAt))
 }
 
 // GetIdentity returns nil if s is nil.
@@ -76,11 +108,14 @@ func (s *Server) IsMember(set *cluster.WitnessSet) bool {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	handlers := &rpc.Handlers{}
 	s.Register(handlers)
+	s.host.Register(handlers)
 	rpc.HandleInline(handlers, methodCheck, func(request rpc.Request, check *Check) {
-		// The listener closes when ctx ends, and a refused connection counts as a revocation.
+		// The listener closes when ctx ends, and a free port counts as an exit.
 		switch {
 		case ctx.Err() != nil || s.isRevoked(check.SetId):
 			request.Fail(fmt.Errorf("witness set %d is revoked", check.SetId))
+		case s.isLeaseExpired(check.SetTerm):
+			request.Fail(fmt.Errorf("the lease of term %d has expired", check.SetTerm))
 		case !s.getView().GetNode(check.Node).IsLive():
 			request.Fail(fmt.Errorf("node %d is not live", check.Node))
 		default:

@@ -23,9 +23,11 @@ const (
 
 // Compute node to each member of a set. A reply that is not an error confirms that the node is not fenced.
 type Check struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	SetId         uint64                 `protobuf:"varint,2,opt,name=set_id,json=setId,proto3" json:"set_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	SetId uint64                 `protobuf:"varint,2,opt,name=set_id,json=setId,proto3" json:"set_id,omitempty"`
+	// WitnessSet.term
+	SetTerm       uint64 `protobuf:"varint,3,opt,name=set_term,json=setTerm,proto3" json:"set_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,6 +72,13 @@ func (x *Check) GetNode() uint64 {
 func (x *Check) GetSetId() uint64 {
 	if x != nil {
 		return x.SetId
+	}
+	return 0
+}
+
+func (x *Check) GetSetTerm() uint64 {
+	if x != nil {
+		return x.SetTerm
 	}
 	return 0
 }
@@ -119,17 +128,83 @@ func (x *Revocation) GetSetId() uint64 {
 	return 0
 }
 
+// A witness or a compute node. From a controller to another process on its machine, it asks to confirm that it has exited.
+type Process struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	HostName      string                 `protobuf:"bytes,3,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Process) Reset() {
+	*x = Process{}
+	mi := &file_internal_witness_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Process) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Process) ProtoMessage() {}
+
+func (x *Process) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_witness_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Process.ProtoReflect.Descriptor instead.
+func (*Process) Descriptor() ([]byte, []int) {
+	return file_internal_witness_witness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Process) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Process) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Process) GetHostName() string {
+	if x != nil {
+		return x.HostName
+	}
+	return ""
+}
+
 var File_internal_witness_witness_proto protoreflect.FileDescriptor
 
 const file_internal_witness_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/witness/witness.proto\x12\rspate.witness\"2\n" +
+	"\x1einternal/witness/witness.proto\x12\rspate.witness\"M\n" +
 	"\x05Check\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x15\n" +
-	"\x06set_id\x18\x02 \x01(\x04R\x05setId\"#\n" +
+	"\x06set_id\x18\x02 \x01(\x04R\x05setId\x12\x19\n" +
+	"\bset_term\x18\x03 \x01(\x04R\asetTerm\"#\n" +
 	"\n" +
 	"Revocation\x12\x15\n" +
-	"\x06set_id\x18\x01 \x01(\x04R\x05setIdB\x18Z\x16spate/internal/witnessb\x06proto3"
+	"\x06set_id\x18\x01 \x01(\x04R\x05setId\"P\n" +
+	"\aProcess\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
+	"\thost_name\x18\x03 \x01(\tR\bhostNameB\x18Z\x16spate/internal/witnessb\x06proto3"
 
 var (
 	file_internal_witness_witness_proto_rawDescOnce sync.Once
@@ -143,10 +218,11 @@ func file_internal_witness_witness_proto_rawDescGZIP() []byte {
 	return file_internal_witness_witness_proto_rawDescData
 }
 
-var file_internal_witness_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_witness_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_witness_witness_proto_goTypes = []any{
 	(*Check)(nil),      // 0: spate.witness.Check
 	(*Revocation)(nil), // 1: spate.witness.Revocation
+	(*Process)(nil),    // 2: spate.witness.Process
 }
 var file_internal_witness_witness_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -167,7 +243,7 @@ func file_internal_witness_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_witness_witness_proto_rawDesc), len(file_internal_witness_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,7 @@ package kubernetes
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -19,12 +20,8 @@ import (
 // TemplateLabel marks the pods of a provisioner. Its value is the name of the PodTemplate.
 const TemplateLabel = "spate-pod-template"
 
-const (
-	// listInterval spares the API server, because the controller lists several times a second.
-	listInterval = time.Second
-	// cleanUpInterval is the period at which pods whose process has exited are deleted.
-	cleanUpInterval = time.Minute
-)
+// listInterval spares the API server, because the controller lists several times a second.
+const listInterval = time.Second
 
 var objectName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
@@ -49,6 +46,13 @@ type ownerReference struct {
 type pod struct {
 	Metadata metadata                   `json:"metadata"`
 	Spec     map[string]json.RawMessage `json:"spec"`
+	Status   podStatus                  `json:"status,omitzero"`
+}
+
+type podStatus struct{ ContainerStatuses []containerStatus }
+
+type containerStatus struct {
+	State struct{ Terminated *struct{} }
 }
 
 type podList struct{ Items []pod }
@@ -60,9 +64,9 @@ type Provisioner struct {
 	template string
 
 	// mu is held during a List, so that a Start or Stop that ends meanwhile invalidates its result.
-	mu                    sync.Mutex
-	listed                []provision.Instance
-	listedAt, cleanedUpAt time.Time
+	mu       sync.Mutex
+	listed   []provision.Instance
+	listedAt time.Time
 }
 
 // New returns a provisioner without contacting the server. accountDirectory holds the files token, ca.crt and namespace.
@@ -121,15 +125,25 @@ func (p *Provisioner) Stop(ctx context.Context, name string) error {
 	return p.deletePods(ctx, "metadata.name="+name)
 }
 
-// HasExited implements provision.ExitConfirmer. Unless its deletion is forced, a pod remains until the kubelet
-// has ended its process.
+// HasExited implements provision.ExitConfirmer. Only the kubelet writes container statuses. The control plane alone can
+// mark a pod as failed and delete it, while its process still runs.
 func (p *Provisioner) HasExited(ctx context.Context, name string) (bool, error) {
 	if !objectName.MatchString(name) {
 		return false, fmt.Errorf("instance name %q does not match %s", name, objectName)
 	}
-	var pods podList
-	err := p.client.call(ctx, http.MethodGet, p.getPodsPath("metadata.name="+name+",status.phase!=Succeeded,status.phase!=Failed"), nil, &pods)
-	return err == nil && len(pods.Items) == 0, err
+	var pods struct{ Items []pod } // a podList receives only metadata
+	err := p.client.call(ctx, http.MethodGet, p.getPodsPath("metadata.name="+name), nil, &pods)
+	if err != nil || len(pods.Items) == 0 {
+		return false, err
+	}
+	statuses := pods.Items[0].Status.ContainerStatuses
+	mayRun := func(status containerStatus) bool { return status.State.Terminated == nil }
+	return len(statuses) > 0 && !slices.ContainsFunc(statuses, mayRun), nil
+}
+
+// DeleteExited implements provision.ExitConfirmer.
+func (p *Provisioner) DeleteExited(ctx context.Context) error {
+	return errors.Join(p.deletePods(ctx, "status.phase=Succeeded"), p.deletePods(ctx, "status.phase=Failed"))
 }
 
 func (p *Provisioner) deletePods(ctx context.Context, fieldSelector string) error {
@@ -143,14 +157,6 @@ func (p *Provisioner) List(ctx context.Context) ([]provision.Instance, error) {
 	defer p.mu.Unlock()
 	if time.Since(p.listedAt) < listInterval {
 		return slices.Clone(p.listed), nil
-	}
-	if time.Since(p.cleanedUpAt) >= cleanUpInterval {
-		p.cleanedUpAt = time.Now()
-		for _, phase := range []string{"Succeeded", "Failed"} {
-			if err := p.deletePods(ctx, "status.phase="+phase); err != nil {
-				return nil, err
-			}
-		}
 	}
 	var pods podList
 	if err := p.client.call(ctx, http.MethodGet, p.getPodsPath("status.phase!=Succeeded,status.phase!=Failed"), nil, &pods); err != nil {
