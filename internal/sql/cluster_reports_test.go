@@ -25,7 +25,7 @@ func TestReportScriptOnSeveralNodes(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, cluster *sim.Cluster, c *client) {
 		runScript(t, c, load, true)
 		c.mustRun(t, "SELECT spate_split('sales', r::text, i::text) FROM generate_series(0, 3) r, generate_series(500, 2500, 2000) i")
-		spreadPartitions(t, cluster)
+		spreadSimulatedPartitions(t, cluster)
 		runScript(t, c, "SELECT"+reports, true)
 	})
 }
@@ -35,7 +35,7 @@ func createAccounts(t *testing.T, cluster *sim.Cluster, c *client) {
 	c.mustRun(t, "CREATE TABLE accounts (id int PRIMARY KEY, balance int, writer text)")
 	c.mustRun(t, "INSERT INTO accounts SELECT generate_series(0, 5999), 0")
 	c.mustRun(t, "SELECT spate_split('accounts', id::text) FROM generate_series(1000, 5000, 1000) id")
-	spreadPartitions(t, cluster)
+	spreadSimulatedPartitions(t, cluster)
 }
 
 // startTransfers keeps changing rows in every partition, until the returned function is called.

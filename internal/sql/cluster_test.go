@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -24,16 +25,38 @@ func runOnCluster(t *testing.T, test func(t *testing.T, cluster *sim.Cluster, c 
 	})
 }
 
-// spreadPartitions assigns adjacent partitions to different nodes.
-func spreadPartitions(t *testing.T, cluster *sim.Cluster) {
-	view, err := cluster.State.Refresh(t.Context())
-	require.NoError(t, err)
-	nodes := cluster.ListNodes()
-	for index, partition := range view.Ranges {
-		if target := nodes[index%len(nodes)].ID; partition.Owner != target {
-			require.NoError(t, cluster.Admin.MovePartition(t.Context(), partition.Id, target))
+// spreadPartitions assigns adjacent partitions to different nodes. listOwners returns the current partitions and their
+// owners. A move may fail, because the balancer merges and moves partitions concurrently, so each move uses a new list.
+func spreadPartitions[Partition any, Node comparable](
+	t *testing.T, nodes []Node, listOwners func() ([]Partition, []Node), move func(Partition, Node) error,
+) {
+	partitions, owners := listOwners()
+	for index := 0; index < len(partitions); index++ {
+		if target := nodes[index%len(nodes)]; owners[index] != target {
+			if err := move(partitions[index], target); err != nil {
+				t.Log(err)
+			}
+			partitions, owners = listOwners()
 		}
 	}
+	require.Greater(t, len(slices.Compact(owners)), 1, "one node owns every partition")
+}
+
+func spreadSimulatedPartitions(t *testing.T, simulated *sim.Cluster) {
+	var nodes []uint64
+	for _, node := range simulated.ListNodes() {
+		nodes = append(nodes, node.ID)
+	}
+	spreadPartitions(t, nodes, func() (partitions []uint64, owners []uint64) {
+		view, err := simulated.State.Refresh(t.Context())
+		require.NoError(t, err)
+		for _, partition := range view.Ranges {
+			partitions, owners = append(partitions, partition.Id), append(owners, partition.Owner)
+		}
+		return partitions, owners
+	}, func(partition uint64, target uint64) error {
+		return simulated.Admin.MovePartition(t.Context(), partition, target)
+	})
 }
 
 func TestSkipLockedLocksOnlyReturnedRows(t *testing.T) { runOnCluster(t, testSkipLocked) }

@@ -119,7 +119,7 @@ func TestGeneratedStatementsOnSplitTables(t *testing.T) {
 		runOnCluster(t, func(t *testing.T, cluster *sim.Cluster, c *client) {
 			recorded.compare(t, c, func() {
 				recorded.splitTables(t, c)
-				spreadPartitions(t, cluster)
+				spreadSimulatedPartitions(t, cluster)
 			})
 		})
 	})
@@ -155,24 +155,23 @@ func TestGeneratedStatementsOnRunningCluster(t *testing.T) {
 	})
 }
 
-// spreadRunningPartitions is spreadPartitions for a cluster of real processes.
 func spreadRunningPartitions(t *testing.T, administrator *admin.Client) {
 	status, err := administrator.GetStatus(t.Context())
 	require.NoError(t, err)
-	partitions, err := administrator.ListPartitions(t.Context())
-	require.NoError(t, err)
-	nodes := status.ListNodes("compute", admin.StateServing)
-	for index, partition := range partitions {
-		if target := nodes[index%len(nodes)].ID; partition.Owner != target {
-			id, err := strconv.ParseUint(target, 10, 64)
-			require.NoError(t, err)
-			// The balancer may have merged the partition since it was listed, or be changing it.
-			if err := administrator.Run(t.Context(), "move", admin.Command{Partition: partition.ID, Node: id}); err != nil {
-				t.Log(err)
-			}
-		}
+	var nodes []string
+	for _, node := range status.ListNodes("compute", admin.StateServing) {
+		nodes = append(nodes, node.ID)
 	}
-	partitions, err = administrator.ListPartitions(t.Context())
-	require.NoError(t, err)
-	require.True(t, slices.ContainsFunc(partitions, func(p admin.Partition) bool { return p.Owner != partitions[0].Owner }), "one node owns everything")
+	spreadPartitions(t, nodes, func() (_ []admin.Partition, owners []string) {
+		partitions, err := administrator.ListPartitions(t.Context())
+		require.NoError(t, err)
+		for _, partition := range partitions {
+			owners = append(owners, partition.Owner)
+		}
+		return partitions, owners
+	}, func(partition admin.Partition, target string) error {
+		id, err := strconv.ParseUint(target, 10, 64)
+		require.NoError(t, err)
+		return administrator.Run(t.Context(), "move", admin.Command{Partition: partition.ID, Node: id})
+	})
 }
