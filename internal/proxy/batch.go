@@ -114,15 +114,19 @@ func (c *client) queueExecute(p *portal, statement *preparedStatement, arguments
 	if err := c.openBoundPortals(); err != nil {
 		return err
 	}
-	c.batch.addExecution(p, statement).Arguments = arguments
+	c.addExecution(p, statement).Arguments = arguments
 	return c.queue(step{kind: executeStep, statement: statement, portal: p})
 }
 
 // addExecution is addMessage for the next step, which runs statement with the binding of p.
-func (b *batch) addExecution(p *portal, statement *preparedStatement) *session.Step {
+func (c *client) addExecution(p *portal, statement *preparedStatement) *session.Step {
+	b := &c.batch
 	message := b.addMessage(statement)
 	message.Binding, message.HasRowLimit = p.binding, p.rowLimit != 0
 	message.SendsRowDescription, message.PositionOffset = p.isSimple, uint32(p.positionOffset)
+	if statement.settings != nil && statement.settings != c.settings.Current {
+		message.LiteralTimeZone, _ = statement.settings.Get("timezone")
+	}
 	b.size += len(p.binding)
 	if b.firstExecute == 0 {
 		b.firstExecute = len(b.steps) + 1

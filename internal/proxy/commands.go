@@ -5,6 +5,9 @@ import (
 	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"spate/internal/session"
 	"spate/internal/session/pgwire"
@@ -106,7 +109,7 @@ func (c *client) getNestedQuery(statement *ast.Node, parameterTypes []types.OID)
 }
 
 func (c *client) runPrepare(statement *ast.PrepareStmt) error {
-	// A type that is not built in is left to be inferred.
+	// A type that is not built in is inferred from a cast, because only nodes have the catalog.
 	parameterTypes := make([]types.OID, len(statement.Argtypes))
 	for index, argument := range statement.Argtypes {
 		names := parser.GetNames(argument.GetTypeName().GetNames())
@@ -116,6 +119,8 @@ func (c *client) runPrepare(statement *ast.PrepareStmt) error {
 		}
 		if parameterType != nil {
 			parameterTypes[index] = parameterType.OID
+		} else if err := castParameter(statement.Query, index+1, argument.GetTypeName()); err != nil {
+			return err
 		}
 	}
 	q, err := c.getNestedQuery(statement.Query, parameterTypes)
@@ -123,6 +128,26 @@ func (c *client) runPrepare(statement *ast.PrepareStmt) error {
 		return err
 	}
 	return c.addStatement(statement.Name, q)
+}
+
+// castParameter wraps each reference to parameter number in statement in a cast to typeName.
+func castParameter(statement *ast.Node, number int, typeName *ast.TypeName) error {
+	var references []*ast.Node
+	err := protorange.Range(statement.ProtoReflect(), func(path protopath.Values) error {
+		if message, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			if node, _ := message.Interface().(*ast.Node); int(node.GetParamRef().GetNumber()) == number {
+				references = append(references, node)
+			}
+		}
+		return nil
+	})
+	if len(references) == 0 {
+		return sqlerr.NewUnsupported("unused parameter $%d of a type that is not built in", number)
+	}
+	for _, node := range references {
+		node.Node = &ast.Node_TypeCast{TypeCast: &ast.TypeCast{Arg: &ast.Node{Node: node.Node}, TypeName: typeName}}
+	}
+	return err
 }
 
 func (c *client) runExecute(p *portal, statement *ast.ExecuteStmt) error {

@@ -5,6 +5,7 @@ import (
 
 	"spate/internal/session"
 	"spate/internal/session/pgwire"
+	"spate/internal/session/settings"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -29,6 +30,8 @@ type preparedStatement struct {
 	description *session.Description
 	// parseStep is the index plus 1 of the queued step that describes the statement, or 0.
 	parseStep int
+	// settings are those under which the statement was prepared. They are nil in the simple protocol.
+	settings *settings.Settings
 }
 
 func (s *preparedStatement) getSize() int {
@@ -46,7 +49,7 @@ func (c *client) findStatement(name []byte) (*preparedStatement, error) {
 
 // addStatement registers q under name, until a queued step fails before q has been described.
 func (c *client) addStatement(name string, q *query) error {
-	statement := &preparedStatement{name: name, query: q}
+	statement := &preparedStatement{name: name, query: q, settings: c.settings.Current}
 	switch {
 	case c.statements[name] != nil:
 		return sqlerr.New(sqlerr.DuplicatePreparedStatement, `prepared statement "%s" already exists`, name)

@@ -30,7 +30,7 @@ func (p *portal) needsOpening() bool {
 // queueOpen queues a step that starts p, if it is a query, without delivering a row.
 func (c *client) queueOpen(p *portal) error {
 	p.isOpened = true
-	message := c.batch.addExecution(p, p.statement)
+	message := c.addExecution(p, p.statement)
 	message.Cursor, message.HasRowLimit = p.sequence, true
 	return c.queue(step{kind: cursorStep, statement: p.statement, portal: p})
 }

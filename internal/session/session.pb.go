@@ -517,10 +517,12 @@ type Step struct {
 	// The client fetches the rows in portions, so waiting for it does not count towards statement_timeout.
 	HasRowLimit bool `protobuf:"varint,12,opt,name=has_row_limit,json=hasRowLimit,proto3" json:"has_row_limit,omitempty"`
 	// The ID of the cursor that the step opens or, with fetch_count, fetches from.
-	Cursor        uint64 `protobuf:"varint,13,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	FetchCount    uint64 `protobuf:"varint,14,opt,name=fetch_count,json=fetchCount,proto3" json:"fetch_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor     uint64 `protobuf:"varint,13,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	FetchCount uint64 `protobuf:"varint,14,opt,name=fetch_count,json=fetchCount,proto3" json:"fetch_count,omitempty"`
+	// The TimeZone setting under which the statement was prepared, if the settings have changed since.
+	LiteralTimeZone string `protobuf:"bytes,20,opt,name=literal_time_zone,json=literalTimeZone,proto3" json:"literal_time_zone,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -649,6 +651,13 @@ func (x *Step) GetFetchCount() uint64 {
 		return x.FetchCount
 	}
 	return 0
+}
+
+func (x *Step) GetLiteralTimeZone() string {
+	if x != nil {
+		return x.LiteralTimeZone
+	}
+	return ""
 }
 
 type Statement struct {
@@ -1384,7 +1393,7 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x0fsavepoint_count\x18\x0e \x01(\rR\x0esavepointCount\x12-\n" +
 	"\x12restores_savepoint\x18\x0f \x01(\bR\x11restoresSavepoint\x12!\n" +
 	"\fresume_token\x18\x11 \x01(\fR\vresumeToken\x12%\n" +
-	"\x0eclosed_cursors\x18\x12 \x03(\x04R\rclosedCursors\"\x90\x04\n" +
+	"\x0eclosed_cursors\x18\x12 \x03(\x04R\rclosedCursors\"\xbc\x04\n" +
 	"\x04Step\x12%\n" +
 	"\x0estatement_slot\x18\x01 \x01(\rR\rstatementSlot\x126\n" +
 	"\tstatement\x18\x02 \x01(\v2\x18.spate.session.StatementR\tstatement\x12(\n" +
@@ -1401,7 +1410,8 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\rhas_row_limit\x18\f \x01(\bR\vhasRowLimit\x12\x16\n" +
 	"\x06cursor\x18\r \x01(\x04R\x06cursor\x12\x1f\n" +
 	"\vfetch_count\x18\x0e \x01(\x04R\n" +
-	"fetchCount\"H\n" +
+	"fetchCount\x12*\n" +
+	"\x11literal_time_zone\x18\x14 \x01(\tR\x0fliteralTimeZone\"H\n" +
 	"\tStatement\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12'\n" +
 	"\x0fparameter_types\x18\x02 \x03(\rR\x0eparameterTypes\"s\n" +

@@ -129,6 +129,7 @@ func (m *Step) CloneVT() *Step {
 	r.HasRowLimit = m.HasRowLimit
 	r.Cursor = m.Cursor
 	r.FetchCount = m.FetchCount
+	r.LiteralTimeZone = m.LiteralTimeZone
 	if rhs := m.ParameterTypes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -738,6 +739,15 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LiteralTimeZone) > 0 {
+		i -= len(m.LiteralTimeZone)
+		copy(dAtA[i:], m.LiteralTimeZone)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LiteralTimeZone)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.FetchCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FetchCount))
@@ -1684,6 +1694,10 @@ func (m *Step) SizeVT() (n int) {
 	}
 	if m.FetchCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FetchCount))
+	}
+	l = len(m.LiteralTimeZone)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2995,6 +3009,38 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiteralTimeZone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LiteralTimeZone = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

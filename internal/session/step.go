@@ -122,6 +122,7 @@ func (w *worker) stopTimer() {
 // prepared keeps its parameter types, and must keep its columns.
 func (w *worker) prepare(step *Step) (*sql.Statement, error) {
 	entry := w.statements[w.nextStep]
+	w.session.LiteralTimeZone = step.LiteralTimeZone
 	described, err := w.describe(entry, entry.definition.ParameterTypes)
 	if err != nil {
 		return nil, err
@@ -256,6 +257,7 @@ func (w *worker) evaluateArguments(arguments []string, parameterTypes []*types.T
 		casts[index] = fmt.Sprintf("CAST(%s AS %s)", argument, parameterTypes[index].WithModifier(types.NoModifier))
 	}
 	engine := w.server.config.Engine
+	w.session.LiteralTimeZone = ""
 	prepared, err := engine.Prepare(w.txn, &w.session, "SELECT "+strings.Join(casts, ", "), nil)
 	if err == nil && len(prepared.ParameterTypes) > 0 {
 		return sqlerr.NewUnsupported("a parameter in the arguments of EXECUTE")

@@ -26,6 +26,11 @@ type Host interface {
 	// SaveSettings returns a function that undoes the later calls of SetSetting.
 	SaveSettings() (restore func())
 	SendNotice(notice *sqlerr.Error)
+	// PinLiterals compiles a query, and replaces each literal in node whose value depends on the time zone or the time
+	// by one that does not.
+	PinLiterals(node *ast.Node, path catalog.SearchPath) error
+	// DefineStoredExpression is CompileStoredExpression for a syntax tree, whose literals it pins.
+	DefineStoredExpression(schema *catalog.Catalog, owner *catalog.Table, node *ast.Node, target *types.Type) (table.Expression, error)
 	// DescribeQuery returns the result columns of query, whose names resolve with path.
 	DescribeQuery(query *ast.Node, path catalog.SearchPath) ([]types.Field, error)
 	// RunQuery runs query, whose names resolve with GetSearchPath, and calls emit for each row. emit may

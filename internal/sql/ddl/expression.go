@@ -179,6 +179,7 @@ func (c *change) defineExpression(node *ast.Node, kind expressionKind, owner *ca
 		return nil, nil, err
 	}
 	stored.Dependencies = names.dependencies
+	_, _ = c.host.DefineStoredExpression(c.schema, owner, node, target) // compileExpression reports the same error
 	if stored.Text, err = catalog.DeparseExpression(node); err != nil {
 		return nil, nil, err
 	}

@@ -46,7 +46,7 @@ func (c *change) createTrigger(statement *ast.CreateTrigStmt) error {
 		trigger.UpdateColumns = append(trigger.UpdateColumns, column.ID)
 	}
 	if statement.WhenClause != nil {
-		if trigger.Condition, err = c.defineTriggerCondition(owner, events, statement.WhenClause); err != nil {
+		if trigger.Condition, err = c.defineTriggerCondition(owner, trigger, statement.WhenClause); err != nil {
 			return err
 		}
 	}
@@ -71,8 +71,8 @@ func (c *change) resolveTriggerFunction(names []*ast.Node) (*catalog.Function, e
 	return function, c.access.Check(function, catalog.Execute)
 }
 
-func (c *change) defineTriggerCondition(owner *catalog.Table, events catalog.TriggerEvents, condition *ast.Node) (*catalog.Expression, error) {
-	stored := &catalog.Expression{}
+func (c *change) defineTriggerCondition(owner *catalog.Table, trigger *catalog.RowTrigger, condition *ast.Node) (*catalog.Expression, error) {
+	stored, events := &catalog.Expression{}, trigger.Events
 	if err := visitTree(condition, func(message proto.Message) error {
 		switch message := message.(type) {
 		case *ast.SubLink:
@@ -81,6 +81,8 @@ func (c *change) defineTriggerCondition(owner *catalog.Table, events catalog.Tri
 			version := message.Fields[0].GetString_().GetSval()
 			if version == "old" && events&catalog.OnInsert != 0 || version == "new" && events&catalog.OnDelete != 0 {
 				return sqlerr.New(sqlerr.InvalidObjectDefinition, "the WHEN condition of this trigger cannot reference %s values", version)
+			} else if version == "new" && trigger.IsBefore && readsGeneratedColumn(owner, message) {
+				return sqlerr.New(sqlerr.InvalidObjectDefinition, "BEFORE trigger's WHEN condition cannot reference NEW generated columns")
 			} else if column := owner.FindColumn(getLastName(message.Fields)); column != nil {
 				stored.Columns = append(stored.Columns, column.ID)
 			}
@@ -96,7 +98,7 @@ func (c *change) defineTriggerCondition(owner *catalog.Table, events catalog.Tri
 		relation := &ast.RangeVar{Schemaname: c.schema.GetSchemaName(owner.Schema), Relname: owner.Name, Alias: &ast.Alias{Aliasname: alias}}
 		query.FromClause = append(query.FromClause, &ast.Node{Node: &ast.Node_RangeVar{RangeVar: relation}})
 	}
-	if _, err := c.host.DescribeQuery(node, c.path); err != nil {
+	if err := c.host.PinLiterals(node, c.path); err != nil {
 		return nil, err
 	}
 	names := c.newBinder()
@@ -109,6 +111,15 @@ func (c *change) defineTriggerCondition(owner *catalog.Table, events catalog.Tri
 	stored.Dependencies = names.dependencies
 	stored.Text, err = catalog.DeparseExpression(condition)
 	return stored, err
+}
+
+// readsGeneratedColumn reports whether reference, to a row of owner or to one of its columns, includes a generated column.
+func readsGeneratedColumn(owner *catalog.Table, reference *ast.ColumnRef) bool {
+	name := getLastName(reference.Fields)
+	isWholeRow := len(reference.Fields) == 1 || name == ""
+	return slices.ContainsFunc(owner.Columns, func(column *catalog.Column) bool {
+		return column.Generated != nil && (isWholeRow || column.Name == name)
+	})
 }
 
 func removeTrigger(owner *catalog.Table, name string) {

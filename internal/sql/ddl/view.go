@@ -16,11 +16,6 @@ import (
 	"spate/internal/sql/types"
 )
 
-// A view is stored as text, whose meaning must survive changes to the columns of its relations. Before
-// such a change, an affected view has the relation replaced by a projection: a subquery that presents the
-// columns as they were. projectionAlias marks the relation inside one.
-const projectionAlias = "original_columns"
-
 func (c *change) createView(statement *ast.ViewStmt) error {
 	if statement.WithCheckOption > ast.ViewCheckOption_NO_CHECK_OPTION || len(statement.Options) > 0 {
 		return sqlerr.NewUnsupported("a view with options")
@@ -81,7 +76,7 @@ func (c *change) defineQuery(query *ast.Node) (stored catalog.Expression, err er
 	if err := names.bindNames(query); err != nil {
 		return stored, err
 	}
-	if _, err := c.host.DescribeQuery(query, catalog.StoredSearchPath); err != nil {
+	if err := c.host.PinLiterals(query, catalog.StoredSearchPath); err != nil {
 		return stored, sqlerr.NewUnsupported("storing this query").WithDetail("%v", err).WithHint("Give each relation a distinct alias.")
 	}
 	stored.Dependencies = names.dependencies
@@ -159,7 +154,7 @@ func mayReadColumn(node *ast.Node, name string) bool {
 func (c *change) projectRelation(query *ast.Node, relation catalog.Object) error {
 	return visitRelations(query, nil, func(node *ast.Node) error {
 		name := node.GetRangeVar()
-		if !c.isRelation(name, relation) || name.Alias.GetAliasname() == projectionAlias {
+		if !c.isRelation(name, relation) || name.Alias.GetAliasname() == catalog.ProjectionAlias {
 			return nil
 		}
 		var targets []*ast.Node
@@ -167,7 +162,7 @@ func (c *change) projectRelation(query *ast.Node, relation catalog.Object) error
 			targets = append(targets, oliphant.MakeResTargetNodeWithVal(newColumnNode(field.Name), 0))
 		}
 		alias := cmp.Or(name.Alias, &ast.Alias{Aliasname: name.Relname})
-		name.Alias = &ast.Alias{Aliasname: projectionAlias}
+		name.Alias = &ast.Alias{Aliasname: catalog.ProjectionAlias}
 		subquery := catalog.NewSelect(targets, &ast.Node{Node: node.Node})
 		node.Node = &ast.Node_RangeSubselect{RangeSubselect: &ast.RangeSubselect{Subquery: subquery, Alias: alias}}
 		return nil
@@ -263,8 +258,8 @@ func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName str
 // visitProjections calls visit for each projection of relation in query.
 func (c *change) visitProjections(query *ast.Node, relation catalog.Object, visit func(subquery *ast.SelectStmt)) {
 	_ = visitTree(query, func(message proto.Message) error {
-		if subquery, ok := message.(*ast.SelectStmt); ok && len(subquery.FromClause) == 1 {
-			if name := subquery.FromClause[0].GetRangeVar(); name.GetAlias().GetAliasname() == projectionAlias && c.isRelation(name, relation) {
+		if subquery, ok := message.(*ast.SelectStmt); ok {
+			if name := catalog.GetProjectedRelation(subquery); name != nil && c.isRelation(name, relation) {
 				visit(subquery)
 			}
 		}

@@ -282,7 +282,7 @@ func (c *compiler) choosePath(source *tableSource, request planRequest) (best *a
 	restrictions, lists := listRestrictions(request.conjuncts, source.slots), c.listKeyLists(request.conjuncts, source.slots)
 	restrictions = append(restrictions, listPatternBounds(request.conjuncts, source.slots)...)
 	for _, index := range c.listIndexes(source) {
-		if !implies(request.conjuncts, index.predicate) {
+		if !c.implies(request.conjuncts, index.predicate) {
 			continue
 		}
 		for _, list := range append([]*keyList{nil}, lists...) {
@@ -300,42 +300,6 @@ func (c *compiler) choosePath(source *tableSource, request planRequest) (best *a
 		}
 	}
 	return best
-}
-
-// implies reports whether conjuncts evidently imply every conjunct of predicate.
-func implies(conjuncts, predicate []*expression) bool {
-	for _, required := range predicate {
-		if !slices.ContainsFunc(conjuncts, func(e *expression) bool {
-			if required.kind == isNotNullKind && e.kind == comparisonKind {
-				return slices.ContainsFunc(e.arguments, required.arguments[0].isEqual)
-			}
-			return e.isEqual(required) || impliesComparison(e, required)
-		}) {
-			return false
-		}
-	}
-	return true
-}
-
-// impliesComparison reports whether two comparisons of one operand with constants are such that known
-// implies required, as x >= 5 implies x > 0.
-func impliesComparison(known, required *expression) bool {
-	premise, hasPremise := findRestriction(known, required.inputs)
-	conclusion, hasConclusion := findRestriction(required, required.inputs)
-	if !hasPremise || !hasConclusion || !premise.operand.isEqual(conclusion.operand) ||
-		premise.value.kind != constantKind || conclusion.value.kind != constantKind || premise.value.isNullConstant() || conclusion.value.isNullConstant() {
-		return false
-	}
-	// possible holds the results of comparing the operand with the constant of required.
-	possible := premise.accepted
-	if order := types.Compare(premise.value.value, conclusion.value.value); order != 0 {
-		side := builtin.Less << (1 + order)
-		if possible&commute(side) != 0 {
-			return false
-		}
-		possible = side
-	}
-	return possible&^conclusion.accepted == 0
 }
 
 func (p *accessPath) enforce(conjunct *expression) {

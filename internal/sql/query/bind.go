@@ -18,6 +18,16 @@ import (
 func (s *scope) bind(node *ast.Node) *expression {
 	s.enter()
 	defer s.leave()
+	e := s.bindNode(node)
+	for _, key := range s.level.groupValues {
+		if s.features&allowsAggregates != 0 && e.isEqual(key.value) {
+			return newSlot(key.slot, e.valueType)
+		}
+	}
+	return e
+}
+
+func (s *scope) bindNode(node *ast.Node) *expression {
 	switch node := node.GetNode().(type) {
 	case *ast.Node_AConst:
 		return s.bindLiteral(bindConstant(node.AConst), node.AConst.Location)
@@ -93,7 +103,9 @@ func bindConstant(constant *ast.A_Const) *expression {
 	case *ast.A_Const_Boolval:
 		return newConstant(types.NewBool(value.Boolval.GetBoolval()), types.Bool)
 	case *ast.A_Const_Sval:
-		return newConstant(types.NewText(value.Sval.GetSval()), types.Unknown)
+		quoted := newConstant(types.NewText(value.Sval.GetSval()), types.Unknown)
+		quoted.literal = value.Sval
+		return quoted
 	}
 	panic(newUnsupported("a bit string"))
 }

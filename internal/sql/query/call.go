@@ -20,8 +20,11 @@ type call struct {
 }
 
 func (c call) isEqual(other call) bool {
-	return c.function.Name == other.function.Name && c.function.Volatility != builtin.Volatile &&
-		slices.EqualFunc(c.arguments, other.arguments, (*expression).isEqual)
+	return c.function.Volatility != builtin.Volatile && c.hasEqualSyntax(other)
+}
+
+func (c call) hasEqualSyntax(other call) bool {
+	return c.function.Name == other.function.Name && slices.EqualFunc(c.arguments, other.arguments, (*expression).isEqual)
 }
 
 func (s *scope) bindCall(syntax *ast.FuncCall) *expression {
@@ -319,7 +322,7 @@ func (s *scope) addSetCall(resolved call) *expression {
 		panic(newFailure(sqlerr.FeatureNotSupported, "set-returning functions are not allowed in %s", s.clause))
 	}
 	for _, earlier := range s.level.setCalls {
-		if earlier.isEqual(resolved) {
+		if earlier.isEqual(resolved) || s.features&reusesSetCalls != 0 && earlier.hasEqualSyntax(resolved) {
 			return earlier.result
 		}
 		if getInputs(resolved.arguments...).contains(earlier.result.index) {

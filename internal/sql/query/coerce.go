@@ -39,7 +39,7 @@ func (c *compiler) coerce(e *expression, target *types.Type, context builtin.Cas
 	if c.template != nil && e.kind == parameterKind && e.isUnknown() && e.index < len(c.template.literals) {
 		return c.template.convertLiteral(e, target, context, cast.Convert)
 	}
-	evaluate, convert := e.evaluate, cast.Convert
+	evaluate, convert := e.evaluate, c.withLabelCheck(cast.Convert, target)
 	converted := c.addVolatility(newExpression(castKind, target.String(), target, func(f *frame) (types.Value, error) {
 		value, err := evaluate(f)
 		if err != nil || value.IsNull() {
@@ -55,6 +55,14 @@ func (c *compiler) coerce(e *expression, target *types.Type, context builtin.Cas
 	probe := &environmentProbe{Runtime: c.runtime, namespace: c.namespace}
 	value := must(convert(probe, e.value))
 	if probe.isUsed {
+		if c.pinsLiterals && e.literal != nil {
+			e.literal.Sval = target.FormatText(value, nil)
+		}
+		if names := c.namespace; c.text != "" {
+			converted.evaluate = func(f *frame) (types.Value, error) {
+				return convert(&environmentProbe{Runtime: f.runtime, namespace: names}, e.value)
+			}
+		}
 		return c.cacheValue(c.addVolatility(converted, builtin.Stable))
 	}
 	if target.Is(types.RegClass) {
@@ -63,7 +71,7 @@ func (c *compiler) coerce(e *expression, target *types.Type, context builtin.Cas
 	return newConstant(value, target)
 }
 
-// environmentProbe records whether a conversion depends on the session.
+// environmentProbe is the environment of a literal. It records whether the conversion depends on the session.
 type environmentProbe struct {
 	*Runtime
 	namespace *namespace
@@ -72,6 +80,11 @@ type environmentProbe struct {
 
 func (p *environmentProbe) GetTimeZone() *time.Location {
 	p.isUsed = true
+	if name := p.session.LiteralTimeZone; name != "" {
+		if location, err := types.LoadTimeZone(name); err == nil {
+			return location
+		}
+	}
 	return p.Runtime.GetTimeZone()
 }
 

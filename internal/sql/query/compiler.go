@@ -43,6 +43,8 @@ type compiler struct {
 	// infersParameters is set in a client's statement, and variables in that of a routine.
 	infersParameters bool
 	variables        plpgsql.Scope
+	// pinsLiterals replaces, in the syntax tree, each literal whose value depends on the session by one that does not.
+	pinsLiterals bool
 	// template is set if literals become parameters.
 	template *template
 

@@ -3,6 +3,8 @@ package query
 import (
 	"slices"
 
+	"github.com/sqlc-dev/oliphant/ast"
+
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -54,6 +56,8 @@ type expression struct {
 	accepted builtin.Ordering
 	// membership is set if the expression is true exactly when some operands are in a list.
 	membership *membership
+	// literal is the syntax of a quoted constant.
+	literal *ast.String
 	// columnName is set if the expression was written as a column reference.
 	columnName string
 }
@@ -165,6 +169,11 @@ func (e *expression) isEqual(other *expression) bool {
 			e.valueType.FormatText(e.value, nil) == other.valueType.FormatText(other.value, nil)
 	}
 	return slices.EqualFunc(e.arguments, other.arguments, (*expression).isEqual)
+}
+
+// contains reports whether part equals e or one of its subexpressions.
+func (e *expression) contains(part *expression) bool {
+	return e.isEqual(part) || slices.ContainsFunc(e.arguments, func(argument *expression) bool { return argument.contains(part) })
 }
 
 func getEvaluators(expressions []*expression) []evaluator {

@@ -121,11 +121,7 @@ func (s *scope) bindFromItem(node *ast.Node, isNullable bool) (*fromNode, []*rel
 		result, alias = s.bindNamedRelation(item.RangeVar, isNullable), item.RangeVar.Alias
 		result.name = item.RangeVar.Relname
 	case *ast.Node_RangeSubselect:
-		visible := s
-		if !item.RangeSubselect.Lateral {
-			visible = s.withRelations()
-		}
-		result, alias = s.newSubqueryRelation(visible.bindSelect(item.RangeSubselect.Subquery.GetSelectStmt()), isNullable), item.RangeSubselect.Alias
+		result, alias = s.bindDerivedTable(item.RangeSubselect, isNullable), item.RangeSubselect.Alias
 	case *ast.Node_RangeFunction:
 		result, alias = s.bindFunctions(item.RangeFunction), item.RangeFunction.Alias
 	default:
@@ -142,6 +138,20 @@ func (s *scope) bindFromItem(node *ast.Node, isNullable bool) (*fromNode, []*rel
 		result.node.provides = result.node.provides.union(result.node.presence)
 	}
 	return result.node, []*relation{result}
+}
+
+func (s *scope) bindDerivedTable(syntax *ast.RangeSubselect, isNullable bool) *relation {
+	statement := syntax.Subquery.GetSelectStmt()
+	if name := catalog.GetProjectedRelation(statement); name != nil && len(s.activeViews) > 0 {
+		result := s.bindNamedRelation(name, isNullable)
+		projected := s.newLevel().withRelations(result).bindTargets(statement.TargetList)
+		result.rowColumns, result.columns = result.columns, projected
+		return result
+	}
+	if !syntax.Lateral {
+		s = s.withRelations()
+	}
+	return s.newSubqueryRelation(s.bindSelect(statement), isNullable)
 }
 
 func renameColumns(columns []column, names []*ast.Node, kind, owner string) []column {
@@ -308,7 +318,7 @@ func (s *scope) bindJoin(syntax *ast.JoinExpr, isNullable bool) (*relation, []*r
 	if alias := syntax.JoinUsingAlias; alias != nil {
 		relations = joinRelations(relations, []*relation{{name: alias.Aliasname, columns: merged, isQualifiedOnly: true}})
 	}
-	joined := &relation{columns: slices.Concat(merged, others)}
+	joined := &relation{columns: slices.Concat(merged, others), isJoin: true}
 	switch syntax.Jointype {
 	case ast.JoinType_JOIN_INNER:
 		joined.node = newJoin(innerJoin, conditions, left, right)

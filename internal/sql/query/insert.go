@@ -141,7 +141,7 @@ func (n *insertion) findArbiters(s *scope, target *ast.InferClause) (arbiters []
 	for _, index := range n.listIndexes(n.before) {
 		elements := getSortValues(index.elements[:len(index.Keys)])
 		if target.Conname == index.Name && index.ConstraintOID != 0 ||
-			target.Conname == "" && index.IsDeclaredUnique() && containsAll(keys, elements) && containsAll(elements, keys) && implies(conjuncts, index.predicate) {
+			target.Conname == "" && index.IsDeclaredUnique() && containsAll(keys, elements) && containsAll(elements, keys) && n.implies(conjuncts, index.predicate) {
 			arbiters = append(arbiters, index.Index)
 		}
 	}
@@ -241,14 +241,10 @@ func (n *insertion) newUpserter(next step) step {
 // newRepeatedUpdater returns the DO UPDATE of a statement with several rows, which must not change a row
 // twice, and the step that must follow each of its writes.
 func (n *insertion) newRepeatedUpdater(next step) (resolve, afterWrite step) {
-	getAfter, getBefore := n.newChangeSet(n.after), n.newChangeSet(n.before)
-	afterWrite = func(f *frame) error {
-		if _, _, err := getAfter(f).add(f); err != nil {
-			return err
-		}
-		return next(f)
-	}
-	update := newFilter(splitConjuncts(n.condition), n.newUpdater(afterWrite))
+	n.mayRepeatRows = true
+	getBefore := n.newChangeSet(n.before)
+	afterWrite = n.newChangeRecorder(n.after, next)
+	update := newFilter(splitConjuncts(n.condition), n.newUpdater(n.newChangeRecorder(n.before, afterWrite)))
 	return func(f *frame) error {
 		if _, isChanged := getBefore(f).find(); isChanged {
 			return sqlerr.New(sqlerr.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").

@@ -94,6 +94,13 @@ func (t *template) fixLiteralsLike(stored string) {
 	}
 }
 
+// fixAllLiterals keeps every literal constant. t may be nil.
+func (t *template) fixAllLiterals() {
+	if t != nil {
+		t.isFixed = slices.Repeat([]bool{true}, len(t.literals))
+	}
+}
+
 // CompileTemplate is Compile for a statement without parameters whose literals are given. isVariable marks the
 // literals whose values may differ in the statements that the program runs. An error may differ from that of Compile.
 func (e *Engine) CompileTemplate(txn kv.Txn, session *Session, statement *ast.Node, text string, literals []Literal) (p *Program, isVariable []bool, err error) {

@@ -49,6 +49,9 @@ func (s *scope) bindLocking(q *query, nodes []*ast.Node) {
 			if index < 0 || item.GetRangeVar().Schemaname != "" {
 				panic(newFailure(sqlerr.UndefinedTable, `relation "%s" in %s clause not found in FROM clause`, item.GetRangeVar().Relname, name))
 			}
+			if s.relations[index].isJoin {
+				panic(newFailure(sqlerr.FeatureNotSupported, "%s cannot be applied to a join", name))
+			}
 			named = append(named, s.relations[index].node)
 		}
 		s.addLocks(q, q.from, clause, named, false)

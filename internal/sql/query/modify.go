@@ -26,6 +26,8 @@ type modification struct {
 	assignments []assignment
 	// assigned lists their targets.
 	assigned []row.ColumnID
+	// mayRepeatRows is set if the statement can reach one row of the target several times.
+	mayRepeatRows bool
 }
 
 func (s *scope) newModification(command string, name *ast.RangeVar) *modification {
@@ -249,18 +251,38 @@ func (s *scope) bindDelete(statement *ast.DeleteStmt) *query {
 func (m *modification) planChange(selection *query, needed slotSet, label string, linkChange func(next step) step) *plan {
 	input := m.planLockedRows(selection, planRequest{needed: needed.union(m.before.slots)}, nil)
 	return newPlan(label+" on "+m.writer.Table.Name, input.provides.union(m.after.slots), func(next step) step {
-		change := linkChange(next)
-		if source, _ := selection.from.getOnlyTable(); source != nil && m.modificationCount == 1 {
-			return m.build(input, change)
+		source, _ := selection.from.getOnlyTable()
+		m.mayRepeatRows = source == nil || m.modificationCount > 1
+		if m.mayRepeatRows {
+			next = m.newChangeRecorder(m.before, next)
 		}
-		getChanges := m.newChangeSet(m.before)
-		return m.build(input, func(f *frame) error {
-			if _, isNew, err := getChanges(f).add(f); err != nil || !isNew {
-				return err
-			}
-			return change(f)
-		})
+		return m.build(input, m.newUnchangedFilter(linkChange(next)))
 	}, input)
+}
+
+// newUnchangedFilter returns a step that calls next unless the statement has changed the row in m.before.
+func (m *modification) newUnchangedFilter(next step) step {
+	if !m.mayRepeatRows {
+		return next
+	}
+	getChanges := m.newChangeSet(m.before)
+	return func(f *frame) error {
+		if _, isChanged := getChanges(f).find(); isChanged {
+			return nil
+		}
+		return next(f)
+	}
+}
+
+// newChangeRecorder returns a step that records that the statement has changed the row in source, and calls next.
+func (c *compiler) newChangeRecorder(source *tableSource, next step) step {
+	getChanges := c.newChangeSet(source)
+	return func(f *frame) error {
+		if _, _, err := getChanges(f).add(f); err != nil {
+			return err
+		}
+		return next(f)
+	}
 }
 
 // newChangeSet returns a function that returns the rows that the statement has changed, with the key
@@ -300,17 +322,21 @@ func (m *modification) newUpdater(next step) step {
 		}
 		return next(f)
 	}
-	if m.callsVolatileRoutine || m.command == "INSERT" && m.modificationCount > 1 {
+	if m.callsVolatileRoutine {
 		write = m.newConflictCheck(write)
 	}
-	assign := newAssigner(m.assignments, m.withBeforeTriggers(catalog.OnUpdate, m.after, write))
+	write = m.withBeforeTriggers(catalog.OnUpdate, m.after, write)
+	if m.modificationCount > 1 { // An assignment may run a WITH query that changes the row.
+		write = m.newUnchangedFilter(write)
+	}
+	assign := newAssigner(m.assignments, write)
 	return func(f *frame) error {
 		copy(f.getRange(after), f.getRange(before))
 		return assign(f)
 	}
 }
 
-// newConflictCheck returns a step that calls next unless a routine or a WITH query has changed the row
+// newConflictCheck returns a step that calls next unless a routine has changed the row
 // in m.before since it was locked.
 func (m *modification) newConflictCheck(next step) step {
 	writer, before := m.writer, m.before.slots

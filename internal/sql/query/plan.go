@@ -101,9 +101,9 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 	for _, window := range level.windows {
 		result = c.planWindow(result, window, needed)
 	}
-	// As in PostgreSQL, the calls follow the sort and DISTINCT ON unless a key needs one of them.
+	// As in PostgreSQL, the calls follow ORDER BY and its DISTINCT ON unless a key needs one of them.
 	var postponedCalls []*setCall
-	if q.isDistinctOn && !slices.ContainsFunc(lateCalls, func(call *setCall) bool { return early.contains(call.result.index) }) {
+	if q.isDistinctOn && q.hasOrderBy && !slices.ContainsFunc(lateCalls, func(call *setCall) bool { return early.contains(call.result.index) }) {
 		lateCalls, postponedCalls = nil, lateCalls
 	}
 	result = c.planAssignments(c.planSetCalls(result, lateCalls), q.sortValues)

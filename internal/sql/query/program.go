@@ -113,6 +113,7 @@ func (c *compiler) compileQuery(p *Program, q *query, demand demand) *plan {
 		}
 		return nil
 	})
+	run = c.withConstantCheck(q, run)
 	finalizers := c.finalizers
 	p.run = func(f *frame) error {
 		err := ignoreSignal(run(f), isFull)

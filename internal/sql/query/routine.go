@@ -260,6 +260,12 @@ func (t *routine) coerceResult(c *compiler, q *query) {
 	result, values := t.function.Result, getValues(q.columns)
 	convert := func(value *expression, target *types.Type) *expression {
 		if value.kind == rowKind && target.Fields != nil {
+			if target.Is(types.AnyRecord) && !haveSameFields(c.newRow(nil, mapItems(value.arguments, c.resolveUnknown)).valueType, target) {
+				// PostgreSQL converts the fields only for a named type, and reports this at the call.
+				return newExpression(callKind, "mismatched row", target, func(*frame) (types.Value, error) {
+					return types.Null, sqlerr.New(sqlerr.DatatypeMismatch, "function return row and query-specified return row do not match")
+				})
+			}
 			return c.coerceRow(value, target, builtin.Assignment)
 		}
 		if !value.isUnknown() && !builtin.CanCast(value.valueType, target, builtin.Assignment) ||

@@ -30,8 +30,11 @@ type relation struct {
 	isQualifiedOnly bool
 	// rowType is the type of a whole-row reference, or nil for an anonymous record.
 	rowType *types.Type
+	// rowColumns, if not nil, replaces columns in a whole-row reference.
+	rowColumns []column
 	// isScalar makes a whole-row reference the only column, as for a function of a scalar type.
 	isScalar bool
+	isJoin   bool
 	// presence is NULL if an outer join has replaced the row. It is nil if none can.
 	presence *expression
 	node     *fromNode
@@ -55,6 +58,9 @@ type queryLevel struct {
 	// derived maps the slot of each aggregate, window function and set-returning call to the
 	// expressions that it evaluates after grouping.
 	derived map[int][]*expression
+	// groupValues holds the volatile keys of GROUP BY, and targetSyntax the source of each volatile output column.
+	groupValues  []assignment
+	targetSyntax map[*expression]*ast.Node
 }
 
 // referenceCounts counts the column references in a query to its own relations and to outer ones.
@@ -67,6 +73,8 @@ const (
 	allowsAggregates feature = 1 << iota
 	allowsWindows
 	allowsSetCalls
+	// reusesSetCalls identifies a set-returning call with an equal one of the select list, even if it is volatile.
+	reusesSetCalls
 	allowsAll = allowsAggregates | allowsWindows | allowsSetCalls
 )
 
@@ -90,7 +98,8 @@ func (c *compiler) newRootScope() *scope {
 
 // newLevel returns the empty scope of a query inside s.
 func (s *scope) newLevel() *scope {
-	return &scope{compiler: s.compiler, parent: s, level: &queryLevel{parent: s.level, firstSlot: s.slotCount}}
+	level := &queryLevel{parent: s.level, firstSlot: s.slotCount, targetSyntax: map[*expression]*ast.Node{}}
+	return &scope{compiler: s.compiler, parent: s, level: level}
 }
 
 func (s *scope) inClause(clause string, features feature) *scope {
@@ -188,7 +197,11 @@ func (s *scope) expandRelation(owner *scope, source *relation) []column {
 }
 
 func (s *scope) newWholeRow(owner *scope, source *relation) *expression {
-	columns := s.expandRelation(owner, source)
+	whole := *source
+	if source.rowColumns != nil {
+		whole.columns = source.rowColumns
+	}
+	columns := s.expandRelation(owner, &whole)
 	if source.isScalar {
 		return columns[0].value
 	}

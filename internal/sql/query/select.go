@@ -28,6 +28,7 @@ type query struct {
 
 	distinctKeys []*expression
 	isDistinctOn bool
+	hasOrderBy   bool
 	order        []sortKey
 	locks        []*rowLock
 	// limit and offset may be nil.
@@ -131,7 +132,8 @@ func (s *scope) bindSelectBody(q *query, statement *ast.SelectStmt) {
 	s.bindWhere(q.from, statement.WhereClause)
 	q.having = s.bindCondition(statement.HavingClause, "HAVING", allowsAggregates)
 	s.bindGroupKeys(q, statement.GroupClause)
-	q.order = output.bindOrder(q, statement.SortClause)
+	output.reuseGroupValues(q, statement)
+	q.order, q.hasOrderBy = output.bindOrder(q, statement.SortClause), len(statement.SortClause) > 0
 	output.bindDistinct(q, statement.DistinctClause)
 	if q.isGrouped = len(statement.GroupClause) > 0 || q.having != nil || len(s.level.aggregates) > 0; q.isGrouped {
 		s.checkGrouping(q)
@@ -149,9 +151,13 @@ func (s *scope) bindTargets(nodes []*ast.Node) (columns []column) {
 		target := node.GetResTarget()
 		if expanded, isStar := s.expandStar(target.Val); isStar {
 			columns = append(columns, expanded...)
-		} else {
-			columns = append(columns, column{getTargetName(target), s.bind(target.Val)})
+			continue
 		}
+		value := s.bind(target.Val)
+		if value.isVolatile() {
+			s.level.targetSyntax[value] = target.Val
+		}
+		columns = append(columns, column{getTargetName(target), value})
 	}
 	return columns
 }
@@ -192,7 +198,36 @@ func (s *scope) bindKey(q *query, node *ast.Node, clause, operation string) *exp
 		q.columns[index].value = s.requireOrdered(q.columns[index].value, operation)
 		return q.columns[index].value
 	}
-	return s.requireOrdered(s.bind(node), operation)
+	volatileCount := s.volatileCount
+	key := s.requireOrdered(s.inClause(s.clause, s.features|reusesSetCalls).bind(node), operation)
+	if s.volatileCount > volatileCount || slices.ContainsFunc(s.level.setCalls, func(call *setCall) bool { return key.inputs.contains(call.result.index) }) {
+		// The rows depend on whether key equals an output column, and so on the values of their literals.
+		s.template.fixAllLiterals()
+	}
+	if key.isVolatile() {
+		candidates := slices.Concat(getValues(q.columns), getSortValues(q.order))
+		if index := slices.IndexFunc(candidates, key.isEqual); index >= 0 {
+			return candidates[index]
+		}
+	}
+	return key
+}
+
+// reuseGroupValues binds the output columns and HAVING again if they contain a volatile key of GROUP BY, so that they
+// read its slot.
+func (s *scope) reuseGroupValues(q *query, statement *ast.SelectStmt) {
+	s.level.groupValues = q.groupValues
+	containsKey := func(e *expression) bool {
+		return e != nil && slices.ContainsFunc(q.groupValues, func(a assignment) bool { return e.contains(a.value) })
+	}
+	for index, output := range q.columns {
+		if node := s.level.targetSyntax[output.value]; node != nil && containsKey(output.value) {
+			q.columns[index].value = s.bind(node)
+		}
+	}
+	if containsKey(q.having) {
+		q.having = s.bindCondition(statement.HavingClause, "HAVING", allowsAggregates)
+	}
 }
 
 func (s *scope) bindOrder(q *query, nodes []*ast.Node) []sortKey {
@@ -233,15 +268,14 @@ func (s *scope) bindGroupKeys(q *query, nodes []*ast.Node) {
 	}
 }
 
-// precompute makes the output columns and keys of q that equal value read it from a new slot.
+// precompute makes the output columns and keys of q that are value read it from a new slot.
 func (c *compiler) precompute(q *query, value *expression, assignments *[]assignment) *expression {
 	slot := newSlot(c.allocateSlots(1), value.valueType)
 	*assignments = append(*assignments, assignment{slot.index, value})
-	isReplaced := false
 	for index := range q.columns {
 		// SELECT random(), random() ORDER BY 1 has two different values.
-		if target := &q.columns[index].value; *target == value || !isReplaced && (*target).isEqual(value) && !q.hasColumn(value) {
-			*target, isReplaced = slot, true
+		if q.columns[index].value == value {
+			q.columns[index].value = slot
 		}
 	}
 	for index := range q.order {
@@ -255,10 +289,6 @@ func (c *compiler) precompute(q *query, value *expression, assignments *[]assign
 		}
 	}
 	return slot
-}
-
-func (q *query) hasColumn(value *expression) bool {
-	return slices.Contains(getValues(q.columns), value)
 }
 
 func (c *compiler) precomputeSortKeys(q *query) {

@@ -5,6 +5,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/advisory"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -40,6 +41,8 @@ type Session struct {
 	Database string
 	// Settings may be nil, which gives the search path "public" and the time zone UTC.
 	Settings Settings
+	// LiteralTimeZone, if not empty, is the TimeZone setting under which the client prepared the running statement.
+	LiteralTimeZone string
 	// TransactionTime is now(), and StatementTime is statement_timestamp().
 	TransactionTime time.Time
 	StatementTime   time.Time
@@ -57,6 +60,9 @@ type Session struct {
 // transactionState holds what the statements of one transaction share.
 type transactionState struct {
 	deferred table.DeferredChecks
+	// committedCatalog is the version before the first schema change, and addedLabels lists the enum labels added since.
+	committedCatalog *catalog.Catalog
+	addedLabels      []string
 	// advisoryTuples holds the transaction-level advisory locks.
 	advisoryTuples map[string]bool
 	txn            kv.Txn

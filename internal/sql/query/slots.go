@@ -74,3 +74,7 @@ func partitionItems[S ~[]T, T any](items S, matches func(T) bool) (matching, oth
 	}
 	return matching, others
 }
+
+func allItems[T any](items []T, matches func(T) bool) bool {
+	return !slices.ContainsFunc(items, func(item T) bool { return !matches(item) })
+}

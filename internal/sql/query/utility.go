@@ -45,6 +45,9 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 	}
 	p.IsStandalone = ddl.IsStandalone(node)
 	p.run = func(f *frame) (err error) {
+		if err := f.runtime.noteSchemaChange(node.GetAlterEnumStmt().GetNewVal()); err != nil {
+			return err
+		}
 		var result ddl.Result
 		if r := f.runtime; node.GetIndexStmt().GetConcurrent() {
 			result.Command = "CREATE INDEX"

@@ -68,7 +68,8 @@ func (b *Batch) RunBeforeTriggers(change RowChange) (isKept bool, err error) {
 			return false, err
 		}
 		for _, generated := range w.generated {
-			if change.New != nil {
+			// As in PostgreSQL, only an insertion passes one trigger's assignment on to the next.
+			if change.Event == catalog.OnUpdate || change.New != nil && !hasFired {
 				change.New[generated.position] = types.Null
 			}
 		}
