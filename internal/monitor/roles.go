@@ -59,6 +59,11 @@ func (p *Process) WatchCompute(node *compute.Node) {
 		sink.AddCounter("session_requests", "Requests that ran.", sessions.Requests.Load())
 		sink.AddCounter("session_refusals", "Requests refused for overload.", sessions.Refusals.Load())
 		sink.AddCounter("session_retries", "Transactions and statements that ran again on the node.", sessions.Retries.Load())
+		files := &node.Engine.Files.Counters
+		sink.AddCounter("partition_applied_bytes", "Keys and values of committed writes, bulk loads excluded.", files.AppliedBytes.Load())
+		sink.AddCounter("partition_written_bytes", "Sorted files of flushes, compactions and bulk loads.", files.WrittenBytes.Load())
+		sink.AddCounter("partition_scanned_versions", "Row versions and tombstones that scans visited.", files.ScannedVersions.Load())
+		sink.AddGauge("partition_cache_bytes", "Memory of the cache of sorted files.", float64(node.Engine.Files.GetCacheBytes()))
 		sink.AddCounter("log_slots", "Durable slots of the node's log.", int64(node.GetDurableSlot()))
 		successCount, failureCount := node.Engine.Log.GetWitnessCounts()
 		sink.AddCounter("log_witness_checks", "Freshness proofs by the witnesses.", successCount)

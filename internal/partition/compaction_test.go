@@ -221,3 +221,11 @@ func TestConcurrentReadsAndRewrites(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 }
+
+func TestUploadDoesNotReplaceAnExistingFile(t *testing.T) {
+	h := newHarness(t, 0)
+	_, err := h.store.WriteBulk(t.Context(), generateRows(1))
+	require.NoError(t, err)
+	_, err = NewStore(h.objects, h.store.node, 0).WriteBulk(t.Context(), generateRows(2))
+	require.ErrorIs(t, err, objstore.ErrPreconditionFailed)
+}

@@ -58,6 +58,7 @@ func (p *Partition) Apply(key []byte, version Version) {
 		p.active = newMemtable(p.expectedCounts)
 	}
 	p.active.apply(key, &version)
+	p.store.Counters.AppliedBytes.Add(int64(len(key) + len(version.Value)))
 	p.emptyRanges.removeKey(key)
 }
 

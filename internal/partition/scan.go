@@ -29,6 +29,7 @@ func (p *Partition) scan(read *Read, span keys.Span, reverse, visitsDeleted bool
 		outcome = s.scanSegment(visit)
 	}
 	w.cursors = s.cursors[:0]
+	p.store.Counters.ScannedVersions.Add(int64(p.store.limits.scanSteps - s.remainingSteps))
 	return s.unread, outcome != scanMissed
 }
 

@@ -23,10 +23,19 @@ var ErrCorrupt = errors.New("corrupt partition data")
 // FileID identifies a sorted file.
 type FileID struct{ Node, Sequence uint64 }
 
+// Counters holds the totals of a Store.
+type Counters struct {
+	// AppliedBytes counts the keys and values of Apply, and WrittenBytes the sorted files.
+	AppliedBytes, WrittenBytes atomic.Int64
+	// ScannedVersions counts the versions that scans have visited, tombstones included.
+	ScannedVersions atomic.Int64
+}
+
 // Store holds what the partitions of one node share: the block cache and the file sequence.
 type Store struct {
 	// IsOverloaded, if set before the first write, slows flushes and compactions while it returns true.
 	IsOverloaded func() bool
+	Counters     Counters
 
 	objects objstore.Store
 	node    uint64

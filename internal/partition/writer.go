@@ -242,9 +242,14 @@ func (w *writer) finishFile() {
 	}
 	name, data := layout.FileName(w.file.Node, w.file.Sequence), w.data
 	w.data, w.tails, w.tailBytes, w.fileKeyCount = nil, nil, 0, 0
+	w.store.Counters.WrittenBytes.Add(int64(len(data)))
 	w.uploads.Go(func() error {
-		// The name is never reused and retries are byte-identical, so the PUT needs no condition.
-		if _, err := w.store.objects.Put(w.ctx, name, data, objstore.Condition{}); err != nil {
+		// A machine that was reverted to a memory snapshot reuses names, and must not replace a live file.
+		existing, err := objstore.Create(w.ctx, w.store.objects, name, data)
+		if existing != nil {
+			err = objstore.ErrPreconditionFailed
+		}
+		if err != nil {
 			return fmt.Errorf("write sorted file %s: %w", name, err)
 		}
 		return nil
