@@ -95,6 +95,9 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 	if config.HostName, err = os.Hostname(); err != nil {
 		return err
 	}
+	if config.WaitForIdle, err = cpu.NewIdleWaiter(ctx); err != nil {
+		return err
+	}
 	node, err := compute.Start(ctx, config)
 	if stopAtOnce(); err != nil {
 		return err

@@ -489,8 +489,12 @@ type RequestLoad struct {
 	RefusedCount   uint64                 `protobuf:"varint,2,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
 	// Time from the arrival of a request to the start of its execution, near the 90th percentile.
 	QueueDelayNanos int64 `protobuf:"varint,3,opt,name=queue_delay_nanos,json=queueDelayNanos,proto3" json:"queue_delay_nanos,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// First attempts of transactions, and first operations of those that other nodes coordinate. Like refused_count and
+	// queue_delay_nanos, they include what the senders have held or refused for lack of credits.
+	ArrivalCount       uint64 `protobuf:"varint,4,opt,name=arrival_count,json=arrivalCount,proto3" json:"arrival_count,omitempty"`
+	RemoteArrivalCount uint64 `protobuf:"varint,5,opt,name=remote_arrival_count,json=remoteArrivalCount,proto3" json:"remote_arrival_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RequestLoad) Reset() {
@@ -540,6 +544,20 @@ func (x *RequestLoad) GetRefusedCount() uint64 {
 func (x *RequestLoad) GetQueueDelayNanos() int64 {
 	if x != nil {
 		return x.QueueDelayNanos
+	}
+	return 0
+}
+
+func (x *RequestLoad) GetArrivalCount() uint64 {
+	if x != nil {
+		return x.ArrivalCount
+	}
+	return 0
+}
+
+func (x *RequestLoad) GetRemoteArrivalCount() uint64 {
+	if x != nil {
+		return x.RemoteArrivalCount
 	}
 	return 0
 }
@@ -1565,11 +1583,13 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x13single_node_commits\x18\x01 \x01(\x04R\x11singleNodeCommits\x12,\n" +
 	"\x12multi_node_commits\x18\x02 \x01(\x04R\x10multiNodeCommits\x12)\n" +
 	"\x10storage_requests\x18\x03 \x03(\x04R\x0fstorageRequests\x12%\n" +
-	"\x0elatency_counts\x18\x04 \x03(\x04R\rlatencyCounts\"\x87\x01\n" +
+	"\x0elatency_counts\x18\x04 \x03(\x04R\rlatencyCounts\"\xde\x01\n" +
 	"\vRequestLoad\x12'\n" +
 	"\x0fcompleted_count\x18\x01 \x01(\x04R\x0ecompletedCount\x12#\n" +
 	"\rrefused_count\x18\x02 \x01(\x04R\frefusedCount\x12*\n" +
-	"\x11queue_delay_nanos\x18\x03 \x01(\x03R\x0fqueueDelayNanos\"\x98\x01\n" +
+	"\x11queue_delay_nanos\x18\x03 \x01(\x03R\x0fqueueDelayNanos\x12#\n" +
+	"\rarrival_count\x18\x04 \x01(\x04R\farrivalCount\x120\n" +
+	"\x14remote_arrival_count\x18\x05 \x01(\x04R\x12remoteArrivalCount\"\x98\x01\n" +
 	"\rPartitionLoad\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x0foperation_count\x18\x02 \x01(\x04R\x0eoperationCount\x12\x1d\n" +

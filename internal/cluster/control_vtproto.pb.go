@@ -161,6 +161,8 @@ func (m *RequestLoad) CloneVT() *RequestLoad {
 	r.CompletedCount = m.CompletedCount
 	r.RefusedCount = m.RefusedCount
 	r.QueueDelayNanos = m.QueueDelayNanos
+	r.ArrivalCount = m.ArrivalCount
+	r.RemoteArrivalCount = m.RemoteArrivalCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -974,6 +976,16 @@ func (m *RequestLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemoteArrivalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoteArrivalCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ArrivalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArrivalCount))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.QueueDelayNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayNanos))
@@ -2052,6 +2064,12 @@ func (m *RequestLoad) SizeVT() (n int) {
 	}
 	if m.QueueDelayNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDelayNanos))
+	}
+	if m.ArrivalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArrivalCount))
+	}
+	if m.RemoteArrivalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoteArrivalCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3485,6 +3503,44 @@ func (m *RequestLoad) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QueueDelayNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalCount", wireType)
+			}
+			m.ArrivalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArrivalCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteArrivalCount", wireType)
+			}
+			m.RemoteArrivalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemoteArrivalCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6633,6 +6689,44 @@ func (m *RequestLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QueueDelayNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalCount", wireType)
+			}
+			m.ArrivalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArrivalCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteArrivalCount", wireType)
+			}
+			m.RemoteArrivalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemoteArrivalCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"spate/internal/activity"
+	"spate/internal/admission"
 	"spate/internal/backup"
 	"spate/internal/cluster"
 	"spate/internal/cpu"
@@ -38,6 +39,7 @@ const (
 	statementDivisor   = 8
 	planCacheDivisor   = 16
 	requestDivisor     = 8
+	lockWaiterDivisor  = 5
 )
 
 const maxPlanCacheBytes = 32 << 20
@@ -64,6 +66,8 @@ type Config struct {
 	MemoryBytes int64
 	// SlotInterval defaults to 5 to 20 ms by the load and the size of the cluster, CheckpointInterval to 3 s.
 	SlotInterval, CheckpointInterval time.Duration
+	// WaitForIdle is that of admission.Config.
+	WaitForIdle func()
 	// ReadWallClock defaults to time.Now, ReadCPUTime to the process's CPU time, Seed to a random value.
 	ReadWallClock func() time.Time
 	ReadCPUTime   func() time.Duration
@@ -116,7 +120,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.overloadedAt.Store(&time.Time{})
 	handlers := &rpc.Handlers{}
 	n.Handlers = handlers
-	pool := rpc.NewPool(n.ctx, config.Network, nil)
+	pool := rpc.NewPool(n.ctx, config.Network, handlers)
 	n.cluster = cluster.NewClient(n.Store, pool)
 	if err := n.register(); err != nil {
 		n.stop(err)
@@ -128,15 +132,21 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	clock := hlc.NewClock(config.ReadWallClock)
 	log := wal.NewLog(n.Store, n.ID, clock, cmp.Or(config.SlotInterval, wal.DefaultSlotInterval))
 	log.CheckHistory = n.checkStoredHistory
+	scheduler := admission.NewScheduler(admission.Config{
+		Cores: config.Cores, MemoryBytes: config.MemoryBytes / requestDivisor, LockWaiterBytes: config.MemoryBytes / lockWaiterDivisor,
+		ReportOverload: n.ReportOverload, WaitForIdle: config.WaitForIdle,
+	})
+	context.AfterFunc(n.ctx, scheduler.Close)
 	n.Engine = txn.NewEngine(n.ctx, txn.Config{
-		Node: n.ID, Clock: clock, Log: log, Cluster: n.cluster, Pool: pool, Seed: config.Seed, Fail: n.stop,
+		Scheduler: scheduler,
+		Node:      n.ID, Clock: clock, Log: log, Cluster: n.cluster, Pool: pool, Seed: config.Seed, Fail: n.stop,
 		Files:               partition.NewStore(n.Store, n.ID, config.MemoryBytes/cacheDivisor),
 		MaxTransactionBytes: config.MemoryBytes / transactionDivisor,
 		MaxUnflushedBytes:   config.MemoryBytes / unflushedDivisor,
 	})
 	reporter := &activity.Service{Pool: pool, Cluster: n.cluster, ListLockWaits: n.Engine.ListLockWaits}
 	n.sessions = session.NewServer(session.Config{
-		DB: n.Engine, Node: n, Cores: config.Cores, MemoryBytes: config.MemoryBytes / requestDivisor, SlowLog: &reporter.SlowLog,
+		DB: n.Engine, Node: n, Scheduler: scheduler, SlowLog: &reporter.SlowLog,
 		Engine: sql.NewEngine(n.Engine, sql.Options{
 			StatementMemoryBytes: config.MemoryBytes / statementDivisor, PlanCacheBytes: min(config.MemoryBytes/planCacheDivisor, maxPlanCacheBytes),
 			Split: n.split, Activity: reporter,
@@ -257,7 +267,7 @@ func (n *Node) IsDraining() bool {
 	return n.isLeaving.Load() || n.cluster.GetView().GetNode(n.ID).GetState() != cluster.NodeState_SERVING
 }
 
-// ReportOverload implements session.Node.
+// ReportOverload sends a heartbeat at once.
 func (n *Node) ReportOverload() {
 	n.overloadedAt.Store(new(time.Now()))
 	n.requestHeartbeat()

@@ -96,7 +96,11 @@ func (n *Node) handleAnnounce(_ context.Context, request *cluster.ReshapeRequest
 	if err := n.warmTargets(request.Intent, request.PrefetchBytes); err != nil {
 		return nil, err
 	}
-	return &cluster.Empty{}, n.Engine.Announce(request.Intent)
+	if err := n.Engine.Announce(request.Intent); err != nil {
+		return nil, err
+	}
+	n.sessions.PauseRanges(request.Intent.Inputs)
+	return &cluster.Empty{}, nil
 }
 
 func (n *Node) handleReshape(ctx context.Context, request *cluster.ReshapeRequest) (*cluster.ReshapeResponse, error) {
@@ -182,6 +186,7 @@ func (n *Node) runReshape(request *cluster.ReshapeRequest) (*cluster.ReshapeResp
 		}()
 	}
 	n.cluster.Learn(intent.Outputs...)
+	n.sessions.PublishRanges(intent.Inputs, intent.Outputs)
 	hasAcquired := map[uint64]bool{n.ID: true}
 	for range byOwner {
 		hasAcquired[<-acquiredBy] = true

@@ -1,12 +1,14 @@
 package proxy
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"spate/internal/admission"
 	"spate/internal/cluster"
 	"spate/internal/kv"
 	"spate/internal/session"
@@ -51,6 +53,8 @@ type exchange struct {
 	literalTypes []*types.Type
 	// hasDelivered is set once the client may have seen output of the request.
 	hasDelivered bool
+	// refusedHash is hashFirstStatement of the previous transaction if that got no credit, and otherwise 0.
+	refusedHash uint64
 
 	// Other goroutines set isCancelled, and then send to cancelled, which wakes a request that waits for a node.
 	isCancelled atomic.Bool
@@ -59,6 +63,8 @@ type exchange struct {
 	mu          sync.Mutex
 	link        *link
 	transaction uint64
+	// waiter is set while the request waits for a credit.
+	waiter *admission.Waiter
 }
 
 func (c *client) initializeExchange() {
@@ -82,7 +88,9 @@ func (c *client) cancelRequest() {
 	defer e.mu.Unlock()
 	e.isCancelled.Store(true)
 	wakeup.Send(e.cancelled)
-	if e.link != nil {
+	if e.waiter != nil {
+		e.link.sender.Cancel(e.waiter, context.Canceled)
+	} else if e.link != nil {
 		e.link.conn.Send(session.MethodCancel, &session.TransactionID{Transaction: e.transaction})
 	}
 }
@@ -91,7 +99,7 @@ func (c *client) cancelRequest() {
 func (c *client) setCancelTarget(l *link, transaction uint64) {
 	e := &c.exchange
 	e.mu.Lock()
-	e.link, e.transaction = l, transaction
+	e.link, e.transaction, e.waiter = l, transaction, nil
 	e.mu.Unlock()
 	if l != nil && e.isCancelled.Load() {
 		c.cancelRequest()
@@ -141,6 +149,8 @@ func (c *client) buildRequest(isLast bool) {
 		// Descriptions alone must not tie the transaction to a node that does not own its keys.
 		e.request.IsLast, e.request.SavepointCount, e.request.Placement = true, 0, session.Placement_ANY_NODE
 	default:
+		e.request.IsRetry = e.refusedHash != 0 && e.refusedHash == c.hashFirstStatement()
+		e.refusedHash = 0
 		c.predictRoute(&c.batch.steps[c.batch.firstExecute-1])
 	}
 }
@@ -192,13 +202,22 @@ func (c *client) startCall(continuation *session.Continuation) {
 	}
 	clear(e.reply.Results)
 	e.reply = session.Reply{Results: e.reply.Results[:0]}
-	if continuation != nil {
+	switch {
+	case continuation != nil:
 		l.sendContinuation(continuation, &e.reply, e.notifyDone)
-	} else {
-		c.proxy.Counters.Requests.Add(1)
-		l.sendRequest(&e.request, c.batch.queries, c.settings.Current, &e.reply, e.notifyDone)
+	case e.request.IsFirst && c.batch.firstExecute > 0 && l.sender.NeedsCredit(c.batch.size):
+		c.sendWithCredit()
+		return
+	default:
+		c.sendOnLink(l)
 	}
 	c.setCancelTarget(l, c.transaction.id)
+}
+
+func (c *client) sendOnLink(l *link) {
+	e := &c.exchange
+	c.proxy.Counters.Requests.Add(1)
+	l.sendRequest(&e.request, c.batch.queries, c.settings.Current, &e.reply, e.notifyDone)
 }
 
 // callNode returns the reply to the call that sendAhead has started, or else to a new one. After an error the
@@ -218,6 +237,10 @@ func (c *client) callNode(continuation *session.Continuation) (*session.Reply, e
 		l.noteReply(e.reply.DurableSlot, e.reply.IsRestricted)
 		c.applyLocks(l, e.reply.Locks)
 		return &e.reply, nil
+	}
+	if unsent, ok := errors.AsType[unsentError](err); ok {
+		c.loseTransaction()
+		return nil, unsent.cause
 	}
 	l.close()
 	c.loseTransaction()

@@ -9,6 +9,7 @@ import (
 	"time"
 	"unique"
 
+	"spate/internal/admission/credit"
 	"spate/internal/cluster"
 	"spate/internal/rpc"
 	"spate/internal/session"
@@ -34,6 +35,8 @@ type link struct {
 	id   uint64
 	peer rpc.Peer
 	conn *rpc.Conn
+	// sender holds the first requests that wait for credits.
+	sender *credit.Sender
 
 	lastTransaction atomic.Uint64
 	// durableSlot is a slot of the node's log below which every slot was durable at some time.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"spate/internal/admission"
 	"spate/internal/cluster"
 	"spate/internal/session"
 	"spate/internal/sql/types"
@@ -55,6 +56,17 @@ func (c *client) sendFirstRequest() (*session.Reply, error) {
 		}
 		l := t.link
 		reply, err := c.callNode(nil)
+		if errors.Is(err, errRerouted) {
+			// A short wait is not recorded, so that a route which now spans several ranges is placed by its first key.
+			if waited := time.Since(start); waited > admission.MaxDelay {
+				request.WaitedNanos = int64(waited)
+			}
+			continue
+		} else if errors.Is(err, session.ErrOverloaded) {
+			c.exchange.refusedHash = c.hashFirstStatement()
+		}
+		request.IsRetry = true
+		request.Credit, request.HeldNanos, request.IsReported = 0, 0, false
 		if reply.GetResumeToken() != nil && !bytes.Equal(reply.ResumeToken, request.ResumeToken) {
 			// The statement has made progress, so its limits start again.
 			request.ResumeToken, start = reply.ResumeToken, time.Now()

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/admission/credit"
 	"spate/internal/cluster"
 	"spate/internal/ctxtime"
 	"spate/internal/objstore"
@@ -28,6 +29,7 @@ type router struct {
 	pool    *rpc.Pool
 	cluster *cluster.Client
 	tasks   sync.WaitGroup
+	senders credit.Senders
 	// store and counters are the source of the usage in heartbeats.
 	store    objstore.Store
 	counters *Counters
@@ -53,11 +55,13 @@ type node struct {
 func (n *node) GetId() uint64 { return n.peer.Node } //nolint:revive // the name follows generated code
 
 func newRouter(ctx context.Context, config Config) *router {
-	pool := rpc.NewPool(ctx, config.Network, nil)
+	handlers := &rpc.Handlers{}
+	pool := rpc.NewPool(ctx, config.Network, handlers)
 	r := &router{
 		ctx: ctx, address: config.Listener.Addr().String(), logger: config.Logger, pool: pool, store: config.Store, counters: config.Counters,
 		cluster: cluster.NewClient(config.Store, pool), heartbeatNeeded: make(chan struct{}, 1),
 	}
+	r.registerHandlers(handlers)
 	r.nodes.Store(new([]*node))
 	r.changed.Store(new(make(chan struct{})))
 	return r
@@ -76,6 +80,7 @@ func (r *router) run() {
 			r.updateNodes(view)
 		}
 		r.notifyChanged()
+		r.rerouteHeldRequests()
 		select {
 		case <-changed:
 		case <-r.ctx.Done():
@@ -113,6 +118,7 @@ func (r *router) maintainLink(ctx context.Context, n *node) {
 	for ctx.Err() == nil {
 		l, err := openLink(ctx, r.pool, n.peer)
 		if r.setSuspected(n, err != nil && ctx.Err() == nil); err == nil {
+			l.sender = r.senders.GetSender(l.conn)
 			n.link.Store(l)
 			r.notifyChanged()
 			stop := context.AfterFunc(ctx, l.close)

@@ -27,7 +27,8 @@ type Message interface {
 }
 
 // Method identifies a request type. Packages cluster, controller and compute use 1 to 63, vote and txn 64 to 95,
-// session 96 to 127. Provision, admin, backup, activity and witness have 16 each, in that order from 128.
+// session 96 to 127. Provision, admin, backup, activity and witness have 16 each, in that order from 128;
+// credit has 224 to 239.
 type Method uint8
 
 // Size limits in bytes. A connection whose peer leaves maxQueuedBytes unread is closed.
@@ -35,6 +36,7 @@ const (
 	MaxMessageBytes = 512 << 20
 	maxQueuedBytes  = 2 * MaxMessageBytes
 	bufferBytes     = 64 << 10
+	maxBacklogBytes = 4 * bufferBytes
 )
 
 // A frame is the payload length (4 bytes), the kind, the method, the call ID (8 bytes) and the payload.
@@ -61,7 +63,7 @@ type pendingCall struct {
 	done     func(error)
 }
 
-// Conn is one connection. Either end may send requests. Its methods never block on the network.
+// Conn is one connection. Either end may send requests. Sending never blocks on the network.
 type Conn struct {
 	stream   net.Conn
 	handlers *Handlers
@@ -78,6 +80,8 @@ type Conn struct {
 	queued     []byte
 	lastCallID uint64
 	pending    map[uint64]pendingCall // nil once closed
+	// dequeued, if not nil, is closed when the writer takes queued.
+	dequeued chan struct{}
 }
 
 func newConn(stream net.Conn, handlers *Handlers, cork *cork) *Conn {
@@ -110,6 +114,28 @@ func (c *Conn) CloseIfSilent(maxCount int32) {
 		c.Close()
 	} else if count == 2 { // the first may directly follow a frame
 		c.Go(methodPing, nil, nil, func(error) {})
+	}
+}
+
+// WaitForBacklog waits until few bytes are queued, or ctx or the connection ends. Senders of bulk data call it first, which
+// bounds the queue's memory and the wait of the small messages behind them.
+func (c *Conn) WaitForBacklog(ctx context.Context) {
+	for ctx.Err() == nil && c.ctx.Err() == nil {
+		c.mu.Lock()
+		if len(c.queued) <= maxBacklogBytes {
+			c.mu.Unlock()
+			return
+		}
+		if c.dequeued == nil {
+			c.dequeued = make(chan struct{})
+		}
+		dequeued := c.dequeued
+		c.mu.Unlock()
+		select {
+		case <-dequeued:
+		case <-ctx.Done():
+		case <-c.ctx.Done():
+		}
 	}
 }
 
@@ -195,6 +221,10 @@ func (c *Conn) runWriter() {
 		runtime.Gosched() // lets runnable senders join this write
 		c.mu.Lock()
 		batch, c.queued = c.queued, batch[:0]
+		if c.dequeued != nil {
+			close(c.dequeued)
+			c.dequeued = nil
+		}
 		c.mu.Unlock()
 		if _, err := c.stream.Write(batch); err != nil {
 			c.Close()

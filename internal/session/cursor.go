@@ -118,7 +118,7 @@ func (t *transaction) closeAllCursors() {
 // start runs the statement up to the evaluation of its first row.
 func (c *cursor) start(w *worker) (isSuspended bool) {
 	var ctx context.Context
-	ctx, c.cancel = context.WithCancelCause(context.Background())
+	ctx, c.cancel = context.WithCancelCause(&w.task)
 	engine, txn := w.server.config.Engine, w.txn
 	c.err = nil
 	c.resume, c.stop = iter.Pull(func(yield func(struct{}) bool) {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"spate/internal/admission"
+	"spate/internal/admission/credit"
 	"spate/internal/kv"
 	"spate/internal/rpc"
 	"spate/internal/session/pgwire"
@@ -22,14 +22,7 @@ import (
 // rolled back, so that a paused proxy does not hold locks.
 const maxSilentIntervals = 4
 
-// describeQueueID gives requests that only prepare statements a queue of their own. They are cheap, and
-// clients rarely expect them to be refused.
-const describeQueueID = math.MaxUint64
-
-var (
-	errRolledBack = &kv.RetryError{Cause: kv.Move, Detail: "the transaction was rolled back on its node"}
-	errOverloaded = &kv.RetryError{Cause: kv.Overload, Detail: "too many requests are waiting for the partition"}
-)
+var errRolledBack = &kv.RetryError{Cause: kv.Move, Detail: "the transaction was rolled back on its node"}
 
 // link is the state of one proxy's connection.
 type link struct {
@@ -79,10 +72,7 @@ type transaction struct {
 	settings   *settings.Settings
 	statements []*statement // one per step
 	arrival    time.Time
-	// partition is the admission queue of a first request.
-	partition *partitionQueue
-	// handBack is the reply to a first request whose route has moved while it was queued.
-	handBack *Reply
+	task       admission.Task
 
 	firstStatements [2]*statement
 	progress        progress
@@ -177,12 +167,9 @@ func (t *transaction) saveSession(session *sql.Session) {
 func (t *transaction) endRequest(isOpen, isCompleted bool) {
 	if isCompleted {
 		t.logIfSlow()
+		t.link.server.Counters.Requests.Add(1)
 	}
-	server := t.link.server
-	server.scheduler.release(t.partition, isCompleted)
-	if t.partition = nil; isCompleted {
-		server.Counters.Requests.Add(1)
-	}
+	t.task.Finish(isCompleted)
 	if isOpen {
 		t.link.mu.Lock()
 		t.isRunning, isOpen = false, !t.isAborted
@@ -192,19 +179,6 @@ func (t *transaction) endRequest(isOpen, isCompleted bool) {
 		t.end()
 	}
 }
-
-// refuse ends a transaction whose first request has not started.
-func (t *transaction) refuse() {
-	t.end()
-	reply := t.handBack
-	if reply == nil {
-		t.link.server.Counters.Refusals.Add(1)
-		reply = &Reply{State: overloadReply.State, Error: overloadReply.Error, ErrorCode: overloadReply.ErrorCode}
-	}
-	t.link.server.sendReply(t.call, reply)
-}
-
-var overloadReply = newErrorReply(errOverloaded)
 
 func newErrorReply(err error) *Reply {
 	report := sqlerr.Convert(err)
@@ -219,25 +193,32 @@ func (l *link) receiveRequest(call rpc.Request, request *Request) {
 		call.Fail(err)
 		return
 	}
-	var rangeID uint64
+	ticket := admission.Ticket{
+		Key: admission.ContinuingKey, Arrival: time.Now(),
+		Credit: admission.Scope(request.Credit), HeldDelay: time.Duration(request.HeldNanos), IsCounted: request.IsRetry,
+	}
 	if request.IsFirst {
-		var reply *Reply
-		if rangeID, reply = l.server.place(request); reply != nil {
-			l.server.sendReply(call, reply)
+		var handBack *Reply
+		ticket.Key, handBack = l.server.findQueue(request)
+		if handBack != nil {
+			if !request.IsRetry {
+				l.server.config.Scheduler.CountUnsubmitted(ticket.Key, 1, 0)
+			}
+			l.server.sendReply(call, handBack)
 			return
-		} else if len(request.Route) > 0 {
-			l.server.config.Node.CountArrival(rangeID, request.Route)
+		}
+		if len(request.Route) > 0 && !request.IsReported {
+			l.server.config.Node.CountArrival(ticket.Key, request.Route)
 		}
 	}
-	ctx, cancel := context.WithCancelCause(context.Background())
-	t := l.startRequest(request, cancel)
+	t := l.startRequest(request)
 	if t == nil {
 		l.server.sendReply(call, newErrorReply(errRolledBack))
 		return
 	}
-	t.ctx, t.call, t.request, t.settings, t.arrival = ctx, call, request, l.settings[request.SettingsSlot], time.Now()
+	t.call, t.request, t.settings, t.arrival = call, request, l.settings[request.SettingsSlot], ticket.Arrival
 	t.statements = append(t.firstStatements[:0], statements...)
-	l.server.scheduler.submit(t, rangeID)
+	credit.SubmitTask(l.conn, &t.task, ticket)
 }
 
 // resolveStatements updates the tables, and appends the statement of each step to statements.
@@ -273,26 +254,8 @@ func (l *link) resolveStatements(request *Request, statements []*statement) ([]*
 	return statements, nil
 }
 
-// place returns the range under which a first request is queued, or a reply that hands it back.
-func (s *Server) place(request *Request) (rangeID uint64, handBack *Reply) {
-	if len(request.Route) > 0 {
-		located, isLocal := s.config.Node.Locate(request.Route)
-		if !isLocal && request.Placement == Placement_BY_ROUTE {
-			return 0, newHandBack(request.Route, located)
-		}
-		return located.GetId(), nil
-	}
-	if request.Placement != Placement_THIS_NODE && s.isRestricted() {
-		return 0, newHandBack(nil, nil)
-	}
-	if !slices.ContainsFunc(request.Steps, func(step *Step) bool { return !step.IsDescribeOnly }) {
-		return describeQueueID, nil
-	}
-	return 0, nil
-}
-
 // startRequest returns the transaction of request, or nil if that cannot run a request.
-func (l *link) startRequest(request *Request, cancel context.CancelCauseFunc) *transaction {
+func (l *link) startRequest(request *Request) *transaction {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t := l.transactions[request.Transaction]
@@ -301,12 +264,14 @@ func (l *link) startRequest(request *Request, cancel context.CancelCauseFunc) *t
 		return nil
 	case t == nil:
 		t = &transaction{link: l, id: request.Transaction}
+		t.task.Initialize(context.Background(), l.server.config.Scheduler, t)
 		l.transactions[t.id] = t
 		l.unfinished.Add(1)
 	case t.isRunning || t.isAborted:
 		return nil
 	}
-	t.isRunning, t.cancel = true, cancel
+	t.isRunning = true
+	t.ctx, t.cancel = context.WithCancelCause(&t.task)
 	return t
 }
 

@@ -28,6 +28,9 @@ const (
 	MethodFindLogin // LoginRequest, Login
 )
 
+// MethodUpdateRoutes, which a node calls, tells a proxy the outputs of a released intent.
+const MethodUpdateRoutes rpc.Method = 127 // cluster.Intent, no reply
+
 // Sizes of a link's tables, which save resending statements and settings. The proxy chooses the slots.
 const (
 	StatementSlotCount = 1024

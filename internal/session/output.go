@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 
+	"spate/internal/admission"
 	"spate/internal/rpc"
 	"spate/internal/session/pgwire"
 	"spate/internal/sql"
@@ -155,6 +156,7 @@ func (o *output) waitForCall() error {
 // delivers it.
 func (o *output) sendPartial(state Reply_State) error {
 	w := o.worker
+	admission.ChargeBytes(w.ctx, len(o.buffer)-chunkBytes)
 	w.txn.DisableRedirect() // a statement whose output has been sent cannot run again
 	if err := o.waitForCall(); err != nil {
 		return outputError{err}
@@ -166,6 +168,7 @@ func (o *output) sendPartial(state Reply_State) error {
 			return outputError{err}
 		}
 	}
+	w.link.conn.WaitForBacklog(w.ctx)
 	w.link.mu.Lock()
 	if w.continuations == nil {
 		w.continuations = make(chan continuation, 1)

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"spate/internal/activity"
+	"spate/internal/admission"
+	"spate/internal/admission/credit"
 	"spate/internal/cluster"
 	"spate/internal/kv"
 	"spate/internal/rpc"
@@ -21,7 +23,8 @@ type Node interface {
 	// Locate returns the best known range that contains route, or nil. isLocal reports whether this node
 	// serves it.
 	Locate(route []byte) (r *cluster.Range, isLocal bool)
-	// CountArrival is called once for each first request that has a route and is not handed back at once.
+	// CountArrival is called once for each first request that has a route and is not handed back at once, also if its
+	// proxy holds or refuses it.
 	CountArrival(rangeID uint64, route []byte)
 	// GetDurableSlot returns a slot below which every slot of the node's log is durable.
 	GetDurableSlot() uint64
@@ -29,19 +32,14 @@ type Node interface {
 	IsReady() bool
 	// IsDraining reports whether the node is about to stop.
 	IsDraining() bool
-	// ReportOverload asks for an immediate heartbeat.
-	ReportOverload()
 }
 
 // Config configures a Server.
 type Config struct {
-	DB     kv.DB
-	Engine *sql.Engine
-	Node   Node
-	// Cores is the CPU capacity of the node.
-	Cores float64
-	// MemoryBytes is the memory that requests in progress may use. It bounds their number.
-	MemoryBytes int64
+	DB        kv.DB
+	Engine    *sql.Engine
+	Node      Node
+	Scheduler *admission.Scheduler
 	// SlowLog may be nil.
 	SlowLog *activity.SlowLog
 }
@@ -50,7 +48,7 @@ type Config struct {
 type Counters struct {
 	// Requests counts the requests that ran.
 	Requests atomic.Int64
-	// Refusals counts the requests refused for overload.
+	// Refusals counts the requests refused for overload, here or by their senders, up to the last TakeLoad.
 	Refusals atomic.Int64
 	// Retries counts the transactions and statements that ran again after a conflict or a move.
 	Retries atomic.Int64
@@ -60,8 +58,9 @@ type Counters struct {
 type Server struct {
 	Counters Counters
 
-	config    Config
-	scheduler *scheduler
+	config Config
+	// workers holds idle *worker values.
+	workers sync.Pool
 	// links maps *rpc.Conn to *link. A link stays until its last transaction has ended.
 	links sync.Map
 }
@@ -70,13 +69,12 @@ var errNoLink = errors.New("connection has no open link")
 
 // NewServer returns a server. Its goroutines end with the connections of its proxies.
 func NewServer(config Config) *Server {
-	s := &Server{config: config}
-	s.scheduler = newScheduler(s)
-	return s
+	return &Server{config: config}
 }
 
 // Register adds the methods of the server to handlers.
 func (s *Server) Register(handlers *rpc.Handlers) {
+	credit.RegisterReceiver(handlers, s.config.Scheduler, s.countHeldArrival)
 	rpc.HandleInline(handlers, MethodOpen, s.openLink)
 	rpc.Handle(handlers, MethodFindLogin, s.findLogin)
 	rpc.Handle(handlers, MethodFence, s.fenceLink)
@@ -104,9 +102,6 @@ func handleOnLink[M any, P interface {
 		handle(l, call, message)
 	})
 }
-
-// TakeLoad returns the traffic since the previous call.
-func (s *Server) TakeLoad() *cluster.RequestLoad { return s.scheduler.takeLoad() }
 
 // GetTransactionCount returns the number of transactions in progress. A draining node waits for 0.
 func (s *Server) GetTransactionCount() int {
@@ -142,11 +137,9 @@ func (s *Server) openLink(call rpc.Request, id *LinkID) {
 		call.Fail(errors.New("connection already has a link"))
 		return
 	}
-	s.scheduler.addLink()
 	go func() {
 		l.run()
 		s.links.Delete(call.Conn)
-		s.scheduler.removeLink()
 	}()
 	call.Reply(s.getStatus())
 }

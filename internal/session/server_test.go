@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/admission"
 	"spate/internal/cluster"
 	"spate/internal/kv"
 	"spate/internal/kv/kvtest"
@@ -119,7 +120,9 @@ func runWithServer(t *testing.T, test func(*fixture)) {
 		defer cancel()
 		network, handlers := &memnet.Network{}, &rpc.Handlers{}
 		f := &fixture{T: t, DB: kvtest.New(), pool: rpc.NewPool(ctx, network, nil)}
-		f.server = NewServer(Config{DB: f, Engine: sql.NewEngine(f.DB, sql.Options{}), Node: f, Cores: 1})
+		scheduler := admission.NewScheduler(admission.Config{ReportOverload: f.ReportOverload})
+		defer scheduler.Close()
+		f.server = NewServer(Config{DB: f, Engine: sql.NewEngine(f.DB, sql.Options{}), Node: f, Scheduler: scheduler})
 		f.server.Register(handlers)
 		for _, address := range []string{"first", "second"} {
 			listener, err := network.Listen(address)
@@ -305,10 +308,9 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 	})
 }
 
-// stallPartition occupies all the workers that the partition of route 1 may use, until the result is called.
+// stallPartition occupies all the memory that the partition of route 1 may use, until the result is called.
 func (f *fixture) stallPartition() (resume func()) {
-	const runningCount = 6
-	f.server.scheduler.runningLimit = 8
+	const runningCount = 192
 	unblocked := make(chan struct{})
 	f.setIntercept(func(operation string, _ kv.Options) error {
 		if operation == "Get" {
@@ -321,6 +323,7 @@ func (f *fixture) stallPartition() (resume func()) {
 		clients.Go(func() { assert.Equal(f, Reply_COMMITTED, f.runAt(1, "SELECT v FROM t WHERE k = 1").State) })
 	}
 	synctest.Wait()
+	f.server.TakeLoad()
 	return func() {
 		close(unblocked)
 		clients.Wait()
@@ -347,7 +350,7 @@ func TestStalledPartitionIsRefusedAlone(t *testing.T) {
 		next := f.open("SELECT 1", "SELECT 2")
 		resume := f.stallPartition()
 		first, second := f.queueRequest(), f.queueRequest()
-		time.Sleep(maxQueueDelay + time.Millisecond)
+		time.Sleep(admission.MaxDelay - time.Millisecond)
 		last := f.queueRequest()
 		assert.Equal(f, "40001", (<-first).ErrorCode)
 		start := time.Now()
@@ -377,11 +380,11 @@ func TestImmediateRetriesAreRefusedAtABoundedRate(t *testing.T) {
 					reply = f.runAt(1, "SELECT 1")
 				}
 			})
-			time.Sleep(periodCount * maxQueueDelay / clientCount)
+			time.Sleep(periodCount * admission.MaxDelay / clientCount)
 		}
 		resume()
 		clients.Wait()
-		refusalCount := f.server.Counters.Refusals.Load()
+		refusalCount := int64(f.server.TakeLoad().RefusedCount)
 		assert.Positive(f, refusalCount)
 		assert.LessOrEqual(f, refusalCount, int64(clientCount*periodCount))
 	})
@@ -395,6 +398,6 @@ func TestQueuedRequestIsHandedBackAfterAMove(t *testing.T) {
 		f.hasMovedAll.Store(true)
 		resume()
 		assert.Equal(f, Reply_HANDED_BACK, (<-queued).State)
-		assert.Zero(f, f.server.Counters.Refusals.Load())
+		assert.Zero(f, f.server.TakeLoad().RefusedCount)
 	})
 }

@@ -330,6 +330,13 @@ type Request struct {
 	ResumeToken []byte `protobuf:"bytes,17,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	// The values of Step.cursor that the client has closed.
 	ClosedCursors []uint64 `protobuf:"varint,18,rep,packed,name=closed_cursors,json=closedCursors,proto3" json:"closed_cursors,omitempty"`
+	// With is_first: the admission.Scope of the credit that the proxy has spent, and how long it has waited for that.
+	Credit    uint32 `protobuf:"varint,19,opt,name=credit,proto3" json:"credit,omitempty"`
+	HeldNanos int64  `protobuf:"varint,20,opt,name=held_nanos,json=heldNanos,proto3" json:"held_nanos,omitempty"`
+	// A probe has reported the arrival to this node.
+	IsReported bool `protobuf:"varint,21,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	// Some node has counted the transaction's arrival.
+	IsRetry       bool `protobuf:"varint,22,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +495,34 @@ func (x *Request) GetClosedCursors() []uint64 {
 		return x.ClosedCursors
 	}
 	return nil
+}
+
+func (x *Request) GetCredit() uint32 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
+}
+
+func (x *Request) GetHeldNanos() int64 {
+	if x != nil {
+		return x.HeldNanos
+	}
+	return 0
+}
+
+func (x *Request) GetIsReported() bool {
+	if x != nil {
+		return x.IsReported
+	}
+	return false
+}
+
+func (x *Request) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
+	}
+	return false
 }
 
 // Step describes or executes one statement.
@@ -1373,7 +1408,7 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xb7\x05\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xaa\x06\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
@@ -1393,7 +1428,13 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x0fsavepoint_count\x18\x0e \x01(\rR\x0esavepointCount\x12-\n" +
 	"\x12restores_savepoint\x18\x0f \x01(\bR\x11restoresSavepoint\x12!\n" +
 	"\fresume_token\x18\x11 \x01(\fR\vresumeToken\x12%\n" +
-	"\x0eclosed_cursors\x18\x12 \x03(\x04R\rclosedCursors\"\xbc\x04\n" +
+	"\x0eclosed_cursors\x18\x12 \x03(\x04R\rclosedCursors\x12\x16\n" +
+	"\x06credit\x18\x13 \x01(\rR\x06credit\x12\x1d\n" +
+	"\n" +
+	"held_nanos\x18\x14 \x01(\x03R\theldNanos\x12\x1f\n" +
+	"\vis_reported\x18\x15 \x01(\bR\n" +
+	"isReported\x12\x19\n" +
+	"\bis_retry\x18\x16 \x01(\bR\aisRetry\"\xbc\x04\n" +
 	"\x04Step\x12%\n" +
 	"\x0estatement_slot\x18\x01 \x01(\rR\rstatementSlot\x126\n" +
 	"\tstatement\x18\x02 \x01(\v2\x18.spate.session.StatementR\tstatement\x12(\n" +

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/admission"
 	"spate/internal/session/pgwire"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
@@ -221,6 +222,7 @@ func (w *worker) isAlone() bool {
 // bind sets w.parameters, and returns the statement to execute with them.
 func (w *worker) bind(step *Step, prepared *sql.Statement) (*sql.Statement, error) {
 	w.parameters = w.parameters[:0]
+	admission.ChargeBytes(w.ctx, len(step.Binding))
 	if err := w.binding.Decode(step.Binding); err != nil {
 		return nil, err
 	}

@@ -15,19 +15,12 @@ import (
 	"spate/internal/sql/types"
 )
 
-const (
-	// maxReceiptBytes bounds the result that is stored in the log with a commit.
-	maxReceiptBytes   = 8 << 10
-	stackReserveBytes = 8 << 10
-)
+// maxReceiptBytes bounds the result that is stored in the log with a commit.
+const maxReceiptBytes = 8 << 10
 
-// worker is a goroutine that runs one request at a time, and the buffers that it reuses.
+// worker runs one request at a time, and reuses its buffers.
 type worker struct {
 	server *Server
-	// wake is closed to stop an idle worker.
-	wake chan struct{}
-	// isSpare is guarded by scheduler.mu.
-	isSpare bool
 
 	*transaction
 	session sql.Session
@@ -64,33 +57,11 @@ type restartPoint struct {
 }
 
 func newWorker(server *Server) *worker {
-	w := &worker{server: server, wake: make(chan struct{}, 1)}
+	w := &worker{server: server}
 	w.output.worker = w
 	w.sendNotice = w.output.addNotice
 	return w
 }
-
-func (w *worker) run() {
-	// The collector halves a stack of which less than a quarter is in use, as that of a waiting worker is,
-	// and the next statement then pays for copying it. This frame keeps the stack at four times its size.
-	var stackReserve [stackReserveBytes]byte
-	defer retainFrame(&stackReserve)
-	for {
-		t, isAdmitted := w.server.scheduler.takeRequest(w)
-		switch {
-		case t == nil:
-			return
-		case isAdmitted:
-			w.serveRequest(t)
-		default:
-			w.server.scheduler.release(t.partition, false)
-			t.refuse()
-		}
-	}
-}
-
-//go:noinline
-func retainFrame(*[stackReserveBytes]byte) {}
 
 // serveRequest runs the current request of t, and sends or defers its last reply.
 func (w *worker) serveRequest(t *transaction) {

@@ -14,6 +14,8 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"spate/internal/admission"
+	"spate/internal/admission/credit"
 	"spate/internal/cluster"
 	"spate/internal/hlc"
 	"spate/internal/keys"
@@ -42,6 +44,8 @@ type Config struct {
 	Files   *partition.Store
 	Cluster *cluster.Client
 	Pool    *rpc.Pool
+	// Scheduler admits the operations of other nodes.
+	Scheduler *admission.Scheduler
 	// Seed seeds the sampling of load.
 	Seed uint64
 	// MaxTransactionBytes bounds the memory of one transaction on this node.
@@ -66,6 +70,7 @@ type Engine struct {
 
 	ctx         context.Context
 	resolver    vote.Resolver
+	senders     credit.Senders
 	flushNeeded chan struct{}
 	hasDecided  chan struct{}
 

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -99,6 +100,8 @@ type participant struct {
 	loan *loan
 
 	isRunning bool
+	// scanNanos is the time that the scans of a remote coordinator have taken.
+	scanNanos atomic.Int64
 	// isChild and awaited are set through kv.DB.
 	isChild bool
 	awaited *WaitDeclaration

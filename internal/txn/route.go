@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/admission"
 	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/rpc"
@@ -25,6 +26,8 @@ const (
 type remote struct {
 	node uint64
 	conn *rpc.Conn
+	// credit is set if the transaction had to pass a gate.
+	credit *admission.Waiter
 	// isContacted is set once a request has been sent, which creates the participant.
 	isContacted bool
 	// hasServed is set once an operation there has had an effect.
@@ -35,7 +38,7 @@ type remote struct {
 }
 
 func (r *remote) send(op *request, result *Result, done func(error)) {
-	op.IsFirst, r.isContacted = !r.isContacted, true
+	r.markContacted(op)
 	r.conn.Go(methodOperate, op.Operation, result, done)
 }
 
@@ -114,13 +117,16 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 		result.Status = Result_NOT_OWNER
 		return context.Cause(ctx)
 	}
+	if err := t.acquireCredit(ctx, r); err != nil {
+		return err
+	}
 	// Only the callers of accesses act on the AdvanceTo of a buffered operation.
 	isAccess := op.Kind <= Operation_ADD
 	if op.Preceding = nil; isAccess {
 		op.Preceding = t.speculation.takeBuffered(node)
 	}
 	op.encode()
-	op.IsFirst, r.isContacted = !r.isContacted, true
+	r.markContacted(op)
 	t.calledNode.Store(node)
 	err := r.conn.Call(ctx, methodOperate, op.Operation, result)
 	t.calledNode.Store(0)

@@ -7,8 +7,9 @@ import (
 	"spate/internal/wal"
 )
 
-// Register adds the handlers through which other nodes reach this node's participants.
+// Register adds the handlers through which other nodes reach this node's participants. Config.Pool must use them too.
 func (e *Engine) Register(handlers *rpc.Handlers) {
+	e.senders.Register(handlers)
 	rpc.HandleInline(handlers, methodOperate, e.handleOperation)
 	rpc.HandleInline(handlers, methodOutcome, e.handleOutcome)
 	rpc.HandleInline(handlers, methodProbe, e.handleProbe)
@@ -26,13 +27,20 @@ type remoteOperation struct {
 	result *Result
 }
 
-// handleOperation runs on the connection's reader, and starts a goroutine only if the operation must wait.
+// handleOperation runs on the connection's reader, so outcomes and vote queries wait only for operations that need no admission.
 func (e *Engine) handleOperation(call rpc.Request, operation *Operation) {
 	op, err := decodeRequest(operation, e.Node)
 	if err != nil {
 		call.Fail(err)
 		return
 	}
+	if task := e.startOperation(call, op); task != nil {
+		task.submit()
+	}
+}
+
+// startOperation runs op, on a new goroutine if it must wait, or returns the task that will.
+func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 	id, next := vote.TransactionID{Coordinator: op.Coordinator, Start: op.Start}, remoteOperation{call, op, &Result{}}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -40,7 +48,7 @@ func (e *Engine) handleOperation(call rpc.Request, operation *Operation) {
 	if p == nil && op.IsFirst && op.Kind == Operation_PREPARE && op.Start <= e.refusedThrough {
 		next.result.fail(errSpeculation)
 		call.Reply(next.result)
-		return
+		return nil
 	} else if p == nil && op.IsFirst {
 		p = &participant{engine: e, id: id, priority: op.Priority, conn: call.Conn}
 		e.distributed[id] = p
@@ -53,6 +61,9 @@ func (e *Engine) handleOperation(call rpc.Request, operation *Operation) {
 		call.Reply(next.result)
 	case p.conn != call.Conn || p.proposal != 0 || p.isRunning:
 		call.Fail(errInvalidOperation)
+	case op.needsAdmission():
+		p.beginOperation(op)
+		return &remoteTask{remoteOperation: next, participant: p}
 	default:
 		if p.beginOperation(op); p.stepPreceding(op, next.result) == (blocker{}) {
 			p.reply(next)
@@ -60,6 +71,7 @@ func (e *Engine) handleOperation(call rpc.Request, operation *Operation) {
 			go p.completeOperation(next)
 		}
 	}
+	return nil
 }
 
 // completeOperation runs the rest of an operation that must wait.

@@ -95,9 +95,13 @@ func (t *Txn) addBufferedRemotes(ctx context.Context) error {
 		return err
 	}
 	for _, buffered := range t.speculation.buffered {
-		if t.findRemote(ctx, buffered.node) == nil {
+		r := t.findRemote(ctx, buffered.node)
+		if r == nil {
 			t.conflict, t.located = errSpeculation, nil
 			return cmp.Or(context.Cause(ctx), t.conflict)
+		}
+		if err := t.acquireCredit(ctx, r); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/admission"
 	"spate/internal/cluster"
 	"spate/internal/hlc"
 	"spate/internal/keys"
@@ -282,6 +283,7 @@ func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
 				write := convertMutation(&mutations[index])
 				size += write.GetEncodedSize()
 			}
+			admission.ChargeBytes(ctx, size)
 			t.writtenBytes += size + len(indexes)*holdOverheadBytes
 			op := t.newRequest(Operation_WRITE)
 			op.Writes, op.expectedCount = make([]byte, 0, size), len(indexes)

@@ -236,6 +236,11 @@ type Operation struct {
 	ProvesLocks bool `protobuf:"varint,34,opt,name=proves_locks,json=provesLocks,proto3" json:"proves_locks,omitempty"`
 	// SCAN: kv.KeyCondition, whose element is in column and whose operand is in bytes.
 	KeyConditions []*Condition `protobuf:"bytes,35,rep,name=key_conditions,json=keyConditions,proto3" json:"key_conditions,omitempty"`
+	// With is_first: the coordinator has spent a credit, for which it has waited held_nanos. A probe has reported the
+	// operation if is_reported.
+	HasCredit     bool  `protobuf:"varint,60,opt,name=has_credit,json=hasCredit,proto3" json:"has_credit,omitempty"`
+	HeldNanos     int64 `protobuf:"varint,61,opt,name=held_nanos,json=heldNanos,proto3" json:"held_nanos,omitempty"`
+	IsReported    bool  `protobuf:"varint,62,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +518,27 @@ func (x *Operation) GetKeyConditions() []*Condition {
 		return x.KeyConditions
 	}
 	return nil
+}
+
+func (x *Operation) GetHasCredit() bool {
+	if x != nil {
+		return x.HasCredit
+	}
+	return false
+}
+
+func (x *Operation) GetHeldNanos() int64 {
+	if x != nil {
+		return x.HeldNanos
+	}
+	return 0
+}
+
+func (x *Operation) GetIsReported() bool {
+	if x != nil {
+		return x.IsReported
+	}
+	return false
 }
 
 // Condition is a row.Condition.
@@ -1264,8 +1290,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xef\n" +
-	"\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xce\v\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1306,7 +1331,13 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\bis_large\x18  \x01(\bR\aisLarge\x12\x1b\n" +
 	"\tis_pinned\x18! \x01(\bR\bisPinned\x12!\n" +
 	"\fproves_locks\x18\" \x01(\bR\vprovesLocks\x12;\n" +
-	"\x0ekey_conditions\x18# \x03(\v2\x14.spate.txn.ConditionR\rkeyConditions\"\xbd\x01\n" +
+	"\x0ekey_conditions\x18# \x03(\v2\x14.spate.txn.ConditionR\rkeyConditions\x12\x1d\n" +
+	"\n" +
+	"has_credit\x18< \x01(\bR\thasCredit\x12\x1d\n" +
+	"\n" +
+	"held_nanos\x18= \x01(\x03R\theldNanos\x12\x1f\n" +
+	"\vis_reported\x18> \x01(\bR\n" +
+	"isReported\"\xbd\x01\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\t\n" +

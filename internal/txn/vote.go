@@ -27,7 +27,7 @@ const (
 )
 
 // errVotePending makes the sender of a vote query ask again.
-var errVotePending = errors.New("the participant is still writing its files")
+var errVotePending = errors.New("the participant is still waiting for admission or storage")
 
 type loggedOutcome struct{ stamp, proposal hlc.Timestamp }
 
@@ -243,8 +243,8 @@ func (e *Engine) handleVoteQuery(call rpc.Request, query *vote.Query) {
 	if p := e.distributed[id]; p != nil && p.proposal != 0 {
 		p.notifyVote(func(hlc.Timestamp) { e.replyWithVote(call, id) })
 		return
-	} else if p != nil && p.blocker.isSpill {
-		// The upload of a large prepare can outlast resolveDelay, and would be refused on every attempt.
+	} else if p != nil && p.isRunning && p.txn == nil {
+		// A prepare waits only for admission or storage. Refusing it would waste that wait, and its retry would cost more.
 		call.Fail(errVotePending)
 		return
 	} else if p != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/admission"
 	"spate/internal/objstore"
 	"spate/internal/wakeup"
 )
@@ -141,6 +142,8 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		result.fail(errNodeLost)
 	case op.LockTimeoutNanos > 0 && !next.isStall && time.Since(wait.startedAt) >= time.Duration(op.LockTimeoutNanos):
 		result.Status = Result_LOCK_UNAVAILABLE
+	case isTimerDue && !next.isStall && !admission.ReportLockWait(ctx):
+		result.fail(errTooManyWaiters)
 	case isTimerDue:
 		wait.probeDelay = max(wait.probeDelay, min(2*wait.probeDelay, maxProbeDelay))
 		p.startProbe()

@@ -1,5 +1,7 @@
 package builtin
 
+import "spate/internal/admission"
+
 // cancellationInterval is the number of steps between two checks of the statement's context.
 const cancellationInterval = 1 << 16
 
@@ -14,7 +16,7 @@ type stepCounter struct {
 // addSteps counts steps, and reports whether the search may continue.
 func (c *stepCounter) addSteps(count int) bool {
 	if c.stepCount += count; c.stepCount >= cancellationInterval && c.session != nil {
-		c.stepCount, c.err = 0, c.session.GetContext().Err()
+		c.stepCount, c.err = 0, admission.Yield(c.session.GetContext())
 	}
 	return c.err == nil
 }

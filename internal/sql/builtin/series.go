@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 
+	"spate/internal/admission"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -51,13 +52,13 @@ func generateSeries(session Session, start, stop value, direction int, advance f
 	if direction == 0 {
 		return sqlerr.New(sqlerr.InvalidParameterValue, "step size cannot equal zero")
 	}
-	const cancellationCheckPeriod = 1024
+	const cancellationCheckPeriod = 256
 	row := make([]value, 1)
 	for count, current := 1, start; !current.IsNull() && types.Compare(current, stop) != direction; count++ {
 		row[0] = current
 		err := emit(row)
 		if err == nil && count%cancellationCheckPeriod == 0 && session != nil {
-			err = session.GetContext().Err()
+			err = admission.Yield(session.GetContext())
 		}
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"spate/internal/admission"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
@@ -125,7 +126,7 @@ func (l *loader) insertRecord(fields []rawField) (err error) {
 		return err
 	}
 	l.lineNumbers = l.lineNumbers[:0]
-	return l.host.GetContext().Err()
+	return admission.Yield(l.host.GetContext())
 }
 
 func (l *loader) convertField(index int, field rawField) (types.Value, error) {

@@ -31,6 +31,8 @@ type frame struct {
 	routine   *Routine
 	host      Host
 	variables []types.Value
+	// iterationCount wraps around when a loop should yield.
+	iterationCount uint8
 	// parameters holds the variables that the running SQL statement or expression reads.
 	parameters []types.Value
 	// rows holds the results of the running statement, above those of the enclosing FOR loops.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"spate/internal/admission"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -22,7 +23,12 @@ func (l *loop) iterate(f *frame) (continues bool, err error) {
 	if f.location = where; l.exit.matches(err) {
 		return false, nil
 	}
-	err = f.host.GetContext().Err()
+	f.iterationCount++
+	if ctx := f.host.GetContext(); f.iterationCount == 0 {
+		err = admission.Yield(ctx)
+	} else {
+		err = ctx.Err()
+	}
 	return err == nil, err
 }
 

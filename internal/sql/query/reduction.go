@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"spate/internal/admission"
 	"spate/internal/kv"
 	"spate/internal/row"
 	"spate/internal/sql/builtin"
@@ -226,6 +227,6 @@ func (s *tableScan) scanUnordered(f *frame, state *scanState, next step) error {
 			condition := row.Condition{Operand: t.column.Type.EncodeField(t.column.ID, f.slots[t.slot]), Accepted: t.accepted}
 			request.Conditions = append(request.Conditions[:len(s.pushed)], condition)
 		}
-		return f.runtime.checkCancellation()
+		return admission.Yield(f.runtime.ctx)
 	})
 }

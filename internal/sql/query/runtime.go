@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"spate/internal/admission"
 	"spate/internal/kv"
 	"spate/internal/quota"
 	"spate/internal/sql/catalog"
@@ -70,7 +71,7 @@ func (r *Runtime) checkCancellation() error {
 	if r.rowCounter++; r.rowCounter%cancellationInterval != 0 {
 		return nil
 	}
-	return r.ctx.Err()
+	return admission.Yield(r.ctx)
 }
 
 func (r *Runtime) declareDependencies(p *Program) {

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"spate/internal/admission"
 	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
@@ -27,7 +28,7 @@ func scanSpan(host Host, table *catalog.Table, decoder *Decoder, span keys.Span,
 		return err
 	}
 	for !scanner.IsDone() {
-		if err := host.GetContext().Err(); err != nil {
+		if err := admission.Yield(host.GetContext()); err != nil {
 			return err
 		}
 		if entries, err = scanner.Next(host.GetContext(), transaction, entries[:0]); err != nil {

@@ -1,0 +1,128 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// flowScenario is a node that starts capacity tasks per millisecond, and four senders 2 ms away, for 5 s.
+type flowScenario struct {
+	key      Key
+	capacity int
+	// getArrivalCount returns the requests of each sender in one millisecond.
+	getArrivalCount func(elapsed int) int
+
+	arrivalCount, startCount, refusedCount, reportedCount int
+	// The delays are the highest of the last second.
+	queueDelay, heldDelay time.Duration
+}
+
+const flowDuration = 5000
+
+func (f *flowScenario) run(t *testing.T) {
+	runScript(t, func(_ *testing.T, s script) {
+		gates, events, elapsed := make([]*Gate, 4), map[int][]func(){}, 0
+		transmit := func(receive func()) { events[elapsed+2] = append(events[elapsed+2], receive) }
+		var sendProbe func(sender int)
+		send := func(sender int, w *Waiter) {
+			transmit(func() {
+				job := &testJob{}
+				job.Initialize(t.Context(), s.Scheduler, job)
+				if job.Submit(Ticket{w.Key, time.Now(), w.Credit, w.HeldDelay, w.IsReported}) != NoCredit {
+					transmit(func() {
+						if gates[sender] == nil {
+							gates[sender] = NewGate(f.key, time.Now())
+							sendProbe(sender)
+						}
+					})
+				}
+			})
+		}
+		receiveGrant := func(sender int, grant Grant) {
+			admitted, isCongested := gates[sender].ApplyGrant(grant, time.Now())
+			if isCongested {
+				sendProbe(sender)
+			} else {
+				gates[sender] = nil
+			}
+			for _, w := range admitted {
+				send(sender, w)
+			}
+		}
+		sendProbe = func(sender int) {
+			demand, creditCount := gates[sender].TakeDemand()
+			transmit(func() {
+				s.CountUnsubmitted(f.key, demand.ArrivalCount, demand.RefusedCount)
+				s.Probe(f.key, creditCount, func(grant Grant) { transmit(func() { receiveGrant(sender, grant) }) })
+			})
+		}
+		for ; elapsed < flowDuration; elapsed++ {
+			time.Sleep(time.Millisecond)
+			for _, receive := range events[elapsed] {
+				receive()
+			}
+			for sender, gate := range gates {
+				f.addArrivals(gate, elapsed, func(w *Waiter) { send(sender, w) })
+			}
+			for _, task := range s.start(f.capacity) {
+				f.startCount++
+				if elapsed > flowDuration-1000 {
+					f.queueDelay = max(f.queueDelay, time.Since(task.ticket.Arrival))
+					f.heldDelay = max(f.heldDelay, task.ticket.HeldDelay)
+				}
+				task.Finish(true)
+			}
+		}
+		load := s.TakeLoad()
+		f.refusedCount, f.reportedCount = int(load.RefusedCount), int(load.ArrivalCount+load.RemoteArrivalCount)
+	})
+}
+
+func (f *flowScenario) addArrivals(gate *Gate, elapsed int, send func(*Waiter)) {
+	for range f.getArrivalCount(elapsed) {
+		f.arrivalCount++
+		w := &Waiter{Key: f.key}
+		if f.key == NodeKey {
+			w.Key = Key(f.arrivalCount % 1999)
+		}
+		if gate == nil || gate.Admit(w, time.Now()) == Admitted {
+			send(w)
+		}
+	}
+	if gate != nil {
+		gate.TakeExpired(time.Now())
+	}
+}
+
+func TestCreditsKeepAnOverloadedNodeBusyAndItsQueueShort(t *testing.T) {
+	for _, key := range []Key{1, NodeKey, RemoteKey} {
+		for _, overloadFactor := range []int{2, 10} {
+			f := flowScenario{key: key, capacity: 20, getArrivalCount: func(int) int { return 5 * overloadFactor }}
+			f.run(t)
+			t.Logf("%+v", f)
+			assert.Greater(t, f.startCount, f.capacity*flowDuration*98/100)
+			assert.LessOrEqual(t, f.queueDelay, 2*TargetDelay)
+			assert.InEpsilon(t, f.arrivalCount, f.reportedCount, 0.01, "the node sees the whole demand")
+		}
+	}
+}
+
+func TestStandingQueueOfOneRangeIsCutShort(t *testing.T) {
+	f := flowScenario{key: 1, capacity: 20, getArrivalCount: func(int) int { return 15 }}
+	f.run(t)
+	assert.Less(t, f.heldDelay, 100*time.Millisecond)
+	f = flowScenario{key: NodeKey, capacity: 20, getArrivalCount: func(int) int { return 15 }}
+	f.run(t)
+	assert.Greater(t, f.heldDelay, MaxDelay*9/10, "an overloaded node paces the retries of its clients")
+}
+
+func TestSheddingIsBounded(t *testing.T) {
+	f := flowScenario{key: 1, capacity: 4, getArrivalCount: func(int) int { return 20 }}
+	f.run(t)
+	assert.Greater(t, f.heldDelay, MaxDelay*9/10, "clients that retry at once")
+	f = flowScenario{key: 1, capacity: 20, getArrivalCount: func(elapsed int) int { return 500 * (1 - min(elapsed%200, 1)) }}
+	f.run(t)
+	assert.Zero(t, f.refusedCount, "bursts within the capacity")
+}

@@ -1,0 +1,98 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"spate/internal/admission"
+	"spate/internal/cluster"
+	"spate/internal/kv"
+)
+
+const (
+	// A request that has waited for relocateDelay is handed back if its route has moved meanwhile.
+	relocateDelay = time.Millisecond
+	// maxPauseDuration ends the pause of a range whose announced split does not follow.
+	maxPauseDuration = 250 * time.Millisecond
+)
+
+// ErrOverloaded is the error of a request that admission has refused.
+var ErrOverloaded = &kv.RetryError{Cause: kv.Overload, Detail: "too many requests are waiting for the partition"}
+
+// findQueue returns the queue of a first request, or a reply that hands it back.
+func (s *Server) findQueue(request *Request) (key admission.Key, handBack *Reply) {
+	if len(request.Route) > 0 {
+		located, isLocal := s.config.Node.Locate(request.Route)
+		if !isLocal && request.Placement == Placement_BY_ROUTE {
+			return 0, newHandBack(request.Route, located)
+		}
+		return located.GetId(), nil
+	}
+	if request.Placement != Placement_THIS_NODE && s.isRestricted() {
+		return 0, newHandBack(nil, nil)
+	}
+	if !slices.ContainsFunc(request.Steps, func(step *Step) bool { return !step.IsDescribeOnly }) {
+		return admission.DescribeKey, nil
+	}
+	return 0, nil
+}
+
+func (s *Server) countHeldArrival(route []byte) {
+	if located, isLocal := s.config.Node.Locate(route); isLocal {
+		s.config.Node.CountArrival(located.Id, route)
+	}
+}
+
+// Run implements admission.Job.
+func (t *transaction) Run() {
+	server := t.link.server
+	if t.request.IsFirst && time.Since(t.arrival) >= relocateDelay {
+		if _, handBack := server.findQueue(t.request); handBack != nil {
+			t.endRequest(false, false)
+			server.sendReply(t.call, handBack)
+			return
+		}
+	}
+	w, _ := server.workers.Get().(*worker)
+	if w == nil {
+		w = newWorker(server)
+	}
+	w.serveRequest(t)
+	server.workers.Put(w)
+}
+
+// Refuse implements admission.Job.
+func (t *transaction) Refuse() {
+	t.end()
+	t.link.server.sendReply(t.call, newErrorReply(ErrOverloaded))
+}
+
+// TakeLoad returns the traffic since the previous call.
+func (s *Server) TakeLoad() *cluster.RequestLoad {
+	load := s.config.Scheduler.TakeLoad()
+	s.Counters.Refusals.Add(int64(load.RefusedCount))
+	return &cluster.RequestLoad{
+		CompletedCount: load.CompletedCount, RefusedCount: load.RefusedCount, QueueDelayNanos: int64(load.QueueDelay),
+		ArrivalCount: load.ArrivalCount, RemoteArrivalCount: load.RemoteArrivalCount,
+	}
+}
+
+// PauseRanges makes the proxies hold the new requests for ranges that are about to be released, until PublishRanges.
+func (s *Server) PauseRanges(inputs []*cluster.Range) {
+	s.setPaused(inputs, true)
+	time.AfterFunc(maxPauseDuration, func() { s.setPaused(inputs, false) })
+}
+
+// PublishRanges sends each proxy, in one message, the outputs that have replaced inputs. Node.Locate must return them already.
+func (s *Server) PublishRanges(inputs, outputs []*cluster.Range) {
+	for _, value := range s.links.Range {
+		value.(*link).conn.Send(MethodUpdateRoutes, &cluster.Intent{Outputs: outputs})
+	}
+	s.setPaused(inputs, false)
+}
+
+func (s *Server) setPaused(ranges []*cluster.Range, isPaused bool) {
+	for _, r := range ranges {
+		s.config.Scheduler.SetPaused(r.Id, isPaused)
+	}
+}

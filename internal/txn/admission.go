@@ -1,0 +1,110 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"spate/internal/admission"
+	"spate/internal/admission/credit"
+	"spate/internal/kv"
+)
+
+var errOverloaded = &kv.RetryError{Cause: kv.Overload, Detail: "too many transactions are waiting for another node that this one needs"}
+
+var errTooManyWaiters = &kv.RetryError{Cause: kv.Overload, Detail: "too many transactions are waiting for locks on the node"}
+
+// acquireCredit waits until the node of r accepts a new participant (I12). It must precede the coordinator's own prepare,
+// or an overloaded node would keep transactions prepared on all others.
+func (t *Txn) acquireCredit(ctx context.Context, r *remote) error {
+	if r.isContacted || r.credit != nil {
+		return nil
+	}
+	sender := t.engine.senders.GetSender(r.conn)
+	if !sender.NeedsCredit(0) {
+		return nil
+	}
+	result := make(chan error, 1)
+	r.credit = &admission.Waiter{Key: admission.RemoteKey, IsRetry: t.options.Priority != 0, Done: func(err error) { result <- err }}
+	sender.Admit(r.credit)
+	waiter := r.credit
+	defer context.AfterFunc(ctx, func() { sender.Cancel(waiter, ctx.Err()) })()
+	switch err := <-result; {
+	case err == nil:
+		return nil
+	case errors.Is(err, credit.ErrOverloaded):
+		t.failure = errOverloaded
+	default:
+		t.failure = errNodeLost
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return t.failure
+}
+
+// markContacted fills in the fields of op that depend on whether it is the first operation at r.
+func (r *remote) markContacted(op *request) {
+	op.IsFirst = !r.isContacted
+	r.isContacted = true
+	op.HasCredit = r.credit != nil && r.credit.Credit != admission.NoCredit
+	if op.HasCredit {
+		op.HeldNanos, op.IsReported = int64(r.credit.HeldDelay), r.credit.IsReported
+	}
+}
+
+// remoteTask is an operation of another node in the scheduler.
+type remoteTask struct {
+	remoteOperation
+	participant *participant
+	task        admission.Task
+}
+
+// needsAdmission reports whether op is new work, or may be one batch of a long scan. Other operations run on the
+// connection's reader.
+func (r *request) needsAdmission() bool {
+	return r.Kind == Operation_SCAN || r.IsFirst && (len(r.Preceding) > 0 || len(r.Keys) > 0 || len(r.Writes) > 0)
+}
+
+// submit must be called without Engine.mu. The participant exists already, so an outcome or a vote query may overtake the task.
+func (r *remoteTask) submit() {
+	op, conn := r.op, r.call.Conn
+	ticket := admission.Ticket{Key: admission.ContinuingKey, Arrival: time.Now()}
+	if op.IsFirst {
+		ticket.Key = admission.RemoteKey
+	}
+	if op.IsFirst && op.HasCredit {
+		ticket.Credit, ticket.HeldDelay, ticket.IsCounted = admission.KeyCredit, time.Duration(op.HeldNanos), op.IsReported
+	}
+	r.task.Initialize(conn.Context(), r.participant.engine.Scheduler, r)
+	credit.SubmitTask(conn, &r.task, ticket)
+}
+
+// Run implements admission.Job.
+func (r *remoteTask) Run() {
+	p := r.participant
+	defer r.task.Finish(true)
+	if r.op.Kind == Operation_SCAN {
+		r.task.YieldAfter(time.Duration(p.scanNanos.Load()))
+	}
+	start := time.Now()
+	p.engine.mu.Lock()
+	defer p.engine.mu.Unlock()
+	if err := p.runOperation(&r.task, r.op, r.result); err != nil {
+		r.result.Status, r.result.Detail = Result_FAILED, err.Error()
+	}
+	if r.op.Kind == Operation_SCAN && r.result.StorageReads == 0 {
+		p.scanNanos.Add(int64(time.Since(start)))
+	}
+	p.reply(r.remoteOperation)
+}
+
+// Refuse implements admission.Job.
+func (r *remoteTask) Refuse() {
+	p := r.participant
+	p.engine.mu.Lock()
+	defer p.engine.mu.Unlock()
+	r.result.fail(errOverloaded)
+	p.end(errOverloaded) // it has dropped the buffered operations
+	p.reply(r.remoteOperation)
+}
