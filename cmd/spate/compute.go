@@ -13,6 +13,7 @@ import (
 	"spate/internal/admin"
 	"spate/internal/compute"
 	"spate/internal/cpu"
+	"spate/internal/datadir"
 	"spate/internal/sql/types"
 )
 
@@ -86,6 +87,9 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 	ctx, cancel := context.WithCancel(lifetime)
 	defer cancel()
 	stopAtOnce := context.AfterFunc(signalled, cancel)
+	if config.Instance != "" {
+		flags.joinMode = datadir.JoinAsInstance
+	}
 	if config.Store, config.Network, err = flags.connect(ctx); err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 
 	"spate/internal/controller"
 	"spate/internal/controller/policy"
+	"spate/internal/datadir"
 	"spate/internal/dev"
 	"spate/internal/objstore"
 	"spate/internal/provision"
@@ -123,7 +124,7 @@ func (f *witnessFlags) configure(config *controller.Config) (err error) {
 }
 
 func newControllerCommand() *cobra.Command {
-	var node nodeFlags
+	node := nodeFlags{joinMode: datadir.JoinAsController}
 	var scaling scalingFlags
 	var provisioner string
 	var agents []string

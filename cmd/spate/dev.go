@@ -73,6 +73,7 @@ directory, it has the same data and credentials.`,
 	flags := command.Flags()
 	flags.IntVar(&f.config.Port, "port", 5433, "PostgreSQL port on loopback; 0 picks a free one")
 	flags.IntVar(&f.config.AdminPort, "admin-port", 8433, "HTTP port on loopback; 0 picks a free one")
+	flags.BoolVar(&f.config.IsAdopting, "adopt", false, "first give the stored cluster a new identity, as 'spate init --adopt' does")
 	flags.Var(&f.latency, "storage-latency", "delay added to every storage request; 0 for none")
 	flags.StringArrayVar(&f.config.StorageArguments, "storage-flag", nil, "flag for each 'spate storage', such as --storage-flag=--tail-probability=0.01")
 	flags.StringArrayVar(&f.config.ControllerArguments, "controller-flag", nil, "flag for each 'spate controller', such as --controller-flag=--witness=false")

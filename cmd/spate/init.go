@@ -14,6 +14,7 @@ func newInitCommand() *cobra.Command {
 	var directory datadir.Directory
 	var store storeFlags
 	var adminURL string
+	var isAdopting bool
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create a cluster's certificates, credentials and state",
@@ -21,9 +22,15 @@ func newInitCommand() *cobra.Command {
 object storage. Copy the directory to every machine of the cluster. Existing credentials and state are kept.
 
 The stand-in needs the credentials before it can hold the state: run init without --store, start
-the storage nodes, then run it again with --store, --store-endpoint and --stand-in.`,
+the storage nodes, then run it again with --store, --store-endpoint and --stand-in.
+
+A cluster runs only at the location and with the credentials that it was created with. --adopt makes a
+copy of its objects a separate cluster, or binds a stopped cluster to new credentials.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if isAdopting && store.URL == "" {
+				return errors.New("--adopt needs the location of the copy as --store")
+			}
 			isCreated, err := directory.CreateCredentials()
 			if isCreated {
 				fmt.Fprintf(command.OutOrStdout(), "Created certificates and credentials in %s.\n", directory)
@@ -33,6 +40,9 @@ the storage nodes, then run it again with --store, --store-endpoint and --stand-
 			}
 			if err != nil || store.URL == "" {
 				return err
+			}
+			if isAdopting {
+				return adoptCluster(command, directory, store.Store)
 			}
 			switch err := directory.InitializeStore(command.Context(), store.Store); {
 			case errors.Is(err, cluster.ErrAlreadyInitialized):
@@ -48,5 +58,18 @@ the storage nodes, then run it again with --store, --store-endpoint and --stand-
 	registerDataDirectory(command, &directory)
 	store.register(command, "s3://bucket/prefix in which to create the cluster")
 	command.Flags().StringVar(&adminURL, "admin-url", "", "URL of a proxy's --admin-listen, recorded as the default of later commands")
+	command.Flags().BoolVar(&isAdopting, "adopt", false, "give the existing state in --store a new identity; no process may be using that store")
 	return command
+}
+
+func adoptCluster(command *cobra.Command, directory datadir.Directory, store datadir.Store) error {
+	client, err := directory.OpenStore(command.Context(), store)
+	if err != nil {
+		return err
+	}
+	if err := directory.AdoptCluster(command.Context(), client, store.URL); err != nil {
+		return err
+	}
+	fmt.Fprintf(command.OutOrStdout(), "%s is now a separate cluster with the credentials in %s.\n", store.URL, directory)
+	return directory.WriteStore(store)
 }

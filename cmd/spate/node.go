@@ -48,6 +48,7 @@ func (f *storeFlags) resolve(directory datadir.Directory) (datadir.Store, error)
 type nodeFlags struct {
 	// minProcessorCount is the least GOMAXPROCS of a role without a fixed core count.
 	minProcessorCount int
+	joinMode          datadir.JoinMode
 
 	directory         datadir.Directory
 	store             storeFlags
@@ -110,10 +111,6 @@ func (f *nodeFlags) runUntilSignal(command *cobra.Command, run func(context.Cont
 
 // connect returns the cluster's storage and its authenticated network.
 func (f *nodeFlags) connect(ctx context.Context) (*objstore.Reliable, rpc.Network, error) {
-	config, err := f.directory.ReadNodeTLS()
-	if err != nil {
-		return nil, nil, err
-	}
 	location, err := f.store.resolve(f.directory)
 	if err != nil {
 		return nil, nil, err
@@ -124,7 +121,8 @@ func (f *nodeFlags) connect(ctx context.Context) (*objstore.Reliable, rpc.Networ
 	}
 	reliable := objstore.NewReliable(store)
 	f.monitor.WatchStore(reliable)
-	return reliable, rpc.TLSNetwork{Config: config}, nil
+	network, err := f.directory.JoinCluster(ctx, reliable, location.URL, f.joinMode)
+	return reliable, network, err
 }
 
 // listenForPeers returns the listener for other nodes and the address that they should dial.

@@ -45,6 +45,8 @@ type Client struct {
 
 	mu      sync.Mutex // serializes writers of current
 	current atomic.Pointer[routing]
+	// identity is the first one that the client read.
+	identity atomic.Pointer[Identity]
 
 	// readLock is held during a read from storage, and guards lastCompletedRead.
 	readLock          chan struct{}
@@ -155,7 +157,7 @@ func (c *Client) Refresh(ctx context.Context) (*View, error) {
 	if c.lastCompletedRead <= startedBeforeCall {
 		read := c.lastStartedRead.Add(1)
 		c.recordTime(&c.readAt)
-		stored, err := readState(ctx, c.store, c.GetView())
+		stored, err := c.readOwnState(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -236,7 +238,7 @@ func (c *Client) callOnce(ctx context.Context, method rpc.Method, request, respo
 	defer cancel(nil)
 	result := make(chan error, 1)
 	go func() {
-		result <- c.pool.Call(callCtx, rpc.Peer{Address: current.view.ControllerAddress}, method, request, response)
+		result <- c.pool.Call(callCtx, current.view.GetControllerPeer(), method, request, response)
 	}()
 	ticker := time.NewTicker(refreshInterval)
 	defer ticker.Stop()

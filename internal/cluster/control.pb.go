@@ -1309,6 +1309,51 @@ func (x *LookupResponse) GetOutcomes() []*LookupResponse_Outcome {
 	return nil
 }
 
+// A starting process to the controller: create an object with this name in the controller's store.
+type NonceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NonceRequest) Reset() {
+	*x = NonceRequest{}
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NonceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NonceRequest) ProtoMessage() {}
+
+func (x *NonceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NonceRequest.ProtoReflect.Descriptor instead.
+func (*NonceRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *NonceRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 // Client to controller. The reply comes when a later version is durable, or after WatchInterval.
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1319,7 +1364,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1376,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1389,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchRequest) GetVersion() uint64 {
@@ -1366,7 +1411,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1423,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1436,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchResponse) GetDeltas() []*Delta {
@@ -1424,7 +1469,7 @@ type ProxyHeartbeat struct {
 
 func (x *ProxyHeartbeat) Reset() {
 	*x = ProxyHeartbeat{}
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1481,7 @@ func (x *ProxyHeartbeat) String() string {
 func (*ProxyHeartbeat) ProtoMessage() {}
 
 func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1494,7 @@ func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyHeartbeat.ProtoReflect.Descriptor instead.
 func (*ProxyHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProxyHeartbeat) GetAddress() string {
@@ -1498,7 +1543,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1555,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1692,9 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x06Status\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\x11\n" +
 	"\rNOT_COMMITTED\x10\x01\x12\r\n" +
-	"\tCOMMITTED\x10\x02\"(\n" +
+	"\tCOMMITTED\x10\x02\"$\n" +
+	"\fNonceRequest\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"Z\n" +
 	"\rWatchResponse\x12,\n" +
@@ -1673,7 +1720,7 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),     // 0: spate.cluster.LookupResponse.Status
 	(*Empty)(nil),                  // 1: spate.cluster.Empty
@@ -1695,28 +1742,29 @@ var file_internal_cluster_control_proto_goTypes = []any{
 	(*Boundaries)(nil),             // 17: spate.cluster.Boundaries
 	(*LookupRequest)(nil),          // 18: spate.cluster.LookupRequest
 	(*LookupResponse)(nil),         // 19: spate.cluster.LookupResponse
-	(*WatchRequest)(nil),           // 20: spate.cluster.WatchRequest
-	(*WatchResponse)(nil),          // 21: spate.cluster.WatchResponse
-	(*ProxyHeartbeat)(nil),         // 22: spate.cluster.ProxyHeartbeat
-	(*LookupResponse_Outcome)(nil), // 23: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),    // 24: spate.cluster.CheckpointReference
-	(*Intent)(nil),                 // 25: spate.cluster.Intent
-	(*Range)(nil),                  // 26: spate.cluster.Range
-	(*Delta)(nil),                  // 27: spate.cluster.Delta
+	(*NonceRequest)(nil),           // 20: spate.cluster.NonceRequest
+	(*WatchRequest)(nil),           // 21: spate.cluster.WatchRequest
+	(*WatchResponse)(nil),          // 22: spate.cluster.WatchResponse
+	(*ProxyHeartbeat)(nil),         // 23: spate.cluster.ProxyHeartbeat
+	(*LookupResponse_Outcome)(nil), // 24: spate.cluster.LookupResponse.Outcome
+	(*CheckpointReference)(nil),    // 25: spate.cluster.CheckpointReference
+	(*Intent)(nil),                 // 26: spate.cluster.Intent
+	(*Range)(nil),                  // 27: spate.cluster.Range
+	(*Delta)(nil),                  // 28: spate.cluster.Delta
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	24, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	25, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
 	6,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
 	7,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
 	5,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
 	8,  // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
 	9,  // 5: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	25, // 6: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	26, // 7: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	26, // 6: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	27, // 7: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
 	13, // 8: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	26, // 9: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	23, // 10: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	27, // 11: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	27, // 9: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	24, // 10: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	28, // 11: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
 	5,  // 12: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
 	0,  // 13: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
 	14, // [14:14] is the sub-list for method output_type
@@ -1738,7 +1786,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

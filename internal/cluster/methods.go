@@ -22,6 +22,7 @@ const (
 	MethodSplit                                // Boundaries, Empty
 	MethodWatch                                // WatchRequest, WatchResponse
 	MethodProxyHeartbeat                       // ProxyHeartbeat, Empty
+	MethodWriteNonce                           // NonceRequest, Empty
 )
 
 // Methods that a compute node serves.

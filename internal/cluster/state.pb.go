@@ -101,7 +101,10 @@ type State struct {
 	// The node count that an operator chose, or 0 if the autoscaler chooses.
 	PinnedNodeCount uint32 `protobuf:"varint,10,opt,name=pinned_node_count,json=pinnedNodeCount,proto3" json:"pinned_node_count,omitempty"`
 	// Absent if nodes must prove their freshness with slots. Every earlier set has been revoked.
-	Witnesses     *WitnessSet `protobuf:"bytes,11,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Witnesses *WitnessSet `protobuf:"bytes,11,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// Random for each term, and part of the controller's greeting. A copy of the state therefore does not lead to a
+	// later controller at the same address.
+	ControllerId  uint64 `protobuf:"varint,30,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +214,13 @@ func (x *State) GetWitnesses() *WitnessSet {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *State) GetControllerId() uint64 {
+	if x != nil {
+		return x.ControllerId
+	}
+	return 0
 }
 
 // WitnessSet names the controllers that confirm, all of them together, that a node is not fenced.
@@ -905,7 +915,9 @@ type Root struct {
 	// Every version after the snapshot, and at least the current one.
 	Deltas []*Delta `protobuf:"bytes,2,rep,name=deltas,proto3" json:"deltas,omitempty"`
 	// Distinguishes writers, so that one can recognise its own update after a lost reply.
-	WriterToken   uint64 `protobuf:"varint,3,opt,name=writer_token,json=writerToken,proto3" json:"writer_token,omitempty"`
+	WriterToken uint64 `protobuf:"varint,3,opt,name=writer_token,json=writerToken,proto3" json:"writer_token,omitempty"`
+	// Absent in format version 1, until a controller or `spate init` assigns it.
+	Identity      *Identity `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,11 +973,82 @@ func (x *Root) GetWriterToken() uint64 {
 	return 0
 }
 
+func (x *Root) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+// Identity distinguishes a cluster from its copies.
+type Identity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. Processes connect only to those with the same ID.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// s3://bucket/prefix
+	Location string `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	// The SHA-256 fingerprint of the certificate authority.
+	Authority     []byte `protobuf:"bytes,3,opt,name=authority,proto3" json:"authority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Identity) Reset() {
+	*x = Identity{}
+	mi := &file_internal_cluster_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Identity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Identity) ProtoMessage() {}
+
+func (x *Identity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Identity.ProtoReflect.Descriptor instead.
+func (*Identity) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Identity) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Identity) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *Identity) GetAuthority() []byte {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
 var File_internal_cluster_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/cluster/state.proto\x12\rspate.cluster\"\xc9\x03\n" +
+	"\x1cinternal/cluster/state.proto\x12\rspate.cluster\"\xee\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -980,7 +1063,8 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\bcounters\x18\t \x01(\v2\x17.spate.cluster.CountersR\bcounters\x12*\n" +
 	"\x11pinned_node_count\x18\n" +
 	" \x01(\rR\x0fpinnedNodeCount\x127\n" +
-	"\twitnesses\x18\v \x01(\v2\x19.spate.cluster.WitnessSetR\twitnesses\"b\n" +
+	"\twitnesses\x18\v \x01(\v2\x19.spate.cluster.WitnessSetR\twitnesses\x12#\n" +
+	"\rcontroller_id\x18\x1e \x01(\x04R\fcontrollerId\"b\n" +
 	"\n" +
 	"WitnessSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1039,11 +1123,16 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x05Delta\x12.\n" +
 	"\achanges\x18\x01 \x01(\v2\x14.spate.cluster.StateR\achanges\x12#\n" +
 	"\rremoved_nodes\x18\x02 \x03(\x04R\fremovedNodes\x12'\n" +
-	"\x0fremoved_intents\x18\x03 \x03(\x04R\x0eremovedIntents\"\x82\x01\n" +
+	"\x0fremoved_intents\x18\x03 \x03(\x04R\x0eremovedIntents\"\xb7\x01\n" +
 	"\x04Root\x12)\n" +
 	"\x10snapshot_version\x18\x01 \x01(\x04R\x0fsnapshotVersion\x12,\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12!\n" +
-	"\fwriter_token\x18\x03 \x01(\x04R\vwriterToken*N\n" +
+	"\fwriter_token\x18\x03 \x01(\x04R\vwriterToken\x123\n" +
+	"\bidentity\x18\x04 \x01(\v2\x17.spate.cluster.IdentityR\bidentity\"T\n" +
+	"\bIdentity\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
+	"\blocation\x18\x02 \x01(\tR\blocation\x12\x1c\n" +
+	"\tauthority\x18\x03 \x01(\fR\tauthority*N\n" +
 	"\tNodeState\x12\v\n" +
 	"\aSERVING\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\v\n" +
@@ -1065,7 +1154,7 @@ func file_internal_cluster_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_cluster_state_proto_goTypes = []any{
 	(NodeState)(0),              // 0: spate.cluster.NodeState
 	(*State)(nil),               // 1: spate.cluster.State
@@ -1078,6 +1167,7 @@ var file_internal_cluster_state_proto_goTypes = []any{
 	(*Intent)(nil),              // 8: spate.cluster.Intent
 	(*Delta)(nil),               // 9: spate.cluster.Delta
 	(*Root)(nil),                // 10: spate.cluster.Root
+	(*Identity)(nil),            // 11: spate.cluster.Identity
 }
 var file_internal_cluster_state_proto_depIdxs = []int32{
 	5,  // 0: spate.cluster.State.nodes:type_name -> spate.cluster.Node
@@ -1092,11 +1182,12 @@ var file_internal_cluster_state_proto_depIdxs = []int32{
 	7,  // 9: spate.cluster.Intent.outputs:type_name -> spate.cluster.Range
 	1,  // 10: spate.cluster.Delta.changes:type_name -> spate.cluster.State
 	9,  // 11: spate.cluster.Root.deltas:type_name -> spate.cluster.Delta
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 12: spate.cluster.Root.identity:type_name -> spate.cluster.Identity
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_state_proto_init() }
@@ -1110,7 +1201,7 @@ func file_internal_cluster_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_state_proto_rawDesc), len(file_internal_cluster_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

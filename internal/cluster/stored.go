@@ -23,6 +23,8 @@ var (
 	ErrAlreadyInitialized = errors.New("the store already holds a cluster")
 	// ErrNotInitialized reports that the store holds no cluster state.
 	ErrNotInitialized = errors.New("the store holds no cluster: check its address, or run spate init")
+	// ErrStateMissing reports a store that has been in use and holds no cluster state.
+	ErrStateMissing = errors.New("the object " + RootName + " is missing")
 )
 
 // Initialize stores the first cluster state, which has one unowned range. It changes nothing and
@@ -88,7 +90,9 @@ func readState(ctx context.Context, store objstore.Store, known *View) (storedSt
 	var missingVersion uint64
 	for {
 		root, etag, err := readRoot(ctx, store)
-		if err != nil {
+		if errors.Is(err, ErrNotInitialized) && known.Version > 0 {
+			return storedState{}, fmt.Errorf("%w: version %d was read earlier", ErrStateMissing, known.Version)
+		} else if err != nil {
 			return storedState{}, err
 		}
 		if root.getVersion() < known.Version {

@@ -40,6 +40,11 @@ func (s *State) FindRangeIndex(route []byte) int {
 // FindRange returns the range that contains route, or the nearest one if route is outside keys.AllRoutes.
 func (s *State) FindRange(route []byte) *Range { return s.Ranges[s.FindRangeIndex(route)] }
 
+// GetControllerPeer returns the identity of the active controller for rpc.Pool.
+func (s *State) GetControllerPeer() rpc.Peer {
+	return rpc.Peer{Address: s.ControllerAddress, Node: s.ControllerId}
+}
+
 // GetNode returns nil if the node has been removed or is not known yet.
 func (s *State) GetNode(id uint64) *Node {
 	if index, ok := SearchByID(s.Nodes, id); ok {

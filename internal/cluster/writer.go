@@ -44,7 +44,7 @@ type Writer struct {
 
 // NewWriter reads the state that the first Commit replaces. token must differ between writers.
 func (c *Client) NewWriter(ctx context.Context, token uint64) (*Writer, *View, error) {
-	stored, err := readState(ctx, c.store, c.GetView())
+	stored, err := c.readOwnState(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -52,6 +52,9 @@ func (c *Client) NewWriter(ctx context.Context, token uint64) (*Writer, *View, e
 	writer := &Writer{client: c, token: token, stored: stored, history: slices.Clone(stored.root.Deltas), committed: make(chan struct{})}
 	return writer, stored.view, nil
 }
+
+// GetControllerID returns a value for State.ControllerId that no other writer and no compute node has.
+func (w *Writer) GetControllerID() uint64 { return w.token | 1<<63 }
 
 // Commit stores next, a modified Copy of the previous version, and takes ownership of it. Calls must not
 // overlap. After an error the update may or may not be durable, and the writer must be discarded.
@@ -64,7 +67,7 @@ func (w *Writer) Commit(ctx context.Context, next *State) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	root := &Root{SnapshotVersion: max(previous.root.SnapshotVersion, w.snapshotVersion.Load()), WriterToken: w.token}
+	root := &Root{SnapshotVersion: max(previous.root.SnapshotVersion, w.snapshotVersion.Load()), WriterToken: w.token, Identity: previous.root.Identity}
 	root.Deltas = slices.DeleteFunc(slices.Concat(previous.root.Deltas, []*Delta{delta}), func(delta *Delta) bool {
 		return delta.Changes.Version <= root.SnapshotVersion
 	})

@@ -165,7 +165,7 @@ func (p *process) waitAsStandby(ctx context.Context, timeout time.Duration) (ter
 		if view.ControllerAddress == "" || view.ControllerAddress == p.Address {
 			return term, wasAnswered
 		}
-		if !isRefused(ctx, p.pool, rpc.Peer{Address: view.ControllerAddress}) || timeout > takeoverTimeout && !wasAnswered {
+		if !isRefused(ctx, p.pool, view.GetControllerPeer()) || timeout > takeoverTimeout && !wasAnswered {
 			acceptedAt = now
 		}
 		if p.client.GetControllerSilence() < now.Sub(start) {

@@ -65,6 +65,7 @@ func (p *process) lead(ctx context.Context, failedTerm uint64) error {
 	start, elected := time.Now(), view.Copy()
 	leaseStart := p.ReadClock()
 	elected.Term, elected.ControllerAddress = failedTerm+1, p.Address
+	elected.ControllerId = writer.GetControllerID()
 	if view, err = writer.Commit(ctx, elected); err != nil {
 		return err
 	}
@@ -82,7 +83,7 @@ func (p *process) lead(ctx context.Context, failedTerm uint64) error {
 	listener, handlers := p.listener.open(ctx), l.newHandlers()
 	scaler := newScaler(l, rand.New(rand.NewPCG(p.random.Uint64(), 0)))
 	for _, run := range []func(){
-		func() { rpc.Serve(ctx, listener, 0, handlers) },
+		func() { rpc.Serve(ctx, listener, writer.GetControllerID(), handlers) },
 		func() { stepDown(l.runCommits(view)) },
 		func() { stepDown(l.runTermChecks()) },
 		func() { runPeriodically(ctx, scaleInterval, scaler.scale) },
@@ -101,6 +102,7 @@ func (l *leader) newHandlers() *rpc.Handlers {
 	handlers := &rpc.Handlers{}
 	l.recovery.Register(handlers)
 	rpc.Handle(handlers, cluster.MethodWatch, l.writer.ServeWatch)
+	rpc.Handle(handlers, cluster.MethodWriteNonce, l.client.ServeWriteNonce)
 	rpc.HandleInline(handlers, cluster.MethodHeartbeat, l.handleHeartbeat)
 	rpc.HandleInline(handlers, cluster.MethodProxyHeartbeat, l.handleProxyHeartbeat)
 	rpc.HandleInline(handlers, methodStandbyHeartbeat, l.handleStandbyHeartbeat)

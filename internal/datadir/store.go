@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"spate/internal/cluster"
 	"spate/internal/objstore"
 )
 
@@ -24,7 +23,7 @@ func (d Directory) OpenStore(ctx context.Context, store Store) (*objstore.S3, er
 }
 
 // InitializeStore checks that store can fence, and creates a cluster in it. It creates a missing bucket.
-// If a cluster exists, it returns cluster.ErrAlreadyInitialized.
+// If the store holds the cluster of d, it returns cluster.ErrAlreadyInitialized.
 func (d Directory) InitializeStore(ctx context.Context, store Store) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -43,9 +42,5 @@ func (d Directory) InitializeStore(ctx context.Context, store Store) error {
 	if err != nil {
 		return fmt.Errorf("use %s at %v: %w; check the address and the credentials", store.URL, store.Endpoints, err)
 	}
-	// Initialize cannot tell an earlier command's first state from its own, since the two are equal.
-	if _, err := reliable.Head(ctx, cluster.RootName); err == nil {
-		return cluster.ErrAlreadyInitialized
-	}
-	return cluster.Initialize(ctx, reliable)
+	return d.createCluster(ctx, reliable, store.URL)
 }

@@ -24,7 +24,6 @@ import (
 	"spate/internal/ctxtime"
 	"spate/internal/datadir"
 	"spate/internal/provision"
-	"spate/internal/rpc"
 )
 
 // Directories within the data directory.
@@ -51,6 +50,8 @@ type Config struct {
 	Port, AdminPort int
 	// Store, if it has a URL, replaces the storage stand-in.
 	Store datadir.Store
+	// IsAdopting gives the stored cluster a new identity before it starts.
+	IsAdopting bool
 	// StorageArguments and ControllerArguments are added to the command lines of those roles.
 	StorageArguments, ControllerArguments []string
 	// NodeCount is the number of compute nodes that Start waits for.
@@ -159,18 +160,26 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	secrets, secretsErr := directory.ReadSecrets()
+	client, storeErr := directory.OpenStore(ctx, store)
+	if err := errors.Join(secretsErr, storeErr); err != nil {
+		return err
+	}
+	if c.config.IsAdopting {
+		if err := directory.AdoptCluster(ctx, client, store.URL); err != nil {
+			return err
+		}
+	}
+	network, err := directory.JoinCluster(ctx, client, store.URL, datadir.JoinAsController)
+	if err != nil {
+		return err
+	}
 	for index := range controllerCount {
 		c.startProcess(fmt.Sprintf("controller-%d", index), admin.RoleController, c.config.ControllerArguments...)
 	}
 	c.startProcess("proxy", admin.RoleProxy, "--listen", proxyAddress)
 
-	secrets, secretsErr := directory.ReadSecrets()
-	nodeTLS, tlsErr := directory.ReadNodeTLS()
-	client, storeErr := directory.OpenStore(ctx, store)
-	if err := errors.Join(secretsErr, tlsErr, storeErr); err != nil {
-		return err
-	}
-	c.Admin = admin.NewServer(c.ctx, client, rpc.TLSNetwork{Config: nodeTLS}, secrets.AdminToken)
+	c.Admin = admin.NewServer(c.ctx, client, network, secrets.AdminToken)
 	c.Admin.ListOtherNodes = c.listStorageNodes
 	c.tasks.Go(func() { _ = c.Admin.Serve(c.ctx, adminListener) }) // ends when the listener closes
 	c.AdminURL = "http://" + adminListener.Addr().String()

@@ -116,7 +116,7 @@ func (p *planner) drainNodes() {
 		if !node.IsDraining {
 			continue
 		}
-		ranges := slices.DeleteFunc(node.ranges, func(candidate *Range) bool { return candidate.IsBusy })
+		ranges := slices.DeleteFunc(slices.Clone(node.ranges), func(candidate *Range) bool { return candidate.IsBusy })
 		ranges = ranges[:min(len(ranges), max(0, maxTransferCount-node.transferCount))]
 		for index, target := range p.placeRanges(ranges, p.receivers) {
 			if target.transferCount < maxBackgroundTransferCount {
