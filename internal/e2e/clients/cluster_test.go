@@ -116,7 +116,7 @@ func (s *schema) distributePartitions(t *testing.T, offset int) {
 		require.NoError(t, err)
 		index := offset
 		for _, partition := range partitions {
-			if !slices.ContainsFunc(partition.Tables, func(name string) bool { return strings.HasPrefix(name, s.name+".") }) {
+			if !slices.ContainsFunc(partition.Tables, func(name string) bool { return s.name == "public" || strings.HasPrefix(name, s.name+".") }) {
 				continue
 			}
 			if node := nodes[index%len(nodes)]; partition.Owner != strconv.FormatUint(node, 10) {

@@ -57,7 +57,7 @@ var definitions = map[string]definition{
 	"client_encoding":             {"UTF8", normalizeEncoding},
 	"datestyle":                   {"ISO, MDY", normalizeDateStyle},
 	"extra_float_digits":          {"1", normalizeFloatDigits},
-	"intervalstyle":               {"postgres", requireValue("postgres", acceptOneOf("postgres", "postgres_verbose", "sql_standard", "iso_8601"))},
+	"intervalstyle":               {"postgres", normalizeIntervalStyle},
 	"lc_numeric":                  {"C", normalizeLocale},
 	"lc_time":                     {"C", normalizeLocale},
 	"plpgsql.extra_errors":        {"none", requireValue("none", normalizeCase)},
@@ -244,6 +244,13 @@ func normalizeEncoding(name, value string) (string, error) {
 		return "SQL_ASCII", nil
 	}
 	return "", newUnsupportedError(name, value)
+}
+
+func normalizeIntervalStyle(name, value string) (string, error) {
+	if strings.EqualFold(value, "postgres_verbose") || strings.EqualFold(value, "sql_standard") {
+		return "", newUnsupportedError(name, value)
+	}
+	return acceptOneOf("postgres", "iso_8601")(name, value)
 }
 
 func normalizeDateStyle(name, value string) (string, error) {

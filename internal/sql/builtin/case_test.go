@@ -252,3 +252,5 @@ func callFunction(session Session, function *Function, inputs [][]value) (rows [
 	}
 	return [][]value{{result}}, err
 }
+
+func (testSession) GetSetting(string) (string, bool) { return "", false }

@@ -26,7 +26,7 @@ func defineCast(sources, targets string, context CastContext, volatility Volatil
 }
 
 func init() {
-	const aliases = "regproc regclass regtype regnamespace regrole"
+	const aliases = "regproc regprocedure regclass regtype regnamespace regrole"
 	defineCast("oid", aliases, Implicit, Immutable, nil)
 	defineCast(aliases, "oid", Implicit, Immutable, nil)
 	defineCast("oid "+aliases, "int8", Assignment, Immutable, nil)

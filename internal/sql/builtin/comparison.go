@@ -12,7 +12,7 @@ import (
 func init() {
 	// The types of one family share a representation, so any two of them compare without a cast.
 	families := []string{
-		"int2 int4 int8", "float4 float8", "text name", "bool", "numeric", "bpchar", "char", "bytea", "uuid", "oid", "inet",
+		"int2 int4 int8", "float4 float8", "text name", "bool", "numeric", "bpchar", "citext", "char", "bytea", "uuid", "oid", "inet",
 		"date", "time", "timestamp", "timestamptz", "interval", "jsonb", "anyarray", "anyenum", "record",
 	}
 	operators := map[string]Ordering{"=": Equal, "<>": Less | Greater, "<": Less, "<=": Less | Equal, ">": Greater, ">=": Greater | Equal}

@@ -147,3 +147,16 @@ func (c Cast) Apply(session Session, value types.Value) (types.Value, error) {
 	}
 	return c.Convert(session, value)
 }
+
+// DomainChecker is a Session that knows the constraints of domains.
+type DomainChecker interface {
+	CheckDomain(t *types.Type, value types.Value) error
+}
+
+// CheckDomain fails if t has a domain whose constraints value, which may be NULL, violates.
+func CheckDomain(session Session, t *types.Type, value types.Value) error {
+	if !t.HasDomain() {
+		return nil
+	}
+	return session.(DomainChecker).CheckDomain(t, value)
+}

@@ -23,6 +23,9 @@ func ResolveFunction(name string, arguments []*types.Type, candidates ...*Functi
 	if isOperatorName(name) {
 		builtins = nil
 	}
+	if len(arguments) > 0 && arguments[0].Is(types.Citext) && slices.Contains(caselessFunctions, name) {
+		return nil, sqlerr.NewUnsupported("function %s on citext", name).WithHint("Cast the argument to text for a case-sensitive match.")
+	}
 	matches := selectCandidates(expandOverloads(builtins, candidates, len(arguments)), arguments)
 	if len(matches) == 1 {
 		return matches[0].instantiate(arguments)
@@ -336,6 +339,7 @@ func ResolveCommonType(construct string, inputs []*types.Type) (*types.Type, err
 	if common.Is(types.Unknown) {
 		return types.Text, nil
 	}
+	common = common.WithoutDomain()
 	for _, input := range inputs {
 		if !CanCast(input, common, Implicit) {
 			return nil, sqlerr.New(sqlerr.CannotCoerce, "%s could not convert type %s to %s", construct, input.GetSQLName(), common.GetSQLName())

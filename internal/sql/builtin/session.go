@@ -16,7 +16,9 @@ func init() {
 	defineSettingFunctions()
 	defineRandomFunctions()
 	define("pg_typeof(any) regtype stable nonstrict", func(resolved *Function) any {
-		return func(Session, value) (value, error) { return types.NewInt(int64(resolved.Arguments[0].OID)), nil }
+		return func(Session, value) (value, error) {
+			return types.NewInt(int64(resolved.Arguments[0].GetDeclaredOID())), nil
+		}
 	})
 	define("pg_sleep(float8) void volatile", func(session Session, seconds value) (value, error) {
 		const maxSeconds = math.MaxInt32

@@ -18,6 +18,10 @@ var postgreSQLFunctions string
 const postgreSQLOperators = `!! !~ !~* !~~ !~~* # ## #- #> #>> % & && &< &<| &> * *< *<= *<> *= *> *>= + - -> ->> -|- / < <-> << <<= <<|
 <= <> <@ <^ = > >= >> >>= >^ ? ?# ?& ?- ?-| ?| ?|| @ @-@ @> @? @@ @@@ ^ ^@ | |&> |/ |>> || ||/ ~ ~* ~<=~ ~<~ ~= ~>=~ ~>~ ~~ ~~*`
 
+// extensionFunctions lists the functions of pgcrypto and uuid-ossp that are not implemented, besides pgp_*.
+var extensionFunctions = strings.Fields(`armor dearmor encrypt decrypt encrypt_iv decrypt_iv fips_mode uuid_generate_v1 uuid_generate_v1mc
+	uuid_generate_v3 uuid_generate_v5 uuid_nil uuid_ns_dns uuid_ns_oid uuid_ns_url uuid_ns_x500`)
+
 var getPostgreSQLSignatures = sync.OnceValue(func() map[string]string {
 	signatures := map[string]string{}
 	for line := range strings.Lines(postgreSQLFunctions) {
@@ -39,6 +43,9 @@ func isUnimplemented(name string, arguments []*sqlType, hasOtherCandidates bool)
 	if isOperatorName(name) {
 		return slices.ContainsFunc(arguments, types.Inet.Is) && slices.Contains(strings.Fields("+ - & | ~"), name) ||
 			len(overloads[name]) == 0 && slices.Contains(strings.Fields(postgreSQLOperators), name)
+	}
+	if strings.HasPrefix(name, "pgp_") || slices.Contains(extensionFunctions, name) {
+		return !hasOtherCandidates
 	}
 	argumentLists, exists := getPostgreSQLSignatures()[name]
 	if len(overloads[name]) == 0 && !hasOtherCandidates {

@@ -19,6 +19,7 @@ type Catalog struct {
 	sorted      []Object
 	schemas     map[string]*Schema
 	roles       map[string]*Role
+	extensions  map[string]Object
 	relations   map[qualifiedName]Object
 	functions   map[qualifiedName][]*Function
 	typeOwners  map[qualifiedName]Object
@@ -42,6 +43,7 @@ func newCatalog(source *kv.Catalog) *Catalog {
 		objects:    make(map[types.OID]Object, len(source.Objects)),
 		schemas:    map[string]*Schema{},
 		roles:      map[string]*Role{},
+		extensions: map[string]Object{},
 		relations:  make(map[qualifiedName]Object, len(source.Objects)),
 		functions:  map[qualifiedName][]*Function{},
 		typeOwners: map[qualifiedName]Object{},
@@ -58,15 +60,19 @@ func (c *Catalog) addObject(object Object) {
 	c.sorted = append(c.sorted, object)
 	if definedType := GetDefinedType(object); definedType != nil {
 		c.typeOwners[name] = object
-		c.types[definedType.OID] = definedType
-		c.types[definedType.GetArrayType().OID] = definedType.GetArrayType()
+		c.types[definedType.GetDeclaredOID()] = definedType
+		if array := definedType.GetArrayType(); array != nil {
+			c.types[array.GetDeclaredOID()] = array
+		}
 	}
 	switch object := object.(type) {
 	case *Schema:
 		c.schemas[header.Name] = object
 	case *Role:
 		c.roles[header.Name] = object
-	case *Function, *Enum, *Database:
+	case *Extension:
+		c.extensions[header.Name] = object
+	case *Function, *Enum, *Domain, *Database:
 	case *Table:
 		c.relations[name] = object
 		for _, index := range object.ListDeclaredIndexes() {
@@ -93,11 +99,17 @@ func (c *Catalog) sortObjects() {
 	}
 }
 
-// GetDefinedType returns the type that an enum, table or view defines, else nil.
+// GetDefinedType returns the type that object defines, or nil.
 func GetDefinedType(object Object) *types.Type {
 	switch object := object.(type) {
 	case *Enum:
 		return object.Type
+	case *Domain:
+		return object.Type
+	case *Extension:
+		if object.Name == types.Citext.Name {
+			return types.Citext
+		}
 	case *Table:
 		return object.RowType
 	case *View:
@@ -134,10 +146,16 @@ func (c *Catalog) GetType(oid types.OID) *types.Type {
 	return c.types[oid]
 }
 
-// GetTypeOwner returns the enum, table or view that defines t or its element type, or nil.
+// GetTypeOwner returns the object that defines t or its element type, or nil.
 func (c *Catalog) GetTypeOwner(t *types.Type) Object {
-	if t.Element != nil {
+	if t.Element != nil && t.Domain == 0 {
 		t = t.Element
+	}
+	if t.Domain != 0 {
+		return c.objects[t.Domain]
+	}
+	if t.Is(types.Citext) {
+		return c.FindExtension(t.Name)
 	}
 	if t.Category == types.CategoryComposite {
 		return c.objects[t.OID-1]

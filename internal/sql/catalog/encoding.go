@@ -35,6 +35,8 @@ type envelope struct {
 	Allocations *Allocations `json:",omitempty"`
 	Schema      *Schema      `json:",omitempty"`
 	Enum        *Enum        `json:",omitempty"`
+	Domain      *Domain      `json:",omitempty"`
+	Extension   *Extension   `json:",omitempty"`
 	Table       *Table       `json:",omitempty"`
 	View        *View        `json:",omitempty"`
 	Sequence    *Sequence    `json:",omitempty"`
@@ -53,6 +55,10 @@ func Encode(object any) ([]byte, error) {
 		stored.Schema = object
 	case *Enum:
 		stored.Enum = object
+	case *Domain:
+		stored.Domain = object
+	case *Extension:
+		stored.Extension = object
 	case *Table:
 		stored.Table = object
 	case *View:
@@ -69,7 +75,7 @@ func Encode(object any) ([]byte, error) {
 		return nil, sqlerr.New(sqlerr.InternalError, "%T is not a stored catalog object", object)
 	}
 	for _, typed := range ListTyped(stored.getObject()) {
-		typed.TypeOID, typed.TypeModifier = typed.Type.OID, typed.Type.Modifier
+		typed.TypeOID, typed.TypeModifier = typed.Type.GetDeclaredOID(), typed.Type.Modifier
 		typed.Collation = ""
 		if typed.Type.Collation != types.DefaultCollation {
 			typed.Collation = typed.Type.Collation.GetDefinition().Name
@@ -84,6 +90,10 @@ func (e *envelope) getObject() Object {
 		return e.Schema
 	case e.Enum != nil:
 		return e.Enum
+	case e.Domain != nil:
+		return e.Domain
+	case e.Extension != nil:
+		return e.Extension
 	case e.Table != nil:
 		return e.Table
 	case e.View != nil:
@@ -117,6 +127,8 @@ func ListTyped(object Object) []*Typed {
 		for _, column := range object.Columns {
 			uses = append(uses, &column.Typed)
 		}
+	case *Domain:
+		uses = append(uses, &object.Base)
 	case *Sequence:
 		uses = append(uses, &object.Typed)
 	case *Function:
@@ -164,7 +176,9 @@ func Decode(source *kv.Catalog, previous *Catalog) (*Catalog, error) {
 			decoded = append(decoded, stored.getObject())
 		}
 	}
-	slices.SortFunc(decoded, func(a, b Object) int { return cmp.Compare(getLinkOrder(a), getLinkOrder(b)) })
+	slices.SortFunc(decoded, func(a, b Object) int {
+		return cmp.Or(cmp.Compare(getLinkOrder(a), getLinkOrder(b)), cmp.Compare(a.GetHeader().OID, b.GetHeader().OID))
+	})
 	for _, object := range decoded {
 		if err := c.linkObject(object); err != nil {
 			return nil, err
@@ -192,7 +206,7 @@ func (c *Catalog) findUnchanged(id kv.ObjectID, data []byte) Object {
 	return object
 }
 
-// getLinkOrder ranks the kinds so that an object uses only types of a lower rank.
+// getLinkOrder ranks the kinds so that an object uses only types of a lower rank, or older ones of its own.
 func getLinkOrder(object Object) int {
 	switch object.(type) {
 	case *Table:
@@ -224,6 +238,8 @@ func (c *Catalog) linkObject(object Object) error {
 	switch object := object.(type) {
 	case *Enum:
 		object.Type = types.NewEnumType(object.OID, object.OID+1, object.Name, object.Members)
+	case *Domain:
+		object.Type = types.NewDomainType(object.OID, object.Base.Type)
 	case *Table:
 		object.Link()
 	case *View:

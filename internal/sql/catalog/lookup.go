@@ -40,6 +40,15 @@ func ParseSearchPath(setting, user string) SearchPath {
 	return path
 }
 
+// String returns p as the value of the search_path setting.
+func (p SearchPath) String() string {
+	names := make([]string, len(p))
+	for index, name := range p {
+		names[index] = types.QuoteIdentifier(name)
+	}
+	return strings.Join(names, ", ")
+}
+
 // FindSchema returns the schema called name, or nil.
 func (c *Catalog) FindSchema(name string) *Schema { return c.schemas[name] }
 
@@ -128,7 +137,7 @@ func FindOverload(functions []*Function, inputs []*types.Type) *Function {
 // FindType returns the built-in or user-defined type whose pg_type.typname is name, or nil.
 func (c *Catalog) FindType(path SearchPath, schema, name string) *types.Type {
 	if schema == "" || schema == "pg_catalog" {
-		if builtinType := types.LookupName(name); builtinType != nil {
+		if builtinType := types.LookupName(name); builtinType != nil && !IsExtensionType(builtinType) {
 			return builtinType
 		}
 	}
@@ -203,8 +212,8 @@ func (c *Catalog) IsVisible(path SearchPath, object Object) bool {
 	switch object := object.(type) {
 	case *Schema, *Role, *Database:
 		return true
-	case *Enum:
-		return c.FindType(path, "", name) == object.Type
+	case *Enum, *Domain, *Extension:
+		return GetDefinedType(object) == nil || c.FindType(path, "", name) == GetDefinedType(object)
 	case *Function:
 		return slices.Contains(c.FindFunctions(path, "", name), object)
 	}

@@ -41,7 +41,7 @@ func (h *Header) GetHeader() *Header { return h }
 // GetObjectID returns the ID to pass to kv.Txn.UseCatalog. For an index, use that of its table.
 func (h *Header) GetObjectID() kv.ObjectID { return kv.ObjectID(h.OID) }
 
-// Object is a *Schema, *Table, *Index, *View, *Sequence, *Function, *Enum, *Role or *Database.
+// Object is a *Schema, *Table, *Index, *View, *Sequence, *Function, *Enum, *Domain, *Extension, *Role or *Database.
 type Object interface {
 	GetHeader() *Header
 	// GetKind returns the name of the kind in SQL, such as "table".
@@ -170,6 +170,8 @@ type Function struct {
 	Volatility builtin.Volatility
 	// IsSecurityDefiner makes Body run with the privileges of the owner.
 	IsSecurityDefiner bool `json:",omitempty"`
+	// Extension is the extension to which the function belongs, or 0.
+	Extension types.OID `json:",omitempty"`
 	// Dependencies lists the objects that a RETURN or BEGIN ATOMIC body names.
 	Dependencies []types.OID `json:",omitempty"`
 }

@@ -114,7 +114,19 @@ func (e *editor) runCommand(command *ast.AlterTableCmd) error {
 	case ast.AlterTableType_AT_ResetRelOptions:
 		return e.resetOptions(command.Def.GetList().GetItems())
 	case ast.AlterTableType_AT_EnableTrig, ast.AlterTableType_AT_EnableTrigAll, ast.AlterTableType_AT_EnableTrigUser:
+		if command.Subtype == ast.AlterTableType_AT_EnableTrigAll {
+			e.table.DisabledForeignKeys = nil
+		}
 		return e.setTriggersDisabled(command.Name, false)
+	case ast.AlterTableType_AT_DisableTrigAll:
+		e.table.DisabledForeignKeys = nil
+		for _, foreignKey := range slices.Concat(e.table.ForeignKeys, e.schema.ListReferences(e.table.OID)) {
+			e.table.DisabledForeignKeys = append(e.table.DisabledForeignKeys, foreignKey.OID)
+		}
+		if e.table.DisabledForeignKeys != nil && !e.access.IsSuperuser() {
+			return newDenial(`permission denied: only a superuser may disable the foreign keys of table "%s"`, e.table.Name)
+		}
+		return e.setTriggersDisabled("", true)
 	case ast.AlterTableType_AT_DisableTrig, ast.AlterTableType_AT_DisableTrigUser:
 		return e.setTriggersDisabled(command.Name, true)
 	case ast.AlterTableType_AT_SetLogged, ast.AlterTableType_AT_SetUnLogged:

@@ -145,7 +145,7 @@ func (e *editor) setDefault(column *catalog.Column, node *ast.Node) (err error) 
 		return sqlerr.New(sqlerr.SyntaxError, `column "%s" of relation "%s" is a generated column`, column.Name, e.table.Name)
 	}
 	column.Default, column.Sequence = nil, 0
-	if node == nil || node.GetAConst().GetIsnull() {
+	if node == nil || node.GetAConst().GetIsnull() && column.Type.Domain == 0 {
 		return nil
 	}
 	if column.Default, _, err = e.defineExpression(node, defaultExpression, nil, column.Type); err != nil {
@@ -250,6 +250,9 @@ func (e *editor) addColumn(definition *ast.ColumnDef, isOptional bool) error {
 	if err := e.fillColumn(column); err != nil {
 		return err
 	}
+	if err := e.validateDomainColumn(column); err != nil {
+		return err
+	}
 	for _, constraint := range others {
 		if constraint.Contype == ast.ConstrType_CONSTR_NOTNULL && column.Missing != nil && !column.NotNull {
 			// Every row has the same non-NULL value, so none needs reading.
@@ -268,8 +271,8 @@ func (e *editor) fillColumn(column *catalog.Column) error {
 		return e.regenerateColumn(column)
 	}
 	isVolatile := column.Sequence != 0
-	if column.Default != nil {
-		compiled, err := e.compileExpression(column.Default, defaultExpression, nil, column.Type)
+	if expression := e.schema.GetDefault(column); expression != nil {
+		compiled, err := e.compileExpression(expression, defaultExpression, nil, column.Type)
 		if err != nil {
 			return err
 		}

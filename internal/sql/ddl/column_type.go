@@ -173,6 +173,9 @@ func (e *editor) listForeignKeysOn(column *catalog.Column) []*catalog.ForeignKey
 
 // revalidateColumn checks foreignKeys, and the CHECK constraints on column, after its type or values changed.
 func (e *editor) revalidateColumn(column *catalog.Column, foreignKeys []*catalog.ForeignKey) error {
+	if err := e.validateDomainColumn(column); err != nil {
+		return err
+	}
 	for _, check := range e.table.Checks {
 		if readsColumn(&check.Expression, column) {
 			if err := e.validateCheck(check); err != nil {

@@ -191,6 +191,9 @@ func (c *change) describeQuery(query *ast.Node, path catalog.SearchPath, names [
 		if index < len(names) {
 			fields[index].Name = names[index].GetString_().GetSval()
 		}
+		if fields[index].OriginTable == 0 {
+			fields[index].Type = fields[index].Type.WithoutDomain()
+		}
 		if fields[index].Type.Is(types.Unknown) {
 			fields[index].Type = types.Text
 		}

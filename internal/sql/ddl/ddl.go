@@ -126,6 +126,12 @@ func findHandler(statement *ast.Node) *handler {
 		return newHandler("CREATE VIEW", node.ViewStmt, (*change).createView)
 	case *ast.Node_CreateEnumStmt:
 		return newHandler("CREATE TYPE", node.CreateEnumStmt, (*change).createEnum)
+	case *ast.Node_CreateDomainStmt:
+		return newHandler("CREATE DOMAIN", node.CreateDomainStmt, (*change).createDomain)
+	case *ast.Node_AlterDomainStmt:
+		return newHandler("ALTER DOMAIN", node.AlterDomainStmt, (*change).alterDomain)
+	case *ast.Node_LockStmt:
+		return newHandler("LOCK TABLE", node.LockStmt, (*change).lockTables).withoutLock()
 	case *ast.Node_AlterEnumStmt:
 		return newHandler("ALTER TYPE", node.AlterEnumStmt, (*change).alterEnum)
 	case *ast.Node_AlterTableStmt:

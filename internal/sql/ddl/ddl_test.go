@@ -85,12 +85,11 @@ func TestUnsupportedConstructs(t *testing.T) {
 		CREATE FUNCTION f() RETURNS int LANGUAGE sql SET timezone = 'UTC' AS 'SELECT 1'
 		CREATE EXTENSION hstore
 		ALTER TABLE t ENABLE ROW LEVEL SECURITY
-		ALTER TABLE t DISABLE TRIGGER ALL
 		ALTER TABLE t SET (partition_group = other)
 		ALTER TABLE t ALTER a TYPE bigint, ALTER b TYPE text USING a
 		ALTER TABLE t ALTER b TYPE int USING 1
 		CREATE FUNCTION abs(smallint, int DEFAULT 0) RETURNS int RETURN 1
-		DROP DOMAIN d
+		LOCK TABLE t
 		COPY t FROM '/etc/hostname'
 		COPY t FROM STDIN WHERE a > 0
 		SELECT * FROM pg_stat_activity`) {

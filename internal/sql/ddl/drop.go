@@ -73,6 +73,9 @@ func (c *change) checkNotRequired(object catalog.Object) error {
 			user = c.describeColumn(c.schema.GetTable(object.OwnerTable), column)
 		}
 	}
+	if function, isFunction := object.(*catalog.Function); isFunction && function.Extension != 0 {
+		user = c.describeObject(c.schema.GetObject(function.Extension))
+	}
 	if user == "" {
 		return nil
 	}
@@ -141,6 +144,15 @@ func (d *dropper) dropObject(oid types.OID) error {
 	case *catalog.Table:
 		if err := d.dropStorage(object.ListIndexes()...); err != nil {
 			return err
+		}
+	case *catalog.Extension:
+		for _, function := range catalog.List[*catalog.Function](d.schema) {
+			if function.Extension != oid {
+				continue
+			}
+			if err := d.dropObject(function.OID); err != nil {
+				return err
+			}
 		}
 	case *catalog.Schema:
 		d.allocations.PublicDropped = d.allocations.PublicDropped || oid == catalog.PublicSchemaOID

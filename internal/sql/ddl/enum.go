@@ -13,16 +13,22 @@ import (
 	"spate/internal/sql/types"
 )
 
-func (c *change) createEnum(statement *ast.CreateEnumStmt) error {
-	schemaName, name := catalog.SplitName(parser.GetNames(statement.TypeName))
+// newTypeHeader reserves the name of a type, with an OID for its array type.
+func (c *change) newTypeHeader(names []*ast.Node) (catalog.Header, error) {
+	schemaName, name := catalog.SplitName(parser.GetNames(names))
 	schema, err := c.resolveCreationSchema(schemaName)
+	if err != nil {
+		return catalog.Header{}, err
+	}
+	return catalog.Header{OID: c.allocateOIDs(2), Schema: schema.OID, Name: name}, c.checkTypeName(schema.OID, name)
+}
+
+func (c *change) createEnum(statement *ast.CreateEnumStmt) error {
+	header, err := c.newTypeHeader(statement.TypeName)
 	if err != nil {
 		return err
 	}
-	if err := c.checkTypeName(schema.OID, name); err != nil {
-		return err
-	}
-	enum := &catalog.Enum{Header: catalog.Header{OID: c.allocateOIDs(2), Schema: schema.OID, Name: name}}
+	enum := &catalog.Enum{Header: header}
 	for _, label := range parser.GetNames(statement.Vals) {
 		if findMember(enum, label) >= 0 {
 			return sqlerr.New(sqlerr.UniqueViolation, `enum label "%s" is specified more than once`, label)

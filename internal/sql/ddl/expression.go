@@ -22,6 +22,8 @@ type binder struct {
 	source, target *catalog.Catalog
 	path           catalog.SearchPath
 	dependencies   []types.OID
+	// qualifiesAll also qualifies the names that catalog.StoredSearchPath resolves.
+	qualifiesAll bool
 }
 
 func (c *change) newBinder() *binder {
@@ -34,7 +36,7 @@ func (b *binder) bindObject(object catalog.Object) (schema, name string) {
 	if !slices.Contains(b.dependencies, header.OID) {
 		b.dependencies = append(b.dependencies, header.OID)
 	}
-	if schema = b.target.GetSchemaName(header.Schema); schema == catalog.StoredSearchPath[0] && pgcatalog.FindTable(nil, "", header.Name) == nil {
+	if schema = b.target.GetSchemaName(header.Schema); schema == catalog.StoredSearchPath[0] && !b.qualifiesAll && pgcatalog.FindTable(nil, "", header.Name) == nil {
 		schema = ""
 	}
 	return schema, header.Name
@@ -94,8 +96,11 @@ func (b *binder) bindRelationLiteral(node *ast.Node) error {
 		return err
 	}
 	if object := b.source.GetObject(types.OID(oid.Int())); object != nil {
-		b.bindObject(object)
-		literal.Sval = b.target.FormatName(catalog.StoredSearchPath, b.target.GetObject(object.GetHeader().OID))
+		schema, name := b.bindObject(object)
+		literal.Sval = types.QuoteIdentifier(name)
+		if schema != "" {
+			literal.Sval = types.QuoteIdentifier(schema) + "." + literal.Sval
+		}
 	}
 	return nil
 }
@@ -114,7 +119,7 @@ func (b *binder) bindCall(call *ast.FuncCall) error {
 	isBuiltin := schema == "" && slices.ContainsFunc(builtin.ListFunctions(), func(function *builtin.Function) bool { return function.Name == name })
 	var boundNames []string
 	for _, function := range b.source.FindFunctions(b.path, schema, name) {
-		if acceptsArgumentCount(function, len(call.Args)) {
+		if acceptsArgumentCount(function, len(call.Args)) && (!isBuiltin || function.Extension == 0) {
 			boundSchema, boundName := b.bindObject(function)
 			call.Funcname = newNameNodes(boundSchema, boundName)
 			boundNames = append(boundNames, catalog.JoinName(boundSchema, boundName))

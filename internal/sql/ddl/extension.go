@@ -1,32 +1,24 @@
 package ddl
 
 import (
-	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
-	"spate/internal/sql/types"
 )
 
-// uuidFunction is what applications use of the extension uuid-ossp.
-const uuidFunction = "uuid_generate_v4"
-
-// createExtension accepts the extensions that applications create to generate UUIDs.
 func (c *change) createExtension(statement *ast.CreateExtensionStmt) error {
-	exists := func() error {
-		return c.skipIf(statement.IfNotExists, sqlerr.New(sqlerr.DuplicateObject, `extension "%s" already exists`, statement.Extname), sqlerr.DuplicateObject)
+	name := statement.Extname
+	if name == "plpgsql" || c.schema.FindExtension(name) != nil {
+		return c.skipIf(statement.IfNotExists, sqlerr.New(sqlerr.DuplicateObject, `extension "%s" already exists`, name), sqlerr.DuplicateObject)
 	}
-	switch statement.Extname {
-	case "plpgsql":
-		return exists()
-	case "pgcrypto":
-		c.sendWarning(sqlerr.Warning, `extension "pgcrypto" provides only gen_random_uuid()`)
-		return nil
-	case "uuid-ossp":
-	default:
-		return sqlerr.NewUnsupported(`extension "%s"`, statement.Extname)
+	definition := catalog.FindExtensionDefinition(name)
+	if definition == nil {
+		return sqlerr.NewUnsupported(`extension "%s"`, name)
 	}
 	options, err := mapOptions(statement.Options)
 	if err != nil {
@@ -35,14 +27,53 @@ func (c *change) createExtension(statement *ast.CreateExtensionStmt) error {
 	schema, err := c.resolveCreationSchema(options["schema"].GetArg().GetString_().GetSval())
 	if err != nil {
 		return err
-	} else if len(c.schema.FindFunctions(nil, schema.Name, uuidFunction)) > 0 {
-		return exists()
 	}
-	definition, err := parser.ParseOne(fmt.Sprintf("CREATE FUNCTION %s.%s() RETURNS uuid LANGUAGE sql AS 'SELECT pg_catalog.gen_random_uuid()'",
-		types.QuoteIdentifier(schema.Name), uuidFunction))
+	extension := &catalog.Extension{Header: catalog.Header{OID: c.allocateOIDs(1), Schema: schema.OID, Name: name, Comment: definition.Comment}}
+	if catalog.GetDefinedType(extension) != nil {
+		if err := c.checkTypeName(schema.OID, name); err != nil {
+			return err
+		}
+	}
+	if err := c.store(extension); err != nil {
+		return err
+	}
+	for _, member := range definition.Functions {
+		if err := c.createExtensionFunction(extension, member); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *change) createExtensionFunction(extension *catalog.Extension, member catalog.ExtensionFunction) error {
+	node, err := parser.ParseOne("CREATE FUNCTION " + member.Declaration + " STRICT LANGUAGE sql AS ''")
 	if err != nil {
 		return err
 	}
-	c.sendWarning(sqlerr.Warning, `extension "uuid-ossp" provides only %s()`, uuidFunction)
-	return c.createFunction(definition.GetCreateFunctionStmt())
+	function, err := c.defineFunction(node.GetCreateFunctionStmt(), extension.Schema)
+	if err != nil {
+		return err
+	}
+	var parameters []string
+	for index := range function.Arguments {
+		parameters = append(parameters, "$"+strconv.Itoa(index+1))
+	}
+	function.Extension, function.Body = extension.OID, "SELECT pg_catalog."+member.Builtin+"("+strings.Join(parameters, ", ")+")"
+	overloads := c.schema.FindFunctions(nil, c.schema.GetSchemaName(extension.Schema), function.Name)
+	if existing := catalog.FindOverload(overloads, function.GetInputTypes()); existing != nil {
+		if existing.Body != function.Body {
+			return newDuplicateFunctionError(function.Name)
+		}
+		function.Header = existing.Header // Catalog version 1 stores the function of uuid-ossp without its extension.
+	}
+	return c.store(function)
+}
+
+func (c *change) resolveExtension(name string) (catalog.Object, error) {
+	if extension := c.schema.FindExtension(name); extension != nil {
+		return extension, nil
+	} else if name == "plpgsql" {
+		return nil, sqlerr.NewUnsupported(`changing extension "plpgsql"`)
+	}
+	return nil, sqlerr.New(sqlerr.UndefinedObject, `extension "%s" does not exist`, name)
 }

@@ -29,30 +29,39 @@ func newFunctionError(format string, arguments ...any) *sqlerr.Error {
 	return sqlerr.New(sqlerr.InvalidFunctionDefinition, format, arguments...)
 }
 
+func newDuplicateFunctionError(name string) error {
+	return sqlerr.New(sqlerr.DuplicateFunction, `function "%s" already exists with same argument types`, name)
+}
+
+func (c *change) defineFunction(statement *ast.CreateFunctionStmt, schema types.OID) (*catalog.Function, error) {
+	function := &catalog.Function{
+		Header:      catalog.Header{OID: c.allocateOIDs(1), Schema: schema, Name: getLastName(statement.Funcname)},
+		IsProcedure: statement.IsProcedure, Volatility: builtin.Volatile,
+	}
+	if err := c.setFunctionOptions(function, statement); err != nil {
+		return nil, err
+	}
+	for _, node := range statement.Parameters {
+		if err := c.appendArgument(function, node.GetFunctionParameter()); err != nil {
+			return nil, err
+		}
+	}
+	return function, c.setResultType(function, statement.ReturnType)
+}
+
 func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 	schemaName, name := catalog.SplitName(parser.GetNames(statement.Funcname))
 	schema, err := c.resolveCreationSchema(schemaName)
 	if err != nil {
 		return err
 	}
-	function := &catalog.Function{
-		Header:      catalog.Header{OID: c.allocateOIDs(1), Schema: schema.OID, Name: name},
-		IsProcedure: statement.IsProcedure, Volatility: builtin.Volatile,
-	}
-	if err := c.setFunctionOptions(function, statement); err != nil {
-		return err
-	}
-	for _, node := range statement.Parameters {
-		if err := c.appendArgument(function, node.GetFunctionParameter()); err != nil {
-			return err
-		}
-	}
-	if err := c.setResultType(function, statement.ReturnType); err != nil {
+	function, err := c.defineFunction(statement, schema.OID)
+	if err != nil {
 		return err
 	}
 	if existing := catalog.FindOverload(c.schema.FindFunctions(nil, schema.Name, name), function.GetInputTypes()); existing != nil {
 		if !statement.Replace {
-			return sqlerr.New(sqlerr.DuplicateFunction, `function "%s" already exists with same argument types`, name)
+			return newDuplicateFunctionError(name)
 		}
 		if err := cmp.Or(c.access.CheckOwner(existing), checkReplacement(existing, function)); err != nil {
 			return err
@@ -203,7 +212,7 @@ func (c *change) resolveFunctionType(name *ast.TypeName) (*types.Type, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.schema.GetType(t.OID), nil
+	return c.schema.GetType(t.GetDeclaredOID()), nil
 }
 
 func (c *change) appendArgument(function *catalog.Function, parameter *ast.FunctionParameter) (err error) {

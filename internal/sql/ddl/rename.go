@@ -140,7 +140,9 @@ func (c *change) checkNewName(object catalog.Object, schema types.OID, name stri
 	switch object := object.(type) {
 	case *catalog.Schema:
 		return c.checkSchemaName(name)
-	case *catalog.Enum:
+	case *catalog.Extension:
+		return sqlerr.NewUnsupported("ALTER EXTENSION")
+	case *catalog.Enum, *catalog.Domain:
 		return c.checkTypeName(schema, name)
 	case *catalog.Function:
 		if catalog.FindOverload(c.schema.FindFunctions(nil, c.schema.GetSchemaName(schema), name), object.GetInputTypes()) != nil {

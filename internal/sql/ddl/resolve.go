@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -95,15 +96,28 @@ func (c *change) resolveObject(kind ast.ObjectType, name *ast.Node) (catalog.Obj
 			err = sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied: "%s" is a system schema`, schema.Name)
 		}
 		return schema, err
-	case ast.ObjectType_OBJECT_TYPE:
-		if name.GetTypeName() != nil {
-			return c.resolveEnum(name.GetTypeName())
-		}
-		return c.resolveEnum(&ast.TypeName{Names: name.GetList().GetItems()})
+	case ast.ObjectType_OBJECT_TYPE, ast.ObjectType_OBJECT_DOMAIN:
+		return c.resolveDefinedType(kind, cmp.Or(name.GetTypeName(), &ast.TypeName{Names: name.GetList().GetItems()}))
+	case ast.ObjectType_OBJECT_EXTENSION:
+		return c.resolveExtension(name.GetString_().GetSval())
 	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_PROCEDURE, ast.ObjectType_OBJECT_ROUTINE:
 		return c.resolveFunction(keyword, name.GetObjectWithArgs())
 	}
 	return nil, sqlerr.NewUnsupported("object type %s", getKeyword(kind))
+}
+
+// resolveDefinedType returns a domain, or else an enum if kind allows it.
+func (c *change) resolveDefinedType(kind ast.ObjectType, name *ast.TypeName) (catalog.Object, error) {
+	t, err := c.schema.ResolveType(c.path, name)
+	switch {
+	case err != nil:
+		return nil, err
+	case t.Domain != 0:
+		return c.schema.GetObject(t.Domain), nil
+	case kind == ast.ObjectType_OBJECT_DOMAIN:
+		return nil, sqlerr.New(sqlerr.WrongObjectType, "%s is not a domain", t.GetSQLName())
+	}
+	return c.resolveEnum(name)
 }
 
 func (c *change) resolveEnum(name *ast.TypeName) (*catalog.Enum, error) {
@@ -111,7 +125,7 @@ func (c *change) resolveEnum(name *ast.TypeName) (*catalog.Enum, error) {
 	if err != nil {
 		return nil, err
 	}
-	if enum, ok := c.schema.GetObject(t.OID).(*catalog.Enum); ok {
+	if enum, ok := c.schema.GetObject(t.GetDeclaredOID()).(*catalog.Enum); ok {
 		return enum, nil
 	}
 	return nil, sqlerr.New(sqlerr.WrongObjectType, "%s is not an enum", t.GetSQLName())

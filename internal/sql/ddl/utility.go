@@ -6,6 +6,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
@@ -56,9 +57,29 @@ func (c *change) vacuum(statement *ast.VacuumStmt) error {
 	return nil
 }
 
+// lockTables accepts the modes that conflict only with schema changes and with the stronger modes. It does not delay a
+// schema change, but makes this transaction depend on the tables.
+func (c *change) lockTables(statement *ast.LockStmt) error {
+	const rowExclusiveMode = 3
+	if statement.Mode > rowExclusiveMode {
+		return sqlerr.NewUnsupported("LOCK TABLE in a mode stronger than ROW EXCLUSIVE").WithHint("Every transaction is serializable. To exclude others, use pg_advisory_xact_lock.")
+	}
+	for _, node := range statement.Relations {
+		relation, err := c.resolveRelation(node.GetRangeVar())
+		if err != nil {
+			return err
+		}
+		if err := c.access.Check(relation, catalog.GetAllPrivileges("table")); err != nil {
+			return err
+		}
+		c.host.GetTransaction().UseCatalog([]kv.ObjectID{relation.GetHeader().GetObjectID()})
+	}
+	return nil
+}
+
 func (c *change) setComment(statement *ast.CommentStmt) error {
-	if statement.Objtype == ast.ObjectType_OBJECT_EXTENSION {
-		c.sendNotice("the comment of an extension is not stored") // every dump sets one
+	if statement.Objtype == ast.ObjectType_OBJECT_EXTENSION && statement.Object.GetString_().GetSval() == "plpgsql" {
+		c.sendNotice("the comment of extension plpgsql is not stored") // older dumps set one
 		return nil
 	}
 	if statement.Objtype != ast.ObjectType_OBJECT_COLUMN && statement.Objtype != ast.ObjectType_OBJECT_TABCONSTRAINT {

@@ -3,6 +3,7 @@ package parser
 import (
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
@@ -21,6 +22,9 @@ func FormatSetArguments(name string, arguments []*ast.Node) (string, error) {
 	if len(arguments) > 1 && name != "search_path" && name != "datestyle" {
 		return "", sqlerr.New(sqlerr.InvalidParameterValue, "SET %s takes only one argument", name)
 	}
+	if len(arguments) == 1 && name == "timezone" && arguments[0].GetTypeCast() != nil {
+		return formatZoneInterval(arguments[0].GetTypeCast().Arg.GetAConst().GetSval().GetSval())
+	}
 	values := make([]string, len(arguments))
 	for index, argument := range arguments {
 		switch constant := argument.GetAConst().GetVal().(type) {
@@ -37,4 +41,17 @@ func FormatSetArguments(name string, arguments []*ast.Node) (string, error) {
 		}
 	}
 	return strings.Join(values, ", "), nil
+}
+
+// formatZoneInterval converts the literal of SET TIME ZONE INTERVAL to a number of hours.
+func formatZoneInterval(text string) (string, error) {
+	value, err := types.Interval.ParseText(text, nil)
+	if err != nil {
+		return "", err
+	}
+	offset := value.Interval()
+	if offset.Months != 0 || offset.Days != 0 {
+		return "", sqlerr.New(sqlerr.InvalidParameterValue, `time zone interval "%s" must not have months or days`, text)
+	}
+	return strconv.FormatFloat(float64(offset.Microseconds)/float64(time.Hour/time.Microsecond), 'f', -1, 64), nil
 }

@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -155,7 +156,22 @@ func (r Resolver) formatIndex(index *catalog.Index, isPretty bool) string {
 	return text
 }
 
-func formatView(view *catalog.View) string { return " " + view.Query.Text + ";" }
+// formatView is pg_get_viewdef.
+func (r Resolver) formatView(view *catalog.View) string {
+	text := r.host.QualifyNames(r.Catalog, view.Query.Text)
+	var fields []types.Field
+	if query, err := parser.ParseOne(view.Query.Text); err == nil {
+		fields, _ = r.host.DescribeQuery(query, catalog.StoredSearchPath) // After an error, the names are spelled out.
+	}
+	if slices.EqualFunc(fields, view.Columns, func(field types.Field, column *catalog.Column) bool { return field.Name == column.Name }) {
+		return " " + text + ";"
+	}
+	var names []string
+	for _, column := range view.Columns {
+		names = append(names, types.QuoteIdentifier(column.Name))
+	}
+	return fmt.Sprintf(" SELECT %[1]s FROM (%s) renamed(%[1]s);", strings.Join(names, ", "), text)
+}
 
 var modeNames = map[catalog.ArgumentMode]string{catalog.Out: "OUT ", catalog.InOut: "INOUT ", catalog.Variadic: "VARIADIC "}
 

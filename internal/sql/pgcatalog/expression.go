@@ -24,6 +24,7 @@ type printer struct {
 // formatExpression returns text if it is no scalar expression. literalType, which may be nil, is the type
 // of text if that is a quoted literal.
 func (p printer) formatExpression(text string, literalType *types.Type) string {
+	text = p.host.QualifyNames(p.Catalog, text)
 	node, err := parser.ParseExpression(text)
 	if err != nil || node.GetRowExpr() != nil {
 		return text
@@ -92,7 +93,12 @@ func (p printer) formatNode(node *ast.Node, literalType *types.Type, parent int)
 		}
 	case *ast.Node_SqlvalueFunction:
 		return strings.ToUpper(text)
-	case *ast.Node_ColumnRef, *ast.Node_FuncCall, *ast.Node_CoalesceExpr, *ast.Node_AArrayExpr:
+	case *ast.Node_ColumnRef:
+		if isDomainValue := p.table != nil && p.table.Primary == nil; isDomainValue {
+			return "VALUE"
+		}
+		return text
+	case *ast.Node_FuncCall, *ast.Node_CoalesceExpr, *ast.Node_AArrayExpr:
 		return text
 	}
 	return p.enclose(text, comparisonPrecedence, parent)

@@ -95,6 +95,7 @@ var getRegistry = sync.OnceValue(func() registry {
 	r.defineRoleFunctions()
 	r.defineFixedAnswers()
 	r.defineSetFunctions()
+	r.defineDumpFunctions()
 	return r
 })
 
@@ -116,9 +117,9 @@ func (r registry) defineDefinitions() {
 		if found := c.findConstraint(c.getOID(0)); found != nil {
 			return c.formatConstraint(found, c.getArgument(1).Bool())
 		}
-		return nil
+		return c.formatDomainConstraint(c.getOID(0), c.getArgument(1).Bool())
 	}, "oid", "oid bool")
-	getView := withObject(func(_ call, view *catalog.View) any { return formatView(view) })
+	getView := withObject(func(c call, view *catalog.View) any { return c.formatView(view) })
 	r.define("pg_get_viewdef", types.Text, getView, "oid", "oid bool", "oid int4")
 	r.define("pg_get_viewdef", types.Text, withRelationName(getView), "text", "text bool")
 	for name, format := range map[string]func(c call, function *catalog.Function) any{
@@ -154,7 +155,7 @@ func formatTypeCall(c call) any {
 	case t == nil:
 		return chooseValue(c.getOID(0) == 0, "-", "???")
 	case modifier.IsNull():
-		if t.OID < catalog.FirstUserOID {
+		if c.Catalog.GetTypeOwner(t) == nil {
 			return t.GetSQLName()
 		}
 	case modifier.Int() >= 0:
@@ -187,7 +188,11 @@ func (r registry) defineNames() {
 	}, "oid")
 	r.define("pg_type_is_visible", types.Bool, func(c call) any {
 		t := c.Catalog.GetType(c.getOID(0))
-		return chooseValue(t == nil, nil, t != nil && c.Catalog.FindType(c.Path, "", t.Name) == t)
+		if t == nil {
+			return nil
+		}
+		owner := c.Catalog.GetTypeOwner(t)
+		return owner == nil || c.Catalog.FindType(c.Path, "", owner.GetHeader().Name) == catalog.GetDefinedType(owner)
 	}, "oid")
 	r.define("pg_get_userbyid", types.Name, func(c call) any {
 		return cmp.Or(c.Catalog.GetRoleName(c.getOID(0)), "unknown (OID="+strconv.Itoa(int(c.getOID(0)))+")")
@@ -204,7 +209,10 @@ func (r registry) defineNames() {
 		}
 		return nil
 	}, "")
-	r.define("current_schemas", types.Name.GetArrayType(), func(c call) any { return c.listSchemas(c.arguments[0].Bool()) }, "bool")
+	r.define("current_schemas", types.Name.GetArrayType(), func(c call) any {
+		names := c.listSchemas(c.arguments[0].Bool())
+		return chooseValue(names == nil, types.NewArray(nil), names)
+	}, "bool")
 }
 
 // listSchemas returns the schemas of the search path that exist.
@@ -249,6 +257,7 @@ func (r registry) defineFixedAnswers() {
 	r.define("shobj_description", types.Text, returnConstant(nil), "oid name")
 	r.define("pg_relation_is_publishable", types.Bool, returnConstant(false), "regclass")
 	r.define("pg_is_other_temp_schema", types.Bool, returnConstant(false), "oid")
+	r.define("row_security_active", types.Bool, returnConstant(false), "oid", "text")
 	r.define("pg_is_in_recovery", types.Bool, returnConstant(false), "")
 	r.define("pg_my_temp_schema", types.ObjectID, returnConstant(0), "")
 	r.define("pg_collation_is_visible", types.Bool, returnConstant(true), "oid")
@@ -280,6 +289,11 @@ func (r registry) defineSetFunctions() {
 	r["pg_available_extensions"] = []*builtin.Function{{
 		Name: "pg_available_extensions", Result: types.NewRecordType(extensionFields), Columns: extensionFields,
 		CallSet: func(_ builtin.Session, _ []types.Value, emit func([]types.Value) error) error {
+			for _, available := range catalog.AvailableExtensions {
+				if err := emit([]types.Value{types.NewText(available.Name), types.NewText(available.Version), types.NewText(available.Comment)}); err != nil {
+					return err
+				}
+			}
 			return emit([]types.Value{types.NewText("plpgsql"), types.NewText("1.0"), types.NewText("PL/pgSQL procedural language")})
 		},
 	}}

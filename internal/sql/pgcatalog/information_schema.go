@@ -20,7 +20,7 @@ var informationFillers = map[string]func(*builder){
 	"views": func(b *builder) {
 		for _, view := range catalog.List[*catalog.View](b.Catalog) {
 			b.addRow(b.getNameColumns("table", view.Schema, view.Name), columns{
-				"view_definition": formatView(view), "check_option": "NONE", "is_updatable": "NO", "is_insertable_into": "NO",
+				"view_definition": b.formatView(view), "check_option": "NONE", "is_updatable": "NO", "is_insertable_into": "NO",
 				"is_trigger_updatable": "NO", "is_trigger_deletable": "NO", "is_trigger_insertable_into": "NO",
 			})
 		}
@@ -52,8 +52,8 @@ func (b *builder) fillStandardColumns() {
 		owner, _ := r.object.(*catalog.Table)
 		for _, column := range r.columns {
 			expression, isGenerated := getOptional(printer{b.Resolver, owner, false}.formatDefault(column)), column.Generated != nil
-			b.addRow(b.getNameColumns("table", r.Schema, r.Name), b.getNameColumns("udt", b.getTypeSchema(column.Type), column.Type.Name),
-				describeType(column.Type), b.describeIdentity(column), columns{
+			b.addRow(b.getNameColumns("table", r.Schema, r.Name), b.getNameColumns("udt", b.getTypeSchema(column.Type.WithoutDomain()), column.Type.Name),
+				describeType(column.Type), b.describeIdentity(column), b.getDomainColumns(column.Type), columns{
 					"column_name": column.Name, "ordinal_position": column.ID, "column_default": chooseValue(isGenerated, nil, expression),
 					"is_nullable": formatFlag(!column.NotNull), "dtd_identifier": column.ID, "is_self_referencing": "NO",
 					"is_generated": chooseValue(isGenerated, "ALWAYS", "NEVER"), "generation_expression": chooseValue(isGenerated, expression, nil),
@@ -61,6 +61,14 @@ func (b *builder) fillStandardColumns() {
 				})
 		}
 	}
+}
+
+func (b *builder) getDomainColumns(t *types.Type) columns {
+	if t.Domain == 0 {
+		return nil
+	}
+	domain := b.Catalog.GetObject(t.Domain).GetHeader()
+	return b.getNameColumns("domain", domain.Schema, domain.Name)
 }
 
 func (b *builder) describeIdentity(column *catalog.Column) columns {
@@ -82,7 +90,7 @@ func describeType(t *types.Type) columns {
 	switch length := t.Modifier - modifierOffset; {
 	case t.Element != nil:
 		result["data_type"] = "ARRAY"
-	case t.OID >= catalog.FirstUserOID:
+	case t.OID >= catalog.FirstUserOID, catalog.IsExtensionType(t):
 		result["data_type"] = "USER-DEFINED"
 	case t.IsInteger():
 		result["numeric_precision"], result["numeric_precision_radix"], result["numeric_scale"] = 8*t.Size, 2, 0

@@ -4,6 +4,10 @@
 package pgcatalog
 
 import (
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/table"
+
 	_ "embed"
 	"fmt"
 	"reflect"
@@ -30,6 +34,10 @@ type Host interface {
 	GetSessionRole() types.OID
 	// GetActivity returns nil if the engine is not part of a cluster.
 	GetActivity() Activity
+	GetSequences() *table.Sequences
+	// QualifyNames returns stored text in a form whose names resolve with the search path.
+	QualifyNames(schema *catalog.Catalog, text string) string
+	DescribeQuery(query *ast.Node, path catalog.SearchPath) ([]types.Field, error)
 	SendNotice(notice *sqlerr.Error)
 }
 
@@ -93,7 +101,7 @@ func (t *Table) ListRows(host Host) ([][]types.Value, error) {
 		return nil, err
 	}
 	build := func() ([][]types.Value, error) {
-		b := &builder{Resolver: resolver, host: host, table: t, database: host.GetDatabaseName()}
+		b := &builder{Resolver: resolver, table: t, database: host.GetDatabaseName()}
 		if fill := findFiller(t); fill != nil {
 			fill(b)
 		}
@@ -116,7 +124,6 @@ func findFiller(t *Table) func(*builder) {
 // builder collects the rows of one table.
 type builder struct {
 	Resolver
-	host     Host
 	table    *Table
 	database string
 	rows     [][]types.Value

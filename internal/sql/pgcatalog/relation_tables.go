@@ -1,14 +1,12 @@
 package pgcatalog
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
 	"spate/internal/row"
 	"spate/internal/sql/catalog"
-	"spate/internal/sql/sqlerr"
-	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
 
@@ -19,7 +17,7 @@ func (b *builder) fillClasses() {
 		case *catalog.Table:
 			details = columns{
 				"reltype": object.RowType.OID, "relam": heapOID, "relhasindex": len(object.ListDeclaredIndexes()) > 0, "relchecks": len(object.Checks),
-				"relhastriggers": b.hasTriggers(object), "relreplident": "d", "reloptions": object.Options, "relnatts": object.NextColumnID - 1,
+				"relhastriggers": b.hasTriggers(object), "relreplident": "d", "reloptions": listPortableOptions(object), "relnatts": object.NextColumnID - 1,
 				"relpersistence": chooseValue(object.IsUnlogged, "u", "p"),
 			}
 		case *catalog.View:
@@ -33,6 +31,11 @@ func (b *builder) fillClasses() {
 			"relacl": b.formatGrants(r.Grants, r.getOwner()),
 		}, details)
 	}
+}
+
+// listPortableOptions omits the option that PostgreSQL would refuse in a dump.
+func listPortableOptions(owner *catalog.Table) []string {
+	return slices.DeleteFunc(slices.Clone(owner.Options), func(option string) bool { return strings.HasPrefix(option, "partition_group=") })
 }
 
 // hasTriggers includes foreign keys, because psql looks for those only if relhastriggers is set.
@@ -53,28 +56,60 @@ func getStorage(t *types.Type) any {
 
 func isPassedByValue(t *types.Type) bool { return t.Size > 0 && t.Size <= 8 }
 
+func (b *builder) addDroppedColumns(owner *catalog.Table) {
+	for id := row.ColumnID(1); id < owner.NextColumnID; id++ {
+		if owner.GetColumn(id) == nil {
+			b.addRow(columns{
+				"attrelid": owner.OID, "attname": fmt.Sprintf("........pg.dropped.%d........", id), "attnum": id, "attisdropped": true, "attislocal": true,
+				"atttypmod": -1, "attalign": "i", "attstorage": "p", "attstattarget": nil,
+			})
+		}
+	}
+}
+
 func (b *builder) fillAttributes() {
 	for _, r := range b.listRelations() {
+		if owner, isTable := r.object.(*catalog.Table); isTable {
+			b.addDroppedColumns(owner)
+		}
 		for _, column := range r.columns {
 			t := column.Type
 			b.addRow(columns{
-				"attrelid": r.OID, "attname": column.Name, "atttypid": t.OID, "attlen": t.Size, "attnum": column.ID, "atttypmod": t.Modifier,
+				"attrelid": r.OID, "attname": column.Name, "atttypid": t.GetDeclaredOID(), "attlen": t.Size, "attnum": column.ID, "atttypmod": getDeclaredModifier(t),
 				"attndims": chooseValue(t.Element != nil, 1, 0), "attbyval": isPassedByValue(t), "attalign": "i", "attstorage": getStorage(t),
 				"attnotnull": column.NotNull, "atthasmissing": column.Missing != nil, "attidentity": column.Identity,
-				"atthasdef":    column.Default != nil || column.Generated != nil || column.Sequence != 0 && column.Identity == catalog.NoIdentity,
+				"atthasdef":    hasDefault(column),
 				"attgenerated": includeIf(column.Generated != nil, "s"), "attislocal": true, "attcollation": getCollation(t), "attstattarget": nil,
 			})
 		}
 	}
 }
 
-func (b *builder) fillDefaults() {
-	for _, owner := range catalog.List[*catalog.Table](b.Catalog) {
+// columnDefault is a row of pg_attrdef.
+type columnDefault struct {
+	oid    types.OID
+	table  *catalog.Table
+	column *catalog.Column
+}
+
+func hasDefault(column *catalog.Column) bool {
+	return column.Default != nil || column.Generated != nil || column.Sequence != 0 && column.Identity == catalog.NoIdentity
+}
+
+func (r Resolver) listDefaults() (all []columnDefault) {
+	for _, owner := range catalog.List[*catalog.Table](r.Catalog) {
 		for _, column := range owner.Columns {
-			if text := (printer{b.Resolver, owner, false}).formatDefault(column); text != "" {
-				b.addRow(columns{"oid": firstDerivedOID + types.OID(len(b.rows)), "adrelid": owner.OID, "adnum": column.ID, "adbin": text})
+			if hasDefault(column) {
+				all = append(all, columnDefault{firstDerivedOID + types.OID(len(all)), owner, column})
 			}
 		}
+	}
+	return all
+}
+
+func (b *builder) fillDefaults() {
+	for _, d := range b.listDefaults() {
+		b.addRow(columns{"oid": d.oid, "adrelid": d.table.OID, "adnum": d.column.ID, "adbin": printer{b.Resolver, d.table, false}.formatDefault(d.column)})
 	}
 }
 
@@ -100,7 +135,7 @@ func (b *builder) fillOperatorClasses() {
 		add(&catalog.IndexKey{OperatorClass: name, Typed: catalog.Typed{Type: types.Text}}, name)
 	}
 	for _, t := range b.listTypes() {
-		if t.IsOrdered() {
+		if t.IsOrdered() && !t.HasDomain() {
 			add(&catalog.IndexKey{Typed: catalog.Typed{Type: t}}, t.Name+"_ops")
 		}
 	}
@@ -133,6 +168,7 @@ func (b *builder) fillIndexes() {
 }
 
 func (b *builder) fillConstraints() {
+	b.addDomainConstraints()
 	for _, c := range b.listConstraints() {
 		details := columns{}
 		switch key := c.foreignKey; {
@@ -168,18 +204,6 @@ func (r Resolver) isIdentitySequence(sequence *catalog.Sequence) bool {
 	return owner != nil && owner.GetColumn(sequence.OwnerColumn).Identity != catalog.NoIdentity
 }
 
-// fillDependencies lists only the owners of sequences, which is what clients read.
-func (b *builder) fillDependencies() {
-	for _, sequence := range catalog.List[*catalog.Sequence](b.Catalog) {
-		if class := getTableOID("pg_class"); sequence.OwnerTable != 0 {
-			b.addRow(columns{
-				"classid": class, "objid": sequence.OID, "refclassid": class, "refobjid": sequence.OwnerTable, "refobjsubid": sequence.OwnerColumn,
-				"deptype": chooseValue(b.isIdentitySequence(sequence), "i", "a"),
-			})
-		}
-	}
-}
-
 // description is a row of pg_description.
 type description struct {
 	oid    types.OID
@@ -192,9 +216,8 @@ type descriptionsKey struct{}
 
 func (r Resolver) listDescriptions() []description {
 	all, _ := catalog.Memoize(r.Catalog, descriptionsKey{}, func() (all []description, _ error) {
-		classes := map[string]string{"schema": "pg_namespace", "type": "pg_type", "function": "pg_proc", "procedure": "pg_proc"}
 		for _, object := range catalog.List[catalog.Object](r.Catalog) {
-			all = append(all, description{object.GetHeader().OID, cmp.Or(classes[object.GetKind()], "pg_class"), 0, object.GetHeader().Comment})
+			all = append(all, description{object.GetHeader().OID, getAddress(object).class, 0, object.GetHeader().Comment})
 		}
 		for _, relation := range r.listRelations() {
 			for _, column := range relation.columns {
@@ -228,7 +251,7 @@ func (b *builder) fillTableView() {
 
 func (b *builder) fillViewView() {
 	for _, view := range catalog.List[*catalog.View](b.Catalog) {
-		b.addRow(columns{"schemaname": b.Catalog.GetSchemaName(view.Schema), "viewname": view.Name, "viewowner": b.getOwnerName(view), "definition": formatView(view)})
+		b.addRow(columns{"schemaname": b.Catalog.GetSchemaName(view.Schema), "viewname": view.Name, "viewowner": b.getOwnerName(view), "definition": b.formatView(view)})
 	}
 }
 
@@ -240,17 +263,9 @@ func (b *builder) fillIndexView() {
 	}
 }
 
-// sequenceHost is a Host that can read the counters of sequences.
-type sequenceHost interface{ GetSequences() *table.Sequences }
-
 func (b *builder) fillSequenceView() {
-	host, ok := b.host.(sequenceHost)
-	if !ok {
-		b.err = sqlerr.NewUnsupported("pg_sequences in this context")
-		return
-	}
 	for _, s := range catalog.List[*catalog.Sequence](b.Catalog) {
-		state, err := host.GetSequences().GetState(b.host.GetContext(), s)
+		state, err := b.host.GetSequences().GetState(b.host.GetContext(), s)
 		if b.err = err; err != nil {
 			return
 		}

@@ -27,11 +27,13 @@ type Resolver struct {
 	Catalog *catalog.Catalog
 	Path    catalog.SearchPath
 	Access  *catalog.Access
+	// host is set within this package, where definitions are printed.
+	host Host
 }
 
 func newResolver(host Host) (Resolver, error) {
 	schema, err := host.LoadCatalog()
-	return Resolver{schema, host.GetSearchPath(), host.GetAccess()}, err
+	return Resolver{schema, host.GetSearchPath(), host.GetAccess(), host}, err
 }
 
 // LookupObjectID implements types.ObjectResolver.
@@ -45,7 +47,12 @@ func (r Resolver) LookupObjectID(aliasType *types.Type, text string) (types.OID,
 		if err != nil {
 			return 0, err
 		}
-		return t.OID, nil
+		return t.GetDeclaredOID(), nil
+	}
+	if aliasType.Is(types.RegProcedure) && strings.HasPrefix(text, "array_in(") {
+		return arrayInputOID, nil
+	} else if aliasType.Is(types.RegProcedure) {
+		return r.lookupSignature(text)
 	}
 	names, err := types.SplitQualifiedName(text)
 	if err != nil {
@@ -106,6 +113,8 @@ func (r Resolver) LookupObjectName(aliasType *types.Type, oid types.OID) string 
 		}
 	case aliasType.Is(types.RegProc) && oid == arrayInputOID:
 		return "array_in"
+	case aliasType.Is(types.RegProcedure):
+		return r.formatSignature(oid)
 	case aliasType.Is(types.RegClass) && findTableByOID(oid) != nil:
 		table := findTableByOID(oid)
 		return strings.TrimPrefix(table.Schema+"."+table.Name, "pg_catalog.")
@@ -113,6 +122,18 @@ func (r Resolver) LookupObjectName(aliasType *types.Type, oid types.OID) string 
 		return r.formatName(oid)
 	}
 	return ""
+}
+
+func (r Resolver) formatSignature(oid types.OID) string {
+	function, isFunction := r.Catalog.GetObject(oid).(*catalog.Function)
+	if !isFunction {
+		return includeIf(oid == arrayInputOID, "array_in(cstring,oid,integer)")
+	}
+	var inputs []string
+	for _, input := range function.GetInputTypes() {
+		inputs = append(inputs, r.formatType(input))
+	}
+	return r.formatName(oid) + "(" + strings.Join(inputs, ",") + ")"
 }
 
 func (r Resolver) formatName(oid types.OID) string {
@@ -125,7 +146,7 @@ func (r Resolver) formatType(t *types.Type) string {
 	switch {
 	case owner == nil:
 		return t.String()
-	case t.Element != nil:
+	case t.Element != nil && t.Domain == 0:
 		return r.Catalog.FormatName(r.Path, owner) + "[]"
 	}
 	return r.Catalog.FormatName(r.Path, owner)

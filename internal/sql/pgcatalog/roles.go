@@ -68,6 +68,14 @@ func (b *builder) fillRoles() {
 	}
 }
 
+func (b *builder) fillRoleSettings() {
+	for _, role := range catalog.List[*catalog.Role](b.Catalog) {
+		if _, config := getRoleDetails(role); config != nil {
+			b.addRow(columns{"setrole": role.OID, "setconfig": config})
+		}
+	}
+}
+
 func (b *builder) fillUsers() {
 	for _, role := range catalog.List[*catalog.Role](b.Catalog) {
 		if validUntil, config := getRoleDetails(role); role.CanLogin {

@@ -2,6 +2,7 @@ package pgcatalog
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,6 +43,12 @@ var catalogFillers = map[string]func(*builder){
 	},
 	"pg_extension": func(b *builder) {
 		b.addRow(columns{"oid": plpgsqlLanguageOID - 1, "extname": "plpgsql", "extowner": ownerOID, "extnamespace": catalog.SystemSchemaOID, "extversion": "1.0"})
+		for _, extension := range catalog.List[*catalog.Extension](b.Catalog) {
+			b.addRow(columns{
+				"oid": extension.OID, "extname": extension.Name, "extowner": catalog.GetOwner(extension), "extnamespace": extension.Schema,
+				"extrelocatable": true, "extversion": catalog.FindExtensionDefinition(extension.Name).Version,
+			})
+		}
 	},
 	"pg_tablespace": func(b *builder) {
 		b.addRow(columns{"oid": tablespaceOID, "spcname": "pg_default", "spcowner": ownerOID})
@@ -53,18 +60,20 @@ var catalogFillers = map[string]func(*builder){
 			"datacl": b.formatGrants(b.Catalog.GetObject(catalog.DatabaseOID).GetHeader().Grants, ownerOID),
 		})
 	},
+	"pg_db_role_setting": (*builder).fillRoleSettings, "pg_statio_all_tables": (*builder).fillTableStatistics,
+	"pg_stat_user_tables": (*builder).fillTableStatistics, "pg_stat_user_indexes": (*builder).fillIndexStatistics,
 	"pg_roles": (*builder).fillRoles, "pg_user": (*builder).fillUsers, "pg_auth_members": (*builder).fillMemberships,
 	"pg_trigger": (*builder).fillTriggers, "pg_default_acl": (*builder).fillDefaultPrivileges, "spate_slow_statements": (*builder).fillSlowStatements, "spate_lock_waits": (*builder).fillLockWaits,
 }
 
 func (r Resolver) listTypes() []*types.Type {
-	all := slices.Clone(types.ListBuiltin())
+	all := slices.DeleteFunc(slices.Clone(types.ListBuiltin()), catalog.IsExtensionType)
 	for _, object := range catalog.List[catalog.Object](r.Catalog) {
 		if t := catalog.GetDefinedType(object); t != nil {
 			all = append(all, t, t.GetArrayType())
 		}
 	}
-	return all
+	return slices.DeleteFunc(all, func(t *types.Type) bool { return t == nil })
 }
 
 func (r Resolver) getTypeSchema(t *types.Type) types.OID {
@@ -82,16 +91,19 @@ func (b *builder) fillTypes() {
 			details["typelem"], details["typinput"] = t.Element.OID, arrayInputOID
 		}
 		if array := t.GetArrayType(); array != nil {
-			details["typarray"] = array.OID
+			details["typarray"] = array.GetDeclaredOID()
 		}
 		if definer := b.Catalog.GetTypeOwner(t); definer != nil {
 			details["typowner"] = catalog.GetOwner(definer)
+		}
+		if domain, isDomain := b.Catalog.GetTypeOwner(t).(*catalog.Domain); isDomain {
+			maps.Copy(details, b.describeDomain(domain, t.Domain == 0))
 		}
 		if t.Category == types.CategoryComposite {
 			details["typrelid"] = b.Catalog.GetTypeOwner(t).GetHeader().OID
 		}
 		b.addRow(columns{
-			"oid": t.OID, "typname": t.Name, "typnamespace": b.getTypeSchema(t), "typowner": ownerOID, "typlen": t.Size, "typbyval": isPassedByValue(t),
+			"oid": t.GetDeclaredOID(), "typname": t.Name, "typnamespace": b.getTypeSchema(t), "typowner": ownerOID, "typlen": t.Size, "typbyval": isPassedByValue(t),
 			"typtype": cmp.Or(kinds[t.Category], "b"), "typcategory": string(t.Category), "typispreferred": t.Preferred, "typisdefined": true,
 			"typdelim": ",", "typalign": "i", "typstorage": getStorage(t), "typtypmod": -1, "typcollation": getCollation(t),
 		}, details)
@@ -131,6 +143,7 @@ func (b *builder) fillFunctions() {
 			"proretset": function.ReturnsSet, "provolatile": string("isv"[function.Volatility]), "proparallel": "u", "pronargs": len(inputs),
 			"pronargdefaults": defaultCount, "prorettype": function.Result.Type.OID, "proargtypes": inputs, "prosrc": function.Body,
 			"proallargtypes": chooseValue(hasModes, all, nil), "proargmodes": chooseValue(hasModes, modes, nil),
+			"proconfig":   chooseValue(function.SearchPath != nil, []string{"search_path=" + catalog.SearchPath(function.SearchPath).String()}, nil),
 			"proargnames": chooseValue(strings.Join(names, "") != "", names, nil),
 		})
 	}

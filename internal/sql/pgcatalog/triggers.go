@@ -2,6 +2,7 @@ package pgcatalog
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"spate/internal/sql/catalog"
@@ -17,7 +18,8 @@ func (b *builder) addReferenceTriggers(key *catalog.ForeignKey) {
 		oid := firstDerivedOID + types.OID(len(b.rows))
 		b.addRow(columns{
 			"oid": oid, "tgrelid": owner, "tgname": fmt.Sprintf("RI_ConstraintTrigger_%s_%d", kind, oid), "tgtype": int(event) | forEachRow,
-			"tgenabled": "O", "tgisinternal": true, "tgconstrrelid": other, "tgconstrindid": key.ParentIndex, "tgconstraint": key.OID,
+			"tgenabled":    chooseValue(slices.Contains(b.Catalog.GetTable(owner).DisabledForeignKeys, key.OID), "D", "O"),
+			"tgisinternal": true, "tgconstrrelid": other, "tgconstrindid": key.ParentIndex, "tgconstraint": key.OID,
 			"tgdeferrable": key.Deferrable && action == catalog.NoAction, "tginitdeferred": key.InitiallyDeferred && action == catalog.NoAction,
 		})
 	}
@@ -66,7 +68,7 @@ func (r Resolver) formatTrigger(owner *catalog.Table, trigger *catalog.RowTrigge
 		includeIf(columnNames != nil, " OF "+strings.Join(columnNames, ", ")) +
 		" ON " + chooseValue(isPretty, r.formatName(owner.OID), r.formatQualifiedName(&owner.Header)).(string) + " FOR EACH ROW "
 	if trigger.Condition != nil {
-		text += "WHEN (" + trigger.Condition.Text + ") "
+		text += "WHEN (" + r.host.QualifyNames(r.Catalog, trigger.Condition.Text) + ") "
 	}
 	return text + "EXECUTE FUNCTION " + r.formatName(trigger.Function) + "(" + strings.Join(arguments, ", ") + ")"
 }

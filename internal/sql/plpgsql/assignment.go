@@ -3,6 +3,7 @@ package plpgsql
 import (
 	"strings"
 
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -89,6 +90,9 @@ func (t *target) assign(f *frame, value types.Value, source *types.Type) (err er
 	if err != nil {
 		return err
 	}
+	if err := builtin.CheckDomain(f.host, v.valueType, value); err != nil {
+		return err
+	}
 	if v.isNotNull && value.IsNull() {
 		return sqlerr.New(sqlerr.NullValueNotAllowed, `null value cannot be assigned to variable "%s" declared NOT NULL`, v.name)
 	}
@@ -106,7 +110,10 @@ func (t *target) replaceField(f *frame, value types.Value, source *types.Type) (
 	fields := make([]types.Value, len(recordType.Fields))
 	copy(fields, f.variables[t.variable.slot].Elements())
 	fields[index], err = t.replaceValue(f, fields[index], fieldType, value, source)
-	return types.NewRecord(recordType, fields), err
+	if err != nil {
+		return types.Null, err
+	}
+	return types.NewRecord(recordType, fields), builtin.CheckDomain(f.host, fieldType, fields[index])
 }
 
 // replaceValue returns what old, a variable or a field of type oldType, becomes after the assignment.

@@ -144,9 +144,9 @@ func (c *compiler) resolveType(name *ast.TypeName) *types.Type {
 func (s *scope) bindCast(cast *ast.TypeCast) *expression {
 	target := s.resolveType(cast.TypeName)
 	if array := cast.Arg.GetAArrayExpr(); array != nil && target.Element != nil {
-		return s.coerce(s.bindArray(array, target.Element.GetArrayType()), target, builtin.Explicit)
+		return s.withDomainCheck(s.coerce(s.bindArray(array, target.Element.GetArrayType()), target, builtin.Explicit), target)
 	}
-	return s.coerce(s.bind(cast.Arg), target, builtin.Explicit)
+	return s.withDomainCheck(s.coerce(s.bind(cast.Arg), target, builtin.Explicit), target)
 }
 
 // evaluateOnce returns the expression that body builds from a reference to the value of operand.
@@ -340,8 +340,14 @@ func (s *scope) applySubscripts(container *expression, steps []*ast.Node) *expre
 	case container.valueType.Is(types.JSONB) && !isSlice:
 		path := mapItems(steps, func(node *ast.Node) *expression { return s.bindJSONSubscript(node.GetAIndices().Uidx) })
 		return s.applyOperator("#>", container, s.newArray(types.Text.GetArrayType(), path), -1)
-	case container.valueType.Is(types.Name):
-		panic(newUnsupported("a subscript of type name"))
+	case container.valueType.Is(types.Name) && !isSlice && len(steps) == 1:
+		return s.newCall("[]", types.Char, func(_ *frame, values []types.Value) (types.Value, error) {
+			name, offset := values[0].Text(), values[1].Int()
+			if values[0].IsNull() || values[1].IsNull() || offset < 0 || offset >= int64(types.Name.Size) {
+				return types.Null, nil
+			}
+			return types.Char.ParseBinary([]byte(name[min(len(name), int(offset)):min(len(name), int(offset)+1)]))
+		}, container, s.bindSubscript(steps[0].GetAIndices().Uidx, 0))
 	case container.valueType.Element == nil:
 		panic(newFailure(sqlerr.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", container.valueType.GetSQLName()))
 	}

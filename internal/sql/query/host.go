@@ -5,6 +5,7 @@ import (
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/ddl"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
@@ -156,3 +157,8 @@ func (r *Runtime) RunQuery(node *ast.Node, emit func(row []types.Value) error) e
 type functionSink func(row []types.Value) error
 
 func (s functionSink) AddRow(row []types.Value) (hasRoom bool, err error) { return true, s(row) }
+
+// QualifyNames implements pgcatalog.Host.
+func (r *Runtime) QualifyNames(version *catalog.Catalog, text string) string {
+	return ddl.QualifyNames(version, r.GetSearchPath(), text)
+}

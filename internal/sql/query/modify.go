@@ -100,7 +100,7 @@ func (m *modification) findColumn(target *ast.ResTarget) *catalog.Column {
 }
 
 func (m *modification) newDefault(target *catalog.Column) *expression {
-	if target.Default == nil && target.Sequence == 0 {
+	if m.namespace.catalog.GetDefault(target) == nil && target.Sequence == 0 {
 		return newConstant(types.Null, target.Type)
 	}
 	writer := m.writer

@@ -60,6 +60,7 @@ func newRoutine(definition *catalog.Function) *routine {
 	} else {
 		created.function.Call = created.call
 	}
+	addDomainChecks(created.function)
 	return created
 }
 

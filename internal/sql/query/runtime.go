@@ -147,7 +147,7 @@ func (r *Runtime) GetSetting(name string) (value string, found bool) {
 		return r.session.GetSetting(name)
 	}
 	if r.routinePath != nil {
-		return strings.Join(mapItems(r.routinePath, types.QuoteIdentifier), ", "), true
+		return r.routinePath.String(), true
 	}
 	return r.session.GetSearchPath(), true
 }

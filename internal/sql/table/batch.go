@@ -79,7 +79,7 @@ func (b *Batch) Insert(w *Writer, values []types.Value) error {
 	if w.hasRowID {
 		values[len(w.Table.Columns)-1] = newRowID()
 	}
-	if err := w.completeRow(b.host, values); err != nil {
+	if err := w.completeRow(b.host, nil, values); err != nil {
 		return b.PreferEarlierError(err)
 	}
 	if err := b.rejectNewDuplicates(w, nil, values); err != nil {
@@ -103,7 +103,7 @@ func (b *Batch) Insert(w *Writer, values []types.Value) error {
 func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value) error {
 	b.useWriter(w)
 	b.rowCount++
-	if err := w.completeRow(b.host, newValues); err != nil {
+	if err := w.completeRow(b.host, oldValues, newValues); err != nil {
 		return b.PreferEarlierError(err)
 	}
 	if err := b.rejectNewDuplicates(w, oldValues, newValues); err != nil {
@@ -185,7 +185,7 @@ func (b *Batch) isIdentical(column *catalog.Column, left, right types.Value) boo
 		return true
 	case types.KindInt:
 		return left.Int() == right.Int()
-	case types.KindText, types.KindPaddedText, types.KindJSONB:
+	case types.KindText, types.KindPaddedText, types.KindCaselessText, types.KindJSONB:
 		return left.Text() == right.Text()
 	}
 	start := len(b.buffer)

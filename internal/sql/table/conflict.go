@@ -41,7 +41,7 @@ func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, process func
 	var rowKeys [][]byte
 	for _, values := range rows {
 		// process reports the error of an invalid row, after those of the earlier rows.
-		if w.completeRow(b.host, values) != nil {
+		if w.completeRow(b.host, nil, values) != nil {
 			break
 		}
 		for _, index := range w.indexes {
@@ -101,7 +101,7 @@ func (w *Writer) isArbiter(index *indexEncoder, arbiters []*catalog.Index) bool 
 // locked, so that Insert cannot fail on them. Like Insert, it checks values and sets generated columns.
 func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalog.Index) ([]types.Value, error) {
 	b.useWriter(w)
-	if err := w.completeRow(b.host, values); err != nil {
+	if err := w.completeRow(b.host, nil, values); err != nil {
 		return nil, b.PreferEarlierError(err)
 	}
 	for _, index := range w.indexes {

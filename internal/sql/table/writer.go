@@ -10,6 +10,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/row"
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )
@@ -25,6 +26,7 @@ type Writer struct {
 	defaults   []Expression
 	generated  []generatedColumn
 	notNull    []int
+	domains    []*catalog.Column
 	checks     []compiledCheck
 	parents    []*reference
 	children   []*reference
@@ -59,6 +61,8 @@ func GetWriter(compiler Compiler, schema *catalog.Catalog, table *catalog.Table)
 		for _, foreignKey := range schema.ListReferences(table.OID) {
 			writer.children = append(writer.children, newReference(schema, foreignKey))
 		}
+		isDisabled := func(r *reference) bool { return slices.Contains(table.DisabledForeignKeys, r.OID) }
+		writer.parents, writer.children = slices.DeleteFunc(writer.parents, isDisabled), slices.DeleteFunc(writer.children, isDisabled)
 		for _, trigger := range table.Triggers {
 			if !trigger.IsDisabled {
 				writer.triggers = append(writer.triggers, trigger)
@@ -106,8 +110,11 @@ func (w *Writer) compileColumn(compiler Compiler, column *catalog.Column) (err e
 	if column.NotNull {
 		w.notNull = append(w.notNull, column.Position)
 	}
-	if column.Default != nil {
-		w.defaults[column.Position], err = compiler.CompileStoredExpression(w.schema, nil, column.Default.Text, column.Type)
+	if column.Type.HasDomain() {
+		w.domains = append(w.domains, column)
+	}
+	if expression := w.schema.GetDefault(column); expression != nil {
+		w.defaults[column.Position], err = compiler.CompileStoredExpression(w.schema, nil, expression.Text, column.Type)
 	} else if column.Generated != nil {
 		generated := generatedColumn{position: column.Position}
 		generated.expression, err = compiler.CompileStoredExpression(w.schema, w.Table, column.Generated.Text, column.Type)
@@ -160,7 +167,7 @@ func (w *Writer) AllowsDelta(column *catalog.Column) bool {
 	for _, parent := range w.parents {
 		used |= parent.childMask
 	}
-	return column.Type.IsInteger() && column.Generated == nil && used&row.GetMask(column.ID) == 0
+	return column.Type.IsInteger() && !column.Type.HasDomain() && column.Generated == nil && used&row.GetMask(column.ID) == 0
 }
 
 func getMask(ids []row.ColumnID) (mask row.Mask) {
@@ -170,10 +177,19 @@ func getMask(ids []row.ColumnID) (mask row.Mask) {
 	return mask
 }
 
-// completeRow computes the generated columns of values and checks the constraints that need no read.
-func (w *Writer) completeRow(host Host, values []types.Value) (err error) {
+// completeRow computes the generated columns of values and checks the constraints that need no read. oldValues is
+// nil for a new row.
+func (w *Writer) completeRow(host Host, oldValues, values []types.Value) (err error) {
 	for _, generated := range w.generated {
 		if values[generated.position], err = generated.expression.Evaluate(host, values); err != nil {
+			return err
+		}
+	}
+	for _, column := range w.domains {
+		if oldValues != nil && column.Type.IsKeyDecodable() && types.Compare(oldValues[column.Position], values[column.Position]) == 0 {
+			continue
+		}
+		if err := builtin.CheckDomain(host, column.Type, values[column.Position]); err != nil {
 			return err
 		}
 	}

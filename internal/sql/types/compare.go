@@ -25,6 +25,8 @@ func compareKinds(a, b Value) int {
 	switch a.kind {
 	case KindText:
 		return strings.Compare(a.Text(), b.Text())
+	case KindCaselessText:
+		return strings.Compare(strings.ToLower(a.Text()), strings.ToLower(b.Text()))
 	case KindPaddedText:
 		return strings.Compare(TrimPadding(a.Text()), TrimPadding(b.Text()))
 	case KindFloat:

@@ -122,10 +122,15 @@ func (d Duration) Truncate(unit TimeUnit) Duration {
 
 type intervalCodec struct{}
 
-func (intervalCodec) appendText(_ *Type, buffer []byte, value Value, _ Environment) []byte {
+func (intervalCodec) appendText(_ *Type, buffer []byte, value Value, environment Environment) []byte {
 	duration := value.Interval()
 	if sign := duration.GetInfinitySign(); sign != 0 {
 		return appendInfinity(buffer, sign < 0)
+	}
+	if settings, hasSettings := environment.(settingSource); hasSettings {
+		if style, _ := settings.GetSetting("intervalstyle"); style == "iso_8601" {
+			return appendISODuration(buffer, duration)
+		}
 	}
 	start, followsNegative := len(buffer), false
 	appendSign := func(isNegative bool) {
@@ -152,6 +157,34 @@ func (intervalCodec) appendText(_ *Type, buffer []byte, value Value, _ Environme
 		appendSign(duration.Microseconds < 0)
 		buffer = appendClock(buffer, uint64(max(duration.Microseconds, -duration.Microseconds)))
 	}
+	return buffer
+}
+
+// settingSource is optionally implemented by an Environment.
+type settingSource interface {
+	GetSetting(name string) (value string, found bool)
+}
+
+func appendISODuration(buffer []byte, duration Duration) []byte {
+	const second, minute, hour = 1e6, 60e6, 3600e6
+	if duration == (Duration{}) {
+		return append(buffer, "PT0S"...)
+	}
+	appendPart := func(count float64, unit byte) {
+		if count != 0 {
+			buffer = append(strconv.AppendFloat(buffer, count, 'f', -1, 64), unit)
+		}
+	}
+	buffer = append(buffer, 'P')
+	appendPart(float64(duration.Months/12), 'Y')
+	appendPart(float64(duration.Months%12), 'M')
+	appendPart(float64(duration.Days), 'D')
+	if duration.Microseconds != 0 {
+		buffer = append(buffer, 'T')
+	}
+	appendPart(float64(duration.Microseconds/hour), 'H')
+	appendPart(float64(duration.Microseconds%hour/minute), 'M')
+	appendPart(float64(duration.Microseconds%minute)/second, 'S')
 	return buffer
 }
 

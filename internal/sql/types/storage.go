@@ -3,6 +3,7 @@ package types
 import (
 	"encoding/binary"
 	"math"
+	"strings"
 
 	"spate/internal/keys"
 	"spate/internal/row"
@@ -20,6 +21,8 @@ func AppendKey(buffer []byte, value Value, descending bool) []byte {
 		buffer = keys.AppendBytes(buffer, value.Bytes())
 	case KindNull:
 		buffer = keys.AppendNull(buffer)
+	case KindCaselessText:
+		buffer = keys.AppendBytes(buffer, NewText(strings.ToLower(value.Text())).Bytes())
 	case KindPaddedText:
 		buffer = keys.AppendBytes(buffer, NewText(TrimPadding(value.Text())).Bytes())
 	case KindFloat:
@@ -57,7 +60,7 @@ func encodeCompoundKey(value Value) (key []byte) {
 }
 
 // IsKeyDecodable reports whether DecodeKey restores values of t exactly. It is false where equal values
-// can differ: numeric, floats, character(n), interval, jsonb, arrays and records.
+// can differ: numeric, floats, character(n), citext, interval, jsonb, arrays and records.
 func (t *Type) IsKeyDecodable() bool {
 	return t.Kind == KindInt || t.Kind == KindText || t.Kind == KindBool
 }
@@ -153,7 +156,7 @@ func (t *Type) DecodeField(field row.Field) (Value, error) {
 
 func (t *Type) decodeFieldBytes(data []byte) (Value, error) {
 	switch t.Kind {
-	case KindText, KindPaddedText, KindJSONB:
+	case KindText, KindPaddedText, KindCaselessText, KindJSONB:
 		return newString(t.Kind, aliasString(data)), nil
 	case KindFloat:
 		if len(data) == 8 {

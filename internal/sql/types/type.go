@@ -45,6 +45,8 @@ type Type struct {
 	Kind      Kind
 	Category  Category
 	Preferred bool
+	// Domain is the OID of the domain that the type was declared as, or 0. The other fields describe the base type.
+	Domain OID
 	// Element is set for array types.
 	Element *Type
 	// Fields is set for composite types and for the results of NewRecordType.
@@ -99,7 +101,10 @@ var (
 	Numeric     = define(1700, 1231, "numeric", "numeric", -1, KindNumeric, CategoryNumeric, numericCodec{})
 	UUID        = define(2950, 2951, "uuid", "uuid", 16, KindText, CategoryUser, uuidCodec{})
 	JSONB       = define(3802, 3807, "jsonb", "jsonb", -1, KindJSONB, CategoryUser, jsonCodec{})
+	// Citext belongs to an extension, so its OIDs are not those of PostgreSQL.
+	Citext = define(9000, 9001, "citext", "citext", -1, KindCaselessText, CategoryString, textCodec{})
 
+	RegProcedure = define(2202, 2207, "regprocedure", "regprocedure", 4, KindInt, CategoryNumeric, oidCodec{})
 	RegProc      = define(24, 1008, "regproc", "regproc", 4, KindInt, CategoryNumeric, oidCodec{})
 	RegClass     = define(2205, 2210, "regclass", "regclass", 4, KindInt, CategoryNumeric, oidCodec{})
 	RegType      = define(2206, 2211, "regtype", "regtype", 4, KindInt, CategoryNumeric, oidCodec{})

@@ -24,6 +24,8 @@ const (
 	KindText
 	// KindPaddedText holds character(n), whose trailing spaces are ignored in comparisons.
 	KindPaddedText
+	// KindCaselessText holds citext, which compares in lower case.
+	KindCaselessText
 	KindInterval
 	// KindJSONB holds the canonical text of a jsonb value.
 	KindJSONB
@@ -87,10 +89,10 @@ func newString(kind Kind, value string) Value {
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
 func (v Value) isString() bool {
-	return v.kind == KindText || v.kind == KindPaddedText || v.kind == KindJSONB
+	return v.kind == KindText || v.kind == KindPaddedText || v.kind == KindCaselessText || v.kind == KindJSONB
 }
 
-// Text returns a value of KindText, KindPaddedText or KindJSONB, and "" for any other kind.
+// Text returns a value of KindText, KindPaddedText, KindCaselessText or KindJSONB, and "" for any other kind.
 func (v Value) Text() string { return aliasString(v.Bytes()) }
 
 // Bytes is Text as a slice, which must not be modified.

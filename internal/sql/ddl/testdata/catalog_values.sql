@@ -30,3 +30,18 @@ ALTER TABLE draft SET LOGGED
     ALTER TABLE
 SELECT relpersistence FROM pg_class WHERE oid = 'draft'::regclass
     p
+ALTER TABLE draft DISABLE TRIGGER ALL
+    ALTER TABLE
+INSERT INTO draft VALUES (1, 99)
+    INSERT 0 1
+ALTER TABLE draft ENABLE TRIGGER ALL
+    ALTER TABLE
+INSERT INTO draft VALUES (2, 99)
+    error 23503
+    insert or update on table "draft" violates foreign key constraint "draft_parent_fkey" / Key (parent)=(99) is not present in table "draft".
+SELECT set_config('intervalstyle', 'iso_8601', false)
+    iso_8601
+SELECT interval '0', interval '1 year 2 mons -3 days 4:05:06.000007', interval '-0.5 s', interval '90 min'::text, to_json(interval '1 day')
+    PT0S|P1Y2M-3DT4H5M6.000007S|PT-0.5S|PT1H30M|"P1D"
+SELECT 'array_in(cstring,oid,integer)'::regprocedure, ('abc'::name)[0], ('abc'::name)[5]
+    array_in(cstring,oid,integer)|a|

@@ -1,0 +1,41 @@
+package catalog
+
+import "spate/internal/sql/types"
+
+// Domain is a type with constraints. Its array type has OID+1.
+type Domain struct {
+	Header
+	Base    Typed
+	Default *Expression `json:",omitempty"`
+	// NotNullName is the name of the NOT NULL constraint, if there is one.
+	NotNullName string `json:",omitempty"`
+	// Checks read the only column of GetValueTable.
+	Checks []*Check    `json:",omitempty"`
+	Type   *types.Type `json:"-"`
+}
+
+// GetKind implements Object.
+func (*Domain) GetKind() string { return "type" }
+
+// GetValueTable returns a table whose only column stands for VALUE.
+func (d *Domain) GetValueTable() *Table {
+	return &Table{Header: d.Header, Columns: []*Column{{ID: 1, Name: "value", Typed: d.Base}}}
+}
+
+// ListDomains returns the domain that t is, if any, followed by those on which it is based.
+func (c *Catalog) ListDomains(t *types.Type) []*Domain {
+	domain, isDomain := c.objects[t.Domain].(*Domain)
+	if !isDomain {
+		return nil
+	}
+	return append([]*Domain{domain}, c.ListDomains(domain.Base.Type)...)
+}
+
+// GetDefault returns the default expression of column or else of its domain, or nil.
+func (c *Catalog) GetDefault(column *Column) *Expression {
+	domain, isDomain := c.objects[column.Type.Domain].(*Domain)
+	if isDomain && column.Default == nil && column.Sequence == 0 && column.Generated == nil {
+		return domain.Default
+	}
+	return column.Default
+}

@@ -1,0 +1,128 @@
+package query
+
+import (
+	"slices"
+	"strconv"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// A value of a domain has the base type, so operators need not know domains. Their constraints are checked wherever a
+// value is stored, assigned, passed, returned or explicitly cast.
+
+// withDomainCheck returns e, whose type is target, followed by the constraints of the domain of target, if any.
+func (c *compiler) withDomainCheck(e *expression, target *types.Type) *expression {
+	if !target.HasDomain() {
+		return withoutDomain(e)
+	}
+	evaluate := e.evaluate
+	return c.addVolatility(newExpression(callKind, "domain "+strconv.Itoa(int(target.GetDeclaredOID())), target, func(f *frame) (types.Value, error) {
+		value, err := evaluate(f)
+		if err != nil {
+			return types.Null, err
+		}
+		return value, f.runtime.CheckDomain(target, value)
+	}, e), builtin.Stable)
+}
+
+func withoutDomain(e *expression) *expression {
+	if !e.valueType.HasDomain() {
+		return e
+	}
+	return e.withType(e.valueType.WithoutDomain())
+}
+
+type domainCheckKey types.OID
+
+// CheckDomain implements builtin.DomainChecker.
+func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
+	if t.Element != nil && t.Element.HasDomain() && !value.IsNull() {
+		for _, element := range value.Elements() {
+			if err := r.CheckDomain(t.Element, element); err != nil {
+				return err
+			}
+		}
+	}
+	version, err := r.LoadCatalog()
+	if err != nil {
+		return err
+	}
+	domains := version.ListDomains(t)
+	for _, domain := range slices.Backward(domains) {
+		if domain.NotNullName != "" && value.IsNull() {
+			return sqlerr.New(sqlerr.NotNullViolation, "domain %s does not allow null values", version.FormatName(r.GetSearchPath(), domains[0]))
+		}
+		for _, check := range domain.Checks {
+			compiled, err := catalog.Memoize(version, domainCheckKey(check.OID), func() (table.Expression, error) {
+				return r.CompileStoredExpression(version, domain.GetValueTable(), check.Expression.Text, types.Bool)
+			})
+			if err != nil {
+				return err
+			}
+			result, err := compiled.Evaluate(r, []types.Value{value})
+			if err != nil {
+				return err
+			}
+			if !result.IsNull() && !result.Bool() {
+				violation := sqlerr.New(sqlerr.CheckViolation, `value for domain %s violates check constraint "%s"`,
+					version.FormatName(r.GetSearchPath(), domains[0]), check.Name)
+				violation.Constraint = check.Name
+				return violation
+			}
+		}
+	}
+	return nil
+}
+
+// addDomainChecks makes a routine check its arguments and results, if any of them has a domain.
+func addDomainChecks(function *builtin.Function) {
+	results := []*types.Type{function.Result}
+	isComposite := function.Result.Fields != nil
+	if isComposite {
+		results = mapItems(function.Result.Fields, func(field types.Field) *types.Type { return field.Type })
+	}
+	if !slices.ContainsFunc(slices.Concat(function.Arguments, results), (*types.Type).HasDomain) {
+		return
+	}
+	if callSet := function.CallSet; callSet != nil {
+		function.CallSet = func(session builtin.Session, arguments []types.Value, emit func(row []types.Value) error) error {
+			if err := checkDomains(session, function.Arguments, arguments); err != nil {
+				return err
+			}
+			return callSet(session, arguments, func(row []types.Value) error {
+				if err := checkDomains(session, results, row); err != nil {
+					return err
+				}
+				return emit(row)
+			})
+		}
+		return
+	}
+	call := function.Call
+	function.Call = func(session builtin.Session, arguments []types.Value) (types.Value, error) {
+		if err := checkDomains(session, function.Arguments, arguments); err != nil {
+			return types.Null, err
+		}
+		result, err := call(session, arguments)
+		switch {
+		case err != nil:
+			return types.Null, err
+		case isComposite:
+			return result, checkDomains(session, results, result.Elements())
+		}
+		return result, builtin.CheckDomain(session, function.Result, result)
+	}
+}
+
+func checkDomains(session builtin.Session, valueTypes []*types.Type, values []types.Value) error {
+	for index, value := range values {
+		if err := builtin.CheckDomain(session, valueTypes[index], value); err != nil {
+			return err
+		}
+	}
+	return nil
+}

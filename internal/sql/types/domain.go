@@ -1,0 +1,38 @@
+package types
+
+// NewDomainType returns base marked as the domain with oid.
+func NewDomainType(oid OID, base *Type) *Type {
+	domain := *base
+	domain.Domain, domain.array = oid, nil
+	if base.array != nil {
+		array := *base.array
+		array.Element = &domain
+		domain.array = &array
+	}
+	return &domain
+}
+
+// HasDomain reports whether t is a domain or an array of one.
+func (t *Type) HasDomain() bool { return t.Domain != 0 || t.Element != nil && t.Element.Domain != 0 }
+
+// GetDeclaredOID returns the OID that t has in the catalog, which differs from t.OID if HasDomain.
+func (t *Type) GetDeclaredOID() OID {
+	switch {
+	case t.Domain != 0:
+		return t.Domain
+	case t.HasDomain():
+		return t.Element.Domain + 1
+	}
+	return t.OID
+}
+
+// WithoutDomain returns the type on which t is ultimately based.
+func (t *Type) WithoutDomain() *Type {
+	switch {
+	case !t.HasDomain():
+		return t
+	case t.Element != nil:
+		return t.Element.WithoutDomain().array
+	}
+	return NewDomainType(0, t)
+}
