@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Signal int32
+
+const (
+	Signal_NONE      Signal = 0
+	Signal_CANCEL    Signal = 1
+	Signal_TERMINATE Signal = 2
+)
+
+// Enum value maps for Signal.
+var (
+	Signal_name = map[int32]string{
+		0: "NONE",
+		1: "CANCEL",
+		2: "TERMINATE",
+	}
+	Signal_value = map[string]int32{
+		"NONE":      0,
+		"CANCEL":    1,
+		"TERMINATE": 2,
+	}
+)
+
+func (x Signal) Enum() *Signal {
+	p := new(Signal)
+	*p = x
+	return p
+}
+
+func (x Signal) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Signal) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_activity_activity_proto_enumTypes[0].Descriptor()
+}
+
+func (Signal) Type() protoreflect.EnumType {
+	return &file_internal_activity_activity_proto_enumTypes[0]
+}
+
+func (x Signal) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Signal.Descriptor instead.
+func (Signal) EnumDescriptor() ([]byte, []int) {
+	return file_internal_activity_activity_proto_rawDescGZIP(), []int{0}
+}
+
 // Request selects the parts of a Report.
 type Request struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -154,6 +203,7 @@ type Statement struct {
 	Text                 string `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
 	StartedAt            int64  `protobuf:"varint,5,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
 	TransactionStartedAt int64  `protobuf:"varint,6,opt,name=transaction_started_at,json=transactionStartedAt,proto3" json:"transaction_started_at,omitempty"`
+	ProcessId            uint32 `protobuf:"varint,7,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -226,6 +276,13 @@ func (x *Statement) GetStartedAt() int64 {
 func (x *Statement) GetTransactionStartedAt() int64 {
 	if x != nil {
 		return x.TransactionStartedAt
+	}
+	return 0
+}
+
+func (x *Statement) GetProcessId() uint32 {
+	if x != nil {
+		return x.ProcessId
 	}
 	return 0
 }
@@ -446,6 +503,214 @@ func (x *LockWait) GetBlocker() *Transaction {
 	return nil
 }
 
+// Session is a client connection. Times are in Unix microseconds.
+type Session struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId     uint32                 `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	ConnectedAt   int64                  `protobuf:"varint,2,opt,name=connected_at,json=connectedAt,proto3" json:"connected_at,omitempty"`
+	DatabaseId    uint32                 `protobuf:"varint,3,opt,name=database_id,json=databaseId,proto3" json:"database_id,omitempty"`
+	Database      string                 `protobuf:"bytes,4,opt,name=database,proto3" json:"database,omitempty"`
+	ClientAddress string                 `protobuf:"bytes,5,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	// As in pg_stat_activity.
+	State          string     `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	StateChangedAt int64      `protobuf:"varint,7,opt,name=state_changed_at,json=stateChangedAt,proto3" json:"state_changed_at,omitempty"`
+	Statement      *Statement `protobuf:"bytes,8,opt,name=statement,proto3" json:"statement,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Session) Reset() {
+	*x = Session{}
+	mi := &file_internal_activity_activity_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Session) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Session) ProtoMessage() {}
+
+func (x *Session) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_activity_activity_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Session.ProtoReflect.Descriptor instead.
+func (*Session) Descriptor() ([]byte, []int) {
+	return file_internal_activity_activity_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Session) GetProcessId() uint32 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *Session) GetConnectedAt() int64 {
+	if x != nil {
+		return x.ConnectedAt
+	}
+	return 0
+}
+
+func (x *Session) GetDatabaseId() uint32 {
+	if x != nil {
+		return x.DatabaseId
+	}
+	return 0
+}
+
+func (x *Session) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *Session) GetClientAddress() string {
+	if x != nil {
+		return x.ClientAddress
+	}
+	return ""
+}
+
+func (x *Session) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Session) GetStateChangedAt() int64 {
+	if x != nil {
+		return x.StateChangedAt
+	}
+	return 0
+}
+
+func (x *Session) GetStatement() *Statement {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
+// SessionCommand asks a proxy to signal one session, or else to list all.
+type SessionCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signal        Signal                 `protobuf:"varint,1,opt,name=signal,proto3,enum=spate.activity.Signal" json:"signal,omitempty"`
+	ProcessId     uint32                 `protobuf:"varint,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	ConnectedAt   int64                  `protobuf:"varint,3,opt,name=connected_at,json=connectedAt,proto3" json:"connected_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionCommand) Reset() {
+	*x = SessionCommand{}
+	mi := &file_internal_activity_activity_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionCommand) ProtoMessage() {}
+
+func (x *SessionCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_activity_activity_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionCommand.ProtoReflect.Descriptor instead.
+func (*SessionCommand) Descriptor() ([]byte, []int) {
+	return file_internal_activity_activity_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SessionCommand) GetSignal() Signal {
+	if x != nil {
+		return x.Signal
+	}
+	return Signal_NONE
+}
+
+func (x *SessionCommand) GetProcessId() uint32 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *SessionCommand) GetConnectedAt() int64 {
+	if x != nil {
+		return x.ConnectedAt
+	}
+	return 0
+}
+
+// SessionReport answers the previous SessionCommand, if any, and asks for the next one.
+type SessionReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sessions      []*Session             `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionReport) Reset() {
+	*x = SessionReport{}
+	mi := &file_internal_activity_activity_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionReport) ProtoMessage() {}
+
+func (x *SessionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_activity_activity_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionReport.ProtoReflect.Descriptor instead.
+func (*SessionReport) Descriptor() ([]byte, []int) {
+	return file_internal_activity_activity_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SessionReport) GetSessions() []*Session {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
 var File_internal_activity_activity_proto protoreflect.FileDescriptor
 
 const file_internal_activity_activity_proto_rawDesc = "" +
@@ -466,7 +731,7 @@ const file_internal_activity_activity_proto_rawDesc = "" +
 	"statements\x1aX\n" +
 	"\x0fStatementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.spate.activity.StatementR\x05value:\x028\x01\"\xcc\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.spate.activity.StatementR\x05value:\x028\x01\"\xeb\x01\n" +
 	"\tStatement\x12\x17\n" +
 	"\arole_id\x18\x01 \x01(\rR\x06roleId\x12\x1b\n" +
 	"\trole_name\x18\x02 \x01(\tR\broleName\x12 \n" +
@@ -474,7 +739,9 @@ const file_internal_activity_activity_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x05 \x01(\x03R\tstartedAt\x124\n" +
-	"\x16transaction_started_at\x18\x06 \x01(\x03R\x14transactionStartedAt\"\xfd\x01\n" +
+	"\x16transaction_started_at\x18\x06 \x01(\x03R\x14transactionStartedAt\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\a \x01(\rR\tprocessId\"\xfd\x01\n" +
 	"\rSlowStatement\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x127\n" +
 	"\tstatement\x18\x02 \x01(\v2\x19.spate.activity.StatementR\tstatement\x123\n" +
@@ -492,7 +759,30 @@ const file_internal_activity_activity_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x123\n" +
 	"\x06waiter\x18\x03 \x01(\v2\x1b.spate.activity.TransactionR\x06waiter\x125\n" +
-	"\ablocker\x18\x04 \x01(\v2\x1b.spate.activity.TransactionR\ablockerB\x19Z\x17spate/internal/activityb\x06proto3"
+	"\ablocker\x18\x04 \x01(\v2\x1b.spate.activity.TransactionR\ablocker\"\xa8\x02\n" +
+	"\aSession\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\rR\tprocessId\x12!\n" +
+	"\fconnected_at\x18\x02 \x01(\x03R\vconnectedAt\x12\x1f\n" +
+	"\vdatabase_id\x18\x03 \x01(\rR\n" +
+	"databaseId\x12\x1a\n" +
+	"\bdatabase\x18\x04 \x01(\tR\bdatabase\x12%\n" +
+	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12\x14\n" +
+	"\x05state\x18\x06 \x01(\tR\x05state\x12(\n" +
+	"\x10state_changed_at\x18\a \x01(\x03R\x0estateChangedAt\x127\n" +
+	"\tstatement\x18\b \x01(\v2\x19.spate.activity.StatementR\tstatement\"\x82\x01\n" +
+	"\x0eSessionCommand\x12.\n" +
+	"\x06signal\x18\x01 \x01(\x0e2\x16.spate.activity.SignalR\x06signal\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x02 \x01(\rR\tprocessId\x12!\n" +
+	"\fconnected_at\x18\x03 \x01(\x03R\vconnectedAt\"D\n" +
+	"\rSessionReport\x123\n" +
+	"\bsessions\x18\x01 \x03(\v2\x17.spate.activity.SessionR\bsessions*-\n" +
+	"\x06Signal\x12\b\n" +
+	"\x04NONE\x10\x00\x12\n" +
+	"\n" +
+	"\x06CANCEL\x10\x01\x12\r\n" +
+	"\tTERMINATE\x10\x02B\x19Z\x17spate/internal/activityb\x06proto3"
 
 var (
 	file_internal_activity_activity_proto_rawDescOnce sync.Once
@@ -506,30 +796,38 @@ func file_internal_activity_activity_proto_rawDescGZIP() []byte {
 	return file_internal_activity_activity_proto_rawDescData
 }
 
-var file_internal_activity_activity_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_activity_activity_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_activity_activity_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_activity_activity_proto_goTypes = []any{
-	(*Request)(nil),       // 0: spate.activity.Request
-	(*Report)(nil),        // 1: spate.activity.Report
-	(*Statement)(nil),     // 2: spate.activity.Statement
-	(*SlowStatement)(nil), // 3: spate.activity.SlowStatement
-	(*Transaction)(nil),   // 4: spate.activity.Transaction
-	(*LockWait)(nil),      // 5: spate.activity.LockWait
-	nil,                   // 6: spate.activity.Report.StatementsEntry
+	(Signal)(0),            // 0: spate.activity.Signal
+	(*Request)(nil),        // 1: spate.activity.Request
+	(*Report)(nil),         // 2: spate.activity.Report
+	(*Statement)(nil),      // 3: spate.activity.Statement
+	(*SlowStatement)(nil),  // 4: spate.activity.SlowStatement
+	(*Transaction)(nil),    // 5: spate.activity.Transaction
+	(*LockWait)(nil),       // 6: spate.activity.LockWait
+	(*Session)(nil),        // 7: spate.activity.Session
+	(*SessionCommand)(nil), // 8: spate.activity.SessionCommand
+	(*SessionReport)(nil),  // 9: spate.activity.SessionReport
+	nil,                    // 10: spate.activity.Report.StatementsEntry
 }
 var file_internal_activity_activity_proto_depIdxs = []int32{
-	3, // 0: spate.activity.Report.slow_statements:type_name -> spate.activity.SlowStatement
-	5, // 1: spate.activity.Report.lock_waits:type_name -> spate.activity.LockWait
-	6, // 2: spate.activity.Report.statements:type_name -> spate.activity.Report.StatementsEntry
-	2, // 3: spate.activity.SlowStatement.statement:type_name -> spate.activity.Statement
-	2, // 4: spate.activity.Transaction.statement:type_name -> spate.activity.Statement
-	4, // 5: spate.activity.LockWait.waiter:type_name -> spate.activity.Transaction
-	4, // 6: spate.activity.LockWait.blocker:type_name -> spate.activity.Transaction
-	2, // 7: spate.activity.Report.StatementsEntry.value:type_name -> spate.activity.Statement
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4,  // 0: spate.activity.Report.slow_statements:type_name -> spate.activity.SlowStatement
+	6,  // 1: spate.activity.Report.lock_waits:type_name -> spate.activity.LockWait
+	10, // 2: spate.activity.Report.statements:type_name -> spate.activity.Report.StatementsEntry
+	3,  // 3: spate.activity.SlowStatement.statement:type_name -> spate.activity.Statement
+	3,  // 4: spate.activity.Transaction.statement:type_name -> spate.activity.Statement
+	5,  // 5: spate.activity.LockWait.waiter:type_name -> spate.activity.Transaction
+	5,  // 6: spate.activity.LockWait.blocker:type_name -> spate.activity.Transaction
+	3,  // 7: spate.activity.Session.statement:type_name -> spate.activity.Statement
+	0,  // 8: spate.activity.SessionCommand.signal:type_name -> spate.activity.Signal
+	7,  // 9: spate.activity.SessionReport.sessions:type_name -> spate.activity.Session
+	3,  // 10: spate.activity.Report.StatementsEntry.value:type_name -> spate.activity.Statement
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_activity_activity_proto_init() }
@@ -542,13 +840,14 @@ func file_internal_activity_activity_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_activity_activity_proto_rawDesc), len(file_internal_activity_activity_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   7,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_activity_activity_proto_goTypes,
 		DependencyIndexes: file_internal_activity_activity_proto_depIdxs,
+		EnumInfos:         file_internal_activity_activity_proto_enumTypes,
 		MessageInfos:      file_internal_activity_activity_proto_msgTypes,
 	}.Build()
 	File_internal_activity_activity_proto = out.File

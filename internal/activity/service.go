@@ -1,4 +1,4 @@
-// Package activity collects the slow statements and the lock waits of all compute nodes.
+// Package activity collects the slow statements and the lock waits of all compute nodes, and the sessions of all proxies.
 package activity
 
 import (
@@ -22,6 +22,7 @@ const (
 
 // Service reports on one node, and queries all.
 type Service struct {
+	ProxyDirectory
 	SlowLog SlowLog
 	Pool    *rpc.Pool
 	Cluster *cluster.Client
@@ -31,8 +32,9 @@ type Service struct {
 	FindStatements func(priorities []uint64) map[uint64]*Statement
 }
 
-// Register adds the method of s to handlers.
+// Register adds the methods of s to handlers.
 func (s *Service) Register(handlers *rpc.Handlers) {
+	rpc.Handle(handlers, MethodAwaitCommand, s.awaitCommand)
 	rpc.Handle(handlers, methodReport, func(_ context.Context, request *Request) (*Report, error) {
 		report := &Report{}
 		if request.IncludesSlowStatements {

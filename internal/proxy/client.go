@@ -39,10 +39,12 @@ type client struct {
 	input          reader
 	output         []byte
 	// fatalErr ends the connection.
-	fatalErr  error
-	processID uint32
-	secretKey [4]byte
-	isCounted bool
+	fatalErr         error
+	terminationCause atomic.Pointer[sqlerr.Error]
+	status           clientStatus
+	processID        uint32
+	secretKey        [4]byte
+	isCounted        bool
 	// isSkipping is set from an error in the extended protocol until Sync.
 	isSkipping bool
 	// isIdle is set from ReadyForQuery until the next message.
@@ -120,12 +122,13 @@ func (c *client) close(value any) {
 	}
 	c.rollBackOnNode()
 	c.releaseLocks()
+	c.dropTemporarySchema()
 	if c.isCounted {
 		c.proxy.Counters.OpenConnections.Add(-1)
 	}
-	report, isReportable := errors.AsType[*sqlerr.Error](c.checkLocks())
+	report, isReportable := errors.AsType[*sqlerr.Error](c.checkTermination())
 	if !isReportable && c.proxy.stopping.Err() != nil {
-		report = sqlerr.New(sqlerr.AdminShutdown, "terminating connection due to administrator command")
+		report = newTerminationError()
 	}
 	_ = c.socket.SetDeadline(time.Now().Add(fatalWriteTimeout))
 	if report != nil {
@@ -154,7 +157,7 @@ func (c *client) readMessage() (messageType byte, body []byte, err error) {
 	}
 	if timeout > 0 {
 		_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
-		if err = cmp.Or(c.proxy.stopping.Err(), c.checkLocks()); err == nil {
+		if err = cmp.Or(c.proxy.stopping.Err(), c.checkTermination()); err == nil {
 			err = c.input.fill(1)
 		}
 		_ = c.socket.SetReadDeadline(time.Time{})
@@ -168,7 +171,7 @@ func (c *client) readMessage() (messageType byte, body []byte, err error) {
 			err = sqlerr.New(sqlerr.IdleSessionTimeout, "terminating connection due to idle-session timeout")
 		}
 	}
-	if err = cmp.Or(c.checkLocks(), err); err == nil {
+	if err = cmp.Or(c.checkTermination(), err); err == nil {
 		messageType, body, err = c.input.readMessage(maxMessageBytes)
 	}
 	if err != nil {
@@ -243,7 +246,7 @@ func (c *client) finishRequest(err error) {
 // reportError sends err after the output of the steps that precede it, or the error of one of those
 // steps instead, and fails the transaction.
 func (c *client) reportError(err error) {
-	if c.checkLocks() != nil {
+	if c.checkTermination() != nil {
 		return
 	}
 	if earlier := c.runBatch(false); earlier != nil {
@@ -270,10 +273,11 @@ func (c *client) sendWarning(code sqlerr.Code, message string) {
 }
 
 func (c *client) sendReady() {
-	if c.checkLocks() != nil {
+	if c.checkTermination() != nil {
 		return
 	}
 	c.reportSettings()
+	c.publishIdleState()
 	status := byte('I')
 	if c.transaction.isFailed {
 		status = 'E'

@@ -23,8 +23,10 @@ func isCommand(node *ast.Node) bool {
 	switch node.GetNode().(type) {
 	case *ast.Node_VariableSetStmt:
 		return !parser.IsSetRole(node.GetVariableSetStmt())
+	case *ast.Node_DiscardStmt:
+		return node.GetDiscardStmt().Target != ast.DiscardMode_DISCARD_TEMP
 	case *ast.Node_TransactionStmt, *ast.Node_VariableShowStmt,
-		*ast.Node_PrepareStmt, *ast.Node_ExecuteStmt, *ast.Node_DeallocateStmt, *ast.Node_DiscardStmt,
+		*ast.Node_PrepareStmt, *ast.Node_ExecuteStmt, *ast.Node_DeallocateStmt,
 		*ast.Node_DeclareCursorStmt, *ast.Node_FetchStmt, *ast.Node_ClosePortalStmt:
 		return true
 	}
@@ -198,11 +200,12 @@ func (c *client) runDiscard(target ast.DiscardMode) (tag string, err error) {
 		}
 		c.removeNamedStatements()
 		c.releaseLocks()
+		c.dropTemporarySchema()
 		c.portals.removeFunc(func(*portal) bool { return true })
 		c.settings, c.sequences = settings.State{Current: c.initialSettings, Session: c.initialSettings}, nil
 	case ast.DiscardMode_DISCARD_SEQUENCES:
 		c.sequences = nil
-	default: // a connection has neither plans nor temporary tables of its own
+	default: // a connection has no plans of its own
 	}
 	return strings.ReplaceAll(target.String(), "_", " "), nil
 }

@@ -138,7 +138,7 @@ func (c *client) buildRequest(isLast bool) {
 	e.hasDelivered, e.learner, e.start = false, nil, time.Now()
 	e.request = session.Request{
 		Transaction: t.id, IsFirst: t.link == nil, IsLast: isLast, Steps: c.batch.messages, Sequences: c.sequences, Locks: c.locks.held,
-		IsBlock: t.isExplicit || t.isImplicitBlock, Placement: session.Placement_THIS_NODE,
+		IsBlock: t.isExplicit || t.isImplicitBlock, Placement: session.Placement_THIS_NODE, ProcessId: c.processID,
 		KeptSavepoints: uint32(t.keptSavepoints), SavepointCount: uint32(len(t.savepoints)), RestoresSavepoint: t.restoresSavepoint,
 	}
 	e.request.ClosedCursors = c.portals.closedCursors

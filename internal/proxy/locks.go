@@ -3,12 +3,12 @@ package proxy
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/session"
 	"spate/internal/sql/advisory"
+	"spate/internal/sql/sqlerr"
 )
 
 // unlockTimeout bounds the attempts to release a lock, which otherwise expires.
@@ -20,8 +20,6 @@ type advisoryLocks struct {
 	// held goes with every request.
 	held    []*session.AdvisoryLock
 	watches map[uint64]*lockWatch
-	// isLost is set by another goroutine, and ends the connection.
-	isLost atomic.Bool
 }
 
 // lockWatch is the goroutine that keeps one lock.
@@ -69,9 +67,7 @@ func (c *client) startLockWatch(l *link, lock *session.AdvisoryLock) {
 		defer close(watch.ended)
 		for l != nil && ctx.Err() == nil {
 			if l.conn.Call(ctx, session.MethodWatchLock, lock, nil) == nil {
-				c.locks.isLost.Store(true)
-				_ = c.socket.SetReadDeadline(time.Now())
-				go c.cancelRequest()
+				c.terminate(sqlerr.Convert(advisory.NewLostError()))
 				return
 			} else if ctx.Err() == nil {
 				l = r.waitForAnyLink(ctx)
@@ -81,12 +77,4 @@ func (c *client) startLockWatch(l *link, lock *session.AdvisoryLock) {
 		defer cancel()
 		_ = r.callAnyNode(ctx, l, session.MethodUnlock, lock, &cluster.Empty{}) // the lock expires otherwise
 	}()
-}
-
-// checkLocks sets fatalErr if a lock is lost, and returns fatalErr.
-func (c *client) checkLocks() error {
-	if c.locks.isLost.Load() {
-		c.fatalErr = advisory.NewLostError()
-	}
-	return c.fatalErr
 }

@@ -21,16 +21,21 @@ import (
 // loginLookupTimeout bounds the search for a node that can describe a role.
 const loginLookupTimeout = 10 * time.Second
 
-// findLogin asks a node for every role but the bootstrap superuser, which can log in while no node is available.
-func (p *proxy) findLogin(user string) (*session.Login, error) {
-	if user == catalog.BootstrapRoleName {
-		return &session.Login{RoleId: catalog.BootstrapRoleOID, Verifier: p.Verifier, CanLogIn: true, CanConnect: true, IsSuperuser: true}, nil
+// findLogin asks a node unless the bootstrap superuser connects to the default database, which needs no node.
+func (p *proxy) findLogin(user, database string) (*session.Login, error) {
+	if user == catalog.BootstrapRoleName && database == catalog.DefaultDatabaseName {
+		return &session.Login{
+			RoleId: catalog.BootstrapRoleOID, DatabaseId: catalog.DatabaseOID, Verifier: p.Verifier, CanLogIn: true, CanConnect: true, IsSuperuser: true,
+		}, nil
 	}
 	ctx, cancel := context.WithTimeout(p.stopping, loginLookupTimeout)
 	defer cancel()
 	login := &session.Login{}
-	if p.router.callAnyNode(ctx, nil, session.MethodFindLogin, &session.LoginRequest{User: user}, login) != nil {
+	if p.router.callAnyNode(ctx, nil, session.MethodFindLogin, &session.LoginRequest{User: user, Database: database}, login) != nil {
 		return nil, sqlerr.New(sqlerr.CannotConnectNow, "no compute node was available within %v", loginLookupTimeout)
+	}
+	if user == catalog.BootstrapRoleName {
+		login.Verifier = p.Verifier
 	}
 	return login, nil
 }
@@ -47,7 +52,7 @@ func (p *proxy) newMockCredentials(user string) scram.StoredCredentials {
 
 // authenticate runs the whole exchange for an unknown user too, so that user names cannot be probed.
 func (c *client) authenticate(user, database string) (*session.Login, error) {
-	login, err := c.proxy.findLogin(user)
+	login, err := c.proxy.findLogin(user, database)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +67,7 @@ func (c *client) authenticate(user, database string) (*session.Login, error) {
 		return nil, sqlerr.New(sqlerr.InvalidPassword, `password authentication failed for user "%s"`, user)
 	case !login.CanLogIn:
 		return nil, sqlerr.New(sqlerr.InvalidAuthorizationSpecification, `role "%s" is not permitted to log in`, user)
-	case database != catalog.DefaultDatabaseName:
+	case login.DatabaseId == 0:
 		return nil, catalog.NewUndefinedDatabaseError(database)
 	case !login.CanConnect:
 		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied for database "%s"`, database).

@@ -167,6 +167,7 @@ func (s *portalSet) bufferOutput(p *portal, messages []byte) error {
 // startPortal runs a command, or queues a statement.
 func (c *client) startPortal(p *portal) error {
 	p.isStarted = true
+	c.publishStatement(p.statement.query.definition.Text)
 	switch q := p.statement.query; {
 	case q.isEmpty:
 		p.isStarted = false

@@ -7,6 +7,7 @@ import (
 	"crypto/subtle"
 	"errors"
 	"log/slog"
+	mathrand "math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -54,9 +55,11 @@ func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Counters = cmp.Or(config.Counters, &Counters{})
 	p := &proxy{Config: config, stopping: ctx, queries: newQueryCache(), clients: map[uint32]*client{}}
+	p.lastProcessID = mathrand.Uint32() // Different proxies should use different IDs.
 
 	routerCtx, stopRouter := context.WithCancel(context.WithoutCancel(ctx))
 	p.router = newRouter(routerCtx, config)
+	p.router.serveLink = p.serveSessionCommands
 	var background sync.WaitGroup
 	background.Go(p.router.run)
 	context.AfterFunc(ctx, func() { _ = config.Listener.Close() })

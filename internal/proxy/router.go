@@ -33,6 +33,8 @@ type router struct {
 	// store and counters are the source of the usage in heartbeats.
 	store    objstore.Store
 	counters *Counters
+	// serveLink runs for as long as each link.
+	serveLink func(context.Context, *link)
 
 	// nodes holds the live nodes in ascending order of ID. The slice is immutable.
 	nodes atomic.Pointer[[]*node]
@@ -119,6 +121,7 @@ func (r *router) maintainLink(ctx context.Context, n *node) {
 		l, err := openLink(ctx, r.pool, n.peer)
 		if r.setSuspected(n, err != nil && ctx.Err() == nil); err == nil {
 			l.sender = r.senders.GetSender(l.conn)
+			r.tasks.Go(func() { r.serveLink(ctx, l) })
 			n.link.Store(l)
 			r.notifyChanged()
 			stop := context.AfterFunc(ctx, l.close)

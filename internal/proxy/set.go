@@ -7,6 +7,7 @@ import (
 
 	"spate/internal/session/pgwire"
 	"spate/internal/session/settings"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -39,10 +40,12 @@ func (c *client) runSet(statement *ast.VariableSetStmt) (tag string, err error) 
 		value, _ := c.initialSettings.Get(name)
 		return tag, c.setParameter(name, value, statement.IsLocal)
 	case ast.VariableSetKind_VAR_RESET_ALL:
-		role, _ := c.settings.Session.Get("role")
-		target, err := c.initialSettings.With("role", role) // RESET ALL leaves the role alone
-		if err != nil {
-			return "", err
+		target := c.initialSettings
+		for _, kept := range []string{"role", catalog.TemporarySchemaSetting} {
+			value, _ := c.settings.Session.Get(kept)
+			if target, err = target.With(kept, value); err != nil {
+				return "", err
+			}
 		}
 		return "RESET", c.resetSettings(target)
 	default:

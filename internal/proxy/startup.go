@@ -48,7 +48,7 @@ func (c *client) logIn() error {
 	if err != nil {
 		return err
 	}
-	c.initialSettings = settings.New(user, database).WithLogin(login.RoleId, login.IsSuperuser)
+	c.initialSettings = settings.New(user, database).WithLogin(login.RoleId, login.IsSuperuser).WithDatabaseID(login.DatabaseId)
 	for _, source := range []map[string]string{login.Settings, parameters} {
 		if c.initialSettings, err = applyStartupParameters(c.initialSettings, source); err != nil {
 			return err

@@ -18,6 +18,7 @@ type progress struct {
 
 type statementProgress struct {
 	priority                    uint64
+	processID                   uint32
 	text                        string
 	settings                    *settings.Settings
 	startedAt, transactionStart int64
@@ -32,7 +33,7 @@ type requestOutcome struct {
 // publishProgress announces the step that is about to run.
 func (w *worker) publishProgress() {
 	current := statementProgress{
-		priority: w.txn.GetPriority(), text: w.statements[w.nextStep].definition.Text, settings: w.settings,
+		priority: w.txn.GetPriority(), text: w.statements[w.nextStep].definition.Text, settings: w.settings, processID: w.session.ProcessID,
 		startedAt: w.arrival.UnixMicro(), transactionStart: w.session.TransactionTime.UnixMicro(),
 	}
 	w.progress.mu.Lock()
@@ -51,7 +52,7 @@ func (p statementProgress) describe() *activity.Statement {
 	application, _ := p.settings.Get("application_name")
 	return &activity.Statement{
 		RoleId: p.settings.UserID, RoleName: activity.Redact(p.settings.User), Application: activity.Redact(application), Text: activity.Redact(p.text),
-		StartedAt: p.startedAt, TransactionStartedAt: p.transactionStart,
+		StartedAt: p.startedAt, TransactionStartedAt: p.transactionStart, ProcessId: p.processID,
 	}
 }
 

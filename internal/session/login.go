@@ -1,15 +1,24 @@
 package session
 
-import "context"
+import (
+	"context"
+
+	"spate/internal/cluster"
+)
 
 func (s *Server) findLogin(ctx context.Context, request *LoginRequest) (*Login, error) {
-	found, err := s.config.Engine.FindLogin(ctx, s.config.DB, request.User)
+	found, err := s.config.Engine.FindLogin(ctx, s.config.DB, request.User, request.Database)
 	if found == nil {
 		return &Login{}, err
 	}
 	login := &Login{RoleId: found.OID, CanLogIn: found.CanLogin, CanConnect: found.CanConnect, IsSuperuser: found.IsSuperuser, Settings: found.Settings}
+	login.DatabaseId = found.DatabaseOID
 	if !found.IsExpired {
 		login.Verifier = found.Verifier
 	}
 	return login, nil
+}
+
+func (s *Server) dropTemporarySchema(ctx context.Context, request *TemporarySchema) (*cluster.Empty, error) {
+	return &cluster.Empty{}, s.config.Engine.DropTemporarySchema(ctx, request.DatabaseId, request.Name)
 }

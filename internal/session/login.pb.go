@@ -24,6 +24,7 @@ const (
 type LoginRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Database      string                 `protobuf:"bytes,2,opt,name=database,proto3" json:"database,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,16 +66,25 @@ func (x *LoginRequest) GetUser() string {
 	return ""
 }
 
+func (x *LoginRequest) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
 // Login describes a role. It is empty if the role does not exist.
 type Login struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	RoleId uint32                 `protobuf:"varint,1,opt,name=role_id,json=roleId,proto3" json:"role_id,omitempty"`
 	// Empty unless the role has a valid password.
-	Verifier      string            `protobuf:"bytes,2,opt,name=verifier,proto3" json:"verifier,omitempty"`
-	CanLogIn      bool              `protobuf:"varint,3,opt,name=can_log_in,json=canLogIn,proto3" json:"can_log_in,omitempty"`
-	CanConnect    bool              `protobuf:"varint,4,opt,name=can_connect,json=canConnect,proto3" json:"can_connect,omitempty"`
-	IsSuperuser   bool              `protobuf:"varint,5,opt,name=is_superuser,json=isSuperuser,proto3" json:"is_superuser,omitempty"`
-	Settings      map[string]string `protobuf:"bytes,6,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Verifier    string            `protobuf:"bytes,2,opt,name=verifier,proto3" json:"verifier,omitempty"`
+	CanLogIn    bool              `protobuf:"varint,3,opt,name=can_log_in,json=canLogIn,proto3" json:"can_log_in,omitempty"`
+	CanConnect  bool              `protobuf:"varint,4,opt,name=can_connect,json=canConnect,proto3" json:"can_connect,omitempty"`
+	IsSuperuser bool              `protobuf:"varint,5,opt,name=is_superuser,json=isSuperuser,proto3" json:"is_superuser,omitempty"`
+	Settings    map[string]string `protobuf:"bytes,6,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// 0 if the database does not exist.
+	DatabaseId    uint32 `protobuf:"varint,7,opt,name=database_id,json=databaseId,proto3" json:"database_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,13 +161,73 @@ func (x *Login) GetSettings() map[string]string {
 	return nil
 }
 
+func (x *Login) GetDatabaseId() uint32 {
+	if x != nil {
+		return x.DatabaseId
+	}
+	return 0
+}
+
+type TemporarySchema struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DatabaseId    uint32                 `protobuf:"varint,1,opt,name=database_id,json=databaseId,proto3" json:"database_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TemporarySchema) Reset() {
+	*x = TemporarySchema{}
+	mi := &file_internal_session_login_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TemporarySchema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TemporarySchema) ProtoMessage() {}
+
+func (x *TemporarySchema) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_session_login_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TemporarySchema.ProtoReflect.Descriptor instead.
+func (*TemporarySchema) Descriptor() ([]byte, []int) {
+	return file_internal_session_login_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TemporarySchema) GetDatabaseId() uint32 {
+	if x != nil {
+		return x.DatabaseId
+	}
+	return 0
+}
+
+func (x *TemporarySchema) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 var File_internal_session_login_proto protoreflect.FileDescriptor
 
 const file_internal_session_login_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/session/login.proto\x12\rspate.session\"\"\n" +
+	"\x1cinternal/session/login.proto\x12\rspate.session\">\n" +
 	"\fLoginRequest\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\"\x9b\x02\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
+	"\bdatabase\x18\x02 \x01(\tR\bdatabase\"\xbc\x02\n" +
 	"\x05Login\x12\x17\n" +
 	"\arole_id\x18\x01 \x01(\rR\x06roleId\x12\x1a\n" +
 	"\bverifier\x18\x02 \x01(\tR\bverifier\x12\x1c\n" +
@@ -166,10 +236,16 @@ const file_internal_session_login_proto_rawDesc = "" +
 	"\vcan_connect\x18\x04 \x01(\bR\n" +
 	"canConnect\x12!\n" +
 	"\fis_superuser\x18\x05 \x01(\bR\visSuperuser\x12>\n" +
-	"\bsettings\x18\x06 \x03(\v2\".spate.session.Login.SettingsEntryR\bsettings\x1a;\n" +
+	"\bsettings\x18\x06 \x03(\v2\".spate.session.Login.SettingsEntryR\bsettings\x12\x1f\n" +
+	"\vdatabase_id\x18\a \x01(\rR\n" +
+	"databaseId\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x18Z\x16spate/internal/sessionb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"F\n" +
+	"\x0fTemporarySchema\x12\x1f\n" +
+	"\vdatabase_id\x18\x01 \x01(\rR\n" +
+	"databaseId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04nameB\x18Z\x16spate/internal/sessionb\x06proto3"
 
 var (
 	file_internal_session_login_proto_rawDescOnce sync.Once
@@ -183,14 +259,15 @@ func file_internal_session_login_proto_rawDescGZIP() []byte {
 	return file_internal_session_login_proto_rawDescData
 }
 
-var file_internal_session_login_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_session_login_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_session_login_proto_goTypes = []any{
-	(*LoginRequest)(nil), // 0: spate.session.LoginRequest
-	(*Login)(nil),        // 1: spate.session.Login
-	nil,                  // 2: spate.session.Login.SettingsEntry
+	(*LoginRequest)(nil),    // 0: spate.session.LoginRequest
+	(*Login)(nil),           // 1: spate.session.Login
+	(*TemporarySchema)(nil), // 2: spate.session.TemporarySchema
+	nil,                     // 3: spate.session.Login.SettingsEntry
 }
 var file_internal_session_login_proto_depIdxs = []int32{
-	2, // 0: spate.session.Login.settings:type_name -> spate.session.Login.SettingsEntry
+	3, // 0: spate.session.Login.settings:type_name -> spate.session.Login.SettingsEntry
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -209,7 +286,7 @@ func file_internal_session_login_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_session_login_proto_rawDesc), len(file_internal_session_login_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

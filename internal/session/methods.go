@@ -26,6 +26,8 @@ const (
 	MethodUnlock // AdvisoryLock, cluster.Empty
 	// MethodFindLogin describes a role, as of every schema change acknowledged so far.
 	MethodFindLogin // LoginRequest, Login
+	// MethodDropTemporarySchema drops the temporary objects of a session.
+	MethodDropTemporarySchema // TemporarySchema, cluster.Empty
 )
 
 // MethodUpdateRoutes, which a node calls, tells a proxy the outputs of a released intent.

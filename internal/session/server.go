@@ -77,6 +77,7 @@ func (s *Server) Register(handlers *rpc.Handlers) {
 	credit.RegisterReceiver(handlers, s.config.Scheduler, s.countHeldArrival)
 	rpc.HandleInline(handlers, MethodOpen, s.openLink)
 	rpc.Handle(handlers, MethodFindLogin, s.findLogin)
+	rpc.Handle(handlers, MethodDropTemporarySchema, s.dropTemporarySchema)
 	rpc.Handle(handlers, MethodFence, s.fenceLink)
 	handleOnLink(s, handlers, MethodPing, func(_ *link, call rpc.Request, _ *cluster.Empty) { call.Reply(s.getStatus()) })
 	handleOnLink(s, handlers, MethodRun, (*link).receiveRequest)

@@ -311,6 +311,8 @@ type Request struct {
 	Settings     string          `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	Sequences    *Sequences      `protobuf:"bytes,7,opt,name=sequences,proto3" json:"sequences,omitempty"`
 	Locks        []*AdvisoryLock `protobuf:"bytes,16,rep,name=locks,proto3" json:"locks,omitempty"`
+	// The result of pg_backend_pid.
+	ProcessId uint32 `protobuf:"fixed32,25,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// With is_first: the route by which the node was chosen, if any.
 	Route     []byte    `protobuf:"bytes,8,opt,name=route,proto3" json:"route,omitempty"`
 	Placement Placement `protobuf:"varint,9,opt,name=placement,proto3,enum=spate.session.Placement" json:"placement,omitempty"`
@@ -425,6 +427,13 @@ func (x *Request) GetLocks() []*AdvisoryLock {
 		return x.Locks
 	}
 	return nil
+}
+
+func (x *Request) GetProcessId() uint32 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
 }
 
 func (x *Request) GetRoute() []byte {
@@ -1408,7 +1417,7 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xaa\x06\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xc9\x06\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
@@ -1417,7 +1426,9 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\rsettings_slot\x18\x05 \x01(\rR\fsettingsSlot\x12\x1a\n" +
 	"\bsettings\x18\x06 \x01(\tR\bsettings\x126\n" +
 	"\tsequences\x18\a \x01(\v2\x18.spate.session.SequencesR\tsequences\x121\n" +
-	"\x05locks\x18\x10 \x03(\v2\x1b.spate.session.AdvisoryLockR\x05locks\x12\x14\n" +
+	"\x05locks\x18\x10 \x03(\v2\x1b.spate.session.AdvisoryLockR\x05locks\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x19 \x01(\aR\tprocessId\x12\x14\n" +
 	"\x05route\x18\b \x01(\fR\x05route\x126\n" +
 	"\tplacement\x18\t \x01(\x0e2\x18.spate.session.PlacementR\tplacement\x12(\n" +
 	"\x10needs_home_route\x18\n" +

@@ -66,6 +66,7 @@ func (m *Request) CloneVT() *Request {
 	r.SettingsSlot = m.SettingsSlot
 	r.Settings = m.Settings
 	r.Sequences = m.Sequences.CloneVT()
+	r.ProcessId = m.ProcessId
 	r.Placement = m.Placement
 	r.NeedsHomeRoute = m.NeedsHomeRoute
 	r.WaitedNanos = m.WaitedNanos
@@ -549,6 +550,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProcessId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ProcessId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xcd
 	}
 	if m.IsRetry {
 		i--
@@ -1691,6 +1700,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.IsRetry {
 		n += 3
 	}
+	if m.ProcessId != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2769,6 +2781,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRetry = bool(v != 0)
+		case 25:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessId", wireType)
+			}
+			m.ProcessId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProcessId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

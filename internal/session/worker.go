@@ -113,6 +113,7 @@ func (w *worker) begin(options kv.Options) (err error) {
 	w.savepoints = w.savepoints[:0]
 	w.session = sql.Session{
 		User: w.settings.User, UserOID: w.settings.UserID, Database: w.settings.Database, Settings: w, SendNotice: w.sendNotice,
+		DatabaseOID: w.settings.DatabaseID, ProcessID: w.request.ProcessId,
 		TransactionTime: w.arrival, StatementTime: w.arrival, Sequences: w.session.Sequences, Locks: w.session.Locks,
 	}
 	if w.txn, err = w.server.config.DB.Begin(w.ctx, options); err != nil {

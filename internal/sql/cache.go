@@ -15,6 +15,10 @@ import (
 type cacheKey struct {
 	text, parameterOIDs, searchPath, role string
 	user                                  types.OID
+	database                              types.OID
+	// processID is set only with temporarySchema.
+	processID       uint32
+	temporarySchema string
 	// isTemplate is set if text has placeholders for literals.
 	isTemplate bool
 }
@@ -22,11 +26,15 @@ type cacheKey struct {
 // newCacheKey returns a key that aliases its arguments.
 func newCacheKey(session *Session, text string, parameterOIDs []types.OID) cacheKey {
 	oidBytes := unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(parameterOIDs))), len(parameterOIDs)*int(unsafe.Sizeof(types.OID(0))))
-	return cacheKey{text, oidBytes, session.GetSearchPath(), session.GetRoleSetting(), session.UserOID, false}
+	temporarySchema, processID := session.GetTemporarySchema(), uint32(0)
+	if temporarySchema != "" {
+		processID = session.ProcessID
+	}
+	return cacheKey{text, oidBytes, session.GetSearchPath(), session.GetRoleSetting(), session.UserOID, session.DatabaseOID, processID, temporarySchema, false}
 }
 
 func (k cacheKey) clone() cacheKey {
-	return cacheKey{strings.Clone(k.text), strings.Clone(k.parameterOIDs), strings.Clone(k.searchPath), strings.Clone(k.role), k.user, k.isTemplate}
+	return cacheKey{strings.Clone(k.text), strings.Clone(k.parameterOIDs), strings.Clone(k.searchPath), strings.Clone(k.role), k.user, k.database, k.processID, strings.Clone(k.temporarySchema), k.isTemplate}
 }
 
 // statementCache holds prepared statements within a size limit. Its admission policy keeps frequent

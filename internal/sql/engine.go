@@ -111,7 +111,7 @@ func (r Result) AppendTag(buffer []byte) []byte {
 	switch r.Command {
 	case "INSERT":
 		return strconv.AppendInt(append(buffer, " 0 "...), r.RowCount, 10)
-	case "SELECT", "UPDATE", "DELETE", "COPY":
+	case "SELECT", "UPDATE", "DELETE", "MERGE", "COPY":
 		return strconv.AppendInt(append(buffer, ' '), r.RowCount, 10)
 	}
 	return buffer

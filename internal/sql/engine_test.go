@@ -152,7 +152,6 @@ func TestUnsupportedConstructsAreRefused(t *testing.T) {
 		"SELECT B'1'",
 		"SELECT b IS JSON FROM t",
 		"WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n FROM r) CYCLE n SET c USING p TABLE r",
-		"MERGE INTO t USING t s ON true WHEN MATCHED THEN DELETE",
 		"UPDATE v SET a = 1",
 		"DELETE FROM t WHERE CURRENT OF c",
 		"DELETE FROM t RETURNING WITH (OLD AS o) o.a",

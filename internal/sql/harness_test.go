@@ -73,7 +73,7 @@ func newClient(t testing.TB, options sql.Options, schema ...string) *client {
 
 func (c *client) newSession() *client {
 	return &client{c.ctx, c.db, c.engine, sql.Session{
-		User: "postgres", Database: "test", Settings: pgtest.Settings{"search_path": "public"}, TransactionTime: time.Now(),
+		User: "postgres", Database: "spate", Settings: pgtest.Settings{"search_path": "public"}, TransactionTime: time.Now(),
 	}}
 }
 

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -15,10 +16,12 @@ type Login struct {
 	// IsExpired is set if the password is no longer valid.
 	IsExpired  bool
 	CanConnect bool
+	// DatabaseOID is 0 if the database does not exist.
+	DatabaseOID types.OID
 }
 
 // FindLogin returns the login of the role called name, or nil, as of every schema change acknowledged so far.
-func (e *Engine) FindLogin(ctx context.Context, db kv.DB, name string) (*Login, error) {
+func (e *Engine) FindLogin(ctx context.Context, db kv.DB, name, databaseName string) (*Login, error) {
 	txn, err := db.Begin(ctx, kv.Options{})
 	if err != nil {
 		return nil, err
@@ -35,8 +38,16 @@ func (e *Engine) FindLogin(ctx context.Context, db kv.DB, name string) (*Login, 
 	if role == nil {
 		return nil, nil
 	}
-	return &Login{
-		Role: role, IsExpired: role.ValidUntil != nil && *role.ValidUntil < types.NewTimestamp(time.Now()).Int(),
-		CanConnect: version.GetAccess(role.OID).HasAny(version.GetObject(catalog.DatabaseOID), catalog.Connect),
-	}, nil
+	login := &Login{Role: role, IsExpired: role.ValidUntil != nil && *role.ValidUntil < types.NewTimestamp(time.Now()).Int()}
+	// A proxy of catalog version 1 sends no name.
+	if database := version.FindDatabase(cmp.Or(databaseName, catalog.DefaultDatabaseName)); database != nil {
+		login.DatabaseOID, login.CanConnect = database.OID, version.GetAccess(role.OID).HasAny(database, catalog.Connect)
+	}
+	return login, nil
+}
+
+// DropTemporarySchema drops the temporary schema called name with its objects, if it exists.
+func (e *Engine) DropTemporarySchema(ctx context.Context, database types.OID, name string) (err error) {
+	defer recoverPanic(&err)
+	return e.queries.DropTemporarySchema(ctx, database, name)
 }

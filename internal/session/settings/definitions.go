@@ -2,6 +2,9 @@ package settings
 
 import (
 	"cmp"
+
+	"spate/internal/sql/catalog"
+
 	_ "embed"
 	"maps"
 	"math"
@@ -47,6 +50,7 @@ var definitions = map[string]definition{
 	"search_path":                         {`"$user", public`, acceptAny},
 	"statement_timeout":                   {"0", normalizeDuration},
 	"timezone":                            {"UTC", normalizeTimeZone},
+	catalog.TemporarySchemaSetting:        {"", acceptAny}, // a node checks that the schema is that of the session
 	TransactionDeferrable:                 {"off", normalizeBool},
 	TransactionIsolation:                  {"serializable", normalizeIsolation},
 	TransactionReadOnly:                   {"off", normalizeBool},
@@ -153,6 +157,7 @@ var definitions = map[string]definition{
 	"server_version":            {"18.0", nil},
 	"server_version_num":        {"180000", nil},
 	databaseName:                {"", nil},
+	databaseIDName:              {"", nil},
 	userIDName:                  {"", nil},
 	userName:                    {"", nil},
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 	"unique"
 
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -25,16 +26,18 @@ const (
 )
 
 const (
-	userName     = "session_authorization"
-	databaseName = "spate.database"
-	userIDName   = "spate.user_id"
+	userName       = "session_authorization"
+	databaseName   = "spate.database"
+	databaseIDName = "spate.database_id"
+	userIDName     = "spate.user_id"
 )
 
 // Settings is an immutable set of parameter values. Names are in lower case.
 type Settings struct {
 	User, Database string
 	// UserID is the OID of the role that has logged in.
-	UserID types.OID
+	UserID     types.OID
+	DatabaseID types.OID
 	// A timeout of 0 is disabled.
 	StatementTimeout, LockTimeout, IdleInTransactionTimeout, IdleSessionTimeout time.Duration
 	// SlowThreshold is negative if no statement counts as slow.
@@ -46,8 +49,8 @@ type Settings struct {
 
 	values map[string]string
 	// The engine reads these for every statement.
-	searchPath, timeZone, role string
-	minNoticeLevel             int
+	searchPath, timeZone, role, temporarySchema string
+	minNoticeLevel                              int
 }
 
 var hashSeed = maphash.MakeSeed()
@@ -63,6 +66,13 @@ func (s *Settings) WithLogin(id types.OID, isSuperuser bool) *Settings {
 	if values[userIDName] = strconv.FormatUint(uint64(id), 10); !isSuperuser {
 		values["is_superuser"] = "off"
 	}
+	return newSettings(values)
+}
+
+// WithDatabaseID returns s for the database with id, which is called s.Database.
+func (s *Settings) WithDatabaseID(id types.OID) *Settings {
+	values := maps.Clone(s.values)
+	values[databaseIDName] = strconv.FormatUint(uint64(id), 10)
 	return newSettings(values)
 }
 
@@ -91,7 +101,9 @@ func newSettings(values map[string]string) *Settings {
 	s.IsReadOnly, s.IsDeferrable = getValue(TransactionReadOnly) == "on", getValue(TransactionDeferrable) == "on"
 	s.searchPath, s.timeZone, s.role = getValue("search_path"), getValue("timezone"), getValue("role")
 	userID, _ := strconv.ParseUint(values[userIDName], 10, 32)
-	s.UserID = types.OID(userID)
+	databaseID, _ := strconv.ParseUint(values[databaseIDName], 10, 32)
+	s.UserID, s.DatabaseID = types.OID(userID), types.OID(databaseID)
+	s.temporarySchema = values[catalog.TemporarySchemaSetting]
 	s.minNoticeLevel = slices.Index(messageLevels, getValue("client_min_messages"))
 	return s
 }
@@ -101,6 +113,8 @@ func (s *Settings) Get(name string) (value string, found bool) {
 	switch name {
 	case "search_path":
 		return s.searchPath, true
+	case catalog.TemporarySchemaSetting:
+		return s.temporarySchema, true
 	case "role":
 		return s.role, true
 	case "timezone":

@@ -15,17 +15,21 @@ import (
 type Catalog struct {
 	source      *kv.Catalog
 	allocations Allocations
-	objects     map[types.OID]Object
-	sorted      []Object
-	schemas     map[string]*Schema
-	roles       map[string]*Role
-	extensions  map[string]Object
-	relations   map[qualifiedName]Object
-	functions   map[qualifiedName][]*Function
-	typeOwners  map[qualifiedName]Object
-	types       map[types.OID]*types.Type
-	references  map[types.OID][]*ForeignKey
-	derived     sync.Map
+	// cluster is set if the objects of other databases than database are omitted.
+	cluster    *Catalog
+	database   types.OID
+	databases  map[string]*Database
+	objects    map[types.OID]Object
+	sorted     []Object
+	schemas    map[string]*Schema
+	roles      map[string]*Role
+	extensions map[string]Object
+	relations  map[qualifiedName]Object
+	functions  map[qualifiedName][]*Function
+	typeOwners map[qualifiedName]Object
+	types      map[types.OID]*types.Type
+	references map[types.OID][]*ForeignKey
+	derived    sync.Map
 }
 
 type qualifiedName struct {
@@ -35,7 +39,7 @@ type qualifiedName struct {
 
 func newCatalog(source *kv.Catalog) *Catalog {
 	c := &Catalog{
-		source: source,
+		source: source, database: DatabaseOID, databases: map[string]*Database{},
 		allocations: Allocations{
 			NextOID: FirstUserOID, NextIndexID: keys.FirstUserID, NextGroupID: keys.FirstUserID,
 			Groups: map[string]keys.GroupID{},
@@ -67,12 +71,16 @@ func (c *Catalog) addObject(object Object) {
 	}
 	switch object := object.(type) {
 	case *Schema:
-		c.schemas[header.Name] = object
+		if c.cluster != nil || c.IsSelected(object.Database) {
+			c.schemas[header.Name] = object
+		}
+	case *Database:
+		c.databases[header.Name] = object
 	case *Role:
 		c.roles[header.Name] = object
 	case *Extension:
 		c.extensions[header.Name] = object
-	case *Function, *Enum, *Domain, *Database:
+	case *Function, *Enum, *Domain:
 	case *Table:
 		c.relations[name] = object
 		for _, index := range object.ListDeclaredIndexes() {

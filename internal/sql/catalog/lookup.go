@@ -54,6 +54,9 @@ func (c *Catalog) FindSchema(name string) *Schema { return c.schemas[name] }
 
 // ResolveSchema returns the schema called name, or if name is empty the first one of path that exists.
 func (c *Catalog) ResolveSchema(path SearchPath, name string) (*Schema, error) {
+	if name == "" {
+		path = path.WithoutTemporarySchema()
+	}
 	if schemas := c.listSchemas(path, name); len(schemas) > 0 {
 		return schemas[0], nil
 	}
@@ -64,7 +67,9 @@ func (c *Catalog) ResolveSchema(path SearchPath, name string) (*Schema, error) {
 }
 
 func (c *Catalog) listSchemas(path SearchPath, explicit string) []*Schema {
-	if explicit != "" {
+	if own := c.FindTemporarySchema(path); own != nil && explicit == TemporarySchemaAlias {
+		return []*Schema{own}
+	} else if explicit != "" {
 		path = SearchPath{explicit}
 	}
 	var schemas []*Schema
@@ -113,6 +118,9 @@ func (c *Catalog) ResolveTable(path SearchPath, schema, name string) (*Table, er
 // FindFunctions returns the user-defined overloads of name, without those that one with the same input
 // types earlier in path hides. schema may be empty.
 func (c *Catalog) FindFunctions(path SearchPath, schemaName, name string) []*Function {
+	if schemaName == "" {
+		path = path.WithoutTemporarySchema()
+	}
 	var functions []*Function
 	for _, schema := range c.listSchemas(path, schemaName) {
 		for _, function := range c.functions[qualifiedName{schema.OID, name}] {

@@ -49,7 +49,13 @@ type Object interface {
 }
 
 // Schema is a namespace.
-type Schema struct{ Header }
+type Schema struct {
+	Header
+	// Database is the OID of the containing database. 0 stands for DatabaseOID.
+	Database types.OID `json:",omitempty"`
+	// Session is set for a temporary schema.
+	Session *SchemaSession `json:",omitempty"`
+}
 
 // GetKind implements Object.
 func (*Schema) GetKind() string { return "schema" }

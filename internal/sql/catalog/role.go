@@ -44,12 +44,14 @@ type Membership struct {
 // DefaultPrivileges holds the grants of the objects of Kind that a role creates. Those for a schema are added to
 // those for Schema 0, which replace the built-in ones.
 type DefaultPrivileges struct {
-	Schema types.OID
-	Kind   string
-	Grants Grants
+	// Database is 0 for DatabaseOID.
+	Database types.OID `json:",omitempty"`
+	Schema   types.OID
+	Kind     string
+	Grants   Grants
 }
 
-// Database holds the privileges on the cluster's only database.
+// Database contains schemas. Roles belong to the cluster.
 type Database struct{ Header }
 
 // GetKind implements Object.
@@ -60,11 +62,11 @@ func newPredefined(oid types.OID) Object {
 	publicUsage := Grants{{BootstrapRoleOID, Usage | Create}, {PublicRoleOID, Usage}}
 	switch oid {
 	case SystemSchemaOID:
-		return &Schema{Header{OID: oid, Name: "pg_catalog", Comment: "system catalog schema", Grants: publicUsage}}
+		return &Schema{Header: Header{OID: oid, Name: "pg_catalog", Comment: "system catalog schema", Grants: publicUsage}}
 	case InformationSchemaOID:
-		return &Schema{Header{OID: oid, Name: "information_schema", Grants: publicUsage}}
+		return &Schema{Header: Header{OID: oid, Name: "information_schema", Grants: publicUsage}}
 	case PublicSchemaOID:
-		return &Schema{Header{OID: oid, Name: "public", Comment: "standard public schema", Grants: publicUsage}}
+		return NewPublicSchema(oid, BootstrapRoleOID)
 	case DatabaseOID:
 		return &Database{Header{OID: oid, Name: DefaultDatabaseName}}
 	case BootstrapRoleOID:

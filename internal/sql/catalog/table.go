@@ -33,7 +33,8 @@ type Table struct {
 	// Options holds the storage parameters as name=value.
 	Options []string `json:",omitempty"`
 	// DisabledForeignKeys is set by DISABLE TRIGGER ALL: changes of the table cause no checks or actions of these.
-	DisabledForeignKeys []types.OID `json:",omitempty"`
+	DisabledForeignKeys []types.OID  `json:",omitempty"`
+	OnCommit            CommitAction `json:",omitempty"`
 	// IsUnlogged records the declaration. Every table is durable.
 	IsUnlogged bool `json:",omitempty"`
 	// RowType is the composite type of the visible columns. Its OID is OID+1, and that of its array type OID+2.

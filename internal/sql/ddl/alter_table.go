@@ -96,7 +96,9 @@ var wordStart = regexp.MustCompile(`[A-Z]`)
 
 // formatCommand names a command after its node type, as in ENABLE ROW SECURITY.
 func formatCommand(command *ast.AlterTableCmd) string {
-	return strings.ToUpper(strings.TrimSpace(wordStart.ReplaceAllString(strings.TrimPrefix(command.Subtype.String(), "AT_"), " $0")))
+	name := strings.NewReplacer("AT_", "", "Trig", "Trigger", "RowSecurity", "RowLevelSecurity", "TableSpace", "Tablespace", "RelOptions", "Options",
+		"AddInherit", "Inherit", "DropInherit", "NoInherit", "ColumnDefault", "SetDefault").Replace(command.Subtype.String())
+	return strings.ToUpper(strings.TrimSpace(wordStart.ReplaceAllString(name, " $0")))
 }
 
 func (e *editor) runCommand(command *ast.AlterTableCmd) error {

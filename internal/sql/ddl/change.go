@@ -27,6 +27,8 @@ type change struct {
 	schema      *catalog.Catalog
 	allocations *catalog.Allocations
 	result      Result
+	// isSilent suppresses notices.
+	isSilent bool
 }
 
 func runChange(host Host, needsLock bool, run func(c *change) error) (err error) {
@@ -183,6 +185,9 @@ func (c *change) skipMissing(isOptional bool, err error) error {
 }
 
 func (c *change) sendNotice(format string, arguments ...any) {
+	if c.isSilent {
+		return
+	}
 	notice := sqlerr.New(sqlerr.SuccessfulCompletion, format, arguments...)
 	notice.Severity = "NOTICE"
 	c.host.SendNotice(notice)
@@ -194,13 +199,13 @@ func (c *change) sendWarning(code sqlerr.Code, format string, arguments ...any) 
 
 // resolveCreationSchema returns the schema in which to create an object. name may be empty.
 func (c *change) resolveCreationSchema(name string) (*catalog.Schema, error) {
-	if name == "pg_temp" {
-		return nil, sqlerr.NewUnsupported("a temporary object")
+	if name == catalog.TemporarySchemaAlias {
+		return c.requireTemporarySchema()
 	}
 	schema, err := c.schema.ResolveSchema(c.path, name)
 	if err != nil {
 		return nil, err
-	} else if isSystemSchema(schema.OID) {
+	} else if isSystemSchema(schema.OID) || schema.Session != nil && !slices.Contains(c.path, schema.Name) {
 		return nil, newDenial("permission denied for schema %s", schema.Name)
 	}
 	return schema, c.access.Check(schema, catalog.Create)
@@ -213,7 +218,10 @@ func isSystemSchema(oid types.OID) bool {
 // newRelationHeader reserves the name of a table, view or sequence, with OIDs for its row types.
 func (c *change) newRelationHeader(relation *ast.RangeVar) (catalog.Header, error) {
 	if relation.Relpersistence == "t" {
-		return catalog.Header{}, sqlerr.NewUnsupported("a temporary relation")
+		relation.Schemaname = cmp.Or(relation.Schemaname, catalog.TemporarySchemaAlias)
+		if !strings.HasPrefix(relation.Schemaname, catalog.TemporarySchemaAlias) {
+			return catalog.Header{}, sqlerr.New(sqlerr.InvalidTableDefinition, "cannot create temporary relation in non-temporary schema")
+		}
 	}
 	schema, err := c.resolveCreationSchema(relation.Schemaname)
 	if err != nil {
@@ -263,9 +271,11 @@ func chooseName(table string, columns []string, label string, isTaken func(name 
 	}
 }
 
-// getKeyword returns the SQL name of a kind of object, such as MATERIALIZED VIEW.
-func getKeyword(kind ast.ObjectType) string {
-	return strings.NewReplacer("OBJECT_", "", "MATVIEW", "MATERIALIZED VIEW", "_", " ").Replace(kind.String())
+// GetKeyword returns the SQL name of a kind of object, such as MATERIALIZED VIEW.
+func GetKeyword(kind ast.ObjectType) string {
+	return strings.NewReplacer("OBJECT_TS", "TEXT SEARCH ", "OBJECT_", "",
+		"MATVIEW", "MATERIALIZED VIEW", "FDW", "FOREIGN DATA WRAPPER", "STATISTIC_EXT", "STATISTICS", "OPCLASS", "OPERATOR CLASS",
+		"OPFAMILY", "OPERATOR FAMILY", "LARGEOBJECT", "LARGE OBJECT", "DOMCONSTRAINT", "DOMAIN CONSTRAINT", "_", " ").Replace(kind.String())
 }
 
 // getOptionText returns the argument of an option as text; an option without one is "true".

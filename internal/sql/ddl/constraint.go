@@ -189,6 +189,11 @@ func (e *editor) addForeignKey(constraint declaredConstraint) (err error) {
 	if err != nil {
 		return err
 	}
+	if e.schema.IsTemporary(parent.Schema) != e.schema.IsTemporary(e.table.Schema) {
+		return sqlerr.New(sqlerr.InvalidTableDefinition, "a foreign key cannot connect a temporary and a permanent table")
+	} else if parent.OnCommit == catalog.DeleteRowsOnCommit && e.table.OnCommit != parent.OnCommit {
+		return sqlerr.NewUnsupported("a foreign key between tables with different ON COMMIT actions")
+	}
 	if foreignKey.Columns, err = resolveReferenceColumns(e.table, names); err != nil {
 		return err
 	}

@@ -36,12 +36,13 @@ func (c *change) newTable(relation *ast.RangeVar, options []*ast.Node, onCommit 
 	switch {
 	case err != nil:
 		return nil, err
-	case onCommit > ast.OnCommitAction_ONCOMMIT_NOOP:
+	case onCommit > ast.OnCommitAction_ONCOMMIT_NOOP && !c.schema.IsTemporary(header.Schema):
 		return nil, sqlerr.New(sqlerr.InvalidTableDefinition, "ON COMMIT can only be used on temporary tables")
 	case accessMethod != "" && accessMethod != "heap":
 		return nil, sqlerr.NewUnsupported(`table access method "%s"`, accessMethod)
 	}
 	e := &editor{change: c, table: &catalog.Table{Header: header, NextColumnID: 1, IsUnlogged: relation.Relpersistence == "u"}, isNew: true}
+	e.table.OnCommit = commitActions[onCommit]
 	e.useRowID()
 	return e, e.setOptions(options)
 }
@@ -135,7 +136,7 @@ func (c *change) selectInto(query *ast.Node) error {
 func (c *change) createTableAs(statement *ast.CreateTableAsStmt) error {
 	into := statement.Into
 	if statement.Objtype != ast.ObjectType_OBJECT_TABLE {
-		return sqlerr.NewUnsupported("CREATE %s", getKeyword(statement.Objtype))
+		return sqlerr.NewUnsupported("CREATE %s", GetKeyword(statement.Objtype))
 	}
 	fields, err := c.describeQuery(statement.Query, c.path, into.ColNames)
 	if err != nil {

@@ -21,6 +21,13 @@ type Host interface {
 	GetProgress() *Progress
 	// CheckTableUnused fails if a statement that has called this one depends on the layout of target.
 	CheckTableUnused(target *catalog.Table, command string) error
+	// GetProcessID returns that of the session, and ListProcessIDs those of all sessions whose proxies answer.
+	GetProcessID() uint32
+	ListProcessIDs() (processIDs []uint32, isComplete bool)
+	// SetTemporarySchema adds the schema called name to the session's search path, or removes it if name is empty.
+	SetTemporarySchema(name string) error
+	// VacateDatabase waits briefly until no session uses database. If isForced, it ends those sessions.
+	VacateDatabase(database *catalog.Database, isForced bool) error
 	// GetSessionRole returns the role that has logged in.
 	GetSessionRole() types.OID
 	// SaveSettings returns a function that undoes the later calls of SetSetting.
@@ -61,7 +68,8 @@ func IsSchemaStatement(statement *ast.Node) bool { return findHandler(statement)
 
 // IsStandalone reports whether statement cannot run in a transaction block.
 func IsStandalone(statement *ast.Node) bool {
-	return statement.GetIndexStmt().GetConcurrent() || statement.GetDropStmt().GetConcurrent() || statement.GetVacuumStmt().GetIsVacuumcmd()
+	return statement.GetIndexStmt().GetConcurrent() || statement.GetDropStmt().GetConcurrent() || statement.GetVacuumStmt().GetIsVacuumcmd() ||
+		statement.GetCreatedbStmt() != nil || statement.GetDropdbStmt() != nil
 }
 
 // Execute runs statement in the transaction of host. It does not modify statement.
@@ -119,7 +127,7 @@ func findHandler(statement *ast.Node) *handler {
 		}
 		return newHandler("CREATE FUNCTION", node.CreateFunctionStmt, (*change).createFunction)
 	case *ast.Node_AlterFunctionStmt:
-		return newHandler("ALTER "+getKeyword(node.AlterFunctionStmt.Objtype), node.AlterFunctionStmt, (*change).alterFunction)
+		return newHandler("ALTER "+GetKeyword(node.AlterFunctionStmt.Objtype), node.AlterFunctionStmt, (*change).alterFunction)
 	case *ast.Node_CreateTrigStmt:
 		return newHandler("CREATE TRIGGER", node.CreateTrigStmt, (*change).createTrigger)
 	case *ast.Node_ViewStmt:
@@ -130,20 +138,24 @@ func findHandler(statement *ast.Node) *handler {
 		return newHandler("CREATE DOMAIN", node.CreateDomainStmt, (*change).createDomain)
 	case *ast.Node_AlterDomainStmt:
 		return newHandler("ALTER DOMAIN", node.AlterDomainStmt, (*change).alterDomain)
+	case *ast.Node_DiscardStmt:
+		if node.DiscardStmt.Target == ast.DiscardMode_DISCARD_TEMP {
+			return newHandler("DISCARD TEMP", node.DiscardStmt, (*change).discardTemporary).withoutLock()
+		}
 	case *ast.Node_LockStmt:
 		return newHandler("LOCK TABLE", node.LockStmt, (*change).lockTables).withoutLock()
 	case *ast.Node_AlterEnumStmt:
 		return newHandler("ALTER TYPE", node.AlterEnumStmt, (*change).alterEnum)
 	case *ast.Node_AlterTableStmt:
-		return newHandler("ALTER "+getKeyword(node.AlterTableStmt.Objtype), node.AlterTableStmt, (*change).alterTable)
+		return newHandler("ALTER "+GetKeyword(node.AlterTableStmt.Objtype), node.AlterTableStmt, (*change).alterTable)
 	case *ast.Node_RenameStmt:
-		return newHandler("ALTER "+getKeyword(getRenamedKind(node.RenameStmt)), node.RenameStmt, (*change).rename)
+		return newHandler("ALTER "+GetKeyword(getRenamedKind(node.RenameStmt)), node.RenameStmt, (*change).rename)
 	case *ast.Node_AlterObjectSchemaStmt:
-		return newHandler("ALTER "+getKeyword(node.AlterObjectSchemaStmt.ObjectType), node.AlterObjectSchemaStmt, (*change).setSchema)
+		return newHandler("ALTER "+GetKeyword(node.AlterObjectSchemaStmt.ObjectType), node.AlterObjectSchemaStmt, (*change).setSchema)
 	case *ast.Node_AlterOwnerStmt:
-		return newHandler("ALTER "+getKeyword(node.AlterOwnerStmt.ObjectType), node.AlterOwnerStmt, (*change).alterOwner)
+		return newHandler("ALTER "+GetKeyword(node.AlterOwnerStmt.ObjectType), node.AlterOwnerStmt, (*change).alterOwner)
 	case *ast.Node_DropStmt:
-		return newHandler("DROP "+getKeyword(node.DropStmt.RemoveType), node.DropStmt, (*change).drop)
+		return newHandler("DROP "+GetKeyword(node.DropStmt.RemoveType), node.DropStmt, (*change).drop)
 	case *ast.Node_TruncateStmt:
 		return newHandler("TRUNCATE TABLE", node.TruncateStmt, (*change).truncate)
 	case *ast.Node_CommentStmt:
@@ -158,12 +170,16 @@ func findHandler(statement *ast.Node) *handler {
 		}
 		return newHandler("ANALYZE", node.VacuumStmt, (*change).vacuum).withoutLock()
 	}
-	return findRoleHandler(statement)
+	return findClusterHandler(statement)
 }
 
-func findRoleHandler(statement *ast.Node) *handler {
+func findClusterHandler(statement *ast.Node) *handler {
 	verbs := map[bool]string{true: "GRANT", false: "REVOKE"}
 	switch node := statement.GetNode().(type) {
+	case *ast.Node_CreatedbStmt:
+		return newHandler("CREATE DATABASE", node.CreatedbStmt, (*change).createDatabase)
+	case *ast.Node_DropdbStmt:
+		return newHandler("DROP DATABASE", node.DropdbStmt, (*change).dropDatabase)
 	case *ast.Node_CreateRoleStmt:
 		return newHandler("CREATE ROLE", node.CreateRoleStmt, (*change).createRole)
 	case *ast.Node_AlterRoleStmt:

@@ -68,7 +68,7 @@ func TestPartitionGroups(t *testing.T) {
 func TestUnsupportedConstructs(t *testing.T) {
 	session := openSession(kvtest.New())
 	session.mustRun(t, "CREATE TABLE t (a int PRIMARY KEY, b text CHECK (b > '1'))", "CREATE VIEW sizes AS SELECT abs(a) FROM t")
-	for statement := range strings.Lines(`CREATE TEMP TABLE u (a int)
+	for statement := range strings.Lines(`CREATE DATABASE u TEMPLATE spate
 		CREATE TABLE u (a int) PARTITION BY RANGE (a)
 		CREATE TABLE u () INHERITS (t)
 		CREATE TABLE u (a int UNIQUE DEFERRABLE)
@@ -92,7 +92,7 @@ func TestUnsupportedConstructs(t *testing.T) {
 		LOCK TABLE t
 		COPY t FROM '/etc/hostname'
 		COPY t FROM STDIN WHERE a > 0
-		SELECT * FROM pg_stat_activity`) {
+		SELECT * FROM pg_stat_replication`) {
 		assert.Equal(t, "error 0A000", session.run(statement, "")[0], statement)
 	}
 }

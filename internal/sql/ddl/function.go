@@ -171,7 +171,7 @@ func (c *change) setFunctionSetting(function *catalog.Function, setting *ast.Var
 	case setting.Name != "search_path":
 		return sqlerr.NewUnsupported("a function with SET %s", setting.Name)
 	case setting.Kind == ast.VariableSetKind_VAR_SET_CURRENT:
-		function.SearchPath = slices.Concat([]string{"pg_catalog"}, c.path)
+		function.SearchPath = slices.Concat([]string{"pg_catalog"}, c.path.WithoutTemporarySchema())
 	case setting.Kind == ast.VariableSetKind_VAR_SET_VALUE:
 		function.SearchPath = nil
 		for _, argument := range setting.Args {
@@ -187,7 +187,7 @@ func (c *change) setFunctionSetting(function *catalog.Function, setting *ast.Var
 func (c *change) setInlineBody(function *catalog.Function, body *ast.Node) error {
 	function.Language = "sql"
 	if function.SearchPath == nil {
-		function.SearchPath = slices.Concat([]string{"pg_catalog"}, c.path)
+		function.SearchPath = slices.Concat([]string{"pg_catalog"}, c.path.WithoutTemporarySchema())
 	}
 	statements := []*ast.Node{body}
 	if blocks := body.GetList().GetItems(); len(blocks) > 0 {

@@ -33,7 +33,7 @@ func (c *change) resolvePrivilegeChange(statement *ast.GrantStmt) (*privilegeCha
 	p := &privilegeChange{isGrant: statement.IsGrant, kind: privilegeKinds[statement.Objtype]}
 	switch {
 	case p.kind == "":
-		return nil, sqlerr.NewUnsupported("a privilege on object type %s", getKeyword(statement.Objtype))
+		return nil, sqlerr.NewUnsupported("a privilege on object type %s", GetKeyword(statement.Objtype))
 	case statement.GrantOption || statement.Grantor != nil:
 		return nil, sqlerr.NewUnsupported("GRANT OPTION or GRANTED BY").WithHint("Make the role a member of the object's owner.")
 	}
@@ -113,11 +113,6 @@ func (c *change) resolveGrantTargets(statement *ast.GrantStmt, name *ast.Node) (
 	switch kind := statement.Objtype; {
 	case statement.Targtype == ast.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA:
 		return c.listSchemaMembers(name.GetString_().GetSval(), kind)
-	case kind == ast.ObjectType_OBJECT_DATABASE:
-		object = c.schema.GetObject(catalog.DatabaseOID)
-		if database := name.GetString_().GetSval(); database != object.GetHeader().Name {
-			err = catalog.NewUndefinedDatabaseError(database)
-		}
 	case name.GetRangeVar() == nil:
 		object, err = c.resolveObject(kind, name)
 	default:
@@ -134,7 +129,7 @@ func (c *change) listSchemaMembers(name string, kind ast.ObjectType) ([]catalog.
 		return nil, err
 	}
 	return slices.DeleteFunc(catalog.List[catalog.Object](c.schema), func(object catalog.Object) bool {
-		isOtherRoutine := privilegeKinds[kind] == "function" && kind != ast.ObjectType_OBJECT_ROUTINE && object.GetKind() != strings.ToLower(getKeyword(kind))
+		isOtherRoutine := privilegeKinds[kind] == "function" && kind != ast.ObjectType_OBJECT_ROUTINE && object.GetKind() != strings.ToLower(GetKeyword(kind))
 		return object.GetHeader().Schema != schema.OID || catalog.GetPrivilegeKind(object) != privilegeKinds[kind] || isOtherRoutine
 	}), c.access.Check(schema, catalog.Usage)
 }
@@ -182,11 +177,11 @@ func (c *change) alterDefaultPrivileges(statement *ast.AlterDefaultPrivilegesStm
 		}
 		return update(c, creator.OID, func(creator *catalog.Role) error {
 			for _, schema := range schemas {
-				grants, err := p.apply(getDefaultGrants(creator, schema, p.kind), p.kind)
+				grants, err := p.apply(c.getDefaultGrants(creator, schema, p.kind), p.kind)
 				if err != nil {
 					return err
 				}
-				setDefaultGrants(creator, catalog.DefaultPrivileges{Schema: schema, Kind: p.kind, Grants: grants})
+				c.setDefaultGrants(creator, catalog.DefaultPrivileges{Database: c.schema.GetDatabase().OID, Schema: schema, Kind: p.kind, Grants: grants})
 			}
 			return nil
 		})
@@ -197,9 +192,9 @@ func (c *change) alterDefaultPrivileges(statement *ast.AlterDefaultPrivilegesStm
 	return c.forEachRole(options["roles"].Arg.GetList().GetItems(), alter)
 }
 
-func getDefaultGrants(creator *catalog.Role, schema types.OID, kind string) catalog.Grants {
+func (c *change) getDefaultGrants(creator *catalog.Role, schema types.OID, kind string) catalog.Grants {
 	for _, defaults := range creator.DefaultPrivileges {
-		if defaults.Schema == schema && defaults.Kind == kind {
+		if c.schema.IsSelected(defaults.Database) && defaults.Schema == schema && defaults.Kind == kind {
 			return defaults.Grants
 		}
 	}
@@ -210,11 +205,11 @@ func getDefaultGrants(creator *catalog.Role, schema types.OID, kind string) cata
 }
 
 // setDefaultGrants stores no entry that equals the initial state.
-func setDefaultGrants(creator *catalog.Role, changed catalog.DefaultPrivileges) {
+func (c *change) setDefaultGrants(creator *catalog.Role, changed catalog.DefaultPrivileges) {
 	creator.DefaultPrivileges = slices.DeleteFunc(creator.DefaultPrivileges, func(other catalog.DefaultPrivileges) bool {
-		return other.Schema == changed.Schema && other.Kind == changed.Kind
+		return c.schema.IsSelected(other.Database) && other.Schema == changed.Schema && other.Kind == changed.Kind
 	})
-	if !haveSameGrants(changed.Grants, getDefaultGrants(creator, changed.Schema, changed.Kind)) {
+	if !haveSameGrants(changed.Grants, c.getDefaultGrants(creator, changed.Schema, changed.Kind)) {
 		creator.DefaultPrivileges = append(creator.DefaultPrivileges, changed)
 	}
 }

@@ -16,8 +16,8 @@ func (c *change) initializeOwner(object catalog.Object) {
 	header, kind := object.GetHeader(), catalog.GetPrivilegeKind(object)
 	header.Owner = cmp.Or(header.Owner, c.access.Role.OID)
 	owner := c.schema.GetRole(header.Owner)
-	grants := getDefaultGrants(owner, 0, kind)
-	for _, grant := range getDefaultGrants(owner, header.Schema, kind) {
+	grants := c.getDefaultGrants(owner, 0, kind)
+	for _, grant := range c.getDefaultGrants(owner, header.Schema, kind) {
 		grants = grants.Add(grant.Role, grant.Privileges)
 	}
 	if !haveSameGrants(grants, catalog.NewDefaultGrants(kind, owner.OID)) {
@@ -61,7 +61,7 @@ func (c *change) changeOwner(object catalog.Object, name *ast.RoleSpec) error {
 		if schema := c.schema.GetObject(object.GetHeader().Schema); schema != nil {
 			err = c.schema.GetAccess(owner.OID).Check(schema, catalog.Create)
 		} else {
-			err = c.access.Check(c.schema.GetObject(catalog.DatabaseOID), catalog.Create)
+			err = c.access.Check(c.schema.GetDatabase(), catalog.Create)
 		}
 	}
 	for _, sequence := range c.listOwnedSequences(object.GetHeader().OID, 0) {
@@ -130,6 +130,7 @@ func (c *change) dropOwned(statement *ast.DropOwnedStmt) error {
 	}); err != nil {
 		return err
 	}
+	owned = slices.DeleteFunc(owned, func(object catalog.Object) bool { return object.GetKind() == "database" })
 	return c.dropObjects(owned, statement.Behavior == ast.DropBehavior_DROP_CASCADE)
 }
 
@@ -140,11 +141,16 @@ func (c *change) revokeEverything(role *catalog.Role) (err error) {
 		if other, isRole := object.(*catalog.Role); isRole && len(other.DefaultPrivileges) > 0 {
 			err = update(c, other.OID, func(creator *catalog.Role) error {
 				for _, defaults := range other.DefaultPrivileges {
+					if !c.schema.IsSelected(defaults.Database) {
+						continue
+					}
 					defaults.Grants = defaults.Grants.Remove(role.OID, all)
-					setDefaultGrants(creator, defaults)
+					c.setDefaultGrants(creator, defaults)
 				}
 				if creator.OID == role.OID {
-					creator.DefaultPrivileges = nil
+					creator.DefaultPrivileges = slices.DeleteFunc(creator.DefaultPrivileges, func(defaults catalog.DefaultPrivileges) bool {
+						return c.schema.IsSelected(defaults.Database)
+					})
 				}
 				return nil
 			})

@@ -29,11 +29,14 @@ func (c *change) rename(statement *ast.RenameStmt) error {
 	if statement.RenameType == ast.ObjectType_OBJECT_ROLE {
 		return c.renameRole(statement.Subname, statement.Newname)
 	}
+	if statement.RenameType == ast.ObjectType_OBJECT_DATABASE {
+		return sqlerr.NewUnsupported("ALTER DATABASE ... RENAME")
+	}
 	if statement.RenameType == ast.ObjectType_OBJECT_SCHEMA {
 		statement.Object = oliphant.MakeStrNode(statement.Subname)
 	}
 	if statement.RenameType == ast.ObjectType_OBJECT_TRIGGER || statement.RenameType == ast.ObjectType_OBJECT_POLICY || statement.RenameType == ast.ObjectType_OBJECT_RULE {
-		return sqlerr.NewUnsupported("object type %s", getKeyword(statement.RenameType))
+		return sqlerr.NewUnsupported("object type %s", GetKeyword(statement.RenameType))
 	}
 	object, err := c.resolveAltered(getRenamedKind(statement), statement.Relation, statement.Object)
 	if err != nil {
@@ -53,7 +56,7 @@ func (c *change) rename(statement *ast.RenameStmt) error {
 		}
 		return c.editTable(object.GetHeader().OID, func(e *editor) error { return e.renameConstraint(statement.Subname, statement.Newname) })
 	}
-	if err := c.access.Check(c.schema.GetObject(cmp.Or(object.GetHeader().Schema, catalog.DatabaseOID)), catalog.Create); err != nil {
+	if err := c.access.Check(c.schema.GetObject(cmp.Or(object.GetHeader().Schema, c.schema.GetDatabase().OID)), catalog.Create); err != nil {
 		return err
 	}
 	return c.moveObject(object, object.GetHeader().Schema, statement.Newname)
@@ -68,6 +71,9 @@ func (c *change) setSchema(statement *ast.AlterObjectSchemaStmt) error {
 	schema, err := c.resolveCreationSchema(statement.Newschema)
 	if err != nil || schema.OID == header.Schema {
 		return err
+	}
+	if schema.Session != nil || c.schema.IsTemporary(header.Schema) {
+		return sqlerr.New(sqlerr.FeatureNotSupported, "cannot move objects into or out of temporary schemas")
 	}
 	switch object := object.(type) {
 	case *catalog.Index:

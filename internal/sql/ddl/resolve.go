@@ -24,7 +24,7 @@ func (c *change) resolveRelation(name *ast.RangeVar) (catalog.Object, error) {
 		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied: "%s" is a system catalog`, name.Relname)
 	}
 	if name.Schemaname != "" {
-		if _, err := c.schema.ResolveSchema(nil, name.Schemaname); err != nil {
+		if _, err := c.schema.ResolveSchema(c.path, name.Schemaname); err != nil {
 			return nil, err
 		}
 	}
@@ -66,7 +66,7 @@ func (c *change) resolveAltered(kind ast.ObjectType, relation *ast.RangeVar, nam
 	if relation == nil {
 		object, err = c.resolveObject(kind, name)
 	} else if object, err = c.resolveRelation(relation); err == nil && kind != ast.ObjectType_OBJECT_TABLE {
-		err = checkKind(object, strings.ToLower(getKeyword(kind)))
+		err = checkKind(object, strings.ToLower(GetKeyword(kind)))
 	}
 	if err != nil {
 		return nil, err
@@ -76,7 +76,7 @@ func (c *change) resolveAltered(kind ast.ObjectType, relation *ast.RangeVar, nam
 
 // resolveObject returns the object that name denotes in DROP, COMMENT or ALTER.
 func (c *change) resolveObject(kind ast.ObjectType, name *ast.Node) (catalog.Object, error) {
-	keyword := strings.ToLower(getKeyword(kind))
+	keyword := strings.ToLower(GetKeyword(kind))
 	switch kind {
 	case ast.ObjectType_OBJECT_TABLE, ast.ObjectType_OBJECT_VIEW, ast.ObjectType_OBJECT_INDEX, ast.ObjectType_OBJECT_SEQUENCE:
 		relation := newRangeVar(parser.GetNames(name.GetList().GetItems()))
@@ -98,12 +98,14 @@ func (c *change) resolveObject(kind ast.ObjectType, name *ast.Node) (catalog.Obj
 		return schema, err
 	case ast.ObjectType_OBJECT_TYPE, ast.ObjectType_OBJECT_DOMAIN:
 		return c.resolveDefinedType(kind, cmp.Or(name.GetTypeName(), &ast.TypeName{Names: name.GetList().GetItems()}))
+	case ast.ObjectType_OBJECT_DATABASE:
+		return c.schema.ResolveDatabase(name.GetString_().GetSval())
 	case ast.ObjectType_OBJECT_EXTENSION:
 		return c.resolveExtension(name.GetString_().GetSval())
 	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_PROCEDURE, ast.ObjectType_OBJECT_ROUTINE:
 		return c.resolveFunction(keyword, name.GetObjectWithArgs())
 	}
-	return nil, sqlerr.NewUnsupported("object type %s", getKeyword(kind))
+	return nil, sqlerr.NewUnsupported("object type %s", GetKeyword(kind))
 }
 
 // resolveDefinedType returns a domain, or else an enum if kind allows it.

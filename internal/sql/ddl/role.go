@@ -294,13 +294,14 @@ func (c *change) dropRole(role *catalog.Role) error {
 }
 
 func (c *change) describeRoleDependents(role *catalog.Role) (dependents []string) {
-	for _, object := range catalog.List[catalog.Object](c.schema) {
+	cluster := c.schema.GetCluster()
+	for _, object := range catalog.List[catalog.Object](cluster) {
 		other, isRole := object.(*catalog.Role)
 		switch _, isIndex := object.(*catalog.Index); {
 		case isIndex:
 		case isRole:
 			if slices.ContainsFunc(other.DefaultPrivileges, func(defaults catalog.DefaultPrivileges) bool {
-				return (other == role || defaults.Grants.Get(role.OID) != 0) && (defaults.Schema == 0 || c.schema.GetObject(defaults.Schema) != nil)
+				return (other == role || defaults.Grants.Get(role.OID) != 0) && cluster.GetObject(cmp.Or(defaults.Schema, defaults.Database, catalog.DatabaseOID)) != nil
 			}) {
 				dependents = append(dependents, "default privileges of role "+other.Name)
 			}

@@ -61,7 +61,7 @@ type spateSession struct {
 
 func newSpateSession(db kv.DB, engine *sql.Engine) *spateSession {
 	return &spateSession{db: db, engine: engine, session: sql.Session{
-		User: "postgres", Database: "test", Settings: pgtest.Settings{"search_path": "public"}, TransactionTime: time.Now(),
+		User: "postgres", Database: "spate", Settings: pgtest.Settings{"search_path": "public"}, TransactionTime: time.Now(),
 	}}
 }
 

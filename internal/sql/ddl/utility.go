@@ -24,7 +24,7 @@ func (c *change) createSchema(statement *ast.CreateSchemaStmt) error {
 		}
 	}
 	name := cmp.Or(statement.Schemaname, owner.Name)
-	if err := cmp.Or(c.access.Check(c.schema.GetObject(catalog.DatabaseOID), catalog.Create), c.checkSchemaName(name)); err != nil {
+	if err := cmp.Or(c.access.Check(c.schema.GetDatabase(), catalog.Create), c.checkSchemaName(name)); err != nil {
 		return c.skipIf(statement.IfNotExists, err, sqlerr.DuplicateSchema)
 	}
 	return c.store(&catalog.Schema{Header: catalog.Header{OID: c.allocateOIDs(1), Name: name, Owner: owner.OID}})

@@ -34,6 +34,9 @@ func (c *change) createView(statement *ast.ViewStmt) error {
 	if view.Query, err = c.defineQuery(statement.Query); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(view.Query.Dependencies, func(oid types.OID) bool { return c.schema.IsTemporary(c.schema.GetObject(oid).GetHeader().Schema) }) {
+		statement.View.Relpersistence = "t"
+	}
 	view.Header, err = c.newRelationHeader(statement.View)
 	if statement.Replace && sqlerr.GetCode(err) == sqlerr.DuplicateTable {
 		err = c.prepareReplacement(view, c.schema.FindRelation(nil, c.schema.GetSchemaName(view.Schema), view.Name))

@@ -15,8 +15,9 @@ import (
 
 const hiddenText = "<insufficient privilege>"
 
-// Activity is the source of spate_slow_statements and spate_lock_waits.
+// Activity is the source of pg_stat_activity, spate_slow_statements and spate_lock_waits.
 type Activity interface {
+	QueryProxies(ctx context.Context, command *activity.SessionCommand) (sessions []*activity.Session, silentCount int)
 	CollectSlowStatements(ctx context.Context) (statements []*activity.SlowStatement, silentNodes []uint64)
 	CollectLockWaits(ctx context.Context) (waits []*activity.LockWait, silentNodes []uint64)
 }
@@ -41,6 +42,7 @@ func (b *builder) getStatementColumns(prefix string, statement *activity.Stateme
 	isVisible := b.Access.IsSuperuser() || statement.RoleId == b.Access.Role.OID
 	return columns{
 		prefix + "role": statement.RoleName, prefix + "application": statement.Application, prefix + "query": chooseValue(isVisible, statement.Text, hiddenText),
+		prefix + "pid":         statement.ProcessId,
 		prefix + "query_start": types.NewTimestamp(time.UnixMicro(statement.StartedAt)),
 		prefix + "xact_start":  types.NewTimestamp(time.UnixMicro(statement.TransactionStartedAt)),
 	}

@@ -14,7 +14,7 @@ type objectAddress struct {
 }
 
 var objectClasses = map[string]string{
-	"schema": "pg_namespace", "type": "pg_type", "function": "pg_proc", "procedure": "pg_proc", "extension": "pg_extension",
+	"schema": "pg_namespace", "type": "pg_type", "function": "pg_proc", "procedure": "pg_proc", "extension": "pg_extension", "database": "pg_database",
 }
 
 func getAddress(object catalog.Object) objectAddress {

@@ -95,6 +95,7 @@ var getRegistry = sync.OnceValue(func() registry {
 	r.defineRoleFunctions()
 	r.defineFixedAnswers()
 	r.defineSetFunctions()
+	r.defineSessionFunctions()
 	r.defineDumpFunctions()
 	return r
 })
@@ -203,6 +204,13 @@ func (r registry) defineNames() {
 			return chooseValue(err == nil, oid, nil)
 		}, "text")
 	}
+	r.define("pg_my_temp_schema", types.ObjectID, func(c call) any {
+		if schema := c.Catalog.FindTemporarySchema(c.Path); schema != nil {
+			return schema.OID
+		}
+		return 0
+	}, "")
+	r.define("pg_is_other_temp_schema", types.Bool, func(c call) any { return c.isOtherTemporarySchema(c.getOID(0)) }, "oid")
 	r.define("current_schema", types.Name, func(c call) any {
 		if schemas := c.listSchemas(false); len(schemas) > 0 {
 			return schemas[0]
@@ -215,6 +223,10 @@ func (r registry) defineNames() {
 	}, "bool")
 }
 
+func (r Resolver) isOtherTemporarySchema(oid types.OID) bool {
+	return r.Catalog.IsTemporary(oid) && !slices.Contains(r.Path, r.Catalog.GetSchemaName(oid))
+}
+
 // listSchemas returns the schemas of the search path that exist.
 func (r Resolver) listSchemas(includesImplicit bool) []string {
 	var names []string
@@ -222,7 +234,7 @@ func (r Resolver) listSchemas(includesImplicit bool) []string {
 		names = append(names, "pg_catalog")
 	}
 	for _, name := range r.Path {
-		if r.Catalog.FindSchema(name) != nil && !slices.Contains(names, name) {
+		if schema := r.Catalog.FindSchema(name); schema != nil && (includesImplicit || schema.Session == nil) && !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	}
@@ -254,12 +266,10 @@ func (r registry) defineFixedAnswers() {
 	}
 	r.define("pg_relation_size", types.Int8, returnConstant(nil), "regclass text")
 	r.define("pg_size_pretty", types.Text, formatSize, "int8")
-	r.define("shobj_description", types.Text, returnConstant(nil), "oid name")
+	r.define("shobj_description", types.Text, withObject(func(_ call, database *catalog.Database) any { return getOptional(database.Comment) }), "oid name")
 	r.define("pg_relation_is_publishable", types.Bool, returnConstant(false), "regclass")
-	r.define("pg_is_other_temp_schema", types.Bool, returnConstant(false), "oid")
 	r.define("row_security_active", types.Bool, returnConstant(false), "oid", "text")
 	r.define("pg_is_in_recovery", types.Bool, returnConstant(false), "")
-	r.define("pg_my_temp_schema", types.ObjectID, returnConstant(0), "")
 	r.define("pg_collation_is_visible", types.Bool, returnConstant(true), "oid")
 	r.define("pg_encoding_to_char", types.Name, func(c call) any {
 		return chooseValue(c.arguments[0].Int() == utf8Encoding, "UTF8", sqlerr.NewUnsupported("encoding %d", c.arguments[0].Int()))

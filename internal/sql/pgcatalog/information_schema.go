@@ -38,7 +38,8 @@ func (b *builder) fillStandardTables() {
 	for _, r := range b.listRelations() {
 		if (r.kind == "r" || r.kind == "v") && b.isAccessible(r.object) {
 			b.addRow(b.getNameColumns("table", r.Schema, r.Name), columns{
-				"table_type": chooseValue(r.kind == "r", "BASE TABLE", "VIEW"), "is_insertable_into": formatFlag(r.kind == "r"), "is_typed": "NO",
+				"table_type": chooseValue(r.kind == "r", chooseValue(b.Catalog.IsTemporary(r.Schema), "LOCAL TEMPORARY", "BASE TABLE"), "VIEW"),
+				"is_typed":   "NO", "is_insertable_into": formatFlag(r.kind == "r"),
 			})
 		}
 	}

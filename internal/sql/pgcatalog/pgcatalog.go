@@ -38,6 +38,7 @@ type Host interface {
 	// QualifyNames returns stored text in a form whose names resolve with the search path.
 	QualifyNames(schema *catalog.Catalog, text string) string
 	DescribeQuery(query *ast.Node, path catalog.SearchPath) ([]types.Field, error)
+	GetProcessID() uint32
 	SendNotice(notice *sqlerr.Error)
 }
 
@@ -107,7 +108,7 @@ func (t *Table) ListRows(host Host) ([][]types.Value, error) {
 		}
 		return b.rows, b.err
 	}
-	if t.Name == "pg_settings" || t.Name == "pg_sequences" || strings.HasPrefix(t.Name, "spate_") {
+	if t.Name == "pg_settings" || t.Name == "pg_sequences" || t.Name == "pg_stat_activity" || strings.HasPrefix(t.Name, "spate_") {
 		return build()
 	}
 	return catalog.Memoize(resolver.Catalog, rowsKey{t, resolver.Access, strings.Join(resolver.Path, "\x00"), host.GetDatabaseName()}, build)

@@ -25,6 +25,9 @@ func (b *builder) fillClasses() {
 		case *catalog.Index:
 			details = columns{"relam": btreeOID}
 		}
+		if b.Catalog.IsTemporary(r.Schema) {
+			details["relpersistence"] = "t"
+		}
 		b.addRow(columns{
 			"oid": r.OID, "relname": r.Name, "relnamespace": r.Schema, "relowner": r.getOwner(), "relfilenode": r.OID, "reltuples": -1,
 			"relpersistence": "p", "relkind": r.kind, "relnatts": len(r.columns), "relispopulated": true, "relreplident": "n",

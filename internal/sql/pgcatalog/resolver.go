@@ -118,7 +118,7 @@ func (r Resolver) LookupObjectName(aliasType *types.Type, oid types.OID) string 
 	case aliasType.Is(types.RegClass) && findTableByOID(oid) != nil:
 		table := findTableByOID(oid)
 		return strings.TrimPrefix(table.Schema+"."+table.Name, "pg_catalog.")
-	case r.Catalog.GetObject(oid) != nil && oid != catalog.DatabaseOID && r.Catalog.GetRole(oid) == nil:
+	case r.Catalog.GetObject(oid) != nil && r.Catalog.GetObject(oid).GetKind() != "database" && r.Catalog.GetRole(oid) == nil:
 		return r.formatName(oid)
 	}
 	return ""

@@ -44,6 +44,9 @@ func (r Resolver) getAccessColumns(prefix string, object catalog.Object) columns
 
 // isAccessible reports whether information_schema lists object, which is nil for a system table.
 func (r Resolver) isAccessible(object catalog.Object) bool {
+	if object != nil && r.isOtherTemporarySchema(object.GetHeader().Schema) {
+		return false
+	}
 	return object == nil || r.Access.CheckOwner(object) == nil || r.Access.HasAny(object, ^catalog.Privileges(0))
 }
 
@@ -102,7 +105,7 @@ func (b *builder) fillDefaultPrivileges() {
 	kinds := map[string]string{"table": "r", "sequence": "S", "function": "f", "schema": "n"}
 	for _, role := range catalog.List[*catalog.Role](b.Catalog) {
 		for _, defaults := range role.DefaultPrivileges {
-			if defaults.Schema == 0 || b.Catalog.GetObject(defaults.Schema) != nil {
+			if b.Catalog.IsSelected(defaults.Database) && (defaults.Schema == 0 || b.Catalog.GetObject(defaults.Schema) != nil) {
 				b.addRow(columns{
 					"oid": firstDerivedOID + types.OID(len(b.rows)), "defaclrole": role.OID, "defaclnamespace": defaults.Schema,
 					"defaclobjtype": kinds[defaults.Kind], "defaclacl": b.formatGrants(defaults.Grants, role.OID),
@@ -183,7 +186,11 @@ func (c call) resolvePrivilegeTarget(kind string, isNamed bool) (types.OID, erro
 	case !isNamed:
 		return c.getOID(0), nil
 	case kind == "database":
-		return catalog.DatabaseOID, nil
+		database, err := c.Catalog.ResolveDatabase(c.arguments[0].Text())
+		if err != nil {
+			return 0, err
+		}
+		return database.OID, nil
 	case kind == "schema":
 		return c.LookupObjectID(types.RegNamespace, types.QuoteIdentifier(c.arguments[0].Text()))
 	case kind == "type":

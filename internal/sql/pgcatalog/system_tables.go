@@ -54,15 +54,17 @@ var catalogFillers = map[string]func(*builder){
 		b.addRow(columns{"oid": tablespaceOID, "spcname": "pg_default", "spcowner": ownerOID})
 	},
 	"pg_database": func(b *builder) {
-		b.addRow(columns{
-			"oid": catalog.DatabaseOID, "datname": b.database, "datdba": ownerOID, "encoding": utf8Encoding, "datlocprovider": "b", "datallowconn": true,
-			"datconnlimit": -1, "dattablespace": tablespaceOID, "datcollate": "C", "datctype": "C", "datlocale": "C.UTF-8", "datcollversion": "1",
-			"datacl": b.formatGrants(b.Catalog.GetObject(catalog.DatabaseOID).GetHeader().Grants, ownerOID),
-		})
+		for _, database := range catalog.List[*catalog.Database](b.Catalog) {
+			b.addRow(columns{
+				"oid": database.OID, "datname": database.Name, "datdba": catalog.GetOwner(database), "encoding": utf8Encoding, "datlocprovider": "b", "datallowconn": true,
+				"datconnlimit": -1, "dattablespace": tablespaceOID, "datcollate": "C", "datctype": "C", "datlocale": "C.UTF-8", "datcollversion": "1",
+				"datacl": b.formatGrants(database.Grants, catalog.GetOwner(database)),
+			})
+		}
 	},
 	"pg_db_role_setting": (*builder).fillRoleSettings, "pg_statio_all_tables": (*builder).fillTableStatistics,
 	"pg_stat_user_tables": (*builder).fillTableStatistics, "pg_stat_user_indexes": (*builder).fillIndexStatistics,
-	"pg_roles": (*builder).fillRoles, "pg_user": (*builder).fillUsers, "pg_auth_members": (*builder).fillMemberships,
+	"pg_stat_activity": (*builder).fillSessions, "pg_roles": (*builder).fillRoles, "pg_user": (*builder).fillUsers, "pg_auth_members": (*builder).fillMemberships,
 	"pg_trigger": (*builder).fillTriggers, "pg_default_acl": (*builder).fillDefaultPrivileges, "spate_slow_statements": (*builder).fillSlowStatements, "spate_lock_waits": (*builder).fillLockWaits,
 }
 

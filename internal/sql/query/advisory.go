@@ -6,6 +6,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/advisory"
 	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -40,6 +41,9 @@ func newAdvisoryFunctions(name string, wait kv.WaitPolicy, operation func(*Runti
 			var tuple []byte
 			for _, argument := range arguments {
 				tuple = types.AppendKey(tuple, argument, false)
+			}
+			if database := session.GetDatabaseName(); database != catalog.DefaultDatabaseName {
+				tuple = types.AppendKey(tuple, types.NewText(database), false)
 			}
 			isDone, err := operation(session.(*Runtime), advisory.Target{Tuple: string(tuple), IsShared: suffix != ""}, wait)
 			if wait == kv.Block {

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -41,6 +40,8 @@ func (s *scope) bindNode(node *ast.Node) *expression {
 		return s.bindBoolean(node.BoolExpr)
 	case *ast.Node_FuncCall:
 		return s.bindCall(node.FuncCall)
+	case *ast.Node_MergeSupportFunc:
+		return s.bindMergeAction()
 	case *ast.Node_TypeCast:
 		return s.bindCast(node.TypeCast)
 	case *ast.Node_NullTest:
@@ -68,11 +69,7 @@ func (s *scope) bindNode(node *ast.Node) *expression {
 	case *ast.Node_SetToDefault:
 		panic(newFailure(sqlerr.SyntaxError, "DEFAULT is not allowed in this context"))
 	}
-	panic(newUnsupported("expression %s", getNodeName(node)))
-}
-
-func getNodeName(node *ast.Node) string {
-	return strings.TrimPrefix(fmt.Sprintf("%T", node.GetNode()), "*ast.Node_")
+	panic(newUnsupported("%s", getConstructName(node)))
 }
 
 // bindCondition compiles the boolean argument of clause, or returns nil if node is nil.
@@ -416,6 +413,8 @@ func (s *scope) bindValueFunction(syntax *ast.SQLValueFunction) *expression {
 // isStrong is false for a name that an enclosing cast or CASE replaces.
 func getColumnName(node *ast.Node) (name string, isStrong bool) {
 	switch node := node.GetNode().(type) {
+	case *ast.Node_MergeSupportFunc:
+		return "merge_action", true
 	case *ast.Node_ColumnRef:
 		return getLastName(node.ColumnRef.Fields), true
 	case *ast.Node_AIndirection:

@@ -72,6 +72,8 @@ type compiler struct {
 	subplans   []*plan
 	// changedRows holds the keys of the rows that the statement has changed, if it must not change one twice.
 	changedRows *stateKey[keyTable]
+	// mergeActionName is set while the RETURNING list of a MERGE is bound.
+	mergeActionName *expression
 	// countsRows is set by EXPLAIN ANALYZE.
 	countsRows bool
 	foldFrame  frame

@@ -12,6 +12,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/quota"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/ddl"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
@@ -154,13 +155,17 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 	return command, rowCount, err
 }
 
-// RunDeferredChecks checks the constraints that txn has deferred until its commit.
+// RunDeferredChecks checks the constraints that txn has deferred until its commit, and runs ON COMMIT actions.
 func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Session) error {
-	if session.Locks.DeclareWaiters(e.db, txn); session.transaction == nil {
+	if session.Locks.DeclareWaiters(e.db, txn); session.transaction == nil && session.GetTemporarySchema() == "" {
 		return nil
 	}
 	r := e.acquireRuntime(ctx, txn, session)
 	err := r.hideRowValues(r.GetDeferredChecks().Run(r))
+	if err == nil && session.GetTemporarySchema() != "" {
+		r.GetDeferredChecks().Reset()
+		err = ddl.RunCommitActions(r)
+	}
 	session.transaction = nil
 	e.releaseRuntime(r)
 	return err

@@ -125,17 +125,14 @@ func (s *scope) bindFromItem(node *ast.Node, isNullable bool) (*fromNode, []*rel
 	case *ast.Node_RangeFunction:
 		result, alias = s.bindFunctions(item.RangeFunction), item.RangeFunction.Alias
 	default:
-		panic(newUnsupported("FROM item %s", getNodeName(node)))
+		panic(newUnsupported("%s", getConstructName(node)))
 	}
 	if alias != nil {
 		result.name, result.schema = alias.Aliasname, ""
 		result.columns = renameColumns(result.columns, alias.Colnames, "table", alias.Aliasname)
 	}
 	if isNullable {
-		result.presence = newSlot(s.allocateSlots(1), types.Bool)
-		result.node = newJoin(innerJoin, nil, result.node)
-		result.node.presence = result.presence.inputs
-		result.node.provides = result.node.provides.union(result.node.presence)
+		result.node, result.presence = s.addPresence(result.node)
 	}
 	return result.node, []*relation{result}
 }
@@ -152,6 +149,14 @@ func (s *scope) bindDerivedTable(syntax *ast.RangeSubselect, isNullable bool) *r
 		s = s.withRelations()
 	}
 	return s.newSubqueryRelation(s.bindSelect(statement), isNullable)
+}
+
+// addPresence returns node with a value that is NULL if an outer join has replaced its row.
+func (c *compiler) addPresence(node *fromNode) (*fromNode, *expression) {
+	presence := newSlot(c.allocateSlots(1), types.Bool)
+	node = newJoin(innerJoin, nil, node)
+	node.presence, node.provides = presence.inputs, node.provides.union(presence.inputs)
+	return node, presence
 }
 
 func renameColumns(columns []column, names []*ast.Node, kind, owner string) []column {
@@ -172,6 +177,9 @@ func (c *compiler) resolveRelation(name *ast.RangeVar) catalog.Object {
 	c.checkAt(name.Location, c.namespace.access.CheckSchemaName(c.namespace.catalog, name.Schemaname))
 	object, err := c.namespace.catalog.ResolveRelation(c.namespace.path, name.Schemaname, name.Relname)
 	c.checkAt(name.Location, err)
+	if version, schema := c.namespace.catalog, object.GetHeader().Schema; version.IsTemporary(schema) && version.GetSchemaName(schema) != c.runtime.session.GetTemporarySchema() {
+		panic(newFailure(sqlerr.FeatureNotSupported, "cannot access temporary tables of other sessions"))
+	}
 	c.addDependency(object)
 	c.usedRelations = append(c.usedRelations, object.GetHeader().OID)
 	return object

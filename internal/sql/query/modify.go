@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sqlc-dev/oliphant/ast"
@@ -41,7 +42,7 @@ func (s *scope) newModification(command string, name *ast.RangeVar) *modificatio
 	} else if !isTable {
 		panic(newFailure(sqlerr.WrongObjectType, `cannot change %s "%s"`, object.GetKind(), name.Relname))
 	}
-	s.requirePrivilege(s.relationAccess, definition, catalog.ParsePrivilege(command))
+	s.requirePrivilege(s.relationAccess, definition, cmp.Or(catalog.ParsePrivilege(command), catalog.Select))
 	s.noteWrite(command)
 	s.modificationCount++
 	m := &modification{
@@ -72,7 +73,9 @@ func (m *modification) finish(s *scope, q *query, clause *ast.ReturningClause, r
 	current := m.newTargetRelation(result)
 	current.name, current.schema = m.target.name, m.target.schema
 	s.relations = append([]*relation{current}, others...)
-	if s.variables == nil {
+	if m.command == "MERGE" {
+		s.relations = append(slices.Clip(others), current)
+	} else if s.variables == nil {
 		s.relations = append(s.relations, m.newVersionRelation("old", m.before), m.newVersionRelation("new", m.after))
 	}
 	q.command, q.hasReturning = m.command, clause != nil
@@ -233,16 +236,7 @@ func (s *scope) bindDelete(statement *ast.DeleteStmt) *query {
 		m := s.newModification("DELETE", statement.Relation)
 		selection := m.bindSelection(s, statement.UsingClause, statement.WhereClause)
 		m.finish(s, q, statement.ReturningClause, m.before, s.relations[1:], func(needed slotSet) *plan {
-			return m.planChange(selection, needed, "Delete", func(next step) step {
-				writer, before := m.writer, m.before.slots
-				next = m.withAfterTriggers(catalog.OnDelete, m.newFlusher(next))
-				return m.withBeforeTriggers(catalog.OnDelete, nil, func(f *frame) error {
-					if err := f.batch.Delete(writer, f.getRange(before)); err != nil {
-						return err
-					}
-					return next(f)
-				})
-			})
+			return m.planChange(selection, needed, "Delete", m.newDeleter)
 		})
 	})
 }
@@ -346,4 +340,15 @@ func (m *modification) newConflictCheck(next step) step {
 		}
 		return next(f)
 	}
+}
+
+func (m *modification) newDeleter(next step) step {
+	writer, before := m.writer, m.before.slots
+	next = m.withAfterTriggers(catalog.OnDelete, m.newFlusher(next))
+	return m.withBeforeTriggers(catalog.OnDelete, nil, func(f *frame) error {
+		if err := f.batch.Delete(writer, f.getRange(before)); err != nil {
+			return err
+		}
+		return next(f)
+	})
 }

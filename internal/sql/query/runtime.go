@@ -98,7 +98,7 @@ func (r *Runtime) checkReadOnly(command string) error {
 
 func (r *Runtime) getNamespace() (*namespace, error) {
 	if source := r.txn.GetCatalog(); r.namespace == nil || source != r.catalogSource {
-		version, err := r.engine.catalogs.Load(source)
+		version, err := r.LoadCatalog()
 		if err != nil {
 			return nil, err
 		}
@@ -109,6 +109,13 @@ func (r *Runtime) getNamespace() (*namespace, error) {
 		path := r.routinePath
 		if path == nil {
 			path = catalog.ParseSearchPath(r.session.GetSearchPath(), access.Role.Name)
+		}
+		if name := r.session.GetTemporarySchema(); name != "" {
+			// Without the error, a name could resolve to a permanent table in place of a temporary one.
+			if own := version.FindTemporarySchema(catalog.SearchPath{name}); own == nil || own.Session.ProcessID != r.session.ProcessID {
+				return nil, sqlerr.New(sqlerr.InvalidSchemaName, `this session has no temporary schema "%s"`, name).WithHint("Run DISCARD ALL.")
+			}
+			path = path.WithTemporarySchema(name)
 		}
 		r.namespace, r.catalogSource = getNamespace(version, path, access), source
 	}
@@ -267,7 +274,11 @@ func (r *Runtime) GetTransaction() kv.Txn { return r.txn }
 
 // LoadCatalog implements table.Host.
 func (r *Runtime) LoadCatalog() (*catalog.Catalog, error) {
-	return r.engine.catalogs.Load(r.txn.GetCatalog())
+	version, err := r.engine.LoadCatalog(r.txn)
+	if err != nil {
+		return nil, err
+	}
+	return version.SelectDatabase(cmp.Or(r.session.DatabaseOID, catalog.DatabaseOID))
 }
 
 // GetSearchPath implements table.Host.

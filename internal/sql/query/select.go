@@ -74,9 +74,9 @@ func (s *scope) bindStatement(node *ast.Node) *query {
 	case *ast.Node_DeleteStmt:
 		return s.bindDelete(node.DeleteStmt)
 	case *ast.Node_MergeStmt:
-		panic(newUnsupported("MERGE"))
+		return s.bindMerge(node.MergeStmt)
 	}
-	panic(newUnsupported("statement %s", getNodeName(node)))
+	panic(newUnsupported("%s", getConstructName(node)))
 }
 
 // bindQuery creates the level of a query inside s, binds its WITH clause and lets bindBody do the rest.

@@ -39,6 +39,9 @@ type Session struct {
 	User     string
 	UserOID  types.OID
 	Database string
+	// DatabaseOID is that of Database. 0 stands for the default database.
+	DatabaseOID types.OID
+	ProcessID   uint32
 	// Settings may be nil, which gives the search path "public" and the time zone UTC.
 	Settings Settings
 	// LiteralTimeZone, if not empty, is the TimeZone setting under which the client prepared the running statement.
@@ -93,6 +96,12 @@ func (s *Session) GetSearchPath() string {
 		return path
 	}
 	return "public"
+}
+
+// GetTemporarySchema returns the name of the schema of the session's temporary objects, or "".
+func (s *Session) GetTemporarySchema() string {
+	name, _ := s.GetSetting(catalog.TemporarySchemaSetting)
+	return name
 }
 
 // GetRoleSetting returns the role of SET ROLE, or "none" or "".

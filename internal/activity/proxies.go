@@ -1,0 +1,85 @@
+package activity
+
+import (
+	"context"
+	sync "sync"
+	"sync/atomic"
+
+	"spate/internal/rpc"
+)
+
+// MethodAwaitCommand is how a node reaches the proxies, which serve no methods: each keeps one call pending on every link.
+const MethodAwaitCommand rpc.Method = 177 // SessionReport, SessionCommand
+
+// ActiveState is the Session.State of a session that is running a statement.
+const ActiveState = "active"
+
+// ProxyDirectory queries the proxies that are linked to this node. The zero value is ready.
+type ProxyDirectory struct {
+	// proxies maps the context of each connection to its *proxyEntry.
+	proxies sync.Map
+}
+
+type proxyEntry struct {
+	queries chan proxyQuery
+	// current is the query that the proxy is answering. Only the proxy's one pending call uses it.
+	current atomic.Pointer[proxyQuery]
+}
+
+type proxyQuery struct {
+	command *SessionCommand
+	// report has room for the answer.
+	report chan *SessionReport
+}
+
+func (d *ProxyDirectory) awaitCommand(ctx context.Context, report *SessionReport) (*SessionCommand, error) {
+	value, isKnown := d.proxies.LoadOrStore(ctx, &proxyEntry{queries: make(chan proxyQuery)})
+	if !isKnown {
+		context.AfterFunc(ctx, func() { d.proxies.Delete(ctx) })
+	}
+	entry := value.(*proxyEntry)
+	if answered := entry.current.Swap(nil); answered != nil {
+		answered.report <- report
+	}
+	select {
+	case query := <-entry.queries:
+		entry.current.Store(&query)
+		return query.command, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// send returns nil if ctx ends first.
+func (e *proxyEntry) send(ctx context.Context, command *SessionCommand) *SessionReport {
+	query := proxyQuery{command, make(chan *SessionReport, 1)}
+	select {
+	case e.queries <- query:
+	case <-ctx.Done():
+	}
+	select {
+	case report := <-query.report:
+		return report
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// QueryProxies sends command to every proxy, and returns the sessions that they report.
+func (d *ProxyDirectory) QueryProxies(ctx context.Context, command *SessionCommand) (sessions []*Session, silentCount int) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	reports, proxyCount := make(chan *SessionReport), 0
+	for _, entry := range d.proxies.Range {
+		proxyCount++
+		go func() { reports <- entry.(*proxyEntry).send(ctx, command) }()
+	}
+	for range proxyCount {
+		if report := <-reports; report != nil {
+			sessions = append(sessions, report.Sessions...)
+		} else {
+			silentCount++
+		}
+	}
+	return sessions, silentCount
+}

@@ -1,0 +1,82 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"spate/internal/activity"
+	"spate/internal/ctxtime"
+	"spate/internal/kv"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/ddl"
+	"spate/internal/sql/pgcatalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// This file holds what a schema change needs to know of the cluster's sessions.
+
+const (
+	// vacateTimeout is how long DROP DATABASE waits for sessions that are ending.
+	vacateTimeout      = 5 * time.Second
+	vacatePollInterval = 100 * time.Millisecond
+)
+
+// GetProcessID implements ddl.Host and pgcatalog.Host.
+func (r *Runtime) GetProcessID() uint32 { return r.session.ProcessID }
+
+// ListProcessIDs implements ddl.Host.
+func (r *Runtime) ListProcessIDs() (processIDs []uint32, isComplete bool) {
+	if r.engine.Activity == nil {
+		return nil, false
+	}
+	sessions, silentCount := r.engine.Activity.QueryProxies(r.ctx, &activity.SessionCommand{})
+	return mapItems(sessions, (*activity.Session).GetProcessId), silentCount == 0
+}
+
+// VacateDatabase implements ddl.Host.
+func (r *Runtime) VacateDatabase(database *catalog.Database, isForced bool) error {
+	for deadline := time.Now().Add(vacateTimeout); r.engine.Activity != nil; {
+		sessions, _ := r.engine.Activity.QueryProxies(r.ctx, &activity.SessionCommand{})
+		sessions = filterItems(sessions, func(session *activity.Session) bool { return session.DatabaseId == database.OID })
+		if len(sessions) == 0 {
+			break
+		} else if time.Now().After(deadline) {
+			return sqlerr.New(sqlerr.ObjectInUse, `database "%s" is being accessed by other users`, database.Name).
+				WithDetail("Sessions using the database: %d.", len(sessions))
+		}
+		for index := 0; isForced && index < len(sessions); index++ {
+			if err := pgcatalog.SignalSession(r, sessions[index], activity.Signal_TERMINATE); err != nil {
+				return err
+			}
+		}
+		if !ctxtime.Sleep(r.ctx, vacatePollInterval) {
+			return r.ctx.Err()
+		}
+	}
+	return nil
+}
+
+// SetTemporarySchema implements ddl.Host.
+func (r *Runtime) SetTemporarySchema(name string) error {
+	r.namespace = nil
+	return r.session.Settings.SetSetting(catalog.TemporarySchemaSetting, name, false)
+}
+
+// DropTemporarySchema drops the temporary schema of a session that has ended.
+func (e *Engine) DropTemporarySchema(ctx context.Context, database types.OID, name string) error {
+	txn, err := e.db.Begin(ctx, kv.Options{})
+	if err != nil {
+		return err
+	}
+	defer txn.Rollback()
+	r := e.acquireRuntime(ctx, txn, &Session{DatabaseOID: database})
+	defer e.releaseRuntime(r)
+	switch err := ddl.DropTemporarySchema(r, name); {
+	case sqlerr.GetCode(err) == sqlerr.InvalidCatalogName:
+		return nil
+	case err != nil:
+		return err
+	}
+	return txn.Commit(ctx, kv.Receipt{})
+}

@@ -1,0 +1,63 @@
+CREATE TABLE stock (id int PRIMARY KEY, count int NOT NULL CHECK (count >= 0), note text DEFAULT 'new', doubled int GENERATED ALWAYS AS (count * 2) STORED)
+    CREATE TABLE
+CREATE INDEX ON stock (count)
+    CREATE INDEX
+CREATE TABLE changes (id int, amount int)
+    CREATE TABLE
+INSERT INTO stock VALUES (1, 10, 'a'), (2, 5, 'b'), (3, 7, 'c'), (6, 1, 'f')
+    INSERT 0 4
+INSERT INTO changes VALUES (1, 3), (2, -5), (4, 9), (5, 0), (6, 0)
+    INSERT 0 5
+MERGE INTO stock s USING changes c ON s.id = c.id WHEN MATCHED AND amount = 0 THEN DO NOTHING WHEN MATCHED AND count + amount = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET count = count + amount WHEN NOT MATCHED AND amount > 0 THEN INSERT (id, count) VALUES (id, amount) RETURNING merge_action(), *
+    MERGE 3: merge_action text, id integer, amount integer, id integer, count integer, note text, doubled integer
+    DELETE|2|-5|2|5|b|10
+    INSERT|4|9|4|9|new|18
+    UPDATE|1|3|1|13|a|26
+SELECT * FROM stock WHERE count > 0
+    SELECT 4: id integer, count integer, note text, doubled integer
+    1|13|a|26
+    3|7|c|14
+    4|9|new|18
+    6|1|f|2
+MERGE INTO stock USING (VALUES (1), (1)) v (id) ON stock.id = v.id WHEN MATCHED THEN UPDATE SET count = 0
+    error 21000
+MERGE INTO stock USING (VALUES (8), (8)) v (id) ON stock.id = v.id WHEN NOT MATCHED THEN INSERT VALUES (v.id, 1)
+    error 23505
+MERGE INTO stock USING (SELECT $1::int AS id) v ON stock.id = v.id WHEN MATCHED THEN UPDATE SET count = count - $2 <<< 1 <<< 99
+    error 23514
+MERGE INTO stock USING changes ON false WHEN MATCHED THEN DELETE WHEN MATCHED THEN DO NOTHING
+    error 42601
+MERGE INTO stock USING changes c ON false WHEN NOT MATCHED THEN INSERT VALUES (c.id, count)
+    error 42703
+MERGE INTO stock s USING (SELECT 3 AS id) v ON s.id = v.id WHEN NOT MATCHED BY SOURCE AND s.id > 4 THEN UPDATE SET (count, note) = (2, DEFAULT) RETURNING v.id, s.*
+    MERGE 1: id integer, id integer, count integer, note text, doubled integer
+    null|6|2|new|4
+WITH listed AS (SELECT n AS id FROM generate_series(3, 5) n) MERGE INTO stock s USING listed l LEFT JOIN changes c USING (id) ON s.id = l.id WHEN NOT MATCHED BY SOURCE THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (l.id, c.amount) WHEN MATCHED THEN UPDATE SET note = (SELECT max(amount) FROM changes)
+    MERGE 5
+WITH merged AS (MERGE INTO stock s USING stock t ON s.id = t.id + 1 WHEN NOT MATCHED THEN INSERT VALUES (t.id + 1, t.count) WHEN MATCHED THEN UPDATE SET count = t.count RETURNING s.id) SELECT sum(id) FROM merged
+    SELECT 1: sum bigint
+    15
+SELECT * FROM stock
+    SELECT 4: id integer, count integer, note text, doubled integer
+    3|7|9|14
+    4|7|9|14
+    5|9|new|18
+    6|0|new|0
+MERGE INTO changes c USING stock s ON c.id = s.id WHEN MATCHED THEN UPDATE SET amount = s.count WHEN NOT MATCHED THEN INSERT DEFAULT VALUES
+    MERGE 4
+CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN new.note := tg_op; RETURN new; END $$
+    CREATE FUNCTION
+CREATE TRIGGER mark BEFORE INSERT OR UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION mark()
+    CREATE TRIGGER
+DO $$ BEGIN MERGE INTO stock s USING changes c ON s.id = c.id WHEN MATCHED THEN UPDATE SET count = 1 WHEN NOT MATCHED AND c.id > 0 THEN INSERT VALUES (c.id, 0); ASSERT found; END $$
+    DO
+SELECT * FROM stock
+    SELECT 6: id integer, count integer, note text, doubled integer
+    1|0|INSERT|0
+    2|0|INSERT|0
+    3|7|9|14
+    4|1|UPDATE|2
+    5|1|UPDATE|2
+    6|1|UPDATE|2
+SELECT merge_action()
+    error 42601
