@@ -32,5 +32,12 @@ A speculative write waits for its lock after its statement has ended. `statement
 
 `TestUnavailablePartitionIsRefusedInTime` once saw five requests wait 8.3 s, although they began 2 s after a node was paused. From
 reading the code: a connection counts as silent only while calls are pending, so an idle one looked healthy, and a write that
-travels with the prepare cannot time out. Writes are now buffered only for a node that has sent a frame within 1.5 s. After a
-longer idle time the first one costs a round trip. The failure was not reproduced on demand, and the cost was not measured.
+travels with the prepare cannot time out. Commit `bd62fbc` buffered writes only for a node that had sent a frame within 1.5 s. With
+300 nodes a pair sees 0.6 payments a second, so e^-0.9, or 40% of them, lost speculation (an estimate).
+
+The evidence is now the controller's: while one answers, a node that has stopped is sealed and its log supplies the vote. The recent
+frame is needed only without a controller. A connection on which a ping has been unanswered for 200 ms gets no speculation in either
+case. Pinging every idle pair would have cost 60,000 messages a second at 300 nodes.
+
+What remains: prepares sent in the first 300 ms of use of a link that is cut while both nodes reach the controller wait until one
+node is sealed, as those in flight at the cut always did.

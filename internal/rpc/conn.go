@@ -117,6 +117,14 @@ func (c *Conn) CloseIfSilent(maxCount int32) {
 	}
 }
 
+// IsSilent reports whether the ping of CloseIfSilent has been unanswered for several periods.
+func (c *Conn) IsSilent() bool { return c.silentCount.Load() >= 6 }
+
+// HasReceivedWithin reports whether a frame has arrived within maxAge.
+func (c *Conn) HasReceivedWithin(maxAge time.Duration) bool {
+	return time.Now().UnixNano()-c.receivedNanos.Load() < int64(maxAge)
+}
+
 // WaitForBacklog waits until few bytes are queued, or ctx or the connection ends. Senders of bulk data call it first, which
 // bounds the queue's memory and the wait of the small messages behind them.
 func (c *Conn) WaitForBacklog(ctx context.Context) {

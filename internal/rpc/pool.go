@@ -117,19 +117,19 @@ func (p *Pool) ConnectWithin(ctx context.Context, peer Peer, timeout time.Durati
 	return p.Connect(ctx, peer)
 }
 
-// HasReceivedWithin reports whether a frame from peer has arrived within maxAge. It does not dial.
-func (p *Pool) HasReceivedWithin(peer Peer, maxAge time.Duration) bool {
+// FindConn returns the established connection to peer, or nil. It does not dial.
+func (p *Pool) FindConn(peer Peer) *Conn {
 	p.mu.Lock()
 	entry := p.entries[peer]
 	p.mu.Unlock()
 	if entry == nil {
-		return false
+		return nil
 	}
 	select {
 	case <-entry.ready:
-		return entry.conn != nil && time.Now().UnixNano()-entry.conn.receivedNanos.Load() < int64(maxAge)
+		return entry.conn
 	default:
-		return false
+		return nil
 	}
 }
 

@@ -55,8 +55,7 @@ func (t *Txn) bufferOperation(node uint64, op *request, expected *Result) bool {
 	}
 	index := s.findNode(node)
 	if index < 0 {
-		// A prepare cannot time out (I9), so it must not be the first message to a node that may long have been paused.
-		if peer, err := t.engine.Cluster.GetView().FindLivePeer(node); err != nil || !t.engine.Pool.HasReceivedWithin(peer, unavailableTimeout) {
+		if !t.engine.isVoteExpected(node) {
 			return false
 		}
 		index, s.buffered = len(s.buffered), append(s.buffered, bufferedOperations{node: node})
@@ -69,6 +68,21 @@ func (t *Txn) bufferOperation(node uint64, op *request, expected *Result) bool {
 	}
 	s.buffered[index].operations, expected.DoneCount = append(s.buffered[index].operations, kept), uint32(op.expectedCount)
 	return true
+}
+
+// isVoteExpected reports whether a prepare, which cannot time out (I9), may be the first message to node. If node has
+// stopped, a running controller seals it, and its log then supplies the vote. Otherwise node itself must have been heard.
+func (e *Engine) isVoteExpected(node uint64) bool {
+	peer, err := e.Cluster.GetView().FindLivePeer(node)
+	if err != nil {
+		return false
+	}
+	isSupervised := e.Cluster.GetControllerSilence() < unavailableTimeout
+	conn := e.Pool.FindConn(peer)
+	if conn == nil {
+		return isSupervised
+	}
+	return !conn.IsSilent() && (isSupervised || conn.HasReceivedWithin(unavailableTimeout))
 }
 
 // takeBuffered removes and returns the operations for node.

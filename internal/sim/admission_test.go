@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestInsertTravelsWithPrepareOnIdleConnection(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.warmUpInserts()
+		time.Sleep(10 * time.Second)
+		failures := &s.nodes[2].Engine.Statistics.FailedSpeculations
+		previousCount := failures.Load()
+		s.requireErrorWithin(time.Second, "23505", incrementFirstCounter+"INSERT INTO counters VALUES (100, 0)")
+		require.Equal(t, previousCount+1, failures.Load(), "the duplicate must first have been assumed to be absent")
+	})
+}
+
+func TestInsertDoesNotTravelWithPrepareToSilentNode(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.warmUpInserts()
+		reader := newSQLClient(t, s.Cluster, rand.New(rand.NewPCG(2, 2)))
+		reader.mustRunScript("BEGIN; SELECT FROM counters WHERE id = 0")
+		s.nodes[2].Process.SetCut(s.nodes[0].Process, true)
+		read := startCall(func() error {
+			_, err := reader.conn.Exec(s.ctx, "SELECT FROM counters WHERE id = 2").ReadAll()
+			return err
+		})
+		time.Sleep(400 * time.Millisecond)
+		resolutions := &s.nodes[2].Engine.Statistics.Resolutions
+		previousCount := resolutions.Load()
+		insert := startCall(func() error {
+			_, err := s.client.conn.Exec(s.ctx, incrementFirstCounter+"INSERT INTO counters VALUES (200, 0)").ReadAll()
+			return err
+		})
+		time.Sleep(2*time.Second + 10*time.Millisecond)
+		require.NotEmpty(t, insert, "no reply in time")
+		require.Equal(t, previousCount, resolutions.Load(), "the node must not have prepared")
+		require.Error(t, read.wait(t))
+	})
+}
