@@ -67,7 +67,7 @@ func (x LookupResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LookupResponse_Status.Descriptor instead.
 func (LookupResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Empty struct {
@@ -829,9 +829,7 @@ func (x *HeartbeatResponse) GetNeedsAllSizes() bool {
 	return false
 }
 
-// Controller to the source of a recorded intent. Idempotent and binding: every reply for one intent
-// has the same is_declined. An acceptance follows the durable record; by then the source has also sent
-// each handoff to its target.
+// Controller to the source of an urgent intent that is not recorded yet.
 type ReshapeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Intent *Intent                `protobuf:"bytes,1,opt,name=intent,proto3" json:"intent,omitempty"`
@@ -885,30 +883,30 @@ func (x *ReshapeRequest) GetPrefetchBytes() int64 {
 	return 0
 }
 
-type ReshapeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsDeclined    bool                   `protobuf:"varint,1,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
-	DeclineReason string                 `protobuf:"bytes,2,opt,name=decline_reason,json=declineReason,proto3" json:"decline_reason,omitempty"`
-	// IDs of the outputs whose owner is known to have a durable Acquire. It includes those of the source.
-	Acquired      []uint64 `protobuf:"varint,3,rep,packed,name=acquired,proto3" json:"acquired,omitempty"`
+// Controller to the source of recorded intents. Idempotent. The reply comes once some of them have ended.
+type ReshapeBatch struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Intents []*Intent              `protobuf:"bytes,1,rep,name=intents,proto3" json:"intents,omitempty"`
+	// The source is overloaded, so it releases first and warms the targets afterwards.
+	IsUrgent      bool `protobuf:"varint,2,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReshapeResponse) Reset() {
-	*x = ReshapeResponse{}
+func (x *ReshapeBatch) Reset() {
+	*x = ReshapeBatch{}
 	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReshapeResponse) String() string {
+func (x *ReshapeBatch) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReshapeResponse) ProtoMessage() {}
+func (*ReshapeBatch) ProtoMessage() {}
 
-func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
+func (x *ReshapeBatch) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -920,26 +918,134 @@ func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReshapeResponse.ProtoReflect.Descriptor instead.
-func (*ReshapeResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReshapeBatch.ProtoReflect.Descriptor instead.
+func (*ReshapeBatch) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *ReshapeResponse) GetIsDeclined() bool {
+func (x *ReshapeBatch) GetIntents() []*Intent {
+	if x != nil {
+		return x.Intents
+	}
+	return nil
+}
+
+func (x *ReshapeBatch) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
+}
+
+type ReshapeResults struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*ReshapeResult       `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReshapeResults) Reset() {
+	*x = ReshapeResults{}
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReshapeResults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReshapeResults) ProtoMessage() {}
+
+func (x *ReshapeResults) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReshapeResults.ProtoReflect.Descriptor instead.
+func (*ReshapeResults) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReshapeResults) GetResults() []*ReshapeResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// ReshapeResult is binding: every result for one intent has the same is_declined. An acceptance follows the durable
+// record; by then the source has also sent each handoff to its target.
+type ReshapeResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IntentId      uint64                 `protobuf:"varint,1,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
+	IsDeclined    bool                   `protobuf:"varint,2,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	DeclineReason string                 `protobuf:"bytes,3,opt,name=decline_reason,json=declineReason,proto3" json:"decline_reason,omitempty"`
+	// IDs of the outputs whose owner is known to have a durable Acquire.
+	Acquired      []uint64 `protobuf:"varint,4,rep,packed,name=acquired,proto3" json:"acquired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReshapeResult) Reset() {
+	*x = ReshapeResult{}
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReshapeResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReshapeResult) ProtoMessage() {}
+
+func (x *ReshapeResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReshapeResult.ProtoReflect.Descriptor instead.
+func (*ReshapeResult) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReshapeResult) GetIntentId() uint64 {
+	if x != nil {
+		return x.IntentId
+	}
+	return 0
+}
+
+func (x *ReshapeResult) GetIsDeclined() bool {
 	if x != nil {
 		return x.IsDeclined
 	}
 	return false
 }
 
-func (x *ReshapeResponse) GetDeclineReason() string {
+func (x *ReshapeResult) GetDeclineReason() string {
 	if x != nil {
 		return x.DeclineReason
 	}
 	return ""
 }
 
-func (x *ReshapeResponse) GetAcquired() []uint64 {
+func (x *ReshapeResult) GetAcquired() []uint64 {
 	if x != nil {
 		return x.Acquired
 	}
@@ -961,7 +1067,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1079,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1092,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Handoff) GetRange() *Range {
@@ -1020,7 +1126,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1138,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1151,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcquireRequest) GetHandoffs() []*Handoff {
@@ -1066,7 +1172,7 @@ type GetHandoffsRequest struct {
 
 func (x *GetHandoffsRequest) Reset() {
 	*x = GetHandoffsRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1184,7 @@ func (x *GetHandoffsRequest) String() string {
 func (*GetHandoffsRequest) ProtoMessage() {}
 
 func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1197,7 @@ func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoffsRequest.ProtoReflect.Descriptor instead.
 func (*GetHandoffsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetHandoffsRequest) GetRanges() []*Range {
@@ -1113,7 +1219,7 @@ type SuggestSplitRequest struct {
 
 func (x *SuggestSplitRequest) Reset() {
 	*x = SuggestSplitRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1231,7 @@ func (x *SuggestSplitRequest) String() string {
 func (*SuggestSplitRequest) ProtoMessage() {}
 
 func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1244,7 @@ func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestSplitRequest.ProtoReflect.Descriptor instead.
 func (*SuggestSplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SuggestSplitRequest) GetRangeId() uint64 {
@@ -1165,7 +1271,7 @@ type Boundaries struct {
 
 func (x *Boundaries) Reset() {
 	*x = Boundaries{}
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1283,7 @@ func (x *Boundaries) String() string {
 func (*Boundaries) ProtoMessage() {}
 
 func (x *Boundaries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1296,7 @@ func (x *Boundaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundaries.ProtoReflect.Descriptor instead.
 func (*Boundaries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Boundaries) GetRoutes() [][]byte {
@@ -1215,7 +1321,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1333,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1346,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupRequest) GetNode() uint64 {
@@ -1274,7 +1380,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1392,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1405,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupResponse) GetOutcomes() []*LookupResponse_Outcome {
@@ -1319,7 +1425,7 @@ type NonceRequest struct {
 
 func (x *NonceRequest) Reset() {
 	*x = NonceRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1437,7 @@ func (x *NonceRequest) String() string {
 func (*NonceRequest) ProtoMessage() {}
 
 func (x *NonceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1450,7 @@ func (x *NonceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceRequest.ProtoReflect.Descriptor instead.
 func (*NonceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NonceRequest) GetNonce() uint64 {
@@ -1364,7 +1470,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1482,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1495,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchRequest) GetVersion() uint64 {
@@ -1411,7 +1517,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1529,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1542,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchResponse) GetDeltas() []*Delta {
@@ -1469,7 +1575,7 @@ type ProxyHeartbeat struct {
 
 func (x *ProxyHeartbeat) Reset() {
 	*x = ProxyHeartbeat{}
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1587,7 @@ func (x *ProxyHeartbeat) String() string {
 func (*ProxyHeartbeat) ProtoMessage() {}
 
 func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1600,7 @@ func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyHeartbeat.ProtoReflect.Descriptor instead.
 func (*ProxyHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProxyHeartbeat) GetAddress() string {
@@ -1543,7 +1649,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1661,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1674,7 @@ func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*LookupResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *LookupResponse_Outcome) GetStatus() LookupResponse_Status {
@@ -1657,12 +1763,18 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x0fneeds_all_sizes\x18\x05 \x01(\bR\rneedsAllSizes\"f\n" +
 	"\x0eReshapeRequest\x12-\n" +
 	"\x06intent\x18\x01 \x01(\v2\x15.spate.cluster.IntentR\x06intent\x12%\n" +
-	"\x0eprefetch_bytes\x18\x02 \x01(\x03R\rprefetchBytes\"u\n" +
-	"\x0fReshapeResponse\x12\x1f\n" +
-	"\vis_declined\x18\x01 \x01(\bR\n" +
+	"\x0eprefetch_bytes\x18\x02 \x01(\x03R\rprefetchBytes\"\\\n" +
+	"\fReshapeBatch\x12/\n" +
+	"\aintents\x18\x01 \x03(\v2\x15.spate.cluster.IntentR\aintents\x12\x1b\n" +
+	"\tis_urgent\x18\x02 \x01(\bR\bisUrgent\"H\n" +
+	"\x0eReshapeResults\x126\n" +
+	"\aresults\x18\x01 \x03(\v2\x1c.spate.cluster.ReshapeResultR\aresults\"\x90\x01\n" +
+	"\rReshapeResult\x12\x1b\n" +
+	"\tintent_id\x18\x01 \x01(\x04R\bintentId\x12\x1f\n" +
+	"\vis_declined\x18\x02 \x01(\bR\n" +
 	"isDeclined\x12%\n" +
-	"\x0edecline_reason\x18\x02 \x01(\tR\rdeclineReason\x12\x1a\n" +
-	"\bacquired\x18\x03 \x03(\x04R\bacquired\"a\n" +
+	"\x0edecline_reason\x18\x03 \x01(\tR\rdeclineReason\x12\x1a\n" +
+	"\bacquired\x18\x04 \x03(\x04R\bacquired\"a\n" +
 	"\aHandoff\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.spate.cluster.RangeR\x05range\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -1720,7 +1832,7 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),     // 0: spate.cluster.LookupResponse.Status
 	(*Empty)(nil),                  // 1: spate.cluster.Empty
@@ -1734,44 +1846,48 @@ var file_internal_cluster_control_proto_goTypes = []any{
 	(*Access)(nil),                 // 9: spate.cluster.Access
 	(*HeartbeatResponse)(nil),      // 10: spate.cluster.HeartbeatResponse
 	(*ReshapeRequest)(nil),         // 11: spate.cluster.ReshapeRequest
-	(*ReshapeResponse)(nil),        // 12: spate.cluster.ReshapeResponse
-	(*Handoff)(nil),                // 13: spate.cluster.Handoff
-	(*AcquireRequest)(nil),         // 14: spate.cluster.AcquireRequest
-	(*GetHandoffsRequest)(nil),     // 15: spate.cluster.GetHandoffsRequest
-	(*SuggestSplitRequest)(nil),    // 16: spate.cluster.SuggestSplitRequest
-	(*Boundaries)(nil),             // 17: spate.cluster.Boundaries
-	(*LookupRequest)(nil),          // 18: spate.cluster.LookupRequest
-	(*LookupResponse)(nil),         // 19: spate.cluster.LookupResponse
-	(*NonceRequest)(nil),           // 20: spate.cluster.NonceRequest
-	(*WatchRequest)(nil),           // 21: spate.cluster.WatchRequest
-	(*WatchResponse)(nil),          // 22: spate.cluster.WatchResponse
-	(*ProxyHeartbeat)(nil),         // 23: spate.cluster.ProxyHeartbeat
-	(*LookupResponse_Outcome)(nil), // 24: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),    // 25: spate.cluster.CheckpointReference
-	(*Intent)(nil),                 // 26: spate.cluster.Intent
-	(*Range)(nil),                  // 27: spate.cluster.Range
-	(*Delta)(nil),                  // 28: spate.cluster.Delta
+	(*ReshapeBatch)(nil),           // 12: spate.cluster.ReshapeBatch
+	(*ReshapeResults)(nil),         // 13: spate.cluster.ReshapeResults
+	(*ReshapeResult)(nil),          // 14: spate.cluster.ReshapeResult
+	(*Handoff)(nil),                // 15: spate.cluster.Handoff
+	(*AcquireRequest)(nil),         // 16: spate.cluster.AcquireRequest
+	(*GetHandoffsRequest)(nil),     // 17: spate.cluster.GetHandoffsRequest
+	(*SuggestSplitRequest)(nil),    // 18: spate.cluster.SuggestSplitRequest
+	(*Boundaries)(nil),             // 19: spate.cluster.Boundaries
+	(*LookupRequest)(nil),          // 20: spate.cluster.LookupRequest
+	(*LookupResponse)(nil),         // 21: spate.cluster.LookupResponse
+	(*NonceRequest)(nil),           // 22: spate.cluster.NonceRequest
+	(*WatchRequest)(nil),           // 23: spate.cluster.WatchRequest
+	(*WatchResponse)(nil),          // 24: spate.cluster.WatchResponse
+	(*ProxyHeartbeat)(nil),         // 25: spate.cluster.ProxyHeartbeat
+	(*LookupResponse_Outcome)(nil), // 26: spate.cluster.LookupResponse.Outcome
+	(*CheckpointReference)(nil),    // 27: spate.cluster.CheckpointReference
+	(*Intent)(nil),                 // 28: spate.cluster.Intent
+	(*Range)(nil),                  // 29: spate.cluster.Range
+	(*Delta)(nil),                  // 30: spate.cluster.Delta
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	25, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	27, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
 	6,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
 	7,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
 	5,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
 	8,  // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
 	9,  // 5: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	26, // 6: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	27, // 7: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
-	13, // 8: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	27, // 9: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	24, // 10: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	28, // 11: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
-	5,  // 12: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
-	0,  // 13: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	28, // 6: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	28, // 7: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
+	14, // 8: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
+	29, // 9: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	15, // 10: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
+	29, // 11: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	26, // 12: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	30, // 13: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	5,  // 14: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
+	0,  // 15: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_proto_init() }
@@ -1786,7 +1902,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,7 +27,7 @@ const (
 
 // Methods that a compute node serves.
 const (
-	MethodReshape      rpc.Method = 32 + iota // ReshapeRequest, ReshapeResponse
+	MethodReshape      rpc.Method = 32 + iota // ReshapeBatch, ReshapeResults
 	MethodAcquire                             // AcquireRequest, Empty
 	MethodGetHandoffs                         // GetHandoffsRequest, AcquireRequest
 	MethodSuggestSplit                        // SuggestSplitRequest, Boundaries

@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -24,9 +23,6 @@ const (
 	// between one source and one owner.
 	handoffBatchSize   = 128
 	handoffConcurrency = 16
-	// prefetchBytes is what a target may load before a release. An overloaded source cannot wait that long.
-	prefetchBytes       = 4 << 20
-	urgentPrefetchBytes = 256 << 10
 	// taskErrorLogInterval is how long a task must keep failing before each log message.
 	taskErrorLogInterval = 2 * time.Second
 )
@@ -42,7 +38,7 @@ const (
 	probeTask   taskKind = "probe"
 )
 
-// taskKey identifies a task by its intent or node, and for deliverTask also by the source.
+// taskKey identifies a task by its first intent or its node, and for deliverTask also by the source.
 type taskKey struct {
 	kind       taskKind
 	id, source uint64
@@ -97,13 +93,10 @@ func (l *leader) waitForChange(ctx context.Context, changed <-chan struct{}) {
 
 // runReconciler keeps one task running for everything that the durable state leaves unfinished.
 func (l *leader) runReconciler() {
+	var lastIntentID uint64
 	for {
 		changed, view := l.client.Changed(), l.client.GetView()
-		for _, intent := range view.Intents {
-			if view.GetNode(intent.Source).IsLive() {
-				l.startTask(taskKey{kind: reshapeTask, id: intent.Id}, l.reshape)
-			}
-		}
+		lastIntentID = l.startReshapes(view, lastIntentID)
 		isRecovered := map[uint64]bool{0: true}
 		for _, node := range view.Nodes {
 			switch node.State {
@@ -133,37 +126,6 @@ func (l *leader) runReconciler() {
 			return
 		}
 	}
-}
-
-// reshape asks the source of an intent to apply it. If the source is sealed first, its log decides.
-func (l *leader) reshape(view *cluster.View, key taskKey) error {
-	index, ok := cluster.SearchByID(view.Intents, key.id)
-	if !ok || !view.GetNode(view.Intents[index].Source).IsLive() {
-		return nil
-	}
-	intent, start := view.Intents[index], time.Now()
-	request, response := &cluster.ReshapeRequest{Intent: intent, PrefetchBytes: prefetchBytes}, &cluster.ReshapeResponse{}
-	if l.monitor.getHealth(intent.Source).isAlarmed {
-		request.PrefetchBytes = urgentPrefetchBytes
-	}
-	if err := l.callNode(l.ctx, view.GetNode(intent.Source), cluster.MethodReshape, request, response); err != nil {
-		return err
-	}
-	level := slog.LevelDebug
-	if request.PrefetchBytes == urgentPrefetchBytes && len(intent.Outputs) > 1 {
-		level = slog.LevelInfo
-	}
-	l.Logger.Log(l.ctx, level, "intent ended", "intent", intent.Id, "source", intent.Source, "outputs", len(intent.Outputs),
-		"duration", time.Since(start), "decline_reason", response.DeclineReason)
-	if response.IsDeclined {
-		l.trackerMu.Lock()
-		l.tracker.NoteDecline(time.Now(), intent)
-		l.trackerMu.Unlock()
-		l.mustUpdate(func(d *draft.Draft) { d.DropIntent(intent.Id) })
-	} else {
-		l.mustUpdate(func(d *draft.Draft) { d.AcceptIntent(intent.Id, response.Acquired) })
-	}
-	return nil
 }
 
 func canDeliver(view *cluster.View, owner, source uint64) bool {

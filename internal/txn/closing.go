@@ -2,13 +2,15 @@ package txn
 
 import (
 	"bytes"
-	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"sort"
+	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/keys"
+	"spate/internal/vote"
 )
 
 // closingRoutes are routes in which only transactions that already hold a lock there may take another.
@@ -18,6 +20,44 @@ type closingRoutes struct {
 	isAnnounced bool
 	// drain is set while a release waits for the locks in spans.
 	drain *drain
+	// waiters holds the transactions that have yielded to the release.
+	waiters map[*participant]releaseWait
+}
+
+// releaseWait holds the times at which a transaction first and last yielded to one release.
+type releaseWait struct {
+	transaction       vote.TransactionID
+	startedAt, lastAt time.Time
+}
+
+// mustYield reports whether p may take no lock in c, and if so records it as a waiter.
+func (c *closingRoutes) mustYield(p *participant) bool {
+	if c.isLockedBy(p) {
+		return false
+	}
+	if c.waiters == nil {
+		c.waiters = map[*participant]releaseWait{}
+	}
+	wait, now := c.waiters[p], time.Now()
+	if wait.transaction != p.id {
+		wait = releaseWait{transaction: p.id, startedAt: now}
+	}
+	wait.lastAt = now
+	c.waiters[p] = wait
+	return true
+}
+
+// endOverdueWaiters ends the transactions that have waited for c for unavailableTimeout (I12).
+func (c *closingRoutes) endOverdueWaiters() {
+	for p, wait := range c.waiters {
+		// A stalled operation repeats its step at least every maxProbeDelay, or else it has been cancelled.
+		if p.id != wait.transaction || time.Since(wait.lastAt) > unavailableTimeout {
+			delete(c.waiters, p)
+		} else if p.blocker.isStall && wait.lastAt.Sub(wait.startedAt) >= unavailableTimeout {
+			delete(c.waiters, p)
+			p.end(errUnavailable)
+		}
+	}
 }
 
 // searchClosing returns the index of the first element of e.closing that ends above route.
@@ -71,12 +111,12 @@ func (e *Engine) listClosing(span keys.Span) iter.Seq[*closingRoutes] {
 
 func (p *participant) mustYieldToRelease(key []byte) bool {
 	c := p.engine.findClosing(key)
-	return c != nil && !c.isLockedBy(p)
+	return c != nil && c.mustYield(p)
 }
 
 func (p *participant) mustYieldRangeToRelease(span keys.Span) bool {
 	for c := range p.engine.listClosing(span) {
-		if !c.isLockedBy(p) {
+		if c.mustYield(p) {
 			return true
 		}
 	}
@@ -102,15 +142,16 @@ func (e *Engine) closeRoutes(intent *cluster.Intent) (*closingRoutes, error) {
 	}
 	// These routes replace those of an announcement, which keeps e.closing disjoint.
 	inputs := keys.Span{Start: intent.Inputs[0].Start, End: intent.Inputs[len(intent.Inputs)-1].End}
-	overlaps := func(other *closingRoutes) bool {
-		return inputs.Overlaps(keys.Span{Start: other.spans[0].Start, End: other.spans[len(other.spans)-1].End})
+	first := e.searchClosing(inputs.Start)
+	end := first
+	for ; end < len(e.closing) && bytes.Compare(e.closing[end].spans[0].Start, inputs.End) < 0; end++ {
+		if !e.closing[end].isAnnounced {
+			return nil, fmt.Errorf("range %d is being released already", intent.Inputs[0].Id)
+		}
 	}
-	if slices.ContainsFunc(e.closing, func(other *closingRoutes) bool { return !other.isAnnounced && overlaps(other) }) {
-		return nil, errors.New("the range is being released already")
-	}
-	e.closing = slices.DeleteFunc(e.closing, overlaps)
+	e.closing = slices.Delete(e.closing, first, end)
 	if len(closing.spans) > 0 {
-		e.closing = slices.Insert(e.closing, e.searchClosing(closing.spans[0].Start), closing)
+		e.closing = slices.Insert(e.closing, first, closing)
 	}
 	return closing, nil
 }

@@ -1,12 +1,12 @@
 package txn
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
+	"spate/internal/cluster"
+	"spate/internal/ctxtime"
 	"spate/internal/keys"
 )
 
@@ -16,9 +16,7 @@ const (
 	// rerunGrace applies to a transaction of at most maxRerunBytes whose abort the client does not see. It may be
 	// waiting for storage or for another drain, while every other writer of the routes waits for it.
 	rerunGrace, maxRerunBytes = 10 * time.Millisecond, 32 << 10
-	// releaseTimeout is how long a release waits for prepared transactions before it declines.
-	releaseTimeout    = time.Second
-	drainPollInterval = time.Millisecond
+	drainPollInterval         = time.Millisecond
 	// pollDelayPerTransaction is about five times what a poll spends on one transaction, which bounds the
 	// share of time for which polls hold the engine's mutex. See journal/drain-polling.md.
 	pollDelayPerTransaction = 2 * time.Microsecond
@@ -26,73 +24,66 @@ const (
 
 // drain is a wait until no transaction holds a lock in some closingRoutes. One goroutine polls all of an engine's drains.
 type drain struct {
-	ctx       context.Context
 	startedAt time.Time
 	// holders were found by the last scan. No other transaction may become one.
 	holders []*participant
-	finish  func(error)
+	intent  *cluster.Intent
+	results chan<- ReshapeResult
 }
 
 func isDraining(c *closingRoutes) bool { return c.drain != nil }
 
-// startDrain calls finish once, with e.mu held: with nil while nobody holds a lock in closing, or with the
-// reason for giving up. It requires e.mu.
-func (e *Engine) startDrain(ctx context.Context, closing *closingRoutes, finish func(error)) {
-	if len(closing.spans) == 0 {
-		finish(nil)
-		return
-	}
-	if !slices.ContainsFunc(e.closing, isDraining) {
-		go e.runDrains(e.getPollDelay())
-	}
-	closing.drain = &drain{ctx: ctx, startedAt: time.Now(), finish: finish}
-}
-
 func (e *Engine) getPollDelay() time.Duration {
-	return time.Duration(len(e.active)) * pollDelayPerTransaction
+	return max(drainPollInterval, time.Duration(len(e.active))*pollDelayPerTransaction)
 }
 
-// runDrains polls until no drain is left.
+// runDrains polls until no drain is left or the engine stops.
 func (e *Engine) runDrains(delay time.Duration) {
-	for hasDrains := true; hasDrains; {
-		time.Sleep(delay)
+	for hasDrains := true; hasDrains && ctxtime.Sleep(e.ctx, delay); {
 		e.mu.Lock()
 		e.pollDrains()
-		hasDrains, delay = slices.ContainsFunc(e.closing, isDraining), max(drainPollInterval, e.getPollDelay())
+		hasDrains = slices.ContainsFunc(e.closing, isDraining)
+		delay = e.getPollDelay()
 		e.mu.Unlock()
 	}
 }
 
+// pollDrains applies, together, the intents of all drains that have no holder left. It requires e.mu.
 func (e *Engine) pollDrains() {
-	var candidates []*closingRoutes
-	for _, c := range slices.Clone(e.closing) {
+	closingCount, needsScan := len(e.closing), false
+	e.closing = slices.DeleteFunc(slices.Clone(e.closing), func(c *closingRoutes) bool {
 		if c.drain == nil {
-			continue
+			return false
 		}
 		if err := e.pruneHolders(c); err != nil {
-			c.finishDrain(err)
-		} else if len(c.drain.holders) == 0 {
-			candidates = append(candidates, c)
+			c.drain.results <- ReshapeResult{Intent: c.drain.intent, Err: err}
+			return true
 		}
-	}
-	if len(candidates) > 0 {
+		if time.Since(c.drain.startedAt) >= unavailableTimeout-announcementTimeout {
+			c.endOverdueWaiters()
+		}
+		needsScan = needsScan || len(c.drain.holders) == 0
+		return false
+	})
+	if needsScan {
 		e.scanHolders()
+		var drained []*drain
+		e.closing = slices.DeleteFunc(e.closing, func(c *closingRoutes) bool {
+			isDrained := c.drain != nil && len(c.drain.holders) == 0
+			if isDrained {
+				drained = append(drained, c.drain)
+			}
+			return isDrained
+		})
+		e.applyIntents(drained)
 	}
-	for _, c := range candidates {
-		if len(c.drain.holders) == 0 {
-			c.finishDrain(nil)
-		}
+	if len(e.closing) < closingCount {
+		e.wakeStalled()
 	}
-}
-
-func (c *closingRoutes) finishDrain(err error) {
-	finish := c.drain.finish
-	c.drain = nil
-	finish(err)
 }
 
 // pruneHolders drops the holders of c that have left, ends open ones after releaseGrace, and returns an
-// error if the release must decline.
+// error if the release must decline. It waits for prepared ones without a timeout: reopened routes would get new holders.
 func (e *Engine) pruneHolders(c *closingRoutes) error {
 	d := c.drain
 	elapsed := time.Since(d.startedAt)
@@ -118,8 +109,6 @@ func (e *Engine) pruneHolders(c *closingRoutes) error {
 	}
 	if !isBlocked {
 		d.holders = nil
-	} else if elapsed >= releaseTimeout || d.ctx.Err() != nil {
-		return fmt.Errorf("a prepared transaction had no outcome within %v", releaseTimeout)
 	}
 	return nil
 }

@@ -1,8 +1,8 @@
 package txn
 
 import (
-	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"spate/internal/cluster"
@@ -13,15 +13,25 @@ import (
 
 const announcementTimeout = 150 * time.Millisecond
 
-// DescribeInputs returns the descriptors of the inputs of intent and the size of their unflushed rows.
-func (e *Engine) DescribeInputs(intent *cluster.Intent) (descriptors []*partition.Descriptor, unflushedBytes int64, err error) {
+// IntentInputs describes the inputs of an intent. It is empty if the node does not own them.
+type IntentInputs struct {
+	Descriptors    []*partition.Descriptor
+	UnflushedBytes int64
+}
+
+// DescribeInputs returns one element for each of intents.
+func (e *Engine) DescribeInputs(intents []*cluster.Intent) []IntentInputs {
+	described := make([]IntentInputs, len(intents))
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	_, inputs, err := e.state.FindInputs(intent)
-	for _, input := range inputs {
-		descriptors, unflushedBytes = append(descriptors, input.GetDescriptor()), unflushedBytes+input.MemoryBytes()
+	for index, intent := range intents {
+		_, inputs, _ := e.state.FindInputs(intent) // Announce and Reshape report the error
+		for _, input := range inputs {
+			described[index].Descriptors = append(described[index].Descriptors, input.GetDescriptor())
+			described[index].UnflushedBytes += input.MemoryBytes()
+		}
 	}
-	return descriptors, unflushedBytes, err
+	return described
 }
 
 // Announce starts the drain for an intent that may never be recorded. Nothing is logged, and the routes reopen
@@ -41,41 +51,69 @@ func (e *Engine) Announce(intent *cluster.Intent) error {
 	return err
 }
 
-// Reshape drains the outputs of intent that go to other nodes, and logs and applies intent. The handoffs
-// must not leave the node before the returned stamp is durable. An error means that nothing changed.
-func (e *Engine) Reshape(ctx context.Context, intent *cluster.Intent) (handoffs []*cluster.Handoff, stamp hlc.Timestamp, err error) {
-	done := make(chan struct{})
-	e.mu.Lock()
-	closing, err := e.closeRoutes(intent)
-	if err != nil {
-		e.mu.Unlock()
-		return nil, 0, err
-	}
-	e.startDrain(ctx, closing, func(drainErr error) {
-		if err = drainErr; err == nil {
-			handoffs, stamp, err = e.applyReshape(intent)
-		}
-		e.reopenRoutes(closing)
-		close(done)
-	})
-	e.mu.Unlock()
-	<-done
-	return handoffs, stamp, err
+// ReshapeResult is the end of one intent at its source.
+type ReshapeResult struct {
+	Intent *cluster.Intent
+	// Handoffs must not leave the node before Stamp is durable.
+	Handoffs []*cluster.Handoff
+	Stamp    hlc.Timestamp
+	// Err means that the intent is declined and nothing has changed.
+	Err error
 }
 
-func (e *Engine) applyReshape(intent *cluster.Intent) ([]*cluster.Handoff, hlc.Timestamp, error) {
-	releases, err := e.state.Reshape(intent)
-	if err != nil {
-		return nil, 0, err
+// Reshape closes, at once, all outputs of intents that go to other nodes, and logs and applies each intent as soon as no
+// transaction holds a lock in them. The channel receives one result per intent, unless the engine stops.
+// spec/release.pml is the model.
+func (e *Engine) Reshape(intents []*cluster.Intent) <-chan ReshapeResult {
+	results, now := make(chan ReshapeResult, len(intents)), time.Now()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	isPolling := slices.ContainsFunc(e.closing, isDraining)
+	var local []*drain
+	for _, intent := range intents {
+		next := &drain{startedAt: now, intent: intent, results: results}
+		closing, err := e.closeRoutes(intent)
+		switch {
+		case err != nil:
+			results <- ReshapeResult{Intent: intent, Err: err}
+		case len(closing.spans) == 0:
+			local = append(local, next)
+		default:
+			closing.drain = next
+		}
 	}
-	record, handoffs := &nodestate.Record{Kind: nodestate.Record_RESHAPE, Intent: intent}, []*cluster.Handoff(nil)
-	for _, release := range releases {
-		record.SentFiles, handoffs = append(record.SentFiles, release.Files...), append(handoffs, release.Handoff)
+	e.applyIntents(local)
+	if !isPolling && slices.ContainsFunc(e.closing, isDraining) {
+		go e.runDrains(0)
 	}
-	e.lastRecord = e.Log.Append(record)
-	e.lastChange = e.lastRecord
-	e.state.RetainReleases(releases, e.lastRecord, nil)
-	return handoffs, e.lastRecord, nil
+	return results
+}
+
+// applyIntents applies the intents of drained, and then appends all their records, so that they share a slot. It requires e.mu.
+func (e *Engine) applyIntents(drained []*drain) {
+	results, releases := make([]ReshapeResult, len(drained)), make([][]*nodestate.Release, len(drained))
+	for index, d := range drained {
+		results[index].Intent = d.intent
+		releases[index], results[index].Err = e.state.Reshape(d.intent)
+	}
+	for index := range results {
+		result := &results[index]
+		if result.Err != nil {
+			continue
+		}
+		record := &nodestate.Record{Kind: nodestate.Record_RESHAPE, Intent: result.Intent}
+		for _, release := range releases[index] {
+			record.SentFiles = append(record.SentFiles, release.Files...)
+			result.Handoffs = append(result.Handoffs, release.Handoff)
+		}
+		result.Stamp = e.Log.Append(record)
+		e.lastRecord = result.Stamp
+		e.lastChange = result.Stamp
+		e.state.RetainReleases(releases[index], result.Stamp, nil)
+	}
+	for index, d := range drained {
+		d.results <- results[index]
+	}
 }
 
 // Acquire logs handoffs and serves them at once: every reply that depends on them waits for a later slot.

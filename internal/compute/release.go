@@ -1,0 +1,240 @@
+package compute
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/txn"
+	"spate/internal/wal"
+)
+
+const (
+	// urgencyDuration is how long a node counts as overloaded after an alarm.
+	urgencyDuration = 500 * time.Millisecond
+	// handoffTimeout bounds the source's own delivery of handoffs; the controller completes the rest.
+	handoffTimeout = 500 * time.Millisecond
+	// resultBatchDelay is how long the result of an intent waits for those of the others in its request, so that they
+	// share an update of the cluster state.
+	resultBatchDelay = 20 * time.Millisecond
+)
+
+// reshape is an intent that the node has received.
+type reshape struct {
+	intent *cluster.Intent
+	// result is valid once done is closed.
+	result *cluster.ReshapeResult
+	done   chan struct{}
+}
+
+// getResult returns nil until the intent has ended.
+func (r *reshape) getResult() *cluster.ReshapeResult {
+	select {
+	case <-r.done:
+		return r.result
+	default:
+		return nil
+	}
+}
+
+func (n *Node) handleAnnounce(_ context.Context, request *cluster.ReshapeRequest) (*cluster.Empty, error) {
+	n.overloadedAt.Store(new(time.Now()))
+	shares := n.prepareHandoffs([]*cluster.Intent{request.Intent}, true)
+	go n.warmTargets(shares, request.PrefetchBytes)
+	if err := n.Engine.Announce(request.Intent); err != nil {
+		return nil, err
+	}
+	n.sessions.PauseRanges(request.Intent.Inputs)
+	return &cluster.Empty{}, nil
+}
+
+func (n *Node) handleReshape(ctx context.Context, request *cluster.ReshapeBatch) (*cluster.ReshapeResults, error) {
+	for _, intent := range request.Intents {
+		if intent.Source != n.ID {
+			return nil, fmt.Errorf("intent for node %d reached node %d", intent.Source, n.ID)
+		}
+	}
+	all, added := n.transfers.addReshapes(request.Intents, n.cluster.GetView())
+	if len(added) > 0 {
+		go n.runReshapes(added, request.IsUrgent || time.Since(*n.overloadedAt.Load()) < urgencyDuration)
+	}
+	return waitForResults(ctx, all)
+}
+
+// addReshapes returns the reshape of each intent, and those among them that are new (I8).
+func (t *transfers) addReshapes(intents []*cluster.Intent, view *cluster.View) (all, added []*reshape) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if view.Version > t.prunedVersion {
+		t.prunedVersion = view.Version
+		maps.DeleteFunc(t.reshapes, func(_ uint64, old *reshape) bool {
+			result := old.getResult()
+			return result != nil && !result.IsDeclined && view.FindRange(old.intent.Outputs[0].Start).Epoch >= old.intent.Outputs[0].Epoch
+		})
+	}
+	for _, intent := range intents {
+		current := t.reshapes[intent.Id]
+		if current == nil {
+			current = &reshape{intent: intent, result: &cluster.ReshapeResult{IntentId: intent.Id}, done: make(chan struct{})}
+			t.reshapes[intent.Id] = current
+			added = append(added, current)
+		}
+		all = append(all, current)
+	}
+	return all, added
+}
+
+// waitForResults returns once all reshapes have ended, or within resultBatchDelay after the first has.
+func waitForResults(ctx context.Context, reshapes []*reshape) (*cluster.ReshapeResults, error) {
+	response := &cluster.ReshapeResults{}
+	for len(response.Results) == 0 && len(reshapes) > 0 && ctx.Err() == nil {
+		round, cancel := context.WithTimeout(ctx, resultBatchDelay)
+		for _, current := range reshapes {
+			select {
+			case <-current.done:
+			case <-round.Done():
+			}
+			if result := current.getResult(); result != nil {
+				response.Results = append(response.Results, result)
+			}
+		}
+		cancel()
+	}
+	return response, context.Cause(ctx)
+}
+
+// runReshapes carries out new intents as one batch. See journal/batched-release.md.
+func (n *Node) runReshapes(reshapes []*reshape, isUrgent bool) {
+	intents, byID := make([]*cluster.Intent, len(reshapes)), make(map[uint64]*reshape, len(reshapes))
+	for index, current := range reshapes {
+		intents[index] = current.intent
+		byID[current.intent.Id] = current
+	}
+	startedAt := time.Now()
+	shares := n.prepareHandoffs(intents, isUrgent)
+	warmAfterRelease := func() {}
+	if isUrgent {
+		// An overloaded source sheds its load first. Its cache still has the blocks afterwards, and its CPU is free.
+		warmAfterRelease = sync.OnceFunc(func() { go n.warmTargets(shares, urgentPrefetchBytes) })
+	} else {
+		n.warmTargets(shares, prefetchBytes)
+	}
+	closedAt := time.Now()
+	queue := resultQueue{log: n.Engine.Log, source: n.Engine.Reshape(intents)}
+	var firstDurableDelay time.Duration
+	for remainingCount := len(intents); remainingCount > 0; {
+		durable, err := queue.takeDurable(n.ctx)
+		if err != nil {
+			return // the node has stopped, and its log decides
+		}
+		remainingCount -= len(durable)
+		firstDurableDelay = cmp.Or(firstDurableDelay, time.Since(closedAt))
+		n.deliverHandoffs(durable, byID)
+		warmAfterRelease()
+	}
+	if len(intents) > 1 || len(shares) > 1 {
+		n.logger.Info("ended intents", "count", len(intents), "targets", len(shares), "is_urgent", isUrgent,
+			"preparation", closedAt.Sub(startedAt), "first_durable", firstDurableDelay, "last_durable", time.Since(closedAt))
+	}
+}
+
+// resultQueue groups the results of Engine.Reshape by the slots that make them durable.
+type resultQueue struct {
+	log      *wal.Log
+	source   <-chan txn.ReshapeResult
+	received []txn.ReshapeResult
+}
+
+// takeDurable waits for a result that is durable or declined, and returns it with those that follow it and are too.
+func (q *resultQueue) takeDurable(ctx context.Context) ([]txn.ReshapeResult, error) {
+	if len(q.received) == 0 {
+		select {
+		case result := <-q.source:
+			q.received = append(q.received, result)
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	if err := q.log.Wait(ctx, wal.Barrier{Stamp: q.received[0].Stamp}); err != nil {
+		return nil, err
+	}
+	for len(q.source) > 0 {
+		q.received = append(q.received, <-q.source)
+	}
+	count := 1
+	for count < len(q.received) && q.log.IsSatisfied(wal.Barrier{Stamp: q.received[count].Stamp}) {
+		count++
+	}
+	durable := q.received[:count]
+	q.received = q.received[count:]
+	return durable, nil
+}
+
+// deliverHandoffs sends the handoffs of durable results, in one request per target. Each reshape ends in the
+// background, once its targets have answered or handoffTimeout has passed.
+func (n *Node) deliverHandoffs(results []txn.ReshapeResult, reshapes map[uint64]*reshape) {
+	requests := map[uint64]*cluster.AcquireRequest{}
+	byOutput := map[uint64]*reshape{}
+	unansweredCounts := map[*reshape]int{}
+	var applied []*cluster.Intent
+	for _, result := range results {
+		current := reshapes[result.Intent.Id]
+		if result.Err == nil {
+			applied = append(applied, result.Intent)
+		} else {
+			n.logger.Info("declined an intent", "intent", result.Intent.Id, "reason", result.Err)
+			current.result.IsDeclined = true
+			current.result.DeclineReason = result.Err.Error()
+		}
+		for _, handoff := range result.Handoffs {
+			owner := handoff.Range.Owner
+			if requests[owner] == nil {
+				requests[owner] = &cluster.AcquireRequest{}
+			}
+			requests[owner].Handoffs = append(requests[owner].Handoffs, handoff)
+			byOutput[handoff.Range.Id] = current
+			unansweredCounts[current]++
+		}
+	}
+	n.publishOutputs(applied)
+	for _, result := range results {
+		if len(result.Handoffs) == 0 {
+			close(reshapes[result.Intent.Id].done)
+		}
+	}
+	var mu sync.Mutex // guards unansweredCounts and the results of the reshapes
+	for owner, request := range requests {
+		go func() {
+			ctx, cancel := context.WithTimeout(n.ctx, handoffTimeout)
+			defer cancel()
+			err := n.callNode(ctx, owner, cluster.MethodAcquire, request)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, handoff := range request.Handoffs {
+				current := byOutput[handoff.Range.Id]
+				if err == nil {
+					current.result.Acquired = append(current.result.Acquired, handoff.Range.Id)
+				}
+				unansweredCounts[current]--
+				if unansweredCounts[current] == 0 {
+					close(current.done)
+				}
+			}
+		}()
+	}
+}
+
+// publishOutputs makes the node and its proxies route by the outputs of durable intents, before the cluster state shows them.
+func (n *Node) publishOutputs(intents []*cluster.Intent) {
+	var inputs, outputs []*cluster.Range
+	for _, intent := range intents {
+		inputs = append(inputs, intent.Inputs...)
+		outputs = append(outputs, intent.Outputs...)
+	}
+	n.cluster.Learn(outputs...)
+	n.sessions.PublishRanges(inputs, outputs)
+}

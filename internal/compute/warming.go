@@ -1,0 +1,121 @@
+package compute
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/keys"
+	"spate/internal/partition"
+	"spate/internal/rpc"
+)
+
+const methodPrefetch rpc.Method = 48 // PrefetchRequest, cluster.Empty
+
+const (
+	// A source flushes before it releases if the unflushed memory of one intent exceeds maxRemainderBytes and there is
+	// time, or if that for one target, whose log has to store it, exceeds maxTargetRemainderBytes.
+	maxRemainderBytes       = 2 << 20
+	maxTargetRemainderBytes = 16 << 20
+	// prefetchBytes, or urgentPrefetchBytes, is what a target may load for one range, and maxTargetPrefetchBytes for all.
+	prefetchBytes          = 4 << 20
+	urgentPrefetchBytes    = 256 << 10
+	maxTargetPrefetchBytes = 32 << 20
+	// prefetchTimeout bounds how long a release waits for the targets, which continue to load afterwards.
+	prefetchTimeout = 150 * time.Millisecond
+	// copiedBytes of a range's tails and hottest blocks go with the request to prefetch. They cost the source as much as
+	// one transaction, and save the target and storage a GET each. maxTargetCopiedBytes bounds the delay of transactions
+	// on the same connection, and maxBatchCopiedBytes the source's work. See journal/mass-handoff.md.
+	copiedBytes          = 64 << 10
+	maxTargetCopiedBytes = 2 << 20
+	maxBatchCopiedBytes  = 16 << 20
+)
+
+// targetShare is what one node receives from a batch of intents.
+type targetShare struct {
+	descriptors    []*partition.Descriptor
+	unflushedBytes int64
+	// isHot means that all descriptors are pieces of ranges that are split because of their load.
+	isHot bool
+}
+
+// prepareHandoffs connects to the targets of intents, shrinks large handoffs by a flush, and returns the share of each target.
+func (n *Node) prepareHandoffs(intents []*cluster.Intent, isUrgent bool) map[uint64]*targetShare {
+	shares, needsFlush := n.describeShares(intents, isUrgent)
+	for target := range shares {
+		if peer, err := n.cluster.GetView().FindLivePeer(target); err == nil {
+			_, _ = n.Engine.Pool.ConnectWithin(n.ctx, peer, 0) // the dial continues during the drain
+		}
+	}
+	if needsFlush {
+		flushed := make(chan struct{})
+		go func() { _ = n.writeCheckpoint(n.ctx, n.Engine.Clock.Now(), func() { close(flushed) }) }() // the next one reports a failure
+		<-flushed
+		shares, _ = n.describeShares(intents, isUrgent)
+	}
+	return shares
+}
+
+func (n *Node) describeShares(intents []*cluster.Intent, isUrgent bool) (shares map[uint64]*targetShare, needsFlush bool) {
+	shares = map[uint64]*targetShare{}
+	for index, inputs := range n.Engine.DescribeInputs(intents) {
+		outputs := intents[index].GetOutputs()
+		for _, output := range outputs {
+			if output.Owner == n.ID {
+				continue
+			}
+			share := shares[output.Owner]
+			if share == nil {
+				share = &targetShare{isHot: isUrgent}
+				shares[output.Owner] = share
+			}
+			share.isHot = share.isHot && len(outputs) > 1
+			share.unflushedBytes += inputs.UnflushedBytes / int64(len(outputs))
+			needsFlush = needsFlush || share.unflushedBytes > maxTargetRemainderBytes || inputs.UnflushedBytes > maxRemainderBytes && !isUrgent
+			for _, descriptor := range inputs.Descriptors {
+				common := output.Span().Intersect(keys.Span{Start: descriptor.Start, End: descriptor.End})
+				if !common.IsEmpty() && len(descriptor.Files) > 0 {
+					share.descriptors = append(share.descriptors, &partition.Descriptor{Start: common.Start, End: common.End, Files: descriptor.Files})
+				}
+			}
+		}
+	}
+	return shares, needsFlush
+}
+
+// warmTargets sends each target one request to load up to rangeBytes per range, and waits at most prefetchTimeout.
+// A target that fails to prefetch only starts colder.
+func (n *Node) warmTargets(shares map[uint64]*targetShare, rangeBytes int64) {
+	ctx, cancel := context.WithTimeout(n.ctx, prefetchTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for target, share := range shares {
+		if len(share.descriptors) > 0 {
+			request := n.buildPrefetchRequest(share, rangeBytes, min(maxTargetCopiedBytes, maxBatchCopiedBytes/int64(len(shares))))
+			calls.Go(func() { _ = n.callNode(ctx, target, methodPrefetch, request) })
+		}
+	}
+	calls.Wait()
+}
+
+func (n *Node) buildPrefetchRequest(share *targetShare, rangeBytes, maxCopiedBytes int64) *PrefetchRequest {
+	rangeCount := int64(len(share.descriptors))
+	rangeBytes = min(rangeBytes, maxTargetPrefetchBytes/rangeCount)
+	request := &PrefetchRequest{Descriptors: share.descriptors, BudgetBytes: rangeBytes * rangeCount, IsHot: share.isHot}
+	if share.isHot {
+		return request
+	}
+	for index := range share.descriptors {
+		blocks := n.Engine.Files.ListHotBlocks(share.descriptors[index:index+1], rangeBytes, min(copiedBytes, maxCopiedBytes/rangeCount))
+		request.HotBlocks = append(request.HotBlocks, blocks...)
+	}
+	return request
+}
+
+func (n *Node) handlePrefetch(_ context.Context, request *PrefetchRequest) (*cluster.Empty, error) {
+	if request.IsHot {
+		return &cluster.Empty{}, n.Engine.Files.Preload(n.ctx, request.Descriptors)
+	}
+	return &cluster.Empty{}, n.Engine.Files.Prefetch(n.ctx, request.Descriptors, request.HotBlocks, request.BudgetBytes)
+}

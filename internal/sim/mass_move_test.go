@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"spate/internal/cluster"
+	"spate/internal/kv"
+	"spate/internal/layout"
+	"spate/internal/nodestate"
+	"spate/internal/objstore"
+	"spate/internal/objstore/memstore"
+)
+
+// moveAccounts moves the ranges of the accounts from 0 to count - 1 at once.
+func (s *scenario) moveAccounts(count int64, getTarget func(account int64) *Node) {
+	view := s.State.GetView()
+	var moves errgroup.Group
+	for account := range count {
+		moves.Go(func() error {
+			return s.Admin.MovePartition(s.ctx, view.FindRange(encodeRoute(account)).Id, getTarget(account).ID)
+		})
+	}
+	require.NoError(s.t, moves.Wait())
+}
+
+// splitAccounts gives each account from 0 to count - 1 a range.
+func (s *scenario) splitAccounts(count int64) {
+	var routes [][]byte
+	for account := range count {
+		routes = append(routes, encodeRoute(account))
+	}
+	s.Split(s.t, routes...)
+}
+
+func TestThousandsOfRangesMoveUnderLoadInFewSlots(t *testing.T) {
+	const accountCount, clientCount = 2000, 400
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.splitAccounts(accountCount)
+		ctx, stop := context.WithCancel(s.ctx)
+		var clients sync.WaitGroup
+		for client := range uint64(clientCount) {
+			clients.Go(func() {
+				for random := rand.New(rand.NewPCG(client, 0)); ctx.Err() == nil; {
+					first, second := random.Int64N(accountCount), random.Int64N(accountCount)
+					err := runOnce(s.ctx, pick(random, s.nodes).Engine, kv.Options{IsRerunnable: true}, func(txn kv.Txn) error {
+						if err := putAmount(s.ctx, txn, encodeKey(ledgerIndex, first), 1); err != nil {
+							return err
+						}
+						return putAmount(s.ctx, txn, encodeKey(ledgerIndex, second), 1)
+					})
+					if err != nil && !isRetryable(err) {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		time.Sleep(settleDelay)
+		releaseSlots := s.recordRequests(matchRecords(s.nodes[0].Process, memstore.BeforeEffect, isReshape))
+		view, start := s.State.GetView(), time.Now()
+		s.moveAccounts(accountCount, func(account int64) *Node {
+			owner := s.findNode(view.FindRange(encodeRoute(account)).Owner)
+			return s.nodes[(slices.Index(s.nodes, owner)+1)%len(s.nodes)]
+		})
+		elapsed := time.Since(start)
+		stop()
+		clients.Wait()
+
+		largestCount := 0
+		for _, hit := range releaseSlots.listHits() {
+			largestCount = max(largestCount, len(decodeRecords(hit.request)))
+		}
+		t.Logf("%d moves in %v; the fullest of one source's %d slots has %d records", accountCount, elapsed, len(releaseSlots.listHits()), largestCount)
+		require.Less(t, elapsed, 500*time.Millisecond)
+		require.Greater(t, largestCount, accountCount/len(s.nodes)/3)
+		s.requireDurableAmounts(0, 0, 0)
+	})
+}
+
+func isReshape(record *nodestate.Record) bool { return record.Kind == nodestate.Record_RESHAPE }
+
+func TestReleaseOutlastsSlowOutcome(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		source := s.nodes[0]
+		// Storage is slow with the voter's slots for everyone, so the voter is not sealed.
+		isSlotPut := matchObjects(s.nodes[1].Process, objstore.OpPut, layout.Slot, memstore.BeforeEffect)
+		isSlotProbe := matchObjects(nil, objstore.OpHead, layout.Slot, memstore.BeforeEffect)
+		vote := s.holdRequests(func(p *Process, request memstore.Request) bool {
+			return isSlotPut(p, request) || isSlotProbe(p, request)
+		})
+		commit := startCall(s.begin(source).put(0, 1).put(1, 1).commit)
+		vote.waitForHit(nil)
+		move := startCall(func() error {
+			return s.Admin.MovePartition(s.ctx, s.getView().FindRange(encodeRoute(0)).Id, s.nodes[2].ID)
+		})
+		var intents []*cluster.Intent
+		WaitUntil(t, "the intent is recorded", func() bool { intents = s.getView().Intents; return len(intents) > 0 })
+		time.Sleep(settleDelay)
+
+		start, writer := time.Now(), s.begin(source)
+		requireRetryable(t, kv.Move, putAmount(s.ctx, writer, encodeKey(ledgerIndex, 0), 1))
+		require.Less(t, time.Since(start), 2*time.Second)
+		writer.Rollback()
+		vote.release()
+		require.NoError(t, commit.wait(t))
+		require.NoError(t, move.wait(t))
+		require.Equal(t, intents[0].Outputs[0].Epoch, s.getView().FindRange(encodeRoute(0)).Epoch, "the first intent must succeed")
+		s.requireDurableAmounts(1, 1)
+	})
+}
