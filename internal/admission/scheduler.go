@@ -26,6 +26,8 @@ type Config struct {
 	ReportOverload func()
 	// WaitForIdle returns when a processor has nothing else to run, or after about 10 ms. The default is runtime.Gosched.
 	WaitForIdle func()
+	// SimulateWork, if set, sleeps for the CPU time of one task in virtual time. No task starts meanwhile.
+	SimulateWork func()
 }
 
 // Scheduler queues the new work of a node by key, and starts it when a processor and memory are free. Outcomes, votes,

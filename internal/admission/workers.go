@@ -25,8 +25,8 @@ type workerPool struct {
 	// burstCount counts the starts since a worker last yielded or found no task.
 	burstCount, burstLimit int
 	// hasSpare is set while a worker is runnable and will then look for a task.
-	hasSpare bool
-	isClosed bool
+	hasSpare                   bool
+	isClosed, isSimulatingWork bool
 	// idle is a stack, so that the workers in use have warm stacks. minIdleCount is its lowest height since TakeLoad.
 	idle         []chan struct{}
 	minIdleCount int
@@ -87,6 +87,9 @@ func (s *Scheduler) waitForTask(wake chan struct{}, isSpare bool) (_ *Task, isAd
 		case pool.burstCount < pool.burstLimit:
 			pool.burstCount++
 			t, isAdmitted := s.takeNextTask()
+			if isAdmitted && s.config.SimulateWork != nil {
+				s.simulateWork()
+			}
 			s.wakeSpare()
 			s.mu.Unlock()
 			return t, isAdmitted
@@ -109,6 +112,15 @@ func (s *Scheduler) waitForTask(wake chan struct{}, isSpare bool) (_ *Task, isAd
 			return nil, false
 		}
 	}
+}
+
+// simulateWork requires s.mu, and releases it meanwhile.
+func (s *Scheduler) simulateWork() {
+	s.workers.isSimulatingWork = true
+	s.mu.Unlock()
+	s.config.SimulateWork()
+	s.mu.Lock()
+	s.workers.isSimulatingWork = false
 }
 
 // stopIdleWorkers stops the count workers that have been idle longest.

@@ -66,8 +66,8 @@ type Config struct {
 	MemoryBytes int64
 	// SlotInterval defaults to 5 to 20 ms by the load and the size of the cluster, CheckpointInterval to 3 s.
 	SlotInterval, CheckpointInterval time.Duration
-	// WaitForIdle is that of admission.Config.
-	WaitForIdle func()
+	// WaitForIdle and SimulateWork are those of admission.Config.
+	WaitForIdle, SimulateWork func()
 	// ReadWallClock defaults to time.Now, ReadCPUTime to the process's CPU time, Seed to a random value.
 	ReadWallClock func() time.Time
 	ReadCPUTime   func() time.Duration
@@ -134,7 +134,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	log.CheckHistory = n.checkStoredHistory
 	scheduler := admission.NewScheduler(admission.Config{
 		Cores: config.Cores, MemoryBytes: config.MemoryBytes / requestDivisor, LockWaiterBytes: config.MemoryBytes / lockWaiterDivisor,
-		ReportOverload: n.ReportOverload, WaitForIdle: config.WaitForIdle,
+		ReportOverload: n.ReportOverload, WaitForIdle: config.WaitForIdle, SimulateWork: config.SimulateWork,
 	})
 	context.AfterFunc(n.ctx, scheduler.Close)
 	n.Engine = txn.NewEngine(n.ctx, txn.Config{

@@ -151,7 +151,7 @@ func (r *aggregateRunner) addRow(f *frame, state *groupState, a accumulator) err
 
 func (r *aggregateRunner) getResult(f *frame, a accumulator) (types.Value, error) {
 	if pending, count := a.pending, len(r.arguments); pending != nil {
-		pending.sort(r.order, count)
+		pending.sort(f, r.order, count)
 		for index := range pending.rowCount {
 			row := pending.getSorted(index)
 			if r.isDistinct && index > 0 && compareKeys(r.order, row[count:], pending.getSorted(index - 1)[count:]) == 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"spate/internal/admission"
 	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/row"
@@ -427,7 +428,9 @@ func (s *tableScan) readSpans(f *frame, state *scanState, next step) error {
 			if state.entries, err = scanner.Next(f.runtime.ctx, f.runtime.txn, state.entries[:0]); err == nil {
 				err = s.emitEntries(f, state, next)
 			}
-			if err == nil {
+			if err == nil && request.Limit == 0 && !scanner.IsDone() {
+				err = admission.Yield(f.runtime.ctx) // the owner has examined a whole batch
+			} else if err == nil {
 				err = f.runtime.checkCancellation()
 			}
 		}

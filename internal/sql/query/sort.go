@@ -75,12 +75,13 @@ func (b *sortBuffer) reset(f *frame) {
 }
 
 // sort orders the rows, stably, by the values of keys, which start at index offset of each row.
-func (b *sortBuffer) sort(keys []sortKey, offset int) {
+func (b *sortBuffer) sort(f *frame, keys []sortKey, offset int) {
 	b.order = b.order[:0]
 	for index := range b.rowCount {
 		b.order = append(b.order, index)
 	}
 	slices.SortFunc(b.order, func(left, right int) int {
+		_ = f.runtime.checkCancellation() // it yields; the next row reports a cancellation
 		return cmp.Or(compareKeys(keys, b.values[left*b.width+offset:], b.values[right*b.width+offset:]), left-right)
 	})
 }
@@ -119,7 +120,7 @@ func (c *compiler) planSort(input *plan, keys []sortKey, needed slotSet, bound d
 				return err
 			}
 			if count := bound(f); int64(buffer.rowCount-minPrunedRows)/2 >= count {
-				if buffer.sort(keys, len(saved)); threshold != nil {
+				if buffer.sort(f, keys, len(saved)); threshold != nil {
 					f.slots[threshold.slot] = buffer.getSorted(int(count) - 1)[len(saved)]
 				}
 				return buffer.keepFirst(f, int(count))
@@ -134,7 +135,7 @@ func (c *compiler) planSort(input *plan, keys []sortKey, needed slotSet, bound d
 			if err := run(f); err != nil {
 				return err
 			}
-			buffer.sort(keys, len(saved))
+			buffer.sort(f, keys, len(saved))
 			for index := range buffer.rowCount {
 				f.restoreSlots(saved, buffer.getSorted(index))
 				if err := f.emit(next); err != nil {

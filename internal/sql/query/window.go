@@ -327,7 +327,7 @@ func (c *compiler) planWindow(input *plan, w *window, needed slotSet) *plan {
 			if err = run(f); err == nil {
 				err = cursor.evaluateShifts()
 			}
-			cursor.rows.sort(w.keys, len(saved))
+			cursor.rows.sort(f, w.keys, len(saved))
 			for ; err == nil && cursor.current < cursor.rows.rowCount; cursor.current++ {
 				cursor.locate()
 				f.restoreSlots(saved, cursor.rows.getSorted(cursor.current))
