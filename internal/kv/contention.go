@@ -1,6 +1,19 @@
 package kv
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"spate/internal/keys"
+)
+
+// IndexSet is a set of indexes that may also contain others than those added.
+type IndexSet uint64
+
+// Add adds index to s.
+func (s *IndexSet) Add(index keys.IndexID) { *s |= 1 << (index % 64) }
+
+// Contains reports whether index may have been added to s.
+func (s *IndexSet) Contains(index keys.IndexID) bool { return *s&(1<<(index%64)) != 0 }
 
 // ReadSite identifies one read of a cached plan. While the transactions that run it keep conflicting on rows that they
 // go on to change, the read takes an update lock, so that they queue.

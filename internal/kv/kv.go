@@ -32,14 +32,21 @@ const OldestPriority = 1
 type Options struct {
 	// Deferrable takes the snapshot from all nodes, so that a read-only transaction never restarts.
 	Deferrable bool
-	// LockReads turns every Snapshot read into a Shared read. Set it after repeated conflicts.
+	// FixesSnapshot makes Begin call Txn.FixSnapshot.
+	FixesSnapshot bool
+	// LockReads makes every Snapshot read take an implicit lock: an update lock in UpdateIndexes, and otherwise a shared
+	// one. Set it after repeated conflicts. An implicit lock does not wait for an idle transaction.
 	LockReads bool
+	// UpdateIndexes holds the indexes that earlier attempts changed, or tried to.
+	UpdateIndexes IndexSet
+	// ReadsProvisionally lets Confirm succeed before what was read is committed and durable. Commit still waits for that.
+	ReadsProvisionally bool
 	// Priority is Txn.GetPriority of the first attempt, or 0 for the first attempt itself.
 	// The youngest transaction of a deadlock aborts, so a retry that keeps its priority cannot starve.
 	Priority uint64
-	// MayTakeOverLocks lets the transaction, until its first Confirm, lock a row whose writer is committing, and
-	// read that write. If the writer aborts, so does this transaction, and RestartFrom fails. Until Confirm or
-	// Commit succeeds, its other reads may lack the writer's changes. LockReads and a lock timeout override it.
+	// MayTakeOverLocks lets the transaction, until its first Confirm, lock or read rows whose writer is committing,
+	// and see that write. If the writer aborts, so does this transaction, and RestartFrom fails. Until Confirm or
+	// Commit succeeds, its other reads may lack the writer's changes. A lock timeout overrides it.
 	MayTakeOverLocks bool
 	// Redirect makes the first operation fail with *RedirectError if another node owns its key.
 	Redirect bool
@@ -104,6 +111,11 @@ type Txn interface {
 	// *RetryError, and the retry reports the exact result. The caller must therefore be able to run everything again that it
 	// does until that Confirm.
 	Speculate(isAllowed bool)
+	// FixSnapshot moves the snapshot above the clocks of all nodes, and makes them keep its versions, so that no later
+	// Snapshot read has a conflict (I14). It does nothing if the transaction has locked or written.
+	FixSnapshot(ctx context.Context) error
+	// AllowLearnedLocks allows or forbids the locks of ReadSite. They are forbidden at first.
+	AllowLearnedLocks(isAllowed bool)
 	// DisableRedirect clears Options.Redirect. The transaction stays usable after a *RedirectError.
 	DisableRedirect()
 	// SetLockTimeout bounds each later lock wait, which then fails with ErrLockUnavailable. 0 is no bound.
@@ -123,6 +135,8 @@ type Txn interface {
 	// record of a transaction that wrote. Only ErrInDoubt leaves the outcome unknown; after any other
 	// error the transaction did not and will not commit. Cancelling ctx has no effect once a record is submitted.
 	Commit(ctx context.Context, receipt Receipt) error
+	// SetRollbackOnly says that only one Confirm and Rollback follow, so that Confirm releases the locks before it waits.
+	SetRollbackOnly()
 	// Rollback ends the transaction. It does nothing after Commit or Rollback.
 	Rollback()
 
@@ -274,4 +288,6 @@ type Statistics struct {
 	PartitionCount int
 	StorageReads   int
 	HasWrites      bool
+	// UpdatedIndexes holds the indexes in which the transaction has tried to write or to lock exclusively.
+	UpdatedIndexes IndexSet
 }

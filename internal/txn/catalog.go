@@ -134,7 +134,7 @@ func (p *participant) announceCatalogChanges(changes []*CatalogChange) blocker {
 	}
 	e.catalog.writer, p.catalogChanges = p, changes
 	for _, other := range e.active {
-		if other.proposal != 0 && other.txn != nil && other.txn.catalog.isAffectedBy(changes) {
+		if other.isPrepared() && other.txn != nil && other.txn.catalog.isAffectedBy(changes) {
 			return blocker{other: other}
 		}
 	}
@@ -242,25 +242,22 @@ func (t *Txn) announceCatalogChanges(ctx context.Context) error {
 	if len(t.catalog.changes) == 0 {
 		return nil
 	}
-	return t.runOnAllNodes(ctx, func() *request {
-		op := t.newRequest(Operation_CHANGE_CATALOG)
-		op.CatalogChanges = t.catalog.changes
-		return op
-	})
+	return t.runOnAllNodes(ctx, &Operation{Kind: Operation_CHANGE_CATALOG, CatalogChanges: t.catalog.changes})
 }
 
 // LoadCatalog reads the stored catalog. The node must have registered. Transactions wait until it succeeds.
 func (e *Engine) LoadCatalog(ctx context.Context) error {
-	t, err := e.begin(ctx, kv.Options{LockReads: true}, false)
+	t, err := e.begin(ctx, kv.Options{}, false)
 	if err != nil {
 		return err
 	}
 	defer t.Rollback()
-	if _, err := t.Get(ctx, encodeCatalogKey(lockEntryID), kv.ReadOptions{}); err != nil {
+	if _, err := t.Get(ctx, encodeCatalogKey(lockEntryID), kv.ReadOptions{Mode: kv.Shared}); err != nil {
 		return err
 	}
 	var entries []kv.Entry
 	scan := &kv.ScanRequest{Span: keys.Span{Start: encodeCatalogKey(0), End: encodeCatalogKey(lockEntryID)}}
+	scan.Mode = kv.Shared
 	for !scan.Span.IsEmpty() {
 		if entries, err = t.Scan(ctx, scan, entries); err != nil {
 			return err

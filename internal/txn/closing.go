@@ -10,6 +10,7 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/keys"
+	"spate/internal/txn/locktable"
 	"spate/internal/vote"
 )
 
@@ -84,8 +85,8 @@ func (c *closingRoutes) overlapsKeys(span keys.Span) bool {
 }
 
 func (c *closingRoutes) isLockedBy(p *participant) bool {
-	return slices.ContainsFunc(p.holds, func(h *hold) bool { return c.containsKey(h.entry.key) }) ||
-		slices.ContainsFunc(p.rangeLocks, func(lock *rangeLock) bool { return c.overlapsKeys(lock.span) }) ||
+	return slices.ContainsFunc(p.owner.ListLocks(), func(lock *locktable.Lock) bool { return c.containsKey(lock.GetKey()) }) ||
+		p.owner.HasRangeLock(c.overlapsKeys) ||
 		p.spill != nil && slices.ContainsFunc(p.listPinnedSpans(), c.overlapsKeys)
 }
 
@@ -126,7 +127,7 @@ func (p *participant) mustYieldRangeToRelease(span keys.Span) bool {
 // hasReadClosingRoutes reports whether a prepare would add p to the transactions that a release waits for.
 func (p *participant) hasReadClosingRoutes() bool {
 	return len(p.engine.closing) > 0 &&
-		slices.ContainsFunc(p.reads, func(tracked trackedRead) bool { return p.mustYieldRangeToRelease(tracked.span) })
+		slices.ContainsFunc(p.reads, func(tracked trackedRead) bool { return p.mustYieldRangeToRelease(tracked.Span) })
 }
 
 // closeRoutes stops new locks in the outputs of intent that go to other nodes. It requires e.mu, as does reopenRoutes.

@@ -14,27 +14,33 @@ import (
 )
 
 // Confirm implements kv.Txn.
-func (t *Txn) Confirm(ctx context.Context) error { return t.confirm(ctx, false) }
+func (t *Txn) Confirm(ctx context.Context) error { return t.confirm(ctx, t.isRollbackOnly) }
 
-// confirm waits for the barrier of every participant. isLast releases the local one first.
+// SetRollbackOnly implements kv.Txn.
+func (t *Txn) SetRollbackOnly() { t.isRollbackOnly = true }
+
+// confirm waits for the barrier of every participant. isLast releases their locks first (I13).
 func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 	e, mayDefer := t.engine, t.takeDeferralPermission()
 	t.speculation.isAllowed = false
 	if err := t.settle(ctx); err != nil {
 		return err
 	}
-	if err := t.resolveDependencies(ctx); err != nil {
-		return err
+	isProvisional := t.options.ReadsProvisionally && !isLast
+	provesLocks := isLast && t.hasConfirmed && !t.isRollbackOnly
+	if !isProvisional {
+		// Without its locks a read can conflict again, which a transaction with LockReads must not risk.
+		if err := t.resolveDependencies(ctx, isLast && !provesLocks && !t.options.LockReads); err != nil {
+			return err
+		}
 	}
 	op := t.newRequest(Operation_CONFIRM)
-	op.ProvesLocks = isLast && t.hasConfirmed
+	op.ProvesLocks, op.ReleasesLocks, op.IsProvisional = provesLocks, isLast, isProvisional
 	t.hasConfirmed = true
 	if _, err := t.runAt(ctx, e.Node, op); err != nil {
 		return err
 	}
-	if isLast {
-		t.endLocal()
-	}
+	op.Reading = 0 // it was that of this node
 	var confirmations chan error
 	expected := 0
 	for _, r := range t.remotes {
@@ -49,6 +55,8 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 				}
 				done <- err
 			})
+		} else if isLast && r.hasLocks {
+			r.conn.Send(methodOutcome, &Outcome{Coordinator: e.Node, Start: t.local.id.Start})
 		}
 	}
 	if t.releaseScratch(); mayDefer && expected == 0 {
@@ -69,7 +77,7 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 		}
 	}
 	for _, r := range t.remotes {
-		r.needsConfirm = false
+		r.needsConfirm = r.needsConfirm && isProvisional
 	}
 	return nil
 }
@@ -105,8 +113,11 @@ func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
 	defer t.Rollback()
 	defer exitOnPanic()
 	e := t.engine
+	t.scoreSiteLocks()
 	if !t.statistics.HasWrites {
 		return t.confirm(ctx, true)
+	} else if t.hasLostReads {
+		return errNodeLost
 	}
 	if err := t.announceCatalogChanges(ctx); err != nil {
 		return err
@@ -167,7 +178,8 @@ func (c *voteCounter) addReply(result *Result, err error) {
 	case err != nil:
 		p.startResolving()
 	case result.GetStatus() != Result_OK:
-		p.decide(0, &kv.RetryError{Cause: kv.Cause(min(result.Cause, uint32(kv.SchemaChange))), Detail: result.Detail})
+		e.scoreConflict(result)
+		p.decide(0, result.getRetryError())
 	default:
 		c.addVote(result.GetTimestamp())
 	}
@@ -183,13 +195,17 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 		votes.missingCount += len(t.remotes) + 1
 		e.Log.Notify(barrier, func(err error) { votes.addReply(nil, err) })
 	}
+	op.Rank, op.ChainId, op.Reading = proposal, p.chainID, 0
 	for _, r := range t.remotes {
 		result := &Result{}
 		op.Preceding = t.speculation.takeBuffered(r.node)
 		r.send(op, result, func(err error) { votes.addReply(result, err) })
 	}
 	t.releaseScratch()
-	e.runLocked(func() { p.notifyVote(votes.addVote) })
+	e.runLocked(func() {
+		p.passLocks()
+		p.notifyVote(votes.addVote)
+	})
 	t.deferral.needsOutcome = true
 	if t.takeDeferralPermission() && t.deferral.canRetry {
 		return kv.ErrDeferred
@@ -220,14 +236,14 @@ func (t *Txn) completeCommit(done func(error)) {
 	}
 }
 
-// runOnAllNodes runs the request of build on every node that is live in a current cluster state, and raises
+// runOnAllNodes runs op on every node that is live in a current cluster state, and raises
 // the clock above those of the other nodes. It starts again while a node is unreachable, or failed and not
 // yet recovered: such a node's prepared transactions could still commit.
-func (t *Txn) runOnAllNodes(ctx context.Context, build func() *request) error {
+func (t *Txn) runOnAllNodes(ctx context.Context, op *Operation) error {
 	for deadline := time.Now().Add(unavailableTimeout); ; {
 		view, err := t.engine.Cluster.Refresh(ctx)
 		if err == nil {
-			err = t.runOnLiveNodes(ctx, view, build)
+			err = t.runOnLiveNodes(ctx, view, op)
 		}
 		if !errors.Is(err, errUnavailable) || t.failure != nil || time.Now().After(deadline) {
 			return err
@@ -238,7 +254,7 @@ func (t *Txn) runOnAllNodes(ctx context.Context, build func() *request) error {
 	}
 }
 
-func (t *Txn) runOnLiveNodes(ctx context.Context, view *cluster.View, build func() *request) error {
+func (t *Txn) runOnLiveNodes(ctx context.Context, view *cluster.View, op *Operation) error {
 	if view.IsFenced(t.engine.Node) {
 		return errNodeLost
 	}
@@ -249,21 +265,12 @@ func (t *Txn) runOnLiveNodes(ctx context.Context, view *cluster.View, build func
 			return errUnavailable
 		}
 	}
+	var liveNodes []uint64
 	for _, node := range view.Nodes {
 		if node.IsLive() {
-			if _, err := t.runAt(ctx, node.Id, build()); err != nil {
-				return err
-			}
+			liveNodes = append(liveNodes, node.Id)
 		}
 	}
-	return nil
-}
-
-// takeGlobalSnapshot moves the snapshot above the clock of every node, and so above every acknowledged
-// commit. The participants that it creates keep the snapshot's versions from being discarded.
-func (t *Txn) takeGlobalSnapshot(ctx context.Context) error {
-	if err := t.runOnAllNodes(ctx, func() *request { return t.newRequest(Operation_JOIN) }); err != nil {
-		return err
-	}
-	return t.refreshCatalog(ctx)
+	_, err := t.runOnNodes(ctx, liveNodes, op)
+	return err
 }

@@ -72,7 +72,7 @@ type copyTable struct {
 
 // noteNodeAccess records that op gives node a part in the transaction that no copy can replace.
 func (t *Txn) noteNodeAccess(node uint64, op *request) {
-	if op.Kind != Operation_GET || kv.ReadMode(op.Mode) != kv.Snapshot {
+	if op.Kind != Operation_GET || kv.ReadMode(op.Mode) != kv.Snapshot || op.ImplicitLock != Operation_NO_LOCK {
 		t.requiredNodes |= 1 << (node % 64)
 	}
 }
@@ -203,7 +203,7 @@ func (e *Engine) handleRevocation(call rpc.Request, revocation *vote.Revocation)
 		}
 	}
 	for _, p := range e.active {
-		if p.proposal != 0 && p.usesCopy(isRevoked) {
+		if p.isPrepared() && p.usesCopy(isRevoked) {
 			missingCount++
 			p.outcomeCallbacks = append(p.outcomeCallbacks, countUser)
 		}
@@ -234,13 +234,4 @@ func (t *Txn) replaceRevokedCopies(ctx context.Context) error {
 
 func (t *Txn) forgetCopyUses(matches func(copyUse) bool) {
 	t.engine.runLocked(func() { t.copyUses = slices.DeleteFunc(t.copyUses, matches) })
-}
-
-// trackCopyRead adds a read that the transaction made from a copy at position op.Before.
-func (p *participant) trackCopyRead(op *request, key []byte) {
-	index := slices.IndexFunc(p.reads, func(tracked trackedRead) bool { return tracked.position > op.Before })
-	if index < 0 {
-		index = len(p.reads)
-	}
-	p.reads = slices.Insert(p.reads, index, trackedRead{keys.Span{Start: p.retain(key)}, getReadColumns(op), op.Before})
 }

@@ -15,11 +15,12 @@ const maxProbeHops = 32
 // transaction of a cycle aborts, and none aborts merely for holding a lock that an older one wants.
 
 func (p *participant) startProbe() {
-	if p.txn != nil && p.engine.declarationCount.Load() == 0 && !p.isChild && len(p.txn.remotes) == 0 && len(p.holds) == 0 && len(p.rangeLocks) == 0 && p.catalogChanges == nil && p.spill == nil {
-		return // nobody can wait for p
+	mayHaveDeclaredWaiters := p.txn == nil || p.isChild || p.engine.declarationCount.Load() > 0
+	if !p.mayBlockOthers() && !mayHaveDeclaredWaiters {
+		return // only younger transactions can wait for p
 	}
 	probe := &Probe{
-		InitiatorCoordinator: p.id.Coordinator, InitiatorStart: p.id.Start, InitiatorPriority: p.priority,
+		InitiatorCoordinator: p.id.Coordinator, InitiatorStart: p.id.Start, InitiatorPriority: p.owner.Priority,
 		Origin: p.engine.Node, WaitNumber: p.waitNumber,
 	}
 	if p.followWaits(probe, map[*participant]bool{}) {
@@ -28,7 +29,7 @@ func (p *participant) startProbe() {
 }
 
 func (p *participant) abortDeadlock(probe *Probe) {
-	if p.waitNumber == probe.WaitNumber && p.proposal == 0 && !p.hasEnded {
+	if p.waitNumber == probe.WaitNumber && p.isOpen() {
 		p.engine.Statistics.Deadlocks.Add(1)
 		p.end(errDeadlock)
 	}
@@ -38,12 +39,8 @@ func (p *participant) listBlockers() (blockers []*participant) {
 	if p.blocker.other != nil {
 		return append(blockers, p.blocker.other)
 	}
-	if p.blocker.entry != nil {
-		for _, other := range p.blocker.entry.holds {
-			if other.owner != p && other.excludes() {
-				blockers = append(blockers, other.owner)
-			}
-		}
+	for _, other := range p.owner.ListBlockers() {
+		blockers = append(blockers, getParticipant(other))
 	}
 	return blockers
 }
@@ -53,10 +50,10 @@ func (p *participant) listBlockers() (blockers []*participant) {
 func (p *participant) followWaits(probe *Probe, visited map[*participant]bool) bool {
 	for _, next := range p.listBlockers() {
 		next = next.findInnermostChild()
-		age := cmp.Or(cmp.Compare(next.priority, probe.InitiatorPriority),
+		age := cmp.Or(cmp.Compare(next.owner.Priority, probe.InitiatorPriority),
 			cmp.Compare(next.id.Coordinator, probe.InitiatorCoordinator), cmp.Compare(next.id.Start, probe.InitiatorStart))
 		switch {
-		case next.hasEnded || next.proposal != 0 || age > 0 || visited[next]:
+		case !next.isOpen() || age > 0 || visited[next]:
 		case age == 0:
 			return true
 		case next.awaited != nil:

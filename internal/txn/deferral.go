@@ -30,12 +30,12 @@ func (t *Txn) NotifyDeferred(done func(error)) {
 		return
 	}
 	e.mu.Lock()
-	if !t.local.hasEnded && e.ctx.Err() == nil {
+	if !t.local.hasEnded() && e.ctx.Err() == nil {
 		t.deferral.done = done
 		e.mu.Unlock()
 		return
 	}
-	hasEnded := t.local.hasEnded
+	hasEnded := t.local.hasEnded()
 	if e.mu.Unlock(); hasEnded {
 		t.completeCommit(done)
 	} else {

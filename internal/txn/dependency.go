@@ -2,79 +2,120 @@ package txn
 
 import (
 	"context"
-	"slices"
 
 	"spate/internal/hlc"
 	"spate/internal/kv"
 	"spate/internal/nodestate"
+	"spate/internal/txn/locktable"
+	"spate/internal/wal"
 )
 
-// A transaction may take over the exclusive lock of a prepared one, and read what that one wrote. It then
-// depends on it: this node withholds the dependent's vote until the dependency has committed, raises the vote
-// above that commit, and aborts the dependent with it (I9). Nothing that the dependent read reaches a client
-// earlier (I1). Locks are taken over only before a transaction's first prepare, so dependencies form no cycle.
-// See spec/dependency.pml and journal/passing-locks.md.
+// A transaction that conflicts with a prepared one follows it instead of waiting for it (I13). This node withholds
+// the dependent's vote until the dependency is decided, and raises the vote above its commit (I9). A dependent that may
+// have seen the dependency's writes aborts with it, and nothing that it read reaches a client earlier (I1). A dependency
+// always has the lower rank, so there is no cycle. See spec/ordering.pml, spec/dependency.pml and journal/passing-locks.md.
+
+// chainSearchLength is how many of the latest dependencies are searched for one that implies a new one.
+const chainSearchLength = 4
 
 var errDependencyAborted = &kv.RetryError{Cause: kv.Cascade, Detail: "a transaction whose write this one read did not commit"}
 
-// commitOrder is a participant's position among the transactions that passed locks to each other on this node.
+// commitOrder is a participant's position among the transactions that follow each other on this node.
 type commitOrder struct {
-	// dependencies are prepared and undecided. dependents may have ended.
-	dependencies, dependents []*participant
+	// dependencies has a nil element for each that has been decided, and pendingCount others.
+	dependencies []*participant
+	pendingCount int
+	// dependents may have ended.
+	dependents []dependent
 	// dependencyCommit is the highest commit timestamp of a former dependency.
 	dependencyCommit hlc.Timestamp
 	voteCallbacks    []func(hlc.Timestamp)
+	// postponedCommit is an outcome that arrived before those of the dependencies.
+	postponedCommit hlc.Timestamp
+
+	// rank is the proposal of the coordinator, or 0 before the prepare.
+	rank hlc.Timestamp
+	// A member of a chain commits only after every member that was prepared before it has committed. chainID is the
+	// proposal of the first member on this node, and coordinatorChainID that of the coordinator's participant.
+	chainID, coordinatorChainID hlc.Timestamp
+	hasChainSuccessor           bool
 }
 
-// canPassLock reports whether the exclusive holder of entry is prepared and its write determines the row.
-func (entry *lockEntry) canPassLock() bool {
-	holder := entry.exclusive
-	return holder != nil && holder.owner.proposal != 0 && holder.getVisibleWrite(0).isComplete() &&
-		holder.owner.spill == nil && holder.owner.catalogChanges == nil
+// dependent names the element of participant.dependencies that refers, or referred, to a dependency.
+type dependent struct {
+	participant *participant
+	index       int
+	// isOrderOnly is set if the dependent only overwrites what the dependency read, and so survives its abort.
+	isOrderOnly bool
 }
 
-// takeOverLock locks entry, which may be nil, in place of a prepared transaction, or returns false. It yields
-// to a waiter that needs the outcomes, which an endless chain of dependents would starve.
-func (p *participant) takeOverLock(op *request, entry *lockEntry) bool {
-	if !op.MayTakeOver || entry == nil || !entry.canPassLock() || len(entry.waiters) > 0 && !entry.waiters[0].blocker.mayTakeOver {
-		return false
-	}
-	previous, taken := entry.exclusive, p.addHold(entry, entry.key, false)
-	// Every later writer of the key commits after previous, so its read needs no lock.
-	previous.next, previous.shared = taken, 0
-	taken.previous, entry.exclusive = previous, taken
-	if dependency := previous.owner; !slices.Contains(p.dependencies, dependency) {
-		p.dependencies, dependency.dependents = append(p.dependencies, dependency), append(dependency.dependents, p)
-		p.observedStamp = max(p.observedStamp, dependency.proposal)
-	}
-	p.engine.Statistics.LockTakeovers.Add(1)
+// dependOn makes open p commit after owner, and abort with it. It returns true, for use as a visitor.
+func (p *participant) dependOn(owner *locktable.Owner) bool {
+	p.addDependency(getParticipant(owner), false)
 	return true
 }
 
-// getInheritedWrite returns the undecided write whose lock h took over, or nil. h may be nil.
-func (h *hold) getInheritedWrite() *pendingWrite {
-	if h == nil {
-		return nil
+// addDependency records that p follows other. Those with isOrderOnly must be added last.
+func (p *participant) addDependency(other *participant, isOrderOnly bool) {
+	if !other.isPrepared() {
+		panic("txn: dependency on a transaction in state " + other.owner.GetState().String())
 	}
-	return h.previous.getVisibleWrite(0)
+	if count := len(other.dependents); count > 0 && other.dependents[count-1].participant == p {
+		return
+	}
+	p.isContended = true
+	index := len(p.dependencies)
+	if !isOrderOnly {
+		p.observedStamp = max(p.observedStamp, other.proposal)
+		index = p.findChainDependency(other.chainID)
+	}
+	switch {
+	case index == len(p.dependencies):
+		p.dependencies = append(p.dependencies, other)
+		p.pendingCount++
+		p.engine.Statistics.LockTakeovers.Add(1)
+	case p.dependencies[index].proposal < other.proposal:
+		p.dependencies[index] = other
+	default:
+		return
+	}
+	other.dependents = append(other.dependents, dependent{p, index, isOrderOnly})
 }
 
-// releaseExclusive removes h from the chain of exclusive holders. If h was the last, the lock returns to its predecessor.
-func (h *hold) releaseExclusive() {
-	if h.previous != nil {
-		h.previous.next = h.next
+// findChainDependency returns the index of a recent dependency in the chain with chainID, or else len(p.dependencies).
+func (p *participant) findChainDependency(chainID hlc.Timestamp) int {
+	for index := max(len(p.dependencies)-chainSearchLength, 0); index < len(p.dependencies); index++ {
+		if other := p.dependencies[index]; other != nil && other.chainID == chainID {
+			return index
+		}
 	}
-	if h.next != nil {
-		h.next.previous = h.previous
+	return len(p.dependencies)
+}
+
+// orderCommit appends p, which is about to prepare, to the chain of a dependency if it can, and makes it follow readers.
+func (p *participant) orderCommit(readers []*participant) {
+	var last *participant
+	for _, other := range p.dependencies {
+		if other != nil && !other.hasChainSuccessor && (last == nil || other.proposal > last.proposal) {
+			last = other
+		}
 	}
-	if h.entry.exclusive == h {
-		h.entry.exclusive = h.previous
+	if last != nil {
+		last.hasChainSuccessor = true
+		p.chainID = last.chainID
+	}
+	for _, reader := range readers {
+		if reader.chainID != p.chainID {
+			p.addDependency(reader, true)
+		}
 	}
 }
 
 func (p *participant) listDependencies() (listed []*nodestate.Dependency) {
-	for _, dependency := range p.dependencies {
-		listed = append(listed, &nodestate.Dependency{Coordinator: dependency.id.Coordinator, Start: dependency.id.Start})
+	for _, other := range p.dependencies {
+		if other != nil {
+			listed = append(listed, &nodestate.Dependency{Coordinator: other.id.Coordinator, Start: other.id.Start})
+		}
 	}
 	return listed
 }
@@ -83,13 +124,32 @@ func (p *participant) listDependencies() (listed []*nodestate.Dependency) {
 // p has aborted. The vote may not be durable yet. callback runs under Engine.mu, possibly before notifyVote returns.
 func (p *participant) notifyVote(callback func(hlc.Timestamp)) {
 	switch {
-	case p.hasEnded:
+	case p.hasEnded():
 		callback(p.commit)
-	case len(p.dependencies) == 0:
-		callback(max(p.proposal, p.dependencyCommit+1))
+	case p.pendingCount == 0:
+		callback(p.getVote())
 	default:
 		p.voteCallbacks = append(p.voteCallbacks, callback)
 	}
+}
+
+func (p *participant) getVote() hlc.Timestamp { return max(p.proposal, p.dependencyCommit+1) }
+
+// notifyCoordinator is notifyVote for the reply to a prepare. It does not wait if the coordinator's own vote follows
+// every dependency, because each link of a chain would then cost a round trip.
+func (p *participant) notifyCoordinator(callback func(hlc.Timestamp)) {
+	for _, other := range p.dependencies {
+		if other != nil && !p.followsAtCoordinator(other) {
+			p.notifyVote(callback)
+			return
+		}
+	}
+	callback(p.getVote())
+}
+
+func (p *participant) followsAtCoordinator(other *participant) bool {
+	return other.id.Coordinator == p.id.Coordinator && p.coordinatorChainID != 0 &&
+		other.coordinatorChainID == p.coordinatorChainID && other.rank < p.rank
 }
 
 func (p *participant) runVoteCallbacks() {
@@ -100,51 +160,85 @@ func (p *participant) runVoteCallbacks() {
 	}
 }
 
-// abortDependents must precede the abort record of p: in a log, a decided dependency of a prepared transaction has committed.
+// abortDependents must precede the abort record of p: in a log, a prepared transaction is not affected by a dependency
+// that has an outcome.
 func (p *participant) abortDependents() {
-	for _, dependent := range p.dependents {
-		if !dependent.hasEnded {
+	for _, edge := range p.dependents {
+		if !edge.isOrderOnly && !edge.participant.hasEnded() {
 			p.engine.Statistics.CascadingAborts.Add(1)
-			dependent.decide(0, errDependencyAborted)
+			edge.participant.decide(0, errDependencyAborted)
+		}
+	}
+}
+
+// releaseDependentsAfterAbort waits until the abort record at stamp is durable. Without that record, a recovery would
+// abort the remaining dependents too, so they must not have voted.
+func (p *participant) releaseDependentsAfterAbort(stamp hlc.Timestamp) {
+	e := p.engine
+	for _, edge := range p.dependents {
+		if !edge.participant.hasEnded() {
+			go func() {
+				if e.Log.Wait(e.ctx, wal.Barrier{Stamp: stamp}) == nil {
+					e.runLocked(p.releaseDependents)
+				}
+			}()
+			return
 		}
 	}
 	p.dependents = nil
 }
 
-// releaseDependents follows the commit of p.
+// releaseDependents follows the outcome of p.
 func (p *participant) releaseDependents() {
-	for _, dependent := range p.dependents {
-		dependent.dependencies = slices.DeleteFunc(dependent.dependencies, func(other *participant) bool { return other == p })
-		dependent.dependencyCommit = max(dependent.dependencyCommit, p.commit)
-		if dependent.runVoteCallbacks(); dependent.proposal == 0 {
-			dependent.signal()
+	for _, edge := range p.dependents {
+		other := edge.participant
+		if other.hasEnded() || other.dependencies[edge.index] != p {
+			continue
+		}
+		other.dependencies[edge.index] = nil
+		other.dependencyCommit = max(other.dependencyCommit, p.commit)
+		other.pendingCount--
+		switch {
+		case other.pendingCount > 0:
+		case other.postponedCommit != 0:
+			other.decide(other.postponedCommit, nil)
+		default:
+			other.runVoteCallbacks()
 		}
 	}
 	p.dependents = nil
 }
 
-func (p *participant) waitForDependencies(result *Result) blocker {
-	if len(p.dependencies) > 0 {
-		return blocker{other: p.dependencies[0]}
+func (p *participant) waitForDependencies(op *request, result *Result) blocker {
+	if op.ReleasesLocks {
+		p.replaceLocksByReads()
+	}
+	for index := len(p.dependencies) - 1; index >= 0; index-- {
+		if other := p.dependencies[index]; other != nil {
+			return blocker{other: other}
+		}
 	}
 	result.AdvanceTo = p.dependencyCommit
 	return blocker{}
 }
 
-// resolveDependencies waits until every write that the transaction inherited has committed, and moves the snapshot above them.
-func (t *Txn) resolveDependencies(ctx context.Context) error {
-	if t.options.MayTakeOverLocks = false; !t.hasDependencies {
-		return nil
-	}
-	target := t.snapshot
-	for _, node := range t.listNodes(func(r *remote) bool { return r.hasServed }) {
-		result, err := t.runAt(ctx, node, t.newRequest(Operation_WAIT_FOR_DEPENDENCIES))
+// resolveDependencies waits until every undecided write that the transaction read has committed, and moves the snapshot
+// above all that it read. With releasesLocks, the transaction holds no lock meanwhile, and cannot write afterwards.
+func (t *Txn) resolveDependencies(ctx context.Context, releasesLocks bool) error {
+	t.options.MayTakeOverLocks = false
+	if t.hasDependencies {
+		nodes := t.listNodes(func(r *remote) bool { return r.hasServed })
+		calls, err := t.runOnNodes(ctx, nodes, &Operation{Kind: Operation_WAIT_FOR_DEPENDENCIES, ReleasesLocks: releasesLocks})
 		if err != nil {
 			return err
 		}
-		target = max(target, result.AdvanceTo)
+		for _, call := range calls {
+			t.requiredSnapshot = max(t.requiredSnapshot, call.result.AdvanceTo)
+		}
 	}
-	err := t.advance(ctx, target)
-	t.hasDependencies = err != nil
-	return err
+	if err := t.advance(ctx, t.requiredSnapshot); err != nil {
+		return err
+	}
+	t.hasDependencies = false
+	return nil
 }

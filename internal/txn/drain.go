@@ -87,18 +87,18 @@ func (e *Engine) pollDrains() {
 func (e *Engine) pruneHolders(c *closingRoutes) error {
 	d := c.drain
 	elapsed := time.Since(d.startedAt)
-	d.holders = slices.DeleteFunc(d.holders, func(p *participant) bool { return p.hasEnded || p.proposal == 0 && !c.isLockedBy(p) })
+	d.holders = slices.DeleteFunc(d.holders, func(p *participant) bool { return p.hasEnded() || p.isOpen() && !c.isLockedBy(p) })
 	isBlocked := false
 	for _, p := range d.holders {
 		switch {
-		case p.proposal == 0 && p.spill != nil:
+		case p.isOpen() && p.spill != nil:
 			return errors.New("a large transaction is writing to the range")
-		case p.proposal == 0 && slices.ContainsFunc(p.pinnedKeys, c.containsKey):
+		case p.isOpen() && slices.ContainsFunc(p.pinnedKeys, c.containsKey):
 			if elapsed >= releaseGrace {
 				return errors.New("a transaction holds an advisory lock in the range")
 			}
 			isBlocked = true
-		case p.proposal == 0 && elapsed >= p.getReleaseGrace():
+		case p.isOpen() && elapsed >= p.getReleaseGrace():
 			e.Statistics.MoveAborts.Add(1)
 			p.end(errMoved)
 		default:
@@ -138,13 +138,13 @@ func (e *Engine) scanHolders() {
 				addHolder(c)
 			}
 		}
-		for _, h := range p.holds {
-			if c := e.findClosing(h.entry.key); c != nil {
+		for _, lock := range p.owner.ListLocks() {
+			if c := e.findClosing(lock.GetKey()); c != nil {
 				addHolder(c)
 			}
 		}
-		for _, lock := range p.rangeLocks {
-			addSpanHolder(lock.span)
+		for span := range p.owner.ListRangeSpans {
+			addSpanHolder(span)
 		}
 		if p.spill != nil {
 			for _, span := range p.listPinnedSpans() {

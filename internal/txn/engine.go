@@ -12,17 +12,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidwall/btree"
-
 	"spate/internal/admission"
 	"spate/internal/admission/credit"
 	"spate/internal/cluster"
 	"spate/internal/hlc"
-	"spate/internal/keys"
 	"spate/internal/nodestate"
 	"spate/internal/partition"
 	"spate/internal/rpc"
 	"spate/internal/spinlock"
+	"spate/internal/txn/locktable"
 	"spate/internal/vote"
 	"spate/internal/wal"
 )
@@ -34,6 +32,8 @@ const (
 	methodDeclareWaiters                                          // WaitDeclaration
 	methodBorrow                                                  // Borrow, Grant
 	methodPrefetch                                                // Prefetch
+	methodReadClock                                               // ClockReading, ClockReading
+	methodRetainVersions                                          // Retention
 )
 
 // Config holds the parts of a compute node that the engine uses.
@@ -73,6 +73,8 @@ type Engine struct {
 	senders     credit.Senders
 	flushNeeded chan struct{}
 	hasDecided  chan struct{}
+	sites       siteTable
+	clockRounds clockRounds
 
 	mu    spinlock.Mutex
 	state *nodestate.State
@@ -81,14 +83,13 @@ type Engine struct {
 	lastRecord hlc.Timestamp
 	record     nodestate.Record // reused for records that the state does not retain
 
-	locks map[string]*lockEntry
-	// preparedKeys holds the entries that a prepared transaction writes.
-	preparedKeys btree.Map[string, *lockEntry]
-	rangeLocks   map[keys.IndexID][]*rangeLock
+	locks          *locktable.Table
+	priorityWrites []priorityWrite
+	// filter is reused by every scan and validation.
+	filter    versionFilter
+	retention retentionState
 	// spilling holds the participants that have writes in files.
-	spilling    []*participant
-	freeEntries []*lockEntry
-	freeHolds   []*hold
+	spilling []*participant
 
 	// active holds every participant; distributed holds those that other nodes know.
 	active      []*participant
@@ -126,7 +127,7 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 	e := &Engine{
 		Config: config, ctx: ctx, flushNeeded: make(chan struct{}, 1), hasDecided: make(chan struct{}, 1),
 		state: nodestate.NewState(config.Node, config.Files),
-		locks: map[string]*lockEntry{}, rangeLocks: map[keys.IndexID][]*rangeLock{},
+		locks: locktable.New(), retention: retentionState{byCoordinator: map[uint64]retainedSnapshot{}},
 		distributed: map[vote.TransactionID]*participant{}, catalog: newCatalogState(),
 		copies: copyTable{byID: map[uint64]*rowCopy{}, byKey: map[string]*rowCopy{}}, loans: loanTable{countByHolder: map[uint64]int{}},
 		participantConns: map[uint64]*rpc.Conn{}, children: map[uint64][]*participant{},

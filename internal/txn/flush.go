@@ -36,6 +36,7 @@ func (e *Engine) GetLastRecord() hlc.Timestamp {
 func (e *Engine) getRetention() partition.Retention {
 	// A version that is not durable must stay, even a tombstone, so that its readers wait for it (I1).
 	horizon := min(max(e.Clock.Now(), versionRetention)-versionRetention, e.Log.GetDurableClock())
+	horizon = min(horizon, e.getRetainedSnapshot())
 	for _, p := range e.active {
 		horizon = min(horizon, p.snapshot)
 	}

@@ -7,13 +7,18 @@ import (
 	"spate/internal/nodestate"
 	"spate/internal/partition"
 	"spate/internal/row"
+	"spate/internal/txn/locktable"
 )
 
 func getReadColumns(op *request) row.Mask {
 	if op.Columns == 0 || kv.ReadMode(op.Mode) == kv.Exclusive {
 		return row.AllColumns
 	}
-	columns := op.Columns | row.Existence
+	return op.Columns | getConditionColumns(op)
+}
+
+func getConditionColumns(op *request) row.Mask {
+	columns := row.Existence
 	for index := range op.conditions {
 		columns |= row.GetMask(op.conditions[index].Operand.Column)
 	}
@@ -24,6 +29,7 @@ func getReadColumns(op *request) row.Mask {
 func (p *participant) startRead(columns row.Mask) *partition.Read {
 	read := &p.read
 	read.Snapshot, read.Reading, read.Columns = hlc.Max, 0, columns
+	read.Filter = nil
 	read.Uncertain, read.NewestCommit, read.NewestProposal = 0, 0, 0
 	return read
 }
@@ -54,16 +60,13 @@ func (p *participant) acceptLatestRead(owned *nodestate.Owned, result *Result) {
 	result.AdvanceTo = max(result.AdvanceTo, p.read.NewestCommit, owned.OldestSnapshot())
 }
 
-func (p *participant) trackRead(op *request, span keys.Span, columns row.Mask) {
-	span.Start = p.retain(span.Start)
-	if span.End != nil {
-		span.End = p.retain(span.End)
+// newTrackedRead returns the record of a read that op makes now.
+func (p *participant) newTrackedRead(op *request, read locktable.Read, isLatest bool) trackedRead {
+	tracked := trackedRead{Read: read, position: op.Position, site: op.Site}
+	if isLatest {
+		tracked.lastRecord = p.engine.lastRecord
 	}
-	if p.reads == nil {
-		p.reads = make([]trackedRead, 0, 4)
-	}
-	p.reads = append(p.reads, trackedRead{span, columns, op.Position})
-	p.memoryBytes += readOverheadBytes
+	return tracked
 }
 
 func (p *participant) get(op *request, result *Result) blocker {
@@ -94,85 +97,161 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 	owned := p.findOwned(key, result)
 	if owned == nil {
 		return nil, blocker{}
-	} else if op.IsTrackingOnly {
-		p.trackCopyRead(op, key)
+	}
+	read := locktable.Read{Span: keys.Span{Start: key}, Columns: getReadColumns(op)}
+	if op.IsTrackingOnly {
+		p.trackRead(owned, trackedRead{Read: read, position: op.Before})
 		return nil, blocker{}
 	}
-	entry, columns, mode := p.engine.locks[string(key)], getReadColumns(op), kv.ReadMode(op.Mode)
-	own, ok := p.findOwnWrite(entry, key, op.Before)
+	target := keyRead{read, owned, p.engine.locks.Find(key)}
+	own, ok := p.findOwnWrite(target.entry, key, op.Before)
 	if !ok {
 		return nil, blocker{isMiss: true}
-	} else if own.isComplete() {
-		return own.applyTo(nil), blocker{}
-	} else if inherited := p.findHold(entry).getInheritedWrite(); inherited != nil {
-		return inherited.applyTo(nil), blocker{}
 	}
-	if mode != kv.Snapshot {
-		if next := p.findSpilledLock(key); next.other != nil && (mode == kv.Unlocked || kv.WaitPolicy(op.Wait) == kv.Skip) {
-			return nil, blocker{}
-		} else if next.other != nil && kv.WaitPolicy(op.Wait) == kv.NoWait {
-			result.Status = Result_LOCK_UNAVAILABLE
-			return nil, blocker{}
-		} else if next != (blocker{}) {
-			return nil, next
-		}
-	}
-	if mode == kv.Shared && kv.WaitPolicy(op.Wait) == kv.Block && p.findHold(entry) == nil {
-		if writer := p.findPriorityWriter(entry, columns); writer != nil {
-			return nil, blocker{other: writer}
-		}
-	}
-	read := p.startRead(columns)
-	switch {
-	case mode == kv.Snapshot:
-		p.startSnapshotRead(op, owned, columns)
-		if writer := p.engine.findPreparedWriter(keys.Span{Start: key}, columns, max(read.Snapshot, read.Reading)); writer != nil {
-			return nil, blocker{other: writer}
-		}
-	case mode == kv.Unlocked:
-		if p.isLockedByOther(entry) {
-			return nil, blocker{}
-		}
-	case p.mustYieldToRelease(key):
-		return nil, blocker{isStall: true}
-	case mode == kv.Exclusive && p.canLockExclusively(entry), mode == kv.Shared && p.canLockShared(entry, columns):
-	case kv.WaitPolicy(op.Wait) == kv.Skip:
-		return nil, blocker{}
-	case kv.WaitPolicy(op.Wait) == kv.NoWait:
-		result.Status = Result_LOCK_UNAVAILABLE
-		return nil, blocker{}
-	case mode != kv.Exclusive:
-		return nil, blocker{entry: entry}
-	case p.takeOverLock(op, entry):
-		return p.getKey(op, key, result)
+	var value []byte
+	var next blocker
+	switch lockRequest, isLocking := p.getLockRequest(op, read.Columns); {
+	case own.IsComplete():
+	case isLocking:
+		value, next = p.readLocked(op, &target, lockRequest, result)
+	case kv.ReadMode(op.Mode) == kv.Unlocked:
+		value, next = p.readUnlocked(&target)
+	case p.readsLatest:
+		value, next = p.readLatest(op, &target, result)
 	default:
-		return nil, blocker{entry: entry, isExclusive: true, mayTakeOver: op.MayTakeOver}
+		value, next = p.readSnapshot(op, &target, result)
 	}
-	stored, ok := owned.Get(read, key)
-	if !ok {
-		return nil, blocker{isMiss: true}
-	}
-	switch mode {
-	case kv.Snapshot:
-		if p.acceptSnapshotRead(owned, result) {
-			p.trackRead(op, keys.Span{Start: key}, columns)
-		}
-	case kv.Unlocked:
-		p.observedStamp = max(p.observedStamp, read.NewestProposal)
-	case kv.Shared:
-		p.addHold(entry, key, true).lockShared(columns)
-		p.acceptLatestRead(owned, result)
-	case kv.Exclusive:
-		locked := p.addHold(entry, key, true)
-		locked.entry.exclusive = locked
-		p.acceptLatestRead(owned, result)
-	}
-	if op.IsPinned {
-		p.pinnedKeys = append(p.pinnedKeys, p.retain(key))
-	}
-	return own.applyTo(stored), blocker{}
+	return own.ApplyTo(value), next
 }
 
-func (p *participant) isLockedByOther(entry *lockEntry) bool {
-	return entry != nil && entry.exclusive != nil && entry.exclusive.owner != p
+// keyRead is the read of one key. entry may be nil.
+type keyRead struct {
+	locktable.Read
+	owned *nodestate.Owned
+	entry *locktable.Entry
+}
+
+func (p *participant) readSnapshot(op *request, target *keyRead, result *Result) ([]byte, blocker) {
+	p.startSnapshotRead(op, target.owned, target.Columns)
+	read := &p.read
+	if writer := p.engine.findPreparedWriter(&target.Read, max(read.Snapshot, read.Reading)); writer != nil {
+		if p.mustNotWaitForOutcomes() {
+			p.readsLatest = true
+			return p.readLatest(op, target, result)
+		}
+		return nil, blocker{other: writer}
+	}
+	stored, ok := target.owned.Get(read, target.Span.Start)
+	if ok && p.acceptSnapshotRead(target.owned, result) {
+		p.trackRead(target.owned, p.newTrackedRead(op, target.Read, false))
+	}
+	return stored, blocker{isMiss: !ok}
+}
+
+// findPreparedWriter returns a transaction that changes read and was prepared at or below through, or nil.
+func (e *Engine) findPreparedWriter(read *locktable.Read, through hlc.Timestamp) *participant {
+	if writer, _ := e.locks.FindPreparedWriter(read, 0, through); writer != nil {
+		return getParticipant(writer)
+	}
+	return e.findPreparedSpill(read.Span, through)
+}
+
+// readLatest reads the row as the prepared transactions leave it, without a lock.
+func (p *participant) readLatest(op *request, target *keyRead, result *Result) ([]byte, blocker) {
+	if writer := p.engine.findPreparedSpill(target.Span, hlc.Max); writer != nil {
+		return nil, blocker{other: writer}
+	}
+	stored, ok := target.owned.Get(p.startRead(target.Columns), target.Span.Start)
+	if !ok {
+		return nil, blocker{isMiss: true}
+	}
+	if writer := p.dependOnWriters(target.entry, target.Columns); writer != nil {
+		return nil, blocker{other: writer}
+	}
+	p.acceptLatestRead(target.owned, result)
+	p.trackRead(target.owned, p.newTrackedRead(op, target.Read, true))
+	return target.entry.ApplyPrepared(stored, target.Columns), blocker{}
+}
+
+// dependOnWriters makes p depend on the prepared writers of columns of entry, or returns one that it must wait for.
+func (p *participant) dependOnWriters(entry *locktable.Entry, columns row.Mask) (blockingWriter *participant) {
+	entry.VisitPreparedWriters(columns, func(writer *locktable.Owner) bool {
+		if !writer.CanPrecede(p.rankLimit) {
+			blockingWriter = getParticipant(writer)
+			return false
+		}
+		return p.dependOn(writer)
+	})
+	return blockingWriter
+}
+
+func (p *participant) readUnlocked(target *keyRead) ([]byte, blocker) {
+	next := p.findSpilledLock(target.Span.Start)
+	if next.other != nil || p.isLockedByOther(target.entry) {
+		return nil, blocker{}
+	} else if next != (blocker{}) {
+		return nil, next
+	}
+	stored, ok := target.owned.Get(p.startRead(target.Columns), target.Span.Start)
+	p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
+	return target.entry.ApplyBase(stored), blocker{isMiss: !ok}
+}
+
+func (p *participant) readLocked(op *request, target *keyRead, lockRequest locktable.Request, result *Result) ([]byte, blocker) {
+	key, entry := target.Span.Start, target.entry
+	next := p.findSpilledLock(key)
+	switch {
+	case next.isMiss:
+		return nil, next
+	case next.other != nil:
+		return nil, applyWaitPolicy(op, next, result)
+	case p.mustYieldToRelease(key):
+		return nil, blocker{isStall: true}
+	}
+	isBlocked := entry.IsBlocked(&p.owner, lockRequest)
+	hasFilter := len(op.conditions) > 0 && p.owner.FindLock(entry) == nil && !entry.HasPreparedWrite(getConditionColumns(op))
+	var stored []byte
+	if !isBlocked || hasFilter {
+		var ok bool
+		if stored, ok = target.owned.Get(p.startRead(target.Columns), key); !ok {
+			return nil, blocker{isMiss: true}
+		}
+	}
+	if hasFilter && stored != nil && !row.Matches(stored, op.conditions) {
+		p.acceptRejectedRow(op, target, result)
+		return nil, blocker{}
+	} else if isBlocked {
+		return nil, applyWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
+	}
+	lock := p.grantLock(entry, key, lockRequest)
+	p.acceptLatestRead(target.owned, result)
+	if lockRequest.Origin == locktable.Implicit {
+		p.trackRead(target.owned, p.newTrackedRead(op, target.Read, true))
+	}
+	if op.IsPinned {
+		p.pinnedKeys = append(p.pinnedKeys, lock.GetKey())
+		p.memoryBytes += readOverheadBytes
+	}
+	return entry.ApplyPrepared(stored, target.Columns), blocker{}
+}
+
+// acceptRejectedRow records that the latest version of a row fails the conditions of op, in place of locking it.
+func (p *participant) acceptRejectedRow(op *request, target *keyRead, result *Result) {
+	p.acceptLatestRead(target.owned, result)
+	if kv.WaitPolicy(op.Wait) != kv.Skip {
+		read := locktable.Read{Span: target.Span, Columns: getConditionColumns(op), Predicate: locktable.NewPredicate(op.conditions, nil)}
+		p.trackRead(target.owned, p.newTrackedRead(op, read, true))
+	}
+}
+
+// applyWaitPolicy returns next if op waits for locks.
+func applyWaitPolicy(op *request, next blocker, result *Result) blocker {
+	switch kv.WaitPolicy(op.Wait) {
+	case kv.NoWait:
+		result.Status = Result_LOCK_UNAVAILABLE
+	case kv.Skip:
+	default:
+		return next
+	}
+	return blocker{}
 }

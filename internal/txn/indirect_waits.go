@@ -19,22 +19,22 @@ func (e *Engine) DeclareChild(child kv.Txn) {
 	p := &child.(*Txn).local
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !p.hasEnded {
-		p.isChild, e.children[p.priority] = true, append(e.children[p.priority], p)
+	if !p.hasEnded() {
+		p.isChild, e.children[p.owner.Priority] = true, append(e.children[p.owner.Priority], p)
 	}
 }
 
 func (e *Engine) removeChild(child *participant) {
-	if remaining := slices.DeleteFunc(e.children[child.priority], func(p *participant) bool { return p == child }); len(remaining) > 0 {
-		e.children[child.priority] = remaining
+	if remaining := slices.DeleteFunc(e.children[child.owner.Priority], func(p *participant) bool { return p == child }); len(remaining) > 0 {
+		e.children[child.owner.Priority] = remaining
 	} else {
-		delete(e.children, child.priority)
+		delete(e.children, child.owner.Priority)
 	}
 }
 
 // findInnermostChild returns the child for which the transaction of p waits, or else p.
 func (p *participant) findInnermostChild() *participant {
-	if children := p.engine.children[p.priority]; p.txn != nil && len(children) > 0 {
+	if children := p.engine.children[p.owner.Priority]; p.txn != nil && len(children) > 0 {
 		return children[len(children)-1]
 	}
 	return p
@@ -48,7 +48,7 @@ func (e *Engine) DeclareWaiters(priority uint64, lockedKeys [][]byte) (stop func
 		defer e.declarationCount.Add(-1)
 		for ctxtime.Sleep(ctx, declarationInterval) {
 			e.mu.Lock()
-			awaited := e.findActive(func(p *participant) bool { return p.priority == priority && p.txn != nil && !p.isChild })
+			awaited := e.findActive(func(p *participant) bool { return p.owner.Priority == priority && p.txn != nil && !p.isChild })
 			e.mu.Unlock()
 			if awaited == nil {
 				continue
@@ -70,8 +70,8 @@ func (e *Engine) handleWaitDeclaration(_ rpc.Request, declaration *WaitDeclarati
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, key := range declaration.Keys {
-		if entry := e.locks[string(key)]; entry != nil && entry.exclusive != nil {
-			entry.exclusive.owner.awaited = declaration
+		if holder := e.locks.Find(key).GetExclusiveOwner(); holder != nil {
+			getParticipant(holder).awaited = declaration
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"spate/internal/nodestate"
 	"spate/internal/row"
 	"spate/internal/rpc"
+	"spate/internal/txn/locktable"
 	"spate/internal/vote"
 	"spate/internal/wal"
 )
@@ -27,7 +28,7 @@ const (
 )
 
 // loan is the owner's record of a copy. Its participant, whose ID names the holder and the copy, has a read lock
-// and counts as prepared: nothing but the holder's consent or recovery ends it.
+// and is in state Leased: nothing but the holder's consent or recovery ends it.
 type loan struct {
 	// revoke ends the wait between two checks.
 	revoke context.CancelFunc
@@ -69,21 +70,26 @@ func (e *Engine) handleBorrow(call rpc.Request, borrow *Borrow) {
 	}
 	ctx, revoke := context.WithCancel(e.ctx)
 	p.loan, p.activeIndex, e.active = &loan{revoke}, len(e.active), append(e.active, p)
-	p.addHold(e.locks[string(borrow.Key)], borrow.Key, true).lockShared(borrow.Columns | row.Existence)
+	p.owner.Transaction = p
+	p.grantLock(e.locks.Find(borrow.Key), borrow.Key, newLoanRequest(borrow.Columns|row.Existence))
+	e.locks.Lease(&p.owner)
 	e.loans.countByHolder[borrow.Holder]++
 	e.loans.count++
-	p.proposal = e.logCopyHolders()
-	e.replyWhenDurable(call, wal.Barrier{Stamp: p.proposal}, grant)
+	e.replyWhenDurable(call, wal.Barrier{Stamp: e.logCopyHolders()}, grant)
 	go p.runLoan(ctx)
+}
+
+func newLoanRequest(columns row.Mask) locktable.Request {
+	return locktable.Request{Mode: locktable.Shared, Columns: columns, Origin: locktable.Explicit}
 }
 
 // readForLoan never waits. It refuses a row that is cold, absent, large, leaving, locked or recently changed.
 func (p *participant) readForLoan(key []byte, columns row.Mask) *Grant {
 	e := p.engine
 	defer p.finishOperation(&Result{})
-	owned, entry := e.state.Find(keys.GetRoute(key)), e.locks[string(key)]
+	owned, entry := e.state.Find(keys.GetRoute(key)), e.locks.Find(key)
 	if owned == nil || e.loans.count >= maxLoanCount || p.mustYieldToRelease(key) || p.findSpilledLock(key) != (blocker{}) ||
-		entry != nil && (entry.exclusive != nil || !p.canLockShared(entry, columns)) {
+		entry.GetExclusiveOwner() != nil || entry.IsBlocked(&p.owner, newLoanRequest(columns)) {
 		return &Grant{}
 	}
 	stableSince := max(e.Clock.Now(), minStableAge) - minStableAge
@@ -100,14 +106,16 @@ func (p *participant) readForLoan(key []byte, columns row.Mask) *Grant {
 
 // revokeLoans starts to revoke every loan of the key that p has locked, if p, which may be nil, is a loan.
 func (p *participant) revokeLoans(columns row.Mask) {
-	if p == nil || p.loan == nil || p.hasEnded {
+	if p == nil || p.loan == nil || p.hasEnded() {
 		return
 	}
-	for _, other := range p.holds[0].entry.holds {
-		if other.owner.loan != nil && other.shared&columns != 0 {
-			other.owner.loan.revoke()
+	lock := p.owner.ListLocks()[0]
+	p.engine.locks.VisitReaders(nil, lock.GetEntry(), lock.GetKey(), &locktable.Write{Columns: columns}, false, func(reader *locktable.Owner) bool {
+		if reader.GetState() == locktable.Leased {
+			getParticipant(reader).loan.revoke()
 		}
-	}
+		return true
+	})
 }
 
 // runLoan ends the loan once it is revoked, which cancels ctx, or unused.

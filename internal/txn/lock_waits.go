@@ -14,7 +14,7 @@ func (e *Engine) ListLockWaits() (waits []*activity.LockWait) {
 		for _, other := range p.listBlockers() {
 			wait := &activity.LockWait{Node: e.Node, Waiter: p.identify(), Blocker: other.identify()}
 			if p.blocker.entry != nil {
-				wait.Key = bytes.Clone(p.blocker.entry.key)
+				wait.Key = bytes.Clone(p.blocker.entry.GetKey())
 			}
 			if waits = append(waits, wait); len(waits) == activity.MaxLockWaits {
 				return waits
@@ -28,5 +28,5 @@ func (p *participant) identify() *activity.Transaction {
 	if p.awaited != nil {
 		return &activity.Transaction{Coordinator: p.awaited.Coordinator, Priority: p.awaited.Priority}
 	}
-	return &activity.Transaction{Coordinator: p.id.Coordinator, Priority: p.priority}
+	return &activity.Transaction{Coordinator: p.id.Coordinator, Priority: p.owner.Priority}
 }

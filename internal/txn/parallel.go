@@ -22,7 +22,7 @@ type nodeCall struct {
 func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 	if t.isFinished {
 		return errFinished
-	} else if err := cmp.Or(t.failure, t.conflict, t.settle(ctx)); err != nil {
+	} else if err := cmp.Or(t.failure, t.conflict); err != nil {
 		return err
 	}
 	remotes, done, pendingCount := make([]*remote, len(calls)), make(chan error, len(calls)), 0
@@ -34,6 +34,7 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 			continue
 		}
 		t.fillHeader(&call.op)
+		call.op.Reading = t.round.getReading(call.node)
 		call.op.encode()
 		remotes[index].send(&call.op, &call.result, func(err error) { done <- err })
 		pendingCount++
@@ -58,18 +59,40 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 		if call := calls[index]; r != nil {
 			t.recordReply(r, call.op.Kind == Operation_SCAN, &call.result)
 			t.recordResult(&call.result)
+			checkKeyConditions(&call.op, &call.result)
 		}
 	}
 	return localErr
 }
 
-// joinNodes makes each of nodes that can be reached a participant.
-func (t *Txn) joinNodes(ctx context.Context, nodes []uint64) error {
+func newNodeCalls(nodes []uint64, op *Operation) []*nodeCall {
 	calls := make([]*nodeCall, len(nodes))
 	for index, node := range nodes {
-		calls[index] = &nodeCall{node: node, op: request{Operation: &Operation{Kind: Operation_JOIN}}}
+		calls[index] = &nodeCall{node: node, op: request{Operation: op.CloneVT()}}
 	}
-	return t.callAll(ctx, calls)
+	return calls
+}
+
+// runOnNodes runs op on all of nodes at once, and returns the first error that one reports.
+func (t *Txn) runOnNodes(ctx context.Context, nodes []uint64, op *Operation) ([]*nodeCall, error) {
+	calls := newNodeCalls(nodes, op)
+	if err := t.callAll(ctx, calls); err != nil {
+		return nil, err
+	}
+	for _, call := range calls {
+		if err := t.convertStatus(&call.result); err != nil {
+			return nil, err
+		}
+	}
+	return calls, nil
+}
+
+// joinNodes makes each of nodes that can be reached a participant.
+func (t *Txn) joinNodes(ctx context.Context, nodes []uint64) error {
+	if err := t.settle(ctx); err != nil {
+		return err
+	}
+	return t.callAll(ctx, newNodeCalls(nodes, &Operation{Kind: Operation_JOIN}))
 }
 
 // ownerSpans holds the ascending parts of a scan that one node owns.
@@ -106,7 +129,8 @@ func (t *Txn) divideSpans(spans ...keys.Span) (owners []ownerSpans) {
 // isWideScan reports whether scan reads all of a span that crosses partitions at the snapshot, and is not about to
 // be redirected.
 func (t *Txn) isWideScan(scan *kv.ScanRequest) bool {
-	if scan.Limit > 0 || scan.Mode != kv.Snapshot || t.options.LockReads || !isValidSpan(scan.Span) {
+	if scan.Limit > 0 || scan.Mode != kv.Snapshot || !isValidSpan(scan.Span) ||
+		t.chooseImplicitLock(&scan.ReadOptions, scan.Span) != Operation_NO_LOCK {
 		return false
 	}
 	isRedirected := t.locateOwner(keys.GetRoute(scan.Span.Start)) != t.engine.Node && t.options.Redirect && !t.hasOperated
@@ -117,7 +141,7 @@ func (t *Txn) isWideScan(scan *kv.ScanRequest) bool {
 // would find every version since the start uncertain, so on a busy table the scan would never complete. If nothing
 // has been read yet, the snapshot moves above these readings, and no version is uncertain at all.
 func (t *Txn) joinOwners(ctx context.Context, span keys.Span) error {
-	if t.joinedIndex == keys.GetIndex(span.Start) {
+	if t.round != nil && t.round.isComplete || t.joinedIndex == keys.GetIndex(span.Start) {
 		return nil
 	}
 	t.joinedIndex = keys.GetIndex(span.Start)
@@ -199,10 +223,15 @@ func (t *Txn) ScanParallel(ctx context.Context, scan *kv.ScanRequest, reduction 
 
 // scanRound reads one batch from each of owners. A result that is not OK has read nothing and can be tried again.
 func (t *Txn) scanRound(ctx context.Context, scan *kv.ScanRequest, reduction []byte, owners []ownerSpans) ([]*nodeCall, error) {
+	if err := t.settle(ctx); err != nil {
+		return nil, err
+	}
+	t.dropLostReaders()
 	calls := make([]*nodeCall, len(owners))
 	for index, owner := range owners {
 		scan.Span = owner.spans[0]
 		op := t.newScanRequest(scan, reduction)
+		op.ImplicitLock = Operation_NO_LOCK
 		op.ReadAheadEnd = owner.spans[len(owner.spans)-1].End
 		calls[index] = &nodeCall{node: owner.node, op: request{Operation: op.CloneVT(), conditions: op.conditions, keyConditions: op.keyConditions}}
 	}
@@ -215,8 +244,8 @@ func (t *Txn) scanRound(ctx context.Context, scan *kv.ScanRequest, reduction []b
 			if err := t.convertStatus(&call.result); err != nil {
 				return nil, err
 			}
+			advanceTo = max(advanceTo, call.result.AdvanceTo)
 		}
-		advanceTo = max(advanceTo, call.result.AdvanceTo)
 	}
-	return calls, t.advance(ctx, advanceTo)
+	return calls, t.requireSnapshot(ctx, advanceTo)
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -16,15 +17,16 @@ import (
 	"spate/internal/partition"
 	"spate/internal/row"
 	"spate/internal/rpc"
+	"spate/internal/txn/locktable"
 	"spate/internal/vote"
 	"spate/internal/wal"
 )
 
 // Estimates of bookkeeping memory, for the limits in Config.
 const (
-	holdOverheadBytes     = 200
+	lockOverheadBytes     = 200
 	writeOverheadBytes    = 56
-	readOverheadBytes     = 64
+	readOverheadBytes     = 100
 	memtableOverheadBytes = 100
 )
 
@@ -41,19 +43,12 @@ type request struct {
 	preceding []precedingOperation
 }
 
-// trackedRead is a snapshot read that must still hold when the snapshot advances or the transaction commits.
-type trackedRead struct {
-	// span.End is nil for the single key span.Start.
-	span     keys.Span
-	columns  row.Mask
-	position uint32
-}
-
 // participant is the state of one transaction on one node. Engine.mu guards it.
 type participant struct {
-	engine   *Engine
-	id       vote.TransactionID
-	priority uint64
+	engine *Engine
+	id     vote.TransactionID
+	// owner holds the locks and the state: open, then prepared or not, then ended.
+	owner locktable.Owner
 	// txn is set on the coordinator's node, conn elsewhere.
 	txn  *Txn
 	conn *rpc.Conn
@@ -66,18 +61,16 @@ type participant struct {
 	// observedStamp is at or above the stamp of every record that the transaction has observed.
 	observedStamp hlc.Timestamp
 
-	holds      []*hold
-	rangeLocks []*rangeLock
-	reads      []trackedRead
+	reads     []trackedRead
+	readIndex readIndex
 	// pinnedKeys holds the keys that were locked with kv.ReadOptions.IsPinned.
 	pinnedKeys [][]byte
-	// undo names the hold of each write, in order.
-	undo []*hold
-	// ordered holds the holds of undo[:orderedCount], for scans.
-	ordered      *btree.Map[string, *hold]
-	orderedCount int
-	// writtenIndexes has bit (ID mod 64) set for each index written.
-	writtenIndexes uint64
+	// undo names the lock of each write, in order.
+	undo []*locktable.Lock
+	// ordered holds the locks of undo[:orderedCount], for scans.
+	ordered        *btree.Map[string, *locktable.Lock]
+	orderedCount   int
+	writtenIndexes kv.IndexSet
 	spill          *spill
 	catalogChanges []*CatalogChange
 	arena          []byte
@@ -87,7 +80,6 @@ type participant struct {
 	proposal    hlc.Timestamp
 	preparedAt  time.Time
 	isResolving bool
-	hasEnded    bool
 	commit      hlc.Timestamp
 	// failure says why the participant ended without committing.
 	failure     *kv.RetryError
@@ -102,6 +94,12 @@ type participant struct {
 	isRunning bool
 	// scanNanos is the time that the scans of a remote coordinator have taken.
 	scanNanos atomic.Int64
+	// idleDuration is the time since the last operation, as the sweeper counts it.
+	idleDuration time.Duration
+	// rankLimit is locktable.Request.RankLimit. It and the next four are set by each operation.
+	rankLimit                                                   hlc.Timestamp
+	hasLocksElsewhere, readsLatest, isProvisional, isOneRequest bool
+	isContended                                                 bool
 	// isChild and awaited are set through kv.DB.
 	isChild bool
 	awaited *WaitDeclaration
@@ -110,16 +108,21 @@ type participant struct {
 	// waitNumber identifies the current wait for deadlock probes.
 	waitNumber uint64
 	wake       chan struct{}
-	// waiters wait for this participant to end.
+	// waiters wait for this participant to prepare, to release a lock or to end.
 	waiters []*participant
 
 	lastUsed *nodestate.Owned
 	sample   *cluster.Access
 }
 
+func (p *participant) isOpen() bool     { return p.owner.GetState() == locktable.Open }
+func (p *participant) isPrepared() bool { return p.owner.GetState() == locktable.Prepared }
+func (p *participant) hasEnded() bool   { return p.owner.GetState() == locktable.Ended }
+
 // start registers p, whose engine and ID are set, and starts its freshness proof (I5).
 func (p *participant) start() {
 	e := p.engine
+	p.owner.Transaction = p
 	p.reading = e.Log.StartRead()
 	p.proofStart = p.reading
 	p.observedStamp, p.activeIndex = e.catalog.lastChange, len(e.active)
@@ -128,12 +131,12 @@ func (p *participant) start() {
 
 // end releases p. It does nothing if p has ended.
 func (p *participant) end(failure *kv.RetryError) {
-	if p.hasEnded {
+	if p.hasEnded() {
 		return
 	}
 	e := p.engine
-	p.hasEnded, p.failure = true, failure
-	p.releaseLocks()
+	p.failure = failure
+	e.locks.End(&p.owner)
 	p.releaseSpill()
 	last := len(e.active) - 1
 	e.active[p.activeIndex], e.active[last].activeIndex = e.active[last], p.activeIndex
@@ -147,17 +150,19 @@ func (p *participant) end(failure *kv.RetryError) {
 	if e.catalog.writer == p {
 		e.catalog.writer = nil
 	}
-	p.signal()
-	for _, waiter := range p.waiters {
-		waiter.signal()
-	}
+	p.Wake()
+	p.wakeWaiters()
+	p.undo, p.ordered, p.dependencies = nil, nil, nil
+	p.readIndex = readIndex{}
 	p.reads, p.waiters, p.arena, p.lastUsed, p.sample = nil, nil, nil, nil, nil
 }
 
-func (p *participant) hasLocks() bool { return len(p.holds) > 0 || len(p.rangeLocks) > 0 }
-
 func (p *participant) getBarrier() wal.Barrier {
-	return wal.Barrier{Stamp: p.observedStamp, Snapshot: p.snapshot, Arrival: p.proofStart}
+	barrier := wal.Barrier{Stamp: p.observedStamp, Snapshot: p.snapshot, Arrival: p.proofStart}
+	if p.isProvisional {
+		barrier.Stamp = 0
+	}
+	return barrier
 }
 
 // retain returns a copy of data that never changes.
@@ -172,14 +177,27 @@ func (p *participant) retain(data []byte) []byte {
 }
 
 func (p *participant) beginOperation(op *request) {
-	p.engine.Clock.Observe(op.Snapshot)
+	p.engine.Clock.Observe(max(op.Snapshot, op.Rank))
 	p.snapshot, p.isRunning = op.Snapshot, true
+	p.idleDuration = 0
+	p.isOneRequest = op.MayTakeOver && !op.IsInteractive
+	p.hasLocksElsewhere, p.readsLatest, p.isProvisional = op.HasLocks, op.ReadsLatest, op.IsProvisional
+	if op.Reading != 0 {
+		p.reading = min(p.reading, op.Reading)
+	}
+	if op.Kind == Operation_PREPARE && p.txn == nil {
+		p.rank, p.coordinatorChainID = max(op.Rank, op.Snapshot), op.ChainId
+	}
+	p.rankLimit = 0
+	if op.MayTakeOver {
+		p.rankLimit = cmp.Or(p.rank, hlc.Max)
+	}
 }
 
 func (p *participant) finishOperation(result *Result) {
 	p.isRunning, p.read = false, partition.Read{}
-	result.HasLocks = p.hasLocks()
-	result.HasReads, result.HasDependencies = len(p.reads) > 0, len(p.dependencies) > 0 || p.dependencyCommit > p.snapshot
+	result.HasLocks, result.IsContended = p.hasLocks(), p.isContended
+	result.HasReads, result.HasDependencies = len(p.reads) > 0, p.pendingCount > 0 || p.dependencyCommit > p.snapshot
 }
 
 // runOperation repeats step until the operation is complete. It requires Engine.mu, and releases it
@@ -202,12 +220,12 @@ func (p *participant) step(op *request, result *Result) blocker {
 	switch {
 	case result.Status != Result_OK:
 		return blocker{}
-	case p.hasEnded:
+	case p.hasEnded():
 		return result.fail(p.failure)
 	case op.IsLarge && p.spill == nil:
 		p.ensureSpill()
 		return p.step(op, result)
-	case p.memoryBytes > p.engine.MaxTransactionBytes && op.Kind <= Operation_ADD:
+	case p.memoryBytes > p.engine.MaxTransactionBytes && isAccess(op.Kind):
 		result.Status, result.Count = Result_TOO_LARGE, p.engine.MaxTransactionBytes
 		return blocker{}
 	}
@@ -226,12 +244,11 @@ func (p *participant) step(op *request, result *Result) blocker {
 	case Operation_ROLLBACK_TO:
 		p.rollBackTo(op.Before, op.ForgetsReads)
 	case Operation_CONFIRM:
-		if op.ProvesLocks && p.hasLocks() {
-			p.proofStart = p.engine.Log.StartRead()
-		}
-		return p.validateCatalog(p.snapshot, result)
+		return p.confirm(op, result)
+	case Operation_UNLOCK:
+		p.unlock(op, result)
 	case Operation_WAIT_FOR_DEPENDENCIES:
-		return p.waitForDependencies(result)
+		return p.waitForDependencies(op, result)
 	case Operation_JOIN:
 	case Operation_CHANGE_CATALOG:
 		return p.announceCatalogChanges(op.CatalogChanges)
@@ -241,6 +258,32 @@ func (p *participant) step(op *request, result *Result) blocker {
 		return p.logWrites(op, result)
 	}
 	return blocker{}
+}
+
+// confirm leaves the wait for getBarrier to its caller.
+func (p *participant) confirm(op *request, result *Result) blocker {
+	if next := p.validateCatalog(p.snapshot, result); next != (blocker{}) {
+		return next
+	}
+	if op.ProvesLocks && p.hasLocks() {
+		p.proofStart = p.engine.Log.StartRead()
+	}
+	if op.ReleasesLocks {
+		p.end(nil)
+	}
+	return blocker{}
+}
+
+// failOnKey is fail for a conflict on columns of key.
+func (r *Result) failOnKey(err *kv.RetryError, key []byte, columns row.Mask) blocker {
+	r.ConflictKey, r.ConflictColumns = key, columns
+	return r.fail(err)
+}
+
+// getRetryError reverses fail and failOnKey.
+func (r *Result) getRetryError() *kv.RetryError {
+	cause := kv.Cause(min(r.Cause, uint32(kv.SchemaChange)))
+	return &kv.RetryError{Cause: cause, Detail: r.Detail, Key: r.ConflictKey, Columns: r.ConflictColumns}
 }
 
 // fail completes an operation with a retryable error.

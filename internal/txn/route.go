@@ -54,10 +54,11 @@ func (t *Txn) listNodes(matches func(*remote) bool) []uint64 {
 }
 
 func (t *Txn) fillHeader(op *request) {
+	op.HasLocks, op.ReadsLatest, op.IsInteractive = t.hasLocks, t.readsLatest(), t.options.ReadsProvisionally
 	op.IsLarge = t.isLarge
-	op.Coordinator, op.Start, op.Priority = t.local.id.Coordinator, t.local.id.Start, t.local.priority
-	op.Snapshot, op.Position, op.LockTimeoutNanos, op.IsDeferrable = t.snapshot, t.position, int64(t.lockTimeout), t.options.Deferrable
-	op.MayTakeOver = t.options.MayTakeOverLocks && !t.options.LockReads && t.lockTimeout == 0
+	op.Coordinator, op.Start, op.Priority = t.local.id.Coordinator, t.local.id.Start, t.local.owner.Priority
+	op.Snapshot, op.Position, op.LockTimeoutNanos, op.IsDeferrable = t.snapshot, t.position, int64(t.lockTimeout), t.isSnapshotGlobal
+	op.MayTakeOver = t.options.MayTakeOverLocks && t.lockTimeout == 0
 }
 
 // call runs op at the participant on node. An unreachable node that is not a participant yet answers NOT_OWNER.
@@ -68,6 +69,7 @@ func (t *Txn) call(ctx context.Context, node uint64, op *request, result *Result
 		return err
 	}
 	t.fillHeader(op)
+	op.Reading = t.round.getReading(node)
 	var err error
 	if e, p := t.engine, &t.local; node == e.Node {
 		defer exitOnPanic()
@@ -89,6 +91,9 @@ func (t *Txn) call(ctx context.Context, node uint64, op *request, result *Result
 // recordResult must follow every operation, local or remote.
 func (t *Txn) recordResult(result *Result) {
 	t.hasDependencies = t.hasDependencies || result.HasDependencies
+	t.hasLocks = t.hasLocks || result.HasLocks
+	t.isContended = t.isContended || result.IsContended
+	t.engine.scoreConflict(result)
 	t.statistics.StorageReads += int(result.StorageReads)
 	t.statistics.PartitionCount += int(result.PartitionCount)
 }
@@ -112,6 +117,7 @@ func (t *Txn) findRemote(ctx context.Context, node uint64) *remote {
 }
 
 func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *Result) error {
+	t.dropLostReaders()
 	r := t.findRemote(ctx, node)
 	if r == nil {
 		result.Status = Result_NOT_OWNER
@@ -121,8 +127,8 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 		return err
 	}
 	// Only the callers of accesses act on the AdvanceTo of a buffered operation.
-	isAccess := op.Kind <= Operation_ADD
-	if op.Preceding = nil; isAccess {
+	op.Preceding = nil
+	if isAccess(op.Kind) {
 		op.Preceding = t.speculation.takeBuffered(node)
 	}
 	op.encode()
@@ -146,9 +152,17 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 	if op.IsFirst && op.Preceding == nil && result.Status == Result_NOT_OWNER && result.DoneCount == 0 {
 		t.removeRemote(slices.Index(t.remotes, r))
 	} else {
-		t.recordReply(r, isAccess, result)
+		t.recordReply(r, isAccess(op.Kind), result)
+		checkKeyConditions(op, result)
 	}
 	return nil
+}
+
+// checkKeyConditions fails the result of a node that has ignored the key conditions of op.
+func checkKeyConditions(op *request, result *Result) {
+	if len(op.keyConditions) > 0 && result.Status == Result_OK && !result.HasKeyConditions {
+		result.fail(&kv.RetryError{Cause: kv.Move, Detail: "the owner of a partition has not been upgraded yet"})
+	}
 }
 
 func (t *Txn) recordReply(r *remote, isAccess bool, result *Result) {
@@ -185,7 +199,7 @@ func (t *Txn) convertStatus(result *Result) error {
 	case Result_TOO_LARGE:
 		return &kv.LimitError{Name: "the size of a transaction on one node", Limit: result.Count}
 	case Result_RETRY:
-		t.conflict = &kv.RetryError{Cause: kv.Cause(min(result.Cause, uint32(kv.SchemaChange))), Detail: result.Detail}
+		t.conflict = result.getRetryError()
 		return t.conflict
 	case Result_NOT_OWNER, Result_SNAPSHOT_TOO_OLD:
 		t.conflict = errUnavailable
@@ -225,10 +239,13 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 		return nil, false, err
 	}
 	t.hasOperated = t.hasOperated || result.Status != Result_NOT_OWNER || result.DoneCount > 0
-	if result.Status != Result_RETRY {
-		if err := t.advance(ctx, result.AdvanceTo); err != nil {
-			return nil, false, err
-		}
+	if result.Status == Result_SNAPSHOT_TOO_OLD {
+		err = t.resolveUncertainty(ctx, result.AdvanceTo)
+	} else if result.Status != Result_RETRY {
+		err = t.requireSnapshot(ctx, result.AdvanceTo)
+	}
+	if err != nil {
+		return nil, false, err
 	}
 	switch result.Status {
 	case Result_SNAPSHOT_TOO_OLD:
@@ -336,9 +353,9 @@ func (t *Txn) groupByOwner(pending []int, getKey func(int) []byte) (uint64, []in
 	if prefixLength < 0 {
 		return owner, pending
 	}
-	group, isSkipped := slices.Clone(pending[:prefixLength]), map[string]bool{asString(getKey(pending[prefixLength])): true}
+	group, isSkipped := slices.Clone(pending[:prefixLength]), map[string]bool{string(getKey(pending[prefixLength])): true}
 	for _, index := range pending[prefixLength+1:] {
-		if key := asString(getKey(index)); locate(index) == owner && !isSkipped[key] {
+		if key := string(getKey(index)); locate(index) == owner && !isSkipped[key] {
 			group = append(group, index)
 		} else {
 			isSkipped[key] = true

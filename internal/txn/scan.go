@@ -6,12 +6,12 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"spate/internal/hlc"
 	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/nodestate"
 	"spate/internal/partition"
 	"spate/internal/row"
+	"spate/internal/txn/locktable"
 )
 
 // Bounds of one scan batch.
@@ -21,21 +21,57 @@ const (
 	// On a node with little memory, a batch takes 1/scanDivisor of MaxTransactionBytes.
 	scanDivisor = 128
 	// maxScanCalls calls of Partition.Scan hold the engine's mutex for about a millisecond.
-	maxScanCalls = 12
+	maxScanCalls    = 12
+	maxPreparedRows = 1024
 )
 
-type ownWrite struct {
-	key   []byte
-	write *pendingWrite
+// pendingRow holds the uncommitted changes that a scan applies to one stored row. Either of entry and write may be nil.
+type pendingRow struct {
+	key []byte
+	// entry has prepared writes of other transactions, and write is the participant's own.
+	entry *locktable.Entry
+	write *locktable.Write
 }
 
-// scanner merges a participant's own writes into the stored rows of one batch.
+// scanMode says which versions a scan reads, and how its result is protected.
+type scanMode uint8
+
+const (
+	snapshotScan scanMode = iota
+	// latestScan is validated, and lockingScan takes a range lock. Both include prepared writes.
+	latestScan
+	lockingScan
+	// unlockedScan skips locked rows, and claimingScan also locks the others.
+	unlockedScan
+	claimingScan
+)
+
+func (p *participant) getScanMode(op *request) scanMode {
+	switch mode := kv.ReadMode(op.Mode); {
+	case mode == kv.Unlocked:
+		return unlockedScan
+	case mode == kv.Exclusive && kv.WaitPolicy(op.Wait) == kv.Skip:
+		return claimingScan
+	case mode != kv.Snapshot || op.ImplicitLock != Operation_NO_LOCK:
+		return lockingScan
+	case p.readsLatest:
+		return latestScan
+	}
+	return snapshotScan
+}
+
+var claimRequest = locktable.Request{Mode: locktable.Exclusive, Origin: locktable.Claimed}
+
+// scanner merges uncommitted writes into the stored rows of one batch.
 type scanner struct {
 	p      *participant
 	op     *request
 	result *Result
-	// own holds the participant's unmerged writes, in scan order.
-	own []ownWrite
+	mode   scanMode
+	// read gets its span once the batch is complete.
+	read locktable.Read
+	// pending holds the unmerged rows, and preparedRows all that have an entry, in scan order.
+	pending, preparedRows []pendingRow
 	// reducer has a nil Reduction unless the operation has one.
 	reducer   kv.Reducer
 	limit     int
@@ -56,9 +92,11 @@ func (s *scanner) emit(key, value []byte) bool {
 	if value == nil || !kv.MatchesKey(key, s.op.keyConditions) || !row.Matches(value, s.op.conditions) {
 		return true
 	}
-	if kv.ReadMode(s.op.Mode) == kv.Unlocked && s.p.isLockedByOther(s.p.engine.locks[string(key)]) {
+	if s.mode == unlockedScan && s.p.isLockedByOther(s.p.engine.locks.Find(key)) ||
+		s.mode == claimingScan && s.p.engine.locks.Find(key).IsBlocked(&s.p.owner, claimRequest) {
 		return true
 	}
+	s.read.Predicate.AddMatch(key)
 	s.result.Count++
 	if s.op.IsCountOnly {
 		return true
@@ -100,20 +138,20 @@ func (p *participant) readAhead(op *request, owned *nodestate.Owned) {
 	})
 }
 
-func (s *scanner) emitOwn(stored []byte) bool {
-	next := s.own[0]
-	s.own = s.own[1:]
-	return s.emit(next.key, next.write.applyTo(stored))
+func (s *scanner) emitPending(stored []byte) bool {
+	next := s.pending[0]
+	s.pending = s.pending[1:]
+	return s.emit(next.key, next.write.ApplyTo(next.entry.ApplyPrepared(stored, s.read.Columns)))
 }
 
 func (s *scanner) visit(key, value []byte) bool {
-	for len(s.own) > 0 && s.isBefore(s.own[0].key, key) {
-		if !s.emitOwn(nil) {
+	for len(s.pending) > 0 && s.isBefore(s.pending[0].key, key) {
+		if !s.emitPending(nil) {
 			return false
 		}
 	}
-	if len(s.own) > 0 && bytes.Equal(s.own[0].key, key) {
-		return s.emitOwn(value)
+	if len(s.pending) > 0 && bytes.Equal(s.pending[0].key, key) {
+		return s.emitPending(value)
 	}
 	return s.emit(key, value)
 }
@@ -126,35 +164,36 @@ func (s *scanner) truncate(span keys.Span, key []byte) keys.Span {
 	return keys.Span{Start: span.Start, End: keys.Next(key)}
 }
 
-// collectOwn fills s.own, and returns the part of span that it covers.
+// collectOwn fills s.pending, and returns the part of span that it covers.
 func (s *scanner) collectOwn(span keys.Span) keys.Span {
 	p := s.p
-	if p.writtenIndexes&(1<<(keys.GetIndex(span.Start)%64)) == 0 {
+	if !p.writtenIndexes.Contains(keys.GetIndex(span.Start)) {
 		return span
 	}
 	if p.ordered == nil {
-		p.ordered, p.orderedCount = &btree.Map[string, *hold]{}, 0
+		p.ordered, p.orderedCount = &btree.Map[string, *locktable.Lock]{}, 0
 	}
 	for ; p.orderedCount < len(p.undo); p.orderedCount++ {
-		p.ordered.Set(asString(p.undo[p.orderedCount].entry.key), p.undo[p.orderedCount])
+		p.ordered.Set(string(p.undo[p.orderedCount].GetKey()), p.undo[p.orderedCount])
 	}
 	covered := span
-	collect := func(key string, own *hold) bool {
-		if !span.Contains(own.entry.key) {
-			return key == asString(span.End) && s.op.IsReverse
+	collect := func(key string, own *locktable.Lock) bool {
+		if !span.Contains(own.GetKey()) {
+			return key == string(span.End) && s.op.IsReverse
 		}
-		if write := own.getVisibleWrite(s.op.Before); write != nil {
-			if s.own = append(s.own, ownWrite{own.entry.key, write}); len(s.own) > s.limit+16 {
-				covered = s.truncate(span, own.entry.key)
+		if write := own.GetWriteBefore(s.op.Before); write != nil {
+			s.pending = append(s.pending, pendingRow{key: own.GetKey(), write: write})
+			if len(s.pending) > s.limit+16 {
+				covered = s.truncate(span, own.GetKey())
 				return false
 			}
 		}
 		return true
 	}
 	if s.op.IsReverse {
-		p.ordered.Descend(asString(span.End), collect)
+		p.ordered.Descend(string(span.End), collect)
 	} else {
-		p.ordered.Ascend(asString(span.Start), collect)
+		p.ordered.Ascend(string(span.Start), collect)
 	}
 	return covered
 }
@@ -171,26 +210,59 @@ func (s *scanner) subtract(span, unread keys.Span) keys.Span {
 	return span
 }
 
-// collectSpilled merges spilled rows into s.own, and returns the part of span that it covers.
+// collectSpilled merges spilled rows into s.pending, and returns the part of span that it covers.
 func (s *scanner) collectSpilled(span keys.Span) (covered keys.Span, ok bool) {
-	p, inMemory := s.p, s.own
-	s.own = nil
+	p, inMemory := s.p, s.pending
+	s.pending = nil
 	unread, ok := p.spill.rows.Scan(p.startSpillRead(s.op.Before), span, s.op.IsReverse, func(key, value []byte) bool {
 		for len(inMemory) > 0 && s.isBefore(inMemory[0].key, key) {
-			s.own, inMemory = append(s.own, inMemory[0]), inMemory[1:]
+			s.pending, inMemory = append(s.pending, inMemory[0]), inMemory[1:]
 		}
 		if len(inMemory) == 0 || !bytes.Equal(inMemory[0].key, key) {
-			s.own = append(s.own, ownWrite{key, newSpilledWrite(value)})
+			s.pending = append(s.pending, pendingRow{key: key, write: newSpilledWrite(value)})
 		}
-		return len(s.own) <= s.limit
+		return len(s.pending) <= s.limit
 	})
-	s.own = append(s.own, inMemory...)
+	s.pending = append(s.pending, inMemory...)
 	return s.subtract(span, unread), ok
+}
+
+func (s *scanner) includesPreparedWrites() bool {
+	return (s.mode == latestScan || s.mode == lockingScan) && s.p.rankLimit != 0
+}
+
+// collectPrepared merges the rows that prepared transactions write into s.pending, and returns the part of span that it covers.
+func (s *scanner) collectPrepared(span keys.Span) keys.Span {
+	s.p.engine.locks.VisitPreparedEntries(span, s.op.IsReverse, func(entry *locktable.Entry) bool {
+		if entry.HasPreparedWrite(s.read.Columns) && s.read.Predicate.MatchesKey(entry.GetKey()) {
+			s.preparedRows = append(s.preparedRows, pendingRow{key: entry.GetKey(), entry: entry})
+		}
+		return len(s.preparedRows) < maxPreparedRows
+	})
+	if len(s.preparedRows) == 0 {
+		return span
+	}
+	own := s.pending
+	s.pending = make([]pendingRow, 0, len(own)+len(s.preparedRows))
+	for _, next := range s.preparedRows {
+		for ; len(own) > 0 && s.isBefore(own[0].key, next.key); own = own[1:] {
+			s.pending = append(s.pending, own[0])
+		}
+		if len(own) > 0 && bytes.Equal(own[0].key, next.key) {
+			next.write, own = own[0].write, own[1:]
+		}
+		s.pending = append(s.pending, next)
+	}
+	s.pending = append(s.pending, own...)
+	if len(s.preparedRows) == maxPreparedRows {
+		return s.truncate(span, s.preparedRows[maxPreparedRows-1].key)
+	}
+	return span
 }
 
 // scan reads one batch from the partition at the leading end of the span.
 func (p *participant) scan(op *request, result *Result) blocker {
-	e, mode, columns := p.engine, kv.ReadMode(op.Mode), getReadColumns(op)
+	e, mode, columns := p.engine, p.getScanMode(op), getReadColumns(op)
 	var owned *nodestate.Owned
 	if end := keys.GetRoute(op.SpanEnd); op.IsReverse {
 		owned = p.useOwned(e.state.FindBefore(end), getRouteBefore(end), result)
@@ -202,6 +274,11 @@ func (p *participant) scan(op *request, result *Result) blocker {
 	}
 	result.Keys, result.Values, result.Count = result.Keys[:0], result.Values[:0], 0
 	s := scanner{p: p, op: op, result: result, limit: maxScanEntries, reducer: kv.Reducer{Reduction: kv.DecodeReduction(op.Reduction)}}
+	s.mode, s.read.Columns = mode, columns
+	if mode != unlockedScan && mode != claimingScan {
+		s.read.Predicate = locktable.NewPredicate(op.conditions, op.keyConditions)
+	}
+	result.HasKeyConditions = len(op.keyConditions) > 0
 	if op.Limit > 0 {
 		s.limit = min(s.limit, int(op.Limit))
 	}
@@ -215,9 +292,16 @@ func (p *participant) scan(op *request, result *Result) blocker {
 			return blocker{isMiss: true}
 		}
 	}
+	if s.includesPreparedWrites() {
+		covered = s.collectPrepared(covered)
+	}
 	read := p.startRead(columns)
-	if mode == kv.Snapshot {
+	if mode == snapshotScan {
 		p.startSnapshotRead(op, owned, columns)
+	}
+	if len(op.keyConditions) > 0 {
+		e.filter.Read = s.read
+		read.Filter = &e.filter
 	}
 	unread, ok := owned.Scan(read, covered, op.IsReverse, s.visit)
 	for callCount := 1; ok && s.lastKey == nil && !unread.IsEmpty() && op.Limit == 0 && callCount < maxScanCalls; callCount++ {
@@ -226,8 +310,8 @@ func (p *participant) scan(op *request, result *Result) blocker {
 	if s.lastKey == nil {
 		covered = s.subtract(covered, unread)
 	}
-	for s.lastKey == nil && len(s.own) > 0 && covered.Contains(s.own[0].key) {
-		s.emitOwn(nil)
+	for s.lastKey == nil && len(s.pending) > 0 && covered.Contains(s.pending[0].key) {
+		s.emitPending(nil)
 	}
 	if s.lastKey != nil {
 		covered = s.truncate(covered, s.lastKey)
@@ -242,34 +326,8 @@ func (p *participant) scan(op *request, result *Result) blocker {
 	if result.Resume = covered.End; op.IsReverse {
 		result.Resume = covered.Start
 	}
-	return p.protectScan(op, owned, covered, columns, result)
-}
-
-// protectScan makes the batch that was just read from covered valid under the operation's read mode.
-func (p *participant) protectScan(op *request, owned *nodestate.Owned, covered keys.Span, columns row.Mask, result *Result) blocker {
-	e := p.engine
-	switch kv.ReadMode(op.Mode) {
-	case kv.Snapshot:
-		if writer := e.findPreparedWriter(covered, columns, max(p.read.Snapshot, p.read.Reading)); writer != nil {
-			return blocker{other: writer}
-		}
-		if p.acceptSnapshotRead(owned, result) {
-			p.trackRead(op, covered, columns)
-		}
-	case kv.Unlocked:
-		p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
-	case kv.Shared, kv.Exclusive:
-		if p.mustYieldRangeToRelease(covered) {
-			return blocker{isStall: true}
-		}
-		// The lock comes first, so that no further writer can prepare while this one waits.
-		p.addRangeLock(covered, columns)
-		if writer := e.findPreparedWriter(covered, columns, hlc.Max); writer != nil {
-			return blocker{other: writer}
-		}
-		p.acceptLatestRead(owned, result)
-	}
-	return blocker{}
+	s.read.Span = covered
+	return s.protectBatch(owned)
 }
 
 // getRouteBefore returns a route so close below end that, for routing, no boundary lies between them.

@@ -16,6 +16,8 @@ func (e *Engine) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, methodDeclareWaiters, e.handleWaitDeclaration)
 	rpc.HandleInline(handlers, vote.MethodQuery, e.handleVoteQuery)
 	rpc.HandleInline(handlers, methodPrefetch, e.handlePrefetch)
+	rpc.HandleInline(handlers, methodReadClock, e.handleClockRequest)
+	rpc.HandleInline(handlers, methodRetainVersions, e.handleRetention)
 	rpc.HandleInline(handlers, methodBorrow, e.handleBorrow)
 	rpc.HandleInline(handlers, vote.MethodRevoke, e.handleRevocation)
 }
@@ -50,7 +52,8 @@ func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 		call.Reply(next.result)
 		return nil
 	} else if p == nil && op.IsFirst {
-		p = &participant{engine: e, id: id, priority: op.Priority, conn: call.Conn}
+		p = &participant{engine: e, id: id, conn: call.Conn}
+		p.owner.Priority = op.Priority
 		e.distributed[id] = p
 		e.Clock.Observe(op.Snapshot)
 		p.start()
@@ -59,7 +62,7 @@ func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 	case p == nil:
 		next.result.fail(errEnded)
 		call.Reply(next.result)
-	case p.conn != call.Conn || p.proposal != 0 || p.isRunning:
+	case p.conn != call.Conn || p.isPrepared() || p.isRunning:
 		call.Fail(errInvalidOperation)
 	case op.needsAdmission():
 		p.beginOperation(op)
@@ -104,7 +107,7 @@ func (p *participant) reply(finished remoteOperation) {
 	}
 	switch {
 	case result.Status == Result_OK && isPrepare:
-		p.notifyVote(func(timestamp hlc.Timestamp) {
+		p.notifyCoordinator(func(timestamp hlc.Timestamp) {
 			if result.Timestamp = timestamp; timestamp == 0 {
 				result.fail(p.failure)
 				call.Reply(result)

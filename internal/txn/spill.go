@@ -11,6 +11,7 @@ import (
 	"spate/internal/nodestate"
 	"spate/internal/partition"
 	"spate/internal/row"
+	"spate/internal/txn/locktable"
 )
 
 const (
@@ -40,13 +41,13 @@ type spill struct {
 	position uint32
 	// isBulkInsert is set if the new rows of that statement bypass the lock table.
 	isBulkInsert bool
-	// retainedBytes is the participant's memory after the latest spillHolds.
+	// retainedBytes is the participant's memory after the latest spillLocks.
 	retainedBytes int64
 	// upload takes the previous buffer to files while the next one fills. It may be nil.
 	upload *upload
 	// bounds covers the keys, with one span per index.
 	bounds []keys.Span
-	// final holds every put and delete that was still in the lock table at commit. Their holds remain.
+	// final holds every put and delete that was still in the lock table at commit. Their locks remain.
 	final *partition.Bulk
 }
 
@@ -145,8 +146,8 @@ func (p *participant) startSpillRead(before uint32) *partition.Read {
 
 // findOwnWrite returns the effect of the writes to key made before savepoint before, or nil. ok is false
 // if blocks are missing.
-func (p *participant) findOwnWrite(entry *lockEntry, key []byte, before uint32) (write *pendingWrite, ok bool) {
-	if write = p.findHold(entry).getVisibleWrite(before); write != nil || !p.spill.overlaps(keys.Span{Start: key}) {
+func (p *participant) findOwnWrite(entry *locktable.Entry, key []byte, before uint32) (write *locktable.Write, ok bool) {
+	if write = p.owner.FindLock(entry).GetWriteBefore(before); write != nil || !p.spill.overlaps(keys.Span{Start: key}) {
 		return write, true
 	}
 	value, isWritten, ok := p.spill.rows.Get(p.startSpillRead(before), key)
@@ -156,11 +157,11 @@ func (p *participant) findOwnWrite(entry *lockEntry, key []byte, before uint32) 
 	return newSpilledWrite(value), ok
 }
 
-func newSpilledWrite(value []byte) *pendingWrite {
+func newSpilledWrite(value []byte) *locktable.Write {
 	if value == nil {
-		return &pendingWrite{kind: partition.Delete}
+		return &locktable.Write{Kind: partition.Delete}
 	}
-	return &pendingWrite{value: value}
+	return &locktable.Write{Value: value}
 }
 
 // findSpilledLock returns what p must wait for because another transaction may have spilled key.
@@ -177,11 +178,21 @@ func (p *participant) findSpilledLock(key []byte) blocker {
 	return blocker{}
 }
 
+// findPreparedSpill returns a transaction that was prepared at or below through and may have spilled a key of span, or nil.
+func (e *Engine) findPreparedSpill(span keys.Span, through hlc.Timestamp) *participant {
+	for _, other := range e.spilling {
+		if other.isPrepared() && other.proposal <= through && other.spill.overlaps(span) {
+			return other
+		}
+	}
+	return nil
+}
+
 // listPinnedSpans returns what a move must not take from a participant with a spill, apart from its locks.
 func (p *participant) listPinnedSpans() []keys.Span {
 	spans := append(make([]keys.Span, 0, len(p.spill.bounds)+len(p.reads)), p.spill.bounds...)
 	for _, tracked := range p.reads {
-		spans = append(spans, tracked.span)
+		spans = append(spans, tracked.Span)
 	}
 	return spans
 }
@@ -191,9 +202,11 @@ func (p *participant) findSpillReader() *participant {
 	if p.spill == nil {
 		return nil
 	}
+	isRead := func(lock *locktable.Lock) bool {
+		return lock.GetSharedColumns() != 0 && p.spill.overlaps(keys.Span{Start: lock.GetKey()})
+	}
 	for _, other := range p.engine.active {
-		if other != p && (slices.ContainsFunc(other.rangeLocks, func(lock *rangeLock) bool { return p.spill.overlaps(lock.span) }) ||
-			slices.ContainsFunc(other.holds, func(h *hold) bool { return h.shared != 0 && p.spill.overlaps(keys.Span{Start: h.entry.key}) })) {
+		if other != p && (other.owner.HasRangeLock(p.spill.overlaps) || slices.ContainsFunc(other.owner.ListLocks(), isRead)) {
 			return other
 		}
 	}
@@ -212,10 +225,10 @@ func (p *participant) startsBulkInsert(position uint32) bool {
 	if p.memoryBytes <= remainingBytes || len(p.undo)%bulkInsertInterval != 0 || p.isBulkInsert(position) {
 		return false
 	}
-	for _, h := range slices.Backward(p.undo) {
-		if !h.isSpillable(position) || !isNewRow(h.writes[0].kind, h.writes[0].columns) {
+	for _, lock := range slices.Backward(p.undo) {
+		if !isSpillable(lock, position) || !isNewRow(lock.GetWrite()) {
 			break
-		} else if remainingBytes -= h.getSpillableBytes(); remainingBytes < 0 {
+		} else if remainingBytes -= getSpillableBytes(lock); remainingBytes < 0 {
 			return true
 		}
 	}
@@ -235,7 +248,7 @@ func (p *participant) prepareSpill(position uint32) bool {
 			return false
 		}
 		s.position, s.isBulkInsert = position, startsBulkInsert || p.isBulkInsert(position)
-		p.spillHolds()
+		p.spillLocks()
 	}
 	// The buffers and uploads of all participants together stay near MaxTransactionBytes.
 	return p.spill == nil || p.spill.rows.GetBufferedBytes() < min(maxBufferBytes, e.MaxTransactionBytes/int64(max(spillDivisor, 3*len(e.spilling))))
@@ -248,27 +261,26 @@ func (p *participant) ensureSpill() *spill {
 	return p.spill
 }
 
-// isSpillable reports whether h holds only a put or delete of the statement at position, which can be undone
+// isSpillable reports whether lock holds only a put or delete of the statement at position, which can be undone
 // only together with the others of that statement.
-func (h *hold) isSpillable(position uint32) bool {
-	return len(h.writes) == 1 && h.writes[0].isComplete() && h.writes[0].position == position && len(h.counters) == 0
+func isSpillable(lock *locktable.Lock, position uint32) bool {
+	return lock.GetWriteCount() == 1 && lock.GetWrite().IsComplete() && lock.GetWrite().Position == position && !lock.HasReservations()
 }
 
-func (h *hold) getSpillableBytes() int64 {
-	return int64(len(h.entry.key)+len(h.writes[0].value)) + holdOverheadBytes + writeOverheadBytes
+func getSpillableBytes(lock *locktable.Lock) int64 {
+	return int64(len(lock.GetKey())+len(lock.GetWrite().Value)) + lockOverheadBytes + writeOverheadBytes
 }
 
-// spillHolds buffers the puts and deletes of the statement at spill.position, and releases their holds.
-func (p *participant) spillHolds() {
+// spillLocks buffers the puts and deletes of the statement at spill.position, and releases their locks.
+func (p *participant) spillLocks() {
 	s := p.spill
-	p.undo, p.ordered = slices.DeleteFunc(p.undo, func(h *hold) bool { return h.isSpillable(s.position) }), nil
-	p.holds = slices.DeleteFunc(p.holds, func(h *hold) bool {
-		if !h.isSpillable(s.position) {
+	p.undo, p.ordered = slices.DeleteFunc(p.undo, func(lock *locktable.Lock) bool { return isSpillable(lock, s.position) }), nil
+	p.engine.locks.ReleaseKeys(&p.owner, func(lock *locktable.Lock) bool {
+		if !isSpillable(lock, s.position) {
 			return false
 		}
-		s.add(h.entry.key, h.writes[0].applyTo(nil))
-		p.memoryBytes -= h.getSpillableBytes()
-		p.releaseHold(h)
+		s.add(lock.GetKey(), lock.GetWrite().ApplyTo(nil))
+		p.memoryBytes -= getSpillableBytes(lock)
 		return true
 	})
 	s.retainedBytes = p.memoryBytes
@@ -285,8 +297,8 @@ func (t *Txn) markLarge(ctx context.Context) error {
 }
 
 // isNewRow reports whether a write replaces every column and the existence of a row, as an insert does.
-func isNewRow(kind partition.Kind, columns row.Mask) bool {
-	return kind == partition.Put && columns == row.AllColumns
+func isNewRow(write *locktable.Write) bool {
+	return write.Kind == partition.Put && write.Columns == row.AllColumns
 }
 
 // spillWrites takes the next step toward having the writes of p in files: it waits for the upload, starts
@@ -342,9 +354,9 @@ func (p *participant) startUpload() {
 func (p *participant) writeFinalBulk(ctx context.Context) error {
 	e := p.engine
 	var rows []kv.Entry
-	for _, h := range p.holds {
-		if write := h.getVisibleWrite(0); write.isComplete() {
-			rows = append(rows, kv.Entry{Key: h.entry.key, Value: write.applyTo(nil)})
+	for _, lock := range p.owner.ListLocks() {
+		if write := lock.GetWrite(); write.IsComplete() {
+			rows = append(rows, kv.Entry{Key: lock.GetKey(), Value: write.ApplyTo(nil)})
 		}
 	}
 	e.mu.Unlock()
@@ -359,7 +371,7 @@ func (p *participant) writeFinalBulk(ctx context.Context) error {
 	e.mu.Lock()
 	if err != nil {
 		return err
-	} else if p.hasEnded {
+	} else if p.hasEnded() {
 		bulk.Finish()
 		return nil
 	}

@@ -32,14 +32,26 @@ type Txn struct {
 	// calledNode is the remote node that is running an operation, or 0. Deadlock probes follow it.
 	calledNode atomic.Uint64
 
-	snapshot    hlc.Timestamp
-	position    uint32
-	lockTimeout time.Duration
+	snapshot hlc.Timestamp
+	// requiredSnapshot is what the snapshot must reach before a result is confirmed.
+	requiredSnapshot hlc.Timestamp
+	// round is set, under Engine.mu, once the snapshot is fixed. isSnapshotGlobal says that no version is uncertain (I10).
+	round            *clockRound
+	isSnapshotGlobal bool
+	// hasLostReads is set once a participant has been dropped whose reads a later validation would need.
+	hasLostReads bool
+	position     uint32
+	lockTimeout  time.Duration
 	// hasOperated is set once an operation has had an effect.
 	hasOperated bool
 	isFinished  bool
+	// hasLocks and isContended are set once a participant has reported them.
+	hasLocks, isContended bool
+	allowsLearnedLocks    bool
+	siteLocks             []siteLock
 	// hasConfirmed is set once the client may know of the transaction's reads and locks.
-	hasConfirmed bool
+	hasConfirmed   bool
+	isRollbackOnly bool
 	// hasDependencies is set if Confirm must first call resolveDependencies.
 	hasDependencies bool
 	// conflict is the error that RestartFrom can clear; failure is final.
@@ -101,13 +113,14 @@ var errFinished = errors.New("transaction has already ended")
 // Begin implements kv.DB.
 func (e *Engine) Begin(ctx context.Context, options kv.Options) (kv.Txn, error) {
 	t, err := e.begin(ctx, options, true)
-	if err == nil && options.Deferrable {
-		if err = t.takeGlobalSnapshot(ctx); err != nil {
-			t.Rollback()
-		}
-	}
 	if err != nil {
 		return nil, err
+	}
+	if options.Deferrable || options.FixesSnapshot {
+		if err := t.takeGlobalSnapshot(ctx); err != nil {
+			t.Rollback()
+			return nil, err
+		}
 	}
 	return t, nil
 }
@@ -120,7 +133,7 @@ func (e *Engine) begin(ctx context.Context, options kv.Options, needsCatalog boo
 	e.mu.Lock()
 	p.start()
 	t.snapshot, p.snapshot = p.reading, p.reading
-	p.id, p.priority = vote.TransactionID{Coordinator: e.Node, Start: p.reading}, cmp.Or(options.Priority, p.reading)
+	p.id, p.owner.Priority = vote.TransactionID{Coordinator: e.Node, Start: p.reading}, cmp.Or(options.Priority, p.reading)
 	isCatalogSettled := e.catalog.isSettled()
 	t.catalog.committed, t.catalog.stamp = e.catalog.current, p.reading
 	e.mu.Unlock()
@@ -143,13 +156,31 @@ func (t *Txn) newRequest(kind Operation_Kind) *request {
 	return &t.request
 }
 
-func (t *Txn) newReadRequest(kind Operation_Kind, options kv.ReadOptions) *request {
-	if options.Mode == kv.Snapshot && t.options.LockReads {
-		options.Mode, options.Wait = kv.Shared, kv.Block
-	}
+// newReadRequest returns a request that reads span, or a batch whose first key is span.Start if span.End is nil.
+func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span keys.Span, conditions []row.Condition) *request {
 	op := t.newRequest(kind)
 	op.Mode, op.Wait, op.Columns, op.Before = uint32(options.Mode), uint32(options.Wait), options.Columns, uint32(options.Before)
-	op.IsPinned = options.IsPinned
+	op.IsPinned, op.Site, op.conditions = options.IsPinned, uint32(options.Site), conditions
+	op.ImplicitLock = t.chooseImplicitLock(options, span)
+	if op.ImplicitLock != Operation_NO_LOCK {
+		t.recordSiteLock(options, span, getReadColumns(op))
+	}
+	if options.Mode == kv.Exclusive {
+		t.statistics.UpdatedIndexes.Add(keys.GetIndex(span.Start))
+	}
+	return op
+}
+
+func (t *Txn) newGetRequest(batch [][]byte, options *kv.ReadOptions) *request {
+	var filter []row.Condition
+	if options.Mode == kv.Exclusive && !t.options.LockReads {
+		filter = options.Filter
+	}
+	op := t.newReadRequest(Operation_GET, options, keys.Span{Start: batch[0]}, filter)
+	op.Keys = batch
+	if options.IsExpected {
+		op.expectedCount = len(batch)
+	}
 	return op
 }
 
@@ -162,10 +193,8 @@ func (t *Txn) noteHome(route []byte, isLock bool) {
 // Get implements kv.Txn.
 func (t *Txn) Get(ctx context.Context, key []byte, options kv.ReadOptions) ([]byte, error) {
 	t.noteHome(keys.GetRoute(key), options.Mode == kv.Exclusive)
-	op := t.newReadRequest(Operation_GET, options)
-	if op.Keys = append(t.keyBuffer[:0], key); options.IsExpected {
-		op.expectedCount = 1
-	}
+	t.acquireScratch()
+	op := t.newGetRequest(append(t.keyBuffer[:0], key), &options)
 	result, err := t.runAtOwner(ctx, keys.GetRoute(key), op)
 	if err != nil {
 		return nil, err
@@ -177,19 +206,7 @@ func (t *Txn) Get(ctx context.Context, key []byte, options kv.ReadOptions) ([]by
 func (t *Txn) GetBatch(ctx context.Context, batch [][]byte, options kv.ReadOptions) ([][]byte, error) {
 	values := make([][]byte, len(batch))
 	err := t.runBatch(ctx, len(batch), options.Mode == kv.Exclusive, func(index int) []byte { return batch[index] },
-		func(indexes []int) *request {
-			op := t.newReadRequest(Operation_GET, options)
-			if op.Keys = batch; len(indexes) < len(batch) {
-				op.Keys = make([][]byte, len(indexes))
-				for offset, index := range indexes {
-					op.Keys[offset] = batch[index]
-				}
-			}
-			if options.IsExpected {
-				op.expectedCount = len(indexes)
-			}
-			return op
-		},
+		func(indexes []int) *request { return t.newGetRequest(selectKeys(batch, indexes), &options) },
 		func(indexes []int, result *Result) {
 			for offset, value := range result.Values {
 				values[indexes[offset]] = value
@@ -229,13 +246,10 @@ func (t *Txn) scanBatch(ctx context.Context, scan *kv.ScanRequest, reduction []b
 }
 
 func (t *Txn) newScanRequest(scan *kv.ScanRequest, reduction []byte) *request {
-	op := t.newReadRequest(Operation_SCAN, scan.ReadOptions)
+	op := t.newReadRequest(Operation_SCAN, &scan.ReadOptions, scan.Span, scan.Conditions)
 	op.SpanStart, op.SpanEnd, op.IsReverse, op.IsCountOnly = scan.Span.Start, scan.Span.End, scan.Reverse, scan.CountOnly
-	op.Limit, op.Reduction, op.conditions = uint32(min(max(scan.Limit, 0), maxScanEntries)), reduction, scan.Conditions
+	op.Limit, op.Reduction = uint32(min(max(scan.Limit, 0), maxScanEntries)), reduction
 	op.keyConditions = scan.KeyConditions
-	if scan.Mode == kv.Exclusive && scan.Wait == kv.Skip {
-		op.Mode = uint32(kv.Unlocked)
-	}
 	return op
 }
 
@@ -281,10 +295,11 @@ func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
 			size := 0
 			for _, index := range indexes {
 				write := convertMutation(&mutations[index])
+				t.recordWrite(write.Key, write.Columns)
 				size += write.GetEncodedSize()
 			}
 			admission.ChargeBytes(ctx, size)
-			t.writtenBytes += size + len(indexes)*holdOverheadBytes
+			t.writtenBytes += size + len(indexes)*lockOverheadBytes
 			op := t.newRequest(Operation_WRITE)
 			op.Writes, op.expectedCount = make([]byte, 0, size), len(indexes)
 			for _, index := range indexes {
@@ -299,6 +314,9 @@ func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
 // Add implements kv.Txn.
 func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta) (kv.AddResult, error) {
 	t.noteHome(keys.GetRoute(key), true)
+	for _, delta := range deltas {
+		t.recordWrite(key, row.GetMask(delta.Column))
+	}
 	op := t.newRequest(Operation_ADD)
 	op.Keys, op.deltas = append(t.keyBuffer[:0], key), deltas
 	result, err := t.runAtOwner(ctx, keys.GetRoute(key), op)
@@ -350,40 +368,11 @@ func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
 	return err
 }
 
-// advance moves the snapshot to target, if every read so far still holds there.
-func (t *Txn) advance(ctx context.Context, target hlc.Timestamp) error {
-	if target <= t.snapshot {
-		return nil
-	}
-	if err := t.replaceRevokedCopies(ctx); err != nil {
-		t.conflict = cmp.Or(t.conflict, error(errConflict))
-		return err
-	} else if target <= t.snapshot {
-		return nil
-	}
-	t.engine.Statistics.SnapshotAdvances.Add(1)
-	op := &request{Operation: &Operation{Kind: Operation_VALIDATE, Target: target}}
-	for _, node := range t.listNodes(func(r *remote) bool { return r.hasReads }) {
-		result := &Result{}
-		err := t.call(ctx, node, op, result)
-		if err = cmp.Or(err, t.convertStatus(result)); err != nil {
-			// The caller's locks may already cover versions above the snapshot.
-			t.conflict = cmp.Or(t.conflict, error(errConflict))
-			return err
-		}
-	}
-	t.snapshot = target
-	for _, r := range t.remotes {
-		r.needsConfirm = r.hasServed
-	}
-	return nil
-}
-
 // SetLockTimeout implements kv.Txn.
 func (t *Txn) SetLockTimeout(timeout time.Duration) { t.lockTimeout = timeout }
 
 // GetPriority implements kv.Txn.
-func (t *Txn) GetPriority() uint64 { return t.local.priority }
+func (t *Txn) GetPriority() uint64 { return t.local.owner.Priority }
 
 // GetHomeRoute implements kv.Txn.
 func (t *Txn) GetHomeRoute() []byte { return bytes.Clone(t.homeRoute) }
@@ -395,5 +384,25 @@ func (t *Txn) GetStatistics() kv.Statistics {
 	return statistics
 }
 
-// Unlock implements kv.Txn. A claiming Scan takes no lock on keys.
-func (t *Txn) Unlock(context.Context, [][]byte) error { return nil }
+// Unlock implements kv.Txn.
+func (t *Txn) Unlock(ctx context.Context, batch [][]byte) error {
+	return t.runBatch(ctx, len(batch), false, func(index int) []byte { return batch[index] },
+		func(indexes []int) *request {
+			op := t.newRequest(Operation_UNLOCK)
+			op.Keys = selectKeys(batch, indexes)
+			return op
+		},
+		func([]int, *Result) {})
+}
+
+// selectKeys returns the elements of batch at the ascending indexes.
+func selectKeys(batch [][]byte, indexes []int) [][]byte {
+	if len(indexes) == len(batch) {
+		return batch
+	}
+	selected := make([][]byte, len(indexes))
+	for offset, index := range indexes {
+		selected[offset] = batch[index]
+	}
+	return selected
+}

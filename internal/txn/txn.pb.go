@@ -42,9 +42,11 @@ const (
 	Operation_WAIT_FOR_DEPENDENCIES Operation_Kind = 9
 	// Replies once the vote is durable and its dependencies have committed, or at once with a refusal.
 	Operation_PREPARE Operation_Kind = 10
-	// The remaining kinds are used within the coordinator's node only.
+	// COMMIT and READ_CATALOG are used within the coordinator's node only.
 	Operation_COMMIT       Operation_Kind = 11
 	Operation_READ_CATALOG Operation_Kind = 12
+	// Releases the locks that a claiming scan took on keys.
+	Operation_UNLOCK Operation_Kind = 13
 )
 
 // Enum value maps for Operation_Kind.
@@ -63,6 +65,7 @@ var (
 		10: "PREPARE",
 		11: "COMMIT",
 		12: "READ_CATALOG",
+		13: "UNLOCK",
 	}
 	Operation_Kind_value = map[string]int32{
 		"GET":                   0,
@@ -78,6 +81,7 @@ var (
 		"PREPARE":               10,
 		"COMMIT":                11,
 		"READ_CATALOG":          12,
+		"UNLOCK":                13,
 	}
 )
 
@@ -106,6 +110,56 @@ func (x Operation_Kind) Number() protoreflect.EnumNumber {
 // Deprecated: Use Operation_Kind.Descriptor instead.
 func (Operation_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_txn_txn_proto_rawDescGZIP(), []int{0, 0}
+}
+
+// The lock that a snapshot read takes, in order to wait instead of conflicting.
+type Operation_ImplicitLock int32
+
+const (
+	Operation_NO_LOCK     Operation_ImplicitLock = 0
+	Operation_SHARED_LOCK Operation_ImplicitLock = 1
+	Operation_UPDATE_LOCK Operation_ImplicitLock = 2
+)
+
+// Enum value maps for Operation_ImplicitLock.
+var (
+	Operation_ImplicitLock_name = map[int32]string{
+		0: "NO_LOCK",
+		1: "SHARED_LOCK",
+		2: "UPDATE_LOCK",
+	}
+	Operation_ImplicitLock_value = map[string]int32{
+		"NO_LOCK":     0,
+		"SHARED_LOCK": 1,
+		"UPDATE_LOCK": 2,
+	}
+)
+
+func (x Operation_ImplicitLock) Enum() *Operation_ImplicitLock {
+	p := new(Operation_ImplicitLock)
+	*p = x
+	return p
+}
+
+func (x Operation_ImplicitLock) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Operation_ImplicitLock) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_txn_txn_proto_enumTypes[1].Descriptor()
+}
+
+func (Operation_ImplicitLock) Type() protoreflect.EnumType {
+	return &file_internal_txn_txn_proto_enumTypes[1]
+}
+
+func (x Operation_ImplicitLock) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Operation_ImplicitLock.Descriptor instead.
+func (Operation_ImplicitLock) EnumDescriptor() ([]byte, []int) {
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{0, 1}
 }
 
 type Result_Status int32
@@ -160,11 +214,11 @@ func (x Result_Status) String() string {
 }
 
 func (Result_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_txn_txn_proto_enumTypes[1].Descriptor()
+	return file_internal_txn_txn_proto_enumTypes[2].Descriptor()
 }
 
 func (Result_Status) Type() protoreflect.EnumType {
-	return &file_internal_txn_txn_proto_enumTypes[1]
+	return &file_internal_txn_txn_proto_enumTypes[2]
 }
 
 func (x Result_Status) Number() protoreflect.EnumNumber {
@@ -220,7 +274,7 @@ type Operation struct {
 	// GET and WRITE operations, without a header, that run first. This operation fails unless each finds all
 	// its rows or applies all its writes.
 	Preceding []*Operation `protobuf:"bytes,27,rep,name=preceding,proto3" json:"preceding,omitempty"`
-	// GET: an exclusive lock may be taken over from a prepared transaction.
+	// The transaction may follow prepared ones instead of waiting for their outcomes.
 	MayTakeOver bool `protobuf:"varint,28,opt,name=may_take_over,json=mayTakeOver,proto3" json:"may_take_over,omitempty"`
 	// GET: only adds the keys to the reads that are validated, at position before.
 	IsTrackingOnly bool `protobuf:"varint,29,opt,name=is_tracking_only,json=isTrackingOnly,proto3" json:"is_tracking_only,omitempty"`
@@ -236,6 +290,24 @@ type Operation struct {
 	ProvesLocks bool `protobuf:"varint,34,opt,name=proves_locks,json=provesLocks,proto3" json:"proves_locks,omitempty"`
 	// SCAN: kv.KeyCondition, whose element is in column and whose operand is in bytes.
 	KeyConditions []*Condition `protobuf:"bytes,35,rep,name=key_conditions,json=keyConditions,proto3" json:"key_conditions,omitempty"`
+	// GET and SCAN
+	ImplicitLock Operation_ImplicitLock `protobuf:"varint,36,opt,name=implicit_lock,json=implicitLock,proto3,enum=spate.txn.Operation_ImplicitLock" json:"implicit_lock,omitempty"`
+	Site         uint32                 `protobuf:"varint,37,opt,name=site,proto3" json:"site,omitempty"`
+	// The transaction has taken a lock on some node.
+	HasLocks bool `protobuf:"varint,38,opt,name=has_locks,json=hasLocks,proto3" json:"has_locks,omitempty"`
+	// Snapshot reads return the latest versions, prepared ones included.
+	ReadsLatest bool `protobuf:"varint,39,opt,name=reads_latest,json=readsLatest,proto3" json:"reads_latest,omitempty"`
+	// If not 0, it is above this node's clock at some time after the transaction began.
+	Reading uint64 `protobuf:"varint,40,opt,name=reading,proto3" json:"reading,omitempty"`
+	// PREPARE: the coordinator's proposal, and the chain of dependencies that its participant belongs to.
+	Rank    uint64 `protobuf:"varint,41,opt,name=rank,proto3" json:"rank,omitempty"`
+	ChainId uint64 `protobuf:"varint,42,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	// WAIT_FOR_DEPENDENCIES and CONFIRM: the transaction will not write, so its locks are released before the wait.
+	ReleasesLocks bool `protobuf:"varint,43,opt,name=releases_locks,json=releasesLocks,proto3" json:"releases_locks,omitempty"`
+	// CONFIRM: does not wait until the versions that were read are durable.
+	IsProvisional bool `protobuf:"varint,44,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	// The transaction can wait for its client although may_take_over is set.
+	IsInteractive bool `protobuf:"varint,45,opt,name=is_interactive,json=isInteractive,proto3" json:"is_interactive,omitempty"`
 	// With is_first: the coordinator has spent a credit, for which it has waited held_nanos. A probe has reported the
 	// operation if is_reported.
 	HasCredit     bool  `protobuf:"varint,60,opt,name=has_credit,json=hasCredit,proto3" json:"has_credit,omitempty"`
@@ -520,6 +592,76 @@ func (x *Operation) GetKeyConditions() []*Condition {
 	return nil
 }
 
+func (x *Operation) GetImplicitLock() Operation_ImplicitLock {
+	if x != nil {
+		return x.ImplicitLock
+	}
+	return Operation_NO_LOCK
+}
+
+func (x *Operation) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *Operation) GetHasLocks() bool {
+	if x != nil {
+		return x.HasLocks
+	}
+	return false
+}
+
+func (x *Operation) GetReadsLatest() bool {
+	if x != nil {
+		return x.ReadsLatest
+	}
+	return false
+}
+
+func (x *Operation) GetReading() uint64 {
+	if x != nil {
+		return x.Reading
+	}
+	return 0
+}
+
+func (x *Operation) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *Operation) GetChainId() uint64 {
+	if x != nil {
+		return x.ChainId
+	}
+	return 0
+}
+
+func (x *Operation) GetReleasesLocks() bool {
+	if x != nil {
+		return x.ReleasesLocks
+	}
+	return false
+}
+
+func (x *Operation) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
+func (x *Operation) GetIsInteractive() bool {
+	if x != nil {
+		return x.IsInteractive
+	}
+	return false
+}
+
 func (x *Operation) GetHasCredit() bool {
 	if x != nil {
 		return x.HasCredit
@@ -786,8 +928,17 @@ type Result struct {
 	// The participant has read a write that is undecided, or committed above the snapshot.
 	HasDependencies bool `protobuf:"varint,17,opt,name=has_dependencies,json=hasDependencies,proto3" json:"has_dependencies,omitempty"`
 	HasLocks        bool `protobuf:"varint,18,opt,name=has_locks,json=hasLocks,proto3" json:"has_locks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// RETRY: kv.RetryError.Key and Columns.
+	ConflictKey     []byte `protobuf:"bytes,19,opt,name=conflict_key,json=conflictKey,proto3" json:"conflict_key,omitempty"`
+	ConflictColumns uint64 `protobuf:"varint,20,opt,name=conflict_columns,json=conflictColumns,proto3" json:"conflict_columns,omitempty"`
+	// RETRY: the site of the read that conflicted, if the transaction has since locked what it read for a write.
+	UpgradedSite uint32 `protobuf:"varint,21,opt,name=upgraded_site,json=upgradedSite,proto3" json:"upgraded_site,omitempty"`
+	// The participant has waited for a lock, or follows a prepared transaction.
+	IsContended bool `protobuf:"varint,22,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	// SCAN: key_conditions were applied. A node of an older build ignores them.
+	HasKeyConditions bool `protobuf:"varint,23,opt,name=has_key_conditions,json=hasKeyConditions,proto3" json:"has_key_conditions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -942,6 +1093,41 @@ func (x *Result) GetHasDependencies() bool {
 func (x *Result) GetHasLocks() bool {
 	if x != nil {
 		return x.HasLocks
+	}
+	return false
+}
+
+func (x *Result) GetConflictKey() []byte {
+	if x != nil {
+		return x.ConflictKey
+	}
+	return nil
+}
+
+func (x *Result) GetConflictColumns() uint64 {
+	if x != nil {
+		return x.ConflictColumns
+	}
+	return 0
+}
+
+func (x *Result) GetUpgradedSite() uint32 {
+	if x != nil {
+		return x.UpgradedSite
+	}
+	return 0
+}
+
+func (x *Result) GetIsContended() bool {
+	if x != nil {
+		return x.IsContended
+	}
+	return false
+}
+
+func (x *Result) GetHasKeyConditions() bool {
+	if x != nil {
+		return x.HasKeyConditions
 	}
 	return false
 }
@@ -1156,6 +1342,103 @@ func (x *Prefetch) GetKeys() [][]byte {
 	return nil
 }
 
+type ClockReading struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ClockReading) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+// Retention asks a node to keep the versions of a snapshot for some seconds. It has no reply.
+type Retention struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Coordinator   uint64                 `protobuf:"varint,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Snapshot      uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retention) Reset() {
+	*x = Retention{}
+	mi := &file_internal_txn_txn_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retention) ProtoMessage() {}
+
+func (x *Retention) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_txn_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
+func (*Retention) Descriptor() ([]byte, []int) {
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Retention) GetCoordinator() uint64 {
+	if x != nil {
+		return x.Coordinator
+	}
+	return 0
+}
+
+func (x *Retention) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
 // Borrow asks the owner of key for a read copy of some columns.
 type Borrow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1169,7 +1452,7 @@ type Borrow struct {
 
 func (x *Borrow) Reset() {
 	*x = Borrow{}
-	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1464,7 @@ func (x *Borrow) String() string {
 func (*Borrow) ProtoMessage() {}
 
 func (x *Borrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1477,7 @@ func (x *Borrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Borrow.ProtoReflect.Descriptor instead.
 func (*Borrow) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{8}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Borrow) GetHolder() uint64 {
@@ -1237,7 +1520,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_txn_txn_proto_msgTypes[9]
+	mi := &file_internal_txn_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1532,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[9]
+	mi := &file_internal_txn_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1545,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{9}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Grant) GetIsGranted() bool {
@@ -1290,7 +1573,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xce\v\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xf3\x0e\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1331,13 +1614,23 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\bis_large\x18  \x01(\bR\aisLarge\x12\x1b\n" +
 	"\tis_pinned\x18! \x01(\bR\bisPinned\x12!\n" +
 	"\fproves_locks\x18\" \x01(\bR\vprovesLocks\x12;\n" +
-	"\x0ekey_conditions\x18# \x03(\v2\x14.spate.txn.ConditionR\rkeyConditions\x12\x1d\n" +
+	"\x0ekey_conditions\x18# \x03(\v2\x14.spate.txn.ConditionR\rkeyConditions\x12F\n" +
+	"\rimplicit_lock\x18$ \x01(\x0e2!.spate.txn.Operation.ImplicitLockR\fimplicitLock\x12\x12\n" +
+	"\x04site\x18% \x01(\rR\x04site\x12\x1b\n" +
+	"\thas_locks\x18& \x01(\bR\bhasLocks\x12!\n" +
+	"\freads_latest\x18' \x01(\bR\vreadsLatest\x12\x18\n" +
+	"\areading\x18( \x01(\x04R\areading\x12\x12\n" +
+	"\x04rank\x18) \x01(\x04R\x04rank\x12\x19\n" +
+	"\bchain_id\x18* \x01(\x04R\achainId\x12%\n" +
+	"\x0ereleases_locks\x18+ \x01(\bR\rreleasesLocks\x12%\n" +
+	"\x0eis_provisional\x18, \x01(\bR\risProvisional\x12%\n" +
+	"\x0eis_interactive\x18- \x01(\bR\risInteractive\x12\x1d\n" +
 	"\n" +
 	"has_credit\x18< \x01(\bR\thasCredit\x12\x1d\n" +
 	"\n" +
 	"held_nanos\x18= \x01(\x03R\theldNanos\x12\x1f\n" +
 	"\vis_reported\x18> \x01(\bR\n" +
-	"isReported\"\xbd\x01\n" +
+	"isReported\"\xc9\x01\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\t\n" +
@@ -1353,7 +1646,13 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\v\x12\x10\n" +
-	"\fREAD_CATALOG\x10\f\"o\n" +
+	"\fREAD_CATALOG\x10\f\x12\n" +
+	"\n" +
+	"\x06UNLOCK\x10\r\"=\n" +
+	"\fImplicitLock\x12\v\n" +
+	"\aNO_LOCK\x10\x00\x12\x0f\n" +
+	"\vSHARED_LOCK\x10\x01\x12\x0f\n" +
+	"\vUPDATE_LOCK\x10\x02\"o\n" +
 	"\tCondition\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\rR\baccepted\x12\x18\n" +
@@ -1372,7 +1671,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xba\x05\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xfe\x06\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +
@@ -1394,7 +1693,12 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\rstorage_reads\x18\x0f \x01(\rR\fstorageReads\x12'\n" +
 	"\x0fpartition_count\x18\x10 \x01(\rR\x0epartitionCount\x12)\n" +
 	"\x10has_dependencies\x18\x11 \x01(\bR\x0fhasDependencies\x12\x1b\n" +
-	"\thas_locks\x18\x12 \x01(\bR\bhasLocks\"\x81\x01\n" +
+	"\thas_locks\x18\x12 \x01(\bR\bhasLocks\x12!\n" +
+	"\fconflict_key\x18\x13 \x01(\fR\vconflictKey\x12)\n" +
+	"\x10conflict_columns\x18\x14 \x01(\x04R\x0fconflictColumns\x12#\n" +
+	"\rupgraded_site\x18\x15 \x01(\rR\fupgradedSite\x12!\n" +
+	"\fis_contended\x18\x16 \x01(\bR\visContended\x12,\n" +
+	"\x12has_key_conditions\x18\x17 \x01(\bR\x10hasKeyConditions\"\x81\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x14\n" +
@@ -1421,7 +1725,12 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12\x1b\n" +
 	"\thop_count\x18\b \x01(\rR\bhopCount\"\x1e\n" +
 	"\bPrefetch\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"e\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\",\n" +
+	"\fClockReading\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"I\n" +
+	"\tRetention\x12 \n" +
+	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"e\n" +
 	"\x06Borrow\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12\x10\n" +
@@ -1446,37 +1755,41 @@ func file_internal_txn_txn_proto_rawDescGZIP() []byte {
 	return file_internal_txn_txn_proto_rawDescData
 }
 
-var file_internal_txn_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_txn_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_txn_txn_proto_goTypes = []any{
-	(Operation_Kind)(0),   // 0: spate.txn.Operation.Kind
-	(Result_Status)(0),    // 1: spate.txn.Result.Status
-	(*Operation)(nil),     // 2: spate.txn.Operation
-	(*Condition)(nil),     // 3: spate.txn.Condition
-	(*Delta)(nil),         // 4: spate.txn.Delta
-	(*CatalogChange)(nil), // 5: spate.txn.CatalogChange
-	(*Result)(nil),        // 6: spate.txn.Result
-	(*Outcome)(nil),       // 7: spate.txn.Outcome
-	(*Probe)(nil),         // 8: spate.txn.Probe
-	(*Prefetch)(nil),      // 9: spate.txn.Prefetch
-	(*Borrow)(nil),        // 10: spate.txn.Borrow
-	(*Grant)(nil),         // 11: spate.txn.Grant
-	(*cluster.Range)(nil), // 12: spate.cluster.Range
+	(Operation_Kind)(0),         // 0: spate.txn.Operation.Kind
+	(Operation_ImplicitLock)(0), // 1: spate.txn.Operation.ImplicitLock
+	(Result_Status)(0),          // 2: spate.txn.Result.Status
+	(*Operation)(nil),           // 3: spate.txn.Operation
+	(*Condition)(nil),           // 4: spate.txn.Condition
+	(*Delta)(nil),               // 5: spate.txn.Delta
+	(*CatalogChange)(nil),       // 6: spate.txn.CatalogChange
+	(*Result)(nil),              // 7: spate.txn.Result
+	(*Outcome)(nil),             // 8: spate.txn.Outcome
+	(*Probe)(nil),               // 9: spate.txn.Probe
+	(*Prefetch)(nil),            // 10: spate.txn.Prefetch
+	(*ClockReading)(nil),        // 11: spate.txn.ClockReading
+	(*Retention)(nil),           // 12: spate.txn.Retention
+	(*Borrow)(nil),              // 13: spate.txn.Borrow
+	(*Grant)(nil),               // 14: spate.txn.Grant
+	(*cluster.Range)(nil),       // 15: spate.cluster.Range
 }
 var file_internal_txn_txn_proto_depIdxs = []int32{
 	0,  // 0: spate.txn.Operation.kind:type_name -> spate.txn.Operation.Kind
-	3,  // 1: spate.txn.Operation.conditions:type_name -> spate.txn.Condition
-	4,  // 2: spate.txn.Operation.deltas:type_name -> spate.txn.Delta
-	5,  // 3: spate.txn.Operation.catalog_changes:type_name -> spate.txn.CatalogChange
-	2,  // 4: spate.txn.Operation.preceding:type_name -> spate.txn.Operation
-	3,  // 5: spate.txn.Operation.key_conditions:type_name -> spate.txn.Condition
-	1,  // 6: spate.txn.Result.status:type_name -> spate.txn.Result.Status
-	12, // 7: spate.txn.Result.hint:type_name -> spate.cluster.Range
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 1: spate.txn.Operation.conditions:type_name -> spate.txn.Condition
+	5,  // 2: spate.txn.Operation.deltas:type_name -> spate.txn.Delta
+	6,  // 3: spate.txn.Operation.catalog_changes:type_name -> spate.txn.CatalogChange
+	3,  // 4: spate.txn.Operation.preceding:type_name -> spate.txn.Operation
+	4,  // 5: spate.txn.Operation.key_conditions:type_name -> spate.txn.Condition
+	1,  // 6: spate.txn.Operation.implicit_lock:type_name -> spate.txn.Operation.ImplicitLock
+	2,  // 7: spate.txn.Result.status:type_name -> spate.txn.Result.Status
+	15, // 8: spate.txn.Result.hint:type_name -> spate.cluster.Range
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_txn_txn_proto_init() }
@@ -1489,8 +1802,8 @@ func file_internal_txn_txn_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_txn_txn_proto_rawDesc), len(file_internal_txn_txn_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   10,
+			NumEnums:      3,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

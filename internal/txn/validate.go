@@ -2,47 +2,76 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 
 	"spate/internal/hlc"
 	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/partition"
+	"spate/internal/row"
+	"spate/internal/txn/locktable"
 )
 
-// validate checks that the tracked reads and the catalog objects in use are the same at through as at the
-// snapshot. With hlc.Max it checks them against everything committed or prepared so far.
+// versionFilter implements partition.Filter for one read.
+type versionFilter struct {
+	trackedRead
+	// changedKey and changedColumns describe the last version that matched.
+	changedKey     []byte
+	changedColumns row.Mask
+}
+
+func (f *versionFilter) MatchesKey(key []byte) bool { return f.Predicate.MatchesKey(key) }
+
+func (f *versionFilter) MatchesVersion(key []byte, version *partition.Version) bool {
+	write := locktable.Write{Value: version.Value, Columns: version.Columns, Kind: version.Kind}
+	if version.Proposal <= f.lastRecord || !f.IsChangedBy(key, &write) {
+		return false
+	}
+	f.changedKey, f.changedColumns = bytes.Clone(key), version.Columns
+	return true
+}
+
+// validate checks that the tracked reads and the catalog objects in use are the same at through as when they were
+// read. With hlc.Max it checks them against everything committed or prepared so far.
 func (p *participant) validate(through hlc.Timestamp, result *Result) blocker {
 	e := p.engine
 	if next := p.validateCatalog(through, result); next != (blocker{}) || result.Status != Result_OK {
 		return next
 	}
-	if p.validateCopies(through, result); result.Status != Result_OK {
-		return blocker{}
-	}
+	p.validateCopies(through, result)
 	isMiss := false
-	for index := range p.reads {
+	for index := 0; index < len(p.reads) && result.Status == Result_OK; index++ {
 		tracked := &p.reads[index]
-		if e.lastChange > p.snapshot {
-			isComplete := p.validateRead(tracked, through, result)
-			if result.Status != Result_OK {
-				return blocker{}
-			}
-			isMiss = isMiss || !isComplete
+		if e.lastChange > p.snapshot && !p.validateRead(tracked, through, result) {
+			isMiss = true
 		}
-		if writer := e.findPreparedWriter(tracked.span, tracked.columns, through); writer != nil {
+		if result.Status != Result_OK {
+			break
+		}
+		if writer := e.findPreparedSpill(tracked.Span, through); writer != nil {
 			return blocker{other: writer}
 		}
+		writer, lock := e.locks.FindPreparedWriter(&tracked.Read, tracked.lastRecord, through)
+		if writer != nil && (p.rank != 0 || p.mustNotWaitForOutcomes()) {
+			p.failRead(tracked, errPrepareConflict, bytes.Clone(lock.GetKey()), lock.GetWrittenColumns(), result)
+		} else if writer != nil {
+			return blocker{other: getParticipant(writer)}
+		}
 	}
-	return blocker{isMiss: isMiss}
+	return blocker{isMiss: isMiss && result.Status == Result_OK}
 }
 
 // validateRead fails result if a commit changed tracked. It returns false if blocks are missing.
 func (p *participant) validateRead(tracked *trackedRead, through hlc.Timestamp, result *Result) bool {
-	for span := tracked.span; ; {
+	after, filter := max(p.snapshot, tracked.lastRecord), &p.engine.filter
+	filter.trackedRead = *tracked
+	for span := tracked.Span; ; {
 		owned := p.engine.state.Find(keys.GetRoute(span.Start))
 		if owned == nil {
 			result.fail(errMoved)
 			return true
 		}
-		if owned.OldestSnapshot() > p.snapshot {
+		if owned.OldestSnapshot() > after {
 			result.fail(errSnapshotTooOld)
 			return true
 		}
@@ -51,14 +80,27 @@ func (p *participant) validateRead(tracked *trackedRead, through hlc.Timestamp, 
 		if span.End != nil {
 			part = owned.ClipSpan(span)
 		}
-		hasChanged, ok := owned.HasChanged(p.startRead(tracked.columns), part, p.snapshot, through)
+		read := p.startRead(tracked.Columns)
+		read.Filter = filter
+		hasChanged, ok := owned.HasChanged(read, part, after, through)
 		if hasChanged {
-			p.engine.Statistics.Conflicts.Add(1)
-			result.fail(errConflict)
+			p.failRead(tracked, errConflict, filter.changedKey, filter.changedColumns, result)
 		}
 		if hasChanged || !ok || bytes.Equal(part.End, span.End) {
 			return ok
 		}
 		span.Start = part.End
+	}
+}
+
+// failRead reports that another transaction changed columns of key, which tracked has read.
+func (p *participant) failRead(tracked *trackedRead, err *kv.RetryError, key []byte, columns row.Mask, result *Result) {
+	p.engine.Statistics.Conflicts.Add(1)
+	result.failOnKey(err, key, columns&tracked.Columns)
+	isUpgrade := slices.ContainsFunc(p.owner.ListLocks(), func(lock *locktable.Lock) bool {
+		return (lock.IsExclusive() || lock.GetWrittenColumns()&tracked.Columns != 0) && tracked.Contains(lock.GetKey())
+	})
+	if isUpgrade {
+		result.UpgradedSite = tracked.site
 	}
 }

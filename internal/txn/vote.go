@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -12,7 +11,6 @@ import (
 	"spate/internal/hlc"
 	"spate/internal/kv"
 	"spate/internal/nodestate"
-	"spate/internal/row"
 	"spate/internal/rpc"
 	"spate/internal/vote"
 	"spate/internal/wal"
@@ -31,106 +29,6 @@ var errVotePending = errors.New("the participant is still waiting for admission 
 
 type loggedOutcome struct{ stamp, proposal hlc.Timestamp }
 
-// logWrites validates p and logs its commit or its vote. Once any participant is prepared, none may wait
-// for a transaction, or two prepared ones could wait for each other. The coordinator's own participant
-// prepares first, so it alone waits; the others refuse.
-func (p *participant) logWrites(op *request, result *Result) blocker {
-	e := p.engine
-	next := p.validate(hlc.Max, result)
-	if next == (blocker{}) {
-		next.other = p.findBlockingReader()
-	}
-	size := 0
-	for write := range p.listLoggedWrites {
-		size += write.GetEncodedSize()
-	}
-	switch {
-	case result.Status != Result_OK:
-		return blocker{}
-	case next.other != nil && p.txn == nil:
-		return result.fail(errPrepareConflict)
-	case next != blocker{}:
-		return next
-	case op.Kind == Operation_PREPARE && p.hasReadClosingRoutes():
-		return result.fail(errMoved)
-	case op.Kind == Operation_PREPARE && p.mustYieldToWriter():
-		return result.fail(errPrepareConflict)
-	case p.spill.isInMemory(), size > maxLoggedBytes && !p.spill.isFinal():
-		return blocker{isSpill: true}
-	}
-	writes := make([]byte, 0, size)
-	for write := range p.listLoggedWrites {
-		writes = nodestate.AppendWrite(writes, &write)
-	}
-	e.addUnflushed(int64(size + min(size, len(p.undo))*memtableOverheadBytes))
-	if op.Kind == Operation_COMMIT && len(p.dependencies) > 0 {
-		op.Kind, op.Participants = Operation_PREPARE, []uint64{e.Node}
-	}
-	if op.Kind == Operation_COMMIT {
-		e.record = nodestate.Record{Writes: writes, Ingests: p.spill.listIngests(), RequestId: op.receipt.RequestID, Result: op.receipt.Result}
-		result.Timestamp = e.appendRecord(&e.record)
-		// Locks are released before the record is durable: whatever depends on it is later in the same log.
-		p.endCommitted(result.Timestamp)
-		return blocker{}
-	}
-	result.Timestamp = e.appendRecord(&nodestate.Record{
-		Kind: nodestate.Record_PREPARE, Writes: writes, Ingests: p.spill.listIngests(),
-		RequestId: bytes.Clone(op.receipt.RequestID), Result: bytes.Clone(op.receipt.Result),
-		Coordinator: p.id.Coordinator, Start: p.id.Start, Participants: op.Participants, Dependencies: p.listDependencies(),
-	})
-	p.markPrepared(result.Timestamp)
-	return blocker{}
-}
-
-// findBlockingReader returns a transaction whose read locks conflict with the writes of p, or nil.
-func (p *participant) findBlockingReader() *participant {
-	for _, written := range p.holds {
-		if columns := written.getWrittenColumns(); columns != 0 {
-			if reader := p.findReader(written.entry, written.entry.key, columns); reader != nil {
-				return reader
-			}
-		}
-	}
-	reader := p.findSpillReader()
-	reader.revokeLoans(row.AllColumns)
-	return reader
-}
-
-// listLoggedWrites yields the writes that go into the log record rather than into files.
-func (p *participant) listLoggedWrites(yield func(nodestate.Write) bool) {
-	for _, written := range p.holds {
-		if write := written.getVisibleWrite(0); write != nil && (!p.spill.isFinal() || !write.isComplete()) {
-			if !yield(nodestate.Write{Key: written.entry.key, Value: write.value, Columns: write.columns, Kind: write.kind}) {
-				return
-			}
-		}
-	}
-}
-
-// markPrepared locks the reads of p until its outcome, and makes readers wait for its writes.
-func (p *participant) markPrepared(proposal hlc.Timestamp) {
-	e := p.engine
-	p.proposal, p.preparedAt = proposal, time.Now()
-	for _, written := range p.holds {
-		if entry := written.entry; len(written.writes) > 0 {
-			entry.preparedColumns |= written.getWrittenColumns()
-			if entry.preparedWriteCount++; entry.preparedWriteCount == 1 {
-				e.preparedKeys.Set(asString(entry.key), entry)
-			}
-			if entry.exclusive == written {
-				e.wakeOrDelete(entry)
-			}
-		}
-	}
-	for _, tracked := range p.reads {
-		if key := tracked.span.Start; tracked.span.End == nil {
-			p.addHold(e.locks[string(key)], key, false).lockShared(tracked.columns)
-		} else {
-			p.addRangeLock(tracked.span, tracked.columns)
-		}
-	}
-}
-
 func (p *participant) endCommitted(commit hlc.Timestamp) {
 	p.commit, p.engine.lastChange = commit, max(p.engine.lastChange, commit)
 	if p.catalogChanges != nil {
@@ -142,26 +40,29 @@ func (p *participant) endCommitted(commit hlc.Timestamp) {
 // decide ends p, with a commit if it is prepared and commit is not 0. It does nothing if p has ended.
 func (p *participant) decide(commit hlc.Timestamp, failure *kv.RetryError) {
 	e := p.engine
-	if p.hasEnded || p.proposal == 0 {
+	if !p.isPrepared() {
 		p.end(failure)
 		return
 	}
 	if commit == 0 {
 		p.abortDependents()
-	} else if len(p.dependencies) > 0 {
-		return // This node has not voted, so its sealed log has. Its versions must still be applied in order.
+	} else if p.pendingCount > 0 {
+		p.postponedCommit = commit // its versions must follow those of its dependencies
+		return
 	}
 	e.Clock.Observe(commit)
 	e.record = nodestate.Record{Kind: nodestate.Record_OUTCOME, Coordinator: p.id.Coordinator, Start: p.id.Start, CommitTimestamp: commit}
-	e.undurableOutcomes = append(e.undurableOutcomes, loggedOutcome{e.appendRecord(&e.record), p.proposal})
+	stamp := e.appendRecord(&e.record)
+	e.undurableOutcomes = append(e.undurableOutcomes, loggedOutcome{stamp, p.proposal})
+	p.queueCompletion()
 	if commit == 0 {
 		p.end(failure)
+		p.releaseDependentsAfterAbort(stamp)
 	} else {
 		p.endCommitted(commit)
 		p.releaseDependents()
 	}
 	p.runVoteCallbacks()
-	p.queueCompletion()
 	for _, callback := range p.outcomeCallbacks {
 		callback()
 	}
@@ -170,7 +71,7 @@ func (p *participant) decide(commit hlc.Timestamp, failure *kv.RetryError) {
 // startResolving determines the outcome of prepared p from the votes, without its coordinator.
 func (p *participant) startResolving() {
 	e := p.engine
-	if p.isResolving || p.hasEnded {
+	if p.isResolving || p.hasEnded() {
 		return
 	}
 	p.isResolving = true
@@ -214,12 +115,14 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 				coordinator := view.GetNode(p.id.Coordinator)
 				isOrphan = p.conn.Context().Err() != nil || p.id.Coordinator < view.NextNodeId && (coordinator == nil || !coordinator.IsLive())
 			}
-			if p.proposal != 0 && p.loan == nil && (isOrphan || time.Since(p.preparedAt) > resolveDelay) {
+			if p.isPrepared() && (isOrphan || time.Since(p.preparedAt) > resolveDelay) {
 				p.startResolving()
 			} else if isOrphan {
 				p.end(errNodeLost)
 			}
+			p.countIdleTime()
 		}
+		e.retainFixedSnapshots(view)
 		e.state.ForgetReleases(view)
 		// A participant that is paused or cut off is not always sealed in time, or at all (I12).
 		maps.DeleteFunc(e.participantConns, func(_ uint64, conn *rpc.Conn) bool { return conn.Context().Err() != nil })
@@ -240,7 +143,7 @@ func (e *Engine) handleVoteQuery(call rpc.Request, query *vote.Query) {
 	id := vote.TransactionID{Coordinator: query.Coordinator, Start: query.Start}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if p := e.distributed[id]; p != nil && p.proposal != 0 {
+	if p := e.distributed[id]; p != nil && p.isPrepared() {
 		p.notifyVote(func(hlc.Timestamp) { e.replyWithVote(call, id) })
 		return
 	} else if p != nil && p.isRunning && p.txn == nil {

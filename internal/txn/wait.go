@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/admission"
 	"spate/internal/objstore"
+	"spate/internal/txn/locktable"
 	"spate/internal/wakeup"
 )
 
@@ -24,13 +25,12 @@ const (
 
 // blocker is what a step waits for. The zero value means that the operation is complete.
 type blocker struct {
-	// entry is a key whose holders conflict; isExclusive is the mode that the waiter asks for.
-	entry *lockEntry
-	// other is a transaction that must end first.
+	// entry is a key on which request is blocked.
+	entry   *locktable.Entry
+	request locktable.Request
+	// other is a transaction that must prepare or end first. With isRangeWait, it holds or waits for a range lock.
 	other       *participant
-	isExclusive bool
-	// mayTakeOver is set if the holder's prepare ends the wait for entry.
-	mayTakeOver bool
+	isRangeWait bool
 	// isStall waits for Engine.wakeStalled.
 	isStall bool
 	// isMiss waits for the blocks that participant.read lacks.
@@ -47,15 +47,22 @@ type waitState struct {
 	missingFileCount int
 }
 
-func (p *participant) signal() {
-	wakeup.Send(p.wake)
+// Wake implements locktable.Transaction.
+func (p *participant) Wake() { wakeup.Send(p.wake) }
+
+func (p *participant) wakeWaiters() {
+	for _, waiter := range p.waiters {
+		if waiter.blocker.other == p {
+			waiter.Wake()
+		}
+	}
 }
 
 func (e *Engine) wakeStalled() {
 	for _, stalled := range e.stalled {
 		if stalled.blocker.isStall {
 			stalled.blocker = blocker{}
-			stalled.signal()
+			stalled.Wake()
 		}
 	}
 	e.stalled = nil
@@ -63,28 +70,14 @@ func (e *Engine) wakeStalled() {
 
 // setBlocker moves p from the queue of its current blocker to that of next.
 func (p *participant) setBlocker(next blocker) {
-	previous := p.blocker
 	p.blocker = next
 	p.waitNumber++
-	if entry := previous.entry; entry != nil {
-		if index := slices.Index(entry.waiters, p); index == 0 {
-			entry.waiters = entry.waiters[1:]
-		} else {
-			entry.waiters = slices.Delete(entry.waiters, index, index+1)
-		}
-	}
+	p.engine.locks.Enqueue(&p.owner, next.entry, next.request)
 	switch {
-	case next.entry != nil && p.findHold(next.entry) != nil:
-		next.entry.waiters = slices.Insert(next.entry.waiters, 0, p)
-	case next.entry != nil:
-		next.entry.waiters = append(next.entry.waiters, p)
 	case next.other != nil:
 		next.other.waiters = append(next.other.waiters, p)
 	case next.isStall:
 		p.engine.stalled = append(p.engine.stalled, p)
-	}
-	if previous.entry != nil {
-		p.engine.wakeOrDelete(previous.entry)
 	}
 }
 
@@ -92,13 +85,17 @@ func (p *participant) stopWaiting(wait *waitState) {
 	if p.blocker != (blocker{}) {
 		p.setBlocker(blocker{})
 	}
+	if p.engine.locks.DequeueRange(&p.owner) {
+		p.wakeWaiters()
+	}
 	if wait.timer != nil {
 		wait.timer.Stop()
 	}
 }
 
 func (p *participant) isQueuedWithoutLocks() bool {
-	return p.blocker.isExclusive && p.blocker.entry.waiters[0] != p && p.txn != nil && len(p.txn.remotes) == 0 && len(p.holds) == 0 && len(p.rangeLocks) == 0
+	isQueued := p.blocker.isRangeWait || p.blocker.request.Mode == locktable.Exclusive && !p.owner.IsFirstWaiter()
+	return isQueued && !p.mayBlockOthers()
 }
 
 // waitFor releases Engine.mu until next may have changed.
@@ -106,15 +103,21 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	e := p.engine
 	if next != p.blocker {
 		p.setBlocker(next)
-		if wait.probeDelay, wait.startedAt = firstProbeDelay, time.Now(); op.LockTimeoutNanos == 0 && p.isQueuedWithoutLocks() {
+		wait.probeDelay, wait.startedAt = firstProbeDelay, time.Now()
+		if op.LockTimeoutNanos == 0 && p.isQueuedWithoutLocks() {
 			wait.probeDelay = queuedProbeDelay
 		}
 		if next.entry != nil || next.other != nil {
+			p.isContended = true
 			e.Statistics.LockWaits.Add(1)
 		}
 	}
 	if next.isMiss || next.isSpill {
 		return p.waitForStorage(ctx, op, result, wait)
+	}
+	if op.ImplicitLock != Operation_NO_LOCK && slices.ContainsFunc(p.listBlockers(), (*participant).isIdle) {
+		op.ImplicitLock = Operation_NO_LOCK
+		return nil
 	}
 	if p.wake == nil {
 		p.wake = make(chan struct{}, 1)
@@ -135,12 +138,15 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		err = context.Cause(ctx)
 	}
 	e.mu.Lock()
+	hasTimedOut := op.LockTimeoutNanos > 0 && !next.isStall && time.Since(wait.startedAt) >= time.Duration(op.LockTimeoutNanos)
 	switch {
 	case err != nil:
 		return err
 	case e.ctx.Err() != nil:
 		result.fail(errNodeLost)
-	case op.LockTimeoutNanos > 0 && !next.isStall && time.Since(wait.startedAt) >= time.Duration(op.LockTimeoutNanos):
+	case hasTimedOut && op.ImplicitLock != Operation_NO_LOCK:
+		op.ImplicitLock = Operation_NO_LOCK
+	case hasTimedOut:
 		result.Status = Result_LOCK_UNAVAILABLE
 	case isTimerDue && !next.isStall && !admission.ReportLockWait(ctx):
 		result.fail(errTooManyWaiters)

@@ -38,9 +38,19 @@ func isValidSpan(span keys.Span) bool {
 		keys.GetIndex(span.Start) == keys.GetIndex(span.End) && bytes.Compare(span.Start, span.End) < 0
 }
 
+func isRemoteKind(kind Operation_Kind) bool {
+	_, isKnown := Operation_Kind_name[int32(kind)]
+	return isKnown && kind != Operation_COMMIT && kind != Operation_READ_CATALOG
+}
+
+// isAccess reports whether an operation of kind reads or writes rows.
+func isAccess(kind Operation_Kind) bool {
+	return kind == Operation_GET || kind == Operation_SCAN || kind == Operation_WRITE || kind == Operation_ADD
+}
+
 func isValidOperation(op *Operation, node uint64) bool {
 	switch {
-	case op.Kind < 0 || op.Kind > Operation_PREPARE || op.Mode > uint32(kv.Unlocked) || max(op.Snapshot, op.Target) >= hlc.Max,
+	case !isRemoteKind(op.Kind) || op.Mode > uint32(kv.Unlocked) || max(op.Snapshot, op.Target) >= hlc.Max,
 		slices.ContainsFunc(op.Keys, func(key []byte) bool { return len(key) < keys.PrefixLength }),
 		op.Kind == Operation_ADD && len(op.Keys) != 1,
 		op.Kind == Operation_SCAN && !isValidSpan(keys.Span{Start: op.SpanStart, End: op.SpanEnd}),

@@ -1,12 +1,11 @@
 package txn
 
 import (
-	"slices"
-
 	"spate/internal/keys"
 	"spate/internal/nodestate"
 	"spate/internal/partition"
 	"spate/internal/row"
+	"spate/internal/txn/locktable"
 )
 
 // write consumes op.Writes, which it retains.
@@ -44,12 +43,13 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 	if owned == nil {
 		return blocker{}
 	}
-	entry := p.engine.locks[string(write.Key)]
+	entry := p.engine.locks.Find(write.Key)
 	if p.mustYieldToRelease(write.Key) {
 		return blocker{isStall: true}
 	}
-	if !p.canLockExclusively(entry) {
-		return blocker{entry: entry, isExclusive: true}
+	lockRequest := locktable.Request{Mode: locktable.Exclusive, RankLimit: p.rankLimit, Origin: locktable.Explicit}
+	if entry.IsBlocked(&p.owner, lockRequest) {
+		return blocker{entry: entry, request: lockRequest}
 	}
 	if next := p.findSpilledLock(write.Key); next != (blocker{}) {
 		return next
@@ -57,69 +57,76 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 	var existing []byte
 	if write.MustNotExist {
 		own, ok := p.findOwnWrite(entry, write.Key, 0)
-		if own == nil {
-			own = p.findHold(entry).getInheritedWrite()
-		}
 		if !ok {
 			return blocker{isMiss: true}
-		} else if !own.isComplete() {
+		} else if !own.IsComplete() {
 			if existing, ok = owned.Get(p.startRead(row.AllColumns), write.Key); !ok {
 				return blocker{isMiss: true}
 			}
+			existing = entry.ApplyBase(existing)
 			p.acceptLatestRead(owned, result)
 		}
-		existing = own.applyTo(existing)
+		existing = own.ApplyTo(existing)
 	}
-	if p.isBulkInsert(op.Position) && isNewRow(write.Kind, write.Columns) && entry == nil && existing == nil && p.findReader(nil, write.Key, write.Columns) == nil {
+	pending := locktable.Write{Value: write.Value, Columns: write.Columns, Position: op.Position, Kind: write.Kind}
+	bypassesLockTable := p.isBulkInsert(op.Position) && isNewRow(&pending) && entry == nil && existing == nil
+	if bypassesLockTable && !p.hasReader(write.Key, &pending) {
 		p.spill.add(write.Key, write.Value)
 		return blocker{}
 	}
-	locked := p.addHold(entry, write.Key, false)
-	locked.entry.exclusive = locked
+	lock := p.grantRetainedLock(entry, write.Key, lockRequest)
 	if existing != nil {
 		result.Status = Result_KEY_EXISTS
 		return blocker{}
 	}
-	if reader := p.findReader(entry, write.Key, write.Columns); reader != nil {
+	if reader := p.findBlockingReader(entry, write.Key, &pending); reader != nil {
 		return blocker{other: reader}
 	}
-	p.pushWrite(locked, pendingWrite{value: write.Value, columns: write.Columns, position: op.Position, kind: write.Kind})
+	p.pushWrite(lock, pending)
 	if entry == nil {
 		p.memoryBytes += int64(len(write.Key))
 	}
 	return blocker{}
 }
 
-func (p *participant) pushWrite(target *hold, write pendingWrite) {
-	write.columns |= target.getWrittenColumns()
-	target.writes = append(target.writes, write)
+// hasReader reports whether a range lock conflicts with write to key, which has no entry.
+func (p *participant) hasReader(key []byte, write *locktable.Write) (hasReader bool) {
+	p.engine.locks.VisitReaders(&p.owner, nil, key, write, true, func(*locktable.Owner) bool {
+		hasReader = true
+		return false
+	})
+	return hasReader
+}
+
+func (p *participant) pushWrite(target *locktable.Lock, write locktable.Write) {
+	target.PushWrite(write)
 	if p.undo == nil {
-		p.undo = make([]*hold, 0, 16)
+		p.undo = make([]*locktable.Lock, 0, 16)
 	}
 	p.undo = append(p.undo, target)
-	p.writtenIndexes |= 1 << (keys.GetIndex(target.entry.key) % 64)
-	p.memoryBytes += int64(len(write.value)) + writeOverheadBytes
+	p.writtenIndexes.Add(keys.GetIndex(target.GetKey()))
+	p.memoryBytes += int64(len(write.Value)) + writeOverheadBytes
 }
 
 // rollBackTo undoes the writes made since savepoint. Locks and escrow guards stay.
 func (p *participant) rollBackTo(savepoint uint32, forgetsReads bool) {
 	for len(p.undo) > 0 {
 		target := p.undo[len(p.undo)-1]
-		last := len(target.writes) - 1
-		if target.writes[last].position < savepoint {
+		if target.GetWrite().Position < savepoint {
 			break
 		}
-		p.memoryBytes -= int64(len(target.writes[last].value)) + writeOverheadBytes
-		target.writes, p.undo = target.writes[:last], p.undo[:len(p.undo)-1]
+		p.memoryBytes -= int64(len(target.GetWrite().Value)) + writeOverheadBytes
+		target.PopWrite()
+		p.undo = p.undo[:len(p.undo)-1]
 	}
 	p.orderedCount = min(p.orderedCount, len(p.undo))
 	if p.spill != nil && p.spill.rollBackTo(p.engine.Files, savepoint) {
 		// The dropped files also stood for locks, so validation must now protect what was read under them.
 		for _, bound := range p.spill.bounds {
-			p.reads = slices.Insert(p.reads, 0, trackedRead{span: keys.Span{Start: p.retain(bound.Start), End: p.retain(bound.End)}, columns: row.AllColumns})
+			p.reads = append(p.reads, trackedRead{Read: locktable.Read{Span: p.retainSpan(bound), Columns: row.AllColumns}})
 		}
 	}
-	for forgetsReads && len(p.reads) > 0 && p.reads[len(p.reads)-1].position >= savepoint {
-		p.reads = p.reads[:len(p.reads)-1]
+	if forgetsReads {
+		p.dropReadsSince(savepoint)
 	}
 }

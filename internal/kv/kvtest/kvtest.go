@@ -434,6 +434,15 @@ func (t *transaction) GetStatistics() kv.Statistics {
 
 func (t *transaction) Confirm(context.Context) error { return nil }
 
+// SetRollbackOnly does nothing, because Confirm never waits.
+func (*transaction) SetRollbackOnly() {}
+
+// FixSnapshot does nothing, because the snapshot of a reader never moves.
+func (*transaction) FixSnapshot(context.Context) error { return nil }
+
+// AllowLearnedLocks does nothing, because rows have no locks.
+func (*transaction) AllowLearnedLocks(bool) {}
+
 func (t *transaction) Commit(context.Context, kv.Receipt) error {
 	if t.isFinished {
 		return errFinished

@@ -1,0 +1,84 @@
+package txn
+
+import (
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/partition"
+	"spate/internal/row"
+	"spate/internal/txn/escrow"
+	"spate/internal/txn/locktable"
+)
+
+// add decides a conditional change by escrow, or waits until a pending transaction has ended.
+func (p *participant) add(op *request, result *Result) blocker {
+	key := op.Keys[0]
+	owned := p.findOwned(key, result)
+	if owned == nil {
+		return blocker{}
+	}
+	entry := p.engine.locks.Find(key)
+	lockRequest := locktable.Request{Mode: locktable.Escrow, RankLimit: p.rankLimit, Origin: locktable.Explicit}
+	for _, delta := range op.deltas {
+		lockRequest.Columns |= row.GetMask(delta.Column)
+	}
+	switch {
+	case p.mustYieldToRelease(key):
+		return blocker{isStall: true}
+	case entry.IsBlocked(&p.owner, lockRequest):
+		return blocker{entry: entry, request: lockRequest}
+	case entry.GetExclusiveOwner() == &p.owner, p.spill.overlaps(keys.Span{Start: key}):
+		return result.finishAdd(kv.NeedsLock)
+	}
+	if next := p.findSpilledLock(key); next != (blocker{}) {
+		return next
+	}
+	stored, ok := owned.Get(p.startRead(row.AllColumns), key)
+	if !ok {
+		return blocker{isMiss: true}
+	}
+	if entry.ApplyBase(stored) == nil {
+		p.grantLock(entry, key, locktable.Request{Mode: locktable.Shared, Columns: row.Existence, Origin: locktable.Explicit})
+		p.acceptLatestRead(owned, result)
+		return result.finishAdd(kv.NotMatched)
+	}
+	var buffer [4]escrow.Reservation
+	decision, reservations := entry.DecideDeltas(&p.owner, stored, op.deltas, buffer[:0])
+	write := locktable.Write{Columns: lockRequest.Columns, Position: op.Position, Kind: partition.Delta}
+	switch {
+	case decision == escrow.Unsupported, decision == escrow.Undecided && p.mustNotWaitForOutcomes():
+		return result.finishAdd(kv.NeedsLock)
+	case decision == escrow.Undecided:
+		return blocker{entry: entry, request: lockRequest}
+	case decision == escrow.Applied:
+		if reader := p.findBlockingReader(entry, key, &write); reader != nil {
+			return blocker{other: reader}
+		}
+	}
+	lock := p.grantLock(entry, key, lockRequest)
+	lock.Reserve(reservations)
+	p.acceptLatestRead(owned, result)
+	if decision == escrow.NotMatched {
+		return result.finishAdd(kv.NotMatched)
+	}
+	write.Value = p.encodeDeltas(op.deltas, lock.GetWrite())
+	p.pushWrite(lock, write)
+	return result.finishAdd(kv.Applied)
+}
+
+// encodeDeltas returns the sum of deltas and previous, which may be nil.
+func (p *participant) encodeDeltas(deltas []kv.Delta, previous *locktable.Write) []byte {
+	var buffer [32]byte
+	encoded := buffer[:0]
+	for _, delta := range deltas {
+		encoded = row.AppendInteger(encoded, delta.Column, delta.Amount)
+	}
+	if previous != nil {
+		encoded = row.AppendSum(nil, previous.Value, encoded)
+	}
+	return p.retain(encoded)
+}
+
+func (r *Result) finishAdd(outcome kv.AddResult) blocker {
+	r.Count, r.DoneCount = int64(outcome), 1
+	return blocker{}
+}

@@ -1,0 +1,211 @@
+// Package escrow decides conditional changes to the integer columns of one row while other changes are undecided.
+//
+// A condition is decided only if its result holds for every outcome of the pending changes, and a later change must
+// preserve every earlier result. See spec/escrow.pml. Nothing here does I/O or locking.
+package escrow
+
+import (
+	"iter"
+
+	"spate/internal/kv"
+	"spate/internal/row"
+)
+
+// Escrow applies only within these magnitudes, so that sums of pending deltas cannot overflow.
+const (
+	maxValue  = 1 << 60
+	maxAmount = 1 << 36
+	unbounded = 1 << 62
+)
+
+// Decision is the result of Row.Decide.
+type Decision uint8
+
+// Decisions.
+const (
+	// Applied means that every condition and bound holds.
+	Applied Decision = iota
+	// NotMatched means that a condition is false.
+	NotMatched
+	// Undecided means that the result depends on the outcome of a pending change.
+	Undecided
+	// Unsupported means that a column is not a small integer, or that a result leaves its bounds.
+	Unsupported
+)
+
+// Reservation is one transaction's claim on one column.
+type Reservation struct {
+	column row.ColumnID
+	// change spans every net amount that the transaction can commit, rollbacks to savepoints included.
+	change kv.Interval
+	// guard must contain the committed value plus any outcome of the other transactions' deltas, for
+	// the conditions that the transaction evaluated to keep their results.
+	guard kv.Interval
+}
+
+// getLimit returns the interval in which the committed value plus the changes of all reservations must lie. A
+// guard excludes the change of its own reservation, so that is added back.
+func (r *Reservation) getLimit() kv.Interval { return addIntervals(r.guard, r.change) }
+
+// Holder holds one transaction's reservations in one row. The zero value holds none.
+type Holder struct{ reservations []Reservation }
+
+// IsEmpty reports whether h has no reservation.
+func (h *Holder) IsEmpty() bool { return len(h.reservations) == 0 }
+
+// Reset empties h, which must not be included in a Row.
+func (h *Holder) Reset() { h.reservations = h.reservations[:0] }
+
+// findReservation accepts a nil h.
+func (h *Holder) findReservation(column row.ColumnID) *Reservation {
+	for index := 0; h != nil && index < len(h.reservations); index++ {
+		if h.reservations[index].column == column {
+			return &h.reservations[index]
+		}
+	}
+	return nil
+}
+
+// Row sums the reservations of the holders that it includes, so that the cost of a decision does not grow with their number.
+type Row struct{ totals []columnTotal }
+
+type columnTotal struct {
+	column row.ColumnID
+	// change is the sum of the reservations' changes.
+	change kv.Interval
+	// limit lies within the limit of each. It may still reflect reservations that have been excluded.
+	limit kv.Interval
+}
+
+// Reset prepares r, which must include no holder, for another row.
+func (r *Row) Reset() { r.totals = r.totals[:0] }
+
+func (r *Row) getTotal(column row.ColumnID) *columnTotal {
+	for index := range r.totals {
+		if r.totals[index].column == column {
+			return &r.totals[index]
+		}
+	}
+	r.totals = append(r.totals, columnTotal{column: column, limit: newUnboundedInterval()})
+	return &r.totals[len(r.totals)-1]
+}
+
+// Include makes decisions respect the reservations of holder.
+func (r *Row) Include(holder *Holder) {
+	for index := range holder.reservations {
+		reservation := &holder.reservations[index]
+		total := r.getTotal(reservation.column)
+		total.change = addIntervals(total.change, reservation.change)
+		total.limit = intersect(total.limit, reservation.getLimit())
+	}
+}
+
+// Exclude reverses Include.
+func (r *Row) Exclude(holder *Holder) {
+	for _, reservation := range holder.reservations {
+		total := r.getTotal(reservation.column)
+		total.change = subtractIntervals(total.change, reservation.change)
+	}
+}
+
+// Reserve adds the reservations that Decide returned to holder, which is empty or included in r.
+func (r *Row) Reserve(holder *Holder, reservations []Reservation) {
+	r.Exclude(holder)
+	for _, added := range reservations {
+		if existing := holder.findReservation(added.column); existing != nil {
+			existing.guard = intersect(existing.guard, added.guard)
+			existing.change = kv.Interval{Min: min(existing.change.Min, added.change.Min), Max: max(existing.change.Max, added.change.Max)}
+		} else {
+			holder.reservations = append(holder.reservations, added)
+		}
+	}
+	r.Include(holder)
+}
+
+// Request is a conditional change of one transaction.
+type Request struct {
+	Deltas []kv.Delta
+	// Base is the row without any pending delta.
+	Base []byte
+	// Holder, which may be nil, holds the transaction's earlier reservations, and OwnDeltas the sum of its earlier deltas.
+	Holder    *Holder
+	OwnDeltas []byte
+}
+
+// Decide evaluates request, and appends to buffer the reservations that keep the decision true. holders yields the
+// holders that r includes. A nil r includes none.
+func (r *Row) Decide(request Request, holders iter.Seq[*Holder], buffer []Reservation) (Decision, []Reservation) {
+	decision := Applied
+	for _, delta := range request.Deltas {
+		field := row.FindField(request.Base, delta.Column)
+		if field.Kind != row.Integer || field.Integer > maxValue || field.Integer < -maxValue ||
+			delta.Amount > maxAmount || delta.Amount < -maxAmount {
+			return Unsupported, nil
+		}
+		possible := r.getPossibleValues(delta.Column, field.Integer, request.Holder)
+		ownAmount := row.FindField(request.OwnDeltas, delta.Column).Integer
+		netAmount := ownAmount + delta.Amount
+		condition, bounds := shiftInterval(delta.Condition, -ownAmount), shiftInterval(delta.Bounds, -netAmount)
+		guard := intersect(condition, bounds)
+		switch {
+		case isEmpty(intersect(condition, possible)):
+			return NotMatched, append(buffer[:0], Reservation{column: delta.Column, guard: getMismatchGuard(condition, possible)})
+		case isEmpty(intersect(bounds, possible)):
+			decision = Unsupported
+		case decision != Applied:
+		case !contains(guard, possible):
+			decision = Undecided
+		case !r.keepsGuards(delta.Column, shiftInterval(possible, netAmount), request.Holder, holders):
+			decision = Undecided
+		}
+		buffer = append(buffer, Reservation{delta.Column, kv.Interval{Min: min(netAmount, 0), Max: max(netAmount, 0)}, guard})
+	}
+	if decision != Applied {
+		return decision, nil
+	}
+	return Applied, buffer
+}
+
+// getPossibleValues spans base plus every outcome of the deltas of the holders other than own.
+func (r *Row) getPossibleValues(column row.ColumnID, base int64, own *Holder) kv.Interval {
+	possible := kv.Interval{Min: base, Max: base}
+	if r == nil {
+		return possible
+	}
+	possible = addIntervals(possible, r.getTotal(column).change)
+	if reservation := own.findReservation(column); reservation != nil {
+		possible = subtractIntervals(possible, reservation.change)
+	}
+	return possible
+}
+
+// getMismatchGuard returns the values outside condition on the side of possible.
+func getMismatchGuard(condition, possible kv.Interval) kv.Interval {
+	guard := newUnboundedInterval()
+	if possible.Max < condition.Min {
+		guard.Max = condition.Min - 1
+	} else if possible.Min > condition.Max {
+		guard.Min = condition.Max + 1
+	}
+	return guard
+}
+
+// keepsGuards reports whether the guard of every holder other than own holds for values.
+func (r *Row) keepsGuards(column row.ColumnID, values kv.Interval, own *Holder, holders iter.Seq[*Holder]) bool {
+	return r == nil || contains(r.getTotal(column).limit, values) || contains(r.recomputeLimit(column, own, holders), values)
+}
+
+// recomputeLimit makes the limit of column exact, and returns that of the holders other than own.
+func (r *Row) recomputeLimit(column row.ColumnID, own *Holder, holders iter.Seq[*Holder]) kv.Interval {
+	limit, total := newUnboundedInterval(), r.getTotal(column)
+	for other := range holders {
+		if reservation := other.findReservation(column); reservation != nil && other != own {
+			limit = intersect(limit, reservation.getLimit())
+		}
+	}
+	total.limit = limit
+	if reservation := own.findReservation(column); reservation != nil {
+		total.limit = intersect(limit, reservation.getLimit())
+	}
+	return limit
+}

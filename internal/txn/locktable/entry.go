@@ -1,0 +1,238 @@
+package locktable
+
+import (
+	"slices"
+
+	"spate/internal/hlc"
+	"spate/internal/kv"
+	"spate/internal/row"
+	"spate/internal/txn/escrow"
+)
+
+// Mode is the mode of a lock on one key.
+type Mode uint8
+
+// Modes.
+const (
+	// Shared keeps others from changing some columns. A lock on nothing but the row's existence conflicts only with
+	// an insert or a delete, not with an exclusive lock as such.
+	Shared Mode = iota
+	// Escrow permits deltas beside those of others.
+	Escrow
+	// Exclusive permits puts and deletes.
+	Exclusive
+)
+
+// Request asks for a lock on one key.
+type Request struct {
+	// Columns holds the columns that mode Shared reads, or that mode Escrow changes.
+	Columns row.Mask
+	// RankLimit lets the request follow the prepared owners of lower rank. With 0 it waits for their outcomes.
+	RankLimit hlc.Timestamp
+	Mode      Mode
+	Origin    Origin
+}
+
+func (r Request) isForExistence() bool { return r.Mode == Shared && r.Columns == row.Existence }
+
+// Entry exists for each key that is locked or waited for. The methods that only read accept a nil receiver.
+type Entry struct {
+	key []byte
+	// locks holds those that are not superseded.
+	locks []*Lock
+	// exclusive is the exclusive lock that has not been passed on, or nil.
+	exclusive *Lock
+	// barrier is the latest exclusive lock that is prepared, and base the latest of those with a put or delete.
+	barrier, base *Lock
+	// waiters is in arrival order, except that those with a lock come first.
+	waiters            []*Owner
+	preparedWriteCount int
+	// sharedColumns is a superset of what locks read, and preparedColumns of what prepared ones write. With
+	// counters they keep the cost of an operation on a hot row independent of the number of locks.
+	sharedColumns, preparedColumns row.Mask
+	counters                       escrow.Row
+}
+
+// GetKey returns the key of e, which must not be nil.
+func (e *Entry) GetKey() []byte { return e.key }
+
+// GetExclusiveOwner returns the latest owner of an exclusive lock, or nil.
+func (e *Entry) GetExclusiveOwner() *Owner {
+	switch {
+	case e != nil && e.exclusive != nil:
+		return e.exclusive.owner
+	case e != nil && e.barrier != nil:
+		return e.barrier.owner
+	}
+	return nil
+}
+
+// conflictsWith reports whether another owner's request must wait for l or follow it. Readers that are not open conflict
+// only with the write itself; see Table.VisitReaders.
+func (l *Lock) conflictsWith(request Request) bool {
+	readColumns := l.sharedColumns &^ row.Existence
+	if l.owner.state != Open {
+		readColumns = 0
+	}
+	switch request.Mode {
+	case Shared:
+		return l.isExclusive && !request.isForExistence() || l.GetWrittenColumns()&request.Columns != 0
+	case Escrow:
+		return l.isExclusive || readColumns&request.Columns != 0
+	default:
+		return l.isExclusive || readColumns != 0 || l.HasReservations()
+	}
+}
+
+// VisitConflicts calls visit for the owners whose locks conflict with request of owner, until it returns false. If the
+// request is not blocked, they are its predecessors. It leaves out those that a visited owner follows.
+func (e *Entry) VisitConflicts(owner *Owner, request Request, visit func(*Owner) bool) {
+	if e == nil || e.exclusive != nil && e.exclusive.owner == owner {
+		return
+	}
+	if request.Mode == Escrow && e.sharedColumns&request.Columns == 0 {
+		if latest := e.GetExclusiveOwner(); latest != nil {
+			visit(latest)
+		}
+		return
+	}
+	if request.isForExistence() {
+		if e.exclusive.GetWrittenColumns()&row.Existence != 0 {
+			visit(e.exclusive.owner)
+		} else if e.HasPreparedWrite(row.Existence) {
+			visit(e.base.owner)
+		}
+		return
+	}
+	var sharedColumns row.Mask
+	for _, other := range slices.Backward(e.locks) {
+		if other.owner != owner && other.conflictsWith(request) && !visit(other.owner) {
+			return
+		}
+		sharedColumns |= other.sharedColumns
+	}
+	e.sharedColumns = sharedColumns
+}
+
+// IsBlocked reports whether request of owner must wait.
+func (e *Entry) IsBlocked(owner *Owner, request Request) (isBlocked bool) {
+	if e == nil {
+		return false
+	}
+	if e.isBehindWaiter(owner, request) {
+		return true
+	}
+	e.VisitConflicts(owner, request, func(other *Owner) bool {
+		isBlocked = !other.CanPrecede(request.RankLimit) || e.exclusive != nil && e.exclusive.owner == other
+		return !isBlocked
+	})
+	return isBlocked
+}
+
+// isBehindWaiter reports whether granting request could starve the first waiter. Requests of the waiter's own kind may
+// overtake it, because what admits them also wakes it.
+func (e *Entry) isBehindWaiter(owner *Owner, request Request) bool {
+	if len(e.waiters) == 0 || request.isForExistence() || owner.FindLock(e) != nil {
+		return false
+	}
+	for _, waiter := range e.waiters {
+		ahead := waiter.request
+		switch {
+		case waiter == owner:
+			return false
+		case request.Mode == Exclusive:
+			return ahead.Mode != Exclusive || ahead.RankLimit == 0 && request.RankLimit != 0
+		case ahead.Mode == Exclusive, ahead.Mode != request.Mode && ahead.Columns&request.Columns != 0:
+			return true
+		}
+	}
+	return false
+}
+
+// ListBlockers returns the owners for which o waits, directly or behind another waiter, if it is in the queue of an entry.
+func (o *Owner) ListBlockers() (blockers []*Owner) {
+	if o.waitingAt == nil {
+		return nil
+	}
+	for _, other := range o.waitingAt.locks {
+		if other.owner != o && other.conflictsWith(Request{Mode: Exclusive}) {
+			blockers = append(blockers, other.owner)
+		}
+	}
+	return blockers
+}
+
+// IsFirstWaiter reports whether o is at the head of the queue of an entry.
+func (o *Owner) IsFirstWaiter() bool { return o.waitingAt != nil && o.waitingAt.waiters[0] == o }
+
+// DecideDeltas evaluates deltas of owner on the row whose committed version is stored.
+func (e *Entry) DecideDeltas(owner *Owner, stored []byte, deltas []kv.Delta, buffer []escrow.Reservation) (escrow.Decision, []escrow.Reservation) {
+	request := escrow.Request{Deltas: deltas, Base: e.ApplyBase(stored)}
+	if e == nil {
+		return (*escrow.Row)(nil).Decide(request, nil, buffer)
+	}
+	if own := owner.FindLock(e); own != nil {
+		request.Holder = &own.reservations
+		if write := own.GetWrite(); write != nil {
+			request.OwnDeltas = write.Value
+		}
+	}
+	return e.counters.Decide(request, e.listHolders, buffer)
+}
+
+func (e *Entry) listHolders(yield func(*escrow.Holder) bool) {
+	for _, lock := range e.locks {
+		if !yield(&lock.reservations) {
+			return
+		}
+	}
+}
+
+// Enqueue moves owner to the queue of entry, or out of its queue if entry is nil.
+func (t *Table) Enqueue(owner *Owner, entry *Entry, request Request) {
+	previous := owner.waitingAt
+	owner.waitingAt, owner.request = entry, request
+	if previous != nil {
+		if index := slices.Index(previous.waiters, owner); index == 0 {
+			previous.waiters[0] = nil
+			previous.waiters = previous.waiters[1:]
+		} else {
+			previous.waiters = slices.Delete(previous.waiters, index, index+1)
+		}
+	}
+	if owner.FindLock(entry) != nil {
+		entry.waiters = slices.Insert(entry.waiters, 0, owner)
+	} else if entry != nil {
+		entry.waiters = append(entry.waiters, owner)
+	}
+	if previous != nil {
+		t.wakeOrDelete(previous)
+	}
+}
+
+// Dequeue removes owner from the queue of an entry, if it is in one.
+func (t *Table) Dequeue(owner *Owner) { t.Enqueue(owner, nil, Request{}) }
+
+// wakeOrDelete wakes the waiters of entry that may now proceed, or deletes an unused entry.
+func (t *Table) wakeOrDelete(entry *Entry) {
+	if len(entry.locks) == 0 && len(entry.waiters) == 0 {
+		delete(t.entries, asString(entry.key))
+		if len(t.freeEntries) < maxFreeListLength {
+			entry.counters.Reset()
+			*entry = Entry{locks: entry.locks, counters: entry.counters}
+			t.freeEntries = append(t.freeEntries, entry)
+		}
+		return
+	}
+	var granted Request
+	for index, waiter := range entry.waiters {
+		if (index == 0 || waiter.request != granted) && entry.IsBlocked(waiter, waiter.request) {
+			return
+		}
+		waiter.Transaction.Wake()
+		granted = waiter.request
+		if granted.Mode == Exclusive {
+			return
+		}
+	}
+}

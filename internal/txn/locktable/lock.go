@@ -1,0 +1,229 @@
+package locktable
+
+import (
+	"fmt"
+
+	"spate/internal/partition"
+	"spate/internal/row"
+	"spate/internal/txn/escrow"
+)
+
+// Write is the effect of a transaction's uncommitted writes on one key.
+type Write struct {
+	Value   []byte
+	Columns row.Mask
+	// Position is the latest savepoint before the write.
+	Position uint32
+	Kind     partition.Kind
+}
+
+// IsComplete reports whether w, which may be nil, determines the row without its previous version.
+func (w *Write) IsComplete() bool { return w != nil && w.Kind != partition.Delta }
+
+// ApplyTo returns the row after w, which may be nil.
+func (w *Write) ApplyTo(previous []byte) []byte {
+	switch {
+	case w == nil:
+		return previous
+	case w.Kind == partition.Put:
+		return w.Value
+	case w.Kind == partition.Delete || previous == nil:
+		return nil
+	}
+	return row.AppendSum(nil, previous, w.Value)
+}
+
+// Origin says why a lock was taken. A lock that is taken again keeps the greater origin.
+type Origin uint8
+
+// Origins.
+const (
+	// Implicit locks only avoid conflicts. Their reads are validated too, so they may be released at any time.
+	Implicit Origin = iota
+	// Claimed locks last until their transaction gives them up.
+	Claimed
+	// Explicit locks last until their transaction ends.
+	Explicit
+)
+
+// Lock is what one owner has on one key.
+type Lock struct {
+	owner *Owner
+	entry *Entry
+	// list is entry.locks, or the superseded locks of another one. index is the position in it.
+	list  *[]*Lock
+	index int
+	// sharedColumns holds the columns that the owner has read.
+	sharedColumns row.Mask
+	isExclusive   bool
+	origin        Origin
+	// writes holds deltas, then puts and deletes. Each element is the sum of those before it and itself.
+	writes       []Write
+	reservations escrow.Holder
+	// superseded holds prepared locks that this prepared one follows. Whoever follows this one need not know them.
+	superseded []*Lock
+}
+
+// GetKey returns the locked key.
+func (l *Lock) GetKey() []byte { return l.entry.key }
+
+// GetEntry returns the entry of the locked key.
+func (l *Lock) GetEntry() *Entry { return l.entry }
+
+// GetOrigin returns why l was taken.
+func (l *Lock) GetOrigin() Origin { return l.origin }
+
+// GetSharedColumns returns the columns that were locked in mode Shared.
+func (l *Lock) GetSharedColumns() row.Mask { return l.sharedColumns }
+
+// IsExclusive reports whether l, which may be nil, was granted in mode Exclusive.
+func (l *Lock) IsExclusive() bool { return l != nil && l.isExclusive }
+
+// HasReservations reports whether l, which may be nil, holds part of a counter in escrow.
+func (l *Lock) HasReservations() bool { return l != nil && !l.reservations.IsEmpty() }
+
+// GetWriteCount returns the number of writes that PopWrite can undo.
+func (l *Lock) GetWriteCount() int { return len(l.writes) }
+
+// GetWrite returns the effect of all writes, or nil. l may be nil.
+func (l *Lock) GetWrite() *Write {
+	if l == nil || len(l.writes) == 0 {
+		return nil
+	}
+	return &l.writes[len(l.writes)-1]
+}
+
+// GetWriteBefore is GetWrite for the writes made before savepoint, or for all if that is 0.
+func (l *Lock) GetWriteBefore(savepoint uint32) *Write {
+	if l == nil {
+		return nil
+	}
+	for index := len(l.writes) - 1; index >= 0; index-- {
+		if savepoint == 0 || l.writes[index].Position < savepoint {
+			return &l.writes[index]
+		}
+	}
+	return nil
+}
+
+// GetWrittenColumns returns the columns that the writes change. l may be nil.
+func (l *Lock) GetWrittenColumns() row.Mask {
+	if write := l.GetWrite(); write != nil {
+		return write.Columns
+	}
+	return 0
+}
+
+// PushWrite adds a write. A delta must include the earlier ones.
+func (l *Lock) PushWrite(write Write) {
+	l.owner.assertState(Open, "PushWrite")
+	if !l.isExclusive && (write.IsComplete() || !l.HasReservations()) {
+		panic(fmt.Sprintf("locktable: write of kind %d to key %x without a sufficient lock", write.Kind, l.entry.key))
+	}
+	write.Columns |= l.GetWrittenColumns()
+	l.writes = append(l.writes, write)
+}
+
+// PopWrite undoes the latest write.
+func (l *Lock) PopWrite() {
+	l.owner.assertState(Open, "PopWrite")
+	l.writes = l.writes[:len(l.writes)-1]
+}
+
+// Reserve adds the reservations that Entry.DecideDeltas returned.
+func (l *Lock) Reserve(reservations []escrow.Reservation) {
+	l.entry.counters.Reserve(&l.reservations, reservations)
+}
+
+// attach adds l to list. Only the reservations of locks that are not superseded count.
+func (l *Lock) attach(list *[]*Lock) {
+	l.list, l.index = list, len(*list)
+	*list = append(*list, l)
+	if list == &l.entry.locks {
+		l.entry.counters.Include(&l.reservations)
+	}
+}
+
+func (l *Lock) detach() {
+	locks := *l.list
+	last := len(locks) - 1
+	locks[last].index = l.index
+	locks[l.index] = locks[last]
+	locks[last] = nil
+	*l.list = locks[:last]
+	if l.list == &l.entry.locks {
+		l.entry.counters.Exclude(&l.reservations)
+	}
+}
+
+// Grant gives owner the lock of request on key, whose entry may be nil. The request must not be blocked. Without an
+// entry, Grant retains key.
+func (t *Table) Grant(owner *Owner, entry *Entry, key []byte, request Request) *Lock {
+	owner.assertState(Open, "Grant")
+	lock := owner.FindLock(entry)
+	if entry == nil {
+		entry = takeFree(&t.freeEntries)
+		entry.key = key
+		t.entries[asString(key)] = entry
+	}
+	if lock == nil {
+		lock = takeFree(&t.freeLocks)
+		lock.owner, lock.entry = owner, entry
+		lock.attach(&entry.locks)
+		if owner.locks == nil {
+			owner.locks = make([]*Lock, 0, 8)
+		}
+		owner.locks = append(owner.locks, lock)
+	}
+	lock.origin = max(lock.origin, request.Origin)
+	switch request.Mode {
+	case Shared:
+		lock.sharedColumns |= request.Columns
+		entry.sharedColumns |= request.Columns
+	case Exclusive:
+		if entry.exclusive != nil && entry.exclusive != lock {
+			panic(fmt.Sprintf("locktable: second exclusive lock on key %x", entry.key))
+		}
+		lock.isExclusive = true
+		entry.exclusive = lock
+	case Escrow:
+	}
+	return lock
+}
+
+// FindLock returns the lock of o on entry, which may be nil.
+func (o *Owner) FindLock(entry *Entry) *Lock {
+	if entry == nil {
+		return nil
+	}
+	candidates := entry.locks
+	if len(o.locks) < len(candidates) {
+		candidates = o.locks
+	}
+	for _, candidate := range candidates {
+		if candidate.owner == o && candidate.entry == entry {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// removeLock removes lock from its entry. The caller removes it from its owner.
+func (t *Table) removeLock(lock *Lock) {
+	entry := lock.entry
+	lock.detach()
+	if entry.exclusive == lock {
+		entry.exclusive = nil
+	}
+	if lock.owner.state == Prepared {
+		t.removePrepared(lock)
+	}
+	t.wakeOrDelete(entry)
+	if len(t.freeLocks) < maxFreeListLength && cap(lock.writes) <= 8 && cap(lock.superseded) <= 8 {
+		clear(lock.writes[:cap(lock.writes)])
+		clear(lock.superseded)
+		lock.reservations.Reset()
+		*lock = Lock{writes: lock.writes[:0], reservations: lock.reservations, superseded: lock.superseded[:0]}
+		t.freeLocks = append(t.freeLocks, lock)
+	}
+}

@@ -1,0 +1,205 @@
+package locktable
+
+import (
+	"spate/internal/hlc"
+	"spate/internal/keys"
+	"spate/internal/row"
+)
+
+// Prepare makes open owner Prepared. It must already follow the predecessors of its requests and the prepared readers
+// of its writes. Its exclusive locks block others until PassLocks.
+func (t *Table) Prepare(owner *Owner, preparation Preparation) {
+	owner.assertState(Open, "Prepare")
+	owner.state, owner.preparation = Prepared, preparation
+	for _, lock := range owner.locks {
+		entry := lock.entry
+		if len(lock.writes) > 0 {
+			entry.preparedColumns |= lock.GetWrittenColumns()
+			entry.preparedWriteCount++
+			if entry.preparedWriteCount == 1 {
+				t.preparedKeys.Set(asString(entry.key), entry)
+			}
+		}
+		if lock.isExclusive {
+			lock.supersedePredecessors()
+		}
+	}
+	for _, lock := range owner.rangeLocks {
+		lock.detach()
+		lock.attach(&lock.ranges.prepared)
+	}
+}
+
+// PassLocks lets requests follow prepared owner.
+func (t *Table) PassLocks(owner *Owner) {
+	owner.assertState(Prepared, "PassLocks")
+	for _, lock := range owner.locks {
+		if lock.entry.exclusive == lock {
+			lock.entry.exclusive = nil
+		}
+		t.wakeOrDelete(lock.entry)
+	}
+}
+
+// supersedePredecessors hides the locks that prepared, exclusive l stands for, so that a long chain costs a request nothing.
+func (l *Lock) supersedePredecessors() {
+	entry, isComplete := l.entry, l.GetWrite().IsComplete()
+	entry.barrier = l
+	if isComplete {
+		entry.base = l
+		entry.counters.Exclude(&l.reservations) // the write includes the owner's deltas
+		l.reservations.Reset()
+	}
+	l.sharedColumns = 0 // every later writer follows l
+	for index := len(entry.locks) - 1; index >= 0; index-- {
+		other := entry.locks[index]
+		isSuperseded := other.isExclusive && len(other.writes) == 0 && !other.HasReservations()
+		if isComplete {
+			isSuperseded = other.isExclusive || other.HasReservations() || other.sharedColumns&l.GetWrittenColumns() != 0
+		}
+		if isSuperseded && other != l && other.owner.state == Prepared {
+			other.detach()
+			other.attach(&l.superseded)
+		}
+	}
+}
+
+// removePrepared follows the detachment of prepared lock. After an abort, the locks that it superseded count again.
+func (t *Table) removePrepared(lock *Lock) {
+	entry := lock.entry
+	for _, restored := range lock.superseded {
+		restored.attach(lock.list)
+		entry.sharedColumns |= restored.sharedColumns
+	}
+	if entry.base == lock || entry.barrier == lock {
+		entry.base, entry.barrier = nil, nil
+		for _, other := range entry.locks {
+			if !other.isExclusive || other.owner.state != Prepared {
+				continue
+			}
+			if entry.barrier == nil || other.owner.preparation.Proposal > entry.barrier.owner.preparation.Proposal {
+				entry.barrier = other
+			}
+			if other.GetWrite().IsComplete() {
+				entry.base = other
+			}
+		}
+	}
+	if len(lock.writes) > 0 {
+		entry.preparedWriteCount--
+		if entry.preparedWriteCount == 0 {
+			entry.preparedColumns = 0
+			t.preparedKeys.Delete(asString(entry.key))
+		}
+	}
+}
+
+// ApplyBase returns the row after the latest prepared put or delete, given the committed row.
+func (e *Entry) ApplyBase(stored []byte) []byte {
+	if e == nil {
+		return stored
+	}
+	return e.base.GetWrite().ApplyTo(stored)
+}
+
+// ApplyPrepared returns columns of the row after all prepared writes, given the committed row.
+func (e *Entry) ApplyPrepared(stored []byte, columns row.Mask) []byte {
+	if !e.HasPreparedWrite(columns) {
+		return stored
+	}
+	value := e.ApplyBase(stored)
+	var sum, spare []byte
+	for _, lock := range e.locks {
+		if lock != e.base && lock.isPreparedWrite(columns) {
+			sum, spare = row.AppendSum(spare[:0], sum, lock.GetWrite().Value), sum
+		}
+	}
+	if value == nil || sum == nil {
+		return value
+	}
+	return row.AppendSum(nil, value, sum)
+}
+
+// VisitPreparedWriters calls visit for the owners on whose commit the result of ApplyPrepared depends, until it returns false.
+func (e *Entry) VisitPreparedWriters(columns row.Mask, visit func(*Owner) bool) {
+	if !e.HasPreparedWrite(columns) {
+		return
+	}
+	for _, lock := range e.locks {
+		if (lock == e.base || lock.isPreparedWrite(columns)) && !visit(lock.owner) {
+			return
+		}
+	}
+}
+
+func (l *Lock) isPreparedWrite(columns row.Mask) bool {
+	return l.GetWrittenColumns()&columns != 0 && l.owner.state == Prepared
+}
+
+// HasPreparedWrite reports whether a prepared owner changes one of columns.
+func (e *Entry) HasPreparedWrite(columns row.Mask) bool {
+	return e != nil && e.preparedColumns&columns != 0 && e.findPreparedWrite(&Read{Columns: columns}, 0, hlc.Max) != nil
+}
+
+// findPreparedWrite is Table.FindPreparedWriter for one entry.
+func (e *Entry) findPreparedWrite(read *Read, after, through hlc.Timestamp) (found *Lock) {
+	if e == nil || e.preparedColumns&read.Columns == 0 {
+		return nil
+	}
+	var writtenColumns row.Mask
+	for locks := e.locks; len(locks) > 0; {
+		var older []*Lock
+		isOlderExcluded := false
+		for _, lock := range locks {
+			write, proposal := lock.GetWrite(), lock.owner.preparation.Proposal
+			if write == nil || lock.owner.state != Prepared {
+				continue
+			}
+			writtenColumns |= write.Columns
+			if write.IsComplete() {
+				older, isOlderExcluded = lock.superseded, proposal <= after
+			}
+			isLatest := found == nil || proposal > found.owner.preparation.Proposal
+			if isLatest && after < proposal && proposal <= through && read.IsChangedBy(e.key, write) {
+				found = lock
+			}
+		}
+		if found != nil || isOlderExcluded {
+			return found
+		}
+		locks = older
+	}
+	e.preparedColumns = writtenColumns
+	return nil
+}
+
+// FindPreparedWriter returns an owner that changes read and has a proposal in (after, through], and its lock, or nils. Of
+// those on one key it is the latest. The earlier ones usually end before it, so the caller waits once.
+func (t *Table) FindPreparedWriter(read *Read, after, through hlc.Timestamp) (*Owner, *Lock) {
+	var found *Lock
+	switch {
+	case t.preparedKeys.Len() == 0:
+	case read.Span.End == nil:
+		found = t.Find(read.Span.Start).findPreparedWrite(read, after, through)
+	default:
+		t.VisitPreparedEntries(read.Span, false, func(entry *Entry) bool {
+			found = entry.findPreparedWrite(read, after, through)
+			return found == nil
+		})
+	}
+	if found == nil {
+		return nil, nil
+	}
+	return found.owner, found
+}
+
+// VisitPreparedEntries calls visit for the entries in span that a prepared owner writes, in key order or its reverse,
+// until it returns false.
+func (t *Table) VisitPreparedEntries(span keys.Span, isReverse bool, visit func(*Entry) bool) {
+	start, end := asString(span.Start), asString(span.End)
+	if isReverse {
+		t.preparedKeys.Descend(end, func(key string, entry *Entry) bool { return key == end || key >= start && visit(entry) })
+	} else {
+		t.preparedKeys.Ascend(start, func(key string, entry *Entry) bool { return key < end && visit(entry) })
+	}
+}

@@ -1,0 +1,107 @@
+package locktable
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/partition"
+	"spate/internal/row"
+)
+
+// maxMatchCount is the number of matching rows above which a Predicate ignores its conditions on values.
+const maxMatchCount = 64
+
+// Read describes what a transaction has read.
+type Read struct {
+	// Span.End is nil for the single key Span.Start.
+	Span    keys.Span
+	Columns row.Mask
+	// Predicate is nil if every row of Span was read.
+	Predicate *Predicate
+}
+
+// Contains reports whether key lies in the span of r.
+func (r *Read) Contains(key []byte) bool {
+	if r.Span.End == nil {
+		return bytes.Equal(r.Span.Start, key)
+	}
+	return r.Span.Contains(key)
+}
+
+// IsChangedBy reports whether write to key, which r contains, can change the result of r.
+func (r *Read) IsChangedBy(key []byte, write *Write) bool {
+	return write.Columns&r.Columns != 0 && r.Predicate.isAffectedBy(key, write)
+}
+
+// Predicate holds the conditions of a read and the keys that matched them, so that a write is judged without the old row.
+type Predicate struct {
+	conditions    []row.Condition
+	keyConditions []kv.KeyCondition
+	matchHashes   []uint64
+}
+
+// NewPredicate copies its arguments. It returns nil if both are empty.
+func NewPredicate(conditions []row.Condition, keyConditions []kv.KeyCondition) *Predicate {
+	if len(conditions) == 0 && len(keyConditions) == 0 {
+		return nil
+	}
+	p := &Predicate{conditions: slices.Clone(conditions), keyConditions: slices.Clone(keyConditions)}
+	for index := range p.conditions {
+		operand := &p.conditions[index].Operand
+		operand.Bytes = bytes.Clone(operand.Bytes)
+	}
+	for index := range p.keyConditions {
+		p.keyConditions[index].Operand = bytes.Clone(p.keyConditions[index].Operand)
+	}
+	return p
+}
+
+// AddMatch records that the row at key matched. p may be nil.
+func (p *Predicate) AddMatch(key []byte) {
+	switch {
+	case p == nil || len(p.conditions) == 0:
+	case len(p.matchHashes) == maxMatchCount:
+		p.conditions, p.matchHashes = nil, nil
+	default:
+		p.matchHashes = append(p.matchHashes, xxhash.Sum64(key))
+	}
+}
+
+// GetSizeBytes estimates the memory of p, which may be nil.
+func (p *Predicate) GetSizeBytes() int {
+	if p == nil {
+		return 0
+	}
+	const structBytes, conditionBytes, hashBytes = 80, 48, 8
+	sizeBytes := structBytes + hashBytes*cap(p.matchHashes)
+	for _, condition := range p.conditions {
+		sizeBytes += conditionBytes + len(condition.Operand.Bytes)
+	}
+	for _, condition := range p.keyConditions {
+		sizeBytes += conditionBytes + len(condition.Operand)
+	}
+	return sizeBytes
+}
+
+// MatchesKey reports whether key satisfies the conditions on keys. p may be nil.
+func (p *Predicate) MatchesKey(key []byte) bool {
+	return p == nil || kv.MatchesKey(key, p.keyConditions)
+}
+
+func (p *Predicate) isAffectedBy(key []byte, write *Write) bool {
+	switch {
+	case !p.MatchesKey(key):
+		return false
+	case p == nil || len(p.conditions) == 0 || slices.Contains(p.matchHashes, xxhash.Sum64(key)):
+		return true
+	case write.Kind == partition.Delta:
+		return slices.ContainsFunc(p.conditions, func(condition row.Condition) bool {
+			return write.Columns&row.GetMask(condition.Operand.Column) != 0
+		})
+	}
+	return write.Kind == partition.Put && row.Matches(write.Value, p.conditions)
+}

@@ -1,0 +1,171 @@
+// Package locktable holds the locks, the lock queues and the uncommitted writes of one node. It does no I/O, reads no
+// clock and is not safe for concurrent use.
+//
+// One rule covers every pair of modes (I13). A request that conflicts with an open transaction waits. One that conflicts
+// only with prepared transactions is granted, and its transaction must commit after those, its predecessors. See
+// spec/ordering.pml.
+package locktable
+
+import (
+	"fmt"
+	"slices"
+	"unsafe"
+
+	"github.com/tidwall/btree"
+
+	"spate/internal/hlc"
+	"spate/internal/keys"
+)
+
+// maxFreeListLength bounds the memory kept for reuse after a large transaction.
+const maxFreeListLength = 4096
+
+// Table is the lock table of a node.
+type Table struct {
+	entries map[string]*Entry
+	// preparedKeys holds the entries that a prepared transaction writes.
+	preparedKeys btree.Map[string, *Entry]
+	ranges       map[keys.IndexID]*indexRanges
+	freeEntries  []*Entry
+	freeLocks    []*Lock
+}
+
+// New returns an empty table.
+func New() *Table {
+	return &Table{entries: map[string]*Entry{}, ranges: map[keys.IndexID]*indexRanges{}}
+}
+
+// Find returns the entry of key, or nil if nobody locks it or waits for it.
+func (t *Table) Find(key []byte) *Entry { return t.entries[string(key)] }
+
+// asString returns a string that aliases key, which must never change.
+func asString(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
+
+func takeFree[T any](list *[]*T) *T {
+	if len(*list) == 0 {
+		return new(T)
+	}
+	item := (*list)[len(*list)-1]
+	*list = (*list)[:len(*list)-1]
+	return item
+}
+
+// State is the state of an Owner. Open can become any other state, and every state can become Ended.
+type State uint8
+
+// States.
+const (
+	// Open owners take locks, wait, and can be aborted.
+	Open State = iota
+	// Prepared owners have logged a vote, and end only with their outcome.
+	Prepared
+	// Leased owners hold read locks for another node, and end only once that node has given them up.
+	Leased
+	// Ended owners hold nothing.
+	Ended
+)
+
+func (s State) String() string { return [...]string{"open", "prepared", "leased", "ended"}[s] }
+
+// Transaction is what an Owner stands for.
+type Transaction interface {
+	// Wake says that a request for which the transaction waits may now be granted. It must not use the table.
+	Wake()
+}
+
+// Owner is a transaction's state in a Table.
+type Owner struct {
+	Transaction Transaction
+	// Priority is lower for an older transaction.
+	Priority uint64
+
+	state       State
+	preparation Preparation
+	locks       []*Lock
+	rangeLocks  []*rangeLock
+	// waitingAt is the entry in whose queue request is, or nil.
+	waitingAt *Entry
+	request   Request
+	// rangeRequest is the owner's element of a queue of range requests, or nil.
+	rangeRequest *queuedRange
+}
+
+// Preparation describes the vote of an owner.
+type Preparation struct {
+	// Proposal is the node's timestamp of the vote.
+	Proposal hlc.Timestamp
+	// Rank is the same on every node. A transaction follows only those of lower rank, so commit dependencies form no
+	// cycle. With hlc.Max, every conflicting request waits for the outcome.
+	Rank hlc.Timestamp
+}
+
+// GetState returns the state of o.
+func (o *Owner) GetState() State { return o.state }
+
+// GetRank returns Preparation.Rank of prepared o.
+func (o *Owner) GetRank() hlc.Timestamp { return o.preparation.Rank }
+
+// ListLocks returns the locks of o on single keys. The caller must not change the slice.
+func (o *Owner) ListLocks() []*Lock { return o.locks }
+
+// HasLocks reports whether o has locked a key or a range.
+func (o *Owner) HasLocks() bool { return len(o.locks) > 0 || len(o.rangeLocks) > 0 }
+
+// HasImplicitLocks reports whether a lock of o has origin Implicit.
+func (o *Owner) HasImplicitLocks() bool {
+	return slices.ContainsFunc(o.locks, func(lock *Lock) bool { return lock.origin == Implicit }) ||
+		slices.ContainsFunc(o.rangeLocks, func(lock *rangeLock) bool { return lock.Origin == Implicit })
+}
+
+// CanPrecede reports whether a request with rankLimit may follow o instead of waiting for it.
+func (o *Owner) CanPrecede(rankLimit hlc.Timestamp) bool {
+	return o.state == Prepared && o.preparation.Rank < rankLimit
+}
+
+func (o *Owner) assertState(expected State, action string) {
+	if o.state != expected {
+		panic(fmt.Sprintf("locktable: %s requires an owner in state %v, but it is %v", action, expected, o.state))
+	}
+}
+
+// Lease makes open owner Leased.
+func (t *Table) Lease(owner *Owner) {
+	owner.assertState(Open, "Lease")
+	owner.state = Leased
+}
+
+// End releases the locks of owner for good. If it is queued, the caller must still call Dequeue.
+func (t *Table) End(owner *Owner) {
+	for _, lock := range owner.locks {
+		t.removeLock(lock)
+	}
+	for _, lock := range owner.rangeLocks {
+		t.removeRangeLock(lock)
+	}
+	owner.locks, owner.rangeLocks = nil, nil
+	owner.state = Ended
+}
+
+// ReleaseKeys releases the locks of open owner on single keys for which isReleased returns true.
+func (t *Table) ReleaseKeys(owner *Owner, isReleased func(*Lock) bool) {
+	owner.assertState(Open, "ReleaseKeys")
+	owner.locks = slices.DeleteFunc(owner.locks, func(lock *Lock) bool {
+		if !isReleased(lock) {
+			return false
+		}
+		t.removeLock(lock)
+		return true
+	})
+}
+
+// ReleaseRanges releases the range locks of open owner for which isReleased returns true.
+func (t *Table) ReleaseRanges(owner *Owner, isReleased func(*Range) bool) {
+	owner.assertState(Open, "ReleaseRanges")
+	owner.rangeLocks = slices.DeleteFunc(owner.rangeLocks, func(lock *rangeLock) bool {
+		if !isReleased(&lock.Range) {
+			return false
+		}
+		t.removeRangeLock(lock)
+		return true
+	})
+}

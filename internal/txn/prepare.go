@@ -1,0 +1,154 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"spate/internal/hlc"
+	"spate/internal/nodestate"
+	"spate/internal/row"
+	"spate/internal/txn/locktable"
+)
+
+// logWrites validates p and logs its commit or its vote. Once any participant is prepared, none may wait
+// for a transaction, or two prepared ones could wait for each other. The coordinator's own participant
+// prepares first, so it alone waits; the others refuse.
+func (p *participant) logWrites(op *request, result *Result) blocker {
+	next := p.validate(hlc.Max, result)
+	var preparedReaders []*participant
+	if next == (blocker{}) && result.Status == Result_OK {
+		preparedReaders, next.other = p.findReaders()
+	}
+	switch {
+	case result.Status != Result_OK:
+		return blocker{}
+	case next.other != nil && p.txn == nil:
+		return result.fail(errPrepareConflict)
+	case next != blocker{}:
+		return next
+	case op.Kind == Operation_COMMIT:
+	case p.hasReadClosingRoutes():
+		return result.fail(errMoved)
+	default:
+		if older := p.findPriorityWrite(); older != nil {
+			return result.failOnKey(errPrepareConflict, older.key, older.write.Columns)
+		}
+	}
+	size := 0
+	for write := range p.listLoggedWrites {
+		size += write.GetEncodedSize()
+	}
+	if p.spill.isInMemory() || size > maxLoggedBytes && !p.spill.isFinal() {
+		return blocker{isSpill: true}
+	}
+	p.orderCommit(preparedReaders)
+	result.Timestamp = p.appendWrites(op, size)
+	return blocker{}
+}
+
+// appendWrites logs the writes of p, which take size bytes, and returns the record's stamp. It turns a COMMIT that has
+// dependencies into a PREPARE.
+func (p *participant) appendWrites(op *request, size int) hlc.Timestamp {
+	e := p.engine
+	writes := make([]byte, 0, size)
+	for write := range p.listLoggedWrites {
+		writes = nodestate.AppendWrite(writes, &write)
+	}
+	e.addUnflushed(int64(size + min(size, len(p.undo))*memtableOverheadBytes))
+	if op.Kind == Operation_COMMIT && p.pendingCount > 0 {
+		op.Kind, op.Participants = Operation_PREPARE, []uint64{e.Node}
+	}
+	if op.Kind == Operation_COMMIT {
+		e.record = nodestate.Record{Writes: writes, Ingests: p.spill.listIngests(), RequestId: op.receipt.RequestID, Result: op.receipt.Result}
+		commit := e.appendRecord(&e.record)
+		// Locks are released before the record is durable: whatever depends on it is later in the same log.
+		p.endCommitted(commit)
+		return commit
+	}
+	p.markPrepared(e.appendRecord(&nodestate.Record{
+		Kind: nodestate.Record_PREPARE, Writes: writes, Ingests: p.spill.listIngests(),
+		RequestId: bytes.Clone(op.receipt.RequestID), Result: bytes.Clone(op.receipt.Result),
+		Coordinator: p.id.Coordinator, Start: p.id.Start, Participants: op.Participants, Dependencies: p.listDependencies(),
+	}))
+	return p.proposal
+}
+
+// findReaders returns the prepared transactions that have read what p writes, or else a reader that p must wait for.
+func (p *participant) findReaders() (preparedReaders []*participant, blockingReader *participant) {
+	rankLimit := cmp.Or(p.rank, hlc.Max)
+	var youngerReaders []*participant
+	visit := func(owner *locktable.Owner) bool {
+		switch reader := getParticipant(owner); {
+		case owner.CanPrecede(rankLimit):
+			preparedReaders = append(preparedReaders, reader)
+		case p.txn == nil && reader.isOpen() && owner.Priority > p.owner.Priority && owner.HasImplicitLocks():
+			youngerReaders = append(youngerReaders, reader)
+		default:
+			blockingReader = reader
+		}
+		return blockingReader == nil
+	}
+	for _, lock := range p.owner.ListLocks() {
+		if write := lock.GetWrite(); write != nil {
+			p.engine.locks.VisitReaders(&p.owner, lock.GetEntry(), lock.GetKey(), write, true, visit)
+			if blockingReader != nil {
+				blockingReader.revokeLoans(write.Columns)
+				p.enqueueWrite(lock.GetKey(), write)
+				return nil, blockingReader
+			}
+		}
+	}
+	// A prepare that cannot wait overrides the implicit locks of younger transactions, so the oldest one finishes (I14).
+	if len(youngerReaders) > 0 {
+		for _, reader := range youngerReaders {
+			reader.releaseImplicitLocks()
+		}
+		return p.findReaders()
+	}
+	blockingReader = p.findSpillReader()
+	blockingReader.revokeLoans(row.AllColumns)
+	return preparedReaders, blockingReader
+}
+
+// listLoggedWrites yields the writes that go into the log record rather than into files.
+func (p *participant) listLoggedWrites(yield func(nodestate.Write) bool) {
+	for _, lock := range p.owner.ListLocks() {
+		if write := lock.GetWrite(); write != nil && (!p.spill.isFinal() || !write.IsComplete()) {
+			if !yield(nodestate.Write{Key: lock.GetKey(), Value: write.Value, Columns: write.Columns, Kind: write.Kind}) {
+				return
+			}
+		}
+	}
+}
+
+// markPrepared locks the reads of p until its outcome, and makes readers wait for its writes or depend on them.
+func (p *participant) markPrepared(proposal hlc.Timestamp) {
+	locks := p.engine.locks
+	p.proposal, p.preparedAt = proposal, time.Now()
+	p.rank, p.chainID = cmp.Or(p.rank, proposal), cmp.Or(p.chainID, proposal)
+	locks.ReleaseRanges(&p.owner, isImplicitRange)
+	for _, tracked := range p.reads {
+		if key := tracked.Span.Start; tracked.Span.End == nil {
+			locks.Grant(&p.owner, locks.Find(key), key, locktable.Request{Mode: locktable.Shared, Columns: tracked.Columns})
+		} else {
+			locks.GrantRange(&p.owner, locktable.Range{Read: tracked.Read})
+		}
+	}
+	preparation := locktable.Preparation{Proposal: proposal, Rank: p.rank}
+	if p.spill != nil || p.catalogChanges != nil {
+		preparation.Rank = hlc.Max // the lock table lacks some of its writes
+	}
+	locks.Prepare(&p.owner, preparation)
+	if p.txn == nil {
+		p.passLocks()
+	}
+}
+
+// passLocks lets others follow prepared p. A coordinator first sends its prepares, so that no dependent overtakes them.
+func (p *participant) passLocks() {
+	if p.isPrepared() {
+		p.engine.locks.PassLocks(&p.owner)
+		p.wakeWaiters()
+	}
+}

@@ -1,0 +1,117 @@
+package txn
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"spate/internal/hlc"
+	"spate/internal/keys"
+	"spate/internal/nodestate"
+	"spate/internal/txn/locktable"
+)
+
+const (
+	// minIndexedReads is the number of tracked reads from which a repeated one is recognized.
+	minIndexedReads = 32
+	// Beyond maxExactReadBytes, or MaxTransactionBytes / exactReadDivisor, further reads are tracked as one span per
+	// partition and index. That can only add conflicts.
+	maxExactReadBytes = 16 << 20
+	exactReadDivisor  = 8
+)
+
+// trackedRead is a read without a lasting lock, which must still hold when the snapshot advances or the transaction commits.
+type trackedRead struct {
+	locktable.Read
+	// lastRecord is 0 for a read of the snapshot. Otherwise the read saw every write proposed up to it, decided or not.
+	lastRecord hlc.Timestamp
+	position   uint32
+	site       uint32
+}
+
+// readIndex bounds the memory of participant.reads. The values of its maps are indexes in that slice.
+type readIndex struct {
+	sizeBytes int64
+	byHash    map[uint64]int
+	summaries map[summaryKey]int
+}
+
+type summaryKey struct {
+	rangeID uint64
+	index   keys.IndexID
+}
+
+// trackRead adds a read of owned, and copies its span.
+func (p *participant) trackRead(owned *nodestate.Owned, added trackedRead) {
+	var hash uint64
+	isIndexed := len(p.reads) >= minIndexedReads
+	if isIndexed {
+		if p.readIndex.byHash == nil {
+			p.readIndex.byHash, p.readIndex.summaries = map[uint64]int{}, map[summaryKey]int{}
+		}
+		hash = xxhash.Sum64(added.Span.Start) ^ bits.RotateLeft64(xxhash.Sum64(added.Span.End), 1) ^ added.Columns
+		if index, exists := p.readIndex.byHash[hash]; exists && p.reads[index].covers(&added) {
+			return
+		}
+		if p.readIndex.sizeBytes > min(maxExactReadBytes, p.engine.MaxTransactionBytes/exactReadDivisor) {
+			p.summarizeRead(summaryKey{owned.Range.Id, keys.GetIndex(added.Span.Start)}, added)
+			return
+		}
+	}
+	if isIndexed && added.Predicate == nil {
+		p.readIndex.byHash[hash] = len(p.reads)
+	}
+	previousBytes := p.memoryBytes
+	added.Span = p.retainSpan(added.Span)
+	if p.reads == nil {
+		p.reads = make([]trackedRead, 0, 4)
+	}
+	p.reads = append(p.reads, added)
+	p.memoryBytes += readOverheadBytes + int64(added.Predicate.GetSizeBytes())
+	p.readIndex.sizeBytes += p.memoryBytes - previousBytes
+}
+
+// covers reports whether r, which has no predicate, fails validation whenever the later read does.
+func (r *trackedRead) covers(later *trackedRead) bool {
+	return r.Columns == later.Columns && r.position <= later.position && r.lastRecord <= later.lastRecord &&
+		bytes.Equal(r.Span.Start, later.Span.Start) && bytes.Equal(r.Span.End, later.Span.End)
+}
+
+// summarizeRead widens the summary of a partition and an index to cover added.
+func (p *participant) summarizeRead(key summaryKey, added trackedRead) {
+	if added.Span.End == nil {
+		added.Span.End = keys.Next(added.Span.Start)
+	}
+	index, exists := p.readIndex.summaries[key]
+	if !exists {
+		index = len(p.reads)
+		p.readIndex.summaries[key] = index
+		p.reads = append(p.reads, trackedRead{lastRecord: added.lastRecord, position: added.position})
+	}
+	summary := &p.reads[index]
+	if !exists || bytes.Compare(added.Span.Start, summary.Span.Start) < 0 {
+		summary.Span.Start = bytes.Clone(added.Span.Start)
+	}
+	if bytes.Compare(added.Span.End, summary.Span.End) > 0 {
+		summary.Span.End = bytes.Clone(added.Span.End)
+	}
+	summary.Columns |= added.Columns
+	summary.lastRecord = min(summary.lastRecord, added.lastRecord)
+	summary.position = min(summary.position, added.position)
+}
+
+// dropReadsSince stops validating the reads made since savepoint.
+func (p *participant) dropReadsSince(savepoint uint32) {
+	p.reads = slices.DeleteFunc(p.reads, func(tracked trackedRead) bool { return tracked.position >= savepoint })
+	p.readIndex.byHash, p.readIndex.summaries = nil, nil
+}
+
+func (p *participant) retainSpan(span keys.Span) keys.Span {
+	span.Start = p.retain(span.Start)
+	if span.End != nil {
+		span.End = p.retain(span.End)
+	}
+	return span
+}

@@ -1,0 +1,98 @@
+package txn
+
+import (
+	"slices"
+
+	"spate/internal/hlc"
+	"spate/internal/kv"
+	"spate/internal/nodestate"
+	"spate/internal/txn/locktable"
+)
+
+// protectBatch makes the batch that was just read from owned valid in the scan's mode.
+func (s *scanner) protectBatch(owned *nodestate.Owned) blocker {
+	p := s.p
+	switch s.mode {
+	case snapshotScan:
+		return s.acceptSnapshotBatch(owned)
+	case latestScan:
+		return s.acceptLatestBatch(owned)
+	case lockingScan:
+		// The lock comes first, so that no further writer can prepare while this one waits.
+		if next := s.lockRange(); next != (blocker{}) {
+			return next
+		}
+		return s.acceptLatestBatch(owned)
+	case claimingScan:
+		if p.mustYieldRangeToRelease(s.read.Span) {
+			return blocker{isStall: true}
+		}
+		p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
+		for _, key := range s.result.Keys {
+			if p.findSpilledLock(key) == (blocker{}) {
+				p.grantLock(p.engine.locks.Find(key), key, claimRequest)
+			}
+		}
+	case unlockedScan:
+		p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
+	}
+	return blocker{}
+}
+
+func (s *scanner) acceptSnapshotBatch(owned *nodestate.Owned) blocker {
+	p := s.p
+	writer := p.engine.findPreparedWriter(&s.read, max(p.read.Snapshot, p.read.Reading))
+	switch {
+	case writer != nil && p.mustNotWaitForOutcomes():
+		p.readsLatest = true
+		return p.scan(s.op, s.result)
+	case writer != nil:
+		return blocker{other: writer}
+	case p.acceptSnapshotRead(owned, s.result):
+		p.trackRead(owned, p.newTrackedRead(s.op, s.read, false))
+	}
+	return blocker{}
+}
+
+func (s *scanner) acceptLatestBatch(owned *nodestate.Owned) blocker {
+	p := s.p
+	writer := p.engine.findPreparedSpill(s.read.Span, hlc.Max)
+	if !s.includesPreparedWrites() {
+		writer = p.engine.findPreparedWriter(&s.read, hlc.Max)
+	}
+	// In a queue, the last rows belong to the latest members of a chain, which imply the others.
+	for _, prepared := range slices.Backward(s.preparedRows) {
+		if writer == nil && s.read.Span.Contains(prepared.key) {
+			writer = p.dependOnWriters(prepared.entry, s.read.Columns)
+		}
+	}
+	if writer != nil {
+		return blocker{other: writer}
+	}
+	p.acceptLatestRead(owned, s.result)
+	if kv.ReadMode(s.op.Mode) == kv.Snapshot {
+		p.trackRead(owned, p.newTrackedRead(s.op, s.read, true))
+	}
+	return blocker{}
+}
+
+func (s *scanner) lockRange() blocker {
+	p, locks := s.p, s.p.engine.locks
+	if p.mustYieldRangeToRelease(s.read.Span) {
+		return blocker{isStall: true}
+	}
+	lock := locktable.Range{Read: s.read, Mode: locktable.SharedRange, Origin: locktable.Explicit}
+	if kv.ReadMode(s.op.Mode) == kv.Snapshot {
+		lock.Origin = locktable.Implicit
+	}
+	if s.op.ImplicitLock == Operation_UPDATE_LOCK {
+		lock.Mode = locktable.UpdateRange
+	}
+	if other := locks.FindRangeBlocker(&p.owner, &lock); other != nil {
+		locks.EnqueueRange(&p.owner, lock)
+		return blocker{other: getParticipant(other), isRangeWait: true}
+	}
+	lock.Span = p.retainSpan(lock.Span)
+	locks.GrantRange(&p.owner, lock)
+	return blocker{}
+}
