@@ -53,6 +53,8 @@ type exchange struct {
 	literalTypes []*types.Type
 	// hasDelivered is set once the client may have seen output of the request.
 	hasDelivered bool
+	// retryState passes from a transaction that had a conflict to the client's next one.
+	retryState *session.RetryState
 	// refusedHash is hashFirstStatement of the previous transaction if that got no credit, and otherwise 0.
 	refusedHash uint64
 
@@ -151,6 +153,7 @@ func (c *client) buildRequest(isLast bool) {
 	default:
 		e.request.IsRetry = e.refusedHash != 0 && e.refusedHash == c.hashFirstStatement()
 		e.refusedHash = 0
+		e.request.RetryState = e.retryState
 		c.predictRoute(&c.batch.steps[c.batch.firstExecute-1])
 	}
 }
@@ -268,6 +271,9 @@ func (c *client) applyLastReply(reply *session.Reply) error {
 	t := &c.transaction
 	if reply.Sequences != nil {
 		c.sequences = reply.Sequences
+	}
+	if c.exchange.request.RetryState != nil || reply.RetryState != nil {
+		c.exchange.retryState = reply.RetryState
 	}
 	switch reply.State {
 	case session.Reply_OPEN:

@@ -62,6 +62,7 @@ type transaction struct {
 
 	txn        kv.Txn
 	savepoints []kv.Savepoint
+	conflicts  conflictHistory
 	// pausedSession holds the engine's state between two requests.
 	pausedSession *sql.Session
 	cursors       map[uint64]*cursor

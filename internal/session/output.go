@@ -162,7 +162,7 @@ func (o *output) sendPartial(state Reply_State) error {
 		return outputError{err}
 	}
 	if len(o.buffer) > 0 {
-		if err := w.txn.Confirm(w.ctx); err != nil && w.ctx.Err() != nil {
+		if err := w.confirmPartialOutput(state); err != nil && w.ctx.Err() != nil {
 			return err
 		} else if err != nil {
 			return outputError{err}

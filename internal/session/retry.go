@@ -15,6 +15,8 @@ const (
 	maxAttempts = 100
 	// lockReadsAfter is the number of conflicts after which a transaction locks what it reads.
 	lockReadsAfter = 2
+	// waitForOutcomesAfter is the number of attempts after which a transaction no longer risks a cascading abort.
+	waitForOutcomesAfter = 16
 	// moveRetryWindow is how long a request is retried for a moving partition. The last attempt may itself
 	// wait for the rest of MaxPartitionWait.
 	moveRetryWindow = MaxPartitionWait / 5
@@ -32,6 +34,14 @@ func (w *worker) runWithRetries() *Reply {
 		// The input of COPY, which runs on any node, cannot be read again.
 		IsRerunnable: w.request.IsFirst && w.request.IsLast && w.request.Placement != Placement_ANY_NODE,
 	}
+	if w.settings.ReadsProvisionally && !w.request.IsLast {
+		options.ReadsProvisionally, options.MayTakeOverLocks = true, true
+	}
+	if inherited := w.request.RetryState; inherited != nil && w.request.IsFirst {
+		options.Priority = inherited.Priority
+		w.conflicts = conflictHistory{inherited.ConflictCount, kv.IndexSet(inherited.UpdatedIndexes), inherited.UpdatedIndexes != 0}
+	}
+	w.applyConflictHistory(&options)
 	if waited := time.Duration(w.request.WaitedNanos); waited > 0 {
 		options.OwnerDeadline = w.arrival.Add(max(MaxPartitionWait-waited-replyMargin, replyMargin))
 	}
@@ -44,7 +54,7 @@ func (w *worker) runWithRetries() *Reply {
 	default:
 		err = w.updateSavepoints()
 	}
-	for attemptCount, conflictCount := 1, 0; ; attemptCount++ {
+	for attemptCount := 1; ; attemptCount++ {
 		var reply *Reply
 		if err == nil {
 			if reply, err = w.runAttempt(); err == nil {
@@ -62,31 +72,85 @@ func (w *worker) runWithRetries() *Reply {
 			continue
 		}
 		retry, ok := errors.AsType[*kv.RetryError](err)
-		if !ok || !w.isRetryAllowed(retry, attemptCount) {
+		if !ok {
 			return w.newFailureReply(err)
+		}
+		w.recordConflict(retry)
+		if !w.isRetryAllowed(retry, attemptCount) {
+			return w.newRetryableReply(err, retry)
 		}
 		if retry.Cause == kv.Move {
 			if reply := w.handBackIfMoved(); reply != nil {
 				return reply
 			}
-		} else if retry.Cause != kv.Cascade {
-			conflictCount++
 		}
 		w.server.Counters.Retries.Add(1)
 		w.pauseBeforeRetry(attemptCount)
 		if w.canRerun() {
-			options.LockReads = conflictCount >= lockReadsAfter
+			w.applyConflictHistory(&options)
+			options.MayTakeOverLocks = options.MayTakeOverLocks && attemptCount < waitForOutcomesAfter
 			w.restart = restartPoint{isValid: true, state: settings.State{Current: w.settings, Session: w.settings}, locks: decodeLocks(w.request.Locks)}
 			w.rewind()
 			err = w.begin(options)
 			continue
 		}
 		if w.txn.RestartFrom(w.ctx, w.restart.savepoint) != nil {
-			return w.newFailureReply(err)
+			return w.newRetryableReply(err, retry)
 		}
 		w.rewind()
 		err = nil
 	}
+}
+
+// conflictHistory describes the attempts of a transaction that had a conflict, those that the client repeated included.
+type conflictHistory struct {
+	count          uint32
+	updatedIndexes kv.IndexSet
+	isWriter       bool
+}
+
+func isConflict(retry *kv.RetryError) bool {
+	return retry.Cause == kv.Conflict || retry.Cause == kv.Deadlock
+}
+
+func (w *worker) recordConflict(retry *kv.RetryError) {
+	if isConflict(retry) && w.txn != nil {
+		w.conflicts.count++
+		statistics := w.txn.GetStatistics()
+		w.conflicts.updatedIndexes |= statistics.UpdatedIndexes
+		w.conflicts.isWriter = statistics.HasWrites || w.conflicts.updatedIndexes != 0
+	}
+}
+
+// applyConflictHistory makes a transaction that keeps losing avoid further conflicts (I14): a writer by locking what it
+// reads, and a reader by fixing its snapshot. A READ ONLY transaction that cannot run again does so from the start.
+func (w *worker) applyConflictHistory(options *kv.Options) {
+	keepsLosing, isWriter := w.conflicts.count >= lockReadsAfter, w.conflicts.isWriter
+	options.UpdateIndexes = w.conflicts.updatedIndexes
+	options.LockReads = keepsLosing && isWriter
+	options.FixesSnapshot = keepsLosing && !isWriter || w.settings.IsReadOnly && !w.request.IsLast
+}
+
+// newRetryableReply reports err, which wraps retry, to a client that may repeat the transaction.
+func (w *worker) newRetryableReply(err error, retry *kv.RetryError) *Reply {
+	reply := w.newFailureReply(err)
+	if isConflict(retry) && w.txn != nil {
+		reply.RetryState = &RetryState{
+			Priority: w.txn.GetPriority(), ConflictCount: w.conflicts.count, UpdatedIndexes: uint64(w.conflicts.updatedIndexes),
+		}
+	}
+	return reply
+}
+
+// confirmPartialOutput must precede a reply with state PARTIAL or NEEDS_INPUT. A statement cannot run again once its first
+// rows have been sent, so the rest must not have a conflict (I14).
+func (w *worker) confirmPartialOutput(state Reply_State) error {
+	if state == Reply_PARTIAL && w.canRerun() {
+		if err := w.txn.FixSnapshot(w.ctx); err != nil {
+			return err
+		}
+	}
+	return w.txn.Confirm(w.ctx)
 }
 
 // canRerun reports whether the client has seen nothing of the transaction.

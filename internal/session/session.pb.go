@@ -193,7 +193,7 @@ func (x Reply_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_State.Descriptor instead.
 func (Reply_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // LinkID names one connection of a proxy to a node. It is random.
@@ -328,6 +328,8 @@ type Request struct {
 	SavepointCount uint32 `protobuf:"varint,14,opt,name=savepoint_count,json=savepointCount,proto3" json:"savepoint_count,omitempty"`
 	// Rolls back to the last kept savepoint first.
 	RestoresSavepoint bool `protobuf:"varint,15,opt,name=restores_savepoint,json=restoresSavepoint,proto3" json:"restores_savepoint,omitempty"`
+	// With is_first: Reply.retry_state of the client's previous transaction, which this one presumably repeats.
+	RetryState *RetryState `protobuf:"bytes,40,opt,name=retry_state,json=retryState,proto3" json:"retry_state,omitempty"`
 	// Reply.resume_token of the previous run of this request.
 	ResumeToken []byte `protobuf:"bytes,17,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	// The values of Step.cursor that the client has closed.
@@ -490,6 +492,13 @@ func (x *Request) GetRestoresSavepoint() bool {
 		return x.RestoresSavepoint
 	}
 	return false
+}
+
+func (x *Request) GetRetryState() *RetryState {
+	if x != nil {
+		return x.RetryState
+	}
+	return nil
 }
 
 func (x *Request) GetResumeToken() []byte {
@@ -704,6 +713,68 @@ func (x *Step) GetLiteralTimeZone() string {
 	return ""
 }
 
+// RetryState is what the next attempt of a transaction inherits from those that had a conflict.
+type RetryState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Priority      uint64                 `protobuf:"varint,1,opt,name=priority,proto3" json:"priority,omitempty"`
+	ConflictCount uint32                 `protobuf:"varint,2,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`
+	// A kv.IndexSet.
+	UpdatedIndexes uint64 `protobuf:"fixed64,3,opt,name=updated_indexes,json=updatedIndexes,proto3" json:"updated_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RetryState) Reset() {
+	*x = RetryState{}
+	mi := &file_internal_session_session_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryState) ProtoMessage() {}
+
+func (x *RetryState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_session_session_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
+func (*RetryState) Descriptor() ([]byte, []int) {
+	return file_internal_session_session_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RetryState) GetPriority() uint64 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *RetryState) GetConflictCount() uint32 {
+	if x != nil {
+		return x.ConflictCount
+	}
+	return 0
+}
+
+func (x *RetryState) GetUpdatedIndexes() uint64 {
+	if x != nil {
+		return x.UpdatedIndexes
+	}
+	return 0
+}
+
 type Statement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Text  string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
@@ -715,7 +786,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_session_session_proto_msgTypes[4]
+	mi := &file_internal_session_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +798,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[4]
+	mi := &file_internal_session_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +811,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{4}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Statement) GetText() string {
@@ -771,7 +842,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_session_session_proto_msgTypes[5]
+	mi := &file_internal_session_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +854,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[5]
+	mi := &file_internal_session_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +867,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{5}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Description) GetParameterTypes() []byte {
@@ -832,7 +903,7 @@ type Sequences struct {
 
 func (x *Sequences) Reset() {
 	*x = Sequences{}
-	mi := &file_internal_session_session_proto_msgTypes[6]
+	mi := &file_internal_session_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +915,7 @@ func (x *Sequences) String() string {
 func (*Sequences) ProtoMessage() {}
 
 func (x *Sequences) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[6]
+	mi := &file_internal_session_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +928,7 @@ func (x *Sequences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequences.ProtoReflect.Descriptor instead.
 func (*Sequences) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{6}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sequences) GetIds() []uint32 {
@@ -894,7 +965,7 @@ type AdvisoryLock struct {
 
 func (x *AdvisoryLock) Reset() {
 	*x = AdvisoryLock{}
-	mi := &file_internal_session_session_proto_msgTypes[7]
+	mi := &file_internal_session_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +977,7 @@ func (x *AdvisoryLock) String() string {
 func (*AdvisoryLock) ProtoMessage() {}
 
 func (x *AdvisoryLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[7]
+	mi := &file_internal_session_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +990,7 @@ func (x *AdvisoryLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvisoryLock.ProtoReflect.Descriptor instead.
 func (*AdvisoryLock) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{7}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdvisoryLock) GetTuple() []byte {
@@ -959,7 +1030,7 @@ type AdvisoryLocks struct {
 
 func (x *AdvisoryLocks) Reset() {
 	*x = AdvisoryLocks{}
-	mi := &file_internal_session_session_proto_msgTypes[8]
+	mi := &file_internal_session_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1042,7 @@ func (x *AdvisoryLocks) String() string {
 func (*AdvisoryLocks) ProtoMessage() {}
 
 func (x *AdvisoryLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[8]
+	mi := &file_internal_session_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1055,7 @@ func (x *AdvisoryLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvisoryLocks.ProtoReflect.Descriptor instead.
 func (*AdvisoryLocks) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{8}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AdvisoryLocks) GetLocks() []*AdvisoryLock {
@@ -1003,6 +1074,8 @@ type Reply struct {
 	// An ErrorResponse message. It belongs to the first step that is not complete, or else to the commit.
 	Error     []byte `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	ErrorCode string `protobuf:"bytes,4,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	// Set if the error is a conflict.
+	RetryState *RetryState `protobuf:"bytes,40,opt,name=retry_state,json=retryState,proto3" json:"retry_state,omitempty"`
 	// Set if they changed.
 	Sequences *Sequences `protobuf:"bytes,5,opt,name=sequences,proto3" json:"sequences,omitempty"`
 	// Set if they changed. The proxy watches the new ones on this link, and unlocks those that are missing.
@@ -1023,7 +1096,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_session_session_proto_msgTypes[9]
+	mi := &file_internal_session_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1108,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[9]
+	mi := &file_internal_session_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1121,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{9}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reply) GetState() Reply_State {
@@ -1077,6 +1150,13 @@ func (x *Reply) GetErrorCode() string {
 		return x.ErrorCode
 	}
 	return ""
+}
+
+func (x *Reply) GetRetryState() *RetryState {
+	if x != nil {
+		return x.RetryState
+	}
+	return nil
 }
 
 func (x *Reply) GetSequences() *Sequences {
@@ -1146,7 +1226,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_session_session_proto_msgTypes[10]
+	mi := &file_internal_session_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1238,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[10]
+	mi := &file_internal_session_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1251,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{10}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetOutput() []byte {
@@ -1235,7 +1315,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_internal_session_session_proto_msgTypes[11]
+	mi := &file_internal_session_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1327,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[11]
+	mi := &file_internal_session_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1340,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{11}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SettingChange) GetName() string {
@@ -1301,7 +1381,7 @@ type Continuation struct {
 
 func (x *Continuation) Reset() {
 	*x = Continuation{}
-	mi := &file_internal_session_session_proto_msgTypes[12]
+	mi := &file_internal_session_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1393,7 @@ func (x *Continuation) String() string {
 func (*Continuation) ProtoMessage() {}
 
 func (x *Continuation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[12]
+	mi := &file_internal_session_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1406,7 @@ func (x *Continuation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Continuation.ProtoReflect.Descriptor instead.
 func (*Continuation) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{12}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Continuation) GetTransaction() uint64 {
@@ -1373,7 +1453,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_session_session_proto_msgTypes[13]
+	mi := &file_internal_session_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1465,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[13]
+	mi := &file_internal_session_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1478,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{13}
+	return file_internal_session_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransactionID) GetTransaction() uint64 {
@@ -1417,7 +1497,7 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xc9\x06\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\x85\a\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
@@ -1437,7 +1517,9 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\bis_block\x18\f \x01(\bR\aisBlock\x12'\n" +
 	"\x0fkept_savepoints\x18\r \x01(\rR\x0ekeptSavepoints\x12'\n" +
 	"\x0fsavepoint_count\x18\x0e \x01(\rR\x0esavepointCount\x12-\n" +
-	"\x12restores_savepoint\x18\x0f \x01(\bR\x11restoresSavepoint\x12!\n" +
+	"\x12restores_savepoint\x18\x0f \x01(\bR\x11restoresSavepoint\x12:\n" +
+	"\vretry_state\x18( \x01(\v2\x19.spate.session.RetryStateR\n" +
+	"retryState\x12!\n" +
 	"\fresume_token\x18\x11 \x01(\fR\vresumeToken\x12%\n" +
 	"\x0eclosed_cursors\x18\x12 \x03(\x04R\rclosedCursors\x12\x16\n" +
 	"\x06credit\x18\x13 \x01(\rR\x06credit\x12\x1d\n" +
@@ -1463,7 +1545,12 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x06cursor\x18\r \x01(\x04R\x06cursor\x12\x1f\n" +
 	"\vfetch_count\x18\x0e \x01(\x04R\n" +
 	"fetchCount\x12*\n" +
-	"\x11literal_time_zone\x18\x14 \x01(\tR\x0fliteralTimeZone\"H\n" +
+	"\x11literal_time_zone\x18\x14 \x01(\tR\x0fliteralTimeZone\"x\n" +
+	"\n" +
+	"RetryState\x12\x1a\n" +
+	"\bpriority\x18\x01 \x01(\x04R\bpriority\x12%\n" +
+	"\x0econflict_count\x18\x02 \x01(\rR\rconflictCount\x12'\n" +
+	"\x0fupdated_indexes\x18\x03 \x01(\x06R\x0eupdatedIndexes\"H\n" +
 	"\tStatement\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12'\n" +
 	"\x0fparameter_types\x18\x02 \x03(\rR\x0eparameterTypes\"s\n" +
@@ -1481,13 +1568,15 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x06R\x05token\"B\n" +
 	"\rAdvisoryLocks\x121\n" +
-	"\x05locks\x18\x01 \x03(\v2\x1b.spate.session.AdvisoryLockR\x05locks\"\xa4\x04\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1b.spate.session.AdvisoryLockR\x05locks\"\xe0\x04\n" +
 	"\x05Reply\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.spate.session.Reply.StateR\x05state\x12/\n" +
 	"\aresults\x18\x02 \x03(\v2\x15.spate.session.ResultR\aresults\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\fR\x05error\x12\x1d\n" +
 	"\n" +
-	"error_code\x18\x04 \x01(\tR\terrorCode\x126\n" +
+	"error_code\x18\x04 \x01(\tR\terrorCode\x12:\n" +
+	"\vretry_state\x18( \x01(\v2\x19.spate.session.RetryStateR\n" +
+	"retryState\x126\n" +
 	"\tsequences\x18\x05 \x01(\v2\x18.spate.session.SequencesR\tsequences\x122\n" +
 	"\x05locks\x18\x1e \x01(\v2\x1c.spate.session.AdvisoryLocksR\x05locks\x12\x14\n" +
 	"\x05route\x18\x06 \x01(\fR\x05route\x12\x14\n" +
@@ -1551,7 +1640,7 @@ func file_internal_session_session_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_session_session_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_session_session_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_session_session_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_session_session_proto_goTypes = []any{
 	(Placement)(0),        // 0: spate.session.Placement
 	(CursorState)(0),      // 1: spate.session.CursorState
@@ -1560,36 +1649,39 @@ var file_internal_session_session_proto_goTypes = []any{
 	(*Status)(nil),        // 4: spate.session.Status
 	(*Request)(nil),       // 5: spate.session.Request
 	(*Step)(nil),          // 6: spate.session.Step
-	(*Statement)(nil),     // 7: spate.session.Statement
-	(*Description)(nil),   // 8: spate.session.Description
-	(*Sequences)(nil),     // 9: spate.session.Sequences
-	(*AdvisoryLock)(nil),  // 10: spate.session.AdvisoryLock
-	(*AdvisoryLocks)(nil), // 11: spate.session.AdvisoryLocks
-	(*Reply)(nil),         // 12: spate.session.Reply
-	(*Result)(nil),        // 13: spate.session.Result
-	(*SettingChange)(nil), // 14: spate.session.SettingChange
-	(*Continuation)(nil),  // 15: spate.session.Continuation
-	(*TransactionID)(nil), // 16: spate.session.TransactionID
+	(*RetryState)(nil),    // 7: spate.session.RetryState
+	(*Statement)(nil),     // 8: spate.session.Statement
+	(*Description)(nil),   // 9: spate.session.Description
+	(*Sequences)(nil),     // 10: spate.session.Sequences
+	(*AdvisoryLock)(nil),  // 11: spate.session.AdvisoryLock
+	(*AdvisoryLocks)(nil), // 12: spate.session.AdvisoryLocks
+	(*Reply)(nil),         // 13: spate.session.Reply
+	(*Result)(nil),        // 14: spate.session.Result
+	(*SettingChange)(nil), // 15: spate.session.SettingChange
+	(*Continuation)(nil),  // 16: spate.session.Continuation
+	(*TransactionID)(nil), // 17: spate.session.TransactionID
 }
 var file_internal_session_session_proto_depIdxs = []int32{
 	6,  // 0: spate.session.Request.steps:type_name -> spate.session.Step
-	9,  // 1: spate.session.Request.sequences:type_name -> spate.session.Sequences
-	10, // 2: spate.session.Request.locks:type_name -> spate.session.AdvisoryLock
+	10, // 1: spate.session.Request.sequences:type_name -> spate.session.Sequences
+	11, // 2: spate.session.Request.locks:type_name -> spate.session.AdvisoryLock
 	0,  // 3: spate.session.Request.placement:type_name -> spate.session.Placement
-	7,  // 4: spate.session.Step.statement:type_name -> spate.session.Statement
-	10, // 5: spate.session.AdvisoryLocks.locks:type_name -> spate.session.AdvisoryLock
-	2,  // 6: spate.session.Reply.state:type_name -> spate.session.Reply.State
-	13, // 7: spate.session.Reply.results:type_name -> spate.session.Result
-	9,  // 8: spate.session.Reply.sequences:type_name -> spate.session.Sequences
-	11, // 9: spate.session.Reply.locks:type_name -> spate.session.AdvisoryLocks
-	8,  // 10: spate.session.Result.description:type_name -> spate.session.Description
-	14, // 11: spate.session.Result.setting_changes:type_name -> spate.session.SettingChange
-	1,  // 12: spate.session.Result.cursor:type_name -> spate.session.CursorState
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 4: spate.session.Request.retry_state:type_name -> spate.session.RetryState
+	8,  // 5: spate.session.Step.statement:type_name -> spate.session.Statement
+	11, // 6: spate.session.AdvisoryLocks.locks:type_name -> spate.session.AdvisoryLock
+	2,  // 7: spate.session.Reply.state:type_name -> spate.session.Reply.State
+	14, // 8: spate.session.Reply.results:type_name -> spate.session.Result
+	7,  // 9: spate.session.Reply.retry_state:type_name -> spate.session.RetryState
+	10, // 10: spate.session.Reply.sequences:type_name -> spate.session.Sequences
+	12, // 11: spate.session.Reply.locks:type_name -> spate.session.AdvisoryLocks
+	9,  // 12: spate.session.Result.description:type_name -> spate.session.Description
+	15, // 13: spate.session.Result.setting_changes:type_name -> spate.session.SettingChange
+	1,  // 14: spate.session.Result.cursor:type_name -> spate.session.CursorState
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_session_session_proto_init() }
@@ -1597,15 +1689,15 @@ func file_internal_session_session_proto_init() {
 	if File_internal_session_session_proto != nil {
 		return
 	}
-	file_internal_session_session_proto_msgTypes[9].OneofWrappers = []any{}
-	file_internal_session_session_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_session_session_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_session_session_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_session_session_proto_rawDesc), len(file_internal_session_session_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

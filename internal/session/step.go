@@ -197,6 +197,7 @@ func (w *worker) executeBound(step *Step, prepared *sql.Statement) error {
 	// A speculative operation waits for its locks after the statement has ended, where no timeout applies.
 	hasTimeout := w.state.Current.StatementTimeout > 0 || w.state.Current.LockTimeout > 0
 	w.txn.Speculate(prepared.Copy == nil && !hasTimeout && (w.canRerun() || !w.request.IsLast))
+	w.txn.AllowLearnedLocks(!w.state.Current.IsReadOnly && (prepared.MayWrite() || !w.isAlone()))
 	if prepared.Copy != nil {
 		out.beginCopy(prepared.Copy)
 		request.CopyInput, request.CopyOutput = (*copyInput)(out), (*copyOutput)(out)

@@ -159,6 +159,9 @@ func (w *worker) runAttempt() (*Reply, error) {
 		return w.commit()
 	}
 	if stepErr != nil || len(w.request.Steps) > 0 && !w.isDescriptionKnown() {
+		if stepErr != nil && len(w.savepoints) == 0 {
+			w.txn.SetRollbackOnly()
+		}
 		w.allowDeferral()
 		if err := w.noteDeferral(w.txn.Confirm(w.ctx)); err != nil {
 			return nil, err

@@ -92,6 +92,9 @@ type Statement struct {
 // IsQuery reports whether s is a SELECT without data-modifying CTEs.
 func (s *Statement) IsQuery() bool { return !s.IsEmpty && s.program.IsQuery() }
 
+// MayWrite reports whether s, or a routine that it calls, may write or lock.
+func (s *Statement) MayWrite() bool { return s.IsVolatile() || !s.IsEmpty && !s.IsQuery() }
+
 // IsVolatile reports whether s calls volatile functions, locks rows or writes.
 func (s *Statement) IsVolatile() bool { return !s.IsEmpty && s.program.IsVolatile() }
 

@@ -48,6 +48,7 @@ var definitions = map[string]definition{
 	"plpgsql.check_asserts":               {"on", normalizeBool},
 	"role":                                {"none", acceptAny}, // a node checks it for every statement that it compiles
 	"search_path":                         {`"$user", public`, acceptAny},
+	provisionalReads:                      {"off", normalizeBool},
 	"statement_timeout":                   {"0", normalizeDuration},
 	"timezone":                            {"UTC", normalizeTimeZone},
 	catalog.TemporarySchemaSetting:        {"", acceptAny}, // a node checks that the schema is that of the session
@@ -317,3 +318,9 @@ func normalizeDuration(name, value string) (string, error) {
 	}
 	return "0", nil
 }
+
+// provisionalReads lets an open transaction see writes that are not durable yet. Interactive writers of one row then
+// follow each other at the pace of their round trips, instead of one per storage round. It is off because a client can see
+// a value that is then lost; its COMMIT fails. Turn it on where nothing acts on a result before COMMIT has succeeded. See
+// journal/implicit-locks.md.
+const provisionalReads = "spate.provisional_reads"

@@ -43,6 +43,7 @@ type Settings struct {
 	// SlowThreshold is negative if no statement counts as slow.
 	SlowThreshold            time.Duration
 	IsReadOnly, IsDeferrable bool
+	ReadsProvisionally       bool
 	// Encoded holds the input of Decode, and Hash is its hash within this process.
 	Encoded unique.Handle[string]
 	Hash    uint64
@@ -99,6 +100,7 @@ func newSettings(values map[string]string) *Settings {
 	s.SlowThreshold = getTimeout("log_min_duration_statement")
 	s.IdleSessionTimeout = getTimeout("idle_session_timeout")
 	s.IsReadOnly, s.IsDeferrable = getValue(TransactionReadOnly) == "on", getValue(TransactionDeferrable) == "on"
+	s.ReadsProvisionally = getValue(provisionalReads) == "on"
 	s.searchPath, s.timeZone, s.role = getValue("search_path"), getValue("timezone"), getValue("role")
 	userID, _ := strconv.ParseUint(values[userIDName], 10, 32)
 	databaseID, _ := strconv.ParseUint(values[databaseIDName], 10, 32)

@@ -21,7 +21,7 @@ import (
 
 const (
 	valueColumn  row.ColumnID = 1
-	initialValue              = 10
+	initialValue int64        = 10
 )
 
 // script runs the lines of a file in testdata. A line is "OWNER COMMAND [ARGUMENT...] -> RESULT [; wakes OWNER...]". Owners
