@@ -5,12 +5,11 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
-	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"spate/internal/socket"
 	"spate/internal/wakeup"
 )
 
@@ -85,15 +84,6 @@ func (c *Conn) waitFor(isReady *atomic.Bool, deadline *atomic.Int64) {
 	}
 }
 
-func (c *Conn) transfer(trap uintptr, data []byte, flags uintptr) (int, syscall.Errno) {
-	for {
-		count, _, errno := syscall.RawSyscall6(trap, uintptr(c.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), flags, 0, 0)
-		if errno != unix.EINTR {
-			return int(count), errno
-		}
-	}
-}
-
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
 	for {
@@ -101,14 +91,15 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		if c.isReadable.Swap(false) || c.isHungUp.Load() {
-			switch count, errno := c.transfer(unix.SYS_RECVFROM, buffer, 0); {
+			count, errno := socket.Receive(uintptr(c.descriptor), buffer)
+			switch {
 			case errno == unix.EAGAIN:
 			case errno != 0:
 				return 0, os.NewSyscallError("recvfrom", errno)
 			case count == 0:
 				return 0, io.EOF
 			default:
-				if count == len(buffer) {
+				if count == min(len(buffer), socket.MaxTransferBytes) {
 					c.isReadable.Store(true)
 				}
 				return count, nil
@@ -128,9 +119,10 @@ func (c *Conn) Write(data []byte) (int, error) {
 			return written, err
 		}
 		c.isWritable.Store(false)
-		switch count, errno := c.transfer(unix.SYS_SENDTO, data[written:], unix.MSG_NOSIGNAL); errno {
+		count, errno := socket.Send(uintptr(c.descriptor), data[written:])
+		written += count
+		switch errno {
 		case 0:
-			written += count
 		case unix.EAGAIN:
 			c.waitFor(&c.isWritable, &c.writeDeadline)
 		default:

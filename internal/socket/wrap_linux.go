@@ -9,11 +9,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"unsafe"
 )
-
-// maxTransferBytes bounds one system call, during which the goroutine cannot be preempted.
-const maxTransferBytes = 256 << 10
 
 // Wrap returns a connection that behaves like conn. Only a *net.TCPConn becomes cheaper.
 func Wrap(conn net.Conn) net.Conn {
@@ -45,27 +41,14 @@ type transfer struct {
 	errno   syscall.Errno
 }
 
-// callKernel transfers part of the rest of the buffer.
-func (t *transfer) callKernel(trap, descriptor, flags uintptr) {
-	rest := t.buffer[t.count:]
-	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
-		var count uintptr
-		count, _, t.errno = syscall.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&rest[0])), uintptr(min(len(rest), maxTransferBytes)), flags, 0, 0)
-		if t.errno == 0 {
-			t.count += int(count)
-		}
-	}
-}
-
 func (t *transfer) tryRead(descriptor uintptr) bool {
-	t.callKernel(syscall.SYS_RECVFROM, descriptor, 0)
+	t.count, t.errno = Receive(descriptor, t.buffer)
 	return t.errno != syscall.EAGAIN
 }
 
 func (t *transfer) tryWrite(descriptor uintptr) bool {
-	for t.errno = 0; t.errno == 0 && t.count < len(t.buffer); {
-		t.callKernel(syscall.SYS_SENDTO, descriptor, syscall.MSG_NOSIGNAL)
-	}
+	written, errno := Send(descriptor, t.buffer[t.count:])
+	t.count, t.errno = t.count+written, errno
 	return t.errno != syscall.EAGAIN
 }
 
