@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"strconv"
 	"strings"
+
+	"spate/internal/placement"
 )
 
 // Kind is a family of objects, each identified by a node ID and a sequence number.
@@ -34,11 +36,15 @@ func (k Kind) ListPrefixes() []string {
 	for index := range prefixes {
 		prefixes[index] = fmt.Sprintf("%02x/%s/", index, k)
 	}
+	if k == Slot {
+		prefixes = append(prefixes, placement.SpareDirectory)
+	}
 	return prefixes
 }
 
-// ParseName is the inverse of Name.
+// ParseName is the inverse of Name. It also accepts the spare name of a slot.
 func (k Kind) ParseName(name string) (node, sequence uint64, ok bool) {
+	name = strings.TrimPrefix(name, placement.SpareDirectory)
 	parts := strings.Split(name, "/")
 	if len(parts) != 4 {
 		return 0, 0, false

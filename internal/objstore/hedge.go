@@ -17,6 +17,14 @@ const (
 	maxSavedHedges = 32
 	minHedgeDelay  = 2 * time.Millisecond
 
+	// throttledHedgePause is the time without hedges after the store has asked for fewer requests.
+	throttledHedgePause = time.Second
+
+	// An outlier exceeds the median by outlierSpreadCount times the distance from the lower quartile to the median,
+	// and by minOutlierExcess.
+	outlierSpreadCount = 3
+	minOutlierExcess   = 10 * time.Millisecond
+
 	latencyWindowSize = 512
 	// samplesPerEstimate is also the number of samples before the first hedge.
 	samplesPerEstimate = 64
@@ -31,7 +39,9 @@ func getSizeClass(size int64) int {
 
 // latencyWindow estimates the hedge percentile from the latest requests of one operation and size class.
 type latencyWindow struct {
-	hedgeDelay atomic.Int64 // A time.Duration; 0 until the first estimate.
+	// Each is a time.Duration, and 0 until the first estimate. outlierLatency comes from the faster half of the
+	// samples, so it holds even if a third of the servers are slow.
+	hedgeDelay, outlierLatency atomic.Int64
 
 	mu          sync.Mutex
 	samples     []time.Duration
@@ -51,7 +61,14 @@ func (w *latencyWindow) addSample(latency time.Duration) {
 		sorted := slices.Clone(w.samples)
 		slices.Sort(sorted)
 		w.hedgeDelay.Store(int64(max(sorted[len(sorted)*hedgePercentile/100], minHedgeDelay)))
+		quartile, median := sorted[len(sorted)/4], sorted[len(sorted)/2]
+		w.outlierLatency.Store(int64(median + max(outlierSpreadCount*(median-quartile), minOutlierExcess)))
 	}
+}
+
+func (w *latencyWindow) isOutlier(latency time.Duration) bool {
+	limit := time.Duration(w.outlierLatency.Load())
+	return limit > 0 && latency > limit
 }
 
 // hedgeBudget is a token bucket that each request adds one token to.

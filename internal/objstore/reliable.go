@@ -31,6 +31,7 @@ type Reliable struct {
 	store      Store
 	budget     hedgeBudget
 	operations [OperationCount]operationState
+	domains    slowDomains
 	failures   failureSet
 	atomicity  atomicityCheck
 
@@ -41,6 +42,7 @@ type Reliable struct {
 type operationState struct {
 	windows                          [sizeClassCount]latencyWindow
 	requests, retries, hedges, bytes atomic.Int64
+	throttledAt                      atomic.Pointer[time.Time]
 }
 
 // Counters holds the totals of one operation. The store saw Requests + Retries + Hedges attempts.
@@ -58,7 +60,7 @@ func NewReliable(store Store) *Reliable {
 	// The clock is the seed so that a simulation in virtual time repeats exactly.
 	jitter := rand.New(rand.NewPCG(uint64(time.Now().UnixNano()), 0))
 	return &Reliable{
-		store: store, jitter: jitter,
+		store: store, jitter: jitter, domains: slowDomains{byName: map[string]slowDomain{}},
 		failures: failureSet{retrying: map[*failingRequest]struct{}{}}, atomicity: atomicityCheck{lock: make(chan struct{}, 1)},
 	}
 }
@@ -70,6 +72,12 @@ func (r *Reliable) GetCounters() (counters [OperationCount]Counters) {
 		counters[op] = Counters{state.requests.Load(), state.retries.Load(), state.hedges.Load(), state.bytes.Load()}
 	}
 	return counters
+}
+
+// WasThrottledSince reports whether the store has answered op with a response such as 503 SlowDown after start.
+func (r *Reliable) WasThrottledSince(op Operation, start time.Time) bool {
+	throttledAt := r.operations[op].throttledAt.Load()
+	return throttledAt != nil && throttledAt.After(start)
 }
 
 // Put implements Store.
@@ -167,6 +175,9 @@ func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size 
 			return result, err
 		}
 		failing = r.failures.recordFailure(failing, start, err)
+		if isThrottled(err) {
+			state.throttledAt.Store(new(time.Now()))
+		}
 		if elapsed >= timeout {
 			timeout = min(2*timeout, maxAttemptTimeout)
 		}
@@ -208,7 +219,11 @@ func runWithHedge[T any](ctx context.Context, r *Reliable, op Operation, hedgeDe
 	var hedgeOutcome atomic.Pointer[outcome]
 	var runHedge func(number int)
 	runHedge = func(number int) {
-		if ctx.Err() != nil || !r.budget.takeHedge() {
+		if ctx.Err() != nil || r.WasThrottledSince(op, time.Now().Add(-throttledHedgePause)) {
+			return
+		}
+		hasBudget := r.budget.takeHedge()
+		if !hasBudget {
 			return
 		}
 		if number < maxHedgesPerAttempt {

@@ -8,13 +8,14 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
 	"time"
+
+	"spate/internal/placement"
 )
 
 const (
@@ -46,11 +47,13 @@ type response struct {
 	body   []byte
 }
 
+func (s *S3) hashKey(key string) uint32 { return placement.Hash(s.bucket + "/" + key) }
+
 // send makes one attempt at r and turns an error response into a *ResponseError.
 func (s *S3) send(ctx context.Context, r request) (response, error) {
 	keyHash := rand.Uint32()
 	if r.key != "" {
-		keyHash = crc32.ChecksumIEEE([]byte(s.bucket + "/" + r.key))
+		keyHash = s.hashKey(r.key)
 	}
 	location := s.location.Load()
 	ctx, call := location.endpoints.beginCall(ctx, keyHash, r.isLarge)

@@ -40,6 +40,9 @@ func (s *scenario) revertOwner(stopsClock bool) *Node {
 	s.waitForOwner(0, old)
 	s.write(0, 2)
 	s.waitForRemoval(old)
+	for offset := range uint64(100) { // No heartbeat reported these slots, so the sealer has passed over them.
+		require.NoError(s.t, s.Store.Delete(s.ctx, wal.ListNames(old.ID, old.GetDurableSlot()+offset)[1:]))
+	}
 	_, err := s.Store.Head(s.ctx, layout.Slot.Name(old.ID, old.GetDurableSlot()))
 	require.ErrorIs(s.t, err, objstore.ErrNotFound, "the next slot of the old owner")
 	return old

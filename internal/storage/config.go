@@ -43,6 +43,9 @@ type Config struct {
 	// after it takes effect.
 	MinLatency, MaxLatency time.Duration
 	Faults                 Faults
+	// MaxWriteRate and MaxReadRate, if not 0, limit the objects per second that all nodes together write or delete, and
+	// read. Other requests get 503 SlowDown. One partition of an Amazon S3 bucket allows 3,500 and 5,500.
+	MaxWriteRate, MaxReadRate float64
 
 	// TrustDisk lets a starting node vote without first comparing its log with both other replicas.
 	// That restores service when one replica is unreachable and another has restarted. It is off

@@ -128,6 +128,8 @@ func (c *Config) validate() error {
 		return errors.New("storage needs an S3 listen address")
 	case c.MinLatency < 0 || c.MaxLatency < c.MinLatency || c.Faults.TailLatency < 0:
 		return fmt.Errorf("storage latency range %v-%v or tail %v is invalid", c.MinLatency, c.MaxLatency, c.Faults.TailLatency)
+	case !(c.MaxWriteRate >= 0 && c.MaxReadRate >= 0):
+		return fmt.Errorf("storage write rate %v or read rate %v is not 0 or positive", c.MaxWriteRate, c.MaxReadRate)
 	case c.SegmentBytes < 0 || c.SegmentBytes > maxSegmentBytes || c.MinFreeBytes < 0:
 		return fmt.Errorf("storage segment size %d or minimum free space %d is out of range", c.SegmentBytes, c.MinFreeBytes)
 	}
@@ -200,6 +202,7 @@ func (s *Server) superviseNode(ctx context.Context) error {
 		PeerToken: hex.EncodeToString(token.Sum(nil)), PeerTLS: config.PeerTLS,
 		FileSystem: config.FileSystem, DataDirectory: config.DataDirectory, TrustDisk: config.TrustDisk,
 		MinFreeBytes: config.MinFreeBytes, SegmentBytes: config.SegmentBytes,
+		MaxWriteRate: config.MaxWriteRate, MaxReadRate: config.MaxReadRate,
 		Logger: config.Logger.With("storage_node", config.NodeIndex),
 	}
 	for {

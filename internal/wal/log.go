@@ -1,5 +1,6 @@
 // Package wal implements a compute node's log: numbered slots in object storage, several in flight,
-// each created only if absent, so that a seal in the next slot fences the writer (I1 to I5).
+// each created only if absent, so that a seal in the next slot fences the writer (I1 to I5). A slot has two names
+// (objstore.GetSpareName). It holds data if either does, and is sealed if both are.
 //
 // Positions in the log are timestamps. A record gets its stamp, and a slot its clock, from the node's
 // clock under one mutex. So a durable slot with a clock at or above timestamp T proves both that every
@@ -66,7 +67,7 @@ type Log struct {
 	// was reverted to a memory snapshot would otherwise create slots that the collector has deleted.
 	CheckHistory func(context.Context) error
 
-	store objstore.Store
+	store *objstore.Reliable
 	node  uint64
 	clock *hlc.Clock
 	wake  chan struct{}
@@ -83,9 +84,9 @@ type Log struct {
 	err         error
 }
 
-// NewLog returns the log of node, which must be a new node ID. store must retry transient errors.
+// NewLog returns the log of node, which must be a new node ID.
 func NewLog(store objstore.Store, node uint64, clock *hlc.Clock, slotInterval time.Duration) *Log {
-	log := &Log{store: store, node: node, clock: clock, wake: make(chan struct{}, 1)}
+	log := &Log{store: objstore.NewReliable(store), node: node, clock: clock, wake: make(chan struct{}, 1)}
 	log.SetPace(Pace{slotInterval, slotInterval})
 	log.openSlot(0, 0)
 	log.witness.wake = make(chan struct{}, 1)
@@ -286,12 +287,13 @@ func (l *Log) closeSlot() (*pendingSlot, time.Duration) {
 	slot.clock, slot.startedAt, l.isRequested = l.clock.Now(), time.Now(), false
 	encodeHeader(slot.data, slot.clock, l.durableSlot.Load())
 	l.openSlot(slot.index+1, len(slot.data)*5/4)
-	return slot, l.pacer.closeSlot(slot.startedAt)
+	interval := l.pacer.closeSlot(slot.startedAt, l.store.WasThrottledSince(objstore.OpPut, l.pacer.closedAt))
+	return slot, interval
 }
 
 func (l *Log) createSlot(ctx context.Context, slot *pendingSlot) error {
 	name := layout.Slot.Name(l.node, slot.index)
-	existing, err := objstore.Create(ctx, l.store, name, layout.Wrap(name, slot.data))
+	existing, err := l.store.CreateWithSpare(ctx, name, layout.Wrap(name, slot.data))
 	if err != nil {
 		return fmt.Errorf("write slot %s: %w", name, err)
 	} else if existing != nil {

@@ -12,6 +12,11 @@ const (
 	recordsPerSlot = 12
 	// rateHorizon is the time constant of the estimate of the record rate.
 	rateHorizon = 100 * time.Millisecond
+	// A throttled PUT lengthens the interval by throttleGrowth, up to maxThrottledInterval. That decays with the time
+	// constant throttleHorizon.
+	throttleGrowth       = 1.25
+	maxThrottledInterval = 100 * time.Millisecond
+	throttleHorizon      = 10 * time.Second
 )
 
 // Pace bounds the time between two slots. A slot costs the same however few records it has, so the interval
@@ -33,11 +38,19 @@ type pacer struct {
 	recordCount int
 	recentCount float64
 	closedAt    time.Time
+	// throttledInterval is the least interval that the store's request rate limit allows.
+	throttledInterval time.Duration
 }
 
-// closeSlot returns the least time until the next slot.
-func (p *pacer) closeSlot(now time.Time) time.Duration {
-	p.recentCount = p.recentCount*math.Exp(-float64(now.Sub(p.closedAt))/float64(rateHorizon)) + float64(p.recordCount)
+// closeSlot returns the least time until the next slot. wasThrottled covers the time since the previous call.
+func (p *pacer) closeSlot(now time.Time, wasThrottled bool) time.Duration {
+	elapsed := float64(now.Sub(p.closedAt))
+	p.recentCount = p.recentCount*math.Exp(-elapsed/float64(rateHorizon)) + float64(p.recordCount)
+	p.throttledInterval = time.Duration(float64(p.throttledInterval) * math.Exp(-elapsed/float64(throttleHorizon)))
 	p.recordCount, p.closedAt = 0, now
-	return max(p.Shortest, time.Duration(min(float64(p.Longest), recordsPerSlot*float64(rateHorizon)/p.recentCount)))
+	interval := max(p.Shortest, p.throttledInterval, time.Duration(min(float64(p.Longest), recordsPerSlot*float64(rateHorizon)/p.recentCount)))
+	if wasThrottled {
+		p.throttledInterval = min(time.Duration(throttleGrowth*float64(interval)), maxThrottledInterval)
+	}
+	return max(interval, p.throttledInterval)
 }

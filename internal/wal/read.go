@@ -83,9 +83,19 @@ func checkEnd(ctx context.Context, store objstore.Store, node, index uint64, lat
 	return nil
 }
 
-// readSlot returns nil if the slot is absent or a seal.
+// readSlot returns nil if neither name of the slot holds data.
 func readSlot(ctx context.Context, store objstore.Store, node, index uint64) (*Slot, error) {
-	object, _, err := store.Get(ctx, layout.Slot.Name(node, index))
+	for _, name := range ListNames(node, index) {
+		if slot, err := ReadObject(ctx, store, node, index, name); slot != nil || err != nil {
+			return slot, err
+		}
+	}
+	return nil, nil
+}
+
+// ReadObject reads one of ListNames. It returns nil if that object is absent or a seal.
+func ReadObject(ctx context.Context, store objstore.Store, node, index uint64, name string) (*Slot, error) {
+	object, _, err := store.Get(ctx, name)
 	if errors.Is(err, objstore.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {

@@ -1,12 +1,12 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"spate/internal/layout"
 	"spate/internal/objstore"
 )
 
@@ -44,20 +44,29 @@ func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end ui
 
 // createSeals tries to seal probeCount slots that lie stride apart. It returns their contents, nil for a seal.
 func createSeals(ctx context.Context, store objstore.Store, node, first, stride uint64) ([]*Slot, error) {
-	slots := make([]*Slot, probeCount)
+	var objects [probeCount][2]*Slot
 	group, ctx := errgroup.WithContext(ctx)
-	for offset := range slots {
-		group.Go(func() error {
-			index := first + uint64(offset)*stride
-			name := layout.Slot.Name(node, index)
-			existing, err := objstore.Create(ctx, store, name, encodeSeal(name))
-			if existing != nil {
-				slots[offset], err = decodeSlot(node, index, existing)
-			}
-			return err
-		})
+	for offset := range objects {
+		index := first + uint64(offset)*stride
+		names := ListNames(node, index)
+		for nameIndex, name := range names {
+			group.Go(func() error {
+				existing, err := objstore.Create(ctx, store, name, encodeSeal(names[0]))
+				if existing != nil {
+					objects[offset][nameIndex], err = decodeSlot(node, index, existing)
+				}
+				return err
+			})
+		}
 	}
-	return slots, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	var slots []*Slot
+	for _, pair := range objects {
+		slots = append(slots, cmp.Or(pair[:]...))
+	}
+	return slots, nil
 }
 
 // checkNotDurable returns ErrLostSlot if one of slots shows that the slot at end, which now holds a seal, was durable.

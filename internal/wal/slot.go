@@ -6,6 +6,7 @@ import (
 
 	"spate/internal/hlc"
 	"spate/internal/layout"
+	"spate/internal/objstore"
 )
 
 // A data slot is the byte dataSlot, then the clock, the lease and Slot.DurableCount (8 bytes each), then its records,
@@ -37,6 +38,12 @@ type Slot struct {
 type Record struct {
 	Stamp   hlc.Timestamp
 	Payload []byte
+}
+
+// ListNames returns the two names of a slot. The checksum of both objects covers the first.
+func ListNames(node, index uint64) []string {
+	name := layout.Slot.Name(node, index)
+	return []string{name, objstore.GetSpareName(name)}
 }
 
 // encodeHeader fills the first slotHeaderLength bytes of data.

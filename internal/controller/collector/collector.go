@@ -32,6 +32,8 @@ const (
 	nodesPerMarker = 16
 	// sweepPeriod is the number of cycles between listings of all log slots, which are costly.
 	sweepPeriod = 40
+	// deletionsPerCycle spreads the deletion of slots, which shares the store's write rate limit with the logs.
+	deletionsPerCycle = 15
 )
 
 // Config configures a collector.
@@ -64,8 +66,11 @@ func New(config Config) *Collector { return &Collector{config: config, sealCount
 func Run(ctx context.Context, config Config) {
 	collector := New(config)
 	for cycle := 1; ; cycle++ {
-		if !ctxtime.Sleep(ctx, config.Interval) {
-			return
+		for range deletionsPerCycle {
+			if !ctxtime.Sleep(ctx, config.Interval/deletionsPerCycle) {
+				return
+			}
+			_ = collector.deleteTruncatedSlots(ctx, config.GetView()) // Collect repeats it and reports the error
 		}
 		if err := collector.Collect(ctx, cycle%sweepPeriod == 0); err != nil && ctx.Err() == nil {
 			config.Logger.Warn("garbage collection is postponed", "error", err)
@@ -73,7 +78,7 @@ func Run(ctx context.Context, config Config) {
 	}
 }
 
-// Collect runs one cycle. isSweep also finds objects that a fenced node or a late duplicate of a PUT
+// Collect runs one cycle. isSweep also finds the slots under spare names, and objects that a fenced node or a late duplicate of a PUT
 // created after they were collected.
 func (c *Collector) Collect(ctx context.Context, isSweep bool) error {
 	if err := c.deleteObjects(ctx, c.garbageFiles); err != nil {
@@ -207,7 +212,7 @@ func (c *Collector) sweepSlots(ctx context.Context, view *cluster.View) error {
 		if isRemoved(view, node) {
 			removedSlots[node] = append(removedSlots[node], slot)
 		} else if slot < view.GetNode(node).GetTruncatedSlot() {
-			names = append(names, layout.Slot.Name(node, slot))
+			names = append(names, wal.ListNames(node, slot)...)
 		}
 	})
 	if err = errors.Join(err, c.deleteObjects(ctx, names)); err != nil {
@@ -226,21 +231,24 @@ func (c *Collector) sweepSlots(ctx context.Context, view *cluster.View) error {
 	return nil
 }
 
+// findDataSlots returns the names of slots that hold data. slots may have duplicates.
 func (c *Collector) findDataSlots(ctx context.Context, node uint64, slots []uint64) ([]string, error) {
-	names := make([]string, len(slots))
+	slots = slices.Compact(slices.Sorted(slices.Values(slots)))
+	names := make([][]string, len(slots))
 	group, ctx := newGroup(ctx)
 	for index, slot := range slots {
 		group.Go(func() error {
-			err := wal.Read(ctx, c.config.Store, node, slot, slot+1, func(*wal.Slot) error {
-				names[index] = layout.Slot.Name(node, slot)
-				return nil
-			})
-			if errors.Is(err, wal.ErrMissingSlot) {
-				return nil // a seal
+			for _, name := range wal.ListNames(node, slot) {
+				contents, err := wal.ReadObject(ctx, c.config.Store, node, slot, name)
+				if err != nil {
+					return err
+				} else if contents != nil {
+					names[index] = append(names[index], name)
+				}
 			}
-			return err
+			return nil
 		})
 	}
 	err := group.Wait()
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" }), err
+	return slices.Concat(names...), err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"hash/crc32"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/ctxtime"
+	"spate/internal/placement"
 	"spate/internal/storage/disk"
 )
 
@@ -29,7 +29,7 @@ const (
 
 // getShardIndex uses the hash by which objstore chooses an endpoint, so a request usually arrives at its leader.
 func (n *Node) getShardIndex(name string) int {
-	return int(crc32.ChecksumIEEE([]byte(name)) % uint32(len(n.shards)))
+	return int(placement.Hash(name) % uint32(len(n.shards)))
 }
 
 // NewBodyBuffer returns a buffer of size bytes that Put can encode without copying.

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"spate/internal/storage/disk"
 )
@@ -32,12 +33,13 @@ type Options struct {
 	PeerToken string
 	PeerTLS   *tls.Config
 
-	FileSystem    vfs.FS
-	DataDirectory string
-	TrustDisk     bool
-	MinFreeBytes  int64
-	SegmentBytes  int64
-	Logger        *slog.Logger
+	FileSystem                vfs.FS
+	DataDirectory             string
+	TrustDisk                 bool
+	MinFreeBytes              int64
+	SegmentBytes              int64
+	MaxWriteRate, MaxReadRate float64
+	Logger                    *slog.Logger
 }
 
 // Node is one run of a storage node. After a failure it is closed, and a new Node recovers from the disk.
@@ -57,7 +59,8 @@ type Node struct {
 	leaderHints                                      []atomic.Int32 // By shard: the rank of the replica to try first.
 	forwardedRequests, corruptBodies, repairedBodies atomic.Int64
 
-	throttle throttle
+	throttle              throttle
+	writeLimit, readLimit *rate.Limiter
 
 	batchesMu sync.Mutex
 	batches   map[int64]*batch // By start time in microseconds.
@@ -92,7 +95,8 @@ func Open(options Options) (*Node, error) {
 		options: options, logger: options.Logger, transport: newPeerTransport(options.PeerTLS),
 		shards: make([]*shard, nodeCount), peers: make([]*peer, nodeCount), leaderHints: make([]atomic.Int32, nodeCount),
 		lastRequestID: rand.Uint64(), liveBytes: map[uint32]int64{}, batches: map[int64]*batch{},
-		throttle: throttle{limit: 4 * minBytesPerTick},
+		throttle:   throttle{limit: 4 * minBytesPerTick},
+		writeLimit: newRateLimit(options.MaxWriteRate / float64(nodeCount)), readLimit: newRateLimit(options.MaxReadRate / float64(nodeCount)),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.handler = n.newPeerHandler()

@@ -24,6 +24,8 @@ var (
 	ErrPreconditionFailed = errors.New("the precondition did not hold")
 	// ErrDiskFull reports a PUT that was refused without effect.
 	ErrDiskFull = errors.New("a replica's disk is full; delete objects or add space")
+	// ErrRateExceeded reports a request that was refused without effect.
+	ErrRateExceeded = errors.New("the request rate exceeds the configured limit")
 	// ErrUnavailable reports a request whose outcome is unknown.
 	ErrUnavailable = errors.New("a majority of the shard's replicas did not answer")
 	// ErrBodyUnavailable reports that no replica returned a body. The object may have been replaced.
@@ -36,7 +38,7 @@ var (
 )
 
 // resultErrors numbers the errors that a leader returns to a forwarding node.
-var resultErrors = []error{nil, ErrUnavailable, ErrNotFound, ErrPreconditionFailed, ErrDiskFull, errNotLeader, errUploadExpired}
+var resultErrors = []error{nil, ErrUnavailable, ErrNotFound, ErrPreconditionFailed, ErrDiskFull, errNotLeader, errUploadExpired, ErrRateExceeded}
 
 // ETag is the first half of the SHA-256 digest of a body.
 type ETag [16]byte

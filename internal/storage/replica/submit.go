@@ -25,6 +25,9 @@ type batch struct {
 // execute runs op on this replica if it is the leader, not before delay.Until.
 func (s *shard) execute(ctx context.Context, op *operation, delay *Delay) result {
 	n, reply := s.node, make(chan result, 1)
+	if err := n.chargeRateLimit(op); err != nil {
+		return result{err: err}
+	}
 	next := submission{shard: s, op: op, reply: reply}
 	if !op.isRead() {
 		next.entryData = newEntryData(op)

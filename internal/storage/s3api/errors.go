@@ -40,6 +40,8 @@ func convertError(err error) *apiError {
 		return &apiError{http.StatusNotFound, "NoSuchKey", err.Error()}
 	case errors.Is(err, replica.ErrPreconditionFailed):
 		return &apiError{http.StatusPreconditionFailed, "PreconditionFailed", err.Error()}
+	case errors.Is(err, replica.ErrRateExceeded):
+		return errSlowDown
 	case errors.Is(err, replica.ErrDiskFull):
 		return &apiError{http.StatusInsufficientStorage, "InsufficientStorage", err.Error()}
 	default:
