@@ -164,7 +164,7 @@ func BenchmarkCompact(b *testing.B) {
 	h, p := newLayeredPartition(b, 200_000)
 	b.SetBytes(p.SizeBytes())
 	for b.Loop() {
-		planned := &Compaction{jobs: []*job{p.planJob(p.view.segments, 5)}}
+		planned := &Compaction{jobs: []*job{p.view.planUnion(p.view.segments)}}
 		h.runCompaction(planned, Retention{Horizon: 100}, nil)
 	}
 }

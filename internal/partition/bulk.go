@@ -32,7 +32,7 @@ func (s *Store) WriteBulk(ctx context.Context, sorted iter.Seq2[[]byte, []byte])
 
 func (s *Store) writeBulk(ctx context.Context, sorted iter.Seq2[[]byte, []byte], expectedBytes int64) (*Bulk, error) {
 	w := s.newWriter(ctx, s.limits.fileBytes, expectedBytes)
-	w.isBulk = true
+	w.isBulk, w.hasKeyBounds = true, true
 	var record []byte
 	var err error
 	for key, value := range sorted {
@@ -94,6 +94,16 @@ func (r *FileReference) mayOverlap(routes keys.Span) bool {
 		bytes.Compare(keys.GetRoute(r.FirstKey), routes.End) < 0 && bytes.Compare(keys.GetRoute(r.LastKey), routes.Start) >= 0
 }
 
+// mayHoldKeys reports whether the bounds of the table, if it has any, overlap span.
+func (r *FileReference) mayHoldKeys(span keys.Span) bool {
+	return len(r.FirstKey) == 0 || bytes.Compare(r.FirstKey, span.End) < 0 && bytes.Compare(r.LastKey, span.Start) >= 0
+}
+
+// isWithin reports whether the table is known to have no keys outside routes.
+func (r *FileReference) isWithin(routes keys.Span) bool {
+	return len(r.FirstKey) > 0 && routes.Contains(keys.GetRoute(r.FirstKey)) && routes.Contains(keys.GetRoute(r.LastKey))
+}
+
 // isIngested reports whether l is a run of tables of WriteBulk, whose key bounds are known.
 func (l *layer) isIngested() bool { return l.memory == nil && len(l.tables[0].reference.FirstKey) > 0 }
 
@@ -105,11 +115,7 @@ type bulkRun struct {
 }
 
 func newBulkRun(original layer) bulkRun {
-	run := bulkRun{original: original, references: make([]*FileReference, len(original.tables))}
-	for index := range original.tables {
-		run.references[index] = original.tables[index].reference
-	}
-	return run
+	return bulkRun{original: original, references: listReferences(original.tables)}
 }
 
 // findGap returns the position of added among the tables of r. ok is false if it overlaps one of them.
@@ -142,17 +148,31 @@ func (r *bulkRun) build() layer {
 	if len(r.references) == len(r.original.tables) {
 		return r.original
 	}
-	for index, reference := range r.references {
+	run := linkRun(r.references)
+	run.bytes = min(r.original.bytes+r.addedBytes, run.getWholeBytes())
+	return run
+}
+
+// linkRun is newRun for references that had other positions. It replaces those whose LowerKey must be set or cleared.
+func linkRun(references []*FileReference) layer {
+	for index, reference := range references {
 		if hasLowerKey := len(reference.LowerKey) > 0; hasLowerKey != (index > 0) {
-			r.references[index] = reference.CloneVT()
-			if r.references[index].LowerKey = nil; index > 0 {
-				r.references[index].LowerKey = reference.FirstKey
+			references[index] = reference.CloneVT()
+			references[index].LowerKey = nil
+			if index > 0 {
+				references[index].LowerKey = reference.FirstKey
 			}
 		}
 	}
-	run := newRun(r.references)
-	run.bytes = min(r.original.bytes+r.addedBytes, run.getWholeBytes())
-	return run
+	return newRun(references)
+}
+
+func listReferences(tables []table) []*FileReference {
+	references := make([]*FileReference, len(tables))
+	for index := range tables {
+		references[index] = tables[index].reference
+	}
+	return references
 }
 
 // removeTables removes the ingested tables that match. The sizes of the layers stay, as far as they can.

@@ -3,37 +3,31 @@ package partition
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
+
+	"spate/internal/hlc"
 )
 
 const (
 	// compactionBytes bounds the input of one compaction, unless a single job exceeds it.
 	compactionBytes = 64 << 20
-	// A run up to smallRunBytes costs less to rewrite than to keep apart.
-	smallRunBytes = 4 << 10
+	// Runs up to smallRunBytes count as equally large, because a table's fixed cost dominates.
+	smallRunBytes = 512
 	// Neighbouring segments up to uniteBytes in all are rewritten as one.
 	uniteBytes = 16 << 20
-
-	// A file is sparse if this node uses less than 1/sparseRatio of it.
-	sparseRatio    = 4
-	minSparseBytes = 64 << 10
-	// reclaimDelay keeps reclamation out of a spike: after a move, the shared files look sparse to both nodes.
-	reclaimDelay    = 5 * time.Minute
-	reclaimInterval = 30 * time.Second
+	// Above maxRunCount runs, the smallest tier is merged whatever the sizes of its runs.
+	maxRunCount = 16
 )
+
+// tierRule selects consecutive runs of similar size: at least minRunCount, of which none has more than
+// maxPercent of their bytes. A merge thus multiplies the size of a row's run by at least 100/maxPercent.
+type tierRule struct{ minRunCount, maxPercent int }
 
 // Compaction is a plan to merge runs of many partitions.
 type Compaction struct {
 	jobs       []*job
 	inputBytes int64
-}
-
-// reclaimer finds the files that a few live tables keep from being deleted.
-type reclaimer struct {
-	nextPass    time.Time
-	sparseSince map[FileID]time.Time
 }
 
 // addJob reports whether c had room for added.
@@ -45,11 +39,11 @@ func (c *Compaction) addJob(added *job) bool {
 	return true
 }
 
-// PlanCompaction returns the most useful compaction of partitions, or nil if none is worth doing.
-// partitions must be all those of the node. The caller must hold its mutex.
-func (s *Store) PlanCompaction(partitions []*Partition) *Compaction {
+// PlanCompaction returns the most useful compaction of views, or nil if none is worth doing. views must be those of all
+// partitions of the node. Calls must not overlap.
+func (s *Store) PlanCompaction(views []*View, retention Retention) *Compaction {
 	if now := time.Now(); !now.Before(s.reclaimer.nextPass) {
-		if planned := s.reclaimer.plan(partitions, now); planned != nil {
+		if planned := s.planReclamation(views, retention, now); len(planned.jobs) > 0 {
 			return planned
 		}
 	}
@@ -58,16 +52,15 @@ func (s *Store) PlanCompaction(partitions []*Partition) *Compaction {
 		runCount int
 	}
 	var candidates []candidate
-	for _, p := range partitions {
-		for remaining := p.view.segments; len(remaining) > 0; {
+	for _, view := range views {
+		for remaining := view.segments; len(remaining) > 0; {
 			group := cutSegmentGroup(&remaining)
-			runCount := 0
 			for index := range group {
-				runCount = max(runCount, len(group[index].listRuns()))
-			}
-			if runCount > s.limits.runCount {
-				count := chooseRunCount(group[0].listRuns(), s.limits.runCount)
-				candidates = append(candidates, candidate{p.planJob(group, count), runCount})
+				runs := group[index].listRuns()
+				if first, end := s.limits.chooseRuns(runs, retention.Horizon); first < end {
+					candidates = append(candidates, candidate{s.planMerge(view, group, index, first, end, retention.Horizon), len(runs)})
+					break
+				}
 			}
 		}
 	}
@@ -82,7 +75,7 @@ func (s *Store) PlanCompaction(partitions []*Partition) *Compaction {
 	return planned
 }
 
-// Compact writes the files that c plans, in bounded memory.
+// Compact writes the files that c plans, in bounded memory. retention must be that of the plan.
 func (s *Store) Compact(ctx context.Context, c *Compaction, retention Retention) (*Rewrite, error) {
 	// Route order keeps the tails of neighbours, which tend to move together, close in the file.
 	slices.SortFunc(c.jobs, func(a, b *job) int { return slices.Compare(a.pieces[0].routes.Start, b.pieces[0].routes.Start) })
@@ -112,98 +105,78 @@ func cutSegmentGroup(segments *[]segment) []segment {
 	return all[:count]
 }
 
-// planJob returns the job that merges the newest runCount runs of a single segment, or all runs of several.
-func (p *Partition) planJob(group []segment, runCount int) *job {
-	planned := &job{oldestSnapshot: p.view.oldestSnapshot}
+// planMerge returns the job that unites group if it can, and otherwise merges the runs [first, end) of group[index].
+func (s *Store) planMerge(view *View, group []segment, index, first, end int, horizon hlc.Timestamp) *job {
+	if s.limits.canUnite(group, horizon) {
+		return view.planUnion(group)
+	}
+	return view.planRuns(&group[index], first, end)
+}
+
+// planRuns returns the job that merges the runs [first, end) of current.
+func (v *View) planRuns(current *segment, first, end int) *job {
+	planned, runs := &job{oldestSnapshot: v.oldestSnapshot}, current.listRuns()
+	planned.addPiece(current.routes, runs[first:end], runs[end:])
+	return planned
+}
+
+// planUnion returns the job that merges all runs of adjacent segments.
+func (v *View) planUnion(group []segment) *job {
+	planned := &job{oldestSnapshot: v.oldestSnapshot}
 	for index := range group {
-		runs := group[index].listRuns()
-		if len(group) > 1 {
-			runCount = len(runs)
-		}
-		planned.addPiece(group[index].routes, runs[:runCount], runCount == len(runs))
+		planned.addPiece(group[index].routes, group[index].listRuns(), nil)
 	}
 	return planned
 }
 
-// chooseRunCount returns how many of the newest runs to merge so that at most limit remain. It
-// includes an older run while that is not much larger than the newer ones together. The factor
-// spreads the sizes from the newest run to the total over limit tiers.
-func chooseRunCount(runs []layer, limit int) int {
-	if len(runs) <= limit {
-		return len(runs)
-	}
-	count := len(runs) - limit + 1
-	merged := sumBytes(runs[:count])
-	factor := max(1, math.Pow(float64(sumBytes(runs))/float64(max(runs[0].bytes, smallRunBytes)), 1/float64(limit))/1.5)
-	for ; count < len(runs) && float64(runs[count].bytes) <= max(factor*float64(merged), smallRunBytes); count++ {
-		merged += runs[count].bytes
-	}
-	return count
+func (l *limits) canUnite(group []segment, horizon hlc.Timestamp) bool {
+	return len(group) > 1 && !slices.ContainsFunc(group, func(current segment) bool { return !l.canMerge(current.listRuns(), horizon) })
 }
 
-// plan returns a compaction that releases files which have long been sparse and unites the segments
-// of partitions that were merged long ago, or nil.
-func (r *reclaimer) plan(partitions []*Partition, now time.Time) *Compaction {
-	r.nextPass = now.Add(reclaimInterval)
-	r.findSparseFiles(partitions, now)
-	planned := &Compaction{}
-	for _, p := range partitions {
-		for remaining := p.view.segments; len(remaining) > 0; {
-			group := cutSegmentGroup(&remaining)
-			runCount := r.countRunsToReclaim(group[0].listRuns(), now)
-			if len(group) > 1 && now.Sub(p.createdAt) < reclaimDelay || len(group) == 1 && runCount == 0 {
-				continue
-			}
-			if !planned.addJob(p.planJob(group, runCount)) {
-				r.nextPass = now.Add(reclaimInterval / 6)
-				return planned
-			}
+// canMerge reports whether the versions of each key of runs that lie above horizon fit in memory together. The runs
+// of a hot row stay apart while an old snapshot needs its versions, which a merge would only copy.
+func (l *limits) canMerge(runs []layer, horizon hlc.Timestamp) bool {
+	var total int64
+	for index := range runs {
+		if runs[index].newestCommit > horizon {
+			total += runs[index].maxEntryBytes
 		}
 	}
-	if len(planned.jobs) == 0 {
-		return nil
-	}
-	return planned
+	return total <= l.mergedEntryBytes
 }
 
-func (r *reclaimer) findSparseFiles(partitions []*Partition, now time.Time) {
-	// deficits holds the bytes that each file lacks to be dense enough.
-	deficits := map[FileID]int64{}
-	for _, p := range partitions {
-		for _, current := range p.view.segments {
-			for _, l := range current.layers {
-				wholeBytes := l.getWholeBytes()
-				for index := range l.tables {
-					t := &l.tables[index]
-					if t.reference.FileBytes < minSparseBytes {
-						continue
-					}
-					deficit, isKnown := deficits[t.tail.file]
-					if !isKnown {
-						deficit = int64(t.reference.FileBytes) / sparseRatio
-					}
-					deficits[t.tail.file] = deficit - scaleBytes(int64(t.reference.TableBytes), l.bytes, wholeBytes)
+// chooseRuns returns the range of runs, newest first, that should be merged. It is empty if there is none.
+func (l *limits) chooseRuns(runs []layer, horizon hlc.Timestamp) (first, end int) {
+	first, end = l.findTier(runs, l.tier, horizon)
+	if first < end || len(runs) <= maxRunCount {
+		return first, end
+	}
+	for start := range len(runs) - l.tier.minRunCount + 1 {
+		window := runs[start : start+l.tier.minRunCount]
+		if l.canMerge(window, horizon) && (first == end || sumBytes(window) < sumBytes(runs[first:end])) {
+			first, end = start, start+len(window)
+		}
+	}
+	return first, end
+}
+
+// findTier returns the longest range of runs that satisfies rule, among those that start at the newest possible run.
+func (l *limits) findTier(runs []layer, rule tierRule, horizon hlc.Timestamp) (first, end int) {
+	for first = 0; first+rule.minRunCount <= len(runs); first++ {
+		var total, largest int64
+		for last := first; last < min(len(runs), first+4*maxRunCount); last++ {
+			size := max(runs[last].bytes, smallRunBytes)
+			total, largest = total+size, max(largest, size)
+			if last-first+1 >= rule.minRunCount && 100*largest <= int64(rule.maxPercent)*total {
+				if !l.canMerge(runs[first:last+1], horizon) {
+					break
 				}
+				end = last + 1
 			}
 		}
-	}
-	sparseSince := map[FileID]time.Time{}
-	for file, deficit := range deficits {
-		if deficit > 0 {
-			sparseSince[file] = cmp.Or(r.sparseSince[file], now)
+		if end > 0 {
+			return first, end
 		}
 	}
-	r.sparseSince = sparseSince
-}
-
-// countRunsToReclaim returns the number of runs down to the oldest in a file that has long been sparse.
-func (r *reclaimer) countRunsToReclaim(runs []layer, now time.Time) int {
-	for depth, run := range slices.Backward(runs) {
-		for index := range run.tables {
-			if since, isSparse := r.sparseSince[run.tables[index].tail.file]; isSparse && now.Sub(since) >= reclaimDelay {
-				return depth + 1
-			}
-		}
-	}
-	return 0
+	return 0, 0
 }

@@ -3,6 +3,7 @@ package partition
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -62,32 +63,57 @@ func TestCompactionBatchesPartitionsAndBoundsRuns(t *testing.T) {
 		if h.compact(0, partitions...) {
 			compactionCount++
 		}
-		require.LessOrEqual(t, len(partitions[0].GetDescriptor().Files), defaultLimits.runCount)
+		require.LessOrEqual(t, len(partitions[0].GetDescriptor().Files), 9)
 	}
 	require.EqualValues(t, 60+compactionCount, h.countRequests(objstore.OpPut))
 	require.Less(t, h.countRequests(objstore.OpGetRange), int64(12*compactionCount), "without any cache")
 	require.Equal(t, 600, h.countRows(partitions[7], makeSpan(1, 7000, 8000)))
 }
 
-// simulateWriteAmplification returns the bytes written per byte flushed, for flushes of new keys.
-func simulateWriteAmplification(flushCount int, flushBytes int64) float64 {
-	var runs []layer
+// simulateWriteAmplification returns the bytes written per byte flushed, for flushes of new keys above runs.
+func simulateWriteAmplification(t *testing.T, flushCount int, flushBytes int64, runs ...layer) float64 {
 	var writtenBytes int64
 	for range flushCount {
-		runs = append([]layer{{bytes: flushBytes}}, runs...)
+		runs = slices.Insert(runs, 0, layer{bytes: flushBytes})
 		writtenBytes += flushBytes
-		if len(runs) > defaultLimits.runCount {
-			count := chooseRunCount(runs, defaultLimits.runCount)
-			runs = append([]layer{{bytes: sumBytes(runs[:count])}}, runs[count:]...)
-			writtenBytes += runs[0].bytes
+		for first, end := defaultLimits.chooseRuns(runs, 0); first < end; first, end = defaultLimits.chooseRuns(runs, 0) {
+			runs = slices.Replace(runs, first, end, layer{bytes: sumBytes(runs[first:end])})
+			writtenBytes += runs[first].bytes
 		}
+		require.LessOrEqual(t, len(runs), maxRunCount)
 	}
 	return float64(writtenBytes) / float64(flushBytes) / float64(flushCount)
 }
 
 func TestWriteAmplificationIsLow(t *testing.T) {
-	require.Less(t, simulateWriteAmplification(256, 1<<20), 6.0)
-	require.Less(t, simulateWriteAmplification(4096, 64<<10), 12.0)
+	require.Less(t, simulateWriteAmplification(t, 256, 1<<20), 5.5)
+	require.Less(t, simulateWriteAmplification(t, 4096, 64<<10), 8.0)
+	afterLoad := []layer{{bytes: 1 << 20}, {bytes: 3000}, {bytes: 100}, {bytes: 100}}
+	require.Less(t, simulateWriteAmplification(t, 80, 12<<10, afterLoad...), 4.5)
+}
+
+func TestHistoryOfAHotRowIsMergedOnlyOnceItCanBeFolded(t *testing.T) {
+	const flushCount, versionsPerFlush = 20, 100
+	h := newHarness(t, 1<<20)
+	p, key := h.openEmpty(0, 10), makeKey(1, 1)
+	for commit := hlc.Timestamp(1); commit <= flushCount*versionsPerFlush; commit++ {
+		p.Apply(key, makeVersion(Put, commit, makeRow(int64(commit), 4000)))
+		if commit%versionsPerFlush == 0 {
+			h.flush(0, p)
+			h.compact(0, p)
+		}
+	}
+	for _, reference := range p.GetDescriptor().Files {
+		require.LessOrEqual(t, int64(reference.TableBytes), h.store.limits.mergedEntryBytes)
+	}
+	require.Equal(t, makeRow(7, 4000), h.get(p, &Read{Snapshot: 7}, key))
+
+	peer := h.newPeer(1 << 20)
+	reliable := objstore.NewReliable(peer.objects)
+	peer.store.objects, p = reliable, peer.open(p.Export())
+	require.True(t, peer.compact(hlc.Max, p))
+	require.Less(t, p.SizeBytes(), int64(5000))
+	require.Less(t, reliable.GetCounters()[objstore.OpGetRange].Bytes, int64(100_000), "folded history is not read")
 }
 
 func TestLargeCompactionStreamsIntoSeveralFilesAndDropsIndexes(t *testing.T) {
@@ -128,7 +154,7 @@ func TestSparseFileIsReleasedAfterDelay(t *testing.T) {
 		h := newHarness(t, 0)
 		idle, busy := h.openEmpty(0, 10), h.openEmpty(10, 5000)
 		putRows(idle, 0, 10, 10)
-		putRows(busy, 10, 5000, 10)
+		putRandomRows(busy, 10, 5000, 10)
 		h.flush(10, idle, busy)
 		h.compactFully(Retention{}, busy)
 		require.False(t, h.compact(10, idle, busy))
@@ -140,6 +166,34 @@ func TestSparseFileIsReleasedAfterDelay(t *testing.T) {
 			time.Sleep(reclaimDelay)
 			require.False(t, h.compact(10, idle, busy))
 		}
+	})
+}
+
+func TestReclamationRewritesOnlyTheSparseTables(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, 0)
+		kept, moved := h.openEmpty(0, 100_000), h.openEmpty(100_000, 200_000)
+		putRandomRows(kept, 0, 10, 10)
+		putRandomRows(moved, 100_000, 105_000, 10)
+		h.flush(10, kept, moved)
+		// One run of two bulk tables, of which the second has nearly all its rows in the other partition.
+		for _, first := range []int{50_000, 99_990} {
+			bulk, err := h.store.WriteBulk(t.Context(), func(yield func(key, value []byte) bool) {
+				for number := range 5000 {
+					yield(makeKey(1, first+number), makeRandomRow(number, 60))
+				}
+			})
+			require.NoError(t, err)
+			kept.Ingest(bulk.Files, 20, 20)
+		}
+		writtenBytes := h.store.Counters.WrittenBytes.Load()
+		for range 5 {
+			h.compact(20, kept)
+			time.Sleep(reclaimDelay)
+		}
+		require.Equal(t, []FileID{{1, 2}, {1, 4}, {1, 5}}, kept.GetDescriptor().ListFiles())
+		require.Less(t, h.store.Counters.WrittenBytes.Load()-writtenBytes, int64(3000))
+		require.Equal(t, 5020, h.countRows(h.open(copyImage(t, kept.Export())), makeSpan(1, 0, 100_000)))
 	})
 }
 
@@ -197,7 +251,7 @@ func TestConcurrentReadsAndRewrites(t *testing.T) {
 	})
 	repeatStep(100, func(int) error {
 		p = Merge(p.Split([][]byte{makeRoute(rowCount / 2)}))
-		planned := h.store.PlanCompaction([]*Partition{p})
+		planned := h.planCompaction(0, p)
 		if planned == nil {
 			return nil
 		}

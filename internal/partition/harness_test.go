@@ -3,6 +3,7 @@ package partition
 import (
 	"context"
 	"encoding/binary"
+	"math/rand/v2"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,6 +70,22 @@ func (h *harness) openEmpty(start, end int) *Partition {
 func putRows(p *Partition, start, end int, commit hlc.Timestamp) {
 	for number := start; number < end; number++ {
 		p.Apply(makeKey(1, number), makeVersion(Put, commit, makeRow(int64(number), 60)))
+	}
+}
+
+// makeRandomRow is makeRow with padding that cannot be compressed.
+func makeRandomRow(number, paddingBytes int) []byte {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], uint64(number))
+	padding := make([]byte, paddingBytes)
+	_, _ = rand.NewChaCha8(seed).Read(padding) // never fails
+	return row.AppendBytes(row.AppendInteger(nil, 1, int64(number)), 3, padding)
+}
+
+// putRandomRows is putRows with makeRandomRow.
+func putRandomRows(p *Partition, start, end int, commit hlc.Timestamp) {
+	for number := start; number < end; number++ {
+		p.Apply(makeKey(1, number), makeVersion(Put, commit, makeRandomRow(number, 60)))
 	}
 }
 
@@ -141,9 +158,17 @@ func (h *harness) flush(horizon hlc.Timestamp, partitions ...*Partition) {
 	install(rewrite, partitions)
 }
 
+func (h *harness) planCompaction(horizon hlc.Timestamp, partitions ...*Partition) *Compaction {
+	var views []*View
+	for _, p := range partitions {
+		views = append(views, p.GetView())
+	}
+	return h.store.PlanCompaction(views, Retention{Horizon: horizon})
+}
+
 // compact runs the planned compaction and reports whether there was one.
 func (h *harness) compact(horizon hlc.Timestamp, partitions ...*Partition) bool {
-	planned := h.store.PlanCompaction(partitions)
+	planned := h.planCompaction(horizon, partitions...)
 	if planned != nil {
 		h.runCompaction(planned, Retention{Horizon: horizon}, partitions)
 	}
@@ -152,7 +177,7 @@ func (h *harness) compact(horizon hlc.Timestamp, partitions ...*Partition) bool 
 
 // compactFully merges all runs of p into one.
 func (h *harness) compactFully(retention Retention, p *Partition) {
-	planned := &Compaction{jobs: []*job{p.planJob(p.view.segments, len(p.view.segments[0].listRuns()))}}
+	planned := &Compaction{jobs: []*job{p.view.planUnion(p.view.segments)}}
 	h.runCompaction(planned, retention, []*Partition{p})
 }
 

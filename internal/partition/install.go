@@ -26,8 +26,11 @@ type Rewrite struct {
 // replacement says that within the routes of segment, its consecutive layers equal output.
 type replacement struct {
 	segment
-	// isBottom is set if the layers are the oldest, so that output omits tombstones.
-	isBottom bool
+	// sources is what the job reads: layers, or only some tables of its single run. keptBefore and keptAfter are the others.
+	sources               []layer
+	keptBefore, keptAfter []*FileReference
+	// older holds the layers below.
+	older []layer
 	// output has no tables if nothing remains.
 	output         layer
 	oldestSnapshot hlc.Timestamp
@@ -54,7 +57,7 @@ func (r *Rewrite) Finish() {
 		if !piece.isInstalled.Swap(false) {
 			continue
 		}
-		for _, l := range piece.layers {
+		for _, l := range piece.sources {
 			for index := range l.tables {
 				r.store.evictTable(l.tables[index].tail, piece.routes)
 			}

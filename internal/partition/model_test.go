@@ -66,7 +66,7 @@ func TestPartitionsMatchModel(t *testing.T) {
 			summaryBytes:    30,
 			flushFileBytes:  rapid.SampledFrom([]int{200, 1 << 20}).Draw(t, "flushFileBytes"),
 			fileBytes:       rapid.SampledFrom([]int{200, 1 << 20}).Draw(t, "fileBytes"),
-			runCount:        rapid.IntRange(1, 3).Draw(t, "runCount"),
+			tier:            tierRule{rapid.IntRange(2, 4).Draw(t, "minRunCount"), 90},
 			scanSteps:       rapid.SampledFrom([]int{3, 2000}).Draw(t, "scanSteps"),
 			emptyRangeSteps: 2,
 			pinnedBytes:     100,
@@ -214,17 +214,22 @@ func (m *machine) addCompaction(t *rapid.T, planned *Compaction) {
 }
 
 func (m *machine) prepareCompaction(t *rapid.T) {
-	if planned := m.store.PlanCompaction(m.partitions); planned != nil {
+	if planned := m.planCompaction(0, m.partitions...); planned != nil {
 		m.addCompaction(t, planned)
 	}
 }
 
-// preparePartialCompaction leaves older runs out, which the policy never does with such small runs.
+// preparePartialCompaction rewrites any consecutive runs, or any consecutive tables of one.
 func (m *machine) preparePartialCompaction(t *rapid.T) {
 	p := m.drawPartition(t)
 	index := rapid.IntRange(0, len(p.view.segments)-1).Draw(t, "segment")
 	if runCount := len(p.view.segments[index].listRuns()); runCount > 0 {
-		planned := p.planJob(p.view.segments[index:index+1], rapid.IntRange(1, runCount).Draw(t, "runCount"))
+		first, end := drawRange(t, 0, runCount)
+		planned := p.view.planRuns(&p.view.segments[index], first, end)
+		if rapid.Bool().Draw(t, "isOneRun") {
+			planned = p.view.planRuns(&p.view.segments[index], first, first+1)
+			planned.narrowToTables(drawRange(t, 0, len(planned.pieces[0].layers[0].tables)))
+		}
 		m.addCompaction(t, &Compaction{jobs: []*job{planned}})
 	}
 }

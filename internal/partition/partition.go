@@ -3,7 +3,6 @@ package partition
 import (
 	"bytes"
 	"fmt"
-	"time"
 
 	"spate/internal/hlc"
 	"spate/internal/keys"
@@ -17,11 +16,10 @@ type Partition struct {
 	expectedCounts memtableCounts
 	view           *View
 	emptyRanges    emptyRanges
-	createdAt      time.Time
 }
 
 func (s *Store) newPartition(segments []segment, oldestSnapshot hlc.Timestamp) *Partition {
-	return &Partition{store: s, view: newView(segments, oldestSnapshot), createdAt: time.Now()}
+	return &Partition{store: s, view: newView(segments, oldestSnapshot)}
 }
 
 // Span returns the routes of p.
@@ -47,6 +45,9 @@ func (p *Partition) getActiveBytes() int64 {
 	}
 	return p.active.bytes
 }
+
+// GetView returns the state of p without the versions since the last Freeze.
+func (p *Partition) GetView() *View { return p.view }
 
 // GetDescriptor returns the flushed state of p. The caller must not modify it.
 func (p *Partition) GetDescriptor() *Descriptor { return p.view.getDescriptor() }

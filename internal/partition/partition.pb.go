@@ -177,8 +177,10 @@ type FileReference struct {
 	// Only between WriteBulk and Ingest: the lowest route, quantiles by size and the highest route.
 	RouteSamples [][]byte `protobuf:"bytes,11,rep,name=route_samples,json=routeSamples,proto3" json:"route_samples,omitempty"`
 	// Only for a table of WriteBulk, which holds one index: its lowest and its highest key.
-	FirstKey      []byte `protobuf:"bytes,12,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
-	LastKey       []byte `protobuf:"bytes,13,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	FirstKey []byte `protobuf:"bytes,12,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	LastKey  []byte `protobuf:"bytes,13,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// The size of the largest key with its records, if it exceeds 16 KiB.
+	MaxEntryBytes uint32 `protobuf:"varint,14,opt,name=max_entry_bytes,json=maxEntryBytes,proto3" json:"max_entry_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,13 @@ func (x *FileReference) GetLastKey() []byte {
 		return x.LastKey
 	}
 	return nil
+}
+
+func (x *FileReference) GetMaxEntryBytes() uint32 {
+	if x != nil {
+		return x.MaxEntryBytes
+	}
+	return 0
 }
 
 // Image is the whole state of a partition.
@@ -569,7 +578,7 @@ const file_internal_partition_partition_proto_rawDesc = "" +
 	"\x0fSegmentBoundary\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\fR\x05route\x12\x1d\n" +
 	"\n" +
-	"file_index\x18\x02 \x01(\rR\tfileIndex\"\xb0\x03\n" +
+	"file_index\x18\x02 \x01(\rR\tfileIndex\"\xd8\x03\n" +
 	"\rFileReference\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -588,7 +597,8 @@ const file_internal_partition_partition_proto_rawDesc = "" +
 	" \x01(\x04R\rexcludedBytes\x12#\n" +
 	"\rroute_samples\x18\v \x03(\fR\frouteSamples\x12\x1b\n" +
 	"\tfirst_key\x18\f \x01(\fR\bfirstKey\x12\x19\n" +
-	"\blast_key\x18\r \x01(\fR\alastKey\"Z\n" +
+	"\blast_key\x18\r \x01(\fR\alastKey\x12&\n" +
+	"\x0fmax_entry_bytes\x18\x0e \x01(\rR\rmaxEntryBytes\"Z\n" +
 	"\x05Image\x123\n" +
 	"\x06layout\x18\x01 \x01(\v2\x1b.spate.partition.DescriptorR\x06layout\x12\x1c\n" +
 	"\tremainder\x18\x02 \x01(\fR\tremainder\"D\n" +

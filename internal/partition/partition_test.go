@@ -207,7 +207,7 @@ func TestDisjointIngestsFormOneRun(t *testing.T) {
 		ingest(hlc.Timestamp(index+1), first, first+9)
 	}
 	require.Len(t, splitRuns(p.GetDescriptor().Files), 1)
-	require.Nil(t, h.store.PlanCompaction([]*Partition{p}))
+	require.Nil(t, h.planCompaction(0, p))
 	require.Equal(t, 16, h.countRows(h.open(&Image{Layout: p.GetDescriptor()}), makeSpan(1, 0, 1000)))
 
 	ingest(20, 15, 25)

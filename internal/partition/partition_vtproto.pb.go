@@ -97,6 +97,7 @@ func (m *FileReference) CloneVT() *FileReference {
 	r.NewestCommit = m.NewestCommit
 	r.IngestProposal = m.IngestProposal
 	r.ExcludedBytes = m.ExcludedBytes
+	r.MaxEntryBytes = m.MaxEntryBytes
 	if rhs := m.LowerKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -376,6 +377,11 @@ func (m *FileReference) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxEntryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEntryBytes))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.LastKey) > 0 {
 		i -= len(m.LastKey)
@@ -772,6 +778,9 @@ func (m *FileReference) SizeVT() (n int) {
 	l = len(m.LastKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxEntryBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxEntryBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1486,6 +1495,25 @@ func (m *FileReference) UnmarshalVT(dAtA []byte) error {
 				m.LastKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryBytes", wireType)
+			}
+			m.MaxEntryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxEntryBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2625,6 +2653,25 @@ func (m *FileReference) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LastKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryBytes", wireType)
+			}
+			m.MaxEntryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxEntryBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

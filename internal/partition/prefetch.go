@@ -110,7 +110,7 @@ func (s *Store) listUncachedBlocks(ctx context.Context, read *Read, segments []s
 // RetainTails loads the tails of descriptors, which must be all those of the node, and exempts them from eviction
 // until the next call. A cold read then takes one round. If they need too much of the cache, only the smallest are exempt.
 func (s *Store) RetainTails(ctx context.Context, descriptors []*Descriptor) error {
-	retained, budgetBytes := make(map[blockAddress]bool, len(descriptors)*s.limits.runCount), s.cache.getCapacity()*retainedPercent/100
+	retained, budgetBytes := make(map[blockAddress]bool, len(descriptors)), s.cache.getCapacity()*retainedPercent/100
 	getBytes := func(reference *FileReference) int64 {
 		return int64(reference.TailLength) + blockOverheadBytes + tailOverheadBytes
 	}

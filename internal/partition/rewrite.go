@@ -29,11 +29,19 @@ type job struct {
 	output         []*FileReference
 }
 
-func (j *job) addPiece(routes keys.Span, inputs []layer, isBottom bool) *replacement {
-	piece := &replacement{segment: segment{routes, inputs}, isBottom: isBottom}
+func (j *job) addPiece(routes keys.Span, inputs, older []layer) *replacement {
+	piece := &replacement{segment: segment{routes, inputs}, sources: inputs, older: older}
 	j.pieces = append(j.pieces, piece)
 	j.inputBytes += sumBytes(inputs)
 	return piece
+}
+
+// narrowToTables makes a job of one run rewrite only its tables [first, end).
+func (j *job) narrowToTables(first, end int) {
+	piece := j.pieces[0]
+	references := listReferences(piece.layers[0].tables)
+	piece.keptBefore, piece.sources, piece.keptAfter = references[:first], []layer{newRun(references[first:end])}, references[end:]
+	j.inputBytes = min(j.inputBytes, piece.sources[0].getWholeBytes())
 }
 
 // Flush writes the memtables of views to one file, or to several if they are large.
@@ -79,7 +87,7 @@ func (v *View) planFlush() (jobs []*job, pieces []*replacement) {
 			if jobIndex == len(jobs) {
 				jobs = append(jobs, &job{})
 			}
-			pieces = append(pieces, jobs[jobIndex].addPiece(current.routes, current.layers[first:end], end == len(current.layers)))
+			pieces = append(pieces, jobs[jobIndex].addPiece(current.routes, current.layers[first:end], current.layers[end:]))
 			first, jobIndex = end, jobIndex+1
 		}
 	}
@@ -137,6 +145,11 @@ func (s *Store) runJobs(ctx context.Context, jobs []*job, retention Retention, f
 
 // assignOutput gives each piece the output run and its share of the size.
 func (j *job) assignOutput() {
+	if piece := j.pieces[0]; piece.isPartial() {
+		piece.output = linkRun(slices.Concat(piece.keptBefore, j.output, piece.keptAfter))
+		piece.output.bytes = min(piece.layers[0].bytes, piece.output.getWholeBytes())
+		return
+	}
 	if len(j.output) == 0 {
 		return
 	}
@@ -151,11 +164,13 @@ func (j *job) assignOutput() {
 	}
 }
 
+func (r *replacement) isPartial() bool { return len(r.keptBefore)+len(r.keptAfter) > 0 }
+
 func listInputs(jobs ...*job) []segment {
 	var inputs []segment
 	for _, current := range jobs {
 		for _, piece := range current.pieces {
-			inputs = append(inputs, piece.segment)
+			inputs = append(inputs, segment{piece.routes, piece.sources})
 		}
 	}
 	return inputs
@@ -186,9 +201,11 @@ func (r *rewriter) runBatch(jobs []*job, shouldPreload bool) error {
 
 func (r *rewriter) runJob(current *job) error {
 	var indexes []keys.IndexID
+	first := current.pieces[0]
+	r.hasKeyBounds, r.continuesRun = first.isPartial() && first.layers[0].isIngested(), len(first.keptBefore) > 0
 	r.folder.horizon = max(r.retention.Horizon, current.oldestSnapshot)
 	for _, piece := range current.pieces {
-		for _, l := range piece.layers {
+		for _, l := range piece.sources {
 			piece.oldestSnapshot = max(piece.oldestSnapshot, min(l.newestCommit, r.folder.horizon))
 			if l.memory != nil {
 				indexes = l.memory.appendIndexes(indexes)
@@ -225,7 +242,8 @@ func (r *rewriter) runJob(current *job) error {
 func (r *rewriter) rewriteSpan(piece *replacement, span keys.Span) error {
 	m := &r.merger
 	m.span, m.cursors = span, m.cursors[:0]
-	m.addLayers(piece.layers)
+	m.addLayers(piece.sources)
+	isBottom := !r.store.mayHoldKeys(piece.older, span)
 	for {
 		var lastKey []byte
 		for ok := m.seek(); ok; ok = m.advance() {
@@ -237,7 +255,7 @@ func (r *rewriter) rewriteSpan(piece *replacement, span keys.Span) error {
 			if !isComplete {
 				break
 			}
-			if records, newestCommit := r.folder.fold(r.versions, piece.isBottom); len(records) > 0 {
+			if records, newestCommit := r.folder.fold(r.versions, isBottom); len(records) > 0 {
 				if err := r.addEntry(key, records, newestCommit, wasCached); err != nil {
 					return err
 				}
@@ -253,16 +271,51 @@ func (r *rewriter) rewriteSpan(piece *replacement, span keys.Span) error {
 	}
 }
 
-// collectVersions gathers the versions of the merger's current key, last applied first.
+// mayHoldKeys reports whether layers may have keys of span, without I/O. If they have none, a tombstone above them hides nothing.
+func (s *Store) mayHoldKeys(layers []layer, span keys.Span) bool {
+	for index := range layers {
+		l := &layers[index]
+		if l.memory != nil {
+			return true
+		}
+		for position, last := l.findTable(span.Start), l.findTable(span.End); position <= last; position++ {
+			t := &l.tables[position]
+			if !t.reference.mayHoldKeys(span) {
+				continue
+			}
+			if found := s.cache.find(t.tail, nil); found == nil || found.tail.hasIndex(keys.GetIndex(span.Start)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// collectVersions gathers the versions of the merger's current key, last applied first, down to the first one that
+// replaces the row up to the horizon. A summary up to the horizon stands for its versions.
 func (r *rewriter) collectVersions() (wasCached, isComplete bool) {
 	r.versions = r.versions[:0]
+	h := &r.history
 	for index := range r.merger.cursors {
-		if c := &r.merger.cursors[index]; c.isCurrent {
-			c.openHistory(&r.history)
-			if r.versions = r.history.appendVersions(r.merger.read, r.versions); r.history.isMissing {
-				return false, false
+		c := &r.merger.cursors[index]
+		if !c.isCurrent {
+			continue
+		}
+		wasCached = wasCached || c.isCached()
+		for c.openHistory(h); h.next(r.merger.read); {
+			isFolded := h.Commit <= r.folder.horizon
+			if h.isSummary && (!isFolded || c.memory != nil) { // a memtable's summary has no column mask
+				continue
 			}
-			wasCached = wasCached || c.isCached()
+			r.versions = append(r.versions, h.Version)
+			if isFolded && h.Kind != Delta {
+				return wasCached, true
+			} else if h.isSummary {
+				h.skipSummarized()
+			}
+		}
+		if h.isMissing {
+			return false, false
 		}
 	}
 	return wasCached, true

@@ -44,7 +44,7 @@ func (s *Store) weighLayer(l *layer, routes keys.Span, pieceCount int) int64 {
 		tableBytes := int64(t.reference.TableBytes)
 		if !t.reference.mayOverlap(routes) {
 			continue
-		} else if l.isIngested() && routes.Contains(keys.GetRoute(t.reference.FirstKey)) && routes.Contains(keys.GetRoute(t.reference.LastKey)) {
+		} else if t.reference.isWithin(routes) {
 			weight += tableBytes
 			continue
 		}
@@ -60,6 +60,24 @@ func (s *Store) weighLayer(l *layer, routes keys.Span, pieceCount int) int64 {
 		}
 	}
 	return weight
+}
+
+// estimateShares returns a function for the fraction of a table of the run l that lies within routes.
+func (l *layer) estimateShares(routes keys.Span) func(t *table) float64 {
+	usedBytes, crossingBytes := l.bytes, int64(1)
+	for index := range l.tables {
+		if reference := l.tables[index].reference; reference.isWithin(routes) {
+			usedBytes -= int64(reference.TableBytes)
+		} else {
+			crossingBytes += int64(reference.TableBytes)
+		}
+	}
+	return func(t *table) float64 {
+		if t.reference.isWithin(routes) {
+			return 1
+		}
+		return float64(max(usedBytes, 0)) / float64(crossingBytes)
+	}
 }
 
 // routeSample stands for the data just below and at a route.

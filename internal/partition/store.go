@@ -2,7 +2,7 @@
 // tree of memtables and immutable sorted files in object storage. docs/formats-partition.md
 // describes the stored formats.
 //
-// The caller holds one mutex per Store around every Partition method, Merge and PlanCompaction.
+// The caller holds one mutex per Store around every Partition method and Merge.
 // These never perform I/O: a read that lacks a block fails, and succeeds after Store.Fetch. All
 // other Store methods run outside that mutex, concurrently.
 package partition
@@ -50,7 +50,7 @@ type Store struct {
 	lastSequence uint64
 	unfinished   map[uint64]struct{}
 
-	// The caller's mutex guards these.
+	// The caller's mutex guards workspace. Only PlanCompaction uses reclaimer.
 	workspace workspace
 	reclaimer reclaimer
 }
@@ -63,7 +63,8 @@ type limits struct {
 	summaryBytes     int // least distance between two summary records
 	flushFileBytes   int
 	fileBytes        int // of compaction and bulk ingest
-	runCount         int // per segment, before compaction starts
+	tier             tierRule
+	mergedEntryBytes int64 // of the versions of one key that a compaction keeps
 	scanSteps        int
 	emptyRangeSteps  int   // least work for which an empty range is remembered
 	pinnedBytes      int   // per Read, before blocks that it no longer uses are released
@@ -78,7 +79,8 @@ var defaultLimits = limits{
 	summaryBytes:     512,
 	flushFileBytes:   64 << 20,
 	fileBytes:        32 << 20,
-	runCount:         5,
+	tier:             tierRule{minRunCount: 4, maxPercent: 40},
+	mergedEntryBytes: 16 << 20,
 	scanSteps:        2000,
 	emptyRangeSteps:  8,
 	pinnedBytes:      4 << 20,
@@ -91,6 +93,7 @@ func (l limits) fitCache(cacheBytes int64) limits {
 	if cacheBytes > 0 {
 		share := max(cacheBytes/16, 2<<20)
 		l.fileBytes, l.flushFileBytes = min(l.fileBytes, int(share)), min(l.flushFileBytes, int(2*share))
+		l.mergedEntryBytes = min(l.mergedEntryBytes, share)
 		l.preloadBytes, l.fetchWindowBytes = min(l.preloadBytes, share), min(l.fetchWindowBytes, 6*share)
 	}
 	return l

@@ -33,6 +33,8 @@ type layer struct {
 	memory       *memtable
 	tables       []table
 	newestCommit hlc.Timestamp
+	// maxEntryBytes is the highest FileReference.MaxEntryBytes.
+	maxEntryBytes int64
 	// bytes estimates the part within the segment.
 	bytes int64
 }
@@ -57,6 +59,7 @@ func newRun(references []*FileReference) layer {
 	for index, reference := range references {
 		run.tables[index].tail, run.tables[index].reference = reference.getTailAddress(), reference
 		run.newestCommit = max(run.newestCommit, reference.NewestCommit)
+		run.maxEntryBytes = max(run.maxEntryBytes, int64(reference.MaxEntryBytes))
 	}
 	run.bytes = max(run.getWholeBytes()-int64(references[0].ExcludedBytes), 0)
 	return run

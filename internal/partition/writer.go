@@ -25,7 +25,8 @@ const (
 	bulkTableKeys = 64 << 10
 	bulkFileKeys  = 64 << 10
 	// maxEntryBytes keeps the offsets of a file within 32 bits.
-	maxEntryBytes = math.MaxInt32
+	maxEntryBytes         = math.MaxInt32
+	minRecordedEntryBytes = 16 << 10
 )
 
 // writer packs runs into sorted files, uploads them and adds their blocks to the cache. One file is
@@ -38,11 +39,13 @@ type writer struct {
 	// expectedBytes estimates what is still to be written, to size the buffers.
 	expectedBytes int64
 	isBulk        bool
-	files         []FileID
-	writtenBytes  int64
-	yieldedBytes  int64
-	pacing        pacing
-	resumedAt     time.Time
+	// hasKeyBounds gives each table one index, a FirstKey and a LastKey. continuesRun gives the first one a LowerKey.
+	hasKeyBounds, continuesRun bool
+	files                      []FileID
+	writtenBytes               int64
+	yieldedBytes               int64
+	pacing                     pacing
+	resumedAt                  time.Time
 
 	// The current file. Its tails follow all data blocks, so that one GET can read many.
 	file         FileID
@@ -93,11 +96,14 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 		w.finishFile()
 	}
 	w.fileKeyCount++
-	if w.isBulk && w.reference != nil && (len(w.hashes) >= bulkTableKeys || keys.GetIndex(key) != keys.GetIndex(w.lastKey)) {
+	if w.hasKeyBounds && w.reference != nil && (len(w.hashes) >= bulkTableKeys || keys.GetIndex(key) != keys.GetIndex(w.lastKey)) {
 		w.finishTable()
 	}
 	if w.reference == nil {
 		w.startTable(key)
+	}
+	if entryBytes > minRecordedEntryBytes {
+		w.reference.MaxEntryBytes = max(w.reference.MaxEntryBytes, uint32(entryBytes))
 	}
 	if len(records) > w.store.limits.historyBytes {
 		records = w.moveHistory(records, wasCached)
@@ -188,9 +194,9 @@ func (w *writer) startTable(firstKey []byte) {
 		w.data = append(append(make([]byte, 0, capacity+capacity/8), fileMagic...), formatVersion)
 	}
 	w.reference, w.tableStart = &FileReference{Node: w.file.Node, Sequence: w.file.Sequence}, len(w.data)
-	if w.isBulk {
+	if w.hasKeyBounds {
 		w.reference.FirstKey = bytes.Clone(firstKey)
-	} else if len(w.run) > 0 {
+	} else if len(w.run) > 0 || w.continuesRun {
 		w.reference.LowerKey = bytes.Clone(firstKey)
 	}
 	w.run = append(w.run, w.reference)
@@ -209,8 +215,10 @@ func (w *writer) finishTable() {
 	w.tails = append(w.tails, pendingTail{w.reference, payload})
 	w.tailBytes += len(payload) + trailerBytes
 	w.reference.TableBytes = uint32(len(w.data) - w.tableStart + len(payload) + trailerBytes)
-	if w.isBulk {
+	if w.hasKeyBounds {
 		w.reference.LastKey = bytes.Clone(w.lastKey)
+	}
+	if w.isBulk {
 		routes := keys.Span{Start: w.tail.lowestRoute, End: keys.Next(w.tail.highestRoute)}
 		quantiles := findQuantiles(w.tail.appendSamples(nil, routes), min(bulkSampleCount, w.tail.getBlockCount()))
 		w.reference.RouteSamples = append(append([][]byte{bytes.Clone(routes.Start)}, quantiles...), bytes.Clone(w.tail.highestRoute))

@@ -93,14 +93,14 @@ func (e *Engine) install(rewrite *partition.Rewrite) {
 // Compact runs one compaction, and reports whether it changed any partition. The next checkpoint publishes it.
 func (e *Engine) Compact(ctx context.Context) (bool, error) {
 	e.mu.Lock()
-	partitions := make([]*partition.Partition, len(e.state.Partitions))
+	views := make([]*partition.View, len(e.state.Partitions))
 	retention, hasRemovedTables := e.getRetention(), false
 	for index, owned := range e.state.Partitions {
-		partitions[index] = owned.Partition
 		hasRemovedTables = owned.RemoveDroppedTables(retention) || hasRemovedTables
+		views[index] = owned.GetView()
 	}
-	compaction := e.Files.PlanCompaction(partitions)
 	e.mu.Unlock()
+	compaction := e.Files.PlanCompaction(views, retention)
 	if compaction == nil {
 		return hasRemovedTables, nil
 	}
