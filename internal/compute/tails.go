@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spate/internal/ctxtime"
+	"spate/internal/wakeup"
 )
 
 const (
@@ -11,7 +12,7 @@ const (
 	minTailRetentionGap   = 500 * time.Millisecond
 )
 
-// runTailRetention keeps the index and filter of every table of the node in the cache.
+// runTailRetention keeps the index of every table of the node in the cache, and loads narrow rows while it has room.
 func (n *Node) runTailRetention() {
 	for ctxtime.Sleep(n.ctx, minTailRetentionGap) {
 		select {
@@ -20,7 +21,11 @@ func (n *Node) runTailRetention() {
 		case <-n.ctx.Done():
 		}
 		// A file can be compacted and collected meanwhile. A read that needs a damaged one reports it.
-		if err := n.Engine.Files.RetainTails(n.ctx, n.Engine.ListDescriptors()); err != nil {
+		hasMore, err := n.Engine.Files.WarmCache(n.ctx, n.Engine.ListDescriptors())
+		if hasMore {
+			wakeup.Send(n.tailsNeeded)
+		}
+		if err != nil {
 			n.logger.Debug("tails were not loaded", "error", err)
 		}
 	}

@@ -198,3 +198,26 @@ func BenchmarkScan(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/rowCount, "ns/row")
 }
+
+// BenchmarkGetFromPage reads rows whose pages are cached, and whose blocks are not.
+func BenchmarkGetFromPage(b *testing.B) {
+	for _, paddingBytes := range []int{0, 60} {
+		b.Run(fmt.Sprintf("padding=%d", paddingBytes), func(b *testing.B) {
+			const rowCount = 1 << 20
+			h := newHarness(b, 0)
+			p := h.openEmpty(0, rowCount)
+			for number := range rowCount {
+				p.Apply(makeKey(1, number), makeVersion(Put, 10, makeRow(0, paddingBytes)))
+			}
+			h.store.SetCacheCapacity(h.store.limits.preloadBytes / 2)
+			h.flush(10, p)
+			randomKeys := makeRandomKeys(1<<16, 0, rowCount)
+			for index := 0; b.Loop(); index++ {
+				_, ok := p.Get(&Read{Snapshot: 10}, randomKeys[index%len(randomKeys)])
+				if !ok {
+					b.Fatal("a page is not cached")
+				}
+			}
+		})
+	}
+}

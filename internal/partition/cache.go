@@ -10,43 +10,71 @@ const (
 	maxUses = 3
 	// blockOverheadBytes approximates the block structure and its entries in the cache, tailOverheadBytes a tableTail.
 	blockOverheadBytes = 200
-	tailOverheadBytes  = 200
+	tailOverheadBytes  = 400
+	// Tails and filters are evicted only above metadataPercent of the cache, and unpacked blocks only above
+	// unpackedPercent of the rest. Each class may use what the others leave free.
+	metadataPercent = 66
+	unpackedPercent = 25
 )
 
 // block is a verified block in memory. Its payload is immutable and never reused. A full cache has about 100,000, which
 // decide how long the collector marks, so it is small and has few pointers. See journal/cpu-warm-state.md.
 type block struct {
 	payload []byte
-	tail    *tableTail // only for typeTail
-	// shortcut is the first that points to the block. The cache's mutex guards it.
+	tail    *tableTail // only for a tail
+	// shortcut is the first that points to the block, and entry its index in cache.entries, or 0. The cache's mutex guards both.
 	shortcut *atomic.Pointer[block]
-	address  blockAddress
+	// address is zero for a block that was unpacked from a page, which only its shortcut leads to.
+	address blockAddress
+	entry   int32
 	// uses counts recent reads up to maxUses; each pass of the eviction hand takes one away.
 	uses atomic.Int32
+	kind blockType
 }
 
+// blockClass selects one of the cache's lists. It is also the index of that list's sentinel.
+type blockClass = int32
+
+const (
+	classStored blockClass = iota
+	classUnpacked
+	classMetadata
+	classCount
+)
+
 func newBlock(address blockAddress, kind blockType, payload []byte) *block {
-	if kind != typeTail {
-		return &block{address: address, payload: payload}
+	if kind != typeTail && kind != typeVersion1Tail {
+		return &block{address: address, kind: kind, payload: payload}
 	}
 	adjacent := &struct {
 		block
 		decoded tableTail
-	}{block: block{address: address, payload: payload}}
+	}{block: block{address: address, kind: kind, payload: payload}}
 	adjacent.tail = &adjacent.decoded
-	adjacent.tail.decode(payload)
-	adjacent.uses.Store(1)
+	adjacent.tail.decode(kind, payload)
 	return &adjacent.block
 }
 
 func (b *block) getMemoryBytes() int64 {
-	if b.isTail() {
-		return int64(cap(b.payload) + 8*len(b.tail.blocks) + blockOverheadBytes + tailOverheadBytes)
+	size := cap(b.payload) + blockOverheadBytes
+	if b.tail != nil {
+		size += 8*len(b.tail.blocks) + tailOverheadBytes
 	}
-	return int64(cap(b.payload) + blockOverheadBytes)
+	if b.kind == typeVersion1Tail {
+		size += cap(b.tail.keyEnds) + cap(b.tail.pageExtents) + cap(b.tail.commits)
+	}
+	return int64(size)
 }
 
-func (b *block) isTail() bool { return b.tail != nil }
+func (b *block) getClass() blockClass {
+	switch {
+	case b.tail != nil || b.kind == typeFilter:
+		return classMetadata
+	case b.address.length == 0:
+		return classUnpacked
+	}
+	return classStored
+}
 
 func (b *block) recordUse() {
 	if uses := b.uses.Load(); uses < maxUses {
@@ -54,22 +82,23 @@ func (b *block) recordUse() {
 	}
 }
 
-// cache holds blocks within a byte budget and evicts by CLOCK. A reader keeps a shortcut to each
+// cache holds blocks within a byte budget and evicts by CLOCK within each blockClass. A reader keeps a shortcut to each
 // block that it has looked up, which eviction clears, so a hit costs one atomic load.
 type cache struct {
-	mutex     sync.Mutex
-	capacity  int64
-	usedBytes int64
-	loads     map[blockAddress]*load
-	// indexes locates each cached block in entries.
+	mutex      sync.Mutex
+	capacity   int64
+	classBytes [classCount]int64
+	loads      map[blockAddress]*load
+	// indexes locates each cached block that has an address in entries.
 	indexes map[blockAddress]int32
-	// entries[0] is the sentinel of a circular list, whose next is the next candidate for eviction.
+	// entries[class] is the sentinel of a circular list, whose next is the next candidate for eviction.
 	entries     []cacheEntry
 	freeIndexes []int32
 	// moreShortcuts holds the shortcuts of a block other than block.shortcut.
 	moreShortcuts map[blockAddress][]*atomic.Pointer[block]
-	// retained holds the tails that are evicted only when nothing else is left.
-	retained map[blockAddress]bool
+	// liveFiles holds the files of the node's partitions, and generation counts its replacements.
+	liveFiles  map[FileID]bool
+	generation int32
 	// regionsPaidAt is when the budget of regions will be full again.
 	regionsPaidAt time.Time
 }
@@ -77,26 +106,42 @@ type cache struct {
 type cacheEntry struct {
 	block          *block
 	previous, next int32
+	// generation is that of the cache when the block was added.
+	generation int32
 }
 
 func newCache(capacity int64) *cache {
-	return &cache{
-		capacity: capacity, loads: map[blockAddress]*load{}, indexes: map[blockAddress]int32{}, entries: make([]cacheEntry, 1),
+	c := &cache{
+		capacity: capacity, loads: map[blockAddress]*load{}, indexes: map[blockAddress]int32{},
 		moreShortcuts: map[blockAddress][]*atomic.Pointer[block]{},
 	}
+	for class := range classCount {
+		c.entries = append(c.entries, cacheEntry{previous: class, next: class})
+	}
+	return c
 }
 
 // getLocked returns the cached block at address, or nil.
 func (c *cache) getLocked(address blockAddress) *block { return c.entries[c.indexes[address]].block }
 
+func (c *cache) getUsedBytesLocked() int64 {
+	return c.classBytes[classStored] + c.classBytes[classUnpacked] + c.classBytes[classMetadata]
+}
+
 func (c *cache) getUsedBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.usedBytes
+	return c.getUsedBytesLocked()
 }
 
-// hasRoom reports whether blocks that nobody has asked for can be added without evicting others soon.
-func (c *cache) hasRoom() bool { return c.getUsedBytes() < c.getCapacity()/4*3 }
+// getRoomBytes returns the size of the blocks that nobody has asked for and that can be added without evicting stored ones.
+func (c *cache) getRoomBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return (c.capacity-c.classBytes[classMetadata])*(100-unpackedPercent)/100 - c.classBytes[classStored] - c.capacity/16
+}
+
+func (c *cache) hasRoom() bool { return c.getRoomBytes() > 0 }
 
 func (c *cache) getCapacity() int64 {
 	c.mutex.Lock()
@@ -111,22 +156,25 @@ func (c *cache) setCapacity(capacity int64) {
 	c.evictDownTo(capacity)
 }
 
-func (c *cache) setRetained(tails map[blockAddress]bool) {
+func (c *cache) setLiveFiles(files map[FileID]bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.retained = tails
+	c.liveFiles = files
+	c.generation++
 }
 
-// find returns the cached block at address, or nil. It sets shortcut, if not nil, until eviction.
+// find returns the cached block at address, or nil. Unless that is a page, it sets shortcut, if not nil, until eviction.
 func (c *cache) find(address blockAddress, shortcut *atomic.Pointer[block]) *block {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	b := c.getLocked(address)
-	switch {
-	case b == nil || shortcut == nil || shortcut.Swap(b) == b:
-	case b.shortcut == nil:
+	if b == nil || shortcut == nil || b.kind == typePage || shortcut.Load() == b {
+		return b
+	}
+	shortcut.Store(b)
+	if b.shortcut == nil {
 		b.shortcut = shortcut
-	default:
+	} else {
 		c.moreShortcuts[address] = append(c.moreShortcuts[address], shortcut)
 	}
 	return b
@@ -135,68 +183,127 @@ func (c *cache) find(address blockAddress, shortcut *atomic.Pointer[block]) *blo
 func (c *cache) insert(b *block) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	size := b.getMemoryBytes()
-	if size > c.capacity || c.getLocked(b.address) != nil {
-		return
+	if b.getMemoryBytes() <= c.capacity && c.getLocked(b.address) == nil {
+		c.addLocked(b)
+		c.indexes[b.address] = b.entry
 	}
+}
+
+// insertUnpacked keeps data at shortcut until eviction.
+func (c *cache) insertUnpacked(data dataBlock, shortcut *atomic.Pointer[block]) {
+	b := &block{payload: data, kind: typeData, shortcut: shortcut}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if b.getMemoryBytes() <= c.capacity && shortcut.Load() == nil {
+		c.addLocked(b)
+		shortcut.Store(b)
+	}
+}
+
+func (c *cache) addLocked(b *block) {
+	size := b.getMemoryBytes()
 	c.evictDownTo(c.capacity - size)
-	index := int32(len(c.entries))
+	b.entry = int32(len(c.entries))
 	if last := len(c.freeIndexes) - 1; last >= 0 {
-		index, c.freeIndexes = c.freeIndexes[last], c.freeIndexes[:last]
+		b.entry, c.freeIndexes = c.freeIndexes[last], c.freeIndexes[:last]
 	} else {
 		c.entries = append(c.entries, cacheEntry{})
 	}
-	c.indexes[b.address], c.entries[index].block = index, b
-	c.usedBytes += size
-	c.link(index)
+	c.entries[b.entry] = cacheEntry{block: b, generation: c.generation}
+	c.classBytes[b.getClass()] += size
+	c.link(b)
 }
+
+// getCandidate returns the block at the eviction hand of class, or nil. It requires c.mutex, as do the methods below.
+func (c *cache) getCandidate(class blockClass) *block { return c.entries[c.entries[class].next].block }
 
 func (c *cache) evictDownTo(byteCount int64) {
 	// Concurrent readers raise uses, so the number of second chances is bounded.
-	for chances := (maxUses + 1) * len(c.indexes); c.usedBytes > byteCount; chances-- {
-		index := c.entries[0].next
-		candidate := c.entries[index].block
-		if uses := candidate.uses.Load(); chances > 0 && (uses > 0 || candidate.isTail() && c.retained[candidate.address]) {
-			candidate.uses.Store(max(uses-1, 0))
-			c.unlink(index)
-			c.link(index)
-		} else {
-			c.removeLocked(index)
+	for chances := (maxUses + 1) * len(c.entries); c.getUsedBytesLocked() > byteCount; chances-- {
+		class := c.chooseVictimClass()
+		candidate := c.getCandidate(class)
+		if uses := candidate.uses.Load(); chances > 0 && uses > 0 {
+			candidate.uses.Store(uses - 1)
+			c.unlink(candidate)
+			c.link(candidate)
+			continue
+		}
+		c.removeLocked(candidate)
+		if class != classMetadata {
+			c.sweepMetadata()
 		}
 	}
 }
 
-func (c *cache) remove(address blockAddress) {
+func (c *cache) chooseVictimClass() blockClass {
+	stored, unpacked, metadata := c.classBytes[classStored], c.classBytes[classUnpacked], c.classBytes[classMetadata]
+	switch {
+	case metadata > c.capacity*metadataPercent/100 || stored+unpacked == 0:
+		return classMetadata
+	case unpacked > (c.capacity-metadata)*unpackedPercent/100 || stored == 0:
+		return classUnpacked
+	}
+	return classStored
+}
+
+// sweepMetadata examines one tail or filter, and removes it if no partition of the node uses its file any more.
+func (c *cache) sweepMetadata() {
+	// A new table may wait this many generations for its partition to arrive, or for its rewrite to be installed.
+	const graceGenerations = 8
+	b := c.getCandidate(classMetadata)
+	if b == nil {
+		return
+	}
+	if entry := &c.entries[b.entry]; c.generation-entry.generation > graceGenerations && !c.liveFiles[b.address.file] {
+		if b.uses.Load() == 0 {
+			c.removeLocked(b)
+			return
+		}
+		b.uses.Store(0) // A WriteSet may still use it.
+		entry.generation = c.generation
+	}
+	c.unlink(b)
+	c.link(b)
+}
+
+// remove evicts b, which may be nil.
+func (c *cache) remove(b *block) {
+	if b == nil {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if index, found := c.indexes[address]; found {
-		c.removeLocked(index)
+	if b.entry != 0 {
+		c.removeLocked(b)
 	}
 }
 
-func (c *cache) removeLocked(index int32) {
-	b := c.entries[index].block
+func (c *cache) removeLocked(b *block) {
 	if b.shortcut != nil {
 		b.shortcut.Store(nil)
 		b.shortcut = nil
 	}
-	for _, shortcut := range c.moreShortcuts[b.address] {
-		shortcut.Store(nil)
+	if b.getClass() != classUnpacked {
+		for _, shortcut := range c.moreShortcuts[b.address] {
+			shortcut.Store(nil)
+		}
+		delete(c.moreShortcuts, b.address)
+		delete(c.indexes, b.address)
 	}
-	delete(c.moreShortcuts, b.address)
-	delete(c.indexes, b.address)
-	c.unlink(index)
-	c.entries[index].block, c.freeIndexes = nil, append(c.freeIndexes, index)
-	c.usedBytes -= b.getMemoryBytes()
+	c.unlink(b)
+	c.entries[b.entry].block, c.freeIndexes = nil, append(c.freeIndexes, b.entry)
+	c.classBytes[b.getClass()] -= b.getMemoryBytes()
+	b.entry = 0
 }
 
-func (c *cache) link(index int32) {
-	last := c.entries[0].previous
-	c.entries[index].previous, c.entries[index].next = last, 0
-	c.entries[last].next, c.entries[0].previous = index, index
+func (c *cache) link(b *block) {
+	sentinel := b.getClass()
+	last := c.entries[sentinel].previous
+	c.entries[b.entry].previous, c.entries[b.entry].next = last, sentinel
+	c.entries[last].next, c.entries[sentinel].previous = b.entry, b.entry
 }
 
-func (c *cache) unlink(index int32) {
-	entry := c.entries[index]
+func (c *cache) unlink(b *block) {
+	entry := c.entries[b.entry]
 	c.entries[entry.previous].next, c.entries[entry.next].previous = entry.next, entry.previous
 }

@@ -53,7 +53,7 @@ func (q *changeQuery) searchLayer(l *layer, span keys.Span) bool {
 	switch {
 	case span.End == nil:
 		result := q.history.openKey(q.read, l, span.Start, hashKey(span.Start), q.after+1)
-		q.isMissing = q.isMissing || result == tailMissing || result == blockMissing
+		q.isMissing = q.isMissing || result == presenceUnknown || result == blockMissing
 		return result == keyFound && q.searchHistory(span.Start)
 	case span.IsEmpty():
 		return false

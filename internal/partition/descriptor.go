@@ -24,6 +24,8 @@ func (r *FileReference) getTailAddress() blockAddress {
 	return blockAddress{FileID{r.Node, r.Sequence}, r.TailOffset, r.TailLength}
 }
 
+func (r *FileReference) getStoredBytes() int64 { return int64(cmp.Or(r.StoredBytes, r.TableBytes)) }
+
 // getDescriptor describes the runs of v and omits its memtables.
 func (v *View) getDescriptor() *Descriptor {
 	if cached := v.descriptor.Load(); cached != nil {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"spate/internal/admission"
 	"spate/internal/layout"
 )
 
@@ -41,13 +42,22 @@ type pin struct {
 	isUsed  bool
 }
 
+// usePin returns the pinned block at address, or nil, and keeps it pinned for the next attempt.
+func (r *Read) usePin(address blockAddress) *block {
+	pinned := r.pins[address]
+	if pinned == nil {
+		return nil
+	}
+	pinned.attempt, pinned.isUsed = r.attempt, true
+	return pinned.block
+}
+
 // findBlock returns the block at address, or nil after noting that it must be fetched.
 func (r *Read) findBlock(address blockAddress, shortcut *atomic.Pointer[block]) *block {
-	if pinned := r.pins[address]; pinned != nil {
-		pinned.attempt, pinned.isUsed = r.attempt, true
-		return pinned.block
+	found := r.usePin(address)
+	if found != nil {
+		return found
 	}
-	var found *block
 	if shortcut != nil {
 		found = shortcut.Load()
 	}
@@ -73,21 +83,51 @@ func (r *Read) findTail(t *table) *tableTail {
 	return found.tail
 }
 
-// findData returns a data block of t, or nil if it must be fetched.
+// findData returns a data block of t, or nil if its page must be fetched.
 func (r *Read) findData(t *table, tail *tableTail, blockIndex int) dataBlock {
-	if tail.isInline() {
-		return tail.inline
+	if len(tail.inlineBlock) > 0 {
+		return tail.inlineBlock
 	}
-	found := tail.blocks[blockIndex].Load()
-	if found != nil && r.pins == nil {
+	var shortcut *atomic.Pointer[block]
+	var found *block
+	if tail.blocks != nil {
+		shortcut = &tail.blocks[blockIndex]
+		found = shortcut.Load()
+	}
+	if found != nil && !r.isBackground {
 		found.recordUse()
-	} else if found = r.findBlock(tail.getAddress(t.tail.file, blockIndex), &tail.blocks[blockIndex]); found == nil {
-		if !r.isBackground {
-			r.requestRegion(t.tail.file, tail, blockIndex)
-		}
-		return nil
 	}
-	return found.payload
+	if found != nil && (r.pins == nil || len(tail.inlinePage) > 0) {
+		return found.payload
+	}
+	pageIndex, position := tail.findPage(blockIndex)
+	packed := page(tail.inlinePage)
+	if found != nil {
+		r.usePin(tail.getPageAddress(t.tail.file, pageIndex))
+		return found.payload
+	} else if len(packed) == 0 {
+		found = r.findPage(t, tail, pageIndex, shortcut)
+		if found == nil {
+			return nil
+		} else if found.kind == typeData {
+			return found.payload
+		}
+		packed = found.payload
+	}
+	data := unpackBlock(packed.getPacked(position))
+	if !r.isBackground {
+		r.cache.insertUnpacked(data, shortcut)
+	}
+	return data
+}
+
+// findPage returns a page of t, or nil if it must be fetched.
+func (r *Read) findPage(t *table, tail *tableTail, pageIndex int, shortcut *atomic.Pointer[block]) *block {
+	found := r.findBlock(tail.getPageAddress(t.tail.file, pageIndex), shortcut)
+	if found == nil && !r.isBackground {
+		r.requestRegion(t.tail.file, tail, pageIndex)
+	}
+	return found
 }
 
 // Fetch loads the blocks that read has missed, in parallel, and pins them in read, so that a retry
@@ -107,6 +147,9 @@ func (s *Store) Fetch(ctx context.Context, read *Read) (storageReads int, err er
 	var byteCount int64
 	for _, addresses := range ranges {
 		byteCount += getRangeBytes(addresses)
+		for _, address := range addresses {
+			admission.ChargeBytes(ctx, int(address.length))
+		}
 	}
 	s.fetchingBytes.Add(byteCount)
 	defer s.fetchingBytes.Add(-byteCount)
@@ -146,11 +189,13 @@ func (r *Read) releasePins() {
 	}
 }
 
+func compareAddresses(a, b blockAddress) int {
+	return cmp.Or(cmp.Compare(a.file.Node, b.file.Node), cmp.Compare(a.file.Sequence, b.file.Sequence), cmp.Compare(a.offset, b.offset))
+}
+
 // coalesceRanges sorts addresses, removes duplicates and groups those that one GET should read.
 func coalesceRanges(addresses []blockAddress) [][]blockAddress {
-	slices.SortFunc(addresses, func(a, b blockAddress) int {
-		return cmp.Or(cmp.Compare(a.file.Node, b.file.Node), cmp.Compare(a.file.Sequence, b.file.Sequence), cmp.Compare(a.offset, b.offset))
-	})
+	slices.SortFunc(addresses, compareAddresses)
 	addresses = slices.Compact(addresses)
 	var ranges [][]blockAddress
 	for len(addresses) > 0 {

@@ -22,7 +22,7 @@ func newColdPartition(t *testing.T, rowCount int, cacheBytes int64) (*harness, *
 	source := newHarness(t, 0)
 	p := source.openEmpty(0, 2*rowCount)
 	for number := range rowCount {
-		putRows(p, 2*number, 2*number+1, 10)
+		putRandomRows(p, 2*number, 2*number+1, 10)
 	}
 	source.flush(10, p)
 	h := source.newPeer(cacheBytes)
@@ -53,7 +53,7 @@ func TestLongScanReadsAheadInBoundedMemory(t *testing.T) {
 		read := &Read{Snapshot: 10}
 		h.storageReads = 0
 		require.Len(t, h.scan(p, read, makeSpan(1, 0, 200_000), reverse, 1000), 100_000)
-		require.Less(t, h.storageReads, 20, "for 1,100 blocks")
+		require.Less(t, h.storageReads, 20, "for 480 pages")
 		require.Less(t, read.pinnedBytes, 3<<20)
 	}
 }
@@ -164,7 +164,7 @@ func TestPrefetchWarmsTailsAndHotBlocks(t *testing.T) {
 	var descriptors []*Descriptor
 	for start := 0; start < 50_000; start += 500 {
 		p := source.openEmpty(start, start+500)
-		putRows(p, start, start+500, 10)
+		putRandomRows(p, start, start+500, 10)
 		partitions = append(partitions, p)
 	}
 	source.flush(10, partitions...)
@@ -188,13 +188,13 @@ func TestPrefetchWarmsTailsAndHotBlocks(t *testing.T) {
 		for index, descriptor := range descriptors {
 			value, ok := target.open(&Image{Layout: descriptor}).Get(&Read{Snapshot: hlc.Max}, makeKey(1, 500*index))
 			require.True(t, ok)
-			require.Equal(t, makeRow(int64(500*index), 60), value)
+			require.Equal(t, makeRandomRow(500*index, 60), value)
 		}
 	}
 }
 
 func TestDenseMissesReadWholeRegions(t *testing.T) {
-	const rowCount, readCount = 100_000, 5000 // 1,100 blocks
+	const rowCount, readCount = 100_000, 5000 // 480 pages
 	countGets := func(cacheBytes int64, interval time.Duration) (getCount int, byteCount int64) {
 		synctest.Test(t, func(t *testing.T) {
 			h, p := newColdPartition(t, rowCount, cacheBytes)
@@ -209,11 +209,11 @@ func TestDenseMissesReadWholeRegions(t *testing.T) {
 		return getCount, byteCount
 	}
 	denseCount, _ := countGets(64<<20, 100*time.Microsecond)
-	require.Less(t, denseCount, 200)
+	require.Less(t, denseCount, 100)
 	sparseCount, _ := countGets(64<<20, time.Second)
-	require.Greater(t, sparseCount, 1000)
+	require.Greater(t, sparseCount, 450)
 	_, byteCount := countGets(1<<20, 100*time.Microsecond)
-	require.Less(t, byteCount, int64(readCount*8200+1<<20), "regions of a table that exceeds the cache are within a budget")
+	require.Less(t, byteCount, int64(readCount*defaultLimits.pageBytes+1<<20), "regions of a table that exceeds the cache are within a budget")
 }
 
 func TestPreloadReadsAPieceInTwoRounds(t *testing.T) {
@@ -237,12 +237,12 @@ func TestPreloadReadsAPieceInTwoRounds(t *testing.T) {
 func TestRetainedTailsSurviveAScan(t *testing.T) {
 	source := newHarness(t, 0)
 	idle, scanned := source.openEmpty(0, 1000), source.openEmpty(1000, 100_000)
-	putRows(idle, 0, 1000, 10)
-	putRows(scanned, 1000, 100_000, 10)
+	putRandomRows(idle, 0, 1000, 10)
+	putRandomRows(scanned, 1000, 100_000, 10)
 	source.flush(10, idle, scanned)
 	for cacheBytes, expectedGetCount := range map[int64]int{1 << 20: 1, 256 << 10: 1, 5 << 10: 2} {
 		h := source.newPeer(cacheBytes)
-		require.NoError(t, h.store.RetainTails(t.Context(), []*Descriptor{idle.GetDescriptor(), scanned.GetDescriptor()}))
+		h.loadTails(idle, scanned)
 		require.Equal(t, 99_000, h.countRows(h.open(scanned.Export()), makeSpan(1, 1000, 100_000)))
 		h.storageReads = 0
 		require.NotNil(t, h.get(h.open(idle.Export()), &Read{Snapshot: 10}, makeKey(1, 500)))
@@ -255,15 +255,16 @@ func TestRetainedTailsSurviveAScan(t *testing.T) {
 func TestColdCounterIsReadInTwoRounds(t *testing.T) {
 	source := newHarness(t, 0)
 	p, key := source.openEmpty(0, 1000), makeKey(1, 500)
-	putRows(p, 0, 1000, 10)
+	putRandomRows(p, 0, 500, 10)
+	putRows(p, 500, 1000, 10)
 	source.flush(0, p)
 	for commit := hlc.Timestamp(11); commit < 15; commit++ {
-		putRows(p, 0, 400, commit) // so that the table is not inline
+		putRandomRows(p, 0, 400, commit) // so that the table is not inline
 		p.Apply(key, makeVersion(Delta, commit, row.AppendInteger(nil, 1, 1)))
 		source.flush(0, p)
 	}
 	h := source.newPeer(1 << 20)
-	require.NoError(t, h.store.RetainTails(t.Context(), []*Descriptor{p.GetDescriptor()}))
+	h.loadTails(p)
 	cold, read, attemptCount := h.open(p.Export()), &Read{Snapshot: 20}, 0
 	h.retryRead(read, func() bool {
 		attemptCount++

@@ -190,3 +190,9 @@ func (h *harness) runCompaction(planned *Compaction, retention Retention, partit
 func (h *harness) countRequests(operation objstore.Operation) int64 {
 	return h.objects.GetStats().Requests[operation]
 }
+
+func (h *harness) loadTails(partitions ...*Partition) {
+	for _, p := range partitions {
+		require.NoError(h.t, h.store.Prefetch(context.Background(), []*Descriptor{p.GetDescriptor()}, nil, 1<<30))
+	}
+}

@@ -72,9 +72,12 @@ func (s *Store) evictTable(tail blockAddress, routes keys.Span) {
 		return
 	}
 	for blockIndex := range found.tail.blocks {
-		s.cache.remove(found.tail.getAddress(tail.file, blockIndex))
+		s.cache.remove(found.tail.blocks[blockIndex].Load())
 	}
-	s.cache.remove(tail)
+	for extent := range slices.Chunk(slices.Concat(found.tail.pageExtents, found.tail.filterExtent), extentBytes) {
+		s.cache.remove(s.cache.find(decodeExtent(tail.file, extent), nil))
+	}
+	s.cache.remove(found)
 }
 
 // applyReplacements returns view itself if no replacement applies.

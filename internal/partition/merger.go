@@ -6,10 +6,10 @@ import (
 	"spate/internal/keys"
 )
 
-// Bounds of the blocks that one miss of a scan requests.
+// Bounds of the pages that one miss of a scan requests.
 const (
-	minReadAheadBlocks = 4
-	maxReadAheadBlocks = 128
+	minReadAheadPages = 2
+	maxReadAheadPages = 128
 )
 
 // cursor is a position in one layer.
@@ -18,6 +18,8 @@ type cursor struct {
 	key []byte
 	// isCurrent is set if key is the merger's current key.
 	isCurrent bool
+	// wasCached is set in a background read if the block is in memory for other reasons.
+	wasCached bool
 
 	memory *memtable
 	at     position
@@ -108,11 +110,6 @@ func (c *cursor) openHistory(h *history) {
 	}
 }
 
-// isCached reports whether the cursor's entry is in memory for reasons other than this iteration.
-func (c *cursor) isCached() bool {
-	return c.memory != nil || c.tail.isInline() || c.tail.blocks[c.blockIndex].Load() != nil
-}
-
 func (m *merger) getStep() int {
 	if m.reverse {
 		return -1
@@ -192,6 +189,12 @@ func (m *merger) enterBlock(c *cursor) bool {
 	c.key = nil
 	for {
 		t := &c.layer.tables[c.tableIndex]
+		if c.tail == nil && !t.reference.mayHoldKeys(m.span) {
+			if !m.leaveTable(c) {
+				return true
+			}
+			continue
+		}
 		if c.tail == nil {
 			if c.tail = m.read.findTail(t); c.tail == nil {
 				return false
@@ -208,12 +211,16 @@ func (m *merger) enterBlock(c *cursor) bool {
 			}
 			continue
 		}
-		if m.reverse && m.isPastEnd(c.tail.getLastKey(c.blockIndex)) {
+		if m.reverse && c.tail.endsBelow(c.blockIndex, m.span.Start) {
 			return true
 		}
 		if c.data = m.read.findData(t, c.tail, c.blockIndex); c.data == nil {
 			m.readAhead(c)
 			return false
+		}
+		if m.read.isBackground {
+			pageIndex, _ := c.tail.findPage(c.blockIndex)
+			c.wasCached = c.tail.getPageCount() == 0 || m.read.cache.find(c.tail.getPageAddress(t.tail.file, pageIndex), nil) != nil
 		}
 		if c.slot = c.data.search(m.getOrigin()); m.reverse {
 			c.slot--
@@ -235,28 +242,29 @@ func (m *merger) leaveTable(c *cursor) bool {
 	return true
 }
 
-// readAhead requests the blocks of the span that follow the one that c has missed. The more cached
-// blocks precede it, the longer the scan has probably run, and the more are requested.
+// readAhead requests the pages of the span that follow the one that c has missed. The more cached
+// pages precede it, the longer the scan has probably run, and the more are requested.
 func (m *merger) readAhead(c *cursor) {
 	step, file := m.getStep(), c.layer.tables[c.tableIndex].tail.file
-	isCached := func(blockIndex int) bool {
-		address := c.tail.getAddress(file, blockIndex)
+	missed, _ := c.tail.findPage(c.blockIndex)
+	isCached := func(pageIndex int) bool {
+		address := c.tail.getPageAddress(file, pageIndex)
 		return m.read.pins[address] != nil || m.read.cache.find(address, nil) != nil
 	}
-	count := minReadAheadBlocks
+	count := minReadAheadPages
 	if m.read.isBackground {
-		count = maxReadAheadBlocks
+		count = maxReadAheadPages
 	}
-	for behind := c.blockIndex - step; count < maxReadAheadBlocks; behind -= step {
-		if behind < 0 || behind >= c.tail.getBlockCount() || !isCached(behind) {
+	for behind := missed - step; count < maxReadAheadPages; behind -= step {
+		if behind < 0 || behind >= c.tail.getPageCount() || !isCached(behind) {
 			break
 		}
-		count += 2
+		count += 4
 	}
-	first, end := c.tail.findBlocks(m.span)
+	first, end := c.tail.findPages(m.span)
 	remainingBytes := maxRangeBytes
-	for ahead := c.blockIndex + step; count > 1 && ahead >= first && ahead < end && !isCached(ahead); ahead += step {
-		address := c.tail.getAddress(file, ahead)
+	for ahead := missed + step; count > 1 && ahead >= first && ahead < end && !isCached(ahead); ahead += step {
+		address := c.tail.getPageAddress(file, ahead)
 		if remainingBytes -= int(address.length); remainingBytes < 0 {
 			break
 		}

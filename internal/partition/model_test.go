@@ -61,7 +61,8 @@ func TestPartitionsMatchModel(t *testing.T) {
 		m := &machine{harness: newHarness(t, rapid.SampledFrom([]int64{0, 3000, 1 << 20}).Draw(t, "cacheBytes")), rows: map[string]modelRow{}, clock: 10}
 		m.store.limits = limits{
 			blockBytes:      rapid.SampledFrom([]int{40, 200}).Draw(t, "blockBytes"),
-			inlineBytes:     100,
+			pageBytes:       rapid.SampledFrom([]int{1, 150}).Draw(t, "pageBytes"),
+			inlineBytes:     rapid.SampledFrom([]int{0, 100}).Draw(t, "inlineBytes"),
 			historyBytes:    60,
 			summaryBytes:    30,
 			flushFileBytes:  rapid.SampledFrom([]int{200, 1 << 20}).Draw(t, "flushFileBytes"),

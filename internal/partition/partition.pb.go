@@ -164,8 +164,9 @@ type FileReference struct {
 	Sequence   uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	TailOffset uint32                 `protobuf:"varint,3,opt,name=tail_offset,json=tailOffset,proto3" json:"tail_offset,omitempty"`
 	TailLength uint32                 `protobuf:"varint,4,opt,name=tail_length,json=tailLength,proto3" json:"tail_length,omitempty"`
-	TableBytes uint32                 `protobuf:"varint,5,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
-	FileBytes  uint32                 `protobuf:"varint,6,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	// Before compression.
+	TableBytes uint32 `protobuf:"varint,5,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
+	FileBytes  uint32 `protobuf:"varint,6,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
 	// The highest commit timestamp in the table. Every version of an ingested table has it.
 	NewestCommit uint64 `protobuf:"fixed64,7,opt,name=newest_commit,json=newestCommit,proto3" json:"newest_commit,omitempty"`
 	// The proposal of every version of an ingested table.
@@ -181,6 +182,8 @@ type FileReference struct {
 	LastKey  []byte `protobuf:"bytes,13,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	// The size of the largest key with its records, if it exceeds 16 KiB.
 	MaxEntryBytes uint32 `protobuf:"varint,14,opt,name=max_entry_bytes,json=maxEntryBytes,proto3" json:"max_entry_bytes,omitempty"`
+	// The part of file_bytes that the table takes. 0 in version 1, where that is table_bytes.
+	StoredBytes   uint32 `protobuf:"varint,15,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +312,13 @@ func (x *FileReference) GetLastKey() []byte {
 func (x *FileReference) GetMaxEntryBytes() uint32 {
 	if x != nil {
 		return x.MaxEntryBytes
+	}
+	return 0
+}
+
+func (x *FileReference) GetStoredBytes() uint32 {
+	if x != nil {
+		return x.StoredBytes
 	}
 	return 0
 }
@@ -483,8 +493,9 @@ type BlockReference struct {
 	Offset   uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length   uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	// Only between nodes: the block without its trailer, if the sender has copied it from its cache.
-	Payload       []byte `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
-	IsTail        bool   `protobuf:"varint,6,opt,name=is_tail,json=isTail,proto3" json:"is_tail,omitempty"`
+	Payload []byte `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	// The block type of payload.
+	Type          uint32 `protobuf:"varint,7,opt,name=type,proto3" json:"type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,11 +565,11 @@ func (x *BlockReference) GetPayload() []byte {
 	return nil
 }
 
-func (x *BlockReference) GetIsTail() bool {
+func (x *BlockReference) GetType() uint32 {
 	if x != nil {
-		return x.IsTail
+		return x.Type
 	}
-	return false
+	return 0
 }
 
 var File_internal_partition_partition_proto protoreflect.FileDescriptor
@@ -578,7 +589,7 @@ const file_internal_partition_partition_proto_rawDesc = "" +
 	"\x0fSegmentBoundary\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\fR\x05route\x12\x1d\n" +
 	"\n" +
-	"file_index\x18\x02 \x01(\rR\tfileIndex\"\xd8\x03\n" +
+	"file_index\x18\x02 \x01(\rR\tfileIndex\"\xfb\x03\n" +
 	"\rFileReference\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -598,7 +609,8 @@ const file_internal_partition_partition_proto_rawDesc = "" +
 	"\rroute_samples\x18\v \x03(\fR\frouteSamples\x12\x1b\n" +
 	"\tfirst_key\x18\f \x01(\fR\bfirstKey\x12\x19\n" +
 	"\blast_key\x18\r \x01(\fR\alastKey\x12&\n" +
-	"\x0fmax_entry_bytes\x18\x0e \x01(\rR\rmaxEntryBytes\"Z\n" +
+	"\x0fmax_entry_bytes\x18\x0e \x01(\rR\rmaxEntryBytes\x12!\n" +
+	"\fstored_bytes\x18\x0f \x01(\rR\vstoredBytes\"Z\n" +
 	"\x05Image\x123\n" +
 	"\x06layout\x18\x01 \x01(\v2\x1b.spate.partition.DescriptorR\x06layout\x12\x1c\n" +
 	"\tremainder\x18\x02 \x01(\fR\tremainder\"D\n" +
@@ -607,14 +619,14 @@ const file_internal_partition_partition_proto_rawDesc = "" +
 	"\x0eRemainderLayer\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\rR\asegment\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x1a\n" +
-	"\bversions\x18\x03 \x01(\fR\bversions\"\xa3\x01\n" +
+	"\bversions\x18\x03 \x01(\fR\bversions\"\xa4\x01\n" +
 	"\x0eBlockReference\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x18\n" +
-	"\apayload\x18\x05 \x01(\fR\apayload\x12\x17\n" +
-	"\ais_tail\x18\x06 \x01(\bR\x06isTailB\x1aZ\x18spate/internal/partitionb\x06proto3"
+	"\apayload\x18\x05 \x01(\fR\apayload\x12\x12\n" +
+	"\x04type\x18\a \x01(\rR\x04typeJ\x04\b\x06\x10\aB\x1aZ\x18spate/internal/partitionb\x06proto3"
 
 var (
 	file_internal_partition_partition_proto_rawDescOnce sync.Once

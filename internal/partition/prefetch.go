@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -18,18 +19,14 @@ const (
 	minPrefetchBytes    = prefetchWindowBytes / 32
 	// Preload may replace 1/preloadDivisor of the cache.
 	preloadDivisor = 4
-	// retainedPercent of the cache may hold tails that are exempt from eviction.
-	retainedPercent = 66
 )
 
 // Prefetch caches the blocks of hot that have a payload. It then loads the tails of descriptors and the other
 // blocks of hot in order of priority, until budgetBytes of blocks or the size of the cache is reached.
 func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*BlockReference, budgetBytes int64) error {
 	for _, reference := range hot {
-		if len(reference.Payload) > 0 && reference.IsTail {
-			s.cache.insert(newBlock(reference.getAddress(), typeTail, reference.Payload))
-		} else if len(reference.Payload) > 0 {
-			s.cache.insert(newBlock(reference.getAddress(), typeData, reference.Payload))
+		if len(reference.Payload) > 0 && reference.Type != 0 {
+			s.cache.insert(newBlock(reference.getAddress(), blockType(reference.Type), reference.Payload))
 		}
 	}
 	var tails, blocks []blockAddress
@@ -51,10 +48,18 @@ func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*
 	for _, reference := range hot {
 		blocks = admit(blocks, reference.getAddress())
 	}
+	return s.prefetchBlocks(ctx, tails, blocks)
+}
 
+// prefetchBlocks loads lists in their order, within the window of background GETs.
+func (s *Store) prefetchBlocks(ctx context.Context, lists ...[]blockAddress) error {
+	var ranges [][]blockAddress
+	for _, addresses := range lists {
+		ranges = append(ranges, coalesceRanges(addresses)...)
+	}
 	group, groupContext := errgroup.WithContext(ctx)
 	var requestCount atomic.Int64
-	for _, addresses := range append(coalesceRanges(tails), coalesceRanges(blocks)...) {
+	for _, addresses := range ranges {
 		weight := min(max(getRangeBytes(addresses), minPrefetchBytes), prefetchWindowBytes)
 		if err := s.prefetchWindow.Acquire(groupContext, weight); err != nil {
 			return cmp.Or(group.Wait(), err)
@@ -80,7 +85,7 @@ func (s *Store) Preload(ctx context.Context, descriptors []*Descriptor) error {
 		segments = append(segments, decoded...)
 	}
 	read := &Read{cache: s.cache}
-	blocks, isComplete, err := s.listUncachedBlocks(ctx, read, segments, s.cache.getCapacity()/preloadDivisor)
+	blocks, isComplete, err := s.listUncachedPages(ctx, read, segments, matchAnyIndex, s.cache.getCapacity()/preloadDivisor)
 	if err != nil || !isComplete {
 		return err
 	}
@@ -89,58 +94,31 @@ func (s *Store) Preload(ctx context.Context, descriptors []*Descriptor) error {
 	return err
 }
 
-// listUncachedBlocks loads the tails of segments and returns their data blocks that are not cached, up to
+// listUncachedPages loads the tails of segments and returns the pages of the matching indexes that are not cached, up to
 // maxBytes. isComplete reports whether those are all.
-func (s *Store) listUncachedBlocks(ctx context.Context, read *Read, segments []segment, maxBytes int64) (blocks []blockAddress, isComplete bool, err error) {
+func (s *Store) listUncachedPages(ctx context.Context, read *Read, segments []segment, matches indexPredicate, maxBytes int64) (
+	pages []blockAddress, isComplete bool, err error,
+) {
 	err = s.visitTails(ctx, read, segments, func(routes keys.Span, t *table, tail *tableTail) {
-		if tail.isInline() {
-			return
-		}
-		tail.visitBlocks(routes, func(blockIndex int) {
-			if address := tail.getAddress(t.tail.file, blockIndex); maxBytes >= 0 && s.cache.find(address, nil) == nil {
-				if maxBytes -= int64(address.length); maxBytes >= 0 {
-					blocks = append(blocks, address)
-				}
+		for address := range tail.listPages(t.reference, routes, matches) {
+			if s.cache.find(address, nil) != nil {
+				continue
 			}
-		})
+			maxBytes -= int64(address.length)
+			if maxBytes < 0 {
+				return
+			}
+			pages = append(pages, address)
+		}
 	})
-	return blocks, maxBytes >= 0, err
-}
-
-// RetainTails loads the tails of descriptors, which must be all those of the node, and exempts them from eviction
-// until the next call. A cold read then takes one round. If they need too much of the cache, only the smallest are exempt.
-func (s *Store) RetainTails(ctx context.Context, descriptors []*Descriptor) error {
-	retained, budgetBytes := make(map[blockAddress]bool, len(descriptors)), s.cache.getCapacity()*retainedPercent/100
-	getBytes := func(reference *FileReference) int64 {
-		return int64(reference.TailLength) + blockOverheadBytes + tailOverheadBytes
-	}
-	var references []*FileReference
-	var totalBytes int64
-	for _, descriptor := range descriptors {
-		for _, reference := range descriptor.GetFiles() {
-			if address := reference.getTailAddress(); !retained[address] {
-				retained[address], references, totalBytes = true, append(references, reference), totalBytes+getBytes(reference)
-			}
-		}
-	}
-	if totalBytes > budgetBytes {
-		// The others compete with data blocks, so they get half of the budget.
-		slices.SortStableFunc(references, func(a, b *FileReference) int { return cmp.Compare(a.TailLength, b.TailLength) })
-		for totalBytes > budgetBytes/2 {
-			largest := references[len(references)-1]
-			references, totalBytes = references[:len(references)-1], totalBytes-getBytes(largest)
-			delete(retained, largest.getTailAddress())
-		}
-	}
-	s.cache.setRetained(retained)
-	return s.Prefetch(ctx, []*Descriptor{{Files: references}}, nil, totalBytes)
+	return pages, maxBytes >= 0, err
 }
 
 func (r *BlockReference) getAddress() blockAddress {
 	return blockAddress{FileID{r.Node, r.Sequence}, r.Offset, r.Length}
 }
 
-// ListHotBlocks returns the cached tails of descriptors, and then the data blocks within their bounds that reads
+// ListHotBlocks returns the cached tails of descriptors, and then the pages within their bounds that reads
 // have recently found in the cache, most used first, up to budgetBytes in all. The first that fit into
 // copiedBytes include their payload.
 func (s *Store) ListHotBlocks(descriptors []*Descriptor, budgetBytes, copiedBytes int64) []*BlockReference {
@@ -155,16 +133,13 @@ func (s *Store) ListHotBlocks(descriptors []*Descriptor, budgetBytes, copiedByte
 			} else if !seen[found] {
 				seen[found], tails = true, append(tails, found)
 			}
-			if found.tail.isInline() {
-				continue
-			}
-			found.tail.visitBlocks(keys.Span{Start: descriptor.Start, End: descriptor.End}, func(blockIndex int) {
-				if cached := found.tail.blocks[blockIndex].Load(); cached != nil && !seen[cached] {
+			for address := range found.tail.listPages(reference, keys.Span{Start: descriptor.Start, End: descriptor.End}, matchAnyIndex) {
+				if cached := s.cache.find(address, nil); cached != nil && !seen[cached] {
 					seen[cached] = true
-					rank := maxUses - cached.uses.Load()
+					rank := maxUses - max(cached.uses.Load(), found.tail.getUnpackedUses(address))
 					byUses[rank] = append(byUses[rank], cached)
 				}
-			})
+			}
 		}
 	}
 	var hot []*BlockReference
@@ -175,9 +150,24 @@ func (s *Store) ListHotBlocks(descriptors []*Descriptor, budgetBytes, copiedByte
 		}
 		reference := &BlockReference{Node: address.file.Node, Sequence: address.file.Sequence, Offset: address.offset, Length: address.length}
 		if length <= copiedBytes {
-			reference.Payload, reference.IsTail, copiedBytes = cached.payload, cached.isTail(), copiedBytes-length
+			reference.Payload, reference.Type, copiedBytes = cached.payload, uint32(cached.kind), copiedBytes-length
 		}
 		hot, budgetBytes = append(hot, reference), budgetBytes-length
 	}
 	return hot
+}
+
+// getUnpackedUses returns the highest use count among the unpacked blocks of the page at address, whose reads bypass it.
+func (t *tableTail) getUnpackedUses(address blockAddress) (uses int32) {
+	getOffset := func(blockIndex int) uint32 {
+		pageIndex, _ := t.findPage(blockIndex)
+		return t.getPageAddress(address.file, pageIndex).offset
+	}
+	blockIndex := sort.Search(len(t.blocks), func(blockIndex int) bool { return getOffset(blockIndex) >= address.offset })
+	for ; blockIndex < len(t.blocks) && getOffset(blockIndex) == address.offset; blockIndex++ {
+		if unpacked := t.blocks[blockIndex].Load(); unpacked != nil {
+			uses = max(uses, unpacked.uses.Load())
+		}
+	}
+	return uses
 }

@@ -118,7 +118,8 @@ type lookupResult uint8
 const (
 	keyAbsent lookupResult = iota
 	keyFound
-	tailMissing
+	// Both need a Fetch. With blockMissing, a filter says that the layer has the key.
+	presenceUnknown
 	blockMissing
 )
 
@@ -138,33 +139,35 @@ func (h *history) openKey(read *Read, l *layer, key []byte, hash uint64, lowestC
 	}
 	tail := read.findTail(t)
 	if tail == nil {
-		return tailMissing
+		return presenceUnknown
 	}
-	if !tail.mayContain(hash) {
+	filter := read.findFilter(t, tail)
+	if len(filter) > 0 && !mayContain(filter, hash) {
 		return keyAbsent
 	}
 	blockIndex := tail.search(key)
-	if blockIndex == tail.getBlockCount() || t.getNewestCommit(tail, blockIndex) < lowestCommit {
+	if blockIndex == tail.getBlockCount() || t.getNewestCommit(tail, blockIndex) < lowestCommit || len(filter) == 0 && !tail.hasIndex(keys.GetIndex(key)) {
 		return keyAbsent
 	}
+	lacksFilter := len(filter) == 0 && len(tail.filterExtent) > 0
 	data := read.findData(t, tail, blockIndex)
-	if data == nil {
+	if data == nil && len(filter) > 0 {
 		return blockMissing
+	} else if data == nil {
+		if lacksFilter && tail.needsFilter.Load() {
+			read.missing = append(read.missing, decodeExtent(t.tail.file, tail.filterExtent))
+		}
+		return presenceUnknown
 	}
 	records := data.findRecords(key, hash)
 	if records == nil {
+		if lacksFilter {
+			tail.needsFilter.Store(true)
+		}
 		return keyAbsent
 	}
 	h.openRecords(t, records)
 	return keyFound
-}
-
-// getNewestCommit returns the highest commit in a block. The index of an ingested table holds 0.
-func (t *table) getNewestCommit(tail *tableTail, blockIndex int) hlc.Timestamp {
-	if commit := tail.getNewestCommit(blockIndex); commit != 0 {
-		return commit
-	}
-	return t.reference.NewestCommit
 }
 
 // Get returns the row of key at read.Snapshot: nil if it is absent, otherwise non-nil and immutable.
@@ -207,8 +210,8 @@ func (w *workspace) addLayers(read *Read, view *View, key []byte, hash uint64) b
 			} else if !w.hasDeltas() {
 				return false
 			}
-		case tailMissing:
-			ok = false // The loop continues, so that one Fetch loads all the tails.
+		case presenceUnknown:
+			ok = false // The loop continues, so that one Fetch serves all layers.
 		case blockMissing:
 			// A counter has deltas in most layers, so one Fetch loads all their blocks.
 			if ok = false; !w.hasDeltas() {

@@ -59,16 +59,21 @@ func (r *readAheadPass) addRun(l *layer, span keys.Span, limitBytes int64) (pass
 		t := &l.tables[index]
 		tail := r.read.findTail(t)
 		if tail == nil {
-			passedBytes += max(min(int64(t.reference.TableBytes), l.bytes), minTableCostBytes)
+			passedBytes += max(min(t.reference.getStoredBytes(), l.bytes), minTableCostBytes)
 			continue
 		}
-		if tail.isInline() || !tail.hasIndex(keys.GetIndex(span.Start)) {
+		if !tail.hasIndex(keys.GetIndex(span.Start)) {
+			continue
+		}
+		pageIndex, end := tail.findPages(span)
+		if pageIndex == end {
 			continue
 		}
 		var tableBytes int64
-		for blockIndex, end := tail.findBlocks(span); blockIndex < end && passedBytes+tableBytes < limitBytes; blockIndex++ {
-			if tableBytes += int64(tail.getAddress(t.tail.file, blockIndex).length); r.includesData {
-				r.read.findData(t, tail, blockIndex)
+		for ; pageIndex < end && passedBytes+tableBytes < limitBytes; pageIndex++ {
+			tableBytes += int64(tail.getPageAddress(t.tail.file, pageIndex).length)
+			if r.includesData {
+				r.read.findPage(t, tail, pageIndex, nil)
 			}
 		}
 		passedBytes += max(tableBytes, minTableCostBytes)

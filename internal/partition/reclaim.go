@@ -65,7 +65,7 @@ func (r *reclaimer) findSparseFiles(views []*View, now time.Time) {
 					if !isKnown {
 						deficit = int64(t.reference.FileBytes) / sparseRatio
 					}
-					deficits[t.tail.file] = deficit - int64(getShare(t)*float64(t.reference.TableBytes))
+					deficits[t.tail.file] = deficit - int64(getShare(t)*float64(t.reference.getStoredBytes()))
 				}
 			}
 		}

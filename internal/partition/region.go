@@ -6,18 +6,18 @@ import (
 	"time"
 )
 
-// A GET costs as much CPU time as about 100 KB of its contents. So when reads miss regionMissCount blocks of one
+// A GET costs as much CPU time as about 100 KB of its contents. So when reads miss regionMissCount pages of one
 // region of a table within regionWindow, the rest of the region is read with the last of them. See journal/cold-reads.md.
 const (
-	regionBlockCount = 32
-	regionMissCount  = 3
-	regionWindow     = 250 * time.Millisecond
+	regionPageCount = 16
+	regionMissCount = 3
+	regionWindow    = 250 * time.Millisecond
 	// Regions may take the place of half of the cache at once, and of all of it in regionRefillTime.
 	regionRefillTime = 8 * time.Second
 )
 
-// region counts the recent misses in regionBlockCount consecutive blocks. Its upper half is the time of the
-// first one in milliseconds, and its lower half has a bit for each block.
+// region counts the recent misses in regionPageCount consecutive pages. Its upper half is the time of the
+// first one in milliseconds, and its lower half has a bit for each page.
 type region struct{ atomic.Uint64 }
 
 // recordMiss reports whether this miss is the one that makes the region dense.
@@ -31,16 +31,16 @@ func (r *region) recordMiss(now time.Time, position int) bool {
 	return next != previous && bits.OnesCount32(uint32(next)) == regionMissCount
 }
 
-// requestRegion notes a miss of a block of tail, and requests the block's neighbours if misses are dense there.
-func (r *Read) requestRegion(file FileID, tail *tableTail, blockIndex int) {
-	now, first := time.Now(), blockIndex/regionBlockCount*regionBlockCount
-	if !tail.regions[blockIndex/regionBlockCount].recordMiss(now, blockIndex-first) {
+// requestRegion notes a miss of a page of tail, and requests the page's neighbours if misses are dense there.
+func (r *Read) requestRegion(file FileID, tail *tableTail, pageIndex int) {
+	now, first := time.Now(), pageIndex/regionPageCount*regionPageCount
+	if !tail.regions[pageIndex/regionPageCount].recordMiss(now, pageIndex-first) {
 		return
 	}
 	var uncached []blockAddress
 	var byteCount int64
-	for index := first; index < min(first+regionBlockCount, tail.getBlockCount()); index++ {
-		if address := tail.getAddress(file, index); r.cache.find(address, nil) == nil {
+	for index := first; index < min(first+regionPageCount, tail.getPageCount()); index++ {
+		if address := tail.getPageAddress(file, index); r.cache.find(address, nil) == nil {
 			uncached, byteCount = append(uncached, address), byteCount+int64(address.length)
 		}
 	}

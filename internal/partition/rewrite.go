@@ -18,6 +18,10 @@ type Retention struct {
 	IsDropped func(keys.IndexID) bool
 }
 
+func (r Retention) isDropped(index keys.IndexID) bool {
+	return r.IsDropped != nil && r.IsDropped(index)
+}
+
 // job merges layers into one run.
 type job struct {
 	// pieces are disjoint and ascending.
@@ -183,8 +187,9 @@ func (r *rewriter) runBatch(jobs []*job, shouldPreload bool) error {
 	r.merger.read = read
 	if shouldPreload {
 		// The sizes of the jobs are estimates, so the limit is enforced here.
+		isKept := func(index keys.IndexID, _ indexStatistics) bool { return !r.retention.isDropped(index) }
 		var err error
-		if read.missing, _, err = r.store.listUncachedBlocks(r.ctx, read, listInputs(jobs...), 2*r.store.limits.preloadBytes); err != nil {
+		if read.missing, _, err = r.store.listUncachedPages(r.ctx, read, listInputs(jobs...), isKept, 2*r.store.limits.preloadBytes); err != nil {
 			return err
 		}
 		if _, err := r.store.Fetch(r.ctx, read); err != nil {
@@ -220,7 +225,7 @@ func (r *rewriter) runJob(current *job) error {
 	}
 	slices.Sort(indexes)
 	for _, index := range slices.Compact(indexes) {
-		if r.retention.IsDropped != nil && r.retention.IsDropped(index) {
+		if r.retention.isDropped(index) {
 			for _, piece := range current.pieces {
 				piece.oldestSnapshot = r.folder.horizon // a snapshot from before the drop would read the index as empty
 			}
@@ -301,7 +306,7 @@ func (r *rewriter) collectVersions() (wasCached, isComplete bool) {
 		if !c.isCurrent {
 			continue
 		}
-		wasCached = wasCached || c.isCached()
+		wasCached = wasCached || c.memory != nil || c.wasCached
 		for c.openHistory(h); h.next(r.merger.read); {
 			isFolded := h.Commit <= r.folder.horizon
 			if h.isSummary && (!isFolded || c.memory != nil) { // a memtable's summary has no column mask

@@ -165,7 +165,7 @@ func (s *scan) visitPlainRows(visit func(key, value []byte) bool) bool {
 			end = other.key
 		}
 	}
-	reference, endsInBlock := c.layer.tables[c.tableIndex].reference, bytes.Compare(c.tail.getLastKey(c.blockIndex), end) >= 0
+	reference, endsInBlock := c.layer.tables[c.tableIndex].reference, !c.tail.endsBelow(c.blockIndex, end)
 	for last := c.data.getCount() - 1; c.slot < last && s.remainingSteps > 0; {
 		key, records := c.data.getEntry(c.slot + 1)
 		if endsInBlock && bytes.Compare(key, end) >= 0 {

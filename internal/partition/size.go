@@ -49,15 +49,11 @@ func (s *Store) weighLayer(l *layer, routes keys.Span, pieceCount int) int64 {
 			continue
 		}
 		found := s.cache.find(t.tail, nil)
-		if found == nil || found.tail.isInline() {
+		if found == nil || found.tail.getBlockCount() == 1 {
 			weight += tableBytes / int64(pieceCount)
 			continue
 		}
-		for _, indexID := range found.tail.appendIndexes(nil) {
-			span := getKeySpan(indexID, routes)
-			blockCount := found.tail.search(span.End) - found.tail.search(span.Start)
-			weight += scaleBytes(tableBytes, int64(blockCount), int64(found.tail.getBlockCount()))
-		}
+		found.tail.visitBlockRanges(t.reference, routes, func(first, end int, blockBytes int64) { weight += int64(end-first) * blockBytes })
 	}
 	return weight
 }
@@ -86,11 +82,21 @@ type routeSample struct {
 	bytes int64
 }
 
+// visitBlockRanges calls visit for each index with the blocks that end within routes, and their mean size before compression.
+func (t *tableTail) visitBlockRanges(reference *FileReference, routes keys.Span, visit func(first, end int, blockBytes int64)) {
+	for index, statistics := range t.listStatistics(reference) {
+		span, whole := getKeySpan(index, routes), getKeySpan(index, keys.AllRoutes())
+		if first, end := t.search(span.Start), t.search(span.End); first < end {
+			visit(first, end, statistics.bytes/int64(max(t.search(whole.End)-t.search(whole.Start), 1)))
+		}
+	}
+}
+
 // appendSamples appends a sample for each block of t that ends within routes.
-func (t *tableTail) appendSamples(samples []routeSample, routes keys.Span) []routeSample {
-	t.visitBlocks(routes, func(blockIndex int) {
-		if route := keys.GetRoute(t.getLastKey(blockIndex)); routes.Contains(route) {
-			samples = append(samples, routeSample{route, int64(t.getAddress(FileID{}, blockIndex).length)})
+func (t *tableTail) appendSamples(samples []routeSample, reference *FileReference, routes keys.Span) []routeSample {
+	t.visitBlockRanges(reference, routes, func(first, end int, blockBytes int64) {
+		for blockIndex := first; blockIndex < end; blockIndex++ {
+			samples = append(samples, routeSample{keys.GetRoute(slices.Concat(t.keyPrefix, t.getKeySuffix(blockIndex))), blockBytes})
 		}
 	})
 	return samples
@@ -124,8 +130,8 @@ func (s *Store) SuggestSplit(ctx context.Context, descriptor *Descriptor, pieceC
 	}
 	read := &Read{cache: s.cache}
 	var samples []routeSample
-	err = s.visitTails(ctx, read, segments, func(routes keys.Span, _ *table, tail *tableTail) {
-		samples = tail.appendSamples(samples, routes)
+	err = s.visitTails(ctx, read, segments, func(routes keys.Span, t *table, tail *tableTail) {
+		samples = tail.appendSamples(samples, t.reference, routes)
 	})
 	if err != nil {
 		return nil, err

@@ -50,15 +50,18 @@ type Store struct {
 	lastSequence uint64
 	unfinished   map[uint64]struct{}
 
-	// The caller's mutex guards workspace. Only PlanCompaction uses reclaimer.
-	workspace workspace
-	reclaimer reclaimer
+	// The caller's mutex guards workspace. Only PlanCompaction uses reclaimer, and only WarmCache warmedTables.
+	workspace    workspace
+	reclaimer    reclaimer
+	warmedTables map[blockAddress]bool
 }
 
 // limits holds the sizes that shape files and reads. Tests shrink them.
 type limits struct {
-	blockBytes       int // at most 64 KiB: entry offsets have 16 bits
-	inlineBytes      int // a table of one block up to this size is stored in its tail
+	blockBytes       int // before compression
+	minBlockEntries  int
+	pageBytes        int // less than 64 KiB: block offsets have 16 bits
+	inlineBytes      int // a table's only page, and its filter, up to this size are stored in its tail
 	historyBytes     int // older versions of a key beyond this size get a block of their own
 	summaryBytes     int // least distance between two summary records
 	flushFileBytes   int
@@ -73,7 +76,9 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	blockBytes:       8 << 10,
+	blockBytes:       4 << 10,
+	minBlockEntries:  8,
+	pageBytes:        16 << 10,
 	inlineBytes:      4 << 10,
 	historyBytes:     4 << 10,
 	summaryBytes:     512,
@@ -109,6 +114,7 @@ func NewStore(objects objstore.Store, node uint64, cacheBytes int64) *Store {
 		cache:          newCache(cacheBytes),
 		fetchWindow:    semaphore.NewWeighted(limits.fetchWindowBytes),
 		prefetchWindow: semaphore.NewWeighted(prefetchWindowBytes),
+		warmedTables:   map[blockAddress]bool{},
 		unfinished:     map[uint64]struct{}{},
 	}
 }

@@ -170,8 +170,7 @@ func (h *history) next(read *Read) bool {
 	}
 	flags := h.records[0]
 	if flags&flagOverflow != 0 {
-		offset, length := binary.LittleEndian.Uint32(h.records[1:]), binary.LittleEndian.Uint32(h.records[5:])
-		overflow := read.findBlock(blockAddress{h.table.tail.file, offset, length}, nil)
+		overflow := read.findBlock(decodeExtent(h.table.tail.file, h.records[1:]), nil)
 		if overflow == nil {
 			h.isMissing = true
 			return false

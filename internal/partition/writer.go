@@ -3,7 +3,6 @@ package partition
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"time"
@@ -21,12 +20,11 @@ const (
 	yieldBytes = 8 << 10
 	// bulkSampleCount is the number of pieces into which the route samples divide a bulk table.
 	bulkSampleCount = 32
-	// bulkTableKeys bounds the filter that a cold read of a bulk table must load.
-	bulkTableKeys = 64 << 10
-	bulkFileKeys  = 64 << 10
+	// maxTableKeys bounds the tail and the filter that a cold read may have to load.
+	maxTableKeys = 64 << 10
+	bulkFileKeys = 64 << 10
 	// maxEntryBytes keeps the offsets of a file within 32 bits.
-	maxEntryBytes         = math.MaxInt32
-	minRecordedEntryBytes = 16 << 10
+	maxEntryBytes = math.MaxInt32
 )
 
 // writer packs runs into sorted files, uploads them and adds their blocks to the cache. One file is
@@ -53,20 +51,11 @@ type writer struct {
 	tails        []pendingTail
 	tailBytes    int
 	fileKeyCount int
+	// fileTableBytes counts the finished tables before compression.
+	fileTableBytes int
 
-	// The current run and its last table, which is open if reference is not nil.
-	run        []*FileReference
-	reference  *FileReference
-	tail       tableTail
-	tableStart int
-	hashes     []uint64
-
-	// The current data block.
-	block       []byte
-	offsets     []byte
-	lastKey     []byte
-	blockCommit hlc.Timestamp
-	cachedCount int
+	run []*FileReference
+	tableState
 }
 
 type pendingTail struct {
@@ -87,46 +76,22 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 	if entryBytes > maxEntryBytes {
 		return fmt.Errorf("versions of key %x have %d bytes, limit is %d", key, entryBytes, maxEntryBytes)
 	}
-	if len(w.block) > 0 && len(w.block)+len(w.offsets)/2*3+entryBytes+8 > w.store.limits.blockBytes {
+	if w.isBlockFull(entryBytes) {
 		w.finishBlock(false)
 	}
 	// A range of narrow rows that becomes hot is read by many nodes at once, and a store serves one object from
 	// few machines. See journal/endpoint-cascade.md.
-	if len(w.block) == 0 && len(w.data)+w.tailBytes >= w.fileBytes || w.isBulk && w.fileKeyCount >= bulkFileKeys {
+	if len(w.block) == 0 && w.fileTableBytes+w.tableBytes >= w.fileBytes || w.isBulk && w.fileKeyCount >= bulkFileKeys {
 		w.finishFile()
 	}
 	w.fileKeyCount++
-	if w.hasKeyBounds && w.reference != nil && (len(w.hashes) >= bulkTableKeys || keys.GetIndex(key) != keys.GetIndex(w.lastKey)) {
+	if w.reference != nil && (len(w.hashes) >= maxTableKeys || w.hasKeyBounds && keys.GetIndex(key) != keys.GetIndex(w.lastKey)) {
 		w.finishTable()
 	}
 	if w.reference == nil {
 		w.startTable(key)
 	}
-	if entryBytes > minRecordedEntryBytes {
-		w.reference.MaxEntryBytes = max(w.reference.MaxEntryBytes, uint32(entryBytes))
-	}
-	if len(records) > w.store.limits.historyBytes {
-		records = w.moveHistory(records, wasCached)
-	}
-
-	route := keys.GetRoute(key)
-	if len(w.hashes) == 0 || keys.GetIndex(key) != keys.GetIndex(w.lastKey) {
-		w.tail.indexes = append(w.tail.indexes, key[:keys.IndexLength]...)
-		if len(w.hashes) == 0 || bytes.Compare(route, w.tail.lowestRoute) < 0 {
-			w.tail.lowestRoute = append(w.tail.lowestRoute[:0], route...)
-		}
-	}
-	if bytes.Compare(route, w.tail.highestRoute) > 0 {
-		w.tail.highestRoute = append(w.tail.highestRoute[:0], route...)
-	}
-	w.hashes = append(w.hashes, hashKey(key))
-	w.offsets = binary.LittleEndian.AppendUint16(w.offsets, uint16(len(w.block)))
-	w.block = append(appendPrefixed(w.block, key), records...)
-	w.lastKey = append(w.lastKey[:0], key...)
-	w.blockCommit = max(w.blockCommit, newestCommit)
-	if wasCached {
-		w.cachedCount++
-	}
+	w.appendEntry(key, records, newestCommit, wasCached)
 
 	if w.writtenBytes += int64(entryBytes); w.writtenBytes-w.yieldedBytes < yieldBytes {
 		return nil
@@ -145,18 +110,6 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 	return context.Cause(w.ctx)
 }
 
-// moveHistory writes all records but the first to a block of their own if they are large, so that
-// reading the latest version of a hot row, or its neighbours, does not load them.
-func (w *writer) moveHistory(records []byte, shouldCache bool) []byte {
-	older := decodeRecord(records, &Version{})
-	if len(older) <= w.store.limits.historyBytes {
-		return records
-	}
-	address := w.appendBlock(older, typeHistory, shouldCache && w.store.cache.hasRoom())
-	records = append(bytes.Clone(records[:len(records)-len(older)]), flagOverflow)
-	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(records, address.offset), address.length)
-}
-
 func (w *writer) appendBlock(payload []byte, kind blockType, shouldCache bool) blockAddress {
 	address := blockAddress{w.file, uint32(len(w.data)), uint32(len(payload) + trailerBytes)}
 	w.data = appendTrailer(append(w.data, payload...), kind, w.file, address.offset)
@@ -167,23 +120,6 @@ func (w *writer) appendBlock(payload []byte, kind blockType, shouldCache bool) b
 		w.store.cache.insert(newBlock(address, kind, payload))
 	}
 	return address
-}
-
-func (w *writer) finishBlock(isLast bool) {
-	count := len(w.offsets) / 2
-	for _, hash := range w.hashes[len(w.hashes)-count:] {
-		w.block = append(w.block, byte(hash))
-	}
-	w.block = binary.LittleEndian.AppendUint16(append(w.block, w.offsets...), uint16(count))
-	address := blockAddress{length: uint32(len(w.block))}
-	if isLast && w.tail.getBlockCount() == 0 && len(w.block) <= w.store.limits.inlineBytes {
-		w.tail.inline = append(w.tail.inline, w.block...)
-	} else {
-		address = w.appendBlock(w.block, typeData, 4*w.cachedCount >= count || w.store.cache.hasRoom())
-	}
-	w.tail.addBlock(address, w.blockCommit, w.lastKey)
-	w.reference.NewestCommit = max(w.reference.NewestCommit, w.blockCommit)
-	w.block, w.offsets, w.blockCommit, w.cachedCount = w.block[:0], w.offsets[:0], 0, 0
 }
 
 func (w *writer) startTable(firstKey []byte) {
@@ -200,33 +136,6 @@ func (w *writer) startTable(firstKey []byte) {
 		w.reference.LowerKey = bytes.Clone(firstKey)
 	}
 	w.run = append(w.run, w.reference)
-}
-
-func (w *writer) finishTable() {
-	if w.reference == nil {
-		return
-	}
-	if len(w.block) > 0 {
-		w.finishBlock(true)
-	}
-	w.tail.filter = appendFilter(w.tail.filter, w.hashes)
-	w.block = w.tail.appendEncoded(w.block)
-	payload := bytes.Clone(w.block)
-	w.tails = append(w.tails, pendingTail{w.reference, payload})
-	w.tailBytes += len(payload) + trailerBytes
-	w.reference.TableBytes = uint32(len(w.data) - w.tableStart + len(payload) + trailerBytes)
-	if w.hasKeyBounds {
-		w.reference.LastKey = bytes.Clone(w.lastKey)
-	}
-	if w.isBulk {
-		routes := keys.Span{Start: w.tail.lowestRoute, End: keys.Next(w.tail.highestRoute)}
-		quantiles := findQuantiles(w.tail.appendSamples(nil, routes), min(bulkSampleCount, w.tail.getBlockCount()))
-		w.reference.RouteSamples = append(append([][]byte{bytes.Clone(routes.Start)}, quantiles...), bytes.Clone(w.tail.highestRoute))
-	}
-	for _, section := range w.tail.listSections() {
-		*section = (*section)[:0]
-	}
-	w.reference, w.hashes, w.block = nil, w.hashes[:0], w.block[:0]
 }
 
 // finishRun returns the tables of the entries added since the last call. Their references are
@@ -249,7 +158,7 @@ func (w *writer) finishFile() {
 		tail.reference.TailOffset, tail.reference.TailLength, tail.reference.FileBytes = address.offset, address.length, fileBytes
 	}
 	name, data := layout.FileName(w.file.Node, w.file.Sequence), w.data
-	w.data, w.tails, w.tailBytes, w.fileKeyCount = nil, nil, 0, 0
+	w.data, w.tails, w.tailBytes, w.fileKeyCount, w.fileTableBytes = nil, nil, 0, 0, 0
 	w.store.Counters.WrittenBytes.Add(int64(len(data)))
 	w.uploads.Go(func() error {
 		// A machine that was reverted to a memory snapshot reuses names, and must not replace a live file.

@@ -1,0 +1,89 @@
+package partition
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// page holds consecutive packed blocks, the 16-bit offset of each, and their count. It is what one GET reads and what
+// the cache keeps, so that a block costs an unpacking instead of a storage round. See journal/compressed-pages.md.
+type page []byte
+
+func (p page) getPacked(position int) []byte {
+	count := int(binary.LittleEndian.Uint16(p[len(p)-2:]))
+	end, offsets := len(p)-2-2*count, p[len(p)-2-2*(count-position):]
+	if position+1 < count {
+		end = int(binary.LittleEndian.Uint16(offsets[2:]))
+	}
+	return p[binary.LittleEndian.Uint16(offsets):end]
+}
+
+// packer compresses data blocks.
+type packer struct{ entries, compressed []byte }
+
+// packBlock returns the packed form of block, which is valid until the next call. Each key is stored as the length that it
+// shares with its predecessor, and the rest with its first byte as a difference. Consecutive integer keys thus repeat.
+func (p *packer) packBlock(block dataBlock) []byte {
+	count := block.getCount()
+	entries := binary.AppendUvarint(binary.AppendUvarint(p.entries[:0], uint64(len(block))), uint64(count))
+	var previous []byte
+	for slot := range count {
+		key, records := block.getEntry(slot)
+		shared := getSharedLength(previous, key)
+		entries = appendPrefixed(binary.AppendUvarint(entries, uint64(shared)), key[shared:])
+		if shared < len(previous) {
+			entries[len(entries)-len(key)+shared] -= previous[shared]
+		}
+		entries, previous = appendPrefixed(entries, records), key
+	}
+	p.entries, p.compressed = entries, s2.Encode(p.compressed, entries)
+	return p.compressed
+}
+
+func getSharedLength(a, b []byte) int {
+	length := 0
+	for length < len(a) && length < len(b) && a[length] == b[length] {
+		length++
+	}
+	return length
+}
+
+var unpackBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// unpackBlock reverses packBlock. The checksum of packed must have been verified.
+func unpackBlock(packed []byte) dataBlock {
+	buffer := unpackBuffers.Get().(*[]byte)
+	defer unpackBuffers.Put(buffer)
+	entries, err := s2.Decode(*buffer, packed)
+	if err != nil {
+		panic(fmt.Sprintf("partition: a block with a valid checksum cannot be decompressed: %v", err))
+	}
+	*buffer = entries
+	length, entries := cutUvarint(entries)
+	count, entries := cutUvarint(entries)
+	block := make(dataBlock, length)
+	tags, offsets := block[length-2-3*count:], block[length-2-2*count:]
+	binary.LittleEndian.PutUint16(block[length-2:], uint16(count))
+	output := block[:0]
+	var previous, suffix, records []byte
+	for slot := range count {
+		var shared uint64
+		shared, entries = cutUvarint(entries)
+		suffix, entries = cutPrefixed(entries)
+		records, entries = cutPrefixed(entries)
+		binary.LittleEndian.PutUint16(offsets[2*slot:], uint16(len(output)))
+		output = binary.AppendUvarint(output, shared+uint64(len(suffix)))
+		start := len(output)
+		output = append(append(output, previous[:shared]...), suffix...)
+		key := output[start:]
+		if int(shared) < len(previous) {
+			key[shared] += previous[shared]
+		}
+		tags[slot] = byte(hashKey(key))
+		output, previous = append(output, records...), key
+	}
+	return block
+}

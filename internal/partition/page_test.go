@@ -1,0 +1,94 @@
+package partition
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"spate/internal/keys"
+	"spate/internal/objstore"
+)
+
+func TestPackedBlocksKeepAnyKeys(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h := newHarness(t, rapid.SampledFrom([]int64{0, 1 << 20}).Draw(t, "cacheBytes"))
+		h.store.limits.blockBytes, h.store.limits.pageBytes, h.store.limits.inlineBytes = 300, 400, 40
+		p := h.open(&Image{Layout: &Descriptor{Start: keys.AllRoutes().Start, End: keys.AllRoutes().End}})
+		prefix := bytes.Repeat([]byte{1}, rapid.SampledFrom([]int{4, 300}).Draw(t, "prefixLength"))
+		suffixes := rapid.SliceOfN(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 200, 255}), 0, 5), 1, 200).Draw(t, "suffixes")
+		slices.SortFunc(suffixes, bytes.Compare)
+		var expected []entry
+		for number, suffix := range slices.CompactFunc(suffixes, bytes.Equal) {
+			makeValue := rapid.SampledFrom([]func(int, int) []byte{makeRandomRow, func(_, size int) []byte { return makeRow(0, size) }}).Draw(t, "makeValue")
+			added := entry{keys.Join(1, slices.Concat(prefix, suffix)), makeValue(number, rapid.SampledFrom([]int{0, 0, 20, 500, 50_000}).Draw(t, "size"))}
+			p.Apply(added.key, makeVersion(Put, 10, added.value))
+			expected = append(expected, added)
+		}
+		h.flush(10, p)
+		require.Equal(t, expected, h.scan(p, &Read{Snapshot: 10}, getKeySpan(1, keys.AllRoutes()), false, 7))
+		for _, stored := range expected {
+			require.Equal(t, stored.value, h.get(p, &Read{Snapshot: 10}, stored.key))
+		}
+	})
+}
+
+// loadRows ingests the rows [0, rowCount) of index into p.
+func (h *harness) loadRows(t *testing.T, p *Partition, index keys.IndexID, rowCount int, makeValue func(number int) []byte) {
+	bulk, err := h.store.WriteBulk(t.Context(), func(yield func(key, value []byte) bool) {
+		for number := range rowCount {
+			yield(makeKey(index, number), makeValue(number))
+		}
+	})
+	require.NoError(t, err)
+	p.Ingest(bulk.Files, 10, 10)
+	bulk.Finish()
+}
+
+func TestWarmCacheLoadsNarrowRowsAndOnlyTheIndexOfWideOnes(t *testing.T) {
+	const narrowCount, wideCount, wideBytes = 200_000, 8000, 4000
+	source := newHarness(t, 0)
+	loaded := source.openEmpty(0, narrowCount)
+	source.loadRows(t, loaded, 1, narrowCount, func(int) []byte { return []byte{} })
+	source.loadRows(t, loaded, 2, wideCount, func(number int) []byte { return makeRandomRow(number, wideBytes) })
+	files := loaded.GetDescriptor().Files
+	require.Less(t, float64(files[len(files)-1].TailLength), 0.0005*wideCount*wideBytes, "500 GB need 250 MB of tails")
+
+	h := source.newPeer(1 << 20)
+	p := h.open(loaded.Export())
+	_, err := h.store.WarmCache(t.Context(), []*Descriptor{p.GetDescriptor()})
+	require.NoError(t, err)
+	require.Less(t, h.store.GetCacheBytes(), int64(narrowCount))
+	for number := 0; number < narrowCount; number += 101 {
+		require.NotNil(t, h.get(p, &Read{Snapshot: 10}, makeKey(1, number)))
+	}
+	require.Zero(t, h.storageReads)
+
+	h.store.SetCacheCapacity(1 << 18)
+	for number := 0; number < wideCount; number += 400 {
+		h.storageReads = 0
+		require.NotNil(t, h.get(p, &Read{Snapshot: 10}, makeKey(2, number)))
+		require.Equal(t, 1, h.storageReads, "with a quarter of the cache")
+	}
+	getCount := h.countRequests(objstore.OpGetRange)
+	_, err = h.store.WarmCache(t.Context(), []*Descriptor{p.GetDescriptor()})
+	require.NoError(t, err)
+	require.Equal(t, getCount, h.countRequests(objstore.OpGetRange), "evicted pages are not loaded again")
+}
+
+func TestTailsOfReleasedPartitionsAreEvicted(t *testing.T) {
+	h, released := newColdPartition(t, 1000, 100_000)
+	h.loadTails(released)
+	kept := h.openEmpty(0, 10_000)
+	for round := range 20 {
+		_, err := h.store.WarmCache(t.Context(), []*Descriptor{kept.GetDescriptor()})
+		require.NoError(t, err)
+		putRandomRows(kept, 500*round, 500*round+500, 10)
+		h.flush(10, kept)
+		h.countRows(kept, makeSpan(1, 0, 10_000))
+	}
+	require.Nil(t, h.store.cache.find(released.GetDescriptor().Files[0].getTailAddress(), nil))
+	require.NotNil(t, h.store.cache.find(kept.GetDescriptor().Files[19].getTailAddress(), nil))
+}

@@ -1,0 +1,100 @@
+package partition
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"spate/internal/keys"
+)
+
+const (
+	// maxNarrowBytes is the mean size of an entry up to which a page serves so many rows that it is loaded in advance.
+	maxNarrowBytes = 256
+	// warmBatchBytes bounds the pages of one call of WarmCache, so that the tails of a new partition do not wait long.
+	warmBatchBytes = 64 << 20
+)
+
+// WarmCache loads the tails of descriptors, which must be all those of the node, so that a cold read takes one round.
+// If they need too much of the cache, it loads the smallest. While the cache has room, it then loads the narrow rows of each
+// table once. hasMore reports whether another call would load more of those. Calls must not overlap.
+func (s *Store) WarmCache(ctx context.Context, descriptors []*Descriptor) (hasMore bool, err error) {
+	references, liveFiles := make(map[blockAddress]*FileReference, len(descriptors)), map[FileID]bool{}
+	for _, descriptor := range descriptors {
+		for _, reference := range descriptor.GetFiles() {
+			address := reference.getTailAddress()
+			references[address], liveFiles[address.file] = reference, true
+		}
+	}
+	s.cache.setLiveFiles(liveFiles)
+	maps.DeleteFunc(s.warmedTables, func(tail blockAddress, _ bool) bool { return references[tail] == nil })
+	if err := s.prefetchBlocks(ctx, s.listUncachedTails(references)); err != nil {
+		return false, err
+	}
+	pages, hasMore := s.takeNarrowPages(descriptors)
+	return hasMore, s.prefetchBlocks(ctx, pages)
+}
+
+// listUncachedTails returns the smallest missing tails that fit beside the cached tails and filters of references.
+func (s *Store) listUncachedTails(references map[blockAddress]*FileReference) (tails []blockAddress) {
+	budgetBytes := s.cache.getCapacity() * metadataPercent / 100
+	for address := range references {
+		found := s.cache.find(address, nil)
+		if found == nil {
+			tails = append(tails, address)
+			continue
+		}
+		budgetBytes -= found.getMemoryBytes()
+		if filter := found.tail.filterBlock.Load(); filter != nil {
+			budgetBytes -= filter.getMemoryBytes()
+		}
+	}
+	slices.SortFunc(tails, func(a, b blockAddress) int { return cmp.Or(cmp.Compare(a.length, b.length), compareAddresses(a, b)) })
+	for index, address := range tails {
+		budgetBytes -= int64(address.length) + blockOverheadBytes + tailOverheadBytes
+		if budgetBytes < 0 {
+			return tails[:index]
+		}
+	}
+	return tails
+}
+
+func isNarrow(_ keys.IndexID, statistics indexStatistics) bool {
+	return statistics.bytes <= maxNarrowBytes*statistics.keyCount
+}
+
+// takeNarrowPages returns the pages and filters of narrow rows in tables that it has not returned yet. The node's own
+// tables were cached when it wrote them.
+func (s *Store) takeNarrowPages(descriptors []*Descriptor) (addresses []blockAddress, hasMore bool) {
+	roomBytes, takenBytes := s.cache.getRoomBytes(), int64(0)
+	taken := map[blockAddress]bool{} // Partitions share tables.
+	defer func() { maps.Copy(s.warmedTables, taken) }()
+	for _, descriptor := range descriptors {
+		for _, reference := range descriptor.GetFiles() {
+			tail := reference.getTailAddress()
+			if reference.Node == s.node || s.warmedTables[tail] {
+				continue
+			}
+			found := s.cache.find(tail, nil)
+			if found == nil {
+				continue
+			}
+			added := slices.Collect(found.tail.listPages(reference, keys.Span{Start: descriptor.Start, End: descriptor.End}, isNarrow))
+			if len(added) > 0 && len(found.tail.filterExtent) > 0 {
+				added = append(added, decodeExtent(tail.file, found.tail.filterExtent))
+			}
+			for _, address := range added {
+				takenBytes += int64(address.length) + blockOverheadBytes
+			}
+			if takenBytes > roomBytes {
+				return addresses, false
+			}
+			addresses, taken[tail] = append(addresses, added...), true
+			if takenBytes >= warmBatchBytes {
+				return addresses, true
+			}
+		}
+	}
+	return addresses, false
+}
