@@ -30,13 +30,11 @@ type Compaction struct {
 	inputBytes int64
 }
 
-// addJob reports whether c had room for added.
-func (c *Compaction) addJob(added *job) bool {
-	if len(c.jobs) > 0 && c.inputBytes+added.inputBytes > compactionBytes {
-		return false
+// addJob does nothing if c has no room for added, which a later plan finds again.
+func (c *Compaction) addJob(added *job) {
+	if len(c.jobs) == 0 || c.inputBytes+added.inputBytes <= compactionBytes {
+		c.jobs, c.inputBytes = append(c.jobs, added), c.inputBytes+added.inputBytes
 	}
-	c.jobs, c.inputBytes = append(c.jobs, added), c.inputBytes+added.inputBytes
-	return true
 }
 
 // PlanCompaction returns the most useful compaction of views, or nil if none is worth doing. views must be those of all

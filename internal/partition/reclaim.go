@@ -39,7 +39,8 @@ func (s *Store) planReclamation(views []*View, retention Retention, now time.Tim
 				}
 			}
 			for index := range group {
-				if next := r.planSparseTables(view, &group[index], now); next != nil {
+				current := &group[index]
+				if next := cmp.Or(s.planGarbage(view, current, retention), r.planSparseTables(view, current, now)); next != nil {
 					planned.addJob(next)
 				}
 			}
