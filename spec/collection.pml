@@ -6,6 +6,7 @@
 // variant NO_UNFINISHED_IN_WATERMARK violates needed_files_exist
 // variant NO_SINGLE_VERSION violates needed_files_exist
 // variant NO_LOG_TAIL violates needed_files_exist
+// variant NO_EPOCH_COMPARISON violates needed_files_exist
 // variant NO_TRUNCATION_RECHECK violates needed_files_exist
 // variant NO_RELEASE_IN_CHECKPOINT violates needed_files_exist
 // variant NO_SENT_FILES violates needed_files_exist
@@ -23,8 +24,9 @@
 bool needed_files_exist;
 
 // A checkpoint with the log after it. listed and tail are the files that each refers to. replay_owned
-// and replay_released are the files that a replay of both would derive.
-typedef Checkpoint { byte listed; byte tail; byte replay_owned; byte replay_released; byte watermark }
+// and replay_released are the files that a replay of both would derive. epochs is the set of epochs
+// under which the checkpoint has the range.
+typedef Checkpoint { byte listed; byte tail; byte replay_owned; byte replay_released; byte watermark; byte epochs }
 Checkpoint written[2], recorded[2];
 
 // The memory of the running nodes.
@@ -32,9 +34,14 @@ Checkpoint written[2], recorded[2];
 byte owned[2] = { 1, 0 };
 byte file_count[2] = { 1, 0 };
 byte released[2], upload[2];
+// An epoch is one bit. Each release and each failover takes the next.
+byte owned_epoch[2] = { 1, 0 };
+byte released_epoch[2];
 
 // The cluster state: the pending range is on its way from source to the other node.
 byte status[2], source = NONE, move_count;
+// holder has the contents under held_epoch: the source of a pending range, else the owner.
+byte epoch = 1, holder, held_epoch = 1;
 byte sent_files;
 bool is_acquired;
 
@@ -59,7 +66,7 @@ byte garbage;
 
 inline copy_checkpoint(target, origin) {
   target.listed = origin.listed; target.tail = origin.tail; target.replay_owned = origin.replay_owned;
-  target.replay_released = origin.replay_released; target.watermark = origin.watermark
+  target.replay_released = origin.replay_released; target.watermark = origin.watermark; target.epochs = origin.epochs
 }
 
 inline log_release(checkpoint) {
@@ -72,6 +79,7 @@ inline log_release(checkpoint) {
 inline log_acquire(checkpoint, files) { checkpoint.replay_owned = files; checkpoint.tail = checkpoint.tail | files }
 
 inline acquire(files) {
+  owned_epoch[n] = epoch;
   owned[n] = files; log_acquire(written[n], owned[n]); log_acquire(recorded[n], owned[n]); is_acquired = true; sent_files = 0
 }
 
@@ -82,6 +90,7 @@ active [2] proctype Node() {
   :: d_step { // Flush
        status[n] == LIVE ->
        written[n].replay_owned = owned[n]; written[n].replay_released = released[n]; written[n].tail = 0;
+       written[n].epochs = owned_epoch[n] | released_epoch[n];
 #ifdef NO_RELEASE_IN_CHECKPOINT
        written[n].listed = owned[n];
 #else
@@ -100,18 +109,21 @@ active [2] proctype Node() {
   :: d_step {
        status[n] == LIVE && owned[n] && source == NONE && status[other] == LIVE && move_count < MOVE_COUNT ->
        log_release(written[n]); log_release(recorded[n]);
-       released[n] = owned[n]; sent_files = owned[n]; owned[n] = 0; source = n; move_count++
+       released[n] = owned[n]; sent_files = owned[n]; owned[n] = 0; source = n; move_count++;
+       epoch = epoch << 1; released_epoch[n] = epoch; owned_epoch[n] = 0
      }
+  :: d_step { source == n && status[n] == LIVE -> held_epoch = epoch } // the controller records the release
   :: d_step { status[n] == LIVE && source == other && !is_acquired && sent_files -> acquire(sent_files) }
   :: d_step { status[n] == LIVE && source == other && !is_acquired && status[other] == RECOVERED -> acquire(recorded[other].replay_released) }
-  :: d_step { source == other && is_acquired -> source = NONE; is_acquired = false }
-  :: d_step { status[n] == LIVE && source != n && released[n] -> released[n] = 0 }
+  :: d_step { source == other && is_acquired -> source = NONE; is_acquired = false; holder = n; held_epoch = epoch }
+  :: d_step { status[n] == LIVE && source != n && released[n] -> released[n] = 0; released_epoch[n] = 0 }
 
   // One node fails. Its final checkpoint lists what replay derives, and the files that it sent.
-  :: d_step { status[n] == LIVE && status[other] == LIVE -> status[n] = SEALED; upload[n] = 0; owned[n] = 0 }
+  :: d_step { status[n] == LIVE && status[other] == LIVE -> status[n] = SEALED; upload[n] = 0; owned[n] = 0; owned_epoch[n] = 0; released_epoch[n] = 0 }
   :: d_step {
        status[n] == SEALED ->
        status[n] = RECOVERED; recorded[n].listed = recorded[n].replay_owned | recorded[n].replay_released; recorded[n].tail = 0;
+       recorded[n].epochs = 0;
 #ifndef NO_SENT_FILES
        recorded[n].listed = recorded[n].listed | released[n];
 #endif
@@ -119,7 +131,7 @@ active [2] proctype Node() {
      }
   :: d_step { // failover
        status[n] == RECOVERED && recorded[n].replay_owned && source == NONE ->
-       recorded[n].replay_released = recorded[n].replay_owned; recorded[n].replay_owned = 0; source = n
+       recorded[n].replay_released = recorded[n].replay_owned; recorded[n].replay_owned = 0; source = n; epoch = epoch << 1
      }
   :: d_step { // removal
        status[n] == RECOVERED && !recorded[n].replay_owned && source != n ->
@@ -139,7 +151,11 @@ active proctype Collector() {
   d_step {
     marked = recorded[0].listed | recorded[1].listed; candidates = CANDIDATES; unread_mask = 3;
 #ifndef NO_LOG_TAIL
-    unread_tail[0] = recorded[0].tail; unread_tail[1] = recorded[1].tail
+#ifdef NO_EPOCH_COMPARISON
+    unread_tail[holder] = (recorded[holder].epochs -> 0 : recorded[holder].tail)
+#else
+    unread_tail[holder] = (recorded[holder].epochs & held_epoch -> 0 : recorded[holder].tail)
+#endif
 #endif
   }
   d_step {

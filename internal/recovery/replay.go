@@ -62,34 +62,3 @@ func replay(ctx context.Context, store objstore.Store, files *partition.Store, n
 		})
 	return state, max(checkpoint.Floor, lease), err
 }
-
-// ListFiles returns the files that node's recorded checkpoint and the log after it refer to, with
-// repeats. It covers every record that was durable when node was read from the cluster state (I7).
-func ListFiles(ctx context.Context, store objstore.Store, node *cluster.Node) ([]partition.FileID, error) {
-	checkpoint, err := readRecordedCheckpoint(ctx, store, node.Id, node.Checkpoint)
-	if err != nil {
-		return nil, err
-	}
-	files := checkpoint.ListFiles()
-	if node.State == cluster.NodeState_RECOVERED {
-		return files, nil
-	}
-	first := node.Checkpoint.GetReplaySlot()
-	_, err = readRecords(ctx, store, node.Id, first, wal.UnknownEnd, func(_ hlc.Timestamp, record *nodestate.Record) error {
-		referenced, err := record.ListFiles()
-		files = append(files, referenced...)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	// An absent slot ended the read. It is the end of the log only if no collector can have deleted it.
-	view, err := cluster.NewClient(store, nil).Refresh(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if current := view.GetNode(node.Id); current == nil || current.TruncatedSlot > first {
-		return nil, fmt.Errorf("log of node %d was truncated past slot %d while it was read", node.Id, first)
-	}
-	return files, nil
-}

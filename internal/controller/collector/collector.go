@@ -27,7 +27,7 @@ import (
 const (
 	deleteBatchSize = 1000
 	concurrency     = 8
-	// Marking replays the tail of every log. One replay at a time for nodesPerMarker nodes spreads that load
+	// Marking reads the checkpoint of every node. One read at a time for nodesPerMarker nodes spreads that load
 	// over several seconds.
 	nodesPerMarker = 16
 	// sweepPeriod is the number of cycles between listings of all log slots, which are costly.
@@ -180,10 +180,11 @@ func (c *Collector) findGarbageFiles(ctx context.Context, view *cluster.View) er
 	}
 	var mu sync.Mutex
 	group, ctx := newGroup(ctx)
+	heldEpochs := recovery.ListHeldEpochs(view)
 	group.SetLimit(1 + len(view.Nodes)/nodesPerMarker)
 	for _, node := range view.Nodes {
 		group.Go(func() error {
-			files, err := recovery.ListFiles(ctx, c.config.Store, node)
+			files, err := recovery.ListFiles(ctx, c.config.Store, node, heldEpochs[node.Id])
 			if err != nil {
 				return fmt.Errorf("list the files of node %d: %w", node.Id, err)
 			}
