@@ -106,7 +106,9 @@ func TestHistoryOfAHotRowIsMergedOnlyOnceItCanBeFolded(t *testing.T) {
 	for _, reference := range p.GetDescriptor().Files {
 		require.LessOrEqual(t, int64(reference.TableBytes), h.store.limits.mergedEntryBytes)
 	}
-	require.Equal(t, makeRow(7, 4000), h.get(p, &Read{Snapshot: 7}, key))
+	read := &Read{Snapshot: 7}
+	require.Equal(t, makeRow(7, 4000), h.get(p, read, key))
+	require.LessOrEqual(t, int64(read.pinnedBytes), h.store.limits.mergedEntryBytes, "newer history is not read")
 
 	peer := h.newPeer(1 << 20)
 	reliable := objstore.NewReliable(peer.objects)

@@ -89,6 +89,9 @@ func (w *workspace) addHistory(read *Read) bool {
 				read.Uncertain = max(read.Uncertain, h.Commit)
 			}
 		}
+		if h.skipProposedAfter(max(read.Snapshot, read.Reading)) {
+			w.hasInvisible = true
+		}
 	}
 	return !h.isMissing
 }

@@ -138,6 +138,9 @@ func (s *Store) runJobs(ctx context.Context, jobs []*job, retention Retention, f
 		return nil, err
 	}
 
+	if !isCompaction {
+		s.Counters.FlushedHistoryBytes.Add(r.historyBytes)
+	}
 	rewrite := &Rewrite{store: s, files: r.files}
 	for _, current := range jobs {
 		current.assignOutput()

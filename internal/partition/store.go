@@ -27,6 +27,8 @@ type FileID struct{ Node, Sequence uint64 }
 type Counters struct {
 	// AppliedBytes counts the keys and values of Apply, and WrittenBytes the sorted files.
 	AppliedBytes, WrittenBytes atomic.Int64
+	// FlushedHistoryBytes counts the versions that a later one in the same flush has superseded, and that a snapshot needed.
+	FlushedHistoryBytes atomic.Int64
 	// ScannedVersions counts the versions that scans have visited, tombstones included.
 	ScannedVersions atomic.Int64
 }

@@ -67,6 +67,7 @@ func (w *writer) appendEntry(key, records []byte, newestCommit hlc.Timestamp, wa
 
 	var newest Version
 	older, entryBytes, statistics := decodeRecord(records, &newest), len(key)+len(records), &w.statistics[len(w.statistics)-1]
+	w.historyBytes += int64(len(older))
 	statistics.keyCount++
 	statistics.bytes += int64(entryBytes)
 	if newest.Kind == Delete {
@@ -82,6 +83,7 @@ func (w *writer) appendEntry(key, records []byte, newestCommit hlc.Timestamp, wa
 	if len(older) > w.store.limits.historyBytes {
 		address := w.appendBlock(older, typeHistory, wasCached && w.store.cache.hasRoom())
 		records = appendExtent(append(bytes.Clone(records[:len(records)-len(older)]), flagOverflow), address)
+		records = binary.LittleEndian.AppendUint64(records, findLowestProposal(older))
 		w.tableBytes += len(older)
 	}
 

@@ -32,7 +32,7 @@ const (
 	flagSummary  = 1 << 2 // stands for all older records of the key in this table
 	flagIngested = 1 << 3 // takes its timestamps from the FileReference
 	flagColumns  = 1 << 4
-	flagOverflow = 1 << 5 // not a version: the offset and length of the block with the older records
+	flagOverflow = 1 << 5 // not a version: the extent of the block with the older records, and their lowest proposal
 )
 
 func normalizeColumns(columns row.Mask) row.Mask {
@@ -200,6 +200,27 @@ func (h *history) nextInMemory() bool {
 	h.Commit, h.Proposal, h.Columns = stored.commit, stored.proposal, stored.columns
 	h.Value, h.index = h.memory.arena.get(stored.value), stored.previous
 	return true
+}
+
+// skipProposedAfter ends the iteration, and returns true, if all that is left is a history block without a proposal up
+// to timestamp. An old snapshot thus loads only the block that holds its version.
+func (h *history) skipProposedAfter(timestamp hlc.Timestamp) bool {
+	const recordBytes = 1 + extentBytes + 8 // Version 1 has no proposal.
+	if len(h.records) != recordBytes || h.memory != nil || h.records[0]&flagOverflow == 0 ||
+		binary.LittleEndian.Uint64(h.records[1+extentBytes:]) <= timestamp {
+		return false
+	}
+	h.records = nil
+	return true
+}
+
+func findLowestProposal(records []byte) hlc.Timestamp {
+	lowest := hlc.Max
+	for version := (Version{}); len(records) > 0; {
+		records = decodeRecord(records, &version)
+		lowest = min(lowest, version.Proposal)
+	}
+	return lowest
 }
 
 // skipSummarized skips the versions that the current summary combines.

@@ -41,6 +41,7 @@ type writer struct {
 	hasKeyBounds, continuesRun bool
 	files                      []FileID
 	writtenBytes               int64
+	historyBytes               int64 // the part of writtenBytes after the first record of each key
 	yieldedBytes               int64
 	pacing                     pacing
 	resumedAt                  time.Time

@@ -32,13 +32,46 @@ func (e *Engine) GetLastRecord() hlc.Timestamp {
 	return e.lastRecord
 }
 
+const (
+	// An idle transaction loses its snapshot once flushes have written idleHistoryFactor × MaxUnflushedBytes of superseded
+	// versions, which is the node's memory limit, and minIdleRetention has passed.
+	idleHistoryFactor = 6
+	minIdleRetention  = 10 * time.Second
+	historyMarkCount  = 16
+)
+
+// historyMark is the value of partition.Counters.FlushedHistoryBytes at a time.
+type historyMark struct {
+	time      time.Time
+	byteCount int64
+}
+
+// getIdleCutoff returns the time after which a transaction must have been used to keep its snapshot. It requires e.mu.
+func (e *Engine) getIdleCutoff() (cutoff time.Time) {
+	marks, limit := e.retention.historyMarks, idleHistoryFactor*e.MaxUnflushedBytes
+	current := historyMark{time.Now(), e.Files.Counters.FlushedHistoryBytes.Load()}
+	if len(marks) == 0 || current.byteCount-marks[len(marks)-1].byteCount > limit/historyMarkCount {
+		marks = append(marks, current)
+	}
+	e.retention.historyMarks = marks
+	for index, mark := range marks {
+		if current.byteCount-mark.byteCount > limit && current.time.Sub(mark.time) > minIdleRetention {
+			cutoff, e.retention.historyMarks = mark.time, marks[index:]
+		}
+	}
+	return cutoff
+}
+
 // getRetention requires e.mu.
 func (e *Engine) getRetention() partition.Retention {
 	// A version that is not durable must stay, even a tombstone, so that its readers wait for it (I1).
 	horizon := min(max(e.Clock.Now(), versionRetention)-versionRetention, e.Log.GetDurableClock())
-	horizon = min(horizon, e.getRetainedSnapshot())
+	idleCutoff := e.getIdleCutoff()
+	horizon = min(horizon, e.getRetainedSnapshot(idleCutoff))
 	for _, p := range e.active {
-		horizon = min(horizon, p.snapshot)
+		if !p.isIdle() || p.idleSince.After(idleCutoff) {
+			horizon = min(horizon, p.snapshot)
+		}
 	}
 	isDropped := map[keys.IndexID]bool{}
 	for entry, changedAt := range e.catalog.changedAt {

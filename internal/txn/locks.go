@@ -135,6 +135,9 @@ func (p *participant) countIdleTime() {
 		return
 	}
 	p.idleDuration += sweepInterval
+	if p.isIdle() {
+		p.idleSince = time.Now()
+	}
 	if p.isIdle() && !p.isOneRequest {
 		p.releaseImplicitLocks()
 	}

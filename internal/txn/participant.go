@@ -96,6 +96,7 @@ type participant struct {
 	scanNanos atomic.Int64
 	// idleDuration is the time since the last operation, as the sweeper counts it.
 	idleDuration time.Duration
+	idleSince    time.Time
 	// rankLimit is locktable.Request.RankLimit. It and the next four are set by each operation.
 	rankLimit                                                   hlc.Timestamp
 	hasLocksElsewhere, readsLatest, isProvisional, isOneRequest bool

@@ -1,7 +1,9 @@
 package txn
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"spate/internal/cluster"
@@ -19,23 +21,28 @@ const (
 
 // retentionState holds the snapshots that this node keeps for others, and has asked others to keep. Engine.mu guards it.
 type retentionState struct {
-	byCoordinator map[uint64]retainedSnapshot
+	byCoordinator map[uint64]receivedRetention
+	// historyMarks ascend. See getIdleCutoff.
+	historyMarks []historyMark
 	// The last requests were sent at sentAt, for sentSnapshot, to the nodes below sentNextNode.
 	sentAt       time.Time
 	sentSnapshot hlc.Timestamp
 	sentNextNode uint64
 }
 
-type retainedSnapshot struct {
-	snapshot  hlc.Timestamp
-	expiresAt time.Time
+type receivedRetention struct {
+	snapshots  []*RetainedSnapshot
+	receivedAt time.Time
 }
 
 // retainFixedSnapshots keeps the fixed snapshots of this node's transactions readable wherever their partitions are or
 // go. It also verifies their rounds while the cluster is unlikely to have changed. It requires e.mu.
 func (e *Engine) retainFixedSnapshots(view *cluster.View) {
 	state, now, oldest := &e.retention, time.Now(), hlc.Max
-	maps.DeleteFunc(state.byCoordinator, func(_ uint64, retained retainedSnapshot) bool { return now.After(retained.expiresAt) })
+	maps.DeleteFunc(state.byCoordinator, func(_ uint64, retained receivedRetention) bool {
+		return now.Sub(retained.receivedAt) > retentionLifetime
+	})
+	var snapshots []*RetainedSnapshot
 	for _, p := range e.active {
 		if p.txn == nil || p.txn.round == nil {
 			continue
@@ -44,8 +51,12 @@ func (e *Engine) retainFixedSnapshots(view *cluster.View) {
 		if age >= sweepInterval {
 			e.startVerification(p.txn.round)
 		}
+		if p.txn.hasNewOperation.Swap(false) || p.txn.lastOperationAt.IsZero() {
+			p.txn.lastOperationAt = now
+		}
 		if age >= retentionDelay {
 			oldest = min(oldest, p.snapshot)
+			snapshots = append(snapshots, &RetainedSnapshot{Snapshot: p.snapshot, IdleSeconds: uint64(now.Sub(p.txn.lastOperationAt).Seconds())})
 		}
 	}
 	isDue := now.Sub(state.sentAt) >= retentionInterval || view.NextNodeId != state.sentNextNode || oldest < state.sentSnapshot
@@ -53,24 +64,49 @@ func (e *Engine) retainFixedSnapshots(view *cluster.View) {
 		return
 	}
 	state.sentAt, state.sentSnapshot, state.sentNextNode = now, oldest, view.NextNodeId
+	snapshots = removeCoveredSnapshots(snapshots)
+	state.byCoordinator[e.Node] = receivedRetention{snapshots, now}
 	for _, node := range view.Nodes {
 		if node.Id != e.Node && node.IsLive() {
-			e.send(node.Id, methodRetainVersions, &Retention{Coordinator: e.Node, Snapshot: oldest})
+			e.send(node.Id, methodRetainVersions, &Retention{Coordinator: e.Node, Snapshots: snapshots})
 		}
 	}
+}
+
+func (t *Txn) noteOperation() {
+	if t.round != nil {
+		t.hasNewOperation.Store(true)
+	}
+}
+
+// removeCoveredSnapshots keeps a snapshot only if every older one has been idle for longer.
+func removeCoveredSnapshots(snapshots []*RetainedSnapshot) []*RetainedSnapshot {
+	slices.SortFunc(snapshots, func(a, b *RetainedSnapshot) int { return cmp.Compare(a.Snapshot, b.Snapshot) })
+	kept := snapshots[:1]
+	for _, next := range snapshots[1:] {
+		if next.IdleSeconds < kept[len(kept)-1].IdleSeconds {
+			kept = append(kept, next)
+		}
+	}
+	return kept
 }
 
 func (e *Engine) handleRetention(_ rpc.Request, retention *Retention) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.retention.byCoordinator[retention.Coordinator] = retainedSnapshot{retention.Snapshot, time.Now().Add(retentionLifetime)}
+	e.retention.byCoordinator[retention.Coordinator] = receivedRetention{retention.Snapshots, time.Now()}
 }
 
-// getRetainedSnapshot returns the oldest snapshot that other nodes need, or hlc.Max. It requires e.mu.
-func (e *Engine) getRetainedSnapshot() hlc.Timestamp {
+// getRetainedSnapshot returns the oldest snapshot of a coordinator that was used after idleCutoff, or hlc.Max.
+// It requires e.mu.
+func (e *Engine) getRetainedSnapshot(idleCutoff time.Time) hlc.Timestamp {
 	oldest := hlc.Max
 	for _, retained := range e.retention.byCoordinator {
-		oldest = min(oldest, retained.snapshot)
+		for _, next := range retained.snapshots {
+			if retained.receivedAt.Add(-time.Duration(next.IdleSeconds) * time.Second).After(idleCutoff) {
+				oldest = min(oldest, next.Snapshot)
+			}
+		}
 	}
 	return oldest
 }

@@ -54,6 +54,7 @@ func (t *Txn) listNodes(matches func(*remote) bool) []uint64 {
 }
 
 func (t *Txn) fillHeader(op *request) {
+	t.noteOperation()
 	op.HasLocks, op.ReadsLatest, op.IsInteractive = t.hasLocks, t.readsLatest(), t.options.ReadsProvisionally
 	op.IsLarge = t.isLarge
 	op.Coordinator, op.Start, op.Priority = t.local.id.Coordinator, t.local.id.Start, t.local.owner.Priority
@@ -233,6 +234,7 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 	}
 	if result = t.newResult(); owner != e.Node && (t.readCopies(owner, op, result) || t.bufferOperation(owner, op, result)) {
 		t.hasOperated = true
+		t.noteOperation()
 		return result, true, nil
 	}
 	if err := t.call(ctx, owner, op, result); err != nil {

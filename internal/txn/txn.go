@@ -79,6 +79,10 @@ type Txn struct {
 	homeBuffer [24]byte
 	// scratch is set by newRequest.
 	*scratch
+
+	// With a fixed snapshot, each operation sets hasNewOperation, from which the sweeper derives lastOperationAt.
+	hasNewOperation atomic.Bool
+	lastOperationAt time.Time
 }
 
 // scratch holds the buffers that each operation reuses. A transaction returns them before it waits for

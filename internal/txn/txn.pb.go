@@ -1386,11 +1386,11 @@ func (x *ClockReading) GetTimestamp() uint64 {
 	return 0
 }
 
-// Retention asks a node to keep the versions of a snapshot for some seconds. It has no reply.
+// Retention asks a node to keep the versions of snapshots for some seconds. It has no reply.
 type Retention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Coordinator   uint64                 `protobuf:"varint,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
-	Snapshot      uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshots     []*RetainedSnapshot    `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,9 +1432,62 @@ func (x *Retention) GetCoordinator() uint64 {
 	return 0
 }
 
-func (x *Retention) GetSnapshot() uint64 {
+func (x *Retention) GetSnapshots() []*RetainedSnapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+// RetainedSnapshot is a fixed snapshot and the time since its transaction's last operation.
+type RetainedSnapshot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	IdleSeconds   uint64                 `protobuf:"varint,2,opt,name=idle_seconds,json=idleSeconds,proto3" json:"idle_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainedSnapshot) Reset() {
+	*x = RetainedSnapshot{}
+	mi := &file_internal_txn_txn_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedSnapshot) ProtoMessage() {}
+
+func (x *RetainedSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_txn_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedSnapshot.ProtoReflect.Descriptor instead.
+func (*RetainedSnapshot) Descriptor() ([]byte, []int) {
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RetainedSnapshot) GetSnapshot() uint64 {
 	if x != nil {
 		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *RetainedSnapshot) GetIdleSeconds() uint64 {
+	if x != nil {
+		return x.IdleSeconds
 	}
 	return 0
 }
@@ -1452,7 +1505,7 @@ type Borrow struct {
 
 func (x *Borrow) Reset() {
 	*x = Borrow{}
-	mi := &file_internal_txn_txn_proto_msgTypes[10]
+	mi := &file_internal_txn_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1517,7 @@ func (x *Borrow) String() string {
 func (*Borrow) ProtoMessage() {}
 
 func (x *Borrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[10]
+	mi := &file_internal_txn_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1530,7 @@ func (x *Borrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Borrow.ProtoReflect.Descriptor instead.
 func (*Borrow) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{10}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Borrow) GetHolder() uint64 {
@@ -1520,7 +1573,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_txn_txn_proto_msgTypes[11]
+	mi := &file_internal_txn_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1585,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[11]
+	mi := &file_internal_txn_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1598,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{11}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Grant) GetIsGranted() bool {
@@ -1727,10 +1780,13 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\bPrefetch\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\",\n" +
 	"\fClockReading\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"I\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"h\n" +
 	"\tRetention\x12 \n" +
-	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"e\n" +
+	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x129\n" +
+	"\tsnapshots\x18\x02 \x03(\v2\x1b.spate.txn.RetainedSnapshotR\tsnapshots\"Q\n" +
+	"\x10RetainedSnapshot\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12!\n" +
+	"\fidle_seconds\x18\x02 \x01(\x04R\vidleSeconds\"e\n" +
 	"\x06Borrow\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12\x10\n" +
@@ -1756,7 +1812,7 @@ func file_internal_txn_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_txn_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_txn_txn_proto_goTypes = []any{
 	(Operation_Kind)(0),         // 0: spate.txn.Operation.Kind
 	(Operation_ImplicitLock)(0), // 1: spate.txn.Operation.ImplicitLock
@@ -1771,9 +1827,10 @@ var file_internal_txn_txn_proto_goTypes = []any{
 	(*Prefetch)(nil),            // 10: spate.txn.Prefetch
 	(*ClockReading)(nil),        // 11: spate.txn.ClockReading
 	(*Retention)(nil),           // 12: spate.txn.Retention
-	(*Borrow)(nil),              // 13: spate.txn.Borrow
-	(*Grant)(nil),               // 14: spate.txn.Grant
-	(*cluster.Range)(nil),       // 15: spate.cluster.Range
+	(*RetainedSnapshot)(nil),    // 13: spate.txn.RetainedSnapshot
+	(*Borrow)(nil),              // 14: spate.txn.Borrow
+	(*Grant)(nil),               // 15: spate.txn.Grant
+	(*cluster.Range)(nil),       // 16: spate.cluster.Range
 }
 var file_internal_txn_txn_proto_depIdxs = []int32{
 	0,  // 0: spate.txn.Operation.kind:type_name -> spate.txn.Operation.Kind
@@ -1784,12 +1841,13 @@ var file_internal_txn_txn_proto_depIdxs = []int32{
 	4,  // 5: spate.txn.Operation.key_conditions:type_name -> spate.txn.Condition
 	1,  // 6: spate.txn.Operation.implicit_lock:type_name -> spate.txn.Operation.ImplicitLock
 	2,  // 7: spate.txn.Result.status:type_name -> spate.txn.Result.Status
-	15, // 8: spate.txn.Result.hint:type_name -> spate.cluster.Range
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 8: spate.txn.Result.hint:type_name -> spate.cluster.Range
+	13, // 9: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_txn_txn_proto_init() }
@@ -1803,7 +1861,7 @@ func file_internal_txn_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_txn_txn_proto_rawDesc), len(file_internal_txn_txn_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
