@@ -9,6 +9,7 @@ package sql
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"runtime/debug"
 	"strconv"
@@ -212,4 +213,13 @@ func (e *Engine) PrepareCommit(ctx context.Context, txn kv.Txn, session *Session
 		return err
 	}
 	return session.Locks.Fence(ctx, txn)
+}
+
+// ConvertError is sqlerr.Convert that also names the table, key and columns of a conflict. txn may be nil or have ended.
+func (e *Engine) ConvertError(txn kv.Txn, session *Session, err error) *sqlerr.Error {
+	report := sqlerr.Convert(err)
+	if conflict, ok := errors.AsType[*kv.RetryError](err); ok && conflict.Key != nil && txn != nil {
+		e.queries.DescribeConflict(txn, session, conflict, report)
+	}
+	return report
 }

@@ -49,15 +49,24 @@ func TestStatementsUseFewCalls(t *testing.T) {
 		{"UPDATE sections SET available = available - 2 WHERE id = 1 AND available % 2 = 0", "Get exclusive, Write"},
 		{"UPDATE sections SET rank = rank + 100 WHERE id = 1", "Get exclusive, Write"},
 	} {
-		txn := &recordingTxn{Txn: c.begin()}
-		require.Nil(t, c.runIn(txn, test.text).err, test.text)
-		txn.Rollback()
-		var names []string
-		for _, call := range txn.calls {
-			names = append(names, call.name)
-		}
-		assert.Equal(t, test.calls, strings.Join(names, ", "), test.text)
+		assert.Equal(t, test.calls, c.recordCalls(t, test.text).formatCalls(), test.text)
 	}
+}
+
+// recordCalls runs text in a transaction that it rolls back.
+func (c *client) recordCalls(t *testing.T, text string, parameters ...string) *recordingTxn {
+	txn := &recordingTxn{Txn: c.begin()}
+	defer txn.Rollback()
+	require.Nil(t, c.runIn(txn, text, parameters...).err, text)
+	return txn
+}
+
+func (r *recordingTxn) formatCalls() string {
+	var names []string
+	for _, call := range r.calls {
+		names = append(names, call.name)
+	}
+	return strings.Join(names, ", ")
 }
 
 func TestScansPushWorkToOwner(t *testing.T) {

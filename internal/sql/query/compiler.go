@@ -56,6 +56,9 @@ type compiler struct {
 	volatileCount int
 	// modificationCount counts the INSERT, UPDATE and DELETE operations.
 	modificationCount int
+	// targetTables holds the table of each of them, and lockedTables those whose existing rows the statement locks exclusively.
+	targetTables, lockedTables []*catalog.Table
+	readSites                  map[readSiteKey]kv.ReadSite
 	// writeCommand names the first operation that a read-only transaction refuses.
 	writeCommand string
 	// callsVolatileRoutine is set if a stored routine may write while the statement runs.

@@ -196,3 +196,10 @@ func (s *clientSink) AddRow(row []types.Value) (hasRoom bool, err error) {
 	}
 	return true, s.request.Rows.AddRow(row, (*Runtime)(s))
 }
+
+// DescribeConflict calls table.DescribeConflict for the current role of session.
+func (e *Engine) DescribeConflict(txn kv.Txn, session *Session, conflict *kv.RetryError, report *sqlerr.Error) {
+	r := e.acquireRuntime(foldingContext, txn, session)
+	defer e.releaseRuntime(r)
+	table.DescribeConflict(r, conflict, report)
+}

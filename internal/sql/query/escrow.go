@@ -77,6 +77,7 @@ func (m *modification) newEscrow(selection *query, needed slotSet) *escrow {
 	if inputs.overlaps(source.slots) {
 		keyConjuncts := filterItems(conjuncts, func(conjunct *expression) bool { return !slices.Contains(e.key.path.residual, conjunct) })
 		e.read = m.newTableScan(source, planRequest{conjuncts: keyConjuncts, needed: inputs})
+		e.read.options.IsForUpdate = false // An update lock would exclude the other additions.
 	}
 	e.filter, e.state = filter, newState[escrowState](m.compiler)
 	return e

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
@@ -23,6 +24,25 @@ type rowLock struct {
 var strengthNames = map[ast.LockClauseStrength]string{
 	ast.LockClauseStrength_LCS_FORKEYSHARE: "FOR KEY SHARE", ast.LockClauseStrength_LCS_FORSHARE: "FOR SHARE",
 	ast.LockClauseStrength_LCS_FORNOKEYUPDATE: "FOR NO KEY UPDATE", ast.LockClauseStrength_LCS_FORUPDATE: "FOR UPDATE",
+}
+
+func (l *rowLock) isExclusive() bool { return l.strength >= ast.LockClauseStrength_LCS_FORNOKEYUPDATE }
+
+// readSiteKey identifies the reads of one index for the relation whose columns start at firstSlot.
+type readSiteKey struct {
+	firstSlot int
+	index     keys.IndexID
+}
+
+func (c *compiler) getReadSite(source *tableSource, index *catalog.Index) kv.ReadSite {
+	key := readSiteKey{source.slots[0], index.ID}
+	if c.readSites == nil {
+		c.readSites = map[readSiteKey]kv.ReadSite{}
+	}
+	if c.readSites[key] == 0 {
+		c.readSites[key] = kv.NewReadSite()
+	}
+	return c.readSites[key]
 }
 
 func (l *rowLock) getOptions(decoder *table.Decoder) kv.ReadOptions {
@@ -92,6 +112,9 @@ func (c *compiler) addLocks(q *query, node *fromNode, clause *ast.LockingClause,
 			lock.wait = kv.Skip
 		}
 		node.table.isUnlocked = lock.wait == kv.Skip
+		if lock.isExclusive() {
+			c.lockedTables = append(c.lockedTables, node.table.table)
+		}
 	}
 }
 
@@ -112,8 +135,8 @@ func (n *fromNode) listRechecks() (conditions []*expression) {
 // planLockedRows plans the FROM clause, the order and the locks of q. sortInputs holds the slots that
 // the order reads.
 //
-// Rows given by their whole primary key are locked by their only read. Any others are found first, with
-// as few columns as possible, and then locked in batches, read whole and tested again.
+// Rows given by their whole primary key are locked by their first read, as are those that SKIP LOCKED claims. Any
+// others are found first, with as few columns as possible, and then locked in batches, read whole and tested again.
 func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slotSet) *plan {
 	sort := func(input *plan, needed slotSet) *plan {
 		if len(q.order) == 0 || len(request.order) > 0 && input.isOrdered {
@@ -121,18 +144,29 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 		}
 		return c.planSort(c.planAssignments(input, q.sortValues), q.order, needed, nil)
 	}
-	if scan := c.newLockingScan(q, request); scan != nil {
-		return sort(scan.plan(), request.needed)
-	}
 	rechecks := q.from.listRechecks()
 	needed := request.needed.union(getInputs(rechecks...))
+	if scan := c.newClaimingScan(q, request, needed); scan != nil {
+		return c.planFilter(scan.plan(), rechecks)
+	}
+	locking := c.newLockingScan(q, request)
+	// A scan hides the statement's own writes, so a row that it may have changed needs a second read.
+	if locking != nil && !c.mayChangeEarlier(q.locks[0]) {
+		return sort(locking.plan(), request.needed)
+	}
 	scanRequest := request
 	scanRequest.needed = needed
 	for _, lock := range q.locks {
 		scanRequest.needed = scanRequest.needed.subtract(lock.source.slots).union(lock.source.getKeySlots())
 	}
 	scanRequest.needed = scanRequest.needed.union(sortInputs)
-	result := sort(c.planFrom(q.from, scanRequest), scanRequest.needed)
+	var result *plan
+	if locking != nil && locking.path.isSingleKey() {
+		result = locking.plan()
+	} else {
+		result = c.planFrom(c.omitConditionsOfUniqueRow(q), scanRequest)
+	}
+	result = sort(result, scanRequest.needed)
 	batchSize := request.demand
 	if c.callsVolatileRoutine || request.demand == nil && q.limit != nil {
 		batchSize = newFixedDemand(1)
@@ -149,7 +183,7 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 // lock rows that another transaction may expect to be free, as it does while a volatile condition waits.
 func (c *compiler) newLockingScan(q *query, request planRequest) *tableScan {
 	source, conjuncts := q.from.getOnlyTable()
-	if source == nil || c.modificationCount > 1 || c.callsVolatileRoutine {
+	if source == nil {
 		return nil
 	}
 	lock := q.locks[0]
@@ -160,9 +194,49 @@ func (c *compiler) newLockingScan(q *query, request planRequest) *tableScan {
 		lock.wait != kv.Block && len(path.residual) > 0 || slices.ContainsFunc(conjuncts, (*expression).isVolatile) {
 		return nil
 	}
+	scan.lockOnRead(lock)
+	return scan
+}
+
+// mayChangeEarlier reports whether another part of the statement can change a row before lock is taken on it.
+func (c *compiler) mayChangeEarlier(lock *rowLock) bool {
+	count := len(filterItems(c.targetTables, func(target *catalog.Table) bool { return target == lock.source.table }))
+	return c.callsVolatileRoutine || count > 1 || count == 1 && !lock.isForWrite
+}
+
+// omitConditionsOfUniqueRow returns the FROM clause of q. If a unique secondary key gives its one row, the result lacks
+// the other conditions, which would read that row before it is locked.
+func (c *compiler) omitConditionsOfUniqueRow(q *query) *fromNode {
+	source, conjuncts := q.from.getOnlyTable()
+	if source == nil || q.locks[0].wait != kv.Block || slices.ContainsFunc(conjuncts, (*expression).isVolatile) {
+		return q.from
+	}
+	path := c.choosePath(source, planRequest{conjuncts: conjuncts})
+	if !path.isSingleKey() {
+		return q.from
+	}
+	enforced := filterItems(conjuncts, func(e *expression) bool { return !slices.Contains(path.residual, e) })
+	return newJoin(innerJoin, slices.Concat(enforced, path.index.predicate), &fromNode{table: source, provides: source.slots})
+}
+
+// newClaimingScan returns the scan for LIMIT ... FOR UPDATE SKIP LOCKED through a secondary index, or nil. It locks the
+// entries that it returns, so that the next claimer skips them at the index's owner, and then their rows.
+func (c *compiler) newClaimingScan(q *query, request planRequest, needed slotSet) *tableScan {
+	source, conjuncts := q.from.getOnlyTable()
+	lock := q.locks[0]
+	if source == nil || lock.wait != kv.Skip || !lock.isExclusive() || len(request.order) < len(q.order) || c.callsVolatileRoutine {
+		return nil
+	}
+	request.conjuncts, request.needed = conjuncts, needed
+	scan := c.newTableScan(source, request)
+	if scan.demand == nil || scan.path.isPoint || scan.path.index.IsPrimary() || len(scan.filter) > 0 {
+		return nil
+	}
 	scan.options = lock.getOptions(scan.decoder)
 	return scan
 }
+
+func (s *tableScan) isClaiming() bool { return s.options.Mode == kv.Exclusive && !s.path.isPoint }
 
 func (c *compiler) planLock(input *plan, lock *rowLock, saved, needed slotSet, batchSize demand) *plan {
 	source := lock.source

@@ -45,6 +45,7 @@ func (s *scope) newModification(command string, name *ast.RangeVar) *modificatio
 	s.requirePrivilege(s.relationAccess, definition, cmp.Or(catalog.ParsePrivilege(command), catalog.Select))
 	s.noteWrite(command)
 	s.modificationCount++
+	s.targetTables = append(s.targetTables, definition)
 	m := &modification{
 		compiler: s.compiler, command: command, writer: must(table.GetWriter(s.runtime, s.namespace.catalog, definition)),
 		before: s.newTableSource(definition), after: s.newTableSource(definition),
@@ -212,6 +213,7 @@ func (m *modification) bindSelection(s *scope, from []*ast.Node, where *ast.Node
 	selection := &query{from: s.bindFromList(from, m.target.node)}
 	s.relations = joinRelations([]*relation{m.target}, s.relations)
 	s.bindWhere(selection.from, where)
+	m.lockedTables = append(m.lockedTables, m.before.table)
 	selection.locks = []*rowLock{{source: m.before, strength: ast.LockClauseStrength_LCS_FORUPDATE, isForWrite: true}}
 	return selection
 }

@@ -225,7 +225,7 @@ func (s *tableScan) scanUnordered(f *frame, state *scanState, next step) error {
 		}
 		if t := s.threshold; t != nil && !f.slots[t.slot].IsNull() {
 			condition := row.Condition{Operand: t.column.Type.EncodeField(t.column.ID, f.slots[t.slot]), Accepted: t.accepted}
-			request.Conditions = append(request.Conditions[:len(s.pushed)], condition)
+			request.Conditions = append(request.Conditions[:len(filterItems(s.pushed, isFieldCondition))], condition)
 		}
 		return admission.Yield(f.runtime.ctx)
 	})

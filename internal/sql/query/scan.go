@@ -9,7 +9,6 @@ import (
 	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/row"
-	"spate/internal/sql/catalog"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
@@ -31,6 +30,9 @@ type tableScan struct {
 	// pushed holds the residual conjuncts that the owner of the data evaluates, and filter the others.
 	pushed []pushedCondition
 	filter []*expression
+	// lockFilter holds those of filter that the owner evaluates before it locks a row.
+	lockFilter []pushedCondition
+	fetchSite  kv.ReadSite
 	// decodesTextKey is set if decoded values can alias the key.
 	decodesTextKey bool
 	// With reduced or threshold, which may be nil, the scan returns rows in no particular order.
@@ -42,13 +44,6 @@ type tableScan struct {
 	state        stateKey[scanState]
 }
 
-// pushedCondition is a row.Condition. value is nil for a test for NULL.
-type pushedCondition struct {
-	column   *catalog.Column
-	accepted row.Ordering
-	value    *expression
-}
-
 type scanState struct {
 	// prefixes point into prefixBuffer, and fetchKeys into fetchBuffer.
 	prefixBuffer, spanBuffer, fetchBuffer []byte
@@ -56,12 +51,15 @@ type scanState struct {
 	request                               kv.ScanRequest
 	entries                               []kv.Entry
 	partials                              []kv.Partial
+	// operandBuffer holds the operands of request.KeyConditions.
+	operandBuffer []byte
 }
 
 func (s *scanState) reset(*frame) {
 	s.prefixBuffer, s.fetchBuffer = recycle(s.prefixBuffer), recycle(s.fetchBuffer)
 	s.prefixes, s.fetchKeys, s.entries = recycle(s.prefixes), recycle(s.fetchKeys), recycle(s.entries)
-	s.request, s.partials = kv.ScanRequest{Conditions: recycle(s.request.Conditions)}, recycle(s.partials)
+	s.request = kv.ScanRequest{Conditions: recycle(s.request.Conditions), KeyConditions: recycle(s.request.KeyConditions)}
+	s.partials, s.operandBuffer = recycle(s.partials), recycle(s.operandBuffer)
 }
 
 func (c *compiler) newTableScan(source *tableSource, request planRequest) *tableScan {
@@ -76,17 +74,22 @@ func (c *compiler) newTableScan(source *tableSource, request planRequest) *table
 	if source.isUnlocked {
 		s.options.Mode = kv.Unlocked
 	}
+	s.options.Site, s.options.IsForUpdate = c.getReadSite(source, path.index.Index), slices.Contains(c.lockedTables, source.table)
 	for _, conjunct := range path.residual {
-		if condition, isPushed := s.pushCondition(conjunct); isPushed {
-			s.pushed = append(s.pushed, condition)
-			s.options.Columns |= row.GetMask(condition.column.ID)
-		} else {
+		condition, isPushed := path.pushCondition(source, conjunct)
+		if !isPushed || path.isPoint {
 			s.filter = append(s.filter, conjunct)
+			continue
+		}
+		s.pushed = append(s.pushed, condition)
+		if !condition.isInKey {
+			s.options.Columns |= row.GetMask(condition.column.ID)
 		}
 	}
 	needed := request.needed.union(getInputs(s.filter...))
-	if !path.covers(source, needed) {
-		s.fetchDecoder = source.newValueDecoder(needed)
+	// Rows are locked by their primary keys, so only a fetch skips all the locked rows of a batch at once.
+	if !path.covers(source, needed) || source.isUnlocked && !path.index.IsPrimary() {
+		s.fetchDecoder, s.fetchSite = source.newValueDecoder(needed), c.getReadSite(source, source.table.Primary)
 		needed = source.getKeySlots()
 	}
 	positions := source.getPositions(needed)
@@ -103,17 +106,6 @@ func (c *compiler) newTableScan(source *tableSource, request planRequest) *table
 func (s *tableSource) newValueDecoder(needed slotSet) *table.Decoder {
 	inKey := filterItems(s.getKeySlots(), func(slot int) bool { return s.table.Columns[slot-s.slots[0]].Type.IsKeyDecodable() })
 	return table.NewDecoder(s.table.Primary, s.getPositions(needed.subtract(inKey)))
-}
-
-func (s *tableScan) pushCondition(conjunct *expression) (condition pushedCondition, isPushed bool) {
-	if r, found := findRestriction(conjunct, s.source.slots); found {
-		condition = pushedCondition{s.source.getColumn(r.operand), row.Ordering(r.accepted), r.value}
-	} else if conjunct.kind == isNullKind {
-		condition = pushedCondition{column: s.source.getColumn(conjunct.arguments[0]), accepted: row.IsNull}
-	} else if conjunct.kind == isNotNullKind {
-		condition = pushedCondition{column: s.source.getColumn(conjunct.arguments[0]), accepted: row.Less | row.Equal | row.Greater}
-	}
-	return condition, !s.path.isPoint && condition.column != nil && table.CanFilter(s.path.index.Index, condition.column)
 }
 
 func (s *tableScan) plan() *plan {
@@ -292,7 +284,7 @@ func (s *tableScan) readSingleKey(f *frame, next step) (err error) {
 	if state.prefixBuffer, err = s.appendSingleKey(f, state.prefixBuffer[:0]); err != nil || len(state.prefixBuffer) == 0 {
 		return err
 	}
-	value, err := f.runtime.txn.Get(f.runtime.ctx, state.prefixBuffer, s.getOptions(f))
+	value, err := f.runtime.txn.Get(f.runtime.ctx, state.prefixBuffer, s.getPointOptions(f, state))
 	if err != nil || value == nil {
 		return err
 	}
@@ -311,6 +303,9 @@ func (s *tableScan) getBatchSize(f *frame, previous int) int {
 	if s.demand == nil {
 		return maxBatchRows
 	}
+	if s.isClaiming() {
+		previous = 0 // A surplus entry would be hidden from other claimers.
+	}
 	return int(min(max(s.demand(f), 2*int64(previous)), maxBatchRows))
 }
 
@@ -320,7 +315,7 @@ func (s *tableScan) readKeys(f *frame, next step) error {
 	for count := 0; err == nil && len(remaining) > 0; remaining = remaining[count:] {
 		count = min(s.getBatchSize(f, count), len(remaining))
 		state.entries = state.entries[:0]
-		err = f.readBatch(remaining[:count], s.getOptions(f), func(index int, value []byte) error {
+		err = f.readBatch(remaining[:count], s.getPointOptions(f, state), func(index int, value []byte) error {
 			if value != nil {
 				state.entries = append(state.entries, kv.Entry{Key: s.retainKey(remaining[index]), Value: value})
 			}
@@ -379,9 +374,11 @@ func (s *tableScan) emitEntries(f *frame, state *scanState, next step) (err erro
 		return nil
 	}
 	options := s.getOptions(f)
-	options.Columns = s.fetchDecoder.GetMask()
+	options.Columns, options.Site = s.fetchDecoder.GetMask(), s.fetchSite
 	return f.readBatch(state.fetchKeys, options, func(index int, value []byte) error {
-		if value == nil {
+		if value == nil && s.isClaiming() {
+			return f.runtime.txn.Unlock(f.runtime.ctx, [][]byte{state.entries[index].Key})
+		} else if value == nil {
 			return nil
 		}
 		if err := s.decoder.Decode(state.entries[index].Key, state.entries[index].Value, values); err != nil {
@@ -400,17 +397,9 @@ func (s *tableScan) readSpans(f *frame, state *scanState, next step) error {
 		return err
 	}
 	request := &state.request
-	request.ReadOptions, request.Reverse, request.Limit, request.Conditions = s.getOptions(f), s.path.isReverse, 0, request.Conditions[:0]
-	for _, pushed := range s.pushed {
-		operand := row.Field{Column: pushed.column.ID}
-		if pushed.value != nil {
-			value, err := pushed.value.evaluate(f)
-			if err != nil || value.IsNull() {
-				return err
-			}
-			operand = pushed.column.Type.EncodeField(pushed.column.ID, value)
-		}
-		request.Conditions = append(request.Conditions, row.Condition{Operand: operand, Accepted: pushed.accepted})
+	request.ReadOptions, request.Reverse, request.Limit = s.getOptions(f), s.path.isReverse, 0
+	if isEmpty, err := state.evaluateConditions(f, s.pushed); isEmpty {
+		return err
 	}
 	for _, prefix := range prefixes {
 		request.Span, err = s.buildSpan(f, state, prefix)

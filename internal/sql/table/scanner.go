@@ -13,6 +13,9 @@ import (
 // shardBatchRows bounds the entries that a Scanner buffers for one shard.
 const shardBatchRows = 512
 
+// spareClaimCandidates is the number of further entries per shard that replace those which concurrent claimers take first.
+const spareClaimCandidates = 3
+
 // Scanner reads a range of tuples of one index in their order, also if its group is sharded. It can be reused.
 type Scanner struct {
 	request *kv.ScanRequest
@@ -33,13 +36,21 @@ func listSpans(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest)
 		return spans, isOrdered, nil
 	}
 	probe := kv.ScanRequest{ReadOptions: request.ReadOptions, Span: keys.Span{Start: spans[1].Start, End: spans[keys.ShardCount].End}, Limit: 1}
-	probe.Columns = row.Existence
+	probe.Columns, probe.Mode = row.Existence, getLookaheadMode(request.Mode)
 	for !probe.Span.IsEmpty() {
 		if entries, err := transaction.Scan(ctx, &probe, nil); err != nil || len(entries) > 0 {
 			return spans, false, err
 		}
 	}
 	return spans[:1], true, nil
+}
+
+// getLookaheadMode returns the mode for entries that a scan may not return. A claiming scan must not lock those.
+func getLookaheadMode(mode kv.ReadMode) kv.ReadMode {
+	if mode == kv.Exclusive {
+		return kv.Unlocked
+	}
+	return mode
 }
 
 func isSharded(span keys.Span) bool {
@@ -79,6 +90,9 @@ func (s *Scanner) Next(ctx context.Context, transaction kv.Txn, entries []kv.Ent
 		if err := s.fillCursors(ctx, transaction); err != nil {
 			return entries, err
 		}
+		if s.request.Mode == kv.Exclusive {
+			return s.claimEntries(ctx, transaction, s.mergeCursors(nil), entries)
+		}
 		return s.mergeCursors(entries), nil
 	}
 	if s.request.Span.IsEmpty() {
@@ -91,6 +105,9 @@ func (s *Scanner) Next(ctx context.Context, transaction kv.Txn, entries []kv.Ent
 func (s *Scanner) fillCursors(ctx context.Context, transaction kv.Txn) (err error) {
 	request := *s.request
 	request.Limit = min(cmp.Or(request.Limit, shardBatchRows), shardBatchRows)
+	if request.Mode == kv.Exclusive {
+		request.Mode, request.Limit = kv.Unlocked, request.Limit+spareClaimCandidates
+	}
 	for index := range s.cursors {
 		cursor := &s.cursors[index]
 		for len(cursor.entries) == 0 && !cursor.unread.IsEmpty() {
@@ -103,6 +120,18 @@ func (s *Scanner) fillCursors(ctx context.Context, transaction kv.Txn) (err erro
 	}
 	s.cursors = slices.DeleteFunc(s.cursors, func(cursor shardCursor) bool { return len(cursor.entries) == 0 })
 	return nil
+}
+
+// claimEntries locks those of candidates that are still unlocked, and appends them to entries.
+func (s *Scanner) claimEntries(ctx context.Context, transaction kv.Txn, candidates, entries []kv.Entry) (_ []kv.Entry, err error) {
+	request := *s.request
+	for _, candidate := range candidates {
+		request.Span = keys.Span{Start: candidate.Key, End: keys.Next(candidate.Key)}
+		for err == nil && !request.Span.IsEmpty() {
+			entries, err = transaction.Scan(ctx, &request, entries)
+		}
+	}
+	return entries, err
 }
 
 // mergeCursors appends entries in order, up to the limit or until a cursor has none left.

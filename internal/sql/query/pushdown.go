@@ -1,0 +1,111 @@
+package query
+
+import (
+	"slices"
+
+	"spate/internal/kv"
+	"spate/internal/row"
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// pushedCondition is a conjunct that the owner of an index evaluates. Rows that fail it cause no conflict.
+type pushedCondition struct {
+	column   *catalog.Column
+	accepted row.Ordering
+	// value is nil in a test for NULL.
+	value *expression
+	// If isInKey, column is the key element at index element, and otherwise a field.
+	isInKey, isDescending bool
+	element               int
+}
+
+func isFieldCondition(condition pushedCondition) bool { return !condition.isInKey }
+
+func (p *accessPath) pushCondition(source *tableSource, conjunct *expression) (condition pushedCondition, isPushed bool) {
+	if found := listRestrictions([]*expression{conjunct}, source.slots); found != nil {
+		condition = pushedCondition{column: source.getColumn(found[0].operand), accepted: row.Ordering(found[0].accepted), value: found[0].value}
+	} else if conjunct.kind == isNullKind {
+		condition = pushedCondition{column: source.getColumn(conjunct.arguments[0]), accepted: row.IsNull}
+	} else if conjunct.kind == isNotNullKind {
+		condition = pushedCondition{column: source.getColumn(conjunct.arguments[0]), accepted: row.Less | row.Equal | row.Greater}
+	}
+	if condition.column == nil || table.CanFilter(p.index.Index, condition.column) {
+		return condition, condition.column != nil
+	}
+	condition.element = slices.IndexFunc(p.index.elements, func(element sortKey) bool { return source.getColumn(element.value) == condition.column })
+	if condition.element < 0 {
+		return condition, false
+	}
+	condition.isInKey, condition.isDescending = true, p.index.elements[condition.element].isDescending
+	return condition, true
+}
+
+// evaluateConditions sets the conditions of s.request. isEmpty is set if no row can match, and with an error.
+func (s *scanState) evaluateConditions(f *frame, conditions []pushedCondition) (isEmpty bool, err error) {
+	request := &s.request
+	request.Conditions, request.KeyConditions, s.operandBuffer = request.Conditions[:0], request.KeyConditions[:0], s.operandBuffer[:0]
+	for _, pushed := range conditions {
+		value := types.Null
+		if pushed.value != nil {
+			value, err = pushed.value.evaluate(f)
+			if err != nil || value.IsNull() {
+				return true, err
+			}
+		}
+		if pushed.isInKey {
+			s.addKeyConditions(pushed, value)
+			continue
+		}
+		operand := row.Field{Column: pushed.column.ID}
+		if pushed.value != nil {
+			operand = pushed.column.Type.EncodeField(pushed.column.ID, value)
+		}
+		request.Conditions = append(request.Conditions, row.Condition{Operand: operand, Accepted: pushed.accepted})
+	}
+	return false, nil
+}
+
+// addKeyConditions expresses pushed by comparisons of encoded elements, in which NULL is the greatest value.
+func (s *scanState) addKeyConditions(pushed pushedCondition, value types.Value) {
+	add := func(operand types.Value, accepted builtin.Ordering) {
+		if pushed.isDescending {
+			accepted = commute(accepted)
+		}
+		start := len(s.operandBuffer)
+		s.operandBuffer = types.AppendKey(s.operandBuffer, operand, pushed.isDescending)
+		condition := kv.KeyCondition{Element: pushed.element, Operand: slices.Clip(s.operandBuffer[start:]), Accepted: row.Ordering(accepted)}
+		s.request.KeyConditions = append(s.request.KeyConditions, condition)
+	}
+	if pushed.value != nil {
+		add(value, builtin.Ordering(pushed.accepted))
+	}
+	if pushed.accepted == row.IsNull {
+		add(types.Null, builtin.Equal)
+	} else if pushed.accepted&row.Greater != 0 && !pushed.column.NotNull {
+		add(types.Null, builtin.Less)
+	}
+}
+
+// lockOnRead makes s, which reads whole primary keys, take lock on the rows that pass its filter.
+func (s *tableScan) lockOnRead(lock *rowLock) {
+	s.options = lock.getOptions(s.decoder)
+	for _, conjunct := range s.filter {
+		condition, isPushed := s.path.pushCondition(s.source, conjunct)
+		if isPushed && !condition.isInKey && s.options.Mode == kv.Exclusive && !conjunct.isCostly {
+			s.lockFilter = append(s.lockFilter, condition)
+		}
+	}
+}
+
+// getPointOptions is getOptions with the lock filter. s.filter decides about a row if that has a NULL or an error.
+func (s *tableScan) getPointOptions(f *frame, state *scanState) kv.ReadOptions {
+	options := s.getOptions(f)
+	if s.lockFilter != nil {
+		_, _ = state.evaluateConditions(f, s.lockFilter)
+		options.Filter = state.request.Conditions
+	}
+	return options
+}
