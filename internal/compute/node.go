@@ -149,7 +149,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		DB: n.Engine, Node: n, Scheduler: scheduler, SlowLog: &reporter.SlowLog,
 		Engine: sql.NewEngine(n.Engine, sql.Options{
 			StatementMemoryBytes: config.MemoryBytes / statementDivisor, PlanCacheBytes: min(config.MemoryBytes/planCacheDivisor, maxPlanCacheBytes),
-			Split: n.split, Activity: reporter,
+			Split: n.split, Activity: reporter, Context: n.ctx,
 		}),
 	})
 	n.Engine.Files.IsOverloaded = n.isQueueing

@@ -245,7 +245,7 @@ func (w *worker) newFailureReply(err error) *Reply {
 
 // setError adds err to reply. The transaction stays open only if the client can return to a savepoint.
 func (w *worker) setError(reply *Reply, err error) *Reply {
-	report := sqlerr.Convert(err)
+	report := w.server.config.Engine.ConvertError(w.txn, &w.session, err)
 	if report.Position > 0 && w.nextStep < len(w.request.Steps) {
 		report.Position += int(w.request.Steps[w.nextStep].PositionOffset)
 	}

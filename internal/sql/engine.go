@@ -20,6 +20,7 @@ import (
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/query"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/statistics"
 	"spate/internal/sql/types"
 )
 
@@ -48,6 +49,8 @@ type Options struct {
 	Split func(ctx context.Context, routes [][]byte) error
 	// Activity supplies spate_slow_statements and spate_lock_waits. Without it they are empty.
 	Activity pgcatalog.Activity
+	// Context ends the background sampling of tables. Without it, plans use no statistics.
+	Context context.Context
 }
 
 // Engine prepares and executes statements. It is safe for concurrent use.
@@ -63,6 +66,9 @@ func NewEngine(db kv.DB, options Options) *Engine {
 		cache:   newStatementCache(cmp.Or(options.PlanCacheBytes, 32<<20)),
 	}
 	e.queries.Activity = options.Activity
+	if options.Context != nil {
+		e.queries.Statistics = statistics.NewCache(options.Context, db)
+	}
 	return e
 }
 

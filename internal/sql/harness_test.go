@@ -59,6 +59,7 @@ type client struct {
 }
 
 func openClient(t testing.TB, db kv.DB, options sql.Options) *client {
+	options.Context = t.Context()
 	return (&client{ctx: t.Context(), db: db, engine: sql.NewEngine(db, options)}).newSession()
 }
 

@@ -54,10 +54,10 @@ func TestStatementsUseFewCalls(t *testing.T) {
 }
 
 // recordCalls runs text in a transaction that it rolls back.
-func (c *client) recordCalls(t *testing.T, text string, parameters ...string) *recordingTxn {
+func (c *client) recordCalls(t *testing.T, text string) *recordingTxn {
 	txn := &recordingTxn{Txn: c.begin()}
 	defer txn.Rollback()
-	require.Nil(t, c.runIn(txn, text, parameters...).err, text)
+	require.Nil(t, c.runIn(txn, text).err, text)
 	return txn
 }
 

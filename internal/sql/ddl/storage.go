@@ -8,6 +8,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/statistics"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
@@ -38,12 +39,14 @@ func (e *editor) getTable(oid types.OID) *catalog.Table {
 }
 
 func (c *change) dropStorage(indexes ...*catalog.Index) error {
+	var deletions []kv.Mutation
 	for _, index := range indexes {
 		if err := c.host.GetTransaction().DropIndex(c.host.GetContext(), index.ID); err != nil {
 			return err
 		}
+		deletions = append(deletions, kv.Mutation{Key: statistics.GetRecordKey(index.ID)})
 	}
-	return nil
+	return c.host.GetTransaction().Write(c.host.GetContext(), deletions)
 }
 
 // rewriteRows copies the rows of the stored version of the table into new indexes, and stores the

@@ -1,13 +1,14 @@
 package query
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"strings"
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
+	"spate/internal/sql/statistics"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
@@ -20,6 +21,7 @@ type tableSource struct {
 	// isUnlocked selects kv.Unlocked reads, for SKIP LOCKED.
 	isUnlocked bool
 	indexes    []*boundIndex
+	statistics *statistics.Table
 	// reduction, if not nil, asks a scan to combine rows.
 	reduction *reduction
 }
@@ -187,22 +189,37 @@ type keyList struct {
 	*membership
 	conjunct *expression
 	// isExact is set if the conjunct says nothing else.
-	isExact bool
+	isExact        bool
+	isKnownAtStart bool
+	// estimate is set if a query yields the list.
+	estimate func() estimate
+	// prepare, if not nil, must be called before a path with the list is built.
+	prepare func()
+	// input is the operator that yields the list, for EXPLAIN, or nil.
+	input *plan
 }
 
-func (c *compiler) listKeyLists(conjuncts []*expression, slots slotSet) (lists []*keyList) {
+func (c *compiler) listKeyLists(source *tableSource, conjuncts []*expression) (lists []*keyList) {
 	for _, conjunct := range conjuncts {
+		var list *keyList
 		switch {
 		case conjunct.isVolatile():
-		case conjunct.membership != nil && !conjunct.membership.inputs.overlaps(slots):
-			lists = append(lists, &keyList{conjunct.membership, conjunct, true})
+		case conjunct.semiJoin != nil:
+			list = c.newSemiJoinList(source, conjunct)
+		case conjunct.membership != nil && !conjunct.membership.inputs.overlaps(source.slots):
+			list = &keyList{membership: conjunct.membership, conjunct: conjunct, isExact: true}
 		case conjunct.kind == orKind:
-			if list := c.deriveKeyList(conjunct, slots); list != nil {
-				lists = append(lists, list)
+			list = c.deriveKeyList(conjunct, source.slots)
+			if list == nil || !list.isExact {
+				lists = append(lists, c.newIndexUnion(source, conjunct, conjuncts))
 			}
 		}
+		if list != nil {
+			list.isKnownAtStart = !conjunct.isCostly && len(conjunct.inputs.subtract(source.slots)) == 0
+		}
+		lists = append(lists, list)
 	}
-	return lists
+	return filterItems(lists, func(list *keyList) bool { return list != nil })
 }
 
 // deriveKeyList returns the equalities that all arms of an OR have, or nil.
@@ -246,6 +263,8 @@ type prefixElement struct {
 type keyBound struct {
 	values      []*expression
 	isInclusive bool
+	// source identifies the bound among those of the statement.
+	source *expression
 }
 
 // accessPath is a way to read the rows of a table that satisfy some conjuncts.
@@ -260,26 +279,27 @@ type accessPath struct {
 	isOrdered, isReverse bool
 	// residual holds the conjuncts that the keys do not enforce.
 	residual []*expression
-	cost     float64
 }
 
 func (p *accessPath) isSingleKey() bool { return p.isPoint && p.list == nil }
 
-// The planner keeps no statistics. These factors rank the paths as rules would.
-const (
-	tableRows        = 1e6
-	prefixRows       = 1000
-	listLength       = 10
-	boundSelectivity = 0.2
-	// orderFactor applies if a path avoids a sort, and earlyStopFactor if a LIMIT then ends it early.
-	orderFactor     = 0.7
-	earlyStopFactor = 0.05
-	fetchFactor     = 2
-)
+func (p *accessPath) isKeyRestricted() bool {
+	return len(p.prefix) > 0 || p.lower != nil || p.upper != nil
+}
 
 // choosePath returns the cheapest path for request.
-func (c *compiler) choosePath(source *tableSource, request planRequest) (best *accessPath) {
-	restrictions, lists := listRestrictions(request.conjuncts, source.slots), c.listKeyLists(request.conjuncts, source.slots)
+func (c *compiler) choosePath(source *tableSource, request planRequest) *accessPath {
+	paths := c.listPaths(source, request)
+	if len(paths) == 1 {
+		return paths[0]
+	}
+	best, _ := c.rankPaths(source, paths, request)
+	return best
+}
+
+// listPaths returns the paths that can be the cheapest. Most statements have one, and so need no statistics.
+func (c *compiler) listPaths(source *tableSource, request planRequest) (paths []*accessPath) {
+	restrictions, lists := listRestrictions(request.conjuncts, source.slots), c.listKeyLists(source, request.conjuncts)
 	restrictions = append(restrictions, listPatternBounds(request.conjuncts, source.slots)...)
 	for _, index := range c.listIndexes(source) {
 		if !c.implies(request.conjuncts, index.predicate) {
@@ -289,17 +309,39 @@ func (c *compiler) choosePath(source *tableSource, request planRequest) (best *a
 			c.addWork(len(request.conjuncts) + len(request.order)*len(restrictions))
 			path := &accessPath{index: index}
 			path.residual = filterItems(request.conjuncts, func(e *expression) bool { return !slices.ContainsFunc(index.predicate, e.isEqual) })
-			if path.matchPrefix(restrictions, list); path.list != list {
+			path.matchPrefix(restrictions, list)
+			if path.list != list {
 				continue
 			}
 			path.matchBounds(source, restrictions)
 			path.matchOrder(source, request.order, restrictions)
-			if path.estimateCost(source, request); best == nil || path.cost < best.cost {
-				best = path
+			if path.isSingleKey() {
+				return []*accessPath{path}
 			}
+			paths = append(paths, path)
 		}
 	}
-	return best
+	c.addWork(len(paths) * len(paths))
+	kept := paths[:0:0]
+	for _, path := range paths {
+		if !slices.ContainsFunc(kept, func(other *accessPath) bool { return other.dominates(path, request) }) {
+			kept = append(slices.DeleteFunc(kept, func(other *accessPath) bool { return path.dominates(other, request) }), path)
+		}
+	}
+	return kept
+}
+
+// dominates reports whether p is preferred to other whatever the data: its keys enforce more of the conjuncts, so it reads
+// and conflicts with fewer rows, and other cannot stop earlier.
+func (p *accessPath) dominates(other *accessPath, request planRequest) bool {
+	switch {
+	case p.list != nil && p.list.estimate != nil, other.isOrdered && !p.isOrdered && request.demand != nil:
+		return false
+	case !other.isKeyRestricted() && other.index.predicate == nil:
+		return p.isKeyRestricted() || p.index.predicate != nil || p.index.IsPrimary() && (p.isOrdered || !other.isOrdered)
+	}
+	return other.list == nil && other.lower == nil && other.upper == nil && other.index.predicate == nil &&
+		len(p.residual) < len(other.residual) && allItems(p.residual, func(e *expression) bool { return slices.Contains(other.residual, e) })
 }
 
 func (p *accessPath) enforce(conjunct *expression) {
@@ -355,7 +397,7 @@ func (p *accessPath) matchBounds(source *tableSource, restrictions []restriction
 		if e.kind != rowComparisonKind || e.isVolatile() {
 			continue
 		}
-		width, bound := len(e.arguments)/2, &keyBound{isInclusive: true}
+		width, bound := len(e.arguments)/2, &keyBound{isInclusive: true, source: e}
 		for index, element := range elements[:min(width, len(elements))] {
 			value := e.arguments[width+index]
 			if !e.arguments[index].isEqual(element.value) || element.isDescending != elements[0].isDescending || value.inputs.overlaps(source.slots) {
@@ -368,7 +410,7 @@ func (p *accessPath) matchBounds(source *tableSource, restrictions []restriction
 		}
 	}
 	for _, r := range restrictions {
-		if r.operand.isEqual(elements[0].value) && setBound(r.accepted, &keyBound{[]*expression{r.value}, r.accepted&builtin.Equal != 0}) {
+		if r.operand.isEqual(elements[0].value) && setBound(r.accepted, &keyBound{[]*expression{r.value}, r.accepted&builtin.Equal != 0, cmp.Or(r.conjunct, r.operand)}) {
 			p.enforce(r.conjunct)
 		}
 	}
@@ -398,35 +440,6 @@ func (p *accessPath) matchOrder(source *tableSource, order []sortKey, restrictio
 		position, hasDirection, p.isReverse = position+1, true, isReverse
 	}
 	p.isOrdered = true
-}
-
-func (p *accessPath) estimateCost(source *tableSource, request planRequest) {
-	switch {
-	case p.isPoint:
-		p.cost = 1
-	case len(p.prefix) > 0:
-		p.cost = max(4, prefixRows/math.Pow(4, float64(len(p.prefix)-1)))
-	default:
-		p.cost = tableRows
-	}
-	if p.list != nil {
-		p.cost *= listLength
-	}
-	for _, isRestricted := range []bool{p.lower != nil, p.upper != nil, p.index.predicate != nil} {
-		if isRestricted && !p.isPoint {
-			p.cost = max(3, p.cost*boundSelectivity)
-		}
-	}
-	switch {
-	case p.isPoint || len(request.order) == 0 || !p.isOrdered:
-	case request.demand != nil:
-		p.cost = max(3, p.cost*earlyStopFactor)
-	default:
-		p.cost = max(3, p.cost*orderFactor)
-	}
-	if !p.covers(source, request.needed.union(getInputs(p.residual...))) {
-		p.cost *= fetchFactor
-	}
 }
 
 // covers reports whether the entries of the index hold the columns of source among slots.

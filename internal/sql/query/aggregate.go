@@ -174,15 +174,19 @@ func (c *compiler) planGrouping(q *query, calls []*setCall, needed slotSet) *pla
 		request.needed = request.needed.union(aggregate.getInputs())
 	}
 	var input *plan
-	if source, conjuncts := q.from.getOnlyTable(); source != nil && len(q.groupKeys) == 0 && len(aggregates) == 1 && aggregates[0].filter == trueConstant {
-		if counted := c.planCount(source, conjuncts, aggregates[0]); counted != nil {
-			return counted
+	isHashed := c.needsAdaptiveScan(q.from)
+	isUnfiltered := func(aggregate *aggregateCall) bool { return aggregate.filter == trueConstant }
+	if source, conjuncts := q.from.getOnlyTable(); source != nil && len(q.groupKeys) == 0 && len(aggregates) > 0 && allItems(aggregates, isUnfiltered) {
+		if len(aggregates) == 1 && !isHashed {
+			if counted := c.planCount(source, conjuncts, aggregates[0]); counted != nil {
+				return counted
+			}
 		}
-		input = c.planExtremum(source, conjuncts, aggregates[0], request.needed)
+		input = c.planExtrema(source, conjuncts, aggregates, request.needed)
 	}
 	var reduced *reduction
 	if input == nil {
-		if len(calls) == 0 {
+		if len(calls) == 0 && !isHashed {
 			input, reduced = c.planReducedFrom(q, groupInputs)
 		}
 		if input == nil {
@@ -203,6 +207,17 @@ func (c *compiler) planCount(source *tableSource, conjuncts []*expression, aggre
 		return nil
 	}
 	return scan.planCount(aggregate.result.index)
+}
+
+// planExtrema returns the rows that decide aggregates, or nil unless planExtremum has one for each.
+func (c *compiler) planExtrema(source *tableSource, conjuncts []*expression, aggregates []*aggregateCall, needed slotSet) *plan {
+	inputs := mapItems(aggregates, func(aggregate *aggregateCall) *plan { return c.planExtremum(source, conjuncts, aggregate, needed) })
+	if len(inputs) == 1 {
+		return inputs[0]
+	} else if slices.Contains(inputs, nil) || slices.ContainsFunc(conjuncts, (*expression).isVolatile) {
+		return nil
+	}
+	return c.planAppend(source.slots, inputs...)
 }
 
 // planExtremum returns the one row that decides min or max, or nil if no index yields it first.

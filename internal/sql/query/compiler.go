@@ -8,6 +8,7 @@ import (
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/statistics"
 	"spate/internal/sql/types"
 )
 
@@ -77,6 +78,11 @@ type compiler struct {
 	changedRows *stateKey[keyTable]
 	// mergeActionName is set while the RETURNING list of a MERGE is bound.
 	mergeActionName *expression
+	// planningFrame holds the parameters for which a variant is planned. Without it, estimates use no statistics.
+	planningFrame *frame
+	assumptions   []assumption
+	// estimatedTables holds the statistics that the estimates need.
+	estimatedTables []*statistics.Table
 	// countsRows is set by EXPLAIN ANALYZE.
 	countsRows bool
 	foldFrame  frame

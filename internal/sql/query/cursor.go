@@ -14,6 +14,7 @@ func (p *Program) IsVolatile() bool { return p.isVolatile }
 
 // runRequest runs p for the client's request.
 func (p *Program) runRequest(r *Runtime) (rowCount int64, err error) {
+	p = p.selectVariant(r, r.request.Parameters)
 	f, err := p.start(r, r.request.Parameters)
 	if err != nil {
 		return 0, err

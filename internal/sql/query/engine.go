@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 
@@ -15,14 +16,16 @@ import (
 	"spate/internal/sql/ddl"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/statistics"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
 
 // Engine holds what the statements of one node share. It is safe for concurrent use.
 type Engine struct {
-	// Activity may be set before the first statement.
-	Activity pgcatalog.Activity
+	// Activity and Statistics may be set before the first statement.
+	Activity   pgcatalog.Activity
+	Statistics *statistics.Cache
 
 	db          kv.DB
 	memoryLimit int64
@@ -105,7 +108,8 @@ var foldingContext = func() context.Context {
 func (e *Engine) Compile(txn kv.Txn, session *Session, statement *ast.Node, text string, parameterOIDs []types.OID) (*Program, error) {
 	r := e.acquireRuntime(foldingContext, txn, session)
 	defer e.releaseRuntime(r)
-	return r.compile(nil, func(c *compiler, p *Program) {
+	parameterOIDs = slices.Clone(parameterOIDs)
+	return r.compileAdaptive(nil, func(c *compiler, p *Program) {
 		c.text, c.infersParameters = text, true
 		c.parameterTypes = mapItems(parameterOIDs, func(oid types.OID) *types.Type {
 			if oid == 0 || oid == types.Unknown.OID {

@@ -56,6 +56,7 @@ type expression struct {
 	accepted builtin.Ordering
 	// membership is set if the expression is true exactly when some operands are in a list.
 	membership *membership
+	semiJoin   *semiJoin
 	// literal is the syntax of a quoted constant.
 	literal *ast.String
 	// columnName is set if the expression was written as a column reference.

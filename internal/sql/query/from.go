@@ -37,6 +37,8 @@ type fromNode struct {
 	conditions []*expression
 	// provides holds the slots that a row of the node sets.
 	provides slotSet
+	// estimates holds those of a join, by request.
+	estimates map[string]estimate
 
 	// A leaf has a table, or else planLeaf, which applies no conjunct of its request.
 	table       *tableSource
@@ -60,7 +62,7 @@ func newLeaf(label string, provides, requires slotSet, rowEstimate float64, buil
 
 func newJoin(kind joinKind, conditions []*expression, children ...*fromNode) *fromNode {
 	provides := slotSet(nil).union(mapItems(children, func(child *fromNode) slotSet { return child.provides })...)
-	return &fromNode{kind: kind, children: children, conditions: conditions, provides: provides}
+	return &fromNode{kind: kind, children: children, conditions: conditions, provides: provides, estimates: map[string]estimate{}}
 }
 
 // getRequires returns the slots outside n that n reads.

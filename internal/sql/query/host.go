@@ -30,8 +30,7 @@ func (r *Runtime) ResolveType(text string) (*types.Type, error) {
 
 // CompileExpression implements plpgsql.Host.
 func (r *Runtime) CompileExpression(text string, variables plpgsql.Scope) (plpgsql.Expression, error) {
-	p, err := r.compile(nil, func(c *compiler, p *Program) {
-		c.variables = variables
+	p, err := r.compileWithVariables(variables, func(c *compiler, p *Program) {
 		statement := must(parser.ParseOne("SELECT " + text)).GetSelectStmt()
 		q := c.newRootScope().bindSelect(statement)
 		if len(q.columns) != 1 {
@@ -54,8 +53,7 @@ func (r *Runtime) CompileExpression(text string, variables plpgsql.Scope) (plpgs
 
 // CompileStatement implements plpgsql.Host.
 func (r *Runtime) CompileStatement(text string, variables plpgsql.Scope) (plpgsql.Statement, error) {
-	p, err := r.compile(nil, func(c *compiler, p *Program) {
-		c.variables = variables
+	p, err := r.compileWithVariables(variables, func(c *compiler, p *Program) {
 		c.compileNestedStatement(p, must(parser.ParseOne(text)))
 	})
 	if err != nil {

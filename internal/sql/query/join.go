@@ -1,7 +1,6 @@
 package query
 
 import (
-	"math"
 	"slices"
 
 	"spate/internal/sql/builtin"
@@ -36,7 +35,7 @@ func (c *compiler) planFrom(node *fromNode, request planRequest) (result *plan) 
 	request.order = filterItems(request.order, func(key sortKey) bool { return key.value.inputs.overlaps(node.provides) })
 	switch {
 	case node.table != nil:
-		result = c.newTableScan(node.table, request).plan()
+		result = c.planTable(node.table, request)
 	case node.kind == noJoin:
 		result = c.planFilter(node.planLeaf(request), request.conjuncts)
 	case node.isPresenceUsed && node.presence != nil:
@@ -62,14 +61,15 @@ func (r planRequest) forOperand(conjuncts []*expression, needed, later slotSet) 
 	if getInputs(getSortValues(r.order)...).overlaps(later) {
 		return planRequest{conjuncts: conjuncts, needed: needed}, false
 	}
-	return planRequest{conjuncts, needed, r.order, r.demand}, true
+	r.conjuncts, r.needed = conjuncts, needed
+	return r, true
 }
 
 func splitByInputs(conjuncts []*expression, slots slotSet) (reading, others []*expression) {
 	return partitionItems(conjuncts, func(e *expression) bool { return e.inputs.overlaps(slots) })
 }
 
-// planInnerJoin builds a left-deep join, and always takes the operand with the fewest estimated rows next.
+// planInnerJoin builds a left-deep join.
 func (c *compiler) planInnerJoin(node *fromNode, request planRequest) *plan {
 	items, conditions := node.flatten()
 	volatile, conjuncts := partitionItems(slices.Concat(conditions, request.conjuncts), (*expression).isVolatile)
@@ -79,10 +79,8 @@ func (c *compiler) planInnerJoin(node *fromNode, request planRequest) *plan {
 		conjuncts = c.addImpliedEqualities(conjuncts, pending)
 	}
 	var result *plan
-	for len(items) > 0 {
-		index := c.chooseOperand(items, conjuncts, pending, result, request)
-		item := items[index]
-		items, pending = slices.Delete(items, index, index+1), pending.subtract(item.provides)
+	for _, item := range c.orderOperands(items, conjuncts, request) {
+		pending = pending.subtract(item.provides)
 		var ready []*expression
 		conjuncts, ready = splitByInputs(conjuncts, pending)
 		itemRequest, canOrder := request.forOperand(ready, needed.union(getInputs(conjuncts...)), pending)
@@ -132,68 +130,6 @@ func (c *compiler) addImpliedEqualities(conjuncts []*expression, provides slotSe
 	return conjuncts
 }
 
-// Factors of the join order's estimates.
-const (
-	filterSelectivity   = 0.5
-	crossProductPenalty = 1e6
-)
-
-func (c *compiler) chooseOperand(items []*fromNode, conjuncts []*expression, pending slotSet, joined *plan, request planRequest) (best int) {
-	if len(items) == 1 {
-		return 0
-	}
-	lowest := math.Inf(1)
-	for index, item := range items {
-		if item.getRequires().overlaps(pending) {
-			continue
-		}
-		c.addWork(len(conjuncts) + len(pending))
-		others := pending.subtract(item.provides)
-		_, ready := splitByInputs(conjuncts, others)
-		ready, _ = splitByInputs(ready, item.provides)
-		itemRequest, isFirst := planRequest{conjuncts: ready}, joined == nil || joined.isSingleRow
-		if isFirst {
-			itemRequest, _ = request.forOperand(ready, nil, others)
-		}
-		cost, filterCount := c.estimateCost(item, itemRequest)
-		cost *= math.Pow(filterSelectivity, float64(filterCount))
-		if !isFirst && cost > 1 && !getInputs(ready...).union(item.getRequires()).overlaps(joined.provides) {
-			cost *= crossProductPenalty
-		}
-		if cost < lowest {
-			best, lowest = index, cost
-		}
-	}
-	return best
-}
-
-// estimateCost returns the rows that node reads first, and the number of conjuncts that then filter them.
-func (c *compiler) estimateCost(node *fromNode, request planRequest) (cost float64, filterCount int) {
-	switch node.kind {
-	case noJoin:
-		if node.table == nil {
-			return node.rowEstimate, len(request.conjuncts)
-		}
-		path := c.choosePath(node.table, request)
-		return path.cost, len(path.residual)
-	case fullJoin:
-		return tableRows, 0
-	}
-	items, conjuncts := node.children[:min(1, len(node.children))], request.conjuncts
-	if node.kind == innerJoin {
-		items, conjuncts = node.flatten()
-		conjuncts = append(conjuncts, request.conjuncts...)
-	}
-	cost = 1
-	for index, item := range items {
-		_, request.conjuncts = splitByInputs(conjuncts, node.provides.subtract(item.provides))
-		if itemCost, itemFilterCount := c.estimateCost(item, request); index == 0 || itemCost < cost {
-			cost, filterCount = itemCost, itemFilterCount
-		}
-	}
-	return cost, filterCount
-}
-
 func (c *compiler) planLeftJoin(node *fromNode, request planRequest) *plan {
 	left, right := node.children[0], node.children[1]
 	after, before := partitionItems(request.conjuncts, func(e *expression) bool { return e.isVolatile() || e.inputs.overlaps(right.provides) })
@@ -201,7 +137,8 @@ func (c *compiler) planLeftJoin(node *fromNode, request planRequest) *plan {
 	leftRequest, canOrder := request.forOperand(before, needed.union(getInputs(node.conditions...), right.getRequires()), right.provides)
 	leftPlan := c.planFrom(left, leftRequest)
 	leftPlan.isOrdered = leftPlan.isOrdered && canOrder
-	return c.planFilter(c.planJoin(leftPlan, right, planRequest{node.conditions, needed, request.order, request.demand}, true, true), after)
+	request.conjuncts, request.needed = node.conditions, needed
+	return c.planFilter(c.planJoin(leftPlan, right, request, true, true), after)
 }
 
 // planJoin joins right to left on the conjuncts of request. canOrder is the result of forOperand.
@@ -217,11 +154,8 @@ func (c *compiler) planJoin(left *plan, right *fromNode, request planRequest, ca
 	}
 	joining, local := partitionItems(request.conjuncts, func(e *expression) bool { return e.isVolatile() || e.inputs.overlaps(left.provides) })
 	join := newHashJoin(left.provides, right.provides, joining)
-	joinedCost, _ := c.estimateCost(right, planRequest{conjuncts: request.conjuncts})
-	localCost, _ := c.estimateCost(right, planRequest{conjuncts: local})
-	usesIndex := joinedCost < localCost && (joinedCost <= 2*prefixRows || len(join.leftKeys) == 0)
 	switch {
-	case usesIndex || right.getRequires().overlaps(left.provides):
+	case right.getRequires().overlaps(left.provides) || c.prefersProbes(right, request.conjuncts, local, len(join.leftKeys) > 0):
 		if result = c.planLookupJoin(left, right, request, isOuter); result == nil {
 			request.demand = nil
 			result = c.planNestedLoop(left, c.planFrom(right, request), right.provides, isOuter)
@@ -233,6 +167,17 @@ func (c *compiler) planJoin(left *plan, right *fromNode, request planRequest, ca
 	}
 	result.isOrdered = left.isOrdered
 	return result
+}
+
+// prefersProbes reports whether right should be read once per outer row with conjuncts, and not once with local.
+func (c *compiler) prefersProbes(right *fromNode, conjuncts, local []*expression, hasHashKeys bool) bool {
+	if c.isSingleKey(right, local) {
+		return false
+	} else if c.isSingleKey(right, conjuncts) {
+		return true
+	}
+	probe, whole := c.estimateNode(right, planRequest{conjuncts: conjuncts}), c.estimateNode(right, planRequest{conjuncts: local})
+	return probe.cost < whole.cost && (probe.cost < whole.cost/listLength || !hasHashKeys)
 }
 
 func getJoinLabel(method string, isOuter bool) string {

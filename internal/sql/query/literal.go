@@ -109,8 +109,11 @@ func (e *Engine) CompileTemplate(txn kv.Txn, session *Session, statement *ast.No
 	t := &template{literals: literals, isFixed: make([]bool, len(literals))}
 	for isComplete := false; !isComplete; {
 		t.isVariable, t.conversions = make([]bool, len(literals)), nil
-		if p, err = r.compile(nil, func(c *compiler, p *Program) {
+		if p, err = r.compileAdaptive(nil, func(c *compiler, p *Program) {
 			c.text, c.template = text, t
+			if c.planningFrame != nil { // Other sessions read t by now.
+				c.template = &template{literals, make([]bool, len(literals)), slices.Clone(t.isFixed), slices.Clone(t.conversions)}
+			}
 			c.compileStatement(p, statement)
 		}); err != nil {
 			return nil, nil, err

@@ -59,6 +59,8 @@ type planRequest struct {
 	// order is preferred, not required. demand applies only if the rows are in that order.
 	order  []sortKey
 	demand demand
+	// limited is the query whose LIMIT gives demand, or nil.
+	limited *query
 }
 
 func (r planRequest) getUnorderedDemand() demand {
@@ -80,7 +82,7 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 		needed = needed.union(getInputs(arguments...))
 	}
 	limit := c.newLimiter(q)
-	request := planRequest{needed: needed, order: q.order, demand: limit.getDemand(outerDemand)}
+	request := planRequest{needed: needed, order: q.order, demand: limit.getDemand(outerDemand), limited: q}
 	switch {
 	case q.isGrouped || len(level.windows) > 0:
 		request.order, request.demand = nil, nil
@@ -94,6 +96,8 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 		return c.planCommonTables(limit.plan(c.planLockedRows(q, request, early)), q.ctes)
 	case q.isGrouped:
 		result = c.planFilter(c.planGrouping(q, earlyCalls, needed), splitConjuncts(q.having))
+	case q.limit != nil && q.distinctKeys == nil && len(request.order) > 1:
+		result = c.planLeadingRows(q.from, request, limit.getDemand(nil))
 	default:
 		result = c.planFrom(q.from, request)
 	}

@@ -32,6 +32,10 @@ type Program struct {
 	// value is set instead of run in an expression.
 	value *expression
 
+	// variants is nil unless the plan depends on statistics. assumptions holds the estimates on which a variant rests.
+	variants    *variantSet
+	assumptions []assumption
+
 	namespace             *namespace
 	dependencies          []kv.ObjectID
 	slotCount, stateCount int
@@ -50,7 +54,13 @@ type Program struct {
 }
 
 // EstimateSize returns the approximate bytes of memory that p retains.
-func (p *Program) EstimateSize() int { return 4096 + 400*p.nodeCount }
+func (p *Program) EstimateSize() int {
+	size := 4096 + 400*p.nodeCount
+	if p.variants != nil {
+		size *= maxVariants / 2
+	}
+	return size
+}
 
 // compile runs bind, which fills in the program, and completes the result.
 func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
@@ -69,7 +79,7 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 	p.ParameterTypes, p.dependencies, p.writeCommand = c.parameterTypes, c.dependencies, c.writeCommand
 	p.slotCount, p.stateCount, p.nodeCount = c.slotCount, c.stateCount, c.nodeCount
 	p.hasBatch, p.namedObjects, p.denial = c.modificationCount > 0, c.namedObjects, c.denial
-	p.usedRelations = c.usedRelations
+	p.usedRelations, p.assumptions = c.usedRelations, c.assumptions
 	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
 	p.isVolatile = p.mayWrite || c.volatileCount > 0
 	// Some closures refer to the compiler, and must not keep the state of this session alive.
@@ -157,14 +167,7 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
 	if r.declareDependencies(p); p.denial != nil {
 		return nil, new(*p.denial) // callers add context
 	}
-	f, _ := p.frames.Get().(*frame)
-	if f == nil {
-		f = &frame{slots: make([]types.Value, p.slotCount), states: make([]any, p.stateCount)}
-		if p.hasBatch {
-			f.batch = new(table.Batch)
-		}
-	}
-	f.runtime, f.parameters, f.rowCount, f.callerBefore = r, parameters, 0, r.before
+	f := p.acquireFrame(r, parameters)
 	r.running = append(r.running, p)
 	if !r.isPinned {
 		if r.before = 0; p.mayWrite {
@@ -177,13 +180,29 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
 	return f, nil
 }
 
+func (p *Program) acquireFrame(r *Runtime, parameters []types.Value) *frame {
+	f, _ := p.frames.Get().(*frame)
+	if f == nil {
+		f = &frame{slots: make([]types.Value, p.slotCount), states: make([]any, p.stateCount)}
+		if p.hasBatch {
+			f.batch = new(table.Batch)
+		}
+	}
+	f.runtime, f.parameters, f.rowCount, f.callerBefore = r, parameters, 0, r.before
+	return f
+}
+
 func (p *Program) finish(f *frame) {
+	f.runtime.running = f.runtime.running[:len(f.runtime.running)-1]
+	p.releaseFrame(f)
+}
+
+func (p *Program) releaseFrame(f *frame) {
 	for _, state := range f.resettables {
 		state.reset(f)
 	}
 	clear(f.slots)
 	f.runtime.before = f.callerBefore
-	f.runtime.running = f.runtime.running[:len(f.runtime.running)-1]
 	f.runtime, f.parameters, f.sink = nil, nil, nil
 	p.frames.Put(f)
 }
@@ -193,6 +212,7 @@ func (p *Program) GetColumns() []types.Field { return p.Columns }
 
 // Run implements plpgsql.Statement. host is a *Runtime, and sink may be nil.
 func (p *Program) Run(host plpgsql.Host, parameters []types.Value, sink plpgsql.RowSink) (rowCount int64, err error) {
+	p = p.selectVariant(host.(*Runtime), parameters)
 	f, err := p.start(host.(*Runtime), parameters)
 	if err != nil {
 		return 0, err
@@ -229,6 +249,7 @@ func (p *Program) evaluate(r *Runtime, parameters []types.Value) (types.Value, e
 		r.scratch.parameters = enclosing
 		return value, err
 	}
+	p = p.selectVariant(r, parameters)
 	f, err := p.start(r, parameters)
 	if err != nil {
 		return types.Null, err

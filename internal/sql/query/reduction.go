@@ -62,8 +62,11 @@ func (c *compiler) planReducedFrom(q *query, needed slotSet) (*plan, *reduction)
 		slices.ContainsFunc(items, func(item *fromNode) bool { return item.table == nil }) {
 		return nil, nil
 	}
-	// Without statistics, the table with the longest key is taken for the largest.
-	largest := slices.MaxFunc(items, func(a, b *fromNode) int { return len(a.table.table.Primary.Keys) - len(b.table.table.Primary.Keys) })
+	largest := slices.MaxFunc(items, func(a, b *fromNode) int {
+		// Without statistics, the table with the longest key is taken for the largest.
+		return cmp.Or(cmp.Compare(c.estimateNode(a, planRequest{}).rowCount, c.estimateNode(b, planRequest{}).rowCount),
+			len(a.table.table.Primary.Keys)-len(b.table.table.Primary.Keys))
+	})
 	leaf, source := *largest, *largest.table
 	r := &reduction{rowCount: c.allocateSlots(1), partials: map[*aggregateCall]partialAggregate{}}
 	r.slots = slotSet{r.rowCount}

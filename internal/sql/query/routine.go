@@ -229,7 +229,7 @@ func (t *routine) getProgram(r *Runtime, statement routineStatement, isResult bo
 	if p := statement.program.Load(); p != nil && p.namespace == names {
 		return p, nil
 	}
-	p, err := r.compile(names, func(c *compiler, p *Program) {
+	p, err := r.compileAdaptive(names, func(c *compiler, p *Program) {
 		c.variables = (*argumentScope)(t)
 		if !isResult {
 			c.compileNestedStatement(p, statement.node)

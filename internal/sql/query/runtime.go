@@ -26,6 +26,8 @@ type Runtime struct {
 	callStack plpgsql.CallStack
 	// scratch evaluates the expressions that need no slot.
 	scratch frame
+	// estimateState holds the key buffers of estimates.
+	estimateState scanState
 	// running holds the programs that have started and not finished, outermost first.
 	running []*Program
 }

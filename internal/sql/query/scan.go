@@ -64,6 +64,9 @@ func (s *scanState) reset(*frame) {
 
 func (c *compiler) newTableScan(source *tableSource, request planRequest) *tableScan {
 	path := c.choosePath(source, request)
+	if path.list != nil && path.list.prepare != nil {
+		path.list.prepare()
+	}
 	s := &tableScan{
 		compiler: c, source: source, path: path, state: newState[scanState](c),
 		prefixValues: newSlotRange(c.allocateSlots(len(path.prefix)), len(path.prefix)),
@@ -159,6 +162,9 @@ func (s *tableScan) describe(link func(next step) step) *plan {
 	}
 	result := newPlan(label+" on "+s.source.table.Name, s.source.slots, link)
 	result.describe = s.listDetails
+	if path.list != nil && path.list.input != nil {
+		result.children = []*plan{path.list.input}
+	}
 	return result
 }
 
@@ -402,7 +408,7 @@ func (s *tableScan) readSpans(f *frame, state *scanState, next step) error {
 		return err
 	}
 	for _, prefix := range prefixes {
-		request.Span, err = s.buildSpan(f, state, prefix)
+		request.Span, err = s.path.buildSpan(f, state, prefix)
 		if err == nil && (request.CountOnly || s.reduced != nil || s.threshold != nil) {
 			err = s.scanUnordered(f, state, next)
 		}
@@ -431,10 +437,10 @@ func (s *tableScan) readSpans(f *frame, state *scanState, next step) error {
 }
 
 // buildSpan returns the keys that start with prefix and lie within the bounds of the path.
-func (s *tableScan) buildSpan(f *frame, state *scanState, prefix []byte) (span keys.Span, err error) {
-	first, last := s.path.lower, s.path.upper
+func (p *accessPath) buildSpan(f *frame, state *scanState, prefix []byte) (span keys.Span, err error) {
+	first, last := p.lower, p.upper
 	isBounded := first != nil || last != nil
-	isDescending := isBounded && s.path.index.elements[len(s.path.prefix)].isDescending
+	isDescending := isBounded && p.index.elements[len(p.prefix)].isDescending
 	if isDescending {
 		first, last = last, first
 	}

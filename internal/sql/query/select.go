@@ -143,7 +143,7 @@ func (s *scope) bindSelectBody(q *query, statement *ast.SelectStmt) {
 }
 
 func (s *scope) bindWhere(from *fromNode, node *ast.Node) {
-	from.conditions = append(from.conditions, splitConjuncts(s.bindCondition(node, "WHERE", 0))...)
+	from.conditions = append(from.conditions, mapItems(splitConjuncts(s.bindCondition(node, "WHERE", 0)), s.withProbes)...)
 }
 
 func (s *scope) bindTargets(nodes []*ast.Node) (columns []column) {

@@ -47,7 +47,7 @@ func (s *scope) bindSetOperation(q *query, statement *ast.SelectStmt, left, righ
 	q.from.planLeaf = func(request planRequest) *plan {
 		var result *plan
 		if statement.Op == ast.SetOperation_SETOP_UNION {
-			result = s.planAppend(s.planArm(leftArm, request), s.planArm(rightArm, request), slots)
+			result = s.planAppend(slots, s.planArm(leftArm, request), s.planArm(rightArm, request))
 		} else {
 			request.demand = nil
 			result = s.planSetDifference(s.planArm(leftArm, request), s.planArm(rightArm, request), keys, statement)
@@ -71,16 +71,16 @@ func (s *scope) bindSetOrder(q *query, statement *ast.SelectStmt) {
 	s.relations = nil
 }
 
-func (c *compiler) planAppend(left, right *plan, slots slotSet) *plan {
+func (c *compiler) planAppend(slots slotSet, inputs ...*plan) *plan {
 	return newPlan("Append", slots, func(next step) step {
-		runLeft, runRight := c.build(left, next), c.build(right, next)
-		return func(f *frame) error {
-			if err := runLeft(f); err != nil {
-				return err
+		runs := mapItems(inputs, func(input *plan) step { return c.build(input, next) })
+		return func(f *frame) (err error) {
+			for index := 0; err == nil && index < len(runs); index++ {
+				err = runs[index](f)
 			}
-			return runRight(f)
+			return err
 		}
-	}, left, right)
+	}, inputs...)
 }
 
 type keyCounts struct {

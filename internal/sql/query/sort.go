@@ -148,3 +148,36 @@ func (c *compiler) planSort(input *plan, keys []sortKey, needed slotSet, bound d
 	result.isOrdered = true
 	return result
 }
+
+// planLeadingRows is planFrom for a consumer that sorts if necessary, and then reads bound rows. If an index gives only the first
+// keys of the order, the result ends with the last row that ties with row number bound in those.
+func (c *compiler) planLeadingRows(from *fromNode, request planRequest, bound demand) *plan {
+	whole := c.planFrom(from, request)
+	if whole.isOrdered {
+		return whole
+	}
+	_, conditions := from.flatten()
+	restrictions := listRestrictions(conditions, from.provides)
+	first := slices.IndexFunc(request.order, func(key sortKey) bool { return findEquality(restrictions, key.value) == nil })
+	request.order = request.order[:first+1]
+	input := c.planFrom(from, request)
+	if !input.isOrdered {
+		return whole
+	}
+	tieKeys, isFull := getEvaluators(getSortValues(request.order)), newStopSignal()
+	return newPlan("Limit with Ties", input.provides, func(next step) step {
+		key := newState[limitState](c)
+		run := c.build(input, func(f *frame) error {
+			state := key.get(f)
+			if state.toReturn <= 1 {
+				return state.passTie(f, tieKeys, isFull, next)
+			}
+			state.toReturn--
+			return next(f)
+		})
+		return func(f *frame) error {
+			key.get(f).toReturn = bound(f)
+			return ignoreSignal(run(f), isFull)
+		}
+	}, input)
+}

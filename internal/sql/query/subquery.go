@@ -18,7 +18,9 @@ func (s *scope) bindSubquery(link *ast.SubLink) *expression {
 	q := s.bindInnerQuery(link)
 	switch link.SubLinkType {
 	case ast.SubLinkType_EXISTS_SUBLINK:
-		return s.newExistenceTest(q)
+		test := s.newExistenceTest(q)
+		test.semiJoin = decorrelate(q)
+		return test
 	case ast.SubLinkType_EXPR_SUBLINK:
 		return s.newSingleRowSubquery(q, getOnlyColumn(q))
 	case ast.SubLinkType_ARRAY_SUBLINK:
@@ -108,6 +110,11 @@ func (c *compiler) newSingleRowSubquery(q *query, result *expression) *expressio
 func (c *compiler) collectRows(q *query, results []*expression) func(f *frame) ([]types.Value, error) {
 	key, evaluators := newState[rowBuffer](c), getEvaluators(results)
 	run := c.addSubplan(q, getInputs(results...), nil, func(f *frame) error { return key.get(f).addSlots(f, nil, evaluators...) })
+	return newCollector(key, run)
+}
+
+// newCollector returns a function that returns the values that run adds to the buffer at key.
+func newCollector(key stateKey[rowBuffer], run step) func(f *frame) ([]types.Value, error) {
 	return func(f *frame) ([]types.Value, error) {
 		buffer := key.get(f)
 		buffer.reset(f)
@@ -153,10 +160,16 @@ func (c *compiler) newQuantifiedSubquery(name string, left *expression, q *query
 		values, err := collect(f)
 		return types.NewArray(values), err
 	})
-	return c.newQuantifier(name, r, operands, source, isAny, func(f *frame) ([]types.Value, bool, error) {
+	isListed := c.allocateSlots(1)
+	test := c.newQuantifier(name, r, operands, source, isAny, func(f *frame) ([]types.Value, bool, error) {
 		value, err := source.evaluate(f)
+		f.slots[isListed] = trueValue
 		return value.Elements(), false, err
 	})
+	if test.membership != nil {
+		test.semiJoin = &semiJoin{operands: operands, results: results, inner: q, isListed: isListed}
+	}
+	return test
 }
 
 // newRowSubquery returns the only row of q as a record.

@@ -56,7 +56,10 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 			result, err = ddl.Execute(r, node)
 		}
 		f.runtime.command, f.rowCount = result.Command, result.RowCount
-		return err
+		if err != nil {
+			return err
+		}
+		return f.runtime.analyzeTables(node.GetVacuumStmt())
 	}
 }
 

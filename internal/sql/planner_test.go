@@ -1,0 +1,98 @@
+package sql_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/sim"
+	"spate/internal/sql"
+)
+
+var shopSchema = []string{
+	"CREATE TABLE orders (id int PRIMARY KEY, status text, buyer int, created int, priority int)",
+	"CREATE TABLE line (line_id int PRIMARY KEY, order_id int, product int, event int, amount int)",
+	"CREATE INDEX ON orders (status)", "CREATE INDEX ON orders (buyer)", "CREATE INDEX ON orders (created)",
+	"CREATE INDEX ON line (event, order_id) WHERE amount < 2",
+	"CREATE INDEX ON line (event)", "CREATE INDEX ON line (product)", "CREATE INDEX ON line (order_id)",
+	"INSERT INTO orders SELECT n, CASE WHEN n <= 5 THEN 'pending' ELSE 'paid' END, n % 1000, n / 2, n % 3 FROM generate_series(1, 10000) n",
+	"INSERT INTO line SELECT n, n, n % 500, n % 2, n % 100 FROM generate_series(1, 10000) n",
+}
+
+// countRows returns the number of rows that the recorded calls returned.
+func (r *recordingTxn) countRows() (rowCount int) {
+	for _, call := range r.calls {
+		rowCount += len(call.entries) + len(call.values) + min(len(call.value), 1)
+	}
+	return rowCount
+}
+
+func TestPlansReadFewRows(t *testing.T) {
+	c := newClient(t, sql.Options{}, shopSchema...)
+	c.mustRun(t, "ANALYZE")
+	c.mustRun(t, `CREATE FUNCTION find_latest(s text) RETURNS int LANGUAGE plpgsql AS
+		'DECLARE r record; BEGIN SELECT s INTO r; RETURN (SELECT id FROM orders WHERE status = r.s ORDER BY created DESC, id DESC LIMIT 1); END'`)
+	for _, test := range []struct {
+		text, rows  string
+		maxRowCount int
+	}{
+		{"SELECT count(*) FROM orders WHERE buyer = 77 AND status = 'paid'", "10", 20},
+		{"SELECT count(*) FROM orders WHERE status = 'paid' AND created > 4990", "19", 40},
+		{"SELECT count(*) FROM orders WHERE status = 'pending' AND created > 0", "4", 10},
+		{"SELECT created FROM orders WHERE status = 'paid' ORDER BY created DESC LIMIT 2", "5000 4999", 4},
+		{"SELECT find_latest('paid'), find_latest('pending'), find_latest('paid')", "10000|5|10000", 14},
+		{"SELECT count(*) FROM line JOIN orders ON order_id = id WHERE event = 1 AND buyer = 77", "10", 30},
+		{"SELECT count(*) FROM orders JOIN line ON order_id = id WHERE status = 'paid' AND product = 7", "20", 60},
+		{"SELECT count(*) FROM orders WHERE EXISTS (SELECT FROM line WHERE order_id = id AND product = 7)", "20", 60},
+		{"SELECT count(*) FROM orders WHERE buyer = 7 AND EXISTS (SELECT FROM line WHERE order_id = id AND event = 1)", "10", 30},
+		{"SELECT count(*) FROM orders WHERE buyer = 7 AND id IN (SELECT order_id FROM line WHERE event = 1)", "10", 30},
+		{"SELECT sum((SELECT sum(line_id) FROM line WHERE event = 1 AND amount = g)) FROM generate_series(0, 99) g", "25000000", 50000},
+		{"SELECT count(*) FROM orders WHERE buyer = 77 OR created = 38 OR id = 5", "12", 40},
+		{"SELECT count(*) FROM orders WHERE id BETWEEN 1 AND 4 OR id BETWEEN 9000 AND 9004", "9", 18},
+		{"SELECT min(created), max(created) FROM orders", "0|5000", 2},
+		{"SELECT id FROM orders ORDER BY created DESC, priority LIMIT 2", "10000 9999", 12},
+		{"SELECT line_id FROM line WHERE amount IN (0, 1) ORDER BY event, order_id LIMIT 1 FOR UPDATE SKIP LOCKED", "100", 3},
+	} {
+		assert.Equal(t, test.rows, strings.Join(c.mustRun(t, test.text), " "), test.text)
+		assert.LessOrEqual(t, c.recordCalls(t, test.text).countRows(), test.maxRowCount, "%s\n%s", test.text, strings.Join(c.mustRun(t, "EXPLAIN "+test.text), "\n"))
+	}
+
+	const antiJoin = "SELECT count(*) FROM orders WHERE NOT EXISTS (SELECT FROM line WHERE order_id = id AND amount > priority)"
+	assert.Equal(t, c.mustRun(t, "SELECT count(*) FROM orders WHERE id % 100 <= priority"), c.mustRun(t, antiJoin))
+	assert.Less(t, len(c.recordCalls(t, antiJoin).calls), 1500)
+}
+
+func TestVariantsAreCached(t *testing.T) {
+	c := newClient(t, sql.Options{}, shopSchema...)
+	c.mustRun(t, "ANALYZE orders")
+	txn := c.begin()
+	defer txn.Rollback()
+	allocationCount := testing.AllocsPerRun(20, func() {
+		for _, status := range []string{"paid", "pending"} {
+			require.Len(t, c.runIn(txn, "SELECT id FROM orders WHERE status = $1 ORDER BY created DESC LIMIT 1", status).rows, 1)
+		}
+	})
+	assert.Less(t, allocationCount, 300.0)
+}
+
+func TestStatisticsFollowTheDataWithoutAnalyze(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, cluster *sim.Cluster, c *client) {
+		const text = "SELECT id FROM t WHERE a = 1 AND b = 1"
+		for _, statement := range []string{"CREATE TABLE t (id int PRIMARY KEY, a int, b int)", "CREATE INDEX ON t (a)", "CREATE INDEX ON t (b)", text} {
+			c.mustRun(t, statement)
+		}
+		for _, change := range []string{"INSERT INTO t SELECT g, 1, g FROM generate_series(1, 3000) g", "UPDATE t SET a = b, b = a"} {
+			c.mustRun(t, change)
+			for range 60 {
+				time.Sleep(time.Second)
+				c.mustRun(t, text)
+			}
+			assert.Equal(t, 2, c.recordCalls(t, text).countRows(), change)
+		}
+		other := openClient(t, cluster.PickNode().Engine, sql.Options{})
+		assert.Equal(t, 2, other.recordCalls(t, text).countRows(), "first statement of another engine")
+	})
+}

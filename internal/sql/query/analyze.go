@@ -1,0 +1,45 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/statistics"
+	"spate/internal/sql/table"
+)
+
+// getStatistics returns nil if e keeps none.
+func (e *Engine) getStatistics(definition *catalog.Table) *statistics.Table {
+	if e.Statistics == nil {
+		return nil
+	}
+	readable := filterItems(definition.ListIndexes(), func(index *catalog.Index) bool { return !index.WriteOnly })
+	return e.Statistics.GetTable(mapItems(readable, table.GetSpan))
+}
+
+// analyzeTables samples the tables of ANALYZE or VACUUM ANALYZE that the current role owns. statement may be nil.
+func (r *Runtime) analyzeTables(statement *ast.VacuumStmt) error {
+	isAnalyzeOption := func(node *ast.Node) bool { return node.GetDefElem().GetDefname() == "analyze" }
+	if statement == nil || r.engine.Statistics == nil || statement.IsVacuumcmd && !slices.ContainsFunc(statement.Options, isAnalyzeOption) {
+		return nil
+	}
+	names, err := r.getNamespace()
+	if err != nil {
+		return err
+	}
+	named := mapItems(statement.Rels, func(node *ast.Node) catalog.Object {
+		name := node.GetVacuumRelation().Relation
+		return names.catalog.FindRelation(names.path, name.Schemaname, name.Relname)
+	})
+	for _, definition := range catalog.List[*catalog.Table](names.catalog) {
+		if len(named) > 0 && !slices.Contains(named, catalog.Object(definition)) || names.access.CheckOwner(definition) != nil {
+			continue
+		}
+		if err := r.engine.getStatistics(definition).Analyze(r.ctx, r.txn); err != nil {
+			return err
+		}
+	}
+	return nil
+}
