@@ -7,15 +7,12 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
-
-	"spate/internal/socket"
 )
 
 // Addressing selects where a request names its bucket.
@@ -54,7 +51,7 @@ type Config struct {
 func Open(ctx context.Context, config Config) (*S3, error) {
 	location, isS3URL := strings.CutPrefix(config.URL, "s3://")
 	bucket, prefix, _ := strings.Cut(location, "/")
-	if !isS3URL || bucket == "" || escapePath(bucket) != bucket {
+	if !isS3URL || bucket == "" || url.QueryEscape(bucket) != bucket {
 		return nil, fmt.Errorf("store URL %q must have the form s3://bucket/prefix", config.URL)
 	}
 	if prefix = strings.Trim(prefix, "/"); prefix != "" {
@@ -68,25 +65,19 @@ func Open(ctx context.Context, config Config) (*S3, error) {
 	if err != nil {
 		return nil, err
 	}
+	var proxy *url.URL
+	if len(config.Endpoints) == 0 {
+		proxy, err = http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: endpoints[0].scheme, Host: endpoints[0].host}})
+		if err != nil {
+			return nil, err
+		}
+	}
 	s := &S3{
 		bucket: bucket, prefix: prefix, addressing: config.Addressing, hasExplicitEndpoints: len(config.Endpoints) > 0,
 		credentials: &credentialCache{retrieve: retrieveCredentials},
-		signer:      v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
-		transport: &http.Transport{
-			DialContext:         socket.NewDialer(5 * time.Second),
-			TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs, ServerName: config.ServerName, MinVersion: tls.VersionTLS12},
-			TLSHandshakeTimeout: 10 * time.Second,
-			MaxIdleConnsPerHost: 512,
-			// Amazon S3 closes a connection that has been idle for about 20 s.
-			IdleConnTimeout:    15 * time.Second,
-			DisableCompression: true,
-			// Most requests and responses then take one system call.
-			WriteBufferSize: 32 << 10,
-			ReadBufferSize:  20 << 10,
-		},
-	}
-	if !s.hasExplicitEndpoints {
-		s.transport.Proxy = http.ProxyFromEnvironment
+		transport: newTransport(&tls.Config{
+			RootCAs: config.RootCAs, ServerName: config.ServerName, MinVersion: tls.VersionTLS12, DynamicRecordSizingDisabled: true,
+		}, proxy),
 	}
 	s.location.Store(&bucketLocation{config.Region, newEndpointSet(endpoints, s.probeEndpoint)})
 	return s, nil

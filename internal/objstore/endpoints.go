@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"sync"
 	"time"
@@ -37,6 +38,7 @@ var errEndpointSilent = errors.New("the endpoint stopped answering")
 // endpoint is one server. endpointSet.mu guards the fields below bucketPath.
 type endpoint struct {
 	scheme, host string
+	tlsSessions  tls.ClientSessionCache
 	bucketPath   string // "/bucket" with path addressing, else empty.
 
 	calls       map[*call]struct{}

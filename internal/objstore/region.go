@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -11,6 +12,7 @@ import (
 const defaultRegion = "us-east-1"
 
 var (
+	defaultPorts  = map[string]string{"http": "80", "https": "443"}
 	regionPattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_-]{0,62}$`)
 	// Other hosts under amazonaws.com, such as a load balancer in front of MinIO, have no bucket subdomains.
 	amazonHostPattern = regexp.MustCompile(`^s3[.-]([a-z0-9.-]+\.)?amazonaws\.(com|com\.cn|eu)$`)
@@ -66,12 +68,14 @@ func parseEndpoints(addresses []string, addressing Addressing, bucket, region st
 			strings.Trim(parsed.Path, "/") != "" || parsed.User != nil {
 			return nil, fmt.Errorf("store endpoint %d must have the form http://host:port or https://host:port", i+1)
 		}
+		parsed.Host = strings.TrimSuffix(parsed.Host, ":"+defaultPorts[parsed.Scheme])
 		prefersHost := amazonHostPattern.MatchString(parsed.Hostname()) && bucketLabelPattern.MatchString(bucket)
 		if addressing == AddressingVirtualHost || (addressing == AddressingAuto && prefersHost) {
 			endpoints[i] = &endpoint{scheme: parsed.Scheme, host: bucket + "." + parsed.Host}
 		} else {
 			endpoints[i] = &endpoint{scheme: parsed.Scheme, host: parsed.Host, bucketPath: "/" + bucket}
 		}
+		endpoints[i].tlsSessions = tls.NewLRUClientSessionCache(1)
 	}
 	return endpoints, nil
 }

@@ -8,11 +8,11 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -28,8 +28,8 @@ type S3 struct {
 	addressing           Addressing
 	hasExplicitEndpoints bool
 	credentials          *credentialCache
-	signer               *v4.Signer
-	transport            *http.Transport
+	lastSigningKey       atomic.Pointer[signingKey]
+	transport            *transport
 
 	// Error responses correct the fields below; see correctClient.
 	location        atomic.Pointer[bucketLocation]
@@ -43,7 +43,7 @@ var _ Store = (*S3)(nil)
 
 // Close releases idle connections.
 func (s *S3) Close() {
-	s.transport.CloseIdleConnections()
+	s.transport.closeIdleConnections()
 }
 
 // sendToObject refuses an empty name, which could otherwise address the bucket.
@@ -63,28 +63,14 @@ func (s *S3) sendToObject(ctx context.Context, name string, r request) (response
 // isSingleDriveMinIO asks MinIO's health check, which takes no signature, for the write quorum.
 func (s *S3) isSingleDriveMinIO(ctx context.Context) (bool, error) {
 	e := s.location.Load().endpoints.endpoints[0]
-	check, err := http.NewRequestWithContext(ctx, http.MethodHead, e.scheme+"://"+e.host+"/minio/health/cluster", nil)
-	if err != nil {
-		return false, err
-	}
-	reply, err := s.transport.RoundTrip(check)
-	if err != nil {
-		return false, err
-	}
-	return reply.Header.Get("X-Minio-Write-Quorum") == "1", reply.Body.Close()
+	reply, err := s.transport.exchange(ctx, e, []byte("HEAD /minio/health/cluster HTTP/1.1\r\nhost: "+e.host+"\r\n\r\n"), nil)
+	return reply.header.Get("X-Minio-Write-Quorum") == "1", err
 }
 
 // Put implements Store.
 func (s *S3) Put(ctx context.Context, name string, data []byte, condition Condition) (string, error) {
-	header := http.Header{}
-	if condition.IfAbsent {
-		header["If-None-Match"] = []string{"*"}
-	}
-	if condition.IfMatch != "" {
-		header["If-Match"] = []string{condition.IfMatch}
-	}
 	reply, err := s.sendToObject(ctx, name, request{
-		method: http.MethodPut, header: header, body: data, isLarge: len(data) >= largeTransferBytes,
+		method: http.MethodPut, condition: condition, body: data, isLarge: len(data) >= largeTransferBytes,
 		hasContentMD5: s.needsContentMD5.Load(),
 	})
 	if errors.Is(err, ErrNotFound) { // S3 answers If-Match on an absent object with 404.
@@ -127,8 +113,8 @@ func (s *S3) GetRange(ctx context.Context, name string, offset, length int64) ([
 		}
 		return nil, err
 	}
-	header := http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)}}
-	reply, err := s.sendToObject(ctx, name, request{method: http.MethodGet, header: header, isLarge: length >= largeTransferBytes})
+	byteRange := "bytes=" + strconv.FormatInt(offset, 10) + "-" + strconv.FormatInt(offset+length-1, 10)
+	reply, err := s.sendToObject(ctx, name, request{method: http.MethodGet, byteRange: byteRange, isLarge: length >= largeTransferBytes})
 	if err != nil {
 		return nil, err
 	}

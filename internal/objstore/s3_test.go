@@ -33,7 +33,9 @@ func openTestClient(t *testing.T, handlers ...http.HandlerFunc) *S3 {
 // buildTestRequest builds a GET without sending it.
 func buildTestRequest(t *testing.T, client *S3, key string) *http.Request {
 	location := client.location.Load()
-	built, err := client.buildSignedRequest(t.Context(), location.region, location.endpoints.endpoints[0], request{method: http.MethodGet, key: key})
+	e, encoder := location.endpoints.endpoints[0], &requestEncoder{}
+	require.NoError(t, client.signRequest(t.Context(), encoder, location.region, e, &request{method: http.MethodGet, key: key}))
+	built, err := parseRequest(t.Context(), e, encoder.head, nil)
 	require.NoError(t, err)
 	return built
 }

@@ -161,7 +161,7 @@ func getDirectorySize(directory string) (total int64) {
 
 // TestCost reports latency and CPU time per request. The server figure is the sum of three processes.
 func TestCost(t *testing.T) {
-	const duration, fileSize, rangeSize = 4 * time.Second, 64 << 20, 16 << 10
+	const duration, fileSize, rangeSize = 4 * time.Second, 64 << 20, 8 << 10
 	measure := func(name string, rate int, prepare func(*testing.T, objstore.Store) func(context.Context) error) {
 		t.Run(fmt.Sprintf("%s-at-%d", name, rate), func(t *testing.T) {
 			cluster := startProcessCluster(t, defaultMinLatency, defaultMaxLatency)
@@ -182,7 +182,7 @@ func TestCost(t *testing.T) {
 			return newCreator(store, load[0]<<10)
 		})
 	}
-	measure("get-16KiB", 4000, func(t *testing.T, store objstore.Store) func(context.Context) error {
+	measure("get-8KiB", 4000, func(t *testing.T, store objstore.Store) func(context.Context) error {
 		for i := range 3 {
 			_, err := objstore.Create(t.Context(), store, fmt.Sprint("file/", i), make([]byte, fileSize/4))
 			require.NoError(t, err)

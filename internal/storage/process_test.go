@@ -22,12 +22,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/datadir"
 	"spate/internal/objstore"
 	"spate/internal/storage"
 	"spate/internal/storage/storagetest"
 )
 
-const nodeConfigVariable = "SPATE_TEST_STORAGE_NODE"
+const (
+	nodeConfigVariable  = "SPATE_TEST_STORAGE_NODE"
+	credentialsVariable = "SPATE_TEST_STORAGE_CREDENTIALS"
+)
 
 var nodeCores = flag.Int("node-cores", 2, "GOMAXPROCS of each storage process")
 
@@ -50,6 +54,12 @@ func runNodeProcess(encodedConfig string) error {
 	if err := json.Unmarshal([]byte(encodedConfig), &config); err != nil {
 		return err
 	}
+	serverTLS, err := datadir.Directory(os.Getenv(credentialsVariable)).ReadServerTLS()
+	if err != nil {
+		return err
+	}
+	config.S3TLS = serverTLS
+	config.S3TLS.DynamicRecordSizingDisabled = true
 	if os.Getenv("SPATE_TEST_LOG") == "" {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -71,11 +81,12 @@ func runNodeProcess(encodedConfig string) error {
 	return storage.Run(ctx, config)
 }
 
-// processCluster is three storage processes with real disks.
+// processCluster is three storage processes with real disks, which serve HTTPS.
 type processCluster struct {
-	t         testing.TB
-	configs   []storage.Config
-	processes []*exec.Cmd
+	t           testing.TB
+	credentials datadir.Directory
+	configs     []storage.Config
+	processes   []*exec.Cmd
 }
 
 func startProcessCluster(t testing.TB, minLatency, maxLatency time.Duration) *processCluster {
@@ -90,7 +101,9 @@ func startProcessCluster(t testing.TB, minLatency, maxLatency time.Duration) *pr
 	for _, listener := range listeners {
 		require.NoError(t, listener.Close())
 	}
-	c := &processCluster{t: t, processes: make([]*exec.Cmd, nodeCount)}
+	c := &processCluster{t: t, processes: make([]*exec.Cmd, nodeCount), credentials: datadir.Directory(t.TempDir())}
+	_, err := c.credentials.CreateCredentials()
+	require.NoError(t, err)
 	for index := range nodeCount {
 		c.configs = append(c.configs, storage.Config{
 			NodeIndex: index, PeerAddresses: addresses[:nodeCount], S3Address: addresses[nodeCount+index],
@@ -115,7 +128,8 @@ func (c *processCluster) startNode(index int) {
 	encoded, err := json.Marshal(c.configs[index]) //nolint:staticcheck // The fields that JSON cannot encode are nil.
 	require.NoError(c.t, err)
 	process := exec.Command(os.Args[0])
-	process.Env = append(os.Environ(), nodeConfigVariable+"="+string(encoded), "GOMAXPROCS="+strconv.Itoa(*nodeCores))
+	process.Env = append(os.Environ(), nodeConfigVariable+"="+string(encoded), credentialsVariable+"="+string(c.credentials),
+		"GOMAXPROCS="+strconv.Itoa(*nodeCores))
 	process.Stderr = os.Stderr
 	_, err = process.StdinPipe()
 	require.NoError(c.t, err)
@@ -141,8 +155,11 @@ func (c *processCluster) stopNode(index int, signal syscall.Signal) {
 func (c *processCluster) openClient(nodeIndexes ...int) *objstore.S3 {
 	config := objstore.Config{URL: "s3://bucket", AccessKeyID: storagetest.AccessKeyID, SecretAccessKey: storagetest.SecretAccessKey}
 	for _, index := range nodeIndexes {
-		config.Endpoints = append(config.Endpoints, "http://"+c.configs[index].S3Address)
+		config.Endpoints = append(config.Endpoints, "https://"+c.configs[index].S3Address)
 	}
+	clientTLS, err := c.credentials.ReadClientTLS()
+	require.NoError(c.t, err)
+	config.RootCAs, config.ServerName = clientTLS.RootCAs, clientTLS.ServerName
 	client, err := objstore.Open(context.Background(), config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(client.Close)

@@ -165,7 +165,7 @@ func isReachableRemotely(listener net.Listener) bool {
 }
 
 func (s *Server) serveHTTP(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler) error {
-	listener = socket.WrapListener(listener)
+	listener = s3api.WrapListener(socket.WrapListener(listener))
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{"http/1.1"}
@@ -173,7 +173,7 @@ func (s *Server) serveHTTP(ctx context.Context, listener net.Listener, tlsConfig
 	}
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Minute, MaxHeaderBytes: 32 << 10,
-		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+		ConnContext: s3api.AttachConnection, ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

@@ -121,7 +121,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 		panic(http.ErrAbortHandler)
 	}
 	w.WriteHeader(reply.status)
-	_, _ = w.Write(reply.body) // It fails for HEAD, and for a client that has gone.
+	writeBody(r.Context(), w, reply.body)
 	if reply.writeRest != nil && reply.writeRest(w) != nil {
 		panic(http.ErrAbortHandler) // The client must not take a partial body for the whole.
 	}

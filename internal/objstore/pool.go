@@ -1,0 +1,237 @@
+package objstore
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"spate/internal/socket"
+)
+
+const (
+	connectTimeout = 10 * time.Second
+	// Amazon S3 closes a connection that has been idle for about 20 s.
+	idleTimeout = 15 * time.Second
+	// maxIdleConnections is the limit for each endpoint.
+	maxIdleConnections = 512
+	// A TLS handshake costs as much as 20 requests, so a process that opens a connection for every waiter falls further
+	// behind. These bound the dials in progress to one endpoint. One older than stalledDialAge no longer counts.
+	maxDialCount   = 8
+	waitersPerDial = 4
+	stalledDialAge = 250 * time.Millisecond
+	// Without TLS, which has a buffer of its own, most responses take one system call with plainBufferBytes.
+	plainBufferBytes = 20 << 10
+	tlsBufferBytes   = 1 << 10
+)
+
+// connection carries one request at a time.
+type connection struct {
+	// stream is socket, or TLS on top of it. reader reads from it through limit.
+	socket, stream net.Conn
+	limit          io.LimitedReader
+	reader         *bufio.Reader
+	// request tells http.ReadResponse whether the response has a body.
+	request http.Request
+	// interrupt ends a pending read or write, and then sends on interrupted.
+	interrupt   func()
+	interrupted chan struct{}
+	isReused    bool
+	idleSince   time.Time
+}
+
+// close omits the TLS alert, whose write could block.
+func (c *connection) close() { _ = c.socket.Close() }
+
+// connectionPool lends the connections to all endpoints.
+type connectionPool struct {
+	tlsConfig *tls.Config
+
+	mu          sync.Mutex
+	byEndpoint  map[*endpoint]*endpointPool
+	expiryTimer *time.Timer // nil while no connection is idle
+}
+
+// endpointPool has idle connections, the most recently used last, or waiters, the oldest first.
+type endpointPool struct {
+	idle      []*connection
+	waiters   []chan dialResult
+	dialCount int
+}
+
+type dialResult struct {
+	connection *connection
+	err        error
+}
+
+// takeConnection returns an idle connection, or the next one that is opened or returned.
+func (p *connectionPool) takeConnection(ctx context.Context, e *endpoint) (*connection, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	c, waiter := p.takeOrEnqueue(e)
+	if c != nil {
+		return c, nil
+	}
+	select {
+	case result := <-waiter:
+		return result.connection, result.err
+	case <-ctx.Done():
+	}
+	p.mu.Lock()
+	pool := p.byEndpoint[e]
+	pool.waiters = slices.DeleteFunc(pool.waiters, func(other chan dialResult) bool { return other == waiter })
+	p.mu.Unlock()
+	close(waiter)
+	late := <-waiter
+	if late.connection != nil {
+		p.returnConnection(e, late.connection)
+	}
+	return nil, context.Cause(ctx)
+}
+
+func (p *connectionPool) takeOrEnqueue(e *endpoint) (*connection, chan dialResult) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	pool := p.byEndpoint[e]
+	if pool == nil {
+		pool = &endpointPool{}
+		p.byEndpoint[e] = pool
+	}
+	if last := len(pool.idle) - 1; last >= 0 && time.Since(pool.idle[last].idleSince) < idleTimeout {
+		c := pool.idle[last]
+		pool.idle = slices.Delete(pool.idle, last, last+1)
+		return c, nil
+	}
+	waiter := make(chan dialResult, 1)
+	pool.waiters = append(pool.waiters, waiter)
+	p.startDials(e, pool)
+	return nil, waiter
+}
+
+// startDials requires p.mu.
+func (p *connectionPool) startDials(e *endpoint, pool *endpointPool) {
+	for pool.dialCount < maxDialCount && pool.dialCount*waitersPerDial < len(pool.waiters) {
+		pool.dialCount++
+		go p.runDial(e, pool)
+	}
+}
+
+// runDial adds a connection to pool, or fails all its waiters.
+func (p *connectionPool) runDial(e *endpoint, pool *endpointPool) {
+	stopCounting := sync.OnceFunc(func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		pool.dialCount--
+		p.startDials(e, pool)
+	})
+	defer stopCounting()
+	stallTimer := time.AfterFunc(stalledDialAge, stopCounting)
+	c, err := p.dialEndpoint(e)
+	wasCounted := stallTimer.Stop()
+	if err == nil {
+		p.returnConnection(e, c)
+		return
+	}
+	if !wasCounted && errors.Is(err, context.DeadlineExceeded) {
+		return // The network may have recovered since this dial began.
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, waiter := range pool.waiters {
+		waiter <- dialResult{err: err}
+	}
+	pool.waiters = nil
+}
+
+func (p *connectionPool) dialEndpoint(e *endpoint) (*connection, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	defer cancel()
+	address := url.URL{Host: e.host}
+	tcp, err := socket.NewDialer(0)(ctx, "tcp", net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), defaultPorts[e.scheme])))
+	if err != nil {
+		return nil, err
+	}
+	c, bufferBytes := &connection{socket: tcp, stream: tcp, interrupted: make(chan struct{}, 1)}, plainBufferBytes
+	if e.scheme == "https" {
+		config := p.tlsConfig.Clone()
+		config.ServerName, config.ClientSessionCache = cmp.Or(config.ServerName, address.Hostname()), e.tlsSessions
+		secured := tls.Client(tcp, config)
+		if err := secured.HandshakeContext(ctx); err != nil {
+			c.close()
+			return nil, err
+		}
+		c.stream, bufferBytes = secured, tlsBufferBytes
+	}
+	c.limit.R = c.stream
+	c.reader = bufio.NewReaderSize(&c.limit, bufferBytes)
+	c.interrupt = func() {
+		_ = tcp.SetDeadline(time.Unix(1, 0)) // It fails only if the socket is closed.
+		c.interrupted <- struct{}{}
+	}
+	return c, nil
+}
+
+func (p *connectionPool) returnConnection(e *endpoint, c *connection) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	pool := p.byEndpoint[e]
+	if len(pool.waiters) > 0 {
+		pool.waiters[0] <- dialResult{connection: c}
+		pool.waiters = pool.waiters[1:]
+		return
+	}
+	if len(pool.idle) >= maxIdleConnections {
+		c.close()
+		return
+	}
+	c.idleSince = time.Now()
+	pool.idle = append(pool.idle, c)
+	if p.expiryTimer == nil {
+		p.expiryTimer = time.AfterFunc(idleTimeout, func() { p.closeIdleBefore(time.Now().Add(-idleTimeout)) })
+	}
+}
+
+func (p *connectionPool) closeEndpoint(e *endpoint) {
+	p.mu.Lock()
+	idle := p.byEndpoint[e].idle
+	p.byEndpoint[e].idle = nil
+	p.mu.Unlock()
+	for _, c := range idle {
+		c.close()
+	}
+}
+
+// closeIdleBefore closes the connections that became idle before limit.
+func (p *connectionPool) closeIdleBefore(limit time.Time) {
+	for _, c := range p.removeIdleBefore(limit) {
+		c.close()
+	}
+}
+
+func (p *connectionPool) removeIdleBefore(limit time.Time) (removed []*connection) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	remainingCount := 0
+	for _, pool := range p.byEndpoint {
+		count, _ := slices.BinarySearchFunc(pool.idle, limit, func(c *connection, limit time.Time) int { return c.idleSince.Compare(limit) })
+		removed = append(removed, pool.idle[:count]...)
+		pool.idle = slices.Delete(pool.idle, 0, count)
+		remainingCount += len(pool.idle)
+	}
+	if remainingCount > 0 {
+		p.expiryTimer.Reset(time.Second)
+	} else if p.expiryTimer != nil {
+		p.expiryTimer.Stop()
+		p.expiryTimer = nil
+	}
+	return removed
+}
