@@ -15,6 +15,7 @@ import (
 	"spate/internal/cpu"
 	"spate/internal/datadir"
 	"spate/internal/sql/types"
+	"spate/internal/wakeup"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	minMemoryLimit     = 128 << 20
 	// fixedMemoryBytes covers the executable, the runtime and the cluster state. Caches and requests share the rest.
 	fixedMemoryBytes = 48 << 20
+	// maxProcessorUtilization leaves room for flushes and garbage collection. See journal/node-cores.md.
+	maxProcessorUtilization = 0.7
 	// leaveTimeout bounds how long a node that received SIGTERM waits to be drained.
 	leaveTimeout = 25 * time.Second
 )
@@ -33,7 +36,7 @@ type capacityFlags struct {
 }
 
 func (f *capacityFlags) register(command *cobra.Command, coresDefault, memoryDefault string) {
-	command.Flags().IntVar(&f.cores, "node-cores", 0, "GOMAXPROCS and assumed capacity of a compute node (default: "+coresDefault+")")
+	command.Flags().IntVar(&f.cores, "node-cores", 0, "greatest GOMAXPROCS and assumed capacity of a compute node (default: "+coresDefault+")")
 	command.Flags().Var(&f.memoryLimit, "memory-limit", "memory of a compute node, caches included (default: "+memoryDefault+")")
 }
 
@@ -102,6 +105,9 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 	if config.WaitForIdle, err = cpu.NewIdleWaiter(ctx); err != nil {
 		return err
 	}
+	surges := make(chan struct{}, 1)
+	config.ReportSurge = func() { wakeup.Send(surges) }
+	go cpu.RunGovernor(ctx, cpu.Limits{MinCount: 1, MaxCount: int(config.Cores), MaxUtilization: maxProcessorUtilization}, surges)
 	node, err := compute.Start(ctx, config)
 	if stopAtOnce(); err != nil {
 		return err

@@ -62,6 +62,8 @@ type Config struct {
 	// HostName names the machine.
 	HostName string
 	Cores    float64
+	// ReportSurge, if set, is called when the node needs all its cores. It must not block.
+	ReportSurge func()
 	// MemoryBytes is the memory limit of the process, caches included.
 	MemoryBytes int64
 	// SlotInterval defaults to 5 to 20 ms by the load and the size of the cluster, CheckpointInterval to 3 s.
@@ -269,6 +271,9 @@ func (n *Node) IsDraining() bool {
 
 // ReportOverload sends a heartbeat at once.
 func (n *Node) ReportOverload() {
+	if n.config.ReportSurge != nil {
+		n.config.ReportSurge()
+	}
 	n.overloadedAt.Store(new(time.Now()))
 	n.requestHeartbeat()
 }

@@ -12,58 +12,70 @@ import (
 
 const (
 	governorInterval = 50 * time.Millisecond
-	// Processors are added above maxUtilization, or when a tenth of the goroutines wait longer than
-	// maxRunDelay for one. The second rule covers a machine that gives a thread less than a whole core.
-	maxUtilization = 0.9
-	maxRunDelay    = 4 * time.Millisecond
-	// One is removed when the others could have done the work at minUtilization for shrinkIntervals.
-	minUtilization  = 0.8
+	// Processors are added when a tenth of the goroutines wait longer than maxRunDelay for one. That covers a
+	// machine that gives a thread less than a whole core.
+	maxRunDelay = 4 * time.Millisecond
+	// One is removed when, for shrinkIntervals, the others would have stayed utilizationGap below their limit.
+	utilizationGap  = 0.1
 	shrinkIntervals = 10
 )
 
 // CoreCount is the number of cores that the process may use: GOMAXPROCS as it was at the start.
 var CoreCount = runtime.GOMAXPROCS(0)
 
+// Limits configures RunGovernor.
+type Limits struct {
+	MinCount, MaxCount int
+	// MaxUtilization is the share of the current processors above which more are added.
+	MaxUtilization float64
+}
+
 // governor chooses GOMAXPROCS from the load. A server runs many goroutines for a few microseconds each.
 // With spare processors, the runtime spends more CPU time on waking threads and putting them to sleep than
 // the server spends on requests: see journal/proxy-cpu.md.
 type governor struct {
-	limit, current int
-	quietIntervals int
+	Limits
+	current, quietIntervals int
 }
 
-// update takes the cores used and the delay of runnable goroutines in the last interval, and returns the
+// update takes the cores used and the delay of runnable goroutines in the last interval, and sets the
 // number of processors for the next.
-func (g *governor) update(usedCores float64, runDelay time.Duration) int {
+func (g *governor) update(usedCores float64, runDelay time.Duration) {
 	g.quietIntervals++
 	switch {
-	case usedCores > maxUtilization*float64(g.current) || runDelay > maxRunDelay:
-		g.current, g.quietIntervals = min(g.limit, g.current+max(1, g.current/2)), 0
-	case usedCores > minUtilization*float64(g.current-1) || runDelay > maxRunDelay/2:
+	case usedCores > g.MaxUtilization*float64(g.current) || runDelay > maxRunDelay:
+		g.current, g.quietIntervals = min(g.MaxCount, g.current+max(1, g.current/2)), 0
+	case usedCores > (g.MaxUtilization-utilizationGap)*float64(g.current-1) || runDelay > maxRunDelay/2:
 		g.quietIntervals = 0
 	case g.quietIntervals >= shrinkIntervals:
-		g.current, g.quietIntervals = max(1, g.current-max(1, g.current/4)), 0
+		g.current, g.quietIntervals = max(g.MinCount, g.current-max(1, g.current/4)), 0
 	}
-	return g.current
 }
 
-// RunGovernor varies GOMAXPROCS between minCount and CoreCount until ctx ends. It does nothing if the
-// environment variable GOMAXPROCS is set.
-func RunGovernor(ctx context.Context, minCount int) {
-	if os.Getenv("GOMAXPROCS") != "" {
+// RunGovernor varies GOMAXPROCS within limits until ctx ends. A signal on surges, which may be nil, raises it to
+// the maximum at once. It does nothing if the environment variable GOMAXPROCS is set.
+func RunGovernor(ctx context.Context, limits Limits, surges <-chan struct{}) {
+	if os.Getenv("GOMAXPROCS") != "" || limits.MinCount >= limits.MaxCount {
 		return
 	}
-	minCount = min(max(minCount, 1), CoreCount)
-	g := &governor{limit: CoreCount, current: minCount}
-	defer runtime.GOMAXPROCS(g.limit)
-	runtime.GOMAXPROCS(g.current)
+	g := &governor{Limits: limits, current: limits.MinCount}
+	defer runtime.GOMAXPROCS(g.MaxCount)
+	timer := time.NewTimer(governorInterval)
+	defer timer.Stop()
 	var delays runDelays
-	for lastTime, lastCPUTime := time.Now(), ReadTime(); ctx.Err() == nil; {
-		time.Sleep(governorInterval)
-		now, cpuTime := time.Now(), ReadTime()
-		g.current = max(minCount, g.update(float64(cpuTime-lastCPUTime)/float64(now.Sub(lastTime)), delays.takePercentile()))
+	for lastTime, lastCPUTime := time.Now(), ReadTime(); ; {
 		runtime.GOMAXPROCS(g.current)
-		lastTime, lastCPUTime = now, cpuTime
+		select {
+		case <-timer.C:
+			now, cpuTime := time.Now(), ReadTime()
+			g.update(float64(cpuTime-lastCPUTime)/float64(now.Sub(lastTime)), delays.takePercentile())
+			lastTime, lastCPUTime = now, cpuTime
+			timer.Reset(governorInterval)
+		case <-surges:
+			g.current, g.quietIntervals = g.MaxCount, 0
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
