@@ -127,6 +127,7 @@ func newControllerCommand() *cobra.Command {
 	node := nodeFlags{joinMode: datadir.JoinAsController}
 	var scaling scalingFlags
 	var provisioner string
+	var isBalancing bool
 	var agents []string
 	var pods kubernetesFlags
 	var witness witnessFlags
@@ -140,6 +141,7 @@ func newControllerCommand() *cobra.Command {
 				if config.HostName, err = os.Hostname(); err != nil {
 					return err
 				}
+				config.Policy.IsPlacementManual = !isBalancing
 				// A start that takes longer than assumed would get a substitute.
 				config.Policy.NodeStartTime = max(policy.DefaultNodeStartTime, scaling.startDelay)
 				if config.Store, config.Network, err = node.connect(ctx); err != nil {
@@ -177,6 +179,7 @@ func newControllerCommand() *cobra.Command {
 	node.registerPeerAddress(command, "127.0.0.1:0")
 	command.Flags().StringVar(&provisioner, "provisioner", "none", "what starts compute nodes: none (you do), local (processes on this machine), agents or kubernetes")
 	command.Flags().StringSliceVar(&agents, "agents", nil, "addresses of the 'spate agent' processes, for --provisioner agents")
+	command.Flags().BoolVar(&isBalancing, "balance", true, "move, split and merge partitions automatically; drains and failovers move them regardless")
 	pods.register(command)
 	witness.register(command)
 	scaling.register(command, "--min-nodes", "all", "2GiB")

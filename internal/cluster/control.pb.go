@@ -67,7 +67,7 @@ func (x LookupResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LookupResponse_Status.Descriptor instead.
 func (LookupResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Empty struct {
@@ -264,8 +264,10 @@ type Heartbeat struct {
 	OpenTransactionCount uint32   `protobuf:"varint,14,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
 	Usage                *Usage   `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
 	Bursts               []*Burst `protobuf:"bytes,21,rep,name=bursts,proto3" json:"bursts,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A sample of the transactions that the node coordinated.
+	Transactions  []*TransactionSample `protobuf:"bytes,40,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -406,6 +408,13 @@ func (x *Heartbeat) GetUsage() *Usage {
 func (x *Heartbeat) GetBursts() []*Burst {
 	if x != nil {
 		return x.Bursts
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetTransactions() []*TransactionSample {
+	if x != nil {
+		return x.Transactions
 	}
 	return nil
 }
@@ -695,6 +704,103 @@ func (x *Burst) GetRoutes() [][]byte {
 	return nil
 }
 
+// TransactionSample holds the distinct uses of routes by one transaction, on any node, in order.
+type TransactionSample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uses          []*RouteUse            `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionSample) Reset() {
+	*x = TransactionSample{}
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionSample) ProtoMessage() {}
+
+func (x *TransactionSample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionSample.ProtoReflect.Descriptor instead.
+func (*TransactionSample) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TransactionSample) GetUses() []*RouteUse {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+type RouteUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Route         []byte                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	IsLock        bool                   `protobuf:"varint,2,opt,name=is_lock,json=isLock,proto3" json:"is_lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteUse) Reset() {
+	*x = RouteUse{}
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteUse) ProtoMessage() {}
+
+func (x *RouteUse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteUse.ProtoReflect.Descriptor instead.
+func (*RouteUse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RouteUse) GetRoute() []byte {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *RouteUse) GetIsLock() bool {
+	if x != nil {
+		return x.IsLock
+	}
+	return false
+}
+
 // Access holds the lowest and highest route that one transaction used in one partition. A boundary
 // above low and at or below high would make that transaction span partitions.
 type Access struct {
@@ -707,7 +813,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +825,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +838,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Access) GetLow() []byte {
@@ -766,7 +872,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +884,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +897,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeartbeatResponse) GetClock() uint64 {
@@ -841,7 +947,7 @@ type ReshapeRequest struct {
 
 func (x *ReshapeRequest) Reset() {
 	*x = ReshapeRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +959,7 @@ func (x *ReshapeRequest) String() string {
 func (*ReshapeRequest) ProtoMessage() {}
 
 func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +972,7 @@ func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeRequest.ProtoReflect.Descriptor instead.
 func (*ReshapeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReshapeRequest) GetIntent() *Intent {
@@ -895,7 +1001,7 @@ type ReshapeBatch struct {
 
 func (x *ReshapeBatch) Reset() {
 	*x = ReshapeBatch{}
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1013,7 @@ func (x *ReshapeBatch) String() string {
 func (*ReshapeBatch) ProtoMessage() {}
 
 func (x *ReshapeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1026,7 @@ func (x *ReshapeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeBatch.ProtoReflect.Descriptor instead.
 func (*ReshapeBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReshapeBatch) GetIntents() []*Intent {
@@ -946,7 +1052,7 @@ type ReshapeResults struct {
 
 func (x *ReshapeResults) Reset() {
 	*x = ReshapeResults{}
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1064,7 @@ func (x *ReshapeResults) String() string {
 func (*ReshapeResults) ProtoMessage() {}
 
 func (x *ReshapeResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1077,7 @@ func (x *ReshapeResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResults.ProtoReflect.Descriptor instead.
 func (*ReshapeResults) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReshapeResults) GetResults() []*ReshapeResult {
@@ -996,7 +1102,7 @@ type ReshapeResult struct {
 
 func (x *ReshapeResult) Reset() {
 	*x = ReshapeResult{}
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1114,7 @@ func (x *ReshapeResult) String() string {
 func (*ReshapeResult) ProtoMessage() {}
 
 func (x *ReshapeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1127,7 @@ func (x *ReshapeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResult.ProtoReflect.Descriptor instead.
 func (*ReshapeResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReshapeResult) GetIntentId() uint64 {
@@ -1067,7 +1173,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1185,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1198,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Handoff) GetRange() *Range {
@@ -1126,7 +1232,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1244,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1257,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcquireRequest) GetHandoffs() []*Handoff {
@@ -1172,7 +1278,7 @@ type GetHandoffsRequest struct {
 
 func (x *GetHandoffsRequest) Reset() {
 	*x = GetHandoffsRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1290,7 @@ func (x *GetHandoffsRequest) String() string {
 func (*GetHandoffsRequest) ProtoMessage() {}
 
 func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1303,7 @@ func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoffsRequest.ProtoReflect.Descriptor instead.
 func (*GetHandoffsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetHandoffsRequest) GetRanges() []*Range {
@@ -1219,7 +1325,7 @@ type SuggestSplitRequest struct {
 
 func (x *SuggestSplitRequest) Reset() {
 	*x = SuggestSplitRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1337,7 @@ func (x *SuggestSplitRequest) String() string {
 func (*SuggestSplitRequest) ProtoMessage() {}
 
 func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1350,7 @@ func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestSplitRequest.ProtoReflect.Descriptor instead.
 func (*SuggestSplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SuggestSplitRequest) GetRangeId() uint64 {
@@ -1271,7 +1377,7 @@ type Boundaries struct {
 
 func (x *Boundaries) Reset() {
 	*x = Boundaries{}
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1389,7 @@ func (x *Boundaries) String() string {
 func (*Boundaries) ProtoMessage() {}
 
 func (x *Boundaries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1402,7 @@ func (x *Boundaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundaries.ProtoReflect.Descriptor instead.
 func (*Boundaries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Boundaries) GetRoutes() [][]byte {
@@ -1321,7 +1427,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1439,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1452,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LookupRequest) GetNode() uint64 {
@@ -1380,7 +1486,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1498,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1511,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LookupResponse) GetOutcomes() []*LookupResponse_Outcome {
@@ -1425,7 +1531,7 @@ type NonceRequest struct {
 
 func (x *NonceRequest) Reset() {
 	*x = NonceRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1543,7 @@ func (x *NonceRequest) String() string {
 func (*NonceRequest) ProtoMessage() {}
 
 func (x *NonceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1556,7 @@ func (x *NonceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceRequest.ProtoReflect.Descriptor instead.
 func (*NonceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NonceRequest) GetNonce() uint64 {
@@ -1470,7 +1576,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1588,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1601,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchRequest) GetVersion() uint64 {
@@ -1517,7 +1623,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1635,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1648,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchResponse) GetDeltas() []*Delta {
@@ -1575,7 +1681,7 @@ type ProxyHeartbeat struct {
 
 func (x *ProxyHeartbeat) Reset() {
 	*x = ProxyHeartbeat{}
-	mi := &file_internal_cluster_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1693,7 @@ func (x *ProxyHeartbeat) String() string {
 func (*ProxyHeartbeat) ProtoMessage() {}
 
 func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1706,7 @@ func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyHeartbeat.ProtoReflect.Descriptor instead.
 func (*ProxyHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProxyHeartbeat) GetAddress() string {
@@ -1649,7 +1755,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1767,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1780,7 @@ func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*LookupResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *LookupResponse_Outcome) GetStatus() LookupResponse_Status {
@@ -1706,7 +1812,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\thost_name\x18\n" +
 	" \x01(\tR\bhostName\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\x94\x05\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\xda\x05\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12!\n" +
@@ -1729,7 +1835,8 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\r \x01(\x03R\vmemoryBytes\x124\n" +
 	"\x16open_transaction_count\x18\x0e \x01(\rR\x14openTransactionCount\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12,\n" +
-	"\x06bursts\x18\x15 \x03(\v2\x14.spate.cluster.BurstR\x06bursts\"\xb7\x01\n" +
+	"\x06bursts\x18\x15 \x03(\v2\x14.spate.cluster.BurstR\x06bursts\x12D\n" +
+	"\ftransactions\x18( \x03(\v2 .spate.cluster.TransactionSampleR\ftransactions\"\xb7\x01\n" +
 	"\x05Usage\x12.\n" +
 	"\x13single_node_commits\x18\x01 \x01(\x04R\x11singleNodeCommits\x12,\n" +
 	"\x12multi_node_commits\x18\x02 \x01(\x04R\x10multiNodeCommits\x12)\n" +
@@ -1750,7 +1857,12 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x05Burst\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12!\n" +
 	"\frequest_rate\x18\x02 \x01(\x01R\vrequestRate\x12\x16\n" +
-	"\x06routes\x18\x03 \x03(\fR\x06routes\".\n" +
+	"\x06routes\x18\x03 \x03(\fR\x06routes\"@\n" +
+	"\x11TransactionSample\x12+\n" +
+	"\x04uses\x18\x01 \x03(\v2\x17.spate.cluster.RouteUseR\x04uses\"9\n" +
+	"\bRouteUse\x12\x14\n" +
+	"\x05route\x18\x01 \x01(\fR\x05route\x12\x17\n" +
+	"\ais_lock\x18\x02 \x01(\bR\x06isLock\".\n" +
 	"\x06Access\x12\x10\n" +
 	"\x03low\x18\x01 \x01(\fR\x03low\x12\x12\n" +
 	"\x04high\x18\x02 \x01(\fR\x04high\"\xb9\x01\n" +
@@ -1832,7 +1944,7 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),     // 0: spate.cluster.LookupResponse.Status
 	(*Empty)(nil),                  // 1: spate.cluster.Empty
@@ -1843,51 +1955,55 @@ var file_internal_cluster_control_proto_goTypes = []any{
 	(*RequestLoad)(nil),            // 6: spate.cluster.RequestLoad
 	(*PartitionLoad)(nil),          // 7: spate.cluster.PartitionLoad
 	(*Burst)(nil),                  // 8: spate.cluster.Burst
-	(*Access)(nil),                 // 9: spate.cluster.Access
-	(*HeartbeatResponse)(nil),      // 10: spate.cluster.HeartbeatResponse
-	(*ReshapeRequest)(nil),         // 11: spate.cluster.ReshapeRequest
-	(*ReshapeBatch)(nil),           // 12: spate.cluster.ReshapeBatch
-	(*ReshapeResults)(nil),         // 13: spate.cluster.ReshapeResults
-	(*ReshapeResult)(nil),          // 14: spate.cluster.ReshapeResult
-	(*Handoff)(nil),                // 15: spate.cluster.Handoff
-	(*AcquireRequest)(nil),         // 16: spate.cluster.AcquireRequest
-	(*GetHandoffsRequest)(nil),     // 17: spate.cluster.GetHandoffsRequest
-	(*SuggestSplitRequest)(nil),    // 18: spate.cluster.SuggestSplitRequest
-	(*Boundaries)(nil),             // 19: spate.cluster.Boundaries
-	(*LookupRequest)(nil),          // 20: spate.cluster.LookupRequest
-	(*LookupResponse)(nil),         // 21: spate.cluster.LookupResponse
-	(*NonceRequest)(nil),           // 22: spate.cluster.NonceRequest
-	(*WatchRequest)(nil),           // 23: spate.cluster.WatchRequest
-	(*WatchResponse)(nil),          // 24: spate.cluster.WatchResponse
-	(*ProxyHeartbeat)(nil),         // 25: spate.cluster.ProxyHeartbeat
-	(*LookupResponse_Outcome)(nil), // 26: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),    // 27: spate.cluster.CheckpointReference
-	(*Intent)(nil),                 // 28: spate.cluster.Intent
-	(*Range)(nil),                  // 29: spate.cluster.Range
-	(*Delta)(nil),                  // 30: spate.cluster.Delta
+	(*TransactionSample)(nil),      // 9: spate.cluster.TransactionSample
+	(*RouteUse)(nil),               // 10: spate.cluster.RouteUse
+	(*Access)(nil),                 // 11: spate.cluster.Access
+	(*HeartbeatResponse)(nil),      // 12: spate.cluster.HeartbeatResponse
+	(*ReshapeRequest)(nil),         // 13: spate.cluster.ReshapeRequest
+	(*ReshapeBatch)(nil),           // 14: spate.cluster.ReshapeBatch
+	(*ReshapeResults)(nil),         // 15: spate.cluster.ReshapeResults
+	(*ReshapeResult)(nil),          // 16: spate.cluster.ReshapeResult
+	(*Handoff)(nil),                // 17: spate.cluster.Handoff
+	(*AcquireRequest)(nil),         // 18: spate.cluster.AcquireRequest
+	(*GetHandoffsRequest)(nil),     // 19: spate.cluster.GetHandoffsRequest
+	(*SuggestSplitRequest)(nil),    // 20: spate.cluster.SuggestSplitRequest
+	(*Boundaries)(nil),             // 21: spate.cluster.Boundaries
+	(*LookupRequest)(nil),          // 22: spate.cluster.LookupRequest
+	(*LookupResponse)(nil),         // 23: spate.cluster.LookupResponse
+	(*NonceRequest)(nil),           // 24: spate.cluster.NonceRequest
+	(*WatchRequest)(nil),           // 25: spate.cluster.WatchRequest
+	(*WatchResponse)(nil),          // 26: spate.cluster.WatchResponse
+	(*ProxyHeartbeat)(nil),         // 27: spate.cluster.ProxyHeartbeat
+	(*LookupResponse_Outcome)(nil), // 28: spate.cluster.LookupResponse.Outcome
+	(*CheckpointReference)(nil),    // 29: spate.cluster.CheckpointReference
+	(*Intent)(nil),                 // 30: spate.cluster.Intent
+	(*Range)(nil),                  // 31: spate.cluster.Range
+	(*Delta)(nil),                  // 32: spate.cluster.Delta
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	27, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	29, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
 	6,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
 	7,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
 	5,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
 	8,  // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
-	9,  // 5: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	28, // 6: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	28, // 7: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
-	14, // 8: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
-	29, // 9: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
-	15, // 10: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	29, // 11: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	26, // 12: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	30, // 13: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
-	5,  // 14: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
-	0,  // 15: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
+	11, // 6: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
+	10, // 7: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
+	30, // 8: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	30, // 9: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
+	16, // 10: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
+	31, // 11: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	17, // 12: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
+	31, // 13: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	28, // 14: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	32, // 15: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	5,  // 16: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
+	0,  // 17: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_proto_init() }
@@ -1902,7 +2018,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

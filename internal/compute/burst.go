@@ -16,7 +16,7 @@ const (
 	usualCountWeight = 0.125
 	// A burst is reported once it has minBurstRouteCount requests and has lasted minBurstDuration.
 	minBurstRouteCount = 48
-	maxBurstRouteCount = 256
+	maxBurstRouteCount = 768
 	minBurstDuration   = 8 * time.Millisecond
 )
 

@@ -45,6 +45,7 @@ func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.H
 	report := &cluster.Heartbeat{
 		ResolvedBefore: n.Engine.GetResolvedBefore(), Partitions: n.Engine.TakeLoad(includesSizes), Requests: n.sessions.TakeLoad(),
 		OpenTransactionCount: uint32(n.sessions.GetTransactionCount()), Bursts: n.bursts.takeBursts(),
+		Transactions: n.Engine.TakeTransactionSamples(),
 	}
 	now, cpuTime := time.Now(), n.config.ReadCPUTime()
 	report.IntervalNanos, report.CpuNanos = int64(now.Sub(r.reportedAt)), int64(cpuTime-r.cpuTime)

@@ -12,14 +12,13 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
 	"spate/internal/controller/policy"
-	"spate/internal/ctxtime"
 	"spate/internal/keys"
 )
 
 const (
 	balanceInterval = 200 * time.Millisecond
-	// The balancer rests for planRestRatio times as long as a plan took, which bounds its share of a core.
-	planRestRatio     = 4
+	// Periodic plans are planIntervalRatio times their duration apart, which bounds their share of a core.
+	planIntervalRatio = 4
 	sizeSplitInterval = time.Second
 	// maxSizePieceCount bounds the pieces of one split by size.
 	maxSizePieceCount = 1024
@@ -43,38 +42,37 @@ func (l *leader) addIntent(d *draft.Draft, reshape policy.Reshape) error {
 		l.background.Go(func() { _ = l.callNode(l.ctx, source, cluster.MethodAnnounce, request, nil) })
 	}
 	l.trackerMu.Lock()
-	l.tracker.NoteIntent(time.Now(), intent, reshape.Shares)
+	l.tracker.RecordIntent(time.Now(), intent, reshape)
 	l.trackerMu.Unlock()
 	l.Logger.Debug("intent recorded", "intent", intent.Id, "reason", reshape.Reason, "source", intent.Source, "range", intent.Inputs[0].Id,
 		"inputs", len(intent.Inputs), "outputs", len(intent.Outputs), "first_owner", intent.Outputs[0].Owner, "shares", reshape.Shares)
 	return nil
 }
 
-// runBalancer plans periodically, and at once when a node is overloaded.
+// runBalancer plans periodically, and at once when a node joins or a burst begins.
 func (l *leader) runBalancer() {
 	periodic := time.NewTimer(balanceInterval)
 	defer periodic.Stop()
 	for {
 		select {
 		case <-periodic.C:
-			periodic.Reset(max(balanceInterval, l.balance(false)))
 		case <-l.alarm:
-			ctxtime.Sleep(l.ctx, l.balance(true))
+			l.trackerMu.Lock()
+			isUrgent := l.tracker.TakeUrgency()
+			l.trackerMu.Unlock()
+			if !isUrgent {
+				continue
+			}
 		case <-l.ctx.Done():
 			return
 		}
+		start := time.Now()
+		reshapes := l.takeSnapshot(l.client.GetView().State).Plan()
+		periodic.Reset(max(balanceInterval, planIntervalRatio*time.Since(start)))
+		if len(reshapes) > 0 {
+			l.applyPlan(reshapes)
+		}
 	}
-}
-
-// balance records one plan, and returns the least time before the next of its kind.
-func (l *leader) balance(isUrgentOnly bool) (rest time.Duration) {
-	start := time.Now()
-	reshapes := l.takeSnapshot(l.client.GetView().State).Plan(isUrgentOnly)
-	restUntil := time.Now().Add(planRestRatio * time.Since(start))
-	if len(reshapes) > 0 {
-		l.applyPlan(reshapes)
-	}
-	return time.Until(restUntil)
 }
 
 func (l *leader) applyPlan(reshapes []policy.Reshape) {
@@ -94,6 +92,9 @@ func (l *leader) applyPlan(reshapes []policy.Reshape) {
 
 // runSizeSplitter splits ranges that are too large or that hold several partition groups.
 func (l *leader) runSizeSplitter() {
+	if l.Policy.IsPlacementManual {
+		return
+	}
 	// checkedSizes holds the size at which the owner last suggested no boundary for a range.
 	checkedSizes := map[uint64]int64{}
 	runPeriodically(l.ctx, sizeSplitInterval, func() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,8 @@ const (
 	// then gets a substitute. It is stopped after twice that time, but not before minStartTimeout.
 	overdueMargin   = 5 * time.Second
 	minStartTimeout = time.Minute
+	// joinMargin is how much the start times of instances that were started together may differ.
+	joinMargin = 500 * time.Millisecond
 	// After an instance fails to start, the next starts wait for a delay that doubles between these bounds.
 	minStartBackoff = 500 * time.Millisecond
 	maxStartBackoff = 30 * time.Second
@@ -53,9 +56,61 @@ type instanceSet struct {
 	startErr error
 }
 
-// survey returns the number of instances that have not registered yet, and how many of them are overdue.
-// It stops those that never will and those whose node has been replaced.
-func (s *instanceSet) survey(listed []provision.Instance, view *cluster.View) (startingCount, overdueCount int) {
+// startingInstances describes the instances that have not registered yet.
+type startingInstances struct {
+	// imminentCount counts those within joinMargin of the start time.
+	count, overdueCount, imminentCount int
+	// cancellable holds the younger ones, newest first.
+	cancellable []string
+}
+
+func (s *instanceSet) getOverdueAge() time.Duration { return 2*s.startTime + overdueMargin }
+
+func (s *instanceSet) classifyStarting(view *cluster.View) (starting startingInstances) {
+	for _, node := range view.Nodes {
+		if tracked := s.instances[node.Instance]; tracked != nil {
+			tracked.hasRegistered = true
+		}
+	}
+	for name, tracked := range s.instances {
+		if tracked.hasRegistered {
+			continue
+		}
+		starting.count++
+		switch age := time.Since(tracked.startedAt); {
+		case age >= s.getOverdueAge():
+			starting.overdueCount++
+		case age < s.startTime-joinMargin:
+			starting.cancellable = append(starting.cancellable, name)
+		case age < s.startTime+joinMargin:
+			starting.imminentCount++
+		}
+	}
+	slices.SortFunc(starting.cancellable, func(a, b string) int {
+		return cmp.Or(s.instances[b].startedAt.Compare(s.instances[a].startedAt), cmp.Compare(a, b))
+	})
+	return starting
+}
+
+func (s *instanceSet) cancelStarts(names []string) {
+	if len(names) == 0 {
+		return
+	}
+	s.recordDecision(fmt.Sprintf("cancel the start of %d nodes", len(names)), "the load has stopped rising")
+	for _, name := range names {
+		delete(s.instances, name)
+	}
+	s.stopInstances(names)
+}
+
+func (s *instanceSet) stopInstances(names []string) {
+	if err := s.callForEach(names, s.Provisioner.Stop); err != nil {
+		s.Logger.Warn("an instance could not be stopped", "error", err)
+	}
+}
+
+// updateInstances stops the instances that will never register, and those whose node has been replaced.
+func (s *instanceSet) updateInstances(listed []provision.Instance, view *cluster.View) {
 	now := time.Now()
 	nodes := map[string]*cluster.Node{}
 	for _, node := range view.Nodes {
@@ -64,7 +119,6 @@ func (s *instanceSet) survey(listed []provision.Instance, view *cluster.View) (s
 	previous := s.instances
 	s.instances = map[string]*instance{}
 	var obsolete []string
-	overdueAge := 2*s.startTime + overdueMargin
 	for _, running := range listed {
 		tracked, node := previous[running.Name], nodes[running.Name]
 		if tracked == nil {
@@ -85,24 +139,16 @@ func (s *instanceSet) survey(listed []provision.Instance, view *cluster.View) (s
 			if !now.Before(tracked.stopAt) && (node == nil || node.State == cluster.NodeState_RECOVERED) {
 				obsolete = append(obsolete, running.Name)
 			}
-		case age >= max(minStartTimeout, 2*overdueAge):
+		case age >= max(minStartTimeout, 2*s.getOverdueAge()):
 			s.recordDecision("stop instance "+running.Name, fmt.Sprintf("it has not registered after %s", age.Round(time.Second)))
 			obsolete = append(obsolete, running.Name)
-		case age >= overdueAge:
-			overdueCount++
-			fallthrough
-		default:
-			startingCount++
 		}
 	}
 	maps.DeleteFunc(previous, func(name string, gone *instance) bool { return s.instances[name] != nil || !gone.isStarting })
 	if len(previous) > 0 {
 		s.delayStarts(cmp.Or(s.startErr, fmt.Errorf("%d instances exited before they were ready; see their logs", len(previous))))
 	}
-	if err := s.callForEach(obsolete, s.Provisioner.Stop); err != nil {
-		s.Logger.Warn("an instance could not be stopped", "error", err)
-	}
-	return startingCount, overdueCount
+	s.stopInstances(obsolete)
 }
 
 func (s *instanceSet) recordStartTime(measured time.Duration) {
@@ -131,7 +177,7 @@ func (s *instanceSet) start(count int, reason string) {
 		names[index] = fmt.Sprintf("compute-%d-%08x", s.term, s.random.Uint32())
 		s.instances[names[index]] = &instance{startedAt: time.Now(), isStarting: true}
 	}
-	// The next survey misses the instance and delays further starts.
+	// The next list lacks the instance and delays further starts.
 	if s.startErr = s.callForEach(names, s.Provisioner.Start); s.startErr != nil {
 		s.Logger.Warn("an instance could not be started", "error", s.startErr)
 	}

@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	scaleInterval = 200 * time.Millisecond
+	scaleInterval = policy.DecisionInterval
+	// listInterval is the period of the calls to Provisioner.List.
+	listInterval = 200 * time.Millisecond
 	// A drained node is sealed once it has coordinated nothing for drainedIdleTime, or after
 	// drainedTimeout, which aborts its open transactions as retryable.
 	drainedIdleTime = time.Second
@@ -27,6 +29,9 @@ type scaler struct {
 	autoscaler *policy.Autoscaler
 	// drainedAt holds the time since which each draining node has had no range.
 	drainedAt map[uint64]time.Time
+	listedAt  time.Time
+	// isListed reports that the latest call to Provisioner.List succeeded.
+	isListed bool
 }
 
 func newScaler(l *leader, random *rand.Rand) *scaler {
@@ -42,18 +47,21 @@ func (s *scaler) scale() {
 			s.setState([]uint64{node.Id}, cluster.NodeState_DRAINING, "drain", "it asks to leave")
 		}
 	}
-	if s.Provisioner != nil {
+	if s.Provisioner != nil && time.Since(s.listedAt) >= listInterval {
 		ctx, cancel := context.WithTimeout(s.ctx, provisionTimeout)
 		listed, err := s.Provisioner.List(ctx)
 		cancel()
+		s.listedAt = time.Now()
 		// A deposed controller must not judge its successor's instances by an old view.
-		if view := s.client.GetView(); err == nil && s.isTermConfirmed() {
-			startingCount, overdueCount := s.survey(listed, view)
-			s.reports.startingNodeCount.Store(uint32(startingCount))
-			s.resize(view, startingCount, overdueCount)
+		s.isListed = err == nil && s.isTermConfirmed()
+		if s.isListed {
+			s.updateInstances(listed, s.client.GetView())
 		} else if err != nil && s.ctx.Err() == nil {
 			s.Logger.Warn("instances could not be listed", "error", err)
 		}
+	}
+	if s.isListed && s.isTermConfirmed() {
+		s.resize(s.client.GetView())
 	}
 	s.sealDrained()
 }
@@ -69,31 +77,32 @@ func (s *scaler) setState(nodes []uint64, state cluster.NodeState, verb, reason 
 	}
 }
 
-func (s *scaler) resize(view *cluster.View, startingCount, overdueCount int) {
-	demand := policy.Demand{PinnedCount: int(view.PinnedNodeCount), StartTime: s.startTime}
-	var servingCount, liveCount int
+func (s *scaler) resize(view *cluster.View) {
+	starting := s.classifyStarting(view)
+	startingCount := starting.count
+	s.reports.startingNodeCount.Store(uint32(startingCount))
+	s.trackerMu.Lock()
+	demand := s.tracker.MeasureDemand(view.Nodes)
+	s.tracker.ExpectedNextNodeID = view.NextNodeId + uint64(starting.imminentCount)
+	s.trackerMu.Unlock()
+	demand.PinnedCount, demand.StartTime = int(view.PinnedNodeCount), s.startTime
+	var servingCount int
 	var resumable []uint64
 	for _, node := range view.Nodes {
 		if !node.IsLive() {
 			continue
 		}
-		liveCount++
 		state := s.monitor.getHealth(node.Id)
-		s.trackerMu.Lock()
-		s.tracker.AddDemand(&demand, node)
-		s.trackerMu.Unlock()
-		demand.CoresPerNode += (node.Cores - demand.CoresPerNode) / float64(liveCount)
 		if node.State == cluster.NodeState_SERVING {
 			servingCount++
 		} else if state.hasReported && !state.isLeaving {
 			resumable = append(resumable, node.Id)
 		}
 	}
-	demand.NodeCount = servingCount + startingCount - overdueCount
+	demand.StartingCount = startingCount - starting.overdueCount
+	demand.NodeCount = servingCount + demand.StartingCount
 	bounds := s.autoscaler.Decide(time.Now(), demand)
-	s.trackerMu.Lock()
-	s.tracker.IsOversized = bounds.IsOversized
-	s.trackerMu.Unlock()
+	s.cancelStarts(starting.cancellable[:min(bounds.CancelCount, len(starting.cancellable))])
 	if missingCount := bounds.Floor - demand.NodeCount; missingCount > 0 {
 		resumable = resumable[:min(missingCount, len(resumable))]
 		s.setState(resumable, cluster.NodeState_SERVING, "resume", bounds.FloorReason)

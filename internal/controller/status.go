@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"spate/internal/cluster"
-	"spate/internal/controller/policy"
 )
 
 const (
@@ -40,7 +39,7 @@ func (l *leader) recordDecision(action, reason string) {
 	l.reports.decisions = appendBounded(l.reports.decisions, decision, decisionHistoryLength)
 }
 
-func (l *leader) getOfferedLoad(node *cluster.Node) policy.Load {
+func (l *leader) getOfferedLoad(node *cluster.Node) float64 {
 	l.trackerMu.Lock()
 	defer l.trackerMu.Unlock()
 	return l.tracker.GetOfferedLoad(node)
@@ -50,7 +49,7 @@ func (l *leader) describeNode(node *cluster.Node) *NodeStatus {
 	status := &NodeStatus{Id: node.Id, State: node.State, Address: node.Address, Instance: node.Instance, Pid: node.Pid, Cores: node.Cores}
 	if node.IsLive() {
 		state := l.monitor.getHealth(node.Id)
-		status.IsReady, status.Load = state.isReady && l.monitor.isHealthy(node.Id), l.getOfferedLoad(node)[policy.Sustained]
+		status.IsReady, status.Load = state.isReady && l.monitor.isHealthy(node.Id), l.getOfferedLoad(node)
 		status.RequestRate, status.RefusalRate = state.requestRate, state.refusalRate
 		status.QueueDelayNanos, status.MemoryBytes = int64(state.queueDelay), state.memoryBytes
 	}
@@ -121,11 +120,11 @@ func (l *leader) listPartitions(context.Context, *cluster.Empty) (*PartitionList
 	list, ranges := &PartitionList{}, l.takeSnapshot(l.client.GetView().State).Ranges
 	var loadedIndexes []int
 	for index, current := range ranges {
-		if current.Load[policy.Sustained] > 0 {
+		if current.Load > 0 {
 			loadedIndexes = append(loadedIndexes, index)
 		}
 		list.Partitions = append(list.Partitions, &PartitionStatus{
-			Range: current.Range, Load: current.Load[policy.Sustained], SizeBytes: current.SizeBytes, IsBusy: current.IsBusy,
+			Range: current.Range, Load: current.Load, SizeBytes: current.SizeBytes, IsBusy: current.IsBusy,
 		})
 	}
 	slices.SortFunc(loadedIndexes, func(a, b int) int { return cmp.Compare(list.Partitions[b].Load, list.Partitions[a].Load) })

@@ -65,6 +65,8 @@ type Statistics struct {
 
 // Engine is the transaction layer of one compute node. It implements kv.DB.
 type Engine struct {
+	sampler transactionSampler
+
 	Config
 	Statistics Statistics
 

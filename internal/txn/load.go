@@ -13,12 +13,17 @@ const (
 	// unsampledCount is how many transactions of each report are not sampled. A partition with fewer is too
 	// cold to be split, and most are.
 	unsampledCount = 8
+	// transactionOperationCount charges the messages, the SQL and the commit of a transaction to its first partition.
+	transactionOperationCount = 4
 )
 
 // countUse attributes one operation on route to owned, and keeps a uniform sample of its transactions.
 func (p *participant) countUse(owned *nodestate.Owned, route []byte, result *Result) {
 	load := &owned.Load
 	load.OperationCount++
+	if p.lastUsed == nil {
+		load.OperationCount += transactionOperationCount
+	}
 	if p.lastUsed != owned {
 		p.lastUsed, p.sample = owned, nil
 		result.PartitionCount++

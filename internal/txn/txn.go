@@ -76,6 +76,9 @@ type Txn struct {
 	isHomeLock bool
 	statistics kv.Statistics
 
+	// sample is nil unless the transaction is in the load report.
+	sample *cluster.TransactionSample
+
 	homeBuffer [24]byte
 	// scratch is set by newRequest.
 	*scratch
@@ -189,6 +192,7 @@ func (t *Txn) newGetRequest(batch [][]byte, options *kv.ReadOptions) *request {
 }
 
 func (t *Txn) noteHome(route []byte, isLock bool) {
+	t.sampleUse(route, isLock)
 	if t.homeRoute == nil || isLock && !t.isHomeLock {
 		t.homeRoute, t.isHomeLock = append(t.homeBuffer[:0], route...), isLock
 	}

@@ -6,40 +6,31 @@ import (
 	"spate/internal/cluster"
 )
 
-const (
-	// burstLifetime covers the time from a report to the plan that follows it.
-	burstLifetime = 50 * time.Millisecond
-	// burstMargin splits a range wider than its first transactions call for: its owner may not have kept up
-	// with them, and a second split would cost another handoff.
-	burstMargin = 2
-)
+// burstMargin splits a range wider than its first transactions call for: they miss the cache, and a second split
+// would cost another handoff.
+const burstMargin = 2
 
-// observeBursts sets the recent load of each range whose burst began too recently for any average to show it,
-// and reports whether there is one. See journal/hot-shift.md.
+// observeBursts sets the load of each range whose burst began too recently for an average to show it, and reports
+// whether there is one. See journal/hot-shift.md.
 func (t *Tracker) observeBursts(now time.Time, history *nodeHistory, bursts []*cluster.Burst) (hasBurst bool) {
-	requestCost := min(history.usualLoad/max(history.usualRequestRate, 1), maxOperationCost.Seconds())
 	for _, burst := range bursts {
-		tracked, load := t.getRange(now, burst.RangeId), min(burst.RequestRate*requestCost, maxPieceCount*history.cores)
+		tracked := t.getRange(now, burst.RangeId)
+		load := min(burstMargin*burst.RequestRate*history.arrivalCost.getSeconds(), maxPieceCount*history.cores)
 		// A range that has just arrived has no usual rate at its owner.
-		if !(load > surgeRatio*tracked.load.value[Sustained]) || now.Sub(tracked.changedAt) < urgentRestTime ||
-			history.offered[Sustained]+burstMargin*load <= overloadUtilization*history.cores {
+		isNew := now.Sub(tracked.changedAt) < slowTimeConstant
+		if isNew || !(load > 2*burstMargin*tracked.load.value) || history.offered+load <= saturatedUtilization*history.cores ||
+			load < t.config.TargetUtilization*history.cores {
 			continue
 		}
-		tracked.load.value[Recent], tracked.load.updatedAt, tracked.burstAt, tracked.samples, hasBurst = load, now, now, nil, true
+		tracked.load = average{load, now}
+		tracked.burstAt = now
+		tracked.samples = nil
 		for _, route := range burst.Routes {
-			tracked.samples = append(tracked.samples, Sample{route, route, load * burstLifetime.Seconds() / float64(len(burst.Routes)), now})
+			weight := load * cluster.HeartbeatInterval.Seconds() / float64(len(burst.Routes))
+			tracked.samples = append(tracked.samples, Sample{route, route, weight, now})
 		}
+		t.burstAt = now
+		hasBurst = true
 	}
 	return hasBurst
-}
-
-// splitBursts divides the ranges whose burst would overload their owner, before its queue has grown.
-func (p *planner) splitBursts() {
-	for _, node := range p.Nodes {
-		for _, candidate := range node.ranges {
-			if p.now.Sub(candidate.burstAt) < burstLifetime && !candidate.IsBusy && p.splitWithMargin(candidate, burstMargin) {
-				node.IsSettling = true
-			}
-		}
-	}
 }

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"spate/internal/keys"
 )
 
-// planBurst returns the plan for a burst on the first of eight nodes, which has been using half of its core.
+// planBurst returns the plan for the range with a burst on the first of eight nodes, which has been using half of its core.
 func planBurst(t *testing.T, requestRate float64, drawRoute func(index int) []byte) []Reshape {
 	all := keys.AllRoutes()
 	state := &cluster.State{NextNodeId: 9, Ranges: []*cluster.Range{
@@ -23,18 +24,19 @@ func planBurst(t *testing.T, requestRate float64, drawRoute func(index int) []by
 	tracker, now := NewTracker(resolveConfig(t)), time.Unix(0, 0)
 	heartbeat := &cluster.Heartbeat{
 		IntervalNanos: int64(cluster.HeartbeatInterval), CpuNanos: int64(cluster.HeartbeatInterval / 2),
-		Requests: &cluster.RequestLoad{CompletedCount: 250}, Partitions: []*cluster.PartitionLoad{{Id: 1, OperationCount: 1000}},
+		Requests: &cluster.RequestLoad{ArrivalCount: 250, CompletedCount: 250}, Partitions: []*cluster.PartitionLoad{{Id: 1, OperationCount: 1000}},
 	}
-	for range 100 {
+	for index := range 100 {
 		now = now.Add(cluster.HeartbeatInterval)
-		require.False(t, tracker.Observe(now, state.Nodes[0], heartbeat))
+		require.Equal(t, index == 0, tracker.Observe(now, state.Nodes[0], heartbeat))
 	}
 	heartbeat.Bursts = []*cluster.Burst{{RangeId: 2, RequestRate: requestRate}}
 	for index := range 200 {
 		heartbeat.Bursts[0].Routes = append(heartbeat.Bursts[0].Routes, drawRoute(index))
 	}
 	tracker.Observe(now, state.Nodes[0], heartbeat)
-	return tracker.TakeSnapshot(now, state, func(uint64) bool { return true }).Plan(true)
+	plan := tracker.TakeSnapshot(now, state, func(uint64) bool { return true }).Plan()
+	return slices.DeleteFunc(plan, func(reshape Reshape) bool { return reshape.Inputs[0].Id != 2 })
 }
 
 func TestBurstIsSplitBeforeItsOwnerQueues(t *testing.T) {

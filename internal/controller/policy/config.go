@@ -30,6 +30,10 @@ type Config struct {
 	NodeStartTime time.Duration
 	// MaxPartitionBytes is the size above which a range is split.
 	MaxPartitionBytes int64
+	// IsPlacementManual turns off automatic moves, splits and merges, except those of a drain or a failover. That keeps
+	// a placement made by hand, for a measurement or during an incident. It is off because a hot range then stays on
+	// one node, and new nodes stay empty. See journal/allocator.md.
+	IsPlacementManual bool
 }
 
 // Resolve returns c with its defaults filled in, or an error that names an invalid field.

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"time"
 
 	"spate/internal/cluster"
@@ -11,17 +12,23 @@ const (
 	// writes, packets and wake-ups.
 	maxIdleOverhead    = 0.15
 	maxRequestOverhead = time.Millisecond
-	// A node is saturated if it refuses requests or queues them for saturatedQueueDelay, while using at
-	// least saturatedUtilization of its cores. Below that, the cause is not one that more CPU removes.
+	// CPU time above maxOperationCost per operation is background work, which does not grow with the request rate.
+	maxOperationCost = 2 * time.Millisecond
+	// A node is saturated once it has refused requests, or queued them for saturatedQueueDelay, for longer than
+	// fastTimeConstant, while using saturatedUtilization of its cores. Below that, requests wait for locks or storage.
 	saturatedQueueDelay  = 10 * time.Millisecond
-	saturatedUtilization = 0.4
-	// Saturation for less than backlogTime may be the backlog after a stall. After that, a queue of
-	// doublingQueueDelay or more counts as twice the served load.
-	backlogTime        = 600 * time.Millisecond
-	doublingQueueDelay = 200 * time.Millisecond
-	// maxOfferedRatio bounds offered load relative to served load, because refused clients retry.
-	maxOfferedRatio = 4
+	saturatedUtilization = 0.6
+	// minUsableCores is what any workload can use of a larger node. Above that, the engine's mutex may be the limit.
+	minUsableCores = 2
+	// Loads are averaged over slowTimeConstant, and over fastTimeConstant while they are known to be changing.
+	slowTimeConstant = 2 * time.Second
+	fastTimeConstant = 300 * time.Millisecond
 )
+
+// getSmoothing returns the weight in a moving average of a value that held for elapsed.
+func getSmoothing(elapsed, timeConstant time.Duration) float64 {
+	return 1 - math.Exp(-max(elapsed, 0).Seconds()/timeConstant.Seconds())
+}
 
 // RemoveOverhead returns the cores that requestRate would take on a saturated node, given that it takes
 // usedCores now.
@@ -35,26 +42,74 @@ func RemoveOverhead(usedCores, cores, requestRate float64) float64 {
 	return usedCores - idleShare*min(usedCores, maxIdleOverhead+requestRate*maxRequestOverhead.Seconds())
 }
 
-// observeLoad returns the load that the node served, and the further load that it would have had to serve to
-// complete every request in time. It updates h.saturatedSince.
-func (h *nodeHistory) observeLoad(now time.Time, heartbeat *cluster.Heartbeat) (served, unserved float64) {
-	interval, requests := time.Duration(heartbeat.IntervalNanos).Seconds(), heartbeat.Requests
-	// CPU time is accounted in ticks, so a short interval can show more than the node has.
-	usedCores := min(time.Duration(max(heartbeat.CpuNanos, 0)).Seconds()/interval, 1.25*h.cores)
-	served = RemoveOverhead(usedCores, h.cores, float64(requests.GetCompletedCount())/interval)
+// unitCost is a moving average of the load per event and second.
+type unitCost struct{ load, rate float64 }
+
+func (c *unitCost) observe(load, rate, smoothing float64) {
+	c.load += (load - c.load) * smoothing
+	c.rate += (rate - c.rate) * smoothing
+}
+
+func (c *unitCost) getSeconds() float64 {
+	return min(c.load/max(c.rate, 1), maxOperationCost.Seconds())
+}
+
+type nodeHistory struct {
+	cores      float64
+	reportedAt time.Time
+	// served and unserved are the load that the node completed and left waiting in its latest report.
+	served, unserved float64
+	// offered is the average of their sum. It includes work that belongs to no range.
+	offered float64
+	// arrivalRate and completionRate cover about one heartbeat interval.
+	arrivalRate, completionRate float64
+	operationCost, arrivalCost  unitCost
+	// queuedSince is zero unless the latest report showed a queue.
+	queuedSince, saturatedAt time.Time
+}
+
+func (h *nodeHistory) isSaturated() bool {
+	return !h.saturatedAt.IsZero() && h.saturatedAt.Equal(h.reportedAt)
+}
+
+// observe records a heartbeat with a positive interval.
+func (h *nodeHistory) observe(now time.Time, heartbeat *cluster.Heartbeat, operationCount float64) {
+	interval, requests := time.Duration(heartbeat.IntervalNanos), heartbeat.Requests
+	arrivalRate := float64(requests.GetArrivalCount()) / interval.Seconds()
+	remoteRate := float64(requests.GetRemoteArrivalCount()) / interval.Seconds()
+	completionRate := float64(requests.GetCompletedCount()) / interval.Seconds()
 	queueDelay := time.Duration(requests.GetQueueDelayNanos())
-	if usedCores < saturatedUtilization*h.cores || (requests.GetRefusedCount() == 0 && queueDelay < saturatedQueueDelay) {
-		h.saturatedSince = time.Time{}
-		return served, 0
+	// CPU time is accounted in ticks, so a short interval can show more than the node has.
+	usedCores := min(time.Duration(max(heartbeat.CpuNanos, 0)).Seconds()/interval.Seconds(), h.cores)
+	usableCores := min(h.cores, max(usedCores, minUsableCores))
+	hasQueue := requests.GetRefusedCount() > 0 || queueDelay >= saturatedQueueDelay
+	h.reportedAt = now
+	switch {
+	case !hasQueue || usedCores < saturatedUtilization*usableCores:
+		h.queuedSince = time.Time{}
+		usableCores = h.cores
+	case h.queuedSince.IsZero():
+		h.queuedSince = now
+	case now.Sub(h.queuedSince) >= fastTimeConstant:
+		h.saturatedAt = now
 	}
-	if h.saturatedSince.IsZero() {
-		h.saturatedSince = now
+	h.served = RemoveOverhead(usedCores, usableCores, completionRate+remoteRate) * h.cores / usableCores
+	h.unserved = 0
+	// Costs change more slowly than rates, so that a flush or a compaction does not make the ranges look hot.
+	costSmoothing := getSmoothing(interval, 2*slowTimeConstant)
+	if h.isSaturated() {
+		costSmoothing = getSmoothing(interval, fastTimeConstant)
+		// Clients with a full connection pool wait in the queue instead of sending more.
+		hidden := h.served * min(queueDelay.Seconds()/fastTimeConstant.Seconds(), 1)
+		h.unserved = max(hidden, h.arrivalCost.getSeconds()*(arrivalRate+remoteRate)-h.served)
+		// The cost may date from a time with few requests. No arrival costs more than a completed request does now.
+		h.unserved = min(h.unserved, max(hidden, h.served*(arrivalRate/max(completionRate, 1)-1)))
+	} else {
+		h.arrivalCost.observe(h.served, arrivalRate+remoteRate, costSmoothing)
 	}
-	ratio := 1 + float64(requests.GetRefusedCount())/float64(max(requests.GetCompletedCount(), 1))
-	// A standing queue hides demand, because clients wait in it instead of sending more. The requests of a
-	// backlog that drains are counted when they are served.
-	if now.Sub(h.saturatedSince) >= backlogTime {
-		ratio *= 1 + min(queueDelay.Seconds()/doublingQueueDelay.Seconds(), 1)
-	}
-	return served, served * (min(ratio, maxOfferedRatio) - 1)
+	h.operationCost.observe(h.served, operationCount/interval.Seconds(), costSmoothing)
+	h.offered += (h.served + h.unserved - h.offered) * getSmoothing(interval, slowTimeConstant)
+	rateSmoothing := min(1, interval.Seconds()/cluster.HeartbeatInterval.Seconds())
+	h.arrivalRate += (arrivalRate - h.arrivalRate) * rateSmoothing
+	h.completionRate += (completionRate - h.completionRate) * rateSmoothing
 }

@@ -8,8 +8,6 @@ import (
 	"spate/internal/keys"
 )
 
-const maxMergeCount = 64
-
 // SpansGroups reports whether span can hold routes of more than one partition group.
 func SpansGroups(span keys.Span) bool {
 	return bytes.Compare(span.End, keys.AppendGroup(nil, keys.GroupID(binary.BigEndian.Uint32(span.Start)+1))) > 0
@@ -25,9 +23,9 @@ func (p *planner) mergeColdRanges() {
 		var load float64
 		var sizeBytes int64
 		end := first
-		for ; end < min(len(p.Ranges), first+maxMergeCount); end++ {
+		for ; end < min(len(p.Ranges), first+maxBackgroundTransferCount); end++ {
 			next := &p.Ranges[end]
-			load, sizeBytes = load+max(next.Load[Recent], next.Load[Sustained]), sizeBytes+next.SizeBytes
+			load, sizeBytes = load+next.Load, sizeBytes+next.SizeBytes
 			if end > first && (next.IsPinned || IsGroupStart(next.Start)) {
 				break
 			}
@@ -54,10 +52,11 @@ func (p *planner) mergeRun(run []Range) {
 	target, isReady := run[0].node, true
 	for index := range run {
 		node := run[index].node
-		if weights[node] += run[index].getWeight(); weights[node] > weights[target] {
+		weights[node] += run[index].size
+		if weights[node] > weights[target] {
 			target = node
 		}
-		isReady = isReady && !run[index].IsBusy && node.canReceive() && !node.IsSaturated && node.transferCount < maxBackgroundTransferCount
+		isReady = isReady && !run[index].IsBusy && node.canReceive() && !node.wasSaturated && node.transferCount < maxBackgroundTransferCount
 	}
 	for index := range run {
 		isReady = isReady && (run[index].node == target || p.canTake(target, &run[index]))
@@ -65,9 +64,9 @@ func (p *planner) mergeRun(run []Range) {
 	merge := Reshape{Pieces: []draft.Piece{{Owner: target.ID}}, Reason: ReasonMerge}
 	for index := range run {
 		if isReady && run[index].node != target {
-			p.addMove(&run[index], target, ReasonMerge)
+			p.addMoves(newTransfer(&run[index]), target, ReasonMerge)
 		}
-		run[index].IsBusy = true // keeps balanceCounts from scattering the run
+		run[index].IsBusy = true // keeps relieveNode from scattering the run
 		merge.Inputs = append(merge.Inputs, run[index].Range)
 	}
 	if isReady && len(weights) == 1 {

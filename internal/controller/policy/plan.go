@@ -1,33 +1,27 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
 )
 
-// Reason names the rule that proposed a Reshape.
+// Reason names the cause of a Reshape.
 type Reason string
 
-// The rules, in the order in which they apply.
+// The causes of a planned Reshape.
 const (
-	ReasonOverload Reason = "overload"
 	ReasonDrain    Reason = "drain"
-	ReasonLoad     Reason = "load"
 	ReasonMerge    Reason = "merge"
-	ReasonCount    Reason = "count"
+	ReasonOverload Reason = "overload"
+	ReasonLoad     Reason = "load"
+	ReasonCoAccess Reason = "co-access"
 )
 
-const (
-	// maxTransferCount bounds the ranges in transit to or from one node. Moves that do not relieve load stop
-	// at maxBackgroundTransferCount.
-	maxTransferCount           = 1024
-	maxBackgroundTransferCount = 64
-	// returnDelay is how long a range stays away from a node that it left.
-	returnDelay = time.Minute
-)
+// maxBackgroundTransferCount bounds the ranges in transit to one node for a drain or a merge.
+const maxBackgroundTransferCount = 64
 
 // Reshape is a proposed intent.
 type Reshape struct {
@@ -41,35 +35,27 @@ type Reshape struct {
 type planner struct {
 	*Snapshot
 	receivers []*Node
-	// mean is the mean utilization of the receivers, if they had all the load.
-	mean     Load
+	// cheapest caches the receiver with the lowest price.
+	cheapest *Node
 	reshapes []Reshape
 }
 
-// Plan returns the moves, splits by load and merges that the snapshot calls for. With isUrgentOnly, it
-// only relieves overloaded nodes.
-func (s *Snapshot) Plan(isUrgentOnly bool) []Reshape {
+// Plan returns the moves, splits by load and merges that the snapshot calls for.
+func (s *Snapshot) Plan() []Reshape {
 	p := &planner{Snapshot: s, receivers: s.getReceivers()}
 	if len(p.receivers) == 0 {
 		return nil
 	}
-	var cores float64
-	for _, node := range s.Nodes {
-		if node.IsHealthy {
-			p.mean = p.mean.add(node.Load)
-		}
-		if node.canReceive() {
-			cores += node.Cores
-		}
+	p.drainNodes()
+	if s.config.IsPlacementManual {
+		return p.reshapes
 	}
-	p.mean = p.mean.scale(1 / cores)
-	p.splitBursts()
-	p.relieveOverload()
-	if !isUrgentOnly {
-		p.drainNodes()
-		p.balanceLoad()
-		p.mergeColdRanges()
-		p.balanceCounts()
+	p.mergeColdRanges()
+	p.joinLinkedRanges()
+	sources := slices.Clone(p.receivers)
+	slices.SortStableFunc(sources, func(a, b *Node) int { return p.comparePrices(b, a) })
+	for _, source := range sources {
+		p.relieveNode(source)
 	}
 	return p.reshapes
 }
@@ -78,36 +64,132 @@ func (s *Snapshot) getReceivers() []*Node {
 	return slices.DeleteFunc(slices.Clone(s.Nodes), func(node *Node) bool { return !node.canReceive() })
 }
 
-// canTake reports whether node may be the target of a move of moved.
-func (p *planner) canTake(node *Node, moved *Range) bool {
-	return node != moved.node && node.transferCount < maxTransferCount &&
-		(node.ID != moved.previousOwner || moved.node.IsDraining || p.now.Sub(moved.changedAt) >= returnDelay)
+func (s *Snapshot) comparePrices(a, b *Node) int { return cmp.Compare(s.getPrice(a), s.getPrice(b)) }
+
+func (n *Node) getReason() Reason {
+	if n.isUrgent {
+		return ReasonOverload
+	}
+	return ReasonLoad
 }
 
-// findReceiver returns the node with the lowest cost that can take moved, or nil.
-func (p *planner) findReceiver(moved *Range, getCost func(*Node) float64) (best *Node) {
-	var bestCost float64
-	for _, node := range p.receivers {
-		if cost := getCost(node); (best == nil || cost < bestCost) && p.canTake(node, moved) {
-			best, bestCost = node, cost
+func (p *planner) getCheapest() *Node {
+	if p.cheapest == nil {
+		p.cheapest = slices.MinFunc(p.receivers, p.comparePrices)
+	}
+	return p.cheapest
+}
+
+// findTarget returns the node with the lowest price that can take moved, or nil if there is none below the mean.
+func (p *planner) findTarget(moved *Range) (target *Node) {
+	candidates := p.receivers
+	if cheapest := p.getCheapest(); p.canTake(cheapest, moved) {
+		candidates = []*Node{cheapest}
+	}
+	lowestPrice := 1.0
+	for _, node := range candidates {
+		if price := p.getPrice(node); price < lowestPrice && p.canTake(node, moved) {
+			target, lowestPrice = node, price
 		}
 	}
-	return best
+	return target
 }
 
-// transfer accounts for a share of moved going to target.
-func transfer(moved *Range, share float64, target *Node) {
-	load, weight := moved.Load.scale(share), moved.getWeight()*share
-	moved.IsBusy = true
-	moved.node.Load, moved.node.weight = moved.node.Load.add(load.scale(-1)), moved.node.weight-weight
-	target.Load, target.weight = target.Load.add(load), target.weight+weight
-	moved.node.transferCount++
-	target.transferCount++
+func (p *planner) addMoves(moved transfer, target *Node, reason Reason) {
+	p.applyTransfer(moved, target)
+	for _, current := range moved.ranges {
+		current.node = target
+		p.reshapes = append(p.reshapes, Reshape{Inputs: []*cluster.Range{current.Range}, Pieces: []draft.Piece{{Owner: target.ID}}, Reason: reason})
+	}
 }
 
-func (p *planner) addMove(moved *Range, target *Node, reason Reason) {
-	transfer(moved, 1, target)
-	p.reshapes = append(p.reshapes, Reshape{Inputs: []*cluster.Range{moved.Range}, Pieces: []draft.Piece{{Owner: target.ID}}, Reason: reason})
+// relieveNode brings source down to the mean, by the splits and moves that lower the cost.
+func (p *planner) relieveNode(source *Node) {
+	isRelieved := func() bool {
+		return p.getPrice(source) <= max(1, p.getPrice(p.getCheapest())+p.getHandoffCost(source))
+	}
+	if isRelieved() {
+		return
+	}
+	meanWeight := p.meanLevel * source.Cores
+	// A range that no node can take whole is split. It moves whole only if the others have not relieved the node.
+	var small, large []*Range
+	for _, candidate := range source.ranges {
+		if candidate.Load <= max(meanWeight, p.config.TargetUtilization*source.Cores)/2 {
+			small = append(small, candidate)
+			continue
+		}
+		large = append(large, candidate)
+	}
+	slices.SortStableFunc(large, func(a, b *Range) int { return cmp.Compare(b.Load, a.Load) })
+	for _, candidate := range large {
+		if !candidate.IsBusy && !isRelieved() {
+			p.splitByLoad(candidate)
+		}
+	}
+	// Until the loads after a burst are known, a node gives up further ranges only to one that is nearly empty.
+	if p.isShifting && !source.wasSaturated && p.getCheapest().RangeCount > source.RangeCount/4 {
+		return
+	}
+	var target *Node
+	for _, candidate := range slices.Concat(small, large) {
+		if p.getPrice(source) <= 1 {
+			return
+		} else if candidate.IsBusy {
+			continue
+		}
+		for _, moved := range listTransfers(candidate) {
+			// The target changes only when it is full, which keeps neighbours together.
+			isFull := target == nil || p.getWeight(target.usage)+p.getWeight(moved.getUsage()) > p.meanLevel*target.Cores
+			if isFull || p.getGain(moved, target) <= 0 {
+				target = p.findTarget(candidate)
+			}
+			if p.getGain(moved, target) > 0 {
+				p.addMoves(moved, target, source.getReason())
+				break
+			}
+		}
+	}
+}
+
+// listTransfers returns the ways to move first: with the ranges of its node that are linked to it, and alone.
+func listTransfers(first *Range) []transfer {
+	group := []*Range{first}
+	for index := 0; index < len(group) && len(group) <= maxBackgroundTransferCount; index++ {
+		for _, linked := range group[index].links {
+			if linked.peer.node == first.node && !linked.peer.IsBusy && !slices.Contains(group, linked.peer) {
+				group = append(group, linked.peer)
+			}
+		}
+	}
+	if len(group) == 1 || len(group) > maxBackgroundTransferCount {
+		return []transfer{newTransfer(first)}
+	}
+	return []transfer{newTransfer(group...), newTransfer(first)}
+}
+
+// joinLinkedRanges moves each range to the owner of a linked one, if that lowers the cost.
+func (p *planner) joinLinkedRanges() {
+	for index := range p.Ranges {
+		candidate := &p.Ranges[index]
+		if candidate.IsBusy || len(candidate.links) == 0 || p.now.Sub(candidate.changedAt) < slowTimeConstant {
+			continue
+		}
+		moved, isVisited := newTransfer(candidate), map[*Node]bool{}
+		var best *Node
+		var bestGain float64
+		for _, linked := range candidate.links {
+			if target := linked.peer.node; !isVisited[target] {
+				isVisited[target] = true
+				if gain := p.getGain(moved, target); gain > bestGain {
+					best, bestGain = target, gain
+				}
+			}
+		}
+		if best != nil {
+			p.addMoves(moved, best, ReasonCoAccess)
+		}
+	}
 }
 
 // drainNodes gives the ranges of draining nodes to the others, in runs of neighbours.
@@ -117,10 +199,9 @@ func (p *planner) drainNodes() {
 			continue
 		}
 		ranges := slices.DeleteFunc(slices.Clone(node.ranges), func(candidate *Range) bool { return candidate.IsBusy })
-		ranges = ranges[:min(len(ranges), max(0, maxTransferCount-node.transferCount))]
 		for index, target := range p.placeRanges(ranges, p.receivers) {
 			if target.transferCount < maxBackgroundTransferCount {
-				p.addMove(ranges[index], target, ReasonDrain)
+				p.addMoves(newTransfer(ranges[index]), target, ReasonDrain)
 			}
 		}
 	}

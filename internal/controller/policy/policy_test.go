@@ -34,7 +34,7 @@ func planOverload(t require.TestingT, drawAccess func(index int) *cluster.Access
 		state.Nodes = append(state.Nodes, &cluster.Node{Id: id + 1, Cores: 1})
 	}
 	tracker, now := NewTracker(resolveConfig(t)), time.Unix(0, 0)
-	for report := range 3 {
+	for report := range 5 {
 		load := &cluster.PartitionLoad{Id: 1, OperationCount: 10_000}
 		for index := range 64 {
 			load.Samples = append(load.Samples, drawAccess(report*64+index))
@@ -42,10 +42,10 @@ func planOverload(t require.TestingT, drawAccess func(index int) *cluster.Access
 		now = now.Add(cluster.HeartbeatInterval)
 		tracker.Observe(now, state.Nodes[0], &cluster.Heartbeat{
 			IntervalNanos: int64(cluster.HeartbeatInterval), CpuNanos: int64(cluster.HeartbeatInterval),
-			Requests: &cluster.RequestLoad{CompletedCount: 1000, RefusedCount: 500}, Partitions: []*cluster.PartitionLoad{load},
+			Requests: &cluster.RequestLoad{ArrivalCount: 1500, CompletedCount: 1000, RefusedCount: 500}, Partitions: []*cluster.PartitionLoad{load},
 		})
 	}
-	return tracker.TakeSnapshot(now, state, func(uint64) bool { return true }).Plan(true)
+	return tracker.TakeSnapshot(now, state, func(uint64) bool { return true }).Plan()
 }
 
 func TestHotRangeIsSplitBetweenSectionsAndSpread(t *testing.T) {
@@ -178,4 +178,14 @@ func TestAutoscalerDoesNotExtrapolateEndOfOutage(t *testing.T) {
 		})
 		require.Equal(t, 4, slices.Max(counts))
 	}
+}
+
+func TestEndOfLongOutageIsNotExtrapolated(t *testing.T) {
+	counts := runAutoscaler(t, 60, func(second float64) float64 {
+		if second < 20 {
+			return 40
+		}
+		return 40 * min(max(second-40, 0)/4, 1)
+	})
+	require.Equal(t, 40, slices.Max(counts))
 }

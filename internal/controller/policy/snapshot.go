@@ -9,63 +9,73 @@ import (
 )
 
 const (
-	// settleTime is how long a node's reports still reflect the pause and the burst of a handoff.
-	settleTime    = 200 * time.Millisecond
 	pruneInterval = 10 * time.Second
-	// steadyTime is long enough for every range to have rested.
-	steadyTime = restTime + 2*time.Second
+	// bytesPerSizeUnit is the data that costs a node as much as owning one more range.
+	bytesPerSizeUnit = 64 << 20
+	// The size of an average node counts as the load that raises the mean to idleWeightShare of the target
+	// utilization, and at least as the least piece load.
+	idleWeightShare = 0.5
 )
+
+// usage is what a range takes of its owner, or the sum over the ranges of a node.
+type usage struct {
+	// Load is the offered load in cores.
+	Load float64
+	// size stands for cache, recovery time and future load.
+	size float64
+}
+
+func (u *usage) add(other usage, factor float64) {
+	u.Load += factor * other.Load
+	u.size += factor * other.size
+}
+
+// getSize returns 0 for a small table or index that has never been split, so only load separates it from the others.
+func getSize(sized *cluster.Range, sizeBytes int64) float64 {
+	size := float64(max(sizeBytes, 0) / bytesPerSizeUnit)
+	if IsGroupStart(sized.Start) && IsGroupStart(sized.End) {
+		return size
+	}
+	return size + 1
+}
 
 // Node is a live node as it will be when the recorded intents have completed.
 type Node struct {
-	ID    uint64
-	Cores float64
-	// Load is the sum over its ranges.
-	Load       Load
+	usage
+	ID         uint64
+	Cores      float64
 	RangeCount int
 	IsDraining bool
 	// IsHealthy reports that the node answers, and can therefore give up and take ranges.
-	IsHealthy   bool
-	IsSaturated bool
-	// IsSettling reports that Load is unreliable because of a recent handoff.
-	IsSettling bool
+	IsHealthy bool
 
-	// weight is the sum of Range.getWeight.
-	weight float64
+	// isUrgent reports that the node is saturated or has a burst. wasSaturated covers slowTimeConstant.
+	isUrgent, wasSaturated bool
+	arrivalSeconds         float64
 	// transferCount counts the ranges on their way to or from the node.
-	transferCount  int
-	ranges         []*Range
-	saturatedSince time.Time
-	joinedAt       time.Time
-	// isSteady reports that the load is still near a level at which no plan moved anything.
-	isSteady bool
+	transferCount int
+	// ranges holds those that could take an intent when the snapshot was taken, in route order.
+	ranges []*Range
 }
-
-func (n *Node) getUtilization(horizon Horizon) float64 { return n.Load[horizon] / n.Cores }
 
 func (n *Node) canReceive() bool { return n.IsHealthy && !n.IsDraining }
 
 // Range is a range with its load.
 type Range struct {
 	*cluster.Range
-	Load Load
+	usage
 	// SizeBytes is negative while unknown.
 	SizeBytes int64
 	// IsBusy reports that the range can take no intent now.
 	IsBusy bool
 
-	samples                    []Sample
-	changedAt, warmAt, burstAt time.Time
-	previousOwner              uint64
-	node                       *Node // nil unless the owner is live
+	samples           []Sample
+	links             []link
+	changedAt, warmAt time.Time
+	previousOwner     uint64
+	// node is the owner, or the target of a planned or recorded move. It is nil unless that node is live.
+	node *Node
 }
-
-// bytesPerWeight is the size that costs a node as much as owning one more range.
-const bytesPerWeight = 64 << 20
-
-func getWeight(sizeBytes int64) float64 { return 1 + float64(max(sizeBytes, 0))/bytesPerWeight }
-
-func (r *Range) getWeight() float64 { return getWeight(r.SizeBytes) }
 
 // Snapshot is the input of one plan. Planning modifies it.
 type Snapshot struct {
@@ -73,92 +83,124 @@ type Snapshot struct {
 	Nodes  []*Node
 	Ranges []Range
 
-	now         time.Time
-	config      Config
-	isOversized bool
+	now    time.Time
+	config Config
+	// sizeLoad is the load that one unit of size counts as.
+	sizeLoad float64
+	// meanLevel and meanSize are the weight and the size per core if all ranges were spread evenly, over the joining nodes too.
+	meanLevel, meanSize float64
+	isRebalancing       bool
+	// isShifting reports that the loads still mix the times before and after a burst.
+	isShifting bool
 }
 
-// updateSteadyLoad reports whether load is near a level at which every plan left the cluster as it was.
-// Without that, noise would sooner or later tip a node that rests near a threshold.
-func (h *nodeHistory) updateSteadyLoad(now time.Time, load float64, reshapedAt time.Time) bool {
-	if load > h.steadyLoad*hysteresisRatio || load < h.steadyLoad/hysteresisRatio || reshapedAt.After(h.steadySince) {
-		h.steadyLoad, h.steadySince = load, now
-	}
-	return now.Sub(h.steadySince) > steadyTime
+func (s *Snapshot) getWeight(used usage) float64 { return used.Load + s.sizeLoad*used.size }
+
+// getPrice returns the cost of one more unit of weight on node. It is 1 at the mean.
+func (s *Snapshot) getPrice(node *Node) float64 {
+	return s.getWeight(node.usage) / node.Cores / s.meanLevel
 }
 
 // TakeSnapshot joins state with the load history.
 func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy func(node uint64) bool) *Snapshot {
-	snapshot := &Snapshot{now: now, config: t.config, isOversized: t.IsOversized, Ranges: make([]Range, len(state.Ranges))}
+	snapshot := &Snapshot{
+		now: now, config: t.config,
+		isRebalancing: now.Sub(t.unbalancedAt) < rebalancingPeriod, isShifting: now.Sub(t.burstAt) < slowTimeConstant,
+	}
 	nodes := make(map[uint64]*Node, len(state.Nodes))
+	joiningCount := int(max(t.ExpectedNextNodeID, state.NextNodeId) - state.NextNodeId)
 	for _, node := range state.Nodes {
-		if node.IsLive() {
-			history := t.getNode(node)
-			if history.joinedAt.IsZero() {
-				history.joinedAt, t.reshapedAt = now, now
-			}
-			nodes[node.Id] = &Node{
-				ID: node.Id, Cores: history.cores, IsDraining: node.State == cluster.NodeState_DRAINING,
-				IsHealthy: isHealthy(node.Id), IsSaturated: !history.saturatedSince.IsZero(),
-				saturatedSince: history.saturatedSince, joinedAt: history.joinedAt,
-			}
-			snapshot.Nodes = append(snapshot.Nodes, nodes[node.Id])
-		}
-	}
-	transitLoads := map[uint64]float64{}
-	// assign adds a range to its owner. source is nonzero for a range in transit, which reports nothing
-	// and therefore keeps its last load.
-	assign := func(assigned *cluster.Range, history *rangeHistory, source uint64) Load {
-		if source != 0 {
-			history.load.updatedAt = now
-			for _, id := range []uint64{source, assigned.Owner} {
-				if node := nodes[id]; node != nil {
-					node.transferCount++
-					transitLoads[id] += history.load.value[Recent]
-				}
-			}
-		}
-		load := history.load.get(t.getReportTime(assigned.Owner))
-		if node := nodes[assigned.Owner]; node != nil {
-			node.Load, node.RangeCount = node.Load.add(load), node.RangeCount+1
-			node.weight += getWeight(history.sizeBytes)
-		}
-		return load
-	}
-	for _, intent := range state.Intents {
-		for _, output := range intent.Outputs {
-			assign(output, t.getRange(now, output.Id), intent.Source)
-		}
-	}
-	reshaping := draft.GetInputIDs(state)
-	for index, current := range state.Ranges {
-		history, node := t.getRange(now, current.Id), nodes[current.Owner]
-		described := &snapshot.Ranges[index]
-		*described = Range{
-			Range: current, Load: history.load.value, SizeBytes: history.sizeBytes, samples: history.samples,
-			changedAt: history.changedAt, warmAt: history.warmAt, burstAt: history.burstAt, previousOwner: history.previousOwner, node: node,
-			IsBusy: true,
-		}
-		if reshaping[current.Id] {
+		if !node.IsLive() {
 			continue
 		}
-		described.Load = assign(current, history, current.Source)
-		if node != nil && node.IsHealthy && !current.IsPending() && now.Sub(history.declinedAt) >= declineBackoff {
-			described.IsBusy, node.ranges = false, append(node.ranges, described)
+		history := t.getNode(node)
+		described := &Node{
+			ID: node.Id, Cores: history.cores, IsDraining: node.State == cluster.NodeState_DRAINING, IsHealthy: isHealthy(node.Id),
+			isUrgent: history.isSaturated(), wasSaturated: now.Sub(history.saturatedAt) < slowTimeConstant,
+			arrivalSeconds: history.arrivalCost.getSeconds(),
 		}
-	}
-	for _, node := range snapshot.Nodes {
-		history := t.nodes[node.ID]
-		if transitLoads[node.ID] > t.config.getMinPieceLoad(node.Cores) {
-			history.handoffAt = now
+		if !described.IsHealthy && history.reportedAt.IsZero() {
+			joiningCount++
 		}
-		node.IsSettling = now.Sub(history.handoffAt) < settleTime
-		node.isSteady = history.updateSteadyLoad(now, node.Load[Sustained], t.reshapedAt)
+		nodes[node.Id] = described
+		snapshot.Nodes = append(snapshot.Nodes, described)
 	}
+	snapshot.Ranges = t.describeRanges(now, state, nodes)
+	t.coAccess.linkRanges(now, state, snapshot.Ranges)
+	snapshot.computeMeanLevel(joiningCount)
 	if now.Sub(t.prunedAt) >= pruneInterval {
 		t.prunedAt = now
 		maps.DeleteFunc(t.ranges, func(_ uint64, history *rangeHistory) bool { return now.Sub(history.seenAt) >= pruneInterval })
 		maps.DeleteFunc(t.nodes, func(id uint64, _ *nodeHistory) bool { return state.IsFenced(id) })
 	}
 	return snapshot
+}
+
+// describeRanges also adds each range to its node.
+func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[uint64]*Node) []Range {
+	// source is nonzero for a range in transit, which reports nothing and therefore keeps its last load.
+	assign := func(assigned *cluster.Range, history *rangeHistory, source uint64) usage {
+		if source != 0 {
+			history.load = average{t.getLoad(history.load, history.changedAt), now}
+			for _, id := range []uint64{source, assigned.Owner} {
+				if node := nodes[id]; node != nil {
+					node.transferCount++
+				}
+			}
+		}
+		used := usage{t.getLoad(history.load, t.getReportTime(assigned.Owner)), getSize(assigned, history.sizeBytes)}
+		if node := nodes[assigned.Owner]; node != nil {
+			node.add(used, 1)
+			node.RangeCount++
+		}
+		return used
+	}
+	targets := map[uint64]*Node{}
+	for _, intent := range state.Intents {
+		for _, output := range intent.Outputs {
+			assign(output, t.getRange(now, output.Id), intent.Source)
+			targets[output.Id] = nodes[output.Owner]
+		}
+	}
+	ranges, reshaping := make([]Range, len(state.Ranges)), draft.GetInputIDs(state)
+	for index, current := range state.Ranges {
+		history, node := t.getRange(now, current.Id), nodes[current.Owner]
+		described := &ranges[index]
+		*described = Range{
+			Range: current, SizeBytes: history.sizeBytes, IsBusy: true, samples: history.samples,
+			changedAt: history.changedAt, warmAt: history.warmAt, previousOwner: history.previousOwner, node: node,
+		}
+		if reshaping[current.Id] {
+			described.Load = history.load.value
+			described.node = targets[current.Id]
+			continue
+		}
+		described.usage = assign(current, history, current.Source)
+		if node != nil && node.IsHealthy && !current.IsPending() && now.Sub(history.declinedAt) >= fastTimeConstant {
+			described.IsBusy = false
+			node.ranges = append(node.ranges, described)
+			node.isUrgent = node.isUrgent || now.Sub(history.burstAt) < fastTimeConstant
+		}
+	}
+	return ranges
+}
+
+func (s *Snapshot) computeMeanLevel(joiningCount int) {
+	var total usage
+	var cores, receiverCount float64
+	for _, node := range s.Nodes {
+		if node.IsHealthy {
+			total.add(node.usage, 1)
+		}
+		if node.canReceive() {
+			cores += node.Cores
+			receiverCount++
+		}
+	}
+	cores = max(1, cores*(1+float64(joiningCount)/max(receiverCount, 1)))
+	loadLevel := total.Load / cores
+	sizeLevel := max(s.config.getMinPieceLoad(1), idleWeightShare*s.config.TargetUtilization-loadLevel)
+	s.meanSize = max(total.size, receiverCount, 1) / cores
+	s.sizeLoad = sizeLevel / s.meanSize
+	s.meanLevel = max(loadLevel+s.sizeLoad*total.size/cores, idleWeightShare*s.config.TargetUtilization)
 }

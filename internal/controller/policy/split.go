@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
@@ -14,14 +13,10 @@ import (
 )
 
 const (
-	minSampleCount = 16
-	maxPieceCount  = 64
-	// sampleLifetime is the time constant with which a sample loses its weight.
-	sampleLifetime = 300 * time.Millisecond
-	// maxCrossingShare bounds the transactions that one boundary may cut, and maxTotalCrossingShare
-	// their sum over the boundaries of one split.
-	maxCrossingShare      = 0.5
-	maxTotalCrossingShare = 1.5
+	samplesPerPiece = 6
+	maxPieceCount   = 128
+	// maxCrossingShare bounds the transactions that one boundary may cut. The median cuts half of those with two random keys.
+	maxCrossingShare = 0.6
 	// depthPenalty prefers a boundary with fewer tuple elements, even at this error relative to the
 	// piece's load, because a sample misses most transactions that cross a deep boundary.
 	depthPenalty = 0.35
@@ -44,7 +39,7 @@ func newDistribution(samples []Sample, getRoute func(Sample) []byte) distributio
 	result := make(distribution, len(samples))
 	for index, sample := range samples {
 		age := samples[len(samples)-1].At.Sub(sample.At)
-		result[index] = Sample{Low: getRoute(sample), Weight: sample.Weight * math.Exp(-age.Seconds()/sampleLifetime.Seconds())}
+		result[index] = Sample{Low: getRoute(sample), Weight: sample.Weight * math.Exp(-age.Seconds()/fastTimeConstant.Seconds())}
 	}
 	slices.SortFunc(result, func(a, b Sample) int { return bytes.Compare(a.Low, b.Low) })
 	for index := 1; index < len(result); index++ {
@@ -78,7 +73,7 @@ func isSequential(samples []Sample) bool {
 // findBoundaries returns, in ascending order, the tuple prefixes of the sampled routes that divide the
 // load of span and that few transactions cross.
 func findBoundaries(span keys.Span, samples []Sample) []boundary {
-	if len(samples) < minSampleCount || isSequential(samples) {
+	if isSequential(samples) {
 		return nil
 	}
 	lows := newDistribution(samples, func(sample Sample) []byte { return sample.Low })
@@ -132,80 +127,63 @@ func chooseBoundaries(candidates []boundary, expectedShares []float64, minShare 
 	return chosen
 }
 
-// splitByLoad divides hot among the least busy nodes in one intent, and reports whether it could.
-func (p *planner) splitByLoad(hot *Range, horizon Horizon, reason Reason) bool {
-	source, load := hot.node, hot.Load[horizon]
+// splitByLoad divides hot among the least busy nodes in one intent, if that lowers the cost.
+func (p *planner) splitByLoad(hot *Range) {
+	source := hot.node
 	minPieceLoad := p.config.getMinPieceLoad(source.Cores)
-	pieceCount := min(int(load/minPieceLoad), maxPieceCount, len(hot.samples)/4)
-	if pieceCount < 2 {
-		return false
+	pieceCount := min(int(hot.Load/minPieceLoad), maxPieceCount, len(hot.samples)/samplesPerPiece)
+	nodes := slices.DeleteFunc(slices.Clone(p.receivers), func(node *Node) bool { return node != source && !p.canTake(node, hot) })
+	allocations := fillEvenly(nodes, pieceCount, hot.Load, func(node *Node) float64 {
+		if node == source {
+			return p.getWeight(node.usage) - hot.Load
+		}
+		return p.getWeight(node.usage)
+	})
+	allocations = slices.DeleteFunc(allocations, func(a allocation) bool { return a.amount < minPieceLoad/2 })
+	if len(allocations) < 2 {
+		return
 	}
 	candidates := findBoundaries(hot.Span(), hot.samples)
-	nodes := slices.DeleteFunc(slices.Clone(p.receivers), func(node *Node) bool { return node != source && !p.canTake(node, hot) })
-	getOtherLoad := func(node *Node) float64 {
-		if node == source {
-			// A hot range crowds out the others, and is charged for most of the node's fixed costs.
-			return max(node.Load[horizon]-load, node.Load[Sustained]-hot.Load[Sustained])
-		}
-		return node.Load[horizon]
+	if len(candidates) == 0 {
+		return
 	}
-	for ; pieceCount >= 2 && len(candidates) > 0; pieceCount /= 2 {
-		allotments := fillEvenly(nodes, pieceCount, load, getOtherLoad)
-		allotments = slices.DeleteFunc(allotments, func(a allotment) bool { return a.amount < minPieceLoad/2 })
-		if len(allotments) < 2 {
-			return false
-		}
-		var total, crossingShare float64
-		for _, allotted := range allotments {
-			total += allotted.amount
-		}
-		expectedShares := make([]float64, len(allotments))
-		for index, allotted := range allotments {
-			expectedShares[index] = allotted.amount / total
-		}
-		chosen := chooseBoundaries(candidates, expectedShares, minPieceLoad/2/load)
-		for _, cut := range chosen {
-			crossingShare += cut.crossingShare
-		}
-		if len(chosen) > 0 && crossingShare <= maxTotalCrossingShare {
-			return p.addSplit(hot, chosen, allotments, horizon, reason)
-		}
-		pieceCount = min(pieceCount, len(allotments))
+	var total float64
+	for _, allocated := range allocations {
+		total += allocated.amount
 	}
-	return false
+	expectedShares := make([]float64, len(allocations))
+	for index, allocated := range allocations {
+		expectedShares[index] = allocated.amount / total
+	}
+	if chosen := chooseBoundaries(candidates, expectedShares, minPieceLoad/2/hot.Load); len(chosen) > 0 {
+		p.addSplit(hot, chosen, allocations)
+	}
 }
 
-// addSplit gives the largest piece to the node with the most room, and so on. A piece that would load its
-// new owner as much as the source is loaded now stays at the source.
-func (p *planner) addSplit(hot *Range, boundaries []boundary, allotments []allotment, horizon Horizon, reason Reason) bool {
-	reshape := Reshape{Inputs: []*cluster.Range{hot.Range}, Pieces: []draft.Piece{{}}, Reason: reason}
-	var usedShare float64
-	for _, cut := range boundaries {
-		reshape.Pieces = append(reshape.Pieces, draft.Piece{Start: cut.route})
-		reshape.Shares, usedShare = append(reshape.Shares, cut.shareBelow-usedShare), cut.shareBelow
+// addSplit offers the largest piece to the node with the largest allocation, and so on. A piece whose move would not
+// lower the cost stays at the source.
+func (p *planner) addSplit(hot *Range, boundaries []boundary, allocations []allocation) {
+	source := hot.node
+	reshape := Reshape{Inputs: []*cluster.Range{hot.Range}, Reason: source.getReason()}
+	transactionRate := hot.Load / max(source.arrivalSeconds, remoteAccessCost.Seconds())
+	boundaries = slices.Concat([]boundary{{}}, boundaries, []boundary{{shareBelow: 1}})
+	var order []int
+	for index, lower := range boundaries[:len(boundaries)-1] {
+		reshape.Pieces = append(reshape.Pieces, draft.Piece{Start: lower.route, Owner: source.ID})
+		reshape.Shares = append(reshape.Shares, boundaries[index+1].shareBelow-lower.shareBelow)
+		order = append(order, index)
 	}
-	reshape.Shares = append(reshape.Shares, 1-usedShare)
-	order := make([]int, len(reshape.Pieces))
-	for index := range order {
-		order[index] = index
-	}
-	sort.SliceStable(order, func(a, b int) bool { return reshape.Shares[order[a]] > reshape.Shares[order[b]] })
-	maxUtilization := 0.9 * hot.node.getUtilization(horizon)
-	for _, index := range order {
-		share, target := reshape.Shares[index], allotments[0].node
-		pieceLoad := share * hot.Load[horizon]
-		if (target.Load[horizon]+pieceLoad)/target.Cores > maxUtilization {
-			target = hot.node
-		}
-		if target == allotments[0].node {
-			allotments = allotments[1:]
-		}
-		if reshape.Pieces[index].Owner = target.ID; target != hot.node {
-			transfer(hot, share, target)
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(reshape.Shares[b], reshape.Shares[a]) })
+	for rank, index := range order {
+		share, target := reshape.Shares[index], allocations[rank].node
+		crossingShare := min(share, boundaries[index].crossingShare+boundaries[index+1].crossingShare)
+		piece := transfer{ranges: []*Range{hot}, share: share, crossingLoad: crossingShare * transactionRate * remoteAccessCost.Seconds()}
+		if p.getGain(piece, target) > 0 {
+			p.applyTransfer(piece, target)
+			reshape.Pieces[index].Owner = target.ID
 		}
 	}
 	if hot.IsBusy {
 		p.reshapes = append(p.reshapes, reshape)
 	}
-	return hot.IsBusy
 }

@@ -1,93 +1,29 @@
 package policy
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"spate/internal/cluster"
 )
 
-// Horizon selects one of the two moving averages of a Load.
-type Horizon int
-
-// Recent follows a shift within two heartbeats. Sustained ignores bursts.
 const (
-	Recent Horizon = iota
-	Sustained
-)
-
-var timeConstants = [...]time.Duration{Recent: 150 * time.Millisecond, Sustained: 2 * time.Second}
-
-// Load is offered load in cores, indexed by Horizon.
-type Load [2]float64
-
-func (l Load) add(other Load) Load       { return Load{l[0] + other[0], l[1] + other[1]} }
-func (l Load) scale(factor float64) Load { return Load{l[0] * factor, l[1] * factor} }
-
-// getRetention returns the share of each average that remains after elapsed.
-func getRetention(elapsed time.Duration) (retention Load) {
-	for horizon, constant := range timeConstants {
-		retention[horizon] = math.Exp(-max(elapsed, 0).Seconds() / constant.Seconds())
-	}
-	return retention
-}
-
-// average holds moving averages that count time without a report as idle.
-type average struct {
-	value     Load
-	updatedAt time.Time
-}
-
-func (a *average) get(now time.Time) Load {
-	if !now.After(a.updatedAt) || a.value[Sustained] == 0 {
-		return a.value
-	}
-	retention := getRetention(now.Sub(a.updatedAt))
-	return Load{a.value[0] * retention[0], a.value[1] * retention[1]}
-}
-
-// observe adds a rate that held during the interval that ends at now. retention is the weight of the past.
-func (a *average) observe(now time.Time, interval time.Duration, rate float64, retention Load) {
-	previous := a.get(now.Add(-interval))
-	for horizon := range previous {
-		a.value[horizon] = previous[horizon]*retention[horizon] + rate*(1-retention[horizon])
-	}
-	a.updatedAt = now
-}
-
-const (
-	// CPU time above maxOperationCost per operation is background work, and belongs to no range.
-	maxOperationCost = 2 * time.Millisecond
 	// coldLoadShare of the least piece load leaves a gap, so that a piece is not merged under the load that split it.
 	coldLoadShare  = 0.125
-	maxSampleCount = 512
-	// declineBackoff is how long a range whose intent was declined is left alone.
-	declineBackoff = 500 * time.Millisecond
+	maxSampleCount = samplesPerPiece * maxPieceCount
 )
+
+// average is a moving average that counts time without a report as idle.
+type average struct {
+	value     float64
+	updatedAt time.Time
+}
 
 // Sample is one transaction's use of a range, weighted by the CPU seconds that it stands for.
 type Sample struct {
 	Low, High []byte
 	Weight    float64
 	At        time.Time
-}
-
-type nodeHistory struct {
-	cores float64
-	// offered includes work that belongs to no range. Unlike a range's average, it is updated by every report.
-	offered              Load
-	joinedAt, reportedAt time.Time
-	// saturatedSince is zero unless the last report showed saturation.
-	saturatedSince time.Time
-	// usualLoad and usualOperationRate are sustained averages of the served load and the operations per second.
-	usualLoad, usualOperationRate       float64
-	usualRequestRate, recentRequestRate float64
-	// handoffAt is when a significant share of the node's load was last seen in transit.
-	handoffAt time.Time
-	// The sustained load has been near steadyLoad, and the cluster unchanged, since steadySince.
-	steadyLoad  float64
-	steadySince time.Time
 }
 
 type rangeHistory struct {
@@ -107,15 +43,19 @@ type rangeHistory struct {
 
 // Tracker turns heartbeats into the load of nodes and ranges. It is not safe for concurrent use.
 type Tracker struct {
-	// IsOversized is the latest Bounds.IsOversized. It suspends the moves that only even out range counts.
-	IsOversized bool
+	// ExpectedNextNodeID is State.NextNodeId after the registrations that are imminent. Plans leave those nodes their share.
+	ExpectedNextNodeID uint64
 
 	config   Config
 	nodes    map[uint64]*nodeHistory
 	ranges   map[uint64]*rangeHistory
+	coAccess coAccessGraph
 	prunedAt time.Time
-	// reshapedAt is when a node last joined or an intent last moved a range.
-	reshapedAt time.Time
+	// burstAt is the time of the latest burst of any range.
+	burstAt time.Time
+	// unbalancedAt is the start of the latest rebalancing period.
+	unbalancedAt time.Time
+	needsPlan    bool
 }
 
 // NewTracker returns a tracker with no history. config must be resolved.
@@ -145,96 +85,115 @@ func (t *Tracker) getRange(now time.Time, id uint64) *rangeHistory {
 	return history
 }
 
-// estimateOperationCost returns the load per operation and second. It is a sustained average, so a range's
-// load follows its operation count, and a short burst of background work does not make it look hot.
-func (h *nodeHistory) estimateOperationCost(load, operationRate, retention float64) float64 {
-	h.usualLoad += (load - h.usualLoad) * (1 - retention)
-	h.usualOperationRate += (operationRate - h.usualOperationRate) * (1 - retention)
-	return min(h.usualLoad/max(h.usualOperationRate, math.SmallestNonzeroFloat32), maxOperationCost.Seconds())
+// getLoad returns the value of load at now, given that its range has been idle since the last update.
+func (t *Tracker) getLoad(load average, now time.Time) float64 {
+	if !now.After(load.updatedAt) || load.value == 0 {
+		return load.value
+	}
+	return load.value * (1 - t.getRangeSmoothing(load.updatedAt, now))
 }
 
-// Observe records a heartbeat of node, and reports whether the node may need an urgent plan.
+// getRangeSmoothing returns the weight of the time from start to end in the load of a range. Averages are fast just after
+// a burst, because its requests have usually left other ranges.
+func (t *Tracker) getRangeSmoothing(start, end time.Time) float64 {
+	getFastTime := func(until time.Time) time.Duration { return min(max(until.Sub(t.burstAt), 0), 2*fastTimeConstant) }
+	fastTime := getFastTime(end) - getFastTime(start)
+	return getSmoothing(end.Sub(start)+fastTime*(slowTimeConstant/fastTimeConstant), slowTimeConstant)
+}
+
+// Observe records a heartbeat of node, and reports whether the node is new, has a queue or has a burst.
 func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.Heartbeat) (isAlarmed bool) {
 	history := t.getNode(node)
 	interval := time.Duration(heartbeat.IntervalNanos)
 	if interval <= 0 {
 		return false
 	}
-	served, unserved := history.observeLoad(now, heartbeat)
-	retention := getRetention(interval)
-	isAlarmed = !history.saturatedSince.IsZero() || served > overloadUtilization*history.cores
-	for horizon := range history.offered {
-		history.offered[horizon] += (served + unserved - history.offered[horizon]) * (1 - retention[horizon])
+	isNew := history.reportedAt.IsZero()
+	if isNew {
+		t.unbalancedAt = now
 	}
-	history.reportedAt = now
-	var operationCount, squareSum float64
+	var operationCount float64
 	for _, partition := range heartbeat.Partitions {
-		count := float64(partition.OperationCount)
-		operationCount, squareSum = operationCount+count, squareSum+count*count
+		operationCount += float64(partition.OperationCount)
 	}
-	if isAlarmed {
-		retention[Recent] *= retention[Recent] * retention[Recent] // a plan follows at once, and must see the cause
-	}
-	operationLoad := history.estimateOperationCost(served, operationCount/interval.Seconds(), retention[Sustained]) / interval.Seconds()
+	history.observe(now, heartbeat, operationCount)
+	start := now.Add(-interval)
+	smoothing := t.getRangeSmoothing(start, now)
+	operationLoad := history.operationCost.getSeconds()/interval.Seconds() + history.unserved/max(operationCount, 1)
 	minPieceLoad := t.config.getMinPieceLoad(history.cores)
 	for _, partition := range heartbeat.Partitions {
-		// A node serves its ranges in turn, so what it leaves unserved belongs mostly to the busiest.
-		tracked, count := t.getRange(now, partition.Id), float64(partition.OperationCount)
-		rate := operationLoad*count + unserved*count*count/max(squareSum, 1)
+		tracked, load := t.getRange(now, partition.Id), operationLoad*float64(partition.OperationCount)
 		tracked.sizeBytes = max(partition.SizeBytes, 0)
-		tracked.load.observe(now, interval, rate, retention)
-		if tracked.load.value[Sustained] > coldLoadShare*minPieceLoad {
+		previous := t.getLoad(tracked.load, start)
+		weight := smoothing
+		if history.isSaturated() && len(partition.Samples) >= samplesPerPiece {
+			weight = max(weight, getSmoothing(interval, fastTimeConstant)) // one report measures a busy range well enough
+		}
+		tracked.load = average{previous + (load-previous)*weight, now}
+		if tracked.load.value > coldLoadShare*minPieceLoad {
 			tracked.warmAt = now
 		}
-		if max(rate, tracked.load.value[Sustained]) < minPieceLoad {
+		if max(load, tracked.load.value) < minPieceLoad {
 			tracked.samples = nil // too cold to split
 			continue
 		}
 		// Snapshots share the array, so existing elements are never overwritten.
 		for _, access := range partition.Samples {
-			tracked.samples = append(tracked.samples, Sample{access.Low, access.High, rate * interval.Seconds() / float64(len(partition.Samples)), now})
+			weight := load * interval.Seconds() / float64(len(partition.Samples))
+			tracked.samples = append(tracked.samples, Sample{access.Low, access.High, weight, now})
 		}
 		tracked.samples = tracked.samples[max(0, len(tracked.samples)-maxSampleCount):]
 	}
-	requestRate := float64(heartbeat.Requests.GetCompletedCount()) / interval.Seconds()
-	history.usualRequestRate += (requestRate - history.usualRequestRate) * (1 - retention[Sustained])
-	history.recentRequestRate += (requestRate - history.recentRequestRate) * (1 - getRetention(interval)[Recent])
-	return t.observeBursts(now, history, heartbeat.Bursts) || isAlarmed
+	t.coAccess.observe(now, heartbeat)
+	hasBurst := t.observeBursts(now, history, heartbeat.Bursts)
+	t.needsPlan = t.needsPlan || isNew || hasBurst
+	return isNew || hasBurst || !history.queuedSince.IsZero()
 }
 
-// NoteIntent passes the history of an intent's inputs on to its outputs. shares holds each output's part
-// of the load, or is nil for equal parts.
-func (t *Tracker) NoteIntent(now time.Time, intent *cluster.Intent, shares []float64) {
-	var load Load
+// TakeUrgency reports whether a node has joined or a burst has begun since the previous call.
+func (t *Tracker) TakeUrgency() bool {
+	needsPlan := t.needsPlan
+	t.needsPlan = false
+	return needsPlan
+}
+
+// RecordIntent passes the history of the inputs of an intent, which carries out reshape, on to its outputs.
+func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Reshape) {
+	var load float64
 	var sizeBytes int64
 	var samples []Sample
 	var warmAt time.Time
 	isSizeKnown := true
 	for _, input := range intent.Inputs {
 		history := t.getRange(now, input.Id)
-		load, samples = load.add(history.load.get(t.getReportTime(input.Owner))), slices.Concat(samples, history.samples)
+		inputLoad := t.getLoad(history.load, t.getReportTime(input.Owner))
+		if now.Sub(history.burstAt) < fastTimeConstant {
+			inputLoad /= burstMargin
+		}
+		load += inputLoad
+		samples = slices.Concat(samples, history.samples)
 		sizeBytes, isSizeKnown = sizeBytes+history.sizeBytes, isSizeKnown && history.sizeBytes >= 0
 		if history.warmAt.After(warmAt) {
 			warmAt = history.warmAt
 		}
 	}
-	if len(intent.Outputs) > 1 {
-		load[Sustained] = max(load[Sustained], load[Recent]) // the pieces of a surging range are not surging
+	if reshape.Reason == ReasonLoad && now.Sub(t.unbalancedAt) >= rebalancingPeriod {
+		t.unbalancedAt = now
 	}
 	for index, output := range intent.Outputs {
 		history := t.getRange(now, output.Id)
 		history.changedAt = now
 		if output.Owner != intent.Source {
-			history.previousOwner, t.reshapedAt = intent.Source, now
+			history.previousOwner = intent.Source
 		}
 		if output.Id == intent.Inputs[0].Id {
 			continue
 		}
 		share := 1 / float64(len(intent.Outputs))
-		if shares != nil {
-			share = shares[index]
+		if reshape.Shares != nil {
+			share = reshape.Shares[index]
 		}
-		history.load = average{load.scale(share), now}
+		history.load = average{load * share, now}
 		if len(intent.Outputs) == 1 {
 			history.warmAt = warmAt // a merge of cold ranges is cold
 		}
@@ -264,11 +223,30 @@ func (t *Tracker) getReportTime(node uint64) time.Time {
 }
 
 // GetOfferedLoad returns the load of a node, including work that belongs to no range.
-func (t *Tracker) GetOfferedLoad(node *cluster.Node) Load { return t.getNode(node).offered }
+func (t *Tracker) GetOfferedLoad(node *cluster.Node) float64 { return t.getNode(node).offered }
 
-// AddDemand adds the recent load and request rate of node to demand.
-func (t *Tracker) AddDemand(demand *Demand, node *cluster.Node) {
-	history := t.getNode(node)
-	demand.OfferedLoad += history.offered[Recent]
-	demand.RequestRate += history.recentRequestRate
+// MeasureDemand returns the load, the rates and the node size of the live nodes.
+func (t *Tracker) MeasureDemand(nodes []*cluster.Node) (demand Demand) {
+	var liveCount, saturatedCount, cores, unserved float64
+	for _, node := range nodes {
+		if !node.IsLive() {
+			continue
+		}
+		history := t.getNode(node)
+		demand.OfferedLoad += history.served
+		demand.RequestRate += history.arrivalRate
+		demand.CompletionRate += history.completionRate
+		unserved += history.unserved
+		cores += history.cores
+		liveCount++
+		if history.isSaturated() {
+			saturatedCount++
+		}
+	}
+	// What a few nodes leave unserved while the others have free capacity needs a move, or cannot be divided.
+	saturatedShare := saturatedCount / max(liveCount, 1)
+	demand.OfferedLoad += unserved * saturatedShare * saturatedShare
+	demand.IsSaturated = saturatedShare >= 0.5
+	demand.CoresPerNode = cores / max(liveCount, 1)
+	return demand
 }

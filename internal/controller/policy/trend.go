@@ -3,137 +3,116 @@ package policy
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
+
+	"spate/internal/cluster"
 )
 
 const (
-	// A trend compares the median request rates of trendBucketCount consecutive buckets.
+	// A trend compares the median arrival rates of trendBucketCount consecutive buckets. Their length doubles from one
+	// heartbeat interval until they cover trendWindow, so a steep ramp is found early and a slow one is found at all.
 	trendBucketCount = 4
-	trendBucket      = 1500 * time.Millisecond
-	trendWindow      = trendBucketCount * trendBucket
-	// A steep trend is taken from shorter buckets, because it outgrows the running nodes within a start time.
-	steepTrendBucket = 600 * time.Millisecond
-	// A rise over all buckets is taken for noise below these shares of the rate, or below minTrendDeviations
-	// standard deviations of random arrivals.
-	minTrendShare      = 0.03
-	minSteepTrendShare = 0.25
+	trendWindow      = 16 * trendBucketCount * cluster.HeartbeatInterval
+	// A rise is noise below minTrendDeviations standard deviations of random arrivals, or if delaying the arrivals of
+	// maxArrivalJitter explains it.
 	minTrendDeviations = 4
-	// maxRampGrowth, per second, is that of a linear ramp from zero that has lasted for all steep buckets. A larger
-	// slope relative to the median rate comes from a step in the latest buckets.
-	maxRampGrowth = 0.75
-	// maxCostRatio bounds the present load per request relative to its median over trendWindow. A higher one is
-	// an incident, such as a hot shift, until it has lasted for half of that window.
-	maxCostRatio = 1.05
-	// A backlog that drains looks like a much steeper ramp. So a slope may exceed the steepest one that is
-	// between trendWindow and slopeMemory old by at most maxSlopeRatio, if there was a ramp then.
-	maxSlopeRatio = 1.25
-	slopeMemory   = 20 * time.Second
+	maxArrivalJitter   = 25 * time.Millisecond
 	// rateMemory covers an outage of 30 s and the load before it, so that its end is not taken for a ramp.
 	rateMemory = 8 * trendWindow
 )
 
 type observation struct {
-	at                time.Time
-	load, requestRate float64
+	at                                time.Time
+	load, requestRate, completionRate float64
 }
 
-func (o observation) getLoad() float64        { return o.load }
-func (o observation) getRequestRate() float64 { return o.requestRate }
-func (o observation) getCost() float64        { return o.load / max(o.requestRate, 1) }
+func (o observation) getLoad() float64           { return o.load }
+func (o observation) getRequestRate() float64    { return o.requestRate }
+func (o observation) getCompletionRate() float64 { return o.completionRate }
+func (o observation) getCost() float64           { return o.load / max(o.requestRate, 1) }
 
 // history holds the observations of rateMemory, oldest first.
 type history []observation
 
 func (h history) add(latest observation) history {
-	return slices.DeleteFunc(append(h, latest), func(old observation) bool { return latest.at.Sub(old.at) >= rateMemory })
+	h = append(h, latest)
+	return h[h.findYoungerThan(rateMemory):]
 }
 
-// getMedian covers the observations from minAge up to maxAge before the latest. It returns NaN if there is none.
+func (h history) findYoungerThan(age time.Duration) int {
+	return sort.Search(len(h), func(index int) bool { return h[len(h)-1].at.Sub(h[index].at) < age })
+}
+
 func (h history) getMedian(minAge, maxAge time.Duration, getValue func(observation) float64) float64 {
-	var values []float64
-	for _, observed := range h {
-		if age := h[len(h)-1].at.Sub(observed.at); age >= minAge && age < maxAge {
-			values = append(values, getValue(observed))
-		}
-	}
-	if len(values) == 0 {
+	return h.getQuantile(0.5, minAge, maxAge, getValue)
+}
+
+// getQuantile covers the observations from minAge up to maxAge before the latest. It returns NaN if there is none.
+func (h history) getQuantile(quantile float64, minAge, maxAge time.Duration, getValue func(observation) float64) float64 {
+	observations := h[h.findYoungerThan(maxAge):h.findYoungerThan(minAge)]
+	if len(observations) == 0 {
 		return math.NaN()
 	}
+	values := make([]float64, len(observations))
+	for index, observed := range observations {
+		values[index] = getValue(observed)
+	}
 	slices.Sort(values)
-	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
+	rank := quantile * float64(len(values)-1)
+	return (values[int(rank)] + values[int(math.Ceil(rank))]) / 2
 }
 
-// estimateTrend returns present load and its relative growth per second. Growth is that of the request rate,
-// which unlike load depends neither on background work nor on the node count.
-func (h history) estimateTrend(earlier *slopeHistory) (load, growth float64) {
-	rate := max(h.getMedian(0, trendBucket, observation.getRequestRate), 1)
-	load = min(h.getMedian(0, trendBucket, observation.getLoad), maxCostRatio*rate*h.getMedian(0, trendWindow, observation.getCost))
-	slope := max(h.estimateSlope(trendBucket, minTrendShare), h.estimateSlope(steepTrendBucket, minSteepTrendShare))
-	if slope > maxRampGrowth*rate {
-		slope = 0
+// estimatePresent returns the medians of the longest bucket. Load that rises without more arrivals is an incident,
+// such as a compaction, until it has lasted for half of trendWindow.
+func (h history) estimatePresent() observation {
+	const bucket = trendWindow / trendBucketCount
+	rate := max(h.getMedian(0, bucket, observation.getRequestRate), 1)
+	return observation{
+		at: h[len(h)-1].at, requestRate: rate, completionRate: h.getMedian(0, bucket, observation.getCompletionRate),
+		load: min(h.getMedian(0, bucket, observation.getLoad), min(rate, h.getMeanRate())*h.getMedian(0, trendWindow, observation.getCost)),
 	}
-	return load, earlier.limit(h[len(h)-1].at, slope, rate) / rate
 }
 
-type timedSlope struct {
-	at          time.Time
-	slope, rate float64
+// getUsualRate returns the recent median of the arrival rate, or the rate of a third of the history if that is higher.
+func (h history) getUsualRate() float64 {
+	recent := h.getMedian(0, 2*trendWindow, observation.getRequestRate)
+	if earlier := h.getQuantile(2.0/3, trendWindow, rateMemory, observation.getRequestRate); earlier > recent {
+		return earlier
+	}
+	return recent
 }
 
-// slopeHistory holds the slopes of the ramps within slopeMemory, oldest first.
-type slopeHistory []timedSlope
-
-// limit returns slope, bounded by the earlier ones, and records the result.
-func (h *slopeHistory) limit(now time.Time, slope, rate float64) float64 {
-	*h = slices.DeleteFunc(*h, func(old timedSlope) bool {
-		// If the rate did not go on to rise, that was a step and not a ramp.
-		age := now.Sub(old.at)
-		return age > slopeMemory || age >= trendBucket && age < 2*trendBucket && rate-old.rate < old.slope*age.Seconds()/2
-	})
-	var steepest float64
-	for _, old := range *h {
-		if now.Sub(old.at) >= trendWindow {
-			steepest = max(steepest, old.slope)
-		}
+// getMeanRate covers half of trendWindow. A stall and its backlog leave it unchanged.
+func (h history) getMeanRate() (mean float64) {
+	observations := h[h.findYoungerThan(trendWindow/2):]
+	for _, observed := range observations {
+		mean += observed.requestRate / float64(len(observations))
 	}
-	if steepest > 0 {
-		slope = min(slope, maxSlopeRatio*steepest)
-	}
-	// A drift that would take minutes to double the rate must not hold back a ramp that follows it.
-	if slope*time.Minute.Seconds() > rate {
-		*h = append(*h, timedSlope{now, slope, rate})
-	}
-	return slope
+	return max(mean, 1)
 }
 
-// estimateSlope returns the growth of the request rate per second. The rate must have risen in every bucket,
-// and above what it was before them, so neither a step nor the end of an outage is extrapolated.
-func (h history) estimateSlope(bucket time.Duration, minShare float64) float64 {
+// hasBacklog reports whether fewer requests than usual have arrived recently. A rise then only makes up for them.
+func (h history) hasBacklog() bool {
+	return h.getMeanRate() < h.getMedian(0, 2*trendWindow, observation.getRequestRate)
+}
+
+// estimateSlope returns the growth of the arrival rate per second. The rate must have risen in every bucket, and
+// above usualRate, so neither a step nor the end of a stall is extrapolated.
+func (h history) estimateSlope(bucket time.Duration, usualRate float64) float64 {
 	var rates [trendBucketCount]float64
-	earlierRate := h.getMedian(trendBucketCount*bucket, 2*trendWindow, observation.getRequestRate)
-	// Before that, only a rate that lasted counts: a burst must not hide a later ramp.
-	for age := trendWindow; age+3*trendWindow <= rateMemory; age += trendWindow {
-		rate := math.Inf(1)
-		for start := age; start < age+3*trendWindow; start += trendWindow {
-			rate = min(rate, h.getMedian(start, start+trendWindow, observation.getRequestRate))
-		}
-		if rate > earlierRate {
-			earlierRate = rate
-		}
-	}
 	leastRise := math.Inf(1)
 	for index := range rates {
 		age := time.Duration(index) * bucket
-		if rates[index] = h.getMedian(age, age+bucket, observation.getRequestRate); rates[index] < earlierRate {
-			rates[index] = earlierRate
-		}
+		rates[index] = max(h.getMedian(age, age+bucket, observation.getRequestRate), usualRate)
 		if index > 0 {
 			leastRise = min(leastRise, rates[index-1]-rates[index])
 		}
 	}
-	totalRise, deviation := rates[0]-rates[trendBucketCount-1], math.Sqrt(rates[0]/bucket.Seconds())
-	if leastRise > 0 && totalRise > max(minShare*rates[0], minTrendDeviations*deviation) {
-		return min(totalRise/(trendBucketCount-1), 2*leastRise) / bucket.Seconds()
+	newest, oldest := rates[0], rates[trendBucketCount-1]
+	noise := max(minTrendDeviations*math.Sqrt((newest+oldest)/bucket.Seconds()), oldest*maxArrivalJitter.Seconds()/bucket.Seconds())
+	if rise := min((newest-oldest)/(trendBucketCount-1), 2*leastRise); rise*(trendBucketCount-1) > noise {
+		return rise / bucket.Seconds()
 	}
 	return 0
 }

@@ -1,7 +1,7 @@
 // Command policysim runs the real balancer and autoscaler against a model of a cluster, in virtual time.
 //
-// The model knows CPU load, Poisson noise, the time of a handoff and of a node start. It knows nothing of
-// caches, locks, storage or the cost of transactions that span nodes.
+// The model has CPU load, queues, Poisson noise, compactions, bursts, operations on other nodes, one contended row
+// per application, and the time of a handoff and of a node start. It has no caches and no storage.
 package main
 
 import (
@@ -16,8 +16,8 @@ import (
 
 func main() {
 	var base setup
-	flag.IntVar(&base.peakNodeCount, "nodes", 1000, "nodes that the peak load needs at the target utilization")
-	flag.IntVar(&base.partitionCount, "partitions", 100_000, "partitions at the start")
+	flag.IntVar(&base.peakNodeCount, "nodes", 100, "nodes that the peak load needs at the target utilization")
+	flag.IntVar(&base.partitionCount, "partitions", 8192, "partitions at the start")
 	flag.DurationVar(&base.startDelay, "node-start-delay", 10*time.Second, "time that a node takes to start")
 	flag.Uint64Var(&base.seed, "seed", 1, "seed of the workload")
 	flag.BoolVar(&base.isVerbose, "v", false, "print every intent")
@@ -41,15 +41,16 @@ func main() {
 	}
 	runs.Wait()
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "trace\trefused\tworst 5 s\tpeak nodes\tfinal nodes\tnode-seconds/ideal\tmoves\treturns\tsplits\tmerges\tfinal ranges\tplan p50\tplan max")
+	fmt.Fprintln(table, "trace\tdelayed\tworst 5 s\tpeak nodes\tfinal nodes\tnode-seconds/ideal\tmoves\treturns\tsplits\tmerges\tfinal ranges\tstarts\tfirst start\tshare delay\tplan p50\tplan max")
 	for index, r := range results {
 		if errs[index] != nil {
 			fmt.Fprintf(os.Stderr, "policysim: trace %s: %v\n", selected[index].name, errs[index])
 			os.Exit(1)
 		}
-		fmt.Fprintf(table, "%s\t%.3f%%\t%.1f%%\t%d\t%d\t%.2f\t%d\t%d\t%d\t%d\t%d\t%s\t%s\n", selected[index].name,
-			100*r.refusedShare, 100*r.worstRefusedShare, r.peakNodeCount, r.finalNodeCount, r.nodeTimeRatio, r.counters.Moves, r.returnCount,
-			r.counters.Splits, r.counters.Merges, r.finalRangeCount, r.medianPlanTime.Round(100*time.Microsecond), r.maxPlanTime.Round(time.Millisecond))
+		fmt.Fprintf(table, "%s\t%.3f%%\t%.1f%%\t%d\t%d\t%.2f\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", selected[index].name,
+			100*r.delayedShare, 100*r.worstDelayedShare, r.maxNodeCount, r.finalNodeCount, r.nodeTimeRatio, r.counters.Moves, r.returnCount,
+			r.counters.Splits, r.counters.Merges, r.finalRangeCount, r.startCount, r.firstStart, r.maxShareDelay,
+			r.medianPlanTime.Round(100*time.Microsecond), r.maxPlanTime.Round(time.Millisecond))
 	}
 	_ = table.Flush()
 }

@@ -1,12 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"time"
 
 	"spate/internal/cluster"
@@ -18,21 +17,10 @@ import (
 const (
 	minNodeCount = 4
 	tick         = cluster.HeartbeatInterval
-	// handoffTicks is the time from a plan until its outputs serve.
+	// handoffTicks is the time from a plan until its outputs serve. A range is paused in the last of them.
 	handoffTicks = 2
-	// Every node has one core. When it is saturated, a request costs requestSeconds of it, varying by costNoise.
-	requestSeconds = 80e-6
-	costNoise      = 0.1
-	// A node spends idleLoad without requests, and up to slotLoad on log writes, of which there are at most
-	// slotRate a second. A request that finds it idle costs wakeRatio times its usual cost on top.
-	idleLoad    = 0.02
-	slotLoad    = 0.12
-	slotRate    = 150
-	wakeRatio   = 2
-	sampleCount = 64
-	// Ranges with fewer requests in a tick send no samples, which the tracker would discard.
-	minSampledCount = 25
-	windowTicks     = int(5 * time.Second / tick)
+	windowTicks  = int(5 * time.Second / tick)
+	startJitter  = 400 * time.Millisecond
 	// warmUp is left out of the results of a run that starts at the peak, which starts unbalanced.
 	warmUp = 29 * time.Second
 )
@@ -45,14 +33,17 @@ type setup struct {
 }
 
 type result struct {
-	// Shares of the requests that exceeded their node's capacity: overall, and in the worst 5 s.
-	refusedShare, worstRefusedShare                float64
-	peakNodeCount, finalNodeCount, finalRangeCount int
-	// nodeTimeRatio compares the node-seconds with those that the load needs at the target utilization.
+	// Shares of the requests that were delayed by a queue, a handoff or a lock: overall, and in the worst 5 s.
+	delayedShare, worstDelayedShare               float64
+	maxNodeCount, finalNodeCount, finalRangeCount int
+	// nodeTimeRatio compares the node-seconds, starting nodes included, with those that the load needs.
 	nodeTimeRatio float64
 	counters      *cluster.Counters
 	// returnCount counts the moves back to a node that the range left within a minute.
-	returnCount                 int
+	returnCount, startCount int
+	// firstStart is the time of the first request for a node, and maxShareDelay the longest time from the registration
+	// of a node until it had a third of the mean arrivals.
+	firstStart, maxShareDelay   time.Duration
 	medianPlanTime, maxPlanTime time.Duration
 }
 
@@ -60,39 +51,40 @@ type departure struct{ rangeID, node uint64 }
 
 type simulation struct {
 	setup
+	result
 	workload   *workload
 	state      *draft.Draft
 	tracker    *policy.Tracker
 	autoscaler *policy.Autoscaler
-	now        time.Time
+	start, now time.Time
+	nodes      map[uint64]*node
 	// pendingStarts holds the times at which starting nodes register, and inFlight the intents of each tick.
 	pendingStarts []time.Time
 	inFlight      [handoffTicks][]*cluster.Intent
-	// spans caches the cells of state.Ranges, by index.
-	spans       []cachedSpan
-	departures  map[departure]time.Time
-	returnCount int
-	planTimes   []time.Duration
-}
-
-type cachedSpan struct {
-	cellSpan
-	id uint64
+	// spans and isPaused are indexed by range ID.
+	spans    map[uint64]*cachedSpan
+	isPaused map[uint64]bool
+	// rateGrowth is the rate of this tick relative to the usual one, or 1.
+	rateGrowth, usualRate float64
+	departures            map[departure]time.Time
+	planTimes             []time.Duration
 }
 
 func newSimulation(base setup, source trace, config policy.Config) *simulation {
 	start := time.Unix(0, 0)
+	tableCount := source.applicationCount * tablesPerApplication
 	s := &simulation{
-		setup: base, now: start, workload: newWorkload(source, base.partitionCount, rand.New(rand.NewPCG(base.seed, 0))),
-		state:   draft.New(&cluster.State{NextNodeId: 1, NextEpoch: uint64(base.partitionCount) + 1, Counters: &cluster.Counters{}}),
-		tracker: policy.NewTracker(config), autoscaler: policy.NewAutoscaler(start, config), departures: map[departure]time.Time{},
+		setup: base, start: start, now: start, workload: newWorkload(source, base.partitionCount, rand.New(rand.NewPCG(base.seed, 0))),
+		state:   draft.New(&cluster.State{NextNodeId: 1, NextEpoch: uint64(base.partitionCount+tableCount) + 1, Counters: &cluster.Counters{}}),
+		tracker: policy.NewTracker(config), autoscaler: policy.NewAutoscaler(start, config),
+		nodes: map[uint64]*node{}, spans: map[uint64]*cachedSpan{}, isPaused: map[uint64]bool{}, departures: map[departure]time.Time{},
 	}
 	nodeCount := max(minNodeCount, int(source.getRate(0)*float64(base.peakNodeCount)))
 	if source.startsAtPeak {
 		nodeCount = base.peakNodeCount
 	}
 	for range nodeCount {
-		s.registerNode()
+		s.registerNode().hasShare = true
 	}
 	for index := range base.partitionCount {
 		s.state.Ranges = append(s.state.Ranges, &cluster.Range{
@@ -100,59 +92,89 @@ func newSimulation(base setup, source trace, config policy.Config) *simulation {
 			Start: encodeCell(index * showsPerPartition * sectionCount), End: encodeCell((index + 1) * showsPerPartition * sectionCount),
 		})
 	}
-	s.state.Ranges[0].Start, s.state.Ranges[base.partitionCount-1].End = keys.AppendGroup(nil, group), keys.AllRoutes().End
+	s.state.Ranges[0].Start, s.state.Ranges[base.partitionCount-1].End = keys.AppendGroup(nil, group), getTableStart(0)
+	for table := range tableCount {
+		added := &cluster.Range{Id: uint64(base.partitionCount + table + 1), Epoch: 1, Owner: 1, Start: getTableStart(table), End: getTableStart(table + 1)}
+		if source.startsScattered {
+			added.Owner = uint64(1 + table%nodeCount)
+		}
+		s.state.Ranges = append(s.state.Ranges, added)
+	}
 	return s
 }
 
-func (s *simulation) registerNode() {
-	s.state.Register(&cluster.RegisterRequest{Cores: 1, Token: binary.AppendUvarint(nil, s.state.NextNodeId)})
+func (s *simulation) registerNode() *node {
+	id := s.state.Register(&cluster.RegisterRequest{Cores: 1, Token: binary.AppendUvarint(nil, s.state.NextNodeId)})
+	s.nodes[id] = &node{registeredAt: s.now}
+	return s.nodes[id]
 }
 
 func simulate(base setup, source trace) (result, error) {
-	config, err := policy.Config{MinNodes: minNodeCount, MaxNodes: 2 * base.peakNodeCount, NodeStartTime: base.startDelay}.Resolve()
+	maxNodeCount := base.peakNodeCount * cmp.Or(source.maxNodeRatio, 8)
+	config, err := policy.Config{MinNodes: minNodeCount, MaxNodes: maxNodeCount, NodeStartTime: base.startDelay}.Resolve()
 	if err != nil {
 		return result{}, err
 	}
 	s := newSimulation(base, source, config)
-	targetRate := findTargetRate(config.TargetUtilization)
-	var outcome result
-	var offered, refused []float64
+	targetRate := findTargetRate(config.TargetUtilization) / (1 + spanningShare*remoteCostRatio)
+	var offered, delayed []float64
 	var nodeTicks, idealNodeTicks float64
 	for index := range int(source.duration / tick) {
 		elapsed := time.Duration(index) * tick
 		if source.startsAtPeak && elapsed == warmUp {
-			offered, refused, s.returnCount, s.state.Counters = nil, nil, 0, &cluster.Counters{}
-		}
-		s.now = s.now.Add(tick)
-		s.workload.shiftHotShows(elapsed)
-		for _, intent := range s.inFlight[index%handoffTicks] {
-			s.completeIntent(intent)
+			offered, delayed = nil, nil
+			s.returnCount, s.state.Counters = 0, &cluster.Counters{}
 		}
 		neededNodeCount := source.getRate(elapsed) * float64(base.peakNodeCount)
-		offeredCount, refusedCount, isAlarmed := s.serveRequests(neededNodeCount * targetRate * tick.Seconds())
-		offered, refused = append(offered, offeredCount), append(refused, refusedCount)
-		s.inFlight[index%handoffTicks] = nil
-		isPeriodic := index%2 == 0
-		if isPeriodic {
-			s.scale()
+		offeredCount, delayedCount, err := s.runTick(index, neededNodeCount*targetRate)
+		if err != nil {
+			return result{}, err
 		}
-		if isPeriodic || isAlarmed {
-			if s.inFlight[index%handoffTicks], err = s.balance(!isPeriodic); err != nil {
-				return result{}, err
-			}
-		}
-		outcome.peakNodeCount = max(outcome.peakNodeCount, len(s.state.Nodes))
-		nodeTicks, idealNodeTicks = nodeTicks+float64(len(s.state.Nodes)), idealNodeTicks+max(neededNodeCount, minNodeCount)
+		offered, delayed = append(offered, offeredCount), append(delayed, delayedCount)
+		s.maxNodeCount = max(s.maxNodeCount, len(s.state.Nodes))
+		nodeTicks += float64(len(s.state.Nodes) + len(s.pendingStarts))
+		idealNodeTicks += max(neededNodeCount, minNodeCount)
 	}
 	for end := windowTicks; end <= len(offered); end++ {
-		outcome.worstRefusedShare = max(outcome.worstRefusedShare, sum(refused[end-windowTicks:end])/sum(offered[end-windowTicks:end]))
+		s.worstDelayedShare = max(s.worstDelayedShare, sum(delayed[end-windowTicks:end])/max(1, sum(offered[end-windowTicks:end])))
 	}
 	slices.Sort(s.planTimes)
-	outcome.refusedShare, outcome.nodeTimeRatio = sum(refused)/sum(offered), nodeTicks/idealNodeTicks
-	outcome.finalNodeCount, outcome.finalRangeCount = len(s.state.Nodes), len(s.state.Ranges)
-	outcome.counters, outcome.returnCount = s.state.Counters, s.returnCount
-	outcome.medianPlanTime, outcome.maxPlanTime = s.planTimes[len(s.planTimes)/2], s.planTimes[len(s.planTimes)-1]
-	return outcome, nil
+	s.delayedShare, s.nodeTimeRatio = sum(delayed)/sum(offered), nodeTicks/idealNodeTicks
+	s.finalNodeCount, s.finalRangeCount = len(s.state.Nodes), len(s.state.Ranges)
+	s.counters = s.state.Counters
+	s.medianPlanTime, s.maxPlanTime = s.planTimes[len(s.planTimes)/2], s.planTimes[len(s.planTimes)-1]
+	return s.result, nil
+}
+
+func (s *simulation) runTick(index int, rate float64) (offeredCount, delayedCount float64, err error) {
+	s.workload.shiftHotShows(s.now.Sub(s.start))
+	s.now = s.now.Add(tick)
+	for _, intent := range s.inFlight[index%handoffTicks] {
+		s.completeIntent(intent)
+	}
+	s.inFlight[index%handoffTicks] = nil
+	clear(s.isPaused)
+	for _, intent := range s.inFlight[(index+1)%handoffTicks] {
+		s.isPaused[intent.Inputs[0].Id] = true
+	}
+	for len(s.pendingStarts) > 0 && !s.now.Before(s.pendingStarts[0]) {
+		s.pendingStarts = s.pendingStarts[1:]
+		s.registerNode()
+	}
+	s.rateGrowth = max(1, rate/max(s.usualRate, 1))
+	s.usualRate += (rate - s.usualRate) / 8
+	offeredCount, delayedCount = s.serveRequests(rate * tick.Seconds())
+	for _, live := range s.state.Nodes {
+		if n := s.nodes[live.Id]; !n.hasShare {
+			n.hasShare = 3*n.arrivalCount >= offeredCount/float64(len(s.state.Nodes))
+			s.maxShareDelay = max(s.maxShareDelay, s.now.Sub(n.registeredAt))
+		}
+	}
+	s.scale()
+	if isUrgent := s.tracker.TakeUrgency(); isUrgent || index%2 == 0 {
+		s.inFlight[index%handoffTicks], err = s.balance()
+	}
+	return offeredCount, delayedCount, err
 }
 
 func sum(values []float64) (total float64) {
@@ -174,79 +196,30 @@ func (s *simulation) completeIntent(intent *cluster.Intent) {
 		}
 	}
 	s.state.AcceptIntent(intent.Id, acquired)
-}
-
-func (s *simulation) getSpan(index int) cellSpan {
-	if index == len(s.spans) {
-		s.spans = append(s.spans, cachedSpan{})
-	}
-	if current := s.state.Ranges[index]; s.spans[index].id != current.Id {
-		s.spans[index] = cachedSpan{cellSpan{s.workload.decodeCell(current.Start), s.workload.decodeCell(current.End)}, current.Id}
-	}
-	return s.spans[index].cellSpan
-}
-
-// getUtilization returns the CPU share that a node uses for requestRate. The curve is fitted to nodes under the
-// on-sale workload, and is not the one that the policy assumes.
-func getUtilization(requestRate, cost float64) float64 {
-	fixedLoad, load := idleLoad+slotLoad*(1-math.Exp(-requestRate/slotRate)), requestRate*cost
-	return fixedLoad + (1-fixedLoad)*load*(1+wakeRatio)/(1+wakeRatio*load)
-}
-
-// findTargetRate returns the request rate at which the policy sees a node at targetUtilization.
-func findTargetRate(targetUtilization float64) float64 {
-	return float64(sort.Search(1/requestSeconds, func(rate int) bool {
-		return policy.RemoveOverhead(getUtilization(float64(rate), requestSeconds), 1, float64(rate)) >= targetUtilization
-	}))
-}
-
-// serveRequests offers one tick of requests and passes every node's heartbeat to the tracker.
-func (s *simulation) serveRequests(meanCount float64) (offeredCount, refusedCount float64, isAlarmed bool) {
-	partitions := make([][]*cluster.PartitionLoad, s.state.NextNodeId)
-	for index, current := range s.state.Ranges {
-		span := s.getSpan(index)
-		count := s.workload.drawPoisson(meanCount * s.workload.getShare(span))
-		if count == 0 {
-			continue
+	// Waiting requests follow a range that was split.
+	if source := s.nodes[intent.Source]; len(intent.Outputs) > 1 {
+		backlog := source.backlog
+		source.backlog = 0
+		for _, output := range intent.Outputs {
+			s.nodes[output.Owner].backlog += backlog / float64(len(intent.Outputs))
 		}
-		load := &cluster.PartitionLoad{Id: current.Id, OperationCount: uint64(count), SizeBytes: int64(span.end-span.first) << 10}
-		for count >= minSampledCount && len(load.Samples) < min(int(count), sampleCount) {
-			load.Samples = append(load.Samples, s.workload.drawAccess(span))
-		}
-		partitions[current.Owner] = append(partitions[current.Owner], load)
 	}
-	for _, node := range s.state.Nodes {
-		var count float64
-		for _, load := range partitions[node.Id] {
-			count += float64(load.OperationCount)
-		}
-		cost := requestSeconds * max(0.5, 1+costNoise*s.workload.random.NormFloat64())
-		served := min(count, tick.Seconds()/cost)
-		utilization := getUtilization(served/tick.Seconds(), cost)
-		heartbeat := &cluster.Heartbeat{
-			IntervalNanos: int64(tick), CpuNanos: int64(utilization * float64(tick)), Partitions: partitions[node.Id],
-			Requests: &cluster.RequestLoad{CompletedCount: uint64(served), RefusedCount: uint64(count - served)},
-		}
-		isAlarmed = s.tracker.Observe(s.now, node, heartbeat) || isAlarmed
-		offeredCount, refusedCount = offeredCount+count, refusedCount+count-served
-	}
-	return offeredCount, refusedCount, isAlarmed
 }
 
 func (s *simulation) takeSnapshot() *policy.Snapshot {
 	return s.tracker.TakeSnapshot(s.now, s.state.State, func(uint64) bool { return true })
 }
 
-func (s *simulation) balance(isUrgentOnly bool) (intents []*cluster.Intent, err error) {
+func (s *simulation) balance() (intents []*cluster.Intent, err error) {
 	start := time.Now()
-	reshapes := s.takeSnapshot().Plan(isUrgentOnly)
+	reshapes := s.takeSnapshot().Plan()
 	s.planTimes = append(s.planTimes, time.Since(start))
 	for _, reshape := range reshapes {
 		intent, err := s.state.AddIntent(reshape.Inputs, reshape.Pieces)
 		if err != nil {
 			return nil, err
 		}
-		s.tracker.NoteIntent(s.now, intent, reshape.Shares)
+		s.tracker.RecordIntent(s.now, intent, reshape)
 		if s.isVerbose {
 			fmt.Printf("%.1fs %s: range %d of node %d in %d pieces, the first to node %d\n",
 				s.now.Sub(time.Unix(0, 0)).Seconds(), reshape.Reason, intent.Inputs[0].Id, intent.Source, len(intent.Outputs), intent.Outputs[0].Owner)
@@ -257,13 +230,11 @@ func (s *simulation) balance(isUrgentOnly bool) (intents []*cluster.Intent, err 
 }
 
 func (s *simulation) scale() {
-	for ; len(s.pendingStarts) > 0 && !s.now.Before(s.pendingStarts[0]); s.pendingStarts = s.pendingStarts[1:] {
-		s.registerNode()
-	}
-	demand := policy.Demand{CoresPerNode: 1, NodeCount: len(s.pendingStarts), StartTime: s.startDelay}
+	demand := s.tracker.MeasureDemand(s.state.Nodes)
+	demand.NodeCount, demand.StartingCount = len(s.pendingStarts), len(s.pendingStarts)
+	demand.StartTime = s.startDelay
 	var draining []uint64
 	for _, node := range s.state.Nodes {
-		s.tracker.AddDemand(&demand, node)
 		if node.State == cluster.NodeState_DRAINING {
 			draining = append(draining, node.Id)
 		} else {
@@ -279,11 +250,17 @@ func (s *simulation) scale() {
 		}
 	}
 	bounds := s.autoscaler.Decide(s.now, demand)
-	s.tracker.IsOversized = bounds.IsOversized
 	for count := demand.NodeCount; count < bounds.Floor; count++ {
-		s.pendingStarts = append(s.pendingStarts, s.now.Add(s.startDelay))
+		jitter := time.Duration(s.workload.random.Float64() * float64(startJitter))
+		s.pendingStarts = append(s.pendingStarts, s.now.Add(s.startDelay+jitter))
+		s.firstStart = cmp.Or(s.firstStart, s.now.Sub(s.start))
+		s.startCount++
 	}
-	if demand.NodeCount-len(s.pendingStarts) > bounds.Ceiling {
+	slices.SortFunc(s.pendingStarts, time.Time.Compare)
+	s.pendingStarts = s.pendingStarts[:len(s.pendingStarts)-bounds.CancelCount]
+	imminentCount, _ := slices.BinarySearchFunc(s.pendingStarts, s.now.Add(startJitter+tick), time.Time.Compare)
+	s.tracker.ExpectedNextNodeID = s.state.NextNodeId + uint64(imminentCount)
+	if demand.NodeCount-demand.StartingCount > bounds.Ceiling {
 		for _, id := range s.takeSnapshot().ChooseNodesToDrain(bounds.Ceiling, func(uint64) bool { return true }) {
 			s.state.SetLiveState(id, cluster.NodeState_DRAINING)
 		}

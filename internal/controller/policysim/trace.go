@@ -16,6 +16,15 @@ type trace struct {
 	shiftInterval time.Duration
 	// isSingleRow puts all of a hot show's load on one row.
 	isSingleRow bool
+	// maxNodeRatio, if not 0, limits the nodes to that multiple of those that the peak needs.
+	maxNodeRatio int
+	// machineShare, if not 0, makes all nodes share one machine with that share of the cores of the peak's nodes.
+	machineShare float64
+	// applicationCount applications with small tables each send applicationRate requests a second. Their tables start
+	// on the first node, unless startsScattered is set. With isContended, every request of an application locks one row.
+	applicationCount             int
+	applicationRate              float64
+	startsScattered, isContended bool
 }
 
 // quietRate is 3,000 requests a second, relative to a peak of 400,000.
@@ -36,8 +45,14 @@ func interpolate(points ...point) func(time.Duration) float64 {
 	}
 }
 
+func newRampTrace() trace {
+	return trace{name: "ramp", duration: 80 * time.Second, getRate: interpolate(point{0, 0.027}, point{20, 0.027}, point{44, 1})}
+}
+
 func listTraces() []trace {
 	steady := interpolate(point{0, 1})
+	idle := interpolate(point{0, 0})
+	stall := interpolate(point{0, 1}, point{15, 1}, point{15.1, 0}, point{15.6, 0}, point{16.4, 1}, point{16.5, 2}, point{17.3, 2}, point{17.4, 1})
 	tooth := interpolate(point{0, 0.3}, point{59, 1}, point{60, 0.3})
 	return []trace{
 		{name: "steady", duration: 10 * time.Minute, getRate: steady, startsAtPeak: true},
@@ -60,5 +75,21 @@ func listTraces() []trace {
 			name: "false-start", duration: 8 * time.Minute,
 			getRate: interpolate(point{0, quietRate}, point{20, quietRate}, point{30, 0.11}, point{32, quietRate}),
 		},
+		newRampTrace(),
+		{name: "slow-ramp", duration: 3 * time.Minute, getRate: interpolate(point{0, 0.3}, point{20, 0.3}, point{80, 1})},
+		{name: "short-rise", duration: time.Minute, getRate: interpolate(point{0, 0.027}, point{20, 0.027}, point{21, 0.068}, point{22, 0.027})},
+		{name: "step", duration: time.Minute, getRate: interpolate(point{0, 0.5}, point{20, 0.5}, point{20.1, 1})},
+		{
+			name: "stalls", duration: 3 * time.Minute, startsAtPeak: true,
+			getRate: func(elapsed time.Duration) float64 { return stall(elapsed % (20 * time.Second)) },
+		},
+		{name: "overload", duration: 3 * time.Minute, getRate: interpolate(point{0, 9}), startsAtPeak: true, maxNodeRatio: 1},
+		{name: "shared-machine", duration: 3 * time.Minute, getRate: steady, startsAtPeak: true, machineShare: 0.6},
+		{name: "small-tables", duration: time.Minute, getRate: idle, applicationCount: 1, applicationRate: 6000, isContended: true},
+		{
+			name: "scattered-tables", duration: time.Minute, getRate: idle,
+			applicationCount: 1, applicationRate: 3000, isContended: true, startsScattered: true,
+		},
+		{name: "applications", duration: time.Minute, getRate: idle, applicationCount: 4, applicationRate: 3500, isContended: true},
 	}
 }

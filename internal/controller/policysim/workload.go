@@ -69,7 +69,7 @@ func (w *workload) shiftHotShows(elapsed time.Duration) {
 
 // decodeCell returns the first cell at or above route.
 func (w *workload) decodeCell(route []byte) int {
-	if string(route) == string(keys.AllRoutes().End) {
+	if string(route) == string(getTableStart(0)) {
 		return w.getShowCount() * sectionCount
 	}
 	show, rest, _ := keys.DecodeElement(route[keys.GroupLength:])

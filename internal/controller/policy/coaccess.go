@@ -1,0 +1,139 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"spate/internal/cluster"
+)
+
+const (
+	// remoteAccessCost is the CPU time, on each of the two nodes, of using a range on another node.
+	remoteAccessCost = 60 * time.Microsecond
+	// contendedAccessCost replaces it in a transaction that locks a route which hotRouteRate transactions a second
+	// lock. The others wait for its round trips, as if it occupied a core for that time.
+	contendedAccessCost = time.Millisecond
+	hotRouteRate        = 20
+	// A link must be in minLinkSampleCount samples. The links between two large tables that are joined at random are
+	// weaker, and no placement makes most of them local.
+	minLinkSampleCount = 6
+)
+
+// link is the load that the transactions which two ranges share would add to each owner, if those differ.
+type link struct {
+	peer *Range
+	load float64
+}
+
+type transactionSample struct {
+	*cluster.TransactionSample
+	// count is the number of transactions that the sample stands for.
+	count float64
+}
+
+// tally counts samples and the transactions that they stand for.
+type tally struct{ sampleCount, count float64 }
+
+// edge is a link between the ranges of two routes. The first is the coordinator's.
+type edge struct {
+	routes            [2][]byte
+	load, sampleCount float64
+}
+
+// coAccessGraph records which ranges are used by the same transactions.
+type coAccessGraph struct {
+	// samples holds those since startedAt. edges was computed from edgeSampleCount samples.
+	samples         []transactionSample
+	startedAt       time.Time
+	edges           []edge
+	edgeSampleCount int
+}
+
+func (g *coAccessGraph) observe(now time.Time, heartbeat *cluster.Heartbeat) {
+	if len(g.samples) == 0 && len(heartbeat.Transactions) > 0 {
+		g.startedAt = now.Add(-cluster.HeartbeatInterval)
+	}
+	for _, sample := range heartbeat.Transactions {
+		if len(sample.Uses) > 0 {
+			count := max(1, float64(heartbeat.Requests.GetArrivalCount())/float64(len(heartbeat.Transactions)))
+			g.samples = append(g.samples, transactionSample{sample, count})
+		}
+	}
+}
+
+// linkRanges sets the links of ranges, which describe state.Ranges.
+func (g *coAccessGraph) linkRanges(now time.Time, state *cluster.State, ranges []Range) {
+	period := now.Sub(g.startedAt)
+	// The links of a load that has just begun are needed before its first move.
+	if period >= slowTimeConstant || len(g.samples) > 2*g.edgeSampleCount {
+		g.edges = findEdges(g.samples, period, state)
+		g.edgeSampleCount = len(g.samples)
+	}
+	if period >= slowTimeConstant {
+		g.samples, g.startedAt = nil, now
+	}
+	for _, found := range g.edges {
+		first, second := &ranges[state.FindRangeIndex(found.routes[0])], &ranges[state.FindRangeIndex(found.routes[1])]
+		if first != second {
+			first.links = append(first.links, link{second, found.load})
+			second.links = append(second.links, link{first, found.load})
+		}
+	}
+}
+
+type useKey struct {
+	route  string
+	isLock bool
+}
+
+func getUseKey(use *cluster.RouteUse) useKey { return useKey{string(use.Route), use.IsLock} }
+
+// findHotUses returns the routes that many of the samples lock, and those that many read.
+func findHotUses(samples []transactionSample, period time.Duration) map[useKey]bool {
+	totals, isHot := map[useKey]tally{}, map[useKey]bool{}
+	for _, sample := range samples {
+		for _, use := range sample.Uses {
+			key := getUseKey(use)
+			total := totals[key]
+			total = tally{total.sampleCount + 1, total.count + sample.count}
+			totals[key] = total
+			if total.sampleCount >= minLinkSampleCount && total.count >= hotRouteRate*period.Seconds() {
+				isHot[key] = true
+			}
+		}
+	}
+	return isHot
+}
+
+// findEdges links the range of each sample's first lock, or else of its first read, with its other ranges. Proxies send
+// the transaction to the owner of that range.
+func findEdges(samples []transactionSample, period time.Duration, state *cluster.State) (edges []edge) {
+	isHot, edgeIndexes := findHotUses(samples, period), map[[2]int]int{}
+	var visited []int
+	for _, sample := range samples {
+		cost := remoteAccessCost
+		if slices.ContainsFunc(sample.Uses, func(use *cluster.RouteUse) bool { return use.IsLock && isHot[getUseKey(use)] }) {
+			cost = contendedAccessCost
+		}
+		anchor := sample.Uses[max(0, slices.IndexFunc(sample.Uses, (*cluster.RouteUse).GetIsLock))].Route
+		visited = append(visited[:0], state.FindRangeIndex(anchor))
+		for _, use := range sample.Uses {
+			other := state.FindRangeIndex(use.Route)
+			hasReadCopy := !use.IsLock && isHot[getUseKey(use)]
+			if hasReadCopy || slices.Contains(visited, other) {
+				continue
+			}
+			visited = append(visited, other)
+			pair := [2]int{visited[0], other}
+			index, exists := edgeIndexes[pair]
+			if !exists {
+				index = len(edges)
+				edgeIndexes[pair] = index
+				edges = append(edges, edge{routes: [2][]byte{anchor, use.Route}})
+			}
+			edges[index].sampleCount++
+			edges[index].load += sample.count * cost.Seconds() / period.Seconds()
+		}
+	}
+	return slices.DeleteFunc(edges, func(found edge) bool { return found.sampleCount < minLinkSampleCount })
+}

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"math"
+	"sort"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/controller/policy"
+)
+
+const (
+	// Every node has one core. When it is saturated, a request costs requestSeconds of it, varying by costNoise.
+	requestSeconds = 80e-6
+	costNoise      = 0.1
+	// A node spends idleLoad without requests, and up to slotLoad on log writes, of which there are at most
+	// slotRate a second. A request that finds it idle costs wakeRatio times its usual cost on top.
+	idleLoad    = 0.02
+	slotLoad    = 0.12
+	slotRate    = 150
+	wakeRatio   = 2
+	sampleCount = 64
+	// Ranges with fewer requests in a tick send no samples, which the tracker would discard.
+	minSampledCount = 25
+	// remoteCostRatio is the cost of an operation for another node, relative to a request.
+	remoteCostRatio = 0.5
+	// A request is delayed if it waits for delayThreshold. A node refuses what would wait for maxQueueDelay.
+	delayThreshold = 50 * time.Millisecond
+	maxQueueDelay  = 500 * time.Millisecond
+	// A node starts a compaction about every compactionInterval, which takes compactionLoad for compactionTime.
+	compactionInterval = 10 * time.Second
+	compactionTime     = 400 * time.Millisecond
+	compactionLoad     = 0.25
+)
+
+// node models the CPU and the queue of a compute node.
+type node struct {
+	// backlog is the work in the queue, in requests.
+	backlog                       float64
+	registeredAt, compactingUntil time.Time
+	hasShare                      bool
+	// The remaining fields describe the current tick.
+	arrivalCount, remoteCount float64
+	heartbeat                 *cluster.Heartbeat
+}
+
+// getUtilization returns the CPU share that a node uses for requestRate. The curve is fitted to nodes under the
+// on-sale workload, and is not the one that the policy assumes.
+func getUtilization(requestRate, cost float64) float64 {
+	fixedLoad, load := idleLoad+slotLoad*(1-math.Exp(-requestRate/slotRate)), requestRate*cost
+	return fixedLoad + (1-fixedLoad)*load*(1+wakeRatio)/(1+wakeRatio*load)
+}
+
+// findTargetRate returns the request rate at which the policy sees a node at targetUtilization.
+func findTargetRate(targetUtilization float64) float64 {
+	return float64(sort.Search(1/requestSeconds, func(rate int) bool {
+		return policy.RemoveOverhead(getUtilization(float64(rate), requestSeconds), 1, float64(rate)) >= targetUtilization
+	}))
+}
+
+// serveArrivals completes the heartbeat, and returns the number of arrivals that were delayed or refused.
+func (n *node) serveArrivals(now time.Time, cost float64) (delayedCount float64) {
+	offered, capacity := n.arrivalCount+remoteCostRatio*n.remoteCount, tick.Seconds()/cost
+	served := min(n.backlog+offered, capacity)
+	refused := max(0, n.backlog+offered-served-maxQueueDelay.Seconds()/cost)
+	n.backlog += offered - served - refused
+	servedRatio, queueDelay := served/max(offered, 1), time.Duration(n.backlog*cost*float64(time.Second))
+	for _, partition := range n.heartbeat.Partitions {
+		partition.OperationCount = uint64(math.Ceil(float64(partition.OperationCount) * servedRatio))
+	}
+	utilization := getUtilization(served/tick.Seconds(), cost)
+	if now.Before(n.compactingUntil) {
+		utilization = min(1, utilization+compactionLoad)
+	}
+	n.heartbeat.CpuNanos = int64(utilization * float64(tick))
+	n.heartbeat.Requests = &cluster.RequestLoad{
+		ArrivalCount: uint64(n.arrivalCount), RemoteArrivalCount: uint64(n.remoteCount),
+		CompletedCount: uint64(n.arrivalCount * servedRatio), RefusedCount: uint64(refused), QueueDelayNanos: int64(queueDelay),
+	}
+	if queueDelay < delayThreshold {
+		return 0
+	}
+	return n.arrivalCount + n.remoteCount
+}
