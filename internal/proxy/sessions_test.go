@@ -81,6 +81,8 @@ func TestDatabasesAreIsolated(t *testing.T) {
 		}
 		execute(t, production, "CREATE SCHEMA private")
 		requireFailure(t, "3F000", test, "DROP SCHEMA private")
+		execute(t, test, "CREATE SCHEMA fixtures; CREATE TABLE fixtures.seats ()")
+		requireFailure(t, "3F000", production, "DROP SCHEMA fixtures")
 		requireFailure(t, "2BP01", production, "ALTER DATABASE test OWNER TO spate; DROP ROLE tester")
 
 		requireFailure(t, "55006", test, "DROP DATABASE test")

@@ -29,7 +29,7 @@ func describeDatabase(t *testing.T, conn *pgx.Conn) map[string][]string {
 		`SELECT (tgname, tgtype)::text FROM pg_trigger WHERE NOT tgisinternal`,
 		`SELECT has_table_privilege('public', 'shows', 'SELECT')::text`,
 	}
-	for _, relation := range strings.Fields("shows seats customers sales audit.log z_free_seats audit.free_counts") {
+	for _, relation := range strings.Fields("shows seats customers known_customers sales audit.log z_free_seats audit.free_counts") {
 		queries = append(queries, "SELECT r::text FROM "+relation+" r")
 	}
 	results := map[string][]string{}

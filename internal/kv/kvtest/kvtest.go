@@ -1,4 +1,4 @@
-// Package kvtest is an in-memory kv.DB for tests of the layers above it.
+// Package kvtest is an in-memory kv.DB for tests of the layers above it, and for package schemacheck.
 //
 // It is serializable by the simplest means: readers use a snapshot, and one transaction at a time may
 // lock or write. Each index of keys.SystemGroup has a lock of its own, so that sequence transactions can run

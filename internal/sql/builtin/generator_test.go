@@ -246,7 +246,9 @@ func (g generator) drawCases() (cases []testCase) {
 	}
 	functions := slices.DeleteFunc(listOverloads(), func(function *Function) bool {
 		// These need WITHIN GROUP or a row type, and are compared in the scripts of package sql.
-		return !isComparable(function) || IsOrderedSet(function.Name) || strings.Contains(function.Name, "_populate_")
+		// So are the extensions, in package ddl.
+		isExtension := strings.HasPrefix(function.Name, "spate_") || slices.ContainsFunc(function.Arguments, types.Citext.Is)
+		return isExtension || !isComparable(function) || IsOrderedSet(function.Name) || strings.Contains(function.Name, "_populate_")
 	})
 	// Registration iterates over maps, so the order of overloads differs between processes.
 	slices.SortFunc(functions, func(a, b *Function) int {

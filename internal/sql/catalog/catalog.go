@@ -29,7 +29,9 @@ type Catalog struct {
 	typeOwners map[qualifiedName]Object
 	types      map[types.OID]*types.Type
 	references map[types.OID][]*ForeignKey
-	derived    sync.Map
+	// hasOtherSchemas is set if c holds a schema of another database.
+	hasOtherSchemas bool
+	derived         sync.Map
 }
 
 type qualifiedName struct {
@@ -73,6 +75,8 @@ func (c *Catalog) addObject(object Object) {
 	case *Schema:
 		if c.cluster != nil || c.IsSelected(object.Database) {
 			c.schemas[header.Name] = object
+		} else {
+			c.hasOtherSchemas = true
 		}
 	case *Database:
 		c.databases[header.Name] = object

@@ -59,7 +59,7 @@ type databaseKey types.OID
 // SelectDatabase returns the same version with only the objects that the database with oid has.
 func (c *Catalog) SelectDatabase(oid types.OID) (*Catalog, error) {
 	cluster := c.GetCluster()
-	if oid == DatabaseOID && len(cluster.databases) == 1 {
+	if oid == DatabaseOID && !cluster.hasOtherSchemas {
 		return cluster, nil
 	}
 	return Memoize(cluster, databaseKey(oid), func() (*Catalog, error) {

@@ -185,7 +185,7 @@ func Decode(source *kv.Catalog, previous *Catalog) (*Catalog, error) {
 		}
 		c.addObject(object)
 	}
-	for _, oid := range []types.OID{DatabaseOID, BootstrapRoleOID, SystemSchemaOID, InformationSchemaOID, PublicSchemaOID} {
+	for _, oid := range []types.OID{DatabaseOID, MaintenanceDatabaseOID, BootstrapRoleOID, SystemSchemaOID, InformationSchemaOID, PublicSchemaOID} {
 		if c.objects[oid] == nil && (oid != PublicSchemaOID || !c.allocations.PublicDropped) {
 			c.addObject(newPredefined(oid))
 		}

@@ -16,11 +16,13 @@ import (
 
 // Fixed OIDs.
 const (
-	DatabaseOID          types.OID = 5
-	SystemSchemaOID      types.OID = 11
-	PublicSchemaOID      types.OID = 2200
-	InformationSchemaOID types.OID = 13000
-	FirstUserOID         types.OID = 16384
+	// MaintenanceDatabaseOID is the database postgres, to which tools connect to create another. It starts without a schema.
+	MaintenanceDatabaseOID types.OID = 4
+	DatabaseOID            types.OID = 5
+	SystemSchemaOID        types.OID = 11
+	PublicSchemaOID        types.OID = 2200
+	InformationSchemaOID   types.OID = 13000
+	FirstUserOID           types.OID = 16384
 )
 
 // Header identifies an object.

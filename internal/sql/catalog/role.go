@@ -67,6 +67,8 @@ func newPredefined(oid types.OID) Object {
 		return &Schema{Header: Header{OID: oid, Name: "information_schema", Grants: publicUsage}}
 	case PublicSchemaOID:
 		return NewPublicSchema(oid, BootstrapRoleOID)
+	case MaintenanceDatabaseOID:
+		return &Database{Header{OID: oid, Name: "postgres"}}
 	case DatabaseOID:
 		return &Database{Header{OID: oid, Name: DefaultDatabaseName}}
 	case BootstrapRoleOID:

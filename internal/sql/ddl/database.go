@@ -57,8 +57,8 @@ func (c *change) dropDatabase(statement *ast.DropdbStmt) error {
 		return c.skipIf(statement.MissingOk, err, sqlerr.InvalidCatalogName)
 	case database == c.schema.GetDatabase():
 		return sqlerr.New(sqlerr.ObjectInUse, "cannot drop the currently open database")
-	case database.OID == catalog.DatabaseOID:
-		return sqlerr.NewUnsupported(`dropping the default database "%s"`, database.Name)
+	case database.OID < catalog.FirstUserOID:
+		return sqlerr.NewUnsupported(`dropping the predefined database "%s"`, database.Name)
 	}
 	if err := c.access.CheckOwner(database); err != nil {
 		return err

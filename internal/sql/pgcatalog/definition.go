@@ -158,7 +158,7 @@ func (r Resolver) formatIndex(index *catalog.Index, isPretty bool) string {
 
 // formatView is pg_get_viewdef.
 func (r Resolver) formatView(view *catalog.View) string {
-	text := r.host.QualifyNames(r.Catalog, view.Query.Text)
+	text := r.host.QualifyNames(r.Catalog, nil, view.Query.Text)
 	var fields []types.Field
 	if query, err := parser.ParseOne(view.Query.Text); err == nil {
 		fields, _ = r.host.DescribeQuery(query, catalog.StoredSearchPath) // After an error, the names are spelled out.

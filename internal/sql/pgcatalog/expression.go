@@ -24,7 +24,7 @@ type printer struct {
 // formatExpression returns text if it is no scalar expression. literalType, which may be nil, is the type
 // of text if that is a quoted literal.
 func (p printer) formatExpression(text string, literalType *types.Type) string {
-	text = p.host.QualifyNames(p.Catalog, text)
+	text = p.host.QualifyNames(p.Catalog, p.table, text)
 	node, err := parser.ParseExpression(text)
 	if err != nil || node.GetRowExpr() != nil {
 		return text
@@ -118,7 +118,7 @@ func (p printer) formatLiteral(text string, t *types.Type) string {
 
 // formatOperation returns "" unless operation is a binary operator, IN or BETWEEN.
 func (p printer) formatOperation(operation *ast.A_Expr) (text string, precedence int) {
-	if operation.Lexpr == nil {
+	if operation.Lexpr == nil || len(operation.Name) > 1 {
 		return "", 0
 	}
 	_, operator := catalog.SplitName(parser.GetNames(operation.Name))

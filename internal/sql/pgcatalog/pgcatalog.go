@@ -35,8 +35,8 @@ type Host interface {
 	// GetActivity returns nil if the engine is not part of a cluster.
 	GetActivity() Activity
 	GetSequences() *table.Sequences
-	// QualifyNames returns stored text in a form whose names resolve with the search path.
-	QualifyNames(schema *catalog.Catalog, text string) string
+	// QualifyNames returns stored text in a form whose names resolve with the search path. owner may be nil.
+	QualifyNames(schema *catalog.Catalog, owner *catalog.Table, text string) string
 	DescribeQuery(query *ast.Node, path catalog.SearchPath) ([]types.Field, error)
 	GetProcessID() uint32
 	SendNotice(notice *sqlerr.Error)

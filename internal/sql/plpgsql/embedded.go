@@ -193,7 +193,9 @@ func (c *compiler) parseExpression(terminators ...string) *expression {
 
 func (c *compiler) newExpression(text string) *expression {
 	must(parser.ParseOne("SELECT " + text))
-	return &expression{embeddedSQL: embeddedSQL{text: text, names: c.names}}
+	created := &expression{embeddedSQL: embeddedSQL{text: text, names: c.names}}
+	c.routine.embedded = append(c.routine.embedded, &created.embeddedSQL)
+	return created
 }
 
 // parseExpressionList reads expressions that commas separate.

@@ -65,7 +65,9 @@ func (c *compiler) parseRowSource(terminator string) rowSource {
 
 // newStatement checks the syntax of text.
 func (c *compiler) newStatement(text string) (*embeddedSQL, *ast.Node) {
-	return &embeddedSQL{text: text, names: c.names, isStatement: true}, must(parser.ParseOne(text))
+	created := &embeddedSQL{text: text, names: c.names, isStatement: true}
+	c.routine.embedded = append(c.routine.embedded, created)
+	return created, must(parser.ParseOne(text))
 }
 
 // command is a statement whose rows go to INTO, or nowhere.

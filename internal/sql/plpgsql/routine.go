@@ -31,6 +31,7 @@ type Routine struct {
 	foundSlot, slotCount    int
 	conflictPolicy          ConflictPolicy
 	body                    action
+	embedded                []*embeddedSQL
 }
 
 // TypeResolver is the part of Host that Compile needs.

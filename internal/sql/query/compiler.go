@@ -83,6 +83,8 @@ type compiler struct {
 	assumptions   []assumption
 	// estimatedTables holds the statistics that the estimates need.
 	estimatedTables []*statistics.Table
+	// operatorSchemas, unless it is nil, receives the schema of each operator of an extension by its location.
+	operatorSchemas map[int32]string
 	// countsRows is set by EXPLAIN ANALYZE.
 	countsRows bool
 	foldFrame  frame

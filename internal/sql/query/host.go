@@ -5,7 +5,6 @@ import (
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
-	"spate/internal/sql/ddl"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
@@ -93,12 +92,7 @@ func (r *Runtime) DefineStoredExpression(version *catalog.Catalog, owner *catalo
 		s := c.newRootScope().inClause("a column default, constraint or index expression", 0)
 		s.isStored = true
 		if owner != nil {
-			s.relations = []*relation{{
-				name: owner.Name, schema: version.GetSchemaName(owner.Schema), rowType: owner.RowType,
-				columns: mapItems(owner.GetVisibleColumns(), func(source *catalog.Column) column {
-					return column{source.Name, newParameter(source.Position, source.Type)}
-				}),
-			}}
+			s.relations = []*relation{c.newParameterRelation(owner)}
 		}
 		switch value := s.bind(node); {
 		case target == nil:
@@ -156,7 +150,12 @@ type functionSink func(row []types.Value) error
 
 func (s functionSink) AddRow(row []types.Value) (hasRoom bool, err error) { return true, s(row) }
 
-// QualifyNames implements pgcatalog.Host.
-func (r *Runtime) QualifyNames(version *catalog.Catalog, text string) string {
-	return ddl.QualifyNames(version, r.GetSearchPath(), text)
+// newParameterRelation returns a row of owner whose columns are the parameters of the program.
+func (c *compiler) newParameterRelation(owner *catalog.Table) *relation {
+	return &relation{
+		name: owner.Name, schema: c.namespace.catalog.GetSchemaName(owner.Schema), rowType: owner.RowType,
+		columns: mapItems(owner.GetVisibleColumns(), func(source *catalog.Column) column {
+			return column{source.Name, newParameter(source.Position, source.Type)}
+		}),
+	}
 }

@@ -12,16 +12,16 @@ import (
 	"spate/internal/sql/types"
 )
 
-func getOperatorName(nodes []*ast.Node) string {
+func (c *compiler) getOperatorName(nodes []*ast.Node) string {
 	schema, name := catalog.SplitName(parser.GetNames(nodes))
-	if schema != "" && schema != "pg_catalog" {
+	if schema != "" && schema != "pg_catalog" && schema != getCitextSchema(c.namespace.catalog) {
 		panic(newFailure(sqlerr.UndefinedFunction, "operator does not exist: %s.%s", schema, name))
 	}
 	return name
 }
 
 func (s *scope) bindOperation(syntax *ast.A_Expr) *expression {
-	name, location := getOperatorName(syntax.Name), syntax.Location
+	name, location := s.getOperatorName(syntax.Name), syntax.Location
 	if syntax.Lexpr == nil {
 		operand := s.bind(syntax.Rexpr)
 		function, err := builtin.ResolveOperator(name, nil, operand.valueType)
@@ -58,6 +58,9 @@ func (c *compiler) resolveOperator(name string, left, right *expression, locatio
 	left, right = c.refreshParameter(left), c.refreshParameter(right)
 	function, err := builtin.ResolveOperator(name, left.valueType, right.valueType)
 	c.checkAt(location, err)
+	if c.operatorSchemas != nil && function.Arguments[0].Is(types.Citext) {
+		c.operatorSchemas[location] = getCitextSchema(c.namespace.catalog)
+	}
 	function = function.WithCollation(deriveCollation(left, right))
 	if left.valueType.Fields != nil && right.valueType.Fields != nil && !haveSameFields(left.valueType, right.valueType) {
 		panic(newFailure(sqlerr.DatatypeMismatch, "cannot compare records with dissimilar column types"))

@@ -329,10 +329,7 @@ func (*argumentScope) GetConflictPolicy() plpgsql.ConflictPolicy { return plpgsq
 
 // ValidateFunction implements ddl.Host.
 func (r *Runtime) ValidateFunction(definition *catalog.Function) (dependencies []types.OID, err error) {
-	t := newRoutine(definition)
-	if definition.Result.Type.Is(types.Trigger) {
-		t = newTriggerRoutine(*definition, types.AnyRecord)
-	}
+	t := newUnboundRoutine(definition)
 	caller, err := t.enter(r)
 	defer t.leave(r, caller)
 	if err != nil {

@@ -24,7 +24,7 @@ func bindSortKeys(nodes []*ast.Node, bind func(node *ast.Node) *expression) (key
 		syntax := node.GetSortBy()
 		key := sortKey{value: bind(syntax.Node), isDescending: syntax.SortbyDir == ast.SortByDir_SORTBY_DESC}
 		if syntax.SortbyDir == ast.SortByDir_SORTBY_USING {
-			operator := getOperatorName(syntax.UseOp)
+			operator := getLastName(syntax.UseOp)
 			if key.isDescending = operator == ">"; !key.isDescending && operator != "<" {
 				panic(newUnsupported("ORDER BY USING %s", operator))
 			}

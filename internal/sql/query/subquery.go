@@ -28,7 +28,7 @@ func (s *scope) bindSubquery(link *ast.SubLink) *expression {
 	case ast.SubLinkType_ANY_SUBLINK, ast.SubLinkType_ALL_SUBLINK:
 		name := "="
 		if len(link.OperName) > 0 {
-			name = getOperatorName(link.OperName)
+			name = s.getOperatorName(link.OperName)
 		}
 		if isAny := link.SubLinkType == ast.SubLinkType_ANY_SUBLINK; isAny || name != "<>" {
 			return s.newQuantifiedSubquery(name, left, q, isAny, link.Location)

@@ -33,7 +33,7 @@ CREATE INDEX ON seats (status, cents DESC NULLS LAST) INCLUDE (gross) WHERE stat
 CREATE UNIQUE INDEX ON shows (lower(name));
 CREATE INDEX ON seats (add_tax(cents));
 CREATE DOMAIN price AS numeric(10, 2) DEFAULT 1 NOT NULL CHECK (VALUE > add_tax(0));
-CREATE TABLE customers (email citext PRIMARY KEY CHECK (email <> ''), secret bytea DEFAULT gen_random_bytes(4), code text COLLATE "C");
+CREATE TABLE customers (email citext PRIMARY KEY CHECK (email ~ 'COM$'), secret bytea DEFAULT gen_random_bytes(4), code text COLLATE "C");
 CREATE TABLE sales (
     id int GENERATED ALWAYS AS IDENTITY (START 65000) PRIMARY KEY,
     show_id bigint NOT NULL REFERENCES shows,
@@ -46,6 +46,8 @@ CREATE FUNCTION audit.record_change() RETURNS trigger LANGUAGE plpgsql SECURITY 
 BEGIN INSERT INTO log VALUES (tg_argv[0] || new.number); RETURN new; END $$;
 CREATE TRIGGER record_change AFTER UPDATE OF status ON seats FOR EACH ROW WHEN (new.status = 'sold'::seat_status) EXECUTE FUNCTION audit.record_change('seat ');
 CREATE VIEW z_free_seats AS SELECT s.*, add_tax(cents, 5) AS reduced FROM seats s WHERE status = 'free';
+CREATE VIEW known_customers AS SELECT email FROM customers
+WHERE email = 'ÉMILE@example.com' AND email LIKE '%EXAMPLE%' AND email IN ('a', 'émile@EXAMPLE.com');
 CREATE VIEW audit.free_counts (show, total) AS WITH free AS (SELECT * FROM z_free_seats) SELECT show_id, count(*) FROM free GROUP BY 1;
 CREATE FUNCTION list_seats(show bigint) RETURNS SETOF seats STABLE LANGUAGE sql AS 'SELECT * FROM seats WHERE show_id = show';
 CREATE FUNCTION count_seats(OUT total bigint) LANGUAGE sql RETURN (SELECT count(*) FROM seats);

@@ -1,0 +1,36 @@
+package plpgsql
+
+import (
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// CompileEmbedded compiles the SQL in the body, except the texts of EXECUTE, and returns the errors.
+func (r *Routine) CompileEmbedded(host Host) (failures []error) {
+	stack := host.GetCallStack()
+	f := stack.pushFrame(r, host)
+	defer stack.popFrame()
+	for _, embedded := range r.embedded {
+		var err error
+		if scope := (untypedFieldScope{&variableScope{frame: f, names: embedded.names}}); embedded.isStatement {
+			_, err = host.CompileStatement(embedded.text, scope)
+		} else {
+			_, err = host.CompileExpression(embedded.text, scope)
+		}
+		if err != nil {
+			failures = append(failures, err)
+		}
+	}
+	return failures
+}
+
+// untypedFieldScope treats a field of an unassigned record like a quoted literal.
+type untypedFieldScope struct{ *variableScope }
+
+func (s untypedFieldScope) ResolveName(names []string) (Parameter, bool, error) {
+	parameter, found, err := s.variableScope.ResolveName(names)
+	if sqlerr.GetCode(err) == sqlerr.ObjectNotInPrerequisiteState {
+		return Parameter{Type: types.Unknown}, true, nil
+	}
+	return parameter, found, err
+}
