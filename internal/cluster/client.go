@@ -21,6 +21,9 @@ const (
 	// maxRefreshInterval bounds how long a client follows a deposed controller that still answers.
 	maxRefreshInterval = 10 * time.Second
 	retryDelay         = 20 * time.Millisecond
+	// A connection on which the controller has sent nothing for redialTickCount times refreshInterval is replaced. After
+	// a cut, it would wait for TCP's backoff, which is as long as the cut.
+	redialTickCount = 8
 )
 
 var (
@@ -242,6 +245,7 @@ func (c *Client) callOnce(ctx context.Context, method rpc.Method, request, respo
 	}()
 	ticker := time.NewTicker(refreshInterval)
 	defer ticker.Stop()
+	tickCount := 0
 	for termEnded := current.term.Done(); ; {
 		select {
 		case err := <-result:
@@ -255,6 +259,11 @@ func (c *Client) callOnce(ctx context.Context, method rpc.Method, request, respo
 		case <-ticker.C:
 			if c.GetControllerSilence() >= silenceTimeout {
 				c.refreshInBackground(ctx, refreshInterval/2)
+			}
+			tickCount++
+			conn := c.pool.FindConn(current.view.GetControllerPeer())
+			if tickCount%redialTickCount == 0 && conn != nil && !conn.HasReceivedWithin(redialTickCount*refreshInterval) {
+				conn.Close()
 			}
 		}
 	}

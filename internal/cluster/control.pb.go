@@ -261,9 +261,17 @@ type Heartbeat struct {
 	Partitions  []*PartitionLoad `protobuf:"bytes,12,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	MemoryBytes int64            `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// Transactions that the node coordinates now. Scale-in waits a while for them to end.
-	OpenTransactionCount uint32   `protobuf:"varint,14,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
-	Usage                *Usage   `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
-	Bursts               []*Burst `protobuf:"bytes,21,rep,name=bursts,proto3" json:"bursts,omitempty"`
+	OpenTransactionCount uint32 `protobuf:"varint,14,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
+	// How long the figures above have been waiting for the engine's mutex.
+	EngineStallNanos int64 `protobuf:"varint,15,opt,name=engine_stall_nanos,json=engineStallNanos,proto3" json:"engine_stall_nanos,omitempty"`
+	// Duration of the previous heartbeat's call.
+	RoundTripNanos int64 `protobuf:"varint,16,opt,name=round_trip_nanos,json=roundTripNanos,proto3" json:"round_trip_nanos,omitempty"`
+	// Live nodes that have left a ping unanswered.
+	UnreachableNodes []uint64 `protobuf:"varint,17,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	// A slot that the node started about one HeartbeatInterval ago or earlier. It advances while the log stalls.
+	ProofSlot uint64   `protobuf:"varint,18,opt,name=proof_slot,json=proofSlot,proto3" json:"proof_slot,omitempty"`
+	Usage     *Usage   `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
+	Bursts    []*Burst `protobuf:"bytes,21,rep,name=bursts,proto3" json:"bursts,omitempty"`
 	// A sample of the transactions that the node coordinated.
 	Transactions  []*TransactionSample `protobuf:"bytes,40,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -394,6 +402,34 @@ func (x *Heartbeat) GetMemoryBytes() int64 {
 func (x *Heartbeat) GetOpenTransactionCount() uint32 {
 	if x != nil {
 		return x.OpenTransactionCount
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetEngineStallNanos() int64 {
+	if x != nil {
+		return x.EngineStallNanos
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetRoundTripNanos() int64 {
+	if x != nil {
+		return x.RoundTripNanos
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetUnreachableNodes() []uint64 {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetProofSlot() uint64 {
+	if x != nil {
+		return x.ProofSlot
 	}
 	return 0
 }
@@ -866,6 +902,10 @@ type HeartbeatResponse struct {
 	IsFenced bool `protobuf:"varint,4,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	// The controller has just taken over: report the size of every partition in a later heartbeat.
 	NeedsAllSizes bool `protobuf:"varint,5,opt,name=needs_all_sizes,json=needsAllSizes,proto3" json:"needs_all_sizes,omitempty"`
+	// Another node's log stalls: write slots, which show whether storage works.
+	NeedsSlot bool `protobuf:"varint,6,opt,name=needs_slot,json=needsSlot,proto3" json:"needs_slot,omitempty"`
+	// Nodes to ping.
+	SuspectNodes  []uint64 `protobuf:"varint,7,rep,packed,name=suspect_nodes,json=suspectNodes,proto3" json:"suspect_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +973,20 @@ func (x *HeartbeatResponse) GetNeedsAllSizes() bool {
 		return x.NeedsAllSizes
 	}
 	return false
+}
+
+func (x *HeartbeatResponse) GetNeedsSlot() bool {
+	if x != nil {
+		return x.NeedsSlot
+	}
+	return false
+}
+
+func (x *HeartbeatResponse) GetSuspectNodes() []uint64 {
+	if x != nil {
+		return x.SuspectNodes
+	}
+	return nil
 }
 
 // Controller to the source of an urgent intent that is not recorded yet.
@@ -1812,7 +1866,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\thost_name\x18\n" +
 	" \x01(\tR\bhostName\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\xda\x05\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\xfe\x06\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12!\n" +
@@ -1833,7 +1887,12 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"partitions\x18\f \x03(\v2\x1c.spate.cluster.PartitionLoadR\n" +
 	"partitions\x12!\n" +
 	"\fmemory_bytes\x18\r \x01(\x03R\vmemoryBytes\x124\n" +
-	"\x16open_transaction_count\x18\x0e \x01(\rR\x14openTransactionCount\x12*\n" +
+	"\x16open_transaction_count\x18\x0e \x01(\rR\x14openTransactionCount\x12,\n" +
+	"\x12engine_stall_nanos\x18\x0f \x01(\x03R\x10engineStallNanos\x12(\n" +
+	"\x10round_trip_nanos\x18\x10 \x01(\x03R\x0eroundTripNanos\x12+\n" +
+	"\x11unreachable_nodes\x18\x11 \x03(\x04R\x10unreachableNodes\x12\x1d\n" +
+	"\n" +
+	"proof_slot\x18\x12 \x01(\x04R\tproofSlot\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12,\n" +
 	"\x06bursts\x18\x15 \x03(\v2\x14.spate.cluster.BurstR\x06bursts\x12D\n" +
 	"\ftransactions\x18( \x03(\v2 .spate.cluster.TransactionSampleR\ftransactions\"\xb7\x01\n" +
@@ -1865,14 +1924,17 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\ais_lock\x18\x02 \x01(\bR\x06isLock\".\n" +
 	"\x06Access\x12\x10\n" +
 	"\x03low\x18\x01 \x01(\fR\x03low\x12\x12\n" +
-	"\x04high\x18\x02 \x01(\fR\x04high\"\xb9\x01\n" +
+	"\x04high\x18\x02 \x01(\fR\x04high\"\xfd\x01\n" +
 	"\x11HeartbeatResponse\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x04R\x05clock\x12'\n" +
 	"\x0fresolved_before\x18\x02 \x01(\x04R\x0eresolvedBefore\x12 \n" +
 	"\fnext_node_id\x18\x03 \x01(\x04R\n" +
 	"nextNodeId\x12\x1b\n" +
 	"\tis_fenced\x18\x04 \x01(\bR\bisFenced\x12&\n" +
-	"\x0fneeds_all_sizes\x18\x05 \x01(\bR\rneedsAllSizes\"f\n" +
+	"\x0fneeds_all_sizes\x18\x05 \x01(\bR\rneedsAllSizes\x12\x1d\n" +
+	"\n" +
+	"needs_slot\x18\x06 \x01(\bR\tneedsSlot\x12#\n" +
+	"\rsuspect_nodes\x18\a \x03(\x04R\fsuspectNodes\"f\n" +
 	"\x0eReshapeRequest\x12-\n" +
 	"\x06intent\x18\x01 \x01(\v2\x15.spate.cluster.IntentR\x06intent\x12%\n" +
 	"\x0eprefetch_bytes\x18\x02 \x01(\x03R\rprefetchBytes\"\\\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"spate/internal/cluster"
@@ -15,13 +16,14 @@ const (
 	heartbeatTimeout = time.Second
 	// minHeartbeatGap bounds the rate of early heartbeats.
 	minHeartbeatGap = 25 * time.Millisecond
-	// reportTimeout is how long a heartbeat waits for the engine's figures. It then leaves without them, so
+	// reportTimeout is the time since the last heartbeat after which the next leaves without the engine's figures, so
 	// that a node busy with one large commit is not taken for dead.
-	reportTimeout = 50 * time.Millisecond
+	reportTimeout = cluster.HeartbeatInterval + minHeartbeatGap
 	sizeInterval  = time.Second
-	// maxMissedReportCount is how many consecutive heartbeats may lack the engine's figures before the node stops.
+	// maxMissedReportCount is how many consecutive heartbeats may lack the engine's figures, while no slot becomes durable,
+	// before the node stops.
 	// Unlike a duration, a count does not advance while the process is paused.
-	maxMissedReportCount = 50
+	maxMissedReportCount = 40
 )
 
 var errEngineStuck = fmt.Errorf("the transaction engine has not answered for %d heartbeats", maxMissedReportCount)
@@ -33,12 +35,15 @@ type reporter struct {
 	node               *Node
 	reportedAt, sizeAt time.Time
 	cpuTime            time.Duration
+	// needsAllSizes is set by a response, and cleared by the next report.
+	needsAllSizes atomic.Bool
 }
 
 func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.Heartbeat {
 	n := r.node
-	n.Engine.ForgetDecisions(previous.ResolvedBefore, previous.NextNodeId)
-	if previous.NeedsAllSizes {
+	n.Engine.ForgetDecisions(previous.GetResolvedBefore(), previous.GetNextNodeId())
+	if r.needsAllSizes.Load() {
+		r.needsAllSizes.Store(false)
 		n.Engine.ForgetReportedSizes()
 	}
 	includesSizes := time.Since(r.sizeAt) >= sizeInterval
@@ -59,31 +64,16 @@ func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.H
 	return report
 }
 
-func (n *Node) runHeartbeats() {
-	collector := reporter{node: n, reportedAt: time.Now(), cpuTime: n.config.ReadCPUTime()}
-	reports := make(chan *cluster.Heartbeat, 1)
-	missedReportCount := 0
-	response := &cluster.HeartbeatResponse{}
-	var resolvedBefore uint64
+// runReports sends a report every HeartbeatInterval, and early on request. Only this goroutine waits for the engine.
+func (r *reporter) runReports(reports chan<- *cluster.Heartbeat) {
+	n := r.node
 	ticker := time.NewTicker(cluster.HeartbeatInterval)
 	defer ticker.Stop()
 	for n.ctx.Err() == nil {
-		if missedReportCount == 0 {
-			go func(previous *cluster.HeartbeatResponse) { reports <- collector.collectReport(previous) }(response)
-		}
-		heartbeat := &cluster.Heartbeat{ResolvedBefore: resolvedBefore}
 		select {
-		case heartbeat = <-reports:
-			resolvedBefore = heartbeat.ResolvedBefore
-			missedReportCount = 0
-		case <-time.After(reportTimeout):
-			missedReportCount++
+		case reports <- r.collectReport(n.evidence.requests.Load()):
+		case <-n.ctx.Done():
 		}
-		if missedReportCount == maxMissedReportCount {
-			n.stop(errEngineStuck)
-			return
-		}
-		response = n.sendHeartbeat(heartbeat)
 		time.Sleep(minHeartbeatGap)
 		select {
 		case <-ticker.C:
@@ -93,10 +83,49 @@ func (n *Node) runHeartbeats() {
 	}
 }
 
+func (n *Node) runHeartbeats() {
+	collector := &reporter{node: n, reportedAt: time.Now(), cpuTime: n.config.ReadCPUTime()}
+	reports := make(chan *cluster.Heartbeat)
+	go collector.runReports(reports)
+	previous, reportedAt, missedReportCount := &cluster.Heartbeat{}, time.Now(), 0
+	var roundTrip time.Duration
+	for {
+		heartbeat := &cluster.Heartbeat{ResolvedBefore: previous.ResolvedBefore, MemoryBytes: previous.MemoryBytes}
+		select {
+		case heartbeat = <-reports:
+			reportedAt = time.Now()
+			missedReportCount = 0
+		case <-time.After(reportTimeout):
+			heartbeat.EngineStallNanos = int64(time.Since(reportedAt))
+			missedReportCount++
+		case <-n.ctx.Done():
+			return
+		}
+		if n.GetDurableSlot() > previous.DurableSlot {
+			missedReportCount = 0 // other goroutines do get the mutex
+		}
+		if missedReportCount == maxMissedReportCount {
+			n.stop(errEngineStuck)
+			return
+		}
+		heartbeat.RoundTripNanos = int64(roundTrip)
+		start := time.Now()
+		response := n.sendHeartbeat(heartbeat)
+		roundTrip = time.Since(start)
+		previous = heartbeat
+		n.evidence.requests.Store(response)
+		if response.NeedsAllSizes {
+			collector.needsAllSizes.Store(true)
+		}
+	}
+}
+
 func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatResponse {
 	log, clock := n.Engine.Log, n.Engine.Clock
 	heartbeat.Node, heartbeat.Clock = n.ID, clock.Now()
 	heartbeat.DurableSlot, heartbeat.LogStallNanos = log.GetDurableSlot(), int64(log.GetStall())
+	heartbeat.UnreachableNodes = *n.evidence.unreachable.Load()
+	heartbeat.ProofSlot = n.evidence.proofSlot.Load()
 	heartbeat.Checkpoint = n.checkpoints.latest.Load()
 	heartbeat.IsReady, heartbeat.IsLeaving = n.isReady.Load(), n.isLeaving.Load()
 	heartbeat.Usage = cluster.NewUsage(n.Store)

@@ -103,6 +103,7 @@ type Node struct {
 	// tailsNeeded makes the node load the tails of its partitions early.
 	tailsNeeded chan struct{}
 
+	evidence    evidence
 	checkpoints checkpointer
 	transfers   transfers
 	bursts      burstDetector
@@ -120,6 +121,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n := &Node{config: config, Store: objstore.NewReliable(config.Store), heartbeatNeeded: make(chan struct{}, 1), tailsNeeded: make(chan struct{}, 1)}
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	n.overloadedAt.Store(&time.Time{})
+	n.evidence.unreachable.Store(new([]uint64))
 	handlers := &rpc.Handlers{}
 	n.Handlers = handlers
 	pool := rpc.NewPool(n.ctx, config.Network, handlers)
@@ -174,6 +176,8 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.tasks.Go(func() { n.cluster.Run(n.ctx) })
 	n.tasks.Go(func() { n.Engine.RunSweeper(n.ctx) })
 	n.tasks.Go(n.runHeartbeats)
+	n.tasks.Go(n.runPeerPings)
+	n.tasks.Go(n.runEvidenceSlots)
 	n.tasks.Go(n.runCheckpoints)
 	n.tasks.Go(n.runCompactions)
 	n.tasks.Go(n.runTailRetention)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/controller/liveness"
 	"spate/internal/controller/policy"
 	"spate/internal/ctxtime"
 	"spate/internal/objstore"
@@ -38,7 +39,7 @@ const (
 	// tickInterval is the period of failure detection. A gap of pauseThreshold between two ticks means
 	// that this process was paused, so it cannot have heard from others.
 	tickInterval   = 25 * time.Millisecond
-	pauseThreshold = 250 * time.Millisecond
+	pauseThreshold = liveness.PauseThreshold
 	retryDelay     = 50 * time.Millisecond
 )
 

@@ -8,22 +8,24 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
+	"spate/internal/controller/liveness"
 	"spate/internal/layout"
 	"spate/internal/objstore"
 	"spate/internal/rpc"
 	"spate/internal/wakeup"
 )
 
-const (
-	// A silent node is alive if it has written growthProbeTime's worth of slots, and minGrowthProbeDistance
-	// more, since its last heartbeat. One that was paused has written about half as many.
-	growthProbeTime        = 200 * time.Millisecond
-	minGrowthProbeDistance = 4
-	// stallProbeDistance is more slots than are in flight while storage is fast, and fewer than a log starts
-	// behind a stalled one.
-	stallProbeDistance = 16
-)
+// loadReportQueueLength covers several seconds of the heartbeats of 1,000 nodes.
+const loadReportQueueLength = 1 << 15
 
+// loadReport is a heartbeat on its way to the balancer.
+type loadReport struct {
+	receivedAt time.Time
+	node       *cluster.Node
+	heartbeat  *cluster.Heartbeat
+}
+
+// handleHeartbeat answers without the balancer's lock, which a snapshot of a large cluster holds for long.
 func (l *leader) handleHeartbeat(request rpc.Request, heartbeat *cluster.Heartbeat) {
 	view, now := l.client.GetView(), time.Now()
 	node := view.GetNode(heartbeat.Node)
@@ -34,10 +36,30 @@ func (l *leader) handleHeartbeat(request rpc.Request, heartbeat *cluster.Heartbe
 		request.Fail(fmt.Errorf("node %d has not registered", heartbeat.Node))
 		return
 	}
+	request.Reply(l.monitor.observeHeartbeat(now, request.Conn, heartbeat))
+	select {
+	case l.loadReports <- loadReport{now, node, heartbeat}:
+	case <-l.ctx.Done():
+	}
+}
+
+// runLoadReports passes heartbeats to the balancer and to the usage totals.
+func (l *leader) runLoadReports() {
+	for {
+		select {
+		case report := <-l.loadReports:
+			l.observeLoad(report.receivedAt, report.node, report.heartbeat)
+		case <-l.ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *leader) observeLoad(now time.Time, node *cluster.Node, heartbeat *cluster.Heartbeat) {
 	l.trackerMu.Lock()
 	isAlarmed := l.tracker.Observe(now, node, heartbeat)
 	l.trackerMu.Unlock()
-	request.Reply(l.monitor.observe(time.Now(), request.Conn, heartbeat, isAlarmed))
+	l.monitor.setAlarmed(node.Id, isAlarmed)
 	if isAlarmed {
 		wakeup.Send(l.alarm)
 	}
@@ -46,14 +68,14 @@ func (l *leader) handleHeartbeat(request rpc.Request, heartbeat *cluster.Heartbe
 
 func (l *leader) handleProxyHeartbeat(request rpc.Request, heartbeat *cluster.ProxyHeartbeat) {
 	key := processKey{heartbeat.Address, heartbeat.Pid, heartbeat.Host}
-	l.monitor.observeProcess(l.monitor.proxies, key, heartbeat.UnreachableNodes)
+	l.monitor.observeProxy(key, heartbeat.UnreachableNodes)
 	l.reports.usage.observe(usageSource{process: key}, heartbeat.Usage)
 	request.Reply(nil)
 }
 
 func (l *leader) handleStandbyHeartbeat(request rpc.Request, heartbeat *StandbyHeartbeat) {
 	key := processKey{address: heartbeat.Address, pid: heartbeat.Pid}
-	l.monitor.observeProcess(l.monitor.standbys, key, nil)
+	l.monitor.observeStandby(key)
 	l.standbyWitness.observe(heartbeat.Witness)
 	l.reports.usage.observe(usageSource{process: key}, heartbeat.Usage)
 	request.Reply(nil)
@@ -61,12 +83,19 @@ func (l *leader) handleStandbyHeartbeat(request rpc.Request, heartbeat *StandbyH
 
 // detectFailures never blocks, because a late tick counts as a pause of the controller.
 func (l *leader) detectFailures() {
-	suspicions, late := l.monitor.check(time.Now(), l.client.GetView())
-	for _, suspected := range suspicions {
-		l.background.Go(func() { l.fence(suspected.node, suspected.reason) })
+	found := l.monitor.checkNodes(time.Now(), l.client.GetView())
+	for _, failure := range found.failures {
+		if failure.CanDrain {
+			l.background.Go(func() { l.recordDecision(fmt.Sprintf("replace node %d", failure.Node), failure.Reason) })
+		} else {
+			l.background.Go(func() { l.fence(failure.Node, failure.Reason) })
+		}
 	}
-	for _, node := range late {
-		l.startTask(taskKey{kind: probeTask, id: node.Id}, l.probe)
+	for _, probe := range found.probes {
+		l.background.Go(func() { l.probeLog(probe) })
+	}
+	for _, id := range found.disconnected {
+		l.startTask(taskKey{kind: probeTask, id: id}, l.probeListener)
 	}
 }
 
@@ -77,40 +106,29 @@ func (l *leader) fence(node uint64, reason string) {
 	l.mustUpdate(func(d *draft.Draft) { d.SetLiveState(node, cluster.NodeState_SEALING) })
 }
 
-// probe finds out whether a silent node has exited or still writes its log, and whether a node with a stalled
-// log is cut off from storage.
-func (l *leader) probe(view *cluster.View, key taskKey) error {
-	node, before := view.GetNode(key.id), l.monitor.getHealth(key.id)
-	if !node.IsLive() {
-		return nil
+// probeListener finds out whether a node without a connection has exited.
+func (l *leader) probeListener(view *cluster.View, key taskKey) error {
+	node, dialedAt := view.GetNode(key.id), time.Now()
+	if node.IsLive() && isRefused(l.ctx, l.pool, node.GetPeer()) {
+		l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveRefusal(dialedAt, node.Id) })
 	}
-	ctx, cancel := context.WithTimeout(l.ctx, lateThreshold)
-	defer cancel()
-	findSlot := func(slot uint64) error {
-		_, err := l.Store.Head(ctx, layout.Slot.Name(node.Id, slot))
-		return err
-	}
-	isGone, hasLogged := isRefused(l.ctx, l.pool, node.GetPeer()), false
-	growthSlot := max(before.durableSlot, before.probedSlot) + minGrowthProbeDistance + uint64(before.slotRate*growthProbeTime.Seconds())
-	switch {
-	case isGone:
-	case time.Since(before.heardAt) >= lateThreshold:
-		hasLogged = findSlot(growthSlot) == nil
-	case before.logStall >= stallThreshold:
-		// A seal would not help if storage is slow with the stalled slot, which the seal must replace, or
-		// if the node's later slots arrive.
-		stalledErr := findSlot(before.durableSlot)
-		isCutOff := (stalledErr == nil || errors.Is(stalledErr, objstore.ErrNotFound)) &&
-			errors.Is(findSlot(before.durableSlot+stallProbeDistance), objstore.ErrNotFound)
-		l.monitor.editHealth(node.Id, func(current *health) { current.isCutOff = isCutOff && current.durableSlot == before.durableSlot })
-	}
-	l.monitor.editHealth(node.Id, func(current *health) {
-		if !current.heardAt.Equal(before.heardAt) {
-			return
-		}
-		if current.isRefused = isGone; hasLogged {
-			current.probedSlot, current.loggedAt = growthSlot, time.Now()
-		}
-	})
 	return nil
+}
+
+func (l *leader) probeLog(probe liveness.Probe) {
+	ctx, cancel := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
+	defer cancel()
+	result := liveness.NoAnswer
+	for _, slot := range probe.Slots {
+		_, err := l.Store.Head(ctx, layout.Slot.Name(probe.Node, slot))
+		switch {
+		case err == nil:
+			result = liveness.SlotFound
+		case errors.Is(err, objstore.ErrNotFound):
+			result = liveness.SlotAbsent
+		default:
+			result = liveness.NoAnswer
+		}
+	}
+	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveProbe(time.Now(), probe, result) })
 }

@@ -43,6 +43,7 @@ type leader struct {
 	reports        reports
 	standbyWitness standbyWitness
 	edits          chan pendingEdit
+	loadReports    chan loadReport
 	// alarm wakes the balancer when a node is overloaded.
 	alarm       chan struct{}
 	background  sync.WaitGroup
@@ -77,7 +78,8 @@ func (p *process) lead(ctx context.Context, failedTerm uint64) error {
 		process: p, ctx: ctx, term: view.Term, writer: writer, monitor: newMonitor(time.Now(), view),
 		recovery: recovery.NewService(p.Store, p.pool, p.client.GetView), tracker: policy.NewTracker(p.Policy),
 		edits: make(chan pendingEdit), alarm: make(chan struct{}, 1),
-		tasks: taskSet{running: map[taskKey]bool{}, finished: make(chan struct{}, 1)},
+		loadReports: make(chan loadReport, loadReportQueueLength),
+		tasks:       taskSet{running: map[taskKey]bool{}, finished: make(chan struct{}, 1)},
 	}
 	l.confirmedAt.Store(&start)
 	listener, handlers := p.listener.open(ctx), l.newHandlers()
@@ -90,7 +92,8 @@ func (p *process) lead(ctx context.Context, failedTerm uint64) error {
 		func() { runPeriodically(ctx, tickInterval, l.detectFailures) },
 		func() { runPeriodically(ctx, time.Second, l.recordLoadPoint) },
 		func() { collector.Run(ctx, l.newCollectorConfig()) },
-		l.runWitnessKeeper, l.runExitedInstanceDeletion, l.runReconciler, l.runRetention, l.runStoreChecks, l.runBalancer, l.runSizeSplitter,
+		l.runLoadReports, l.runWitnessKeeper, l.runExitedInstanceDeletion,
+		l.runReconciler, l.runRetention, l.runStoreChecks, l.runBalancer, l.runSizeSplitter,
 	} {
 		l.background.Go(run)
 	}

@@ -75,7 +75,7 @@ func (l *leader) recordLoadPoint() {
 	l.reports.loadHistory = appendBounded(l.reports.loadHistory, point, loadHistoryLength)
 }
 
-func (m *monitor) listProcesses(processes map[processKey]processReport, isActive bool) (statuses []*ProcessStatus) {
+func (m *monitor) listProcesses(processes map[processKey]time.Time, isActive bool) (statuses []*ProcessStatus) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for key := range processes {

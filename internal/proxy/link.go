@@ -152,8 +152,8 @@ func (l *link) getCallCount() uint64 {
 }
 
 // watch returns when the link has ended. It pings a node from which no reply has come, and reports
-// through setSuspected whether that node is silent.
-func (l *link) watch(setSuspected func(bool)) {
+// through setSuspected whether that node is silent. While hasSuspects, it pings an idle node too, which may share the fault.
+func (l *link) watch(setSuspected func(bool), hasSuspects *atomic.Bool) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var (
@@ -179,7 +179,7 @@ func (l *link) watch(setSuspected func(bool)) {
 			l.close()
 		}
 		isWaiting := l.getCallCount() != replyCount || l.isRestricted.Load()
-		if quietTicks > 0 && (isWaiting || quietTicks%idleTicks == 0) && isPinging.CompareAndSwap(false, true) {
+		if quietTicks > 0 && (isWaiting || hasSuspects.Load() || quietTicks%idleTicks == 0) && isPinging.CompareAndSwap(false, true) {
 			status := &session.Status{}
 			l.conn.Go(session.MethodPing, &cluster.Empty{}, status, func(err error) {
 				if err == nil {

@@ -42,6 +42,8 @@ type router struct {
 	changed atomic.Pointer[chan struct{}]
 	// heartbeatNeeded makes the next heartbeat leave early.
 	heartbeatNeeded chan struct{}
+	// hasSuspects is set if the last heartbeat reported a node.
+	hasSuspects atomic.Bool
 }
 
 // node is a live compute node.
@@ -125,7 +127,7 @@ func (r *router) maintainLink(ctx context.Context, n *node) {
 			n.link.Store(l)
 			r.notifyChanged()
 			stop := context.AfterFunc(ctx, l.close)
-			l.watch(func(isSuspected bool) { r.setSuspected(n, isSuspected) })
+			l.watch(func(isSuspected bool) { r.setSuspected(n, isSuspected) }, &r.hasSuspects)
 			stop()
 		}
 		ctxtime.Sleep(ctx, redialDelay)
@@ -197,6 +199,7 @@ func (r *router) sendHeartbeats() {
 			}
 		}
 		r.counters.LinkedNodes.Store(linkedCount)
+		r.hasSuspects.Store(len(heartbeat.UnreachableNodes) > 0)
 		ctx, cancel := context.WithTimeout(r.ctx, cluster.ProxyHeartbeatInterval)
 		_ = r.cluster.CallController(ctx, cluster.MethodProxyHeartbeat, heartbeat, nil) // the next one replaces it
 		cancel()

@@ -87,6 +87,7 @@ type Conn struct {
 func newConn(stream net.Conn, handlers *Handlers, cork *cork) *Conn {
 	conn := &Conn{stream: stream, handlers: handlers, cork: cork, wake: make(chan struct{}, 1), pending: map[uint64]pendingCall{}}
 	conn.ctx, conn.cancel = context.WithCancelCause(context.Background())
+	conn.receivedNanos.Store(time.Now().UnixNano()) // the handshake counts as a frame
 	go conn.runWriter()
 	go conn.runReader()
 	return conn

@@ -172,6 +172,9 @@ func (c *Cluster) interceptRequest(p *Process, request memstore.Request) error {
 	c.mu.Lock()
 	hooks := c.storeHooks
 	c.mu.Unlock()
+	if request.Phase == memstore.BeforeEffect {
+		p.waitForLinkDelay()
+	}
 	for _, hook := range hooks {
 		if err := p.waitForStorage(); err != nil {
 			return err

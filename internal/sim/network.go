@@ -28,6 +28,8 @@ type network struct {
 	fingerprint uint64
 	// isRejecting makes a dial across a cut fail with ECONNREFUSED, as the iptables target REJECT does.
 	isRejecting bool
+	// hasBackoff makes bytes that a cut held back wait for their next retransmission when it heals.
+	hasBackoff bool
 }
 
 func newNetwork(getLatency func() time.Duration) *network {
@@ -219,7 +221,7 @@ func (s *stream) Write(data []byte) (int, error) {
 // send requires network.mu.
 func (s *stream) send(data []byte) {
 	if peer := s.peer; !peer.isClosed {
-		peer.inbound = append(peer.inbound, segment{data, time.Now().Add(s.process.network.getLatency())})
+		peer.inbound = append(peer.inbound, segment{data, time.Now().Add(s.process.network.getLatency() + s.process.drawLinkDelay())})
 		peer.readable.Broadcast()
 	}
 }

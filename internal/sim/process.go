@@ -30,6 +30,7 @@ type Process struct {
 	// isSilent means that the process died without closing its connections, as in a power loss.
 	isSilent         bool
 	isCutFromStorage bool
+	link             degradedLink
 	clockOffset      time.Duration
 	// clockStoppedAt is nonzero while the wall clock stands still.
 	clockStoppedAt time.Time
@@ -97,7 +98,12 @@ func (p *Process) Resume() {
 
 // SetCut holds back, or delivers again, what the process sends to target.
 func (p *Process) SetCut(target *Process, isCut bool) {
-	p.network.update(func() { p.network.isCut[[2]*Process{p, target}] = isCut })
+	p.network.update(func() {
+		if p.network.hasBackoff && !isCut {
+			p.network.delayUntilRetransmission(p, target)
+		}
+		p.network.isCut[[2]*Process{p, target}] = isCut
+	})
 }
 
 // SetTwoWayCuts is SetCut in both directions between the process and each of others.

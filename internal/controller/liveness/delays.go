@@ -1,0 +1,91 @@
+package liveness
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"spate/internal/cluster"
+)
+
+const (
+	// A node is an outlier while a mean delay exceeds outlierRatio times the median of all nodes, plus a margin.
+	outlierRatio    = 4
+	roundTripMargin = 25 * time.Millisecond
+	logDelayMargin  = 200 * time.Millisecond
+	// delayWindow is the time constant of the means. Lost packets raise them through their retransmissions.
+	delayWindow = 2 * time.Second
+	// slowTimeout is by how much the time as an outlier must exceed the other time before a node is drained. After
+	// drainTimeout more, it is sealed.
+	slowTimeout  = 3 * time.Second
+	drainTimeout = 2 * time.Second
+	// maxDelaySample keeps one long delay, such as a pause, from making a node an outlier for slowTimeout.
+	maxDelaySample = 400 * time.Millisecond
+)
+
+// delayEvidence holds a node's mean delays.
+type delayEvidence struct {
+	// logDelay is the age of the oldest slot in flight.
+	roundTrip, logDelay time.Duration
+	outlierTime         time.Duration
+}
+
+// addSample moves mean toward delay. A long delay has the weight of all the heartbeats that it displaced.
+func addSample(mean *time.Duration, delay, gap time.Duration) {
+	delay = min(delay, maxDelaySample)
+	weight := getSampleWeight(max(min(gap, cluster.HeartbeatInterval), delay), delayWindow)
+	*mean += time.Duration(weight * float64(delay-*mean))
+}
+
+// observeDelays counts the delays of an overloaded node as 0. Such a node needs fewer ranges, not a replacement.
+func (n *node) observeDelays(gap, roundTrip time.Duration) {
+	logDelay := n.log.stall
+	if n.isOverloaded() {
+		roundTrip, logDelay = 0, 0
+	}
+	addSample(&n.delays.roundTrip, roundTrip, gap)
+	// One slot that stalls is no sign of a slow network.
+	if logDelay == 0 || n.log.advancedAt.Equal(n.heartbeatAt) {
+		addSample(&n.delays.logDelay, logDelay, gap)
+	}
+}
+
+// diagnoseDelays returns the nodes whose network is much slower, or loses more packets, than that of most others.
+func diagnoseDelays(elapsed time.Duration, nodes []*node) (failures []Failure) {
+	var usualRoundTrip, usualLogDelay time.Duration
+	if slices.ContainsFunc(nodes, func(n *node) bool { return n.delays.isOutlier(0, 0) }) {
+		usualRoundTrip = getMedian(nodes, func(n *node) time.Duration { return n.delays.roundTrip })
+		usualLogDelay = getMedian(nodes, func(n *node) time.Duration { return n.delays.logDelay })
+	}
+	for _, n := range nodes {
+		e := &n.delays
+		if !n.isSlow && !e.isOutlier(usualRoundTrip, usualLogDelay) {
+			e.outlierTime = max(e.outlierTime-elapsed, 0)
+			continue
+		}
+		e.outlierTime += elapsed
+		if !n.isSlow {
+			e.outlierTime = min(e.outlierTime, slowTimeout)
+		}
+		if e.outlierTime >= slowTimeout && !n.isSlow || e.outlierTime >= slowTimeout+drainTimeout {
+			reason := fmt.Sprintf("its round trips take %d ms and its log writes wait %d ms, against medians of %d and %d ms",
+				e.roundTrip.Milliseconds(), e.logDelay.Milliseconds(), usualRoundTrip.Milliseconds(), usualLogDelay.Milliseconds())
+			failures = append(failures, Failure{Node: n.id, Reason: reason, CanDrain: !n.isSlow})
+		}
+	}
+	return failures
+}
+
+func (e *delayEvidence) isOutlier(usualRoundTrip, usualLogDelay time.Duration) bool {
+	return e.roundTrip > outlierRatio*usualRoundTrip+roundTripMargin || e.logDelay > outlierRatio*usualLogDelay+logDelayMargin
+}
+
+// getMedian returns the lower median. nodes must not be empty.
+func getMedian(nodes []*node, getDelay func(*node) time.Duration) time.Duration {
+	delays := make([]time.Duration, len(nodes))
+	for index, n := range nodes {
+		delays[index] = getDelay(n)
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}

@@ -1,0 +1,242 @@
+// Package liveness is the failure detector. It decides, from heartbeats, peers' reports and probes of storage, which
+// compute nodes to replace. It does no I/O and reads no clock. See journal/failure-detection.md.
+//
+// A node needs four paths: to the controller, to storage, to the other nodes and to the proxies. A broken path has two
+// ends, so each rule first collects evidence that the other end works.
+package liveness
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"spate/internal/cluster"
+)
+
+const (
+	// PauseThreshold is a gap between two calls of Check which means that the controller itself was paused.
+	PauseThreshold = 250 * time.Millisecond
+	// lateThreshold is the delay of a heartbeat or a log slot from which the detector collects evidence.
+	lateThreshold = 3 * cluster.HeartbeatInterval
+	// firstHeartbeatGrace lets a node find a new controller, or start its loops after it registered.
+	firstHeartbeatGrace = time.Second
+	// engineStallThreshold is the wait for the engine's mutex from which a node takes no part in handoffs.
+	engineStallThreshold = time.Second
+	// A node counts as overloaded for overloadMemory after it reported one of these values.
+	overloadQueueDelay  = 20 * time.Millisecond
+	overloadUtilization = 0.7
+	overloadMemory      = 2 * time.Second
+	// A delay that ended by itself extends the timeouts of all nodes to delayRatio times its length, which halves
+	// every delayHalfLife.
+	delayRatio    = 3
+	delayHalfLife = 5 * time.Second
+)
+
+// Failure is the decision to replace a node.
+type Failure struct {
+	Node   uint64
+	Reason string
+	// CanDrain means that the node is only slow, and can still release its ranges. Otherwise it must be sealed.
+	CanDrain bool
+}
+
+// Requests is the evidence that the detector asks of every node.
+type Requests struct {
+	// NeedsSlot asks for a log write, which shows whether storage works.
+	NeedsSlot bool
+	// Suspects are the nodes to ping. The slice is immutable.
+	Suspects []uint64
+}
+
+// node is what the detector knows about one live node.
+type node struct {
+	id    uint64
+	cores float64
+	// isFailed and isSlow are set once Check has returned the node.
+	isFailed, isSlow bool
+	hasReported      bool
+	// heartbeatAt is the time of the last heartbeat, or a later time before which silence does not count.
+	heartbeatAt  time.Time
+	overloadedAt time.Time
+	engineStall  time.Duration
+
+	silence silenceEvidence
+	log     logEvidence
+	peers   peerEvidence
+	delays  delayEvidence
+}
+
+func (n *node) isLate(now time.Time) bool { return now.Sub(n.heartbeatAt) >= lateThreshold }
+func (n *node) isOverloaded() bool        { return n.heartbeatAt.Sub(n.overloadedAt) < overloadMemory }
+
+// Detector is not safe for concurrent use.
+type Detector struct {
+	nodes                map[uint64]*node
+	proxies              map[string]proxyReport
+	startedAt, checkedAt time.Time
+	requests             Requests
+	// endedSilences and endedStalls hold the delays of heartbeats and of log slots.
+	endedSilences, endedStalls decayingPeak
+	// partialFailureTimes holds when nodes that still served were replaced, within partialFailureMemory.
+	partialFailureTimes []time.Time
+}
+
+// NewDetector returns the detector of a controller that became active at now.
+func NewDetector(now time.Time) *Detector {
+	return &Detector{nodes: map[uint64]*node{}, proxies: map[string]proxyReport{}, startedAt: now, checkedAt: now}
+}
+
+func (d *Detector) getNode(now time.Time, id uint64) *node {
+	n := d.nodes[id]
+	if n == nil {
+		n = &node{id: id, heartbeatAt: now.Add(firstHeartbeatGrace)}
+		n.peers.isOnProbation = len(d.partialFailureTimes) > 0
+		d.nodes[id] = n
+	}
+	return n
+}
+
+// ObserveHeartbeat records the heartbeat of a live node, and returns what to ask of it.
+func (d *Detector) ObserveHeartbeat(now time.Time, heartbeat *cluster.Heartbeat) Requests {
+	n := d.getNode(now, heartbeat.Node)
+	gap := max(now.Sub(n.heartbeatAt), 0)
+	if !n.hasReported || now.Sub(d.checkedAt) > PauseThreshold {
+		gap = 0 // it says nothing about the node
+	}
+	d.endedSilences.record(now, min(gap, longSilenceTimeout)-cluster.HeartbeatInterval)
+	n.hasReported = true
+	n.heartbeatAt = now
+	n.silence = silenceEvidence{}
+	n.engineStall = time.Duration(heartbeat.EngineStallNanos)
+	n.peers.unreachable = heartbeat.UnreachableNodes
+	isSaturated := float64(heartbeat.CpuNanos) > overloadUtilization*n.cores*float64(heartbeat.IntervalNanos)
+	if isSaturated || time.Duration(heartbeat.Requests.GetQueueDelayNanos()) >= overloadQueueDelay {
+		n.overloadedAt = now
+	}
+	d.endedStalls.record(now, n.log.observe(now, gap, heartbeat))
+	n.observeDelays(gap, time.Duration(heartbeat.RoundTripNanos))
+	return d.requests
+}
+
+// IsHealthy reports whether the node can take part in a handoff.
+func (d *Detector) IsHealthy(now time.Time, id uint64) bool {
+	n := d.nodes[id]
+	return n != nil && n.hasReported && !n.isFailed && !n.silence.isRefused && !n.isLate(now) &&
+		n.log.stall < stallTimeout/2 && n.engineStall < engineStallThreshold && !n.peers.isOnProbation && !n.peers.isBlamed
+}
+
+// Check returns the nodes of view to replace, each once, and the probes whose results it needs. Call it several times per
+// PauseThreshold.
+func (d *Detector) Check(now time.Time, view *cluster.View) (failures []Failure, probes []Probe) {
+	elapsed := now.Sub(d.checkedAt)
+	d.checkedAt = now
+	nodes := d.listNodes(now, view)
+	if elapsed > PauseThreshold {
+		d.discardEvidence(now, nodes)
+		return nil, nil
+	}
+	lateCount, logs := countLate(now, nodes), countLogs(now, nodes)
+	d.requests.NeedsSlot = logs.stalledCount > 0
+	for _, n := range nodes {
+		reason := cmp.Or(d.diagnoseSilence(now, n, lateCount, len(nodes)), d.diagnoseStall(now, n, logs))
+		if reason != "" {
+			n.isFailed = true
+			failures = append(failures, Failure{Node: n.id, Reason: reason})
+		} else if probe, isDue := n.startProbe(now); isDue {
+			probes = append(probes, probe)
+		}
+	}
+	nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n.isFailed || !n.hasReported })
+	partial := slices.Concat(d.diagnosePeers(now, nodes), d.diagnoseProxies(now, nodes), diagnoseDelays(elapsed, nodes))
+	return append(failures, d.limitPartialFailures(now, partial, nodes)...), probes
+}
+
+// listNodes returns the live nodes of view that have not failed, and forgets the fenced ones.
+func (d *Detector) listNodes(now time.Time, view *cluster.View) []*node {
+	nodes, liveCount := make([]*node, 0, len(view.Nodes)), 0
+	for _, entry := range view.Nodes {
+		if !entry.IsLive() {
+			continue
+		}
+		liveCount++
+		n := d.getNode(now, entry.Id)
+		n.cores = entry.Cores
+		if !n.isFailed {
+			nodes = append(nodes, n)
+		}
+	}
+	if len(d.nodes) > liveCount {
+		maps.DeleteFunc(d.nodes, func(id uint64, _ *node) bool { return view.IsFenced(id) })
+	}
+	return nodes
+}
+
+// discardEvidence restarts every timeout, after a pause in which the controller could not hear from anyone.
+func (d *Detector) discardEvidence(now time.Time, nodes []*node) {
+	clear(d.proxies)
+	for _, n := range nodes {
+		if n.heartbeatAt.Before(now) {
+			n.heartbeatAt = now
+		}
+		n.silence = silenceEvidence{}
+		n.log.stall = 0
+		n.peers = peerEvidence{isOnProbation: n.peers.isOnProbation}
+	}
+}
+
+// partialFailureMemory is how long the replacement of a node that still served counts against further ones.
+const partialFailureMemory = 30 * time.Second
+
+// limitPartialFailures returns the candidates that may be replaced. They still serve, and the evidence is relative to the
+// other nodes, so at most half of the cluster is replaced within partialFailureMemory.
+func (d *Detector) limitPartialFailures(now time.Time, candidates []Failure, nodes []*node) (failures []Failure) {
+	d.partialFailureTimes = slices.DeleteFunc(d.partialFailureTimes, func(at time.Time) bool { return now.Sub(at) >= partialFailureMemory })
+	remainingCount := 0
+	for _, n := range nodes {
+		if !n.isSlow {
+			remainingCount++
+		}
+	}
+	for _, candidate := range candidates {
+		n := d.nodes[candidate.Node]
+		if n.isFailed || !n.isSlow && len(d.partialFailureTimes)+1 >= remainingCount {
+			continue
+		}
+		if !n.isSlow {
+			d.partialFailureTimes = append(d.partialFailureTimes, now)
+			remainingCount--
+		}
+		n.isSlow = candidate.CanDrain
+		n.isFailed = !candidate.CanDrain
+		failures = append(failures, candidate)
+	}
+	return failures
+}
+
+// decayingPeak is the longest of the recorded delays, each halved every delayHalfLife.
+type decayingPeak struct {
+	delay      time.Duration
+	recordedAt time.Time
+}
+
+func (p *decayingPeak) getDelay(now time.Time) time.Duration {
+	return time.Duration(float64(p.delay) * math.Exp2(-max(now.Sub(p.recordedAt), 0).Seconds()/delayHalfLife.Seconds()))
+}
+
+func (p *decayingPeak) record(now time.Time, delay time.Duration) {
+	if delay > 0 && delay > p.getDelay(now) {
+		*p = decayingPeak{delay, now}
+	}
+}
+
+// extendTimeout returns timeout, or more after recent delays.
+func (p *decayingPeak) extendTimeout(now time.Time, timeout time.Duration) time.Duration {
+	return max(timeout, delayRatio*p.getDelay(now))
+}
+
+// getSampleWeight returns the weight, in a moving average with the given time constant, of a sample that covers gap.
+func getSampleWeight(gap, timeConstant time.Duration) float64 {
+	return 1 - math.Exp(-gap.Seconds()/timeConstant.Seconds())
+}

@@ -1,0 +1,150 @@
+package liveness
+
+import (
+	"fmt"
+	"time"
+
+	"spate/internal/cluster"
+)
+
+const (
+	// A log stalled for stallTimeout is the node's fault if storage works for the controller and for most other nodes.
+	// After maxStallTimeout it is in any case, because the controller would have stepped down in a storage outage.
+	stallTimeout    = 1200 * time.Millisecond
+	maxStallTimeout = 10 * time.Second
+	// A silent node is alive if it has written growthProbeTime's worth of slots, and minGrowthProbeDistance
+	// more, since its last heartbeat. One that was paused has written about half as many.
+	growthProbeTime        = 200 * time.Millisecond
+	minGrowthProbeDistance = 4
+	// stallProbeDistance is more slots than are in flight while storage is fast, and fewer than a busy log starts
+	// behind a stalled one.
+	stallProbeDistance = 16
+	// ProbeTimeout is the time after which a probe's result is NoAnswer.
+	ProbeTimeout = time.Second
+)
+
+// logEvidence describes the progress of a node's log.
+type logEvidence struct {
+	durableSlot, proofSlot uint64
+	slotRate               float64
+	stall                  time.Duration
+	advancedAt, stalledAt  time.Time
+	// probedAt is the start of the last probe, and foundAt the end of the last one that found its slot.
+	probedAt, foundAt time.Time
+	isProbing         bool
+	// isStorageFast means that storage answered the last probe of the stalled slot within lateThreshold.
+	isStorageFast bool
+}
+
+// observe returns the length of the stall that has ended, or 0.
+func (l *logEvidence) observe(now time.Time, gap time.Duration, heartbeat *cluster.Heartbeat) (endedStall time.Duration) {
+	slotCount := max(heartbeat.DurableSlot, l.durableSlot) - l.durableSlot
+	if gap > 0 {
+		l.slotRate += getSampleWeight(gap, time.Second) * (float64(slotCount)/gap.Seconds() - l.slotRate)
+	}
+	if slotCount > 0 {
+		endedStall = l.stall
+		l.durableSlot = heartbeat.DurableSlot
+		l.advancedAt = now
+		l.isStorageFast = false
+	}
+	l.proofSlot = heartbeat.ProofSlot
+	l.stall = time.Duration(heartbeat.LogStallNanos)
+	if l.stall >= lateThreshold {
+		l.stalledAt = now
+	}
+	return endedStall
+}
+
+// Probe asks the controller to look for slots of a node's log in storage, in order.
+type Probe struct {
+	Node  uint64
+	Slots []uint64
+
+	startedAt time.Time
+	isSilent  bool
+}
+
+// ProbeResult describes the last slot of a Probe.
+type ProbeResult uint8
+
+// Results of a probe.
+const (
+	NoAnswer ProbeResult = iota
+	SlotAbsent
+	SlotFound
+)
+
+// startProbe returns a probe if n is silent or its log stalls, at most once per heartbeat interval.
+func (n *node) startProbe(now time.Time) (probe Probe, isDue bool) {
+	l := &n.log
+	if l.isProbing || now.Sub(l.probedAt) < cluster.HeartbeatInterval || !n.isLate(now) && l.stall < stallTimeout/2 {
+		return Probe{}, false
+	}
+	l.isProbing = true
+	l.probedAt = now
+	probe = Probe{Node: n.id, startedAt: now, isSilent: n.isLate(now)}
+	switch {
+	case probe.isSilent && n.silence.foundSlot > 0:
+		probe.Slots = []uint64{n.silence.foundSlot + minGrowthProbeDistance}
+	case probe.isSilent:
+		probe.Slots = []uint64{l.durableSlot + minGrowthProbeDistance + uint64(l.slotRate*growthProbeTime.Seconds())}
+	case l.proofSlot > l.durableSlot:
+		probe.Slots = []uint64{l.durableSlot, min(l.proofSlot, l.durableSlot+stallProbeDistance)}
+	default:
+		probe.Slots = []uint64{l.durableSlot, l.durableSlot + stallProbeDistance}
+	}
+	return probe, true
+}
+
+// ObserveProbe must follow each probe that Check returns.
+func (d *Detector) ObserveProbe(now time.Time, probe Probe, result ProbeResult) {
+	n := d.nodes[probe.Node]
+	if n == nil {
+		return
+	}
+	n.log.isProbing = false
+	switch {
+	case probe.isSilent && n.heartbeatAt.Before(probe.startedAt):
+		n.silence.observeProbe(now, probe, result)
+	case !probe.isSilent && n.log.durableSlot == probe.Slots[0]:
+		n.log.isStorageFast = result != NoAnswer && now.Sub(probe.startedAt) < lateThreshold
+	default:
+		return
+	}
+	if result == SlotFound {
+		n.log.foundAt = now
+	}
+}
+
+// logCounts counts the logs of the nodes that send heartbeats.
+type logCounts struct{ stalledCount, advancingCount int }
+
+func countLogs(now time.Time, nodes []*node) (counts logCounts) {
+	for _, n := range nodes {
+		switch {
+		case n.isLate(now):
+		case n.log.stall >= lateThreshold:
+			counts.stalledCount++
+		case now.Sub(n.log.advancedAt) < lateThreshold && now.Sub(n.log.stalledAt) > stallTimeout:
+			counts.advancingCount++
+		}
+	}
+	return counts
+}
+
+// diagnoseStall returns why n has lost storage, or "". A seal would not help if storage is slow with the stalled slot,
+// which the seal must replace, or if the node's later slots arrive.
+func (d *Detector) diagnoseStall(now time.Time, n *node, counts logCounts) string {
+	l := &n.log
+	if l.stall < stallTimeout {
+		return ""
+	}
+	isCutOff := l.isStorageFast && now.Sub(l.probedAt) < lateThreshold && now.Sub(l.foundAt) >= stallTimeout/2 &&
+		counts.advancingCount >= counts.stalledCount && !n.isLate(now)
+	if isCutOff && l.stall >= d.endedStalls.extendTimeout(now, stallTimeout) ||
+		min(l.stall, now.Sub(d.startedAt)) >= d.endedStalls.extendTimeout(now, maxStallTimeout) {
+		return fmt.Sprintf("its log has stalled for %s", l.stall.Round(time.Millisecond))
+	}
+	return ""
+}

@@ -1,0 +1,87 @@
+package liveness
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// silenceTimeout without a heartbeat or a new log slot normally ends in a seal. longSilenceTimeout applies if the
+	// node was overloaded, or more than one node and 1/correlationDivisor of all are silent.
+	silenceTimeout     = 600 * time.Millisecond
+	longSilenceTimeout = 1500 * time.Millisecond
+	correlationDivisor = 10
+	// A node whose log still grows serves its clients, and is sealed only after maxHeartbeatGap.
+	maxHeartbeatGap = 2300 * time.Millisecond
+)
+
+// silenceEvidence is what probes have shown since a node's last heartbeat.
+type silenceEvidence struct {
+	isRefused bool
+	// unansweredSince is the start of the first of the probes that storage has not answered.
+	unansweredSince time.Time
+	// countsFrom is the earliest time at which the silence is not the controller's own. It is zero until storage answers.
+	countsFrom time.Time
+	// foundSlot is the last slot that a probe found.
+	foundSlot uint64
+}
+
+// ObserveRefusal records that the node's connection has closed, and that a new one was refused at or after dialedAt.
+func (d *Detector) ObserveRefusal(dialedAt time.Time, id uint64) {
+	n := d.nodes[id]
+	if n != nil && (!n.hasReported || !n.heartbeatAt.After(dialedAt)) {
+		n.silence.isRefused = true
+	}
+}
+
+func (s *silenceEvidence) observeProbe(now time.Time, probe Probe, result ProbeResult) {
+	if s.unansweredSince.IsZero() {
+		s.unansweredSince = probe.startedAt
+	}
+	if result == NoAnswer {
+		s.countsFrom = time.Time{}
+		return
+	}
+	// If the controller was cut off, TCP's backoff delays the heartbeats by up to as long again. Nodes then dial anew.
+	if s.countsFrom.IsZero() {
+		s.countsFrom = now.Add(min(2*now.Sub(s.unansweredSince), longSilenceTimeout))
+	}
+	s.unansweredSince = time.Time{}
+	if result == SlotFound {
+		s.foundSlot = probe.Slots[0]
+	}
+}
+
+func countLate(now time.Time, nodes []*node) (count int) {
+	for _, n := range nodes {
+		if n.isLate(now) {
+			count++
+		}
+	}
+	return count
+}
+
+// diagnoseSilence returns why n has lost the controller, or "".
+func (d *Detector) diagnoseSilence(now time.Time, n *node, lateCount, nodeCount int) string {
+	if n.silence.isRefused {
+		return "it refuses connections"
+	}
+	if !n.isLate(now) || n.silence.countsFrom.IsZero() || now.Before(n.silence.countsFrom) {
+		return ""
+	}
+	timeout := min(d.endedSilences.extendTimeout(now, silenceTimeout), longSilenceTimeout)
+	if n.isOverloaded() || lateCount > max(1, nodeCount/correlationDivisor) {
+		timeout = longSilenceTimeout
+	}
+	gap := now.Sub(n.heartbeatAt)
+	isServing := now.Sub(n.log.foundAt) < timeout && !d.isUnreachableForMostProxies(now, n)
+	isControllerCutOff := 2*lateCount > nodeCount
+	if isServing && isControllerCutOff {
+		n.silence.countsFrom = now.Add(longSilenceTimeout) // after the cut, the nodes return one by one
+		return ""
+	}
+	if gap < timeout || isServing && gap < d.endedSilences.extendTimeout(now, maxHeartbeatGap) {
+		return ""
+	}
+	return fmt.Sprintf("no heartbeat for %s", gap.Round(time.Millisecond))
+}

@@ -1,0 +1,40 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// ListUnresponsive returns the peers that the pool has no connection to despite a dial, and those from which calls
+// await replies while no frame has arrived within maxAge.
+func (p *Pool) ListUnresponsive(maxAge time.Duration) (peers []Peer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for peer, entry := range p.entries {
+		select {
+		case <-entry.ready:
+			if entry.conn != nil && (!entry.conn.hasPendingCalls() || entry.conn.HasReceivedWithin(maxAge)) {
+				continue
+			}
+		default:
+		}
+		peers = append(peers, peer)
+	}
+	return peers
+}
+
+func (c *Conn) hasPendingCalls() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.pending) > 0
+}
+
+// Ping returns nil once peer has answered.
+func (p *Pool) Ping(ctx context.Context, peer Peer) error {
+	err := p.Call(ctx, peer, methodPing, nil, nil)
+	if _, isAnswer := errors.AsType[RemoteError](err); isAnswer {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// minRetransmissionTimeout is that of Linux. It doubles with each loss of the same segment.
+const minRetransmissionTimeout = 200 * time.Millisecond
+
+// degradedLink describes everything that a process sends, to storage too. The zero value adds nothing.
+type degradedLink struct {
+	delay           time.Duration
+	lossProbability float64
+	random          *rand.Rand
+}
+
+// DegradeLink delays what the process sends, and loses each transmission with lossProbability.
+func (p *Process) DegradeLink(delay time.Duration, lossProbability float64) {
+	p.network.update(func() {
+		p.link = degradedLink{delay, lossProbability, rand.New(rand.NewPCG(xxhash.Sum64String(p.Name), 0))}
+	})
+}
+
+// drawLinkDelay returns the extra time that one write takes, retransmissions included. It requires network.mu.
+func (p *Process) drawLinkDelay() time.Duration {
+	delay := p.link.delay
+	for timeout := minRetransmissionTimeout + delay; p.link.lossProbability > 0 && p.link.random.Float64() < p.link.lossProbability; timeout *= 2 {
+		delay += timeout
+	}
+	return delay
+}
+
+func (p *Process) waitForLinkDelay() {
+	p.network.mu.Lock()
+	delay := p.drawLinkDelay()
+	p.network.mu.Unlock()
+	time.Sleep(delay)
+}
+
+// delayUntilRetransmission postpones the overdue bytes from sender to receiver. It requires n.mu.
+func (n *network) delayUntilRetransmission(sender, receiver *Process) {
+	for _, s := range n.streams {
+		if s.process != receiver || s.peer.process != sender || len(s.inbound) == 0 {
+			continue
+		}
+		for timeout := minRetransmissionTimeout; s.inbound[0].arrivesAt.Before(time.Now()); timeout *= 2 {
+			s.inbound[0].arrivesAt = s.inbound[0].arrivesAt.Add(timeout)
+		}
+	}
+}
