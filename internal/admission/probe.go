@@ -67,5 +67,8 @@ func (s *Scheduler) measureProbe(p *probe, q *queue, delay time.Duration) {
 		grant.CreditCount = int(time.Duration(grant.StartCount)*grantDuration/delay) / q.probeCount
 	}
 	grant.CreditCount = min(max(grant.CreditCount, 1), maxCreditCount)
+	if grant.StartCount == 0 && !s.isStartable(q) {
+		grant.CreditCount = 0 // the probe has expired, and so would its requests
+	}
 	q.probeCount--
 }

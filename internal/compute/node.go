@@ -258,6 +258,9 @@ func (n *Node) Locate(route []byte) (*cluster.Range, bool) {
 	return located, located.Owner == n.ID
 }
 
+// GetRoutesChanged implements session.Node.
+func (n *Node) GetRoutesChanged() <-chan struct{} { return n.cluster.Changed() }
+
 // CountArrival implements session.Node.
 func (n *Node) CountArrival(rangeID uint64, route []byte) {
 	if n.bursts.countArrival(rangeID, route) {

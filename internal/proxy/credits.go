@@ -84,7 +84,8 @@ func (c *client) sendAdmitted(l *link, w *admission.Waiter) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.waiter = nil
-	e.request.Credit, e.request.HeldNanos, e.request.IsReported = uint32(w.Credit), int64(w.HeldDelay), w.IsReported
+	e.request.Credit, e.request.HeldNanos = uint32(w.Credit), int64(w.HeldDelay)
+	e.request.IsReported = e.request.IsReported || w.IsReported
 	c.sendOnLink(l)
 	if e.isCancelled.Load() {
 		l.conn.Send(session.MethodCancel, &session.TransactionID{Transaction: e.transaction})

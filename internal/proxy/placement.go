@@ -57,6 +57,7 @@ func (c *client) sendFirstRequest() (*session.Reply, error) {
 		l := t.link
 		reply, err := c.callNode(nil)
 		if errors.Is(err, errRerouted) {
+			request.IsReported = true // its new owner must not take the backlog for a burst
 			// A short wait is not recorded, so that a route which now spans several ranges is placed by its first key.
 			if waited := time.Since(start); waited > admission.MaxDelay {
 				request.WaitedNanos = int64(waited)

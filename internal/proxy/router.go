@@ -163,6 +163,7 @@ func (r *router) findLink(request *session.Request) *link {
 		if !found {
 			return nil
 		}
+		request.RouteEpoch = located.Epoch
 		// If the keys under a route lie in several ranges, only the statement can tell which one it needs.
 		if request.WaitedNanos == 0 && len(located.End) > len(request.Route) && bytes.HasPrefix(located.End, request.Route) {
 			request.Placement = session.Placement_BY_FIRST_KEY

@@ -1,10 +1,12 @@
 package session
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"spate/internal/admission"
+	"spate/internal/admission/credit"
 	"spate/internal/cluster"
 	"spate/internal/kv"
 )
@@ -12,7 +14,7 @@ import (
 const (
 	// A request that has waited for relocateDelay is handed back if its route has moved meanwhile.
 	relocateDelay = time.Millisecond
-	// maxPauseDuration ends the pause of a range whose announced split does not follow.
+	// maxPauseDuration ends the wait for a release or an acquisition that does not follow.
 	maxPauseDuration = 250 * time.Millisecond
 )
 
@@ -35,6 +37,59 @@ func (s *Server) findQueue(request *Request) (key admission.Key, handBack *Reply
 		return admission.DescribeKey, nil
 	}
 	return 0, nil
+}
+
+// submitRequest queues the current request or hands it back. With mayWait, it first waits for a range that is on its way
+// to this node: the source tells the proxies at the same time, and their held requests often arrive first.
+func (t *transaction) submitRequest(mayWait bool) {
+	server, request := t.link.server, t.request
+	ticket := admission.Ticket{
+		Key: admission.ContinuingKey, Arrival: t.arrival,
+		Credit: admission.Scope(request.Credit), HeldDelay: time.Duration(request.HeldNanos), IsCounted: request.IsRetry,
+	}
+	if !mayWait {
+		ticket.Arrival = time.Now() // the wait does not show overload
+	}
+	var handBack *Reply
+	if request.IsFirst {
+		ticket.Key, handBack = server.findQueue(request)
+	}
+	switch {
+	case handBack == nil:
+		if len(request.Route) > 0 && !request.IsReported {
+			server.config.Node.CountArrival(ticket.Key, request.Route)
+		}
+		credit.SubmitTask(t.link.conn, &t.task, ticket)
+	case mayWait && t.hasNewerRoute():
+		go t.submitAfterAcquisition()
+	default:
+		if !request.IsRetry {
+			server.config.Scheduler.CountUnsubmitted(ticket.Key, 1, 0)
+		}
+		t.end()
+		server.sendReply(t.call, handBack)
+	}
+}
+
+func (t *transaction) hasNewerRoute() bool {
+	if len(t.request.Route) == 0 {
+		return false
+	}
+	located, _ := t.link.server.config.Node.Locate(t.request.Route)
+	return located.GetEpoch() < t.request.RouteEpoch
+}
+
+func (t *transaction) submitAfterAcquisition() {
+	node := t.link.server.config.Node
+	ctx, cancel := context.WithTimeout(t.ctx, maxPauseDuration)
+	for changed := node.GetRoutesChanged(); ctx.Err() == nil && t.hasNewerRoute(); changed = node.GetRoutesChanged() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	cancel()
+	t.submitRequest(false)
 }
 
 func (s *Server) countHeldArrival(route []byte) {

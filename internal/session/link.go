@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"spate/internal/admission"
-	"spate/internal/admission/credit"
 	"spate/internal/kv"
 	"spate/internal/rpc"
 	"spate/internal/session/pgwire"
@@ -194,32 +193,14 @@ func (l *link) receiveRequest(call rpc.Request, request *Request) {
 		call.Fail(err)
 		return
 	}
-	ticket := admission.Ticket{
-		Key: admission.ContinuingKey, Arrival: time.Now(),
-		Credit: admission.Scope(request.Credit), HeldDelay: time.Duration(request.HeldNanos), IsCounted: request.IsRetry,
-	}
-	if request.IsFirst {
-		var handBack *Reply
-		ticket.Key, handBack = l.server.findQueue(request)
-		if handBack != nil {
-			if !request.IsRetry {
-				l.server.config.Scheduler.CountUnsubmitted(ticket.Key, 1, 0)
-			}
-			l.server.sendReply(call, handBack)
-			return
-		}
-		if len(request.Route) > 0 && !request.IsReported {
-			l.server.config.Node.CountArrival(ticket.Key, request.Route)
-		}
-	}
 	t := l.startRequest(request)
 	if t == nil {
 		l.server.sendReply(call, newErrorReply(errRolledBack))
 		return
 	}
-	t.call, t.request, t.settings, t.arrival = call, request, l.settings[request.SettingsSlot], ticket.Arrival
+	t.call, t.request, t.settings, t.arrival = call, request, l.settings[request.SettingsSlot], time.Now()
 	t.statements = append(t.firstStatements[:0], statements...)
-	credit.SubmitTask(l.conn, &t.task, ticket)
+	t.submitRequest(true)
 }
 
 // resolveStatements updates the tables, and appends the statement of each step to statements.

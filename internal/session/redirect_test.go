@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -30,5 +31,28 @@ func TestRedirectableTransactionScansInParallelAndSpeculates(t *testing.T) {
 		request.Placement = Placement_BY_FIRST_KEY
 		assert.Equal(f, Reply_COMMITTED, f.run(request).State)
 		assert.Subset(f, operations, []string{"ScanParallel", "Speculate"})
+	})
+}
+
+func TestRequestWaitsForARangeThatIsOnItsWay(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		f.routesChanged = make(chan struct{})
+		f.hasMovedAll.Store(true)
+		run := func() (Reply_State, time.Duration) {
+			request, start := f.newRequest("SELECT 1"), time.Now()
+			request.Route, request.RouteEpoch, request.Placement = []byte{1}, 1, Placement_BY_ROUTE
+			return f.run(request).State, time.Since(start)
+		}
+		state, elapsed := run()
+		assert.Equal(f, Reply_HANDED_BACK, state)
+		assert.Equal(f, maxPauseDuration, elapsed)
+		time.AfterFunc(time.Millisecond, func() {
+			f.hasMovedAll.Store(false)
+			f.epoch.Store(1)
+			close(f.routesChanged)
+		})
+		state, elapsed = run()
+		assert.Equal(f, Reply_COMMITTED, state)
+		assert.Equal(f, time.Millisecond, elapsed)
 	})
 }

@@ -23,6 +23,8 @@ type Node interface {
 	// Locate returns the best known range that contains route, or nil. isLocal reports whether this node
 	// serves it.
 	Locate(route []byte) (r *cluster.Range, isLocal bool)
+	// GetRoutesChanged returns a channel that is closed when a result of Locate may have changed.
+	GetRoutesChanged() <-chan struct{}
 	// CountArrival is called once for each first request that has a route and is not handed back at once, also if its
 	// proxy holds or refuses it.
 	CountArrival(rangeID uint64, route []byte)

@@ -29,26 +29,30 @@ type fixture struct {
 	*testing.T
 	server *Server
 	*kvtest.DB
-	pool *rpc.Pool
-	conn *rpc.Conn
+	pool          *rpc.Pool
+	routesChanged chan struct{}
+	conn          *rpc.Conn
 
 	// intercept runs before "Begin", "Get", "Confirm", "Commit" and "RestartFrom". Its error replaces the operation.
 	intercept       atomic.Pointer[func(operation string, options kv.Options) error]
 	isDraining      atomic.Bool
 	hasMovedAll     atomic.Bool
 	overloadCount   atomic.Int64
+	epoch           atomic.Uint64
 	lastTransaction atomic.Uint64
 }
 
 // Locate gives the routes that start with 0xff to another node, and makes the first byte the range ID.
 func (f *fixture) Locate(route []byte) (*cluster.Range, bool) {
-	return &cluster.Range{Id: uint64(route[0])}, route[0] != 0xff && !f.hasMovedAll.Load()
+	return &cluster.Range{Id: uint64(route[0]), Epoch: f.epoch.Load()}, route[0] != 0xff && !f.hasMovedAll.Load()
 }
 func (f *fixture) GetDurableSlot() uint64      { return 7 }
 func (f *fixture) IsReady() bool               { return true }
 func (f *fixture) IsDraining() bool            { return f.isDraining.Load() }
 func (f *fixture) ReportOverload()             { f.overloadCount.Add(1) }
 func (f *fixture) CountArrival(uint64, []byte) {}
+
+func (f *fixture) GetRoutesChanged() <-chan struct{} { return f.routesChanged }
 
 func (f *fixture) setIntercept(intercept func(operation string, options kv.Options) error) {
 	f.intercept.Store(&intercept)

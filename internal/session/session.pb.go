@@ -314,8 +314,10 @@ type Request struct {
 	// The result of pg_backend_pid.
 	ProcessId uint32 `protobuf:"fixed32,25,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// With is_first: the route by which the node was chosen, if any.
-	Route     []byte    `protobuf:"bytes,8,opt,name=route,proto3" json:"route,omitempty"`
-	Placement Placement `protobuf:"varint,9,opt,name=placement,proto3,enum=spate.session.Placement" json:"placement,omitempty"`
+	Route []byte `protobuf:"bytes,8,opt,name=route,proto3" json:"route,omitempty"`
+	// The epoch of the range in which the proxy has found route.
+	RouteEpoch uint64    `protobuf:"varint,29,opt,name=route_epoch,json=routeEpoch,proto3" json:"route_epoch,omitempty"`
+	Placement  Placement `protobuf:"varint,9,opt,name=placement,proto3,enum=spate.session.Placement" json:"placement,omitempty"`
 	// Asks for Reply.route.
 	NeedsHomeRoute bool `protobuf:"varint,10,opt,name=needs_home_route,json=needsHomeRoute,proto3" json:"needs_home_route,omitempty"`
 	// How long the request has already waited for an available partition.
@@ -337,7 +339,7 @@ type Request struct {
 	// With is_first: the admission.Scope of the credit that the proxy has spent, and how long it has waited for that.
 	Credit    uint32 `protobuf:"varint,19,opt,name=credit,proto3" json:"credit,omitempty"`
 	HeldNanos int64  `protobuf:"varint,20,opt,name=held_nanos,json=heldNanos,proto3" json:"held_nanos,omitempty"`
-	// A probe has reported the arrival to this node.
+	// The arrival does not count toward the load of its range, because the proxy has held it.
 	IsReported bool `protobuf:"varint,21,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
 	// Some node has counted the transaction's arrival.
 	IsRetry       bool `protobuf:"varint,22,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
@@ -443,6 +445,13 @@ func (x *Request) GetRoute() []byte {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *Request) GetRouteEpoch() uint64 {
+	if x != nil {
+		return x.RouteEpoch
+	}
+	return 0
 }
 
 func (x *Request) GetPlacement() Placement {
@@ -1497,7 +1506,7 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\x85\a\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xa6\a\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
@@ -1509,7 +1518,9 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x05locks\x18\x10 \x03(\v2\x1b.spate.session.AdvisoryLockR\x05locks\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x19 \x01(\aR\tprocessId\x12\x14\n" +
-	"\x05route\x18\b \x01(\fR\x05route\x126\n" +
+	"\x05route\x18\b \x01(\fR\x05route\x12\x1f\n" +
+	"\vroute_epoch\x18\x1d \x01(\x04R\n" +
+	"routeEpoch\x126\n" +
 	"\tplacement\x18\t \x01(\x0e2\x18.spate.session.PlacementR\tplacement\x12(\n" +
 	"\x10needs_home_route\x18\n" +
 	" \x01(\bR\x0eneedsHomeRoute\x12!\n" +

@@ -67,6 +67,7 @@ func (m *Request) CloneVT() *Request {
 	r.Settings = m.Settings
 	r.Sequences = m.Sequences.CloneVT()
 	r.ProcessId = m.ProcessId
+	r.RouteEpoch = m.RouteEpoch
 	r.Placement = m.Placement
 	r.NeedsHomeRoute = m.NeedsHomeRoute
 	r.WaitedNanos = m.WaitedNanos
@@ -583,6 +584,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.RouteEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RouteEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.ProcessId != 0 {
 		i -= 4
@@ -1797,6 +1805,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.ProcessId != 0 {
 		n += 6
 	}
+	if m.RouteEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RouteEpoch))
+	}
 	if m.RetryState != nil {
 		l = m.RetryState.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2912,6 +2923,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProcessId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouteEpoch", wireType)
+			}
+			m.RouteEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RouteEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetryState", wireType)

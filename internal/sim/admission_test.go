@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/admission"
 )
 
 func TestInsertTravelsWithPrepareOnIdleConnection(t *testing.T) {
@@ -40,5 +42,18 @@ func TestInsertDoesNotTravelWithPrepareToSilentNode(t *testing.T) {
 		require.NotEmpty(t, insert, "no reply in time")
 		require.Equal(t, previousCount, resolutions.Load(), "the node must not have prepared")
 		require.Error(t, read.wait(t))
+	})
+}
+
+func TestQueuedPrepareIsNotRefusedByVoteQuery(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.warmUpInserts()
+		scheduler, retries := s.nodes[2].Engine.Scheduler, &s.nodes[0].GetSessionCounters().Retries
+		retryCount := retries.Load()
+		scheduler.SetPaused(admission.RemoteKey, true)
+		time.AfterFunc(admission.MaxDelay-10*time.Millisecond, func() { scheduler.SetPaused(admission.RemoteKey, false) })
+		s.client.mustRunScript(incrementFirstCounter + "INSERT INTO counters VALUES (200, 0)")
+		require.NotZero(t, s.getCounter("txn.Resolutions"), "the coordinator did not ask for the vote")
+		require.Equal(t, retryCount, retries.Load())
 	})
 }

@@ -305,8 +305,8 @@ func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
 				write := convertMutation(&mutations[index])
 				t.recordWrite(write.Key, write.Columns)
 				size += write.GetEncodedSize()
+				admission.ChargeBytes(ctx, len(write.Value))
 			}
-			admission.ChargeBytes(ctx, size)
 			t.writtenBytes += size + len(indexes)*lockOverheadBytes
 			op := t.newRequest(Operation_WRITE)
 			op.Writes, op.expectedCount = make([]byte, 0, size), len(indexes)
