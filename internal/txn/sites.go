@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,7 @@ const (
 	// scoreLifetime is how long a score lasts after its last rise.
 	scoreLifetime = time.Second
 	// maxSiteLocks bounds the implicit locks of one transaction that count towards scores.
-	maxSiteLocks = 16
+	maxSiteLocks = 64
 )
 
 // siteTable holds the scores of the sites that had conflicts recently.
@@ -98,10 +99,10 @@ func (t *Txn) chooseImplicitLock(options *kv.ReadOptions, span keys.Span) Operat
 	return Operation_SHARED_LOCK
 }
 
-func (t *Txn) recordSiteLock(options *kv.ReadOptions, span keys.Span, columns row.Mask) {
-	if options.Site != 0 && len(t.siteLocks) < maxSiteLocks {
+func (t *Txn) recordSiteLock(site kv.ReadSite, span keys.Span, columns row.Mask) {
+	if site != 0 && len(t.siteLocks) < maxSiteLocks {
 		span = keys.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
-		t.siteLocks = append(t.siteLocks, siteLock{site: options.Site, read: locktable.Read{Span: span, Columns: columns}})
+		t.siteLocks = append(t.siteLocks, siteLock{site: site, read: locktable.Read{Span: span, Columns: columns}})
 	}
 }
 
@@ -115,13 +116,18 @@ func (t *Txn) recordWrite(key []byte, columns row.Mask) {
 	}
 }
 
-// scoreSiteLocks must follow the last operation of a transaction.
+// scoreSiteLocks must follow the last operation of a transaction. It scores each site once, as used if one of its locks was.
 func (t *Txn) scoreSiteLocks() {
-	for _, lock := range t.siteLocks {
-		if !lock.isWritten {
-			t.engine.sites.addScore(lock.site, -unusedLockPenalty)
+	for len(t.siteLocks) > 0 {
+		site, isWritten := t.siteLocks[0].site, false
+		t.siteLocks = slices.DeleteFunc(t.siteLocks, func(lock siteLock) bool {
+			isWritten = isWritten || lock.site == site && lock.isWritten
+			return lock.site == site
+		})
+		if !isWritten {
+			t.engine.sites.addScore(site, -unusedLockPenalty)
 		} else if t.isContended {
-			t.engine.sites.addScore(lock.site, 1)
+			t.engine.sites.addScore(site, 1)
 		}
 	}
 }

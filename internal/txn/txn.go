@@ -170,7 +170,7 @@ func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span 
 	op.IsPinned, op.Site, op.conditions = options.IsPinned, uint32(options.Site), conditions
 	op.ImplicitLock = t.chooseImplicitLock(options, span)
 	if op.ImplicitLock != Operation_NO_LOCK {
-		t.recordSiteLock(options, span, getReadColumns(op))
+		t.recordSiteLock(options.Site, span, getReadColumns(op))
 	}
 	if options.Mode == kv.Exclusive {
 		t.statistics.UpdatedIndexes.Add(keys.GetIndex(span.Start))
