@@ -18,7 +18,8 @@ const (
 	maxProbeDelay   = 64 * time.Millisecond
 	// queuedProbeDelay replaces them for a transaction that has nothing locked and is not first in its queue.
 	// Shorter timers would take most of the CPU time of a node with thousands of waiters for one row.
-	queuedProbeDelay = 512 * time.Millisecond
+	// The wait must still be reported before the requests that are queued behind it expire.
+	queuedProbeDelay = admission.MaxDelay / 2
 	// maxMissingFileRetries covers a file that was compacted and collected while its block was fetched.
 	maxMissingFileRetries = 3
 )
