@@ -1,6 +1,7 @@
 // Passing a lock on at prepare. Node A owns the hot row. FIRST writes it and prepares; SECOND takes the lock over,
 // and records that it depends on FIRST. Each has one other participant, a peer, unless SECOND is on A alone.
 // A may be sealed and keep running, and two controllers may recover it. Any message may be lost or delayed.
+// With is_order_only, FIRST has only read the row, and SECOND survives its abort.
 // The failures of the peers are left to commit.pml: here a peer's records are durable at once.
 //
 // variant NO_WITHHELD_VOTE violates commit_is_justified
@@ -9,6 +10,7 @@
 // variant NO_RECORDED_DEPENDENCY violates commit_is_justified
 // variant NO_DURABLE_ACKNOWLEDGEMENT violates commit_is_justified
 // variant NO_WAIT_IN_CONFIRM violates commit_is_justified
+// variant NO_DURABLE_ABORT violates commit_is_justified
 // variant NO_PROOF_BEFORE_CASCADE violates abort_is_justified
 // variant NO_RAISED_VOTE violates timestamps_are_ordered
 // variant NO_RAISED_VOTE_IN_RECOVERY violates timestamps_are_ordered
@@ -39,7 +41,7 @@ bool commit_is_justified, abort_is_justified, timestamps_are_ordered, versions_a
 // Node A. Its log has at most four records; a position of 0 means that there is no such record.
 byte state[2], proposal[2], commit[2], prepare_position[2], outcome_position[2], log_length, durable_length, clock, status;
 // is_dependent: SECOND has read the write of FIRST. is_recorded: its Prepare names FIRST.
-bool is_dependent, is_recorded, is_alone, has_started;
+bool is_dependent, is_recorded, is_alone, is_order_only, has_started;
 byte peer_state[2], peer_proposal[2], peer_outcome[2];
 // What A's resolver and each controller have heard from the peers, and what each controller has concluded.
 byte heard[2];
@@ -55,7 +57,9 @@ hidden byte answer;
 #define IS_DURABLE(position) (position != 0 && position <= durable_length)
 #define HAS_ALL_PREPARES(transaction) \
   (IS_DURABLE(prepare_position[transaction]) && (!HAS_PEER(transaction) || peer_proposal[transaction] != 0))
-#define IS_COMMITTED(transaction) (HAS_ALL_PREPARES(transaction) && (transaction == FIRST || !is_dependent || HAS_ALL_PREPARES(FIRST)))
+#define HAS_DURABLE_ABORT (commit[FIRST] == ABORT && IS_DURABLE(outcome_position[FIRST]))
+#define IS_COMMITTED(transaction) \
+  (HAS_ALL_PREPARES(transaction) && (transaction == FIRST || !is_dependent || HAS_ALL_PREPARES(FIRST) || is_order_only && HAS_DURABLE_ABORT))
 #define COMBINE(a, b) MAX(a, b) // ABORT is above every timestamp
 
 inline check_aborts() {
@@ -67,11 +71,17 @@ inline observe(transaction, value) {
   assert(abort_is_justified || value != ABORT || !IS_COMMITTED(transaction));
   assert(timestamps_are_ordered || observed[transaction] == UNKNOWN || observed[transaction] == value);
   observed[transaction] = value;
-  assert(timestamps_are_ordered || !is_dependent || observed[SECOND] == UNKNOWN || observed[SECOND] == ABORT || observed[SECOND] > observed[FIRST])
+  assert(timestamps_are_ordered || !is_dependent || observed[SECOND] == UNKNOWN || observed[SECOND] == ABORT ||
+         is_order_only && observed[FIRST] == ABORT || observed[SECOND] > observed[FIRST])
 }
 
 // nodestate.State.GetVote. A dependency that is not prepared any more has committed.
-#define IS_PENDING(transaction) (transaction == SECOND && is_recorded && state[FIRST] == PREPARED)
+#ifdef NO_DURABLE_ABORT
+#define IS_ABORT_PENDING false
+#else
+#define IS_ABORT_PENDING (is_order_only && state[FIRST] == ABORTED && !HAS_DURABLE_ABORT)
+#endif
+#define IS_PENDING(transaction) (transaction == SECOND && is_recorded && (state[FIRST] == PREPARED || IS_ABORT_PENDING))
 #if defined(NO_WITHHELD_VOTE)
 #define CAN_VOTE(transaction) true
 #else
@@ -96,7 +106,7 @@ inline log_outcome(transaction, value) {
 
 inline cascade() {
 #ifndef NO_CASCADE
-  if :: is_dependent && state[SECOND] <= PREPARED -> log_outcome(SECOND, ABORT); observe(SECOND, ABORT) :: else fi
+  if :: is_dependent && !is_order_only && state[SECOND] <= PREPARED -> log_outcome(SECOND, ABORT); observe(SECOND, ABORT) :: else fi
 #else
   skip
 #endif
@@ -201,9 +211,9 @@ active [2] proctype Transaction() {
 
   // Confirm: the value that SECOND read reaches the client.
 #ifdef NO_WAIT_IN_CONFIRM
-  :: d_step { t == SECOND && is_dependent && state[t] == OPEN && IS_DURABLE(prepare_position[FIRST]) -> assert(commit_is_justified || IS_COMMITTED(FIRST)) }
+  :: d_step { t == SECOND && is_dependent && !is_order_only && state[t] == OPEN && IS_DURABLE(prepare_position[FIRST]) -> assert(commit_is_justified || IS_COMMITTED(FIRST)) }
 #else
-  :: d_step { t == SECOND && is_dependent && state[t] == OPEN && state[FIRST] != PREPARED -> assert(commit_is_justified || IS_COMMITTED(FIRST)) }
+  :: d_step { t == SECOND && is_dependent && !is_order_only && state[t] == OPEN && state[FIRST] != PREPARED -> assert(commit_is_justified || IS_COMMITTED(FIRST)) }
 #endif
 
   // A coordinates or resolves. It aborts only after a proof that it is unfenced.
@@ -243,7 +253,7 @@ active [2] proctype Transaction() {
 #define CONCLUSION(transaction) (IS_DECIDED_IN_LOG(transaction) -> OUTCOME_IN_LOG(transaction) : controller[0].outcome[transaction])
 
 active proctype Log() {
-  atomic { if :: skip :: is_alone = true fi; has_started = true }
+  atomic { if :: skip :: is_alone = true fi; if :: skip :: is_order_only = true fi; has_started = true }
   do
   :: d_step { status == LIVE && durable_length < log_length -> durable_length++; check_aborts() }
   :: d_step { status == LIVE -> status = SEALED }
