@@ -905,9 +905,12 @@ type HeartbeatResponse struct {
 	// Another node's log stalls: write slots, which show whether storage works.
 	NeedsSlot bool `protobuf:"varint,6,opt,name=needs_slot,json=needsSlot,proto3" json:"needs_slot,omitempty"`
 	// Nodes to ping.
-	SuspectNodes  []uint64 `protobuf:"varint,7,rep,packed,name=suspect_nodes,json=suspectNodes,proto3" json:"suspect_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SuspectNodes []uint64 `protobuf:"varint,7,rep,packed,name=suspect_nodes,json=suspectNodes,proto3" json:"suspect_nodes,omitempty"`
+	// resolved_before without lagging_nodes, or 0.
+	OthersResolvedBefore uint64   `protobuf:"varint,14,opt,name=others_resolved_before,json=othersResolvedBefore,proto3" json:"others_resolved_before,omitempty"`
+	LaggingNodes         []uint64 `protobuf:"varint,15,rep,packed,name=lagging_nodes,json=laggingNodes,proto3" json:"lagging_nodes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -985,6 +988,20 @@ func (x *HeartbeatResponse) GetNeedsSlot() bool {
 func (x *HeartbeatResponse) GetSuspectNodes() []uint64 {
 	if x != nil {
 		return x.SuspectNodes
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetOthersResolvedBefore() uint64 {
+	if x != nil {
+		return x.OthersResolvedBefore
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetLaggingNodes() []uint64 {
+	if x != nil {
+		return x.LaggingNodes
 	}
 	return nil
 }
@@ -1924,7 +1941,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\ais_lock\x18\x02 \x01(\bR\x06isLock\".\n" +
 	"\x06Access\x12\x10\n" +
 	"\x03low\x18\x01 \x01(\fR\x03low\x12\x12\n" +
-	"\x04high\x18\x02 \x01(\fR\x04high\"\xfd\x01\n" +
+	"\x04high\x18\x02 \x01(\fR\x04high\"\xd8\x02\n" +
 	"\x11HeartbeatResponse\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x04R\x05clock\x12'\n" +
 	"\x0fresolved_before\x18\x02 \x01(\x04R\x0eresolvedBefore\x12 \n" +
@@ -1934,7 +1951,9 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x0fneeds_all_sizes\x18\x05 \x01(\bR\rneedsAllSizes\x12\x1d\n" +
 	"\n" +
 	"needs_slot\x18\x06 \x01(\bR\tneedsSlot\x12#\n" +
-	"\rsuspect_nodes\x18\a \x03(\x04R\fsuspectNodes\"f\n" +
+	"\rsuspect_nodes\x18\a \x03(\x04R\fsuspectNodes\x124\n" +
+	"\x16others_resolved_before\x18\x0e \x01(\x04R\x14othersResolvedBefore\x12#\n" +
+	"\rlagging_nodes\x18\x0f \x03(\x04R\flaggingNodes\"f\n" +
 	"\x0eReshapeRequest\x12-\n" +
 	"\x06intent\x18\x01 \x01(\v2\x15.spate.cluster.IntentR\x06intent\x12%\n" +
 	"\x0eprefetch_bytes\x18\x02 \x01(\x03R\rprefetchBytes\"\\\n" +

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/nodestate"
 	"spate/internal/wakeup"
 	"spate/internal/wal"
 )
@@ -41,7 +42,10 @@ type reporter struct {
 
 func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.Heartbeat {
 	n := r.node
-	n.Engine.ForgetDecisions(previous.GetResolvedBefore(), previous.GetNextNodeId())
+	n.Engine.ForgetDecisions(nodestate.Watermark{
+		NextNode: previous.GetNextNodeId(), All: previous.GetResolvedBefore(),
+		Others: previous.GetOthersResolvedBefore(), LaggingNodes: previous.GetLaggingNodes(),
+	})
 	if r.needsAllSizes.Load() {
 		r.needsAllSizes.Store(false)
 		n.Engine.ForgetReportedSizes()

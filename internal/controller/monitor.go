@@ -55,8 +55,9 @@ type monitor struct {
 	nodes    map[uint64]*health
 	// proxies and standbys hold the time of each process's last heartbeat.
 	proxies, standbys map[processKey]time.Time
-	// resolvedBefore and nextNodeID come from one view.
-	resolvedBefore, nextNodeID uint64
+	// These are fields of cluster.HeartbeatResponse, and come from one view.
+	resolvedBefore, othersResolvedBefore, nextNodeID uint64
+	laggingNodes                                     []uint64
 }
 
 func newMonitor(now time.Time, view *cluster.View) *monitor {
@@ -112,6 +113,7 @@ func (m *monitor) observeHeartbeat(now time.Time, conn *rpc.Conn, heartbeat *clu
 	evidence := m.detector.ObserveHeartbeat(now, heartbeat)
 	response := &cluster.HeartbeatResponse{
 		Clock: m.clock.Now(), ResolvedBefore: m.resolvedBefore, NextNodeId: m.nextNodeID, NeedsAllSizes: node.conn != conn,
+		OthersResolvedBefore: m.othersResolvedBefore, LaggingNodes: m.laggingNodes,
 		NeedsSlot: evidence.NeedsSlot, SuspectNodes: evidence.Suspects,
 	}
 	node.hasReported = true
@@ -178,19 +180,35 @@ func (m *monitor) pruneAbsent(now time.Time, view *cluster.View) {
 	maps.DeleteFunc(m.standbys, isAbsent)
 }
 
+// maxLaggingNodes bounds the nodes whose unresolved prepares make only their own participants keep votes.
+const maxLaggingNodes = 16
+
 // updateResolvedBefore also creates the health of every node in view. It requires m.mu.
 func (m *monitor) updateResolvedBefore(now time.Time, view *cluster.View) {
-	lowest := uint64(math.MaxUint64)
+	const maxLag = uint64(2 * time.Second)
+	clock := m.clock.Now()
+	var lowest, lowestOfOthers uint64 = math.MaxUint64, math.MaxUint64
+	var laggingNodes []uint64
 	for _, node := range view.Nodes {
 		state := m.getNode(now, node.Id)
-		if node.State != cluster.NodeState_RECOVERED {
-			lowest = min(lowest, state.resolvedBefore)
+		if node.State == cluster.NodeState_RECOVERED {
+			continue
+		}
+		lowest = min(lowest, state.resolvedBefore)
+		if state.resolvedBefore+maxLag < clock && len(laggingNodes) < maxLaggingNodes {
+			laggingNodes = append(laggingNodes, node.Id)
+		} else {
+			lowestOfOthers = min(lowestOfOthers, state.resolvedBefore)
 		}
 	}
 	if lowest == math.MaxUint64 {
 		lowest = 0
 	}
+	if lowestOfOthers == math.MaxUint64 {
+		lowestOfOthers = 0
+	}
 	m.resolvedBefore, m.nextNodeID = lowest, view.NextNodeId
+	m.othersResolvedBefore, m.laggingNodes = lowestOfOthers, laggingNodes
 }
 
 func (m *monitor) observeProxy(key processKey, unreachableNodes []uint64) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"spate/internal/cluster"
+	"spate/internal/fifo"
 	"spate/internal/hlc"
 	"spate/internal/keys"
 	"spate/internal/partition"
@@ -49,7 +50,10 @@ type State struct {
 	// CopyHolders is replaced, never changed.
 	CopyHolders []uint64
 	decisions   map[vote.TransactionID]decision
-	lastFound   *Owned
+	// recentDecisions is in the order of the outcomes. delayedDecisions have left it, but have a lagging participant.
+	recentDecisions  fifo.Queue[queuedDecision]
+	delayedDecisions []queuedDecision
+	lastFound        *Owned
 }
 
 // NewState returns the state of node before its first record.
@@ -138,6 +142,7 @@ func (s *State) ApplyOutcome(id vote.TransactionID, commit hlc.Timestamp) error 
 		return nil
 	}
 	s.decisions[id] = decision{commit, slices.Max(prepared.Record.Participants)}
+	s.recentDecisions.Push(queuedDecision{id, commit, prepared.Record.Participants})
 	return s.applyWrites(prepared.Record, commit, prepared.Proposal)
 }
 
@@ -188,18 +193,4 @@ func (s *State) GetVote(id vote.TransactionID) *vote.Vote {
 		return &vote.Vote{Status: vote.Vote_COMMITTED, Timestamp: decided.commit}
 	}
 	return &vote.Vote{Status: vote.Vote_REFUSED}
-}
-
-// ForgetDecisions drops the commits that no participant can ask about any more (I9): every node below
-// nextNode has durably resolved its proposals below resolvedBefore.
-func (s *State) ForgetDecisions(resolvedBefore hlc.Timestamp, nextNode uint64) {
-	// resolvedBefore ignores this node once it has been recovered, but its votes must stay what they were.
-	for _, prepared := range s.Prepared {
-		resolvedBefore = min(resolvedBefore, prepared.Proposal)
-	}
-	for id, decided := range s.decisions {
-		if decided.commit < resolvedBefore && decided.highestParticipant < nextNode {
-			delete(s.decisions, id)
-		}
-	}
 }

@@ -201,9 +201,9 @@ func (e *Engine) GetResolvedBefore() hlc.Timestamp {
 	return resolvedBefore
 }
 
-// ForgetDecisions drops the votes that nobody can ask for, given the cluster-wide GetResolvedBefore.
-func (e *Engine) ForgetDecisions(resolvedBefore hlc.Timestamp, nextNode uint64) {
+// ForgetDecisions drops the votes that nobody can ask for, given every node's GetResolvedBefore.
+func (e *Engine) ForgetDecisions(watermark nodestate.Watermark) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.state.ForgetDecisions(resolvedBefore, nextNode)
+	e.state.ForgetDecisions(watermark)
 }
