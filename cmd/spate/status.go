@@ -7,9 +7,9 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -107,22 +107,15 @@ func writeStatus(output io.Writer, status *admin.Status) error {
 	counters := status.Counters
 	fmt.Fprintf(table, "\n%d partitions; %s; %d moves, %d splits, %d merges, %d seals\n",
 		status.PartitionCount, scaling, counters["moves"], counters["splits"], counters["merges"], counters["seals"])
+	for _, floor := range status.NodeFloors {
+		fmt.Fprintf(table, "at least %d compute nodes from %s until %s\n",
+			floor.NodeCount, floor.From.Local().Format(time.RFC3339), floor.Until.Local().Format(time.RFC3339))
+	}
 	fmt.Fprintf(table, "%d commits on one node, %d on several\n", counters["single_node_commits"], counters["multi_node_commits"])
 	for _, decision := range status.Decisions[max(len(status.Decisions)-shownDecisionCount, 0):] {
 		fmt.Fprintf(table, "%s  %s: %s\n", decision.Time.Local().Format("15:04:05"), decision.Action, decision.Reason)
 	}
 	return table.Flush()
-}
-
-func newScaleCommand() *cobra.Command {
-	command := &cobra.Command{Use: "scale N|auto", Short: "Pin the number of compute nodes, or hand it back to the autoscaler", Args: cobra.ExactArgs(1)}
-	return newAdminCommand(command, func(client *admin.Client, arguments []string) error {
-		count, err := strconv.ParseUint(arguments[0], 10, 32)
-		if arguments[0] != "auto" && (err != nil || count == 0) {
-			return fmt.Errorf("node count is %q: expected a positive integer or auto", arguments[0])
-		}
-		return client.Run(command.Context(), "scale", admin.Command{NodeCount: uint32(count)})
-	})
 }
 
 // newStatusPoller adapts getStatus to the samples that a benchmark run records.

@@ -29,7 +29,7 @@ func (c *Client) ListPartitions(ctx context.Context) (partitions []Partition, er
 	return partitions, err
 }
 
-// Run sends the command called name: scale, move, split or merge.
+// Run sends the command called name: scale, floor, move, split or merge.
 func (c *Client) Run(ctx context.Context, name string, command Command) error {
 	body, err := json.Marshal(command)
 	if err != nil {

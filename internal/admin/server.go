@@ -25,6 +25,8 @@ const (
 
 // Command is the body of a POST request. Each path uses some of the fields.
 type Command struct {
+	// Floor is the argument of the command floor. A node count of 0 removes all floors.
+	Floor NodeFloor `json:"floor,omitzero"`
 	// NodeCount 0 hands the node count back to the autoscaler.
 	NodeCount  uint32   `json:"node_count,omitempty"`
 	Partition  uint64   `json:"partition,omitempty"`
@@ -58,6 +60,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	handle(mux, "GET /v1/status", func(ctx context.Context, _ Command) (any, error) { return s.GetStatus(ctx) })
 	handle(mux, "GET /v1/partitions", func(ctx context.Context, _ Command) (any, error) { return s.listPartitions(ctx) })
 	handle(mux, "GET /v1/overview", s.getOverview)
+	handle(mux, "POST /v1/floor", s.addNodeFloor)
 	handle(mux, "POST /v1/scale", func(ctx context.Context, c Command) (any, error) { return nil, s.Controller.Scale(ctx, c.NodeCount) })
 	handle(mux, "POST /v1/move", func(ctx context.Context, c Command) (any, error) {
 		return nil, s.Controller.MovePartition(ctx, c.Partition, c.Node)

@@ -35,6 +35,8 @@ type Status struct {
 	Counters           map[string]int64 `json:"counters"`
 	MinNodes           int              `json:"min_nodes"`
 	MaxNodes           int              `json:"max_nodes"`
+	// NodeFloors holds those that have not ended.
+	NodeFloors []NodeFloor `json:"node_floors,omitempty"`
 	// PinnedNodeCount is 0 while the autoscaler chooses.
 	PinnedNodeCount   int        `json:"pinned_node_count"`
 	StartingNodeCount int        `json:"starting_node_count"`
@@ -112,6 +114,7 @@ func convertStatus(source *controller.Status) *Status {
 	status := &Status{
 		PartitionCount: int(source.PartitionCount), BusyPartitionCount: int(source.BusyPartitionCount),
 		MinNodes: int(source.MinNodes), MaxNodes: int(source.MaxNodes),
+		NodeFloors:      convertNodeFloors(source.NodeFloors),
 		PinnedNodeCount: int(source.PinnedNodeCount), StartingNodeCount: int(source.StartingNodeCount),
 		Counters: map[string]int64{
 			"moves": int64(counters.GetMoves()), "splits": int64(counters.GetSplits()),

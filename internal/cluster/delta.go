@@ -13,12 +13,12 @@ func (s *State) copyHeader() *State {
 	return &State{
 		Version: s.Version, Term: s.Term, ControllerAddress: s.ControllerAddress, NextNodeId: s.NextNodeId,
 		NextEpoch: s.NextEpoch, Counters: s.Counters.CloneVT(), PinnedNodeCount: s.PinnedNodeCount, Witnesses: s.Witnesses,
-		ControllerId: s.ControllerId,
+		ControllerId: s.ControllerId, NodeFloors: s.NodeFloors,
 	}
 }
 
 // Copy returns a state whose fields, counters and slices can be modified without affecting s. It shares
-// the nodes, ranges, intents and witnesses, which must be replaced instead of modified.
+// the nodes, ranges, intents, floors and witnesses, which must be replaced instead of modified.
 func (s *State) Copy() *State {
 	result := s.copyHeader()
 	result.Nodes, result.Ranges, result.Intents = slices.Clone(s.Nodes), slices.Clone(s.Ranges), slices.Clone(s.Intents)

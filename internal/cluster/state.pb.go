@@ -104,7 +104,8 @@ type State struct {
 	Witnesses *WitnessSet `protobuf:"bytes,11,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// Random for each term, and part of the controller's greeting. A copy of the state therefore does not lead to a
 	// later controller at the same address.
-	ControllerId  uint64 `protobuf:"varint,30,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
+	ControllerId  uint64       `protobuf:"varint,30,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
+	NodeFloors    []*NodeFloor `protobuf:"bytes,31,rep,name=node_floors,json=nodeFloors,proto3" json:"node_floors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +224,74 @@ func (x *State) GetControllerId() uint64 {
 	return 0
 }
 
+func (x *State) GetNodeFloors() []*NodeFloor {
+	if x != nil {
+		return x.NodeFloors
+	}
+	return nil
+}
+
+// NodeFloor raises the minimum of the autoscaler for a period, in Unix seconds.
+type NodeFloor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeCount     uint32                 `protobuf:"varint,1,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeFloor) Reset() {
+	*x = NodeFloor{}
+	mi := &file_internal_cluster_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeFloor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeFloor) ProtoMessage() {}
+
+func (x *NodeFloor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeFloor.ProtoReflect.Descriptor instead.
+func (*NodeFloor) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeFloor) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
+func (x *NodeFloor) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *NodeFloor) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // WitnessSet names the controllers that confirm, all of them together, that a node is not fenced.
 type WitnessSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -237,7 +306,7 @@ type WitnessSet struct {
 
 func (x *WitnessSet) Reset() {
 	*x = WitnessSet{}
-	mi := &file_internal_cluster_state_proto_msgTypes[1]
+	mi := &file_internal_cluster_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +318,7 @@ func (x *WitnessSet) String() string {
 func (*WitnessSet) ProtoMessage() {}
 
 func (x *WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[1]
+	mi := &file_internal_cluster_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +331,7 @@ func (x *WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSet.ProtoReflect.Descriptor instead.
 func (*WitnessSet) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WitnessSet) GetId() uint64 {
@@ -299,7 +368,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_cluster_state_proto_msgTypes[2]
+	mi := &file_internal_cluster_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +380,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[2]
+	mi := &file_internal_cluster_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +393,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Witness) GetId() uint64 {
@@ -363,7 +432,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_state_proto_msgTypes[3]
+	mi := &file_internal_cluster_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +444,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[3]
+	mi := &file_internal_cluster_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +457,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Counters) GetMoves() uint64 {
@@ -452,7 +521,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_cluster_state_proto_msgTypes[4]
+	mi := &file_internal_cluster_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +533,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[4]
+	mi := &file_internal_cluster_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +546,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Node) GetId() uint64 {
@@ -602,7 +671,7 @@ type CheckpointReference struct {
 
 func (x *CheckpointReference) Reset() {
 	*x = CheckpointReference{}
-	mi := &file_internal_cluster_state_proto_msgTypes[5]
+	mi := &file_internal_cluster_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +683,7 @@ func (x *CheckpointReference) String() string {
 func (*CheckpointReference) ProtoMessage() {}
 
 func (x *CheckpointReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[5]
+	mi := &file_internal_cluster_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +696,7 @@ func (x *CheckpointReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReference.ProtoReflect.Descriptor instead.
 func (*CheckpointReference) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckpointReference) GetSequence() uint64 {
@@ -683,7 +752,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_cluster_state_proto_msgTypes[6]
+	mi := &file_internal_cluster_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +764,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[6]
+	mi := &file_internal_cluster_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +777,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Range) GetId() uint64 {
@@ -788,7 +857,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_cluster_state_proto_msgTypes[7]
+	mi := &file_internal_cluster_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +869,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[7]
+	mi := &file_internal_cluster_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +882,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Intent) GetId() uint64 {
@@ -858,7 +927,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_cluster_state_proto_msgTypes[8]
+	mi := &file_internal_cluster_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +939,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[8]
+	mi := &file_internal_cluster_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +952,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Delta) GetChanges() *State {
@@ -924,7 +993,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_internal_cluster_state_proto_msgTypes[9]
+	mi := &file_internal_cluster_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1005,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[9]
+	mi := &file_internal_cluster_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1018,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Root) GetSnapshotVersion() uint64 {
@@ -995,7 +1064,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_cluster_state_proto_msgTypes[10]
+	mi := &file_internal_cluster_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1076,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_state_proto_msgTypes[10]
+	mi := &file_internal_cluster_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1089,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Identity) GetId() string {
@@ -1048,7 +1117,7 @@ var File_internal_cluster_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/cluster/state.proto\x12\rspate.cluster\"\xee\x03\n" +
+	"\x1cinternal/cluster/state.proto\x12\rspate.cluster\"\xa9\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -1064,7 +1133,14 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x11pinned_node_count\x18\n" +
 	" \x01(\rR\x0fpinnedNodeCount\x127\n" +
 	"\twitnesses\x18\v \x01(\v2\x19.spate.cluster.WitnessSetR\twitnesses\x12#\n" +
-	"\rcontroller_id\x18\x1e \x01(\x04R\fcontrollerId\"b\n" +
+	"\rcontroller_id\x18\x1e \x01(\x04R\fcontrollerId\x129\n" +
+	"\vnode_floors\x18\x1f \x03(\v2\x18.spate.cluster.NodeFloorR\n" +
+	"nodeFloors\"T\n" +
+	"\tNodeFloor\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x01 \x01(\rR\tnodeCount\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"b\n" +
 	"\n" +
 	"WitnessSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1154,40 +1230,42 @@ func file_internal_cluster_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_cluster_state_proto_goTypes = []any{
 	(NodeState)(0),              // 0: spate.cluster.NodeState
 	(*State)(nil),               // 1: spate.cluster.State
-	(*WitnessSet)(nil),          // 2: spate.cluster.WitnessSet
-	(*Witness)(nil),             // 3: spate.cluster.Witness
-	(*Counters)(nil),            // 4: spate.cluster.Counters
-	(*Node)(nil),                // 5: spate.cluster.Node
-	(*CheckpointReference)(nil), // 6: spate.cluster.CheckpointReference
-	(*Range)(nil),               // 7: spate.cluster.Range
-	(*Intent)(nil),              // 8: spate.cluster.Intent
-	(*Delta)(nil),               // 9: spate.cluster.Delta
-	(*Root)(nil),                // 10: spate.cluster.Root
-	(*Identity)(nil),            // 11: spate.cluster.Identity
+	(*NodeFloor)(nil),           // 2: spate.cluster.NodeFloor
+	(*WitnessSet)(nil),          // 3: spate.cluster.WitnessSet
+	(*Witness)(nil),             // 4: spate.cluster.Witness
+	(*Counters)(nil),            // 5: spate.cluster.Counters
+	(*Node)(nil),                // 6: spate.cluster.Node
+	(*CheckpointReference)(nil), // 7: spate.cluster.CheckpointReference
+	(*Range)(nil),               // 8: spate.cluster.Range
+	(*Intent)(nil),              // 9: spate.cluster.Intent
+	(*Delta)(nil),               // 10: spate.cluster.Delta
+	(*Root)(nil),                // 11: spate.cluster.Root
+	(*Identity)(nil),            // 12: spate.cluster.Identity
 }
 var file_internal_cluster_state_proto_depIdxs = []int32{
-	5,  // 0: spate.cluster.State.nodes:type_name -> spate.cluster.Node
-	7,  // 1: spate.cluster.State.ranges:type_name -> spate.cluster.Range
-	8,  // 2: spate.cluster.State.intents:type_name -> spate.cluster.Intent
-	4,  // 3: spate.cluster.State.counters:type_name -> spate.cluster.Counters
-	2,  // 4: spate.cluster.State.witnesses:type_name -> spate.cluster.WitnessSet
-	3,  // 5: spate.cluster.WitnessSet.members:type_name -> spate.cluster.Witness
-	0,  // 6: spate.cluster.Node.state:type_name -> spate.cluster.NodeState
-	6,  // 7: spate.cluster.Node.checkpoint:type_name -> spate.cluster.CheckpointReference
-	7,  // 8: spate.cluster.Intent.inputs:type_name -> spate.cluster.Range
-	7,  // 9: spate.cluster.Intent.outputs:type_name -> spate.cluster.Range
-	1,  // 10: spate.cluster.Delta.changes:type_name -> spate.cluster.State
-	9,  // 11: spate.cluster.Root.deltas:type_name -> spate.cluster.Delta
-	11, // 12: spate.cluster.Root.identity:type_name -> spate.cluster.Identity
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 0: spate.cluster.State.nodes:type_name -> spate.cluster.Node
+	8,  // 1: spate.cluster.State.ranges:type_name -> spate.cluster.Range
+	9,  // 2: spate.cluster.State.intents:type_name -> spate.cluster.Intent
+	5,  // 3: spate.cluster.State.counters:type_name -> spate.cluster.Counters
+	3,  // 4: spate.cluster.State.witnesses:type_name -> spate.cluster.WitnessSet
+	2,  // 5: spate.cluster.State.node_floors:type_name -> spate.cluster.NodeFloor
+	4,  // 6: spate.cluster.WitnessSet.members:type_name -> spate.cluster.Witness
+	0,  // 7: spate.cluster.Node.state:type_name -> spate.cluster.NodeState
+	7,  // 8: spate.cluster.Node.checkpoint:type_name -> spate.cluster.CheckpointReference
+	8,  // 9: spate.cluster.Intent.inputs:type_name -> spate.cluster.Range
+	8,  // 10: spate.cluster.Intent.outputs:type_name -> spate.cluster.Range
+	1,  // 11: spate.cluster.Delta.changes:type_name -> spate.cluster.State
+	10, // 12: spate.cluster.Root.deltas:type_name -> spate.cluster.Delta
+	12, // 13: spate.cluster.Root.identity:type_name -> spate.cluster.Identity
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_state_proto_init() }
@@ -1201,7 +1279,7 @@ func file_internal_cluster_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_state_proto_rawDesc), len(file_internal_cluster_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

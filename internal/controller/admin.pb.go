@@ -117,7 +117,8 @@ type Status struct {
 	// One point a second for the last five minutes of the active controller, oldest first.
 	LoadHistory []*LoadPoint `protobuf:"bytes,14,rep,name=load_history,json=loadHistory,proto3" json:"load_history,omitempty"`
 	// The sum over the processes that the active controller has heard from, ended ones included.
-	Usage         *cluster.Usage `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
+	Usage         *cluster.Usage       `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
+	NodeFloors    []*cluster.NodeFloor `protobuf:"bytes,40,rep,name=node_floors,json=nodeFloors,proto3" json:"node_floors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +254,13 @@ func (x *Status) GetLoadHistory() []*LoadPoint {
 func (x *Status) GetUsage() *cluster.Usage {
 	if x != nil {
 		return x.Usage
+	}
+	return nil
+}
+
+func (x *Status) GetNodeFloors() []*cluster.NodeFloor {
+	if x != nil {
+		return x.NodeFloors
 	}
 	return nil
 }
@@ -984,7 +992,7 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12*\n" +
 	"\x05usage\x18\x03 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x120\n" +
-	"\awitness\x18\x04 \x01(\v2\x16.spate.cluster.WitnessR\awitness\"\xb4\x05\n" +
+	"\awitness\x18\x04 \x01(\v2\x16.spate.cluster.WitnessR\awitness\"\xef\x05\n" +
 	"\x06Status\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x122\n" +
@@ -1001,7 +1009,9 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x13starting_node_count\x18\f \x01(\rR\x11startingNodeCount\x128\n" +
 	"\tdecisions\x18\r \x03(\v2\x1a.spate.controller.DecisionR\tdecisions\x12>\n" +
 	"\fload_history\x18\x0e \x03(\v2\x1b.spate.controller.LoadPointR\vloadHistory\x12*\n" +
-	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\"\xb6\x03\n" +
+	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x129\n" +
+	"\vnode_floors\x18( \x03(\v2\x18.spate.cluster.NodeFloorR\n" +
+	"nodeFloors\"\xb6\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
@@ -1081,23 +1091,24 @@ func file_internal_controller_admin_proto_rawDescGZIP() []byte {
 
 var file_internal_controller_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_controller_admin_proto_goTypes = []any{
-	(*StandbyHeartbeat)(nil), // 0: spate.controller.StandbyHeartbeat
-	(*Status)(nil),           // 1: spate.controller.Status
-	(*NodeStatus)(nil),       // 2: spate.controller.NodeStatus
-	(*ProcessStatus)(nil),    // 3: spate.controller.ProcessStatus
-	(*Decision)(nil),         // 4: spate.controller.Decision
-	(*LoadPoint)(nil),        // 5: spate.controller.LoadPoint
-	(*PartitionList)(nil),    // 6: spate.controller.PartitionList
-	(*PartitionStatus)(nil),  // 7: spate.controller.PartitionStatus
-	(*MoveRequest)(nil),      // 8: spate.controller.MoveRequest
-	(*SplitRequest)(nil),     // 9: spate.controller.SplitRequest
-	(*MergeRequest)(nil),     // 10: spate.controller.MergeRequest
-	(*ScaleRequest)(nil),     // 11: spate.controller.ScaleRequest
-	(*cluster.Usage)(nil),    // 12: spate.cluster.Usage
-	(*cluster.Witness)(nil),  // 13: spate.cluster.Witness
-	(*cluster.Counters)(nil), // 14: spate.cluster.Counters
-	(cluster.NodeState)(0),   // 15: spate.cluster.NodeState
-	(*cluster.Range)(nil),    // 16: spate.cluster.Range
+	(*StandbyHeartbeat)(nil),  // 0: spate.controller.StandbyHeartbeat
+	(*Status)(nil),            // 1: spate.controller.Status
+	(*NodeStatus)(nil),        // 2: spate.controller.NodeStatus
+	(*ProcessStatus)(nil),     // 3: spate.controller.ProcessStatus
+	(*Decision)(nil),          // 4: spate.controller.Decision
+	(*LoadPoint)(nil),         // 5: spate.controller.LoadPoint
+	(*PartitionList)(nil),     // 6: spate.controller.PartitionList
+	(*PartitionStatus)(nil),   // 7: spate.controller.PartitionStatus
+	(*MoveRequest)(nil),       // 8: spate.controller.MoveRequest
+	(*SplitRequest)(nil),      // 9: spate.controller.SplitRequest
+	(*MergeRequest)(nil),      // 10: spate.controller.MergeRequest
+	(*ScaleRequest)(nil),      // 11: spate.controller.ScaleRequest
+	(*cluster.Usage)(nil),     // 12: spate.cluster.Usage
+	(*cluster.Witness)(nil),   // 13: spate.cluster.Witness
+	(*cluster.Counters)(nil),  // 14: spate.cluster.Counters
+	(*cluster.NodeFloor)(nil), // 15: spate.cluster.NodeFloor
+	(cluster.NodeState)(0),    // 16: spate.cluster.NodeState
+	(*cluster.Range)(nil),     // 17: spate.cluster.Range
 }
 var file_internal_controller_admin_proto_depIdxs = []int32{
 	12, // 0: spate.controller.StandbyHeartbeat.usage:type_name -> spate.cluster.Usage
@@ -1109,14 +1120,15 @@ var file_internal_controller_admin_proto_depIdxs = []int32{
 	4,  // 6: spate.controller.Status.decisions:type_name -> spate.controller.Decision
 	5,  // 7: spate.controller.Status.load_history:type_name -> spate.controller.LoadPoint
 	12, // 8: spate.controller.Status.usage:type_name -> spate.cluster.Usage
-	15, // 9: spate.controller.NodeStatus.state:type_name -> spate.cluster.NodeState
-	7,  // 10: spate.controller.PartitionList.partitions:type_name -> spate.controller.PartitionStatus
-	16, // 11: spate.controller.PartitionStatus.range:type_name -> spate.cluster.Range
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 9: spate.controller.Status.node_floors:type_name -> spate.cluster.NodeFloor
+	16, // 10: spate.controller.NodeStatus.state:type_name -> spate.cluster.NodeState
+	7,  // 11: spate.controller.PartitionList.partitions:type_name -> spate.controller.PartitionStatus
+	17, // 12: spate.controller.PartitionStatus.range:type_name -> spate.cluster.Range
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_admin_proto_init() }

@@ -15,6 +15,7 @@ const (
 	methodSplitEvenly                             // SplitRequest, Empty
 	methodMerge                                   // MergeRequest, Empty
 	methodScale                                   // ScaleRequest, Empty
+	methodAddNodeFloor                            // cluster.NodeFloor, Empty
 )
 
 // Client administers a cluster through its active controller. Every call retries until ctx ends.
@@ -60,4 +61,9 @@ func (c *Client) MergePartition(ctx context.Context, rangeID uint64) error {
 // returns once the choice is durable.
 func (c *Client) Scale(ctx context.Context, nodeCount uint32) error {
 	return c.cluster.CallController(ctx, methodScale, &ScaleRequest{NodeCount: nodeCount}, nil)
+}
+
+// AddNodeFloor keeps at least floor.NodeCount nodes during its period, or removes all floors if that count is 0.
+func (c *Client) AddNodeFloor(ctx context.Context, floor *cluster.NodeFloor) error {
+	return c.cluster.CallController(ctx, methodAddNodeFloor, floor, nil)
 }

@@ -151,16 +151,3 @@ func (l *leader) merge(ctx context.Context, request *MergeRequest) error {
 		return l.startReshape(d, inputs, piece)
 	})
 }
-
-func (l *leader) pinNodeCount(ctx context.Context, request *ScaleRequest) error {
-	if l.Provisioner == nil {
-		return errors.New("the controller has no provisioner, so it cannot start or stop nodes")
-	}
-	if int(request.NodeCount) > l.Policy.MaxNodes {
-		return fmt.Errorf("node count %d is above the maximum of %d", request.NodeCount, l.Policy.MaxNodes)
-	}
-	return l.update(ctx, func(d *draft.Draft) error {
-		d.PinnedNodeCount, d.IsChanged = request.NodeCount, true
-		return nil
-	})
-}

@@ -117,6 +117,7 @@ func (l *leader) newHandlers() *rpc.Handlers {
 	handleCommand(handlers, methodMove, l.move)
 	handleCommand(handlers, methodMerge, l.merge)
 	handleCommand(handlers, methodScale, l.pinNodeCount)
+	handleCommand(handlers, methodAddNodeFloor, l.addNodeFloor)
 	return handlers
 }
 

@@ -86,6 +86,7 @@ func (s *scaler) resize(view *cluster.View) {
 	s.tracker.ExpectedNextNodeID = view.NextNodeId + uint64(starting.imminentCount)
 	s.trackerMu.Unlock()
 	demand.PinnedCount, demand.StartTime = int(view.PinnedNodeCount), s.startTime
+	demand.MinCount = getFloorCount(view.NodeFloors, s.getOverdueAge())
 	var servingCount int
 	var resumable []uint64
 	for _, node := range view.Nodes {

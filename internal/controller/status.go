@@ -97,6 +97,7 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 		MinNodes:    uint32(l.Policy.MinNodes), MaxNodes: uint32(l.Policy.MaxNodes), PinnedNodeCount: view.PinnedNodeCount,
 		StartingNodeCount: l.reports.startingNodeCount.Load(), Usage: l.reports.usage.getTotal(),
 	}
+	status.NodeFloors = removeExpiredFloors(view.NodeFloors)
 	for _, node := range view.Nodes {
 		status.Nodes = append(status.Nodes, l.describeNode(node))
 	}

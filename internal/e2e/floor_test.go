@@ -1,0 +1,22 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/admin"
+)
+
+func TestScaleRaisesMinimumForPeriod(t *testing.T) {
+	c := StartCluster(t, "--min-nodes", "1", "--max-nodes", "2", "--storage-latency", "0")
+	_, err := c.TryRun("scale", "--min", "2")
+	require.Error(t, err)
+	c.Run("scale", "--min", "2", "--until", "1h")
+	WaitUntil(t, time.Minute, "two nodes serve", func() bool { return len(c.ListServing(admin.RoleCompute)) == 2 })
+	require.Contains(t, string(c.Run("status")), "at least 2 compute nodes")
+	require.Zero(t, c.GetStatus().PinnedNodeCount)
+	c.Run("scale", "--min", "0")
+	require.Empty(t, c.GetStatus().NodeFloors)
+}
