@@ -742,8 +742,10 @@ func (x *Burst) GetRoutes() [][]byte {
 
 // TransactionSample holds the distinct uses of routes by one transaction, on any node, in order.
 type TransactionSample struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Uses          []*RouteUse            `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Uses  []*RouteUse            `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
+	// One of the locks is an escrow operation, which excludes no other.
+	HasEscrow     bool `protobuf:"varint,2,opt,name=has_escrow,json=hasEscrow,proto3" json:"has_escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +785,13 @@ func (x *TransactionSample) GetUses() []*RouteUse {
 		return x.Uses
 	}
 	return nil
+}
+
+func (x *TransactionSample) GetHasEscrow() bool {
+	if x != nil {
+		return x.HasEscrow
+	}
+	return false
 }
 
 type RouteUse struct {
@@ -1933,9 +1942,11 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x05Burst\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12!\n" +
 	"\frequest_rate\x18\x02 \x01(\x01R\vrequestRate\x12\x16\n" +
-	"\x06routes\x18\x03 \x03(\fR\x06routes\"@\n" +
+	"\x06routes\x18\x03 \x03(\fR\x06routes\"_\n" +
 	"\x11TransactionSample\x12+\n" +
-	"\x04uses\x18\x01 \x03(\v2\x17.spate.cluster.RouteUseR\x04uses\"9\n" +
+	"\x04uses\x18\x01 \x03(\v2\x17.spate.cluster.RouteUseR\x04uses\x12\x1d\n" +
+	"\n" +
+	"has_escrow\x18\x02 \x01(\bR\thasEscrow\"9\n" +
 	"\bRouteUse\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\fR\x05route\x12\x17\n" +
 	"\ais_lock\x18\x02 \x01(\bR\x06isLock\".\n" +

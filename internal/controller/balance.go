@@ -130,6 +130,12 @@ func (l *leader) splitBySize(view *cluster.View, current *cluster.Range, pieceCo
 	ctx, cancel := context.WithTimeout(l.ctx, storageTimeout)
 	defer cancel()
 	routes, err := l.suggestBoundaries(ctx, view, current, pieceCount)
+	if pieceCount == 1 { // the shards of a small group stay together
+		for index, route := range routes {
+			routes[index] = keys.AppendGroup(nil, keys.GetGroup(route))
+		}
+		routes = slices.DeleteFunc(sortRoutes(routes), func(route []byte) bool { return bytes.Compare(route, current.Start) <= 0 })
+	}
 	if err != nil || len(routes) == 0 {
 		return err == nil
 	}

@@ -45,13 +45,21 @@ func (t *Txn) sampleUse(route []byte, isLock bool) {
 	}
 }
 
+func (t *Txn) sampleEscrow() {
+	if t.sample != nil {
+		t.engine.sampler.mu.Lock()
+		defer t.engine.sampler.mu.Unlock()
+		t.sample.HasEscrow = true
+	}
+}
+
 // TakeTransactionSamples returns the transactions that were sampled before the previous call.
 func (e *Engine) TakeTransactionSamples() (samples []*cluster.TransactionSample) {
 	s := &e.sampler
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, sample := range s.previous {
-		samples = append(samples, &cluster.TransactionSample{Uses: sample.Uses})
+		samples = append(samples, &cluster.TransactionSample{Uses: sample.Uses, HasEscrow: sample.HasEscrow})
 	}
 	s.previous, s.current = s.current, nil
 	s.remainingCount.Store(int32(clusterSampleCount / max(len(e.Cluster.GetView().Nodes), 4)))

@@ -322,6 +322,7 @@ func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
 // Add implements kv.Txn.
 func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta) (kv.AddResult, error) {
 	t.noteHome(keys.GetRoute(key), true)
+	t.sampleEscrow()
 	for _, delta := range deltas {
 		t.recordWrite(key, row.GetMask(delta.Column))
 	}

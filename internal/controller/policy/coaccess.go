@@ -10,19 +10,29 @@ import (
 const (
 	// remoteAccessCost is the CPU time, on each of the two nodes, of using a range on another node.
 	remoteAccessCost = 60 * time.Microsecond
-	// contendedAccessCost replaces it in a transaction that locks a route which hotRouteRate transactions a second
-	// lock. The others wait for its round trips, as if it occupied a core for that time.
-	contendedAccessCost = time.Millisecond
+	// contendedAccessCost is charged in addition if the transaction locks a route that hotRouteRate transactions a second
+	// lock. They all wait for its round trip, so no node can use the time.
+	contendedAccessCost = 3 * time.Millisecond
 	hotRouteRate        = 20
 	// A link must be in minLinkSampleCount samples. The links between two large tables that are joined at random are
 	// weaker, and no placement makes most of them local.
 	minLinkSampleCount = 6
 )
 
-// link is the load that the transactions which two ranges share would add to each owner, if those differ.
+// linkCost is what the transactions that two ranges share cost if the owners differ, in cores.
+type linkCost struct {
+	// load is added to each owner.
+	load, contention float64
+}
+
+func (c *linkCost) add(other linkCost, factor float64) {
+	c.load += factor * other.load
+	c.contention += factor * other.contention
+}
+
 type link struct {
+	linkCost
 	peer *Range
-	load float64
 }
 
 type transactionSample struct {
@@ -36,8 +46,9 @@ type tally struct{ sampleCount, count float64 }
 
 // edge is a link between the ranges of two routes. The first is the coordinator's.
 type edge struct {
-	routes            [2][]byte
-	load, sampleCount float64
+	routes [2][]byte
+	linkCost
+	sampleCount int
 }
 
 // coAccessGraph records which ranges are used by the same transactions.
@@ -75,8 +86,8 @@ func (g *coAccessGraph) linkRanges(now time.Time, state *cluster.State, ranges [
 	for _, found := range g.edges {
 		first, second := &ranges[state.FindRangeIndex(found.routes[0])], &ranges[state.FindRangeIndex(found.routes[1])]
 		if first != second {
-			first.links = append(first.links, link{second, found.load})
-			second.links = append(second.links, link{first, found.load})
+			first.links = append(first.links, link{found.linkCost, second})
+			second.links = append(second.links, link{found.linkCost, first})
 		}
 	}
 }
@@ -111,9 +122,9 @@ func findEdges(samples []transactionSample, period time.Duration, state *cluster
 	isHot, edgeIndexes := findHotUses(samples, period), map[[2]int]int{}
 	var visited []int
 	for _, sample := range samples {
-		cost := remoteAccessCost
-		if slices.ContainsFunc(sample.Uses, func(use *cluster.RouteUse) bool { return use.IsLock && isHot[getUseKey(use)] }) {
-			cost = contendedAccessCost
+		cost := linkCost{load: remoteAccessCost.Seconds()}
+		if !sample.HasEscrow && slices.ContainsFunc(sample.Uses, func(use *cluster.RouteUse) bool { return use.IsLock && isHot[getUseKey(use)] }) {
+			cost.contention = contendedAccessCost.Seconds()
 		}
 		anchor := sample.Uses[max(0, slices.IndexFunc(sample.Uses, (*cluster.RouteUse).GetIsLock))].Route
 		visited = append(visited[:0], state.FindRangeIndex(anchor))
@@ -132,7 +143,7 @@ func findEdges(samples []transactionSample, period time.Duration, state *cluster
 				edges = append(edges, edge{routes: [2][]byte{anchor, use.Route}})
 			}
 			edges[index].sampleCount++
-			edges[index].load += sample.count * cost.Seconds() / period.Seconds()
+			edges[index].add(cost, sample.count/period.Seconds())
 		}
 	}
 	return slices.DeleteFunc(edges, func(found edge) bool { return found.sampleCount < minLinkSampleCount })

@@ -9,7 +9,7 @@ import (
 // The allocator lowers one cost, in cores, with three terms. See journal/allocator.md.
 //
 //   - Each node costs the squares of its load and its size, scaled so that one more unit of weight costs about 1 at the mean.
-//   - A link between ranges on two nodes adds its load to both, and a charge for its latency.
+//   - A link between ranges on two nodes adds its load to both, and charges for its latency and its lock waits.
 //   - A handoff costs a share of the weight that it pauses.
 const (
 	// handoffCost is the least difference of prices at which a range moves. It is rebalancingHandoffCost for an urgent
@@ -25,7 +25,7 @@ const (
 	returnDelay = time.Minute
 )
 
-// transfer is a candidate for a move: ranges of one node, or a share of one range.
+// transfer is a candidate for a move: whole ranges, or a share of one range.
 type transfer struct {
 	ranges []*Range
 	share  float64
@@ -35,8 +35,6 @@ type transfer struct {
 
 func newTransfer(ranges ...*Range) transfer { return transfer{ranges: ranges, share: 1} }
 
-func (t transfer) getSource() *Node { return t.ranges[0].node }
-
 func (t transfer) getUsage() (total usage) {
 	for _, moved := range t.ranges {
 		total.add(moved.usage, t.share)
@@ -44,19 +42,44 @@ func (t transfer) getUsage() (total usage) {
 	return total
 }
 
-// getLinkLoads returns the load of the links that a move to target makes remote, and of those that it makes local.
-func (t transfer) getLinkLoads(target *Node) (separated, joined float64) {
-	separated = t.crossingLoad
+// nodeChange is the effect of a transfer on one node.
+type nodeChange struct {
+	usage
+	node *Node
+}
+
+// getEffects returns the changes that a move to target causes on each node, and to the sum of the remote links.
+func (t transfer) getEffects(target *Node) (changes []nodeChange, remote linkCost) {
+	addUsage := func(node *Node, added usage, factor float64) {
+		index := slices.IndexFunc(changes, func(change nodeChange) bool { return change.node == node })
+		if index < 0 {
+			index = len(changes)
+			changes = append(changes, nodeChange{node: node})
+		}
+		changes[index].add(added, factor)
+	}
+	// The measured load of a range includes that of its remote links, and moves with it.
+	addLink := func(first, second *Node, cost linkCost, factor float64) {
+		remote.add(cost, factor)
+		addUsage(first, usage{Load: cost.load}, factor)
+		addUsage(second, usage{Load: cost.load}, factor)
+	}
+	addLink(t.ranges[0].node, target, linkCost{load: t.crossingLoad}, 1)
 	for _, moved := range t.ranges {
+		addUsage(moved.node, moved.usage, -t.share)
+		addUsage(target, moved.usage, t.share)
 		for _, linked := range moved.links {
-			if linked.peer.node == target {
-				joined += t.share * linked.load
-			} else if linked.peer.node == moved.node && !slices.Contains(t.ranges, linked.peer) {
-				separated += t.share * linked.load
+			switch isPeerMoved := slices.Contains(t.ranges, linked.peer); {
+			case linked.peer.node == target:
+				addLink(target, target, linked.linkCost, -t.share)
+			case linked.peer.node == moved.node && !isPeerMoved:
+				addLink(moved.node, target, linked.linkCost, t.share)
+			case linked.peer.node != moved.node && isPeerMoved:
+				addLink(target, target, linked.linkCost, -0.5) // the peer has the other half
 			}
 		}
 	}
-	return separated, joined
+	return changes, remote
 }
 
 // canTake reports whether node may be the target of a move of moved. The load of a saturated node is only a lower
@@ -79,13 +102,17 @@ func (p *planner) getGain(candidate transfer, target *Node) float64 {
 	if target == nil || slices.ContainsFunc(candidate.ranges, func(moved *Range) bool { return !p.canTake(target, moved) }) {
 		return math.Inf(-1)
 	}
-	source, used := candidate.getSource(), candidate.getUsage()
-	separated, joined := candidate.getLinkLoads(target)
-	utilization := max(source.Load/source.Cores, (target.Load+used.Load-2*joined)/target.Cores)
-	latency := latencyCost * max(0, 1-utilization/saturatedUtilization) * (separated - joined)
-	sourceIncrease := p.getCostIncrease(source, usage{separated - used.Load, -used.size})
-	targetIncrease := p.getCostIncrease(target, usage{used.Load + separated - 2*joined, used.size})
-	return -sourceIncrease - targetIncrease - latency - p.getWeight(used)*p.getHandoffCost(source)
+	changes, remote := candidate.getEffects(target)
+	var increase, utilization float64
+	for _, change := range changes {
+		node := change.node
+		increase += p.getCostIncrease(node, change.usage)
+		utilization = max(utilization, (node.Load+max(change.Load, 0))/node.Cores)
+	}
+	for _, moved := range candidate.ranges {
+		increase += candidate.share * p.getWeight(moved.usage) * p.getHandoffCost(moved.node)
+	}
+	return -increase - remote.contention - latencyCost*max(0, 1-utilization/saturatedUtilization)*remote.load
 }
 
 // getCostIncrease returns the amount by which the cost of node rises if its usage changes.
@@ -98,12 +125,11 @@ func (p *planner) getCostIncrease(node *Node, change usage) float64 {
 
 // applyTransfer accounts for a move of moved to target.
 func (p *planner) applyTransfer(moved transfer, target *Node) {
-	source, used := moved.getSource(), moved.getUsage()
-	source.add(used, -1)
-	target.add(used, 1)
-	source.transferCount += len(moved.ranges)
-	target.transferCount += len(moved.ranges)
 	for _, current := range moved.ranges {
+		current.node.add(current.usage, -moved.share)
+		target.add(current.usage, moved.share)
+		current.node.transferCount++
+		target.transferCount++
 		current.IsBusy = true
 	}
 	p.cheapest = nil

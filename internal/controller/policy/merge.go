@@ -10,11 +10,15 @@ import (
 
 // SpansGroups reports whether span can hold routes of more than one partition group.
 func SpansGroups(span keys.Span) bool {
-	return bytes.Compare(span.End, keys.AppendGroup(nil, keys.GroupID(binary.BigEndian.Uint32(span.Start)+1))) > 0
+	return bytes.Compare(span.End, keys.AppendGroup(nil, keys.GetGroup(span.Start).GetEnd())) > 0
 }
 
-// IsGroupStart reports whether route is the lowest of its partition group. No merge removes such a boundary.
-func IsGroupStart(route []byte) bool { return len(route) == keys.GroupLength }
+// IsGroupStart reports whether route is the lowest of its partition group, all shards taken together.
+// No merge removes such a boundary.
+func IsGroupStart(route []byte) bool {
+	return len(route) == keys.GroupLength &&
+		(keys.GetGroup(route) == keys.GroupID(binary.BigEndian.Uint32(route)) || bytes.Equal(route, keys.AllRoutes().End))
+}
 
 // mergeColdRanges joins neighbours that have been cold for the scale-in delay. The result stays well
 // below the load and the size at which it would be split again.

@@ -30,13 +30,13 @@ func (u *usage) add(other usage, factor float64) {
 	u.size += factor * other.size
 }
 
-// getSize returns 0 for a small table or index that has never been split, so only load separates it from the others.
+// getSize returns 0 for a small range that nobody has split by hand, so only load separates it from the others.
 func getSize(sized *cluster.Range, sizeBytes int64) float64 {
 	size := float64(max(sizeBytes, 0) / bytesPerSizeUnit)
-	if IsGroupStart(sized.Start) && IsGroupStart(sized.End) {
-		return size
+	if sized.IsPinned {
+		size++
 	}
-	return size + 1
+	return size
 }
 
 // Node is a live node as it will be when the recorded intents have completed.
