@@ -18,6 +18,8 @@ const (
 	handoffCost            = 0.5
 	rebalancingHandoffCost = 0.2
 	rebalancingPeriod      = 10 * time.Second
+	// fixedHandoffShare of the mean weight of the ranges of a node is added to that of each one that leaves.
+	fixedHandoffShare = 0.25
 	// latencyCost is the charge for the latency of a link between idle nodes, relative to its load. It falls to 0 as one
 	// of the nodes approaches saturation, because a queue is slower than a remote access.
 	latencyCost = 20
@@ -91,7 +93,7 @@ func (p *planner) canTake(node *Node, moved *Range) bool {
 
 // getHandoffCost returns the cost of moving one unit of weight away from source.
 func (p *planner) getHandoffCost(source *Node) float64 {
-	if source.isUrgent || p.isRebalancing && !p.isShifting {
+	if source.isUrgent || p.isRebalancing {
 		return rebalancingHandoffCost
 	}
 	return handoffCost * max(1, p.config.TargetUtilization/p.meanLevel)
@@ -110,7 +112,8 @@ func (p *planner) getGain(candidate transfer, target *Node) float64 {
 		utilization = max(utilization, (node.Load+max(change.Load, 0))/node.Cores)
 	}
 	for _, moved := range candidate.ranges {
-		increase += candidate.share * p.getWeight(moved.usage) * p.getHandoffCost(moved.node)
+		fixedWeight := fixedHandoffShare * p.getWeight(moved.node.usage) / float64(moved.node.RangeCount)
+		increase += candidate.share * (p.getWeight(moved.usage) + fixedWeight) * p.getHandoffCost(moved.node)
 	}
 	return -increase - remote.contention - latencyCost*max(0, 1-utilization/saturatedUtilization)*remote.load
 }

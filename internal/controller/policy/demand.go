@@ -23,6 +23,8 @@ const (
 	// Loads are averaged over slowTimeConstant, and over fastTimeConstant while they are known to be changing.
 	slowTimeConstant = 2 * time.Second
 	fastTimeConstant = 300 * time.Millisecond
+	// Costs change more slowly than rates, so that a flush or a compaction does not make the ranges look hot.
+	costTimeConstant = 2 * slowTimeConstant
 )
 
 // getSmoothing returns the weight in a moving average of a value that held for elapsed.
@@ -66,6 +68,8 @@ type nodeHistory struct {
 	operationCost, arrivalCost  unitCost
 	// queuedSince is zero unless the latest report showed a queue.
 	queuedSince, saturatedAt time.Time
+	// transferredAt is when the node last gave up or took a range.
+	transferredAt time.Time
 }
 
 func (h *nodeHistory) isSaturated() bool {
@@ -95,8 +99,7 @@ func (h *nodeHistory) observe(now time.Time, heartbeat *cluster.Heartbeat, opera
 	}
 	h.served = RemoveOverhead(usedCores, usableCores, completionRate+remoteRate) * h.cores / usableCores
 	h.unserved = 0
-	// Costs change more slowly than rates, so that a flush or a compaction does not make the ranges look hot.
-	costSmoothing := getSmoothing(interval, 2*slowTimeConstant)
+	costSmoothing := getSmoothing(interval, costTimeConstant)
 	if h.isSaturated() {
 		costSmoothing = getSmoothing(interval, fastTimeConstant)
 		// Clients with a full connection pool wait in the queue instead of sending more.

@@ -108,7 +108,7 @@ func (p *planner) relieveNode(source *Node) {
 	isRelieved := func() bool {
 		return p.getPrice(source) <= max(1, p.getPrice(p.getCheapest())+p.getHandoffCost(source))
 	}
-	if isRelieved() {
+	if isRelieved() || source.isInCooldown && !source.isUrgent {
 		return
 	}
 	meanWeight := p.meanLevel * source.Cores
@@ -127,8 +127,7 @@ func (p *planner) relieveNode(source *Node) {
 			p.splitByLoad(candidate)
 		}
 	}
-	// Until the loads after a burst are known, a node gives up further ranges only to one that is nearly empty.
-	if p.isShifting && !source.wasSaturated && p.getCheapest().RangeCount > source.RangeCount/4 {
+	if source.isInCooldown {
 		return
 	}
 	var target *Node

@@ -51,7 +51,9 @@ type Node struct {
 
 	// isUrgent reports that the node is saturated or has a burst. wasSaturated covers slowTimeConstant.
 	isUrgent, wasSaturated bool
-	arrivalSeconds         float64
+	// isInCooldown reports that the effect of a recent transfer has not been measured yet. A new node ends the cooldown.
+	isInCooldown   bool
+	arrivalSeconds float64
 	// transferCount counts the ranges on their way to or from the node.
 	transferCount int
 	// ranges holds those that could take an intent when the snapshot was taken, in route order.
@@ -90,8 +92,6 @@ type Snapshot struct {
 	// meanLevel and meanSize are the weight and the size per core if all ranges were spread evenly, over the joining nodes too.
 	meanLevel, meanSize float64
 	isRebalancing       bool
-	// isShifting reports that the loads still mix the times before and after a burst.
-	isShifting bool
 }
 
 func (s *Snapshot) getWeight(used usage) float64 { return used.Load + s.sizeLoad*used.size }
@@ -103,10 +103,7 @@ func (s *Snapshot) getPrice(node *Node) float64 {
 
 // TakeSnapshot joins state with the load history.
 func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy func(node uint64) bool) *Snapshot {
-	snapshot := &Snapshot{
-		now: now, config: t.config,
-		isRebalancing: now.Sub(t.unbalancedAt) < rebalancingPeriod, isShifting: now.Sub(t.burstAt) < slowTimeConstant,
-	}
+	snapshot := &Snapshot{now: now, config: t.config, isRebalancing: now.Sub(t.unbalancedAt) < rebalancingPeriod}
 	nodes := make(map[uint64]*Node, len(state.Nodes))
 	joiningCount := int(max(t.ExpectedNextNodeID, state.NextNodeId) - state.NextNodeId)
 	for _, node := range state.Nodes {
@@ -118,6 +115,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 			ID: node.Id, Cores: history.cores, IsDraining: node.State == cluster.NodeState_DRAINING, IsHealthy: isHealthy(node.Id),
 			isUrgent: history.isSaturated(), wasSaturated: now.Sub(history.saturatedAt) < slowTimeConstant,
 			arrivalSeconds: history.arrivalCost.getSeconds(),
+			isInCooldown:   now.Sub(history.transferredAt) < costTimeConstant && now.Sub(t.joinedAt) >= slowTimeConstant/2,
 		}
 		if !described.IsHealthy && history.reportedAt.IsZero() {
 			joiningCount++

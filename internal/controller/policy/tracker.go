@@ -55,7 +55,9 @@ type Tracker struct {
 	burstAt time.Time
 	// unbalancedAt is the start of the latest rebalancing period.
 	unbalancedAt time.Time
-	needsPlan    bool
+	// joinedAt is the time of the first report of the newest node.
+	joinedAt  time.Time
+	needsPlan bool
 }
 
 // NewTracker returns a tracker with no history. config must be resolved.
@@ -110,7 +112,7 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	}
 	isNew := history.reportedAt.IsZero()
 	if isNew {
-		t.unbalancedAt = now
+		t.joinedAt, t.unbalancedAt = now, now
 	}
 	var operationCount float64
 	for _, partition := range heartbeat.Partitions {
@@ -185,6 +187,11 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 		history.changedAt = now
 		if output.Owner != intent.Source {
 			history.previousOwner = intent.Source
+			for _, id := range []uint64{intent.Source, output.Owner} {
+				if node := t.nodes[id]; node != nil {
+					node.transferredAt = now
+				}
+			}
 		}
 		if output.Id == intent.Inputs[0].Id {
 			continue
