@@ -60,3 +60,15 @@ func TestDeletedRowsAreReclaimedWithoutRewritingOtherIndexes(t *testing.T) {
 		require.EqualValues(t, 1, h.store.Counters.ScannedVersions.Load())
 	})
 }
+
+func TestReverseScanSkipsDeletedTail(t *testing.T) {
+	h := newHarness(t, 1<<24)
+	p := h.openEmpty(0, 10_000)
+	putRows(p, 0, 10_000, 10)
+	h.flush(10, p)
+	deleteRows(p, 5000, 10_000, 20)
+	for _, expectedCount := range []int64{5001, 2} {
+		require.Len(t, h.scan(p, &Read{Snapshot: 20}, makeSpan(1, 4999, 10_000), true, 1), 1)
+		require.LessOrEqual(t, h.store.Counters.ScannedVersions.Swap(0), 2*expectedCount)
+	}
+}

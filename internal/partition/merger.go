@@ -55,12 +55,12 @@ func (m *merger) seek() bool {
 	return ok
 }
 
-// skipTo moves a forward iteration to the keys at or above start.
-func (m *merger) skipTo(start []byte) bool {
-	m.span.Start = start
+// skipTo moves the iteration ahead to rest, which is the remaining part of m.span.
+func (m *merger) skipTo(rest keys.Span) bool {
+	m.span = rest
 	ok := true
 	for index := range m.cursors {
-		if c := &m.cursors[index]; c.key != nil && bytes.Compare(c.key, start) < 0 {
+		if c := &m.cursors[index]; c.key != nil && !rest.Contains(c.key) {
 			ok = m.seekCursor(c) && ok
 		}
 	}

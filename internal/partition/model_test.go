@@ -347,6 +347,9 @@ func (m *machine) checkReads(t *rapid.T, p *Partition, rows map[string]modelRow)
 	}
 
 	span, actual, reverse := makeSpan(index, start, end), parameters, rapid.Bool().Draw(t, "reverse")
+	if rapid.Bool().Draw(t, "isRepeated") { // so that the scan meets empty ranges of either direction
+		m.scan(p, new(parameters), span, rapid.Bool().Draw(t, "isFirstReversed"), 1000)
+	}
 	entries := m.scan(p, &actual, span, reverse, rapid.IntRange(1, 30).Draw(t, "batchSize"))
 	if reverse {
 		slices.Reverse(entries)

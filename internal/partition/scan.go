@@ -51,7 +51,7 @@ type scan struct {
 	// lastKey is the last key that was read, if unread does not exclude it yet.
 	lastKey []byte
 
-	// empty covers the keys without a row that a forward scan has just passed. Its end is not set.
+	// empty covers the keys without a row that the scan has just passed. Only its bound at which the scan entered is set.
 	empty      emptyRange
 	emptySteps int
 }
@@ -104,13 +104,19 @@ func (s *scan) scanSegment(visit func(key, value []byte) bool) scanOutcome {
 		s.unread.Start = w.concatenate(s.lastKey, []byte{0})
 	}
 	s.lastKey = nil
-	s.closeEmptyRange(s.unread.Start)
+	if s.reverse {
+		s.closeEmptyRange(s.unread.End, false)
+	} else {
+		s.closeEmptyRange(s.unread.Start, false)
+	}
 	return outcome
 }
 
 func (s *scan) visitRows(visit func(key, value []byte) bool) scanOutcome {
 	w := &s.partition.store.workspace
-	if !s.reverse {
+	if s.reverse {
+		s.empty = emptyRange{end: s.span.End}
+	} else {
 		s.empty = emptyRange{start: s.span.Start}
 		if s.skipEmptyRange(s.span.Start) {
 			s.span.Start = s.unread.Start
@@ -134,12 +140,13 @@ func (s *scan) visitRows(visit func(key, value []byte) bool) scanOutcome {
 		s.lastKey = key
 		isVisited := value != nil || s.visitsDeleted && w.sum.isSet
 		if isVisited || w.hasInvisible {
-			s.closeEmptyRange(key)
-		} else if !s.reverse && s.extendEmptyRange(key) {
-			if bytes.Equal(s.unread.Start, s.span.End) {
+			s.closeEmptyRange(key, true)
+		} else if s.extendEmptyRange(key) {
+			rest := s.span.Intersect(s.unread)
+			if rest.IsEmpty() {
 				return segmentDone
 			}
-			ok = s.skipTo(s.unread.Start)
+			ok = s.skipTo(rest)
 			continue
 		}
 		if isVisited && (!visit(key, value) || !s.reverse && !s.visitPlainRows(visit)) {
@@ -215,7 +222,9 @@ func (s *scan) resolveKey() (value []byte, ok bool) {
 // extendEmptyRange notes that key, just resolved, has no row at or above the snapshot. It reports
 // whether s.unread has skipped further keys.
 func (s *scan) extendEmptyRange(key []byte) bool {
-	if s.empty.start == nil {
+	if s.reverse && s.empty.end == nil {
+		s.empty = emptyRange{end: s.partition.store.workspace.concatenate(key, []byte{0})}
+	} else if !s.reverse && s.empty.start == nil {
 		s.empty = emptyRange{start: key}
 	}
 	sum := &s.partition.store.workspace.sum
@@ -228,7 +237,7 @@ func (s *scan) extendEmptyRange(key []byte) bool {
 	return true
 }
 
-// skipEmptyRange moves s.unread to the end of the known empty range that contains key, if there is one.
+// skipEmptyRange moves s.unread past the known empty range that contains key, if there is one.
 func (s *scan) skipEmptyRange(key []byte) bool {
 	known := s.partition.emptyRanges.find(key)
 	if known == nil || known.commit > s.read.Snapshot {
@@ -236,15 +245,30 @@ func (s *scan) skipEmptyRange(key []byte) bool {
 	}
 	s.read.observe(known.commit, known.proposal)
 	s.empty.commit, s.empty.proposal = max(s.empty.commit, known.commit), max(s.empty.proposal, known.proposal)
-	s.unread.Start, s.lastKey = s.span.Intersect(keys.Span{End: known.end}).End, nil
+	skipped := s.span.Intersect(keys.Span{Start: known.start, End: known.end})
+	if s.reverse {
+		s.unread.End = skipped.Start
+	} else {
+		s.unread.Start = skipped.End
+	}
+	s.lastKey = nil
 	return true
 }
 
-// closeEmptyRange remembers the keys just passed, up to end, if that saves later scans enough steps.
-func (s *scan) closeEmptyRange(end []byte) {
+// closeEmptyRange remembers the keys just passed, if that saves later scans enough steps. They reach to limit, which is
+// the key of a row if isRow, and otherwise a bound of s.unread.
+func (s *scan) closeEmptyRange(limit []byte, isRow bool) {
 	if s.emptySteps >= s.partition.store.limits.emptyRangeSteps {
-		s.empty.start, s.empty.end = bytes.Clone(s.empty.start), bytes.Clone(end)
+		switch {
+		case !s.reverse:
+			s.empty.end = limit
+		case isRow:
+			s.empty.start = keys.Next(limit)
+		default:
+			s.empty.start = limit
+		}
+		s.empty.start, s.empty.end = bytes.Clone(s.empty.start), bytes.Clone(s.empty.end)
 		s.partition.emptyRanges.insert(s.empty)
 	}
-	s.empty.start, s.emptySteps = nil, 0
+	s.empty.start, s.empty.end, s.emptySteps = nil, nil, 0
 }
