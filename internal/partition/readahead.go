@@ -21,7 +21,7 @@ func (s *Store) ReadAhead(read *Read, span keys.Span, partitions iter.Seq[*Parti
 	read.cache = s.cache
 	window := min(maxReadAheadBytes, s.cache.getCapacity()/readAheadDivisor)
 	// Concurrent scans share the memory for GETs in flight.
-	window = min(window, max((s.limits.fetchWindowBytes-s.fetchingBytes.Load())/4, minTableCostBytes))
+	window = min(window, max((s.limits.fetchWindowBytes-s.GetFetchingBytes())/4, minTableCostBytes))
 	for _, pass := range []readAheadPass{{read, window, true}, {read, 2 * window, false}} {
 		for p := range partitions {
 			if pass.remainingBytes <= 0 || s.workspace.clipSpan(span, keys.Span{Start: p.Span().Start, End: keys.GetRoute(span.End)}).IsEmpty() {

@@ -127,6 +127,9 @@ func (s *Store) SetCacheCapacity(byteCount int64) { s.cache.setCapacity(byteCoun
 // GetCacheBytes returns the memory that cached blocks and tails occupy.
 func (s *Store) GetCacheBytes() int64 { return s.cache.getUsedBytes() }
 
+// GetFetchingBytes returns the size of the blocks that calls of Fetch are waiting for.
+func (s *Store) GetFetchingBytes() int64 { return s.fetchingBytes.Load() }
+
 // SkipSequences makes the sequences of later files exceed last.
 func (s *Store) SkipSequences(last uint64) {
 	s.uploadMutex.Lock()

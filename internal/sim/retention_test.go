@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,4 +77,28 @@ func TestOnlyAnIdleTransactionLosesItsSnapshot(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFetchEndsWithItsTransaction(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		time.Sleep(5 * time.Second) // for a flush
+		isFileRead := matchObjects(nil, objstore.OpGetRange, layout.File, memstore.BeforeEffect)
+		s.AddStoreHook(func(p *Process, request memstore.Request) error {
+			if !isFileRead(p, request) {
+				return nil
+			}
+			return errors.New("reads are blocked")
+		})
+		s.nodes[0].Process.Kill(false)
+		owner := s.waitForOwner(0, s.nodes[0])
+		reader := s.begin(s.nodes[slices.IndexFunc(s.nodes, func(node *Node) bool { return node != owner && node != s.nodes[0] })])
+		ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+		defer cancel()
+		_, err := reader.Get(ctx, getAccountKey(0), kv.ReadOptions{})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.NotZero(t, owner.Engine.Files.GetFetchingBytes())
+		reader.Rollback()
+		time.Sleep(settleDelay)
+		require.Zero(t, owner.Engine.Files.GetFetchingBytes())
+	})
 }

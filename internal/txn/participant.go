@@ -106,6 +106,8 @@ type participant struct {
 	awaited *WaitDeclaration
 	read    partition.Read
 	blocker blocker
+	// cancelFetch is set while the operation waits for blocks.
+	cancelFetch func()
 	// waitNumber identifies the current wait for deadlock probes.
 	waitNumber uint64
 	wake       chan struct{}
@@ -139,6 +141,9 @@ func (p *participant) end(failure *kv.RetryError) {
 	p.failure = failure
 	e.locks.End(&p.owner)
 	p.releaseSpill()
+	if p.cancelFetch != nil {
+		p.cancelFetch()
+	}
 	last := len(e.active) - 1
 	e.active[p.activeIndex], e.active[last].activeIndex = e.active[last], p.activeIndex
 	e.active[last], e.active = nil, e.active[:last]

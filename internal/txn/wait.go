@@ -164,7 +164,12 @@ func (p *participant) waitForStorage(ctx context.Context, op *request, result *R
 	defer cancel()
 	defer context.AfterFunc(p.engine.ctx, cancel)()
 	if p.blocker.isMiss {
+		p.cancelFetch = cancel
 		err = p.fetchBlocks(ctx, result, wait)
+		p.cancelFetch = nil
+		if p.hasEnded() {
+			err = nil // The operation reports why it ended.
+		}
 	} else {
 		err = p.spillWrites(ctx, op)
 	}
