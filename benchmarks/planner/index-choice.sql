@@ -1,0 +1,11 @@
+CREATE TABLE job (id int PRIMARY KEY, owner int, created int, priority int, state int);
+INSERT INTO job SELECT n, n % 20000, n / 2, n % 3, CASE WHEN n > 199000 THEN 0 ELSE 9 END FROM generate_series(1, 200000) n;
+CREATE INDEX ON job (owner);
+CREATE INDEX ON job (created);
+CREATE INDEX ON job (priority, id) WHERE state < 2;
+ANALYZE job;
+SELECT count(*) FROM job WHERE owner = 77 OR created = 500;
+SELECT count(*) FROM job WHERE id BETWEEN 1 AND 4 OR id BETWEEN 190000 AND 190004;
+SELECT min(created), max(created) FROM job;
+SELECT id FROM job ORDER BY created DESC, priority LIMIT 3;
+SELECT id FROM job WHERE state IN (0, 1) ORDER BY priority, id LIMIT 1 FOR UPDATE SKIP LOCKED;

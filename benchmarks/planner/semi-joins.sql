@@ -1,0 +1,10 @@
+CREATE TABLE orders (id int PRIMARY KEY);
+CREATE TABLE line (line_id int PRIMARY KEY, order_id int, product int);
+INSERT INTO orders SELECT generate_series(1, 100000);
+INSERT INTO line SELECT n, n, n % 1000 FROM generate_series(1, 100000) n;
+CREATE INDEX ON line (product);
+CREATE INDEX ON line (order_id);
+ANALYZE orders, line;
+SELECT count(*) FROM orders o WHERE id IN (SELECT order_id FROM line WHERE product = 7);
+SELECT count(*) FROM orders o WHERE EXISTS (SELECT FROM line WHERE order_id = o.id AND product = 7);
+SELECT count(*) FROM orders o WHERE NOT EXISTS (SELECT FROM line WHERE order_id = o.id);
