@@ -68,6 +68,9 @@ type Txn interface {
 	// part. It may append none; the scan is complete when request.Span.IsEmpty(). Only the part that was
 	// read is validated, so a small Limit also avoids conflicts.
 	Scan(ctx context.Context, request *ScanRequest, entries []Entry) ([]Entry, error)
+	// ScanBatch is Scan for each of spans in place of request.Span, with one message per node and on all nodes at once. It
+	// returns the entries of each span, and shrinks at least one that is not empty. reduction is as in ScanParallel.
+	ScanBatch(ctx context.Context, request *ScanRequest, reduction *Reduction, spans []keys.Span) ([][]Entry, error)
 	// ScanParallel reads all of request.Span, on several nodes at once, and passes its entries to visit in batches of any
 	// order. With a reduction, each entry stands for a group of rows; see DecodeGroup. visit may use the transaction, and
 	// may make request.Conditions stricter.

@@ -3,11 +3,13 @@ package sql_test
 import (
 	"context"
 	"os"
+	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/kv/kvtest"
 	"spate/internal/sql"
@@ -75,6 +77,12 @@ func (r *recordingTxn) GetBatch(ctx context.Context, keys [][]byte, options kv.R
 	values, err := r.Txn.GetBatch(ctx, keys, options)
 	r.calls = append(r.calls, recordedCall{name: "GetBatch" + modeNames[options.Mode], values: values})
 	return values, err
+}
+
+func (r *recordingTxn) ScanBatch(ctx context.Context, request *kv.ScanRequest, reduction *kv.Reduction, spans []keys.Span) ([][]kv.Entry, error) {
+	batches, err := r.Txn.ScanBatch(ctx, request, reduction, spans)
+	r.calls = append(r.calls, recordedCall{name: "ScanBatch" + modeNames[request.Mode], entries: slices.Concat(batches...)})
+	return batches, err
 }
 
 func (r *recordingTxn) ScanParallel(ctx context.Context, request *kv.ScanRequest, reduction *kv.Reduction, visit func([]kv.Entry) error) error {

@@ -19,7 +19,11 @@ import (
 
 // runOnCluster runs test, in virtual time, with a client on one of three nodes with the real transaction layer.
 func runOnCluster(t *testing.T, test func(t *testing.T, cluster *sim.Cluster, c *client)) {
-	sim.Run(t, sim.Options{Seed: 1, NodeCount: 3}, func(t *testing.T, cluster *sim.Cluster) {
+	runOnNodes(t, 3, test)
+}
+
+func runOnNodes(t *testing.T, nodeCount int, test func(t *testing.T, cluster *sim.Cluster, c *client)) {
+	sim.Run(t, sim.Options{Seed: 1, NodeCount: nodeCount}, func(t *testing.T, cluster *sim.Cluster) {
 		split := func(ctx context.Context, routes [][]byte) error { return cluster.Admin.SplitAt(ctx, routes...) }
 		test(t, cluster, openClient(t, cluster.PickNode().Engine, sql.Options{Split: split}))
 	})

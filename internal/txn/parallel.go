@@ -57,7 +57,8 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 	}
 	for index, r := range remotes {
 		if call := calls[index]; r != nil {
-			t.recordReply(r, call.op.Kind == Operation_SCAN, &call.result)
+			call.result.restoreAbsentRows()
+			t.recordReply(r, isAccess(call.op.Kind), &call.result)
 			t.recordResult(&call.result)
 			checkKeyConditions(&call.op, &call.result)
 		}
@@ -226,26 +227,12 @@ func (t *Txn) scanRound(ctx context.Context, scan *kv.ScanRequest, reduction []b
 	if err := t.settle(ctx); err != nil {
 		return nil, err
 	}
-	t.dropLostReaders()
 	calls := make([]*nodeCall, len(owners))
 	for index, owner := range owners {
 		scan.Span = owner.spans[0]
 		op := t.newScanRequest(scan, reduction)
-		op.ImplicitLock = Operation_NO_LOCK
 		op.ReadAheadEnd = owner.spans[len(owner.spans)-1].End
-		calls[index] = &nodeCall{node: owner.node, op: request{Operation: op.CloneVT(), conditions: op.conditions, keyConditions: op.keyConditions}}
+		calls[index] = newReadCall(owner.node, op)
 	}
-	if err := t.callAll(ctx, calls); err != nil {
-		return nil, err
-	}
-	advanceTo := t.snapshot
-	for _, call := range calls {
-		if status := call.result.Status; status != Result_NOT_OWNER && status != Result_SNAPSHOT_TOO_OLD {
-			if err := t.convertStatus(&call.result); err != nil {
-				return nil, err
-			}
-			advanceTo = max(advanceTo, call.result.AdvanceTo)
-		}
-	}
-	return calls, t.requireSnapshot(ctx, advanceTo)
+	return calls, t.runReadRound(ctx, calls)
 }

@@ -33,10 +33,12 @@ const (
 // request is an Operation in progress.
 type request struct {
 	*Operation
-	conditions    []row.Condition
-	keyConditions []kv.KeyCondition
-	deltas        []kv.Delta
-	receipt       kv.Receipt
+	// hasScannedFirstSpan is set while a scan is at its further spans.
+	hasScannedFirstSpan bool
+	conditions          []row.Condition
+	keyConditions       []kv.KeyCondition
+	deltas              []kv.Delta
+	receipt             kv.Receipt
 	// expectedCount is the number of keys or writes of an operation that may be sent speculatively.
 	expectedCount int
 	// preceding holds the buffered operations that have yet to run before this one.
@@ -239,7 +241,7 @@ func (p *participant) step(op *request, result *Result) blocker {
 	case Operation_GET:
 		return p.get(op, result)
 	case Operation_SCAN:
-		return p.scan(op, result)
+		return p.scanSpans(op, result)
 	case Operation_WRITE:
 		return p.write(op, result)
 	case Operation_ADD:

@@ -142,14 +142,7 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 		t.failure = errNodeLost
 		return cmp.Or(context.Cause(ctx), t.failure)
 	}
-	for index, value := range result.Values {
-		if value == nil {
-			result.Values[index] = []byte{}
-		}
-	}
-	for _, index := range result.Absent {
-		result.Values[index] = nil
-	}
+	result.restoreAbsentRows()
 	if op.IsFirst && op.Preceding == nil && result.Status == Result_NOT_OWNER && result.DoneCount == 0 {
 		t.removeRemote(slices.Index(t.remotes, r))
 	} else {
@@ -157,6 +150,18 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 		checkKeyConditions(op, result)
 	}
 	return nil
+}
+
+// restoreAbsentRows makes exactly the absent rows of a decoded result nil.
+func (r *Result) restoreAbsentRows() {
+	for index, value := range r.Values {
+		if value == nil {
+			r.Values[index] = []byte{}
+		}
+	}
+	for _, index := range r.Absent {
+		r.Values[index] = nil
+	}
 }
 
 // checkKeyConditions fails the result of a node that has ignored the key conditions of op.

@@ -212,6 +212,13 @@ func (t *Txn) Get(ctx context.Context, key []byte, options kv.ReadOptions) ([]by
 
 // GetBatch implements kv.Txn.
 func (t *Txn) GetBatch(ctx context.Context, batch [][]byte, options kv.ReadOptions) ([][]byte, error) {
+	if t.isScatteredBatch(batch, &options) {
+		return t.getInParallel(ctx, batch, options)
+	}
+	return t.getInSeries(ctx, batch, options)
+}
+
+func (t *Txn) getInSeries(ctx context.Context, batch [][]byte, options kv.ReadOptions) ([][]byte, error) {
 	values := make([][]byte, len(batch))
 	err := t.runBatch(ctx, len(batch), options.Mode == kv.Exclusive, func(index int) []byte { return batch[index] },
 		func(indexes []int) *request { return t.newGetRequest(selectKeys(batch, indexes), &options) },

@@ -282,6 +282,8 @@ type Operation struct {
 	Reduction []byte `protobuf:"bytes,30,opt,name=reduction,proto3" json:"reduction,omitempty"`
 	// SCAN: if set, later operations will read this node's keys from span_end up to here.
 	ReadAheadEnd []byte `protobuf:"bytes,31,opt,name=read_ahead_end,json=readAheadEnd,proto3" json:"read_ahead_end,omitempty"`
+	// SCAN without a lock: the start and the end of each further span to read.
+	FurtherBounds [][]byte `protobuf:"bytes,70,rep,name=further_bounds,json=furtherBounds,proto3" json:"further_bounds,omitempty"`
 	// A move of what the transaction has locked or read is declined, instead of aborting it.
 	IsLarge bool `protobuf:"varint,32,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`
 	// GET: kv.ReadOptions.IsPinned.
@@ -560,6 +562,13 @@ func (x *Operation) GetReduction() []byte {
 func (x *Operation) GetReadAheadEnd() []byte {
 	if x != nil {
 		return x.ReadAheadEnd
+	}
+	return nil
+}
+
+func (x *Operation) GetFurtherBounds() [][]byte {
+	if x != nil {
+		return x.FurtherBounds
 	}
 	return nil
 }
@@ -921,6 +930,8 @@ type Result struct {
 	Keys [][]byte `protobuf:"bytes,12,rep,name=keys,proto3" json:"keys,omitempty"`
 	// SCAN: the new start of the span, or its new end in reverse.
 	Resume []byte `protobuf:"bytes,13,opt,name=resume,proto3" json:"resume,omitempty"`
+	// SCAN: the results for the first further spans. The others were not read.
+	Further []*Result `protobuf:"bytes,70,rep,name=further,proto3" json:"further,omitempty"`
 	// SCAN: matching rows. ADD: the kv.AddResult. TOO_LARGE: the limit.
 	Count          int64  `protobuf:"varint,14,opt,name=count,proto3" json:"count,omitempty"`
 	StorageReads   uint32 `protobuf:"varint,15,opt,name=storage_reads,json=storageReads,proto3" json:"storage_reads,omitempty"`
@@ -1058,6 +1069,13 @@ func (x *Result) GetKeys() [][]byte {
 func (x *Result) GetResume() []byte {
 	if x != nil {
 		return x.Resume
+	}
+	return nil
+}
+
+func (x *Result) GetFurther() []*Result {
+	if x != nil {
+		return x.Further
 	}
 	return nil
 }
@@ -1626,7 +1644,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xf3\x0e\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x9a\x0f\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1663,7 +1681,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\rmay_take_over\x18\x1c \x01(\bR\vmayTakeOver\x12(\n" +
 	"\x10is_tracking_only\x18\x1d \x01(\bR\x0eisTrackingOnly\x12\x1c\n" +
 	"\treduction\x18\x1e \x01(\fR\treduction\x12$\n" +
-	"\x0eread_ahead_end\x18\x1f \x01(\fR\freadAheadEnd\x12\x19\n" +
+	"\x0eread_ahead_end\x18\x1f \x01(\fR\freadAheadEnd\x12%\n" +
+	"\x0efurther_bounds\x18F \x03(\fR\rfurtherBounds\x12\x19\n" +
 	"\bis_large\x18  \x01(\bR\aisLarge\x12\x1b\n" +
 	"\tis_pinned\x18! \x01(\bR\bisPinned\x12!\n" +
 	"\fproves_locks\x18\" \x01(\bR\vprovesLocks\x12;\n" +
@@ -1724,7 +1743,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xfe\x06\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xab\a\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +
@@ -1741,7 +1760,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	" \x03(\fR\x06values\x12\x16\n" +
 	"\x06absent\x18\v \x03(\rR\x06absent\x12\x12\n" +
 	"\x04keys\x18\f \x03(\fR\x04keys\x12\x16\n" +
-	"\x06resume\x18\r \x01(\fR\x06resume\x12\x14\n" +
+	"\x06resume\x18\r \x01(\fR\x06resume\x12+\n" +
+	"\afurther\x18F \x03(\v2\x11.spate.txn.ResultR\afurther\x12\x14\n" +
 	"\x05count\x18\x0e \x01(\x03R\x05count\x12#\n" +
 	"\rstorage_reads\x18\x0f \x01(\rR\fstorageReads\x12'\n" +
 	"\x0fpartition_count\x18\x10 \x01(\rR\x0epartitionCount\x12)\n" +
@@ -1842,12 +1862,13 @@ var file_internal_txn_txn_proto_depIdxs = []int32{
 	1,  // 6: spate.txn.Operation.implicit_lock:type_name -> spate.txn.Operation.ImplicitLock
 	2,  // 7: spate.txn.Result.status:type_name -> spate.txn.Result.Status
 	16, // 8: spate.txn.Result.hint:type_name -> spate.cluster.Range
-	13, // 9: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 9: spate.txn.Result.further:type_name -> spate.txn.Result
+	13, // 10: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_txn_txn_proto_init() }

@@ -128,6 +128,15 @@ func (m *Operation) CloneVT() *Operation {
 		copy(tmpBytes, rhs)
 		r.ReadAheadEnd = tmpBytes
 	}
+	if rhs := m.FurtherBounds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.FurtherBounds = tmpContainer
+	}
 	if rhs := m.KeyConditions; rhs != nil {
 		tmpContainer := make([]*Condition, len(rhs))
 		for k, v := range rhs {
@@ -265,6 +274,13 @@ func (m *Result) CloneVT() *Result {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Resume = tmpBytes
+	}
+	if rhs := m.Further; rhs != nil {
+		tmpContainer := make([]*Result, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Further = tmpContainer
 	}
 	if rhs := m.ConflictKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -485,6 +501,17 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FurtherBounds) > 0 {
+		for iNdEx := len(m.FurtherBounds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FurtherBounds[iNdEx])
+			copy(dAtA[i:], m.FurtherBounds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FurtherBounds[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.IsReported {
 		i--
@@ -1146,6 +1173,20 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Further) > 0 {
+		for iNdEx := len(m.Further) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Further[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.HasKeyConditions {
 		i--
@@ -1926,6 +1967,12 @@ func (m *Operation) SizeVT() (n int) {
 	if m.IsReported {
 		n += 3
 	}
+	if len(m.FurtherBounds) > 0 {
+		for _, b := range m.FurtherBounds {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2089,6 +2136,12 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.HasKeyConditions {
 		n += 3
+	}
+	if len(m.Further) > 0 {
+		for _, e := range m.Further {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3432,6 +3485,38 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReported = bool(v != 0)
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FurtherBounds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FurtherBounds = append(m.FurtherBounds, make([]byte, postIndex-iNdEx))
+			copy(m.FurtherBounds[len(m.FurtherBounds)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4512,6 +4597,40 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasKeyConditions = bool(v != 0)
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Further", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Further = append(m.Further, &Result{})
+			if err := m.Further[len(m.Further)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

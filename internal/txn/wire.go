@@ -52,6 +52,7 @@ func isValidOperation(op *Operation, node uint64) bool {
 	switch {
 	case !isRemoteKind(op.Kind) || op.Mode > uint32(kv.Unlocked) || max(op.Snapshot, op.Target) >= hlc.Max,
 		slices.ContainsFunc(op.Keys, func(key []byte) bool { return len(key) < keys.PrefixLength }),
+		!areValidFurtherSpans(op.FurtherBounds),
 		op.Kind == Operation_ADD && len(op.Keys) != 1,
 		op.Kind == Operation_SCAN && !isValidSpan(keys.Span{Start: op.SpanStart, End: op.SpanEnd}),
 		op.Kind == Operation_PREPARE && !slices.Contains(op.Participants, node):

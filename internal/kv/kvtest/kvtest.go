@@ -277,21 +277,41 @@ func ScanSequentially(ctx context.Context, t kv.Txn, request *kv.ScanRequest, re
 		if err != nil {
 			return err
 		}
-		if reduction != nil {
-			reducer := kv.Reducer{Reduction: reduction}
-			for _, entry := range entries {
-				reducer.Add(entry.Key, entry.Value)
-			}
-			entries = entries[:0]
-			for key, value := range reducer.ListGroups {
-				entries = append(entries, kv.Entry{Key: key, Value: value})
-			}
-		}
-		if err := visit(entries); err != nil {
+		if err := visit(reduceEntries(entries, reduction)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func reduceEntries(entries []kv.Entry, reduction *kv.Reduction) (groups []kv.Entry) {
+	if reduction == nil {
+		return entries
+	}
+	reducer := kv.Reducer{Reduction: reduction}
+	for _, entry := range entries {
+		reducer.Add(entry.Key, entry.Value)
+	}
+	for key, value := range reducer.ListGroups {
+		groups = append(groups, kv.Entry{Key: key, Value: value})
+	}
+	return groups
+}
+
+func (t *transaction) ScanBatch(ctx context.Context, request *kv.ScanRequest, reduction *kv.Reduction, spans []keys.Span) ([][]kv.Entry, error) {
+	batches := make([][]kv.Entry, len(spans))
+	for index, span := range spans {
+		if span.IsEmpty() {
+			continue
+		}
+		request.Span = span
+		entries, err := t.Scan(ctx, request, nil)
+		if err != nil {
+			return nil, err
+		}
+		batches[index], spans[index] = reduceEntries(entries, reduction), request.Span
+	}
+	return batches, nil
 }
 
 // Unlock does nothing, because rows have no locks.

@@ -281,6 +281,11 @@ type accessPath struct {
 	residual []*expression
 }
 
+// newAccessPath returns the path that reads all of index, whose predicate conjuncts imply.
+func newAccessPath(index *boundIndex, conjuncts []*expression) *accessPath {
+	return &accessPath{index: index, residual: filterItems(conjuncts, func(e *expression) bool { return !slices.ContainsFunc(index.predicate, e.isEqual) })}
+}
+
 func (p *accessPath) isSingleKey() bool { return p.isPoint && p.list == nil }
 
 func (p *accessPath) isKeyRestricted() bool {
@@ -307,8 +312,7 @@ func (c *compiler) listPaths(source *tableSource, request planRequest) (paths []
 		}
 		for _, list := range append([]*keyList{nil}, lists...) {
 			c.addWork(len(request.conjuncts) + len(request.order)*len(restrictions))
-			path := &accessPath{index: index}
-			path.residual = filterItems(request.conjuncts, func(e *expression) bool { return !slices.ContainsFunc(index.predicate, e.isEqual) })
+			path := newAccessPath(index, request.conjuncts)
 			path.matchPrefix(restrictions, list)
 			if path.list != list {
 				continue

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"spate/internal/sql/statistics"
+	"spate/internal/sql/types"
 )
 
 const (
@@ -47,16 +48,32 @@ func (c *compiler) newBreakEvenTest(source *tableSource, path *accessPath, local
 	}
 }
 
+// adaptiveScan returns the rows of a table that match one outer row: by a probe, from the rows that preload has read for a batch of
+// outer rows, or from all rows.
+type adaptiveScan struct {
+	*tableScan
+	// ownKeys equal outerKeys. local holds the conjuncts that apply to the hash table, and others those that apply to its matches.
+	ownKeys, local, others []*expression
+	outerKeys              []evaluator
+	saved                  slotSet
+	key                    stateKey[adaptiveScanState]
+}
+
 type adaptiveScanState struct {
+	// hashState.isBuilt is set if it holds all rows, and isPreloaded if it holds those for the current batch.
 	hashState
-	probeCount int64
-	// isTooLarge is set if the rows did not fit in memory.
+	isPreloaded bool
+	// isTooLarge is set once the rows have not fitted in memory.
 	isTooLarge bool
+	probeCount int64
+	// tuples holds the outer keys of the current batch.
+	tuples rowBuffer
 }
 
 func (s *adaptiveScanState) reset(f *frame) {
 	s.hashState.reset(f)
-	s.probeCount, s.isTooLarge = 0, false
+	s.tuples.reset(f)
+	s.probeCount, s.isTooLarge, s.isPreloaded = 0, false, false
 }
 
 // planTable plans a scan of source. If equalities tie it to an outer row, as in a nested loop or a correlated subquery, the scan
@@ -73,41 +90,98 @@ func (c *compiler) planTable(source *tableSource, request planRequest) *plan {
 		slices.ContainsFunc(others, (*expression).isVolatile) {
 		return probe
 	}
-	others = slices.Concat(others, computed, mapItems(computedKeys, func(r restriction) *expression { return r.conjunct }))
-	ownKeys := mapItems(equalities, func(r restriction) *expression { return r.operand })
-	outerKeys := mapItems(equalities, func(r restriction) evaluator { return r.value.evaluate })
-	saved := source.slots.intersect(request.needed.union(getInputs(others...)))
-	whole := c.newTableScan(source, planRequest{conjuncts: local, needed: saved.union(getInputs(ownKeys...))}).plan()
-	breakEven := c.newBreakEvenTest(source, scan.path, local)
-	result := probe.wrap("", func(next step) step {
-		key, isTooLarge, ownEvaluators := newState[adaptiveScanState](c), newStopSignal(), getEvaluators(ownKeys)
-		runProbe, consume := c.build(probe, next), newFilter(others, next)
-		fill := c.build(whole, func(f *frame) error {
-			if f.runtime.memoryBytes > f.runtime.engine.memoryLimit/2 {
-				return isTooLarge
-			}
-			return key.get(f).addRow(f, ownEvaluators, saved)
-		})
-		return func(f *frame) error {
-			state := key.get(f)
-			if !state.isBuilt && !state.isTooLarge && breakEven(f, state.probeCount, minProbeCount*callCost) {
-				err := fill(f)
-				if ignoreSignal(err, isTooLarge) != nil {
-					return err
-				} else if err != nil {
-					state.hashState.reset(f)
-				}
-				state.isBuilt, state.isTooLarge = err == nil, err != nil
-			}
-			if state.isBuilt {
-				return state.emitMatches(f, outerKeys, saved, consume)
-			}
-			state.probeCount++
-			return runProbe(f)
-		}
-	})
-	result.scan = scan
+	a := &adaptiveScan{
+		tableScan: scan, local: local, key: newState[adaptiveScanState](c),
+		others:    slices.Concat(others, computed, mapItems(computedKeys, func(r restriction) *expression { return r.conjunct })),
+		ownKeys:   mapItems(equalities, func(r restriction) *expression { return r.operand }),
+		outerKeys: mapItems(equalities, func(r restriction) evaluator { return r.value.evaluate }),
+	}
+	a.saved = source.slots.intersect(request.needed.union(getInputs(a.others...)))
+	result := probe.wrap("", func(next step) step { return a.link(probe, next) })
+	result.scan, result.adaptive = scan, a
 	return result
+}
+
+func (a *adaptiveScan) getHashRequest() planRequest {
+	return planRequest{conjuncts: a.local, needed: a.saved.union(getInputs(a.ownKeys...))}
+}
+
+// newFiller returns a step that replaces the hash table with the rows of scan, or sets isTooLarge.
+func (a *adaptiveScan) newFiller(scan *tableScan) step {
+	isTooLarge, ownKeys := newStopSignal(), getEvaluators(a.ownKeys)
+	run := a.build(scan.plan(), func(f *frame) error {
+		if f.runtime.memoryBytes > f.runtime.engine.memoryLimit/2 {
+			return isTooLarge
+		}
+		return a.key.get(f).addRow(f, ownKeys, a.saved)
+	})
+	return func(f *frame) error {
+		state := a.key.get(f)
+		state.hashState.reset(f)
+		err := run(f)
+		state.isTooLarge, state.isPreloaded = err != nil, false
+		if state.isTooLarge {
+			state.hashState.reset(f)
+		}
+		return ignoreSignal(err, isTooLarge)
+	}
+}
+
+func (a *adaptiveScan) link(probe *plan, next step) step {
+	runProbe, consume := a.build(probe, next), newFilter(a.others, next)
+	fill, breakEven := a.newFiller(a.newTableScan(a.source, a.getHashRequest())), a.newBreakEvenTest(a.source, a.path, a.local)
+	return func(f *frame) error {
+		state := a.key.get(f)
+		if !state.isBuilt && !state.isTooLarge && breakEven(f, state.probeCount, minProbeCount*callCost) {
+			if err := fill(f); err != nil {
+				return err
+			}
+			state.isBuilt = !state.isTooLarge
+		}
+		state.probeCount++
+		if state.isBuilt || state.isPreloaded {
+			return state.emitMatches(f, a.outerKeys, a.saved, consume)
+		}
+		return runProbe(f)
+	}
+}
+
+// planPreload returns outer, buffered so that the probes for a batch of its rows take one round of calls.
+func (a *adaptiveScan) planPreload(outer *plan, saved slotSet) *plan {
+	list := &keyList{membership: &membership{operands: a.ownKeys, list: func(f *frame) ([]types.Value, error) { return a.key.get(f).tuples.values, nil }}}
+	path, restrictions := newAccessPath(a.path.index, a.local), listRestrictions(a.local, a.source.slots)
+	path.matchPrefix(restrictions, list)
+	path.matchBounds(a.source, restrictions)
+	if path.list == nil || len(path.prefix) < len(a.path.prefix) || path.assumeBoundSelectivity() > a.path.assumeBoundSelectivity() ||
+		a.threshold != nil || !a.isShortProbe(a.source, a.path) {
+		return outer
+	}
+	return outer.wrap("Batch for "+a.source.table.Name, func(next step) step {
+		fill := a.newFiller(a.newPathScan(a.source, path, a.getHashRequest()))
+		addTuple := func(f *frame) error { return a.key.get(f).tuples.addSlots(f, nil, a.outerKeys...) }
+		batch := &batchLookup{saved: outer.provides.intersect(saved), state: newState[lookupState](a.compiler)}
+		batch.appendKey = func(_ *frame, buffer []byte) ([]byte, error) { return buffer, nil }
+		batch.preload = func(f *frame, rows *rowBuffer) error {
+			state := a.key.get(f)
+			state.isPreloaded = false
+			if state.isBuilt || state.isTooLarge || rows.rowCount <= 1 {
+				return nil
+			}
+			state.tuples.reset(f)
+			err := rows.emitRows(f, batch.saved, addTuple)
+			if err == nil {
+				err = fill(f)
+			}
+			state.isPreloaded = !state.isTooLarge
+			return err
+		}
+		return batch.link(a.compiler, outer, next)
+	})
+}
+
+// isShortProbe reports whether path runs once per outer row, and costs less for its rows than for its call.
+func (c *compiler) isShortProbe(source *tableSource, path *accessPath) bool {
+	return path.isCorrelated() && c.estimateEntries(source, path) < callCost
 }
 
 // isColumnTest reports whether conjunct compares a column of source with values that no row affects.
@@ -133,5 +207,5 @@ func (c *compiler) needsAdaptiveScan(from *fromNode) bool {
 		return false
 	}
 	path := c.choosePath(source, planRequest{conjuncts: conjuncts})
-	return !path.isCorrelated() || c.estimateEntries(source, path) < callCost
+	return !path.isCorrelated() || c.isShortProbe(source, path)
 }

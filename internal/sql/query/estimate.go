@@ -162,7 +162,7 @@ func (p *accessPath) lookUpEntries(f *frame, histogram *statistics.Histogram, tu
 		}
 		prefix, knownCount = types.AppendKey(prefix, value, p.index.elements[index].isDescending), index+1
 	}
-	state.prefixBuffer = prefix
+	state.prefixBuffer, state.spanBuffer = prefix, state.spanBuffer[:0]
 	if knownCount == len(p.prefix) && p.lower.isKnownAtStart() && p.upper.isKnownAtStart() && p.isKeyRestricted() {
 		span, _ := p.buildSpan(f, state, prefix) // the execution reports an error
 		return histogram.EstimateRows(span, knownCount, p.lower != nil || p.upper != nil)

@@ -157,8 +157,7 @@ func (c *compiler) planJoin(left *plan, right *fromNode, request planRequest, ca
 	switch {
 	case right.getRequires().overlaps(left.provides) || c.prefersProbes(right, request.conjuncts, local, len(join.leftKeys) > 0):
 		if result = c.planLookupJoin(left, right, request, isOuter); result == nil {
-			request.demand = nil
-			result = c.planNestedLoop(left, c.planFrom(right, request), right.provides, isOuter)
+			result = c.planProbeJoin(left, right, request, isOuter)
 		}
 	default:
 		needed := request.needed.union(getInputs(joining...))
@@ -212,6 +211,15 @@ func (c *compiler) planNestedLoop(left, right *plan, nullable slotSet, isOuter b
 	return newPlan(getJoinLabel("Nested Loop", isOuter), left.provides.union(nullable), func(next step) step {
 		return c.build(left, c.newOuterJoin(isOuter, nullable, next, func(next step) step { return c.build(right, next) }))
 	}, left, right)
+}
+
+// planProbeJoin runs right for each row of left, in batches unless the consumer may stop early.
+func (c *compiler) planProbeJoin(left *plan, right *fromNode, request planRequest, isOuter bool) *plan {
+	rightPlan := c.planFrom(right, planRequest{conjuncts: request.conjuncts, needed: request.needed})
+	if rightPlan.adaptive != nil && request.demand == nil {
+		left = rightPlan.adaptive.planPreload(left, request.needed.union(getInputs(request.conjuncts...), right.getRequires()))
+	}
+	return c.planNestedLoop(left, rightPlan, right.provides, isOuter)
 }
 
 // planLookupJoin reads right by its primary key for many rows of left at once. It returns nil if the

@@ -19,7 +19,9 @@ type batchLookup struct {
 	hidesOwnWrites bool
 	// demand bounds the rows of a batch, so that no row beyond a LIMIT is locked.
 	demand demand
-	state  stateKey[lookupState]
+	// preload, if not nil, receives each batch before its rows are emitted.
+	preload func(f *frame, rows *rowBuffer) error
+	state   stateKey[lookupState]
 }
 
 type lookupState struct {
@@ -68,6 +70,11 @@ func (l *batchLookup) link(c *compiler, input *plan, next step) step {
 
 // flush emits the buffered rows. The last one is the input's current row, so its slots end up unchanged.
 func (l *batchLookup) flush(f *frame, state *lookupState, next step) error {
+	if l.preload != nil {
+		if err := l.preload(f, &state.rows); err != nil {
+			return err
+		}
+	}
 	options := l.options
 	if l.hidesOwnWrites {
 		options.Before = f.before

@@ -22,7 +22,8 @@ type plan struct {
 	// isSingleRow is set if there is at most one row.
 	isSingleRow bool
 	// scan is set if the operator is a tableScan.
-	scan *tableScan
+	scan     *tableScan
+	adaptive *adaptiveScan
 	// counters holds the counts of EXPLAIN ANALYZE.
 	counters stateKey[planCounters]
 }

@@ -108,7 +108,7 @@ type reducedScan struct {
 // planReduction returns nil unless s reads spans of an index that has the aggregated columns, and rows can agree in
 // all that it decodes.
 func (s *tableScan) planReduction(r *reduction) *reducedScan {
-	if r == nil || s.path.isPoint || s.fetchDecoder != nil {
+	if r == nil || s.path.isPoint || s.fetchDecoder != nil || s.isShortProbe(s.source, s.path) {
 		return nil
 	}
 	reduced := &reducedScan{rowCount: r.rowCount}
@@ -214,14 +214,14 @@ func (s *tableScan) pushThreshold(key sortKey) *sortThreshold {
 	return s.threshold
 }
 
-// scanUnordered reads state.request.Span on all its owners at once.
+// scanUnordered reads state.spans on all their owners at once.
 func (s *tableScan) scanUnordered(f *frame, state *scanState, next step) error {
 	var pushed *kv.Reduction
 	if s.reduced != nil {
 		pushed = &s.reduced.Reduction
 	}
 	request := &state.request
-	return table.ScanParallel(f.runtime.ctx, f.runtime.txn, request, pushed, func(entries []kv.Entry) error {
+	return table.ScanParallel(f.runtime.ctx, f.runtime.txn, request, pushed, state.spans, func(entries []kv.Entry) error {
 		state.entries = append(state.entries[:0], entries...)
 		if err := s.emitEntries(f, state, next); err != nil {
 			return err

@@ -13,8 +13,11 @@ import (
 	"spate/internal/sql/types"
 )
 
-// maxBatchRows bounds the rows of one read.
-const maxBatchRows = 1000
+// Bounds of one read.
+const (
+	maxBatchRows  = 1000
+	maxBatchSpans = 32
+)
 
 // tableScan reads a table along an access path.
 type tableScan struct {
@@ -48,6 +51,7 @@ type scanState struct {
 	// prefixes point into prefixBuffer, and fetchKeys into fetchBuffer.
 	prefixBuffer, spanBuffer, fetchBuffer []byte
 	prefixes, fetchKeys                   [][]byte
+	spans                                 []keys.Span
 	request                               kv.ScanRequest
 	entries                               []kv.Entry
 	partials                              []kv.Partial
@@ -63,7 +67,10 @@ func (s *scanState) reset(*frame) {
 }
 
 func (c *compiler) newTableScan(source *tableSource, request planRequest) *tableScan {
-	path := c.choosePath(source, request)
+	return c.newPathScan(source, c.choosePath(source, request), request)
+}
+
+func (c *compiler) newPathScan(source *tableSource, path *accessPath, request planRequest) *tableScan {
 	if path.list != nil && path.list.prepare != nil {
 		path.list.prepare()
 	}
@@ -407,36 +414,51 @@ func (s *tableScan) readSpans(f *frame, state *scanState, next step) error {
 	if isEmpty, err := state.evaluateConditions(f, s.pushed); isEmpty {
 		return err
 	}
+	batchSize := maxBatchSpans
+	if s.demand != nil {
+		batchSize = 1
+	}
+	for ; err == nil && len(prefixes) > 0; prefixes = prefixes[min(batchSize, len(prefixes)):] {
+		err = s.readPrefixes(f, state, prefixes[:min(batchSize, len(prefixes))], next)
+	}
+	return err
+}
+
+// readPrefixes runs state.request on the span of each of prefixes.
+func (s *tableScan) readPrefixes(f *frame, state *scanState, prefixes [][]byte, next step) error {
+	state.spans, state.spanBuffer = state.spans[:0], state.spanBuffer[:0]
 	for _, prefix := range prefixes {
-		request.Span, err = s.path.buildSpan(f, state, prefix)
-		if err == nil && (request.CountOnly || s.reduced != nil || s.threshold != nil) {
-			err = s.scanUnordered(f, state, next)
-		}
-		var scanner table.Scanner
-		if err == nil {
-			err = scanner.Start(f.runtime.ctx, f.runtime.txn, request)
-		}
-		for err == nil && !scanner.IsDone() {
-			if s.demand != nil {
-				request.Limit = s.getBatchSize(f, request.Limit)
-			}
-			if state.entries, err = scanner.Next(f.runtime.ctx, f.runtime.txn, state.entries[:0]); err == nil {
-				err = s.emitEntries(f, state, next)
-			}
-			if err == nil && request.Limit == 0 && !scanner.IsDone() {
-				err = admission.Yield(f.runtime.ctx) // the owner has examined a whole batch
-			} else if err == nil {
-				err = f.runtime.checkCancellation()
-			}
-		}
+		span, err := s.path.buildSpan(f, state, prefix)
 		if err != nil {
 			return err
 		}
+		state.spans = append(state.spans, span)
 	}
-	return nil
+	request := &state.request
+	if request.CountOnly || s.reduced != nil || s.threshold != nil {
+		return s.scanUnordered(f, state, next)
+	}
+	if s.demand != nil {
+		request.Limit = max(request.Limit, s.getBatchSize(f, 0))
+	}
+	var scanner table.Scanner
+	err := scanner.Start(f.runtime.ctx, f.runtime.txn, request, state.spans...)
+	for err == nil && !scanner.IsDone() {
+		state.entries, err = scanner.Next(f.runtime.ctx, f.runtime.txn, state.entries[:0])
+		if err == nil {
+			err = s.emitEntries(f, state, next)
+		}
+		if err == nil {
+			err = admission.Yield(f.runtime.ctx) // the owner has examined a whole batch
+		}
+		if s.demand != nil {
+			request.Limit = s.getBatchSize(f, request.Limit)
+		}
+	}
+	return err
 }
 
-// buildSpan returns the keys that start with prefix and lie within the bounds of the path.
+// buildSpan returns the keys that start with prefix and lie within the bounds of the path. It appends to state.spanBuffer.
 func (p *accessPath) buildSpan(f *frame, state *scanState, prefix []byte) (span keys.Span, err error) {
 	first, last := p.lower, p.upper
 	isBounded := first != nil || last != nil
@@ -444,7 +466,7 @@ func (p *accessPath) buildSpan(f *frame, state *scanState, prefix []byte) (span 
 	if isDescending {
 		first, last = last, first
 	}
-	buffer, isEmpty := state.spanBuffer[:0], false
+	buffer, offset, isEmpty := state.spanBuffer, len(state.spanBuffer), false
 	buffer = append(buffer, prefix...)
 	switch {
 	case first != nil:
@@ -473,7 +495,7 @@ func (p *accessPath) buildSpan(f *frame, state *scanState, prefix []byte) (span 
 		buffer = incrementKey(buffer)
 	}
 	state.spanBuffer = buffer
-	return keys.Span{Start: slices.Clip(buffer[:startLength]), End: slices.Clip(buffer[startLength:])}, nil
+	return keys.Span{Start: slices.Clip(buffer[offset:startLength]), End: slices.Clip(buffer[startLength:])}, nil
 }
 
 // appendBound appends the values of bound up to the first NULL. isEmpty is set if no row can match.

@@ -24,7 +24,7 @@ func scanSpan(host Host, table *catalog.Table, decoder *Decoder, span keys.Span,
 	values := make([]types.Value, len(table.Columns))
 	var entries []kv.Entry
 	var scanner Scanner
-	if err := scanner.Start(host.GetContext(), transaction, &request); err != nil {
+	if err := scanner.Start(host.GetContext(), transaction, &request, span); err != nil {
 		return err
 	}
 	for !scanner.IsDone() {

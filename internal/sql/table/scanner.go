@@ -29,20 +29,42 @@ type shardCursor struct {
 	entries []kv.Entry
 }
 
-// listSpans is keys.SplitByShard without the shards that a small table leaves empty.
-func listSpans(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest) (spans []keys.Span, isOrdered bool, err error) {
-	spans, isOrdered = keys.SplitByShard(request.Span)
-	if sharding, _ := keys.GetGroup(keys.GetRoute(request.Span.Start)).GetSharding(); isOrdered || sharding == keys.ByHash {
-		return spans, isOrdered, nil
+// listSpans is keys.SplitByShard for each of ranges, without the shards that a small table leaves empty. isOrdered is set if
+// the result is in the order of the scan.
+func listSpans(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, ranges []keys.Span) (spans []keys.Span, isOrdered bool, err error) {
+	isOrdered = true
+	for _, tuples := range ranges {
+		parts, arePartsOrdered := []keys.Span{tuples}, true
+		if isSharded(tuples) {
+			parts, arePartsOrdered = keys.SplitByShard(tuples)
+		}
+		if !arePartsOrdered && len(ranges) == 1 {
+			arePartsOrdered, err = areSpreadShardsEmpty(ctx, transaction, request, parts)
+			if arePartsOrdered {
+				parts = parts[:1]
+			}
+		}
+		if request.Reverse {
+			slices.Reverse(parts)
+		}
+		spans, isOrdered = append(spans, parts...), isOrdered && arePartsOrdered
+	}
+	return spans, isOrdered, err
+}
+
+// areSpreadShardsEmpty reports whether only the first of spans, which has one for each shard, can hold a key.
+func areSpreadShardsEmpty(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, spans []keys.Span) (bool, error) {
+	if sharding, _ := keys.GetGroup(keys.GetRoute(spans[0].Start)).GetSharding(); sharding == keys.ByHash {
+		return false, nil
 	}
 	probe := kv.ScanRequest{ReadOptions: request.ReadOptions, Span: keys.Span{Start: spans[1].Start, End: spans[keys.ShardCount].End}, Limit: 1}
 	probe.Columns, probe.Mode = row.Existence, getLookaheadMode(request.Mode)
 	for !probe.Span.IsEmpty() {
 		if entries, err := transaction.Scan(ctx, &probe, nil); err != nil || len(entries) > 0 {
-			return spans, false, err
+			return false, err
 		}
 	}
-	return spans[:1], true, nil
+	return true, nil
 }
 
 // getLookaheadMode returns the mode for entries that a scan may not return. A claiming scan must not lock those.
@@ -57,19 +79,17 @@ func isSharded(span keys.Span) bool {
 	return !span.IsEmpty() && keys.GetGroup(keys.GetRoute(span.Start)).IsSharded()
 }
 
-// Start begins a scan of request.Span, whose bounds have the same shard. Next modifies request, of which the caller
-// may change Limit and Conditions.
-func (s *Scanner) Start(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest) error {
+// Start begins a scan of ranges, which are disjoint and in the order of the scan. The bounds of each have the same shard. Next
+// modifies request, of which the caller may change Limit and Conditions. Without a Limit, several spans are read at once.
+func (s *Scanner) Start(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, ranges ...keys.Span) error {
 	*s = Scanner{request: request}
-	if !isSharded(request.Span) {
+	if len(ranges) == 1 && !isSharded(ranges[0]) {
+		request.Span = ranges[0]
 		return nil
 	}
-	spans, isOrdered, err := listSpans(ctx, transaction, request)
+	spans, isOrdered, err := listSpans(ctx, transaction, request, ranges)
 	request.Span = keys.Span{}
-	if request.Reverse {
-		slices.Reverse(spans)
-	}
-	if isOrdered {
+	if len(spans) == 1 || isOrdered && request.Limit > 0 {
 		s.remaining = spans
 		return err
 	}
@@ -108,18 +128,26 @@ func (s *Scanner) fillCursors(ctx context.Context, transaction kv.Txn) (err erro
 	if request.Mode == kv.Exclusive {
 		request.Mode, request.Limit = kv.Unlocked, request.Limit+spareClaimCandidates
 	}
-	for index := range s.cursors {
-		cursor := &s.cursors[index]
-		for len(cursor.entries) == 0 && !cursor.unread.IsEmpty() {
-			request.Span = cursor.unread
-			if cursor.entries, err = transaction.Scan(ctx, &request, nil); err != nil {
-				return err
+	for {
+		s.cursors = slices.DeleteFunc(s.cursors, func(cursor shardCursor) bool { return len(cursor.entries) == 0 && cursor.unread.IsEmpty() })
+		var drained []*shardCursor
+		var spans []keys.Span
+		for index := range s.cursors {
+			if cursor := &s.cursors[index]; len(cursor.entries) == 0 {
+				drained, spans = append(drained, cursor), append(spans, cursor.unread)
 			}
-			cursor.unread = request.Span
+		}
+		if len(spans) == 0 {
+			return nil
+		}
+		batches, err := transaction.ScanBatch(ctx, &request, nil, spans)
+		if err != nil {
+			return err
+		}
+		for index, cursor := range drained {
+			cursor.entries, cursor.unread = batches[index], spans[index]
 		}
 	}
-	s.cursors = slices.DeleteFunc(s.cursors, func(cursor shardCursor) bool { return len(cursor.entries) == 0 })
-	return nil
 }
 
 // claimEntries locks those of candidates that are still unlocked, and appends them to entries.
@@ -158,19 +186,28 @@ func (s *Scanner) mergeCursors(entries []kv.Entry) []kv.Entry {
 	return entries
 }
 
-// ScanParallel is kv.Txn.ScanParallel for a range of tuples, as in Scanner.Start.
-func ScanParallel(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, reduction *kv.Reduction, visit func([]kv.Entry) error) error {
-	if !isSharded(request.Span) {
-		return transaction.ScanParallel(ctx, request, reduction, visit)
+// ScanParallel is kv.Txn.ScanParallel for ranges of tuples, as in Scanner.Start. One round reads all those that are short.
+func ScanParallel(
+	ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, reduction *kv.Reduction, ranges []keys.Span, visit func([]kv.Entry) error,
+) (err error) {
+	spans := ranges
+	if first := ranges[0]; isSharded(first) && len(first.Start) == keys.PrefixLength && len(first.End) <= keys.PrefixLength {
+		spans = []keys.Span{keys.GetIndexSpan(keys.GetIndex(first.Start), keys.GetGroup(keys.GetRoute(first.Start)))}
+	} else if slices.ContainsFunc(ranges, isSharded) {
+		spans, _, err = listSpans(ctx, transaction, request, ranges)
 	}
-	if start := request.Span.Start; len(start) == keys.PrefixLength && len(request.Span.End) <= keys.PrefixLength {
-		request.Span = keys.GetIndexSpan(keys.GetIndex(start), keys.GetGroup(keys.GetRoute(start)))
-		return transaction.ScanParallel(ctx, request, reduction, visit)
+	if err == nil && len(spans) > 1 {
+		var batches [][]kv.Entry
+		batches, err = transaction.ScanBatch(ctx, request, reduction, spans)
+		if err == nil {
+			err = visit(slices.Concat(batches...))
+		}
 	}
-	spans, _, err := listSpans(ctx, transaction, request)
-	for index := 0; err == nil && index < len(spans); index++ {
-		request.Span = spans[index]
-		err = transaction.ScanParallel(ctx, request, reduction, visit)
+	for _, span := range spans {
+		if err == nil && !span.IsEmpty() {
+			request.Span = span
+			err = transaction.ScanParallel(ctx, request, reduction, visit)
+		}
 	}
 	return err
 }

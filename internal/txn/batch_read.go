@@ -1,0 +1,232 @@
+package txn
+
+import (
+	"context"
+	"slices"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+)
+
+// A batch of reads that takes no lock first goes to all its owners at once. Whatever that round leaves unread takes the
+// ordinary path, which waits for owners and advances the snapshot.
+
+// canReadInParallel reports whether reads with options, of which one covers span, may use callAll.
+func (t *Txn) canReadInParallel(options *kv.ReadOptions, span keys.Span) bool {
+	isRedirected := t.options.Redirect && !t.hasOperated && t.locateOwner(keys.GetRoute(span.Start)) != t.engine.Node
+	return (options.Mode == kv.Snapshot || options.Mode == kv.Unlocked) && !isRedirected && t.chooseImplicitLock(options, span) == Operation_NO_LOCK
+}
+
+// ownerGroup holds the indexes of those elements of a batch that node owns.
+type ownerGroup struct {
+	node    uint64
+	indexes []int
+}
+
+// groupReads omits the nodes with buffered operations, which must run first and may wait for locks.
+func (t *Txn) groupReads(indexes []int, getRoute func(index int) []byte) (groups []ownerGroup) {
+	for _, index := range indexes {
+		node := t.locateOwner(getRoute(index))
+		position := slices.IndexFunc(groups, func(group ownerGroup) bool { return group.node == node })
+		if position < 0 {
+			position, groups = len(groups), append(groups, ownerGroup{node: node})
+		}
+		groups[position].indexes = append(groups[position].indexes, index)
+	}
+	return slices.DeleteFunc(groups, func(group ownerGroup) bool { return t.speculation.findNode(group.node) >= 0 })
+}
+
+func newReadCall(node uint64, op *request) *nodeCall {
+	op.ImplicitLock = Operation_NO_LOCK // its site may have learned a lock meanwhile
+	return &nodeCall{node: node, op: request{Operation: op.CloneVT(), conditions: op.conditions, keyConditions: op.keyConditions}}
+}
+
+// runReadRound runs reads on different nodes at once. A result that is not OK can be tried again.
+func (t *Txn) runReadRound(ctx context.Context, calls []*nodeCall) error {
+	t.dropLostReaders()
+	for _, call := range calls {
+		if call.node == t.engine.Node || t.isFinished {
+			continue
+		}
+		if r := t.findRemote(ctx, call.node); r != nil {
+			if err := t.acquireCredit(ctx, r); err != nil {
+				return err
+			}
+		}
+	}
+	if err := t.callAll(ctx, calls); err != nil {
+		return err
+	}
+	advanceTo := t.snapshot
+	for _, call := range calls {
+		t.hasOperated = true
+		if status := call.result.Status; status != Result_NOT_OWNER && status != Result_SNAPSHOT_TOO_OLD {
+			if err := t.convertStatus(&call.result); err != nil {
+				return err
+			}
+			advanceTo = max(advanceTo, call.result.AdvanceTo)
+		}
+	}
+	return t.requireSnapshot(ctx, advanceTo)
+}
+
+// isScatteredBatch reports whether getInParallel applies. An expected read may need no call at all.
+func (t *Txn) isScatteredBatch(batch [][]byte, options *kv.ReadOptions) bool {
+	if options.IsExpected || len(batch) < 2 || !t.canReadInParallel(options, keys.Span{Start: batch[0]}) {
+		return false
+	}
+	owner := t.locateOwner(keys.GetRoute(batch[0]))
+	return slices.ContainsFunc(batch, func(key []byte) bool { return t.locateOwner(keys.GetRoute(key)) != owner })
+}
+
+func (t *Txn) getInParallel(ctx context.Context, batch [][]byte, options kv.ReadOptions) ([][]byte, error) {
+	values, unread := make([][]byte, len(batch)), make([]int, len(batch))
+	for index := range unread {
+		unread[index] = index
+	}
+	t.noteHome(keys.GetRoute(batch[0]), false)
+	groups := t.groupReads(unread, func(index int) []byte { return keys.GetRoute(batch[index]) })
+	var calls, uncached []*nodeCall
+	for _, group := range groups {
+		call := newReadCall(group.node, t.newGetRequest(selectKeys(batch, group.indexes), &options))
+		isCached := group.node != t.engine.Node && t.readCopies(group.node, &call.op, &call.result)
+		if !isCached {
+			uncached = append(uncached, call)
+		}
+		calls = append(calls, call)
+	}
+	t.hasOperated = true
+	t.noteOperation()
+	if err := t.runReadRound(ctx, uncached); err != nil {
+		return nil, err
+	}
+	const isRead = -1
+	for position, call := range calls {
+		for offset, index := range groups[position].indexes {
+			if call.result.Status == Result_OK {
+				values[index], unread[index] = call.result.Values[offset], isRead
+			}
+		}
+	}
+	unread = slices.DeleteFunc(unread, func(index int) bool { return index == isRead })
+	remaining, err := t.getInSeries(ctx, selectKeys(batch, unread), options)
+	for offset, value := range remaining {
+		values[unread[offset]] = value
+	}
+	return values, err
+}
+
+// ScanBatch implements kv.Txn.
+func (t *Txn) ScanBatch(ctx context.Context, scan *kv.ScanRequest, reduction *kv.Reduction, spans []keys.Span) (batches [][]kv.Entry, err error) {
+	var encoded []byte
+	if reduction != nil {
+		encoded = reduction.Encode()
+	}
+	var unread []int
+	isParallel := true
+	for index, span := range spans {
+		if !span.IsEmpty() {
+			unread, isParallel = append(unread, index), isParallel && isValidSpan(span)
+		}
+	}
+	batches = make([][]kv.Entry, len(spans))
+	if isParallel && len(unread) > 1 && t.canReadInParallel(&scan.ReadOptions, spans[unread[0]]) {
+		unread, err = t.scanInParallel(ctx, scan, encoded, spans, unread, batches)
+	}
+	for _, index := range unread {
+		scan.Span = spans[index]
+		batches[index], err = t.scanBatch(ctx, scan, encoded, nil)
+		if err != nil {
+			break
+		}
+		spans[index] = scan.Span
+	}
+	return batches, err
+}
+
+// scanInParallel scans the spans at indexes into batches. It returns the indexes that it has not read.
+func (t *Txn) scanInParallel(
+	ctx context.Context, scan *kv.ScanRequest, reduction []byte, spans []keys.Span, indexes []int, batches [][]kv.Entry,
+) (unread []int, err error) {
+	t.noteHome(keys.GetRoute(spans[indexes[0]].Start), false)
+	groups := t.groupReads(indexes, func(index int) []byte {
+		if scan.Reverse {
+			return getRouteBefore(keys.GetRoute(spans[index].End))
+		}
+		return keys.GetRoute(spans[index].Start)
+	})
+	calls := make([]*nodeCall, len(groups))
+	for position, group := range groups {
+		scan.Span = spans[group.indexes[0]]
+		op := t.newScanRequest(scan, reduction)
+		for _, index := range group.indexes[1:] {
+			op.FurtherBounds = append(op.FurtherBounds, spans[index].Start, spans[index].End)
+		}
+		calls[position] = newReadCall(group.node, op)
+	}
+	if err := t.runReadRound(ctx, calls); err != nil {
+		return nil, err
+	}
+	isRead := make([]bool, len(spans))
+	for position, call := range calls {
+		for offset, result := range append([]*Result{&call.result}, call.result.Further...) {
+			if index := groups[position].indexes[offset]; call.result.Status == Result_OK && result.Status == Result_OK {
+				scan.Span = spans[index]
+				batches[index] = collectEntries(scan, result, nil)
+				spans[index], isRead[index] = scan.Span, true
+			}
+		}
+	}
+	return slices.DeleteFunc(indexes, func(index int) bool { return isRead[index] }), nil
+}
+
+// areValidFurtherSpans checks Operation.further_bounds.
+func areValidFurtherSpans(bounds [][]byte) bool {
+	for pair := range slices.Chunk(bounds, 2) {
+		if len(pair) < 2 || !isValidSpan(keys.Span{Start: pair[0], End: pair[1]}) {
+			return false
+		}
+	}
+	return true
+}
+
+// scanSpans is scan for the span of op, and then for its further spans until the reply has the size of one batch.
+func (p *participant) scanSpans(op *request, result *Result) (next blocker) {
+	if !op.hasScannedFirstSpan {
+		next = p.scan(op, result)
+		op.hasScannedFirstSpan = next == (blocker{}) && len(op.FurtherBounds) > 0
+	}
+	bounds := op.FurtherBounds[2*len(result.Further):]
+	for next == (blocker{}) && len(bounds) > 0 && result.Status == Result_OK && !p.isReplyFull(result) {
+		further := &Result{}
+		op.SpanStart, op.SpanEnd = bounds[0], bounds[1]
+		next = p.scan(op, further)
+		if next != (blocker{}) {
+			break
+		}
+		if further.Status == Result_OK {
+			result.AdvanceTo = max(result.AdvanceTo, further.AdvanceTo)
+		}
+		result.PartitionCount += further.PartitionCount
+		result.Further, bounds = append(result.Further, further), bounds[2:]
+	}
+	if next.isMiss { // One fetch then loads the first blocks of all spans.
+		for pair := range slices.Chunk(bounds, 2) {
+			if owned := p.engine.state.Find(keys.GetRoute(pair[0])); owned != nil {
+				owned.Scan(&p.read, owned.ClipSpan(keys.Span{Start: pair[0], End: pair[1]}), op.IsReverse, func(_, _ []byte) bool { return false })
+			}
+		}
+	}
+	return next
+}
+
+func (p *participant) isReplyFull(result *Result) bool {
+	rowCount, byteCount := int64(0), 0
+	for _, part := range append([]*Result{result}, result.Further...) {
+		rowCount += part.Count
+		for index, key := range part.Keys {
+			byteCount += len(key) + len(part.Values[index])
+		}
+	}
+	return rowCount >= 2*maxScanEntries || byteCount >= min(maxScanBytes, int(p.engine.MaxTransactionBytes/scanDivisor))
+}
