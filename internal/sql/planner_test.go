@@ -96,3 +96,10 @@ func TestStatisticsFollowTheDataWithoutAnalyze(t *testing.T) {
 		assert.Equal(t, 2, other.recordCalls(t, text).countRows(), "first statement of another engine")
 	})
 }
+
+func TestJoinOnMostlyNullKeyProbesItsIndex(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE hold (id int PRIMARY KEY, buyer int)", "CREATE TABLE seat (id int PRIMARY KEY, hold_id int)",
+		"CREATE INDEX ON hold (buyer)", "CREATE INDEX ON seat (hold_id)", "INSERT INTO seat SELECT generate_series(1, 10000)", "ANALYZE",
+		"INSERT INTO hold SELECT g, g % 50 FROM generate_series(1, 100) g", "UPDATE seat SET hold_id = id WHERE id <= 100")
+	assert.Equal(t, "Scan, ScanBatch", c.recordCalls(t, "SELECT count(*) FROM seat JOIN hold ON hold.id = hold_id WHERE buyer = 7").formatCalls())
+}

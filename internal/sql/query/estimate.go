@@ -169,8 +169,10 @@ func (p *accessPath) lookUpEntries(f *frame, histogram *statistics.Histogram, tu
 	}
 	entryCount := histogram.Total.GetRowCount()
 	if knownCount > 0 {
-		state.spanBuffer = incrementKey(append(state.spanBuffer[:0], prefix...))
+		state.spanBuffer = incrementKey(append(state.spanBuffer, prefix...))
 		entryCount = histogram.EstimateRows(keys.Span{Start: prefix, End: state.spanBuffer}, knownCount, false)
+	} else if p.isKeyRestricted() {
+		entryCount = histogram.NotNullCount // NULL, which fills most of an optional foreign key, matches no value.
 	}
 	return entryCount * histogram.Total.GetDistinctCount(knownCount) / histogram.Total.GetDistinctCount(len(p.prefix)) * p.assumeBoundSelectivity()
 }

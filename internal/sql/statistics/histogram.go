@@ -15,6 +15,8 @@ type Histogram struct {
 	// Buckets ascends, and its ranges are disjoint.
 	Buckets []Bucket
 	Total   Counts
+	// NotNullCount is the number of keys whose first element is not NULL.
+	NotNullCount float64
 }
 
 // Bucket describes the keys from First to Last, inclusive.

@@ -54,6 +54,9 @@ func sampleIndex(read readRun, span keys.Span) (*Histogram, error) {
 		histogram.Total.add(counts, 1)
 		if counts[0] > 0 {
 			histogram.Buckets = append(histogram.Buckets, Bucket{truncateKey(first), truncateKey(last), counts})
+			if !startsWithNull(first) && !startsWithNull(last) {
+				histogram.NotNullCount += counts.GetRowCount()
+			}
 		}
 	}
 	addBucket(first[0], first[0], Counts{1})
@@ -77,6 +80,11 @@ func sampleIndex(read readRun, span keys.Span) (*Histogram, error) {
 	}
 	slices.SortStableFunc(histogram.Buckets, func(a, b Bucket) int { return bytes.Compare(a.First, b.First) })
 	return histogram, s.err
+}
+
+func startsWithNull(key []byte) bool {
+	element, _, _ := keys.DecodeElement(key[keys.PrefixLength:])
+	return element.Kind == keys.NullElement
 }
 
 func truncateKey(key []byte) []byte { return bytes.Clone(key[:min(len(key), maxBoundBytes)]) }
