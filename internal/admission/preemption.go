@@ -3,7 +3,6 @@ package admission
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 )
@@ -12,9 +11,12 @@ const (
 	// quantum is the running time after which Yield preempts a task.
 	quantum = time.Millisecond
 	// maxCheckGap bounds the time between two calls of Yield that counts as running. A longer gap is usually a wait.
+	// It does not apply to a task that is known to be long, or many of those would run at once after their waits.
 	maxCheckGap = quantum / 4
 	// A preempted task is due after agingRatio times its total running time, so short ones go first and none starves.
 	agingRatio = 16
+	// busyResumeInterval gives long tasks a share of a processor that is never idle, because they may hold locks.
+	busyResumeInterval = 8 * quantum
 	// A wait for an idle processor beyond maxIdleWait shows goroutines that use their whole time slices of 10 ms, as a
 	// statement does that rarely calls Yield. No further task resumes then, for up to MaxDelay.
 	maxIdleWait = 30 * time.Millisecond
@@ -25,6 +27,7 @@ type preemptedTasks struct {
 	// entries ascends by due.
 	entries    []preemptedTask
 	isResuming bool
+	resumedAt  time.Time
 }
 
 type preemptedTask struct {
@@ -32,11 +35,11 @@ type preemptedTask struct {
 	resume chan struct{}
 }
 
-// resumeFirst resumes the first task, if it is due by deadline.
-func (p *preemptedTasks) resumeFirst(deadline time.Duration) {
-	if len(p.entries) > 0 && p.entries[0].due <= deadline {
+// resumeFirst resumes the task that is due first, unless one was resumed within minInterval.
+func (p *preemptedTasks) resumeFirst(now time.Time, minInterval time.Duration) {
+	if len(p.entries) > 0 && (minInterval == 0 || now.Sub(p.resumedAt) >= minInterval) {
 		close(p.entries[0].resume)
-		p.entries = p.entries[1:]
+		p.entries, p.resumedAt = p.entries[1:], now
 	}
 }
 
@@ -46,7 +49,11 @@ func (p *preemptedTasks) resumeFirst(deadline time.Duration) {
 func Yield(ctx context.Context) error {
 	if t := findTask(ctx); t != nil {
 		now := time.Since(t.scheduler.createdAt)
-		t.quantumTime += min(now-t.lastYieldCheck, maxCheckGap)
+		gap := now - t.lastYieldCheck
+		if t.totalTime == 0 {
+			gap = min(gap, maxCheckGap)
+		}
+		t.quantumTime += gap
 		t.lastYieldCheck = now
 		if t.quantumTime >= quantum {
 			t.waitForQuantum(ctx)
@@ -72,9 +79,6 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 		return cmp.Compare(other.due, due)
 	})
 	preempted.entries = slices.Insert(preempted.entries, index, entry)
-	if s.ready.Len() > 0 && s.ready.Peek() == t.queue {
-		s.endBatch() // the next tasks of the queue are likely to be as long
-	}
 	if !preempted.isResuming {
 		preempted.isResuming = true
 		go s.resumePreempted()
@@ -90,16 +94,16 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 // resumePreempted resumes one task whenever a processor is idle, until none is left.
 func (s *Scheduler) resumePreempted() {
 	preempted := &s.preempted
-	for resumedAt := time.Now(); ; {
+	for {
 		start := time.Now()
 		s.config.WaitForIdle()
 		now := time.Now()
-		if now.Sub(start) > maxIdleWait && now.Sub(resumedAt) < MaxDelay {
-			continue
+		var minInterval time.Duration
+		if now.Sub(start) > maxIdleWait {
+			minInterval = MaxDelay
 		}
-		resumedAt = now
 		s.mu.Lock()
-		preempted.resumeFirst(math.MaxInt64)
+		preempted.resumeFirst(now, minInterval)
 		isLast := len(preempted.entries) == 0
 		preempted.isResuming = !isLast
 		s.mu.Unlock()

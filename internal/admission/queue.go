@@ -129,6 +129,10 @@ func (s *Scheduler) takeNextTask() (t *Task, isAdmitted bool) {
 		return s.continuing.waiting.Pop(), true
 	}
 	now := time.Now()
+	if s.batchRemaining > 0 && !s.lastStartAt.IsZero() && now.Sub(s.lastStartAt) > quantum {
+		s.endBatch() // the next tasks of the queue are likely to be as long as the last
+	}
+	s.lastStartAt = now
 	if s.remote.state == queueReady && (s.remoteStreak < remoteWeight || s.ready.Len() == 0) {
 		s.remoteStreak++
 		t, isAdmitted = s.popTask(&s.remote, now)

@@ -44,6 +44,8 @@ type Scheduler struct {
 	ready, blocked     fifo.Queue[*queue]
 	// batchRemaining is the number of starts that the first of ready has left, or 0 if its batch has not begun.
 	batchRemaining int
+	// lastStartAt is zero if the workers have yielded since.
+	lastStartAt    time.Time
 	remoteStreak   int
 	isSweepPending bool
 

@@ -96,7 +96,8 @@ func (s *Scheduler) waitForTask(wake chan struct{}, isSpare bool) (_ *Task, isAd
 		case !pool.hasSpare:
 			pool.hasSpare, pool.burstCount = true, 0
 			start := time.Now()
-			s.preempted.resumeFirst(start.Sub(s.createdAt))
+			s.lastStartAt = time.Time{}
+			s.preempted.resumeFirst(start, busyResumeInterval)
 			s.mu.Unlock()
 			runtime.Gosched()
 			runQueueDelay = time.Since(start)
