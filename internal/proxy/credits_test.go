@@ -105,9 +105,7 @@ func TestCoordinatorNeedsCreditBeforeItPrepares(t *testing.T) {
 }
 
 func TestLockWaitersDoNotBlockTheirPartition(t *testing.T) {
-	sim.Run(t, sim.Options{Seed: 1, NodeCount: 1, MemoryBytes: 64 << 20}, func(t *testing.T, cluster *sim.Cluster) {
-		p := startProxy(t, cluster, "proxy", proxyDefaults)
-		defer p.stop()
+	runWithOptions(t, sim.Options{Seed: 1, NodeCount: 1, MemoryBytes: 64 << 20}, func(t *testing.T, p *testProxy) {
 		holder := p.connect(t)
 		createSpreadTable(t, p, holder)
 		execute(t, holder, "BEGIN; SELECT FROM counters WHERE id = 1 FOR UPDATE")

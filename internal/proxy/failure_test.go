@@ -136,7 +136,7 @@ func TestOutcomeIsExactWhenNodesFail(t *testing.T) {
 }
 
 func TestScalingIsInvisible(t *testing.T) {
-	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+	runWithOptions(t, sim.Options{Seed: 1, NodeCount: 3}, func(t *testing.T, p *testProxy) {
 		createSpreadTable(t, p, p.connect(t))
 		assert.Zero(t, runWriters(t, p, false, func() {
 			for _, count := range []int{5, 3} {

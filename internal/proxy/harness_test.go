@@ -35,8 +35,13 @@ type testProxy struct {
 	stop func()
 }
 
+// runWithProxy keeps the ranges where test puts them.
 func runWithProxy(t *testing.T, nodeCount int, test func(*testing.T, *testProxy)) {
-	sim.Run(t, sim.Options{Seed: 1, NodeCount: nodeCount}, func(t *testing.T, cluster *sim.Cluster) {
+	runWithOptions(t, sim.Options{Seed: 1, NodeCount: nodeCount, IsPlacementManual: true}, test)
+}
+
+func runWithOptions(t *testing.T, options sim.Options, test func(*testing.T, *testProxy)) {
+	sim.Run(t, options, func(t *testing.T, cluster *sim.Cluster) {
 		p := startProxy(t, cluster, "proxy", proxy.Config{})
 		defer p.stop()
 		test(t, p)

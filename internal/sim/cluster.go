@@ -42,6 +42,8 @@ type Options struct {
 	IgnoresStop bool
 	// WitnessTimeout is that of every controller.
 	WitnessTimeout time.Duration
+	// IsPlacementManual is that of policy.Config.
+	IsPlacementManual bool
 	// Objects, if not nil, is the contents of the store, in place of a new cluster.
 	Objects map[string][]byte
 }
@@ -208,7 +210,7 @@ func (c *Cluster) runController(p *Process) {
 	witnessListener, _ := p.Listen("witness-" + p.Name)
 	config := controller.Config{
 		Store: p.Store, Network: p, Listener: listener, WitnessListener: witnessListener, Provisioner: provisioner{c}, Seed: c.drawSeed(),
-		Policy:   policy.Config{MinNodes: c.options.NodeCount, MaxNodes: 2 * c.options.NodeCount},
+		Policy:   policy.Config{MinNodes: c.options.NodeCount, MaxNodes: 2 * c.options.NodeCount, IsPlacementManual: c.options.IsPlacementManual},
 		HostName: p.Host, ReadClock: p.ReadWallClock,
 		LogRetention: c.options.LogRetention, WitnessTimeout: c.options.WitnessTimeout, Logger: c.logger.With("process", p.Name),
 	}
