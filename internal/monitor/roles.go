@@ -63,6 +63,7 @@ func (p *Process) WatchCompute(node *compute.Node) {
 		sink.AddCounter("partition_applied_bytes", "Keys and values of committed writes, bulk loads excluded.", files.AppliedBytes.Load())
 		sink.AddCounter("partition_written_bytes", "Sorted files of flushes, compactions and bulk loads.", files.WrittenBytes.Load())
 		sink.AddCounter("partition_scanned_versions", "Row versions and tombstones that scans visited.", files.ScannedVersions.Load())
+		sink.AddCounter("partition_unpacked_blocks", "Blocks that reads decompressed.", node.Engine.Files.GetUnpackCount())
 		sink.AddGauge("partition_cache_bytes", "Memory of the cache of sorted files.", float64(node.Engine.Files.GetCacheBytes()))
 		sink.AddCounter("log_slots", "Durable slots of the node's log.", int64(node.GetDurableSlot()))
 		successCount, failureCount := node.Engine.Log.GetWitnessCounts()

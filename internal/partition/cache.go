@@ -85,6 +85,9 @@ func (b *block) recordUse() {
 // cache holds blocks within a byte budget and evicts by CLOCK within each blockClass. A reader keeps a shortcut to each
 // block that it has looked up, which eviction clears, so a hit costs one atomic load.
 type cache struct {
+	// unpackCount counts the blocks that reads have unpacked.
+	unpackCount atomic.Int64
+
 	mutex      sync.Mutex
 	capacity   int64
 	classBytes [classCount]int64
@@ -191,6 +194,7 @@ func (c *cache) insert(b *block) {
 
 // insertUnpacked keeps data at shortcut until eviction.
 func (c *cache) insertUnpacked(data dataBlock, shortcut *atomic.Pointer[block]) {
+	c.unpackCount.Add(1)
 	b := &block{payload: data, kind: typeData, shortcut: shortcut}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

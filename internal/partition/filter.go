@@ -2,6 +2,9 @@ package partition
 
 import (
 	"encoding/binary"
+	"iter"
+
+	"spate/internal/keys"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -62,4 +65,65 @@ func (r *Read) findFilter(t *table, tail *tableTail) []byte {
 	}
 	found.recordUse()
 	return found.payload
+}
+
+// noteAbsence records that a read of t found nothing, which the filter could have said without a page.
+func (t *tableTail) noteAbsence() {
+	if len(t.filterExtent) > 0 && !t.needsFilter.Load() {
+		t.needsFilter.Store(true)
+	}
+}
+
+// requestFilter adds the filter of t to a miss of one of its pages, if it has been useful.
+func (r *Read) requestFilter(t *table, tail *tableTail) {
+	if tail.needsFilter.Load() && tail.filterBlock.Load() == nil {
+		r.missing = append(r.missing, decodeExtent(t.tail.file, tail.filterExtent))
+	}
+}
+
+// filterDepth is the number of leading tuple elements up to which the prefixes of keys are in a filter. A scan of such a
+// prefix, as for the rows of one customer, then skips the runs that have none.
+const filterDepth = 2
+
+// listPrefixes yields the prefixes of key that end with one of its first filterDepth elements, shortest first.
+func listPrefixes(key []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		end := min(keys.PrefixLength, len(key))
+		for range filterDepth {
+			length := keys.GetElementLength(key[end:])
+			end += length
+			if length == 0 || !yield(key[:end]) {
+				return
+			}
+		}
+	}
+}
+
+// spanPrefix is the longest result of listPrefixes that all keys of a span start with. depth is 0 if there is none.
+type spanPrefix struct {
+	hash  uint64
+	depth byte
+}
+
+func findSpanPrefix(span keys.Span) (found spanPrefix) {
+	var longest []byte
+	for prefix := range listPrefixes(span.Start) {
+		shared, last := getSharedLength(prefix, span.End), len(prefix)-1
+		isPrefixEnd := shared == last && len(span.End) == len(prefix) && span.End[last]-1 == prefix[last]
+		if shared < len(prefix) && !isPrefixEnd {
+			break
+		}
+		longest, found.depth = prefix, found.depth+1
+	}
+	found.hash = hashKey(longest)
+	return found
+}
+
+// excludesPrefix reports whether a filter in memory shows that t has no key with prefix.
+func (r *Read) excludesPrefix(t *table, tail *tableTail, prefix spanPrefix) bool {
+	if prefix.depth == 0 || len(tail.filterDepth) == 0 || tail.filterDepth[0] < prefix.depth {
+		return false
+	}
+	filter := r.findFilter(t, tail)
+	return len(filter) > 0 && !mayContain(filter, prefix.hash)
 }

@@ -37,6 +37,7 @@ type merger struct {
 	read    *Read
 	span    keys.Span
 	reverse bool
+	prefix  spanPrefix
 	cursors []cursor // newest layer first
 }
 
@@ -141,7 +142,15 @@ func (m *merger) setKey(c *cursor, key []byte) {
 func (m *merger) seekCursor(c *cursor) bool {
 	if c.memory == nil {
 		c.tableIndex, c.tail = c.layer.findTable(m.getOrigin()), nil
-		return m.enterBlock(c)
+		ok := m.enterBlock(c)
+		switch {
+		case m.prefix.depth == 0 || c.tail == nil:
+		case !ok:
+			m.read.requestFilter(&c.layer.tables[c.tableIndex], c.tail)
+		case c.key == nil:
+			c.tail.noteAbsence()
+		}
+		return ok
 	}
 	if c.at = c.memory.seek(m.getOrigin()); m.reverse {
 		c.at = c.memory.getPrevious(c.at)
@@ -199,7 +208,7 @@ func (m *merger) enterBlock(c *cursor) bool {
 			if c.tail = m.read.findTail(t); c.tail == nil {
 				return false
 			}
-			if !c.tail.hasIndex(keys.GetIndex(m.span.Start)) {
+			if !c.tail.hasIndex(keys.GetIndex(m.span.Start)) || m.read.excludesPrefix(t, c.tail, m.prefix) {
 				c.blockIndex = -1
 			} else if c.blockIndex = c.tail.search(m.getOrigin()); m.reverse {
 				c.blockIndex = min(c.blockIndex, c.tail.getBlockCount()-1)

@@ -92,3 +92,56 @@ func TestTailsOfReleasedPartitionsAreEvicted(t *testing.T) {
 	require.Nil(t, h.store.cache.find(released.GetDescriptor().Files[0].getTailAddress(), nil))
 	require.NotNil(t, h.store.cache.find(kept.GetDescriptor().Files[19].getTailAddress(), nil))
 }
+
+func makeTupleKey(elements ...int64) []byte {
+	key := keys.AppendPrefix(nil, 1, 1)
+	for _, element := range elements {
+		key = keys.AppendInteger(key, element)
+	}
+	return key
+}
+
+func TestPrefixFiltersHideNoRow(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h := newHarness(t, 1<<20)
+		h.store.limits.blockBytes, h.store.limits.flushFileBytes = 40, rapid.SampledFrom([]int{100, 1 << 20}).Draw(t, "fileBytes")
+		p := h.open(&Image{Layout: &Descriptor{Start: keys.AllRoutes().Start, End: keys.AllRoutes().End}})
+		elements := [][]byte{keys.AppendInteger(nil, 1), keys.AppendInteger(nil, 2), keys.AppendInteger(nil, 255), keys.AppendBytes(nil, []byte{0}), {0}}
+		drawKey := func() []byte {
+			return append(makeTupleKey(), slices.Concat(rapid.SliceOfN(rapid.SampledFrom(elements), 1, 3).Draw(t, "elements")...)...)
+		}
+		var stored [][]byte
+		for range 3 {
+			for range rapid.IntRange(1, 30).Draw(t, "keyCount") {
+				stored = append(stored, drawKey())
+				p.Apply(stored[len(stored)-1], makeVersion(Put, 10, []byte{}))
+			}
+			h.flush(10, p)
+		}
+		slices.SortFunc(stored, bytes.Compare)
+		stored = slices.CompactFunc(stored, bytes.Equal)
+		for range 20 {
+			start := drawKey()
+			span := keys.Span{Start: start, End: rapid.SampledFrom([][]byte{keys.PrefixEnd(start), drawKey(), keys.PrefixEnd(drawKey())}).Draw(t, "end")}
+			expected := slices.DeleteFunc(slices.Clone(stored), func(key []byte) bool { return !span.Contains(key) })
+			require.Len(t, h.scan(p, &Read{Snapshot: 10}, span, rapid.Bool().Draw(t, "reverse"), 2), len(expected))
+		}
+	})
+}
+
+func TestPrefixScanReadsOnlyTheRunsThatHaveThePrefix(t *testing.T) {
+	const runCount = 6
+	source := newHarness(t, 0)
+	written := source.open(&Image{Layout: &Descriptor{Start: keys.AllRoutes().Start, End: keys.AllRoutes().End}})
+	for run := range runCount {
+		for customer := run; customer < 3000; customer += runCount {
+			written.Apply(makeTupleKey(int64(customer), 7, 1), makeVersion(Put, 10, makeRandomRow(customer, 60)))
+		}
+		source.flush(10, written)
+	}
+	h := source.newPeer(1 << 20)
+	p := h.open(written.Export())
+	h.loadTails(p)
+	require.Equal(t, 1, h.countRows(p, keys.Span{Start: makeTupleKey(1000), End: keys.PrefixEnd(makeTupleKey(1000))}))
+	require.Equal(t, 1, h.storageReads)
+}

@@ -152,21 +152,16 @@ func (h *history) openKey(read *Read, l *layer, key []byte, hash uint64, lowestC
 	if blockIndex == tail.getBlockCount() || t.getNewestCommit(tail, blockIndex) < lowestCommit || len(filter) == 0 && !tail.hasIndex(keys.GetIndex(key)) {
 		return keyAbsent
 	}
-	lacksFilter := len(filter) == 0 && len(tail.filterExtent) > 0
 	data := read.findData(t, tail, blockIndex)
 	if data == nil && len(filter) > 0 {
 		return blockMissing
 	} else if data == nil {
-		if lacksFilter && tail.needsFilter.Load() {
-			read.missing = append(read.missing, decodeExtent(t.tail.file, tail.filterExtent))
-		}
+		read.requestFilter(t, tail)
 		return presenceUnknown
 	}
 	records := data.findRecords(key, hash)
 	if records == nil {
-		if lacksFilter {
-			tail.needsFilter.Store(true)
-		}
+		tail.noteAbsence()
 		return keyAbsent
 	}
 	h.openRecords(t, records)

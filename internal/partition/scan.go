@@ -21,7 +21,7 @@ func (p *Partition) scan(read *Read, span keys.Span, reverse, visitsDeleted bool
 	read.cache = p.store.cache
 	w := &p.store.workspace
 	s := scan{partition: p, unread: span, remainingSteps: p.store.limits.scanSteps, visitsDeleted: visitsDeleted}
-	s.merger = merger{read: read, reverse: reverse, cursors: w.cursors}
+	s.merger = merger{read: read, reverse: reverse, prefix: findSpanPrefix(span), cursors: w.cursors}
 	w.cursors = nil // A nested Scan must not share them.
 
 	outcome := segmentDone

@@ -127,6 +127,9 @@ func (s *Store) SetCacheCapacity(byteCount int64) { s.cache.setCapacity(byteCoun
 // GetCacheBytes returns the memory that cached blocks and tails occupy.
 func (s *Store) GetCacheBytes() int64 { return s.cache.getUsedBytes() }
 
+// GetUnpackCount returns the number of blocks that reads have unpacked from pages.
+func (s *Store) GetUnpackCount() int64 { return s.cache.unpackCount.Load() }
+
 // GetFetchingBytes returns the size of the blocks that calls of Fetch are waiting for.
 func (s *Store) GetFetchingBytes() int64 { return s.fetchingBytes.Load() }
 

@@ -28,8 +28,9 @@ type tableState struct {
 	tableStart int
 	// tableBytes counts the finished blocks before compression.
 	tableBytes int
-	hashes     []uint64
-	statistics []indexStatistics
+	// hashes has an element per key, and prefixHashes one per distinct prefix that is not a key.
+	hashes, prefixHashes []uint64
+	statistics           []indexStatistics
 	// hasCachedPage is set if a page of the table was added to the cache, and hasPackedPage if one is compressed.
 	hasCachedPage, hasPackedPage bool
 
@@ -87,6 +88,11 @@ func (w *writer) appendEntry(key, records []byte, newestCommit hlc.Timestamp, wa
 		w.tableBytes += len(older)
 	}
 
+	for prefix := range listPrefixes(key) {
+		if len(prefix) < len(key) && (len(w.hashes) == 0 || !bytes.HasPrefix(w.lastKey, prefix)) {
+			w.prefixHashes = append(w.prefixHashes, hashKey(prefix))
+		}
+	}
 	w.hashes = append(w.hashes, hashKey(key))
 	w.offsets = binary.LittleEndian.AppendUint16(w.offsets, uint16(len(w.block)))
 	w.block = append(appendPrefixed(w.block, key), records...)
@@ -160,11 +166,14 @@ func (w *writer) appendPage(payload []byte, kind blockType, wasCached bool) {
 // storeFilter keeps a large filter out of the tail, because only reads of absent keys need it. It omits one that
 // would take half as much memory as the pages that it saves reading.
 func (w *writer) storeFilter() {
-	switch size := getFilterBytes(len(w.hashes)); {
+	w.prefixHashes = append(w.prefixHashes, w.hashes...)
+	hashes := w.prefixHashes
+	w.prefixHashes, w.tail.filterDepth = hashes[:0], append(w.tail.filterDepth, filterDepth)
+	switch size := getFilterBytes(len(hashes)); {
 	case size <= w.store.limits.inlineBytes:
-		w.tail.filter = appendFilter(w.tail.filter, w.hashes)
+		w.tail.filter = appendFilter(w.tail.filter, hashes)
 	case 2*size <= len(w.data)-w.tableStart:
-		w.block = appendFilter(w.block[:0], w.hashes)
+		w.block = appendFilter(w.block[:0], hashes)
 		w.tail.filterExtent = appendExtent(w.tail.filterExtent, w.appendBlock(w.block, typeFilter, w.hasCachedPage))
 	}
 }

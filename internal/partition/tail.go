@@ -23,6 +23,8 @@ const (
 type tableTail struct {
 	// filter is empty if the table has none, or if filterExtent locates it.
 	filter, filterExtent []byte
+	// filterDepth is empty, or one byte: the filter also holds the key prefixes of up to that many tuple elements.
+	filterDepth []byte
 	// The last key of each block is keyPrefix and a part of keySuffixes, whose 32-bit end is in keyEnds.
 	keyPrefix, keyEnds, keySuffixes []byte
 	// commits holds the highest commit of each block. It is empty if all have that of the table.
@@ -41,7 +43,7 @@ type tableTail struct {
 	// regions has an element for each regionPageCount pages.
 	regions     []region
 	filterBlock atomic.Pointer[block]
-	// needsFilter is set once a lookup without the filter has found nothing.
+	// needsFilter is set once a read has found nothing.
 	needsFilter atomic.Bool
 }
 
@@ -56,10 +58,10 @@ func (s *indexStatistics) listFields() [4]*int64 {
 	return [...]*int64{&s.keyCount, &s.tombstoneCount, &s.bytes, &s.obsoleteBytes}
 }
 
-func (t *tableTail) listSections() [14]*[]byte {
+func (t *tableTail) listSections() [15]*[]byte {
 	return [...]*[]byte{
 		&t.filter, &t.filterExtent, &t.indexes, &t.keyPrefix, &t.keyEnds, &t.keySuffixes, &t.commits, &t.inlineBlock, &t.inlinePage,
-		&t.pageExtents, &t.firstBlocks, &t.statistics, &t.lowestRoute, &t.highestRoute,
+		&t.pageExtents, &t.firstBlocks, &t.statistics, &t.lowestRoute, &t.highestRoute, &t.filterDepth,
 	}
 }
 
@@ -75,7 +77,9 @@ func (t *tableTail) decode(kind blockType, payload []byte) {
 		t.decodeVersion1(payload)
 	} else {
 		for _, section := range t.listSections() {
-			*section, payload = cutPrefixed(payload)
+			if len(payload) > 0 { // Absent trailing sections are empty.
+				*section, payload = cutPrefixed(payload)
+			}
 		}
 	}
 	pageCount := t.getPageCount()
