@@ -14,9 +14,10 @@ const (
 	// lock. They all wait for its round trip, so no node can use the time.
 	contendedAccessCost = 3 * time.Millisecond
 	hotRouteRate        = 20
-	// A link must be in minLinkSampleCount samples. The links between two large tables that are joined at random are
-	// weaker, and no placement makes most of them local.
+	// A link must be in minLinkSampleCount samples, and in minLinkShare of those of one of its ranges. The links between
+	// ranges that are combined at random are weaker, and no placement makes most of them local.
 	minLinkSampleCount = 6
+	minLinkShare       = 0.3
 )
 
 // linkCost is what the transactions that two ranges share cost if the owners differ, in cores.
@@ -48,12 +49,12 @@ type tally struct{ sampleCount, count float64 }
 type edge struct {
 	routes [2][]byte
 	linkCost
-	sampleCount int
+	sampleCount float64
 }
 
 // coAccessGraph records which ranges are used by the same transactions.
 type coAccessGraph struct {
-	// samples holds those since startedAt. edges was computed from edgeSampleCount samples.
+	// samples holds those since startedAt. edgeSampleCount is their number at the last update of edges or period.
 	samples         []transactionSample
 	startedAt       time.Time
 	edges           []edge
@@ -75,12 +76,13 @@ func (g *coAccessGraph) observe(now time.Time, heartbeat *cluster.Heartbeat) {
 // linkRanges sets the links of ranges, which describe state.Ranges.
 func (g *coAccessGraph) linkRanges(now time.Time, state *cluster.State, ranges []Range) {
 	period := now.Sub(g.startedAt)
-	// The links of a load that has just begun are needed before its first move.
-	if period >= slowTimeConstant || len(g.samples) > 2*g.edgeSampleCount {
+	// The links of a load that has just begun are needed before its first move. Those of one that has ended remain.
+	if len(g.samples) >= minLinkSampleCount && (period >= slowTimeConstant || len(g.samples) > 2*g.edgeSampleCount) {
 		g.edges = findEdges(g.samples, period, state)
 		g.edgeSampleCount = len(g.samples)
 	}
 	if period >= slowTimeConstant {
+		g.edgeSampleCount = len(g.samples)
 		g.samples, g.startedAt = nil, now
 	}
 	for _, found := range g.edges {
@@ -120,6 +122,7 @@ func findHotUses(samples []transactionSample, period time.Duration) map[useKey]b
 // the transaction to the owner of that range.
 func findEdges(samples []transactionSample, period time.Duration, state *cluster.State) (edges []edge) {
 	isHot, edgeIndexes := findHotUses(samples, period), map[[2]int]int{}
+	sampleCounts := map[int]float64{} // by range index
 	var visited []int
 	for _, sample := range samples {
 		cost := linkCost{load: remoteAccessCost.Seconds()}
@@ -145,6 +148,12 @@ func findEdges(samples []transactionSample, period time.Duration, state *cluster
 			edges[index].sampleCount++
 			edges[index].add(cost, sample.count/period.Seconds())
 		}
+		for _, index := range visited {
+			sampleCounts[index]++
+		}
 	}
-	return slices.DeleteFunc(edges, func(found edge) bool { return found.sampleCount < minLinkSampleCount })
+	return slices.DeleteFunc(edges, func(found edge) bool {
+		rangeSampleCount := min(sampleCounts[state.FindRangeIndex(found.routes[0])], sampleCounts[state.FindRangeIndex(found.routes[1])])
+		return found.sampleCount < max(minLinkSampleCount, minLinkShare*rangeSampleCount)
+	})
 }

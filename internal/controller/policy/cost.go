@@ -84,10 +84,10 @@ func (t transfer) getEffects(target *Node) (changes []nodeChange, remote linkCos
 	return changes, remote
 }
 
-// canTake reports whether node may be the target of a move of moved. The load of a saturated node is only a lower
+// canTake reports whether node may be the target of a move of moved. The load of a backlogged node is only a lower
 // bound, so it takes nothing.
 func (p *planner) canTake(node *Node, moved *Range) bool {
-	return node != moved.node && node.canReceive() && !node.wasSaturated &&
+	return node != moved.node && node.canReceive() && !node.isBacklogged &&
 		(node.ID != moved.previousOwner || p.now.Sub(moved.changedAt) >= returnDelay)
 }
 

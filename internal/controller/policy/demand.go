@@ -14,8 +14,8 @@ const (
 	maxRequestOverhead = time.Millisecond
 	// CPU time above maxOperationCost per operation is background work, which does not grow with the request rate.
 	maxOperationCost = 2 * time.Millisecond
-	// A node is saturated once it has refused requests, or queued them for saturatedQueueDelay, for longer than
-	// fastTimeConstant, while using saturatedUtilization of its cores. Below that, requests wait for locks or storage.
+	// A node has a queue if it refuses requests or delays them for saturatedQueueDelay. It is saturated if it has had one for
+	// most of fastTimeConstant, while using saturatedUtilization of its cores. Below that, requests wait for locks or storage.
 	saturatedQueueDelay  = 10 * time.Millisecond
 	saturatedUtilization = 0.6
 	// minUsableCores is what any workload can use of a larger node. Above that, the engine's mutex may be the limit.
@@ -66,14 +66,33 @@ type nodeHistory struct {
 	// arrivalRate and completionRate cover about one heartbeat interval.
 	arrivalRate, completionRate float64
 	operationCost, arrivalCost  unitCost
-	// queuedSince is zero unless the latest report showed a queue.
-	queuedSince, saturatedAt time.Time
+	// queuedShare and usedCores are fast averages of the time with a queue and of the CPU time.
+	queuedShare, usedCores float64
+	hasQueue, isSaturated  bool
+	// backloggedAt is when a queue had last been there for most of fastTimeConstant.
+	backloggedAt time.Time
 	// transferredAt is when the node last gave up or took a range.
 	transferredAt time.Time
 }
 
-func (h *nodeHistory) isSaturated() bool {
-	return !h.saturatedAt.IsZero() && h.saturatedAt.Equal(h.reportedAt)
+// updateSaturation returns the cores that the node can use.
+func (h *nodeHistory) updateSaturation(interval time.Duration, usedCores float64) (usableCores float64) {
+	smoothing := getSmoothing(interval, fastTimeConstant)
+	h.usedCores += (usedCores - h.usedCores) * smoothing
+	h.queuedShare *= 1 - smoothing
+	if h.hasQueue {
+		h.queuedShare += smoothing
+	}
+	isBacklogged := h.queuedShare > saturatedUtilization
+	if isBacklogged {
+		h.backloggedAt = h.reportedAt
+	}
+	usableCores = min(h.cores, max(h.usedCores, minUsableCores))
+	h.isSaturated = isBacklogged && h.usedCores >= saturatedUtilization*usableCores
+	if h.isSaturated {
+		return usableCores
+	}
+	return h.cores
 }
 
 // observe records a heartbeat with a positive interval.
@@ -85,22 +104,14 @@ func (h *nodeHistory) observe(now time.Time, heartbeat *cluster.Heartbeat, opera
 	queueDelay := time.Duration(requests.GetQueueDelayNanos())
 	// CPU time is accounted in ticks, so a short interval can show more than the node has.
 	usedCores := min(time.Duration(max(heartbeat.CpuNanos, 0)).Seconds()/interval.Seconds(), h.cores)
-	usableCores := min(h.cores, max(usedCores, minUsableCores))
-	hasQueue := requests.GetRefusedCount() > 0 || queueDelay >= saturatedQueueDelay
 	h.reportedAt = now
-	switch {
-	case !hasQueue || usedCores < saturatedUtilization*usableCores:
-		h.queuedSince = time.Time{}
-		usableCores = h.cores
-	case h.queuedSince.IsZero():
-		h.queuedSince = now
-	case now.Sub(h.queuedSince) >= fastTimeConstant:
-		h.saturatedAt = now
-	}
+	h.hasQueue = requests.GetRefusedCount() > 0 || queueDelay >= saturatedQueueDelay
+	usableCores := h.updateSaturation(interval, usedCores)
+	usedCores = min(usedCores, usableCores)
 	h.served = RemoveOverhead(usedCores, usableCores, completionRate+remoteRate) * h.cores / usableCores
 	h.unserved = 0
 	costSmoothing := getSmoothing(interval, costTimeConstant)
-	if h.isSaturated() {
+	if h.isSaturated {
 		costSmoothing = getSmoothing(interval, fastTimeConstant)
 		// Clients with a full connection pool wait in the queue instead of sending more.
 		hidden := h.served * min(queueDelay.Seconds()/fastTimeConstant.Seconds(), 1)

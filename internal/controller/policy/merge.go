@@ -60,7 +60,7 @@ func (p *planner) mergeRun(run []Range) {
 		if weights[node] > weights[target] {
 			target = node
 		}
-		isReady = isReady && !run[index].IsBusy && node.canReceive() && !node.wasSaturated && node.transferCount < maxBackgroundTransferCount
+		isReady = isReady && !run[index].IsBusy && node.canReceive() && !node.isBacklogged && node.transferCount < maxBackgroundTransferCount
 	}
 	for index := range run {
 		isReady = isReady && (run[index].node == target || p.canTake(target, &run[index]))

@@ -49,8 +49,9 @@ type Node struct {
 	// IsHealthy reports that the node answers, and can therefore give up and take ranges.
 	IsHealthy bool
 
-	// isUrgent reports that the node is saturated or has a burst. wasSaturated covers slowTimeConstant.
-	isUrgent, wasSaturated bool
+	// isUrgent reports that the node is saturated or has a burst. isBacklogged reports a lasting queue within
+	// slowTimeConstant.
+	isUrgent, isBacklogged bool
 	// isInCooldown reports that the effect of a recent transfer has not been measured yet. A new node ends the cooldown.
 	isInCooldown   bool
 	arrivalSeconds float64
@@ -113,7 +114,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		history := t.getNode(node)
 		described := &Node{
 			ID: node.Id, Cores: history.cores, IsDraining: node.State == cluster.NodeState_DRAINING, IsHealthy: isHealthy(node.Id),
-			isUrgent: history.isSaturated(), wasSaturated: now.Sub(history.saturatedAt) < slowTimeConstant,
+			isUrgent: history.isSaturated, isBacklogged: now.Sub(history.backloggedAt) < slowTimeConstant,
 			arrivalSeconds: history.arrivalCost.getSeconds(),
 			isInCooldown:   now.Sub(history.transferredAt) < costTimeConstant && now.Sub(t.joinedAt) >= slowTimeConstant/2,
 		}

@@ -128,7 +128,7 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 		tracked.sizeBytes = max(partition.SizeBytes, 0)
 		previous := t.getLoad(tracked.load, start)
 		weight := smoothing
-		if history.isSaturated() && len(partition.Samples) >= samplesPerPiece {
+		if history.isSaturated && len(partition.Samples) >= samplesPerPiece {
 			weight = max(weight, getSmoothing(interval, fastTimeConstant)) // one report measures a busy range well enough
 		}
 		tracked.load = average{previous + (load-previous)*weight, now}
@@ -149,7 +149,7 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	t.coAccess.observe(now, heartbeat)
 	hasBurst := t.observeBursts(now, history, heartbeat.Bursts)
 	t.needsPlan = t.needsPlan || isNew || hasBurst
-	return isNew || hasBurst || !history.queuedSince.IsZero()
+	return isNew || hasBurst || history.hasQueue
 }
 
 // TakeUrgency reports whether a node has joined or a burst has begun since the previous call.
@@ -246,7 +246,7 @@ func (t *Tracker) MeasureDemand(nodes []*cluster.Node) (demand Demand) {
 		unserved += history.unserved
 		cores += history.cores
 		liveCount++
-		if history.isSaturated() {
+		if history.isSaturated {
 			saturatedCount++
 		}
 	}
