@@ -16,6 +16,8 @@ const DecisionInterval = cluster.HeartbeatInterval / 2
 const (
 	// batchInterval is the growth that one scale-out provides for beyond the start time.
 	batchInterval = 3 * time.Second
+	// minBatchShare of the node count is the least that a ramp adds at once, because every batch pauses ranges.
+	minBatchShare = 0.25
 	// maxNodesPerTrendSecond bounds the nodes that a trend adds by the time for which it has been observed.
 	maxNodesPerTrendSecond = 40
 	// Nodes are added above scaleOutRatio times the target utilization, and removed as far as the rest stay below
@@ -100,7 +102,7 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 		// The cost of a request is underestimated on nearly idle nodes, so the count also grows as fast as the load does.
 		relativeGrowth := min(growth/present.load*batchInterval.Seconds()/horizon.Seconds(), 2)
 		servingCapacity := nodeLoad * float64(demand.NodeCount-demand.StartingCount)
-		a.floor = getCount(max(forecast, servingCapacity*(1+relativeGrowth)))
+		a.floor = getCount(max(forecast, servingCapacity*(1+relativeGrowth), capacity+min(growth, minBatchShare*capacity)))
 		a.scaledOutAt, a.beforeScaleOut = now, &present
 		bounds.FloorReason = fmt.Sprintf("offered load is %.1f cores at %.0f requests/s, and expected to be %.1f in %s",
 			present.load, present.requestRate, forecast, horizon.Round(time.Second))
@@ -142,15 +144,19 @@ func (a *Autoscaler) recordDemand(now time.Time, demand Demand) (present observa
 
 // estimateGrowth returns the load that the trend of arrivals adds within horizon.
 func (a *Autoscaler) estimateGrowth(present observation, horizon time.Duration, nodeLoad float64) (growth float64) {
-	// After a step, the longer median still has the cost of idle nodes.
-	cost := min(present.getCost(), a.recent.getMedian(0, fastTimeConstant, observation.getCost), maxOperationCost.Seconds())
+	// Idle nodes and nodes with cold caches both have a higher cost than the larger cluster will have.
+	cost := min(a.recent.getQuantile(0.25, 0, 2*trendWindow, observation.getCost),
+		a.recent.getMedian(0, fastTimeConstant, observation.getCost), maxOperationCost.Seconds())
 	usualRate := a.recent.getUsualRate()
 	if a.recent.hasBacklog() {
 		return 0
 	}
-	for window := trendBucketCount * cluster.HeartbeatInterval; window <= trendWindow; window *= 2 {
+	for window := trendWindow; window >= trendBucketCount*cluster.HeartbeatInterval; window /= 2 {
 		addedLoad := cost * a.recent.estimateSlope(window/trendBucketCount, usualRate) * horizon.Seconds()
-		growth = max(growth, min(addedLoad, maxNodesPerTrendSecond*window.Seconds()*nodeLoad))
+		// A shorter window is less exact, so it counts only if the ramp has clearly become steeper.
+		if addedLoad > trendBucketCount*growth {
+			growth = max(growth, min(addedLoad, maxNodesPerTrendSecond*window.Seconds()*nodeLoad))
+		}
 	}
 	return growth
 }

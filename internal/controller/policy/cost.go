@@ -12,12 +12,8 @@ import (
 //   - A link between ranges on two nodes adds its load to both, and charges for its latency and its lock waits.
 //   - A handoff costs a share of the weight that it pauses.
 const (
-	// handoffCost is the least difference of prices at which a range moves. It is rebalancingHandoffCost for an urgent
-	// node, and for rebalancingPeriod after a node has joined or a move has been worth the full cost. So no node is
-	// left where noise would cause a move later.
-	handoffCost            = 0.5
-	rebalancingHandoffCost = 0.2
-	rebalancingPeriod      = 10 * time.Second
+	// handoffCost is the least difference of prices at which a range moves.
+	handoffCost = 0.2
 	// fixedHandoffShare of the mean weight of the ranges of a node is added to that of each one that leaves.
 	fixedHandoffShare = 0.25
 	// latencyCost is the charge for the latency of a link between idle nodes, relative to its load. It falls to 0 as one
@@ -87,16 +83,8 @@ func (t transfer) getEffects(target *Node) (changes []nodeChange, remote linkCos
 // canTake reports whether node may be the target of a move of moved. The load of a backlogged node is only a lower
 // bound, so it takes nothing.
 func (p *planner) canTake(node *Node, moved *Range) bool {
-	return node != moved.node && node.canReceive() && !node.isBacklogged &&
+	return node != moved.node && node.canReceive() && !node.isBacklogged && (node.isNew || !p.isOnlyFilling) &&
 		(node.ID != moved.previousOwner || p.now.Sub(moved.changedAt) >= returnDelay)
-}
-
-// getHandoffCost returns the cost of moving one unit of weight away from source.
-func (p *planner) getHandoffCost(source *Node) float64 {
-	if source.isUrgent || p.isRebalancing {
-		return rebalancingHandoffCost
-	}
-	return handoffCost * max(1, p.config.TargetUtilization/p.meanLevel)
 }
 
 // getGain returns the amount by which moving candidate to target lowers the cost.
@@ -113,7 +101,7 @@ func (p *planner) getGain(candidate transfer, target *Node) float64 {
 	}
 	for _, moved := range candidate.ranges {
 		fixedWeight := fixedHandoffShare * p.getWeight(moved.node.usage) / float64(moved.node.RangeCount)
-		increase += candidate.share * (p.getWeight(moved.usage) + fixedWeight) * p.getHandoffCost(moved.node)
+		increase += candidate.share * (p.getWeight(moved.usage) + fixedWeight) * handoffCost
 	}
 	return -increase - remote.contention - latencyCost*max(0, 1-utilization/saturatedUtilization)*remote.load
 }

@@ -57,8 +57,8 @@ func (c *unitCost) getSeconds() float64 {
 }
 
 type nodeHistory struct {
-	cores      float64
-	reportedAt time.Time
+	cores                float64
+	joinedAt, reportedAt time.Time
 	// served and unserved are the load that the node completed and left waiting in its latest report.
 	served, unserved float64
 	// offered is the average of their sum. It includes work that belongs to no range.

@@ -3,6 +3,7 @@ package policy
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
@@ -20,8 +21,15 @@ const (
 	ReasonCoAccess Reason = "co-access"
 )
 
-// maxBackgroundTransferCount bounds the ranges in transit to one node for a drain or a merge.
-const maxBackgroundTransferCount = 64
+const (
+	// maxBackgroundTransferCount bounds the ranges in transit to one node for a drain or a merge.
+	maxBackgroundTransferCount = 64
+	// minImbalance is the difference of prices that starts a rebalancing, which continues down to handoffCost. It is
+	// steadyImbalance once no node has joined for steadyTime, so that noise does not tip a node that rests just below it.
+	minImbalance    = 0.5
+	steadyImbalance = 0.8
+	steadyTime      = 15 * time.Second
+)
 
 // Reshape is a proposed intent.
 type Reshape struct {
@@ -37,7 +45,9 @@ type planner struct {
 	receivers []*Node
 	// cheapest caches the receiver with the lowest price.
 	cheapest *Node
-	reshapes []Reshape
+	// isOnlyFilling limits the targets of the present source to new nodes.
+	isOnlyFilling bool
+	reshapes      []Reshape
 }
 
 // Plan returns the moves, splits by load and merges that the snapshot calls for.
@@ -54,10 +64,46 @@ func (s *Snapshot) Plan() []Reshape {
 	p.joinLinkedRanges()
 	sources := slices.Clone(p.receivers)
 	slices.SortStableFunc(sources, func(a, b *Node) int { return p.comparePrices(b, a) })
+	isUnbalanced := slices.ContainsFunc(sources, p.isUnbalanced)
+	hasNewNode := slices.ContainsFunc(sources, func(node *Node) bool { return node.isNew })
 	for _, source := range sources {
-		p.relieveNode(source)
+		p.isOnlyFilling = false
+		if source.hasBurst && p.splitBursts(source) && !hasNewNode {
+			continue
+		}
+		p.isOnlyFilling = source.isInCooldown || !source.isSaturated && !(isUnbalanced && p.hasExcess(source))
+		if !p.isOnlyFilling || hasNewNode && !source.isNew {
+			p.relieveNode(source)
+		}
 	}
 	return p.reshapes
+}
+
+// hasExcess reports whether node is short of free capacity, or has far more data than another. Otherwise no client
+// would gain from its moves.
+func (p *planner) hasExcess(node *Node) bool {
+	cheapest := p.getCheapest()
+	return node.Load > scaleInRatio*p.config.TargetUtilization*node.Cores ||
+		node.size/node.Cores-cheapest.size/cheapest.Cores > minImbalance*p.meanSize
+}
+
+func (p *planner) isUnbalanced(node *Node) bool {
+	limit := minImbalance
+	if p.now.Sub(p.joinedAt) >= steadyTime {
+		limit = steadyImbalance
+	}
+	return !node.isInCooldown && !node.hasBurst && p.hasExcess(node) && p.getPrice(node)-p.getPrice(p.getCheapest()) > limit
+}
+
+// splitBursts reports whether it split a range of source.
+func (p *planner) splitBursts(source *Node) bool {
+	previousCount := len(p.reshapes)
+	for _, candidate := range source.ranges {
+		if candidate.hasBurst && !candidate.IsBusy {
+			p.splitByLoad(candidate)
+		}
+	}
+	return len(p.reshapes) > previousCount
 }
 
 func (s *Snapshot) getReceivers() []*Node {
@@ -67,7 +113,7 @@ func (s *Snapshot) getReceivers() []*Node {
 func (s *Snapshot) comparePrices(a, b *Node) int { return cmp.Compare(s.getPrice(a), s.getPrice(b)) }
 
 func (n *Node) getReason() Reason {
-	if n.isUrgent {
+	if n.isSaturated || n.hasBurst {
 		return ReasonOverload
 	}
 	return ReasonLoad
@@ -106,9 +152,9 @@ func (p *planner) addMoves(moved transfer, target *Node, reason Reason) {
 // relieveNode brings source down to the mean, by the splits and moves that lower the cost.
 func (p *planner) relieveNode(source *Node) {
 	isRelieved := func() bool {
-		return p.getPrice(source) <= max(1, p.getPrice(p.getCheapest())+p.getHandoffCost(source))
+		return p.getPrice(source) <= max(1, p.getPrice(p.getCheapest())+handoffCost)
 	}
-	if isRelieved() || source.isInCooldown && !source.isUrgent {
+	if isRelieved() {
 		return
 	}
 	meanWeight := p.meanLevel * source.Cores
@@ -126,9 +172,6 @@ func (p *planner) relieveNode(source *Node) {
 		if !candidate.IsBusy && !isRelieved() {
 			p.splitByLoad(candidate)
 		}
-	}
-	if source.isInCooldown {
-		return
 	}
 	var target *Node
 	for _, candidate := range slices.Concat(small, large) {
@@ -148,77 +191,6 @@ func (p *planner) relieveNode(source *Node) {
 				break
 			}
 		}
-	}
-}
-
-// findLinked returns first and the ranges that links connect to it, through ranges that match.
-func findLinked(first *Range, matches func(*Range) bool) []*Range {
-	group, isFound := []*Range{first}, map[*Range]bool{first: true}
-	for index := 0; index < len(group); index++ {
-		for _, linked := range group[index].links {
-			if !isFound[linked.peer] && matches(linked.peer) {
-				isFound[linked.peer] = true
-				group = append(group, linked.peer)
-			}
-		}
-	}
-	return group
-}
-
-// listTransfers returns the ways to move first: with the ranges of its node that are linked to it, and alone.
-func listTransfers(first *Range) []transfer {
-	group := findLinked(first, func(peer *Range) bool { return peer.node == first.node && !peer.IsBusy })
-	if len(group) == 1 || len(group) > maxBackgroundTransferCount {
-		return []transfer{newTransfer(first)}
-	}
-	return []transfer{newTransfer(group...), newTransfer(first)}
-}
-
-// joinLinkedRanges moves each set of linked ranges to one node if that lowers the cost, and otherwise single ranges.
-func (p *planner) joinLinkedRanges() {
-	isVisited := map[*Range]bool{}
-	for index := range p.Ranges {
-		first := &p.Ranges[index]
-		if len(first.links) == 0 || isVisited[first] {
-			continue
-		}
-		group := findLinked(first, func(*Range) bool { return true })
-		if len(group) <= maxBackgroundTransferCount {
-			target, _ := findMostLinkedNode(group...)
-			p.joinRanges(group, target)
-		}
-		for _, member := range group {
-			isVisited[member] = true
-			// With a smaller share, sampling noise would choose the node.
-			if target, share := findMostLinkedNode(member); share > 0.5 {
-				p.joinRanges([]*Range{member}, target)
-			}
-		}
-	}
-}
-
-// findMostLinkedNode returns the node at which the largest share of the load of the links of ranges ends.
-func findMostLinkedNode(ranges ...*Range) (node *Node, share float64) {
-	loads := map[*Node]float64{}
-	var total float64
-	for _, current := range ranges {
-		for _, linked := range current.links {
-			loads[linked.peer.node] += linked.load
-			total += linked.load
-			if loads[linked.peer.node] > loads[node] {
-				node = linked.peer.node
-			}
-		}
-	}
-	return node, loads[node] / total
-}
-
-func (p *planner) joinRanges(ranges []*Range, target *Node) {
-	moved := newTransfer(slices.DeleteFunc(slices.Clone(ranges), func(current *Range) bool { return current.node == target })...)
-	// The load of a range that has just moved is not known yet.
-	isChanging := func(current *Range) bool { return current.IsBusy || p.now.Sub(current.changedAt) < slowTimeConstant }
-	if len(moved.ranges) > 0 && !slices.ContainsFunc(moved.ranges, isChanging) && p.getGain(moved, target) > 0 {
-		p.addMoves(moved, target, ReasonCoAccess)
 	}
 }
 

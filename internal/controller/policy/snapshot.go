@@ -10,6 +10,8 @@ import (
 
 const (
 	pruneInterval = 10 * time.Second
+	// minCooldown is the time in which a node works off the backlog of a handoff.
+	minCooldown = time.Second
 	// bytesPerSizeUnit is the data that costs a node as much as owning one more range.
 	bytesPerSizeUnit = 64 << 20
 	// The size of an average node counts as the load that raises the mean to idleWeightShare of the target
@@ -49,11 +51,12 @@ type Node struct {
 	// IsHealthy reports that the node answers, and can therefore give up and take ranges.
 	IsHealthy bool
 
-	// isUrgent reports that the node is saturated or has a burst. isBacklogged reports a lasting queue within
-	// slowTimeConstant.
-	isUrgent, isBacklogged bool
-	// isInCooldown reports that the effect of a recent transfer has not been measured yet. A new node ends the cooldown.
-	isInCooldown   bool
+	// isBacklogged reports a lasting queue within slowTimeConstant, whatever its cause.
+	isSaturated, isBacklogged, hasBurst bool
+	// isInCooldown reports that the effect of a recent transfer has not been measured yet.
+	isInCooldown bool
+	// isNew reports that the node has just joined, and takes its share from all others.
+	isNew          bool
 	arrivalSeconds float64
 	// transferCount counts the ranges on their way to or from the node.
 	transferCount int
@@ -76,6 +79,7 @@ type Range struct {
 	links             []link
 	changedAt, warmAt time.Time
 	previousOwner     uint64
+	hasBurst          bool
 	// node is the owner, or the target of a planned or recorded move. It is nil unless that node is live.
 	node *Node
 }
@@ -88,11 +92,12 @@ type Snapshot struct {
 
 	now    time.Time
 	config Config
+	// joinedAt is the time of the first report of the newest node.
+	joinedAt time.Time
 	// sizeLoad is the load that one unit of size counts as.
 	sizeLoad float64
 	// meanLevel and meanSize are the weight and the size per core if all ranges were spread evenly, over the joining nodes too.
 	meanLevel, meanSize float64
-	isRebalancing       bool
 }
 
 func (s *Snapshot) getWeight(used usage) float64 { return used.Load + s.sizeLoad*used.size }
@@ -104,7 +109,7 @@ func (s *Snapshot) getPrice(node *Node) float64 {
 
 // TakeSnapshot joins state with the load history.
 func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy func(node uint64) bool) *Snapshot {
-	snapshot := &Snapshot{now: now, config: t.config, isRebalancing: now.Sub(t.unbalancedAt) < rebalancingPeriod}
+	snapshot := &Snapshot{now: now, config: t.config}
 	nodes := make(map[uint64]*Node, len(state.Nodes))
 	joiningCount := int(max(t.ExpectedNextNodeID, state.NextNodeId) - state.NextNodeId)
 	for _, node := range state.Nodes {
@@ -114,10 +119,18 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		history := t.getNode(node)
 		described := &Node{
 			ID: node.Id, Cores: history.cores, IsDraining: node.State == cluster.NodeState_DRAINING, IsHealthy: isHealthy(node.Id),
-			isUrgent: history.isSaturated, isBacklogged: now.Sub(history.backloggedAt) < slowTimeConstant,
+			isSaturated: history.isSaturated, isBacklogged: now.Sub(history.backloggedAt) < slowTimeConstant,
 			arrivalSeconds: history.arrivalCost.getSeconds(),
-			isInCooldown:   now.Sub(history.transferredAt) < costTimeConstant && now.Sub(t.joinedAt) >= slowTimeConstant/2,
+			isNew:          now.Sub(history.joinedAt) < minCooldown,
 		}
+		if history.joinedAt.After(snapshot.joinedAt) {
+			snapshot.joinedAt = history.joinedAt
+		}
+		cooldown := costTimeConstant
+		if history.isSaturated {
+			cooldown = minCooldown
+		}
+		described.isInCooldown = now.Sub(history.transferredAt) < cooldown
 		if !described.IsHealthy && history.reportedAt.IsZero() {
 			joiningCount++
 		}
@@ -178,7 +191,8 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 		if node != nil && node.IsHealthy && !current.IsPending() && now.Sub(history.declinedAt) >= fastTimeConstant {
 			described.IsBusy = false
 			node.ranges = append(node.ranges, described)
-			node.isUrgent = node.isUrgent || now.Sub(history.burstAt) < fastTimeConstant
+			described.hasBurst = now.Sub(history.burstAt) < fastTimeConstant
+			node.hasBurst = node.hasBurst || described.hasBurst
 		}
 	}
 	return ranges

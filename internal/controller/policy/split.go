@@ -184,7 +184,6 @@ func (p *planner) addSplit(hot *Range, boundaries []boundary, allocations []allo
 		}
 	}
 	if hot.IsBusy {
-		source.isInCooldown = source.isInCooldown || !source.isBacklogged && source.isUrgent // the load of a burst is a guess
 		p.reshapes = append(p.reshapes, reshape)
 	}
 }

@@ -52,11 +52,7 @@ type Tracker struct {
 	coAccess coAccessGraph
 	prunedAt time.Time
 	// burstAt is the time of the latest burst of any range.
-	burstAt time.Time
-	// unbalancedAt is the start of the latest rebalancing period.
-	unbalancedAt time.Time
-	// joinedAt is the time of the first report of the newest node.
-	joinedAt  time.Time
+	burstAt   time.Time
 	needsPlan bool
 }
 
@@ -112,7 +108,7 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	}
 	isNew := history.reportedAt.IsZero()
 	if isNew {
-		t.joinedAt, t.unbalancedAt = now, now
+		history.joinedAt = now
 	}
 	var operationCount float64
 	for _, partition := range heartbeat.Partitions {
@@ -178,9 +174,6 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 		if history.warmAt.After(warmAt) {
 			warmAt = history.warmAt
 		}
-	}
-	if reshape.Reason == ReasonLoad && now.Sub(t.unbalancedAt) >= rebalancingPeriod {
-		t.unbalancedAt = now
 	}
 	for index, output := range intent.Outputs {
 		history := t.getRange(now, output.Id)
