@@ -13,11 +13,8 @@ import (
 	"spate/internal/keys"
 )
 
-const (
-	manualReason policy.Reason = "manual"
-	// maxBoundaryBytes bounds a boundary set by hand, because every process holds all boundaries.
-	maxBoundaryBytes = 4096
-)
+// maxBoundaryBytes bounds a boundary set by hand, because every process holds all boundaries.
+const maxBoundaryBytes = 4096
 
 // updateUntilDone repeats step while it returns draft.ErrBusy, which it also does after it has recorded an
 // intent. So a command survives declined intents and failovers, and its reply follows its effect.
@@ -32,7 +29,7 @@ func (l *leader) updateUntilDone(ctx context.Context, step func(*draft.Draft) er
 
 // startReshape returns draft.ErrBusy unless the reshape is invalid.
 func (l *leader) startReshape(d *draft.Draft, inputs []*cluster.Range, pieces ...draft.Piece) error {
-	if err := l.addIntent(d, policy.Reshape{Inputs: inputs, Pieces: pieces, Reason: manualReason}); err != nil {
+	if err := l.addIntent(d, policy.Reshape{Inputs: inputs, Pieces: pieces, Reason: policy.ReasonManual}); err != nil {
 		return err
 	}
 	return draft.ErrBusy

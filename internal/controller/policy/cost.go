@@ -83,7 +83,8 @@ func (t transfer) getEffects(target *Node) (changes []nodeChange, remote linkCos
 // canTake reports whether node may be the target of a move of moved. The load of a backlogged node is only a lower
 // bound, so it takes nothing.
 func (p *planner) canTake(node *Node, moved *Range) bool {
-	return node != moved.node && node.canReceive() && !node.isBacklogged && (node.isNew || !p.isOnlyFilling) &&
+	return node != moved.node && (!moved.isHeld || moved.hasBurst) &&
+		node.canReceive() && !node.isBacklogged && (node.isNew || !p.isOnlyFilling) &&
 		(node.ID != moved.previousOwner || p.now.Sub(moved.changedAt) >= returnDelay)
 }
 

@@ -12,8 +12,9 @@ import (
 // Reason names the cause of a Reshape.
 type Reason string
 
-// The causes of a planned Reshape.
+// The causes of a Reshape.
 const (
+	ReasonManual   Reason = "manual"
 	ReasonDrain    Reason = "drain"
 	ReasonMerge    Reason = "merge"
 	ReasonOverload Reason = "overload"
@@ -71,7 +72,8 @@ func (s *Snapshot) Plan() []Reshape {
 		if source.hasBurst && p.splitBursts(source) && !hasNewNode {
 			continue
 		}
-		p.isOnlyFilling = source.isInCooldown || !source.isSaturated && !(isUnbalanced && p.hasExcess(source))
+		needsRelief := source.isSaturated || isUnbalanced && p.hasExcess(source)
+		p.isOnlyFilling = source.isInCooldown || !needsRelief
 		if !p.isOnlyFilling || hasNewNode && !source.isNew {
 			p.relieveNode(source)
 		}

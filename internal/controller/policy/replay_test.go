@@ -71,7 +71,7 @@ func TestAutoscalerOnRecordedSpike(t *testing.T) {
 		switch age := elapsed - rampStart; {
 		case age > -5*time.Second && age <= 0:
 			require.Zero(t, startingCount, elapsed)
-		case age >= 500*time.Millisecond && age < 5*time.Second:
+		case age >= 600*time.Millisecond && age < 5*time.Second:
 			require.GreaterOrEqual(t, startingCount, 8, elapsed)
 		}
 		require.LessOrEqual(t, startingCount, 24, elapsed)

@@ -80,6 +80,8 @@ type Range struct {
 	changedAt, warmAt time.Time
 	previousOwner     uint64
 	hasBurst          bool
+	// isHeld reports that a command has just placed the range.
+	isHeld bool
 	// node is the owner, or the target of a planned or recorded move. It is nil unless that node is live.
 	node *Node
 }
@@ -190,6 +192,7 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 		described.usage = assign(current, history, current.Source)
 		if node != nil && node.IsHealthy && !current.IsPending() && now.Sub(history.declinedAt) >= fastTimeConstant {
 			described.IsBusy = false
+			described.isHeld = history.isManual && now.Sub(history.changedAt) < steadyTime && !node.isSaturated
 			node.ranges = append(node.ranges, described)
 			described.hasBurst = now.Sub(history.burstAt) < fastTimeConstant
 			node.hasBurst = node.hasBurst || described.hasBurst

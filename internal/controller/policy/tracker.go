@@ -34,6 +34,7 @@ type rangeHistory struct {
 	// changedAt is when the range was created or moved, and previousOwner the node that it then left.
 	changedAt     time.Time
 	previousOwner uint64
+	isManual      bool
 	warmAt        time.Time
 	declinedAt    time.Time
 	burstAt       time.Time
@@ -178,6 +179,7 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 	for index, output := range intent.Outputs {
 		history := t.getRange(now, output.Id)
 		history.changedAt = now
+		history.isManual = reshape.Reason == ReasonManual
 		if output.Owner != intent.Source {
 			history.previousOwner = intent.Source
 			for _, id := range []uint64{intent.Source, output.Owner} {
