@@ -86,7 +86,7 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 		return int(math.Ceil(min(max(load/nodeLoad, float64(max(a.config.MinNodes, demand.MinCount))), float64(a.config.MaxNodes))))
 	}
 	horizon := demand.StartTime + batchInterval
-	growth := a.estimateGrowth(present, horizon, nodeLoad)
+	growth := a.estimateGrowth(horizon, nodeLoad)
 	forecast := present.load + growth
 	if forecast > scaleOutRatio*present.load || demand.IsSaturated {
 		a.risingAt = now
@@ -143,7 +143,7 @@ func (a *Autoscaler) recordDemand(now time.Time, demand Demand) (present observa
 }
 
 // estimateGrowth returns the load that the trend of arrivals adds within horizon.
-func (a *Autoscaler) estimateGrowth(present observation, horizon time.Duration, nodeLoad float64) (growth float64) {
+func (a *Autoscaler) estimateGrowth(horizon time.Duration, nodeLoad float64) (growth float64) {
 	// Idle nodes and nodes with cold caches both have a higher cost than the larger cluster will have.
 	cost := min(a.recent.getQuantile(0.25, 0, 2*trendWindow, observation.getCost),
 		a.recent.getMedian(0, fastTimeConstant, observation.getCost), maxOperationCost.Seconds())

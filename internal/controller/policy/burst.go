@@ -16,8 +16,8 @@ func (t *Tracker) observeBursts(now time.Time, history *nodeHistory, bursts []*c
 	for _, burst := range bursts {
 		tracked := t.getRange(now, burst.RangeId)
 		load := min(burstMargin*burst.RequestRate*history.arrivalCost.getSeconds(), maxPieceCount*history.cores)
-		// A range that has just arrived has no usual rate at its owner.
-		isNew := now.Sub(tracked.changedAt) < slowTimeConstant
+		// The backlog of a warm range looks like a burst to its new owner.
+		isNew := now.Sub(tracked.changedAt) < slowTimeConstant && tracked.load.value > coldLoadShare*t.config.getMinPieceLoad(history.cores)
 		if isNew || !(load > 2*burstMargin*tracked.load.value) || history.offered+load <= saturatedUtilization*history.cores ||
 			load < t.config.TargetUtilization*history.cores {
 			continue

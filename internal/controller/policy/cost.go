@@ -83,9 +83,14 @@ func (t transfer) getEffects(target *Node) (changes []nodeChange, remote linkCos
 // canTake reports whether node may be the target of a move of moved. The load of a backlogged node is only a lower
 // bound, so it takes nothing.
 func (p *planner) canTake(node *Node, moved *Range) bool {
-	return node != moved.node && (!moved.isHeld || moved.hasBurst) &&
-		node.canReceive() && !node.isBacklogged && (node.isNew || !p.isOnlyFilling) &&
-		(node.ID != moved.previousOwner || p.now.Sub(moved.changedAt) >= returnDelay)
+	isReturn := node.ID == moved.previousOwner && p.now.Sub(moved.changedAt) < returnDelay
+	if node == moved.node || isReturn || !node.canReceive() || p.isOnlyFilling && !node.isNew {
+		return false
+	}
+	if moved.hasBurst {
+		return !node.isSaturated
+	}
+	return !moved.isHeld && !node.isBacklogged
 }
 
 // getGain returns the amount by which moving candidate to target lowers the cost.
