@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"spate/internal/fifo"
@@ -15,7 +16,11 @@ const (
 	shedGrantCount = 3
 	// maxRefusalsPerCredit bounds the CPU time that clients cause which retry at once. Further requests wait.
 	maxRefusalsPerCredit = 3
-	maxReportedRoutes    = 256
+	// Requests that were refused before go first, which gives a burst the least worst latency. Once a gate has refused
+	// requests for lastingOverload, that order would make every request late, so they get one credit in retryShareDivisor.
+	lastingOverload   = 8 * time.Second
+	retryShareDivisor = 16
+	maxReportedRoutes = 256
 )
 
 // Waiter is a request at a Gate.
@@ -25,6 +30,8 @@ type Waiter struct {
 	ByteCount int
 	// IsRetry excludes the request from the arrivals.
 	IsRetry bool
+	// FirstArrival is set if the client repeats a request that was refused.
+	FirstArrival time.Time
 	// Done is for the gate's owner, which calls it once the waiter has left the gate.
 	Done func(error)
 
@@ -69,6 +76,11 @@ type Gate struct {
 	waiters    fifo.Queue[*Waiter]
 	unreported []*Waiter
 	demand     Demand
+	// retries holds the waiters that have a FirstArrival, in its order. waiters holds the others.
+	retries []*Waiter
+	// firstExpiryAt and lastExpiryAt bound the current series of expiries.
+	firstExpiryAt, lastExpiryAt time.Time
+	popCount                    int
 
 	// creditCount is the unspent part of grantedCount.
 	grantedCount, creditCount  int
@@ -82,8 +94,8 @@ func NewGate(key Key, now time.Time) *Gate { return &Gate{key: key, createdAt: n
 // Admit decides about a new request.
 func (g *Gate) Admit(w *Waiter, now time.Time) Decision {
 	w.arrival = now
-	switch length := g.waiters.Len(); {
-	case length == 0 && g.creditCount > 0:
+	switch length := g.waiters.Len() + len(g.retries); {
+	case g.isEmpty() && g.creditCount > 0:
 		g.spendCredit(w, now)
 		return Admitted
 	case g.refusalBudget > 0 && length >= max(minBatchLength, shedGrantCount*g.grantedCount):
@@ -92,9 +104,28 @@ func (g *Gate) Admit(w *Waiter, now time.Time) Decision {
 		return Refused
 	}
 	w.isHeld = true
+	if !w.FirstArrival.IsZero() {
+		index, _ := slices.BinarySearchFunc(g.retries, w, func(a, b *Waiter) int { return a.FirstArrival.Compare(b.FirstArrival) })
+		g.retries = slices.Insert(g.retries, index, w)
+		return Held
+	}
 	g.waiters.Push(w)
 	g.unreported = append(g.unreported, w)
 	return Held
+}
+
+func (g *Gate) isEmpty() bool { return g.waiters.Len() == 0 && len(g.retries) == 0 }
+
+// popWaiter requires a gate that is not empty.
+func (g *Gate) popWaiter() *Waiter {
+	g.popCount++
+	isLasting := g.lastExpiryAt.Sub(g.firstExpiryAt) >= lastingOverload
+	if len(g.retries) == 0 || isLasting && g.waiters.Len() > 0 && g.popCount%retryShareDivisor != 0 {
+		return g.waiters.Pop()
+	}
+	w := g.retries[0]
+	g.retries = g.retries[1:]
+	return w
 }
 
 func (g *Gate) spendCredit(w *Waiter, now time.Time) {
@@ -109,8 +140,10 @@ func (g *Gate) spendCredit(w *Waiter, now time.Time) {
 // next probe must precede them.
 func (g *Gate) ApplyGrant(grant Grant, now time.Time) (admitted []*Waiter, isCongested bool) {
 	g.grantedCount, g.creditCount = grant.CreditCount, grant.CreditCount
-	for g.waiters.Len() > 0 && g.creditCount > 0 {
-		if w := g.waiters.Pop(); w.Cancel() {
+	for !g.isEmpty() && g.creditCount > 0 {
+		w := g.popWaiter()
+		if w.isHeld {
+			w.isHeld = false
 			g.spendCredit(w, now)
 			admitted = append(admitted, w)
 		}
@@ -121,22 +154,46 @@ func (g *Gate) ApplyGrant(grant Grant, now time.Time) (admitted []*Waiter, isCon
 	if g.key < NodeKey && now.Sub(g.createdAt) >= shedAfter && 2*g.startCount > g.nodeStartCount {
 		g.refusalBudget = maxRefusalsPerCredit * len(admitted)
 	}
-	return admitted, g.waiters.Len() > 0 || grant.Delay >= grantDuration
+	return admitted, !g.isEmpty() || grant.Delay >= grantDuration
 }
 
 // TakeExpired removes the waiters that have been held for MaxDelay.
 func (g *Gate) TakeExpired(now time.Time) (expired []*Waiter) {
-	for g.waiters.Len() > 0 && now.Sub(g.waiters.Peek().arrival) >= MaxDelay {
-		if w := g.waiters.Pop(); w.Cancel() {
-			g.countRefusal(w)
+	hasExpired := func(w *Waiter) bool { return now.Sub(w.arrival) >= MaxDelay }
+	expired = g.takeRetries(hasExpired)
+	for g.waiters.Len() > 0 && hasExpired(g.waiters.Peek()) {
+		w := g.waiters.Pop()
+		if w.isHeld {
+			w.isHeld = false
 			expired = append(expired, w)
 		}
+	}
+	for _, w := range expired {
+		g.countRefusal(w)
+	}
+	if len(expired) > 0 {
+		if now.Sub(g.lastExpiryAt) > 2*MaxDelay {
+			g.firstExpiryAt = now
+		}
+		g.lastExpiryAt = now
 	}
 	return expired
 }
 
+func (g *Gate) takeRetries(matches func(*Waiter) bool) (taken []*Waiter) {
+	g.retries = slices.DeleteFunc(g.retries, func(w *Waiter) bool {
+		if w.isHeld && matches(w) {
+			w.Cancel()
+			taken = append(taken, w)
+		}
+		return !w.isHeld
+	})
+	return taken
+}
+
 // TakeMatching removes the waiters for which matches returns true.
 func (g *Gate) TakeMatching(matches func(*Waiter) bool) (taken []*Waiter) {
+	taken = g.takeRetries(matches)
 	for range g.waiters.Len() {
 		switch w := g.waiters.Pop(); {
 		case !w.isHeld:

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -125,4 +126,36 @@ func TestSheddingIsBounded(t *testing.T) {
 	f = flowScenario{key: 1, capacity: 20, getArrivalCount: func(elapsed int) int { return 500 * (1 - min(elapsed%200, 1)) }}
 	f.run(t)
 	assert.Zero(t, f.refusedCount, "bursts within the capacity")
+}
+
+func TestLastingOverloadFavorsFirstAttemptsAndStarvesNoRetry(t *testing.T) {
+	// 2,000 connections repeat refused requests. The node completes 1,000 requests per second.
+	start := time.Unix(1, 0)
+	gate, now := NewGate(NodeKey, start), start
+	for range 2000 {
+		gate.Admit(&Waiter{}, now)
+	}
+	runFor := func(duration time.Duration) (timelyShare float64, maxLatency time.Duration) {
+		for end := now.Add(duration); now.Before(end); now = now.Add(10 * time.Millisecond) {
+			for _, w := range gate.TakeExpired(now) {
+				gate.Admit(&Waiter{FirstArrival: cmp.Or(w.FirstArrival, w.arrival)}, now)
+			}
+			admitted, _ := gate.ApplyGrant(Grant{CreditCount: 10}, now)
+			for _, w := range admitted {
+				latency := now.Sub(cmp.Or(w.FirstArrival, w.arrival))
+				maxLatency = max(maxLatency, latency)
+				if latency <= MaxDelay {
+					timelyShare += 1 / float64(duration.Milliseconds())
+				}
+				gate.Admit(&Waiter{}, now)
+			}
+		}
+		return timelyShare, maxLatency
+	}
+	_, maxLatency := runFor(lastingOverload)
+	assert.Less(t, maxLatency, 2100*time.Millisecond, "a burst is served in order")
+	runFor(2 * time.Second)
+	timelyShare, maxLatency := runFor(time.Minute)
+	assert.Greater(t, timelyShare, 0.9)
+	assert.Less(t, maxLatency, 30*time.Second)
 }

@@ -50,7 +50,7 @@ func (l *link) isOutdated(r *router, w *admission.Waiter) bool {
 // sendWithCredit sends a first request once its node has granted a credit. notifyDone follows.
 func (c *client) sendWithCredit() {
 	e, l, r := &c.exchange, c.transaction.link, c.proxy.router
-	w := &admission.Waiter{Route: e.request.Route, ByteCount: c.batch.size, IsRetry: e.request.IsRetry}
+	w := &admission.Waiter{Route: e.request.Route, ByteCount: c.batch.size, IsRetry: e.request.IsRetry, FirstArrival: e.firstStart}
 	if len(w.Route) > 0 {
 		w.Key = r.cluster.Locate(w.Route).Id
 	}

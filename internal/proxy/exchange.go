@@ -57,6 +57,8 @@ type exchange struct {
 	retryState *session.RetryState
 	// refusedHash is hashFirstStatement of the previous transaction if that got no credit, and otherwise 0.
 	refusedHash uint64
+	// firstStart is start of the first refused attempt of the current request, or zero.
+	firstStart time.Time
 
 	// Other goroutines set isCancelled, and then send to cancelled, which wakes a request that waits for a node.
 	isCancelled atomic.Bool
@@ -153,6 +155,9 @@ func (c *client) buildRequest(isLast bool) {
 	default:
 		e.request.IsRetry = e.refusedHash != 0 && e.refusedHash == c.hashFirstStatement()
 		e.refusedHash = 0
+		if !e.request.IsRetry {
+			e.firstStart = time.Time{}
+		}
 		e.request.RetryState = e.retryState
 		c.predictRoute(&c.batch.steps[c.batch.firstExecute-1])
 	}

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -65,6 +66,7 @@ func (c *client) sendFirstRequest() (*session.Reply, error) {
 			continue
 		} else if errors.Is(err, session.ErrOverloaded) {
 			c.exchange.refusedHash = c.hashFirstStatement()
+			c.exchange.firstStart = cmp.Or(c.exchange.firstStart, start)
 		}
 		request.IsRetry = true
 		request.Credit, request.HeldNanos, request.IsReported = 0, 0, false
