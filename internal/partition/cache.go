@@ -87,6 +87,8 @@ func (b *block) recordUse() {
 type cache struct {
 	// unpackCount counts the blocks that reads have unpacked.
 	unpackCount atomic.Int64
+	// loadingBytes counts the GETs in flight or waiting for the window.
+	loadingBytes atomic.Int64
 
 	mutex      sync.Mutex
 	capacity   int64

@@ -273,6 +273,8 @@ func (s *Store) readRange(ctx context.Context, addresses []blockAddress, shouldC
 
 // getRange waits until the GETs in flight leave enough memory for another.
 func (s *Store) getRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	s.cache.loadingBytes.Add(length)
+	defer s.cache.loadingBytes.Add(-length)
 	weight := min(length+getOverheadBytes, s.limits.fetchWindowBytes)
 	if err := s.fetchWindow.Acquire(ctx, weight); err != nil {
 		return nil, err

@@ -178,12 +178,12 @@ func TestPrefetchWarmsTailsAndHotBlocks(t *testing.T) {
 	require.NoError(t, target.store.Prefetch(context.Background(), descriptors, nil, 10_000))
 	require.Less(t, target.store.GetCacheBytes(), int64(20_000))
 	require.NoError(t, target.store.Prefetch(context.Background(), descriptors, nil, 1<<20))
-	require.EqualValues(t, 2, target.countRequests(objstore.OpGetRange), "the tails of a file are contiguous")
+	require.EqualValues(t, 3, target.countRequests(objstore.OpGetRange), "the tails of a file are contiguous, and so are its pages")
 
 	for copiedBytes, expectsGets := range map[int64]bool{0: true, 500_000: true, 2 << 20: false} {
 		target := source.newPeer(1 << 26)
 		getCount := target.countRequests(objstore.OpGetRange)
-		require.NoError(t, target.store.Prefetch(context.Background(), descriptors, source.store.ListHotBlocks(descriptors, 2<<20, copiedBytes), 2<<20))
+		require.NoError(t, target.store.Prefetch(context.Background(), descriptors, source.store.ListHotBlocks(descriptors, 2<<20, copiedBytes), 2<<20-copiedBytes))
 		require.Equal(t, expectsGets, target.countRequests(objstore.OpGetRange) > getCount)
 		for index, descriptor := range descriptors {
 			value, ok := target.open(&Image{Layout: descriptor}).Get(&Read{Snapshot: hlc.Max}, makeKey(1, 500*index))
@@ -273,4 +273,19 @@ func TestColdCounterIsReadInTwoRounds(t *testing.T) {
 	})
 	require.Equal(t, 3, attemptCount)
 	require.Equal(t, makeRow(504, 60), h.get(cold, read, key))
+}
+
+func TestNoRegionIsReadWhileManyBytesAreInFlight(t *testing.T) {
+	for loadingBytes, expectedCount := range map[int64]int{0: regionMissCount + regionPageCount, maxRangeBytes: regionMissCount} {
+		synctest.Test(t, func(t *testing.T) {
+			h, p := newColdPartition(t, 10_000, 64<<20)
+			h.loadTails(p)
+			h.store.cache.loadingBytes.Store(loadingBytes)
+			read := &Read{Snapshot: 10}
+			for index := range regionMissCount {
+				p.Get(read, makeKey(1, 1000*index))
+			}
+			require.Len(t, read.missing, expectedCount)
+		})
+	}
 }

@@ -193,6 +193,6 @@ func (h *harness) countRequests(operation objstore.Operation) int64 {
 
 func (h *harness) loadTails(partitions ...*Partition) {
 	for _, p := range partitions {
-		require.NoError(h.t, h.store.Prefetch(context.Background(), []*Descriptor{p.GetDescriptor()}, nil, 1<<30))
+		require.NoError(h.t, h.store.visitTails(context.Background(), &Read{cache: h.store.cache}, p.view.segments, func(keys.Span, *table, *tableTail) {}))
 	}
 }

@@ -21,8 +21,8 @@ const (
 	preloadDivisor = 4
 )
 
-// Prefetch caches the blocks of hot that have a payload. It then loads the tails of descriptors and the other
-// blocks of hot in order of priority, until budgetBytes of blocks or the size of the cache is reached.
+// Prefetch caches the blocks of hot that have a payload. It then loads the tails of descriptors, the other
+// blocks of hot and the remaining narrow rows, until budgetBytes of blocks or the size of the cache is reached.
 func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*BlockReference, budgetBytes int64) error {
 	for _, reference := range hot {
 		if len(reference.Payload) > 0 && reference.Type != 0 {
@@ -48,7 +48,21 @@ func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*
 	for _, reference := range hot {
 		blocks = admit(blocks, reference.getAddress())
 	}
-	return s.prefetchBlocks(ctx, tails, blocks)
+	if err := s.prefetchBlocks(ctx, tails, blocks); err != nil {
+		return err
+	}
+	var pages []blockAddress
+	budgetBytes = min(budgetBytes, s.cache.getRoomBytes())
+	for _, descriptor := range descriptors {
+		for _, reference := range descriptor.GetFiles() {
+			if found := s.cache.find(reference.getTailAddress(), nil); found != nil {
+				for _, address := range s.listNarrowPages(descriptor, reference, found.tail) {
+					pages = admit(pages, address)
+				}
+			}
+		}
+	}
+	return s.prefetchBlocks(ctx, pages)
 }
 
 // prefetchBlocks loads lists in their order, within the window of background GETs.

@@ -44,7 +44,8 @@ func (r *Read) requestRegion(file FileID, tail *tableTail, pageIndex int) {
 			uncached, byteCount = append(uncached, address), byteCount+int64(address.length)
 		}
 	}
-	if byteCount <= maxRangeBytes && r.cache.takeRegionBudget(now, byteCount) {
+	// On a link that is busy with GETs, bytes that nobody has asked for delay misses and the log.
+	if byteCount+r.cache.loadingBytes.Load() <= maxRangeBytes && r.cache.takeRegionBudget(now, byteCount) {
 		r.missing = append(r.missing, uncached...)
 	}
 }

@@ -64,6 +64,15 @@ func isNarrow(_ keys.IndexID, statistics indexStatistics) bool {
 	return statistics.bytes <= maxNarrowBytes*statistics.keyCount
 }
 
+// listNarrowPages returns the uncached pages of a table's narrow rows within descriptor, and their filter.
+func (s *Store) listNarrowPages(descriptor *Descriptor, reference *FileReference, tail *tableTail) []blockAddress {
+	addresses := slices.Collect(tail.listPages(reference, keys.Span{Start: descriptor.Start, End: descriptor.End}, isNarrow))
+	if len(addresses) > 0 && len(tail.filterExtent) > 0 {
+		addresses = append(addresses, decodeExtent(reference.getTailAddress().file, tail.filterExtent))
+	}
+	return slices.DeleteFunc(addresses, func(address blockAddress) bool { return s.cache.find(address, nil) != nil })
+}
+
 // takeNarrowPages returns the pages and filters of narrow rows in tables that it has not returned yet. The node's own
 // tables were cached when it wrote them.
 func (s *Store) takeNarrowPages(descriptors []*Descriptor) (addresses []blockAddress, hasMore bool) {
@@ -80,10 +89,7 @@ func (s *Store) takeNarrowPages(descriptors []*Descriptor) (addresses []blockAdd
 			if found == nil {
 				continue
 			}
-			added := slices.Collect(found.tail.listPages(reference, keys.Span{Start: descriptor.Start, End: descriptor.End}, isNarrow))
-			if len(added) > 0 && len(found.tail.filterExtent) > 0 {
-				added = append(added, decodeExtent(tail.file, found.tail.filterExtent))
-			}
+			added := s.listNarrowPages(descriptor, reference, found.tail)
 			for _, address := range added {
 				takenBytes += int64(address.length) + blockOverheadBytes
 			}
