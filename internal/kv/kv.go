@@ -106,6 +106,14 @@ type Txn interface {
 	LockCatalog(ctx context.Context) error
 	// WriteCatalog replaces an object, or deletes it if data is nil. Every node applies the change at commit.
 	WriteCatalog(ctx context.Context, object ObjectID, data []byte) error
+	// ExtendCatalog is WriteCatalog for a change under which the results and writes of completed statements stay valid.
+	// It fails only the dependencies that a transaction has declared since its last CompleteStatements.
+	ExtendCatalog(ctx context.Context, object ObjectID, data []byte) error
+	// WaitForEarlierWriters waits for the transactions that have written with a version of object from before a
+	// committed ExtendCatalog. A locking scan does not: it precedes open writers.
+	WaitForEarlierWriters(ctx context.Context, object ObjectID) error
+	// CompleteStatements declares that the statements before the last Confirm write nothing more.
+	CompleteStatements()
 	// DropIndex lets compaction discard every key of index once the transaction has committed.
 	DropIndex(ctx context.Context, index keys.IndexID) error
 

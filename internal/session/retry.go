@@ -52,6 +52,7 @@ func (w *worker) runWithRetries() *Reply {
 	case w.request.IsFirst:
 		err = w.begin(options)
 	default:
+		w.txn.CompleteStatements()
 		err = w.updateSavepoints()
 	}
 	for attemptCount := 1; ; attemptCount++ {

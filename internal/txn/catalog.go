@@ -34,14 +34,16 @@ type catalogState struct {
 	isLoaded bool
 	// changedAt holds the commit timestamp of each entry that changed while this node was live, and an upper
 	// bound for the indexes dropped before.
-	changedAt  map[uint64]hlc.Timestamp
+	changedAt map[uint64]hlc.Timestamp
+	// replacedAt is changedAt without additive changes.
+	replacedAt map[uint64]hlc.Timestamp
 	lastChange hlc.Timestamp
 	// writer has announced changes and not yet ended.
 	writer *participant
 }
 
 func newCatalogState() catalogState {
-	return catalogState{current: &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}, changedAt: map[uint64]hlc.Timestamp{}}
+	return catalogState{current: &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}, changedAt: map[uint64]hlc.Timestamp{}, replacedAt: map[uint64]hlc.Timestamp{}}
 }
 
 // isSettled reports whether current holds every schema change that can have been acknowledged.
@@ -67,12 +69,17 @@ func (c *catalogState) apply(changes []*CatalogChange, commit hlc.Timestamp) {
 	c.current, c.lastChange = applyCatalogChanges(c.current, changes), max(c.lastChange, commit)
 	for _, change := range changes {
 		c.changedAt[change.Entry] = commit
+		if !change.IsAdditive {
+			c.replacedAt[change.Entry] = commit
+		}
 	}
 }
 
 type usedObjects struct {
 	ids      []kv.ObjectID
 	position uint32
+	// stamp is catalogUse.stamp at the first use.
+	stamp hlc.Timestamp
 }
 
 // catalogUse is a transaction's view of the catalog.
@@ -82,8 +89,12 @@ type catalogUse struct {
 	stamp      hlc.Timestamp
 	used       []usedObjects
 	usedBuffer [1]usedObjects
-	isLocked   bool
-	changes    []*CatalogChange
+	// The first confirmedCount entries of used preceded a Confirm, and the first completedCount also CompleteStatements.
+	confirmedCount, completedCount int
+	// confirmedWrites is used as of the last Confirm after a write. The engine's mutex guards it.
+	confirmedWrites []usedObjects
+	isLocked        bool
+	changes         []*CatalogChange
 	// positions holds the savepoint position of each change; changed caches committed plus changes.
 	positions []uint32
 	changed   *kv.Catalog
@@ -96,15 +107,25 @@ func (u *catalogUse) rollBackTo(savepoint uint32, forgetsUse bool) {
 	for forgetsUse && len(u.used) > 0 && u.used[len(u.used)-1].position >= savepoint {
 		u.used = u.used[:len(u.used)-1]
 	}
+	u.confirmedCount, u.completedCount = min(u.confirmedCount, len(u.used)), min(u.completedCount, len(u.used))
 }
 
-func (u *catalogUse) usesAny(matches func(kv.ObjectID) bool) bool {
-	return slices.ContainsFunc(u.used, func(used usedObjects) bool { return slices.ContainsFunc(used.ids, matches) })
+func usesAny(uses []usedObjects, matches func(kv.ObjectID) bool) bool {
+	return slices.ContainsFunc(uses, func(used usedObjects) bool { return slices.ContainsFunc(used.ids, matches) })
+}
+
+func (u *catalogUse) isOutdated(catalog *catalogState) bool {
+	return usesAny(u.used[:u.completedCount], func(id kv.ObjectID) bool { return catalog.replacedAt[uint64(id)] > u.stamp }) ||
+		usesAny(u.used[u.completedCount:], func(id kv.ObjectID) bool { return catalog.changedAt[uint64(id)] > u.stamp })
 }
 
 func (u *catalogUse) isAffectedBy(changes []*CatalogChange) bool {
-	return u.usesAny(func(id kv.ObjectID) bool {
-		return slices.ContainsFunc(changes, func(change *CatalogChange) bool { return change.Entry == uint64(id) })
+	return slices.ContainsFunc(changes, func(change *CatalogChange) bool {
+		uses := u.used
+		if change.IsAdditive {
+			uses = uses[u.completedCount:]
+		}
+		return usesAny(uses, func(id kv.ObjectID) bool { return change.Entry == uint64(id) })
 	})
 }
 
@@ -115,7 +136,7 @@ func (p *participant) validateCatalog(through hlc.Timestamp, result *Result) blo
 		return blocker{}
 	}
 	use := &p.txn.catalog
-	if catalog.lastChange > use.stamp && use.usesAny(func(id kv.ObjectID) bool { return catalog.changedAt[uint64(id)] > use.stamp }) {
+	if catalog.lastChange > use.stamp && use.isOutdated(catalog) {
 		return result.fail(errSchemaChanged)
 	}
 	writer := catalog.writer
@@ -125,10 +146,47 @@ func (p *participant) validateCatalog(through hlc.Timestamp, result *Result) blo
 	return blocker{}
 }
 
+// confirmCatalog runs when every write so far is at its owner. A write that may follow an additive change must be
+// repeated. One that precedes it is recorded for WaitForEarlierWriters.
+func (p *participant) confirmCatalog(result *Result) blocker {
+	if p.txn == nil {
+		return blocker{}
+	}
+	through := p.snapshot
+	if p.txn.statistics.HasWrites {
+		through = hlc.Max - 1
+	}
+	next := p.validateCatalog(through, result)
+	if next == (blocker{}) && result.Status == Result_OK {
+		use := &p.txn.catalog
+		use.confirmedCount = len(use.used)
+		if p.txn.statistics.HasWrites {
+			use.confirmedWrites = append(use.confirmedWrites[:0], use.used...)
+		}
+	}
+	return next
+}
+
+// findEarlierWriter returns an open transaction that has written with an earlier version of object, or nil.
+func (e *Engine) findEarlierWriter(object kv.ObjectID) *participant {
+	isEarlier := func(used usedObjects) bool {
+		return used.stamp < e.catalog.changedAt[uint64(object)] && slices.Contains(used.ids, object)
+	}
+	for _, other := range e.active {
+		if other.txn != nil && slices.ContainsFunc(other.txn.catalog.confirmedWrites, isEarlier) {
+			return other
+		}
+	}
+	return nil
+}
+
 // announceCatalogChanges stops dependent transactions from committing, and waits for the prepared ones,
 // whose commit timestamps could otherwise follow the schema change.
 func (p *participant) announceCatalogChanges(changes []*CatalogChange) blocker {
 	e := p.engine
+	if len(changes) == 1 && changes[0].IsWait {
+		return blocker{other: e.findEarlierWriter(kv.ObjectID(changes[0].Entry))}
+	}
 	if writer := e.catalog.writer; writer != nil && writer != p {
 		return blocker{other: writer}
 	}
@@ -188,16 +246,33 @@ func (t *Txn) UseCatalog(objects []kv.ObjectID) {
 	if use.used == nil {
 		use.used = use.usedBuffer[:0]
 	}
-	// Plans pass the same slice each time, so this check keeps a loop from growing the list.
-	for _, used := range use.used[max(len(use.used)-32, 0):] {
-		if &used.ids[0] == &objects[0] && len(used.ids) == len(objects) {
-			return
-		}
+	if containsRecentUse(use.used[use.confirmedCount:], objects) {
+		return
 	}
 	if len(use.used) == len(use.usedBuffer) {
 		use.used = slices.Grow(use.used, 7)
 	}
-	use.used = append(use.used, usedObjects{objects, t.position})
+	use.used = append(use.used, usedObjects{objects, t.position, use.stamp})
+}
+
+// CompleteStatements implements kv.Txn.
+func (t *Txn) CompleteStatements() {
+	use := &t.catalog
+	completed := use.used[:use.completedCount]
+	for _, used := range use.used[use.completedCount:use.confirmedCount] {
+		if !containsRecentUse(completed, used.ids) {
+			completed = append(completed, used)
+		}
+	}
+	use.used = slices.Delete(use.used, len(completed), use.confirmedCount)
+	use.confirmedCount, use.completedCount = len(completed), len(completed)
+}
+
+// containsRecentUse keeps a loop from growing the list, because a plan passes the same slice each time.
+func containsRecentUse(uses []usedObjects, objects []kv.ObjectID) bool {
+	return slices.ContainsFunc(uses[max(len(uses)-32, 0):], func(used usedObjects) bool {
+		return &used.ids[0] == &objects[0] && len(used.ids) == len(objects)
+	})
 }
 
 // LockCatalog implements kv.Txn.
@@ -216,6 +291,20 @@ func (t *Txn) LockCatalog(ctx context.Context) error {
 // WriteCatalog implements kv.Txn.
 func (t *Txn) WriteCatalog(ctx context.Context, object kv.ObjectID, data []byte) error {
 	return t.writeCatalogEntry(ctx, uint64(object), bytes.Clone(data))
+}
+
+// ExtendCatalog implements kv.Txn.
+func (t *Txn) ExtendCatalog(ctx context.Context, object kv.ObjectID, data []byte) error {
+	if err := t.WriteCatalog(ctx, object, data); err != nil {
+		return err
+	}
+	t.catalog.changes[len(t.catalog.changes)-1].IsAdditive = true
+	return nil
+}
+
+// WaitForEarlierWriters implements kv.Txn.
+func (t *Txn) WaitForEarlierWriters(ctx context.Context, object kv.ObjectID) error {
+	return t.runOnAllNodes(ctx, &Operation{Kind: Operation_CHANGE_CATALOG, CatalogChanges: []*CatalogChange{{Entry: uint64(object), IsWait: true}}})
 }
 
 // DropIndex implements kv.Txn.

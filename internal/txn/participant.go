@@ -270,7 +270,7 @@ func (p *participant) step(op *request, result *Result) blocker {
 
 // confirm leaves the wait for getBarrier to its caller.
 func (p *participant) confirm(op *request, result *Result) blocker {
-	if next := p.validateCatalog(p.snapshot, result); next != (blocker{}) {
+	if next := p.confirmCatalog(result); next != (blocker{}) {
 		return next
 	}
 	if op.ProvesLocks && p.hasLocks() {

@@ -849,9 +849,13 @@ func (x *Delta) GetBoundsMax() int64 {
 type CatalogChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An object ID, or droppedIndexBase plus an index ID.
-	Entry         uint64 `protobuf:"varint,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	IsDeleted     bool   `protobuf:"varint,3,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	Entry     uint64 `protobuf:"varint,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Data      []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	IsDeleted bool   `protobuf:"varint,3,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	// Set by ExtendCatalog.
+	IsAdditive bool `protobuf:"varint,4,opt,name=is_additive,json=isAdditive,proto3" json:"is_additive,omitempty"`
+	// Changes nothing, and is the only entry of its operation. See WaitForEarlierWriters.
+	IsWait        bool `protobuf:"varint,5,opt,name=is_wait,json=isWait,proto3" json:"is_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -903,6 +907,20 @@ func (x *CatalogChange) GetData() []byte {
 func (x *CatalogChange) GetIsDeleted() bool {
 	if x != nil {
 		return x.IsDeleted
+	}
+	return false
+}
+
+func (x *CatalogChange) GetIsAdditive() bool {
+	if x != nil {
+		return x.IsAdditive
+	}
+	return false
+}
+
+func (x *CatalogChange) GetIsWait() bool {
+	if x != nil {
+		return x.IsWait
 	}
 	return false
 }
@@ -1738,12 +1756,15 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
 	"bounds_min\x18\x05 \x01(\x12R\tboundsMin\x12\x1d\n" +
 	"\n" +
-	"bounds_max\x18\x06 \x01(\x12R\tboundsMax\"X\n" +
+	"bounds_max\x18\x06 \x01(\x12R\tboundsMax\"\x92\x01\n" +
 	"\rCatalogChange\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xab\a\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\x12\x1f\n" +
+	"\vis_additive\x18\x04 \x01(\bR\n" +
+	"isAdditive\x12\x17\n" +
+	"\ais_wait\x18\x05 \x01(\bR\x06isWait\"\xab\a\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +

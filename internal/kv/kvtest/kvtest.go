@@ -413,6 +413,14 @@ func (t *transaction) LockCatalog(ctx context.Context) error {
 
 var errCatalogNotLocked = errors.New("kvtest: LockCatalog must precede a catalog change")
 
+func (*transaction) WaitForEarlierWriters(context.Context, kv.ObjectID) error { return nil }
+
+func (*transaction) CompleteStatements() {}
+
+func (t *transaction) ExtendCatalog(ctx context.Context, object kv.ObjectID, data []byte) error {
+	return t.WriteCatalog(ctx, object, data)
+}
+
 func (t *transaction) WriteCatalog(_ context.Context, object kv.ObjectID, data []byte) error {
 	if !t.views[0].isLocked {
 		return errCatalogNotLocked

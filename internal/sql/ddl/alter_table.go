@@ -36,6 +36,7 @@ func getCommandOrder(command *ast.AlterTableCmd) int {
 }
 
 func (c *change) alterTable(statement *ast.AlterTableStmt) error {
+	c.isAdditive = !slices.ContainsFunc(statement.Cmds, func(node *ast.Node) bool { return node.GetAlterTableCmd().Subtype != ast.AlterTableType_AT_AddColumn })
 	relation, err := c.resolveAltered(statement.Objtype, statement.Relation, nil)
 	if err != nil {
 		return c.skipMissing(statement.MissingOk, err)

@@ -27,6 +27,9 @@ type change struct {
 	schema      *catalog.Catalog
 	allocations *catalog.Allocations
 	result      Result
+	// isAdditive is set if the statement only adds privileges, comments, columns or indexes, and has read no row.
+	// See kv.Txn.ExtendCatalog.
+	isAdditive bool
 	// isSilent suppresses notices.
 	isSilent bool
 }
@@ -91,7 +94,7 @@ func (c *change) writeObject(object catalog.Object, data []byte) error {
 			return err
 		}
 	}
-	return c.writeUnchecked(object, data)
+	return c.writeUnchecked(object, data, c.isAdditive)
 }
 
 // layoutPreservingCommands may change a table that a running statement uses.
@@ -107,8 +110,12 @@ func (c *change) checkTableUnused(target *catalog.Table) error {
 	return nil
 }
 
-func (c *change) writeUnchecked(object catalog.Object, data []byte) (err error) {
-	if err := c.host.GetTransaction().WriteCatalog(c.host.GetContext(), object.GetHeader().GetObjectID(), data); err != nil {
+func (c *change) writeUnchecked(object catalog.Object, data []byte, isAdditive bool) (err error) {
+	write := c.host.GetTransaction().WriteCatalog
+	if isAdditive {
+		write = c.host.GetTransaction().ExtendCatalog
+	}
+	if err := write(c.host.GetContext(), object.GetHeader().GetObjectID(), data); err != nil {
 		return err
 	}
 	c.schema, err = c.host.LoadCatalog()
@@ -161,7 +168,7 @@ func (c *change) invalidateTable(oid types.OID) error {
 	if err != nil {
 		return err
 	}
-	return c.writeUnchecked(revised, data)
+	return c.writeUnchecked(revised, data, false)
 }
 
 // skipIf turns err into a notice if isOptional, which stands for IF EXISTS or IF NOT EXISTS, and err has

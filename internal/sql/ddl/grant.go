@@ -77,6 +77,7 @@ func (p *privilegeChange) apply(grants catalog.Grants, kind string) (catalog.Gra
 }
 
 func (c *change) grantPrivileges(statement *ast.GrantStmt) error {
+	c.isAdditive = statement.IsGrant
 	p, err := c.resolvePrivilegeChange(statement)
 	if err != nil {
 		return err
@@ -153,6 +154,7 @@ func (c *change) changePrivileges(object catalog.Object, p *privilegeChange) err
 }
 
 func (c *change) alterDefaultPrivileges(statement *ast.AlterDefaultPrivilegesStmt) error {
+	c.isAdditive = true
 	options, err := mapOptions(statement.Options)
 	if err != nil {
 		return err

@@ -281,6 +281,7 @@ func (c *change) createIndex(statement *ast.IndexStmt) error {
 
 // startIndex returns the new index, or nil if IF NOT EXISTS skips it.
 func (c *change) startIndex(statement *ast.IndexStmt, isWriteOnly bool) (index *catalog.Index, err error) {
+	c.isAdditive = true
 	target, err := c.resolveTable(statement.Relation, 0)
 	if err != nil {
 		return nil, err

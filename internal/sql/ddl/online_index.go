@@ -48,6 +48,7 @@ func CreateIndexConcurrently(runTransaction RunTransaction, statement *ast.Index
 	if err != nil || b.committed.OID == 0 {
 		return err
 	}
+	err = b.commitStep((*buildState).waitForEarlierWriters)
 	for err == nil && !b.committed.Remaining.IsEmpty() {
 		err = b.commitStep((*buildState).backfillRows)
 	}
@@ -92,6 +93,18 @@ func (s *buildState) publishIndex(c *change, statement *ast.IndexStmt) error {
 	return err
 }
 
+func (s *buildState) waitForEarlierWriters(host Host) error {
+	schema, err := host.LoadCatalog()
+	if err != nil {
+		return err
+	}
+	index, exists := schema.GetObject(s.OID).(*catalog.Index)
+	if !exists {
+		return nil
+	}
+	return host.GetTransaction().WaitForEarlierWriters(host.GetContext(), index.Table.GetObjectID())
+}
+
 func (s *buildState) backfillRows(host Host) error {
 	schema, err := host.LoadCatalog()
 	if err != nil {
@@ -112,6 +125,7 @@ func (s *buildState) backfillRows(host Host) error {
 }
 
 func (s *buildState) markValid(c *change) error {
+	c.isAdditive = true
 	index, _ := c.schema.GetObject(s.OID).(*catalog.Index)
 	if index == nil {
 		return sqlerr.New(sqlerr.UndefinedObject, "index with OID %d was dropped while it was being built", s.OID)

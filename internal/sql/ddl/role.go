@@ -71,6 +71,7 @@ func newBootstrapError() error {
 }
 
 func (c *change) createRole(statement *ast.CreateRoleStmt) error {
+	c.isAdditive = true
 	options, err := mapOptions(statement.Options)
 	if err != nil {
 		return err

@@ -55,6 +55,7 @@ func (e *editor) rewriteRows(convert func(oldValues, newValues []types.Value) er
 	if e.isNew {
 		return nil
 	}
+	e.isAdditive = false
 	old := e.schema.GetTable(e.table.OID)
 	for _, column := range e.table.Columns {
 		column.Missing = nil
@@ -107,6 +108,7 @@ func (e *editor) scanRows(visit func(values []types.Value) error) error {
 		return nil
 	}
 	e.table.Link()
+	e.isAdditive = false // The scan misses the rows of open transactions.
 	return table.Scan(e.host, e.table, kv.Shared, visit)
 }
 

@@ -78,6 +78,7 @@ func (c *change) lockTables(statement *ast.LockStmt) error {
 }
 
 func (c *change) setComment(statement *ast.CommentStmt) error {
+	c.isAdditive = true
 	if statement.Objtype == ast.ObjectType_OBJECT_EXTENSION && statement.Object.GetString_().GetSval() == "plpgsql" {
 		c.sendNotice("the comment of extension plpgsql is not stored") // older dumps set one
 		return nil
