@@ -5,6 +5,7 @@ import (
 	"embed"
 	"io/fs"
 	"net/http"
+	"time"
 
 	"spate/internal/objstore"
 )
@@ -23,6 +24,12 @@ var dollarsPerRequest = [objstore.OperationCount]float64{
 
 // Overview is what the dashboard shows.
 type Overview struct {
+	Health  Health   `json:"health"`
+	Events  []Event  `json:"events"`
+	HotKeys []HotKey `json:"hot_keys"`
+	// StorageMilliseconds is the duration of one read of the cluster state, or 0 if that failed.
+	StorageMilliseconds float64 `json:"storage_ms"`
+	// Status is the last one that a controller has given.
 	Status     *Status        `json:"status"`
 	Partitions []Partition    `json:"partitions"`
 	History    []LoadPoint    `json:"history"`
@@ -36,6 +43,7 @@ type LoadPoint struct {
 	Load             float64 `json:"load"`
 	RequestRate      float64 `json:"request_rate"`
 	RefusalRate      float64 `json:"refusal_rate"`
+	ErrorRate        float64 `json:"error_rate"`
 	P50Milliseconds  float64 `json:"p50_ms"`
 	P99Milliseconds  float64 `json:"p99_ms"`
 	StorageRate      float64 `json:"storage_rate"`
@@ -72,20 +80,21 @@ func (s *Status) GetStorageUsage() (usage []StorageUsage) {
 func (s *Server) getOverview(ctx context.Context, _ Command) (any, error) {
 	// Storage rates are averaged over about one cycle of the collector, whose requests come in bursts.
 	const secondsPerHour, averagedPointCount = 3600, 15
-	source, err := s.Controller.GetStatus(ctx)
-	if err != nil {
-		return nil, err
+	observed := s.observeCluster(ctx)
+	source, events := s.timeline.getStatus()
+	overview := &Overview{Health: observed.getHealth(), Events: events, Status: s.completeStatus(source), Partitions: []Partition{}, History: []LoadPoint{}}
+	if observed.storageErr == nil {
+		overview.StorageMilliseconds = float64(observed.storageLatency) / float64(time.Millisecond)
 	}
-	overview := &Overview{Status: s.completeStatus(source), History: []LoadPoint{}}
-	if overview.Partitions, err = s.listPartitions(ctx); err != nil {
-		return nil, err
+	if observed.source != nil {
+		overview.Partitions, overview.HotKeys, _ = s.listPartitions(ctx) // the next observation reports a failure
 	}
 	overview.Storage = overview.Status.GetStorageUsage()
 	recentCount := min(len(source.LoadHistory), averagedPointCount)
 	for index, measured := range source.LoadHistory {
 		point := LoadPoint{
 			UnixMilliseconds: measured.UnixNanos / 1e6, NodeCount: measured.NodeCount, Load: measured.Load,
-			RequestRate: measured.RequestRate, RefusalRate: measured.RefusalRate,
+			RequestRate: measured.RequestRate, RefusalRate: measured.RefusalRate, ErrorRate: measured.ErrorRate,
 			P50Milliseconds: float64(measured.P50Nanos) / 1e6, P99Milliseconds: float64(measured.P99Nanos) / 1e6,
 		}
 		for operation := range min(len(measured.StorageRequestRates), len(dollarsPerRequest)) {

@@ -16,13 +16,7 @@ type scrapeTarget struct {
 
 func (s *Server) registerMonitoring(mux *http.ServeMux) {
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { monitor.WriteCheck(writer, nil) })
-	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
-		status, err := s.GetStatus(request.Context())
-		if err == nil {
-			err = status.CheckServing(1)
-		}
-		monitor.WriteCheck(writer, err)
-	})
+	mux.HandleFunc("GET /readyz", s.writeReadiness)
 	mux.HandleFunc("GET /metrics", func(writer http.ResponseWriter, request *http.Request) {
 		text, err := s.renderClusterMetrics(request.Context())
 		monitor.WriteMetrics(writer, text, err)

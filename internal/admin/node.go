@@ -27,8 +27,13 @@ func (m *rawMessage) SizeVT() int                                       { return
 func (m *rawMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, *m), nil }
 func (m *rawMessage) UnmarshalVT(data []byte) error                     { *m = slices.Clone(data); return nil }
 
-// groupNames holds the tables and indexes of each partition group.
-type groupNames map[keys.GroupID][]string
+type groupNames map[keys.GroupID]groupName
+
+// groupName holds the tables and indexes of a partition group, and the first key column of the oldest.
+type groupName struct {
+	Relations []string
+	Column    string
+}
 
 // RegisterNode lets the admin API read a compute node's metrics and table names.
 func RegisterNode(handlers *rpc.Handlers, db kv.DB, renderMetrics func() ([]byte, error)) {
@@ -59,11 +64,17 @@ func listGroups(ctx context.Context, db kv.DB) (groupNames, error) {
 	}
 	names := groupNames{}
 	for _, table := range catalog.List[*catalog.Table](schema) {
-		names[table.Primary.Group] = append(names[table.Primary.Group], schema.FormatName(catalog.StoredSearchPath, table))
-		for _, index := range table.Indexes {
-			if index.Group != table.Primary.Group {
-				names[index.Group] = append(names[index.Group], schema.FormatName(catalog.StoredSearchPath, index))
+		for _, index := range table.ListIndexes() {
+			group := names[index.Group]
+			if column := table.GetColumn(index.Keys[0].Column); column != nil && group.Column == "" {
+				group.Column = table.Name + "." + column.Name
 			}
+			if index.IsPrimary() {
+				group.Relations = append(group.Relations, schema.FormatName(catalog.StoredSearchPath, table))
+			} else if index.Group != table.Primary.Group {
+				group.Relations = append(group.Relations, schema.FormatName(catalog.StoredSearchPath, index))
+			}
+			names[index.Group] = group
 		}
 	}
 	return names, nil
@@ -74,7 +85,7 @@ func (g groupNames) listTables(r *cluster.Range) (tables []string) {
 	for group, names := range g {
 		start := keys.AppendGroup(nil, group)
 		if r.Span().Overlaps(keys.Span{Start: start, End: keys.AppendGroup(nil, group.GetEnd())}) {
-			tables = append(tables, names...)
+			tables = append(tables, names.Relations...)
 		}
 	}
 	slices.Sort(tables)

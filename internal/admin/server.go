@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"time"
 
+	"spate/internal/activity"
 	"spate/internal/cluster"
 	"spate/internal/controller"
+	"spate/internal/ctxtime"
 	"spate/internal/keys"
 	"spate/internal/monitor"
 	"spate/internal/objstore"
@@ -41,9 +43,11 @@ type Server struct {
 	// ListOtherNodes, if set, returns the nodes that the controller does not know.
 	ListOtherNodes func() []Node
 
-	token string
-	pool  *rpc.Pool
-	state *cluster.Client
+	token    string
+	pool     *rpc.Pool
+	state    *cluster.Client
+	activity *activity.Service
+	timeline timeline
 }
 
 // NewServer returns a server for the cluster in store. Its connections to nodes end with ctx. Requests
@@ -51,15 +55,24 @@ type Server struct {
 func NewServer(ctx context.Context, store objstore.Store, network rpc.Network, adminToken string) *Server {
 	pool := rpc.NewPool(ctx, network, nil)
 	state := cluster.NewClient(store, pool)
-	return &Server{Controller: controller.NewClient(state), token: adminToken, pool: pool, state: state}
+	return &Server{Controller: controller.NewClient(state), token: adminToken, pool: pool, state: state, activity: &activity.Service{Pool: pool, Cluster: state}}
 }
 
 // Serve answers requests on listener until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	go func() {
+		for ctxtime.Sleep(ctx, observationInterval) {
+			s.observeCluster(ctx)
+		}
+	}()
 	mux := http.NewServeMux()
 	handle(mux, "GET /v1/status", func(ctx context.Context, _ Command) (any, error) { return s.GetStatus(ctx) })
-	handle(mux, "GET /v1/partitions", func(ctx context.Context, _ Command) (any, error) { return s.listPartitions(ctx) })
+	handle(mux, "GET /v1/partitions", func(ctx context.Context, _ Command) (any, error) {
+		partitions, _, err := s.listPartitions(ctx)
+		return partitions, err
+	})
 	handle(mux, "GET /v1/overview", s.getOverview)
+	handle(mux, "GET /v1/activity", s.getActivity)
 	handle(mux, "POST /v1/floor", s.addNodeFloor)
 	handle(mux, "POST /v1/scale", func(ctx context.Context, c Command) (any, error) { return nil, s.Controller.Scale(ctx, c.NodeCount) })
 	handle(mux, "POST /v1/move", func(ctx context.Context, c Command) (any, error) {
@@ -126,7 +139,7 @@ func (s *Server) completeStatus(source *controller.Status) *Status {
 	return status
 }
 
-func (s *Server) listPartitions(ctx context.Context) ([]Partition, error) {
+func (s *Server) listPartitions(ctx context.Context) ([]Partition, []HotKey, error) {
 	nameCtx, cancel := context.WithTimeout(ctx, tableNameTimeout)
 	defer cancel()
 	names, _ := s.fetchGroupNames(nameCtx) // the list is useful without names while nodes are down
@@ -136,7 +149,7 @@ func (s *Server) listPartitions(ctx context.Context) ([]Partition, error) {
 		partitions[index] = convertPartition(source)
 		partitions[index].Tables = names.listTables(source.Range)
 	}
-	return partitions, err
+	return partitions, names.listHotKeys(sources), err
 }
 
 func (s *Server) split(ctx context.Context, command Command) (any, error) {

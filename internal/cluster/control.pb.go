@@ -465,6 +465,8 @@ type Usage struct {
 	StorageRequests []uint64 `protobuf:"varint,3,rep,packed,name=storage_requests,json=storageRequests,proto3" json:"storage_requests,omitempty"`
 	// Sampled requests of a proxy, in the buckets of package latency.
 	LatencyCounts []uint64 `protobuf:"varint,4,rep,packed,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty"`
+	// Errors that a proxy has sent to clients.
+	ClientErrors  uint64 `protobuf:"varint,15,opt,name=client_errors,json=clientErrors,proto3" json:"client_errors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +527,13 @@ func (x *Usage) GetLatencyCounts() []uint64 {
 		return x.LatencyCounts
 	}
 	return nil
+}
+
+func (x *Usage) GetClientErrors() uint64 {
+	if x != nil {
+		return x.ClientErrors
+	}
+	return 0
 }
 
 // RequestLoad is the client traffic of one node.
@@ -1921,12 +1930,13 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"proof_slot\x18\x12 \x01(\x04R\tproofSlot\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12,\n" +
 	"\x06bursts\x18\x15 \x03(\v2\x14.spate.cluster.BurstR\x06bursts\x12D\n" +
-	"\ftransactions\x18( \x03(\v2 .spate.cluster.TransactionSampleR\ftransactions\"\xb7\x01\n" +
+	"\ftransactions\x18( \x03(\v2 .spate.cluster.TransactionSampleR\ftransactions\"\xdc\x01\n" +
 	"\x05Usage\x12.\n" +
 	"\x13single_node_commits\x18\x01 \x01(\x04R\x11singleNodeCommits\x12,\n" +
 	"\x12multi_node_commits\x18\x02 \x01(\x04R\x10multiNodeCommits\x12)\n" +
 	"\x10storage_requests\x18\x03 \x03(\x04R\x0fstorageRequests\x12%\n" +
-	"\x0elatency_counts\x18\x04 \x03(\x04R\rlatencyCounts\"\xde\x01\n" +
+	"\x0elatency_counts\x18\x04 \x03(\x04R\rlatencyCounts\x12#\n" +
+	"\rclient_errors\x18\x0f \x01(\x04R\fclientErrors\"\xde\x01\n" +
 	"\vRequestLoad\x12'\n" +
 	"\x0fcompleted_count\x18\x01 \x01(\x04R\x0ecompletedCount\x12#\n" +
 	"\rrefused_count\x18\x02 \x01(\x04R\frefusedCount\x12*\n" +

@@ -147,6 +147,7 @@ func (m *Usage) CloneVT() *Usage {
 	r := new(Usage)
 	r.SingleNodeCommits = m.SingleNodeCommits
 	r.MultiNodeCommits = m.MultiNodeCommits
+	r.ClientErrors = m.ClientErrors
 	if rhs := m.StorageRequests; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1086,6 +1087,11 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClientErrors != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientErrors))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.LatencyCounts) > 0 {
 		var pksize2 int
@@ -2563,6 +2569,9 @@ func (m *Usage) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ClientErrors != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientErrors))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4190,6 +4199,25 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatencyCounts", wireType)
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientErrors", wireType)
+			}
+			m.ClientErrors = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientErrors |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -8223,6 +8251,25 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatencyCounts", wireType)
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientErrors", wireType)
+			}
+			m.ClientErrors = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientErrors |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -17,6 +17,7 @@ func NewUsage(store objstore.Store) *Usage {
 func (u *Usage) AddIncrease(previous, current *Usage) {
 	u.SingleNodeCommits += getIncrease(previous.GetSingleNodeCommits(), current.GetSingleNodeCommits())
 	u.MultiNodeCommits += getIncrease(previous.GetMultiNodeCommits(), current.GetMultiNodeCommits())
+	u.ClientErrors += getIncrease(previous.GetClientErrors(), current.GetClientErrors())
 	u.StorageRequests = addIncreases(u.StorageRequests, previous.GetStorageRequests(), current.GetStorageRequests())
 	u.LatencyCounts = addIncreases(u.LatencyCounts, previous.GetLatencyCounts(), current.GetLatencyCounts())
 }

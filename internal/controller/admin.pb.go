@@ -489,8 +489,10 @@ type Decision struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	UnixNanos int64                  `protobuf:"varint,1,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
 	// For example "start 3 nodes" or "seal node 7".
-	Action        string `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Action string `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The node that the decision seals after a failure, or 0.
+	FailedNode    uint64 `protobuf:"varint,4,opt,name=failed_node,json=failedNode,proto3" json:"failed_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +548,13 @@ func (x *Decision) GetReason() string {
 	return ""
 }
 
+func (x *Decision) GetFailedNode() uint64 {
+	if x != nil {
+		return x.FailedNode
+	}
+	return 0
+}
+
 type LoadPoint struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	UnixNanos int64                  `protobuf:"varint,1,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
@@ -560,8 +569,10 @@ type LoadPoint struct {
 	P99Nanos int64 `protobuf:"varint,8,opt,name=p99_nanos,json=p99Nanos,proto3" json:"p99_nanos,omitempty"`
 	// Indexed by objstore.Operation.
 	StorageRequestRates []float32 `protobuf:"fixed32,9,rep,packed,name=storage_request_rates,json=storageRequestRates,proto3" json:"storage_request_rates,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Errors that clients received.
+	ErrorRate     float64 `protobuf:"fixed64,15,opt,name=error_rate,json=errorRate,proto3" json:"error_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadPoint) Reset() {
@@ -655,6 +666,13 @@ func (x *LoadPoint) GetStorageRequestRates() []float32 {
 		return x.StorageRequestRates
 	}
 	return nil
+}
+
+func (x *LoadPoint) GetErrorRate() float64 {
+	if x != nil {
+		return x.ErrorRate
+	}
+	return 0
 }
 
 type PartitionList struct {
@@ -1034,12 +1052,14 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x1b\n" +
 	"\tis_active\x18\x03 \x01(\bR\bisActive\x12\x12\n" +
-	"\x04host\x18\x04 \x01(\tR\x04host\"Y\n" +
+	"\x04host\x18\x04 \x01(\tR\x04host\"z\n" +
 	"\bDecision\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xba\x02\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1f\n" +
+	"\vfailed_node\x18\x04 \x01(\x04R\n" +
+	"failedNode\"\xd9\x02\n" +
 	"\tLoadPoint\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x1d\n" +
@@ -1051,7 +1071,9 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x06 \x01(\rR\x0epartitionCount\x12\x1b\n" +
 	"\tp50_nanos\x18\a \x01(\x03R\bp50Nanos\x12\x1b\n" +
 	"\tp99_nanos\x18\b \x01(\x03R\bp99Nanos\x122\n" +
-	"\x15storage_request_rates\x18\t \x03(\x02R\x13storageRequestRates\"R\n" +
+	"\x15storage_request_rates\x18\t \x03(\x02R\x13storageRequestRates\x12\x1d\n" +
+	"\n" +
+	"error_rate\x18\x0f \x01(\x01R\terrorRate\"R\n" +
 	"\rPartitionList\x12A\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2!.spate.controller.PartitionStatusR\n" +

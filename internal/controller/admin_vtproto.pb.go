@@ -168,6 +168,7 @@ func (m *Decision) CloneVT() *Decision {
 	r.UnixNanos = m.UnixNanos
 	r.Action = m.Action
 	r.Reason = m.Reason
+	r.FailedNode = m.FailedNode
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -192,6 +193,7 @@ func (m *LoadPoint) CloneVT() *LoadPoint {
 	r.PartitionCount = m.PartitionCount
 	r.P50Nanos = m.P50Nanos
 	r.P99Nanos = m.P99Nanos
+	r.ErrorRate = m.ErrorRate
 	if rhs := m.StorageRequestRates; rhs != nil {
 		tmpContainer := make([]float32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -769,6 +771,11 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailedNode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedNode))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Reason) > 0 {
 		i -= len(m.Reason)
 		copy(dAtA[i:], m.Reason)
@@ -820,6 +827,12 @@ func (m *LoadPoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ErrorRate != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ErrorRate))))
+		i--
+		dAtA[i] = 0x79
 	}
 	if len(m.StorageRequestRates) > 0 {
 		for iNdEx := len(m.StorageRequestRates) - 1; iNdEx >= 0; iNdEx-- {
@@ -1359,6 +1372,9 @@ func (m *Decision) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FailedNode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedNode))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1395,6 +1411,9 @@ func (m *LoadPoint) SizeVT() (n int) {
 	}
 	if len(m.StorageRequestRates) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.StorageRequestRates)*4)) + len(m.StorageRequestRates)*4
+	}
+	if m.ErrorRate != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2735,6 +2754,25 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedNode", wireType)
+			}
+			m.FailedNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedNode |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2968,6 +3006,17 @@ func (m *LoadPoint) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StorageRequestRates", wireType)
 			}
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErrorRate", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ErrorRate = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -101,7 +101,7 @@ func (l *leader) detectFailures() {
 
 // fence marks a live node SEALING. The reconciler does the rest.
 func (l *leader) fence(node uint64, reason string) {
-	l.recordDecision(fmt.Sprintf("seal node %d", node), reason)
+	l.recordFailure(node, reason)
 	l.background.Go(func() { _ = l.checkAtomicity() }) // seal reuses the result, so the check overlaps the update
 	l.mustUpdate(func(d *draft.Draft) { d.SetLiveState(node, cluster.NodeState_SEALING) })
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	fmt "fmt"
 	"os"
 	"slices"
 	"sync"
@@ -32,10 +33,18 @@ func appendBounded[T any](items []T, item T, maxLength int) []T {
 }
 
 func (l *leader) recordDecision(action, reason string) {
-	l.Logger.Info(action, "reason", reason)
+	l.appendDecision(&Decision{Action: action, Reason: reason})
+}
+
+func (l *leader) recordFailure(node uint64, reason string) {
+	l.appendDecision(&Decision{Action: fmt.Sprintf("seal node %d", node), Reason: reason, FailedNode: node})
+}
+
+func (l *leader) appendDecision(decision *Decision) {
+	l.Logger.Info(decision.Action, "reason", decision.Reason)
 	l.reports.mu.Lock()
 	defer l.reports.mu.Unlock()
-	decision := &Decision{UnixNanos: time.Now().UnixNano(), Action: action, Reason: reason}
+	decision.UnixNanos = time.Now().UnixNano()
 	l.reports.decisions = appendBounded(l.reports.decisions, decision, decisionHistoryLength)
 }
 

@@ -14,6 +14,7 @@ const (
 	usageRetention = time.Hour
 	// latencyWindowPoints is the number of load points over which latency quantiles are taken.
 	latencyWindowPoints = 5
+	maxPointInterval    = 3 * time.Second
 )
 
 // usageSource identifies a compute node by its ID, or else a process.
@@ -64,12 +65,17 @@ func (u *usageTotals) completePoint(point *LoadPoint) {
 	if len(u.window) == 0 && len(u.latest) <= 1 {
 		return // the first heartbeats of a term carry totals from before it
 	}
+	if len(u.window) > 0 && now.Sub(u.window[len(u.window)-1].time) > maxPointInterval {
+		u.window = nil
+		return // this process was paused, and the heartbeats of that time have yet to be counted
+	}
 	if len(u.window) > 0 {
 		last, sinceLast, inWindow := u.window[len(u.window)-1], &cluster.Usage{}, &cluster.Usage{}
 		sinceLast.AddIncrease(last.usage, &u.total)
 		for _, count := range sinceLast.StorageRequests {
 			point.StorageRequestRates = append(point.StorageRequestRates, float32(float64(count)/now.Sub(last.time).Seconds()))
 		}
+		point.ErrorRate = float64(sinceLast.ClientErrors) / now.Sub(last.time).Seconds()
 		inWindow.AddIncrease(u.window[0].usage, &u.total)
 		point.P50Nanos = int64(latency.EstimateQuantile(inWindow.LatencyCounts, 0.5))
 		point.P99Nanos = int64(latency.EstimateQuantile(inWindow.LatencyCounts, 0.99))

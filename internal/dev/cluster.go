@@ -223,6 +223,7 @@ func (c *Cluster) startStorage(ctx context.Context, addresses []string) (datadir
 				"--index", strconv.Itoa(index), "--listen", address, "--peers", strings.Join(addresses[storageNodeCount:], ","), "--replica-dir", replicaDirectory,
 			})...)
 			p.dataDirectory = replicaDirectory
+			c.tasks.Go(func() { c.watchStorageNode(p, "http://"+address) })
 			c.storage, store.Endpoints = append(c.storage, p), append(store.Endpoints, "http://"+address)
 		}
 	}
@@ -240,6 +241,8 @@ func (c *Cluster) listStorageNodes() (nodes []admin.Node) {
 		node := admin.Node{ID: p.name, Role: p.role, State: admin.StateServing, PID: int(p.pid.Load()), DataDirectory: p.dataDirectory}
 		if node.PID == 0 {
 			node.State = "restarting"
+		} else if p.isUnresponsive.Load() {
+			node.State = "unresponsive"
 		}
 		nodes = append(nodes, node)
 	}

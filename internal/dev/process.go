@@ -19,8 +19,10 @@ const restartDelay = 500 * time.Millisecond
 
 // process is a storage, controller or proxy process that the supervisor keeps running.
 type process struct {
-	name, role string
-	arguments  []string
+	// isUnresponsive is set for a storage node that runs and does not answer.
+	isUnresponsive atomic.Bool
+	name, role     string
+	arguments      []string
 	// dataDirectory is set for storage.
 	dataDirectory string
 	// pid is 0 between runs.

@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -122,13 +124,15 @@ func renderPage(t *testing.T, client *admin.Client) string {
 	target, err := url.Parse(client.URL)
 	require.NoError(t, err)
 	// It stands in for the browser's password prompt.
-	login := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+	login := httptest.NewTLSServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		request.SetURL(target)
 		request.Out.SetBasicAuth("spate", client.Token)
 	}})
 	defer login.Close()
 	arguments := strings.Fields(`--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
 		--disable-component-update --disable-sync --virtual-time-budget=1500 --dump-dom`)
+	publicKeyHash := sha256.Sum256(login.Certificate().RawSubjectPublicKeyInfo)
+	arguments = append(arguments, "--ignore-certificate-errors-spki-list="+base64.StdEncoding.EncodeToString(publicKeyHash[:]))
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
@@ -173,7 +177,7 @@ func TestMetricsAndDashboard(t *testing.T) {
 
 	t.Run("browser", func(t *testing.T) {
 		page := renderPage(t, client)
-		for _, expected := range []string{"compute nodes: 3", `<td class="wrap">"&lt;img src=x&gt;"</td>`, "the cluster needs 3 nodes", `<path class="series-1" d="M`, `<span id="error" role="alert"></span>`} {
+		for _, expected := range []string{"compute nodes: 3", `class="wrap">"&lt;img src=x&gt;"</td>`, "the cluster needs 3 nodes", `<path class="series-1" d="M`, `<span id="error" role="alert"></span>`} {
 			require.Contains(t, page, expected)
 		}
 		require.NotRegexp(t, `<img src="x"|NaN|undefined`, page)

@@ -258,6 +258,7 @@ func (c *client) reportError(err error) {
 	} else {
 		c.output = pgwire.AppendError(c.output, sqlerr.Convert(err))
 	}
+	c.proxy.Counters.Errors.Add(1)
 	switch getErrorCode(err) {
 	case sqlerr.SerializationFailure:
 		c.proxy.Counters.RetryableErrors.Add(1)

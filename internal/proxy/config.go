@@ -39,6 +39,8 @@ type Config struct {
 
 // Counters holds the metrics of a proxy. All but OpenConnections and LinkedNodes only rise.
 type Counters struct {
+	// Errors counts the errors sent to clients that have logged in.
+	Errors          atomic.Int64
 	OpenConnections atomic.Int64
 	// LinkedNodes is the number of compute nodes that answered at the last heartbeat.
 	LinkedNodes atomic.Int64

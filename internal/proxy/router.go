@@ -190,6 +190,7 @@ func (r *router) sendHeartbeats() {
 	host, _ := os.Hostname() // without it, the address and the process ID identify the proxy
 	for r.ctx.Err() == nil {
 		heartbeat := &cluster.ProxyHeartbeat{Address: r.address, Pid: int64(os.Getpid()), Host: host, Usage: cluster.NewUsage(r.store)}
+		heartbeat.Usage.ClientErrors = uint64(r.counters.Errors.Load())
 		heartbeat.Usage.LatencyCounts = r.counters.Latency.GetCounts()
 		var linkedCount int64
 		for _, n := range *r.nodes.Load() {

@@ -117,3 +117,14 @@ func TestTemporaryTablesBelongToTheirSession(t *testing.T) {
 		assert.Zero(t, queryInteger(t, p.connect(t), countTables))
 	})
 }
+
+func TestTableSizesAreEstimated(t *testing.T) {
+	runWithProxy(t, 2, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, `CREATE TABLE tickets (id int PRIMARY KEY, code text UNIQUE, document text);
+			INSERT INTO tickets SELECT n, md5(n::text), repeat('x', 950) FROM generate_series(1, 5000) n`)
+		assert.InEpsilon(t, 5000*1000, queryInteger(t, conn, "SELECT pg_table_size('tickets')"), 0.3)
+		assert.InEpsilon(t, 5000*48, queryInteger(t, conn, "SELECT pg_relation_size('tickets_code_key')"), 0.3)
+		assert.Zero(t, queryInteger(t, conn, "SELECT pg_total_relation_size('tickets') - pg_table_size('tickets') - pg_indexes_size('tickets')"))
+	})
+}

@@ -1,7 +1,7 @@
 import { createElement, createShape, formatNumber, formatTime } from "./elements.js";
 
 const width = 440, height = 140, left = 52, right = 6, top = 8, bottom = 20;
-const minSpanMilliseconds = 60_000;
+const minSpanMilliseconds = 60_000, maxGapMilliseconds = 3000;
 
 // Returns the lowest of 2, 4, 6, 8 or 10 times a power of ten that is at least value.
 function getAxisLimit(value) {
@@ -27,11 +27,18 @@ export function createChart({ title, series, hasGaps = false }, history) {
   series.forEach(([label, field], index) => {
     const hasValue = (point) => point !== undefined && !(hasGaps && point[field] === 0);
     const steps = history.map((point, position) =>
-      hasValue(point) ? `${hasValue(history[position - 1]) ? "L" : "M"}${getX(point.unix_ms)},${getY(point[field])}h0` : "");
+      hasValue(point) ? `${hasValue(history[position - 1]) && point.unix_ms - history[position - 1].unix_ms < maxGapMilliseconds ? "L" : "M"}${getX(point.unix_ms)},${getY(point[field])}h0` : "");
     shapes.push(createShape("path", { class: `series-${index}`, d: steps.join("") }));
     const latest = hasValue(history.at(-1)) ? formatNumber(history.at(-1)[field]) : "–";
     heading.push(createElement("span", { class: `series-${index}` }, [`${label} ${latest}`]));
   });
+  const pointWidth = getX(start + 1000) - left;
+  for (const point of history) {
+    const values = series.map(([label, field]) => `${label} ${formatNumber(point[field])}`).join(", ");
+    shapes.push(createShape("rect", { x: getX(point.unix_ms) - pointWidth / 2, width: pointWidth, height: height - bottom }, [
+      createShape("title", {}, [`${formatTime(point.unix_ms)}: ${values}`]),
+    ]));
+  }
   return createElement("section", { class: "chart" }, [
     createElement("h2", {}, heading),
     createShape("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": title }, shapes),

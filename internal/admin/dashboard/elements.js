@@ -19,7 +19,7 @@ export function createTable(columns, rows) {
   if (rows.length === 0) return createElement("p", { class: "note" }, ["None"]);
   const header = createElement("tr", {}, columns.map(([heading, style]) => createElement("th", { class: style }, [heading])));
   const createRow = (row) =>
-    createElement("tr", {}, columns.map(([, style, getCell]) => createElement("td", { class: style }, [getCell(row)])));
+    createElement("tr", {}, columns.map(([heading, style, getCell]) => createElement("td", { "data-label": heading, class: style }, [getCell(row)])));
   return createElement("table", {}, [header, ...rows.map(createRow)]);
 }
 

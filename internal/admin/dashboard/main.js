@@ -2,11 +2,13 @@ import { createChart } from "./chart.js";
 import { createElement, createTable, formatBytes, formatDollars, formatNumber, formatTime } from "./elements.js";
 
 const refreshMilliseconds = 1000, requestTimeoutMilliseconds = 10_000, hotRangeCount = 10;
+// Every compute node takes part in a report of the activity.
+const activityRefreshMilliseconds = 5000;
 // Partitions of an idle cluster stay cold, because the color scale ends at this load or above.
 const minHottestLoad = 0.1;
 
 const charts = [
-  { title: "Requests per second", series: [["served", "request_rate"], ["refused", "refusal_rate"]] },
+  { title: "Requests per second", series: [["run", "request_rate"], ["refused", "refusal_rate"], ["errors", "error_rate"]] },
   { title: "Latency at the proxies, ms", series: [["p50", "p50_ms"], ["p99", "p99_ms"]], hasGaps: true },
   { title: "Compute nodes", series: [["", "node_count"]] },
   { title: "Offered load, cores", series: [["", "load"]] },
@@ -14,7 +16,14 @@ const charts = [
   { title: "Storage requests, $ per hour", series: [["", "dollars_per_hour"]] },
 ];
 
-const setContent = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+// Keeps the old content while the user selects text in it, or reads a value of a chart.
+function setContent(id, ...children) {
+  const element = document.getElementById(id), selection = getSelection();
+  const isPointedAt = matchMedia("(hover: hover)").matches && element.querySelector("rect:hover");
+  if (!isPointedAt && (selection.isCollapsed || !element.contains(selection.anchorNode))) element.replaceChildren(...children);
+}
+
+const formatStatement = (statement) => (statement ? `${statement.role}, PID ${statement.pid}: ${statement.text}` : "(no statement)");
 const sumField = (items, field) => items.reduce((sum, item) => sum + (item[field] ?? 0), 0);
 const sortByLoad = (items) => items.toSorted((a, b) => b.load - a.load);
 const formatTables = (partition) => partition.tables?.join(", ") || "(none)";
@@ -86,7 +95,40 @@ function renderStorage(storage) {
   ], [...storage, total]));
 }
 
-function renderOverview({ status, partitions, history, storage }) {
+function renderHealth({ health, events, storage_ms }, nodes) {
+  document.getElementById("health").className = health.state;
+  setContent("health", createElement("strong", {}, [`The cluster is ${health.state}`]), ...(health.causes ?? []).map((cause) => createElement("span", {}, [cause])));
+  setContent("events", createTable([["Time", "", (event) => formatTime(event.time)], ["Event", "wrap", (event) => event.text]], events.toReversed()));
+  setContent("storage-state", [
+    storage_ms ? `A read takes ${formatNumber(storage_ms)} ms` : "Unreachable",
+    ...(nodes ?? []).filter((node) => node.role === "storage").map((node) => `${node.id}: ${node.state}`),
+  ].join(" · "));
+}
+
+function renderActivity({ lock_waits, slow_statements }) {
+  setContent("waits", createTable([
+    ["Since", "", ({ waiter }) => (waiter ? formatTime(waiter.started_at) : "")],
+    ["Waiter", "wrap", ({ waiter }) => formatStatement(waiter)],
+    ["Blocker", "wrap", ({ blocker }) => formatStatement(blocker)],
+    ["To end it", "wrap", ({ blocker }) => (blocker ? `SELECT pg_terminate_backend(${blocker.pid})` : "")],
+  ], lock_waits ?? []));
+  setContent("slow", createTable([
+    ["Start", "", (statement) => formatTime(statement.started_at)],
+    ["ms", "number", (statement) => formatNumber(statement.duration_ms)],
+    ["Statement", "wrap", formatStatement],
+    ["Error", "", (statement) => statement.sqlstate],
+  ], slow_statements ?? []));
+}
+
+function renderOverview({ status, partitions, history, storage, hot_keys, ...overview }) {
+  renderHealth(overview, status.nodes);
+  if (!status.nodes) return;
+  setContent("keys", createTable([
+    ["Key", "wrap", (key) => key.name],
+    ["Share of load", "number", (key) => `${formatNumber(100 * key.share)}%`],
+    ["Cores", "number", (key) => formatNumber(key.load)],
+    ["Partitions", "number", (key) => formatNumber(key.partition_count)],
+  ], hot_keys ?? []));
   renderSummary(status);
   setContent("charts", ...charts.map((chart) => createChart(chart, history)));
   renderOwners(status.nodes, partitions);
@@ -99,21 +141,27 @@ function renderOverview({ status, partitions, history, storage }) {
   ], (status.decisions ?? []).toReversed()));
 }
 
-async function refreshOverview() {
+const errors = new Map();
+
+async function refreshReport(path, render) {
   try {
-    const url = new URL("v1/overview", location.origin + location.pathname); // fetch refuses a URL with a password
+    const url = new URL(path, location.origin + location.pathname); // fetch refuses a URL with a password
     const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
     if (!response.ok) throw new Error(await response.text());
-    renderOverview(await response.json());
-    setContent("error");
-    document.body.classList.remove("stale");
+    render(await response.json());
+    errors.delete(path);
   } catch (error) {
-    setContent("error", `Not updating: ${error.message}`);
-    document.body.classList.add("stale");
+    errors.set(path, `Not updating: ${error.message}`);
+  }
+  setContent("error", ...Array.from(errors.values()).slice(0, 1));
+  document.body.classList.toggle("stale", errors.size > 0);
+}
+
+async function pollReport(path, render, intervalMilliseconds) {
+  for (let isFirst = true; ; isFirst = false) {
+    if (isFirst || !document.hidden) await refreshReport(path, render);
+    await new Promise((resolve) => setTimeout(resolve, intervalMilliseconds));
   }
 }
 
-for (let isFirst = true; ; isFirst = false) {
-  if (isFirst || !document.hidden) await refreshOverview();
-  await new Promise((resolve) => setTimeout(resolve, refreshMilliseconds));
-}
+await Promise.all([pollReport("v1/overview", renderOverview, refreshMilliseconds), pollReport("v1/activity", renderActivity, activityRefreshMilliseconds)]);

@@ -95,6 +95,7 @@ var getRegistry = sync.OnceValue(func() registry {
 	r.defineRoleFunctions()
 	r.defineFixedAnswers()
 	r.defineSetFunctions()
+	r.defineSizeFunctions()
 	r.defineSessionFunctions()
 	r.defineDumpFunctions()
 	return r
@@ -260,11 +261,6 @@ func (r registry) defineFixedAnswers() {
 		r.define(name, types.Text, returnConstant(nil), "oid", "oid bool")
 	}
 	r.define("pg_get_function_sqlbody", types.Text, returnConstant(nil), "oid")
-	// Tables share files, so the size of one is unknown.
-	for _, name := range strings.Fields("pg_table_size pg_indexes_size pg_relation_size pg_total_relation_size") {
-		r.define(name, types.Int8, returnConstant(nil), "regclass")
-	}
-	r.define("pg_relation_size", types.Int8, returnConstant(nil), "regclass text")
 	r.define("pg_size_pretty", types.Text, formatSize, "int8")
 	r.define("shobj_description", types.Text, withObject(func(_ call, database *catalog.Database) any { return getOptional(database.Comment) }), "oid name")
 	r.define("pg_relation_is_publishable", types.Bool, returnConstant(false), "regclass")

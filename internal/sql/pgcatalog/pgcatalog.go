@@ -39,6 +39,8 @@ type Host interface {
 	QualifyNames(schema *catalog.Catalog, owner *catalog.Table, text string) string
 	DescribeQuery(query *ast.Node, path catalog.SearchPath) ([]types.Field, error)
 	GetProcessID() uint32
+	// EstimateSize returns the bytes of the keys and values of indexes, or NULL if the engine keeps no statistics.
+	EstimateSize(owner *catalog.Table, indexes []*catalog.Index) (types.Value, error)
 	SendNotice(notice *sqlerr.Error)
 }
 

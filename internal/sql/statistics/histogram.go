@@ -15,6 +15,8 @@ type Histogram struct {
 	// Buckets ascends, and its ranges are disjoint.
 	Buckets []Bucket
 	Total   Counts
+	// MeanEntryBytes is the mean size of the sampled keys with their values.
+	MeanEntryBytes int64
 	// NotNullCount is the number of keys whose first element is not NULL.
 	NotNullCount float64
 }

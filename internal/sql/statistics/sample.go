@@ -37,6 +37,8 @@ type sampler struct {
 	read      readRun
 	random    *rand.Rand
 	runLength int
+	// entryCount and byteCount total the runs so far.
+	entryCount, byteCount int64
 	// err is the first error of read. Later runs are empty.
 	err error
 }
@@ -78,6 +80,7 @@ func sampleIndex(read readRun, span keys.Span) (*Histogram, error) {
 	for _, unread := range s.estimateGaps(pending, split) {
 		addBucket(keys.Next(unread.before), unread.after, unread.counts)
 	}
+	histogram.MeanEntryBytes = s.byteCount / s.entryCount
 	slices.SortStableFunc(histogram.Buckets, func(a, b Bucket) int { return bytes.Compare(a.First, b.First) })
 	return histogram, s.err
 }
@@ -100,6 +103,7 @@ func (s *sampler) readKeys(span keys.Span, isReverse bool, limit int) (run [][]b
 	for _, entry := range entries {
 		run, byteCount = append(run, entry.Key), byteCount+len(entry.Key)+len(entry.Value)
 	}
+	s.entryCount, s.byteCount = s.entryCount+int64(len(run)), s.byteCount+int64(byteCount)
 	if byteCount > 0 {
 		s.runLength = min(max(maxRunBytes*len(run)/byteCount, minRunLength), maxRunLength)
 	}
