@@ -45,6 +45,7 @@ func TestFenceOrdersCommitsBeforeTheNextGrant(t *testing.T) {
 		require.NoError(t, fenced.Commit(t.Context(), kv.Receipt{}))
 		require.NoError(t, <-granted)
 		require.Equal(t, sqlerr.AdminShutdown, sqlerr.GetCode(first.Fence(t.Context(), late)))
+		late.Rollback() // Fence has locked the grants
 		require.True(t, advisory.StartHolder(db, holder.Lock).Wait(), "a new holder finds the lock lost")
 		second.Revert()
 		second.Settle(t.Context())
