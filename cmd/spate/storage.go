@@ -57,7 +57,7 @@ func newStorageCommand() *cobra.Command {
 	flags.StringVar(&config.DataDirectory, "replica-dir", "", "directory of this node's replicas (default: DATA_DIR/storage/INDEX)")
 	flags.BoolVar(&config.TrustDisk, "trust-disk", false, "vote without comparing logs with the other replicas; loses data if the disk is old")
 	flags.Var(&latency, "latency", "delay added to every request, such as 10ms-30ms")
-	flags.Float64Var(&config.MaxWriteRate, "max-write-rate", 0, "PUTs and deleted objects per second of all nodes together, above which PUTs get 503; one S3 partition allows 3500 (default: no limit)")
+	flags.Float64Var(&config.MaxWriteRate, "max-write-rate", 0, "PUTs and deleted objects per second of all nodes together, above which they get 503; one S3 partition allows 3500 (default: no limit)")
 	flags.Float64Var(&config.MaxReadRate, "max-read-rate", 0, "the same for GET and HEAD; one S3 partition allows 5500 (default: no limit)")
 	faults := &config.Faults
 	flags.Float64Var(&faults.TailProbability, "tail-probability", 0, "share of requests delayed by up to --tail-latency")

@@ -21,5 +21,5 @@ func TestRequestsAboveTheRateLimitGetSlowDown(t *testing.T) {
 	}
 	require.ErrorContains(t, putErr, "503 SlowDown")
 	require.ErrorContains(t, getErr, "503 SlowDown")
-	require.NoError(t, objstore.NewReliable(client).Delete(newTimeoutContext(t), []string{"name"}))
+	require.ErrorContains(t, client.Delete(t.Context(), []string{"name"}), "503 SlowDown")
 }

@@ -15,8 +15,7 @@ func newRateLimit(perSecond float64) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(perSecond), int(math.Ceil(perSecond)))
 }
 
-// chargeRateLimit counts op against this node's share of the request rates. A delete is never refused, but each of
-// its names takes the place of a PUT.
+// chargeRateLimit counts op against this node's share of the request rates. Each name of a delete counts as a write.
 func (n *Node) chargeRateLimit(op *operation) error {
 	isAllowed := true
 	switch op.kind {
@@ -25,10 +24,7 @@ func (n *Node) chargeRateLimit(op *operation) error {
 	case opLookup:
 		isAllowed = n.readLimit.Allow()
 	case opDelete:
-		now := time.Now()
-		for range op.names {
-			n.writeLimit.ReserveN(now, 1)
-		}
+		isAllowed = n.writeLimit.AllowN(time.Now(), min(len(op.names), n.writeLimit.Burst()))
 	}
 	if !isAllowed {
 		return ErrRateExceeded
