@@ -14,6 +14,7 @@ import (
 	"spate/internal/compute"
 	"spate/internal/cpu"
 	"spate/internal/datadir"
+	"spate/internal/objstore"
 	"spate/internal/sql/types"
 	"spate/internal/wakeup"
 )
@@ -25,6 +26,8 @@ const (
 	fixedMemoryBytes = 48 << 20
 	// maxProcessorUtilization leaves room for flushes and garbage collection. See journal/node-cores.md.
 	maxProcessorUtilization = 0.7
+	// initialStoreConnections covers the cold reads of a node's first partitions.
+	initialStoreConnections = 96
 	// leaveTimeout bounds how long a node that received SIGTERM waits to be drained.
 	leaveTimeout = 25 * time.Second
 )
@@ -96,6 +99,7 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 	if config.Store, config.Network, err = flags.connect(ctx); err != nil {
 		return err
 	}
+	objstore.NewReliable(config.Store).Preconnect(initialStoreConnections)
 	if config.Listener, config.Address, err = flags.listenForPeers(config.Network); err != nil {
 		return err
 	}

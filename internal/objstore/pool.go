@@ -72,6 +72,25 @@ type dialResult struct {
 	err        error
 }
 
+// getEndpointPool requires p.mu.
+func (p *connectionPool) getEndpointPool(e *endpoint) *endpointPool {
+	if p.byEndpoint[e] == nil {
+		p.byEndpoint[e] = &endpointPool{}
+	}
+	return p.byEndpoint[e]
+}
+
+// addConnections opens count connections, one at a time. It stops at an error, which a request will meet too.
+func (p *connectionPool) addConnections(e *endpoint, count int) {
+	for range count {
+		c, err := p.dialEndpoint(e)
+		if err != nil {
+			return
+		}
+		p.returnConnection(e, c)
+	}
+}
+
 // takeConnection returns an idle connection, or the next one that is opened or returned.
 func (p *connectionPool) takeConnection(ctx context.Context, e *endpoint) (*connection, error) {
 	if ctx.Err() != nil {
@@ -101,11 +120,7 @@ func (p *connectionPool) takeConnection(ctx context.Context, e *endpoint) (*conn
 func (p *connectionPool) takeOrEnqueue(e *endpoint) (*connection, chan dialResult) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	pool := p.byEndpoint[e]
-	if pool == nil {
-		pool = &endpointPool{}
-		p.byEndpoint[e] = pool
-	}
+	pool := p.getEndpointPool(e)
 	if last := len(pool.idle) - 1; last >= 0 && time.Since(pool.idle[last].idleSince) < idleTimeout {
 		c := pool.idle[last]
 		pool.idle = slices.Delete(pool.idle, last, last+1)
@@ -183,7 +198,7 @@ func (p *connectionPool) dialEndpoint(e *endpoint) (*connection, error) {
 func (p *connectionPool) returnConnection(e *endpoint, c *connection) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	pool := p.byEndpoint[e]
+	pool := p.getEndpointPool(e)
 	if len(pool.waiters) > 0 {
 		pool.waiters[0] <- dialResult{connection: c}
 		pool.waiters = pool.waiters[1:]
@@ -193,7 +208,7 @@ func (p *connectionPool) returnConnection(e *endpoint, c *connection) {
 		c.close()
 		return
 	}
-	c.idleSince = time.Now()
+	c.isReused, c.idleSince = true, time.Now()
 	pool.idle = append(pool.idle, c)
 	if p.expiryTimer == nil {
 		p.expiryTimer = time.AfterFunc(idleTimeout, func() { p.closeIdleBefore(time.Now().Add(-idleTimeout)) })

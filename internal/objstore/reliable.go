@@ -65,6 +65,19 @@ func NewReliable(store Store) *Reliable {
 	}
 }
 
+// Preconnect opens about count connections in the background, spread over all endpoints, so that a burst of requests
+// within the next few seconds waits for no handshake.
+func (r *Reliable) Preconnect(count int) {
+	client, isS3 := r.store.(*S3)
+	if !isS3 || client.transport.proxied != nil {
+		return
+	}
+	endpoints := client.location.Load().endpoints.endpoints
+	for _, e := range endpoints {
+		go client.transport.connections.addConnections(e, (count+len(endpoints)-1)/len(endpoints))
+	}
+}
+
 // GetCounters returns the totals so far, indexed by Operation.
 func (r *Reliable) GetCounters() (counters [OperationCount]Counters) {
 	for op := range r.operations {

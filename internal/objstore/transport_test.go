@@ -192,3 +192,11 @@ func TestBurstSharesConnectionsWhileHandshakesAreSlow(t *testing.T) {
 	require.NoError(t, requests.Wait())
 	require.Less(t, handshakeCount.Load(), int32(requestCount))
 }
+
+func TestRequestsUsePreconnectedConnections(t *testing.T) {
+	client, _, connectionCount := openTLSClient(t, echoPath)
+	NewReliable(client).Preconnect(3)
+	require.Eventually(t, func() bool { return connectionCount.Load() == 3 }, time.Minute, time.Millisecond)
+	requireEcho(t, client, "name")
+	require.EqualValues(t, 3, connectionCount.Load())
+}
