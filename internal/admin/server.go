@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net"
 	"net/http"
 	"time"
@@ -22,7 +23,9 @@ const (
 	commandTimeout = time.Minute
 	// tableNameTimeout bounds the delay that a paused node adds to a list of partitions.
 	tableNameTimeout = 500 * time.Millisecond
-	maxRequestBytes  = 1 << 20
+	// degradedTimeout bounds each step of a status that fails if storage does.
+	degradedTimeout = 500 * time.Millisecond
+	maxRequestBytes = 1 << 20
 )
 
 // Command is the body of a POST request. Each path uses some of the fields.
@@ -124,11 +127,28 @@ func writeResult(writer http.ResponseWriter, request *http.Request, result any, 
 
 // GetStatus returns the state of the cluster.
 func (s *Server) GetStatus(ctx context.Context) (*Status, error) {
+	storage := s.fetchStorageHealth(ctx)
+	if storage.IsBlocking() { // a controller without storage steps down
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, degradedTimeout)
+		defer cancel()
+	}
 	source, err := s.Controller.GetStatus(ctx)
-	if err != nil {
+	if err != nil && storage.IsBlocking() {
+		return nil, errors.New(storage.Message)
+	} else if err != nil {
 		return nil, err
 	}
-	return s.completeStatus(source), nil
+	status := s.completeStatus(source)
+	status.StorageError = storage.Message
+	return status, nil
+}
+
+func (s *Server) fetchStorageHealth(ctx context.Context) *cluster.StorageHealth {
+	refreshCtx, cancel := context.WithTimeout(ctx, degradedTimeout)
+	defer cancel()
+	_, _ = s.state.Refresh(refreshCtx) // without storage, the nodes of the last view answer
+	return s.state.FetchStorageHealth(ctx)
 }
 
 func (s *Server) completeStatus(source *controller.Status) *Status {

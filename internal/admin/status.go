@@ -2,6 +2,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -41,6 +42,8 @@ type Status struct {
 	PinnedNodeCount   int        `json:"pinned_node_count"`
 	StartingNodeCount int        `json:"starting_node_count"`
 	Decisions         []Decision `json:"decisions"`
+	// StorageError is set while object storage is full, unavailable or unsafe.
+	StorageError string `json:"storage_error,omitempty"`
 }
 
 // Node is one process. A compute node is starting, serving, draining, sealing or sealed; a controller is
@@ -97,8 +100,11 @@ func (s *Status) ListNodes(role, state string) (nodes []Node) {
 	return nodes
 }
 
-// CheckServing returns an error unless at least minNodeCount compute nodes serve, and every partition has a live owner.
+// CheckServing returns an error unless storage works, at least minNodeCount compute nodes serve, and every partition has a live owner.
 func (s *Status) CheckServing(minNodeCount int) error {
+	if s.StorageError != "" {
+		return errors.New(s.StorageError)
+	}
 	serving, ownedCount := s.ListNodes(RoleCompute, StateServing), 0
 	for _, node := range slices.Concat(serving, s.ListNodes(RoleCompute, "draining")) {
 		ownedCount += node.PartitionCount

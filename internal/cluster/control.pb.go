@@ -70,6 +70,59 @@ func (LookupResponse_Status) EnumDescriptor() ([]byte, []int) {
 	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22, 0}
 }
 
+type StorageHealth_Condition int32
+
+const (
+	StorageHealth_HEALTHY     StorageHealth_Condition = 0
+	StorageHealth_FULL        StorageHealth_Condition = 1
+	StorageHealth_UNAVAILABLE StorageHealth_Condition = 2
+	// Requests work, but the store can lose data.
+	StorageHealth_UNSAFE StorageHealth_Condition = 3
+)
+
+// Enum value maps for StorageHealth_Condition.
+var (
+	StorageHealth_Condition_name = map[int32]string{
+		0: "HEALTHY",
+		1: "FULL",
+		2: "UNAVAILABLE",
+		3: "UNSAFE",
+	}
+	StorageHealth_Condition_value = map[string]int32{
+		"HEALTHY":     0,
+		"FULL":        1,
+		"UNAVAILABLE": 2,
+		"UNSAFE":      3,
+	}
+)
+
+func (x StorageHealth_Condition) Enum() *StorageHealth_Condition {
+	p := new(StorageHealth_Condition)
+	*p = x
+	return p
+}
+
+func (x StorageHealth_Condition) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StorageHealth_Condition) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_control_proto_enumTypes[1].Descriptor()
+}
+
+func (StorageHealth_Condition) Type() protoreflect.EnumType {
+	return &file_internal_cluster_control_proto_enumTypes[1]
+}
+
+func (x StorageHealth_Condition) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StorageHealth_Condition.Descriptor instead.
+func (StorageHealth_Condition) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27, 0}
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1833,6 +1886,60 @@ func (x *ProxyHeartbeat) GetUsage() *Usage {
 	return nil
 }
 
+// StorageHealth is what a process's recent storage requests show.
+type StorageHealth struct {
+	state     protoimpl.MessageState  `protogen:"open.v1"`
+	Condition StorageHealth_Condition `protobuf:"varint,1,opt,name=condition,proto3,enum=spate.cluster.StorageHealth_Condition" json:"condition,omitempty"`
+	// Names the condition and the store's last response.
+	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StorageHealth) Reset() {
+	*x = StorageHealth{}
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StorageHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StorageHealth) ProtoMessage() {}
+
+func (x *StorageHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StorageHealth.ProtoReflect.Descriptor instead.
+func (*StorageHealth) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *StorageHealth) GetCondition() StorageHealth_Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return StorageHealth_HEALTHY
+}
+
+func (x *StorageHealth) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 type LookupResponse_Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status LookupResponse_Status  `protobuf:"varint,1,opt,name=status,proto3,enum=spate.cluster.LookupResponse_Status" json:"status,omitempty"`
@@ -1844,7 +1951,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1963,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2138,16 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12+\n" +
 	"\x11unreachable_nodes\x18\x03 \x03(\x04R\x10unreachableNodes\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12*\n" +
-	"\x05usage\x18\x05 \x01(\v2\x14.spate.cluster.UsageR\x05usageB\x18Z\x16spate/internal/clusterb\x06proto3"
+	"\x05usage\x18\x05 \x01(\v2\x14.spate.cluster.UsageR\x05usage\"\xb0\x01\n" +
+	"\rStorageHealth\x12D\n" +
+	"\tcondition\x18\x01 \x01(\x0e2&.spate.cluster.StorageHealth.ConditionR\tcondition\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"?\n" +
+	"\tCondition\x12\v\n" +
+	"\aHEALTHY\x10\x00\x12\b\n" +
+	"\x04FULL\x10\x01\x12\x0f\n" +
+	"\vUNAVAILABLE\x10\x02\x12\n" +
+	"\n" +
+	"\x06UNSAFE\x10\x03B\x18Z\x16spate/internal/clusterb\x06proto3"
 
 var (
 	file_internal_cluster_control_proto_rawDescOnce sync.Once
@@ -2045,67 +2161,70 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_control_proto_rawDescData
 }
 
-var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),     // 0: spate.cluster.LookupResponse.Status
-	(*Empty)(nil),                  // 1: spate.cluster.Empty
-	(*RegisterRequest)(nil),        // 2: spate.cluster.RegisterRequest
-	(*RegisterResponse)(nil),       // 3: spate.cluster.RegisterResponse
-	(*Heartbeat)(nil),              // 4: spate.cluster.Heartbeat
-	(*Usage)(nil),                  // 5: spate.cluster.Usage
-	(*RequestLoad)(nil),            // 6: spate.cluster.RequestLoad
-	(*PartitionLoad)(nil),          // 7: spate.cluster.PartitionLoad
-	(*Burst)(nil),                  // 8: spate.cluster.Burst
-	(*TransactionSample)(nil),      // 9: spate.cluster.TransactionSample
-	(*RouteUse)(nil),               // 10: spate.cluster.RouteUse
-	(*Access)(nil),                 // 11: spate.cluster.Access
-	(*HeartbeatResponse)(nil),      // 12: spate.cluster.HeartbeatResponse
-	(*ReshapeRequest)(nil),         // 13: spate.cluster.ReshapeRequest
-	(*ReshapeBatch)(nil),           // 14: spate.cluster.ReshapeBatch
-	(*ReshapeResults)(nil),         // 15: spate.cluster.ReshapeResults
-	(*ReshapeResult)(nil),          // 16: spate.cluster.ReshapeResult
-	(*Handoff)(nil),                // 17: spate.cluster.Handoff
-	(*AcquireRequest)(nil),         // 18: spate.cluster.AcquireRequest
-	(*GetHandoffsRequest)(nil),     // 19: spate.cluster.GetHandoffsRequest
-	(*SuggestSplitRequest)(nil),    // 20: spate.cluster.SuggestSplitRequest
-	(*Boundaries)(nil),             // 21: spate.cluster.Boundaries
-	(*LookupRequest)(nil),          // 22: spate.cluster.LookupRequest
-	(*LookupResponse)(nil),         // 23: spate.cluster.LookupResponse
-	(*NonceRequest)(nil),           // 24: spate.cluster.NonceRequest
-	(*WatchRequest)(nil),           // 25: spate.cluster.WatchRequest
-	(*WatchResponse)(nil),          // 26: spate.cluster.WatchResponse
-	(*ProxyHeartbeat)(nil),         // 27: spate.cluster.ProxyHeartbeat
-	(*LookupResponse_Outcome)(nil), // 28: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),    // 29: spate.cluster.CheckpointReference
-	(*Intent)(nil),                 // 30: spate.cluster.Intent
-	(*Range)(nil),                  // 31: spate.cluster.Range
-	(*Delta)(nil),                  // 32: spate.cluster.Delta
+	(StorageHealth_Condition)(0),   // 1: spate.cluster.StorageHealth.Condition
+	(*Empty)(nil),                  // 2: spate.cluster.Empty
+	(*RegisterRequest)(nil),        // 3: spate.cluster.RegisterRequest
+	(*RegisterResponse)(nil),       // 4: spate.cluster.RegisterResponse
+	(*Heartbeat)(nil),              // 5: spate.cluster.Heartbeat
+	(*Usage)(nil),                  // 6: spate.cluster.Usage
+	(*RequestLoad)(nil),            // 7: spate.cluster.RequestLoad
+	(*PartitionLoad)(nil),          // 8: spate.cluster.PartitionLoad
+	(*Burst)(nil),                  // 9: spate.cluster.Burst
+	(*TransactionSample)(nil),      // 10: spate.cluster.TransactionSample
+	(*RouteUse)(nil),               // 11: spate.cluster.RouteUse
+	(*Access)(nil),                 // 12: spate.cluster.Access
+	(*HeartbeatResponse)(nil),      // 13: spate.cluster.HeartbeatResponse
+	(*ReshapeRequest)(nil),         // 14: spate.cluster.ReshapeRequest
+	(*ReshapeBatch)(nil),           // 15: spate.cluster.ReshapeBatch
+	(*ReshapeResults)(nil),         // 16: spate.cluster.ReshapeResults
+	(*ReshapeResult)(nil),          // 17: spate.cluster.ReshapeResult
+	(*Handoff)(nil),                // 18: spate.cluster.Handoff
+	(*AcquireRequest)(nil),         // 19: spate.cluster.AcquireRequest
+	(*GetHandoffsRequest)(nil),     // 20: spate.cluster.GetHandoffsRequest
+	(*SuggestSplitRequest)(nil),    // 21: spate.cluster.SuggestSplitRequest
+	(*Boundaries)(nil),             // 22: spate.cluster.Boundaries
+	(*LookupRequest)(nil),          // 23: spate.cluster.LookupRequest
+	(*LookupResponse)(nil),         // 24: spate.cluster.LookupResponse
+	(*NonceRequest)(nil),           // 25: spate.cluster.NonceRequest
+	(*WatchRequest)(nil),           // 26: spate.cluster.WatchRequest
+	(*WatchResponse)(nil),          // 27: spate.cluster.WatchResponse
+	(*ProxyHeartbeat)(nil),         // 28: spate.cluster.ProxyHeartbeat
+	(*StorageHealth)(nil),          // 29: spate.cluster.StorageHealth
+	(*LookupResponse_Outcome)(nil), // 30: spate.cluster.LookupResponse.Outcome
+	(*CheckpointReference)(nil),    // 31: spate.cluster.CheckpointReference
+	(*Intent)(nil),                 // 32: spate.cluster.Intent
+	(*Range)(nil),                  // 33: spate.cluster.Range
+	(*Delta)(nil),                  // 34: spate.cluster.Delta
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	29, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
-	6,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
-	7,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
-	5,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
-	8,  // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
-	9,  // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
-	11, // 6: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	10, // 7: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
-	30, // 8: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	30, // 9: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
-	16, // 10: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
-	31, // 11: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
-	17, // 12: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	31, // 13: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	28, // 14: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	32, // 15: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
-	5,  // 16: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
-	0,  // 17: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	31, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	7,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
+	8,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
+	6,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
+	9,  // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
+	10, // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
+	12, // 6: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
+	11, // 7: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
+	32, // 8: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	32, // 9: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
+	17, // 10: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
+	33, // 11: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	18, // 12: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
+	33, // 13: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	30, // 14: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	34, // 15: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	6,  // 16: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
+	1,  // 17: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
+	0,  // 18: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_proto_init() }
@@ -2119,8 +2238,8 @@ func file_internal_cluster_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   28,
+			NumEnums:      2,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

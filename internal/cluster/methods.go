@@ -34,5 +34,6 @@ const (
 	// MethodLookup is also served by the controller, for sealed nodes.
 	MethodLookup // LookupRequest, LookupResponse
 	// MethodAnnounce lets the source of an urgent intent prepare while the intent is being recorded. It binds nobody.
-	MethodAnnounce // ReshapeRequest, Empty
+	MethodAnnounce         // ReshapeRequest, Empty
+	MethodGetStorageHealth // Empty, StorageHealth
 )

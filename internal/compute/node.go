@@ -169,6 +169,9 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.registerTransferHandlers(handlers)
 	backup.Register(handlers, n.Engine)
 	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)
+	rpc.HandleInline(handlers, cluster.MethodGetStorageHealth, func(request rpc.Request, _ *cluster.Empty) {
+		request.Reply(cluster.NewStorageHealth(n.Store))
+	})
 
 	n.tasks.Go(func() { n.stop(log.Run(n.ctx)) })
 	n.tasks.Go(func() { log.RunWitnessChecks(n.ctx, n.witnesses) })

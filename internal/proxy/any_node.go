@@ -11,7 +11,7 @@ import (
 // waitForAnyLink returns the link to a node that answers, or nil if ctx ends first.
 func (r *router) waitForAnyLink(ctx context.Context) *link {
 	for ctx.Err() == nil {
-		if l := r.findLink(&session.Request{}); l != nil {
+		if l := r.chooseLink(&session.Request{}); l != nil {
 			return l
 		}
 		ctxtime.Sleep(ctx, redialDelay)

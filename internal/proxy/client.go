@@ -27,6 +27,10 @@ const (
 
 // client is one client connection and its session. One goroutine at a time uses it, except where noted.
 type client struct {
+	// storageFailed wakes waitForReply. warnedRequestStart identifies the last request that was warned.
+	storageFailed      chan struct{}
+	warnedRequestStart time.Time
+
 	// state is atomic, and runTask is run.
 	state   atomic.Int32
 	runTask func()
@@ -85,6 +89,7 @@ func getErrorCode(err error) sqlerr.Code {
 func newClient(p *proxy, socket net.Conn) *client {
 	c := &client{proxy: p, socket: socket, stream: socket, input: reader{source: socket}, statements: map[string]*preparedStatement{}}
 	c.runTask = c.run
+	c.storageFailed = make(chan struct{}, 1)
 	c.state.Store(clientRunning)
 	c.initializeExchange()
 	return c
@@ -102,6 +107,7 @@ func (c *client) handleMessages() {
 	for c.fatalErr == nil {
 		if c.exchange.isSentAhead {
 			if !c.exchange.isAnswered.Load() {
+				c.warnOfStorageFailure()
 				return
 			}
 			c.proxy.pacer.awaitingCount.Add(-1)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync/atomic"
 
+	"spate/internal/cluster"
 	"spate/internal/latency"
 	"spate/internal/objstore"
 	"spate/internal/rpc"
@@ -37,13 +38,15 @@ type Config struct {
 	Counters *Counters
 }
 
-// Counters holds the metrics of a proxy. All but OpenConnections and LinkedNodes only rise.
+// Counters holds the metrics of a proxy. All but OpenConnections, LinkedNodes and Storage only rise.
 type Counters struct {
 	// Errors counts the errors sent to clients that have logged in.
 	Errors          atomic.Int64
 	OpenConnections atomic.Int64
 	// LinkedNodes is the number of compute nodes that answered at the last heartbeat.
 	LinkedNodes atomic.Int64
+	// Storage is the condition of object storage, or nil before the first check.
+	Storage atomic.Pointer[cluster.StorageHealth]
 	// Latency holds the time to the first reply of one in latencySamplePeriod requests, waits and reruns included.
 	Latency latency.Histogram
 	// RefusedConnections counts failed logins and connections past the limit.

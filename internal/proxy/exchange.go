@@ -238,7 +238,7 @@ func (c *client) callNode(continuation *session.Continuation) (*session.Reply, e
 		e.isAnswered.Store(false)
 	} else {
 		c.startCall(continuation)
-		err = <-e.done
+		err = c.waitForReply()
 	}
 	c.setCancelTarget(nil, 0)
 	if err == nil && e.reply.State != session.Reply_IN_DOUBT {

@@ -130,5 +130,5 @@ func (c *client) waitForLink(start time.Time) (*link, error) {
 		}
 	}
 	c.proxy.Counters.UnavailableErrors.Add(1)
-	return nil, errUnavailable
+	return nil, c.proxy.getUnavailableError()
 }

@@ -62,6 +62,7 @@ func Run(ctx context.Context, config Config) error {
 	p.router.serveLink = p.serveSessionCommands
 	var background sync.WaitGroup
 	background.Go(p.router.run)
+	background.Go(p.watchStorage)
 	context.AfterFunc(ctx, func() { _ = config.Listener.Close() })
 	p.startPoller(&background)
 	p.acceptClients()

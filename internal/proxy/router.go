@@ -156,6 +156,14 @@ func (n *node) getLink() *link {
 
 // findLink returns the link for a first request, or nil if it has to wait. It may change the placement.
 func (r *router) findLink(request *session.Request) *link {
+	if r.counters.Storage.Load().IsBlocking() {
+		return nil
+	}
+	return r.chooseLink(request)
+}
+
+// chooseLink is findLink for a call that needs no storage.
+func (r *router) chooseLink(request *session.Request) *link {
 	nodes := *r.nodes.Load()
 	if len(request.Route) > 0 {
 		located := r.cluster.Locate(request.Route)

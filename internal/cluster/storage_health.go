@@ -1,0 +1,68 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"spate/internal/objstore"
+)
+
+const (
+	storageSampleCount   = 3
+	storageSampleTimeout = 500 * time.Millisecond
+)
+
+// NewStorageHealth describes the recent requests of store.
+func NewStorageHealth(store objstore.Store) *StorageHealth {
+	err := objstore.NewReliable(store).CheckHealth()
+	switch {
+	case err == nil:
+		return &StorageHealth{}
+	case errors.Is(err, objstore.ErrFull):
+		return &StorageHealth{Condition: StorageHealth_FULL, Message: err.Error()}
+	case errors.Is(err, objstore.ErrUnavailable):
+		return &StorageHealth{Condition: StorageHealth_UNAVAILABLE, Message: err.Error()}
+	default:
+		return &StorageHealth{Condition: StorageHealth_UNSAFE, Message: err.Error()}
+	}
+}
+
+// IsBlocking reports whether no transaction can commit. h may be nil.
+func (h *StorageHealth) IsBlocking() bool {
+	return h.GetCondition() == StorageHealth_FULL || h.GetCondition() == StorageHealth_UNAVAILABLE
+}
+
+// FetchStorageHealth returns the best condition that a sample of the live nodes reports, or the client's own if none
+// answers. It needs no controller. While one node's log stalls or no controller answers, all nodes write, so all notice.
+func (c *Client) FetchStorageHealth(ctx context.Context) *StorageHealth {
+	ctx, cancel := context.WithTimeout(ctx, storageSampleTimeout)
+	defer cancel()
+	nodes := slices.DeleteFunc(slices.Clone(c.GetView().Nodes), func(node *Node) bool { return !node.IsLive() })
+	sample := rand.Perm(len(nodes))[:min(len(nodes), storageSampleCount)]
+	answers := make(chan *StorageHealth, len(sample))
+	for _, index := range sample {
+		go func() {
+			answer := &StorageHealth{}
+			if c.pool.Call(ctx, nodes[index].GetPeer(), MethodGetStorageHealth, &Empty{}, answer) != nil {
+				answer = nil
+			}
+			answers <- answer
+		}()
+	}
+	var blocking *StorageHealth
+	for range sample {
+		answer := <-answers
+		if answer.IsBlocking() {
+			blocking = answer
+		} else if answer != nil {
+			return answer
+		}
+	}
+	if blocking == nil {
+		return NewStorageHealth(c.store)
+	}
+	return blocking
+}
