@@ -179,6 +179,13 @@ func (c *Client) refreshInBackground(ctx context.Context, interval time.Duration
 	}
 }
 
+// getSearchInterval returns the time between two reads in search of a controller. Every process searches at once, so
+// it grows with the cluster.
+func (c *Client) getSearchInterval() time.Duration {
+	const nodesPerInterval, maxIntervalCount = 16, 6
+	return refreshInterval * time.Duration(min(1+len(c.GetView().Nodes)/nodesPerInterval, maxIntervalCount))
+}
+
 // Run keeps the view current until ctx ends, and closes the pool's connections to fenced nodes.
 func (c *Client) Run(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -208,7 +215,7 @@ func (c *Client) watchOnce(ctx context.Context) error {
 
 func (c *Client) waitBeforeRetry(ctx context.Context) {
 	term := c.current.Load().term
-	c.refreshInBackground(ctx, refreshInterval)
+	c.refreshInBackground(ctx, c.getSearchInterval())
 	select {
 	case <-time.After(retryDelay):
 	case <-term.Done():
@@ -258,7 +265,7 @@ func (c *Client) callOnce(ctx context.Context, method rpc.Method, request, respo
 			cancel(errTermChanged)
 		case <-ticker.C:
 			if c.GetControllerSilence() >= silenceTimeout {
-				c.refreshInBackground(ctx, refreshInterval/2)
+				c.refreshInBackground(ctx, c.getSearchInterval()-refreshInterval/2)
 			}
 			tickCount++
 			conn := c.pool.FindConn(current.view.GetControllerPeer())

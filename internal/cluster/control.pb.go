@@ -322,9 +322,11 @@ type Heartbeat struct {
 	// Live nodes that have left a ping unanswered.
 	UnreachableNodes []uint64 `protobuf:"varint,17,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// A slot that the node started about one HeartbeatInterval ago or earlier. It advances while the log stalls.
-	ProofSlot uint64   `protobuf:"varint,18,opt,name=proof_slot,json=proofSlot,proto3" json:"proof_slot,omitempty"`
-	Usage     *Usage   `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
-	Bursts    []*Burst `protobuf:"bytes,21,rep,name=bursts,proto3" json:"bursts,omitempty"`
+	ProofSlot uint64 `protobuf:"varint,18,opt,name=proof_slot,json=proofSlot,proto3" json:"proof_slot,omitempty"`
+	// How late the process last woke from a timer. It shows a lack of CPU time, in the process or on its machine.
+	TimerDelayNanos int64    `protobuf:"varint,19,opt,name=timer_delay_nanos,json=timerDelayNanos,proto3" json:"timer_delay_nanos,omitempty"`
+	Usage           *Usage   `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
+	Bursts          []*Burst `protobuf:"bytes,21,rep,name=bursts,proto3" json:"bursts,omitempty"`
 	// A sample of the transactions that the node coordinated.
 	Transactions  []*TransactionSample `protobuf:"bytes,40,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -483,6 +485,13 @@ func (x *Heartbeat) GetUnreachableNodes() []uint64 {
 func (x *Heartbeat) GetProofSlot() uint64 {
 	if x != nil {
 		return x.ProofSlot
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetTimerDelayNanos() int64 {
+	if x != nil {
+		return x.TimerDelayNanos
 	}
 	return 0
 }
@@ -2008,7 +2017,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\thost_name\x18\n" +
 	" \x01(\tR\bhostName\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\xfe\x06\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\xaa\a\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12!\n" +
@@ -2035,6 +2044,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x11unreachable_nodes\x18\x11 \x03(\x04R\x10unreachableNodes\x12\x1d\n" +
 	"\n" +
 	"proof_slot\x18\x12 \x01(\x04R\tproofSlot\x12*\n" +
+	"\x11timer_delay_nanos\x18\x13 \x01(\x03R\x0ftimerDelayNanos\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12,\n" +
 	"\x06bursts\x18\x15 \x03(\v2\x14.spate.cluster.BurstR\x06bursts\x12D\n" +
 	"\ftransactions\x18( \x03(\v2 .spate.cluster.TransactionSampleR\ftransactions\"\xdc\x01\n" +

@@ -102,6 +102,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.EngineStallNanos = m.EngineStallNanos
 	r.RoundTripNanos = m.RoundTripNanos
 	r.ProofSlot = m.ProofSlot
+	r.TimerDelayNanos = m.TimerDelayNanos
 	r.Usage = m.Usage.CloneVT()
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionLoad, len(rhs))
@@ -934,6 +935,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.TimerDelayNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimerDelayNanos))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.ProofSlot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProofSlot))
@@ -2587,6 +2595,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.ProofSlot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProofSlot))
 	}
+	if m.TimerDelayNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimerDelayNanos))
+	}
 	if m.Usage != nil {
 		l = m.Usage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3931,6 +3942,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProofSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerDelayNanos", wireType)
+			}
+			m.TimerDelayNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimerDelayNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8085,6 +8115,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProofSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerDelayNanos", wireType)
+			}
+			m.TimerDelayNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimerDelayNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

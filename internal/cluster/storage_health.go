@@ -35,12 +35,12 @@ func (h *StorageHealth) IsBlocking() bool {
 	return h.GetCondition() == StorageHealth_FULL || h.GetCondition() == StorageHealth_UNAVAILABLE
 }
 
-// FetchStorageHealth returns the best condition that a sample of the live nodes reports, or the client's own if none
-// answers. It needs no controller. While one node's log stalls or no controller answers, all nodes write, so all notice.
+// FetchStorageHealth returns the best condition that a sample of the sentinels reports, or the client's own if none
+// answers. It needs no controller. While one node's log stalls or no controller answers, they all write, so all notice.
 func (c *Client) FetchStorageHealth(ctx context.Context) *StorageHealth {
 	ctx, cancel := context.WithTimeout(ctx, storageSampleTimeout)
 	defer cancel()
-	nodes := slices.DeleteFunc(slices.Clone(c.GetView().Nodes), func(node *Node) bool { return !node.IsLive() })
+	nodes := c.GetView().ListSentinels()
 	sample := rand.Perm(len(nodes))[:min(len(nodes), storageSampleCount)]
 	answers := make(chan *StorageHealth, len(sample))
 	for _, index := range sample {
@@ -65,4 +65,17 @@ func (c *Client) FetchStorageHealth(ctx context.Context) *StorageHealth {
 		return NewStorageHealth(c.store)
 	}
 	return blocking
+}
+
+// MaxSentinelCount bounds the nodes that write slots only as evidence, so that a slow store gets little extra load.
+const MaxSentinelCount = 8
+
+// ListSentinels returns live nodes, spread evenly over all, that write slots while the failure detector needs evidence.
+func (s *State) ListSentinels() (sentinels []*Node) {
+	live := slices.DeleteFunc(slices.Clone(s.Nodes), func(node *Node) bool { return !node.IsLive() })
+	count := min(len(live), MaxSentinelCount)
+	for index := range count {
+		sentinels = append(sentinels, live[index*len(live)/count])
+	}
+	return sentinels
 }

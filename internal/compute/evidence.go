@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/ctxtime"
@@ -28,7 +29,8 @@ type evidence struct {
 	requests    atomic.Pointer[cluster.HeartbeatResponse]
 	unreachable atomic.Pointer[[]uint64]
 	// proofSlot is a slot that started at least one tick ago.
-	proofSlot atomic.Uint64
+	proofSlot       atomic.Uint64
+	timerDelayNanos atomic.Int64
 }
 
 // ping is a test of the path to one peer.
@@ -39,13 +41,26 @@ type ping struct {
 
 // runEvidenceSlots writes slots while the controller needs them to tell its own failure, or that of storage, from a node's.
 func (n *Node) runEvidenceSlots() {
-	log := n.Engine.Log
-	for startedSlot := uint64(0); ctxtime.Sleep(n.ctx, peerTickInterval); {
+	var startedSlot uint64
+	for sleptAt := time.Now(); ctxtime.Sleep(n.ctx, peerTickInterval); sleptAt = time.Now() {
+		n.evidence.timerDelayNanos.Store(int64(time.Since(sleptAt) - peerTickInterval))
 		n.evidence.proofSlot.Store(startedSlot)
-		if n.evidence.requests.Load().GetNeedsSlot() || max(n.cluster.GetControllerSilence(), log.GetStall()) >= evidenceDelay {
-			_, startedSlot = log.StartProof()
+		if n.needsEvidenceSlot() {
+			_, startedSlot = n.Engine.Log.StartProof()
 		}
 	}
+}
+
+func (n *Node) needsEvidenceSlot() bool {
+	// A few slots follow a stalled one, which shows whether only that one is slow. More would add to an overload of storage.
+	if stall := n.Engine.Log.GetStall(); stall > 0 {
+		return stall >= evidenceDelay && stall < 2*evidenceDelay
+	}
+	if n.cluster.GetControllerSilence() < evidenceDelay {
+		return n.evidence.requests.Load().GetNeedsSlot()
+	}
+	_, isSentinel := cluster.SearchByID(n.cluster.GetView().ListSentinels(), n.ID)
+	return isSentinel
 }
 
 // runPeerPings pings the peers that leave calls unanswered and those that the controller suspects, each until it answers.

@@ -129,6 +129,7 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 	heartbeat.Node, heartbeat.Clock = n.ID, clock.Now()
 	heartbeat.DurableSlot, heartbeat.LogStallNanos = log.GetDurableSlot(), int64(log.GetStall())
 	heartbeat.UnreachableNodes = *n.evidence.unreachable.Load()
+	heartbeat.TimerDelayNanos = n.evidence.timerDelayNanos.Load()
 	heartbeat.ProofSlot = n.evidence.proofSlot.Load()
 	heartbeat.Checkpoint = n.checkpoints.latest.Load()
 	heartbeat.IsReady, heartbeat.IsLeaving = n.isReady.Load(), n.isLeaving.Load()

@@ -21,6 +21,9 @@ const (
 	// drainedTimeout, which aborts its open transactions as retryable.
 	drainedIdleTime = time.Second
 	drainedTimeout  = 30 * time.Second
+	// Each seal takes 48 PUTs, so a drained node waits while maxSealingCount nodes are being sealed or recovered.
+	// See journal/mass-scale-in.md.
+	maxSealingCount = 2
 )
 
 // scaler carries out the autoscaler's decisions, and retires the nodes that are draining.
@@ -44,7 +47,7 @@ func newScaler(l *leader, random *rand.Rand) *scaler {
 func (s *scaler) scale() {
 	for _, node := range s.client.GetView().Nodes {
 		if node.State == cluster.NodeState_SERVING && s.monitor.getHealth(node.Id).isLeaving {
-			s.setState([]uint64{node.Id}, cluster.NodeState_DRAINING, "drain", "it asks to leave")
+			s.setState([]uint64{node.Id}, cluster.NodeState_DRAINING, "drain", "it received SIGTERM, or is slow")
 		}
 	}
 	if s.Provisioner != nil && time.Since(s.listedAt) >= listInterval {
@@ -128,12 +131,21 @@ func (s *scaler) sealDrained() {
 	}
 	maps.DeleteFunc(s.drainedAt, func(id uint64, _ time.Time) bool { return !isDrained(id) })
 	var finished []uint64
+	sealingCount := 0
+	for _, node := range view.Nodes {
+		if !node.IsLive() && node.State != cluster.NodeState_RECOVERED {
+			sealingCount++
+		}
+	}
 	for _, node := range view.Nodes {
 		if !isDrained(node.Id) {
 			continue
 		}
 		if s.drainedAt[node.Id].IsZero() {
 			s.drainedAt[node.Id] = now
+		}
+		if sealingCount+len(finished) >= maxSealingCount {
+			continue
 		}
 		drainedTime := now.Sub(s.drainedAt[node.Id])
 		if min(drainedTime, now.Sub(s.monitor.getHealth(node.Id).activeAt)) >= drainedIdleTime || drainedTime >= drainedTimeout {

@@ -28,6 +28,8 @@ type delayEvidence struct {
 	// logDelay is the age of the oldest slot in flight.
 	roundTrip, logDelay time.Duration
 	outlierTime         time.Duration
+	// sampledTime is how long the node has been measured. The means start at 0.
+	sampledTime time.Duration
 }
 
 // addSample moves mean toward delay. A long delay has the weight of all the heartbeats that it displaced.
@@ -37,12 +39,9 @@ func addSample(mean *time.Duration, delay, gap time.Duration) {
 	*mean += time.Duration(weight * float64(delay-*mean))
 }
 
-// observeDelays counts the delays of an overloaded node as 0. Such a node needs fewer ranges, not a replacement.
 func (n *node) observeDelays(gap, roundTrip time.Duration) {
+	n.delays.sampledTime += gap
 	logDelay := n.log.stall
-	if n.isOverloaded() {
-		roundTrip, logDelay = 0, 0
-	}
 	addSample(&n.delays.roundTrip, roundTrip, gap)
 	// One slot that stalls is no sign of a slow network.
 	if logDelay == 0 || n.log.advancedAt.Equal(n.heartbeatAt) {
@@ -52,6 +51,7 @@ func (n *node) observeDelays(gap, roundTrip time.Duration) {
 
 // diagnoseDelays returns the nodes whose network is much slower, or loses more packets, than that of most others.
 func diagnoseDelays(elapsed time.Duration, nodes []*node) (failures []Failure) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.delays.sampledTime < delayWindow && !n.peers.isOnProbation })
 	var usualRoundTrip, usualLogDelay time.Duration
 	if slices.ContainsFunc(nodes, func(n *node) bool { return n.delays.isOutlier(0, 0) }) {
 		usualRoundTrip = getMedian(nodes, func(n *node) time.Duration { return n.delays.roundTrip })
@@ -59,7 +59,9 @@ func diagnoseDelays(elapsed time.Duration, nodes []*node) (failures []Failure) {
 	}
 	for _, n := range nodes {
 		e := &n.delays
-		if !n.isSlow && !e.isOutlier(usualRoundTrip, usualLogDelay) {
+		// An overloaded node needs fewer ranges, not a replacement. Its means then take a while to fall.
+		wasOverloaded := n.heartbeatAt.Sub(n.overloadedAt) < overloadMemory+delayWindow
+		if !n.isSlow && (wasOverloaded || !e.isOutlier(usualRoundTrip, usualLogDelay)) {
 			e.outlierTime = max(e.outlierTime-elapsed, 0)
 			continue
 		}

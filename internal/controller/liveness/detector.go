@@ -26,6 +26,7 @@ const (
 	engineStallThreshold = time.Second
 	// A node counts as overloaded for overloadMemory after it reported one of these values.
 	overloadQueueDelay  = 20 * time.Millisecond
+	overloadTimerDelay  = 10 * time.Millisecond
 	overloadUtilization = 0.7
 	overloadMemory      = 2 * time.Second
 	// A delay that ended by itself extends the timeouts of all nodes to delayRatio times its length, which halves
@@ -42,7 +43,7 @@ type Failure struct {
 	CanDrain bool
 }
 
-// Requests is the evidence that the detector asks of every node.
+// Requests is the evidence that the detector asks of a node.
 type Requests struct {
 	// NeedsSlot asks for a log write, which shows whether storage works.
 	NeedsSlot bool
@@ -57,6 +58,8 @@ type node struct {
 	// isFailed and isSlow are set once Check has returned the node.
 	isFailed, isSlow bool
 	hasReported      bool
+	// isSentinel is set for the nodes of cluster.State.ListSentinels.
+	isSentinel bool
 	// heartbeatAt is the time of the last heartbeat, or a later time before which silence does not count.
 	heartbeatAt  time.Time
 	overloadedAt time.Time
@@ -112,12 +115,12 @@ func (d *Detector) ObserveHeartbeat(now time.Time, heartbeat *cluster.Heartbeat)
 	n.engineStall = time.Duration(heartbeat.EngineStallNanos)
 	n.peers.unreachable = heartbeat.UnreachableNodes
 	isSaturated := float64(heartbeat.CpuNanos) > overloadUtilization*n.cores*float64(heartbeat.IntervalNanos)
-	if isSaturated || time.Duration(heartbeat.Requests.GetQueueDelayNanos()) >= overloadQueueDelay {
+	if isSaturated || time.Duration(heartbeat.TimerDelayNanos) >= overloadTimerDelay || time.Duration(heartbeat.Requests.GetQueueDelayNanos()) >= overloadQueueDelay {
 		n.overloadedAt = now
 	}
 	d.endedStalls.record(now, n.log.observe(now, gap, heartbeat))
 	n.observeDelays(gap, time.Duration(heartbeat.RoundTripNanos))
-	return d.requests
+	return Requests{NeedsSlot: d.requests.NeedsSlot && n.isSentinel, Suspects: d.requests.Suspects}
 }
 
 // IsHealthy reports whether the node can take part in a handoff.
@@ -137,14 +140,14 @@ func (d *Detector) Check(now time.Time, view *cluster.View) (failures []Failure,
 		d.discardEvidence(now, nodes)
 		return nil, nil
 	}
-	lateCount, logs := countLate(now, nodes), countLogs(now, nodes)
+	silences, logs := d.countSilences(now, nodes), countLogs(now, nodes)
 	d.requests.NeedsSlot = logs.stalledCount > 0
 	for _, n := range nodes {
-		reason := cmp.Or(d.diagnoseSilence(now, n, lateCount, len(nodes)), d.diagnoseStall(now, n, logs))
+		reason := cmp.Or(d.diagnoseSilence(now, n, silences), d.diagnoseStall(now, n, logs))
 		if reason != "" {
 			n.isFailed = true
 			failures = append(failures, Failure{Node: n.id, Reason: reason})
-		} else if probe, isDue := n.startProbe(now); isDue {
+		} else if probe, isDue := n.startProbe(now, silences.lateCount+logs.stalledCount); isDue {
 			probes = append(probes, probe)
 		}
 	}
@@ -163,9 +166,13 @@ func (d *Detector) listNodes(now time.Time, view *cluster.View) []*node {
 		liveCount++
 		n := d.getNode(now, entry.Id)
 		n.cores = entry.Cores
+		n.isSentinel = false
 		if !n.isFailed {
 			nodes = append(nodes, n)
 		}
+	}
+	for _, entry := range view.ListSentinels() {
+		d.nodes[entry.Id].isSentinel = true
 	}
 	if len(d.nodes) > liveCount {
 		maps.DeleteFunc(d.nodes, func(id uint64, _ *node) bool { return view.IsFenced(id) })

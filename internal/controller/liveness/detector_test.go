@@ -54,7 +54,7 @@ func (s *script) advanceTime(duration time.Duration) (failed []uint64) {
 	for end := s.now.Add(duration); s.now.Before(end); s.now = s.now.Add(tickInterval) {
 		for _, entry := range s.view.Nodes[s.silentCount:] {
 			heartbeat := &cluster.Heartbeat{Node: entry.Id}
-			if s.requests.NeedsSlot {
+			if s.requests.NeedsSlot && s.getNode(s.now, entry.Id).isSentinel {
 				heartbeat.DurableSlot = uint64(s.now.UnixMilli() / 100)
 			}
 			if s.editHeartbeat != nil {
@@ -147,7 +147,7 @@ func TestControllerWithoutStorageSealsNobody(t *testing.T) {
 	require.Equal(t, []uint64{1}, s.advanceSilently(time.Second, 1))
 }
 
-func TestControllerWithoutMostNodesSealsOnlyThoseThatDoNotServe(t *testing.T) {
+func TestControllerWithoutMostNodesSealsThemOnlyIfTheyDoNotServe(t *testing.T) {
 	s := newScript(10)
 	s.proxyReports = [][]uint64{nil, nil, nil}
 	s.advanceTime(time.Second)
@@ -159,9 +159,9 @@ func TestControllerWithoutMostNodesSealsOnlyThoseThatDoNotServe(t *testing.T) {
 	}
 	silent := []uint64{1, 2, 3, 4, 5, 6, 7, 8}
 	s.proxyReports = [][]uint64{silent} // the other two are on the nodes' side of the cut
-	require.Equal(t, silent[:1], s.advanceSilently(time.Minute, len(silent)))
+	require.Empty(t, s.advanceSilently(time.Minute, len(silent)))
 	s.proxyReports = [][]uint64{silent, silent}
-	require.Equal(t, silent[1:], s.advanceSilently(2*time.Second, len(silent)))
+	require.Equal(t, silent, s.advanceSilently(2*time.Second, len(silent)))
 }
 
 // stallLogs makes the logs of the nodes up to stalledCount stall from now on.

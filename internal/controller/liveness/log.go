@@ -19,6 +19,7 @@ const (
 	// stallProbeDistance is more slots than are in flight while storage is fast, and fewer than a busy log starts
 	// behind a stalled one.
 	stallProbeDistance = 16
+	probesPerInterval  = 16
 	// ProbeTimeout is the time after which a probe's result is NoAnswer.
 	ProbeTimeout = time.Second
 )
@@ -75,10 +76,14 @@ const (
 	SlotFound
 )
 
-// startProbe returns a probe if n is silent or its log stalls, at most once per heartbeat interval.
-func (n *node) startProbe(now time.Time) (probe Probe, isDue bool) {
-	l := &n.log
-	if l.isProbing || now.Sub(l.probedAt) < cluster.HeartbeatInterval || !n.isLate(now) && l.stall < stallTimeout/2 {
+// startProbe returns a probe if n is silent or its log stalls. The more such nodes there are, the rarer are
+// the probes of each, except for sentinels.
+func (n *node) startProbe(now time.Time, probedNodeCount int) (probe Probe, isDue bool) {
+	l, interval := &n.log, cluster.HeartbeatInterval
+	if !n.isSentinel {
+		interval *= time.Duration(1 + probedNodeCount/probesPerInterval)
+	}
+	if l.isProbing || now.Sub(l.probedAt) < interval || !n.isLate(now) && l.stall < stallTimeout/2 {
 		return Probe{}, false
 	}
 	l.isProbing = true
@@ -118,9 +123,10 @@ func (d *Detector) ObserveProbe(now time.Time, probe Probe, result ProbeResult) 
 }
 
 // logCounts counts the logs of the nodes that send heartbeats.
-type logCounts struct{ stalledCount, advancingCount int }
+type logCounts struct{ stalledCount, advancingCount, nodeCount int }
 
 func countLogs(now time.Time, nodes []*node) (counts logCounts) {
+	counts.nodeCount = len(nodes)
 	for _, n := range nodes {
 		switch {
 		case n.isLate(now):
@@ -140,8 +146,9 @@ func (d *Detector) diagnoseStall(now time.Time, n *node, counts logCounts) strin
 	if l.stall < stallTimeout {
 		return ""
 	}
+	worksForOthers := 2*counts.stalledCount <= counts.nodeCount && counts.advancingCount >= min(counts.stalledCount, cluster.MaxSentinelCount/2)
 	isCutOff := l.isStorageFast && now.Sub(l.probedAt) < lateThreshold && now.Sub(l.foundAt) >= stallTimeout/2 &&
-		counts.advancingCount >= counts.stalledCount && !n.isLate(now)
+		worksForOthers && !n.isLate(now)
 	if isCutOff && l.stall >= d.endedStalls.extendTimeout(now, stallTimeout) ||
 		min(l.stall, now.Sub(d.startedAt)) >= d.endedStalls.extendTimeout(now, maxStallTimeout) {
 		return fmt.Sprintf("its log has stalled for %s", l.stall.Round(time.Millisecond))

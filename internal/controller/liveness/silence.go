@@ -52,35 +52,59 @@ func (s *silenceEvidence) observeProbe(now time.Time, probe Probe, result ProbeR
 	}
 }
 
-func countLate(now time.Time, nodes []*node) (count int) {
+// silenceCounts describes the silence of the whole cluster.
+type silenceCounts struct {
+	lateCount int
+	// isCorrelated means that more nodes are silent than one failure explains.
+	isCorrelated bool
+	// isControllerCutOff means that most nodes are silent, and that most of the sentinels among them still serve.
+	isControllerCutOff bool
+}
+
+func (d *Detector) countSilences(now time.Time, nodes []*node) (counts silenceCounts) {
+	sentinelCount, servingCount := 0, 0
 	for _, n := range nodes {
-		if n.isLate(now) {
-			count++
+		if !n.isLate(now) {
+			continue
+		}
+		counts.lateCount++
+		if n.isSentinel {
+			sentinelCount++
+		}
+		if n.isSentinel && d.isServing(now, n, longSilenceTimeout) {
+			servingCount++
 		}
 	}
-	return count
+	counts.isCorrelated = counts.lateCount > max(1, len(nodes)/correlationDivisor)
+	counts.isControllerCutOff = 2*counts.lateCount > len(nodes) && 2*servingCount > sentinelCount
+	return counts
+}
+
+// isServing reports whether the log of silent node n has grown within timeout, and proxies may still reach it.
+func (d *Detector) isServing(now time.Time, n *node, timeout time.Duration) bool {
+	return now.Sub(n.log.foundAt) < timeout && !d.isUnreachableForMostProxies(now, n)
 }
 
 // diagnoseSilence returns why n has lost the controller, or "".
-func (d *Detector) diagnoseSilence(now time.Time, n *node, lateCount, nodeCount int) string {
+func (d *Detector) diagnoseSilence(now time.Time, n *node, counts silenceCounts) string {
 	if n.silence.isRefused {
 		return "it refuses connections"
 	}
-	if !n.isLate(now) || n.silence.countsFrom.IsZero() || now.Before(n.silence.countsFrom) {
+	if !n.isLate(now) {
+		return ""
+	}
+	if counts.isControllerCutOff {
+		n.silence.countsFrom = now.Add(longSilenceTimeout) // after the cut, the nodes return one by one
+	}
+	if n.silence.countsFrom.IsZero() || now.Before(n.silence.countsFrom) {
 		return ""
 	}
 	timeout := min(d.endedSilences.extendTimeout(now, silenceTimeout), longSilenceTimeout)
-	if n.isOverloaded() || lateCount > max(1, nodeCount/correlationDivisor) {
-		timeout = longSilenceTimeout
+	if n.isOverloaded() || counts.isCorrelated {
+		timeout = d.endedSilences.extendTimeout(now, longSilenceTimeout)
 	}
 	gap := now.Sub(n.heartbeatAt)
-	isServing := now.Sub(n.log.foundAt) < timeout && !d.isUnreachableForMostProxies(now, n)
-	isControllerCutOff := 2*lateCount > nodeCount
-	if isServing && isControllerCutOff {
-		n.silence.countsFrom = now.Add(longSilenceTimeout) // after the cut, the nodes return one by one
-		return ""
-	}
-	if gap < timeout || isServing && gap < d.endedSilences.extendTimeout(now, maxHeartbeatGap) {
+	if gap < timeout || d.isServing(now, n, timeout) && gap < d.endedSilences.extendTimeout(now, maxHeartbeatGap) {
 		return ""
 	}
 	return fmt.Sprintf("no heartbeat for %s", gap.Round(time.Millisecond))
