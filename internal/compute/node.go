@@ -64,6 +64,8 @@ type Config struct {
 	Cores    float64
 	// ReportSurge, if set, is called when the node needs all its cores. It must not block.
 	ReportSurge func()
+	// OmitsPeerReports is for scripted tests, in which a cut between two nodes must last although no seal ends it.
+	OmitsPeerReports bool
 	// MemoryBytes is the memory limit of the process, caches included.
 	MemoryBytes int64
 	// SlotInterval defaults to 5 to 20 ms by the load and the size of the cluster, CheckpointInterval to 3 s.
@@ -179,7 +181,9 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.tasks.Go(func() { n.cluster.Run(n.ctx) })
 	n.tasks.Go(func() { n.Engine.RunSweeper(n.ctx) })
 	n.tasks.Go(n.runHeartbeats)
-	n.tasks.Go(n.runPeerPings)
+	if !config.OmitsPeerReports {
+		n.tasks.Go(n.runPeerPings)
+	}
 	n.tasks.Go(n.runEvidenceSlots)
 	n.tasks.Go(n.runCheckpoints)
 	n.tasks.Go(n.runCompactions)

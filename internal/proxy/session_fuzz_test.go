@@ -41,7 +41,7 @@ func FuzzSession(f *testing.F) {
 			}
 		}
 		synctest.Test(t, func(t *testing.T) {
-			r := &router{counters: &Counters{}, }
+			r := &router{counters: &Counters{}}
 			r.nodes.Store(new([]*node))
 			r.changed.Store(new(make(chan struct{})))
 			p := &proxy{Config: Config{Counters: &Counters{}}, stopping: t.Context(), queries: queries, router: r}

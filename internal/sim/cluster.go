@@ -40,6 +40,8 @@ type Options struct {
 	MaxNetworkLatency time.Duration
 	// IgnoresStop makes the provisioner unable to stop a process, so that only storage ends a sealed node.
 	IgnoresStop bool
+	// OmitsPeerReports is that of every compute node.
+	OmitsPeerReports bool
 	// WitnessTimeout is that of every controller.
 	WitnessTimeout time.Duration
 	// IsPlacementManual is that of policy.Config.
@@ -282,7 +284,8 @@ func (c provisioner) Start(_ context.Context, name string) error {
 	config := compute.Config{
 		Store: p.Store, Network: p, Listener: listener, Instance: name, HostName: p.Host, Cores: 1, Seed: c.drawSeed(),
 		MemoryBytes: cmp.Or(c.options.MemoryBytes, 256<<20), CheckpointInterval: time.Second, Logger: c.logger,
-		ReadWallClock: p.ReadWallClock, ReadCPUTime: func() time.Duration { return 0 },
+		OmitsPeerReports: c.options.OmitsPeerReports,
+		ReadWallClock:    p.ReadWallClock, ReadCPUTime: func() time.Duration { return 0 },
 	}
 	c.tasks.Go(func() {
 		defer p.Kill(false)

@@ -122,6 +122,12 @@ func (f *faultInjector) cutFromStorage() func() {
 	return func() { p.SetCutFromStorage(false) }
 }
 
+func (f *faultInjector) degradeLink() func() {
+	p := f.pickProcess()
+	p.DegradeLink(pick(f.random, []time.Duration{0, 80 * time.Millisecond}), pick(f.random, []float64{0.02, 0.2}))
+	return func() { p.DegradeLink(0, 0) }
+}
+
 func (f *faultInjector) resetConnections() func() {
 	f.pickProcess().ResetConnections(f.pickProcess())
 	return nil
@@ -182,7 +188,7 @@ func (c *Cluster) InjectFaults(seed uint64, duration time.Duration, drawRoute fu
 	f := &faultInjector{Cluster: c, random: rand.New(rand.NewPCG(seed, 2)), drawRoute: drawRoute}
 	faults := []func() func(){
 		f.kill, f.killAllNodes, f.pause, f.pause, f.jumpClock, f.cutLink, f.cutFromControllers, f.cutFromStorage,
-		f.resetConnections, f.degradeStorage, f.wakeIsolated, f.wakeIsolatedWithWitnesses, f.scale, f.leave,
+		f.degradeLink, f.resetConnections, f.degradeStorage, f.wakeIsolated, f.wakeIsolatedWithWitnesses, f.scale, f.leave,
 	}
 	stepsPerFault := pick(f.random, []int{3, 8, 20})
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {

@@ -29,7 +29,7 @@ type scenario struct {
 }
 
 func runScenario(t *testing.T, test func(*testing.T, *scenario)) {
-	Run(t, Options{Seed: *firstSeed, NodeCount: 3, MemoryBytes: 64 << 20, IgnoresStop: true}, func(t *testing.T, c *Cluster) {
+	Run(t, Options{Seed: *firstSeed, NodeCount: 3, MemoryBytes: 64 << 20, IgnoresStop: true, OmitsPeerReports: true}, func(t *testing.T, c *Cluster) {
 		s := &scenario{Cluster: c, t: t, nodes: c.ListNodes()}
 		c.Split(t, encodeRoute(0), encodeRoute(1), encodeRoute(2))
 		s.move(c.State.GetView().Ranges[0].Start, s.nodes[2])

@@ -25,7 +25,7 @@ const (
 
 // delayEvidence holds a node's mean delays.
 type delayEvidence struct {
-	// logDelay is the age of the oldest slot in flight.
+	// logDelay is the age of the oldest slot in flight, or 0 if it is unknown.
 	roundTrip, logDelay time.Duration
 	outlierTime         time.Duration
 	// sampledTime is how long the node has been measured. The means start at 0.
@@ -41,11 +41,12 @@ func addSample(mean *time.Duration, delay, gap time.Duration) {
 
 func (n *node) observeDelays(gap, roundTrip time.Duration) {
 	n.delays.sampledTime += gap
-	logDelay := n.log.stall
 	addSample(&n.delays.roundTrip, roundTrip, gap)
-	// One slot that stalls is no sign of a slow network.
-	if logDelay == 0 || n.log.advancedAt.Equal(n.heartbeatAt) {
-		addSample(&n.delays.logDelay, logDelay, gap)
+	// Neither an idle log nor one slot that stalls says how fast the network is.
+	if n.log.stall > 0 && n.log.advancedAt.Equal(n.heartbeatAt) {
+		addSample(&n.delays.logDelay, n.log.stall, gap)
+	} else if n.heartbeatAt.Sub(n.log.advancedAt) >= delayWindow {
+		n.delays.logDelay = 0
 	}
 }
 
@@ -55,7 +56,7 @@ func diagnoseDelays(elapsed time.Duration, nodes []*node) (failures []Failure) {
 	var usualRoundTrip, usualLogDelay time.Duration
 	if slices.ContainsFunc(nodes, func(n *node) bool { return n.delays.isOutlier(0, 0) }) {
 		usualRoundTrip = getMedian(nodes, func(n *node) time.Duration { return n.delays.roundTrip })
-		usualLogDelay = getMedian(nodes, func(n *node) time.Duration { return n.delays.logDelay })
+		usualLogDelay = getMedian(nodes, func(n *node) time.Duration { return max(n.delays.logDelay, n.log.stall) })
 	}
 	for _, n := range nodes {
 		e := &n.delays
@@ -82,11 +83,16 @@ func (e *delayEvidence) isOutlier(usualRoundTrip, usualLogDelay time.Duration) b
 	return e.roundTrip > outlierRatio*usualRoundTrip+roundTripMargin || e.logDelay > outlierRatio*usualLogDelay+logDelayMargin
 }
 
-// getMedian returns the lower median. nodes must not be empty.
+// getMedian returns the lower median of the delays that are not 0, or 0.
 func getMedian(nodes []*node, getDelay func(*node) time.Duration) time.Duration {
-	delays := make([]time.Duration, len(nodes))
-	for index, n := range nodes {
-		delays[index] = getDelay(n)
+	var delays []time.Duration
+	for _, n := range nodes {
+		if delay := getDelay(n); delay > 0 {
+			delays = append(delays, delay)
+		}
+	}
+	if len(delays) == 0 {
+		return 0
 	}
 	slices.Sort(delays)
 	return delays[(len(delays)-1)/2]

@@ -53,7 +53,7 @@ func (s *script) addNode() {
 func (s *script) advanceTime(duration time.Duration) (failed []uint64) {
 	for end := s.now.Add(duration); s.now.Before(end); s.now = s.now.Add(tickInterval) {
 		for _, entry := range s.view.Nodes[s.silentCount:] {
-			heartbeat := &cluster.Heartbeat{Node: entry.Id}
+			heartbeat := &cluster.Heartbeat{Node: entry.Id, RoundTripNanos: int64(time.Millisecond)}
 			if s.requests.NeedsSlot && s.getNode(s.now, entry.Id).isSentinel {
 				heartbeat.DurableSlot = uint64(s.now.UnixMilli() / 100)
 			}
@@ -277,7 +277,7 @@ func TestOnlyOutlierThatIsNotOverloadedIsSlow(t *testing.T) {
 				heartbeat.Requests = &cluster.RequestLoad{QueueDelayNanos: int64(test.queueDelay)}
 			}
 		}
-		require.Equal(t, test.expected, s.advanceTime(slowTimeout+time.Second), name)
+		require.Equal(t, test.expected, s.advanceTime(slowTimeout+1500*time.Millisecond), name)
 		require.True(t, s.IsHealthy(s.now, 1), "a slow node releases its own ranges")
 		require.Equal(t, test.expected, s.advanceTime(drainTimeout), "%s: one that has not drained is sealed", name)
 	}
