@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"spate/internal/admin"
-	"spate/internal/admission"
 	"spate/internal/compute"
 	"spate/internal/cpu"
 	"spate/internal/datadir"
@@ -109,10 +108,6 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 	}
 	if config.WaitForIdle, err = cpu.NewIdleWaiter(ctx); err != nil {
 		return err
-	}
-	go cpu.RunTick(ctx)
-	if os.Getenv("IDLE") != "" {
-		admission.Gosched, _ = cpu.NewIdleWaiter(ctx)
 	}
 	surges := make(chan struct{}, 1)
 	config.ReportSurge = func() { wakeup.Send(surges) }

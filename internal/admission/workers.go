@@ -99,7 +99,7 @@ func (s *Scheduler) waitForTask(wake chan struct{}, isSpare bool) (_ *Task, isAd
 			s.lastStartAt = time.Time{}
 			s.preempted.resumeFirst(start, busyResumeInterval)
 			s.mu.Unlock()
-			Gosched()
+			runtime.Gosched()
 			runQueueDelay = time.Since(start)
 			continue
 		}
@@ -140,5 +140,3 @@ func (s *Scheduler) Close() {
 	s.workers.isClosed = true
 	s.workers.stopIdleWorkers(len(s.workers.idle))
 }
-
-var Gosched = runtime.Gosched
