@@ -405,3 +405,26 @@ func TestQueuedRequestIsHandedBackAfterAMove(t *testing.T) {
 		assert.Zero(f, f.server.TakeLoad().RefusedCount)
 	})
 }
+
+func TestWritesOfLargeValuesStartFewAtATime(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		holder := f.open("INSERT INTO t VALUES (0, '')")
+		var startCount atomic.Int64
+		f.setIntercept(func(operation string, _ kv.Options) error {
+			if operation == "Begin" {
+				startCount.Add(1)
+			}
+			return nil
+		})
+		var clients sync.WaitGroup
+		for index := range 20 {
+			clients.Go(func() {
+				assert.Equal(f, Reply_COMMITTED, f.runAt(1, fmt.Sprintf("INSERT INTO t VALUES (%d, repeat('x', 300000))", 2+index)).State)
+			})
+			synctest.Wait()
+		}
+		assert.Less(f, startCount.Load(), int64(10))
+		f.run(holder)
+		clients.Wait()
+	})
+}

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spate/internal/admission"
 	"spate/internal/cluster"
 	"spate/internal/hlc"
 	"spate/internal/keys"
@@ -312,7 +311,6 @@ func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
 				write := convertMutation(&mutations[index])
 				t.recordWrite(write.Key, write.Columns)
 				size += write.GetEncodedSize()
-				admission.ChargeBytes(ctx, len(write.Value))
 			}
 			t.writtenBytes += size + len(indexes)*lockOverheadBytes
 			op := t.newRequest(Operation_WRITE)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"spate/internal/admission"
 	"spate/internal/kv"
 	"spate/internal/row"
 	"spate/internal/sql/catalog"
@@ -269,6 +270,7 @@ func (b *Batch) addPut(w *Writer, index *indexEncoder, keyStart int, values []ty
 	if len(mutation.Value) > MaxRowSize {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", len(mutation.Value), MaxRowSize)
 	}
+	admission.ChargeBytes(b.host.GetContext(), len(mutation.Value))
 	b.addMutation(w, index, mutation)
 	return nil
 }
