@@ -191,27 +191,29 @@ func (s *segment) removeTables(matches func(*FileReference) bool) {
 	s.layers = kept
 }
 
-// RemoveDroppedTables removes the ingested tables of dropped indexes, and reports whether there were any. No
-// compaction would, because a loaded partition has too few runs to need one.
-func (p *Partition) RemoveDroppedTables(retention Retention) bool {
-	matches := func(reference *FileReference) bool { return retention.IsDropped(keys.GetIndex(reference.FirstKey)) }
-	hasMatch := func(current segment) bool {
+// HasDroppedTables reports whether v has an ingested table of a dropped index.
+func (v *View) HasDroppedTables(retention Retention) bool {
+	return retention.IsDropped != nil && slices.ContainsFunc(v.segments, func(current segment) bool {
 		for _, l := range current.layers {
 			for index := 0; l.isIngested() && index < len(l.tables); index++ {
-				if matches(l.tables[index].reference) {
+				if retention.IsDropped(keys.GetIndex(l.tables[index].reference.FirstKey)) {
 					return true
 				}
 			}
 		}
 		return false
-	}
-	if !slices.ContainsFunc(p.view.segments, hasMatch) {
+	})
+}
+
+// RemoveDroppedTables removes the ingested tables of dropped indexes without a rewrite, and reports whether there were any.
+func (p *Partition) RemoveDroppedTables(retention Retention) bool {
+	if !p.view.HasDroppedTables(retention) {
 		return false
 	}
 	segments := slices.Clone(p.view.segments)
 	for index := range segments {
 		segments[index].removeTables(func(reference *FileReference) bool {
-			if !matches(reference) {
+			if !retention.IsDropped(keys.GetIndex(reference.FirstKey)) {
 				return false
 			}
 			p.store.evictTable(reference.getTailAddress(), keys.AllRoutes())

@@ -64,9 +64,9 @@ func (r *Read) findBlock(address blockAddress, shortcut *atomic.Pointer[block]) 
 	if found == nil {
 		found = r.cache.find(address, shortcut)
 	}
-	if found == nil {
+	if found == nil && !r.ignoresMisses {
 		r.missing = append(r.missing, address)
-	} else if !r.isBackground {
+	} else if found != nil && !r.isBackground {
 		found.recordUse()
 	}
 	return found
@@ -124,7 +124,7 @@ func (r *Read) findData(t *table, tail *tableTail, blockIndex int) dataBlock {
 // findPage returns a page of t, or nil if it must be fetched.
 func (r *Read) findPage(t *table, tail *tableTail, pageIndex int, shortcut *atomic.Pointer[block]) *block {
 	found := r.findBlock(tail.getPageAddress(t.tail.file, pageIndex), shortcut)
-	if found == nil && !r.isBackground {
+	if found == nil && !r.isBackground && !r.ignoresMisses {
 		r.requestRegion(t.tail.file, tail, pageIndex)
 	}
 	return found

@@ -145,3 +145,21 @@ func TestPrefixScanReadsOnlyTheRunsThatHaveThePrefix(t *testing.T) {
 	require.Equal(t, 1, h.countRows(p, keys.Span{Start: makeTupleKey(1000), End: keys.PrefixEnd(makeTupleKey(1000))}))
 	require.Equal(t, 1, h.storageReads)
 }
+
+func TestTouchedRowsAreReadWithoutUnpacking(t *testing.T) {
+	h := newHarness(t, 1<<24)
+	lower, upper := h.openEmpty(0, 10_000), h.openEmpty(10_000, 20_000)
+	putRows(lower, 0, 10_000, 10)
+	putRows(upper, 10_000, 20_000, 10)
+	h.flush(10, lower, upper)
+	h.store.PublishViews([]*View{lower.GetView(), upper.GetView()})
+	key, span := makeKey(1, 5000), makeSpan(1, 15_000, 15_001)
+	require.Zero(t, testing.AllocsPerRun(10, func() {
+		h.store.TouchKey(key)
+		h.store.TouchSpan(span, false)
+	}))
+	require.EqualValues(t, 2, h.store.GetUnpackCount())
+	require.NotNil(t, h.get(lower, &Read{Snapshot: 10}, key))
+	require.Equal(t, 1, h.countRows(upper, span))
+	require.EqualValues(t, 2, h.store.GetUnpackCount())
+}

@@ -88,6 +88,7 @@ func (r *remoteTask) Run() {
 		r.task.YieldAfter(time.Duration(p.scanNanos.Load()))
 	}
 	start := time.Now()
+	p.engine.touchRows(r.op)
 	p.engine.mu.Lock()
 	defer p.engine.mu.Unlock()
 	if err := p.runOperation(&r.task, r.op, r.result); err != nil {

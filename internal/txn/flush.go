@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"spate/internal/cluster"
@@ -79,6 +80,9 @@ func (e *Engine) getRetention() partition.Retention {
 			isDropped[keys.IndexID(entry-droppedIndexBase)] = true
 		}
 	}
+	if len(isDropped) == 0 {
+		return partition.Retention{Horizon: horizon}
+	}
 	return partition.Retention{Horizon: horizon, IsDropped: func(index keys.IndexID) bool { return isDropped[index] }}
 }
 
@@ -112,7 +116,9 @@ func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.Che
 	default:
 	}
 	e.addUnflushed(0)
+	views = e.listViews()
 	e.mu.Unlock()
+	e.Files.PublishViews(views)
 	return checkpoint, reference, e.Log.Wait(ctx, wal.Barrier{Stamp: reference.Timestamp})
 }
 
@@ -126,16 +132,20 @@ func (e *Engine) install(rewrite *partition.Rewrite) {
 // Compact runs one compaction, and reports whether it changed any partition. The next checkpoint publishes it.
 func (e *Engine) Compact(ctx context.Context) (bool, error) {
 	e.mu.Lock()
-	views := make([]*partition.View, len(e.state.Partitions))
-	retention, hasRemovedTables := e.getRetention(), false
-	for index, owned := range e.state.Partitions {
-		hasRemovedTables = owned.RemoveDroppedTables(retention) || hasRemovedTables
-		views[index] = owned.GetView()
-	}
+	retention, views := e.getRetention(), e.listViews()
 	e.mu.Unlock()
+	e.Files.PublishViews(views)
+	if slices.ContainsFunc(views, func(view *partition.View) bool { return view.HasDroppedTables(retention) }) {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		for _, owned := range e.state.Partitions {
+			owned.RemoveDroppedTables(retention)
+		}
+		return true, nil
+	}
 	compaction := e.Files.PlanCompaction(views, retention)
 	if compaction == nil {
-		return hasRemovedTables, nil
+		return false, nil
 	}
 	rewrite, err := e.Files.Compact(ctx, compaction, retention)
 	if err != nil {

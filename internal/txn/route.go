@@ -74,6 +74,7 @@ func (t *Txn) call(ctx context.Context, node uint64, op *request, result *Result
 	var err error
 	if e, p := t.engine, &t.local; node == e.Node {
 		defer exitOnPanic()
+		e.touchRows(op)
 		e.mu.Lock()
 		p.beginOperation(op)
 		err = p.runOperation(ctx, op, result)
