@@ -16,6 +16,7 @@ not slow a transaction or a node's start.
 | p99 | Proxies time one request in 16; fixed buckets, so that counts add up | Every request: two clock reads and a shared cache line. On the nodes: it misses the wait during a failover. |
 | Hot rows | The most frequent key in the samples that the controller keeps for splits | Counting keys on the nodes: exact, but work in every operation |
 | Health checks | With a token, by `spate health` | Open endpoints: simpler for a kubelet, but every other listener authenticates |
+| Timeline of failures | In the memory of the admin server, so it starts again with that process | In storage: it could not record a storage outage |
 | Dashboard login | Basic authentication with a read-only token | A token in the URL stays in the history. Browsers resend basic passwords across sites, so they never permit a POST. |
 
 The sampling is the only addition to a request's path: one random number and a branch. I did not measure it.

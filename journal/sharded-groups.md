@@ -33,5 +33,8 @@ These are counts of calls, not timings.
 The last rule goes partly by column name, because Django and Rails declare a status as a plain string or integer. A wrong
 guess costs scans, never results.
 
+Sharding slows a bulk load in key order. `COPY` of a million rows took 2.3 and 3.0 s with a serial key, and 1.3 and 1.8 s with a plain
+`bigint` key (two nodes on two cores of a busy machine).
+
 Not covered: an ID that the application generates in order, and an index on the foreign key of one hot parent, whose end stays
 with that parent's row.
