@@ -1088,10 +1088,8 @@ func (x *HeartbeatResponse) GetLaggingNodes() []uint64 {
 
 // Controller to the source of an urgent intent that is not recorded yet.
 type ReshapeRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Intent *Intent                `protobuf:"bytes,1,opt,name=intent,proto3" json:"intent,omitempty"`
-	// Bytes that each target may prefetch before the release.
-	PrefetchBytes int64 `protobuf:"varint,2,opt,name=prefetch_bytes,json=prefetchBytes,proto3" json:"prefetch_bytes,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Intent        *Intent                `protobuf:"bytes,1,opt,name=intent,proto3" json:"intent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1133,18 +1131,11 @@ func (x *ReshapeRequest) GetIntent() *Intent {
 	return nil
 }
 
-func (x *ReshapeRequest) GetPrefetchBytes() int64 {
-	if x != nil {
-		return x.PrefetchBytes
-	}
-	return 0
-}
-
 // Controller to the source of recorded intents. Idempotent. The reply comes once some of them have ended.
 type ReshapeBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Intents []*Intent              `protobuf:"bytes,1,rep,name=intents,proto3" json:"intents,omitempty"`
-	// The source is overloaded, so it releases first and warms the targets afterwards.
+	// The source is overloaded, so it waits less for the targets to warm their caches.
 	IsUrgent      bool `protobuf:"varint,2,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2091,10 +2082,9 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"needs_slot\x18\x06 \x01(\bR\tneedsSlot\x12#\n" +
 	"\rsuspect_nodes\x18\a \x03(\x04R\fsuspectNodes\x124\n" +
 	"\x16others_resolved_before\x18\x0e \x01(\x04R\x14othersResolvedBefore\x12#\n" +
-	"\rlagging_nodes\x18\x0f \x03(\x04R\flaggingNodes\"f\n" +
+	"\rlagging_nodes\x18\x0f \x03(\x04R\flaggingNodes\"?\n" +
 	"\x0eReshapeRequest\x12-\n" +
-	"\x06intent\x18\x01 \x01(\v2\x15.spate.cluster.IntentR\x06intent\x12%\n" +
-	"\x0eprefetch_bytes\x18\x02 \x01(\x03R\rprefetchBytes\"\\\n" +
+	"\x06intent\x18\x01 \x01(\v2\x15.spate.cluster.IntentR\x06intent\"\\\n" +
 	"\fReshapeBatch\x12/\n" +
 	"\aintents\x18\x01 \x03(\v2\x15.spate.cluster.IntentR\aintents\x12\x1b\n" +
 	"\tis_urgent\x18\x02 \x01(\bR\bisUrgent\"H\n" +

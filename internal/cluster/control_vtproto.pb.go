@@ -355,7 +355,6 @@ func (m *ReshapeRequest) CloneVT() *ReshapeRequest {
 	}
 	r := new(ReshapeRequest)
 	r.Intent = m.Intent.CloneVT()
-	r.PrefetchBytes = m.PrefetchBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1648,11 +1647,6 @@ func (m *ReshapeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PrefetchBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrefetchBytes))
-		i--
-		dAtA[i] = 0x10
-	}
 	if m.Intent != nil {
 		size, err := m.Intent.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2831,9 +2825,6 @@ func (m *ReshapeRequest) SizeVT() (n int) {
 	if m.Intent != nil {
 		l = m.Intent.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.PrefetchBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrefetchBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5485,25 +5476,6 @@ func (m *ReshapeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PrefetchBytes", wireType)
-			}
-			m.PrefetchBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PrefetchBytes |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9648,25 +9620,6 @@ func (m *ReshapeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PrefetchBytes", wireType)
-			}
-			m.PrefetchBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PrefetchBytes |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

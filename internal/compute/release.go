@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"sync"
 	"time"
@@ -16,6 +17,13 @@ import (
 const (
 	// urgencyDuration is how long a node counts as overloaded after an alarm.
 	urgencyDuration = 500 * time.Millisecond
+	// A source has its targets load about warmingRangeCount ranges at a time, and each at least minBatchLength.
+	warmingRangeCount = 128
+	minBatchLength    = 16
+	// A batch waits for its target for warmingTimeout or urgentWarmingTimeout, and a series maxWarmingTimeoutCount times as long.
+	warmingTimeout         = 2 * time.Second
+	urgentWarmingTimeout   = 600 * time.Millisecond
+	maxWarmingTimeoutCount = 5
 	// handoffTimeout bounds the source's own delivery of handoffs; the controller completes the rest.
 	handoffTimeout = 500 * time.Millisecond
 	// resultBatchDelay is how long the result of an intent waits for those of the others in its request, so that they
@@ -43,8 +51,7 @@ func (r *reshape) getResult() *cluster.ReshapeResult {
 
 func (n *Node) handleAnnounce(_ context.Context, request *cluster.ReshapeRequest) (*cluster.Empty, error) {
 	n.overloadedAt.Store(new(time.Now()))
-	shares := n.prepareHandoffs([]*cluster.Intent{request.Intent}, true)
-	go n.warmTargets(shares, request.PrefetchBytes)
+	n.warmTargets(n.prepareHandoffs([]*cluster.Intent{request.Intent}, true), true)
 	if err := n.Engine.Announce(request.Intent); err != nil {
 		return nil, err
 	}
@@ -107,22 +114,58 @@ func waitForResults(ctx context.Context, reshapes []*reshape) (*cluster.ReshapeR
 	return response, context.Cause(ctx)
 }
 
-// runReshapes carries out new intents as one batch. See journal/batched-release.md.
+// runReshapes carries out new intents. Splits, merges and a few urgent moves form one batch. The other moves form a series of
+// batches per target, each released as soon as the target has loaded it: a target that gets hundreds of cold ranges at once
+// saturates its link to storage. See journal/batched-release.md.
 func (n *Node) runReshapes(reshapes []*reshape, isUrgent bool) {
+	var others []*reshape
+	movesByTarget := map[uint64][]*reshape{}
+	for _, current := range reshapes {
+		outputs := current.intent.Outputs
+		if len(outputs) == 1 && outputs[0].Owner != n.ID && (!isUrgent || len(reshapes) > minBatchLength) {
+			movesByTarget[outputs[0].Owner] = append(movesByTarget[outputs[0].Owner], current)
+		} else {
+			others = append(others, current)
+		}
+	}
+	timeout, othersTimeout := warmingTimeout, warmingTimeout
+	if isUrgent {
+		timeout, othersTimeout = urgentWarmingTimeout, 0
+	}
+	deadline := time.Now().Add(maxWarmingTimeoutCount * timeout)
+	for _, moves := range movesByTarget {
+		go func() {
+			for len(moves) > 0 {
+				length := min(len(moves), max(minBatchLength, warmingRangeCount/len(movesByTarget)))
+				if time.Now().After(deadline) {
+					length = len(moves)
+				}
+				n.startBatch(moves[:length], isUrgent, min(timeout, time.Until(deadline)))
+				moves = moves[length:]
+			}
+		}()
+	}
+	if len(others) > 0 {
+		n.startBatch(others, isUrgent, othersTimeout)
+	}
+}
+
+// startBatch waits up to timeout for the targets of reshapes to warm their caches, and then starts the release.
+func (n *Node) startBatch(reshapes []*reshape, isUrgent bool, timeout time.Duration) {
 	intents, byID := make([]*cluster.Intent, len(reshapes)), make(map[uint64]*reshape, len(reshapes))
 	for index, current := range reshapes {
 		intents[index] = current.intent
 		byID[current.intent.Id] = current
 	}
 	startedAt := time.Now()
-	shares := n.prepareHandoffs(intents, isUrgent)
-	warmAfterRelease := func() {}
-	if isUrgent {
-		// An overloaded source sheds its load first. Its cache still has the blocks afterwards, and its CPU is free.
-		warmAfterRelease = sync.OnceFunc(func() { go n.warmTargets(shares, urgentPrefetchBytes) })
-	} else {
-		n.warmTargets(shares, prefetchBytes)
+	select {
+	case <-n.warmTargets(n.prepareHandoffs(intents, isUrgent), isUrgent):
+	case <-time.After(timeout):
 	}
+	go n.releaseBatch(intents, byID, n.logger.With("is_urgent", isUrgent, "warming", time.Since(startedAt)))
+}
+
+func (n *Node) releaseBatch(intents []*cluster.Intent, byID map[uint64]*reshape, logger *slog.Logger) {
 	closedAt := time.Now()
 	queue := resultQueue{log: n.Engine.Log, source: n.Engine.Reshape(intents)}
 	var firstDurableDelay time.Duration
@@ -134,11 +177,9 @@ func (n *Node) runReshapes(reshapes []*reshape, isUrgent bool) {
 		remainingCount -= len(durable)
 		firstDurableDelay = cmp.Or(firstDurableDelay, time.Since(closedAt))
 		n.deliverHandoffs(durable, byID)
-		warmAfterRelease()
 	}
-	if len(intents) > 1 || len(shares) > 1 {
-		n.logger.Info("ended intents", "count", len(intents), "targets", len(shares), "is_urgent", isUrgent,
-			"preparation", closedAt.Sub(startedAt), "first_durable", firstDurableDelay, "last_durable", time.Since(closedAt))
+	if len(intents) > 1 || len(intents[0].Outputs) > 1 {
+		logger.Info("ended intents", "count", len(intents), "first_durable", firstDurableDelay, "last_durable", time.Since(closedAt))
 	}
 }
 

@@ -3,7 +3,6 @@ package compute
 import (
 	"context"
 	"sync"
-	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/keys"
@@ -18,18 +17,14 @@ const (
 	// time, or if that for one target, whose log has to store it, exceeds maxTargetRemainderBytes.
 	maxRemainderBytes       = 2 << 20
 	maxTargetRemainderBytes = 16 << 20
-	// prefetchBytes, or urgentPrefetchBytes, is what a target may load for one range, and maxTargetPrefetchBytes for all.
-	prefetchBytes          = 4 << 20
-	urgentPrefetchBytes    = 256 << 10
-	maxTargetPrefetchBytes = 32 << 20
-	// prefetchTimeout bounds how long a release waits for the targets, which continue to load afterwards.
-	prefetchTimeout = 150 * time.Millisecond
+	// A target may load rangePrefetchBytes for each range of a batch, or if there is time, batchPrefetchBytes for all.
+	rangePrefetchBytes = 256 << 10
+	batchPrefetchBytes = 4 << 20
 	// copiedBytes of a range's tails and hottest blocks go with the request to prefetch. They cost the source as much as
-	// one transaction, and save the target and storage a GET each. maxTargetCopiedBytes bounds the delay of transactions
-	// on the same connection, and maxBatchCopiedBytes the source's work. See journal/mass-handoff.md.
-	copiedBytes          = 64 << 10
-	maxTargetCopiedBytes = 2 << 20
-	maxBatchCopiedBytes  = 16 << 20
+	// one transaction, and save the target and storage a GET each. maxBatchCopiedBytes bounds the source's work, and the delay
+	// of transactions on the same connection. See journal/mass-handoff.md.
+	copiedBytes         = 64 << 10
+	maxBatchCopiedBytes = 256 << 10
 )
 
 // targetShare is what one node receives from a batch of intents.
@@ -84,30 +79,34 @@ func (n *Node) describeShares(intents []*cluster.Intent, isUrgent bool) (shares 
 	return shares, needsFlush
 }
 
-// warmTargets sends each target one request to load up to rangeBytes per range, and waits at most prefetchTimeout.
-// A target that fails to prefetch only starts colder.
-func (n *Node) warmTargets(shares map[uint64]*targetShare, rangeBytes int64) {
-	ctx, cancel := context.WithTimeout(n.ctx, prefetchTimeout)
-	defer cancel()
+// warmTargets sends each target one request to prefetch, and returns a channel that is closed once all have ended. A target
+// that fails to prefetch only starts colder.
+func (n *Node) warmTargets(shares map[uint64]*targetShare, isUrgent bool) <-chan struct{} {
+	ctx, cancel := context.WithTimeout(n.ctx, warmingTimeout)
 	var calls sync.WaitGroup
 	for target, share := range shares {
 		if len(share.descriptors) > 0 {
-			request := n.buildPrefetchRequest(share, rangeBytes, min(maxTargetCopiedBytes, maxBatchCopiedBytes/int64(len(shares))))
-			calls.Go(func() { _ = n.callNode(ctx, target, methodPrefetch, request) })
+			calls.Go(func() { _ = n.callNode(ctx, target, methodPrefetch, n.buildPrefetchRequest(share, isUrgent)) })
 		}
 	}
-	calls.Wait()
+	go func() {
+		calls.Wait()
+		cancel()
+	}()
+	return ctx.Done()
 }
 
-func (n *Node) buildPrefetchRequest(share *targetShare, rangeBytes, maxCopiedBytes int64) *PrefetchRequest {
-	rangeCount := int64(len(share.descriptors))
-	rangeBytes = min(rangeBytes, maxTargetPrefetchBytes/rangeCount)
+func (n *Node) buildPrefetchRequest(share *targetShare, isUrgent bool) *PrefetchRequest {
+	rangeCount, rangeBytes := int64(len(share.descriptors)), int64(rangePrefetchBytes)
+	if !isUrgent {
+		rangeBytes = max(rangeBytes, batchPrefetchBytes/rangeCount)
+	}
 	request := &PrefetchRequest{Descriptors: share.descriptors, BudgetBytes: rangeBytes * rangeCount, IsHot: share.isHot}
 	if share.isHot {
 		return request
 	}
 	for index := range share.descriptors {
-		blocks := n.Engine.Files.ListHotBlocks(share.descriptors[index:index+1], rangeBytes, min(copiedBytes, maxCopiedBytes/rangeCount))
+		blocks := n.Engine.Files.ListHotBlocks(share.descriptors[index:index+1], rangeBytes, min(copiedBytes, maxBatchCopiedBytes/rangeCount))
 		request.HotBlocks = append(request.HotBlocks, blocks...)
 	}
 	return request

@@ -38,7 +38,7 @@ func (l *leader) addIntent(d *draft.Draft, reshape policy.Reshape) error {
 	}
 	if reshape.Reason == policy.ReasonOverload && len(intent.Outputs) > 1 {
 		// The source drains and the targets load their pieces during the update, which saves a storage round.
-		source, request := d.GetNode(intent.Source), &cluster.ReshapeRequest{Intent: intent, PrefetchBytes: urgentPrefetchBytes}
+		source, request := d.GetNode(intent.Source), &cluster.ReshapeRequest{Intent: intent}
 		l.background.Go(func() { _ = l.callNode(l.ctx, source, cluster.MethodAnnounce, request, nil) })
 	}
 	l.trackerMu.Lock()

@@ -8,9 +8,6 @@ import (
 	"spate/internal/controller/draft"
 )
 
-// urgentPrefetchBytes is what the target of an announced intent may load.
-const urgentPrefetchBytes = 256 << 10
-
 // startReshapes starts one task per source for the intents of view above lastID, and returns the highest ID so far.
 // A later version only adds intents with higher IDs.
 func (l *leader) startReshapes(view *cluster.View, lastID uint64) uint64 {

@@ -19,7 +19,7 @@ func TestAnnouncedIntentIsNeverRecorded(t *testing.T) {
 		require.NotEqual(t, input.Owner, output.Owner)
 		intent := &cluster.Intent{Id: s.getView().NextEpoch, Source: input.Owner, Inputs: []*cluster.Range{input}, Outputs: []*cluster.Range{output}}
 		pool := rpc.NewPool(s.ctx, s.NewProcess("deposed controller"), nil)
-		request := &cluster.ReshapeRequest{Intent: intent, PrefetchBytes: 1 << 20}
+		request := &cluster.ReshapeRequest{Intent: intent}
 		require.NoError(t, pool.Call(s.ctx, s.getView().GetNode(input.Owner).GetPeer(), cluster.MethodAnnounce, request, nil))
 
 		start := time.Now() // virtual time

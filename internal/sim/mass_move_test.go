@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,11 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/cluster"
+	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/layout"
 	"spate/internal/nodestate"
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
+	"spate/internal/row"
 )
 
 // moveAccounts moves the ranges of the accounts from 0 to count - 1 at once.
@@ -113,5 +116,35 @@ func TestReleaseOutlastsSlowOutcome(t *testing.T) {
 		require.NoError(t, move.wait(t))
 		require.Equal(t, intents[0].Outputs[0].Epoch, s.getView().FindRange(encodeRoute(0)).Epoch, "the first intent must succeed")
 		s.requireDurableAmounts(1, 1)
+	})
+}
+
+func TestSourceServesUntilTargetIsWarm(t *testing.T) {
+	const rowCount = 20_000
+	runScenario(t, func(t *testing.T, s *scenario) {
+		source, target, random := s.nodes[0], s.nodes[1], rand.New(rand.NewPCG(1, 1))
+		var mutations []kv.Mutation
+		for index := range int64(rowCount) {
+			value := row.AppendBytes(nil, 1, binary.LittleEndian.AppendUint64(nil, random.Uint64()))
+			mutations = append(mutations, kv.Mutation{Key: keys.AppendInteger(slices.Clone(getAccountKey(0)), index), Value: value})
+		}
+		s.runAtOwner(0, func(txn kv.Txn) error { return txn.Write(s.ctx, mutations) })
+		time.Sleep(5 * time.Second) // the rows are flushed
+		reads := s.holdRequests(matchObjects(target.Process, objstore.OpGetRange, layout.File, memstore.BeforeEffect))
+		move := startCall(func() error { return s.Admin.MovePartition(s.ctx, s.getView().FindRange(encodeRoute(0)).Id, target.ID) })
+		reads.waitForHit(nil)
+		time.Sleep(700 * time.Millisecond)
+		require.Equal(t, source.ID, s.getView().FindRange(encodeRoute(0)).Owner)
+		require.NoError(t, s.begin(source).put(0, 1).commit())
+		reads.release()
+		require.NoError(t, move.wait(t))
+
+		reader := s.begin(target)
+		for _, mutation := range mutations {
+			value, err := reader.Get(s.ctx, mutation.Key, kv.ReadOptions{})
+			require.NoError(t, err)
+			require.Equal(t, mutation.Value, value)
+		}
+		require.Zero(t, reader.GetStatistics().StorageReads)
 	})
 }
