@@ -75,7 +75,10 @@ type Txn interface {
 	// order. With a reduction, each entry stands for a group of rows; see DecodeGroup. visit may use the transaction, and
 	// may make request.Conditions stricter.
 	ScanParallel(ctx context.Context, request *ScanRequest, reduction *Reduction, visit func([]Entry) error) error
-	// Unlock releases the locks that a claiming Scan took on keys, unless the transaction has locked or written them otherwise.
+	// Claim is a claiming Scan of candidates, in their order, in place of request.Span. It ignores request.KeyConditions.
+	// It returns the number of candidates that it examined. Consecutive candidates of one node cost one message.
+	Claim(ctx context.Context, request *ScanRequest, candidates [][]byte, entries []Entry) ([]Entry, int, error)
+	// Unlock releases the locks that Claim or a claiming Scan took on keys, unless the transaction has locked or written them otherwise.
 	Unlock(ctx context.Context, keys [][]byte) error
 	// Prefetch asks the owners of keys to load their blocks from storage. It reads nothing and does not wait.
 	Prefetch(keys [][]byte)

@@ -177,3 +177,54 @@ func TestSlowClientThatRetriesDoesNotStarve(t *testing.T) {
 		require.NoError(t, slowIncrement.wait(t))
 	})
 }
+
+// Each transaction depends on the previous one on both nodes, because it deletes that one's index entry.
+func TestChainOnTwoNodesCostsNoRoundTripPerLink(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.client.mustRunScript("CREATE INDEX ON counters (total)")
+		result := s.runContendingClients(2*contendingClientCount, 500*time.Millisecond, func(client *sqlClient, id int64) error {
+			_, err := client.query("UPDATE counters SET total = $1 WHERE id = 0", id)
+			return err
+		})
+		const roundTripsPerSecond = 500
+		require.Greater(t, result.commitCount.Load(), int64(3*roundTripsPerSecond/2))
+		require.Greater(t, s.nodes[0].Engine.Statistics.MultiNodeCommits.Load(), uint64(result.commitCount.Load()))
+	})
+}
+
+// createQueue creates the table jobs, whose primary key is sharded, and spreads its shards over all nodes.
+func (s *sqlScenario) createQueue() {
+	s.client.mustRunScript(`CREATE TABLE jobs (due_at timestamptz PRIMARY KEY);
+		INSERT INTO jobs SELECT to_timestamp(n) FROM generate_series(1, 3000) n`)
+	s.client.mustRunScript("SELECT spate_split('jobs', to_timestamp(n)::text) FROM generate_series(1, 2) n")
+	ranges := s.getView().Ranges
+	for index, node := range s.nodes {
+		s.move(ranges[len(ranges)-1-index].Start, node)
+	}
+}
+
+func TestQueueOnShardedIndex(t *testing.T) {
+	for name, test := range map[string]struct {
+		lockingClause  string
+		minCommitCount int64
+	}{"plain read": {"", 2 * storageBoundRate}, "SKIP LOCKED": {"FOR UPDATE SKIP LOCKED", 6 * storageBoundRate}} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				s.createQueue()
+				var deletedCount atomic.Int64
+				result := s.runContendingClients(2*contendingClientCount, time.Second, func(client *sqlClient, _ int64) error {
+					result, err := client.query("DELETE FROM jobs WHERE due_at = (SELECT due_at FROM jobs ORDER BY due_at LIMIT 1 " + test.lockingClause + ")")
+					if err == nil {
+						assert.EqualValues(t, 1, result.CommandTag.RowsAffected())
+						deletedCount.Add(1)
+					}
+					return err
+				})
+				require.Zero(t, result.failureCount.Load())
+				require.Greater(t, result.commitCount.Load(), test.minCommitCount)
+				first := s.client.mustRunScript("SELECT extract(epoch FROM min(due_at))::bigint FROM jobs")[0].Rows[0][0]
+				require.Equal(t, deletedCount.Load()+1, parseInteger(first), "the oldest jobs must have been deleted")
+			})
+		})
+	}
+}

@@ -1,11 +1,13 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/row"
 )
 
 // A batch of reads that takes no lock first goes to all its owners at once. Whatever that round leaves unread takes the
@@ -130,16 +132,31 @@ func (t *Txn) ScanBatch(ctx context.Context, scan *kv.ScanRequest, reduction *kv
 		}
 	}
 	batches = make([][]kv.Entry, len(spans))
+	scanSpan := func(index int) (err error) {
+		scan.Span = spans[index]
+		batches[index], err = t.scanBatch(ctx, scan, encoded, nil)
+		spans[index] = scan.Span
+		return err
+	}
+	// A learned lock on the first span queues the site's transactions, and the other spans then cost one round trip.
+	if len(unread) > 1 && !t.options.LockReads && t.chooseImplicitLock(&scan.ReadOptions, spans[unread[0]]) != Operation_NO_LOCK {
+		if err := scanSpan(unread[0]); err != nil {
+			return nil, err
+		}
+		unread = unread[1:]
+		for _, index := range unread {
+			t.recordSiteLock(scan.Site, spans[index], cmp.Or(scan.Columns, row.AllColumns)|row.Existence)
+		}
+		t.allowsLearnedLocks = false
+		defer t.AllowLearnedLocks(true)
+	}
 	if isParallel && len(unread) > 1 && t.canReadInParallel(&scan.ReadOptions, spans[unread[0]]) {
 		unread, err = t.scanInParallel(ctx, scan, encoded, spans, unread, batches)
 	}
 	for _, index := range unread {
-		scan.Span = spans[index]
-		batches[index], err = t.scanBatch(ctx, scan, encoded, nil)
-		if err != nil {
-			break
+		if err := scanSpan(index); err != nil {
+			return nil, err
 		}
-		spans[index] = scan.Span
 	}
 	return batches, err
 }

@@ -178,17 +178,3 @@ func (p *participant) replaceLocksByReads() {
 	})
 	p.wakeWaiters()
 }
-
-// unlock releases the locks that a claiming scan took on the keys of op.
-func (p *participant) unlock(op *request, result *Result) {
-	isReleased := map[*locktable.Entry]bool{}
-	for _, key := range op.Keys {
-		isReleased[p.engine.locks.Find(key)] = true
-	}
-	previousCount := len(p.owner.ListLocks())
-	p.engine.locks.ReleaseKeys(&p.owner, func(lock *locktable.Lock) bool {
-		return lock.GetOrigin() == locktable.Claimed && isReleased[lock.GetEntry()]
-	})
-	p.memoryBytes -= int64(previousCount-len(p.owner.ListLocks())) * lockOverheadBytes
-	result.DoneCount = uint32(len(op.Keys))
-}

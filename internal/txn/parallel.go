@@ -60,7 +60,6 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 			call.result.restoreAbsentRows()
 			t.recordReply(r, isAccess(call.op.Kind), &call.result)
 			t.recordResult(&call.result)
-			checkKeyConditions(&call.op, &call.result)
 		}
 	}
 	return localErr

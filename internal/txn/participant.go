@@ -253,6 +253,8 @@ func (p *participant) step(op *request, result *Result) blocker {
 		p.rollBackTo(op.Before, op.ForgetsReads)
 	case Operation_CONFIRM:
 		return p.confirm(op, result)
+	case Operation_CLAIM:
+		return p.claim(op, result)
 	case Operation_UNLOCK:
 		p.unlock(op, result)
 	case Operation_WAIT_FOR_DEPENDENCIES:

@@ -148,7 +148,6 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 		t.removeRemote(slices.Index(t.remotes, r))
 	} else {
 		t.recordReply(r, isAccess(op.Kind), result)
-		checkKeyConditions(op, result)
 	}
 	return nil
 }
@@ -162,13 +161,6 @@ func (r *Result) restoreAbsentRows() {
 	}
 	for _, index := range r.Absent {
 		r.Values[index] = nil
-	}
-}
-
-// checkKeyConditions fails the result of a node that has ignored the key conditions of op.
-func checkKeyConditions(op *request, result *Result) {
-	if len(op.keyConditions) > 0 && result.Status == Result_OK && !result.HasKeyConditions {
-		result.fail(&kv.RetryError{Cause: kv.Move, Detail: "the owner of a partition has not been upgraded yet"})
 	}
 }
 

@@ -60,8 +60,6 @@ func (p *participant) getScanMode(op *request) scanMode {
 	return snapshotScan
 }
 
-var claimRequest = locktable.Request{Mode: locktable.Exclusive, Origin: locktable.Claimed}
-
 // scanner merges uncommitted writes into the stored rows of one batch.
 type scanner struct {
 	p      *participant
@@ -278,7 +276,6 @@ func (p *participant) scan(op *request, result *Result) blocker {
 	if mode != unlockedScan && mode != claimingScan {
 		s.read.Predicate = locktable.NewPredicate(op.conditions, op.keyConditions)
 	}
-	result.HasKeyConditions = len(op.keyConditions) > 0
 	if op.Limit > 0 {
 		s.limit = min(s.limit, int(op.Limit))
 	}

@@ -95,7 +95,7 @@ func (p *participant) reply(finished remoteOperation) {
 		e.Statistics.RefusedPrepares.Add(1)
 		p.end(errEnded)
 	}
-	if op.Kind == Operation_GET {
+	if op.Kind == Operation_GET || op.Kind == Operation_CLAIM {
 		for index, value := range result.Values {
 			if value == nil {
 				result.Absent = append(result.Absent, uint32(index))

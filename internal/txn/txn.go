@@ -398,17 +398,6 @@ func (t *Txn) GetStatistics() kv.Statistics {
 	return statistics
 }
 
-// Unlock implements kv.Txn.
-func (t *Txn) Unlock(ctx context.Context, batch [][]byte) error {
-	return t.runBatch(ctx, len(batch), false, func(index int) []byte { return batch[index] },
-		func(indexes []int) *request {
-			op := t.newRequest(Operation_UNLOCK)
-			op.Keys = selectKeys(batch, indexes)
-			return op
-		},
-		func([]int, *Result) {})
-}
-
 // selectKeys returns the elements of batch at the ascending indexes.
 func selectKeys(batch [][]byte, indexes []int) [][]byte {
 	if len(indexes) == len(batch) {

@@ -47,6 +47,8 @@ const (
 	Operation_READ_CATALOG Operation_Kind = 12
 	// Releases the locks that a claiming scan took on keys.
 	Operation_UNLOCK Operation_Kind = 13
+	// Locks the first limit of keys that exist and are not locked. The result has a value for each key examined.
+	Operation_CLAIM Operation_Kind = 14
 )
 
 // Enum value maps for Operation_Kind.
@@ -66,6 +68,7 @@ var (
 		11: "COMMIT",
 		12: "READ_CATALOG",
 		13: "UNLOCK",
+		14: "CLAIM",
 	}
 	Operation_Kind_value = map[string]int32{
 		"GET":                   0,
@@ -82,6 +85,7 @@ var (
 		"COMMIT":                11,
 		"READ_CATALOG":          12,
 		"UNLOCK":                13,
+		"CLAIM":                 14,
 	}
 )
 
@@ -963,11 +967,9 @@ type Result struct {
 	// RETRY: the site of the read that conflicted, if the transaction has since locked what it read for a write.
 	UpgradedSite uint32 `protobuf:"varint,21,opt,name=upgraded_site,json=upgradedSite,proto3" json:"upgraded_site,omitempty"`
 	// The participant has waited for a lock, or follows a prepared transaction.
-	IsContended bool `protobuf:"varint,22,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
-	// SCAN: key_conditions were applied. A node of an older build ignores them.
-	HasKeyConditions bool `protobuf:"varint,23,opt,name=has_key_conditions,json=hasKeyConditions,proto3" json:"has_key_conditions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	IsContended   bool `protobuf:"varint,22,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1157,13 +1159,6 @@ func (x *Result) GetUpgradedSite() uint32 {
 func (x *Result) GetIsContended() bool {
 	if x != nil {
 		return x.IsContended
-	}
-	return false
-}
-
-func (x *Result) GetHasKeyConditions() bool {
-	if x != nil {
-		return x.HasKeyConditions
 	}
 	return false
 }
@@ -1662,7 +1657,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x9a\x0f\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xa5\x0f\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1720,7 +1715,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
 	"held_nanos\x18= \x01(\x03R\theldNanos\x12\x1f\n" +
 	"\vis_reported\x18> \x01(\bR\n" +
-	"isReported\"\xc9\x01\n" +
+	"isReported\"\xd4\x01\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\t\n" +
@@ -1738,7 +1733,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x06COMMIT\x10\v\x12\x10\n" +
 	"\fREAD_CATALOG\x10\f\x12\n" +
 	"\n" +
-	"\x06UNLOCK\x10\r\"=\n" +
+	"\x06UNLOCK\x10\r\x12\t\n" +
+	"\x05CLAIM\x10\x0e\"=\n" +
 	"\fImplicitLock\x12\v\n" +
 	"\aNO_LOCK\x10\x00\x12\x0f\n" +
 	"\vSHARED_LOCK\x10\x01\x12\x0f\n" +
@@ -1764,7 +1760,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"is_deleted\x18\x03 \x01(\bR\tisDeleted\x12\x1f\n" +
 	"\vis_additive\x18\x04 \x01(\bR\n" +
 	"isAdditive\x12\x17\n" +
-	"\ais_wait\x18\x05 \x01(\bR\x06isWait\"\xab\a\n" +
+	"\ais_wait\x18\x05 \x01(\bR\x06isWait\"\xfd\x06\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +
@@ -1791,8 +1787,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\fconflict_key\x18\x13 \x01(\fR\vconflictKey\x12)\n" +
 	"\x10conflict_columns\x18\x14 \x01(\x04R\x0fconflictColumns\x12#\n" +
 	"\rupgraded_site\x18\x15 \x01(\rR\fupgradedSite\x12!\n" +
-	"\fis_contended\x18\x16 \x01(\bR\visContended\x12,\n" +
-	"\x12has_key_conditions\x18\x17 \x01(\bR\x10hasKeyConditions\"\x81\x01\n" +
+	"\fis_contended\x18\x16 \x01(\bR\visContended\"\x81\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x14\n" +

@@ -45,7 +45,7 @@ func isRemoteKind(kind Operation_Kind) bool {
 
 // isAccess reports whether an operation of kind reads or writes rows.
 func isAccess(kind Operation_Kind) bool {
-	return kind == Operation_GET || kind == Operation_SCAN || kind == Operation_WRITE || kind == Operation_ADD
+	return kind == Operation_GET || kind == Operation_SCAN || kind == Operation_WRITE || kind == Operation_ADD || kind == Operation_CLAIM
 }
 
 func isValidOperation(op *Operation, node uint64) bool {

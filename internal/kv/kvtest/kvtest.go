@@ -7,6 +7,7 @@ package kvtest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -312,6 +313,20 @@ func (t *transaction) ScanBatch(ctx context.Context, request *kv.ScanRequest, re
 		batches[index], spans[index] = reduceEntries(entries, reduction), request.Span
 	}
 	return batches, nil
+}
+
+func (t *transaction) Claim(ctx context.Context, request *kv.ScanRequest, candidates [][]byte, entries []kv.Entry) ([]kv.Entry, int, error) {
+	examinedCount, limit := 0, cmp.Or(request.Limit, len(candidates))
+	for ; examinedCount < len(candidates) && limit > 0; examinedCount++ {
+		value, err := t.Get(ctx, candidates[examinedCount], request.ReadOptions)
+		if err != nil {
+			return entries, examinedCount, err
+		} else if value != nil && row.Matches(value, request.Conditions) {
+			entries = append(entries, kv.Entry{Key: candidates[examinedCount], Value: value})
+			limit--
+		}
+	}
+	return entries, examinedCount, nil
 }
 
 // Unlock does nothing, because rows have no locks.

@@ -22,6 +22,8 @@ type Scanner struct {
 	// remaining holds the spans that follow request.Span, and cursors the unfinished shards of a merge.
 	remaining []keys.Span
 	cursors   []shardCursor
+	// candidates holds the merged keys that a claiming scan has not tried to lock yet.
+	candidates [][]byte
 }
 
 type shardCursor struct {
@@ -101,19 +103,25 @@ func (s *Scanner) Start(ctx context.Context, transaction kv.Txn, request *kv.Sca
 
 // IsDone reports whether Next has returned every entry.
 func (s *Scanner) IsDone() bool {
-	return s.request.Span.IsEmpty() && len(s.remaining)+len(s.cursors) == 0
+	return s.request.Span.IsEmpty() && len(s.remaining)+len(s.cursors)+len(s.candidates) == 0
 }
 
 // Next appends the next entries to entries. It may append none.
 func (s *Scanner) Next(ctx context.Context, transaction kv.Txn, entries []kv.Entry) ([]kv.Entry, error) {
+	if len(s.candidates) > 0 {
+		return s.claimEntries(ctx, transaction, entries)
+	}
 	if len(s.cursors) > 0 {
 		if err := s.fillCursors(ctx, transaction); err != nil {
 			return entries, err
 		}
 		if s.request.Mode == kv.Exclusive {
-			return s.claimEntries(ctx, transaction, s.mergeCursors(nil), entries)
+			for _, candidate := range s.mergeCursors(nil, 0) {
+				s.candidates = append(s.candidates, candidate.Key)
+			}
+			return s.claimEntries(ctx, transaction, entries)
 		}
-		return s.mergeCursors(entries), nil
+		return s.mergeCursors(entries, s.request.Limit), nil
 	}
 	if s.request.Span.IsEmpty() {
 		s.request.Span, s.remaining = s.remaining[0], s.remaining[1:]
@@ -150,20 +158,15 @@ func (s *Scanner) fillCursors(ctx context.Context, transaction kv.Txn) (err erro
 	}
 }
 
-// claimEntries locks those of candidates that are still unlocked, and appends them to entries.
-func (s *Scanner) claimEntries(ctx context.Context, transaction kv.Txn, candidates, entries []kv.Entry) (_ []kv.Entry, err error) {
-	request := *s.request
-	for _, candidate := range candidates {
-		request.Span = keys.Span{Start: candidate.Key, End: keys.Next(candidate.Key)}
-		for err == nil && !request.Span.IsEmpty() {
-			entries, err = transaction.Scan(ctx, &request, entries)
-		}
-	}
+// claimEntries locks the next candidates that are still unlocked, up to the limit, and appends them to entries.
+func (s *Scanner) claimEntries(ctx context.Context, transaction kv.Txn, entries []kv.Entry) ([]kv.Entry, error) {
+	entries, examinedCount, err := transaction.Claim(ctx, s.request, s.candidates, entries)
+	s.candidates = s.candidates[examinedCount:]
 	return entries, err
 }
 
-// mergeCursors appends entries in order, up to the limit or until a cursor has none left.
-func (s *Scanner) mergeCursors(entries []kv.Entry) []kv.Entry {
+// mergeCursors appends entries in order, up to limit if that is not 0, or until a cursor has none left.
+func (s *Scanner) mergeCursors(entries []kv.Entry, limit int) []kv.Entry {
 	compare := func(a, b shardCursor) int {
 		if s.request.Reverse {
 			a, b = b, a
@@ -171,7 +174,7 @@ func (s *Scanner) mergeCursors(entries []kv.Entry) []kv.Entry {
 		return keys.CompareTuples(a.entries[0].Key, b.entries[0].Key)
 	}
 	slices.SortFunc(s.cursors, compare)
-	for count := 0; len(s.cursors) > 0 && (s.request.Limit == 0 || count < s.request.Limit); count++ {
+	for count := 0; len(s.cursors) > 0 && (limit == 0 || count < limit); count++ {
 		first := &s.cursors[0]
 		entries, first.entries = append(entries, first.entries[0]), first.entries[1:]
 		if len(first.entries) == 0 && !first.unread.IsEmpty() {
