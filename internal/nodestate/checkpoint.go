@@ -41,7 +41,7 @@ func (s *State) Restore(checkpoint *Checkpoint) error {
 		if err != nil {
 			return err
 		}
-		s.Partitions = append(s.Partitions, &Owned{Partition: opened, Range: owned.Range})
+		s.replacePartitions(len(s.Partitions), len(s.Partitions), &Owned{Partition: opened, Range: owned.Range})
 	}
 	for _, release := range checkpoint.Releases {
 		s.Releases[release.Handoff.Range.Epoch] = release

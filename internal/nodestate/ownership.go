@@ -81,7 +81,7 @@ func (s *State) Reshape(intent *cluster.Intent) ([]*Release, error) {
 			Handoff: &cluster.Handoff{Range: output, Image: encoded}, Files: appendFiles(nil, image.Layout),
 		})
 	}
-	s.Partitions, s.lastFound = slices.Replace(s.Partitions, first, first+len(inputs), kept...), nil
+	s.replacePartitions(first, first+len(inputs), kept...)
 	return releases, nil
 }
 
@@ -160,7 +160,8 @@ func (s *State) CheckDisjoint(added []*Owned) error {
 // Insert adds a partition that passed CheckDisjoint and whose Acquire has the given stamp.
 func (s *State) Insert(owned *Owned, stamp hlc.Timestamp) {
 	owned.AcquiredAt = stamp
-	s.Partitions = slices.Insert(s.Partitions, s.search(owned.Range.Start), owned)
+	index := s.search(owned.Range.Start)
+	s.replacePartitions(index, index, owned)
 }
 
 func (s *State) acquire(stamp hlc.Timestamp, handoffs []*cluster.Handoff) error {

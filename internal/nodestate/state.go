@@ -44,6 +44,8 @@ type State struct {
 	store *partition.Store
 	// Partitions is ascending by range.
 	Partitions []*Owned
+	// ends holds the end of each partition, so that a search follows no pointers.
+	ends []keys.Abbreviation
 	// Releases is keyed by the epoch under which the range was released.
 	Releases map[uint64]*Release
 	Prepared map[vote.TransactionID]*Prepared
@@ -69,14 +71,31 @@ func (r *Record) GetTransactionID() vote.TransactionID {
 	return vote.TransactionID{Coordinator: r.Coordinator, Start: r.Start}
 }
 
+// replacePartitions replaces Partitions[first:end] by added.
+func (s *State) replacePartitions(first, end int, added ...*Owned) {
+	ends := make([]keys.Abbreviation, len(added))
+	for index, owned := range added {
+		ends[index] = keys.Abbreviate(owned.Range.End, 0)
+	}
+	s.Partitions = slices.Replace(s.Partitions, first, end, added...)
+	s.ends = slices.Replace(s.ends, first, end, ends...)
+	s.lastFound = nil
+}
+
 // search returns the index of the first partition that ends above route.
 func (s *State) search(route []byte) int {
+	abbreviated := keys.Abbreviate(route, 0)
 	low, high := 0, len(s.Partitions)
 	for low < high {
-		if middle := (low + high) / 2; bytes.Compare(s.Partitions[middle].Range.End, route) <= 0 {
-			low = middle + 1
-		} else {
+		middle := (low + high) / 2
+		isBelow, isKnown := abbreviated.IsBelow(&s.ends[middle])
+		if !isKnown {
+			isBelow = bytes.Compare(route, s.Partitions[middle].Range.End) < 0
+		}
+		if isBelow {
 			high = middle
+		} else {
+			low = middle + 1
 		}
 	}
 	return low
