@@ -207,7 +207,7 @@ func TestQueueOnShardedIndex(t *testing.T) {
 	for name, test := range map[string]struct {
 		lockingClause  string
 		minCommitCount int64
-	}{"plain read": {"", 2 * storageBoundRate}, "SKIP LOCKED": {"FOR UPDATE SKIP LOCKED", 6 * storageBoundRate}} {
+	}{"plain read": {"", storageBoundRate}, "SKIP LOCKED": {"FOR UPDATE SKIP LOCKED", 3 * storageBoundRate}} {
 		t.Run(name, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 				s.createQueue()

@@ -15,8 +15,11 @@ import (
 
 // canReadInParallel reports whether reads with options, of which one covers span, may use callAll.
 func (t *Txn) canReadInParallel(options *kv.ReadOptions, span keys.Span) bool {
-	isRedirected := t.options.Redirect && !t.hasOperated && t.locateOwner(keys.GetRoute(span.Start)) != t.engine.Node
-	return (options.Mode == kv.Snapshot || options.Mode == kv.Unlocked) && !isRedirected && t.chooseImplicitLock(options, span) == Operation_NO_LOCK
+	return (options.Mode == kv.Snapshot || options.Mode == kv.Unlocked) && !t.isAboutToRedirect(span) && t.chooseImplicitLock(options, span) == Operation_NO_LOCK
+}
+
+func (t *Txn) isAboutToRedirect(span keys.Span) bool {
+	return t.options.Redirect && !t.hasOperated && t.locateOwner(keys.GetRoute(span.Start)) != t.engine.Node
 }
 
 // ownerGroup holds the indexes of those elements of a batch that node owns.
@@ -132,38 +135,50 @@ func (t *Txn) ScanBatch(ctx context.Context, scan *kv.ScanRequest, reduction *kv
 		}
 	}
 	batches = make([][]kv.Entry, len(spans))
-	scanSpan := func(index int) (err error) {
-		scan.Span = spans[index]
-		batches[index], err = t.scanBatch(ctx, scan, encoded, nil)
-		spans[index] = scan.Span
-		return err
-	}
-	// A learned lock on the first span queues the site's transactions, and the other spans then cost one round trip.
-	if len(unread) > 1 && !t.options.LockReads && t.chooseImplicitLock(&scan.ReadOptions, spans[unread[0]]) != Operation_NO_LOCK {
-		if err := scanSpan(unread[0]); err != nil {
-			return nil, err
+	for len(unread) > 0 && err == nil {
+		switch first := spans[unread[0]]; {
+		case !isParallel || len(unread) < 2 || t.isAboutToRedirect(first):
+		case t.chooseImplicitLock(&scan.ReadOptions, first) != Operation_NO_LOCK:
+			unread, err = t.scanWithImplicitLocks(ctx, scan, encoded, spans, unread, batches)
+		case t.canReadInParallel(&scan.ReadOptions, first):
+			unread, err = t.scanInParallel(ctx, scan, encoded, spans, unread, batches, false)
 		}
-		unread = unread[1:]
-		for _, index := range unread {
-			t.recordSiteLock(scan.Site, spans[index], cmp.Or(scan.Columns, row.AllColumns)|row.Existence)
-		}
-		t.allowsLearnedLocks = false
-		defer t.AllowLearnedLocks(true)
-	}
-	if isParallel && len(unread) > 1 && t.canReadInParallel(&scan.ReadOptions, spans[unread[0]]) {
-		unread, err = t.scanInParallel(ctx, scan, encoded, spans, unread, batches)
-	}
-	for _, index := range unread {
-		if err := scanSpan(index); err != nil {
-			return nil, err
+		if len(unread) > 0 && err == nil { // What stopped this span has usually stopped the others too.
+			index := unread[0]
+			scan.Span = spans[index]
+			batches[index], err = t.scanBatch(ctx, scan, encoded, nil)
+			spans[index], unread = scan.Span, unread[1:]
 		}
 	}
 	return batches, err
 }
 
+// scanWithImplicitLocks is scanInParallel for one owner after another, because a transaction waits for locks on one node at
+// a time. Learned locks need only queue the site's transactions, so they are taken on the first owner alone.
+func (t *Txn) scanWithImplicitLocks(
+	ctx context.Context, scan *kv.ScanRequest, reduction []byte, spans []keys.Span, indexes []int, batches [][]kv.Entry,
+) (unread []int, err error) {
+	for _, index := range indexes {
+		t.recordSiteLock(scan.Site, spans[index], cmp.Or(scan.Columns, row.AllColumns)|row.Existence)
+	}
+	for takesLocks := true; len(indexes) > 0; takesLocks = t.options.LockReads {
+		group := indexes
+		if takesLocks {
+			_, group = t.groupByOwner(indexes, func(index int) []byte { return spans[index].Start })
+		}
+		skipped, err := t.scanInParallel(ctx, scan, reduction, spans, slices.Clone(group), batches, takesLocks)
+		if err != nil {
+			return nil, err
+		}
+		unread = append(unread, skipped...)
+		indexes = slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return slices.Contains(group, index) })
+	}
+	return unread, nil
+}
+
 // scanInParallel scans the spans at indexes into batches. It returns the indexes that it has not read.
 func (t *Txn) scanInParallel(
-	ctx context.Context, scan *kv.ScanRequest, reduction []byte, spans []keys.Span, indexes []int, batches [][]kv.Entry,
+	ctx context.Context, scan *kv.ScanRequest, reduction []byte, spans []keys.Span, indexes []int, batches [][]kv.Entry, takesLocks bool,
 ) (unread []int, err error) {
 	t.noteHome(keys.GetRoute(spans[indexes[0]].Start), false)
 	groups := t.groupReads(indexes, func(index int) []byte {
@@ -179,7 +194,11 @@ func (t *Txn) scanInParallel(
 		for _, index := range group.indexes[1:] {
 			op.FurtherBounds = append(op.FurtherBounds, spans[index].Start, spans[index].End)
 		}
+		implicitLock := op.ImplicitLock
 		calls[position] = newReadCall(group.node, op)
+		if takesLocks && len(groups) == 1 {
+			calls[position].op.ImplicitLock = implicitLock
+		}
 	}
 	if err := t.runReadRound(ctx, calls); err != nil {
 		return nil, err

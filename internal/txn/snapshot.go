@@ -48,9 +48,9 @@ func (t *Txn) validateReads(ctx context.Context, target hlc.Timestamp) error {
 func hasReads(r *remote) bool { return r.hasReads }
 
 // readsLatest reports whether Snapshot reads return the latest versions, prepared ones included. The commit of a
-// transaction that has written is validated against those anyway.
+// transaction that has written, or is about to, is validated against those anyway.
 func (t *Txn) readsLatest() bool {
-	return t.options.MayTakeOverLocks && (t.statistics.HasWrites || t.hasDependencies)
+	return t.options.MayTakeOverLocks && (t.statistics.HasWrites || t.hasUpdateLock || t.hasDependencies)
 }
 
 // requireSnapshot is advance for a result that is complete already. If validation would cost a round trip under locks,

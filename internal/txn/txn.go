@@ -46,8 +46,10 @@ type Txn struct {
 	isFinished  bool
 	// hasLocks and isContended are set once a participant has reported them.
 	hasLocks, isContended bool
-	allowsLearnedLocks    bool
-	siteLocks             []siteLock
+	// hasUpdateLock is set once a Snapshot read has asked for an update lock.
+	hasUpdateLock      bool
+	allowsLearnedLocks bool
+	siteLocks          []siteLock
 	// hasConfirmed is set once the client may know of the transaction's reads and locks.
 	hasConfirmed   bool
 	isRollbackOnly bool
@@ -168,6 +170,7 @@ func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span 
 	op.Mode, op.Wait, op.Columns, op.Before = uint32(options.Mode), uint32(options.Wait), options.Columns, uint32(options.Before)
 	op.IsPinned, op.Site, op.conditions = options.IsPinned, uint32(options.Site), conditions
 	op.ImplicitLock = t.chooseImplicitLock(options, span)
+	t.hasUpdateLock = t.hasUpdateLock || op.ImplicitLock == Operation_UPDATE_LOCK
 	if op.ImplicitLock != Operation_NO_LOCK {
 		t.recordSiteLock(options.Site, span, getReadColumns(op))
 	}
