@@ -1,0 +1,37 @@
+# Snapshots that never advance
+
+## Problem
+
+A transaction takes each node's clock at first contact, and advances its snapshot past newer versions that may have been acknowledged before it began. The later the
+contact, the more versions are uncertain, and advancing fails if an earlier read has changed. A `READ ONLY` transaction over two busy tables on two nodes nearly always failed,
+and so did a long `COPY TO`.
+
+## Options
+
+| Option | Cost |
+|---|---|
+| Bound the uncertainty by a maximum clock skew | A paused machine's clock breaks it, and with it fresh reads. |
+| Make every `READ ONLY` transaction `DEFERRABLE` | A storage round, and a participant on every node, for each. One silent node stops all of them. |
+| A round of clock readings that concurrent readers share | Chosen. One round trip; a node sends at most 5,000 requests a second. |
+
+A round uses the cached list of nodes, which may lack one. Reading the cluster state for every round would be 15,000 GETs a second on one object at 300 nodes. So it is read only
+when a reader meets an uncertain version, or has run for 50 ms. If a node did not answer or has joined, the reader falls back to the ordinary rule on the nodes that the round missed.
+
+Nodes keep versions for 1 s. A reader that lasts longer has its coordinator ask every node to keep them, so that a partition that moves to an unvisited node still has them.
+
+A single statement needs none of this while the server can run it again. It fixes its snapshot before the first part of its output leaves, or after two conflicts.
+
+## Memory of reads
+
+A query that reread 30,000 rows 1,000 times tracked 30 million reads. Not tracking under a fixed snapshot was rejected: an advisory lock can still advance it. Sorting and merging the
+reads at a limit would hold the engine's mutex for tens of milliseconds. A hash table now drops repeated reads, and past a budget each further read widens one span per partition and index.
+
+## Locks of a commit without writes
+
+Such a commit skipped the participants that it had confirmed, so it did not notice a lock lost to a move or a failover. It now asks each node with a lock for a new proof that it is
+unfenced. That still lets two sessions run a critical section at once until one commits, so a planned move also waits for transaction-level advisory locks.
+
+## A panic under the engine's mutex
+
+Stopping the node and unlocking the mutex would let other goroutines answer from half-changed state until their connections close. The process exits instead, as it does for a
+panic in a remote operation.
