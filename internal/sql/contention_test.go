@@ -66,8 +66,10 @@ func TestRejectedRowsCauseNoConflict(t *testing.T) {
 			require.NoError(t, txn.Commit(t.Context(), kv.Receipt{}))
 		}
 
+		c.mustRun(t, "CREATE UNIQUE INDEX ON dose (patient)")
 		txn := c.begin()
 		defer txn.Rollback()
+		require.Equal(t, "UPDATE 0", c.runIn(txn, "UPDATE dose SET amount = 0 WHERE patient = 1 AND amount > 5").tag)
 		require.Equal(t, "UPDATE 0", c.runIn(txn, "UPDATE dose SET amount = 0 WHERE (pharmacy, day, patient) = (1, 1, 1) AND amount > 5").tag)
 		c.mustRun(t, "SELECT FROM dose WHERE (pharmacy, day, patient) = (1, 1, 1) FOR UPDATE NOWAIT")
 	})

@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/sim"
+	"spate/internal/sql"
 )
 
 func TestIndependentReadsShareRoundTrips(t *testing.T) {
@@ -41,5 +43,32 @@ func TestIndependentReadsShareRoundTrips(t *testing.T) {
 			assert.Equal(t, test.rows, strings.Join(result.rows, " "), test.text)
 			txn.Rollback()
 		}
+	})
+}
+
+func TestIndependentColdReadsOverlap(t *testing.T) {
+	runOnNodes(t, 1, func(t *testing.T, cluster *sim.Cluster, c *client) {
+		for _, name := range []string{"a", "b", "c", "d"} {
+			c.mustRun(t, "CREATE TABLE "+name+" (id int PRIMARY KEY, note text)")
+			c.mustRun(t, "INSERT INTO "+name+" SELECT g, (SELECT string_agg(md5((g * 100 + n)::text), '') FROM generate_series(1, 32) n) FROM generate_series(1, 3000) g")
+		}
+		time.Sleep(10 * time.Second)
+		cluster.KillNodes()
+		time.Sleep(20 * time.Second)
+		c = openClient(t, cluster.PickNode().Engine, sql.Options{})
+		const executionCount, maxStorageLatency = 9, 30 * time.Millisecond
+		var total time.Duration
+		for index := range executionCount {
+			txn, start := c.begin(), time.Now()
+			require.Len(t, c.runIn(txn, "SELECT * FROM a JOIN b USING (id) JOIN c USING (id) JOIN d USING (id) WHERE id = $1", strconv.Itoa(1+300*index)).rows, 1)
+			t.Log(time.Since(start))
+			if index == 0 {
+				require.GreaterOrEqual(t, txn.GetStatistics().StorageReads, 4)
+			} else {
+				total += time.Since(start)
+			}
+			txn.Rollback()
+		}
+		assert.Less(t, total/(executionCount-1), maxStorageLatency*3/2)
 	})
 }

@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -102,4 +103,50 @@ func TestJoinOnMostlyNullKeyProbesItsIndex(t *testing.T) {
 		"CREATE INDEX ON hold (buyer)", "CREATE INDEX ON seat (hold_id)", "INSERT INTO seat SELECT generate_series(1, 10000)", "ANALYZE",
 		"INSERT INTO hold SELECT g, g % 50 FROM generate_series(1, 100) g", "UPDATE seat SET hold_id = id WHERE id <= 100")
 	assert.Equal(t, "Scan, ScanBatch", c.recordCalls(t, "SELECT count(*) FROM seat JOIN hold ON hold.id = hold_id WHERE buyer = 7").formatCalls())
+}
+
+func TestPlanChangesAfterOneUnderestimatedScan(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE seat (id int PRIMARY KEY, section int, status text)", "CREATE INDEX ON seat (section)", "CREATE INDEX ON seat (status)",
+		"INSERT INTO seat SELECT g, g / 200, 'free' FROM generate_series(0, 9999) g", "ANALYZE", "UPDATE seat SET status = 'held' WHERE id % 2 = 0")
+	const text = "SELECT id FROM seat WHERE section = 7 AND status = 'held'"
+	assert.Equal(t, 2*5000, c.recordCalls(t, text).countRows())
+	assert.Equal(t, 2*200, c.recordCalls(t, text).countRows())
+	assert.Zero(t, c.recordCalls(t, "SELECT id FROM seat WHERE section = 7 AND status = 'void'").countRows())
+}
+
+func TestJoinHashesItsSmallerSide(t *testing.T) {
+	c := newClient(t, sql.Options{StatementMemoryBytes: 8 << 20}, "CREATE TABLE small (code int)", "CREATE TABLE large (code int, note text)",
+		"INSERT INTO small SELECT generate_series(1, 20)", "INSERT INTO large SELECT g, repeat('x', 1000) FROM generate_series(1, 10000) g", "ANALYZE")
+	assert.Len(t, c.mustRun(t, "SELECT note FROM small JOIN large USING (code)"), 20)
+}
+
+func TestDeepAndWideQueriesStayWithinThePlanningLimit(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE t (id int PRIMARY KEY, parent int)", "CREATE INDEX ON t (parent)", "INSERT INTO t VALUES (1, 1)")
+	for _, format := range []string{
+		"SELECT id FROM t t%[2]d WHERE id IN (%[1]s)",
+		"SELECT id FROM t t%[2]d WHERE id = 0 OR parent IN (%[1]s)",
+		"SELECT t.id FROM t JOIN (%s) s%d USING (id) ORDER BY parent, id LIMIT 5",
+		"SELECT t.id FROM t LEFT JOIN (t u JOIN (%s) s%d USING (id)) ON u.parent = t.id",
+		"%s JOIN t t%d ON t%[2]d.parent = t.id",
+	} {
+		text := "SELECT t.id FROM t"
+		for level := range 60 {
+			text = fmt.Sprintf(format, text, level)
+		}
+		start := time.Now()
+		assert.Equal(t, []string{"1"}, c.run(text).rows, format)
+		t.Log(time.Since(start), format)
+	}
+	text := "true"
+	for level := range 60 {
+		text = fmt.Sprintf("EXISTS (SELECT FROM t t%d WHERE parent = t%d.id AND %s)", level, level+1, text)
+	}
+	assert.Equal(t, []string{"1"}, c.run("SELECT id FROM t t60 WHERE "+text).rows)
+}
+
+func TestProbesContinueIfTheirHashTableIsTooLarge(t *testing.T) {
+	c := newClient(t, sql.Options{StatementMemoryBytes: 8 << 20}, "CREATE TABLE t (id int, part int, note text, PRIMARY KEY (id, part))",
+		"INSERT INTO t SELECT g, 1, repeat('x', 20000) FROM generate_series(1, 500) g", "ANALYZE")
+	assert.Equal(t, []string{"10000000"}, c.mustRun(t, "SELECT sum((SELECT length(note) FROM t WHERE id = g)) FROM generate_series(1, 600) g"))
+	assert.Equal(t, []string{"10000000"}, c.mustRun(t, "SELECT sum(length(note)) FROM generate_series(1, 600) g LEFT JOIN t ON id = g"))
 }

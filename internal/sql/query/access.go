@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"spate/internal/kv"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
@@ -270,6 +271,7 @@ type keyBound struct {
 // accessPath is a way to read the rows of a table that satisfy some conjuncts.
 type accessPath struct {
 	index  *boundIndex
+	site   kv.ReadSite
 	prefix []prefixElement
 	list   *keyList
 	// lower and upper are in the order of values, whatever the direction of the index. They may be nil.
@@ -302,6 +304,9 @@ func (c *compiler) choosePath(source *tableSource, request planRequest) *accessP
 	return best
 }
 
+// pathWork is the least number of planning steps that one path counts as.
+const pathWork = 8
+
 // listPaths returns the paths that can be the cheapest. Most statements have one, and so need no statistics.
 func (c *compiler) listPaths(source *tableSource, request planRequest) (paths []*accessPath) {
 	restrictions, lists := listRestrictions(request.conjuncts, source.slots), c.listKeyLists(source, request.conjuncts)
@@ -311,8 +316,9 @@ func (c *compiler) listPaths(source *tableSource, request planRequest) (paths []
 			continue
 		}
 		for _, list := range append([]*keyList{nil}, lists...) {
-			c.addWork(len(request.conjuncts) + len(request.order)*len(restrictions))
+			c.addWork(pathWork + len(request.conjuncts) + len(request.order)*len(restrictions))
 			path := newAccessPath(index, request.conjuncts)
+			path.site = c.getReadSite(source, index.Index)
 			path.matchPrefix(restrictions, list)
 			if path.list != list {
 				continue

@@ -15,6 +15,8 @@ const (
 	minProbeCount = 64
 	// hashedRowBytes estimates the memory of a row in a hash table.
 	hashedRowBytes = 200
+	// hashMemoryDivisor leaves most of a statement's memory to the operators that cannot do without it.
+	hashMemoryDivisor = 4
 )
 
 // isCorrelated reports whether the prefix of p reads the row of another relation.
@@ -44,7 +46,7 @@ func (c *compiler) newBreakEvenTest(source *tableSource, path *accessPath, local
 			entryCount = min(entryCount, other.estimateEntries(f, histograms[other.index.ID]))
 		}
 		spent := float64(probeCount) * (callCost + path.estimateEntries(f, histograms[path.index.ID])*lookupCost)
-		return spent >= margin+entryCount*lookupCost && entryCount*hashedRowBytes < float64(f.runtime.engine.memoryLimit/2)
+		return spent >= margin+entryCount*lookupCost && entryCount*hashedRowBytes < float64(f.runtime.engine.memoryLimit/hashMemoryDivisor)
 	}
 }
 
@@ -110,7 +112,7 @@ func (a *adaptiveScan) getHashRequest() planRequest {
 func (a *adaptiveScan) newFiller(scan *tableScan) step {
 	isTooLarge, ownKeys := newStopSignal(), getEvaluators(a.ownKeys)
 	run := a.build(scan.plan(), func(f *frame) error {
-		if f.runtime.memoryBytes > f.runtime.engine.memoryLimit/2 {
+		if f.runtime.memoryBytes > f.runtime.engine.memoryLimit/hashMemoryDivisor {
 			return isTooLarge
 		}
 		return a.key.get(f).addRow(f, ownKeys, a.saved)

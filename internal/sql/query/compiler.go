@@ -85,6 +85,8 @@ type compiler struct {
 	estimatedTables []*statistics.Table
 	// operatorSchemas, unless it is nil, receives the schema of each operator of an extension by its location.
 	operatorSchemas map[int32]string
+	// knownKeyScans holds the scans of one key that is known before the statement runs.
+	knownKeyScans []*tableScan
 	// countsRows is set by EXPLAIN ANALYZE.
 	countsRows bool
 	foldFrame  frame

@@ -13,9 +13,10 @@ import (
 
 // Costs, in units of one entry of a scan.
 const (
-	// callCost is that of a call that may reach another node, and lookupCost that of one key in a batch.
+	// callCost is that of a call that may reach another node. lookupCost and spanCost are those of one key or span of a batch.
 	callCost   = 200
 	lookupCost = 2
+	spanCost   = 20
 	sortCost   = 0.5
 )
 
@@ -31,6 +32,8 @@ const (
 	// priorWeight adds a share of these assumptions to each estimate from statistics. So a table that is still empty gets
 	// the plan of a table that has grown.
 	priorWeight = 1e-4
+	// minCorrectedRows is the size from which a scan compares its entries with the estimate.
+	minCorrectedRows = 100
 	// maxEstimatedTuples bounds the tuples of a list that are looked up in a histogram.
 	maxEstimatedTuples = 8
 )
@@ -153,8 +156,28 @@ func (p *accessPath) assumeBoundSelectivity() float64 {
 // lookUpEntries returns the entries under one prefix. tuple is the element of the list, or empty if that is unknown. The
 // histogram gives the entries under the leading values that are known, and each further one selects an average share.
 func (p *accessPath) lookUpEntries(f *frame, histogram *statistics.Histogram, tuple []types.Value) float64 {
-	state, knownCount := &f.runtime.estimateState, 0
-	prefix := table.AppendPrefix(state.prefixBuffer[:0], p.index.Index)
+	prefix, knownCount := p.peekPrefix(f, tuple)
+	return max(p.lookUpPrefix(f, histogram, prefix, knownCount), histogram.GetCorrection(p.site, prefix))
+}
+
+// correctEstimate records that one run of s has read entryCount entries, if the statistics predict far fewer.
+func (s *tableScan) correctEstimate(f *frame, entryCount float64) {
+	if entryCount < minCorrectedRows || s.tableStatistics == nil || s.path.list != nil {
+		return
+	}
+	histogram := s.tableStatistics.PeekHistograms()[s.path.index.ID]
+	if histogram == nil || entryCount <= s.path.lookUpEntries(f, histogram, nil)*toleranceFactor {
+		return
+	}
+	if prefix, knownCount := s.path.peekPrefix(f, nil); knownCount == len(s.path.prefix) {
+		histogram.AddCorrection(s.path.site, prefix, entryCount)
+	}
+}
+
+// peekPrefix returns the key prefix with the leading values that are known, which is valid until the next call.
+func (p *accessPath) peekPrefix(f *frame, tuple []types.Value) (prefix []byte, knownCount int) {
+	state := &f.runtime.estimateState
+	prefix = table.AppendPrefix(state.prefixBuffer[:0], p.index.Index)
 	for index, element := range p.prefix {
 		value, isKnown := element.peekValue(f, tuple)
 		if !isKnown {
@@ -162,7 +185,13 @@ func (p *accessPath) lookUpEntries(f *frame, histogram *statistics.Histogram, tu
 		}
 		prefix, knownCount = types.AppendKey(prefix, value, p.index.elements[index].isDescending), index+1
 	}
-	state.prefixBuffer, state.spanBuffer = prefix, state.spanBuffer[:0]
+	state.prefixBuffer = prefix
+	return prefix, knownCount
+}
+
+func (p *accessPath) lookUpPrefix(f *frame, histogram *statistics.Histogram, prefix []byte, knownCount int) float64 {
+	state := &f.runtime.estimateState
+	state.spanBuffer = state.spanBuffer[:0]
 	if knownCount == len(p.prefix) && p.lower.isKnownAtStart() && p.upper.isKnownAtStart() && p.isKeyRestricted() {
 		span, _ := p.buildSpan(f, state, prefix) // the execution reports an error
 		return histogram.EstimateRows(span, knownCount, p.lower != nil || p.upper != nil)
@@ -227,7 +256,7 @@ func (p *accessPath) getCost(source *tableSource, request planRequest, entryCoun
 	return entryCount*entryCost + getSemiJoinCost(p.residual, entryCount)
 }
 
-// getStartCost returns the cost of computing the list of p, and of the calls for its tuples beyond a few.
+// getStartCost returns the cost of computing the list of p, and of the spans for its tuples beyond a few.
 func (p *accessPath) getStartCost() float64 {
 	if p.list == nil || p.list.estimate == nil {
 		return 0
@@ -236,7 +265,7 @@ func (p *accessPath) getStartCost() float64 {
 	if p.isPoint {
 		return listed.cost
 	}
-	return listed.cost + max(listed.rowCount-listLength, 0)*callCost
+	return listed.cost + max(listed.rowCount-listLength, 0)*spanCost
 }
 
 // estimateRowLimit returns the number of rows after which the consumer of request stops.
@@ -267,6 +296,9 @@ func (c *compiler) estimateCount(count *expression, absent int64) float64 {
 
 // estimateQuery estimates all rows of q.
 func (c *compiler) estimateQuery(q *query) estimate {
+	if q.estimate != nil {
+		return *q.estimate
+	}
 	result := c.estimateNode(q.from, planRequest{needed: getInputs(getValues(q.columns)...)})
 	if q.isGrouped && len(q.groupKeys) == 0 {
 		result.rowCount = 1
@@ -274,5 +306,6 @@ func (c *compiler) estimateQuery(q *query) estimate {
 		result.rowCount *= filterSelectivity
 	}
 	result.rowCount = min(result.rowCount, max(1, c.estimateCount(q.limit, math.MaxInt64)))
+	q.estimate = &result
 	return result
 }

@@ -44,6 +44,8 @@ type fromNode struct {
 	table       *tableSource
 	planLeaf    func(request planRequest) *plan
 	rowEstimate float64
+	// inner, if not nil, is the query that yields the rows of a leaf. Its estimate replaces rowEstimate.
+	inner *query
 	// requires holds the slots of other relations that a leaf reads.
 	requires slotSet
 
@@ -289,12 +291,7 @@ func (c *compiler) newSubqueryRelation(q *query, isNullable bool) *relation {
 		return &relation{columns: columns, node: newJoin(innerJoin, nil, q.from)}
 	}
 	columns, slots := c.newSlotColumns(getFields(q.columns))
-	node := &fromNode{provides: slots, requires: q.level.outerInputs, rowEstimate: subqueryRows, refusesLock: true}
-	if q.isGrouped && len(q.groupKeys) == 0 {
-		node.rowEstimate = 1
-	} else if q.limit != nil {
-		node.rowEstimate = 10
-	}
+	node := &fromNode{provides: slots, requires: q.level.outerInputs, inner: q, refusesLock: true}
 	node.planLeaf = func(request planRequest) *plan { return c.planSubqueryScan(q, columns, request) }
 	return &relation{columns: columns, node: node}
 }

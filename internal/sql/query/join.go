@@ -172,7 +172,8 @@ func (c *compiler) planJoin(left *plan, right *fromNode, request planRequest, ca
 func (c *compiler) prefersProbes(right *fromNode, conjuncts, local []*expression, hasHashKeys bool) bool {
 	if c.isSingleKey(right, local) {
 		return false
-	} else if c.isSingleKey(right, conjuncts) {
+	}
+	if source, conditions := right.getOnlyTable(); source != nil && c.choosePath(source, planRequest{conjuncts: slices.Concat(conditions, conjuncts)}).isCorrelated() {
 		return true
 	}
 	probe, whole := c.estimateNode(right, planRequest{conjuncts: conjuncts}), c.estimateNode(right, planRequest{conjuncts: local})

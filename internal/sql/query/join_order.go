@@ -98,7 +98,7 @@ func (c *compiler) completeJoinOrder(order joinOrder) joinOrder {
 			if !c.isSingleKey(item, ready) {
 				probeCost += max(order.rowCount-1, 0) * callCost
 			}
-			next.cost += min(probeCost, whole.cost+order.rowCount+minProbeCount*callCost)
+			next.cost += min(probeCost, whole.cost+whole.rowCount*lookupCost+order.rowCount+minProbeCount*callCost)
 			next.rowCount *= probe.rowCount
 			return next
 		}), func(order joinOrder) float64 { return order.rowCount })
@@ -113,9 +113,12 @@ func (c *compiler) estimateNode(node *fromNode, request planRequest) (result est
 		_, result = c.rankPaths(node.table, c.listPaths(node.table, request), request)
 		return result
 	case node.kind == noJoin:
-		rowCount := max(node.rowEstimate, 1)
+		whole := estimate{cost: max(node.rowEstimate, 1), rowCount: max(node.rowEstimate, 1)}
+		if node.inner != nil {
+			whole = c.estimateQuery(node.inner)
+		}
 		equalities, _, _ := splitCorrelation(request.conjuncts, node.provides)
-		result = estimate{rowCount, rowCount * math.Pow(filterSelectivity, float64(len(request.conjuncts))), len(request.order) == 0}
+		result = estimate{whole.cost, whole.rowCount * math.Pow(filterSelectivity, float64(len(request.conjuncts))), len(request.order) == 0}
 		if len(equalities) > 0 {
 			result.rowCount = 1
 		}

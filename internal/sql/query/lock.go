@@ -173,7 +173,7 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 	}
 	saved := scanRequest.needed
 	for _, lock := range q.locks {
-		result = c.planLock(result, lock, saved, needed, batchSize)
+		result = c.planLock(result, lock, rechecks, saved, needed, batchSize)
 		saved = saved.union(needed.intersect(lock.source.slots))
 	}
 	return c.planFilter(result, rechecks)
@@ -238,13 +238,13 @@ func (c *compiler) newClaimingScan(q *query, request planRequest, needed slotSet
 
 func (s *tableScan) isClaiming() bool { return s.options.Mode == kv.Exclusive && !s.path.isPoint }
 
-func (c *compiler) planLock(input *plan, lock *rowLock, saved, needed slotSet, batchSize demand) *plan {
+func (c *compiler) planLock(input *plan, lock *rowLock, rechecks []*expression, saved, needed slotSet, batchSize demand) *plan {
 	source := lock.source
 	decoder := source.newValueDecoder(needed)
 	return input.wrap("LockRows on "+source.table.Name, func(next step) step {
 		lookup := &batchLookup{
 			saved: input.provides.intersect(saved), options: lock.getOptions(decoder), hidesOwnWrites: !lock.isForWrite,
-			demand: batchSize, state: newState[lookupState](c),
+			demand: batchSize, state: newState[lookupState](c), lockFilter: c.newLockFilter(lock, rechecks),
 			appendKey: func(f *frame, buffer []byte) ([]byte, error) {
 				return table.AppendPrimaryKey(buffer, source.table, f.getRange(source.slots)), nil
 			},

@@ -17,6 +17,7 @@ type batchLookup struct {
 	appendKey      func(f *frame, buffer []byte) ([]byte, error)
 	options        kv.ReadOptions
 	hidesOwnWrites bool
+	lockFilter     []pushedCondition
 	// demand bounds the rows of a batch, so that no row beyond a LIMIT is locked.
 	demand demand
 	// preload, if not nil, receives each batch before its rows are emitted.
@@ -32,10 +33,12 @@ type lookupState struct {
 	rowIndexes []int
 	// current is the entry for the row being emitted. Its value is nil if there is none.
 	current kv.Entry
+	filter  scanState
 }
 
 func (s *lookupState) reset(f *frame) {
 	s.rows.reset(f)
+	s.filter.reset(f)
 	s.buffer, s.keys, s.rowIndexes, s.current = recycle(s.buffer), recycle(s.keys), recycle(s.rowIndexes), kv.Entry{}
 }
 
@@ -76,6 +79,9 @@ func (l *batchLookup) flush(f *frame, state *lookupState, next step) error {
 		}
 	}
 	options := l.options
+	if l.lockFilter != nil {
+		options.Filter = state.filter.evaluateLockFilter(f, l.lockFilter)
+	}
 	if l.hidesOwnWrites {
 		options.Before = f.before
 	}

@@ -27,6 +27,8 @@ type modification struct {
 	assignments []assignment
 	// assigned lists their targets.
 	assigned []row.ColumnID
+	// selection finds the rows of UPDATE and DELETE.
+	selection *query
 	// mayRepeatRows is set if the statement can reach one row of the target several times.
 	mayRepeatRows bool
 }
@@ -84,7 +86,7 @@ func (m *modification) finish(s *scope, q *query, clause *ast.ReturningClause, r
 	if q.hasReturning && len(q.columns) == 0 {
 		panic(newFailure(sqlerr.SyntaxError, "RETURNING must have at least one column"))
 	}
-	q.from = &fromNode{planLeaf: func(request planRequest) *plan { return planBody(request.needed) }}
+	q.from = &fromNode{inner: m.selection, rowEstimate: listLength, planLeaf: func(request planRequest) *plan { return planBody(request.needed) }}
 }
 
 func (m *modification) newVersionRelation(name string, source *tableSource) *relation {
@@ -213,6 +215,7 @@ func (m *modification) bindSelection(s *scope, from []*ast.Node, where *ast.Node
 	selection := &query{from: s.bindFromList(from, m.target.node)}
 	s.relations = joinRelations([]*relation{m.target}, s.relations)
 	s.bindWhere(selection.from, where)
+	m.selection = selection
 	m.lockedTables = append(m.lockedTables, m.before.table)
 	selection.locks = []*rowLock{{source: m.before, strength: ast.LockClauseStrength_LCS_FORUPDATE, isForWrite: true}}
 	return selection

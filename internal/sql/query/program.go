@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
@@ -15,7 +16,7 @@ import (
 	"spate/internal/sql/types"
 )
 
-// Program is a compiled statement or expression. It is immutable and safe for concurrent use.
+// Program is a compiled statement or expression. It is safe for concurrent use.
 type Program struct {
 	// ParameterTypes is set for a client's statement.
 	ParameterTypes []*types.Type
@@ -35,6 +36,9 @@ type Program struct {
 	// variants is nil unless the plan depends on statistics. assumptions holds the estimates on which a variant rests.
 	variants    *variantSet
 	assumptions []assumption
+	// prefetchCredit is the number of further executions that prefetch the keys of knownKeyScans and of foreign keys.
+	prefetchCredit atomic.Int32
+	knownKeyScans  []*tableScan
 
 	namespace             *namespace
 	dependencies          []kv.ObjectID
@@ -79,7 +83,7 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 	p.ParameterTypes, p.dependencies, p.writeCommand = c.parameterTypes, c.dependencies, c.writeCommand
 	p.slotCount, p.stateCount, p.nodeCount = c.slotCount, c.stateCount, c.nodeCount
 	p.hasBatch, p.namedObjects, p.denial = c.modificationCount > 0, c.namedObjects, c.denial
-	p.usedRelations, p.assumptions = c.usedRelations, c.assumptions
+	p.usedRelations, p.assumptions, p.knownKeyScans = c.usedRelations, c.assumptions, c.knownKeyScans
 	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
 	p.isVolatile = p.mayWrite || c.volatileCount > 0
 	// Some closures refer to the compiler, and must not keep the state of this session alive.
@@ -222,7 +226,7 @@ func (p *Program) Run(host plpgsql.Host, parameters []types.Value, sink plpgsql.
 
 func (p *Program) runFrame(f *frame, sink plpgsql.RowSink) (rowCount int64, err error) {
 	f.sink = sink
-	if err = p.run(f); err != nil {
+	if err = p.runWithPrefetch(f); err != nil {
 		err = f.runtime.hideRowValues(err)
 	}
 	rowCount = f.rowCount

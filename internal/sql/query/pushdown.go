@@ -92,20 +92,32 @@ func (s *scanState) addKeyConditions(pushed pushedCondition, value types.Value) 
 // lockOnRead makes s, which reads whole primary keys, take lock on the rows that pass its filter.
 func (s *tableScan) lockOnRead(lock *rowLock) {
 	s.options = lock.getOptions(s.decoder)
-	for _, conjunct := range s.filter {
-		condition, isPushed := s.path.pushCondition(s.source, conjunct)
-		if isPushed && !condition.isInKey && s.options.Mode == kv.Exclusive && !conjunct.isCostly {
-			s.lockFilter = append(s.lockFilter, condition)
-		}
-	}
+	s.lockFilter = s.newLockFilter(lock, s.filter)
 }
 
-// getPointOptions is getOptions with the lock filter. s.filter decides about a row if that has a NULL or an error.
+// newLockFilter returns those of conjuncts that the owner of a row can evaluate before it grants lock.
+func (c *compiler) newLockFilter(lock *rowLock, conjuncts []*expression) (filter []pushedCondition) {
+	primary := accessPath{index: c.listIndexes(lock.source)[0]}
+	for _, conjunct := range conjuncts {
+		condition, isPushed := primary.pushCondition(lock.source, conjunct)
+		if isPushed && !condition.isInKey && lock.isExclusive() && lock.wait != kv.Skip && (condition.value == nil || condition.value.isKnownAtStart()) {
+			filter = append(filter, condition)
+		}
+	}
+	return filter
+}
+
+// evaluateLockFilter stops at a NULL or an error, which the statement's own filter then meets.
+func (s *scanState) evaluateLockFilter(f *frame, filter []pushedCondition) []row.Condition {
+	_, _ = s.evaluateConditions(f, filter)
+	return s.request.Conditions
+}
+
+// getPointOptions is getOptions with the lock filter.
 func (s *tableScan) getPointOptions(f *frame, state *scanState) kv.ReadOptions {
 	options := s.getOptions(f)
 	if s.lockFilter != nil {
-		_, _ = state.evaluateConditions(f, s.lockFilter)
-		options.Filter = state.request.Conditions
+		options.Filter = state.evaluateLockFilter(f, s.lockFilter)
 	}
 	return options
 }

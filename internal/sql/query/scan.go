@@ -9,6 +9,7 @@ import (
 	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/row"
+	"spate/internal/sql/statistics"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
@@ -34,8 +35,9 @@ type tableScan struct {
 	pushed []pushedCondition
 	filter []*expression
 	// lockFilter holds those of filter that the owner evaluates before it locks a row.
-	lockFilter []pushedCondition
-	fetchSite  kv.ReadSite
+	lockFilter      []pushedCondition
+	tableStatistics *statistics.Table
+	fetchSite       kv.ReadSite
 	// decodesTextKey is set if decoded values can alias the key.
 	decodesTextKey bool
 	// With reduced or threshold, which may be nil, the scan returns rows in no particular order.
@@ -75,7 +77,7 @@ func (c *compiler) newPathScan(source *tableSource, path *accessPath, request pl
 		path.list.prepare()
 	}
 	s := &tableScan{
-		compiler: c, source: source, path: path, state: newState[scanState](c),
+		compiler: c, source: source, path: path, state: newState[scanState](c), tableStatistics: c.getStatistics(source),
 		prefixValues: newSlotRange(c.allocateSlots(len(path.prefix)), len(path.prefix)),
 	}
 	if path.isOrdered {
@@ -122,6 +124,7 @@ func (s *tableScan) plan() *plan {
 	s.reduced = s.planReduction(s.source.reduction)
 	result := s.describe(func(next step) step {
 		consume := newFilter(s.filter, next)
+		s.notePrefetchable()
 		switch {
 		case s.path.isSingleKey() && s.fetchDecoder == nil:
 			return func(f *frame) error { return s.readSingleKey(f, consume) }
@@ -442,10 +445,13 @@ func (s *tableScan) readPrefixes(f *frame, state *scanState, prefixes [][]byte, 
 		request.Limit = max(request.Limit, s.getBatchSize(f, 0))
 	}
 	var scanner table.Scanner
+	entryCount := 0
 	err := scanner.Start(f.runtime.ctx, f.runtime.txn, request, state.spans...)
 	for err == nil && !scanner.IsDone() {
 		state.entries, err = scanner.Next(f.runtime.ctx, f.runtime.txn, state.entries[:0])
 		if err == nil {
+			entryCount += len(state.entries)
+			s.correctEstimate(f, float64(entryCount))
 			err = s.emitEntries(f, state, next)
 		}
 		if err == nil {

@@ -42,6 +42,8 @@ type query struct {
 	// command is INSERT, UPDATE or DELETE, or empty for SELECT.
 	command      string
 	hasReturning bool
+	// estimate is set by estimateQuery.
+	estimate *estimate
 }
 
 // assignment stores a value in a slot.

@@ -14,7 +14,6 @@ type semiJoin struct {
 	inner             *query
 	// isListed is a slot that an IN sets once it has read all of inner.
 	isListed int
-	estimate *estimate
 }
 
 // splitCorrelation returns the equalities between an expression over own and one over other slots, the conjuncts that read
@@ -62,12 +61,7 @@ func (c *compiler) newSemiJoinList(source *tableSource, conjunct *expression) *k
 	list := &keyList{membership: conjunct.membership, conjunct: conjunct, isExact: true}
 	// The rows of a subquery with LIMIT, such as a claim, are taken for few.
 	if join.inner.limit == nil {
-		list.estimate = func() estimate {
-			if join.estimate == nil {
-				join.estimate = new(c.estimateQuery(join.inner))
-			}
-			return *join.estimate
-		}
+		list.estimate = func() estimate { return c.estimateQuery(join.inner) }
 	}
 	if list.membership == nil {
 		list.membership = &membership{operands: join.operands}
@@ -81,8 +75,8 @@ func (c *compiler) newSemiJoinList(source *tableSource, conjunct *expression) *k
 // getSemiJoinCost returns the cost of testing rowCount rows against the semi-joins among conjuncts that could be lists instead.
 func getSemiJoinCost(conjuncts []*expression, rowCount float64) (cost float64) {
 	for _, conjunct := range conjuncts {
-		if join := conjunct.semiJoin; join != nil && join.estimate != nil {
-			cost += min(rowCount*callCost, join.estimate.cost+minProbeCount*callCost)
+		if join := conjunct.semiJoin; join != nil && join.inner.estimate != nil {
+			cost += min(rowCount*callCost, join.inner.estimate.cost+minProbeCount*callCost)
 		}
 	}
 	return cost

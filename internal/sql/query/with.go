@@ -145,7 +145,7 @@ func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *rel
 	}
 	cte.referenceCount++
 	columns, slots := s.newSlotColumns(cte.fields)
-	node := &fromNode{provides: slots, requires: q.level.outerInputs, rowEstimate: subqueryRows, isUnlockable: true}
+	node := &fromNode{provides: slots, requires: q.level.outerInputs, inner: q, isUnlockable: true}
 	node.planLeaf = func(request planRequest) *plan {
 		if cte.referenceCount == 1 && !isForced {
 			return s.planSubqueryScan(q, columns, request)

@@ -46,9 +46,9 @@ type Table struct {
 	cache *Cache
 	spans []keys.Span
 	// reloadAt is in Unix nanoseconds.
-	reloadAt   atomic.Int64
-	isLoading  atomic.Bool
-	histograms atomic.Pointer[Histograms]
+	reloadAt  atomic.Int64
+	isLoading atomic.Bool
+	current   atomic.Pointer[record]
 	// startFirstLoad returns a context that ends when statements stop waiting for the first load.
 	startFirstLoad func() (context.Context, context.CancelFunc)
 }
@@ -79,8 +79,13 @@ func (t *Table) GetHistograms() Histograms {
 	if time.Now().UnixNano() >= t.reloadAt.Load() {
 		t.startLoad()
 	}
-	if histograms := t.histograms.Load(); histograms != nil {
-		return *histograms
+	return t.PeekHistograms()
+}
+
+// PeekHistograms is GetHistograms that loads nothing.
+func (t *Table) PeekHistograms() Histograms {
+	if current := t.current.Load(); current != nil {
+		return current.Histograms
 	}
 	return nil
 }
@@ -117,7 +122,9 @@ func (t *Table) publish(r record) {
 	interval := minReloadInterval
 	if r.covers(t.spans) {
 		interval = min(max(time.Until(r.ExpiresAt), minReloadInterval), maxReloadInterval)
-		t.histograms.Store(&r.Histograms)
+		if current := t.current.Load(); current == nil || !current.ExpiresAt.Equal(r.ExpiresAt) { // An unchanged sample keeps its corrections.
+			t.current.Store(&r)
+		}
 		_, endFirstLoad := t.startFirstLoad()
 		endFirstLoad()
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sort"
+	"sync/atomic"
 
 	"spate/internal/keys"
 )
@@ -19,6 +20,8 @@ type Histogram struct {
 	MeanEntryBytes int64
 	// NotNullCount is the number of keys whose first element is not NULL.
 	NotNullCount float64
+
+	corrections atomic.Pointer[[]correction]
 }
 
 // Bucket describes the keys from First to Last, inclusive.

@@ -41,6 +41,7 @@ type Batch struct {
 	// rowCount counts the calls of Insert, Update and Delete.
 	rowCount, failedRow int64
 	isLarge             bool
+	prefetchesParents   bool
 	references          referenceQueue
 	conflicts           conflictState
 	afterCalls          []TriggerCall
@@ -58,6 +59,7 @@ func (b *Batch) Start(host Host) {
 	b.host, b.lastWriter, b.rowCount, b.failedRow, b.isLarge = host, nil, 0, 0, false
 	b.clearMutations()
 	b.references.reset()
+	b.prefetchesParents = false
 	b.conflicts, b.afterCalls, b.afterBytes = conflictState{}, nil, 0
 }
 
@@ -321,8 +323,18 @@ func (b *Batch) Flush() error {
 // GetFailedRow returns the number, counted from 1 since Start, of the row that had a unique violation, or 0.
 func (b *Batch) GetFailedRow() int64 { return b.failedRow }
 
+// EnableParentPrefetch makes Finish load the referenced rows from storage while it writes.
+func (b *Batch) EnableParentPrefetch() { b.prefetchesParents = true }
+
 // Finish ends the statement: it flushes, runs referential actions, checks foreign keys and runs AFTER triggers.
 func (b *Batch) Finish() error {
+	if checks := b.references.checks; b.prefetchesParents && len(checks) > 0 {
+		parentKeys := make([][]byte, min(len(checks), lookupBatchSize))
+		for index := range parentKeys {
+			parentKeys[index] = checks[index].parentKey
+		}
+		b.host.GetTransaction().Prefetch(parentKeys)
+	}
 	err := b.Flush()
 	if err == nil && !b.references.isEmpty() {
 		err = b.enforceReferences()
