@@ -1,5 +1,7 @@
 # Choosing plans and taking row locks
 
+[planner-statistics.md](planner-statistics.md) replaces the cost model below, whose factors remain for tables without statistics.
+
 ## Problem
 
 A read from another node costs 2.5 to 5 ms, a thousand times the CPU time of the statement. A read of a

@@ -40,7 +40,7 @@ func (c *change) checkSchemaName(name string) error {
 	return nil
 }
 
-// vacuum only resolves names: compaction is automatic, and the planner uses no statistics.
+// vacuum only resolves names: compaction is automatic, and the host samples the tables of ANALYZE.
 func (c *change) vacuum(statement *ast.VacuumStmt) error {
 	for _, node := range statement.Rels {
 		name := node.GetVacuumRelation().Relation
