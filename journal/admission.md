@@ -11,6 +11,8 @@ the backlog sits in Go's run queue, where it cannot be measured or refused, and 
 Workers take requests from the partitions' queues in turn, and yield after 16 per core. One spare worker is runnable while
 requests wait. The backlog thus stays in those queues. Requests of open transactions skip them.
 
+Queues that stay long now move to the senders ([credits.md](credits.md)), which apply the rules of the next two sections.
+
 ## When to refuse: clients that do not retry
 
 One node with one core, `pgbench -M prepared` on a statement of about 0.45 ms, capacity about 2,200/s, on a
@@ -71,11 +73,43 @@ with none after. The gain in a spike has not been measured.
   more connections than the cluster completes requests in 0.5 s, in part, because its retries wait again.
 - A client that retries a hot partition's refusals on the same pooled connection still exhausts its pool. On two
   saturated nodes the on-sale's hot show can meet the condition; one later run had 18,000 retries in 225,000 requests.
-- Requests that wait for a row lock count as running. A partition may hold three quarters of the workers,
-  at least 6,144, before its queue grows.
 
 ## Worker stacks
 
 The collector shrinks the stack of a waiting worker, and the next statement copies it again: 590 of
 21,170 ms of CPU samples in an on-sale at 15,000 requests/s. With an 8 KiB frame at the bottom of each worker,
 which keeps the stack at 32 KiB, it was 50 of 23,580 ms.
+
+## Long statements
+
+The spare worker also ran whenever Go preempted a busy one, so CPU-bound statements were started without limit. 300 statements of 0.8 s
+on two nodes completed none in 170 s, and 49 healthy nodes were sealed for late heartbeats.
+
+A permit per core would need a hook at every place that blocks. Instead a statement stops after 1 ms at its cancellation checks, and one
+resumes whenever a processor is idle. Go has no idle priority, and with any goroutine runnable it polls sockets only every 10 ms. Waiting for a
+pipe that is already readable gives both: the runtime polls it only when its run queues are empty.
+
+Worst 5 s p99 of the on-sale at 10,000/s on two one-core nodes, `scripts/measure-interference`, three runs of 8 s on a quiet machine. No node was sealed.
+
+| Beside | p99 |
+|---|---|
+| Nothing | 42 to 44 ms |
+| 200 computing reports | 55, 55, 52 ms |
+| 200 scanning reports, first version | 415, 393, 390 ms |
+
+In the first version, a statement that woke from a remote scan ran a whole quantum at once, and one long statement resumed after every 16
+starts, which is half of a busy processor. A long statement now yields directly after a wait, and gets an eighth.
+
+Polling between bursts of short requests in the same way (commit `d5f3e6a`) lowered the saturated on-sale from 38,000, 39,900 and 37,800/s to
+32,700, 37,100 and 36,800/s, because batches shrink. It raised an exact hot counter across nodes from 33,700, 33,400 and 35,800/s to 35,700,
+37,200 and 40,200/s. The on-sale decided.
+
+## Memory
+
+Two partitions with lock waiters took all workers, because the reserve of a quarter applied to each alone. A queue may now hold three times
+what is free, as a switch shares its buffer by dynamic thresholds, and lock waiters move to a bound of their own. With 1,000 waiters on a
+256 MiB node, other statements hung before, and now take 2 to 26 ms.
+
+Large values count when they are read, bound, built or sent. 200 writers of 1 MB values took a 256 MiB node to 491 MiB. Charging each write
+in the transaction layer left 336 to 608 MiB, since the writers waited earlier, in the statements' pool. Charging the row when it is built gives 232 MiB.
+The cost is that 73% of those writers retried after `40001`, against 9%. Each figure is one run.

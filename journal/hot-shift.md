@@ -75,3 +75,18 @@ In the last case a node was also sealed after 604 ms without a heartbeat, on a m
 - The protocol's rounds were expected to dominate. Cold reads and detection did.
 - Bursts were first acted on only if the estimated load exceeded the owner's capacity. A cold request costs about twice a
   usual one, so half of the shifts were left to the slow path.
+
+## Holding requests at the proxies
+
+At five times its capacity, the old owner decoded, queued and handed back every request of the hot show while it ran the handoff, and each
+proxy learned one new range per hand-back. The announcement now pauses the range, so the proxies hold its requests, and the release sends
+them all outputs at once. Milliseconds until p99 was below 100 ms, 80,000/s on ten one-core nodes, three alternating runs of four shifts,
+together with the rest of [credits.md](credits.md):
+
+| Before | After |
+|---|---|
+| 40, never, 1,670, 80 | 110, 1,270, 40, 50 |
+| 100, 940, 50, 0 | 0, 220, 70, 30 |
+| 40, 0, 40, 40 | 0, 90, 30, 0 |
+
+The hot show was only about one node's capacity there. The second shift, about 10 s into the run, was the slowest in five of six runs; the cause was not found.
