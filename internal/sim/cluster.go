@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,6 +41,8 @@ type Options struct {
 	MaxNetworkLatency time.Duration
 	// IgnoresStop makes the provisioner unable to stop a process, so that only storage ends a sealed node.
 	IgnoresStop bool
+	// RequestCost is the CPU time, on a compute node's one core, of each request of a proxy or another node.
+	RequestCost time.Duration
 	// OmitsPeerReports is that of every compute node.
 	OmitsPeerReports bool
 	// WitnessTimeout is that of every controller.
@@ -281,11 +284,18 @@ func (c provisioner) Start(_ context.Context, name string) error {
 	c.instances = append(c.instances, instance{provision.Instance{Name: name, StartedAt: time.Now()}, p})
 	c.mu.Unlock()
 	listener, _ := p.Listen("rpc")
+	var cpuNanos atomic.Int64
 	config := compute.Config{
 		Store: p.Store, Network: p, Listener: listener, Instance: name, HostName: p.Host, Cores: 1, Seed: c.drawSeed(),
 		MemoryBytes: cmp.Or(c.options.MemoryBytes, 256<<20), CheckpointInterval: time.Second, Logger: c.logger,
 		OmitsPeerReports: c.options.OmitsPeerReports,
-		ReadWallClock:    p.ReadWallClock, ReadCPUTime: func() time.Duration { return 0 },
+		ReadWallClock:    p.ReadWallClock, ReadCPUTime: func() time.Duration { return time.Duration(cpuNanos.Load()) },
+	}
+	if cost := c.options.RequestCost; cost > 0 {
+		config.SimulateWork = func() {
+			time.Sleep(cost)
+			cpuNanos.Add(int64(cost))
+		}
 	}
 	c.tasks.Go(func() {
 		defer p.Kill(false)
