@@ -22,3 +22,48 @@ A failure in a calm cluster is detected as fast as before. After an overload, or
 
 The three changes were not measured separately. Afterwards, one steep spike on separate machines, with a worst window of 12 s,
 sealed one healthy node, after 601 ms of silence. It was overloaded, so a node that has just reported a long queue now gets 1.5 s.
+
+# Partial failures
+
+## Problem
+
+On separate machines, cutting two compute machines off from storage stopped every request for 10 s, a cut between compute machines was never
+resolved, one lossy machine held the p99 at 550 to 990 ms, and a controller that had been cut off sealed nine nodes when it returned. The simulator
+got slow and lossy links and TCP's retransmission backoff, and reproduced all four.
+
+Two of six nodes fail under a closed loop of two-row updates. The table has the virtual time until the last slow request ended, for one seed
+(`go test ./internal/sim -run 'PartlyFailed|WasCutOff' -v`).
+
+| Fault | Before | After |
+|---|---|---|
+| Killed | No request over 0.4 s | The same |
+| Paused | 1.7 s | 1.7 s |
+| Cut from storage | One node sealed in 3 s; over 7 s | 1.5 s |
+| Cut from three nodes: both ways, one way | Never | 1.7 s, 1.5 s |
+| Cut from one of three proxies | Never | Under 3 s |
+| 80 ms of delay; with 10% loss | Never; one node sealed by chance | 6.2 s; 6.5 s, with a timeout of 4 s that is now 3 s |
+| Controllers cut off for 3.5 s | 1 to 6 nodes sealed | None |
+
+## Causes
+
+| Cause | Change |
+|---|---|
+| A stall counted only while other logs advanced. One stalled node soon occupies every client, so the others fall idle. A rate limit then allowed one seal in 5 s. | The controller asks other nodes to write. The token bucket is gone. |
+| Nodes did not report on each other | They ping peers that leave calls unanswered, and a greedy vertex cover picks the nodes to seal, as in FoundationDB. Traffic finds few of the broken paths in a large cluster, which blames the wrong end, so all nodes ping the suspects first. |
+| The controller decided during its cut, and the update went through afterwards. Connections then stayed silent for as long again, in TCP's backoff. | Silence counts only once storage has answered a probe, plus a grace. Clients replace a silent connection. |
+| Heartbeats waited for the balancer's lock before they counted | They are answered first |
+
+A second of heartbeats and checks for 1,000 nodes takes 9.5 ms in the detector (`go test ./internal/controller/liveness -bench .`, on a busy machine).
+Decoding and the balancer's own work are not in that figure, and no run had 1,000 nodes.
+
+## What failed
+
+- Every node wrote evidence slots. With 80 nodes and slow storage, that added up to 800 PUT/s to the overload. Now eight sentinels do, each with one slot in flight.
+- The first rule for slow nodes drained the four busy nodes of a starved machine, because 76 new, idle ones set the median to 1 ms. New nodes no longer count, and a
+  node whose timers are late counts as overloaded. So a machine that only lacks CPU time is left to the balancer.
+- A plain mean of round trips missed 20% loss: a retransmission delays several heartbeats but gave one sample. Samples are now weighted by their duration.
+- A tie between the ends of a lossy path went to the newer node, and sealed a healthy one. The end that is also slow now goes first.
+
+## Limits
+
+A firewall that resets connections looks like an exit, so a controller behind one does seal. A replacement may start on the faulty machine again; it then gets no ranges and is sealed too.

@@ -23,10 +23,10 @@ slower from run to run. Compare each p99 with the one beside it.
 Without prefetch, the moves add 62 ms to the p99, and with any prefetch at most 10 ms. Reading from storage takes four times as long,
 because every small table costs a GET. The mixed option was chosen: it is as fast as copying everything, and bounds what a source
 sends to 64 KiB. With full partitions, copying everything would put megabytes ahead of transactions on the connection between two
-nodes. `copiedBytes` in `internal/compute/transfer.go` selects among the three: 0, the default, or the whole budget. The source's
+nodes. `copiedBytes` in `internal/compute/warming.go` selects among the three: 0, the default, or the whole budget. The source's
 CPU time per move was not measured by itself.
 
-At most 32 moves of a node prefetch or drain at once. Before that, all 500 started together and shared one prefetch timeout of 500 ms.
+At most 32 moves of a node prefetched or drained at once, until [the batched release](batched-release.md). Before that, all 500 started together and shared one prefetch timeout of 500 ms.
 
 ## The pause
 

@@ -112,6 +112,9 @@ func writeStatus(output io.Writer, status *admin.Status) error {
 			floor.NodeCount, floor.From.Local().Format(time.RFC3339), floor.Until.Local().Format(time.RFC3339))
 	}
 	fmt.Fprintf(table, "%d commits on one node, %d on several\n", counters["single_node_commits"], counters["multi_node_commits"])
+	if status.StorageError != "" {
+		fmt.Fprintln(table, "ERROR:", status.StorageError)
+	}
 	for _, decision := range status.Decisions[max(len(status.Decisions)-shownDecisionCount, 0):] {
 		fmt.Fprintf(table, "%s  %s: %s\n", decision.Time.Local().Format("15:04:05"), decision.Action, decision.Reason)
 	}

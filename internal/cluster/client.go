@@ -15,7 +15,7 @@ import (
 
 const (
 	// silenceTimeout is how long the controller may leave every call unanswered before the client looks
-	// in storage for a successor, which it then does every refreshInterval.
+	// in storage for a successor, which it then does every getSearchInterval.
 	silenceTimeout  = 2 * WatchInterval
 	refreshInterval = 100 * time.Millisecond
 	// maxRefreshInterval bounds how long a client follows a deposed controller that still answers.

@@ -1,0 +1,40 @@
+# Releasing many ranges from a saturated node
+
+## Problem
+
+Each move had its own request, prefetch, wake-up of all stalled transactions, and Acquire. Only 32 ran at once, and a release declined after waiting 1 s for
+a prepared transaction. A node at 2.5 times its capacity moved 30 ranges a second, against 490 when idle, so it could not shed the load that slowed it.
+
+## Options
+
+| | Drain all at once (chosen) | Hand prepared transactions and locks to the target |
+|---|---|---|
+| Pause of a range without a holder | One slot | One slot |
+| With a prepared holder | Its outcome, then a slot | One slot; its rows stay locked until the outcome anyway |
+| Open transactions | 40001 after 150 ms | Could continue, if coordinators followed their locks to a new participant |
+| Change of protocol | None | Writes, escrow deltas, dependencies and read leases travel, and the retention of votes changes |
+
+`spec/release.pml` models both. The handover loses a commit unless the target's watermark covers the inherited prepares, and the source's does too until the controller
+has seen the target's. That needs an exchange with the controller per handoff. It would save about one storage round, for the ranges that have a holder.
+
+A release now never reopens on a timeout, so holders only become fewer. The price: if a prepared transaction has no outcome, because its other participant and the controller are both gone,
+the range takes no writes. They fail after 1.5 s.
+
+Each intent keeps its own record. All that drain together are appended together, and share a slot. One record for all would save 12 bytes per range and change the format.
+
+## Results
+
+| Run | Before | After |
+|---|---|---|
+| Simulator, 2,000 moves beside 400 clients, no CPU cost | 421 ms; 44 slots at one source | 318 ms; 18 slots |
+| One saturated one-core process on a shared machine, batches of 136 to 578 | Not recorded | 41 to 106 ms until the last record is durable |
+| Saturated two-core nodes on separate machines, batches of 112 to 811 | | 81 to 317 ms |
+
+## Wrong guess: release first, warm afterwards
+
+An overloaded source first released everything at once, and others waited only 150 ms for the targets. On separate machines, every such batch raised the p99 to 500 to 900 ms
+for a second or two, even with ample capacity: 76, 222, 915, 236, 83 ms by the second when 12 nodes became 24 at 70,000 requests/s. A fresh node had hundreds of cold ranges, about 130 KB
+each, behind a link of about 60 MB/s, and its requests waited for shared fetches.
+
+The limit is the target's link, about 400 ranges a second, not the release. So moves now go to each target in small batches, each released when the target has loaded it. A saturated source
+with eight targets should still shed most of its ranges within a second. A range that waits in such a series cannot be split meanwhile; the series ends after 3 s if urgent, and otherwise 10 s.
