@@ -27,7 +27,7 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 		return err
 	}
 	isProvisional := t.options.ReadsProvisionally && !isLast
-	provesLocks := isLast && t.hasConfirmed && !t.isRollbackOnly
+	provesLocks := t.mayHaveLostLocks || isLast && t.hasConfirmed && !t.isRollbackOnly
 	if !isProvisional {
 		// Without its locks a read can conflict again, which a transaction with LockReads must not risk.
 		if err := t.resolveDependencies(ctx, isLast && !provesLocks && !t.options.LockReads); err != nil {
@@ -79,6 +79,7 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 	for _, r := range t.remotes {
 		r.needsConfirm = r.needsConfirm && isProvisional
 	}
+	t.mayHaveLostLocks = false
 	return nil
 }
 

@@ -43,6 +43,8 @@ type rowCopy struct {
 	value     []byte
 	validFrom hlc.Timestamp
 	revokedAt atomic.Uint64
+	// grantedAt is this node's clock when the grant arrived.
+	grantedAt hlc.Timestamp
 	// isUsed says that a transaction read it since the owner last asked.
 	isUsed bool
 }
@@ -104,6 +106,7 @@ func (t *Txn) readCopies(node uint64, op *request, result *Result) bool {
 	}
 	for _, key := range op.Keys {
 		held := e.copies.byKey[string(key)]
+		t.mayHaveLostLocks = t.mayHaveLostLocks || held.grantedAt > t.local.id.Start
 		held.isUsed, result.Values = true, append(result.Values, held.value)
 		if !slices.ContainsFunc(t.copyUses, func(use copyUse) bool { return use.rowCopy == held && columns&^use.readColumns == 0 }) {
 			t.copyUses = append(t.copyUses, copyUse{held, columns, t.position})
@@ -155,6 +158,7 @@ func (e *Engine) borrowCopy(id uint64, pending *rowCopy) {
 	}
 	e.Clock.Observe(grant.ValidFrom)
 	pending.value, pending.validFrom = append([]byte{}, grant.Value...), grant.ValidFrom
+	pending.grantedAt = e.Clock.Now()
 	e.copies.byKey[string(pending.key)] = pending
 }
 

@@ -96,6 +96,8 @@ type participant struct {
 	isRunning bool
 	// scanNanos is the time that the scans of a remote coordinator have taken.
 	scanNanos atomic.Int64
+	// hasMovedPartition is Result.HasMovedPartition of the running operation.
+	hasMovedPartition bool
 	// idleDuration is the time since the last operation, as the sweeper counts it.
 	idleDuration time.Duration
 	idleSince    time.Time
@@ -188,6 +190,7 @@ func (p *participant) beginOperation(op *request) {
 	p.engine.Clock.Observe(max(op.Snapshot, op.Rank))
 	p.snapshot, p.isRunning = op.Snapshot, true
 	p.idleDuration = 0
+	p.hasMovedPartition = false
 	p.isOneRequest = op.MayTakeOver && !op.IsInteractive
 	p.hasLocksElsewhere, p.readsLatest, p.isProvisional = op.HasLocks, op.ReadsLatest, op.IsProvisional
 	if op.Reading != 0 {
@@ -204,6 +207,7 @@ func (p *participant) beginOperation(op *request) {
 
 func (p *participant) finishOperation(result *Result) {
 	p.isRunning, p.read = false, partition.Read{}
+	result.HasMovedPartition = p.hasMovedPartition
 	result.HasLocks, result.IsContended = p.hasLocks(), p.isContended
 	result.HasReads, result.HasDependencies = len(p.reads) > 0, p.pendingCount > 0 || p.dependencyCommit > p.snapshot
 }
@@ -329,6 +333,7 @@ func (p *participant) useOwned(owned *nodestate.Owned, route []byte, result *Res
 		return nil
 	}
 	p.observedStamp = max(p.observedStamp, owned.AcquiredAt)
+	p.hasMovedPartition = p.hasMovedPartition || owned.AcquiredAt > p.id.Start
 	p.countUse(owned, route, result)
 	return owned
 }

@@ -93,6 +93,7 @@ func (t *Txn) call(ctx context.Context, node uint64, op *request, result *Result
 // recordResult must follow every operation, local or remote.
 func (t *Txn) recordResult(result *Result) {
 	t.hasDependencies = t.hasDependencies || result.HasDependencies
+	t.mayHaveLostLocks = t.mayHaveLostLocks || result.HasMovedPartition
 	t.hasLocks = t.hasLocks || result.HasLocks
 	t.isContended = t.isContended || result.IsContended
 	t.engine.scoreConflict(result)

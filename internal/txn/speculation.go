@@ -180,7 +180,8 @@ func (p *participant) stepPreceding(op *request, result *Result) blocker {
 		}
 		result.PartitionCount += current.result.PartitionCount
 		result.AdvanceTo = max(result.AdvanceTo, current.result.AdvanceTo)
-		if next != (blocker{}) || current.result.Status != Result_OK || slices.ContainsFunc(current.result.Values, isAbsent) {
+		// While a partition was elsewhere, a read there may have missed the buffered write.
+		if next != (blocker{}) || current.result.Status != Result_OK || p.hasMovedPartition || slices.ContainsFunc(current.result.Values, isAbsent) {
 			p.engine.Statistics.FailedSpeculations.Add(1)
 			result.Hint = current.result.Hint
 			return result.fail(errSpeculation)

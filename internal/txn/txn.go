@@ -50,6 +50,9 @@ type Txn struct {
 	hasUpdateLock      bool
 	allowsLearnedLocks bool
 	siteLocks          []siteLock
+	// mayHaveLostLocks is set if a read since the last Confirm went to a partition's new owner. The old one may have ended
+	// its participant, and with it writes that the read should have seen.
+	mayHaveLostLocks bool
 	// hasConfirmed is set once the client may know of the transaction's reads and locks.
 	hasConfirmed   bool
 	isRollbackOnly bool

@@ -967,9 +967,11 @@ type Result struct {
 	// RETRY: the site of the read that conflicted, if the transaction has since locked what it read for a write.
 	UpgradedSite uint32 `protobuf:"varint,21,opt,name=upgraded_site,json=upgradedSite,proto3" json:"upgraded_site,omitempty"`
 	// The participant has waited for a lock, or follows a prepared transaction.
-	IsContended   bool `protobuf:"varint,22,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsContended bool `protobuf:"varint,22,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	// The operation used a partition that this node acquired after the transaction began.
+	HasMovedPartition bool `protobuf:"varint,23,opt,name=has_moved_partition,json=hasMovedPartition,proto3" json:"has_moved_partition,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1159,6 +1161,13 @@ func (x *Result) GetUpgradedSite() uint32 {
 func (x *Result) GetIsContended() bool {
 	if x != nil {
 		return x.IsContended
+	}
+	return false
+}
+
+func (x *Result) GetHasMovedPartition() bool {
+	if x != nil {
+		return x.HasMovedPartition
 	}
 	return false
 }
@@ -1760,7 +1769,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"is_deleted\x18\x03 \x01(\bR\tisDeleted\x12\x1f\n" +
 	"\vis_additive\x18\x04 \x01(\bR\n" +
 	"isAdditive\x12\x17\n" +
-	"\ais_wait\x18\x05 \x01(\bR\x06isWait\"\xfd\x06\n" +
+	"\ais_wait\x18\x05 \x01(\bR\x06isWait\"\xad\a\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +
@@ -1787,7 +1796,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\fconflict_key\x18\x13 \x01(\fR\vconflictKey\x12)\n" +
 	"\x10conflict_columns\x18\x14 \x01(\x04R\x0fconflictColumns\x12#\n" +
 	"\rupgraded_site\x18\x15 \x01(\rR\fupgradedSite\x12!\n" +
-	"\fis_contended\x18\x16 \x01(\bR\visContended\"\x81\x01\n" +
+	"\fis_contended\x18\x16 \x01(\bR\visContended\x12.\n" +
+	"\x13has_moved_partition\x18\x17 \x01(\bR\x11hasMovedPartition\"\x81\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x14\n" +

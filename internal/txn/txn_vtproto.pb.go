@@ -248,6 +248,7 @@ func (m *Result) CloneVT() *Result {
 	r.ConflictColumns = m.ConflictColumns
 	r.UpgradedSite = m.UpgradedSite
 	r.IsContended = m.IsContended
+	r.HasMovedPartition = m.HasMovedPartition
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1209,6 +1210,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if m.HasMovedPartition {
+		i--
+		if m.HasMovedPartition {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.IsContended {
 		i--
 		if m.IsContended {
@@ -2147,6 +2160,9 @@ func (m *Result) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UpgradedSite))
 	}
 	if m.IsContended {
+		n += 3
+	}
+	if m.HasMovedPartition {
 		n += 3
 	}
 	if len(m.Further) > 0 {
@@ -4629,6 +4645,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsContended = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMovedPartition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMovedPartition = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Further", wireType)
