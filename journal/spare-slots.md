@@ -56,3 +56,13 @@ requests the p99.67 is 59 ms, against 58 ms with those reads.
 | Each `SlowDown` lengthens the interval by a quarter | 611 ms | 59 ms | 53 |
 
 The collector deleted 15 s of slots at once, which takes the same budget. It now deletes every second.
+
+A spike to 9,000 requests/s on four nodes writes 450 PUT/s. `--max-write-rate 230` gives it the same share as one S3 partition gives the full-scale
+spike. One run each, on four cores of a shared machine:
+
+| The stand-in's limit | Result |
+|---|---|
+| A delete always succeeds, and its objects are charged to later PUTs | Collapse from second 67. Deletes follow PUTs by a minute at the same rate, so they took the whole budget. |
+| A delete is refused like a PUT (kept) | 229 PUT/s; every request completed and the checker passed. Median window 83 ms, worst 161 ms. |
+
+So Spate relies on the store to throttle deletes too. Slots then stay until the load falls. That was not checked against Amazon S3.
