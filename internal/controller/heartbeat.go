@@ -9,10 +9,10 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
 	"spate/internal/controller/liveness"
-	"spate/internal/layout"
 	"spate/internal/objstore"
 	"spate/internal/rpc"
 	"spate/internal/wakeup"
+	"spate/internal/wal"
 )
 
 // loadReportQueueLength covers several seconds of the heartbeats of 1,000 nodes.
@@ -120,7 +120,7 @@ func (l *leader) probeLog(probe liveness.Probe) {
 	defer cancel()
 	result := liveness.NoAnswer
 	for _, slot := range probe.Slots {
-		_, err := l.Store.Head(ctx, layout.Slot.Name(probe.Node, slot))
+		err := wal.FindSlot(ctx, l.Store, probe.Node, slot)
 		switch {
 		case err == nil:
 			result = liveness.SlotFound

@@ -83,6 +83,30 @@ func checkEnd(ctx context.Context, store objstore.Store, node, index uint64, lat
 	return nil
 }
 
+// FindSlot returns nil if an object exists under either name of a slot, and objstore.ErrNotFound if neither does.
+func FindSlot(ctx context.Context, store objstore.Store, node, index uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	names := ListNames(node, index)
+	results := make(chan error, len(names))
+	for _, name := range names { // The server of one name may be the reason that the writer used the other.
+		go func() {
+			_, err := store.Head(ctx, name)
+			results <- err
+		}()
+	}
+	failure := objstore.ErrNotFound
+	for range names {
+		err := <-results
+		if err == nil {
+			return nil
+		} else if !errors.Is(err, objstore.ErrNotFound) {
+			failure = err
+		}
+	}
+	return failure
+}
+
 // readSlot returns nil if neither name of the slot holds data.
 func readSlot(ctx context.Context, store objstore.Store, node, index uint64) (*Slot, error) {
 	for _, name := range ListNames(node, index) {

@@ -107,3 +107,17 @@ func TestLogSlowsToTheRequestRateOfTheStore(t *testing.T) {
 		require.InEpsilon(t, float64(time.Second/DefaultSlotInterval), log.GetDurableSlot()-before, 0.1, "slots per second after the limit is lifted")
 	})
 }
+
+func TestFindSlotSeesSlotUnderSpareName(t *testing.T) {
+	runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
+		store.SetHook(func(ctx context.Context, request memstore.Request) error {
+			if request.Name == layout.Slot.Name(testNode, 0) {
+				return memstore.ErrInjected
+			}
+			return ctx.Err()
+		})
+		require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("record"))}))
+		require.NoError(t, FindSlot(t.Context(), store, testNode, 0))
+		require.ErrorIs(t, FindSlot(t.Context(), store, testNode, 1), objstore.ErrNotFound)
+	})
+}
