@@ -1,8 +1,12 @@
 package sql_test
 
 import (
+	"context"
+	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +15,7 @@ import (
 
 	"spate/internal/sim"
 	"spate/internal/sql"
+	"spate/internal/sql/sqlerr"
 )
 
 func TestIndependentReadsShareRoundTrips(t *testing.T) {
@@ -70,5 +75,56 @@ func TestIndependentColdReadsOverlap(t *testing.T) {
 			txn.Rollback()
 		}
 		assert.Less(t, total/(executionCount-1), maxStorageLatency*3/2)
+	})
+}
+
+// Every statement reads or changes each of 24 rows once, so a batch that drops or repeats a key changes a total.
+func TestBatchReadsAreCompleteDuringMoves(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		sim.Run(t, sim.Options{Seed: seed, NodeCount: 4}, func(t *testing.T, cluster *sim.Cluster) {
+			options := sql.Options{Split: func(ctx context.Context, routes [][]byte) error { return cluster.Admin.SplitAt(ctx, routes...) }}
+			c := openClient(t, cluster.PickNode().Engine, options)
+			for _, statement := range []string{
+				"CREATE TABLE show (id bigserial PRIMARY KEY, available int)",
+				"CREATE TABLE seat (id bigserial PRIMARY KEY, show_id bigint REFERENCES show)", "CREATE INDEX ON seat (show_id)",
+				"INSERT INTO show SELECT g * 10000, 0 FROM generate_series(1, 24) g", "INSERT INTO seat (show_id) SELECT id FROM show",
+				"SELECT spate_split('show', id::text) FROM show WHERE id % 30000 = 0",
+			} {
+				c.mustRun(t, statement)
+			}
+			const ids = "(SELECT g * 10000 AS id FROM generate_series(1, 24) g ORDER BY g LIMIT 24) ids"
+			var workers sync.WaitGroup
+			var addedCount atomic.Int64
+			deadline := time.Now().Add(8 * time.Second)
+			for _, node := range cluster.ListNodes() {
+				for text, increment := range map[string]int64{
+					"SELECT FROM show WHERE id IN (SELECT id FROM " + ids + ")":                                      0,
+					"SELECT FROM seat WHERE show_id IN (SELECT id FROM " + ids + ")":                                 0,
+					"SELECT available FROM " + ids + " JOIN seat ON show_id = ids.id JOIN show ON show.id = show_id": 0,
+					"UPDATE show SET available = available + 1 FROM " + ids + " WHERE show.id = ids.id":              24,
+				} {
+					session := openClient(t, node.Engine, options)
+					workers.Go(func() {
+						for ; time.Now().Before(deadline); time.Sleep(time.Duration(20+20*increment) * time.Millisecond) {
+							result := session.run(text)
+							if result.err != nil {
+								assert.Equal(t, sqlerr.SerializationFailure, result.err.Code, result.err)
+								continue
+							}
+							assert.Equal(t, text[:len("SELECT")]+" 24", result.tag, text)
+							addedCount.Add(increment)
+						}
+					})
+				}
+			}
+			for random := rand.New(rand.NewPCG(seed, 0)); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+				view, err := cluster.State.Refresh(t.Context())
+				require.NoError(t, err)
+				_ = cluster.Admin.MovePartition(t.Context(), view.Ranges[random.IntN(len(view.Ranges))].Id, cluster.PickNode().ID) // the balancer may interfere
+			}
+			workers.Wait()
+			assert.Positive(t, addedCount.Load())
+			assert.Equal(t, []string{strconv.FormatInt(addedCount.Load(), 10)}, c.mustRun(t, "SELECT sum(available) FROM show"))
+		})
 	})
 }
