@@ -14,6 +14,7 @@ Each is counted in calls of the transaction layer; `internal/sql/contention_test
 | Update by primary key beside a change of another table | Read, then lock | One locking read |
 | The same if a routine or a `WITH` query may change that table | Read, then lock | A locking read, then a second that sees the statement's writes |
 | Update by a unique secondary key with a further condition | Read the entry, read the row, lock | Read the entry, lock with the condition as a filter |
+| `SET c = c + x FROM` a few rows, as in a sweep of expired holds, or beside a change of another table | Exclusive locks, which stall every addition to those rows | An escrow addition per row |
 | A condition on a later key column | Filtered by the coordinator, so any row of the span conflicted | Part of the read's predicate |
 | `SKIP LOCKED` through a secondary index | A probe for each row that others have claimed | The scan locks the entry too: the 40th claimer makes as many calls as the first |
 

@@ -74,3 +74,24 @@ func TestRejectedRowsCauseNoConflict(t *testing.T) {
 		c.mustRun(t, "SELECT FROM dose WHERE (pharmacy, day, patient) = (1, 1, 1) FOR UPDATE NOWAIT")
 	})
 }
+
+func TestJoinedCounterUpdatesDoNotWaitForEachOther(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
+		for _, statement := range ticketSchema {
+			c.mustRun(t, statement)
+		}
+		transactions := []kv.Txn{c.begin(), c.begin()}
+		for index, txn := range transactions {
+			txn.SetLockTimeout(time.Second)
+			result := c.runIn(txn, fmt.Sprintf(`WITH freed AS (DELETE FROM seats WHERE section IN (1, 2) AND seat = %d RETURNING section)
+				UPDATE sections SET available = available + total FROM (SELECT section, count(*) AS total FROM freed GROUP BY 1) t WHERE id = section`, index+1))
+			require.Nil(t, result.err)
+			assert.Equal(t, "UPDATE 2", result.tag)
+		}
+		for _, txn := range transactions {
+			require.NoError(t, txn.Commit(t.Context(), kv.Receipt{}))
+		}
+		assert.Equal(t, []string{"12"}, c.mustRun(t, `WITH added AS (UPDATE sections SET available = available + 1 WHERE id = 1 RETURNING id)
+			SELECT (SELECT available FROM sections WHERE id = added.id) FROM added`), "a statement does not see its own addition")
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/types"
 )
 
 // escrow runs an UPDATE that only adds to counters of one row as kv.Txn.Add, which does not exclude
@@ -20,6 +21,8 @@ type escrow struct {
 	// filter holds the conjuncts that read no counter.
 	filter []*expression
 	state  stateKey[escrowState]
+	// addedRows is compiler.changedRows if a join can yield a row twice, and otherwise nil.
+	addedRows *stateKey[keyTable]
 }
 
 // counter is one assignment column = column ± amount.
@@ -36,13 +39,36 @@ type escrowState struct {
 	deltas []kv.Delta
 }
 
-// newEscrow returns nil unless the statement qualifies. needed holds the slots that RETURNING reads.
-func (m *modification) newEscrow(selection *query, needed slotSet) *escrow {
-	source, conjuncts := selection.from.getOnlyTable()
-	if source == nil || m.modificationCount > 1 || m.callsVolatileRoutine {
-		return nil
+// Each row of an escrow UPDATE ... FROM takes a call, whereas locks are taken in batches. So the planner must expect at most
+// maxExpectedAdditions rows, and an execution changes to locks after maxJoinedAdditions.
+const (
+	maxExpectedAdditions = 64
+	maxJoinedAdditions   = 1000
+)
+
+// planEscrow returns the escrow form of the ordinary update locked, or else locked.
+func (m *modification) planEscrow(locked *plan, needed slotSet) *plan {
+	if m.mayChangeEarlier(m.selection.locks[0]) {
+		return locked
 	}
-	e := &escrow{modification: m}
+	items, conjuncts := m.selection.from.flatten()
+	if len(items) == 1 {
+		if e := m.newEscrow(conjuncts, needed); e != nil {
+			return e.plan(locked)
+		}
+		return locked
+	}
+	conjuncts, outerConjuncts := splitByInputs(conjuncts, m.before.slots)
+	e, outer := m.newEscrow(conjuncts, needed), newJoin(innerJoin, outerConjuncts, items[1:]...)
+	if e == nil || m.selection.isVolatile || m.estimateNode(outer, planRequest{}).rowCount > maxExpectedAdditions {
+		return locked
+	}
+	return e.planJoined(m.planFrom(outer, planRequest{needed: needed.union(getInputs(conjuncts...), getAssignmentInputs(m.assignments))}), locked)
+}
+
+// newEscrow returns nil unless conjuncts give one row, and the statement qualifies. needed holds the slots that RETURNING reads.
+func (m *modification) newEscrow(conjuncts []*expression, needed slotSet) *escrow {
+	e, source := &escrow{modification: m}, m.before
 	var counterSlots slotSet
 	for _, a := range m.assignments {
 		added := m.findCounter(a)
@@ -181,30 +207,74 @@ func (c *counter) evaluateDelta(f *frame) (delta kv.Delta, isValid bool) {
 // plan returns the escrow update. locked is the ordinary update, which runs if Add cannot decide.
 func (e *escrow) plan(locked *plan) *plan {
 	return newPlan("Escrow Update on "+e.writer.Table.Name, locked.provides, func(next step) step {
-		runLocked := e.build(locked, next)
-		run := newFilter(e.filter, func(f *frame) error {
-			result, err := e.add(f)
-			switch {
-			case err != nil || result == kv.NotMatched:
-				return err
-			case result == kv.NeedsLock:
-				return runLocked(f)
-			}
-			copy(f.getRange(e.after.slots), f.getRange(e.before.slots))
-			return next(f)
-		})
-		if e.read == nil {
-			return run
-		}
-		return e.read.plan().link(run)
+		return e.link(next, e.build(locked, next))
 	}, locked)
 }
 
-func (e *escrow) add(f *frame) (_ kv.AddResult, err error) {
-	state := e.state.get(f)
-	if state.key, err = e.key.appendSingleKey(f, state.key[:0]); err != nil || len(state.key) == 0 {
-		return kv.NotMatched, err
+// planJoined adds to the row that each row of outer identifies. If there are many, or Add cannot decide, locked updates the rest.
+func (e *escrow) planJoined(outer, locked *plan) *plan {
+	return newPlan("Escrow Update on "+e.writer.Table.Name, locked.provides, func(next step) step {
+		needsLocks, rowCount := newStopSignal(), e.allocateSlots(1)
+		runLocked := e.build(locked, next)
+		e.addedRows = e.changedRows
+		add := e.link(next, func(*frame) error { return needsLocks })
+		run := e.build(outer, func(f *frame) error {
+			f.slots[rowCount] = types.NewInt(f.slots[rowCount].Int() + 1)
+			if f.slots[rowCount].Int() > maxJoinedAdditions {
+				return needsLocks
+			}
+			return add(f)
+		})
+		return func(f *frame) error {
+			if err := run(f); err == nil || ignoreSignal(err, needsLocks) != nil {
+				return err
+			}
+			return runLocked(f)
+		}
+	}, outer, locked)
+}
+
+// link returns the step that adds to one row and calls next, or calls fallback if Add cannot decide.
+func (e *escrow) link(next, fallback step) step {
+	run := newFilter(e.filter, func(f *frame) error {
+		result, err := e.addOnce(f)
+		switch {
+		case err != nil || result == kv.NotMatched:
+			return err
+		case result == kv.NeedsLock:
+			return fallback(f)
+		}
+		copy(f.getRange(e.after.slots), f.getRange(e.before.slots))
+		return next(f)
+	})
+	if e.read == nil {
+		return run
 	}
+	return e.read.plan().link(run)
+}
+
+// addOnce adds to the current row, unless the statement has changed it.
+func (e *escrow) addOnce(f *frame) (result kv.AddResult, err error) {
+	state := e.state.get(f)
+	state.key, err = e.key.appendSingleKey(f, state.key[:0])
+	if err != nil || len(state.key) == 0 {
+		return kv.NotMatched, err
+	} else if e.addedRows == nil {
+		return e.add(f, state)
+	}
+	added := e.addedRows.get(f)
+	if _, isAdded := added.numbers[string(state.key)]; isAdded {
+		return kv.NotMatched, nil
+	}
+	result, err = e.add(f, state)
+	if err == nil && result == kv.Applied {
+		added.key = append(added.key[:0], state.key...)
+		_, _, err = added.add(f)
+	}
+	return result, err
+}
+
+func (e *escrow) add(f *frame, state *escrowState) (kv.AddResult, error) {
 	state.deltas = state.deltas[:0]
 	for _, c := range e.counters {
 		delta, isValid := c.evaluateDelta(f)

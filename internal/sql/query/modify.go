@@ -212,10 +212,11 @@ func (m *modification) bindSelection(s *scope, from []*ast.Node, where *ast.Node
 	if where.GetCurrentOfExpr() != nil {
 		panic(newUnsupported("WHERE CURRENT OF"))
 	}
+	volatileCount := s.volatileCount
 	selection := &query{from: s.bindFromList(from, m.target.node)}
 	s.relations = joinRelations([]*relation{m.target}, s.relations)
 	s.bindWhere(selection.from, where)
-	m.selection = selection
+	m.selection, selection.isVolatile = selection, s.volatileCount > volatileCount
 	m.lockedTables = append(m.lockedTables, m.before.table)
 	selection.locks = []*rowLock{{source: m.before, strength: ast.LockClauseStrength_LCS_FORUPDATE, isForWrite: true}}
 	return selection
@@ -228,10 +229,7 @@ func (s *scope) bindUpdate(statement *ast.UpdateStmt) *query {
 		m.bindAssignments(s, statement.TargetList)
 		m.finish(s, q, statement.ReturningClause, m.after, s.relations[1:], func(needed slotSet) *plan {
 			locked := m.planChange(selection, needed.union(getAssignmentInputs(m.assignments)), "Update", m.newUpdater)
-			if escrow := m.newEscrow(selection, needed); escrow != nil {
-				return escrow.plan(locked)
-			}
-			return locked
+			return m.planEscrow(locked, needed)
 		})
 	})
 }

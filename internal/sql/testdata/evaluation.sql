@@ -243,3 +243,28 @@ INSERT INTO show DEFAULT VALUES
 TABLE premiere
     SELECT 1: doors timestamp with time zone, timestamptz timestamp with time zone[]
     2026-01-01 03:00:00+00|{"2025-12-31 15:00:00+00"}
+
+-- Additions to counters through a join.
+CREATE TABLE stock (id int PRIMARY KEY, amount int CHECK (amount >= 0), price int)
+    CREATE TABLE
+INSERT INTO stock SELECT g, nullif(g, 5), g * 10 FROM generate_series(1, 1200) g
+    INSERT 0 1200
+UPDATE stock SET amount = amount - n FROM (VALUES (1, 2), (2, 2), (3, 1), (3, 1), (999, 1)) v (id, n) WHERE stock.id = v.id AND amount >= n RETURNING stock.id, price, n
+    UPDATE 3: id integer, price integer, n integer
+    2|20|2
+    3|30|1
+    999|9990|1
+UPDATE stock SET amount = amount + n FROM (VALUES (4, 1), (5, 1), (6, 1), (4, 1)) v (id, n) WHERE stock.id = v.id RETURNING v.id
+    UPDATE 3: id integer
+    4
+    5
+    6
+UPDATE stock SET amount = amount - n FROM (VALUES (7, 1), (8, 9)) v (id, n) WHERE stock.id = v.id
+    error 23514
+WITH w AS (INSERT INTO quota SELECT g, 1000 FROM generate_series(10, 1200) g RETURNING *) UPDATE stock SET amount = amount + sold FROM w WHERE stock.id = w.id AND price <> 500
+    UPDATE 1190
+WITH w AS (UPDATE stock SET amount = amount + 1 WHERE id = 9 RETURNING id) UPDATE stock SET amount = amount + 100 FROM w WHERE stock.id = w.id
+    UPDATE 0
+SELECT array_agg(amount ORDER BY id) FILTER (WHERE id <= 10), sum(amount) FROM stock
+    SELECT 1: array_agg integer[], sum bigint
+    {1,0,2,5,NULL,7,7,8,10,1010}|1910594
