@@ -17,7 +17,7 @@ const (
 	// batchInterval is the growth that one scale-out provides for beyond the start time.
 	batchInterval = 3 * time.Second
 	// minBatchShare of the node count is the least that a ramp adds at once, because every batch pauses ranges.
-	minBatchShare = 0.25
+	minBatchShare = 0.5
 	// maxNodesPerTrendSecond bounds the nodes that a trend adds by the time for which it has been observed.
 	maxNodesPerTrendSecond = 40
 	// Nodes are added above scaleOutRatio times the target utilization, and removed as far as the rest stay below
