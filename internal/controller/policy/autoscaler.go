@@ -18,6 +18,8 @@ const (
 	batchInterval = 3 * time.Second
 	// minBatchShare of the node count is the least that a ramp adds at once, because every batch pauses ranges.
 	minBatchShare = 0.5
+	// maxRateGrowth bounds the forecast relative to the usual rate, so the start of a load on an idle cluster is no ramp.
+	maxRateGrowth = 30
 	// maxNodesPerTrendSecond bounds the nodes that a trend adds by the time for which it has been observed.
 	maxNodesPerTrendSecond = 40
 	// Nodes are added above scaleOutRatio times the target utilization, and removed as far as the rest stay below
@@ -103,7 +105,10 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 		relativeGrowth := min(growth/present.load*batchInterval.Seconds()/horizon.Seconds(), 2)
 		servingCapacity := nodeLoad * float64(demand.NodeCount-demand.StartingCount)
 		a.floor = getCount(max(forecast, servingCapacity*(1+relativeGrowth), capacity+min(growth, minBatchShare*capacity)))
-		a.scaledOutAt, a.beforeScaleOut = now, &present
+		a.scaledOutAt = now
+		if a.beforeScaleOut == nil || now.Sub(a.beforeScaleOut.at) >= demand.StartTime {
+			a.beforeScaleOut = &present
+		}
 		bounds.FloorReason = fmt.Sprintf("offered load is %.1f cores at %.0f requests/s, and expected to be %.1f in %s",
 			present.load, present.requestRate, forecast, horizon.Round(time.Second))
 	}
@@ -113,6 +118,7 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	keptCount := max(getCount(forecast), demand.NodeCount-demand.StartingCount)
 	if now.Sub(a.risingAt) >= slowTimeConstant && demand.NodeCount > keptCount {
 		a.floor, bounds.CancelCount = keptCount, demand.NodeCount-keptCount
+		a.beforeScaleOut = nil
 	}
 	isRising := now.Sub(a.peaks[0].at) < min(trendWindow, a.config.ScaleInDelay/2)
 	if now.Sub(a.scaledOutAt) < a.config.ScaleInDelay || isRising || ceiling >= max(a.floor, demand.NodeCount) {
@@ -152,7 +158,8 @@ func (a *Autoscaler) estimateGrowth(horizon time.Duration, nodeLoad float64) (gr
 		return 0
 	}
 	for window := trendWindow; window >= trendBucketCount*cluster.HeartbeatInterval; window /= 2 {
-		addedLoad := cost * a.recent.estimateSlope(window/trendBucketCount, usualRate) * horizon.Seconds()
+		slope := a.recent.estimateSlope(window/trendBucketCount, usualRate)
+		addedLoad := cost * min(slope*horizon.Seconds(), maxRateGrowth*usualRate)
 		// A shorter window is less exact, so it counts only if the ramp has clearly become steeper.
 		if addedLoad > trendBucketCount*growth {
 			growth = max(growth, min(addedLoad, maxNodesPerTrendSecond*window.Seconds()*nodeLoad))
@@ -161,16 +168,15 @@ func (a *Autoscaler) estimateGrowth(horizon time.Duration, nodeLoad float64) (gr
 	return growth
 }
 
-// canRaiseGoodput is false for one scale-in delay if the nodes of the last scale-out have started, and neither
-// completions nor arrivals have risen. Then the limit is elsewhere, for example in a machine that the nodes share.
+// canRaiseGoodput is false for one scale-in delay if the nodes of the last scale-out have started, and
+// completions have not risen. Then the limit is elsewhere, for example in a machine that the nodes share.
 func (a *Autoscaler) canRaiseGoodput(present observation, startTime time.Duration) bool {
 	before := a.beforeScaleOut
 	if before == nil {
 		return true
 	}
-	age, minRatio := present.at.Sub(before.at), math.Sqrt(scaleOutRatio)
-	return age < startTime || age > a.config.ScaleInDelay ||
-		present.completionRate > minRatio*before.completionRate || present.requestRate > minRatio*before.requestRate
+	age := present.at.Sub(before.at)
+	return age < startTime || age > a.config.ScaleInDelay || present.completionRate >= math.Sqrt(scaleOutRatio)*before.completionRate
 }
 
 // rescalePeaks lowers the recorded peaks by as much as a scale-in has lowered the cost of a request, at most by half.

@@ -29,7 +29,6 @@ func (t *Tracker) observeBursts(now time.Time, history *nodeHistory, bursts []*c
 			weight := load * cluster.HeartbeatInterval.Seconds() / float64(len(burst.Routes))
 			tracked.samples = append(tracked.samples, Sample{route, route, weight, now})
 		}
-		t.burstAt = now
 		hasBurst = true
 	}
 	return hasBurst

@@ -155,14 +155,14 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 	// source is nonzero for a range in transit, which reports nothing and therefore keeps its last load.
 	assign := func(assigned *cluster.Range, history *rangeHistory, source uint64) usage {
 		if source != 0 {
-			history.load = average{t.getLoad(history.load, history.changedAt), now}
+			history.load = average{history.load.getValue(history.changedAt), now}
 			for _, id := range []uint64{source, assigned.Owner} {
 				if node := nodes[id]; node != nil {
 					node.transferCount++
 				}
 			}
 		}
-		used := usage{t.getLoad(history.load, t.getReportTime(assigned.Owner)), getSize(assigned, history.sizeBytes)}
+		used := usage{history.load.getValue(t.getReportTime(assigned.Owner)), getSize(assigned, history.sizeBytes)}
 		if node := nodes[assigned.Owner]; node != nil {
 			node.add(used, 1)
 			node.RangeCount++

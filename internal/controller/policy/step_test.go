@@ -19,3 +19,31 @@ func TestStepIsNotExtrapolatedAsRamp(t *testing.T) {
 		require.Equal(t, 4, autoscaler.Decide(start.Add(elapsed), demand).Floor, elapsed)
 	}
 }
+
+// Clients prepare their statements and fill the caches, so their rate takes a second to arrive.
+func TestStartOfLoadOnIdleClusterIsNotExtrapolated(t *testing.T) {
+	start := time.Unix(0, 0)
+	autoscaler := NewAutoscaler(start, resolveConfig(t))
+	for elapsed := time.Duration(0); elapsed < 30*time.Second; elapsed += DecisionInterval {
+		rate := 3000 * min(max(elapsed.Seconds()-20, 0), 1)
+		demand := Demand{OfferedLoad: 0.05 + rate/5000, RequestRate: rate, CoresPerNode: 1, NodeCount: 4, StartTime: 10 * time.Second}
+		require.Equal(t, 4, autoscaler.Decide(start.Add(elapsed), demand).Floor, elapsed)
+	}
+}
+
+func TestScalingOutStopsWhileGoodputFallsDuringRamp(t *testing.T) {
+	start, count := time.Unix(0, 0), 4
+	autoscaler := NewAutoscaler(start, resolveConfig(t))
+	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += DecisionInterval {
+		rate := 10_000 * (1 + elapsed.Seconds()/2)
+		demand := Demand{
+			OfferedLoad: rate / 10_000, RequestRate: rate, CompletionRate: 10_000 - 100*elapsed.Seconds(),
+			CoresPerNode: 2, NodeCount: count, StartTime: 10 * time.Second,
+		}
+		floor := autoscaler.Decide(start.Add(elapsed), demand).Floor
+		if elapsed > 15*time.Second {
+			require.LessOrEqual(t, floor, count, elapsed)
+		}
+		count = max(count, floor)
+	}
+}

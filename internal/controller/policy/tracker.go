@@ -19,6 +19,14 @@ type average struct {
 	updatedAt time.Time
 }
 
+// getValue returns the average at now, given that there has been no load since the last update.
+func (a average) getValue(now time.Time) float64 {
+	if !now.After(a.updatedAt) || a.value == 0 {
+		return a.value
+	}
+	return a.value * (1 - getSmoothing(now.Sub(a.updatedAt), slowTimeConstant))
+}
+
 // Sample is one transaction's use of a range, weighted by the CPU seconds that it stands for.
 type Sample struct {
 	Low, High []byte
@@ -47,13 +55,11 @@ type Tracker struct {
 	// ExpectedNextNodeID is State.NextNodeId after the registrations that are imminent. Plans leave those nodes their share.
 	ExpectedNextNodeID uint64
 
-	config   Config
-	nodes    map[uint64]*nodeHistory
-	ranges   map[uint64]*rangeHistory
-	coAccess coAccessGraph
-	prunedAt time.Time
-	// burstAt is the time of the latest burst of any range.
-	burstAt   time.Time
+	config    Config
+	nodes     map[uint64]*nodeHistory
+	ranges    map[uint64]*rangeHistory
+	coAccess  coAccessGraph
+	prunedAt  time.Time
 	needsPlan bool
 }
 
@@ -84,22 +90,6 @@ func (t *Tracker) getRange(now time.Time, id uint64) *rangeHistory {
 	return history
 }
 
-// getLoad returns the value of load at now, given that its range has been idle since the last update.
-func (t *Tracker) getLoad(load average, now time.Time) float64 {
-	if !now.After(load.updatedAt) || load.value == 0 {
-		return load.value
-	}
-	return load.value * (1 - t.getRangeSmoothing(load.updatedAt, now))
-}
-
-// getRangeSmoothing returns the weight of the time from start to end in the load of a range. Averages are fast just after
-// a burst, because its requests have usually left other ranges.
-func (t *Tracker) getRangeSmoothing(start, end time.Time) float64 {
-	getFastTime := func(until time.Time) time.Duration { return min(max(until.Sub(t.burstAt), 0), 2*fastTimeConstant) }
-	fastTime := getFastTime(end) - getFastTime(start)
-	return getSmoothing(end.Sub(start)+fastTime*(slowTimeConstant/fastTimeConstant), slowTimeConstant)
-}
-
 // Observe records a heartbeat of node, and reports whether the node is new, has a queue or has a burst.
 func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.Heartbeat) (isAlarmed bool) {
 	history := t.getNode(node)
@@ -117,13 +107,13 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	}
 	history.observe(now, heartbeat, operationCount)
 	start := now.Add(-interval)
-	smoothing := t.getRangeSmoothing(start, now)
+	smoothing := getSmoothing(interval, slowTimeConstant)
 	operationLoad := history.operationCost.getSeconds()/interval.Seconds() + history.unserved/max(operationCount, 1)
 	minPieceLoad := t.config.getMinPieceLoad(history.cores)
 	for _, partition := range heartbeat.Partitions {
 		tracked, load := t.getRange(now, partition.Id), operationLoad*float64(partition.OperationCount)
 		tracked.sizeBytes = max(partition.SizeBytes, 0)
-		previous := t.getLoad(tracked.load, start)
+		previous := tracked.load.getValue(start)
 		weight := smoothing
 		if history.isSaturated && len(partition.Samples) >= samplesPerPiece {
 			weight = max(weight, getSmoothing(interval, fastTimeConstant)) // one report measures a busy range well enough
@@ -165,7 +155,7 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 	isSizeKnown := true
 	for _, input := range intent.Inputs {
 		history := t.getRange(now, input.Id)
-		inputLoad := t.getLoad(history.load, t.getReportTime(input.Owner))
+		inputLoad := history.load.getValue(t.getReportTime(input.Owner))
 		if now.Sub(history.burstAt) < fastTimeConstant {
 			inputLoad /= burstMargin
 		}

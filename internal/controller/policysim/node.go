@@ -27,6 +27,8 @@ const (
 	// A request is delayed if it waits for delayThreshold. A node refuses what would wait for maxQueueDelay.
 	delayThreshold = 50 * time.Millisecond
 	maxQueueDelay  = 500 * time.Millisecond
+	// speedCorrelation is that of a node's speed in consecutive ticks.
+	speedCorrelation = 0.95
 	// A node starts a compaction about every compactionInterval, which takes compactionLoad for compactionTime.
 	compactionInterval = 10 * time.Second
 	compactionTime     = 400 * time.Millisecond
@@ -38,7 +40,9 @@ type node struct {
 	// backlog is the work in the queue, in requests.
 	backlog                       float64
 	registeredAt, compactingUntil time.Time
-	hasShare                      bool
+	// slowdown is the logarithm of the factor by which requests cost more on this node now.
+	slowdown float64
+	hasShare bool
 	// The remaining fields describe the current tick.
 	arrivalCount, remoteCount float64
 	heartbeat                 *cluster.Heartbeat

@@ -18,6 +18,8 @@ type trace struct {
 	isSingleRow bool
 	// maxNodeRatio, if not 0, limits the nodes to that multiple of those that the peak needs.
 	maxNodeRatio int
+	// speedDeviation is the standard deviation of the logarithm of a node's speed, which changes within seconds.
+	speedDeviation float64
 	// machineShare, if not 0, makes all nodes share one machine with that share of the cores of the peak's nodes.
 	machineShare float64
 	// applicationCount applications with small tables each send applicationRate requests a second. Their tables start
@@ -83,7 +85,8 @@ func listTraces() []trace {
 			name: "stalls", duration: 3 * time.Minute, startsAtPeak: true,
 			getRate: func(elapsed time.Duration) float64 { return stall(elapsed % (20 * time.Second)) },
 		},
-		{name: "overload", duration: 3 * time.Minute, getRate: interpolate(point{0, 9}), startsAtPeak: true, maxNodeRatio: 1},
+		{name: "overload", duration: 3 * time.Minute, getRate: interpolate(point{0, 9}), startsAtPeak: true, maxNodeRatio: 1, speedDeviation: 0.2},
+		{name: "noisy", duration: 3 * time.Minute, getRate: interpolate(point{0, 2}), startsAtPeak: true, maxNodeRatio: 1, speedDeviation: 0.3},
 		{name: "shared-machine", duration: 3 * time.Minute, getRate: steady, startsAtPeak: true, machineShare: 0.6},
 		{name: "small-tables", duration: time.Minute, getRate: idle, applicationCount: 1, applicationRate: 6000, isContended: true},
 		{

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"math"
+
 	"spate/internal/cluster"
 	"spate/internal/keys"
 )
@@ -47,6 +49,10 @@ func (s *simulation) serveRequests(meanCount float64) (offeredCount, delayedCoun
 	random := s.workload.random
 	for _, live := range s.state.Nodes {
 		n, cost := s.nodes[live.Id], requestSeconds*max(0.5, 1+costNoise*random.NormFloat64())
+		if s.workload.speedDeviation > 0 {
+			n.slowdown = speedCorrelation*n.slowdown + s.workload.speedDeviation*math.Sqrt(1-speedCorrelation*speedCorrelation)*random.NormFloat64()
+			cost *= math.Exp(n.slowdown)
+		}
 		if s.workload.machineShare > 0 {
 			cost *= max(1, float64(len(s.state.Nodes))/(s.workload.machineShare*float64(s.peakNodeCount)))
 		}
