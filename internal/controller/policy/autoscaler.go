@@ -118,7 +118,9 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	keptCount := max(getCount(forecast), demand.NodeCount-demand.StartingCount)
 	if now.Sub(a.risingAt) >= slowTimeConstant && demand.NodeCount > keptCount {
 		a.floor, bounds.CancelCount = keptCount, demand.NodeCount-keptCount
-		a.beforeScaleOut = nil
+		if bounds.CancelCount == demand.StartingCount {
+			a.beforeScaleOut = nil
+		}
 	}
 	isRising := now.Sub(a.peaks[0].at) < min(trendWindow, a.config.ScaleInDelay/2)
 	if now.Sub(a.scaledOutAt) < a.config.ScaleInDelay || isRising || ceiling >= max(a.floor, demand.NodeCount) {
@@ -176,7 +178,7 @@ func (a *Autoscaler) canRaiseGoodput(present observation, startTime time.Duratio
 		return true
 	}
 	age := present.at.Sub(before.at)
-	return age < startTime || age > a.config.ScaleInDelay || present.completionRate >= math.Sqrt(scaleOutRatio)*before.completionRate
+	return age < startTime || age > a.config.ScaleInDelay || present.completionRate >= scaleOutRatio*before.completionRate
 }
 
 // rescalePeaks lowers the recorded peaks by as much as a scale-in has lowered the cost of a request, at most by half.

@@ -34,6 +34,8 @@ func (c *linkCost) add(other linkCost, factor float64) {
 type link struct {
 	linkCost
 	peer *Range
+	// share is the part of the transactions of this range that also use peer.
+	share float64
 }
 
 type transactionSample struct {
@@ -50,6 +52,7 @@ type edge struct {
 	routes [2][]byte
 	linkCost
 	sampleCount float64
+	shares      [2]float64
 }
 
 // coAccessGraph records which ranges are used by the same transactions.
@@ -88,8 +91,8 @@ func (g *coAccessGraph) linkRanges(now time.Time, state *cluster.State, ranges [
 	for _, found := range g.edges {
 		first, second := &ranges[state.FindRangeIndex(found.routes[0])], &ranges[state.FindRangeIndex(found.routes[1])]
 		if first != second {
-			first.links = append(first.links, link{found.linkCost, second})
-			second.links = append(second.links, link{found.linkCost, first})
+			first.links = append(first.links, link{found.linkCost, second, found.shares[0]})
+			second.links = append(second.links, link{found.linkCost, first, found.shares[1]})
 		}
 	}
 }
@@ -152,8 +155,13 @@ func findEdges(samples []transactionSample, period time.Duration, state *cluster
 			sampleCounts[index]++
 		}
 	}
+	for index := range edges {
+		found := &edges[index]
+		for end, route := range found.routes {
+			found.shares[end] = found.sampleCount / sampleCounts[state.FindRangeIndex(route)]
+		}
+	}
 	return slices.DeleteFunc(edges, func(found edge) bool {
-		rangeSampleCount := min(sampleCounts[state.FindRangeIndex(found.routes[0])], sampleCounts[state.FindRangeIndex(found.routes[1])])
-		return found.sampleCount < max(minLinkSampleCount, minLinkShare*rangeSampleCount)
+		return found.sampleCount < minLinkSampleCount || max(found.shares[0], found.shares[1]) < minLinkShare
 	})
 }

@@ -83,7 +83,7 @@ func (t transfer) getEffects(target *Node) (changes []nodeChange, remote linkCos
 // canTake reports whether node may be the target of a move of moved. The load of a backlogged node is only a lower
 // bound, so it takes nothing.
 func (p *planner) canTake(node *Node, moved *Range) bool {
-	isReturn := node.ID == moved.previousOwner && p.now.Sub(moved.changedAt) < returnDelay
+	isReturn := slices.Contains(moved.previousOwners[:], node.ID) && p.now.Sub(moved.changedAt) < returnDelay
 	if node == moved.node || isReturn || !node.canReceive() || p.isOnlyFilling && !node.isNew {
 		return false
 	}

@@ -48,27 +48,28 @@ func (p *planner) joinLinkedRanges() {
 	}
 }
 
-// findMostLinkedNode returns the node at which the largest share of the load of the links of ranges ends.
+// findMostLinkedNode returns the node at which most of the load of the links of ranges ends, and its share of those links
+// or of their transactions, whichever is less.
 func findMostLinkedNode(ranges ...*Range) (node *Node, share float64) {
-	loads := map[*Node]float64{}
+	loads, shares := map[*Node]float64{}, map[*Node]float64{}
 	var total float64
 	for _, current := range ranges {
 		for _, linked := range current.links {
 			loads[linked.peer.node] += linked.load
+			shares[linked.peer.node] += linked.share
 			total += linked.load
 			if loads[linked.peer.node] > loads[node] {
 				node = linked.peer.node
 			}
 		}
 	}
-	return node, loads[node] / total
+	return node, min(loads[node]/total, shares[node])
 }
 
 func (p *planner) joinRanges(ranges []*Range, target *Node) {
 	moved := newTransfer(slices.DeleteFunc(slices.Clone(ranges), func(current *Range) bool { return current.node == target })...)
-	// The load of a range that has just moved is not known yet.
-	isChanging := func(current *Range) bool { return current.IsBusy || p.now.Sub(current.changedAt) < slowTimeConstant }
-	if len(moved.ranges) > 0 && !slices.ContainsFunc(moved.ranges, isChanging) && p.getGain(moved, target) > 0 {
+	isChanging := func(current *Range) bool { return current.IsBusy || current.node.isInCooldown }
+	if len(moved.ranges) > 0 && !slices.ContainsFunc(moved.ranges, isChanging) && p.getGain(moved, target) > 0 && !target.isInCooldown {
 		p.addMoves(moved, target, ReasonCoAccess)
 	}
 }

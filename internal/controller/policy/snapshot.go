@@ -78,9 +78,9 @@ type Range struct {
 	samples           []Sample
 	links             []link
 	changedAt, warmAt time.Time
-	previousOwner     uint64
+	previousOwners    [2]uint64
 	hasBurst          bool
-	// isHeld reports that a command has just placed the range.
+	// isHeld reports that a command or a split has just placed the range.
 	isHeld bool
 	// node is the owner, or the target of a planned or recorded move. It is nil unless that node is live.
 	node *Node
@@ -182,7 +182,7 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 		described := &ranges[index]
 		*described = Range{
 			Range: current, SizeBytes: history.sizeBytes, IsBusy: true, samples: history.samples,
-			changedAt: history.changedAt, warmAt: history.warmAt, previousOwner: history.previousOwner, node: node,
+			changedAt: history.changedAt, warmAt: history.warmAt, previousOwners: history.previousOwners, node: node,
 		}
 		if reshaping[current.Id] {
 			described.Load = history.load.value
@@ -192,9 +192,10 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 		described.usage = assign(current, history, current.Source)
 		if node != nil && node.IsHealthy && !current.IsPending() && now.Sub(history.declinedAt) >= fastTimeConstant {
 			described.IsBusy = false
-			described.isHeld = history.isManual && now.Sub(history.changedAt) < steadyTime && !node.isSaturated
+			isInBackoff := now.Sub(history.changedAt) < history.splitBackoff
+			described.isHeld = isInBackoff || history.isManual && now.Sub(history.changedAt) < steadyTime && !node.isSaturated
 			node.ranges = append(node.ranges, described)
-			described.hasBurst = now.Sub(history.burstAt) < fastTimeConstant
+			described.hasBurst = !isInBackoff && now.Sub(history.burstAt) < fastTimeConstant
 			node.hasBurst = node.hasBurst || described.hasBurst
 		}
 	}

@@ -39,13 +39,15 @@ type rangeHistory struct {
 	// sizeBytes is negative while unknown.
 	sizeBytes int64
 	samples   []Sample // oldest first
-	// changedAt is when the range was created or moved, and previousOwner the node that it then left.
-	changedAt     time.Time
-	previousOwner uint64
-	isManual      bool
-	warmAt        time.Time
-	declinedAt    time.Time
-	burstAt       time.Time
+	// changedAt is when the range was created or moved, and previousOwners the nodes that it last left.
+	changedAt      time.Time
+	previousOwners [2]uint64
+	// splitBackoff is how long the range stays as it is after the split that made it. It grows while splits do not help.
+	splitBackoff time.Duration
+	isManual     bool
+	warmAt       time.Time
+	declinedAt   time.Time
+	burstAt      time.Time
 	// seenAt is when the range was last in the cluster state or in a report.
 	seenAt time.Time
 }
@@ -166,12 +168,19 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 			warmAt = history.warmAt
 		}
 	}
+	var splitBackoff time.Duration
+	if parent := t.getRange(now, intent.Inputs[0].Id); reshape.Shares != nil {
+		splitBackoff = minCooldown
+		if now.Sub(parent.changedAt) < parent.splitBackoff+costTimeConstant {
+			splitBackoff = min(max(minCooldown, 4*parent.splitBackoff), returnDelay)
+		}
+	}
 	for index, output := range intent.Outputs {
 		history := t.getRange(now, output.Id)
-		history.changedAt = now
+		history.changedAt, history.splitBackoff = now, splitBackoff
 		history.isManual = reshape.Reason == ReasonManual
 		if output.Owner != intent.Source {
-			history.previousOwner = intent.Source
+			history.previousOwners = [2]uint64{intent.Source, history.previousOwners[0]}
 			for _, id := range []uint64{intent.Source, output.Owner} {
 				if node := t.nodes[id]; node != nil {
 					node.transferredAt = now
