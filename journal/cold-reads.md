@@ -31,3 +31,5 @@ That extrapolates to 1.57 GB of tails, or 392 MB on each of four nodes, where th
 do not fit, the smallest stay. The background loads keep 1 MB in flight, about 50 MB/s, so a node that starts with a quarter of
 the data has its tails after 8 s. Opening a partition reads nothing and took 0.5 to 1.4 µs with one table. The largest checkpoint
 of a node with 2,048 partitions had 265 to 642 KB, on 4 GB of data.
+
+[compressed-pages.md](compressed-pages.md) has since replaced the blocks and the retention of tails.

@@ -60,3 +60,5 @@ Rewriting them at once would add load in the middle of a spike; reclamation wait
 
 Not done: nothing starts a compaction because of a dropped index, or of many tombstones. Their space
 returns when later writes trigger a compaction of the oldest run.
+
+[tiered-compaction.md](tiered-compaction.md) has since replaced the rules of the last two sections.
