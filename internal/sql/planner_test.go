@@ -150,3 +150,15 @@ func TestProbesContinueIfTheirHashTableIsTooLarge(t *testing.T) {
 	assert.Equal(t, []string{"10000000"}, c.mustRun(t, "SELECT sum((SELECT length(note) FROM t WHERE id = g)) FROM generate_series(1, 600) g"))
 	assert.Equal(t, []string{"10000000"}, c.mustRun(t, "SELECT sum(length(note)) FROM generate_series(1, 600) g LEFT JOIN t ON id = g"))
 }
+
+// A transaction that has read from a partition fails if that moves, so a long ANALYZE must not read in the client's.
+func TestAnalyzeReadsInTheTransactionOnlyAfterWrites(t *testing.T) {
+	c := newClient(t, sql.Options{}, ticketSchema...)
+	txn := &recordingTxn{Txn: c.begin()}
+	defer txn.Rollback()
+	require.Nil(t, c.runIn(txn, "ANALYZE").err)
+	assert.Zero(t, txn.countRows())
+	require.Nil(t, c.runIn(txn, "INSERT INTO seats VALUES (99, 1)").err)
+	require.Nil(t, c.runIn(txn, "ANALYZE seats").err)
+	assert.GreaterOrEqual(t, txn.countRows(), 201)
+}

@@ -33,13 +33,8 @@ func (r *Runtime) analyzeTables(statement *ast.VacuumStmt) error {
 		name := node.GetVacuumRelation().Relation
 		return names.catalog.FindRelation(names.path, name.Schemaname, name.Relname)
 	})
-	for _, definition := range catalog.List[*catalog.Table](names.catalog) {
-		if len(named) > 0 && !slices.Contains(named, catalog.Object(definition)) || names.access.CheckOwner(definition) != nil {
-			continue
-		}
-		if err := r.engine.getStatistics(definition).Analyze(r.ctx, r.txn); err != nil {
-			return err
-		}
-	}
-	return nil
+	analyzed := filterItems(catalog.List[*catalog.Table](names.catalog), func(definition *catalog.Table) bool {
+		return (len(named) == 0 || slices.Contains(named, catalog.Object(definition))) && names.access.CheckOwner(definition) == nil
+	})
+	return r.engine.Statistics.Analyze(r.ctx, r.txn, mapItems(analyzed, r.engine.getStatistics))
 }

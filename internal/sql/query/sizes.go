@@ -2,6 +2,7 @@ package query
 
 import (
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/statistics"
 	"spate/internal/sql/types"
 )
 
@@ -12,7 +13,7 @@ func (r *Runtime) EstimateSize(owner *catalog.Table, indexes []*catalog.Index) (
 		return types.Null, nil
 	}
 	if source.WaitForHistograms(r.ctx) == nil {
-		if err := source.Analyze(r.ctx, r.txn); err != nil {
+		if err := r.engine.Statistics.Analyze(r.ctx, r.txn, []*statistics.Table{source}); err != nil {
 			return types.Null, err
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"spate/internal/admission"
 	"spate/internal/ctxtime"
 	"spate/internal/keys"
@@ -26,8 +28,9 @@ const (
 	// samplingTimeout is the time after which another node takes over from one that has begun to sample a table.
 	samplingTimeout = 5 * time.Minute
 	// maxLocalRunCount bounds the runs per index of a table that each node samples itself, which costs less than sharing.
-	maxLocalRunCount = 12
-	maxReadAttempts  = 5
+	maxLocalRunCount  = 12
+	maxReadAttempts   = 5
+	maxParallelTables = 8
 )
 
 // record is the stored form of the statistics of a table.
@@ -152,8 +155,29 @@ func (t *Table) sampleForCluster(ctx context.Context) error {
 	}))
 }
 
-// Analyze samples the table now, as txn sees it, and stores the result for all nodes.
-func (t *Table) Analyze(ctx context.Context, txn kv.Txn) error {
+// Analyze samples tables now, and stores the results for all nodes. It reads in txn only if that has writes to see.
+func (c *Cache) Analyze(ctx context.Context, txn kv.Txn, tables []*Table) error {
+	if txn.GetStatistics().HasWrites {
+		for _, table := range tables {
+			if err := table.analyze(ctx, txn); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	// Only the calling goroutine may yield the admission task of ctx.
+	detached, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	var group errgroup.Group
+	group.SetLimit(maxParallelTables)
+	for _, table := range tables {
+		group.Go(func() error { return table.analyze(detached, nil) })
+	}
+	return group.Wait()
+}
+
+func (t *Table) analyze(ctx context.Context, txn kv.Txn) error {
 	sampled, err := t.sample(ctx, txn, math.MaxInt)
 	if err != nil {
 		return err
