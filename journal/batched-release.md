@@ -37,4 +37,4 @@ for a second or two, even with ample capacity: 76, 222, 915, 236, 83 ms by the s
 each, behind a link of about 60 MB/s, and its requests waited for shared fetches.
 
 The limit is the target's link, about 400 ranges a second, not the release. So moves now go to each target in small batches, each released when the target has loaded it. A saturated source
-with eight targets should still shed most of its ranges within a second. A range that waits in such a series cannot be split meanwhile; the series ends after 3 s if urgent, and otherwise 10 s.
+with eight targets should still shed most of its ranges within a second. A range that waits in such a series cannot be split, so a burst of requests releases it at once. A series ends after 3 s if urgent, and otherwise 10 s.

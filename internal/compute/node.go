@@ -271,6 +271,7 @@ func (n *Node) GetRoutesChanged() <-chan struct{} { return n.cluster.Changed() }
 // CountArrival implements session.Node.
 func (n *Node) CountArrival(rangeID uint64, route []byte) {
 	if n.bursts.countArrival(rangeID, route) {
+		n.expediteMove(rangeID)
 		n.ReportOverload()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"spate/internal/cluster"
@@ -37,6 +38,8 @@ type reshape struct {
 	// result is valid once done is closed.
 	result *cluster.ReshapeResult
 	done   chan struct{}
+	// isClaimed is set by the one batch that passes the intent to the engine.
+	isClaimed atomic.Bool
 }
 
 // getResult returns nil until the intent has ended.
@@ -123,6 +126,7 @@ func (n *Node) runReshapes(reshapes []*reshape, isUrgent bool) {
 	for _, current := range reshapes {
 		outputs := current.intent.Outputs
 		if len(outputs) == 1 && outputs[0].Owner != n.ID && (!isUrgent || len(reshapes) > minBatchLength) {
+			n.transfers.waitingMoves.Store(outputs[0].Id, current)
 			movesByTarget[outputs[0].Owner] = append(movesByTarget[outputs[0].Owner], current)
 		} else {
 			others = append(others, current)
@@ -152,20 +156,40 @@ func (n *Node) runReshapes(reshapes []*reshape, isUrgent bool) {
 
 // startBatch waits up to timeout for the targets of reshapes to warm their caches, and then starts the release.
 func (n *Node) startBatch(reshapes []*reshape, isUrgent bool, timeout time.Duration) {
-	intents, byID := make([]*cluster.Intent, len(reshapes)), make(map[uint64]*reshape, len(reshapes))
+	intents := make([]*cluster.Intent, len(reshapes))
 	for index, current := range reshapes {
 		intents[index] = current.intent
-		byID[current.intent.Id] = current
 	}
 	startedAt := time.Now()
 	select {
 	case <-n.warmTargets(n.prepareHandoffs(intents, isUrgent), isUrgent):
 	case <-time.After(timeout):
 	}
-	go n.releaseBatch(intents, byID, n.logger.With("is_urgent", isUrgent, "warming", time.Since(startedAt)))
+	go n.releaseBatch(reshapes, n.logger.With("is_urgent", isUrgent, "warming", time.Since(startedAt)))
 }
 
-func (n *Node) releaseBatch(intents []*cluster.Intent, byID map[uint64]*reshape, logger *slog.Logger) {
+// expediteMove releases a range that has become hot, if its move waits for the target. Until then it cannot be split.
+func (n *Node) expediteMove(rangeID uint64) {
+	if waiting, isWaiting := n.transfers.waitingMoves.Load(rangeID); isWaiting {
+		go n.startBatch([]*reshape{waiting.(*reshape)}, true, 0)
+	}
+}
+
+// releaseBatch releases those of reshapes that no other batch has claimed.
+func (n *Node) releaseBatch(reshapes []*reshape, logger *slog.Logger) {
+	var intents []*cluster.Intent
+	byID := make(map[uint64]*reshape, len(reshapes))
+	for _, current := range reshapes {
+		wasClaimed := current.isClaimed.Swap(true)
+		if wasClaimed {
+			continue
+		}
+		intents = append(intents, current.intent)
+		byID[current.intent.Id] = current
+		for _, output := range current.intent.Outputs {
+			n.transfers.waitingMoves.Delete(output.Id)
+		}
+	}
 	closedAt := time.Now()
 	queue := resultQueue{log: n.Engine.Log, source: n.Engine.Reshape(intents)}
 	var firstDurableDelay time.Duration
@@ -178,7 +202,7 @@ func (n *Node) releaseBatch(intents []*cluster.Intent, byID map[uint64]*reshape,
 		firstDurableDelay = cmp.Or(firstDurableDelay, time.Since(closedAt))
 		n.deliverHandoffs(durable, byID)
 	}
-	if len(intents) > 1 || len(intents[0].Outputs) > 1 {
+	if len(intents) > 1 || len(intents) == 1 && len(intents[0].Outputs) > 1 {
 		logger.Info("ended intents", "count", len(intents), "first_durable", firstDurableDelay, "last_durable", time.Since(closedAt))
 	}
 }

@@ -20,6 +20,8 @@ const maxPieceCount = 1024
 type transfers struct {
 	mu       *sync.Mutex
 	reshapes map[uint64]*reshape
+	// waitingMoves holds, by range ID, each *reshape that waits for its target to warm up.
+	waitingMoves *sync.Map
 	// acquired is keyed by epoch.
 	acquired map[uint64]acquisition
 	// prunedVersion is the version of the cluster state for which reshapes was last pruned.
@@ -32,7 +34,7 @@ type acquisition struct {
 }
 
 func newTransfers() transfers {
-	return transfers{mu: &sync.Mutex{}, reshapes: map[uint64]*reshape{}, acquired: map[uint64]acquisition{}}
+	return transfers{mu: &sync.Mutex{}, waitingMoves: &sync.Map{}, reshapes: map[uint64]*reshape{}, acquired: map[uint64]acquisition{}}
 }
 
 func (n *Node) registerTransferHandlers(handlers *rpc.Handlers) {

@@ -119,20 +119,39 @@ func TestReleaseOutlastsSlowOutcome(t *testing.T) {
 	})
 }
 
-func TestSourceServesUntilTargetIsWarm(t *testing.T) {
+// startMoveToColdTarget stores rows in the range of account 0, and moves it to node 1, whose reads of files are held.
+func (s *scenario) startMoveToColdTarget() (mutations []kv.Mutation, reads *breakpoint, move pendingCall) {
 	const rowCount = 20_000
+	target, random := s.nodes[1], rand.New(rand.NewPCG(1, 1))
+	for index := range int64(rowCount) {
+		value := row.AppendBytes(nil, 1, binary.LittleEndian.AppendUint64(nil, random.Uint64()))
+		mutations = append(mutations, kv.Mutation{Key: keys.AppendInteger(slices.Clone(getAccountKey(0)), index), Value: value})
+	}
+	s.runAtOwner(0, func(txn kv.Txn) error { return txn.Write(s.ctx, mutations) })
+	time.Sleep(5 * time.Second) // the rows are flushed
+	reads = s.holdRequests(matchObjects(target.Process, objstore.OpGetRange, layout.File, memstore.BeforeEffect))
+	move = startCall(func() error { return s.Admin.MovePartition(s.ctx, s.getView().FindRange(encodeRoute(0)).Id, target.ID) })
+	reads.waitForHit(nil)
+	return mutations, reads, move
+}
+
+func TestRangeThatBecomesHotDoesNotWaitForItsTarget(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
-		source, target, random := s.nodes[0], s.nodes[1], rand.New(rand.NewPCG(1, 1))
-		var mutations []kv.Mutation
-		for index := range int64(rowCount) {
-			value := row.AppendBytes(nil, 1, binary.LittleEndian.AppendUint64(nil, random.Uint64()))
-			mutations = append(mutations, kv.Mutation{Key: keys.AppendInteger(slices.Clone(getAccountKey(0)), index), Value: value})
+		_, _, move := s.startMoveToColdTarget()
+		start, rangeID := time.Now(), s.State.Locate(encodeRoute(0)).Id
+		for range 200 {
+			s.nodes[0].CountArrival(rangeID, encodeRoute(0))
+			time.Sleep(200 * time.Microsecond)
 		}
-		s.runAtOwner(0, func(txn kv.Txn) error { return txn.Write(s.ctx, mutations) })
-		time.Sleep(5 * time.Second) // the rows are flushed
-		reads := s.holdRequests(matchObjects(target.Process, objstore.OpGetRange, layout.File, memstore.BeforeEffect))
-		move := startCall(func() error { return s.Admin.MovePartition(s.ctx, s.getView().FindRange(encodeRoute(0)).Id, target.ID) })
-		reads.waitForHit(nil)
+		require.NoError(t, move.wait(t))
+		require.Less(t, time.Since(start), 300*time.Millisecond)
+	})
+}
+
+func TestSourceServesUntilTargetIsWarm(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		source, target := s.nodes[0], s.nodes[1]
+		mutations, reads, move := s.startMoveToColdTarget()
 		time.Sleep(700 * time.Millisecond)
 		require.Equal(t, source.ID, s.getView().FindRange(encodeRoute(0)).Owner)
 		require.NoError(t, s.begin(source).put(0, 1).commit())
