@@ -55,3 +55,25 @@ equality ties to an outer row counts its runs, and builds a hash table once they
 conflicts with every writer. `EXISTS` and `OR` reuse the key lists of `IN`.
 
 Not covered: columns without an index, correlation between columns, and bushy joins.
+
+## Times
+
+Milliseconds with `benchmarks/planner/run`: medians of five executions, on four nodes that share 3 cores of a loaded machine. The two runs with
+statistics are before and after [parallel-reads.md](parallel-reads.md).
+
+| Query | Change that serves it | Fixed factors | With statistics | PostgreSQL 18 |
+|---|---|---|---|---|
+| `buyer = 77 AND status = 'paid'` | Index by selectivity | 357 | 12.6; 18.2 | 0.3 |
+| `status = 'paid' ORDER BY created DESC LIMIT 3` | The same | 380 | 4.5; 2.8 | 0.2 |
+| `OR` of two columns | Index union | 164 | 1.2; 23.8 | 0.7 |
+| `OR` of two ranges | The same | 42 | 19.7; 1.2 | 0.4 |
+| `min` with `max` | A scan for each | 35 | 5.4; 1.3 | 0.4 |
+| Order by an index and a further key | Limit with ties | 66 | 2.2; 1.4 | 0.3 |
+| `IN` list within a partial index | Implication | 134 | 1.1; 1.4 | 1.5 |
+| `IN (SELECT ...)` | None | 2.3 | 10.4; 1.8 | 1.7 |
+| `EXISTS` | Semi-join | over 3,000 | 3.3; 2.4 | 1.8 |
+| `NOT EXISTS` | Adaptive scan | over 3,000 | 159; 137 | 56 |
+| Correlated `sum` | The same | over 3,000 | 163; 186 | 149 |
+
+The medians of 10 to 24 ms are not those of the plans. Of 50 consecutive executions of the first query, 44 took 0.4 to 3.8 ms, and six in a row took
+12 to 17 ms; its execution alone takes 0.16 ms. That is about one storage round, but I did not find which wait it is.

@@ -26,3 +26,17 @@ reads candidates in doubling batches, so its calls grow with the logarithm of th
 
 Uncorrelated subqueries do not run before a statement's locks. The aim was to avoid waiting for a prepared writer under a lock, and commit
 dependencies removed that wait for transactions of one request.
+
+## Rates
+
+These include the commit dependencies and the lock table that changed at the same time, so they do not isolate the changes above. Transactions per
+second, single runs of 3 s on 3 cores of a loaded machine, with `benchmarks/contention/run`.
+
+| Script | One node | Tables and indexes on 4 nodes |
+|---|---|---|
+| `lock-upgrade/one_statement` | 1,995 | 1,781 and 1,901 |
+| `lock-upgrade/oldest_row` | 1,825 | 1,407 and 1,421 |
+| `false-range-conflicts/dispense`, 500 offered | 512 | 490 and 499 |
+| `wait-under-lock/no_match` | 1,835 | 3,208 |
+| `wait-under-lock/second_row` | 1,798 | 1,209 |
+| `skip-locked-secondary-index/secondary_index` | 1,083 | 1,197 |
