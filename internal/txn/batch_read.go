@@ -49,17 +49,7 @@ func newReadCall(node uint64, op *request) *nodeCall {
 // runReadRound runs reads on different nodes at once. A result that is not OK can be tried again.
 func (t *Txn) runReadRound(ctx context.Context, calls []*nodeCall) error {
 	t.dropLostReaders()
-	for _, call := range calls {
-		if call.node == t.engine.Node || t.isFinished {
-			continue
-		}
-		if r := t.findRemote(ctx, call.node); r != nil {
-			if err := t.acquireCredit(ctx, r); err != nil {
-				return err
-			}
-		}
-	}
-	if err := t.callAll(ctx, calls); err != nil {
+	if err := t.callAllWithCredits(ctx, calls); err != nil {
 		return err
 	}
 	advanceTo := t.snapshot

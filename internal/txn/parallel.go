@@ -69,6 +69,21 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 	return localErr
 }
 
+// callAllWithCredits is callAll for operations that are new work on their nodes.
+func (t *Txn) callAllWithCredits(ctx context.Context, calls []*nodeCall) error {
+	for _, call := range calls {
+		if call.node == t.engine.Node || t.isFinished {
+			continue
+		}
+		if r := t.findRemote(ctx, call.node); r != nil {
+			if err := t.acquireCredit(ctx, r); err != nil {
+				return err
+			}
+		}
+	}
+	return t.callAll(ctx, calls)
+}
+
 func newNodeCalls(nodes []uint64, op *Operation) []*nodeCall {
 	calls := make([]*nodeCall, len(nodes))
 	for index, node := range nodes {

@@ -207,6 +207,10 @@ func (p *participant) beginOperation(op *request) {
 
 func (p *participant) finishOperation(result *Result) {
 	p.isRunning, p.read = false, partition.Read{}
+	wasQueued := p.engine.locks.DequeueRange(&p.owner)
+	if wasQueued {
+		p.wakeWaiters()
+	}
 	result.HasMovedPartition = p.hasMovedPartition
 	result.HasLocks, result.IsContended = p.hasLocks(), p.isContended
 	result.HasReads, result.HasDependencies = len(p.reads) > 0, p.pendingCount > 0 || p.dependencyCommit > p.snapshot

@@ -323,6 +323,13 @@ func (t *Txn) runBatch(ctx context.Context, count int, isLock bool, getKey func(
 	for index := range count {
 		pending = append(pending, index)
 	}
+	return t.runInSeries(ctx, pending, getKey, build, collect)
+}
+
+// runInSeries is runBatch for the keys at the ascending indexes in pending, which it modifies.
+func (t *Txn) runInSeries(ctx context.Context, pending []int, getKey func(int) []byte,
+	build func(indexes []int) *request, collect func(indexes []int, result *Result),
+) error {
 	var deadline time.Time
 	for len(pending) > 0 {
 		owner, group := t.groupByOwner(pending, getKey)

@@ -15,8 +15,6 @@ import (
 	"spate/internal/hlc"
 	"spate/internal/keys"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
-	"spate/internal/partition"
 	"spate/internal/row"
 	"spate/internal/vote"
 )
@@ -292,42 +290,6 @@ func collectEntries(scan *kv.ScanRequest, result *Result, entries []kv.Entry) []
 		entries = append(entries, kv.Entry{Key: key, Value: value})
 	}
 	return entries
-}
-
-func convertMutation(mutation *kv.Mutation) nodestate.Write {
-	write := nodestate.Write{Key: mutation.Key, Value: mutation.Value, Columns: mutation.Columns, MustNotExist: mutation.MustNotExist}
-	if mutation.Value == nil {
-		write.Kind = partition.Delete
-	}
-	if write.Columns == 0 || mutation.Value == nil || mutation.MustNotExist {
-		write.Columns = row.AllColumns
-	}
-	return write
-}
-
-// Write implements kv.Txn.
-func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
-	if err := t.markLarge(ctx); err != nil {
-		return err
-	}
-	return t.runBatch(ctx, len(mutations), true, func(index int) []byte { return mutations[index].Key },
-		func(indexes []int) *request {
-			size := 0
-			for _, index := range indexes {
-				write := convertMutation(&mutations[index])
-				t.recordWrite(write.Key, write.Columns)
-				size += write.GetEncodedSize()
-			}
-			t.writtenBytes += size + len(indexes)*lockOverheadBytes
-			op := t.newRequest(Operation_WRITE)
-			op.Writes, op.expectedCount = make([]byte, 0, size), len(indexes)
-			for _, index := range indexes {
-				write := convertMutation(&mutations[index])
-				op.Writes = nodestate.AppendWrite(op.Writes, &write)
-			}
-			return op
-		},
-		func(_ []int, result *Result) { t.statistics.HasWrites = t.statistics.HasWrites || result.DoneCount > 0 })
 }
 
 // Add implements kv.Txn.

@@ -86,9 +86,6 @@ func (p *participant) stopWaiting(wait *waitState) {
 	if p.blocker != (blocker{}) {
 		p.setBlocker(blocker{})
 	}
-	if p.engine.locks.DequeueRange(&p.owner) {
-		p.wakeWaiters()
-	}
 	if wait.timer != nil {
 		wait.timer.Stop()
 	}

@@ -29,7 +29,9 @@ func (p *participant) write(op *request, result *Result) blocker {
 				p.collectMisses(write.Key)
 			}
 		}
-		if next != (blocker{}) || result.Status != Result_OK {
+		if next.entry != nil || next.other != nil {
+			return applyWaitPolicy(op, next, result)
+		} else if next != (blocker{}) || result.Status != Result_OK {
 			return next
 		}
 		op.Writes = rest

@@ -1,0 +1,128 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+	"spate/internal/nodestate"
+	"spate/internal/partition"
+	"spate/internal/row"
+)
+
+func convertMutation(mutation *kv.Mutation) nodestate.Write {
+	write := nodestate.Write{Key: mutation.Key, Value: mutation.Value, Columns: mutation.Columns, MustNotExist: mutation.MustNotExist}
+	if mutation.Value == nil {
+		write.Kind = partition.Delete
+	}
+	if write.Columns == 0 || mutation.Value == nil || mutation.MustNotExist {
+		write.Columns = row.AllColumns
+	}
+	return write
+}
+
+// Write implements kv.Txn.
+func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
+	if err := t.markLarge(ctx); err != nil {
+		return err
+	}
+	getKey := func(index int) []byte { return mutations[index].Key }
+	build := func(indexes []int) *request { return t.newWriteRequest(mutations, indexes) }
+	if !t.isScatteredWrite(mutations) {
+		return t.runBatch(ctx, len(mutations), true, getKey, build, t.recordWriteResult)
+	}
+	pending, err := t.writeInParallel(ctx, mutations)
+	if err != nil {
+		return err
+	}
+	return t.runInSeries(ctx, pending, getKey, build, t.recordWriteResult)
+}
+
+func (t *Txn) newWriteRequest(mutations []kv.Mutation, indexes []int) *request {
+	size := 0
+	for _, index := range indexes {
+		write := convertMutation(&mutations[index])
+		t.recordWrite(write.Key, write.Columns)
+		size += write.GetEncodedSize()
+	}
+	t.writtenBytes += size + len(indexes)*lockOverheadBytes
+	op := t.newRequest(Operation_WRITE)
+	op.Writes, op.expectedCount = make([]byte, 0, size), len(indexes)
+	for _, index := range indexes {
+		write := convertMutation(&mutations[index])
+		op.Writes = nodestate.AppendWrite(op.Writes, &write)
+	}
+	return op
+}
+
+func (t *Txn) recordWriteResult(_ []int, result *Result) {
+	t.statistics.HasWrites = t.statistics.HasWrites || result.DoneCount > 0
+}
+
+// isScatteredWrite reports whether mutations need a call to each of several other nodes.
+func (t *Txn) isScatteredWrite(mutations []kv.Mutation) bool {
+	isBuffered := t.speculation.isAllowed && !t.speculation.isDisabled && len(mutations) <= maxSpeculativeKeys
+	if isBuffered || len(mutations) < 2 || t.isAboutToRedirect(keys.Span{Start: mutations[0].Key}) {
+		return false
+	}
+	var firstRemote uint64
+	for index := range mutations {
+		if owner := t.locateOwner(keys.GetRoute(mutations[index].Key)); owner != t.engine.Node {
+			firstRemote = cmp.Or(firstRemote, owner)
+			if owner != firstRemote {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// writeInParallel sends mutations to all their owners at once. Each stops at its first lock conflict or existing key. It returns the
+// indexes that are left, which then wait, or fail, in their order.
+func (t *Txn) writeInParallel(ctx context.Context, mutations []kv.Mutation) (pending []int, err error) {
+	t.noteHome(keys.GetRoute(mutations[0].Key), true)
+	// Equal keys must stay in one group, in their order, even if the routing changes meanwhile.
+	ownerByKey, indexesByOwner := make(map[string]uint64, len(mutations)), map[uint64][]int{}
+	for index := range mutations {
+		key := mutations[index].Key
+		owner, isRepeated := ownerByKey[string(key)]
+		if !isRepeated {
+			owner = t.locateOwner(keys.GetRoute(key))
+			ownerByKey[string(key)] = owner
+		}
+		indexesByOwner[owner] = append(indexesByOwner[owner], index)
+	}
+	var calls []*nodeCall
+	for _, owner := range slices.Sorted(maps.Keys(indexesByOwner)) {
+		if t.speculation.findNode(owner) >= 0 { // its buffered operations must run first, and may wait for locks
+			pending = append(pending, indexesByOwner[owner]...)
+			continue
+		}
+		op := &Operation{Kind: Operation_WRITE, Wait: uint32(kv.NoWait), Writes: t.newWriteRequest(mutations, indexesByOwner[owner]).Writes}
+		call := &nodeCall{node: owner, op: request{Operation: op}}
+		t.noteNodeAccess(owner, &call.op)
+		calls = append(calls, call)
+	}
+	t.hasOperated = true
+	if err := t.callAllWithCredits(ctx, calls); err != nil {
+		t.conflict = cmp.Or(t.conflict, error(errConflict)) // a write may have read a version above the snapshot
+		return nil, err
+	}
+	advanceTo := t.snapshot
+	for _, call := range calls {
+		t.recordWriteResult(nil, &call.result)
+		pending = append(pending, indexesByOwner[call.node][call.result.DoneCount:]...)
+		advanceTo = max(advanceTo, call.result.AdvanceTo)
+		if status := call.result.Status; status == Result_RETRY || status == Result_FAILED {
+			err = t.convertStatus(&call.result)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(pending)
+	return pending, t.requireSnapshot(ctx, advanceTo)
+}
