@@ -15,7 +15,10 @@ and so did a long `COPY TO`.
 | A round of clock readings that concurrent readers share | Chosen. One round trip; a node sends at most 5,000 requests a second. |
 
 A round uses the cached list of nodes, which may lack one. Reading the cluster state for every round would be 15,000 GETs a second on one object at 300 nodes. So it is read only
-when a reader meets an uncertain version, or has run for 50 ms. If a node did not answer or has joined, the reader falls back to the ordinary rule on the nodes that the round missed.
+when a reader meets an uncertain version, or has run for 50 ms. If a node did not answer, the reader falls back to the ordinary rule on the nodes that the round missed.
+
+At first any node that registered before that read also caused the fallback. That failed about 2% of the runs of a test with one new node, and would have failed many readers in a
+scale-out. Each answer now names the highest node that the answering one has served or released a range to, which shows that the newer nodes had committed nothing yet.
 
 Nodes keep versions for 1 s. A reader that lasts longer has its coordinator ask every node to keep them, so that a partition that moves to an unvisited node still has them.
 

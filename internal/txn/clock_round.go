@@ -29,10 +29,12 @@ type clockRound struct {
 	answeredNodes []uint64
 	// isComplete is set if every other node of view has been recovered, and clock is above its last timestamp too.
 	isComplete bool
-	endedAt    time.Time
+	// hasUnknownPeer is set if one of answeredNodes has worked with a node that view lacks.
+	hasUnknownPeer bool
+	endedAt        time.Time
 
 	verifyOnce sync.Once
-	// isVerified, which is valid once verificationDone is closed, says that view lacked no node. Then clock is above every
+	// isVerified, which is valid once verificationDone is closed, says that view lacked no node that had committed. Then clock is above every
 	// commit that was acknowledged before the round.
 	verificationDone chan struct{}
 	isVerified       bool
@@ -91,23 +93,25 @@ func (e *Engine) runClockRound(round *clockRound) {
 	ctx, cancel := context.WithTimeout(e.ctx, clockRoundTimeout)
 	defer cancel()
 	var requests sync.WaitGroup
-	hasAnswered := make([]bool, len(round.view.Nodes))
+	readings := make([]*ClockReading, len(round.view.Nodes))
 	for index, node := range round.view.Nodes {
 		if node.Id != e.Node && node.IsLive() {
 			requests.Go(func() {
 				reading := &ClockReading{}
 				if e.Pool.Call(ctx, node.GetPeer(), methodReadClock, &ClockReading{}, reading) == nil {
 					e.Clock.Observe(reading.Timestamp)
-					hasAnswered[index] = true
+					readings[index] = reading
 				}
 			})
 		}
 	}
 	requests.Wait()
 	round.isComplete = true
+	highestPeer := e.highestPeer.Load()
 	for index, node := range round.view.Nodes {
+		highestPeer = max(highestPeer, readings[index].GetHighestPeer())
 		switch {
-		case hasAnswered[index] || node.Id == e.Node:
+		case readings[index] != nil || node.Id == e.Node:
 			round.answeredNodes = append(round.answeredNodes, node.Id)
 		case node.State == cluster.NodeState_RECOVERED:
 			e.Clock.Observe(node.Checkpoint.GetTimestamp())
@@ -117,11 +121,27 @@ func (e *Engine) runClockRound(round *clockRound) {
 	}
 	slices.Sort(round.answeredNodes)
 	round.clock, round.endedAt = e.Clock.Now(), time.Now()
+	round.hasUnknownPeer = highestPeer >= round.view.NextNodeId
 	close(round.done)
 }
 
 func (e *Engine) handleClockRequest(call rpc.Request, _ *ClockReading) {
-	call.Reply(&ClockReading{Timestamp: e.Clock.Now()})
+	call.Reply(&ClockReading{Timestamp: e.Clock.Now(), HighestPeer: e.highestPeer.Load()})
+}
+
+// recordPeer requires e.mu.
+func (e *Engine) recordPeer(node uint64) {
+	if node > e.highestPeer.Load() {
+		e.highestPeer.Store(node)
+	}
+}
+
+// excludesNewNodes reports whether a node that r.view lacks can have reached data before r only through a failover of a node
+// that answered.
+func (r *clockRound) excludesNewNodes() bool {
+	hasSilentOwner := func(owned *cluster.Range) bool { return r.getReading(owned.Owner) == 0 }
+	hasSilentTarget := func(intent *cluster.Intent) bool { return slices.ContainsFunc(intent.Outputs, hasSilentOwner) }
+	return !r.hasUnknownPeer && !slices.ContainsFunc(r.view.Ranges, hasSilentOwner) && !slices.ContainsFunc(r.view.Intents, hasSilentTarget)
 }
 
 // startVerification reads the cluster state once for a round that is done, and returns round.verificationDone.
@@ -136,6 +156,7 @@ func (e *Engine) verifyRound(round *clockRound) {
 		return
 	}
 	if view, err := e.Cluster.Refresh(e.ctx); err == nil {
-		round.isVerified = view.NextNodeId == round.view.NextNodeId && !slices.ContainsFunc(round.answeredNodes, view.IsFenced)
+		hasAllNodes := view.NextNodeId == round.view.NextNodeId || round.excludesNewNodes()
+		round.isVerified = hasAllNodes && !slices.ContainsFunc(round.answeredNodes, view.IsFenced)
 	}
 }

@@ -138,6 +138,7 @@ func (e *Engine) closeRoutes(intent *cluster.Intent) (*closingRoutes, error) {
 	closing := &closingRoutes{}
 	for _, output := range intent.Outputs {
 		if output.Owner != e.Node {
+			e.recordPeer(output.Owner)
 			closing.spans = append(closing.spans, output.Span())
 		}
 	}

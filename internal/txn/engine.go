@@ -77,6 +77,8 @@ type Engine struct {
 	hasDecided  chan struct{}
 	sites       siteTable
 	clockRounds clockRounds
+	// highestPeer is ClockReading.HighestPeer. It changes under mu.
+	highestPeer atomic.Uint64
 
 	mu    spinlock.Mutex
 	state *nodestate.State

@@ -130,6 +130,7 @@ func (p *participant) hasEnded() bool   { return p.owner.GetState() == locktable
 func (p *participant) start() {
 	e := p.engine
 	p.owner.Transaction = p
+	e.recordPeer(p.id.Coordinator)
 	p.reading = e.Log.StartRead()
 	p.proofStart = p.reading
 	p.observedStamp, p.activeIndex = e.catalog.lastChange, len(e.active)

@@ -1383,8 +1383,10 @@ func (x *Prefetch) GetKeys() [][]byte {
 }
 
 type ClockReading struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The highest node that has coordinated a transaction on this one, or been the target of its release.
+	HighestPeer   uint64 `protobuf:"varint,2,opt,name=highest_peer,json=highestPeer,proto3" json:"highest_peer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1422,6 +1424,13 @@ func (*ClockReading) Descriptor() ([]byte, []int) {
 func (x *ClockReading) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ClockReading) GetHighestPeer() uint64 {
+	if x != nil {
+		return x.HighestPeer
 	}
 	return 0
 }
@@ -1824,9 +1833,10 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12\x1b\n" +
 	"\thop_count\x18\b \x01(\rR\bhopCount\"\x1e\n" +
 	"\bPrefetch\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\",\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"O\n" +
 	"\fClockReading\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"h\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
+	"\fhighest_peer\x18\x02 \x01(\x04R\vhighestPeer\"h\n" +
 	"\tRetention\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x129\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x1b.spate.txn.RetainedSnapshotR\tsnapshots\"Q\n" +

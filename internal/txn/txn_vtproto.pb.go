@@ -374,6 +374,7 @@ func (m *ClockReading) CloneVT() *ClockReading {
 	}
 	r := new(ClockReading)
 	r.Timestamp = m.Timestamp
+	r.HighestPeer = m.HighestPeer
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1601,6 +1602,11 @@ func (m *ClockReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestPeer != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestPeer))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Timestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
 		i--
@@ -2252,6 +2258,9 @@ func (m *ClockReading) SizeVT() (n int) {
 	_ = l
 	if m.Timestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
+	}
+	if m.HighestPeer != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestPeer))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5159,6 +5168,25 @@ func (m *ClockReading) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Timestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestPeer", wireType)
+			}
+			m.HighestPeer = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestPeer |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
