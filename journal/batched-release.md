@@ -36,5 +36,9 @@ An overloaded source first released everything at once, and others waited only 1
 for a second or two, even with ample capacity: 76, 222, 915, 236, 83 ms by the second when 12 nodes became 24 at 70,000 requests/s. A fresh node had hundreds of cold ranges, about 130 KB
 each, behind a link of about 60 MB/s, and its requests waited for shared fetches.
 
-The limit is the target's link, about 400 ranges a second, not the release. So moves now go to each target in small batches, each released when the target has loaded it. A saturated source
-with eight targets should still shed most of its ranges within a second. A range that waits in such a series cannot be split, so a burst of requests releases it at once. A series ends after 3 s if urgent, and otherwise 10 s.
+The limit is the target's link, not the release. So moves now go to each target in small batches, each released when the target has loaded it. A range that waits in such a series cannot be split,
+so a burst of requests releases it at once. The ramp's worst 5 s window fell from 905 to 410 ms, in one run each and together with other changes. Nine new nodes took about 1,100 ranges a second,
+so they had their whole share only after 3 to 4 s.
+
+In that run batches had up to 128 ranges, an urgent one waited 0.6 s, and a series 3 s. Half of the urgent batches timed out, and the end of the series released up to 278 cold ranges at once, in the slowest
+second (p99 450 ms). Batches are now sized by the measured warming time, and those limits are 1 and 6 s.

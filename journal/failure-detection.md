@@ -44,6 +44,9 @@ Two of six nodes fail under a closed loop of two-row updates. The table has the 
 | 80 ms of delay; with 10% loss | Never; one node sealed by chance | 6.2 s; 6.5 s, with a timeout of 4 s that is now 3 s |
 | Controllers cut off for 3.5 s | 1 to 6 nodes sealed | None |
 
+On separate machines at `8d6abc2`, with 14 nodes and 8,000 requests/s, in one checked run: a full cut, a cut from storage and a cut from peers each cost 2 to 3 s, and a lossy
+machine 8 s. No other node was sealed. With both controllers and a compute machine cut off, requests stalled until the cut healed, and no node was sealed.
+
 ## Causes
 
 | Cause | Change |

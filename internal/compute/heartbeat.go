@@ -58,6 +58,9 @@ func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.H
 	}
 	now, cpuTime := time.Now(), n.config.ReadCPUTime()
 	report.IntervalNanos, report.CpuNanos = int64(now.Sub(r.reportedAt)), int64(cpuTime-r.cpuTime)
+	if previous == nil {
+		report.CpuNanos = 0 // the work of starting up is no load
+	}
 	r.reportedAt, r.cpuTime = now, cpuTime
 	if includesSizes {
 		r.sizeAt = now

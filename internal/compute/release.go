@@ -18,13 +18,14 @@ import (
 const (
 	// urgencyDuration is how long a node counts as overloaded after an alarm.
 	urgencyDuration = 500 * time.Millisecond
-	// A source has its targets load about warmingRangeCount ranges at a time, and each at least minBatchLength.
-	warmingRangeCount = 128
-	minBatchLength    = 16
+	// A series starts with firstBatchLength moves. Later batches are sized to warm up in about batchWarmingTime.
+	firstBatchLength = 16
+	minBatchLength   = 4
+	batchWarmingTime = 300 * time.Millisecond
 	// A batch waits for its target for warmingTimeout or urgentWarmingTimeout, and a series maxWarmingTimeoutCount times as long.
 	warmingTimeout         = 2 * time.Second
-	urgentWarmingTimeout   = 600 * time.Millisecond
-	maxWarmingTimeoutCount = 5
+	urgentWarmingTimeout   = time.Second
+	maxWarmingTimeoutCount = 6
 	// handoffTimeout bounds the source's own delivery of handoffs; the controller completes the rest.
 	handoffTimeout = 500 * time.Millisecond
 	// resultBatchDelay is how long the result of an intent waits for those of the others in its request, so that they
@@ -125,7 +126,7 @@ func (n *Node) runReshapes(reshapes []*reshape, isUrgent bool) {
 	movesByTarget := map[uint64][]*reshape{}
 	for _, current := range reshapes {
 		outputs := current.intent.Outputs
-		if len(outputs) == 1 && outputs[0].Owner != n.ID && (!isUrgent || len(reshapes) > minBatchLength) {
+		if len(outputs) == 1 && outputs[0].Owner != n.ID && (!isUrgent || len(reshapes) > firstBatchLength) {
 			n.transfers.waitingMoves.Store(outputs[0].Id, current)
 			movesByTarget[outputs[0].Owner] = append(movesByTarget[outputs[0].Owner], current)
 		} else {
@@ -136,22 +137,31 @@ func (n *Node) runReshapes(reshapes []*reshape, isUrgent bool) {
 	if isUrgent {
 		timeout, othersTimeout = urgentWarmingTimeout, 0
 	}
-	deadline := time.Now().Add(maxWarmingTimeoutCount * timeout)
 	for _, moves := range movesByTarget {
-		go func() {
-			for len(moves) > 0 {
-				length := min(len(moves), max(minBatchLength, warmingRangeCount/len(movesByTarget)))
-				if time.Now().After(deadline) {
-					length = len(moves)
-				}
-				n.startBatch(moves[:length], isUrgent, min(timeout, time.Until(deadline)))
-				moves = moves[length:]
-			}
-		}()
+		go n.runSeries(moves, isUrgent, timeout)
 	}
 	if len(others) > 0 {
 		n.startBatch(others, isUrgent, othersTimeout)
 	}
+}
+
+// runSeries starts the moves to one target in batches. Other sources share that target's link, so its rate is measured.
+func (n *Node) runSeries(moves []*reshape, isUrgent bool, timeout time.Duration) {
+	deadline := time.Now().Add(maxWarmingTimeoutCount * timeout)
+	for length := firstBatchLength; len(moves) > 0; {
+		start := time.Now()
+		if length > len(moves) || start.After(deadline) {
+			length = len(moves)
+		}
+		n.startBatch(moves[:length], isUrgent, min(timeout, deadline.Sub(start)))
+		moves = moves[length:]
+		length = getNextBatchLength(length, time.Since(start))
+	}
+}
+
+// getNextBatchLength returns the length that would have taken batchWarmingTime, but at most twice length.
+func getNextBatchLength(length int, warmingTime time.Duration) int {
+	return max(minBatchLength, int(time.Duration(length)*batchWarmingTime/max(warmingTime, batchWarmingTime/2)))
 }
 
 // startBatch waits up to timeout for the targets of reshapes to warm their caches, and then starts the release.
