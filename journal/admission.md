@@ -96,9 +96,16 @@ Worst 5 s p99 of the on-sale at 10,000/s on two one-core nodes, `scripts/measure
 | Nothing | 42 to 44 ms |
 | 200 computing reports | 55, 55, 52 ms |
 | 200 scanning reports, first version | 415, 393, 390 ms |
+| 200 scanning reports, `972ae25` | 199, 231 ms; 984 ms in a run whose host withheld CPU time |
 
 In the first version, a statement that woke from a remote scan ran a whole quantum at once, and one long statement resumed after every 16
-starts, which is half of a busy processor. A long statement now yields directly after a wait, and gets an eighth.
+starts, which is half of a busy processor. A long statement now yields directly after a wait, and gets an eighth. What remains with
+scans was not traced; their partition is moved during the run.
+
+Preemption also removed the backpressure from statements of 1.1 ms: each started at once and waited among the preempted, so
+`scripts/measure-hot-partition` on two nodes completed 16,000 to 19,100 requests against 22,200 to 25,900 at `bd62fbc`. A queue now stops while it
+keeps 16 such tasks preempted; one later pair of runs gave 28,900 against 27,600. On two nodes the client's backlog grows in both builds,
+probably because the hot row has less than half of its node's starts and is refused early only at times.
 
 Polling between bursts of short requests in the same way (commit `d5f3e6a`) lowered the saturated on-sale from 38,000, 39,900 and 37,800/s to
 32,700, 37,100 and 36,800/s, because batches shrink. It raised an exact hot counter across nodes from 33,700, 33,400 and 35,800/s to 35,700,

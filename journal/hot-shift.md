@@ -90,3 +90,12 @@ together with the rest of [credits.md](credits.md):
 | 40, 0, 40, 40 | 0, 90, 30, 0 |
 
 The hot show was only about one node's capacity there. The second shift, about 10 s into the run, was the slowest in five of six runs; the cause was not found.
+
+With 70% of 60,000/s on the hot show, `972ae25` was no better than `bd62fbc`. Its machine also ran two more clusters on other cores, and
+in its first run the host withheld CPU time. So the gain at five times a node's capacity is not established.
+
+| `bd62fbc` | `972ae25` |
+|---|---|
+| 230, 50, 0, 50 | 200, never, 1,120, 110 |
+| 40, 0, 70, 0 | 40, 80, 20, 0 |
+| 0, 50, 30, 30 | 40, 40, 30, 30 |

@@ -17,6 +17,11 @@ const (
 	agingRatio = 16
 	// busyResumeInterval gives long tasks a share of a processor that is never idle, because they may hold locks.
 	busyResumeInterval = 8 * quantum
+	// Statements of a few quanta can overload a node while no queue forms, because each starts at once. A queue that has kept
+	// backlogCount tasks of less than backlogTaskTime preempted for backlogDuration starts none until they are fewer.
+	backlogCount    = 16
+	backlogTaskTime = 8 * quantum
+	backlogDuration = MaxDelay
 	// A wait for an idle processor beyond maxIdleWait shows goroutines that use their whole time slices of 10 ms, as a
 	// statement does that rarely calls Yield. No further task resumes then, for up to MaxDelay.
 	maxIdleWait = 30 * time.Millisecond
@@ -72,6 +77,7 @@ func (t *Task) YieldAfter(totalTime time.Duration) {
 
 func (t *Task) waitForQuantum(ctx context.Context) {
 	s, preempted := t.scheduler, &t.scheduler.preempted
+	isFirst := t.totalTime == 0
 	t.totalTime += t.quantumTime
 	entry := preemptedTask{due: t.lastYieldCheck + agingRatio*t.totalTime, resume: make(chan struct{})}
 	s.mu.Lock()
@@ -79,6 +85,10 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 		return cmp.Compare(other.due, due)
 	})
 	preempted.entries = slices.Insert(preempted.entries, index, entry)
+	isBacklog := t.totalTime < backlogTaskTime && t.queue != nil // a cursor is closed after its request
+	if isBacklog {
+		t.queue.addBacklog(t.lastYieldCheck, isFirst)
+	}
 	if !preempted.isResuming {
 		preempted.isResuming = true
 		go s.resumePreempted()
@@ -88,7 +98,32 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 	case <-entry.resume:
 	case <-ctx.Done():
 	}
+	if isBacklog {
+		s.removeBacklog(t)
+	}
 	t.quantumTime, t.lastYieldCheck = 0, time.Since(s.createdAt)
+}
+
+// addBacklog requires Scheduler.mu. isNewTask is false for a task that was preempted before.
+func (q *queue) addBacklog(now time.Duration, isNewTask bool) {
+	q.preemptedCount++
+	if q.preemptedCount <= backlogCount/4 {
+		q.backlogSince = now
+	} else if isNewTask && q.preemptedCount >= backlogCount && now-q.backlogSince >= backlogDuration {
+		q.isBacklogged = true
+	}
+}
+
+func (s *Scheduler) removeBacklog(t *Task) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	q := t.queue
+	q.preemptedCount--
+	if q.isBacklogged && q.preemptedCount < backlogCount {
+		q.isBacklogged = false
+		s.unblockQueues(s.blocked.Len())
+		s.wakeSpare()
+	}
 }
 
 // resumePreempted resumes one task whenever a processor is idle, until none is left.

@@ -60,8 +60,8 @@ func (s *Scheduler) measureProbe(p *probe, q *queue, delay time.Duration) {
 	grant.StartCount = s.getStartCount(q) - grant.StartCount
 	grant.NodeStartCount = s.startCount - grant.NodeStartCount
 	// With few starts, the delay is that of the node's other work, and says nothing about the rate of this queue.
-	isMemoryBound := !s.hasMemory(q) || q.usedBytes >= s.config.MemoryBytes/2
-	if delay < minProbeDelay || grant.StartCount < minBatchLength && !isMemoryBound {
+	isLimited := !s.hasMemory(q) || q.preemptedCount >= backlogCount/2 || q.usedBytes >= s.config.MemoryBytes/2
+	if delay < minProbeDelay || grant.StartCount < minBatchLength && !isLimited {
 		grant.CreditCount = max(minBatchLength, 2*grant.CreditCount)
 	} else {
 		grant.CreditCount = int(time.Duration(grant.StartCount)*grantDuration/delay) / q.probeCount

@@ -37,6 +37,10 @@ type queue struct {
 	startCount   int
 	probeCount   int
 	isPaused     bool
+	// preemptedCount counts the preempted tasks that have run for less than backlogTaskTime.
+	preemptedCount int
+	backlogSince   time.Duration
+	isBacklogged   bool
 }
 
 func (s *Scheduler) getQueue(key Key) *queue {
@@ -61,7 +65,9 @@ func (s *Scheduler) deleteIfUnused(q *queue) {
 	}
 }
 
-func (s *Scheduler) isStartable(q *queue) bool { return !q.isPaused && s.hasMemory(q) }
+func (s *Scheduler) isStartable(q *queue) bool {
+	return !q.isPaused && !q.isBacklogged && s.hasMemory(q)
+}
 
 // listQueue sets the state of q, which is in neither list.
 func (s *Scheduler) listQueue(q *queue, now time.Time) {

@@ -222,3 +222,26 @@ func TestLongTasksRunOneQuantumPerIdleProcessor(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestStandingBacklogOfPreemptedTasksStopsTheirQueue(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		idle := make(chan struct{})
+		s.config.WaitForIdle = func() { <-idle }
+		startLongTasks := func(count int) int {
+			s.submit(1, count)
+			started := s.start(count)
+			for _, task := range started {
+				go task.YieldAfter(quantum)
+			}
+			synctest.Wait()
+			return len(started)
+		}
+		assert.Equal(t, 100, startLongTasks(50)+startLongTasks(50), "a burst")
+		time.Sleep(backlogDuration)
+		assert.Equal(t, 1, startLongTasks(1))
+		assert.Zero(t, startLongTasks(1))
+		close(idle)
+		synctest.Wait()
+		assert.Len(t, s.start(1), 1)
+	})
+}
