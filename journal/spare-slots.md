@@ -17,7 +17,11 @@ name and reached the same server.
 `spec/seal.pml` came first. It fails if a seal takes only one name, or a reader tries only one.
 
 The spare name starts with `_spare/`, which is another key range on S3. By its hash alone it would share the stand-in's shard in one of N cases, a
-third with three nodes, so the stand-in places it on the next shard.
+third with three nodes, so the stand-in places it on the next shard. Two shards on, which also avoids the first follower, made no
+difference: with one slow disk the p99 was 62 to 92 ms against 65 to 78 ms, in six runs each.
+
+The first version let a reverted machine ([sealing.md](sealing.md)) pass its own other history: its connections are dead, and the retry took the free
+spare name. A retry after a closed connection now keeps its name, and the slot after a gap on the clock must occupy both.
 
 ## Results
 

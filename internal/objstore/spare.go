@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,8 @@ func (r *Reliable) CreateWithSpare(ctx context.Context, name string, data []byte
 			name, start := names[attemptIndex%2], time.Now()
 			_, err := r.store.Put(ctx, name, data, Condition{IfAbsent: true})
 			switch {
+			case errors.Is(err, errStaleConnection):
+				attemptCount.Add(1) // It says nothing about the server, so the retry keeps the name.
 			case window.isOutlier(time.Since(start)) || IsTransient(err) && ctx.Err() == nil:
 				r.domains.recordSlowAttempt(r.getFailureDomain(name))
 			case !IsTransient(err):

@@ -200,3 +200,18 @@ func TestRequestsUsePreconnectedConnections(t *testing.T) {
 	requireEcho(t, client, "name")
 	require.EqualValues(t, 3, connectionCount.Load())
 }
+
+func TestClosedConnectionDoesNotMoveAnObjectToItsSpareName(t *testing.T) {
+	paths := make(chan string, 3)
+	client, server, _ := openTLSClient(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			paths <- r.URL.Path
+		}
+		echoPath(w, r)
+	})
+	requireEcho(t, client, "first")
+	server.CloseClientConnections()
+	_, err := NewReliable(client).CreateWithSpare(t.Context(), "name", []byte("data"))
+	require.NoError(t, err)
+	require.Equal(t, "/bucket/name", <-paths)
+}

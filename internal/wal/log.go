@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"spate/internal/hlc"
 	"spate/internal/layout"
 	"spate/internal/objstore"
@@ -248,7 +250,7 @@ func (l *Log) GetStall() time.Duration {
 func (l *Log) Run(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	var previousClock hlc.Timestamp
+	previousClock := l.clock.Now()
 	for ctx.Err() == nil {
 		select {
 		case <-l.wake:
@@ -294,6 +296,10 @@ func (l *Log) closeSlot() (*pendingSlot, time.Duration) {
 func (l *Log) createSlot(ctx context.Context, slot *pendingSlot) error {
 	name := layout.Slot.Name(l.node, slot.index)
 	existing, err := l.store.CreateWithSpare(ctx, name, layout.Wrap(name, slot.data))
+	return convertCreateResult(name, existing, err)
+}
+
+func convertCreateResult(name string, existing []byte, err error) error {
 	if err != nil {
 		return fmt.Errorf("write slot %s: %w", name, err)
 	} else if existing != nil {
@@ -302,10 +308,20 @@ func (l *Log) createSlot(ctx context.Context, slot *pendingSlot) error {
 	return nil
 }
 
+// createSlotAndCheckHistory occupies both names, because another history may have used either.
 func (l *Log) createSlotAndCheckHistory(ctx context.Context, slot *pendingSlot) error {
 	historyErr := make(chan error, 1)
 	go func() { historyErr <- l.CheckHistory(ctx) }()
-	if err := l.createSlot(ctx, slot); err != nil {
+	names := ListNames(l.node, slot.index)
+	object := layout.Wrap(names[0], slot.data)
+	var creates errgroup.Group
+	for _, name := range names {
+		creates.Go(func() error {
+			existing, err := objstore.Create(ctx, l.store, name, object)
+			return convertCreateResult(name, existing, err)
+		})
+	}
+	if err := creates.Wait(); err != nil {
 		return err
 	}
 	return <-historyErr

@@ -92,9 +92,8 @@ func TestSlotAfterClockGapWaitsForHistoryCheck(t *testing.T) {
 		log, results := NewLog(store, testNode, clock, DefaultSlotInterval), make(chan error, 1)
 		log.CheckHistory = func(context.Context) error { return <-results }
 		go func() { _ = log.Run(t.Context()) }()
-		results <- nil
 		for range 10 {
-			require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("checked once"))}))
+			require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("unchecked"))}))
 			time.Sleep(time.Second)
 		}
 
@@ -103,7 +102,7 @@ func TestSlotAfterClockGapWaitsForHistoryCheck(t *testing.T) {
 		time.Sleep(time.Second)
 		log.Append(text("held back"))
 		time.Sleep(time.Second)
-		require.EqualValues(t, 11, store.GetStats().ObjectCount)
+		require.EqualValues(t, 12, store.GetStats().ObjectCount, "ten slots, and one under both names")
 		expected := errors.New("the log has advanced")
 		results <- expected
 		require.ErrorIs(t, log.Wait(t.Context(), Barrier{Stamp: first}), expected)

@@ -7,12 +7,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
 	"spate/internal/ctxtime"
+	"spate/internal/hlc"
 	"spate/internal/layout"
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
@@ -120,4 +122,30 @@ func TestFindSlotSeesSlotUnderSpareName(t *testing.T) {
 		require.NoError(t, FindSlot(t.Context(), store, testNode, 0))
 		require.ErrorIs(t, FindSlot(t.Context(), store, testNode, 1), objstore.ErrNotFound)
 	})
+}
+
+func TestRevertedWriterMeetsItsOtherHistoryUnderEitherName(t *testing.T) {
+	for _, occupied := range ListNames(testNode, 0) {
+		synctest.Test(t, func(t *testing.T) {
+			store := memstore.New(memstore.Options{})
+			_, err := objstore.Create(t.Context(), store, occupied, []byte("other history"))
+			require.NoError(t, err)
+			var requestCount atomic.Int32
+			store.SetHook(func(_ context.Context, request memstore.Request) error {
+				if request.Name != occupied {
+					return nil
+				}
+				number := requestCount.Add(1)
+				if number == 1 {
+					return memstore.ErrInjected
+				}
+				return nil
+			})
+			log := NewLog(store, testNode, hlc.NewClock(time.Now), DefaultSlotInterval)
+			log.CheckHistory = func(context.Context) error { return nil }
+			go func() { _ = log.Run(t.Context()) }()
+			time.Sleep(time.Minute)
+			require.ErrorIs(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("record"))}), ErrFenced)
+		})
+	}
 }
