@@ -79,7 +79,7 @@ func (g *generator) generateSchema() (statements []string) {
 		g.tables = append(g.tables, table)
 		statements = append(statements, g.generateInsert(table, pick(g, []int{5, 30, 30, 130}))+" ON CONFLICT DO NOTHING")
 	}
-	return statements
+	return append(statements, "CREATE FUNCTION get_one() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'")
 }
 
 func (g *generator) generateIndex(table *generatedTable) string {
@@ -390,11 +390,16 @@ func (g *generator) generateSelect() string {
 	if !strings.Contains(from, "JOIN") && !strings.Contains(from, "LATERAL") {
 		locking = g.choose("", " FOR UPDATE", " FOR UPDATE SKIP LOCKED", " FOR SHARE")
 	}
-	return "SELECT " + joinColumns(key, getName) + from + g.generateOrder(len(key)) + locking
+	// A volatile routine changes how rows are locked.
+	return "SELECT " + joinColumns(key, getName) + g.choose("", "", ", get_one()") + from + g.generateOrder(len(key)) + locking
 }
 
-// generateChange returns an INSERT, UPDATE or DELETE.
+// generateChange returns an INSERT, UPDATE or DELETE, at times beside a WITH query that changes how it locks.
 func (g *generator) generateChange() string {
+	return g.choose("", "", "WITH w AS (SELECT get_one()) ", "WITH w AS (DELETE FROM "+pick(g, g.tables).name+" WHERE false) ") + g.generateSingleChange()
+}
+
+func (g *generator) generateSingleChange() string {
 	table := pick(g, g.tables)
 	visible, column := table.withAlias("r0"), pick(g, table.columns)
 	where := " WHERE " + g.generateCondition(visible, visibleColumns{}, 1)

@@ -188,6 +188,9 @@ func (c *compiler) newLockingScan(q *query, request planRequest) *tableScan {
 	}
 	lock := q.locks[0]
 	request.conjuncts = conjuncts
+	if c.mayChangeEarlier(lock) { // The second read needs the key.
+		request.needed = request.needed.union(source.getKeySlots())
+	}
 	scan := c.newTableScan(source, request)
 	path := scan.path
 	if !path.isPoint || !path.index.IsPrimary() || path.list != nil && (q.limit != nil || request.demand != nil) ||

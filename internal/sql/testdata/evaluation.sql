@@ -268,3 +268,44 @@ WITH w AS (UPDATE stock SET amount = amount + 1 WHERE id = 9 RETURNING id) UPDAT
 SELECT array_agg(amount ORDER BY id) FILTER (WHERE id <= 10), sum(amount) FROM stock
     SELECT 1: array_agg integer[], sum bigint
     {1,0,2,5,NULL,7,7,8,10,1010}|1910594
+
+-- Row locks beside a routine or another change of the table, without the key in the output.
+CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2; END'
+    CREATE FUNCTION
+CREATE UNIQUE INDEX ON stock (price)
+    CREATE INDEX
+SELECT price + get_fee() FROM stock WHERE id = 1 FOR UPDATE
+    SELECT 1: ?column? integer
+    12
+SELECT get_fee() FROM stock WHERE id = 1 AND price = 10 ORDER BY amount FOR KEY SHARE
+    SELECT 1: get_fee integer
+    2
+SELECT amount + get_fee() FROM stock WHERE price = 10 AND amount > 0 FOR SHARE
+    SELECT 1: ?column? integer
+    3
+SELECT price + get_fee() FROM stock WHERE id IN (1, 2) FOR UPDATE SKIP LOCKED
+    SELECT 2: ?column? integer
+    12
+    22
+WITH old AS (SELECT price FROM stock WHERE id = 1 FOR UPDATE) UPDATE stock SET price = old.price + 1 FROM old WHERE id = 1 RETURNING stock.price
+    UPDATE 1: price integer
+    11
+UPDATE stock SET amount = (SELECT price FROM stock WHERE id = 1 FOR UPDATE) WHERE id = 2 RETURNING amount
+    UPDATE 1: amount integer
+    11
+INSERT INTO stock SELECT -1, amount FROM stock WHERE id = 2 FOR UPDATE RETURNING *
+    INSERT 0 1: id integer, amount integer, price integer
+    -1|11|null
+WITH job AS (SELECT id FROM stock ORDER BY price LIMIT 2 FOR UPDATE SKIP LOCKED) UPDATE stock SET price = -price FROM job WHERE stock.id = job.id RETURNING price
+    UPDATE 2: price integer
+    -11
+    -20
+WITH job AS (SELECT id FROM stock ORDER BY price LIMIT 2 FOR UPDATE SKIP LOCKED) UPDATE stock SET amount = amount + 1 FROM job WHERE stock.id = job.id RETURNING price
+    UPDATE 2: price integer
+    -11
+    -20
+SELECT id, amount FROM stock WHERE id < 3
+    SELECT 3: id integer, amount integer
+    -1|11
+    1|2
+    2|12
