@@ -67,6 +67,14 @@ func Yield(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// GetRunTime returns the running time of the task of ctx up to its last preemption, or 0. It has the rules of Yield.
+func GetRunTime(ctx context.Context) time.Duration {
+	if t := findTask(ctx); t != nil {
+		return t.totalTime
+	}
+	return 0
+}
+
 // YieldAfter is Yield for a job that continues work which has run for totalTime.
 func (t *Task) YieldAfter(totalTime time.Duration) {
 	if totalTime >= quantum {

@@ -124,3 +124,13 @@ func TestLockWaitersDoNotBlockTheirPartition(t *testing.T) {
 		waiters.Wait()
 	})
 }
+
+func TestScanOfLongStatementDoesNotQueueAheadOfPrepares(t *testing.T) {
+	runWithProxy(t, 2, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		createSpreadTable(t, p, conn)
+		findOwner(t, p, 99).Engine.Scheduler.SetPaused(admission.RemoteKey, true)
+		execute(t, conn, `SELECT total FROM counters WHERE id = 0; SELECT count(pg_sleep(0.0001)) FROM generate_series(1, 2000);
+			SELECT sum(total) FROM counters WHERE id BETWEEN 60 AND 90`)
+	})
+}

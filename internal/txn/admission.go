@@ -20,6 +20,7 @@ func (t *Txn) acquireCredit(ctx context.Context, r *remote) error {
 	if r.isContacted || r.credit != nil {
 		return nil
 	}
+	r.runTime = admission.GetRunTime(ctx)
 	sender := t.engine.senders.GetSender(r.conn)
 	if !sender.NeedsCredit(0) {
 		return nil
@@ -47,6 +48,7 @@ func (t *Txn) acquireCredit(ctx context.Context, r *remote) error {
 func (r *remote) markContacted(op *request) {
 	op.IsFirst = !r.isContacted
 	r.isContacted = true
+	op.RunNanos = int64(r.runTime)
 	op.HasCredit = r.credit != nil && r.credit.Credit != admission.NoCredit
 	if op.HasCredit {
 		op.HeldNanos, op.IsReported = int64(r.credit.HeldDelay), r.credit.IsReported
@@ -70,7 +72,9 @@ func (r *request) needsAdmission() bool {
 func (r *remoteTask) submit() {
 	op, conn := r.op, r.call.Conn
 	ticket := admission.Ticket{Key: admission.ContinuingKey, Arrival: time.Now()}
-	if op.IsFirst {
+	if op.IsFirst && op.Kind == Operation_SCAN && op.RunNanos > 0 {
+		r.participant.scanNanos.Store(op.RunNanos) // a long statement stays behind short work, as on its own node
+	} else if op.IsFirst {
 		ticket.Key = admission.RemoteKey
 	}
 	if op.IsFirst && op.HasCredit {

@@ -28,6 +28,8 @@ type remote struct {
 	conn *rpc.Conn
 	// credit is set if the transaction had to pass a gate.
 	credit *admission.Waiter
+	// runTime is admission.GetRunTime at the first contact.
+	runTime time.Duration
 	// isContacted is set once a request has been sent, which creates the participant.
 	isContacted bool
 	// hasServed is set once an operation there has had an effect.

@@ -316,9 +316,11 @@ type Operation struct {
 	IsInteractive bool `protobuf:"varint,45,opt,name=is_interactive,json=isInteractive,proto3" json:"is_interactive,omitempty"`
 	// With is_first: the coordinator has spent a credit, for which it has waited held_nanos. A probe has reported the
 	// operation if is_reported.
-	HasCredit     bool  `protobuf:"varint,60,opt,name=has_credit,json=hasCredit,proto3" json:"has_credit,omitempty"`
-	HeldNanos     int64 `protobuf:"varint,61,opt,name=held_nanos,json=heldNanos,proto3" json:"held_nanos,omitempty"`
-	IsReported    bool  `protobuf:"varint,62,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	HasCredit  bool  `protobuf:"varint,60,opt,name=has_credit,json=hasCredit,proto3" json:"has_credit,omitempty"`
+	HeldNanos  int64 `protobuf:"varint,61,opt,name=held_nanos,json=heldNanos,proto3" json:"held_nanos,omitempty"`
+	IsReported bool  `protobuf:"varint,62,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	// The running time of the coordinator's statement, if that has been preempted.
+	RunNanos      int64 `protobuf:"varint,63,opt,name=run_nanos,json=runNanos,proto3" json:"run_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +696,13 @@ func (x *Operation) GetIsReported() bool {
 		return x.IsReported
 	}
 	return false
+}
+
+func (x *Operation) GetRunNanos() int64 {
+	if x != nil {
+		return x.RunNanos
+	}
+	return 0
 }
 
 // Condition is a row.Condition.
@@ -1675,7 +1684,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xa5\x0f\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xc2\x0f\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1733,7 +1742,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
 	"held_nanos\x18= \x01(\x03R\theldNanos\x12\x1f\n" +
 	"\vis_reported\x18> \x01(\bR\n" +
-	"isReported\"\xd4\x01\n" +
+	"isReported\x12\x1b\n" +
+	"\trun_nanos\x18? \x01(\x03R\brunNanos\"\xd4\x01\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\t\n" +

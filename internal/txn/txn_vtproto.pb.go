@@ -61,6 +61,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.HasCredit = m.HasCredit
 	r.HeldNanos = m.HeldNanos
 	r.IsReported = m.IsReported
+	r.RunNanos = m.RunNanos
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -515,6 +516,13 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if m.RunNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunNanos))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.IsReported {
 		i--
@@ -1994,6 +2002,9 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	if m.IsReported {
 		n += 3
+	}
+	if m.RunNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunNanos))
 	}
 	if len(m.FurtherBounds) > 0 {
 		for _, b := range m.FurtherBounds {
@@ -3522,6 +3533,25 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReported = bool(v != 0)
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunNanos", wireType)
+			}
+			m.RunNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FurtherBounds", wireType)
