@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -60,11 +61,16 @@ type connectionPool struct {
 	expiryTimer *time.Timer // nil while no connection is idle
 }
 
-// endpointPool has idle connections, the most recently used last, or waiters, the oldest first.
+// endpointPool has idle connections, the most recently used last, or waiters: writes, then reads, each the oldest first.
 type endpointPool struct {
 	idle      []*connection
-	waiters   []chan dialResult
+	waiters   []connectionWaiter
 	dialCount int
+}
+
+type connectionWaiter struct {
+	result  chan dialResult
+	isWrite bool
 }
 
 type dialResult struct {
@@ -91,12 +97,13 @@ func (p *connectionPool) addConnections(e *endpoint, count int) {
 	}
 }
 
-// takeConnection returns an idle connection, or the next one that is opened or returned.
-func (p *connectionPool) takeConnection(ctx context.Context, e *endpoint) (*connection, error) {
+// takeConnection returns an idle connection, or the next one that is opened or returned. A write goes ahead of the
+// waiting reads, so that a burst of cold reads does not delay the log.
+func (p *connectionPool) takeConnection(ctx context.Context, e *endpoint, isWrite bool) (*connection, error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	c, waiter := p.takeOrEnqueue(e)
+	c, waiter := p.takeOrEnqueue(e, isWrite)
 	if c != nil {
 		return c, nil
 	}
@@ -107,7 +114,7 @@ func (p *connectionPool) takeConnection(ctx context.Context, e *endpoint) (*conn
 	}
 	p.mu.Lock()
 	pool := p.byEndpoint[e]
-	pool.waiters = slices.DeleteFunc(pool.waiters, func(other chan dialResult) bool { return other == waiter })
+	pool.waiters = slices.DeleteFunc(pool.waiters, func(other connectionWaiter) bool { return other.result == waiter })
 	p.mu.Unlock()
 	close(waiter)
 	late := <-waiter
@@ -117,7 +124,7 @@ func (p *connectionPool) takeConnection(ctx context.Context, e *endpoint) (*conn
 	return nil, context.Cause(ctx)
 }
 
-func (p *connectionPool) takeOrEnqueue(e *endpoint) (*connection, chan dialResult) {
+func (p *connectionPool) takeOrEnqueue(e *endpoint, isWrite bool) (*connection, chan dialResult) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	pool := p.getEndpointPool(e)
@@ -127,7 +134,11 @@ func (p *connectionPool) takeOrEnqueue(e *endpoint) (*connection, chan dialResul
 		return c, nil
 	}
 	waiter := make(chan dialResult, 1)
-	pool.waiters = append(pool.waiters, waiter)
+	index := len(pool.waiters)
+	if isWrite {
+		index = sort.Search(index, func(index int) bool { return !pool.waiters[index].isWrite })
+	}
+	pool.waiters = slices.Insert(pool.waiters, index, connectionWaiter{waiter, isWrite})
 	p.startDials(e, pool)
 	return nil, waiter
 }
@@ -162,7 +173,7 @@ func (p *connectionPool) runDial(e *endpoint, pool *endpointPool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, waiter := range pool.waiters {
-		waiter <- dialResult{err: err}
+		waiter.result <- dialResult{err: err}
 	}
 	pool.waiters = nil
 }
@@ -200,7 +211,7 @@ func (p *connectionPool) returnConnection(e *endpoint, c *connection) {
 	defer p.mu.Unlock()
 	pool := p.getEndpointPool(e)
 	if len(pool.waiters) > 0 {
-		pool.waiters[0] <- dialResult{connection: c}
+		pool.waiters[0].result <- dialResult{connection: c}
 		pool.waiters = pool.waiters[1:]
 		return
 	}

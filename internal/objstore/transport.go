@@ -55,7 +55,7 @@ func (t *transport) exchange(ctx context.Context, e *endpoint, head, body []byte
 	if t.proxied != nil {
 		return t.exchangeThroughProxy(ctx, e, head, body)
 	}
-	c, err := t.connections.takeConnection(ctx, e)
+	c, err := t.connections.takeConnection(ctx, e, len(body) > 0)
 	if err != nil {
 		return response{}, err
 	}

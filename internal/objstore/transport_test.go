@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -214,4 +215,22 @@ func TestClosedConnectionDoesNotMoveAnObjectToItsSpareName(t *testing.T) {
 	_, err := NewReliable(client).CreateWithSpare(t.Context(), "name", []byte("data"))
 	require.NoError(t, err)
 	require.Equal(t, "/bucket/name", <-paths)
+}
+
+func TestWritesGetConnectionsBeforeWaitingReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, order := &endpoint{}, make(chan int)
+		pool := &connectionPool{byEndpoint: map[*endpoint]*endpointPool{e: {dialCount: maxDialCount}}}
+		for index, isWrite := range []bool{false, true, false, true} {
+			go func() {
+				_, _ = pool.takeConnection(t.Context(), e, isWrite)
+				order <- index
+			}()
+			synctest.Wait()
+		}
+		for _, expected := range []int{1, 3, 0, 2} {
+			pool.returnConnection(e, &connection{})
+			require.Equal(t, expected, <-order)
+		}
+	})
 }
