@@ -56,7 +56,7 @@ Now reads of partitions take about 20% of a node's CPU time in the first run and
 | Change | Blocks unpacked per request in run 3 | Kept |
 |---|---|---|
 | None | 0.47 (0.39 in run 1) | |
-| Key prefixes of one and two elements in the filter | 0.45 | Yes. The gain here is small, but an uncached lookup by a secondary index over six runs takes 1 GET instead of 6. |
+| Key prefixes of one and two elements in the filter | 0.45 | Yes. The gain here is small, but an uncached scan of one key prefix over six runs takes 1 GET instead of 6. |
 | Also merging the tiers of a partition that has been quiet for five minutes | 0.48, in a fourth run after that pause | No: no visible gain, and the profile's share was unchanged |
 
 ## Reads outside the mutex

@@ -1,7 +1,11 @@
 package sim
 
 import (
+	"cmp"
+	"strings"
 	"testing"
+
+	"spate/internal/kv"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -45,5 +49,28 @@ func TestCaseMappingsOfVersion1AreUpgraded(t *testing.T) {
 		assert.Equal(t, "3\n7\n8\n9\n", queryText(client, "INSERT INTO members VALUES (6, 'zoë@x.fr'), (7, NULL), (8, NULL), (9, 'new') "+
 			"ON CONFLICT (lower(email)) DO UPDATE SET visit_count = 5 RETURNING id"))
 		assert.Equal(t, "2\n", queryText(client, "DELETE FROM members WHERE id = 1; SELECT id FROM members WHERE lower(email) = 'émile@x.fr'"))
+	})
+}
+
+func TestUpgradeCoversStoredFunctionsAndSurvivesAFailingExpression(t *testing.T) {
+	Run(t, Options{Seed: 2, NodeCount: 2}, func(t *testing.T, c *Cluster) {
+		client := startSQLClient(t, c)
+		client.mustRunScript(`
+			CREATE FUNCTION fold(word text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower(word COLLATE "C")';
+			CREATE TABLE words (id int PRIMARY KEY, word text);
+			CREATE INDEX folded ON words (fold(word));
+			CREATE INDEX failing ON words ((1 / (ascii(lower(word COLLATE "C")) - ascii('é'))));
+			INSERT INTO words VALUES (1, 'É')`)
+		// Version 1 stored the same entries for the expressions without COLLATE.
+		downgrade := strings.NewReplacer(` COLLATE \"C\"`, "", `{"Version":2,`, `{"Version":1,`)
+		mustRun(t, c, func(txn kv.Txn) error {
+			err := txn.LockCatalog(t.Context())
+			for id, data := range txn.GetCatalog().Objects {
+				err = cmp.Or(err, txn.WriteCatalog(t.Context(), id, []byte(downgrade.Replace(string(data)))))
+			}
+			return err
+		})
+		assert.Equal(t, "1\n", queryText(client, "SELECT id FROM words WHERE fold(word) = 'é'"))
+		assert.Equal(t, "failing\n", queryText(client, "SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid"))
 	})
 }
