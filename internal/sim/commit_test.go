@@ -54,7 +54,7 @@ func TestReaderMeetsTransactionDecidedOnOneNodeOnly(t *testing.T) {
 func TestVoteIsAskedForAfterVoterTruncatedItsLog(t *testing.T) {
 	for name, killed := range map[string][]int{"by a participant": nil, "by a recovery": {1}, "of a dead voter": {0}, "with both dead": {0, 1}} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(t *testing.T, s *scenario) {
+			runScenarioWithLastingCut(t, func(t *testing.T, s *scenario) {
 				voter, participant := s.nodes[0], s.nodes[1]
 				s.commitWithoutOutcome()
 				s.waitForTruncation(voter)

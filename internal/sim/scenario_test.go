@@ -29,7 +29,22 @@ type scenario struct {
 }
 
 func runScenario(t *testing.T, test func(*testing.T, *scenario)) {
-	Run(t, Options{Seed: *firstSeed, NodeCount: 3, MemoryBytes: 64 << 20, IgnoresStop: true, OmitsPeerReports: true}, func(t *testing.T, c *Cluster) {
+	runScenarioWithOptions(t, getScenarioOptions(), test)
+}
+
+// runScenarioWithLastingCut is for a cut between two nodes that must last for seconds. Their reports would end it by a seal.
+func runScenarioWithLastingCut(t *testing.T, test func(*testing.T, *scenario)) {
+	options := getScenarioOptions()
+	options.OmitsPeerReports = true
+	runScenarioWithOptions(t, options, test)
+}
+
+func getScenarioOptions() Options {
+	return Options{Seed: *firstSeed, NodeCount: 3, MemoryBytes: 64 << 20, IgnoresStop: true}
+}
+
+func runScenarioWithOptions(t *testing.T, options Options, test func(*testing.T, *scenario)) {
+	Run(t, options, func(t *testing.T, c *Cluster) {
 		s := &scenario{Cluster: c, t: t, nodes: c.ListNodes()}
 		c.Split(t, encodeRoute(0), encodeRoute(1), encodeRoute(2))
 		s.move(c.State.GetView().Ranges[0].Start, s.nodes[2])
