@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -140,8 +141,14 @@ func (s *Server) PauseRanges(inputs []*cluster.Range) {
 
 // PublishRanges sends each proxy, in one message, the outputs that have replaced inputs. Node.Locate must return them already.
 func (s *Server) PublishRanges(inputs, outputs []*cluster.Range) {
+	var links []*link
 	for _, value := range s.links.Range {
-		value.(*link).conn.Send(MethodUpdateRoutes, &cluster.Intent{Outputs: outputs})
+		links = append(links, value.(*link))
+	}
+	// The order of s.links depends on addresses, which the simulator's seed does not fix.
+	slices.SortFunc(links, func(a, b *link) int { return cmp.Compare(a.id, b.id) })
+	for _, l := range links {
+		l.conn.Send(MethodUpdateRoutes, &cluster.Intent{Outputs: outputs})
 	}
 	s.setPaused(inputs, false)
 }

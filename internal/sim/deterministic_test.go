@@ -17,6 +17,7 @@ func init() {
 	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(-1)
 	beforeRun = func(t *testing.T, seed uint64) {
+		getVerifier() // only the first run of a process would draw its salt
 		cryptotest.SetGlobalRandom(t, seed)
 		runtime.GC()
 	}

@@ -22,12 +22,12 @@ type closingRoutes struct {
 	// drain is set while a release waits for the locks in spans.
 	drain *drain
 	// waiters holds the transactions that have yielded to the release.
-	waiters map[*participant]releaseWait
+	waiters map[vote.TransactionID]releaseWait
 }
 
 // releaseWait holds the times at which a transaction first and last yielded to one release.
 type releaseWait struct {
-	transaction       vote.TransactionID
+	participant       *participant
 	startedAt, lastAt time.Time
 }
 
@@ -37,25 +37,26 @@ func (c *closingRoutes) mustYield(p *participant) bool {
 		return false
 	}
 	if c.waiters == nil {
-		c.waiters = map[*participant]releaseWait{}
+		c.waiters = map[vote.TransactionID]releaseWait{}
 	}
-	wait, now := c.waiters[p], time.Now()
-	if wait.transaction != p.id {
-		wait = releaseWait{transaction: p.id, startedAt: now}
+	wait, now := c.waiters[p.id], time.Now()
+	if wait.participant != p {
+		wait = releaseWait{participant: p, startedAt: now}
 	}
 	wait.lastAt = now
-	c.waiters[p] = wait
+	c.waiters[p.id] = wait
 	return true
 }
 
 // endOverdueWaiters ends the transactions that have waited for c for unavailableTimeout (I12).
 func (c *closingRoutes) endOverdueWaiters() {
-	for p, wait := range c.waiters {
+	for id, wait := range c.waiters {
+		p := wait.participant
 		// A stalled operation repeats its step at least every maxProbeDelay, or else it has been cancelled.
-		if p.id != wait.transaction || time.Since(wait.lastAt) > unavailableTimeout {
-			delete(c.waiters, p)
+		if p.id != id || time.Since(wait.lastAt) > unavailableTimeout {
+			delete(c.waiters, id)
 		} else if p.blocker.isStall && wait.lastAt.Sub(wait.startedAt) >= unavailableTimeout {
-			delete(c.waiters, p)
+			delete(c.waiters, id)
 			p.end(errUnavailable)
 		}
 	}
