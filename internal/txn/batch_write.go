@@ -84,6 +84,7 @@ func (t *Txn) isScatteredWrite(mutations []kv.Mutation) bool {
 // indexes that are left, which then wait, or fail, in their order.
 func (t *Txn) writeInParallel(ctx context.Context, mutations []kv.Mutation) (pending []int, err error) {
 	t.noteHome(keys.GetRoute(mutations[0].Key), true)
+	t.sampleBatch(len(mutations), true, func(index int) []byte { return mutations[index].Key })
 	// Equal keys must stay in one group, in their order, even if the routing changes meanwhile.
 	ownerByKey, indexesByOwner := make(map[string]uint64, len(mutations)), map[uint64][]int{}
 	for index := range mutations {

@@ -320,6 +320,7 @@ func (t *Txn) runBatch(ctx context.Context, count int, isLock bool, getKey func(
 		return nil
 	}
 	t.noteHome(keys.GetRoute(getKey(0)), isLock)
+	t.sampleBatch(count, isLock, getKey)
 	t.acquireScratch()
 	pending := slices.Grow(t.indexBuffer[:0], count)
 	for index := range count {

@@ -7,13 +7,14 @@ import (
 	"sync/atomic"
 
 	"spate/internal/cluster"
+	"spate/internal/keys"
 )
 
 const (
 	// clusterSampleCount is the number of transactions that all nodes together sample for one report each. A cluster
 	// with more nodes samples none.
 	clusterSampleCount = 128
-	maxSampledUseCount = 32
+	maxSampledUseCount = 48
 )
 
 // transactionSampler records the routes of the first transactions after each report, so that the controller can keep
@@ -42,6 +43,20 @@ func (t *Txn) sampleUse(route []byte, isLock bool) {
 	isEqual := func(use *cluster.RouteUse) bool { return use.IsLock == isLock && bytes.Equal(use.Route, route) }
 	if len(t.sample.Uses) < maxSampledUseCount && !slices.ContainsFunc(t.sample.Uses, isEqual) {
 		t.sample.Uses = append(t.sample.Uses, &cluster.RouteUse{Route: bytes.Clone(route), IsLock: isLock})
+	}
+}
+
+// sampleBatch records one key of each index in a batch, after the first. A batch of writes has the entries of every index.
+func (t *Txn) sampleBatch(count int, isLock bool, getKey func(int) []byte) {
+	if t.sample == nil {
+		return
+	}
+	indexes := []keys.IndexID{keys.GetIndex(getKey(0))}
+	for position := range count {
+		if key := getKey(position); !slices.Contains(indexes, keys.GetIndex(key)) {
+			indexes = append(indexes, keys.GetIndex(key))
+			t.sampleUse(keys.GetRoute(key), isLock)
+		}
 	}
 }
 

@@ -159,8 +159,9 @@ func (a *Autoscaler) estimateGrowth(horizon time.Duration, nodeLoad float64) (gr
 	if a.recent.hasBacklog() {
 		return 0
 	}
+	maxSlope := a.recent.getMaxSlope()
 	for window := trendWindow; window >= trendBucketCount*cluster.HeartbeatInterval; window /= 2 {
-		slope := a.recent.estimateSlope(window/trendBucketCount, usualRate)
+		slope := min(a.recent.estimateSlope(window/trendBucketCount, usualRate), maxSlope)
 		addedLoad := cost * min(slope*horizon.Seconds(), maxRateGrowth*usualRate)
 		// A shorter window is less exact, so it counts only if the ramp has clearly become steeper.
 		if addedLoad > trendBucketCount*growth {

@@ -85,8 +85,17 @@ func (s *Snapshot) Plan() []Reshape {
 // would gain from its moves.
 func (p *planner) hasExcess(node *Node) bool {
 	cheapest := p.getCheapest()
-	return node.Load > scaleInRatio*p.config.TargetUtilization*node.Cores ||
+	maxRatio := 1 + minImbalance/2
+	if slices.ContainsFunc(node.ranges, p.isLarge) {
+		maxRatio = scaleInRatio // a later split would have no free capacity to absorb its pause
+	}
+	return node.Load > maxRatio*p.config.TargetUtilization*node.Cores ||
 		node.size/node.Cores-cheapest.size/cheapest.Cores > minImbalance*p.meanSize
+}
+
+// isLarge reports whether a range has too much load for another node to take it whole.
+func (p *planner) isLarge(candidate *Range) bool {
+	return candidate.Load > max(p.meanLevel, p.config.TargetUtilization)*candidate.node.Cores/2
 }
 
 func (p *planner) isUnbalanced(node *Node) bool {
@@ -159,15 +168,14 @@ func (p *planner) relieveNode(source *Node) {
 	if isRelieved() {
 		return
 	}
-	meanWeight := p.meanLevel * source.Cores
-	// A range that no node can take whole is split. It moves whole only if the others have not relieved the node.
+	// A large range is split. It moves whole only if the others have not relieved the node.
 	var small, large []*Range
 	for _, candidate := range source.ranges {
-		if candidate.Load <= max(meanWeight, p.config.TargetUtilization*source.Cores)/2 {
+		if p.isLarge(candidate) {
+			large = append(large, candidate)
+		} else {
 			small = append(small, candidate)
-			continue
 		}
-		large = append(large, candidate)
 	}
 	slices.SortStableFunc(large, func(a, b *Range) int { return cmp.Compare(b.Load, a.Load) })
 	for _, candidate := range large {

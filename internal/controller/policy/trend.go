@@ -116,3 +116,19 @@ func (h history) estimateSlope(bucket time.Duration, usualRate float64) float64 
 	}
 	return 0
 }
+
+// getMaxSlope bounds the slope of a ramp that has lasted for two trend windows by its mean over each. The backlog after
+// a saturation would otherwise look like a much steeper ramp.
+func (h history) getMaxSlope() float64 {
+	const bucket = trendWindow / trendBucketCount
+	var slope float64
+	for _, age := range []time.Duration{0, trendWindow} {
+		newer := h.getMedian(age, age+bucket, observation.getRequestRate)
+		older := h.getMedian(age+trendWindow, age+trendWindow+bucket, observation.getRequestRate)
+		if !(newer > math.Sqrt(scaleOutRatio)*older) {
+			return math.Inf(1)
+		}
+		slope = max(slope, (newer-older)/trendWindow.Seconds())
+	}
+	return slope
+}
