@@ -100,7 +100,8 @@ Worst 5 s p99 of the on-sale at 10,000/s on two one-core nodes, `scripts/measure
 
 In the first version, a statement that woke from a remote scan ran a whole quantum at once, and one long statement resumed after every 16
 starts, which is half of a busy processor. A long statement now yields directly after a wait, and gets an eighth. What remains with
-scans was not traced; their partition is moved during the run.
+scans was not traced. Their partition is moved during the run, so a long statement's remote scans now also stay behind short work: 288 to 172 ms
+at 5,000/s, but in one run each on a busy machine, with other changes between.
 
 Preemption also removed the backpressure from statements of 1.1 ms: each started at once and waited among the preempted, so
 `scripts/measure-hot-partition` on two nodes completed 16,000 to 19,100 requests against 22,200 to 25,900 at `bd62fbc`. A queue now stops while it
@@ -115,7 +116,8 @@ Polling between bursts of short requests in the same way (commit `d5f3e6a`) lowe
 
 Two partitions with lock waiters took all workers, because the reserve of a quarter applied to each alone. A queue may now hold three times
 what is free, as a switch shares its buffer by dynamic thresholds, and lock waiters move to a bound of their own. With 1,000 waiters on a
-256 MiB node, other statements hung before, and now take 2 to 26 ms.
+256 MiB node, other statements hung before, and now take 2 to 26 ms. Beside 10,000 such sessions the on-sale at 2,000/s had a p99 of 58 ms, against
+72 ms alone (one run, busy machine).
 
 Large values count when they are read, bound, built or sent. 200 writers of 1 MB values took a 256 MiB node to 491 MiB. Charging each write
 in the transaction layer left 336 to 608 MiB, since the writers waited earlier, in the statements' pool. Charging the row when it is built gives 232 MiB.
