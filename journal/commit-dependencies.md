@@ -74,6 +74,9 @@ the same node would scale, but two claimers could then get the first and the fif
 - A round trip under a lock still limits a row to one transaction per round trip.
 - A prepare can be outranked by a reader that prepared while it travelled. A retried or interactive writer therefore keeps younger readers of its rows from
   preparing for 100 ms.
+- `hotrow --span --exact` on a quiet machine gave 15,500, 16,800 and 19,500/s, against 16,900, 25,900 and 28,200 at `bd62fbc` (4 s, 3,000 connections). On a busy machine its dips
+  followed moves of the partitions that it inserts into, which the balancer now makes every second or two; each refused prepare aborts the chain. Reruns now speculate again, and a transaction
+  that only adds remote rows passes its locks before it sends its prepares. Neither change was distinguishable from the noise there: 14,100 and 14,300/s against 18,300 and 12,300.
 
 ## Votes are kept per participant
 

@@ -44,6 +44,8 @@ type RetryError struct {
 	// Key is the key on which the transaction conflicted, or nil. Columns holds those that it read and another changed.
 	Key     []byte
 	Columns row.Mask
+	// HasNewOwner is set if a completed handoff caused the error, rather than the wait for an owner.
+	HasNewOwner bool
 }
 
 func (e *RetryError) Error() string { return fmt.Sprintf("%s: %s", e.Cause, e.Detail) }

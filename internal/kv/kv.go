@@ -48,6 +48,8 @@ type Options struct {
 	// and see that write. If the writer aborts, so does this transaction, and RestartFrom fails. Until Confirm or
 	// Commit succeeds, its other reads may lack the writer's changes. A lock timeout overrides it.
 	MayTakeOverLocks bool
+	// MaySpeculate lets Txn.Speculate apply although this is not the first attempt.
+	MaySpeculate bool
 	// Redirect makes the first operation fail with *RedirectError if another node owns its key.
 	Redirect bool
 	// IsRerunnable says that the caller repeats the transaction after a *RetryError, so a move need not wait for it.

@@ -55,6 +55,8 @@ func (w *worker) runWithRetries() *Reply {
 		w.txn.CompleteStatements()
 		err = w.updateSavepoints()
 	}
+	// The time before the first handoff may have been spent on locks or work, so it does not count as a wait for a partition.
+	moveWaitStart, hasSeenHandoff := w.arrival.Add(-time.Duration(w.request.WaitedNanos)), false
 	for attemptCount := 1; ; attemptCount++ {
 		var reply *Reply
 		if err == nil {
@@ -77,7 +79,11 @@ func (w *worker) runWithRetries() *Reply {
 			return w.newFailureReply(err)
 		}
 		w.recordConflict(retry)
-		if !w.isRetryAllowed(retry, attemptCount) {
+		if retry.HasNewOwner && !hasSeenHandoff {
+			hasSeenHandoff = true
+			moveWaitStart = time.Now().Add(-time.Duration(w.request.WaitedNanos))
+		}
+		if !w.isRetryAllowed(retry, attemptCount, moveWaitStart) {
 			return w.newRetryableReply(err, retry)
 		}
 		if retry.Cause == kv.Move {
@@ -89,6 +95,8 @@ func (w *worker) runWithRetries() *Reply {
 		w.pauseBeforeRetry(attemptCount)
 		if w.canRerun() {
 			w.applyConflictHistory(&options)
+			// A rerun that waits for its remote writes holds its locks for a round trip each.
+			options.MaySpeculate = (retry.Cause == kv.Cascade || retry.HasNewOwner) && w.conflicts.count < lockReadsAfter
 			options.MayTakeOverLocks = options.MayTakeOverLocks && attemptCount < waitForOutcomesAfter
 			w.restart = restartPoint{isValid: true, state: settings.State{Current: w.settings, Session: w.settings}, locks: decodeLocks(w.request.Locks)}
 			w.rewind()
@@ -161,7 +169,7 @@ func (w *worker) canRerun() bool { return w.request.IsFirst && !w.output.hasSent
 // run here as a wait for a partition.
 func (w *worker) canHandBack() bool { return w.canRerun() && time.Since(w.arrival) < moveRetryWindow }
 
-func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int) bool {
+func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int, moveWaitStart time.Time) bool {
 	switch {
 	case attemptCount >= maxAttempts || w.ctx.Err() != nil || retry.Cause == kv.Overload:
 		return false
@@ -170,7 +178,7 @@ func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int) bool {
 	case !w.canRerun() && !w.restart.isValid:
 		return false
 	}
-	return retry.Cause != kv.Move || time.Since(w.arrival)+time.Duration(w.request.WaitedNanos) < moveRetryWindow
+	return retry.Cause != kv.Move || time.Since(moveWaitStart) < moveRetryWindow
 }
 
 // handBackIfMoved returns a reply if the transaction's route now belongs to another node.

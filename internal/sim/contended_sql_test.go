@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/keys"
 )
 
 const (
@@ -227,4 +229,21 @@ func TestQueueOnShardedIndex(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRequestThatWaitedForLockIsRetriedAfterMove(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := newSQLClient(t, s.Cluster, rand.New(rand.NewPCG(2, 2)))
+		holder.mustRunScript("BEGIN; UPDATE counters SET total = 0 WHERE id = 2")
+		update := startCall(func() error {
+			const update = "UPDATE counters SET total = 5 WHERE id = "
+			_, err := s.client.runScript(update + "0;" + update + "1;" + update + "2")
+			return err
+		})
+		time.Sleep(600 * time.Millisecond)
+		s.move(keys.AppendInteger(s.group, 1), s.nodes[0])
+		holder.mustRunScript("ROLLBACK")
+		require.NoError(t, update.wait(t))
+		require.Positive(t, s.nodes[1].Engine.Statistics.MoveAborts.Load())
+	})
 }

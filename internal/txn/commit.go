@@ -50,7 +50,9 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 			}
 			result, done := &Result{}, confirmations
 			r.conn.Go(methodOperate, &t.operation, result, func(err error) {
-				if err != nil || result.Status != Result_OK {
+				if err == nil && result.Status == Result_RETRY {
+					err = result.getRetryError()
+				} else if err != nil || result.Status != Result_OK {
 					err = errNodeLost
 				}
 				done <- err
@@ -196,6 +198,7 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 		votes.missingCount += len(t.remotes) + 1
 		e.Log.Notify(barrier, func(err error) { votes.addReply(nil, err) })
 	}
+	mustPassLocks := t.mustSendPreparesFirst()
 	op.Rank, op.ChainId, op.Reading = proposal, p.chainID, 0
 	for _, r := range t.remotes {
 		result := &Result{}
@@ -204,7 +207,9 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 	}
 	t.releaseScratch()
 	e.runLocked(func() {
-		p.passLocks()
+		if mustPassLocks {
+			p.passLocks()
+		}
 		p.notifyVote(votes.addVote)
 	})
 	t.deferral.needsOutcome = true

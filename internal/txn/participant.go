@@ -302,7 +302,10 @@ func (r *Result) failOnKey(err *kv.RetryError, key []byte, columns row.Mask) blo
 // getRetryError reverses fail and failOnKey.
 func (r *Result) getRetryError() *kv.RetryError {
 	cause := kv.Cause(min(r.Cause, uint32(kv.SchemaChange)))
-	return &kv.RetryError{Cause: cause, Detail: r.Detail, Key: r.ConflictKey, Columns: r.ConflictColumns}
+	return &kv.RetryError{
+		Cause: cause, Detail: r.Detail, Key: r.ConflictKey, Columns: r.ConflictColumns,
+		HasNewOwner: r.Detail == errMoved.Detail || r.Detail == errEnded.Detail || r.Detail == errMisroutedSpeculation.Detail,
+	}
 }
 
 // fail completes an operation with a retryable error.

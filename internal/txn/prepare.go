@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"spate/internal/hlc"
@@ -140,12 +141,18 @@ func (p *participant) markPrepared(proposal hlc.Timestamp) {
 		preparation.Rank = hlc.Max // the lock table lacks some of its writes
 	}
 	locks.Prepare(&p.owner, preparation)
-	if p.txn == nil {
+	if p.txn == nil || !p.txn.mustSendPreparesFirst() {
 		p.passLocks()
 	}
 }
 
-// passLocks lets others follow prepared p. A coordinator first sends its prepares, so that no dependent overtakes them.
+// mustSendPreparesFirst reports whether a transaction like t uses remote rows that its predecessor writes. If it overtook
+// that one's prepare, it would have to run again. One that only adds rows on other nodes can pass its locks sooner.
+func (t *Txn) mustSendPreparesFirst() bool {
+	return slices.ContainsFunc(t.remotes, func(r *remote) bool { return r.hasServed || t.hasDeletes })
+}
+
+// passLocks lets others follow prepared p.
 func (p *participant) passLocks() {
 	if p.isPrepared() {
 		p.engine.locks.PassLocks(&p.owner)

@@ -37,9 +37,11 @@ type precedingOperation struct {
 
 var errSpeculation = &kv.RetryError{Cause: kv.Conflict, Detail: "an operation on another node did not have its expected result"}
 
+var errMisroutedSpeculation = &kv.RetryError{Cause: kv.Conflict, Detail: "a partition moved before a buffered operation reached it"}
+
 // Speculate implements kv.Txn.
 func (t *Txn) Speculate(isAllowed bool) {
-	t.speculation.isAllowed = isAllowed && t.options.Priority == 0
+	t.speculation.isAllowed = isAllowed && (t.options.Priority == 0 || t.options.MaySpeculate)
 }
 
 func (s *speculation) findNode(node uint64) int {
@@ -184,6 +186,9 @@ func (p *participant) stepPreceding(op *request, result *Result) blocker {
 		if next != (blocker{}) || current.result.Status != Result_OK || p.hasMovedPartition || slices.ContainsFunc(current.result.Values, isAbsent) {
 			p.engine.Statistics.FailedSpeculations.Add(1)
 			result.Hint = current.result.Hint
+			if current.result.Status == Result_NOT_OWNER || p.hasMovedPartition {
+				return result.fail(errMisroutedSpeculation)
+			}
 			return result.fail(errSpeculation)
 		}
 	}

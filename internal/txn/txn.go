@@ -61,6 +61,7 @@ type Txn struct {
 
 	// joinedIndex is the index of the latest joinOwners, or 0.
 	joinedIndex keys.IndexID
+	hasDeletes  bool
 	// writtenBytes estimates the memory that the writes would take in lock tables.
 	writtenBytes int
 	isLarge      bool

@@ -204,7 +204,6 @@ func (s *script) runCommand(owner *Owner, command string, arguments []string) st
 func (s *script) endOwner(owner *Owner) {
 	s.table.End(owner)
 	s.table.Dequeue(owner)
-	s.table.DequeueRange(owner)
 }
 
 func (s *script) runLine(fields []string) string {

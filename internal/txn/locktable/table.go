@@ -142,6 +142,7 @@ func (t *Table) End(owner *Owner) {
 	for _, lock := range owner.rangeLocks {
 		t.removeRangeLock(lock)
 	}
+	t.DequeueRange(owner)
 	owner.locks, owner.rangeLocks = nil, nil
 	owner.state = Ended
 }
