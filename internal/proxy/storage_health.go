@@ -6,6 +6,7 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/ctxtime"
 	"spate/internal/kv"
+	"spate/internal/session/pgwire"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/wakeup"
 )
@@ -61,9 +62,11 @@ func (c *client) waitForReply() error {
 // warnOfStorageFailure tells the client, once per request, why that waits. It may still commit, so it cannot get an error.
 func (c *client) warnOfStorageFailure() {
 	health := c.proxy.Counters.Storage.Load()
-	if health.IsBlocking() && !c.warnedRequestStart.Equal(c.exchange.start) {
-		c.warnedRequestStart = c.exchange.start
-		c.sendWarning(sqlerr.IOError, "the request is waiting: "+health.Message)
-		c.flushOutput()
+	if !health.IsBlocking() || c.warnedRequestStart.Equal(c.exchange.start) || c.fatalErr != nil || !c.settings.Current.IsNoticeSent("WARNING") {
+		return
 	}
+	c.warnedRequestStart = c.exchange.start
+	// The notice overtakes c.output, which must stay as it is: the steps of the batch hold offsets into it.
+	notice := pgwire.AppendError(nil, sqlerr.NewWarning(sqlerr.IOError, "the request is waiting: %s", health.Message))
+	_, _ = c.stream.Write(notice) // the write of the reply meets the same error, once the request has ended
 }

@@ -32,6 +32,10 @@ func TestStorageFailureIsReportedWithinSeconds(t *testing.T) {
 				status, err := server.GetStatus(s.ctx)
 				require.NoError(t, err)
 				require.NoError(t, status.CheckServing(1))
+				writer, err := operator.Connect(s.ctx, s.proxy)
+				require.NoError(t, err)
+				_, err = writer.Prepare(s.ctx, "update", "UPDATE counters SET total = 1 WHERE id = 0", nil)
+				require.NoError(t, err)
 				var hasRecovered atomic.Bool
 				s.AddStoreHook(func(_ *Process, request memstore.Request) error {
 					if hasRecovered.Load() {
@@ -43,12 +47,13 @@ func TestStorageFailureIsReportedWithinSeconds(t *testing.T) {
 				})
 
 				start := time.Now()
-				writer, err := operator.Connect(s.ctx, s.proxy)
-				require.NoError(t, err)
-				writer.Frontend().Send(&pgproto3.Query{String: "UPDATE counters SET total = 1 WHERE id = 0"})
+				for _, message := range []pgproto3.FrontendMessage{&pgproto3.Bind{PreparedStatement: "update"}, &pgproto3.Execute{}, &pgproto3.Sync{}} {
+					writer.Frontend().Send(message)
+				}
 				require.NoError(t, errors.Join(writer.Frontend().Flush(), writer.Conn().SetReadDeadline(start.Add(maxDelay))))
 				warning, err := writer.Frontend().Receive()
 				require.NoError(t, err)
+				require.IsType(t, &pgproto3.NoticeResponse{}, warning)
 				require.Contains(t, warning.(*pgproto3.NoticeResponse).Message, expectedMessage)
 
 				for range 2 { // the second time, the controllers have stepped down
@@ -69,6 +74,12 @@ func TestStorageFailureIsReportedWithinSeconds(t *testing.T) {
 
 				hasRecovered.Store(true)
 				time.Sleep(maxDelay)
+				require.NoError(t, writer.Conn().SetReadDeadline(time.Now().Add(maxDelay)))
+				for _, expected := range []any{&pgproto3.BindComplete{}, &pgproto3.CommandComplete{}, &pgproto3.ReadyForQuery{}} {
+					message, err := writer.Frontend().Receive()
+					require.NoError(t, err)
+					require.IsType(t, expected, message)
+				}
 				require.Equal(t, []string{"[1]"}, formatRows(s.client.mustRunScript("SELECT total FROM counters WHERE id = 0")[0]))
 				require.Zero(t, s.getView().Counters.Seals)
 			})
