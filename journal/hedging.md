@@ -10,6 +10,8 @@ With 1% of storage requests delayed by up to 500 ms, commits at 20,000 requests/
 
 ## Options
 
+The read beside each hedge was later replaced by [spare names](spare-slots.md).
+
 `TestHedgesBoundTheLatencyOfRecords`: one log in virtual time, 100,000 records, 34,000 slots. Its p99.67 is about the p99 of a commit on three logs.
 
 | Change | p99, ms | p99.67 | p99.9 | Extra PUTs | GETs |
