@@ -27,7 +27,7 @@ type generatedTable struct {
 	uniqueColumns []generatedColumn
 }
 
-var generatedTypes = []string{"int", "int", "int", "bigint", "text", "text", "numeric(6,1)", "boolean", "date"}
+var generatedTypes = []string{"int", "int", "int", "bigint", "text", "text", "numeric(6,1)", "boolean", "date", "timestamp"}
 
 func pick[T any](g *generator, items []T) T { return items[g.IntN(len(items))] }
 
@@ -113,8 +113,8 @@ func (g *generator) generateLiteral(typeName string) string {
 		return g.choose("-1.5", "0.0", "1.0", "2.5", "3.0", "300.0")
 	case "boolean":
 		return g.choose("true", "false")
-	case "date":
-		return fmt.Sprintf("date '2020-01-0%d'", 1+g.IntN(6))
+	case "date", "timestamp": // An index on a timestamp is sharded.
+		return fmt.Sprintf("%s '2020-01-0%d'", typeName, 1+g.IntN(6))
 	}
 	return g.choose("-1", "0", "1", "2", "3", "4", "5", "255", "256")
 }
@@ -323,8 +323,8 @@ func (g *generator) generateAggregate(typeName string, visible visibleColumns) s
 		return fmt.Sprintf("(array_agg(%s%s ORDER BY %[2]s DESC)%s)::text", g.choose("", "DISTINCT "), column.name, filter)
 	case typeName == "boolean":
 		return "(count(*)" + filter + " > 2)"
-	case typeName == "date":
-		return "(date '2020-01-01' + (count(*)" + filter + ")::int)"
+	case typeName == "date" || typeName == "timestamp":
+		return "(date '2020-01-01' + (count(*)" + filter + ")::int)::" + typeName
 	}
 	return fmt.Sprintf("(count(%s)%s %% 1000)::%s", g.choose("*", column.name, "DISTINCT "+column.name), filter, typeName)
 }
@@ -423,6 +423,8 @@ func (g *generator) generateSingleChange() string {
 		}
 	case choice == 5:
 		where = " FROM " + otherText + where + " AND " + g.generateEquality(other, visible)
+	case choice == 6 && strings.Contains(column.typeName, "int"):
+		value, where = "r0."+column.name+" + 1", " FROM "+otherText+" WHERE "+g.generateEquality(visible, other)
 	}
 	return fmt.Sprintf("UPDATE %s r0 SET %s = %s%s%s", table.name, column.name, value, where, g.choose("", " RETURNING r0.*"))
 }
