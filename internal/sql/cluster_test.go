@@ -43,7 +43,8 @@ func spreadPartitions[Partition any, Node comparable](
 			partitions, owners = listOwners()
 		}
 	}
-	require.Greater(t, len(slices.Compact(owners)), 1, "one node owns every partition")
+	// Tables without a primary key are not split.
+	require.True(t, len(owners) == 1 || len(slices.Compact(owners)) > 1, "one node owns every partition")
 }
 
 func spreadSimulatedPartitions(t *testing.T, simulated *sim.Cluster) {
