@@ -17,13 +17,27 @@ const (
 	transactionOperationCount = 4
 )
 
+// chargeOperation charges a coordinator's first few operations in each further partition to its first partition. They
+// would cost this node as much if that further partition were moved away.
+func (p *participant) chargeOperation(owned *nodestate.Owned) {
+	if p.lastUsed == nil {
+		p.firstUsed = owned
+		owned.Load.OperationCount += transactionOperationCount
+	}
+	if p.lastUsed != owned {
+		p.lastUsedCount = 0
+	}
+	p.lastUsedCount++
+	if p.txn != nil && p.lastUsedCount <= transactionOperationCount {
+		owned = p.firstUsed
+	}
+	owned.Load.OperationCount++
+}
+
 // countUse attributes one operation on route to owned, and keeps a uniform sample of its transactions.
 func (p *participant) countUse(owned *nodestate.Owned, route []byte, result *Result) {
 	load := &owned.Load
-	load.OperationCount++
-	if p.lastUsed == nil {
-		load.OperationCount += transactionOperationCount
-	}
+	p.chargeOperation(owned)
 	if p.lastUsed != owned {
 		p.lastUsed, p.sample = owned, nil
 		result.PartitionCount++
@@ -59,14 +73,15 @@ func (e *Engine) TakeLoad(includesSizes bool) (loads []*cluster.PartitionLoad) {
 	defer e.mu.Unlock()
 	for _, owned := range e.state.Partitions {
 		load := &owned.Load
-		if load.OperationCount == 0 && !includesSizes {
+		isIdle := load.OperationCount == 0 && load.TransactionCount == 0
+		if isIdle && !includesSizes {
 			continue
 		}
 		size := load.ReportedSize
 		if includesSizes || size <= 0 {
 			size = owned.SizeBytes()
 		}
-		if load.OperationCount == 0 && size == load.ReportedSize {
+		if isIdle && size == load.ReportedSize {
 			continue
 		}
 		report := &cluster.PartitionLoad{Id: owned.Range.Id, OperationCount: load.OperationCount, SizeBytes: size}

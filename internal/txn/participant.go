@@ -118,8 +118,10 @@ type participant struct {
 	// waiters wait for this participant to prepare, to release a lock or to end.
 	waiters []*participant
 
-	lastUsed *nodestate.Owned
-	sample   *cluster.Access
+	firstUsed, lastUsed *nodestate.Owned
+	// lastUsedCount is the number of consecutive operations in lastUsed.
+	lastUsedCount int
+	sample        *cluster.Access
 }
 
 func (p *participant) isOpen() bool     { return p.owner.GetState() == locktable.Open }
@@ -166,6 +168,7 @@ func (p *participant) end(failure *kv.RetryError) {
 	p.undo, p.ordered, p.dependencies = nil, nil, nil
 	p.readIndex = readIndex{}
 	p.reads, p.waiters, p.arena, p.lastUsed, p.sample = nil, nil, nil, nil, nil
+	p.firstUsed = nil
 }
 
 func (p *participant) getBarrier() wal.Barrier {

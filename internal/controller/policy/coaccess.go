@@ -53,6 +53,7 @@ type edge struct {
 	linkCost
 	sampleCount float64
 	shares      [2]float64
+	seenAt      time.Time
 }
 
 // coAccessGraph records which ranges are used by the same transactions.
@@ -81,7 +82,7 @@ func (g *coAccessGraph) linkRanges(now time.Time, state *cluster.State, ranges [
 	period := now.Sub(g.startedAt)
 	// The links of a load that has just begun are needed before its first move. Those of one that has ended remain.
 	if len(g.samples) >= minLinkSampleCount && (period >= slowTimeConstant || len(g.samples) > 2*g.edgeSampleCount) {
-		g.edges = findEdges(g.samples, period, state)
+		g.updateEdges(now, findEdges(g.samples, period, state), state)
 		g.edgeSampleCount = len(g.samples)
 	}
 	if period >= slowTimeConstant {
@@ -95,6 +96,25 @@ func (g *coAccessGraph) linkRanges(now time.Time, state *cluster.State, ranges [
 			second.links = append(second.links, link{found.linkCost, first, found.shares[1]})
 		}
 	}
+}
+
+// updateEdges keeps a contended edge for returnDelay after its last sample. Transactions in a long lock queue are
+// reported before they have reached their other ranges.
+func (g *coAccessGraph) updateEdges(now time.Time, edges []edge, state *cluster.State) {
+	getPair := func(found edge) [2]int {
+		return [2]int{state.FindRangeIndex(found.routes[0]), state.FindRangeIndex(found.routes[1])}
+	}
+	isFound := map[[2]int]bool{}
+	for index := range edges {
+		edges[index].seenAt = now
+		isFound[getPair(edges[index])] = true
+	}
+	for _, old := range g.edges {
+		if old.contention > 0 && now.Sub(old.seenAt) < returnDelay && !isFound[getPair(old)] {
+			edges = append(edges, old)
+		}
+	}
+	g.edges = edges
 }
 
 type useKey struct {
