@@ -1,5 +1,7 @@
 # Balancing and autoscaling rules
 
+[allocator.md](allocator.md) and [autoscaler.md](autoscaler.md) describe what replaced these rules.
+
 ## Problem
 
 The hot show must be spread within a few hundred milliseconds, yet steady load must cause no move. The

@@ -1,5 +1,7 @@
 # A swamped node gives up ranges whole
 
+[allocator.md](allocator.md) and [autoscaler.md](autoscaler.md) describe what replaced these rules.
+
 ## Problem
 
 In a full-scale spike, one of the first four nodes stayed saturated for 70 s beside 55 nodes that had room, and 1 to 2% of all requests failed meanwhile.

@@ -1,0 +1,60 @@
+# Requesting nodes in the first half second
+
+## Problem
+
+A ramp of 4,400 requests/s each second saturates four cold nodes after 8 to 10 s, and a node takes 10 s to start. The autoscaler asked 3 to 4 s
+after the ramp began. It watched completions, so it needed long windows and a dozen guards to tell a ramp from a backlog.
+
+## Design
+
+Nodes count arrivals, including those that proxies hold or refuse. One estimator, four buckets that must each rise, runs on windows of 0.4 to 6.4 s.
+Four buckets of 100 ms cannot tell a ramp from a short rise, so starts are cheap to undo: those that are not needed 2 s after a rise has ended are
+cancelled. A window may add at most 40 nodes for each second of its length.
+
+Theil-Sen was considered and not built. On five buckets that hold a step, its median slope is well above zero, so it needs the same test of every rise.
+
+| Source | Time from the ramp's start to the request |
+|---|---|
+| Policy simulator, ten seeds | 0.4 s in eight, 0.5 and 0.6 s |
+| One machine, first version | 0.4 s |
+| Its heartbeats, replayed with the final version | 0.6 s |
+
+In that recording two consecutive reports are level by chance. A trigger on any significant excess would fire at 0.4 s, and on every step and stall too.
+The heartbeats in `testdata` were recorded by a temporary print in `Tracker.Observe`.
+
+## What failed on real clusters
+
+Single runs, of a ramp from 3,000 to about 100,000 requests/s in 24 s.
+
+| Evidence | Cause | Change |
+|---|---|---|
+| 35 nodes, the maximum, for 10 cores of load | Growth was priced at 185 µs, the cost on cold saturated nodes; it was 90 µs later. The steepest of five windows was taken. | The lower quartile of the cost; a shorter window counts only if it is four times as steep |
+| Seven batches in 18 s, each with its pause | Nodes were added whenever the forecast was a tenth too high | A batch covers up to half the cluster |
+| 13 nodes requested as the first backlog drained | Full connection pools delay arrivals too, so the slope tripled | After 13 s, a ramp's slope is bounded by its mean. Unit test: 93 nodes became at most 18. |
+| 11 to 13 nodes started in three of three runs when the base load began | Clients take a second to reach their rate, and an idle node's cost per request is high | Growth is at most 30 times the usual rate |
+| Nodes were added while goodput fell | Rising arrivals were taken as proof that the last batch had helped | Only completions count |
+
+The first two changes were measured together, on one machine with a start delay of 5 s: two batches, 18 one-core nodes for 6 cores, and a worst 5 s
+p99 of 102 ms. The two other runs of that sitting (101 and 212 ms) do not count, because the false start of the fourth row had added their nodes early.
+
+## Ablation
+
+`scripts/ablate-policy`, 30 nodes at the peak.
+
+| Mechanism | Trace | With | Without |
+|---|---|---|---|
+| Trend | Ramp | 3% delayed in the worst 5 s | 99% |
+| Every bucket must rise | Step | 21 starts | 108 |
+| No trend while arrivals are behind | Stalls, five seeds | 0 starts | 282 |
+| Cancellation | A rise of 1 s | About 50 node-seconds | 19 nodes for 5.5 min, and 966 moves |
+| Completions must rise | One full machine | 48 nodes | 240, the maximum |
+| Large batches | Ramp | 38 nodes, 3.1% | 35 nodes, 3.8% |
+| The count grows as fast as the load | Ramp | No difference | |
+| Rescaling peaks after a scale-in | Spike | No difference | |
+
+The last two stay on other evidence. On two-core machines the first forecast was 6.6 cores, or 9 nodes, where 13 were needed 10 s later; the simulator has no
+cold caches. Rescaling comes from the real scale-in in [balancing.md](balancing.md).
+
+## Wrong guess
+
+Arrivals were expected to make the guards against backlogs unnecessary. They remove the backlog inside the cluster, but not the one in the clients.
