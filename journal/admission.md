@@ -99,9 +99,14 @@ Worst 5 s p99 of the on-sale at 10,000/s on two one-core nodes, `scripts/measure
 | 200 scanning reports, `972ae25` | 199, 231 ms; 984 ms in a run whose host withheld CPU time |
 
 In the first version, a statement that woke from a remote scan ran a whole quantum at once, and one long statement resumed after every 16
-starts, which is half of a busy processor. A long statement now yields directly after a wait, and gets an eighth. What remains with
-scans was not traced. Their partition is moved during the run, so a long statement's remote scans now also stay behind short work: 288 to 172 ms
+starts, which is half of a busy processor. A long statement now yields directly after a wait, and gets an eighth. A long statement's remote scans now also stay behind short work: 288 to 172 ms
 at 5,000/s, but in one run each on a busy machine, with other changes between.
+
+An execution trace then showed no long stall, but 4 to 5 ms between polls, which a payment pays at about eight hops. The pipe became ready
+together with the sockets, and a slice often ran before their goroutines. Three yields after the poll put them first. At 6,000/s on a busy
+machine (57 to 93 ms alone), the worst window went from 157, 189 and 127 ms to 140 and 84 ms. Polling again until a round is short gave 139 and 82 ms,
+but depends on a threshold for the time of a system call. What remains: a scan batch takes 1 to 3 ms, the rows of a remote scan are encoded and decoded
+outside the scheduler, and their garbage is collected in slices of up to 7 ms. A long statement alone took 974 to 1,066 ms, against 850 to 940 ms at `bd62fbc`.
 
 Preemption also removed the backpressure from statements of 1.1 ms: each started at once and waited among the preempted, so
 `scripts/measure-hot-partition` on two nodes completed 16,000 to 19,100 requests against 22,200 to 25,900 at `bd62fbc`. A queue now stops while it

@@ -3,7 +3,12 @@ package cpu
 import (
 	"context"
 	"os"
+	"runtime"
 )
+
+// yieldCount lets the goroutines that one poll wakes finish first: a socket's reader, the workers that it starts, and
+// the writer of their replies, which itself yields once.
+const yieldCount = 3
 
 // NewIdleWaiter returns a function that blocks until a processor has no other goroutine to run, or for about 10 ms. It
 // waits for a pipe that is already readable: the runtime polls descriptors only when its run queues are empty, and
@@ -31,5 +36,8 @@ func NewIdleWaiter(ctx context.Context) (waitForIdle func(), _ error) {
 			return err != nil
 		})
 		_, _ = reader.Read(token) // it fails only if the pipe is closed
+		for range yieldCount {
+			runtime.Gosched()
+		}
 	}, err
 }
