@@ -75,8 +75,9 @@ the same node would scale, but two claimers could then get the first and the fif
 - A prepare can be outranked by a reader that prepared while it travelled. A retried or interactive writer therefore keeps younger readers of its rows from
   preparing for 100 ms.
 - `hotrow --span --exact` on a quiet machine gave 15,500, 16,800 and 19,500/s, against 16,900, 25,900 and 28,200 at `bd62fbc` (4 s, 3,000 connections). On a busy machine its dips
-  followed moves of the partitions that it inserts into, which the balancer now makes every second or two; each refused prepare aborts the chain. Reruns now speculate again, and a transaction
+  followed moves of the partitions that it inserts into, which the balancer then made every second or two; each refused prepare aborts the chain. Reruns now speculate again, and a transaction
   that only adds remote rows passes its locks before it sends its prepares. Neither change was distinguishable from the noise there: 14,100 and 14,300/s against 18,300 and 12,300.
+  With a balancer that stops moving them, the rate is steady at about 20,000/s, where `bd62fbc` had 24,400 and 26,500. So the moves were not the whole cause; the profile shows no single one.
 
 ## Votes are kept per participant
 
