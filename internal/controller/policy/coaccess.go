@@ -182,6 +182,8 @@ func findEdges(samples []transactionSample, period time.Duration, state *cluster
 		}
 	}
 	return slices.DeleteFunc(edges, func(found edge) bool {
-		return found.sampleCount < minLinkSampleCount || max(found.shares[0], found.shares[1]) < minLinkShare
+		transactionCount := found.load * period.Seconds() / remoteAccessCost.Seconds()
+		isRare := transactionCount < hotRouteRate*slowTimeConstant.Seconds() // a move would disturb more than it saves
+		return isRare || found.sampleCount < minLinkSampleCount || max(found.shares[0], found.shares[1]) < minLinkShare
 	})
 }
