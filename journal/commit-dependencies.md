@@ -79,6 +79,19 @@ the same node would scale, but two claimers could then get the first and the fif
   that only adds remote rows passes its locks before it sends its prepares. Neither change was distinguishable from the noise there: 14,100 and 14,300/s against 18,300 and 12,300.
   With a balancer that stops moving them, the rate is steady at about 20,000/s, where `bd62fbc` had 24,400 and 26,500. So the moves were not the whole cause; the profile shows no single one.
 
+A bisection of that workload, with the whole cluster and the client on four cores of a busy machine, 2,000 connections, 5 s, two runs, no moves:
+
+| Commit | Contains | Per second | Server µs per request |
+|---|---|---|---|
+| `bd62fbc` | | 17,800, 18,300 | 151, 153 |
+| `6170585` | | 17,800, 16,800 | 156, 153 |
+| `8c5ac02` | Remote prepares pass through admission | 15,700, 15,700 | 165, 173 |
+| `fb81e2d` | The lock table above | 14,500, 15,100 | 187, 182 |
+| `1b514f2` | The processor governor | 17,500, 17,600 | 159, 162 |
+| After `eb36f2c` | | 16,500, 21,300 | 174, 126 |
+
+On the row's node, allocation per transaction is about unchanged, and the added time is spread over granting, preparing, releasing and deciding, at 1 to 2 µs each.
+
 ## Votes are kept per participant
 
 A node used to keep every commit decision until all nodes had resolved their older prepares, and scanned all decisions at each heartbeat. The controller now names up to 16
