@@ -143,10 +143,11 @@ func (c *Cluster) start(ctx context.Context) error {
 		return fmt.Errorf("%w; choose another --admin-port", err)
 	}
 	context.AfterFunc(c.ctx, func() { _ = adminListener.Close() })
-	addresses, err := PickAddresses(1 + 2*storageNodeCount)
+	addresses, releaseAddresses, err := ReserveAddresses(1 + 2*storageNodeCount)
 	if err != nil {
 		return err
 	}
+	context.AfterFunc(c.ctx, releaseAddresses)
 	proxyAddress := addresses[0]
 	if c.config.Port != 0 {
 		proxyAddress = fmt.Sprintf("127.0.0.1:%d", c.config.Port)

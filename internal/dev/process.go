@@ -2,9 +2,6 @@ package dev
 
 import (
 	"context"
-	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -62,21 +59,4 @@ func (c *Cluster) runOnce(ctx context.Context, p *process) error {
 	p.pid.Store(int64(command.Process.Pid))
 	defer p.pid.Store(0)
 	return command.Wait()
-}
-
-// PickAddresses returns free loopback addresses. Their ports lie below the ephemeral range, so that no
-// outgoing connection takes one while its process restarts.
-func PickAddresses(count int) (addresses []string, err error) {
-	const lowestPort, portCount, maxAttempts = 20000, 12000, 1000
-	for attempt := 0; len(addresses) < count; attempt++ {
-		address := fmt.Sprintf("127.0.0.1:%d", lowestPort+rand.IntN(portCount))
-		listener, err := net.Listen("tcp", address)
-		if err == nil {
-			defer listener.Close()
-			addresses = append(addresses, address)
-		} else if attempt >= maxAttempts {
-			return nil, fmt.Errorf("find a free port: %w", err)
-		}
-	}
-	return addresses, nil
 }

@@ -39,8 +39,9 @@ type server struct {
 }
 
 func pickAddresses(t *testing.T, count int) []string {
-	addresses, err := dev.PickAddresses(count)
+	addresses, release, err := dev.ReserveAddresses(count)
 	require.NoError(t, err)
+	t.Cleanup(release)
 	return addresses
 }
 

@@ -171,8 +171,7 @@ func TestClusterRunsOnMinIO(t *testing.T) {
 	if _, err := exec.LookPath("minio"); err != nil {
 		t.Skip("minio is not in PATH")
 	}
-	addresses, err := dev.PickAddresses(1)
-	require.NoError(t, err)
+	addresses := pickAddresses(t, 1)
 	const user, password = "spate-test", "spate-test-password"
 	server := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--address", addresses[0], t.TempDir())
 	server.Env = []string{
@@ -187,7 +186,7 @@ func TestClusterRunsOnMinIO(t *testing.T) {
 	c.Start()
 	require.Empty(t, c.ListServing(admin.RoleStorage))
 	s := loadSale(t, c, "--rate 1000 --duration 8s --partitions 16")
-	_, err = s.run(func() {})
+	_, err := s.run(func() {})
 	require.NoError(t, err)
 	s.check()
 }
