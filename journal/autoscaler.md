@@ -33,6 +33,7 @@ Single runs, of a ramp from 3,000 to about 100,000 requests/s in 24 s.
 | 13 nodes requested as the first backlog drained | Full connection pools delay arrivals too, so the slope tripled | After 13 s, a ramp's slope is bounded by its mean. Unit test: 93 nodes became at most 18. |
 | 11 to 13 nodes started in three of three runs when the base load began | Clients take a second to reach their rate, and an idle node's cost per request is high | Growth is at most 30 times the usual rate |
 | Nodes were added while goodput fell | Rising arrivals were taken as proof that the last batch had helped | Only completions count |
+| In two of three runs, 4 nodes were requested 4 s late; worst windows of 328 and 437 ms against 242 | With less overhead in the nodes, *u*² priced a request at 44 µs at low load, against 110 µs at 38,000/s. The forecast stayed just below the threshold. | Below half the target utilization, growth is priced up to twice as high |
 
 The first two changes were measured together, on one machine with a start delay of 5 s: two batches, 18 one-core nodes for 6 cores, and a worst 5 s
 p99 of 102 ms. The two other runs of that sitting (101 and 212 ms) do not count, because the false start of the fourth row had added their nodes early.

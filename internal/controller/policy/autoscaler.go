@@ -88,7 +88,8 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 		return int(math.Ceil(min(max(load/nodeLoad, float64(max(a.config.MinNodes, demand.MinCount))), float64(a.config.MaxNodes))))
 	}
 	horizon := demand.StartTime + batchInterval
-	growth := a.estimateGrowth(horizon, nodeLoad)
+	servingCapacity := nodeLoad * float64(demand.NodeCount-demand.StartingCount)
+	growth := a.estimateGrowth(horizon, nodeLoad, getCostCorrection(present.load, servingCapacity))
 	forecast := present.load + growth
 	if forecast > scaleOutRatio*present.load || demand.IsSaturated {
 		a.risingAt = now
@@ -97,13 +98,12 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	capacity := nodeLoad * float64(max(a.floor, demand.NodeCount))
 	switch {
 	case forecast <= scaleOutRatio*capacity:
-		if now.Sub(a.scaledOutAt) > horizon+trendWindow {
+		if now.Sub(a.scaledOutAt) > horizon+trendWindow && scaleOutRatio*present.completionRate >= present.requestRate-1 {
 			a.beforeScaleOut = nil
 		}
 	case a.canRaiseGoodput(present, demand.StartTime):
 		// The cost of a request is underestimated on nearly idle nodes, so the count also grows as fast as the load does.
 		relativeGrowth := min(growth/present.load*batchInterval.Seconds()/horizon.Seconds(), 2)
-		servingCapacity := nodeLoad * float64(demand.NodeCount-demand.StartingCount)
 		a.floor = getCount(max(forecast, servingCapacity*(1+relativeGrowth), capacity+min(growth, minBatchShare*capacity)))
 		a.scaledOutAt = now
 		if a.beforeScaleOut == nil || now.Sub(a.beforeScaleOut.at) >= demand.StartTime {
@@ -150,8 +150,17 @@ func (a *Autoscaler) recordDemand(now time.Time, demand Demand) (present observa
 	return present
 }
 
+// getCostCorrection returns the factor, from 1 to 2, by which the load of a request rises until load is half of capacity.
+// RemoveOverhead makes it proportional to a node's CPU time, so it is too low on nearly idle nodes with little overhead.
+func getCostCorrection(load, capacity float64) float64 {
+	if load <= 0 {
+		return 1
+	}
+	return min(max(math.Sqrt(capacity/2/load), 1), 2)
+}
+
 // estimateGrowth returns the load that the trend of arrivals adds within horizon.
-func (a *Autoscaler) estimateGrowth(horizon time.Duration, nodeLoad float64) (growth float64) {
+func (a *Autoscaler) estimateGrowth(horizon time.Duration, nodeLoad, costCorrection float64) (growth float64) {
 	// Idle nodes and nodes with cold caches both have a higher cost than the larger cluster will have.
 	cost := min(a.recent.getQuantile(0.25, 0, 2*trendWindow, observation.getCost),
 		a.recent.getMedian(0, fastTimeConstant, observation.getCost), maxOperationCost.Seconds())
@@ -162,7 +171,7 @@ func (a *Autoscaler) estimateGrowth(horizon time.Duration, nodeLoad float64) (gr
 	maxSlope := a.recent.getMaxSlope()
 	for window := trendWindow; window >= trendBucketCount*cluster.HeartbeatInterval; window /= 2 {
 		slope := min(a.recent.estimateSlope(window/trendBucketCount, usualRate), maxSlope)
-		addedLoad := cost * min(slope*horizon.Seconds(), maxRateGrowth*usualRate)
+		addedLoad := costCorrection * cost * min(slope*horizon.Seconds(), maxRateGrowth*usualRate)
 		// A shorter window is less exact, so it counts only if the ramp has clearly become steeper.
 		if addedLoad > trendBucketCount*growth {
 			growth = max(growth, min(addedLoad, maxNodesPerTrendSecond*window.Seconds()*nodeLoad))

@@ -60,3 +60,19 @@ func TestDrainingBacklogIsNotTakenForSteeperRamp(t *testing.T) {
 	})
 	require.LessOrEqual(t, slices.Max(counts), slices.Max(runAutoscaler(t, 37, getRamp))*3/2)
 }
+
+// On separate machines, the load of a request was 44 µs up to 18,000 requests/s, and 110 µs at 38,000.
+func TestRampOnNearlyIdleNodesIsNotUnderpriced(t *testing.T) {
+	config, err := Config{MinNodes: 4, MaxNodes: 100}.Resolve()
+	require.NoError(t, err)
+	start := time.Unix(0, 0)
+	autoscaler, count := NewAutoscaler(start, config), 4
+	for elapsed := time.Duration(0); elapsed <= 10500*time.Millisecond; elapsed += DecisionInterval {
+		rate := 3000 + 4400*max(0, elapsed.Seconds()-10)
+		count = autoscaler.Decide(start.Add(elapsed), Demand{
+			OfferedLoad: 44e-6 * rate, RequestRate: rate, CompletionRate: rate,
+			CoresPerNode: 2, NodeCount: count, StartingCount: count - 4, StartTime: 10 * time.Second,
+		}).Floor
+	}
+	require.InDelta(t, 12, count, 1)
+}
