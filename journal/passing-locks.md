@@ -42,7 +42,7 @@ everyone ask about transactions that they took no part in, and which the waterma
 The cost: an abort cascades through a storage round's worth of dependents, which run again. A dependent can see the hot row's
 new value without the same writer's other changes. It then fails validation, and after two conflicts it waits for outcomes.
 
-## What the model and the design review found
+## Defects of the first design
 
 | Defect in the first design | Found by | Variant |
 |---|---|---|

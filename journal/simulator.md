@@ -21,7 +21,7 @@ A seed costs 0.38 s of CPU with the first workload alone, and 0.58 s averaged ov
 
 ## What random faults miss
 
-960 seeds of the first bank workload passed before the model review found six bugs that they had missed
+960 seeds of the first bank workload passed before a comparison with the models found six bugs that they had missed
 ([protocol-models.md](protocol-models.md)). To measure that blindness, each mutation of `scripts/check-mutations` was run
 against 60 random seeds alone, in the ordinary build:
 
@@ -66,6 +66,6 @@ Seeds 1 to 100,800 ran on commit `ca99588`: 44 million commits, 1.0 million seal
 reproduced from the seed alone, and pass with the fix (deadlock-detection.md). The 37,275 errors 40003 came from the runs with a
 log retention of 5 s.
 
-A later review found a bug that no seed could: a recovery of more than 8 MiB, repeated within one term after a lost reply and a
+Reading the code later found a bug that no seed could: a recovery of more than 8 MiB, repeated within one term after a lost reply and a
 permanent error, cached other files than the stored checkpoint named, and the collector then deleted files that successors needed.
 The random workloads are too small for that path. `TestRecoveryOfLargeStateIsRepeatedInOneTerm` covers it.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The client signs with the AWS SDK but builds its own requests, and has never reached Amazon S3. A model that had not written it
+The client signs with the AWS SDK but builds its own requests, and has never reached Amazon S3. A model
 compared it with these sources. The tests use local mocks, so they show that the client follows this reading, not that Amazon does.
 
 - The S3 guides' pages "How to prevent object overwrites with conditional writes" and "Request routing", in excerpts.

@@ -1,9 +1,9 @@
-# Design review of the parallel work
+# Duplication, dead code and import order
 
 ## Problem
 
-About 17,000 lines of Go, not counting tests and generated code, were added in parallel since commit 4eadd10. A model that had
-written none of them reviewed them for duplication, dead code, import order, file size and naming. It read most of that diff, and
+About 17,000 lines of Go, not counting tests and generated code, were added since commit 4eadd10. A model
+checked them for duplication, dead code, import order, file size and naming. It read most of that diff, and
 ran a clone detector and `deadcode -test -tags faults` over the whole tree. No change was meant to alter behaviour, and none was measured.
 
 ## Findings
@@ -34,4 +34,3 @@ The tree passes `go vet` for darwin/arm64. It has not run there.
 | Three loops for three-valued `AND` and `OR` in `query` | A shared one needs a closure call per operand. |
 | `writeBuffer` and `memtable` have the same hash table layout | One is built lazily and overwrites; sharing would add an indirect call to every read. |
 | The reserved index IDs and the RPC method numbers are declared by the packages that use them | Only the formats page and a comment list them all. A second handler for one method panics at start-up. |
-| The stored test cluster predates read copies, witnesses, roles and triggers | Add a second one before the first release. |
