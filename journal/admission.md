@@ -127,3 +127,10 @@ what is free, as a switch shares its buffer by dynamic thresholds, and lock wait
 Large values count when they are read, bound, built or sent. 200 writers of 1 MB values took a 256 MiB node to 491 MiB. Charging each write
 in the transaction layer left 336 to 608 MiB, since the writers waited earlier, in the statements' pool. Charging the row when it is built gives 232 MiB.
 The cost is that 73% of those writers retried after `40001`, against 9%. Each figure is one run.
+
+## Lock waiters of a moving range
+
+One of two runs beside 10,000 lock waiters sealed a healthy node. Quadratic work in the lock view or the deadlock search was the wrong guess: at rest
+they take about a tenth of a core. Their arrival looks like a burst, so their range is split, and from its closing until the release was durable each of them
+polled as often as every 4 ms, ahead of the log that they waited for. The interval now grows with their number, up to 250 ms. In the simulator, 4,000 waiters of one move went
+from 235,000 polls to under 40,000. They still wake together, so other statements took up to 0.7 s during such a move.

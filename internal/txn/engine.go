@@ -61,6 +61,8 @@ type Statistics struct {
 	SingleNodeCommits, MultiNodeCommits, Conflicts, Deadlocks, RefusedPrepares, Resolutions atomic.Uint64
 	FailedSpeculations, SnapshotAdvances, LockWaits, StorageReads, MoveAborts               atomic.Uint64
 	LockTakeovers, CascadingAborts, CopyReads, CopyRevocations                              atomic.Uint64
+	// WaitPolls counts the timers that have woken a waiting transaction.
+	WaitPolls atomic.Uint64
 }
 
 // Engine is the transaction layer of one compute node. It implements kv.DB.
@@ -120,6 +122,8 @@ type Engine struct {
 	closing []*closingRoutes
 	// stalled holds the participants that wait for a release, a flush or the catalog.
 	stalled []*participant
+	// releaseWaiterCount counts the transactions in waitForOwner that this node itself has refused.
+	releaseWaiterCount atomic.Int32
 	// prefetchCount counts the fetches that Txn.Prefetch has started and that still run.
 	prefetchCount  atomic.Int32
 	unflushedBytes int64

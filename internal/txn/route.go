@@ -277,9 +277,15 @@ func (t *Txn) waitForOwner(ctx context.Context, owner uint64, route []byte, dead
 	}
 	changed := e.Cluster.Changed()
 	if e.Cluster.Locate(route).Owner == owner {
+		delay := rerouteDelay
+		if owner == e.Node { // changed is closed once the release is durable
+			delay = scalePollDelay(delay, int(e.releaseWaiterCount.Add(1)))
+			defer e.releaseWaiterCount.Add(-1)
+		}
 		select {
 		case <-changed:
-		case <-time.After(rerouteDelay):
+		case <-time.After(delay):
+			e.Statistics.WaitPolls.Add(1)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

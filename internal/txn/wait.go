@@ -20,6 +20,8 @@ const (
 	// Shorter timers would take most of the CPU time of a node with thousands of waiters for one row.
 	// The wait must still be reported before the requests that are queued behind it expire.
 	queuedProbeDelay = admission.MaxDelay / 2
+	// pollDelayPerWaiter is several times the CPU time of one poll.
+	pollDelayPerWaiter = 25 * time.Microsecond
 	// maxMissingFileRetries covers a file that was compacted and collected while its block was fetched.
 	maxMissingFileRetries = 3
 )
@@ -96,6 +98,12 @@ func (p *participant) isQueuedWithoutLocks() bool {
 	return isQueued && !p.mayBlockOthers()
 }
 
+// scalePollDelay lengthens delay for a wait that is also signaled. Thousands of waiters that poll every few milliseconds
+// would starve the log, for whose release they wait, and the heartbeats.
+func scalePollDelay(delay time.Duration, waiterCount int) time.Duration {
+	return max(delay, min(time.Duration(waiterCount)*pollDelayPerWaiter, queuedProbeDelay))
+}
+
 // waitFor releases Engine.mu until next may have changed.
 func (p *participant) waitFor(ctx context.Context, next blocker, op *request, result *Result, wait *waitState) error {
 	e := p.engine
@@ -104,6 +112,8 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		wait.probeDelay, wait.startedAt = firstProbeDelay, time.Now()
 		if op.LockTimeoutNanos == 0 && p.isQueuedWithoutLocks() {
 			wait.probeDelay = queuedProbeDelay
+		} else if next.isStall {
+			wait.probeDelay = scalePollDelay(firstProbeDelay, len(e.stalled))
 		}
 		if next.entry != nil || next.other != nil {
 			p.isContended = true
@@ -132,6 +142,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	case <-p.wake:
 	case <-wait.timer.C:
 		isTimerDue = true
+		e.Statistics.WaitPolls.Add(1)
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	}
