@@ -13,12 +13,12 @@ decision; [docs/](../docs) describes it now.
 | Moves | [mass-handoff](mass-handoff.md), [batched-release](batched-release.md), [drain-polling](drain-polling.md), [swamped-node](swamped-node.md), [mass-scale-in](mass-scale-in.md), [hot-shift](hot-shift.md) |
 | Balancing and autoscaling | [allocator](allocator.md), [autoscaler](autoscaler.md), [balancing](balancing.md), [demand-estimate](demand-estimate.md), [sharded-groups](sharded-groups.md) |
 | Overload and memory | [admission](admission.md), [credits](credits.md), [node-memory](node-memory.md) |
-| CPU time | [cpu-per-transaction](cpu-per-transaction.md), [cpu-warm-state](cpu-warm-state.md), [engine-mutex](engine-mutex.md), [mutex-convoy](mutex-convoy.md), [io-tick](io-tick.md), [get-cost](get-cost.md) |
+| CPU time | [cpu-per-transaction](cpu-per-transaction.md), [cpu-warm-state](cpu-warm-state.md), [engine-mutex](engine-mutex.md), [mutex-convoy](mutex-convoy.md), [io-tick](io-tick.md), [get-cost](get-cost.md), [node-cores](node-cores.md) |
 | Object storage | [unsafe-stores](unsafe-stores.md), [s3-behaviour](s3-behaviour.md), [endpoint-cascade](endpoint-cascade.md), [storage-layout](storage-layout.md), [storage-recovery](storage-recovery.md), [storage-cpu](storage-cpu.md), [storage-throttle](storage-throttle.md) |
 | Proxy | [proxy-requests](proxy-requests.md), [learned-routing](learned-routing.md), [proxy-cpu](proxy-cpu.md), [cursors-and-resumption](cursors-and-resumption.md) |
 | Planning and execution | [query-executor](query-executor.md), [access-paths](access-paths.md), [planner-statistics](planner-statistics.md), [literal-templates](literal-templates.md), [parallel-scans](parallel-scans.md), [parallel-reads](parallel-reads.md), [index-entries](index-entries.md) |
 | SQL language | [sql-values](sql-values.md), [builtin-functions](builtin-functions.md), [case-mapping](case-mapping.md), [domains](domains.md), [plpgsql](plpgsql.md), [triggers](triggers.md) |
 | Catalog and schema | [replicated-catalog](replicated-catalog.md), [additive-schema-changes](additive-schema-changes.md), [stored-expressions](stored-expressions.md), [sequence-blocks](sequence-blocks.md), [databases](databases.md), [privileges](privileges.md) |
-| Operations | [monitoring](monitoring.md), [kubernetes](kubernetes.md) |
+| Operations | [monitoring](monitoring.md), [kubernetes](kubernetes.md), [connection-defaults](connection-defaults.md) |
 | Testing | [simulator](simulator.md), [fault-runs](fault-runs.md), [faults-on-separate-machines](faults-on-separate-machines.md), [client-compatibility](client-compatibility.md) |
-| Benchmarks and spikes | [onsale-workload](onsale-workload.md), [load-generator](load-generator.md), [baseline](baseline.md), [first-spike](first-spike.md), [spike-latency](spike-latency.md), [slow-minute](slow-minute.md), [full-scale](full-scale.md) |
+| Benchmarks and spikes | [onsale-workload](onsale-workload.md), [load-generator](load-generator.md), [baseline](baseline.md), [first-spike](first-spike.md), [spike-latency](spike-latency.md), [slow-minute](slow-minute.md), [full-scale](full-scale.md), [full-scale-runs](full-scale-runs.md), [ramp-rehearsal](ramp-rehearsal.md), [orm-workload](orm-workload.md) |
