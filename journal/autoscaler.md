@@ -59,3 +59,9 @@ cold caches. Rescaling comes from the real scale-in in [balancing.md](balancing.
 ## Wrong guess
 
 Arrivals were expected to make the guards against backlogs unnecessary. They remove the backlog inside the cluster, but not the one in the clients.
+
+## An outage that the controller did not see
+
+A fault test pauses the controllers for 10 s while a node is dead. After the failover the clients' backlog arrived within half a second, and the autoscaler
+doubled the cluster. Its test for a backlog looks for a dip in arrivals, and its history had no observation of the dip. It now extrapolates only after it has
+observed for 3.2 s, and cancels no start until then. A controller that takes over in a ramp therefore forecasts that much later; this was not measured.

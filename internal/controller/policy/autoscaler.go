@@ -91,7 +91,7 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	servingCapacity := nodeLoad * float64(demand.NodeCount-demand.StartingCount)
 	growth := a.estimateGrowth(horizon, nodeLoad, getCostCorrection(present.load, servingCapacity))
 	forecast := present.load + growth
-	if forecast > scaleOutRatio*present.load || demand.IsSaturated {
+	if forecast > scaleOutRatio*present.load || demand.IsSaturated || !a.recent.hasBaseline() {
 		a.risingAt = now
 	}
 	bounds := Bounds{Ceiling: a.config.MaxNodes, CeilingReason: fmt.Sprintf("the maximum is %d nodes", a.config.MaxNodes)}
@@ -165,7 +165,7 @@ func (a *Autoscaler) estimateGrowth(horizon time.Duration, nodeLoad, costCorrect
 	cost := min(a.recent.getQuantile(0.25, 0, 2*trendWindow, observation.getCost),
 		a.recent.getMedian(0, fastTimeConstant, observation.getCost), maxOperationCost.Seconds())
 	usualRate := a.recent.getUsualRate()
-	if a.recent.hasBacklog() {
+	if !a.recent.hasBaseline() || a.recent.hasBacklog() {
 		return 0
 	}
 	maxSlope := a.recent.getMaxSlope()

@@ -92,6 +92,12 @@ func (h history) getMeanRate() (mean float64) {
 	return max(mean, 1)
 }
 
+// hasBaseline reports whether the time before the latest half of trendWindow was observed. A controller that has just
+// started or resumed may have missed an outage, and cannot tell its backlog from a ramp.
+func (h history) hasBaseline() bool {
+	return h.findYoungerThan(trendWindow) < h.findYoungerThan(trendWindow/2)
+}
+
 // hasBacklog reports whether fewer requests than usual have arrived recently. A rise then only makes up for them.
 func (h history) hasBacklog() bool {
 	return h.getMeanRate() < h.getMedian(0, 2*trendWindow, observation.getRequestRate)
