@@ -4,14 +4,14 @@ import (
 	"context"
 
 	"spate/internal/ctxtime"
+	"spate/internal/protocol"
 	"spate/internal/rpc"
-	"spate/internal/session"
 )
 
 // waitForAnyLink returns the link to a node that answers, or nil if ctx ends first.
 func (r *router) waitForAnyLink(ctx context.Context) *link {
 	for ctx.Err() == nil {
-		if l := r.chooseLink(&session.Request{}); l != nil {
+		if l := r.chooseLink(&protocol.Request{}); l != nil {
 			return l
 		}
 		ctxtime.Sleep(ctx, redialDelay)

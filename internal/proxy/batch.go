@@ -3,7 +3,7 @@ package proxy
 import (
 	"slices"
 
-	"spate/internal/session"
+	"spate/internal/protocol"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -37,7 +37,7 @@ type step struct {
 	statement    *preparedStatement
 	portal       *portal
 	// heldDescription is the description that a parseStep asks the node to check.
-	heldDescription *session.Description
+	heldDescription *protocol.Description
 }
 
 func (s *step) isRemote() bool { return s.kind <= executeStep }
@@ -47,7 +47,7 @@ func (s *step) isRemote() bool { return s.kind <= executeStep }
 type batch struct {
 	steps []step
 	// messages and queries have one entry per remote step. The messages beyond the length are reused.
-	messages []*session.Step
+	messages []*protocol.Step
 	queries  []*query
 	size     int
 	// firstExecute is the index plus 1 in steps of the first executeStep, or 0.
@@ -75,11 +75,11 @@ func (c *client) runBatchIfFull() error {
 }
 
 // addMessage returns the node's part of a step for statement.
-func (b *batch) addMessage(statement *preparedStatement) *session.Step {
+func (b *batch) addMessage(statement *preparedStatement) *protocol.Step {
 	b.messages = slices.Grow(b.messages, 1)[:len(b.messages)+1]
 	message := &b.messages[len(b.messages)-1]
 	if *message == nil {
-		*message = &session.Step{}
+		*message = &protocol.Step{}
 	}
 	b.queries = append(b.queries, statement.query)
 	if description := statement.description; description != nil {
@@ -119,7 +119,7 @@ func (c *client) queueExecute(p *portal, statement *preparedStatement, arguments
 }
 
 // addExecution is addMessage for the next step, which runs statement with the binding of p.
-func (c *client) addExecution(p *portal, statement *preparedStatement) *session.Step {
+func (c *client) addExecution(p *portal, statement *preparedStatement) *protocol.Step {
 	b := &c.batch
 	message := b.addMessage(statement)
 	message.Binding, message.HasRowLimit = p.binding, p.rowLimit != 0
@@ -181,7 +181,7 @@ func (c *client) discardBatch() {
 		}
 	}
 	for _, message := range b.messages {
-		*message = session.Step{}
+		*message = protocol.Step{}
 	}
 	clear(b.steps)
 	clear(b.queries)
@@ -204,18 +204,18 @@ func (c *client) exchangeBatch(isLast bool) error {
 				return c.abandonRequest(err)
 			}
 		}
-		if reply.State != session.Reply_PARTIAL && reply.State != session.Reply_NEEDS_INPUT {
+		if reply.State != protocol.Reply_PARTIAL && reply.State != protocol.Reply_NEEDS_INPUT {
 			return c.applyLastReply(reply)
 		}
-		continuation := &session.Continuation{}
-		if p := b.findLastSuspended(); p != nil && reply.State == session.Reply_PARTIAL {
+		continuation := &protocol.Continuation{}
+		if p := b.findLastSuspended(); p != nil && reply.State == protocol.Reply_PARTIAL {
 			if !isLast {
 				c.portals.streaming = p
 				return c.completeStep()
 			}
 			continuation.DiscardsRows = !p.isHeld
 		}
-		if c.flushOutput(); reply.State == session.Reply_NEEDS_INPUT {
+		if c.flushOutput(); reply.State == protocol.Reply_NEEDS_INPUT {
 			c.readCopyData(continuation, copiedBytes)
 			copiedBytes += len(continuation.Input)
 		}
@@ -238,7 +238,7 @@ func (b *batch) findLastSuspended() *portal {
 	return nil
 }
 
-func (c *client) mergeResult(result *session.Result) error {
+func (c *client) mergeResult(result *protocol.Result) error {
 	b := &c.batch
 	if b.next >= len(b.steps) {
 		return sqlerr.New(sqlerr.InternalError, "node sent more results than the request has steps")
@@ -292,7 +292,7 @@ func (c *client) completeStep() error {
 }
 
 // applySettingChanges repeats the calls of set_config.
-func (c *client) applySettingChanges(result *session.Result) error {
+func (c *client) applySettingChanges(result *protocol.Result) error {
 	for _, change := range result.SettingChanges {
 		if err := c.settings.Set(change.Name, change.Value, change.IsLocal); err != nil {
 			return err

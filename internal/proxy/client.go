@@ -12,9 +12,9 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"spate/internal/epoll"
-	"spate/internal/session"
-	"spate/internal/session/pgwire"
-	"spate/internal/session/settings"
+	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
+	"spate/internal/protocol/settings"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -57,7 +57,7 @@ type client struct {
 	settings settings.State
 	// RESET returns to initialSettings, and a rollback to committedSettings.
 	initialSettings, committedSettings, reportedSettings *settings.Settings
-	sequences                                            *session.Sequences
+	sequences                                            *protocol.Sequences
 	locks                                                advisoryLocks
 
 	statements map[string]*preparedStatement

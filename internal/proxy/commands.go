@@ -9,9 +9,9 @@ import (
 	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"spate/internal/session"
-	"spate/internal/session/pgwire"
-	"spate/internal/session/settings"
+	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
+	"spate/internal/protocol/settings"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
@@ -74,8 +74,8 @@ func (c *client) runCommand(p *portal) error {
 }
 
 // describeCommand returns the description of a query that is not remote.
-func (c *client) describeCommand(q *query) (*session.Description, error) {
-	description := &session.Description{ParameterTypes: encodeTypes(q.definition.ParameterTypes)}
+func (c *client) describeCommand(q *query) (*protocol.Description, error) {
+	description := &protocol.Description{ParameterTypes: encodeTypes(q.definition.ParameterTypes)}
 	switch command := q.command.GetNode().(type) {
 	case *ast.Node_VariableShowStmt:
 		description.Columns = pgwire.EncodeColumns(getShowColumns(command.VariableShowStmt))

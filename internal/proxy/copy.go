@@ -3,7 +3,7 @@ package proxy
 import (
 	"strings"
 
-	"spate/internal/session"
+	"spate/internal/protocol"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -12,7 +12,7 @@ import (
 const minCopyChunkBytes, copyChunkBytes = 32 << 10, 256 << 10
 
 // readCopyData reads the client's next portion of COPY FROM STDIN into continuation, or sets fatalErr.
-func (c *client) readCopyData(continuation *session.Continuation, sentBytes int) {
+func (c *client) readCopyData(continuation *protocol.Continuation, sentBytes int) {
 	for len(continuation.Input) < min(max(sentBytes/4, minCopyChunkBytes), copyChunkBytes) {
 		messageType, body, err := c.readMessage()
 		if err != nil {

@@ -8,8 +8,8 @@ import (
 	"spate/internal/admission"
 	"spate/internal/admission/credit"
 	"spate/internal/cluster"
+	"spate/internal/protocol"
 	"spate/internal/rpc"
-	"spate/internal/session"
 )
 
 // errRerouted ends the wait for a credit of a range that has been replaced.
@@ -25,7 +25,7 @@ var requestHashSeed = maphash.MakeSeed()
 // registerHandlers adds the methods that nodes call.
 func (r *router) registerHandlers(handlers *rpc.Handlers) {
 	r.senders.Register(handlers)
-	rpc.HandleInline(handlers, session.MethodUpdateRoutes, func(_ rpc.Request, intent *cluster.Intent) {
+	rpc.HandleInline(handlers, protocol.MethodUpdateRoutes, func(_ rpc.Request, intent *cluster.Intent) {
 		r.cluster.Learn(intent.Outputs...)
 	})
 }
@@ -58,7 +58,7 @@ func (c *client) sendWithCredit() {
 		e.request.IsRetry = e.request.IsRetry || w.IsReported
 		switch {
 		case errors.Is(err, credit.ErrOverloaded):
-			err = session.ErrOverloaded
+			err = protocol.ErrOverloaded
 		case errors.Is(err, rpc.ErrClosed):
 			err = errNodeLost
 		case err == nil && l.isOutdated(r, w):
@@ -88,7 +88,7 @@ func (c *client) sendAdmitted(l *link, w *admission.Waiter) {
 	e.request.IsReported = e.request.IsReported || w.IsReported
 	c.sendOnLink(l)
 	if e.isCancelled.Load() {
-		l.conn.Send(session.MethodCancel, &session.TransactionID{Transaction: e.transaction})
+		l.conn.Send(protocol.MethodCancel, &protocol.TransactionID{Transaction: e.transaction})
 	}
 }
 

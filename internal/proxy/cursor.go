@@ -7,7 +7,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
-	"spate/internal/session/pgwire"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/sqlerr"
 )
 

@@ -11,7 +11,7 @@ import (
 	"spate/internal/admission"
 	"spate/internal/cluster"
 	"spate/internal/kv"
-	"spate/internal/session"
+	"spate/internal/protocol"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 	"spate/internal/wakeup"
@@ -34,8 +34,8 @@ var (
 
 // exchange is a client's current request to a node, and the buffers that its requests reuse.
 type exchange struct {
-	request session.Request
-	reply   session.Reply
+	request protocol.Request
+	reply   protocol.Reply
 	// notifyDone ends a call. If isSentAhead, it sets callErr and isAnswered, and wakes the client. Otherwise it sends to done.
 	notifyDone  func(error)
 	isSentAhead bool
@@ -54,7 +54,7 @@ type exchange struct {
 	// hasDelivered is set once the client may have seen output of the request.
 	hasDelivered bool
 	// retryState passes from a transaction that had a conflict to the client's next one.
-	retryState *session.RetryState
+	retryState *protocol.RetryState
 	// refusedHash is hashFirstStatement of the previous transaction if that got no credit, and otherwise 0.
 	refusedHash uint64
 	// firstStart is start of the first refused attempt of the current request, or zero.
@@ -95,7 +95,7 @@ func (c *client) cancelRequest() {
 	if e.waiter != nil {
 		e.link.sender.Cancel(e.waiter, context.Canceled)
 	} else if e.link != nil {
-		e.link.conn.Send(session.MethodCancel, &session.TransactionID{Transaction: e.transaction})
+		e.link.conn.Send(protocol.MethodCancel, &protocol.TransactionID{Transaction: e.transaction})
 	}
 }
 
@@ -140,9 +140,9 @@ func (c *client) buildRequest(isLast bool) {
 		e.isCancelled.Store(false) // it came while nothing was running
 	}
 	e.hasDelivered, e.learner, e.start = false, nil, time.Now()
-	e.request = session.Request{
+	e.request = protocol.Request{
 		Transaction: t.id, IsFirst: t.link == nil, IsLast: isLast, Steps: c.batch.messages, Sequences: c.sequences, Locks: c.locks.held,
-		IsBlock: t.isExplicit || t.isImplicitBlock, Placement: session.Placement_THIS_NODE, ProcessId: c.processID,
+		IsBlock: t.isExplicit || t.isImplicitBlock, Placement: protocol.Placement_THIS_NODE, ProcessId: c.processID,
 		KeptSavepoints: uint32(t.keptSavepoints), SavepointCount: uint32(len(t.savepoints)), RestoresSavepoint: t.restoresSavepoint,
 	}
 	e.request.ClosedCursors = c.portals.closedCursors
@@ -151,7 +151,7 @@ func (c *client) buildRequest(isLast bool) {
 	case t.link != nil:
 	case c.batch.firstExecute == 0:
 		// Descriptions alone must not tie the transaction to a node that does not own its keys.
-		e.request.IsLast, e.request.SavepointCount, e.request.Placement = true, 0, session.Placement_ANY_NODE
+		e.request.IsLast, e.request.SavepointCount, e.request.Placement = true, 0, protocol.Placement_ANY_NODE
 	default:
 		e.request.IsRetry = e.refusedHash != 0 && e.refusedHash == c.hashFirstStatement()
 		e.refusedHash = 0
@@ -164,7 +164,7 @@ func (c *client) buildRequest(isLast bool) {
 }
 
 // sendRequest sends the batch, unless sendAhead has, and returns its first reply, which is valid until the next call.
-func (c *client) sendRequest(isLast bool) (*session.Reply, error) {
+func (c *client) sendRequest(isLast bool) (*protocol.Reply, error) {
 	e := &c.exchange
 	if !e.isSentAhead {
 		c.buildRequest(isLast)
@@ -193,14 +193,14 @@ func (c *client) beginTransaction(l *link) {
 }
 
 // continueRequest returns the reply that follows a partial one.
-func (c *client) continueRequest(continuation *session.Continuation) (*session.Reply, error) {
+func (c *client) continueRequest(continuation *protocol.Continuation) (*protocol.Reply, error) {
 	c.exchange.hasDelivered = true
 	continuation.Transaction = c.transaction.id
 	return c.callNode(continuation)
 }
 
 // startCall sends continuation, or the request if that is nil, on the transaction's link. notifyDone follows.
-func (c *client) startCall(continuation *session.Continuation) {
+func (c *client) startCall(continuation *protocol.Continuation) {
 	e, l := &c.exchange, c.transaction.link
 	// The commit follows this call, so its record cannot be in a slot that is durable now.
 	e.firstSlot = l.durableSlot.Load()
@@ -209,7 +209,7 @@ func (c *client) startCall(continuation *session.Continuation) {
 		return
 	}
 	clear(e.reply.Results)
-	e.reply = session.Reply{Results: e.reply.Results[:0]}
+	e.reply = protocol.Reply{Results: e.reply.Results[:0]}
 	switch {
 	case continuation != nil:
 		l.sendContinuation(continuation, &e.reply, e.notifyDone)
@@ -230,7 +230,7 @@ func (c *client) sendOnLink(l *link) {
 
 // callNode returns the reply to the call that sendAhead has started, or else to a new one. After an error the
 // transaction has no link, and only kv.ErrInDoubt leaves its outcome open (I11).
-func (c *client) callNode(continuation *session.Continuation) (*session.Reply, error) {
+func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply, error) {
 	e, t := &c.exchange, &c.transaction
 	l, err := t.link, e.callErr
 	if e.isSentAhead {
@@ -241,7 +241,7 @@ func (c *client) callNode(continuation *session.Continuation) (*session.Reply, e
 		err = c.waitForReply()
 	}
 	c.setCancelTarget(nil, 0)
-	if err == nil && e.reply.State != session.Reply_IN_DOUBT {
+	if err == nil && e.reply.State != protocol.Reply_IN_DOUBT {
 		l.noteReply(e.reply.DurableSlot, e.reply.IsRestricted)
 		c.applyLocks(l, e.reply.Locks)
 		return &e.reply, nil
@@ -260,8 +260,8 @@ func (c *client) callNode(continuation *session.Continuation) (*session.Reply, e
 	case cluster.LookupResponse_NOT_COMMITTED:
 		return nil, errNodeLost
 	case cluster.LookupResponse_COMMITTED:
-		e.reply = session.Reply{}
-		if e.reply.UnmarshalVT(outcome.Result) != nil || e.reply.State != session.Reply_COMMITTED && e.reply.State != session.Reply_HANDED_BACK {
+		e.reply = protocol.Reply{}
+		if e.reply.UnmarshalVT(outcome.Result) != nil || e.reply.State != protocol.Reply_COMMITTED && e.reply.State != protocol.Reply_HANDED_BACK {
 			return nil, sqlerr.Convert(kv.ErrInDoubt).WithDetail("The transaction committed, but its result was too large to be kept.")
 		}
 		c.applyLocks(l, e.reply.Locks)
@@ -272,7 +272,7 @@ func (c *client) callNode(continuation *session.Continuation) (*session.Reply, e
 }
 
 // applyLastReply records how a request has ended, and returns its error.
-func (c *client) applyLastReply(reply *session.Reply) error {
+func (c *client) applyLastReply(reply *protocol.Reply) error {
 	t := &c.transaction
 	if reply.Sequences != nil {
 		c.sequences = reply.Sequences
@@ -281,8 +281,8 @@ func (c *client) applyLastReply(reply *session.Reply) error {
 		c.exchange.retryState = reply.RetryState
 	}
 	switch reply.State {
-	case session.Reply_OPEN:
-	case session.Reply_COMMITTED:
+	case protocol.Reply_OPEN:
+	case protocol.Reply_COMMITTED:
 		t.link = nil
 	default:
 		c.loseTransaction()
@@ -295,7 +295,7 @@ func (c *client) applyLastReply(reply *session.Reply) error {
 
 // abandonRequest rolls back a transaction whose output cannot be delivered because of err.
 func (c *client) abandonRequest(err error) error {
-	if c.exchange.reply.State == session.Reply_COMMITTED {
+	if c.exchange.reply.State == protocol.Reply_COMMITTED {
 		c.transaction.link = nil
 		return sqlerr.Convert(kv.ErrInDoubt).WithDetail("The transaction committed, but its result was not delivered: %s.", err)
 	}

@@ -3,9 +3,9 @@ package proxy
 import (
 	"encoding/binary"
 
-	"spate/internal/session"
-	"spate/internal/session/pgwire"
-	"spate/internal/session/settings"
+	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
+	"spate/internal/protocol/settings"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -27,7 +27,7 @@ type preparedStatement struct {
 	query *query
 	// description is what the client has been or will be told, and never changes. It is nil for commands,
 	// for statements of the simple protocol, and while parseStep is set.
-	description *session.Description
+	description *protocol.Description
 	// parseStep is the index plus 1 of the queued step that describes the statement, or 0.
 	parseStep int
 	// settings are those under which the statement was prepared. They are nil in the simple protocol.

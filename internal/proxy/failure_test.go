@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/keys"
-	"spate/internal/session"
+	"spate/internal/protocol"
 	"spate/internal/sim"
 )
 
@@ -232,7 +232,7 @@ func TestWaitForPartitionIsBounded(t *testing.T) {
 		start := time.Now()
 		_, err := conn.Exec(t.Context(), "UPDATE counters SET total = 1")
 		requireCode(t, "40001", err)
-		assert.InDelta(t, session.MaxPartitionWait, time.Since(start), float64(10*time.Millisecond))
+		assert.InDelta(t, protocol.MaxPartitionWait, time.Since(start), float64(10*time.Millisecond))
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"spate/internal/keys"
-	"spate/internal/session/pgwire"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/types"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"spate/internal/keys"
-	"spate/internal/session/pgwire"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/types"
 )
 

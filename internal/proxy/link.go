@@ -11,20 +11,20 @@ import (
 
 	"spate/internal/admission/credit"
 	"spate/internal/cluster"
+	"spate/internal/protocol"
+	"spate/internal/protocol/settings"
 	"spate/internal/rpc"
-	"spate/internal/session"
-	"spate/internal/session/settings"
 )
 
 // Silence is counted in ticks, so that a proxy that was itself paused does not blame its nodes.
 const (
 	tickInterval = 100 * time.Millisecond
 	// idleTicks is how long a link may be unused before a ping refreshes its durable slot.
-	idleTicks = int(session.MaxPingInterval / tickInterval / 2)
+	idleTicks = int(protocol.MaxPingInterval / tickInterval / 2)
 	// A node that leaves a ping unanswered for suspectTicks is reported to the controller. After closeTicks,
 	// its link is closed.
 	suspectTicks = 4
-	closeTicks   = int(session.MaxPartitionWait/tickInterval) - 2
+	closeTicks   = int(protocol.MaxPartitionWait/tickInterval) - 2
 	// undetectedTicks covers the silence before the ping is sent and after the last tick.
 	undetectedTicks = 3
 	openTimeout     = 2 * time.Second
@@ -51,8 +51,8 @@ type link struct {
 	mu        sync.Mutex
 	callCount uint64
 	// statements holds the ID of the query in each slot of the node's table, and settings its settings.
-	statements [session.StatementSlotCount]uint64
-	settings   [session.SettingsSlotCount]unique.Handle[string]
+	statements [protocol.StatementSlotCount]uint64
+	settings   [protocol.SettingsSlotCount]unique.Handle[string]
 
 	lookups lookupQueue
 }
@@ -67,8 +67,8 @@ func openLink(ctx context.Context, pool *rpc.Pool, peer rpc.Peer) (*link, error)
 	var id [8]byte
 	rand.Read(id[:])
 	l := &link{id: binary.BigEndian.Uint64(id[:]), peer: peer, conn: conn}
-	status := &session.Status{}
-	if err := conn.Call(ctx, session.MethodOpen, &session.LinkID{Id: l.id}, status); err != nil {
+	status := &protocol.Status{}
+	if err := conn.Call(ctx, protocol.MethodOpen, &protocol.LinkID{Id: l.id}, status); err != nil {
 		conn.Close()
 		return nil, err
 	}
@@ -102,10 +102,10 @@ func (l *link) noteReply(durableSlot uint64, isRestricted bool) {
 
 // sendRequest completes request with the statements and settings that the node lacks, and sends it.
 // queries has one entry per step.
-func (l *link) sendRequest(request *session.Request, queries []*query, current *settings.Settings, reply *session.Reply, done func(error)) {
+func (l *link) sendRequest(request *protocol.Request, queries []*query, current *settings.Settings, reply *protocol.Reply, done func(error)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	request.SettingsSlot, request.Settings = uint32(current.Hash%session.SettingsSlotCount), ""
+	request.SettingsSlot, request.Settings = uint32(current.Hash%protocol.SettingsSlotCount), ""
 	if slot := &l.settings[request.SettingsSlot]; *slot != current.Encoded {
 		*slot, request.Settings = current.Encoded, current.Encoded.Value()
 	}
@@ -115,25 +115,25 @@ func (l *link) sendRequest(request *session.Request, queries []*query, current *
 		case q.id == 0:
 			step.Statement = q.definition
 		default:
-			step.StatementSlot, step.Statement = uint32(1+q.id%(session.StatementSlotCount-1)), nil
+			step.StatementSlot, step.Statement = uint32(1+q.id%(protocol.StatementSlotCount-1)), nil
 			if slot := &l.statements[step.StatementSlot]; *slot != q.id {
 				*slot, step.Statement = q.id, q.definition
 			}
 		}
 	}
 	l.callCount++
-	l.conn.Go(session.MethodRun, request, reply, done)
+	l.conn.Go(protocol.MethodRun, request, reply, done)
 }
 
-func (l *link) sendContinuation(continuation *session.Continuation, reply *session.Reply, done func(error)) {
+func (l *link) sendContinuation(continuation *protocol.Continuation, reply *protocol.Reply, done func(error)) {
 	l.countCall()
-	l.conn.Go(session.MethodContinue, continuation, reply, done)
+	l.conn.Go(protocol.MethodContinue, continuation, reply, done)
 }
 
 // rollBack returns when the node has rolled the transaction back, or will do so because the link has ended.
 func (l *link) rollBack(transaction uint64) {
 	l.countCall()
-	if l.conn.Call(context.Background(), session.MethodRollback, &session.TransactionID{Transaction: transaction}, nil) != nil {
+	if l.conn.Call(context.Background(), protocol.MethodRollback, &protocol.TransactionID{Transaction: transaction}, nil) != nil {
 		l.close()
 	}
 	l.replyCount.Add(1)
@@ -180,8 +180,8 @@ func (l *link) watch(setSuspected func(bool), hasSuspects *atomic.Bool) {
 		}
 		isWaiting := l.getCallCount() != replyCount || l.isRestricted.Load()
 		if quietTicks > 0 && (isWaiting || hasSuspects.Load() || quietTicks%idleTicks == 0) && isPinging.CompareAndSwap(false, true) {
-			status := &session.Status{}
-			l.conn.Go(session.MethodPing, &cluster.Empty{}, status, func(err error) {
+			status := &protocol.Status{}
+			l.conn.Go(protocol.MethodPing, &cluster.Empty{}, status, func(err error) {
 				if err == nil {
 					l.noteStatus(status.DurableSlot, status.IsRestricted)
 					isPinging.Store(false)

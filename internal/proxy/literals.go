@@ -3,7 +3,7 @@ package proxy
 import (
 	"strings"
 
-	"spate/internal/session/pgwire"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/types"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
-	"spate/internal/session"
+	"spate/internal/protocol"
 	"spate/internal/sql/advisory"
 	"spate/internal/sql/sqlerr"
 )
@@ -18,7 +18,7 @@ const unlockTimeout = 10 * time.Second
 // another node once the link to that one has ended.
 type advisoryLocks struct {
 	// held goes with every request.
-	held    []*session.AdvisoryLock
+	held    []*protocol.AdvisoryLock
 	watches map[uint64]*lockWatch
 }
 
@@ -29,7 +29,7 @@ type lockWatch struct {
 }
 
 // applyLocks records the locks that a reply on l reports, if they have changed.
-func (c *client) applyLocks(l *link, changed *session.AdvisoryLocks) {
+func (c *client) applyLocks(l *link, changed *protocol.AdvisoryLocks) {
 	if changed == nil {
 		return
 	}
@@ -42,7 +42,7 @@ func (c *client) applyLocks(l *link, changed *session.AdvisoryLocks) {
 	}
 	var released []*lockWatch
 	for token, watch := range locks.watches {
-		if !slices.ContainsFunc(locks.held, func(lock *session.AdvisoryLock) bool { return lock.Token == token }) {
+		if !slices.ContainsFunc(locks.held, func(lock *protocol.AdvisoryLock) bool { return lock.Token == token }) {
 			watch.release()
 			released = append(released, watch)
 			delete(locks.watches, token)
@@ -53,9 +53,9 @@ func (c *client) applyLocks(l *link, changed *session.AdvisoryLocks) {
 	}
 }
 
-func (c *client) releaseLocks() { c.applyLocks(nil, &session.AdvisoryLocks{}) }
+func (c *client) releaseLocks() { c.applyLocks(nil, &protocol.AdvisoryLocks{}) }
 
-func (c *client) startLockWatch(l *link, lock *session.AdvisoryLock) {
+func (c *client) startLockWatch(l *link, lock *protocol.AdvisoryLock) {
 	if c.locks.watches == nil {
 		c.locks.watches = map[uint64]*lockWatch{}
 	}
@@ -66,7 +66,7 @@ func (c *client) startLockWatch(l *link, lock *session.AdvisoryLock) {
 	go func() {
 		defer close(watch.ended)
 		for l != nil && ctx.Err() == nil {
-			if l.conn.Call(ctx, session.MethodWatchLock, lock, nil) == nil {
+			if l.conn.Call(ctx, protocol.MethodWatchLock, lock, nil) == nil {
 				c.terminate(sqlerr.Convert(advisory.NewLostError()))
 				return
 			} else if ctx.Err() == nil {
@@ -75,6 +75,6 @@ func (c *client) startLockWatch(l *link, lock *session.AdvisoryLock) {
 		}
 		ctx, cancel := context.WithTimeout(r.ctx, unlockTimeout)
 		defer cancel()
-		_ = r.callAnyNode(ctx, l, session.MethodUnlock, lock, &cluster.Empty{}) // the lock expires otherwise
+		_ = r.callAnyNode(ctx, l, protocol.MethodUnlock, lock, &cluster.Empty{}) // the lock expires otherwise
 	}()
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
 
-	"spate/internal/session"
-	"spate/internal/session/pgwire"
+	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/verifier"
@@ -22,16 +22,16 @@ import (
 const loginLookupTimeout = 10 * time.Second
 
 // findLogin asks a node unless the bootstrap superuser connects to the default database, which needs no node.
-func (p *proxy) findLogin(user, database string) (*session.Login, error) {
+func (p *proxy) findLogin(user, database string) (*protocol.Login, error) {
 	if user == catalog.BootstrapRoleName && database == catalog.DefaultDatabaseName {
-		return &session.Login{
+		return &protocol.Login{
 			RoleId: catalog.BootstrapRoleOID, DatabaseId: catalog.DatabaseOID, Verifier: p.Verifier, CanLogIn: true, CanConnect: true, IsSuperuser: true,
 		}, nil
 	}
 	ctx, cancel := context.WithTimeout(p.stopping, loginLookupTimeout)
 	defer cancel()
-	login := &session.Login{}
-	if p.router.callAnyNode(ctx, nil, session.MethodFindLogin, &session.LoginRequest{User: user, Database: database}, login) != nil {
+	login := &protocol.Login{}
+	if p.router.callAnyNode(ctx, nil, protocol.MethodFindLogin, &protocol.LoginRequest{User: user, Database: database}, login) != nil {
 		return nil, sqlerr.New(sqlerr.CannotConnectNow, "no compute node was available within %v", loginLookupTimeout)
 	}
 	if user == catalog.BootstrapRoleName {
@@ -51,7 +51,7 @@ func (p *proxy) newMockCredentials(user string) scram.StoredCredentials {
 }
 
 // authenticate runs the whole exchange for an unknown user too, so that user names cannot be probed.
-func (c *client) authenticate(user, database string) (*session.Login, error) {
+func (c *client) authenticate(user, database string) (*protocol.Login, error) {
 	login, err := c.proxy.findLogin(user, database)
 	if err != nil {
 		return nil, err

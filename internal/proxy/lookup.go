@@ -10,7 +10,7 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/ctxtime"
-	"spate/internal/session"
+	"spate/internal/protocol"
 )
 
 const (
@@ -40,7 +40,7 @@ type lookup struct {
 // lookUpOutcome finds out whether the last request of a transaction on the closed link l has committed
 // (I11). No slot from firstSlot on was known to be durable when the request was sent. nil means unknown.
 func (r *router) lookUpOutcome(l *link, transaction, firstSlot uint64) *cluster.LookupResponse_Outcome {
-	own := &lookup{requestID: session.AppendRequestID(nil, l.id, transaction), firstSlot: firstSlot, done: make(chan struct{})}
+	own := &lookup{requestID: protocol.AppendRequestID(nil, l.id, transaction), firstSlot: firstSlot, done: make(chan struct{})}
 	queue := &l.lookups
 	queue.mu.Lock()
 	queue.waiting = append(queue.waiting, own)
@@ -105,7 +105,7 @@ func (r *router) askForOutcomes(ctx context.Context, l *link, lookups []*lookup,
 	var err error
 	if isFenced {
 		err = r.cluster.CallController(ctx, cluster.MethodLookup, request, response)
-	} else if err = r.pool.Call(ctx, l.peer, session.MethodFence, &session.LinkID{Id: l.id}, nil); err == nil {
+	} else if err = r.pool.Call(ctx, l.peer, protocol.MethodFence, &protocol.LinkID{Id: l.id}, nil); err == nil {
 		err = r.pool.Call(ctx, l.peer, cluster.MethodLookup, request, response)
 	}
 	if err == nil && len(response.Outcomes) != len(lookups) {

@@ -9,15 +9,15 @@ import (
 
 	"spate/internal/admission"
 	"spate/internal/cluster"
-	"spate/internal/session"
+	"spate/internal/protocol"
 	"spate/internal/sql/types"
 )
 
 // predictRoute places a first request by the route that its first statement is expected to use.
 func (c *client) predictRoute(first *step) {
 	e, q := &c.exchange, first.statement.query
-	if e.request.Placement = session.Placement_BY_FIRST_KEY; q.isCopy {
-		e.request.Placement = session.Placement_ANY_NODE
+	if e.request.Placement = protocol.Placement_BY_FIRST_KEY; q.isCopy {
+		e.request.Placement = protocol.Placement_ANY_NODE
 		return
 	}
 	e.learner, e.literalTypes = &q.learner, nil
@@ -28,16 +28,16 @@ func (c *client) predictRoute(first *step) {
 	}
 	e.request.NeedsHomeRoute = e.learner.needsSample()
 	if e.route = e.learner.appendRoute(e.route[:0], &c.binding); len(e.route) > 0 {
-		e.request.Route, e.request.Placement = e.route, session.Placement_BY_ROUTE
+		e.request.Route, e.request.Placement = e.route, protocol.Placement_BY_ROUTE
 	}
 }
 
 // learnRoute compares the prediction with the home route in reply.
-func (c *client) learnRoute(reply *session.Reply) {
+func (c *client) learnRoute(reply *protocol.Reply) {
 	e, q := &c.exchange, c.batch.steps[c.batch.firstExecute-1].statement.query
 	parameterTypes := e.literalTypes
 	if e.learner == &q.learner {
-		for _, oid := range session.DecodeTypes(q.description.Load().GetParameterTypes()) {
+		for _, oid := range protocol.DecodeTypes(q.description.Load().GetParameterTypes()) {
 			parameterTypes = append(parameterTypes, types.LookupOID(oid))
 		}
 	}
@@ -45,7 +45,7 @@ func (c *client) learnRoute(reply *session.Reply) {
 }
 
 // sendFirstRequest finds a node that runs the first request of a transaction.
-func (c *client) sendFirstRequest() (*session.Reply, error) {
+func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 	request, t, start := &c.exchange.request, &c.transaction, c.exchange.start
 	for handBackCount, rerunCount := 0, 0; ; {
 		if !c.exchange.isSentAhead {
@@ -64,7 +64,7 @@ func (c *client) sendFirstRequest() (*session.Reply, error) {
 				request.WaitedNanos = int64(waited)
 			}
 			continue
-		} else if errors.Is(err, session.ErrOverloaded) {
+		} else if errors.Is(err, protocol.ErrOverloaded) {
 			c.exchange.refusedHash = c.hashFirstStatement()
 			c.exchange.firstStart = cmp.Or(c.exchange.firstStart, start)
 		}
@@ -83,7 +83,7 @@ func (c *client) sendFirstRequest() (*session.Reply, error) {
 			waited := min(time.Since(start), time.Duration(l.silenceNanos.Load()))
 			start, request.WaitedNanos = time.Now().Add(-waited), int64(waited)
 			continue
-		case err != nil || reply.State != session.Reply_HANDED_BACK:
+		case err != nil || reply.State != protocol.Reply_HANDED_BACK:
 			return reply, err
 		}
 		t.link = nil
@@ -92,10 +92,10 @@ func (c *client) sendFirstRequest() (*session.Reply, error) {
 			c.proxy.router.cluster.Learn(located)
 		}
 		if len(reply.Route) > 0 {
-			request.Route, request.Placement = reply.Route, session.Placement_BY_ROUTE
+			request.Route, request.Placement = reply.Route, protocol.Placement_BY_ROUTE
 		}
 		if handBackCount++; handBackCount >= maxHandBacks {
-			request.Placement = session.Placement_THIS_NODE
+			request.Placement = protocol.Placement_THIS_NODE
 		}
 		request.WaitedNanos = int64(time.Since(start))
 	}
@@ -107,11 +107,11 @@ func (c *client) waitForLink(start time.Time) (*link, error) {
 	if e.isCancelled.Load() {
 		return nil, context.Canceled
 	}
-	remaining := session.MaxPartitionWait - time.Duration(e.request.WaitedNanos)
+	remaining := protocol.MaxPartitionWait - time.Duration(e.request.WaitedNanos)
 	if l := r.findLink(&e.request); l != nil && remaining > 0 {
 		return l, nil
 	}
-	timer := time.NewTimer(session.MaxPartitionWait - time.Since(start))
+	timer := time.NewTimer(protocol.MaxPartitionWait - time.Since(start))
 	defer timer.Stop()
 	for remaining > 0 {
 		changed := r.getChanged()

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strconv"
 
-	"spate/internal/session"
-	"spate/internal/session/pgwire"
+	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -22,7 +22,7 @@ const portalOverheadBytes = 1 << 10
 // portal is a statement with its parameters, and the state of its execution.
 type portal struct {
 	statement *preparedStatement
-	// binding is as in session.Step, and ends with resultFormats.
+	// binding is as in protocol.Step, and ends with resultFormats.
 	binding       []byte
 	resultFormats pgwire.Formats
 	// sequence orders the creation of portals and savepoints.
@@ -54,7 +54,7 @@ type portalSet struct {
 	spare *portal
 	// bound holds the named portals that were bound since the last statement started.
 	bound []*portal
-	// closedCursors is session.Request.ClosedCursors of the next request.
+	// closedCursors is protocol.Request.ClosedCursors of the next request.
 	closedCursors []uint64
 	// streaming is the portal whose statement is still running on the node, or nil.
 	streaming    *portal
@@ -255,7 +255,7 @@ func (c *client) fetchRows(p *portal, rowLimit int, consume func(messages []byte
 func (c *client) receiveChunk() error {
 	p := c.portals.streaming
 	c.portals.streaming = nil
-	reply, err := c.continueRequest(&session.Continuation{DiscardsRows: p.isClosed})
+	reply, err := c.continueRequest(&protocol.Continuation{DiscardsRows: p.isClosed})
 	if err != nil {
 		return err
 	}
@@ -267,7 +267,7 @@ func (c *client) receiveChunk() error {
 			return c.abandonRequest(err)
 		}
 	}
-	if reply.State == session.Reply_PARTIAL {
+	if reply.State == protocol.Reply_PARTIAL {
 		c.portals.streaming = p
 		return nil
 	}

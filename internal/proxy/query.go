@@ -7,7 +7,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"github.com/sqlc-dev/oliphant/ast"
 
-	"spate/internal/session"
+	"spate/internal/protocol"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -25,13 +25,13 @@ const (
 type query struct {
 	// id is 0 if the query is not cached.
 	id         uint64
-	definition *session.Statement
+	definition *protocol.Statement
 	// command is set if the proxy runs the statement itself.
 	command *ast.Node
 	isEmpty bool
 	isCopy  bool
 	// description is the last one that a node has confirmed. Every Parse message checks it at a node.
-	description atomic.Pointer[session.Description]
+	description atomic.Pointer[protocol.Description]
 	learner     routeLearner
 }
 
@@ -58,7 +58,7 @@ func newTextCache[V any]() *otter.Cache[string, V] {
 }
 
 // getQuery returns the query for text, which holds at most one statement, with the declared parameter
-// types as in session.Description.
+// types as in protocol.Description.
 func (cache *queryCache) getQuery(text, parameterTypes []byte) (*query, error) {
 	key := string(text) + "\x00" + string(parameterTypes)
 	if q, found := cache.entries.GetIfPresent(key); found {
@@ -68,7 +68,7 @@ func (cache *queryCache) getQuery(text, parameterTypes []byte) (*query, error) {
 	if err != nil {
 		return nil, err
 	}
-	q.definition.ParameterTypes = session.DecodeTypes(parameterTypes)
+	q.definition.ParameterTypes = protocol.DecodeTypes(parameterTypes)
 	if len(key) <= maxCachedTextBytes {
 		q.id = cache.lastID.Add(1)
 		q, _ = cache.entries.SetIfAbsent(key, q)
@@ -85,7 +85,7 @@ func newQuery(text string) (*query, error) {
 	if err := types.ValidateEncoding(text); err != nil {
 		return nil, err
 	}
-	q := &query{definition: &session.Statement{Text: text}}
+	q := &query{definition: &protocol.Statement{Text: text}}
 	if keyword := findFirstKeyword(text); !mayBeCommand(keyword) {
 		q.isCopy = strings.EqualFold(keyword, "copy")
 		return q, nil

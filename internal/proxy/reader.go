@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 
-	"spate/internal/session/pgwire"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/sqlerr"
 )
 

@@ -14,8 +14,8 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/ctxtime"
 	"spate/internal/objstore"
+	"spate/internal/protocol"
 	"spate/internal/rpc"
-	"spate/internal/session"
 	"spate/internal/wakeup"
 )
 
@@ -155,7 +155,7 @@ func (n *node) getLink() *link {
 }
 
 // findLink returns the link for a first request, or nil if it has to wait. It may change the placement.
-func (r *router) findLink(request *session.Request) *link {
+func (r *router) findLink(request *protocol.Request) *link {
 	if r.counters.Storage.Load().IsBlocking() {
 		return nil
 	}
@@ -163,7 +163,7 @@ func (r *router) findLink(request *session.Request) *link {
 }
 
 // chooseLink is findLink for a call that needs no storage.
-func (r *router) chooseLink(request *session.Request) *link {
+func (r *router) chooseLink(request *protocol.Request) *link {
 	nodes := *r.nodes.Load()
 	if len(request.Route) > 0 {
 		located := r.cluster.Locate(request.Route)
@@ -174,7 +174,7 @@ func (r *router) chooseLink(request *session.Request) *link {
 		request.RouteEpoch = located.Epoch
 		// If the keys under a route lie in several ranges, only the statement can tell which one it needs.
 		if request.WaitedNanos == 0 && len(located.End) > len(request.Route) && bytes.HasPrefix(located.End, request.Route) {
-			request.Placement = session.Placement_BY_FIRST_KEY
+			request.Placement = protocol.Placement_BY_FIRST_KEY
 		}
 		return nodes[index].getLink()
 	}
@@ -187,7 +187,7 @@ func (r *router) chooseLink(request *session.Request) *link {
 		}
 	}
 	if restricted != nil {
-		request.Placement = session.Placement_THIS_NODE
+		request.Placement = protocol.Placement_THIS_NODE
 	}
 	return restricted
 }

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"spate/internal/session/settings"
+	"spate/internal/protocol/settings"
 )
 
 // replayConn supplies fixed input and discards the output.

@@ -8,8 +8,8 @@ import (
 
 	"spate/internal/activity"
 	"spate/internal/cluster"
-	"spate/internal/session"
-	"spate/internal/session/settings"
+	"spate/internal/protocol"
+	"spate/internal/protocol/settings"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 )
@@ -138,7 +138,7 @@ func (c *client) dropTemporarySchema() {
 	if name, _ := c.committedSettings.Get(catalog.TemporarySchemaSetting); name != "" {
 		ctx, cancel := context.WithTimeout(c.proxy.router.ctx, dropSchemaTimeout)
 		defer cancel()
-		request := &session.TemporarySchema{DatabaseId: c.committedSettings.DatabaseID, Name: name}
-		_ = c.proxy.router.callAnyNode(ctx, nil, session.MethodDropTemporarySchema, request, &cluster.Empty{})
+		request := &protocol.TemporarySchema{DatabaseId: c.committedSettings.DatabaseID, Name: name}
+		_ = c.proxy.router.callAnyNode(ctx, nil, protocol.MethodDropTemporarySchema, request, &cluster.Empty{})
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"unicode/utf8"
 
-	"spate/internal/session"
-	"spate/internal/session/pgwire"
+	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/parser"
 )
 
@@ -34,7 +34,7 @@ func (c *client) handleQuery(body []byte) error {
 	}
 	byteOffset, positionOffset := 0, 0
 	for _, statement := range statements {
-		q := &query{definition: &session.Statement{Text: statement.Text}}
+		q := &query{definition: &protocol.Statement{Text: statement.Text}}
 		q.classify(statement.Node)
 		positionOffset += utf8.RuneCountInString(source[byteOffset:statement.Offset])
 		byteOffset = statement.Offset

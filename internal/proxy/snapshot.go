@@ -1,7 +1,7 @@
 package proxy
 
 import (
-	"spate/internal/session"
+	"spate/internal/protocol"
 )
 
 // openBoundPortals gives each query that is bound but not executed its snapshot, before another statement can write.
@@ -46,8 +46,8 @@ func (c *client) fetchFromNode(p *portal, rowCount int) error {
 }
 
 // mergeCursorResult handles a result of a cursorStep.
-func (s *portalSet) mergeCursorResult(p *portal, result *session.Result) error {
-	if result.Cursor == session.CursorState_NOT_STARTED {
+func (s *portalSet) mergeCursorResult(p *portal, result *protocol.Result) error {
+	if result.Cursor == protocol.CursorState_NOT_STARTED {
 		return nil
 	}
 	p.isStarted, p.isSuspended = true, true
@@ -55,9 +55,9 @@ func (s *portalSet) mergeCursorResult(p *portal, result *session.Result) error {
 }
 
 // bufferResult keeps result for a later fetch from p.
-func (s *portalSet) bufferResult(p *portal, result *session.Result) error {
+func (s *portalSet) bufferResult(p *portal, result *protocol.Result) error {
 	if result.IsComplete {
-		p.hasRowsOnNode = result.Cursor == session.CursorState_SUSPENDED
+		p.hasRowsOnNode = result.Cursor == protocol.CursorState_SUSPENDED
 		p.isOnNode = p.isOnNode || p.hasRowsOnNode
 	}
 	if p.isOnNode && p.isClosed {

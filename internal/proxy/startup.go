@@ -11,8 +11,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"spate/internal/session/pgwire"
-	"spate/internal/session/settings"
+	"spate/internal/protocol/pgwire"
+	"spate/internal/protocol/settings"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )

@@ -6,7 +6,7 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/ctxtime"
 	"spate/internal/kv"
-	"spate/internal/session/pgwire"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/wakeup"
 )

@@ -6,8 +6,8 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/kv"
-	"spate/internal/session"
-	"spate/internal/session/settings"
+	"spate/internal/protocol"
+	"spate/internal/protocol/settings"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -176,8 +176,8 @@ func (c *client) createSavepoint(name string) error {
 	switch {
 	case !t.isExplicit:
 		return newBlockRequiredError("SAVEPOINT")
-	case len(t.savepoints) >= session.MaxSavepoints:
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "transaction exceeds the limit of %d savepoints", session.MaxSavepoints)
+	case len(t.savepoints) >= protocol.MaxSavepoints:
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "transaction exceeds the limit of %d savepoints", protocol.MaxSavepoints)
 	}
 	t.savepoints = append(t.savepoints, savepoint{name, c.settings, c.portals.lastSequence})
 	return nil

@@ -20,7 +20,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/kv/kvtest"
-	"spate/internal/session/settings"
+	"spate/internal/protocol/settings"
 	"spate/internal/sql"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"

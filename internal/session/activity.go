@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"spate/internal/activity"
-	"spate/internal/session/settings"
+	"spate/internal/protocol"
+	"spate/internal/protocol/settings"
 )
 
 // progress is the part of a transaction's state that other goroutines may read.
@@ -41,7 +42,7 @@ func (w *worker) publishProgress() {
 	w.progress.mu.Unlock()
 }
 
-func (w *worker) noteOutcome(reply *Reply) {
+func (w *worker) noteOutcome(reply *protocol.Reply) {
 	if w.outcome = (requestOutcome{errorCode: reply.ErrorCode}); w.txn != nil {
 		statistics := w.txn.GetStatistics()
 		w.outcome.nodeCount, w.outcome.storageReads = int32(statistics.NodeCount), int32(statistics.StorageReads)

@@ -9,7 +9,7 @@ import (
 	"spate/internal/admission"
 	"spate/internal/admission/credit"
 	"spate/internal/cluster"
-	"spate/internal/kv"
+	"spate/internal/protocol"
 )
 
 const (
@@ -19,22 +19,19 @@ const (
 	maxPauseDuration = 250 * time.Millisecond
 )
 
-// ErrOverloaded is the error of a request that admission has refused.
-var ErrOverloaded = &kv.RetryError{Cause: kv.Overload, Detail: "too many requests are waiting for the partition"}
-
 // findQueue returns the queue of a first request, or a reply that hands it back.
-func (s *Server) findQueue(request *Request) (key admission.Key, handBack *Reply) {
+func (s *Server) findQueue(request *protocol.Request) (key admission.Key, handBack *protocol.Reply) {
 	if len(request.Route) > 0 {
 		located, isLocal := s.config.Node.Locate(request.Route)
-		if !isLocal && request.Placement == Placement_BY_ROUTE {
+		if !isLocal && request.Placement == protocol.Placement_BY_ROUTE {
 			return 0, newHandBack(request.Route, located)
 		}
 		return located.GetId(), nil
 	}
-	if request.Placement != Placement_THIS_NODE && s.isRestricted() {
+	if request.Placement != protocol.Placement_THIS_NODE && s.isRestricted() {
 		return 0, newHandBack(nil, nil)
 	}
-	if !slices.ContainsFunc(request.Steps, func(step *Step) bool { return !step.IsDescribeOnly }) {
+	if !slices.ContainsFunc(request.Steps, func(step *protocol.Step) bool { return !step.IsDescribeOnly }) {
 		return admission.DescribeKey, nil
 	}
 	return 0, nil
@@ -51,7 +48,7 @@ func (t *transaction) submitRequest(mayWait bool) {
 	if !mayWait {
 		ticket.Arrival = time.Now() // the wait does not show overload
 	}
-	var handBack *Reply
+	var handBack *protocol.Reply
 	if request.IsFirst {
 		ticket.Key, handBack = server.findQueue(request)
 	}
@@ -120,7 +117,7 @@ func (t *transaction) Run() {
 // Refuse implements admission.Job.
 func (t *transaction) Refuse() {
 	t.end()
-	t.link.server.sendReply(t.call, newErrorReply(ErrOverloaded))
+	t.link.server.sendReply(t.call, newErrorReply(protocol.ErrOverloaded))
 }
 
 // TakeLoad returns the traffic since the previous call.
@@ -148,7 +145,7 @@ func (s *Server) PublishRanges(inputs, outputs []*cluster.Range) {
 	// The order of s.links depends on addresses, which the simulator's seed does not fix.
 	slices.SortFunc(links, func(a, b *link) int { return cmp.Compare(a.id, b.id) })
 	for _, l := range links {
-		l.conn.Send(MethodUpdateRoutes, &cluster.Intent{Outputs: outputs})
+		l.conn.Send(protocol.MethodUpdateRoutes, &cluster.Intent{Outputs: outputs})
 	}
 	s.setPaused(inputs, false)
 }

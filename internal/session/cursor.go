@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"spate/internal/kv"
-	"spate/internal/session/pgwire"
+	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -24,7 +25,7 @@ type cursor struct {
 	// position hides the later writes of the transaction.
 	position kv.Savepoint
 	// firstFetch is the request that has fetched first, or nil.
-	firstFetch *Request
+	firstFetch *protocol.Request
 
 	resume func() (_ struct{}, isSuspended bool)
 	stop   func()
@@ -39,10 +40,10 @@ type cursor struct {
 }
 
 // openCursor runs a step with Step.cursor that is not a fetch.
-func (w *worker) openCursor(step *Step, prepared *sql.Statement) error {
+func (w *worker) openCursor(step *protocol.Step, prepared *sql.Statement) error {
 	switch {
 	case !prepared.IsQuery():
-		w.output.getCurrentResult().Cursor = CursorState_NOT_STARTED
+		w.output.getCurrentResult().Cursor = protocol.CursorState_NOT_STARTED
 		return nil
 	case !prepared.IsVolatile():
 		return w.deferCursorError(w.executeBound(step, prepared))
@@ -68,7 +69,7 @@ func (w *worker) deferCursorError(err error) error {
 }
 
 // fetchFromCursor runs a step with Step.fetch_count.
-func (w *worker) fetchFromCursor(step *Step) error {
+func (w *worker) fetchFromCursor(step *protocol.Step) error {
 	c := w.cursors[step.Cursor]
 	if c == nil || c.err != nil && c.firstFetch != w.request {
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal cannot be run")
@@ -95,7 +96,7 @@ func (w *worker) fetchFromCursor(step *Step) error {
 func (w *worker) reportCursor(id uint64, isSuspended bool) error {
 	c := w.cursors[id]
 	if isSuspended {
-		w.output.getCurrentResult().Cursor = CursorState_SUSPENDED
+		w.output.getCurrentResult().Cursor = protocol.CursorState_SUSPENDED
 	} else if c.err == nil {
 		w.output.addCommandTag(c.result)
 	}

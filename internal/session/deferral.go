@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"spate/internal/kv"
+	"spate/internal/protocol"
 )
 
 // deferredReply is the last reply of a request that only waits for storage. No worker waits with it, so a few
@@ -35,7 +36,7 @@ func (r *deferredReply) UnmarshalVT([]byte) error { return errors.ErrUnsupported
 // maxStatusBytes bounds the encoding of the fields that sendReply sets.
 const maxStatusBytes = 16
 
-func appendReply(buffer []byte, reply *Reply) []byte {
+func appendReply(buffer []byte, reply *protocol.Reply) []byte {
 	offset, size := len(buffer), reply.SizeVT()
 	buffer = slices.Grow(buffer, size)[:offset+size]
 	_, _ = reply.MarshalToSizedBufferVT(buffer[offset:]) // proto3 marshalling cannot fail
@@ -59,12 +60,12 @@ func (w *worker) noteDeferral(err error) error {
 }
 
 // deferReply sends reply once the deferred wait has ended. The worker must not use the transaction afterwards.
-func (w *worker) deferReply(reply *Reply) {
+func (w *worker) deferReply(reply *protocol.Reply) {
 	t := w.transaction
 	deferred := deferredReply{
-		encoded: appendReply(make([]byte, 0, reply.SizeVT()+maxStatusBytes), reply), isOpen: reply.State == Reply_OPEN, isPending: true,
+		encoded: appendReply(make([]byte, 0, reply.SizeVT()+maxStatusBytes), reply), isOpen: reply.State == protocol.Reply_OPEN, isPending: true,
 	}
-	deferred.isInterruptible = reply.State != Reply_COMMITTED || !t.txn.GetStatistics().HasWrites
+	deferred.isInterruptible = reply.State != protocol.Reply_COMMITTED || !t.txn.GetStatistics().HasWrites
 	if t.call = w.output.call; deferred.isOpen {
 		t.saveSession(&w.session)
 	} else {
@@ -95,10 +96,10 @@ func (t *transaction) sendDeferred(err error) {
 		server.sendReply(t.call, newErrorReply(err))
 	case err != nil:
 		t.endRequest(false, true)
-		server.sendReply(t.call, &Reply{State: Reply_IN_DOUBT})
+		server.sendReply(t.call, &protocol.Reply{State: protocol.Reply_IN_DOUBT})
 	default:
 		// Concatenated messages decode as one. The proxy sends no request that changes t before it has the reply.
-		deferred.encoded = appendReply(deferred.encoded, server.addStatus(&Reply{}))
+		deferred.encoded = appendReply(deferred.encoded, server.addStatus(&protocol.Reply{}))
 		t.endRequest(deferred.isOpen, true)
 		t.call.Reply(deferred)
 	}

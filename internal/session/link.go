@@ -10,9 +10,10 @@ import (
 
 	"spate/internal/admission"
 	"spate/internal/kv"
+	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
+	"spate/internal/protocol/settings"
 	"spate/internal/rpc"
-	"spate/internal/session/pgwire"
-	"spate/internal/session/settings"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
 )
@@ -35,8 +36,8 @@ type link struct {
 	locks sync.Map
 
 	// Only the connection's reader uses the tables.
-	statements [StatementSlotCount]*statement
-	settings   [SettingsSlotCount]*settings.Settings
+	statements [protocol.StatementSlotCount]*statement
+	settings   [protocol.SettingsSlotCount]*settings.Settings
 
 	mu           sync.Mutex
 	isClosed     bool
@@ -68,7 +69,7 @@ type transaction struct {
 
 	ctx        context.Context
 	call       rpc.Request
-	request    *Request
+	request    *protocol.Request
 	settings   *settings.Settings
 	statements []*statement // one per step
 	arrival    time.Time
@@ -81,7 +82,7 @@ type transaction struct {
 
 type continuation struct {
 	call    rpc.Request
-	message *Continuation
+	message *protocol.Continuation
 }
 
 func newLink(server *Server, conn *rpc.Conn, id uint64) *link {
@@ -90,7 +91,7 @@ func newLink(server *Server, conn *rpc.Conn, id uint64) *link {
 
 // run waits for the end of the connection, and then for that of its transactions.
 func (l *link) run() {
-	ticker := time.NewTicker(MaxPingInterval)
+	ticker := time.NewTicker(protocol.MaxPingInterval)
 	defer ticker.Stop()
 	for l.conn.Context().Err() == nil {
 		select {
@@ -125,7 +126,7 @@ func (t *transaction) abort() {
 		t.cancel(errRolledBack)
 		t.interruptDeferred()
 		select { // wakes a worker that waits for the proxy
-		case t.continuations <- continuation{message: &Continuation{}}:
+		case t.continuations <- continuation{message: &protocol.Continuation{}}:
 		default:
 		}
 	default:
@@ -180,12 +181,12 @@ func (t *transaction) endRequest(isOpen, isCompleted bool) {
 	}
 }
 
-func newErrorReply(err error) *Reply {
+func newErrorReply(err error) *protocol.Reply {
 	report := sqlerr.Convert(err)
-	return &Reply{State: Reply_ABORTED, Error: pgwire.AppendError(nil, report), ErrorCode: report.Code}
+	return &protocol.Reply{State: protocol.Reply_ABORTED, Error: pgwire.AppendError(nil, report), ErrorCode: report.Code}
 }
 
-func (l *link) receiveRequest(call rpc.Request, request *Request) {
+func (l *link) receiveRequest(call rpc.Request, request *protocol.Request) {
 	// The proxy relies on the tables being updated, whatever happens to the request.
 	var buffer [8]*statement
 	statements, err := l.resolveStatements(request, buffer[:0])
@@ -204,21 +205,21 @@ func (l *link) receiveRequest(call rpc.Request, request *Request) {
 }
 
 // resolveStatements updates the tables, and appends the statement of each step to statements.
-func (l *link) resolveStatements(request *Request, statements []*statement) ([]*statement, error) {
+func (l *link) resolveStatements(request *protocol.Request, statements []*statement) ([]*statement, error) {
 	slot := request.SettingsSlot
-	if slot < SettingsSlotCount && request.Settings != "" {
+	if slot < protocol.SettingsSlotCount && request.Settings != "" {
 		l.settings[slot] = settings.Decode(request.Settings)
 	}
-	if slot >= SettingsSlotCount || l.settings[slot] == nil {
+	if slot >= protocol.SettingsSlotCount || l.settings[slot] == nil {
 		return nil, fmt.Errorf("settings slot %d is not defined", slot)
 	}
-	if request.SavepointCount > MaxSavepoints || request.KeptSavepoints > request.SavepointCount {
+	if request.SavepointCount > protocol.MaxSavepoints || request.KeptSavepoints > request.SavepointCount {
 		return nil, fmt.Errorf("invalid savepoint counts %d and %d", request.KeptSavepoints, request.SavepointCount)
 	}
 	for index, step := range request.Steps {
 		var resolved *statement
 		switch slot := step.StatementSlot; {
-		case slot >= StatementSlotCount || int(step.PinnedByStep) > index:
+		case slot >= protocol.StatementSlotCount || int(step.PinnedByStep) > index:
 		case step.PinnedByStep > 0:
 			resolved = statements[step.PinnedByStep-1]
 		case step.Statement == nil:
@@ -237,7 +238,7 @@ func (l *link) resolveStatements(request *Request, statements []*statement) ([]*
 }
 
 // startRequest returns the transaction of request, or nil if that cannot run a request.
-func (l *link) startRequest(request *Request) *transaction {
+func (l *link) startRequest(request *protocol.Request) *transaction {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t := l.transactions[request.Transaction]
@@ -257,7 +258,7 @@ func (l *link) startRequest(request *Request) *transaction {
 	return t
 }
 
-func (l *link) receiveContinuation(call rpc.Request, message *Continuation) {
+func (l *link) receiveContinuation(call rpc.Request, message *protocol.Continuation) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if t := l.transactions[message.Transaction]; t != nil && t.isRunning {
@@ -270,7 +271,7 @@ func (l *link) receiveContinuation(call rpc.Request, message *Continuation) {
 	call.Fail(errors.New("no request is waiting for a continuation"))
 }
 
-func (l *link) receiveCancel(_ rpc.Request, id *TransactionID) {
+func (l *link) receiveCancel(_ rpc.Request, id *protocol.TransactionID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if t := l.transactions[id.Transaction]; t != nil && t.isRunning {
@@ -279,7 +280,7 @@ func (l *link) receiveCancel(_ rpc.Request, id *TransactionID) {
 	}
 }
 
-func (l *link) receiveRollback(call rpc.Request, id *TransactionID) {
+func (l *link) receiveRollback(call rpc.Request, id *protocol.TransactionID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if t := l.transactions[id.Transaction]; t != nil && !t.isAborted {

@@ -4,17 +4,18 @@ import (
 	"context"
 	"errors"
 
+	"spate/internal/protocol"
 	"spate/internal/rpc"
 	"spate/internal/sql/advisory"
 )
 
 var errHolderStopped = errors.New("the holder of the advisory lock has stopped")
 
-func decodeLock(message *AdvisoryLock) advisory.Lock {
+func decodeLock(message *protocol.AdvisoryLock) advisory.Lock {
 	return advisory.Lock{Target: advisory.Target{Tuple: string(message.Tuple), IsShared: message.IsShared}, Count: message.Count, Token: message.Token}
 }
 
-func decodeLocks(messages []*AdvisoryLock) (locks []advisory.Lock) {
+func decodeLocks(messages []*protocol.AdvisoryLock) (locks []advisory.Lock) {
 	for _, message := range messages {
 		locks = append(locks, decodeLock(message))
 	}
@@ -22,19 +23,19 @@ func decodeLocks(messages []*AdvisoryLock) (locks []advisory.Lock) {
 }
 
 // encodeChangedLocks returns the value of Reply.locks.
-func encodeChangedLocks(set *advisory.Set) *AdvisoryLocks {
+func encodeChangedLocks(set *advisory.Set) *protocol.AdvisoryLocks {
 	if !set.IsChanged() {
 		return nil
 	}
-	encoded := &AdvisoryLocks{}
+	encoded := &protocol.AdvisoryLocks{}
 	for _, lock := range set.Held {
-		encoded.Locks = append(encoded.Locks, &AdvisoryLock{Tuple: []byte(lock.Tuple), IsShared: lock.IsShared, Count: lock.Count, Token: lock.Token})
+		encoded.Locks = append(encoded.Locks, &protocol.AdvisoryLock{Tuple: []byte(lock.Tuple), IsShared: lock.IsShared, Count: lock.Count, Token: lock.Token})
 	}
 	return encoded
 }
 
 // settleLocks must precede the sending of reply. It keeps the new locks that reply reports, and releases the others.
-func (w *worker) settleLocks(reply *Reply) {
+func (w *worker) settleLocks(reply *protocol.Reply) {
 	if reply.Locks == nil {
 		w.session.Locks.Revert()
 	}
@@ -60,7 +61,7 @@ func (l *link) findHolder(token uint64) *advisory.Holder {
 	return holder
 }
 
-func (l *link) receiveWatchLock(call rpc.Request, message *AdvisoryLock) {
+func (l *link) receiveWatchLock(call rpc.Request, message *protocol.AdvisoryLock) {
 	holder := l.findHolder(message.Token)
 	if holder == nil {
 		holder = advisory.StartHolder(l.server.config.DB, decodeLock(message))
@@ -75,7 +76,7 @@ func (l *link) receiveWatchLock(call rpc.Request, message *AdvisoryLock) {
 	}()
 }
 
-func (l *link) receiveUnlock(call rpc.Request, message *AdvisoryLock) {
+func (l *link) receiveUnlock(call rpc.Request, message *protocol.AdvisoryLock) {
 	go func() {
 		err := decodeLock(message).Release(l.conn.Context(), l.server.config.DB)
 		if holder := l.findHolder(message.Token); holder != nil {

@@ -5,8 +5,9 @@ import (
 	"io"
 
 	"spate/internal/admission"
+	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/rpc"
-	"spate/internal/session/pgwire"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -38,10 +39,10 @@ type output struct {
 	hasCall bool
 	hasSent bool
 
-	reply  Reply
+	reply  protocol.Reply
 	buffer []byte
 	// results[:resultCount] are not sent yet, and starts holds their offsets in buffer.
-	results     []*Result
+	results     []*protocol.Result
 	starts      []int
 	resultCount int
 
@@ -73,22 +74,22 @@ func (o *output) truncate(resultCount int) {
 	}
 }
 
-func (o *output) beginResult() *Result {
+func (o *output) beginResult() *protocol.Result {
 	o.discardsRows, o.input, o.inputErr = false, nil, nil
 	return o.addResult()
 }
 
-func (o *output) addResult() *Result {
+func (o *output) addResult() *protocol.Result {
 	if o.resultCount == len(o.results) {
-		o.results = append(o.results, &Result{})
+		o.results = append(o.results, &protocol.Result{})
 	}
 	result := o.results[o.resultCount]
-	*result = Result{}
+	*result = protocol.Result{}
 	o.starts, o.resultCount = append(o.starts, len(o.buffer)), o.resultCount+1
 	return result
 }
 
-func (o *output) getCurrentResult() *Result { return o.results[o.resultCount-1] }
+func (o *output) getCurrentResult() *protocol.Result { return o.results[o.resultCount-1] }
 
 func (o *output) addCommandTag(result sql.Result) {
 	start := len(o.buffer)
@@ -98,7 +99,7 @@ func (o *output) addCommandTag(result sql.Result) {
 func (o *output) completeResult() error {
 	o.getCurrentResult().IsComplete = true
 	if w := o.worker; len(o.buffer) >= chunkBytes && w.nextStep+1 < len(w.request.Steps) {
-		return o.sendPartial(Reply_PARTIAL)
+		return o.sendPartial(protocol.Reply_PARTIAL)
 	}
 	return nil
 }
@@ -119,12 +120,12 @@ func (o *output) discardFailedRows() {
 }
 
 // buildReply returns a reply that refers to the buffered results.
-func (o *output) buildReply(state Reply_State) *Reply {
+func (o *output) buildReply(state protocol.Reply_State) *protocol.Reply {
 	end := len(o.buffer)
 	for index := o.resultCount - 1; index >= 0; index-- {
 		o.results[index].Output, end = o.buffer[o.starts[index]:end], o.starts[index]
 	}
-	o.reply = Reply{State: state, Results: o.results[:o.resultCount], Locks: encodeChangedLocks(&o.worker.session.Locks)}
+	o.reply = protocol.Reply{State: state, Results: o.results[:o.resultCount], Locks: encodeChangedLocks(&o.worker.session.Locks)}
 	return &o.reply
 }
 
@@ -154,7 +155,7 @@ func (o *output) waitForCall() error {
 
 // sendPartial confirms and sends the buffered output. The statement then goes on while the proxy
 // delivers it.
-func (o *output) sendPartial(state Reply_State) error {
+func (o *output) sendPartial(state protocol.Reply_State) error {
 	w := o.worker
 	admission.ChargeBytes(w.ctx, len(o.buffer)-chunkBytes)
 	w.txn.DisableRedirect() // a statement whose output has been sent cannot run again
@@ -197,7 +198,7 @@ func (o *output) sendIfFull() error {
 		o.buffer = o.buffer[:o.starts[o.resultCount-1]]
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "result row exceeds the limit of %d bytes", maxRowBytes)
 	}
-	return o.sendPartial(Reply_PARTIAL)
+	return o.sendPartial(protocol.Reply_PARTIAL)
 }
 
 // AddRow implements sql.RowSink.
@@ -219,7 +220,7 @@ func (o *output) addNotice(notice *sqlerr.Error) {
 	}
 }
 
-func (o *output) addSettingChange(change *SettingChange) error {
+func (o *output) addSettingChange(change *protocol.SettingChange) error {
 	result := o.getCurrentResult()
 	if len(result.SettingChanges) >= maxSettingChanges {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement exceeds the limit of %d calls of set_config", maxSettingChanges)
@@ -285,7 +286,7 @@ func (c *copyInput) Read(buffer []byte) (int, error) {
 	o := (*output)(c)
 	for len(o.input) == 0 && o.inputErr == nil {
 		if o.hasCall {
-			if err := o.sendPartial(Reply_NEEDS_INPUT); err != nil {
+			if err := o.sendPartial(protocol.Reply_NEEDS_INPUT); err != nil {
 				return 0, err
 			}
 		}
@@ -296,7 +297,7 @@ func (c *copyInput) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		if o.inputErr == nil {
-			if err := o.sendPartial(Reply_NEEDS_INPUT); err != nil {
+			if err := o.sendPartial(protocol.Reply_NEEDS_INPUT); err != nil {
 				return 0, err
 			}
 		}

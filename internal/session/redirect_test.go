@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"spate/internal/kv"
+	"spate/internal/protocol"
 )
 
 func (t *interceptedTxn) ScanParallel(ctx context.Context, request *kv.ScanRequest, reduction *kv.Reduction, visit func([]kv.Entry) error) error {
@@ -28,8 +29,8 @@ func TestRedirectableTransactionScansInParallelAndSpeculates(t *testing.T) {
 			return nil
 		})
 		request := f.newRequest("SELECT max(v) FROM t")
-		request.Placement = Placement_BY_FIRST_KEY
-		assert.Equal(f, Reply_COMMITTED, f.run(request).State)
+		request.Placement = protocol.Placement_BY_FIRST_KEY
+		assert.Equal(f, protocol.Reply_COMMITTED, f.run(request).State)
 		assert.Subset(f, operations, []string{"ScanParallel", "Speculate"})
 	})
 }
@@ -38,13 +39,13 @@ func TestRequestWaitsForARangeThatIsOnItsWay(t *testing.T) {
 	runWithServer(t, func(f *fixture) {
 		f.routesChanged = make(chan struct{})
 		f.hasMovedAll.Store(true)
-		run := func() (Reply_State, time.Duration) {
+		run := func() (protocol.Reply_State, time.Duration) {
 			request, start := f.newRequest("SELECT 1"), time.Now()
-			request.Route, request.RouteEpoch, request.Placement = []byte{1}, 1, Placement_BY_ROUTE
+			request.Route, request.RouteEpoch, request.Placement = []byte{1}, 1, protocol.Placement_BY_ROUTE
 			return f.run(request).State, time.Since(start)
 		}
 		state, elapsed := run()
-		assert.Equal(f, Reply_HANDED_BACK, state)
+		assert.Equal(f, protocol.Reply_HANDED_BACK, state)
 		assert.Equal(f, maxPauseDuration, elapsed)
 		time.AfterFunc(time.Millisecond, func() {
 			f.hasMovedAll.Store(false)
@@ -52,7 +53,7 @@ func TestRequestWaitsForARangeThatIsOnItsWay(t *testing.T) {
 			close(f.routesChanged)
 		})
 		state, elapsed = run()
-		assert.Equal(f, Reply_COMMITTED, state)
+		assert.Equal(f, protocol.Reply_COMMITTED, state)
 		assert.Equal(f, time.Millisecond, elapsed)
 	})
 }

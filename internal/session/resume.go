@@ -1,6 +1,9 @@
 package session
 
-import "spate/internal/kv"
+import (
+	"spate/internal/kv"
+	"spate/internal/protocol"
+)
 
 // commitProgress implements sql.Request.CommitProgress. The receipt makes a proxy that loses this node run the request
 // again with resumeToken (I11).
@@ -9,8 +12,8 @@ func (w *worker) commitProgress(txn kv.Txn, resumeToken []byte) error {
 		resumeToken = []byte{} // an absent token would keep the previous one
 	}
 	err := txn.Commit(w.ctx, kv.Receipt{
-		RequestID: AppendRequestID(nil, w.link.id, w.id),
-		Result:    appendReply(nil, &Reply{State: Reply_HANDED_BACK, ResumeToken: resumeToken}),
+		RequestID: protocol.AppendRequestID(nil, w.link.id, w.id),
+		Result:    appendReply(nil, &protocol.Reply{State: protocol.Reply_HANDED_BACK, ResumeToken: resumeToken}),
 	})
 	if err == nil {
 		w.request.ResumeToken = resumeToken

@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"spate/internal/kv"
-	"spate/internal/session/settings"
+	"spate/internal/protocol"
+	"spate/internal/protocol/settings"
 )
 
 const (
@@ -19,20 +20,20 @@ const (
 	waitForOutcomesAfter = 16
 	// moveRetryWindow is how long a request is retried for a moving partition. The last attempt may itself
 	// wait for the rest of MaxPartitionWait.
-	moveRetryWindow = MaxPartitionWait / 5
+	moveRetryWindow = protocol.MaxPartitionWait / 5
 	// replyMargin is the part of MaxPartitionWait that is left for the last attempt and the reply.
 	replyMargin = 100 * time.Millisecond
 )
 
 // runWithRetries returns the last reply of the request.
-func (w *worker) runWithRetries() *Reply {
+func (w *worker) runWithRetries() *protocol.Reply {
 	options := kv.Options{
 		Deferrable: w.settings.IsDeferrable && w.settings.IsReadOnly,
-		Redirect:   w.request.Placement == Placement_BY_FIRST_KEY,
+		Redirect:   w.request.Placement == protocol.Placement_BY_FIRST_KEY,
 		// The replies of an interactive transaction would wait for the previous holder's outcome anyway.
 		MayTakeOverLocks: w.request.IsFirst && w.request.IsLast,
 		// The input of COPY, which runs on any node, cannot be read again.
-		IsRerunnable: w.request.IsFirst && w.request.IsLast && w.request.Placement != Placement_ANY_NODE,
+		IsRerunnable: w.request.IsFirst && w.request.IsLast && w.request.Placement != protocol.Placement_ANY_NODE,
 	}
 	if w.settings.ReadsProvisionally && !w.request.IsLast {
 		options.ReadsProvisionally, options.MayTakeOverLocks = true, true
@@ -43,7 +44,7 @@ func (w *worker) runWithRetries() *Reply {
 	}
 	w.applyConflictHistory(&options)
 	if waited := time.Duration(w.request.WaitedNanos); waited > 0 {
-		options.OwnerDeadline = w.arrival.Add(max(MaxPartitionWait-waited-replyMargin, replyMargin))
+		options.OwnerDeadline = w.arrival.Add(max(protocol.MaxPartitionWait-waited-replyMargin, replyMargin))
 	}
 	var err error
 	switch {
@@ -58,7 +59,7 @@ func (w *worker) runWithRetries() *Reply {
 	// The time before the first handoff may have been spent on locks or work, so it does not count as a wait for a partition.
 	moveWaitStart, hasSeenHandoff := w.arrival.Add(-time.Duration(w.request.WaitedNanos)), false
 	for attemptCount := 1; ; attemptCount++ {
-		var reply *Reply
+		var reply *protocol.Reply
 		if err == nil {
 			if reply, err = w.runAttempt(); err == nil {
 				return reply
@@ -141,10 +142,10 @@ func (w *worker) applyConflictHistory(options *kv.Options) {
 }
 
 // newRetryableReply reports err, which wraps retry, to a client that may repeat the transaction.
-func (w *worker) newRetryableReply(err error, retry *kv.RetryError) *Reply {
+func (w *worker) newRetryableReply(err error, retry *kv.RetryError) *protocol.Reply {
 	reply := w.newFailureReply(err)
 	if isConflict(retry) && w.txn != nil {
-		reply.RetryState = &RetryState{
+		reply.RetryState = &protocol.RetryState{
 			Priority: w.txn.GetPriority(), ConflictCount: w.conflicts.count, UpdatedIndexes: uint64(w.conflicts.updatedIndexes),
 		}
 	}
@@ -153,8 +154,8 @@ func (w *worker) newRetryableReply(err error, retry *kv.RetryError) *Reply {
 
 // confirmPartialOutput must precede a reply with state PARTIAL or NEEDS_INPUT. A statement cannot run again once its first
 // rows have been sent, so the rest must not have a conflict (I14).
-func (w *worker) confirmPartialOutput(state Reply_State) error {
-	if state == Reply_PARTIAL && w.canRerun() {
+func (w *worker) confirmPartialOutput(state protocol.Reply_State) error {
+	if state == protocol.Reply_PARTIAL && w.canRerun() {
 		if err := w.txn.FixSnapshot(w.ctx); err != nil {
 			return err
 		}
@@ -182,7 +183,7 @@ func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int, moveWait
 }
 
 // handBackIfMoved returns a reply if the transaction's route now belongs to another node.
-func (w *worker) handBackIfMoved() *Reply {
+func (w *worker) handBackIfMoved() *protocol.Reply {
 	route := w.request.Route
 	if len(route) == 0 && w.txn != nil {
 		route = w.txn.GetHomeRoute()

@@ -14,6 +14,7 @@ import (
 	"spate/internal/admission/credit"
 	"spate/internal/cluster"
 	"spate/internal/kv"
+	"spate/internal/protocol"
 	"spate/internal/rpc"
 	"spate/internal/sql"
 )
@@ -77,17 +78,17 @@ func NewServer(config Config) *Server {
 // Register adds the methods of the server to handlers.
 func (s *Server) Register(handlers *rpc.Handlers) {
 	credit.RegisterReceiver(handlers, s.config.Scheduler, s.countHeldArrival)
-	rpc.HandleInline(handlers, MethodOpen, s.openLink)
-	rpc.Handle(handlers, MethodFindLogin, s.findLogin)
-	rpc.Handle(handlers, MethodDropTemporarySchema, s.dropTemporarySchema)
-	rpc.Handle(handlers, MethodFence, s.fenceLink)
-	handleOnLink(s, handlers, MethodPing, func(_ *link, call rpc.Request, _ *cluster.Empty) { call.Reply(s.getStatus()) })
-	handleOnLink(s, handlers, MethodRun, (*link).receiveRequest)
-	handleOnLink(s, handlers, MethodContinue, (*link).receiveContinuation)
-	handleOnLink(s, handlers, MethodCancel, (*link).receiveCancel)
-	handleOnLink(s, handlers, MethodRollback, (*link).receiveRollback)
-	handleOnLink(s, handlers, MethodWatchLock, (*link).receiveWatchLock)
-	handleOnLink(s, handlers, MethodUnlock, (*link).receiveUnlock)
+	rpc.HandleInline(handlers, protocol.MethodOpen, s.openLink)
+	rpc.Handle(handlers, protocol.MethodFindLogin, s.findLogin)
+	rpc.Handle(handlers, protocol.MethodDropTemporarySchema, s.dropTemporarySchema)
+	rpc.Handle(handlers, protocol.MethodFence, s.fenceLink)
+	handleOnLink(s, handlers, protocol.MethodPing, func(_ *link, call rpc.Request, _ *cluster.Empty) { call.Reply(s.getStatus()) })
+	handleOnLink(s, handlers, protocol.MethodRun, (*link).receiveRequest)
+	handleOnLink(s, handlers, protocol.MethodContinue, (*link).receiveContinuation)
+	handleOnLink(s, handlers, protocol.MethodCancel, (*link).receiveCancel)
+	handleOnLink(s, handlers, protocol.MethodRollback, (*link).receiveRollback)
+	handleOnLink(s, handlers, protocol.MethodWatchLock, (*link).receiveWatchLock)
+	handleOnLink(s, handlers, protocol.MethodUnlock, (*link).receiveUnlock)
 }
 
 func handleOnLink[M any, P interface {
@@ -117,24 +118,24 @@ func (s *Server) GetTransactionCount() int {
 
 func (s *Server) isRestricted() bool { return s.config.Node.IsDraining() || !s.config.Node.IsReady() }
 
-func (s *Server) getStatus() *Status {
-	return &Status{DurableSlot: s.config.Node.GetDurableSlot(), IsRestricted: s.isRestricted()}
+func (s *Server) getStatus() *protocol.Status {
+	return &protocol.Status{DurableSlot: s.config.Node.GetDurableSlot(), IsRestricted: s.isRestricted()}
 }
 
-func (s *Server) addStatus(reply *Reply) *Reply {
+func (s *Server) addStatus(reply *protocol.Reply) *protocol.Reply {
 	reply.DurableSlot, reply.IsRestricted = s.config.Node.GetDurableSlot(), s.isRestricted()
 	return reply
 }
 
-func (s *Server) sendReply(call rpc.Request, reply *Reply) { call.Reply(s.addStatus(reply)) }
+func (s *Server) sendReply(call rpc.Request, reply *protocol.Reply) { call.Reply(s.addStatus(reply)) }
 
 // newHandBack returns the reply to a request that should run elsewhere. located may be nil.
-func newHandBack(route []byte, located *cluster.Range) *Reply {
+func newHandBack(route []byte, located *cluster.Range) *protocol.Reply {
 	encoded, _ := located.MarshalVT() // proto3 marshalling cannot fail
-	return &Reply{State: Reply_HANDED_BACK, Route: route, Range: encoded}
+	return &protocol.Reply{State: protocol.Reply_HANDED_BACK, Route: route, Range: encoded}
 }
 
-func (s *Server) openLink(call rpc.Request, id *LinkID) {
+func (s *Server) openLink(call rpc.Request, id *protocol.LinkID) {
 	l := newLink(s, call.Conn, id.Id)
 	if _, exists := s.links.LoadOrStore(call.Conn, l); exists {
 		call.Fail(errors.New("connection already has a link"))
@@ -148,7 +149,7 @@ func (s *Server) openLink(call rpc.Request, id *LinkID) {
 }
 
 // fenceLink finds no link only if the link has ended: a proxy uses a link after MethodOpen was answered.
-func (s *Server) fenceLink(ctx context.Context, id *LinkID) (*cluster.Empty, error) {
+func (s *Server) fenceLink(ctx context.Context, id *protocol.LinkID) (*cluster.Empty, error) {
 	for _, value := range s.links.Range {
 		if l := value.(*link); l.id == id.Id {
 			l.conn.Close()

@@ -16,9 +16,10 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/kv"
 	"spate/internal/kv/kvtest"
+	"spate/internal/protocol"
+	"spate/internal/protocol/settings"
 	"spate/internal/rpc"
 	"spate/internal/rpc/memnet"
-	"spate/internal/session/settings"
 	"spate/internal/sql"
 )
 
@@ -136,37 +137,39 @@ func runWithServer(t *testing.T, test func(*fixture)) {
 		var err error
 		f.conn, err = f.pool.Connect(t.Context(), rpc.Peer{Address: "first", Node: 1})
 		require.NoError(t, err)
-		require.NoError(t, f.conn.Call(t.Context(), MethodOpen, &LinkID{Id: 1}, nil))
-		require.Equal(t, Reply_COMMITTED, f.run(f.newRequest("CREATE TABLE t (k int PRIMARY KEY, v text)", "INSERT INTO t VALUES (1, 'secret')")).State)
+		require.NoError(t, f.conn.Call(t.Context(), protocol.MethodOpen, &protocol.LinkID{Id: 1}, nil))
+		require.Equal(t, protocol.Reply_COMMITTED, f.run(f.newRequest("CREATE TABLE t (k int PRIMARY KEY, v text)", "INSERT INTO t VALUES (1, 'secret')")).State)
 		test(f)
 	})
 }
 
 // newRequest returns a whole transaction.
-func (f *fixture) newRequest(statements ...string) *Request {
-	request := &Request{
+func (f *fixture) newRequest(statements ...string) *protocol.Request {
+	request := &protocol.Request{
 		Transaction: f.lastTransaction.Add(1), IsFirst: true, IsLast: true,
-		Settings: settings.New("user", "database").Encoded.Value(), Placement: Placement_ANY_NODE,
+		Settings: settings.New("user", "database").Encoded.Value(), Placement: protocol.Placement_ANY_NODE,
 	}
 	for _, text := range statements {
-		request.Steps = append(request.Steps, &Step{Statement: &Statement{Text: text}})
+		request.Steps = append(request.Steps, &protocol.Step{Statement: &protocol.Statement{Text: text}})
 	}
 	return request
 }
 
-func (f *fixture) call(method rpc.Method, request rpc.Message) *Reply {
-	reply := &Reply{}
+func (f *fixture) call(method rpc.Method, request rpc.Message) *protocol.Reply {
+	reply := &protocol.Reply{}
 	assert.NoError(f, f.conn.Call(f.Context(), method, request, reply))
 	return reply
 }
 
-func (f *fixture) run(request *Request) *Reply { return f.call(MethodRun, request) }
+func (f *fixture) run(request *protocol.Request) *protocol.Reply {
+	return f.call(protocol.MethodRun, request)
+}
 
 // open begins a transaction with statement, and returns its next request.
-func (f *fixture) open(statement string, next ...string) *Request {
+func (f *fixture) open(statement string, next ...string) *protocol.Request {
 	first, second := f.newRequest(statement), f.newRequest(next...)
 	first.IsLast, second.IsFirst, second.Transaction = false, false, first.Transaction
-	require.Equal(f, Reply_OPEN, f.run(first).State)
+	require.Equal(f, protocol.Reply_OPEN, f.run(first).State)
 	return second
 }
 
@@ -190,7 +193,7 @@ func TestNothingLeavesUnconfirmed(t *testing.T) {
 						request := f.newRequest(statements...)
 						request.IsLast = isLast
 						reply := f.run(request)
-						assert.Equal(f, Reply_ABORTED, reply.State)
+						assert.Equal(f, protocol.Reply_ABORTED, reply.State)
 						assert.Contains(f, []string{"40001", "57014"}, reply.ErrorCode)
 						assert.Empty(f, reply.Results)
 					}
@@ -212,7 +215,7 @@ func TestRetryKeepsPriorityAndThenLocksReads(t *testing.T) {
 			return nil
 		})
 		reply := f.run(f.newRequest("INSERT INTO t VALUES (2, '')"))
-		assert.Equal(f, Reply_COMMITTED, reply.State)
+		assert.Equal(f, protocol.Reply_COMMITTED, reply.State)
 		assert.Len(f, reply.Results, 1)
 		expected := []kv.Options{{MayTakeOverLocks: true}, {MayTakeOverLocks: true, Priority: 42}, {MayTakeOverLocks: true, Priority: 42, LockReads: true}}
 		assert.Equal(f, expected, attempts)
@@ -224,7 +227,7 @@ func TestOpenTransactionRestartsOnlyUnseenStatements(t *testing.T) {
 		next := f.open("INSERT INTO t VALUES (2, '')", "INSERT INTO t VALUES (3, '')", "SELECT v FROM t WHERE k = 1")
 		f.failOnce("Get", errConflict)
 		reply := f.run(next)
-		assert.Equal(f, Reply_COMMITTED, reply.State)
+		assert.Equal(f, protocol.Reply_COMMITTED, reply.State)
 		assert.Len(f, reply.Results, 2)
 		assert.Equal(f, 3, f.CountKeys())
 		assert.EqualValues(f, 1, f.server.Counters.Retries.Load())
@@ -239,9 +242,9 @@ func TestOpenTransactionRestartsOnlyUnseenStatements(t *testing.T) {
 func TestStreamedStatementIsNotRetried(t *testing.T) {
 	runWithServer(t, func(f *fixture) {
 		request := f.newRequest("SELECT v FROM t, generate_series(1, 100000)")
-		require.Equal(f, Reply_PARTIAL, f.run(request).State)
+		require.Equal(f, protocol.Reply_PARTIAL, f.run(request).State)
 		f.failOnce("Confirm", errConflict)
-		reply := f.call(MethodContinue, &Continuation{Transaction: request.Transaction})
+		reply := f.call(protocol.MethodContinue, &protocol.Continuation{Transaction: request.Transaction})
 		assert.Equal(f, "40001", reply.ErrorCode)
 		assert.Empty(f, reply.Results)
 	})
@@ -253,25 +256,25 @@ func TestPanicRollsBack(t *testing.T) {
 		next.SavepointCount = 1
 		f.setIntercept(func(string, kv.Options) error { panic("injected") })
 		reply := f.run(next)
-		assert.Equal(f, Reply_ABORTED, reply.State)
+		assert.Equal(f, protocol.Reply_ABORTED, reply.State)
 		assert.Equal(f, "XX000", reply.ErrorCode)
 		f.intercept.Store(nil)
-		assert.Equal(f, Reply_COMMITTED, f.run(f.newRequest("INSERT INTO t VALUES (2, '')")).State)
+		assert.Equal(f, protocol.Reply_COMMITTED, f.run(f.newRequest("INSERT INTO t VALUES (2, '')")).State)
 	})
 }
 
 func TestPlacement(t *testing.T) {
 	runWithServer(t, func(f *fixture) {
-		getState := func(placement Placement, route ...byte) Reply_State {
+		getState := func(placement protocol.Placement, route ...byte) protocol.Reply_State {
 			request := f.newRequest("SELECT 1")
 			request.Placement, request.Route = placement, route
 			return f.run(request).State
 		}
-		assert.Equal(f, Reply_HANDED_BACK, getState(Placement_BY_ROUTE, 0xff))
-		assert.Equal(f, Reply_COMMITTED, getState(Placement_THIS_NODE, 0xff))
+		assert.Equal(f, protocol.Reply_HANDED_BACK, getState(protocol.Placement_BY_ROUTE, 0xff))
+		assert.Equal(f, protocol.Reply_COMMITTED, getState(protocol.Placement_THIS_NODE, 0xff))
 		f.isDraining.Store(true)
-		assert.Equal(f, Reply_HANDED_BACK, getState(Placement_BY_FIRST_KEY))
-		assert.Equal(f, Reply_COMMITTED, getState(Placement_BY_ROUTE, 1))
+		assert.Equal(f, protocol.Reply_HANDED_BACK, getState(protocol.Placement_BY_FIRST_KEY))
+		assert.Equal(f, protocol.Reply_COMMITTED, getState(protocol.Placement_BY_ROUTE, 1))
 	})
 }
 
@@ -283,9 +286,9 @@ func TestFenceWaitsForRunningCommit(t *testing.T) {
 			}
 			return nil
 		})
-		f.conn.Go(MethodRun, f.newRequest("INSERT INTO t VALUES (2, '')"), nil, func(error) {})
+		f.conn.Go(protocol.MethodRun, f.newRequest("INSERT INTO t VALUES (2, '')"), nil, func(error) {})
 		synctest.Wait()
-		require.NoError(f, f.pool.Call(f.Context(), rpc.Peer{Address: "second", Node: 1}, MethodFence, &LinkID{Id: 1}, nil))
+		require.NoError(f, f.pool.Call(f.Context(), rpc.Peer{Address: "second", Node: 1}, protocol.MethodFence, &protocol.LinkID{Id: 1}, nil))
 		assert.Equal(f, 2, f.CountKeys())
 		assert.Zero(f, f.server.GetTransactionCount())
 	})
@@ -293,22 +296,22 @@ func TestFenceWaitsForRunningCommit(t *testing.T) {
 
 func TestMalformedRequestsAreRefused(t *testing.T) {
 	runWithServer(t, func(f *fixture) {
-		for index, corrupt := range []func(*Request){
-			func(r *Request) { r.SettingsSlot = SettingsSlotCount },
-			func(r *Request) { r.SettingsSlot, r.Settings = 1, "" },
-			func(r *Request) { r.Steps[0] = &Step{StatementSlot: 9} },
-			func(r *Request) { r.Steps[0].StatementSlot = StatementSlotCount },
-			func(r *Request) { r.Steps[0].PinnedByStep = 1 },
-			func(r *Request) { r.SavepointCount = 1 << 30 },
-			func(r *Request) { r.Steps[0].Binding = []byte{0xff} },
-			func(r *Request) { r.IsFirst = false },
+		for index, corrupt := range []func(*protocol.Request){
+			func(r *protocol.Request) { r.SettingsSlot = protocol.SettingsSlotCount },
+			func(r *protocol.Request) { r.SettingsSlot, r.Settings = 1, "" },
+			func(r *protocol.Request) { r.Steps[0] = &protocol.Step{StatementSlot: 9} },
+			func(r *protocol.Request) { r.Steps[0].StatementSlot = protocol.StatementSlotCount },
+			func(r *protocol.Request) { r.Steps[0].PinnedByStep = 1 },
+			func(r *protocol.Request) { r.SavepointCount = 1 << 30 },
+			func(r *protocol.Request) { r.Steps[0].Binding = []byte{0xff} },
+			func(r *protocol.Request) { r.IsFirst = false },
 		} {
-			request, reply := f.newRequest("SELECT 1"), &Reply{}
+			request, reply := f.newRequest("SELECT 1"), &protocol.Reply{}
 			corrupt(request)
-			err := f.conn.Call(f.Context(), MethodRun, request, reply)
+			err := f.conn.Call(f.Context(), protocol.MethodRun, request, reply)
 			assert.True(f, err != nil || reply.ErrorCode != "", fmt.Sprint("request ", index))
 		}
-		assert.Equal(f, Reply_COMMITTED, f.run(f.newRequest("SELECT 1")).State)
+		assert.Equal(f, protocol.Reply_COMMITTED, f.run(f.newRequest("SELECT 1")).State)
 	})
 }
 
@@ -324,7 +327,7 @@ func (f *fixture) stallPartition() (resume func()) {
 	})
 	var clients sync.WaitGroup
 	for range runningCount {
-		clients.Go(func() { assert.Equal(f, Reply_COMMITTED, f.runAt(1, "SELECT v FROM t WHERE k = 1").State) })
+		clients.Go(func() { assert.Equal(f, protocol.Reply_COMMITTED, f.runAt(1, "SELECT v FROM t WHERE k = 1").State) })
 	}
 	synctest.Wait()
 	f.server.TakeLoad()
@@ -334,15 +337,15 @@ func (f *fixture) stallPartition() (resume func()) {
 	}
 }
 
-func (f *fixture) runAt(route byte, statement string) *Reply {
+func (f *fixture) runAt(route byte, statement string) *protocol.Reply {
 	request := f.newRequest(statement)
-	request.Route, request.Placement = []byte{route}, Placement_BY_ROUTE
+	request.Route, request.Placement = []byte{route}, protocol.Placement_BY_ROUTE
 	return f.run(request)
 }
 
 // queueRequest starts a request on the stalled partition, and returns once it waits.
-func (f *fixture) queueRequest() <-chan *Reply {
-	reply := make(chan *Reply, 1)
+func (f *fixture) queueRequest() <-chan *protocol.Reply {
+	reply := make(chan *protocol.Reply, 1)
 	go func() { reply <- f.runAt(1, "SELECT 1") }()
 	synctest.Wait()
 	return reply
@@ -358,15 +361,15 @@ func TestStalledPartitionIsRefusedAlone(t *testing.T) {
 		last := f.queueRequest()
 		assert.Equal(f, "40001", (<-first).ErrorCode)
 		start := time.Now()
-		assert.Equal(f, Reply_COMMITTED, f.runAt(2, "SELECT 1").State)
-		assert.Equal(f, Reply_COMMITTED, f.run(next).State)
+		assert.Equal(f, protocol.Reply_COMMITTED, f.runAt(2, "SELECT 1").State)
+		assert.Equal(f, protocol.Reply_COMMITTED, f.run(next).State)
 		assert.Zero(f, time.Since(start))
 		assert.Positive(f, f.overloadCount.Load())
 
 		time.Sleep(lastDelay)
 		resume()
 		assert.Equal(f, "40001", (<-second).ErrorCode)
-		assert.Equal(f, Reply_COMMITTED, (<-last).State)
+		assert.Equal(f, protocol.Reply_COMMITTED, (<-last).State)
 		load := f.server.TakeLoad()
 		assert.EqualValues(f, 2, load.RefusedCount)
 		assert.InEpsilon(f, lastDelay, load.QueueDelayNanos, 0.5)
@@ -380,7 +383,7 @@ func TestImmediateRetriesAreRefusedAtABoundedRate(t *testing.T) {
 		var clients sync.WaitGroup
 		for range clientCount {
 			clients.Go(func() {
-				for reply := (&Reply{}); reply.State != Reply_COMMITTED; {
+				for reply := (&protocol.Reply{}); reply.State != protocol.Reply_COMMITTED; {
 					reply = f.runAt(1, "SELECT 1")
 				}
 			})
@@ -401,7 +404,7 @@ func TestQueuedRequestIsHandedBackAfterAMove(t *testing.T) {
 		time.Sleep(relocateDelay)
 		f.hasMovedAll.Store(true)
 		resume()
-		assert.Equal(f, Reply_HANDED_BACK, (<-queued).State)
+		assert.Equal(f, protocol.Reply_HANDED_BACK, (<-queued).State)
 		assert.Zero(f, f.server.TakeLoad().RefusedCount)
 	})
 }
@@ -419,7 +422,7 @@ func TestWritesOfLargeValuesStartFewAtATime(t *testing.T) {
 		var clients sync.WaitGroup
 		for index := range 20 {
 			clients.Go(func() {
-				assert.Equal(f, Reply_COMMITTED, f.runAt(1, fmt.Sprintf("INSERT INTO t VALUES (%d, repeat('x', 300000))", 2+index)).State)
+				assert.Equal(f, protocol.Reply_COMMITTED, f.runAt(1, fmt.Sprintf("INSERT INTO t VALUES (%d, repeat('x', 300000))", 2+index)).State)
 			})
 			synctest.Wait()
 		}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"spate/internal/protocol"
 	"spate/internal/sql"
 	"spate/internal/sql/types"
 )
@@ -13,7 +14,7 @@ func (w *worker) SetSetting(name, value string, isLocal bool) error {
 	if err := w.state.SetAfterQuery(name, value, isLocal); err != nil {
 		return err
 	}
-	return w.output.addSettingChange(&SettingChange{Name: name, Value: value, IsLocal: isLocal})
+	return w.output.addSettingChange(&protocol.SettingChange{Name: name, Value: value, IsLocal: isLocal})
 }
 
 // SaveSettings implements sql.Settings.
@@ -25,7 +26,7 @@ func (w *worker) SaveSettings() (restore func()) {
 	}
 }
 
-func loadSequences(state *sql.SequenceState, saved *Sequences) {
+func loadSequences(state *sql.SequenceState, saved *protocol.Sequences) {
 	clear(state.Values)
 	state.Last, state.IsChanged = saved.GetLastId(), false
 	for index := range min(len(saved.GetIds()), len(saved.GetValues())) {
@@ -36,11 +37,11 @@ func loadSequences(state *sql.SequenceState, saved *Sequences) {
 	}
 }
 
-func saveSequences(state *sql.SequenceState) *Sequences {
+func saveSequences(state *sql.SequenceState) *protocol.Sequences {
 	if !state.IsChanged {
 		return nil
 	}
-	saved := &Sequences{LastId: state.Last}
+	saved := &protocol.Sequences{LastId: state.Last}
 	for id, value := range state.Values {
 		saved.Ids, saved.Values = append(saved.Ids, id), append(saved.Values, value)
 	}

@@ -3,9 +3,7 @@ package session
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
-	"hash/fnv"
 	"log/slog"
 	"runtime/debug"
 	"slices"
@@ -14,7 +12,8 @@ import (
 	"time"
 
 	"spate/internal/admission"
-	"spate/internal/session/pgwire"
+	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -22,49 +21,16 @@ import (
 
 // statement is an entry of a link's statement table.
 type statement struct {
-	definition *Statement
+	definition *protocol.Statement
 	latest     atomic.Pointer[describedStatement]
 }
 
 type describedStatement struct {
 	prepared    *sql.Statement
-	description *Description
+	description *protocol.Description
 }
 
-// NewDescription returns the description of a statement. columns is nil if it returns no rows.
-func NewDescription(parameterTypes []*types.Type, columns []types.Field) *Description {
-	description := &Description{Columns: pgwire.EncodeColumns(columns)}
-	for _, parameterType := range parameterTypes {
-		description.ParameterTypes = binary.BigEndian.AppendUint32(description.ParameterTypes, parameterType.OID)
-	}
-	withoutOrigins := slices.Clone(columns)
-	for index := range withoutOrigins {
-		withoutOrigins[index].OriginTable, withoutOrigins[index].OriginColumn = 0, 0
-	}
-	description.ColumnsHash = hashBytes(pgwire.EncodeColumns(withoutOrigins))<<originHashBits | hashBytes(description.Columns)>>(64-originHashBits) | 1
-	return description
-}
-
-// Only the low originHashBits of ColumnsHash depend on the tables that the columns come from. A prepared statement
-// stays valid when those change, as when its table is dropped and created again.
-const originHashBits = 20
-
-func hashBytes(data []byte) uint64 {
-	hash := fnv.New64a()
-	hash.Write(data)
-	return hash.Sum64()
-}
-
-// DecodeTypes returns the OIDs in Description.ParameterTypes.
-func DecodeTypes(encoded []byte) []types.OID {
-	oids := make([]types.OID, len(encoded)/4)
-	for index := range oids {
-		oids[index] = binary.BigEndian.Uint32(encoded[4*index:])
-	}
-	return oids
-}
-
-func isHeldByProxy(step *Step, description *Description) bool {
+func isHeldByProxy(step *protocol.Step, description *protocol.Description) bool {
 	return step.ColumnsHash == description.GetColumnsHash() && bytes.Equal(step.ParameterTypes, description.GetParameterTypes())
 }
 
@@ -76,7 +42,7 @@ func (w *worker) recoverPanic(err *error) {
 	}
 }
 
-func (w *worker) runStep(step *Step) (err error) {
+func (w *worker) runStep(step *protocol.Step) (err error) {
 	defer w.stopTimer()
 	defer w.recoverPanic(&err)
 	if err := w.ctx.Err(); err != nil {
@@ -121,7 +87,7 @@ func (w *worker) stopTimer() {
 
 // prepare returns the statement of step and records its description. A statement that the client has
 // prepared keeps its parameter types, and must keep its columns.
-func (w *worker) prepare(step *Step) (*sql.Statement, error) {
+func (w *worker) prepare(step *protocol.Step) (*sql.Statement, error) {
 	entry := w.statements[w.nextStep]
 	w.session.LiteralTimeZone = step.LiteralTimeZone
 	described, err := w.describe(entry, entry.definition.ParameterTypes)
@@ -134,11 +100,11 @@ func (w *worker) prepare(step *Step) (*sql.Statement, error) {
 		isPinned, parameterTypes, columnsHash = true, pinned.ParameterTypes, pinned.ColumnsHash
 	}
 	if isPinned && !bytes.Equal(parameterTypes, described.description.ParameterTypes) {
-		if described, err = w.describe(entry, DecodeTypes(parameterTypes)); err != nil {
+		if described, err = w.describe(entry, protocol.DecodeTypes(parameterTypes)); err != nil {
 			return nil, err
 		}
 	}
-	if isPinned && columnsHash>>originHashBits != described.description.ColumnsHash>>originHashBits {
+	if isPinned && !described.description.HasSameColumns(columnsHash) {
 		changed := sqlerr.New(sqlerr.FeatureNotSupported, "cached plan must not change result type")
 		changed.Routine = "RevalidateCachedQuery" // JDBC prepares the statement again if it finds this
 		return nil, changed
@@ -157,13 +123,13 @@ func (w *worker) describe(entry *statement, parameterTypes []types.OID) (*descri
 		return nil, err
 	}
 	if described == nil || described.prepared != prepared {
-		described = &describedStatement{prepared, NewDescription(prepared.ParameterTypes, prepared.Columns)}
+		described = &describedStatement{prepared, protocol.NewDescription(prepared.ParameterTypes, prepared.Columns)}
 		entry.latest.Store(described)
 	}
 	return described, nil
 }
 
-func (w *worker) execute(step *Step, prepared *sql.Statement) error {
+func (w *worker) execute(step *protocol.Step, prepared *sql.Statement) error {
 	out := &w.output
 	if prepared.IsEmpty {
 		out.buffer = pgwire.BeginMessage(out.buffer, pgwire.EmptyQueryResponse)
@@ -183,7 +149,7 @@ func (w *worker) execute(step *Step, prepared *sql.Statement) error {
 }
 
 // executeBound runs prepared with w.parameters.
-func (w *worker) executeBound(step *Step, prepared *sql.Statement) error {
+func (w *worker) executeBound(step *protocol.Step, prepared *sql.Statement) error {
 	out := &w.output
 	request := sql.Request{Parameters: w.parameters, Rows: out}
 	if prepared.IsStandalone {
@@ -217,11 +183,11 @@ func (w *worker) executeBound(step *Step, prepared *sql.Statement) error {
 func (w *worker) isAlone() bool {
 	current := w.request.Steps[w.nextStep]
 	return w.request.IsFirst && w.request.IsLast && !w.request.IsBlock &&
-		!slices.ContainsFunc(w.request.Steps, func(step *Step) bool { return step != current && !step.IsDescribeOnly })
+		!slices.ContainsFunc(w.request.Steps, func(step *protocol.Step) bool { return step != current && !step.IsDescribeOnly })
 }
 
 // bind sets w.parameters, and returns the statement to execute with them.
-func (w *worker) bind(step *Step, prepared *sql.Statement) (*sql.Statement, error) {
+func (w *worker) bind(step *protocol.Step, prepared *sql.Statement) (*sql.Statement, error) {
 	w.parameters = w.parameters[:0]
 	admission.ChargeBytes(w.ctx, len(step.Binding))
 	if err := w.binding.Decode(step.Binding); err != nil {

@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"spate/internal/kv"
-	"spate/internal/session/pgwire"
-	"spate/internal/session/settings"
+	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
+	"spate/internal/protocol/settings"
 	"spate/internal/sql"
 	"spate/internal/sql/advisory"
 	"spate/internal/sql/sqlerr"
@@ -29,7 +30,7 @@ type worker struct {
 	// sendNotice is output.addNotice.
 	sendNotice func(*sqlerr.Error)
 	// descriptions holds what each step of the request has found.
-	descriptions []*Description
+	descriptions []*protocol.Description
 	// nextStep is the index of the step that is running.
 	nextStep int
 	// restart is the earliest point whose output the client has not seen.
@@ -69,17 +70,17 @@ func (w *worker) serveRequest(t *transaction) {
 	w.loadSession()
 	w.output.reset(t.call)
 	reply := w.runWithRetries()
-	if reply.State != Reply_COMMITTED {
+	if reply.State != protocol.Reply_COMMITTED {
 		reply.ResumeToken = w.request.ResumeToken
 	}
 	w.noteOutcome(reply)
 	if w.settleLocks(reply); w.isDeferred {
 		w.deferReply(reply)
 	} else {
-		if reply.State == Reply_OPEN {
+		if reply.State == protocol.Reply_OPEN {
 			t.saveSession(&w.session)
 		}
-		t.endRequest(reply.State == Reply_OPEN, reply.State != Reply_HANDED_BACK)
+		t.endRequest(reply.State == protocol.Reply_OPEN, reply.State != protocol.Reply_HANDED_BACK)
 		w.server.sendReply(w.output.call, reply)
 	}
 	w.transaction = nil
@@ -98,7 +99,7 @@ func (w *worker) loadSession() {
 	}
 	w.state = settings.State{Current: w.settings, Session: w.settings}
 	w.restart, w.nextStep, w.homeRoute = restartPoint{isValid: true, state: w.state}, 0, nil
-	w.descriptions = append(w.descriptions[:0], make([]*Description, len(w.request.Steps))...)
+	w.descriptions = append(w.descriptions[:0], make([]*protocol.Description, len(w.request.Steps))...)
 	loadSequences(&w.session.Sequences, w.request.Sequences)
 	w.restart.locks = decodeLocks(w.request.Locks)
 	w.session.Locks.Load(w.restart.locks)
@@ -140,14 +141,14 @@ func (w *worker) updateSavepoints() error {
 
 // runAttempt runs the remaining steps and the commit. It returns a reply whose contents are confirmed, or
 // an error after which nothing that is still buffered may be sent.
-func (w *worker) runAttempt() (*Reply, error) {
+func (w *worker) runAttempt() (*protocol.Reply, error) {
 	stepErr := w.runSteps()
 	if stepErr == nil && w.request.IsLast {
 		w.restart.isValid, w.savepoints = false, w.savepoints[:0]
 		stepErr = w.server.config.Engine.PrepareCommit(w.ctx, w.txn, &w.session)
 	}
 	if errors.Is(stepErr, kv.ErrInDoubt) && w.canRerun() {
-		return &Reply{State: Reply_IN_DOUBT}, nil // only the log has the last resume token
+		return &protocol.Reply{State: protocol.Reply_IN_DOUBT}, nil // only the log has the last resume token
 	}
 	if stepErr != nil && (w.ctx.Err() != nil || isTransactionError(stepErr)) {
 		return nil, stepErr
@@ -170,11 +171,11 @@ func (w *worker) runAttempt() (*Reply, error) {
 	switch {
 	case stepErr != nil:
 		w.output.discardFailedRows()
-		return w.setError(w.buildReply(Reply_OPEN), stepErr), nil
+		return w.setError(w.buildReply(protocol.Reply_OPEN), stepErr), nil
 	case w.request.IsLast:
-		return w.buildReply(Reply_COMMITTED), nil
+		return w.buildReply(protocol.Reply_COMMITTED), nil
 	}
-	return w.buildReply(Reply_OPEN), nil
+	return w.buildReply(protocol.Reply_OPEN), nil
 }
 
 // isDescriptionKnown reports whether the whole transaction only found descriptions that the proxy already
@@ -206,9 +207,9 @@ func (w *worker) runSteps() error {
 	return nil
 }
 
-func (w *worker) commit() (*Reply, error) {
-	reply := w.buildReply(Reply_COMMITTED)
-	w.receipt = AppendRequestID(w.receipt[:0], w.link.id, w.id)
+func (w *worker) commit() (*protocol.Reply, error) {
+	reply := w.buildReply(protocol.Reply_COMMITTED)
+	w.receipt = protocol.AppendRequestID(w.receipt[:0], w.link.id, w.id)
 	idLength := len(w.receipt)
 	if reply.SizeVT() <= maxReceiptBytes {
 		w.receipt = appendReply(w.receipt, reply)
@@ -218,19 +219,19 @@ func (w *worker) commit() (*Reply, error) {
 	if errors.Is(err, kv.ErrVoteTimeout) {
 		return newErrorReply(err), nil
 	} else if errors.Is(err, kv.ErrInDoubt) {
-		return &Reply{State: Reply_IN_DOUBT}, nil
+		return &protocol.Reply{State: protocol.Reply_IN_DOUBT}, nil
 	}
 	return reply, err
 }
 
-func (w *worker) buildReply(state Reply_State) *Reply {
+func (w *worker) buildReply(state protocol.Reply_State) *protocol.Reply {
 	reply := w.output.buildReply(state)
 	reply.Route, reply.Sequences = w.homeRoute, saveSequences(&w.session.Sequences)
 	return reply
 }
 
 // newFailureReply reports err in place of all buffered output.
-func (w *worker) newFailureReply(err error) *Reply {
+func (w *worker) newFailureReply(err error) *protocol.Reply {
 	w.output.truncate(0)
 	w.session.Locks.Revert()
 	_ = w.output.waitForCall() // an aborted transaction's reply is not awaited
@@ -240,11 +241,11 @@ func (w *worker) newFailureReply(err error) *Reply {
 	if cause := context.Cause(w.ctx); cause != nil {
 		err = cause
 	}
-	return w.setError(w.buildReply(Reply_OPEN), err)
+	return w.setError(w.buildReply(protocol.Reply_OPEN), err)
 }
 
 // setError adds err to reply. The transaction stays open only if the client can return to a savepoint.
-func (w *worker) setError(reply *Reply, err error) *Reply {
+func (w *worker) setError(reply *protocol.Reply, err error) *protocol.Reply {
 	report := w.server.config.Engine.ConvertError(w.txn, &w.session, err)
 	if report.Position > 0 && w.nextStep < len(w.request.Steps) {
 		report.Position += int(w.request.Steps[w.nextStep].PositionOffset)
@@ -252,7 +253,7 @@ func (w *worker) setError(reply *Reply, err error) *Reply {
 	report.Severity = ""
 	reply.Error, reply.ErrorCode = pgwire.AppendError(nil, report), cmp.Or(report.Code, sqlerr.InternalError)
 	if len(w.savepoints) == 0 {
-		reply.State = Reply_ABORTED
+		reply.State = protocol.Reply_ABORTED
 	}
 	return reply
 }

@@ -1,9 +1,11 @@
-package session
+// Package protocol defines the messages between a proxy and a compute node.
+package protocol
 
 import (
 	"encoding/binary"
 	"time"
 
+	"spate/internal/kv"
 	"spate/internal/rpc"
 )
 
@@ -47,6 +49,9 @@ const (
 	// MaxPingInterval is the longest time for which a proxy sends nothing on a link.
 	MaxPingInterval = 2 * time.Second
 )
+
+// ErrOverloaded is the error of a request that admission has refused.
+var ErrOverloaded = &kv.RetryError{Cause: kv.Overload, Detail: "too many requests are waiting for the partition"}
 
 // AppendRequestID appends the kv.Receipt.RequestID of a transaction's last request.
 func AppendRequestID(buffer []byte, link, transaction uint64) []byte {

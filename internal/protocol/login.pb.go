@@ -2,9 +2,9 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: internal/session/login.proto
+// source: internal/protocol/login.proto
 
-package session
+package protocol
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -31,7 +31,7 @@ type LoginRequest struct {
 
 func (x *LoginRequest) Reset() {
 	*x = LoginRequest{}
-	mi := &file_internal_session_login_proto_msgTypes[0]
+	mi := &file_internal_protocol_login_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +43,7 @@ func (x *LoginRequest) String() string {
 func (*LoginRequest) ProtoMessage() {}
 
 func (x *LoginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_login_proto_msgTypes[0]
+	mi := &file_internal_protocol_login_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +56,7 @@ func (x *LoginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginRequest.ProtoReflect.Descriptor instead.
 func (*LoginRequest) Descriptor() ([]byte, []int) {
-	return file_internal_session_login_proto_rawDescGZIP(), []int{0}
+	return file_internal_protocol_login_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *LoginRequest) GetUser() string {
@@ -91,7 +91,7 @@ type Login struct {
 
 func (x *Login) Reset() {
 	*x = Login{}
-	mi := &file_internal_session_login_proto_msgTypes[1]
+	mi := &file_internal_protocol_login_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -103,7 +103,7 @@ func (x *Login) String() string {
 func (*Login) ProtoMessage() {}
 
 func (x *Login) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_login_proto_msgTypes[1]
+	mi := &file_internal_protocol_login_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -116,7 +116,7 @@ func (x *Login) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Login.ProtoReflect.Descriptor instead.
 func (*Login) Descriptor() ([]byte, []int) {
-	return file_internal_session_login_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_login_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Login) GetRoleId() uint32 {
@@ -178,7 +178,7 @@ type TemporarySchema struct {
 
 func (x *TemporarySchema) Reset() {
 	*x = TemporarySchema{}
-	mi := &file_internal_session_login_proto_msgTypes[2]
+	mi := &file_internal_protocol_login_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +190,7 @@ func (x *TemporarySchema) String() string {
 func (*TemporarySchema) ProtoMessage() {}
 
 func (x *TemporarySchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_login_proto_msgTypes[2]
+	mi := &file_internal_protocol_login_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +203,7 @@ func (x *TemporarySchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TemporarySchema.ProtoReflect.Descriptor instead.
 func (*TemporarySchema) Descriptor() ([]byte, []int) {
-	return file_internal_session_login_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_login_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TemporarySchema) GetDatabaseId() uint32 {
@@ -220,14 +220,14 @@ func (x *TemporarySchema) GetName() string {
 	return ""
 }
 
-var File_internal_session_login_proto protoreflect.FileDescriptor
+var File_internal_protocol_login_proto protoreflect.FileDescriptor
 
-const file_internal_session_login_proto_rawDesc = "" +
+const file_internal_protocol_login_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/session/login.proto\x12\rspate.session\">\n" +
+	"\x1dinternal/protocol/login.proto\x12\x0espate.protocol\">\n" +
 	"\fLoginRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
-	"\bdatabase\x18\x02 \x01(\tR\bdatabase\"\xbc\x02\n" +
+	"\bdatabase\x18\x02 \x01(\tR\bdatabase\"\xbd\x02\n" +
 	"\x05Login\x12\x17\n" +
 	"\arole_id\x18\x01 \x01(\rR\x06roleId\x12\x1a\n" +
 	"\bverifier\x18\x02 \x01(\tR\bverifier\x12\x1c\n" +
@@ -235,8 +235,8 @@ const file_internal_session_login_proto_rawDesc = "" +
 	"can_log_in\x18\x03 \x01(\bR\bcanLogIn\x12\x1f\n" +
 	"\vcan_connect\x18\x04 \x01(\bR\n" +
 	"canConnect\x12!\n" +
-	"\fis_superuser\x18\x05 \x01(\bR\visSuperuser\x12>\n" +
-	"\bsettings\x18\x06 \x03(\v2\".spate.session.Login.SettingsEntryR\bsettings\x12\x1f\n" +
+	"\fis_superuser\x18\x05 \x01(\bR\visSuperuser\x12?\n" +
+	"\bsettings\x18\x06 \x03(\v2#.spate.protocol.Login.SettingsEntryR\bsettings\x12\x1f\n" +
 	"\vdatabase_id\x18\a \x01(\rR\n" +
 	"databaseId\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
@@ -245,29 +245,29 @@ const file_internal_session_login_proto_rawDesc = "" +
 	"\x0fTemporarySchema\x12\x1f\n" +
 	"\vdatabase_id\x18\x01 \x01(\rR\n" +
 	"databaseId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04nameB\x18Z\x16spate/internal/sessionb\x06proto3"
+	"\x04name\x18\x02 \x01(\tR\x04nameB\x19Z\x17spate/internal/protocolb\x06proto3"
 
 var (
-	file_internal_session_login_proto_rawDescOnce sync.Once
-	file_internal_session_login_proto_rawDescData []byte
+	file_internal_protocol_login_proto_rawDescOnce sync.Once
+	file_internal_protocol_login_proto_rawDescData []byte
 )
 
-func file_internal_session_login_proto_rawDescGZIP() []byte {
-	file_internal_session_login_proto_rawDescOnce.Do(func() {
-		file_internal_session_login_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_session_login_proto_rawDesc), len(file_internal_session_login_proto_rawDesc)))
+func file_internal_protocol_login_proto_rawDescGZIP() []byte {
+	file_internal_protocol_login_proto_rawDescOnce.Do(func() {
+		file_internal_protocol_login_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_protocol_login_proto_rawDesc), len(file_internal_protocol_login_proto_rawDesc)))
 	})
-	return file_internal_session_login_proto_rawDescData
+	return file_internal_protocol_login_proto_rawDescData
 }
 
-var file_internal_session_login_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
-var file_internal_session_login_proto_goTypes = []any{
-	(*LoginRequest)(nil),    // 0: spate.session.LoginRequest
-	(*Login)(nil),           // 1: spate.session.Login
-	(*TemporarySchema)(nil), // 2: spate.session.TemporarySchema
-	nil,                     // 3: spate.session.Login.SettingsEntry
+var file_internal_protocol_login_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_protocol_login_proto_goTypes = []any{
+	(*LoginRequest)(nil),    // 0: spate.protocol.LoginRequest
+	(*Login)(nil),           // 1: spate.protocol.Login
+	(*TemporarySchema)(nil), // 2: spate.protocol.TemporarySchema
+	nil,                     // 3: spate.protocol.Login.SettingsEntry
 }
-var file_internal_session_login_proto_depIdxs = []int32{
-	3, // 0: spate.session.Login.settings:type_name -> spate.session.Login.SettingsEntry
+var file_internal_protocol_login_proto_depIdxs = []int32{
+	3, // 0: spate.protocol.Login.settings:type_name -> spate.protocol.Login.SettingsEntry
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -275,26 +275,26 @@ var file_internal_session_login_proto_depIdxs = []int32{
 	0, // [0:1] is the sub-list for field type_name
 }
 
-func init() { file_internal_session_login_proto_init() }
-func file_internal_session_login_proto_init() {
-	if File_internal_session_login_proto != nil {
+func init() { file_internal_protocol_login_proto_init() }
+func file_internal_protocol_login_proto_init() {
+	if File_internal_protocol_login_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_session_login_proto_rawDesc), len(file_internal_session_login_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_login_proto_rawDesc), len(file_internal_protocol_login_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_internal_session_login_proto_goTypes,
-		DependencyIndexes: file_internal_session_login_proto_depIdxs,
-		MessageInfos:      file_internal_session_login_proto_msgTypes,
+		GoTypes:           file_internal_protocol_login_proto_goTypes,
+		DependencyIndexes: file_internal_protocol_login_proto_depIdxs,
+		MessageInfos:      file_internal_protocol_login_proto_msgTypes,
 	}.Build()
-	File_internal_session_login_proto = out.File
-	file_internal_session_login_proto_goTypes = nil
-	file_internal_session_login_proto_depIdxs = nil
+	File_internal_protocol_login_proto = out.File
+	file_internal_protocol_login_proto_goTypes = nil
+	file_internal_protocol_login_proto_depIdxs = nil
 }

@@ -2,9 +2,9 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: internal/session/session.proto
+// source: internal/protocol/request.proto
 
-package session
+package protocol
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -62,11 +62,11 @@ func (x Placement) String() string {
 }
 
 func (Placement) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_session_session_proto_enumTypes[0].Descriptor()
+	return file_internal_protocol_request_proto_enumTypes[0].Descriptor()
 }
 
 func (Placement) Type() protoreflect.EnumType {
-	return &file_internal_session_session_proto_enumTypes[0]
+	return &file_internal_protocol_request_proto_enumTypes[0]
 }
 
 func (x Placement) Number() protoreflect.EnumNumber {
@@ -75,7 +75,7 @@ func (x Placement) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Placement.Descriptor instead.
 func (Placement) EnumDescriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{0}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{0}
 }
 
 type CursorState int32
@@ -113,11 +113,11 @@ func (x CursorState) String() string {
 }
 
 func (CursorState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_session_session_proto_enumTypes[1].Descriptor()
+	return file_internal_protocol_request_proto_enumTypes[1].Descriptor()
 }
 
 func (CursorState) Type() protoreflect.EnumType {
-	return &file_internal_session_session_proto_enumTypes[1]
+	return &file_internal_protocol_request_proto_enumTypes[1]
 }
 
 func (x CursorState) Number() protoreflect.EnumNumber {
@@ -126,7 +126,7 @@ func (x CursorState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CursorState.Descriptor instead.
 func (CursorState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{1}
 }
 
 type Reply_State int32
@@ -180,11 +180,11 @@ func (x Reply_State) String() string {
 }
 
 func (Reply_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_session_session_proto_enumTypes[2].Descriptor()
+	return file_internal_protocol_request_proto_enumTypes[2].Descriptor()
 }
 
 func (Reply_State) Type() protoreflect.EnumType {
-	return &file_internal_session_session_proto_enumTypes[2]
+	return &file_internal_protocol_request_proto_enumTypes[2]
 }
 
 func (x Reply_State) Number() protoreflect.EnumNumber {
@@ -193,7 +193,7 @@ func (x Reply_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_State.Descriptor instead.
 func (Reply_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // LinkID names one connection of a proxy to a node. It is random.
@@ -206,7 +206,7 @@ type LinkID struct {
 
 func (x *LinkID) Reset() {
 	*x = LinkID{}
-	mi := &file_internal_session_session_proto_msgTypes[0]
+	mi := &file_internal_protocol_request_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +218,7 @@ func (x *LinkID) String() string {
 func (*LinkID) ProtoMessage() {}
 
 func (x *LinkID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[0]
+	mi := &file_internal_protocol_request_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +231,7 @@ func (x *LinkID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkID.ProtoReflect.Descriptor instead.
 func (*LinkID) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{0}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *LinkID) GetId() uint64 {
@@ -254,7 +254,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_session_session_proto_msgTypes[1]
+	mi := &file_internal_protocol_request_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +266,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[1]
+	mi := &file_internal_protocol_request_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +279,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Status) GetDurableSlot() uint64 {
@@ -317,7 +317,7 @@ type Request struct {
 	Route []byte `protobuf:"bytes,8,opt,name=route,proto3" json:"route,omitempty"`
 	// The epoch of the range in which the proxy has found route.
 	RouteEpoch uint64    `protobuf:"varint,29,opt,name=route_epoch,json=routeEpoch,proto3" json:"route_epoch,omitempty"`
-	Placement  Placement `protobuf:"varint,9,opt,name=placement,proto3,enum=spate.session.Placement" json:"placement,omitempty"`
+	Placement  Placement `protobuf:"varint,9,opt,name=placement,proto3,enum=spate.protocol.Placement" json:"placement,omitempty"`
 	// Asks for Reply.route.
 	NeedsHomeRoute bool `protobuf:"varint,10,opt,name=needs_home_route,json=needsHomeRoute,proto3" json:"needs_home_route,omitempty"`
 	// How long the request has already waited for an available partition.
@@ -349,7 +349,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_session_session_proto_msgTypes[2]
+	mi := &file_internal_protocol_request_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +361,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[2]
+	mi := &file_internal_protocol_request_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +374,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Request) GetTransaction() uint64 {
@@ -589,7 +589,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_session_session_proto_msgTypes[3]
+	mi := &file_internal_protocol_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +601,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[3]
+	mi := &file_internal_protocol_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +614,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Step) GetStatementSlot() uint32 {
@@ -735,7 +735,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_session_session_proto_msgTypes[4]
+	mi := &file_internal_protocol_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +747,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[4]
+	mi := &file_internal_protocol_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +760,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RetryState) GetPriority() uint64 {
@@ -795,7 +795,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_session_session_proto_msgTypes[5]
+	mi := &file_internal_protocol_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +807,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[5]
+	mi := &file_internal_protocol_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +820,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Statement) GetText() string {
@@ -851,7 +851,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_session_session_proto_msgTypes[6]
+	mi := &file_internal_protocol_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +863,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[6]
+	mi := &file_internal_protocol_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +876,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Description) GetParameterTypes() []byte {
@@ -912,7 +912,7 @@ type Sequences struct {
 
 func (x *Sequences) Reset() {
 	*x = Sequences{}
-	mi := &file_internal_session_session_proto_msgTypes[7]
+	mi := &file_internal_protocol_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +924,7 @@ func (x *Sequences) String() string {
 func (*Sequences) ProtoMessage() {}
 
 func (x *Sequences) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[7]
+	mi := &file_internal_protocol_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +937,7 @@ func (x *Sequences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequences.ProtoReflect.Descriptor instead.
 func (*Sequences) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sequences) GetIds() []uint32 {
@@ -974,7 +974,7 @@ type AdvisoryLock struct {
 
 func (x *AdvisoryLock) Reset() {
 	*x = AdvisoryLock{}
-	mi := &file_internal_session_session_proto_msgTypes[8]
+	mi := &file_internal_protocol_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +986,7 @@ func (x *AdvisoryLock) String() string {
 func (*AdvisoryLock) ProtoMessage() {}
 
 func (x *AdvisoryLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[8]
+	mi := &file_internal_protocol_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +999,7 @@ func (x *AdvisoryLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvisoryLock.ProtoReflect.Descriptor instead.
 func (*AdvisoryLock) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdvisoryLock) GetTuple() []byte {
@@ -1039,7 +1039,7 @@ type AdvisoryLocks struct {
 
 func (x *AdvisoryLocks) Reset() {
 	*x = AdvisoryLocks{}
-	mi := &file_internal_session_session_proto_msgTypes[9]
+	mi := &file_internal_protocol_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1051,7 @@ func (x *AdvisoryLocks) String() string {
 func (*AdvisoryLocks) ProtoMessage() {}
 
 func (x *AdvisoryLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[9]
+	mi := &file_internal_protocol_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1064,7 @@ func (x *AdvisoryLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvisoryLocks.ProtoReflect.Descriptor instead.
 func (*AdvisoryLocks) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AdvisoryLocks) GetLocks() []*AdvisoryLock {
@@ -1077,7 +1077,7 @@ func (x *AdvisoryLocks) GetLocks() []*AdvisoryLock {
 // Reply answers a Request or a Continuation.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	State Reply_State            `protobuf:"varint,1,opt,name=state,proto3,enum=spate.session.Reply_State" json:"state,omitempty"`
+	State Reply_State            `protobuf:"varint,1,opt,name=state,proto3,enum=spate.protocol.Reply_State" json:"state,omitempty"`
 	// One entry per step, starting at the first step that no earlier reply completed.
 	Results []*Result `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
 	// An ErrorResponse message. It belongs to the first step that is not complete, or else to the commit.
@@ -1105,7 +1105,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_session_session_proto_msgTypes[10]
+	mi := &file_internal_protocol_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1117,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[10]
+	mi := &file_internal_protocol_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1130,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reply) GetState() Reply_State {
@@ -1225,7 +1225,7 @@ type Result struct {
 	Description    *Description     `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
 	SettingChanges []*SettingChange `protobuf:"bytes,4,rep,name=setting_changes,json=settingChanges,proto3" json:"setting_changes,omitempty"`
 	// The state of Step.cursor.
-	Cursor CursorState `protobuf:"varint,5,opt,name=cursor,proto3,enum=spate.session.CursorState" json:"cursor,omitempty"`
+	Cursor CursorState `protobuf:"varint,5,opt,name=cursor,proto3,enum=spate.protocol.CursorState" json:"cursor,omitempty"`
 	// An ErrorResponse message for the fetch that goes past output.
 	CursorError     []byte `protobuf:"bytes,6,opt,name=cursor_error,json=cursorError,proto3" json:"cursor_error,omitempty"`
 	CursorErrorCode string `protobuf:"bytes,7,opt,name=cursor_error_code,json=cursorErrorCode,proto3" json:"cursor_error_code,omitempty"`
@@ -1235,7 +1235,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_session_session_proto_msgTypes[11]
+	mi := &file_internal_protocol_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1247,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[11]
+	mi := &file_internal_protocol_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1260,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetOutput() []byte {
@@ -1324,7 +1324,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_internal_session_session_proto_msgTypes[12]
+	mi := &file_internal_protocol_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1336,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[12]
+	mi := &file_internal_protocol_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1349,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SettingChange) GetName() string {
@@ -1390,7 +1390,7 @@ type Continuation struct {
 
 func (x *Continuation) Reset() {
 	*x = Continuation{}
-	mi := &file_internal_session_session_proto_msgTypes[13]
+	mi := &file_internal_protocol_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1402,7 @@ func (x *Continuation) String() string {
 func (*Continuation) ProtoMessage() {}
 
 func (x *Continuation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[13]
+	mi := &file_internal_protocol_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1415,7 @@ func (x *Continuation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Continuation.ProtoReflect.Descriptor instead.
 func (*Continuation) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Continuation) GetTransaction() uint64 {
@@ -1462,7 +1462,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_session_session_proto_msgTypes[14]
+	mi := &file_internal_protocol_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1474,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_session_session_proto_msgTypes[14]
+	mi := &file_internal_protocol_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1487,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_session_session_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransactionID) GetTransaction() uint64 {
@@ -1497,39 +1497,39 @@ func (x *TransactionID) GetTransaction() uint64 {
 	return 0
 }
 
-var File_internal_session_session_proto protoreflect.FileDescriptor
+var File_internal_protocol_request_proto protoreflect.FileDescriptor
 
-const file_internal_session_session_proto_rawDesc = "" +
+const file_internal_protocol_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/session/session.proto\x12\rspate.session\"\x18\n" +
+	"\x1finternal/protocol/request.proto\x12\x0espate.protocol\"\x18\n" +
 	"\x06LinkID\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xa6\a\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xab\a\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12)\n" +
-	"\x05steps\x18\x04 \x03(\v2\x13.spate.session.StepR\x05steps\x12#\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12*\n" +
+	"\x05steps\x18\x04 \x03(\v2\x14.spate.protocol.StepR\x05steps\x12#\n" +
 	"\rsettings_slot\x18\x05 \x01(\rR\fsettingsSlot\x12\x1a\n" +
-	"\bsettings\x18\x06 \x01(\tR\bsettings\x126\n" +
-	"\tsequences\x18\a \x01(\v2\x18.spate.session.SequencesR\tsequences\x121\n" +
-	"\x05locks\x18\x10 \x03(\v2\x1b.spate.session.AdvisoryLockR\x05locks\x12\x1d\n" +
+	"\bsettings\x18\x06 \x01(\tR\bsettings\x127\n" +
+	"\tsequences\x18\a \x01(\v2\x19.spate.protocol.SequencesR\tsequences\x122\n" +
+	"\x05locks\x18\x10 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x19 \x01(\aR\tprocessId\x12\x14\n" +
 	"\x05route\x18\b \x01(\fR\x05route\x12\x1f\n" +
 	"\vroute_epoch\x18\x1d \x01(\x04R\n" +
-	"routeEpoch\x126\n" +
-	"\tplacement\x18\t \x01(\x0e2\x18.spate.session.PlacementR\tplacement\x12(\n" +
+	"routeEpoch\x127\n" +
+	"\tplacement\x18\t \x01(\x0e2\x19.spate.protocol.PlacementR\tplacement\x12(\n" +
 	"\x10needs_home_route\x18\n" +
 	" \x01(\bR\x0eneedsHomeRoute\x12!\n" +
 	"\fwaited_nanos\x18\v \x01(\x03R\vwaitedNanos\x12\x19\n" +
 	"\bis_block\x18\f \x01(\bR\aisBlock\x12'\n" +
 	"\x0fkept_savepoints\x18\r \x01(\rR\x0ekeptSavepoints\x12'\n" +
 	"\x0fsavepoint_count\x18\x0e \x01(\rR\x0esavepointCount\x12-\n" +
-	"\x12restores_savepoint\x18\x0f \x01(\bR\x11restoresSavepoint\x12:\n" +
-	"\vretry_state\x18( \x01(\v2\x19.spate.session.RetryStateR\n" +
+	"\x12restores_savepoint\x18\x0f \x01(\bR\x11restoresSavepoint\x12;\n" +
+	"\vretry_state\x18( \x01(\v2\x1a.spate.protocol.RetryStateR\n" +
 	"retryState\x12!\n" +
 	"\fresume_token\x18\x11 \x01(\fR\vresumeToken\x12%\n" +
 	"\x0eclosed_cursors\x18\x12 \x03(\x04R\rclosedCursors\x12\x16\n" +
@@ -1538,10 +1538,10 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"held_nanos\x18\x14 \x01(\x03R\theldNanos\x12\x1f\n" +
 	"\vis_reported\x18\x15 \x01(\bR\n" +
 	"isReported\x12\x19\n" +
-	"\bis_retry\x18\x16 \x01(\bR\aisRetry\"\xbc\x04\n" +
+	"\bis_retry\x18\x16 \x01(\bR\aisRetry\"\xbd\x04\n" +
 	"\x04Step\x12%\n" +
-	"\x0estatement_slot\x18\x01 \x01(\rR\rstatementSlot\x126\n" +
-	"\tstatement\x18\x02 \x01(\v2\x18.spate.session.StatementR\tstatement\x12(\n" +
+	"\x0estatement_slot\x18\x01 \x01(\rR\rstatementSlot\x127\n" +
+	"\tstatement\x18\x02 \x01(\v2\x19.spate.protocol.StatementR\tstatement\x12(\n" +
 	"\x10is_describe_only\x18\x03 \x01(\bR\x0eisDescribeOnly\x12'\n" +
 	"\x0fparameter_types\x18\x04 \x01(\fR\x0eparameterTypes\x12!\n" +
 	"\fcolumns_hash\x18\x05 \x01(\x06R\vcolumnsHash\x12\x1b\n" +
@@ -1577,19 +1577,19 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\x05tuple\x18\x01 \x01(\fR\x05tuple\x12\x1b\n" +
 	"\tis_shared\x18\x02 \x01(\bR\bisShared\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x06R\x05token\"B\n" +
-	"\rAdvisoryLocks\x121\n" +
-	"\x05locks\x18\x01 \x03(\v2\x1b.spate.session.AdvisoryLockR\x05locks\"\xe0\x04\n" +
-	"\x05Reply\x120\n" +
-	"\x05state\x18\x01 \x01(\x0e2\x1a.spate.session.Reply.StateR\x05state\x12/\n" +
-	"\aresults\x18\x02 \x03(\v2\x15.spate.session.ResultR\aresults\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\x06R\x05token\"C\n" +
+	"\rAdvisoryLocks\x122\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\xe5\x04\n" +
+	"\x05Reply\x121\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1b.spate.protocol.Reply.StateR\x05state\x120\n" +
+	"\aresults\x18\x02 \x03(\v2\x16.spate.protocol.ResultR\aresults\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\fR\x05error\x12\x1d\n" +
 	"\n" +
-	"error_code\x18\x04 \x01(\tR\terrorCode\x12:\n" +
-	"\vretry_state\x18( \x01(\v2\x19.spate.session.RetryStateR\n" +
-	"retryState\x126\n" +
-	"\tsequences\x18\x05 \x01(\v2\x18.spate.session.SequencesR\tsequences\x122\n" +
-	"\x05locks\x18\x1e \x01(\v2\x1c.spate.session.AdvisoryLocksR\x05locks\x12\x14\n" +
+	"error_code\x18\x04 \x01(\tR\terrorCode\x12;\n" +
+	"\vretry_state\x18( \x01(\v2\x1a.spate.protocol.RetryStateR\n" +
+	"retryState\x127\n" +
+	"\tsequences\x18\x05 \x01(\v2\x19.spate.protocol.SequencesR\tsequences\x123\n" +
+	"\x05locks\x18\x1e \x01(\v2\x1d.spate.protocol.AdvisoryLocksR\x05locks\x12\x14\n" +
 	"\x05route\x18\x06 \x01(\fR\x05route\x12\x14\n" +
 	"\x05range\x18\a \x01(\fR\x05range\x12!\n" +
 	"\fdurable_slot\x18\b \x01(\x04R\vdurableSlot\x12#\n" +
@@ -1604,14 +1604,14 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\vNEEDS_INPUT\x10\x04\x12\x0f\n" +
 	"\vHANDED_BACK\x10\x05\x12\f\n" +
 	"\bIN_DOUBT\x10\x06B\x0f\n" +
-	"\r_resume_token\"\xc9\x02\n" +
+	"\r_resume_token\"\xcc\x02\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\fR\x06output\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete\x12<\n" +
-	"\vdescription\x18\x03 \x01(\v2\x1a.spate.session.DescriptionR\vdescription\x12E\n" +
-	"\x0fsetting_changes\x18\x04 \x03(\v2\x1c.spate.session.SettingChangeR\x0esettingChanges\x122\n" +
-	"\x06cursor\x18\x05 \x01(\x0e2\x1a.spate.session.CursorStateR\x06cursor\x12!\n" +
+	"isComplete\x12=\n" +
+	"\vdescription\x18\x03 \x01(\v2\x1b.spate.protocol.DescriptionR\vdescription\x12F\n" +
+	"\x0fsetting_changes\x18\x04 \x03(\v2\x1d.spate.protocol.SettingChangeR\x0esettingChanges\x123\n" +
+	"\x06cursor\x18\x05 \x01(\x0e2\x1b.spate.protocol.CursorStateR\x06cursor\x12!\n" +
 	"\fcursor_error\x18\x06 \x01(\fR\vcursorError\x12*\n" +
 	"\x11cursor_error_code\x18\a \x01(\tR\x0fcursorErrorCode\"T\n" +
 	"\rSettingChange\x12\x12\n" +
@@ -1636,58 +1636,58 @@ const file_internal_session_session_proto_rawDesc = "" +
 	"\vCursorState\x12\r\n" +
 	"\tEXHAUSTED\x10\x00\x12\r\n" +
 	"\tSUSPENDED\x10\x01\x12\x0f\n" +
-	"\vNOT_STARTED\x10\x02B\x18Z\x16spate/internal/sessionb\x06proto3"
+	"\vNOT_STARTED\x10\x02B\x19Z\x17spate/internal/protocolb\x06proto3"
 
 var (
-	file_internal_session_session_proto_rawDescOnce sync.Once
-	file_internal_session_session_proto_rawDescData []byte
+	file_internal_protocol_request_proto_rawDescOnce sync.Once
+	file_internal_protocol_request_proto_rawDescData []byte
 )
 
-func file_internal_session_session_proto_rawDescGZIP() []byte {
-	file_internal_session_session_proto_rawDescOnce.Do(func() {
-		file_internal_session_session_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_session_session_proto_rawDesc), len(file_internal_session_session_proto_rawDesc)))
+func file_internal_protocol_request_proto_rawDescGZIP() []byte {
+	file_internal_protocol_request_proto_rawDescOnce.Do(func() {
+		file_internal_protocol_request_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_protocol_request_proto_rawDesc), len(file_internal_protocol_request_proto_rawDesc)))
 	})
-	return file_internal_session_session_proto_rawDescData
+	return file_internal_protocol_request_proto_rawDescData
 }
 
-var file_internal_session_session_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_session_session_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
-var file_internal_session_session_proto_goTypes = []any{
-	(Placement)(0),        // 0: spate.session.Placement
-	(CursorState)(0),      // 1: spate.session.CursorState
-	(Reply_State)(0),      // 2: spate.session.Reply.State
-	(*LinkID)(nil),        // 3: spate.session.LinkID
-	(*Status)(nil),        // 4: spate.session.Status
-	(*Request)(nil),       // 5: spate.session.Request
-	(*Step)(nil),          // 6: spate.session.Step
-	(*RetryState)(nil),    // 7: spate.session.RetryState
-	(*Statement)(nil),     // 8: spate.session.Statement
-	(*Description)(nil),   // 9: spate.session.Description
-	(*Sequences)(nil),     // 10: spate.session.Sequences
-	(*AdvisoryLock)(nil),  // 11: spate.session.AdvisoryLock
-	(*AdvisoryLocks)(nil), // 12: spate.session.AdvisoryLocks
-	(*Reply)(nil),         // 13: spate.session.Reply
-	(*Result)(nil),        // 14: spate.session.Result
-	(*SettingChange)(nil), // 15: spate.session.SettingChange
-	(*Continuation)(nil),  // 16: spate.session.Continuation
-	(*TransactionID)(nil), // 17: spate.session.TransactionID
+var file_internal_protocol_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_protocol_request_proto_goTypes = []any{
+	(Placement)(0),        // 0: spate.protocol.Placement
+	(CursorState)(0),      // 1: spate.protocol.CursorState
+	(Reply_State)(0),      // 2: spate.protocol.Reply.State
+	(*LinkID)(nil),        // 3: spate.protocol.LinkID
+	(*Status)(nil),        // 4: spate.protocol.Status
+	(*Request)(nil),       // 5: spate.protocol.Request
+	(*Step)(nil),          // 6: spate.protocol.Step
+	(*RetryState)(nil),    // 7: spate.protocol.RetryState
+	(*Statement)(nil),     // 8: spate.protocol.Statement
+	(*Description)(nil),   // 9: spate.protocol.Description
+	(*Sequences)(nil),     // 10: spate.protocol.Sequences
+	(*AdvisoryLock)(nil),  // 11: spate.protocol.AdvisoryLock
+	(*AdvisoryLocks)(nil), // 12: spate.protocol.AdvisoryLocks
+	(*Reply)(nil),         // 13: spate.protocol.Reply
+	(*Result)(nil),        // 14: spate.protocol.Result
+	(*SettingChange)(nil), // 15: spate.protocol.SettingChange
+	(*Continuation)(nil),  // 16: spate.protocol.Continuation
+	(*TransactionID)(nil), // 17: spate.protocol.TransactionID
 }
-var file_internal_session_session_proto_depIdxs = []int32{
-	6,  // 0: spate.session.Request.steps:type_name -> spate.session.Step
-	10, // 1: spate.session.Request.sequences:type_name -> spate.session.Sequences
-	11, // 2: spate.session.Request.locks:type_name -> spate.session.AdvisoryLock
-	0,  // 3: spate.session.Request.placement:type_name -> spate.session.Placement
-	7,  // 4: spate.session.Request.retry_state:type_name -> spate.session.RetryState
-	8,  // 5: spate.session.Step.statement:type_name -> spate.session.Statement
-	11, // 6: spate.session.AdvisoryLocks.locks:type_name -> spate.session.AdvisoryLock
-	2,  // 7: spate.session.Reply.state:type_name -> spate.session.Reply.State
-	14, // 8: spate.session.Reply.results:type_name -> spate.session.Result
-	7,  // 9: spate.session.Reply.retry_state:type_name -> spate.session.RetryState
-	10, // 10: spate.session.Reply.sequences:type_name -> spate.session.Sequences
-	12, // 11: spate.session.Reply.locks:type_name -> spate.session.AdvisoryLocks
-	9,  // 12: spate.session.Result.description:type_name -> spate.session.Description
-	15, // 13: spate.session.Result.setting_changes:type_name -> spate.session.SettingChange
-	1,  // 14: spate.session.Result.cursor:type_name -> spate.session.CursorState
+var file_internal_protocol_request_proto_depIdxs = []int32{
+	6,  // 0: spate.protocol.Request.steps:type_name -> spate.protocol.Step
+	10, // 1: spate.protocol.Request.sequences:type_name -> spate.protocol.Sequences
+	11, // 2: spate.protocol.Request.locks:type_name -> spate.protocol.AdvisoryLock
+	0,  // 3: spate.protocol.Request.placement:type_name -> spate.protocol.Placement
+	7,  // 4: spate.protocol.Request.retry_state:type_name -> spate.protocol.RetryState
+	8,  // 5: spate.protocol.Step.statement:type_name -> spate.protocol.Statement
+	11, // 6: spate.protocol.AdvisoryLocks.locks:type_name -> spate.protocol.AdvisoryLock
+	2,  // 7: spate.protocol.Reply.state:type_name -> spate.protocol.Reply.State
+	14, // 8: spate.protocol.Reply.results:type_name -> spate.protocol.Result
+	7,  // 9: spate.protocol.Reply.retry_state:type_name -> spate.protocol.RetryState
+	10, // 10: spate.protocol.Reply.sequences:type_name -> spate.protocol.Sequences
+	12, // 11: spate.protocol.Reply.locks:type_name -> spate.protocol.AdvisoryLocks
+	9,  // 12: spate.protocol.Result.description:type_name -> spate.protocol.Description
+	15, // 13: spate.protocol.Result.setting_changes:type_name -> spate.protocol.SettingChange
+	1,  // 14: spate.protocol.Result.cursor:type_name -> spate.protocol.CursorState
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -1695,29 +1695,29 @@ var file_internal_session_session_proto_depIdxs = []int32{
 	0,  // [0:15] is the sub-list for field type_name
 }
 
-func init() { file_internal_session_session_proto_init() }
-func file_internal_session_session_proto_init() {
-	if File_internal_session_session_proto != nil {
+func init() { file_internal_protocol_request_proto_init() }
+func file_internal_protocol_request_proto_init() {
+	if File_internal_protocol_request_proto != nil {
 		return
 	}
-	file_internal_session_session_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_session_session_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_protocol_request_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_protocol_request_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_session_session_proto_rawDesc), len(file_internal_session_session_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_request_proto_rawDesc), len(file_internal_protocol_request_proto_rawDesc)),
 			NumEnums:      3,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_internal_session_session_proto_goTypes,
-		DependencyIndexes: file_internal_session_session_proto_depIdxs,
-		EnumInfos:         file_internal_session_session_proto_enumTypes,
-		MessageInfos:      file_internal_session_session_proto_msgTypes,
+		GoTypes:           file_internal_protocol_request_proto_goTypes,
+		DependencyIndexes: file_internal_protocol_request_proto_depIdxs,
+		EnumInfos:         file_internal_protocol_request_proto_enumTypes,
+		MessageInfos:      file_internal_protocol_request_proto_msgTypes,
 	}.Build()
-	File_internal_session_session_proto = out.File
-	file_internal_session_session_proto_goTypes = nil
-	file_internal_session_session_proto_depIdxs = nil
+	File_internal_protocol_request_proto = out.File
+	file_internal_protocol_request_proto_goTypes = nil
+	file_internal_protocol_request_proto_depIdxs = nil
 }
