@@ -72,6 +72,7 @@ func newHotRowCommand() *cobra.Command {
 func newAppendCommand() *cobra.Command {
 	var common benchRunFlags
 	var load steadyLoadFlags
+	var level appendLevelFlag
 	var skipCheck bool
 	config := appendload.NewConfig(nil, defaultHistoryDirectory+"/append.json")
 	run := func(ctx context.Context) (err error) {
@@ -91,17 +92,18 @@ func newAppendCommand() *cobra.Command {
 			return fmt.Errorf("interrupted before the check: run `spate check %s`", config.HistoryPath)
 		}
 		const parallelism = 16
-		return errors.Join(runErr, common.output.addVerdict(appendload.Check(ctx, config.Endpoints, config.HistoryPath, parallelism)))
+		return errors.Join(runErr, common.output.addVerdict(appendload.Check(ctx, config.Endpoints, config.HistoryPath, parallelism, level.getLevel())))
 	}
 	command := &cobra.Command{
 		Use:     "append",
-		Short:   "Run list-append transactions and check them for strict serializability",
+		Short:   "Run list-append transactions and check them for serializability and stale reads",
 		Example: "  spate bench append --data-dir spate-data --duration 1m --keys 64",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return common.output.finish(run(command.Context())) },
 	}
 	common.register(command, &config.Driver, "connections")
 	load.register(command, config.Driver)
+	level.register(command)
 	flags := command.Flags()
 	flags.StringVar(&config.HistoryPath, "history", config.HistoryPath, "file of the recorded history")
 	flags.BoolVar(&skipCheck, "no-check", false, "only record the history, for a later \"spate check\"")

@@ -9,11 +9,13 @@ import (
 
 	"spate/internal/bench/appendload"
 	"spate/internal/bench/onsale"
+	"spate/internal/check/listappend"
 )
 
 func newCheckCommand() *cobra.Command {
 	var target benchTargetFlags
 	var output benchOutput
+	var level appendLevelFlag
 	config := onsale.NewConfig(nil, "")
 	run := func(command *cobra.Command, history string) error {
 		info, err := os.Stat(history)
@@ -28,7 +30,7 @@ func newCheckCommand() *cobra.Command {
 			return err
 		}
 		if !info.IsDir() {
-			return output.addVerdict(appendload.Check(command.Context(), config.Endpoints, history, config.Parallelism))
+			return output.addVerdict(appendload.Check(command.Context(), config.Endpoints, history, config.Parallelism, level.getLevel()))
 		}
 		return output.addVerdict(onsale.Check(command.Context(), config))
 	}
@@ -47,6 +49,7 @@ wrote. The database may have been killed and restarted since, but no workload ma
 	registerCheckFlags(command, &config)
 	command.Flags().TimeVar(&config.BackupTime, "backup-time", time.Time{}, []string{time.RFC3339},
 		"for an on-sale in a restored database: the time of its snapshot, after which commits may be absent")
+	level.register(command)
 	output.register(command)
 	return command
 }
@@ -54,4 +57,18 @@ wrote. The database may have been killed and restarted since, but no workload ma
 func registerCheckFlags(command *cobra.Command, config *onsale.Config) {
 	command.Flags().IntVar(&config.Parallelism, "parallelism", config.Parallelism, "connections that load or read the tables")
 	command.Flags().DurationVar(&config.ClockSkew, "clock-skew", 0, "bound on the clock difference between the machines that recorded the history")
+}
+
+// appendLevelFlag selects the consistency level of a list-append check.
+type appendLevelFlag struct{ isStrict bool }
+
+func (f *appendLevelFlag) register(command *cobra.Command) {
+	command.Flags().BoolVar(&f.isStrict, "strict", false, "require a list-append history to be strictly serializable, which Spate does not promise")
+}
+
+func (f *appendLevelFlag) getLevel() listappend.Level {
+	if f.isStrict {
+		return listappend.Strict
+	}
+	return listappend.FreshReads
 }

@@ -122,9 +122,7 @@ func (w *sqlWorkload) checkLists(start time.Time, rows [][][]byte) {
 		final.Operations[parseInteger(values[0])].List = parseList(values[1])
 	}
 	w.history = append(w.history, final)
-	report, err := listappend.Check(w.history)
+	report, err := listappend.Check(w.history, listappend.FreshReads)
 	require.NoError(w.t, err)
-	// Spate does not order writers on different nodes by real time. RuleStaleRead checks the freshness of reads.
-	delete(report.Violations, listappend.RuleRealTimeCycle)
 	require.True(w.t, report.Passed(), report.String())
 }

@@ -17,12 +17,12 @@ func TestOnPostgreSQL(t *testing.T) {
 	summary, err := Run(t.Context(), config)
 	require.NoError(t, err)
 	require.NoError(t, summary.Err())
-	report, err := Check(t.Context(), config.Endpoints, config.HistoryPath, 2)
+	report, err := Check(t.Context(), config.Endpoints, config.HistoryPath, 2, listappend.Strict)
 	require.NoError(t, err)
 	require.True(t, report.Passed(), report.String())
 
 	require.NoError(t, config.Endpoints.RunScript(t.Context(), "DELETE FROM append_lists"))
-	report, err = Check(t.Context(), config.Endpoints, config.HistoryPath, 2)
+	report, err = Check(t.Context(), config.Endpoints, config.HistoryPath, 2, listappend.Strict)
 	require.NoError(t, err)
 	require.False(t, report.Passed())
 }

@@ -51,7 +51,7 @@ func readHistory(path string) (*history, error) {
 
 // Check reads every list from the database, adds those reads to the end of the history at
 // historyPath, and returns the verdict.
-func Check(ctx context.Context, endpoints *pgclient.Endpoints, historyPath string, parallelism int) (*check.Report, error) {
+func Check(ctx context.Context, endpoints *pgclient.Endpoints, historyPath string, parallelism int, level listappend.Level) (*check.Report, error) {
 	h, err := readHistory(historyPath)
 	if err != nil {
 		return nil, err
@@ -85,7 +85,7 @@ func Check(ctx context.Context, endpoints *pgclient.Endpoints, historyPath strin
 	if err := endpoints.RunTasks(ctx, parallelism, tasks...); err != nil {
 		return nil, fmt.Errorf("read the final state: %w", err)
 	}
-	return listappend.Check(append(h.Transactions, finalReads...))
+	return listappend.Check(append(h.Transactions, finalReads...), level)
 }
 
 // readSlot returns a transaction, later than all others, that reads every list of a slot. A list

@@ -41,9 +41,19 @@ type checker struct {
 	isCommitted []bool
 }
 
+// Level is the consistency level that a history must have.
+type Level int
+
+const (
+	// FreshReads is serializability in which a transaction reflects every commit that a client knew of before it began.
+	FreshReads Level = iota
+	// Strict is strict serializability. It adds RuleRealTimeCycle.
+	Strict
+)
+
 // Check returns the verdict on history. Messages name a transaction by its index, as T12. The
 // result is deterministic. Check returns an error if an element is appended to a key twice.
-func Check(history []Transaction) (*check.Report, error) {
+func Check(history []Transaction, level Level) (*check.Report, error) {
 	c := &checker{history: history, report: &check.Report{}, graph: newGraph(len(history)), isCommitted: make([]bool, len(history))}
 	keys, err := c.indexByKey()
 	if err != nil {
@@ -61,7 +71,11 @@ func Check(history []Transaction) (*check.Report, error) {
 	for i, key := range keys {
 		versionOrders[i] = c.resolveVersionOrder(key)
 	}
+	firstReaders := c.findFirstReaders(keys, versionOrders)
+	c.checkFutureReads(firstReaders)
 	for i, key := range keys {
+		c.checkPartialCommits(key, firstReaders)
+		c.checkAppendOrder(key, versionOrders[i])
 		c.checkLostAppends(key)
 		c.checkStaleReads(key, versionOrders[i])
 		c.addDependencies(key, versionOrders[i])
@@ -69,7 +83,8 @@ func Check(history []Transaction) (*check.Report, error) {
 		c.report.Count("appends_read", len(versionOrders[i]))
 	}
 	c.report.Count("transactions", len(history))
-	if !c.reportCycles(RuleDependencyCycle) {
+	hasDependencyCycle := c.reportCycles(RuleDependencyCycle)
+	if level == Strict && !hasDependencyCycle {
 		c.addRealTimeEdges()
 		c.reportCycles(RuleRealTimeCycle)
 	}
@@ -200,40 +215,6 @@ func (c *checker) findCommittedWrite(key *keyHistory, r read, element int64) *wr
 	return nil
 }
 
-// checkLostAppends finds acknowledged appends that no read returned, although one began later.
-func (c *checker) checkLostAppends(key *keyHistory) {
-	if len(key.reads) == 0 {
-		return
-	}
-	last := slices.MaxFunc(key.reads, func(a, b read) int {
-		return cmp.Compare(c.history[a.transaction].Start, c.history[b.transaction].Start)
-	})
-	for _, w := range key.writes {
-		if writer := c.history[w.transaction]; w.position < 0 && writer.Outcome == check.Committed && writer.End < c.history[last.transaction].Start {
-			c.report.Addf(RuleLostAppend, "key=%d: element=%d of %s is missing from the later read %s by T%d",
-				key.key, w.element, c.describe(w.transaction), formatList(last.list), last.transaction)
-		}
-	}
-}
-
-// checkStaleReads finds reads that end before an append that was acknowledged before they began. Each is also
-// a real-time cycle, but freshness can be required of a server that does not order writers by real time.
-func (c *checker) checkStaleReads(key *keyHistory, order []*write) {
-	// earliest[i] is the first to be acknowledged of order[i:], or nil.
-	earliest := make([]*write, len(order)+1)
-	for i, w := range slices.Backward(order) {
-		earliest[i] = earliest[i+1]
-		if writer := c.history[w.transaction]; writer.Outcome == check.Committed && (earliest[i] == nil || writer.End < c.history[earliest[i].transaction].End) {
-			earliest[i] = w
-		}
-	}
-	for _, r := range key.reads {
-		if w := earliest[findNextVersion(order, r)]; w != nil && c.history[w.transaction].End < c.history[r.transaction].Start {
-			c.report.Addf(RuleStaleRead, "key=%d: element=%d of %s is missing from the later %s", key.key, w.element, c.describe(w.transaction), c.describe(r.transaction))
-		}
-	}
-}
-
 // findNextVersion returns the index of the first write in order that r did not return.
 func findNextVersion(order []*write, r read) int {
 	return sort.Search(len(order), func(i int) bool { return order[i].position >= len(r.list) })
@@ -266,31 +247,6 @@ func (c *checker) addDependencies(key *keyHistory, order []*write) {
 			c.graph.addEdge(order[next-1].transaction, r.transaction, writeRead, key.key)
 		}
 		addEdgesToVersion(r.transaction, next, readWrite)
-	}
-}
-
-// addRealTimeEdges orders each acknowledged transaction before all that start after its end. A
-// chain of extra nodes, one per end time, keeps the number of edges linear.
-func (c *checker) addRealTimeEdges() {
-	var byEnd []int
-	for index, transaction := range c.history {
-		if transaction.Outcome == check.Committed {
-			byEnd = append(byEnd, index)
-		}
-	}
-	slices.SortStableFunc(byEnd, func(a, b int) int { return cmp.Compare(c.history[a].End, c.history[b].End) })
-	firstNode := c.graph.addNodes(len(byEnd))
-	for i, index := range byEnd {
-		c.graph.addEdge(index, firstNode+i, realTime, 0)
-		if i > 0 {
-			c.graph.addEdge(firstNode+i-1, firstNode+i, realTime, 0)
-		}
-	}
-	for index, transaction := range c.history {
-		endedCount := sort.Search(len(byEnd), func(i int) bool { return c.history[byEnd[i]].End >= transaction.Start })
-		if c.isCommitted[index] && endedCount > 0 {
-			c.graph.addEdge(firstNode+endedCount-1, index, realTime, 0)
-		}
 	}
 }
 

@@ -58,26 +58,34 @@ func TestAnomalies(t *testing.T) {
 		{"long fork", RuleDependencyCycle, []Transaction{
 			newConcurrent(Append(x, 1)), newConcurrent(Append(y, 1)), newConcurrent(Read(x, 1), Read(y)), newConcurrent(Read(x), Read(y, 1)),
 		}},
-		{"unknown transaction commits in part", RuleRealTimeCycle, []Transaction{
+		{"unknown transaction commits in part", RulePartialCommit, []Transaction{
 			newFailed(check.Unknown, Append(x, 1), Append(y, 1)), newCommitted(2, 3, Read(x, 1)), newCommitted(4, 5, Read(y)),
 		}},
 		{"stale read", RuleStaleRead, []Transaction{newCommitted(0, 1, Append(x, 1)), newCommitted(2, 3, Read(x)), newCommitted(4, 5, Read(x, 1))}},
 		{"stale read behind a slow acknowledgement", RuleStaleRead, []Transaction{
 			newConcurrent(Append(x, 1)), newCommitted(0, 1, Append(x, 2)), newCommitted(2, 3, Read(x)), newCommitted(4, 5, Read(x, 1, 2)),
 		}},
-		{"read from the future", RuleRealTimeCycle, []Transaction{newCommitted(0, 1, Read(x, 1)), newCommitted(2, 3, Append(x, 1))}},
+		{"read from the future", RuleFutureRead, []Transaction{newCommitted(0, 1, Read(x, 1)), newCommitted(2, 3, Append(x, 1))}},
+		{"observed commit disappears", RulePartialCommit, []Transaction{
+			newConcurrent(Append(x, 1)), newCommitted(2, 3, Read(x, 1)), newCommitted(4, 5, Read(x)),
+		}},
+		{"later append precedes an acknowledged one", RuleReorderedAppend, []Transaction{
+			newCommitted(0, 1, Append(x, 1)), newCommitted(2, 3, Append(x, 2)), newCommitted(4, 5, Read(x, 2, 1)),
+		}},
 		{"causal reverse", RuleRealTimeCycle, []Transaction{
 			newCommitted(1, 2, Append(x, 1)), newCommitted(3, 4, Append(y, 1)), newConcurrent(Read(x), Read(y, 1)),
 		}},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
-			report, err := Check(test.history)
-			require.NoError(t, err)
-			if test.expected == "" {
-				require.True(t, report.Passed(), report.String())
-			} else {
-				require.Contains(t, report.ViolatedRules(), test.expected, report.String())
+			for _, level := range []Level{FreshReads, Strict} {
+				report, err := Check(test.history, level)
+				require.NoError(t, err)
+				if test.expected == "" || test.expected == RuleRealTimeCycle && level != Strict {
+					require.True(t, report.Passed(), report.String())
+				} else {
+					require.Contains(t, report.ViolatedRules(), test.expected, report.String())
+				}
 			}
 		})
 	}
@@ -120,7 +128,7 @@ func generateSerialHistory(random *rand.Rand, transactionCount int) []Transactio
 
 func TestSerialHistoriesPass(t *testing.T) {
 	for seed := range uint64(20) {
-		report, err := Check(generateSerialHistory(rand.New(rand.NewPCG(seed, 0)), 3000))
+		report, err := Check(generateSerialHistory(rand.New(rand.NewPCG(seed, 0)), 3000), Strict)
 		require.NoError(t, err)
 		require.True(t, report.Passed(), "seed=%d: %v", seed, report)
 		require.Positive(t, report.Checked["appends_read"])
@@ -128,20 +136,20 @@ func TestSerialHistoriesPass(t *testing.T) {
 }
 
 func TestCycleNamesItsTransactionsAndEdges(t *testing.T) {
-	report, err := Check([]Transaction{newCommitted(0, 1, Append(x, 1)), newCommitted(2, 3, Read(x)), newCommitted(4, 5, Read(x, 1))})
+	report, err := Check([]Transaction{newCommitted(0, 1, Append(x, 1)), newCommitted(2, 3, Read(x)), newCommitted(4, 5, Read(x, 1))}, Strict)
 	require.NoError(t, err)
 	require.Equal(t, []string{"T0{committed 0..1 [append(1, 1)]} -real-time-> T1{committed 2..3 [read(1)=[]]} -rw(key=1)-> T0"},
 		report.Violations[RuleRealTimeCycle].Examples)
 }
 
 func TestRepeatedElementIsAnError(t *testing.T) {
-	_, err := Check([]Transaction{newConcurrent(Append(x, 1)), newConcurrent(Append(x, 1))})
+	_, err := Check([]Transaction{newConcurrent(Append(x, 1)), newConcurrent(Append(x, 1))}, Strict)
 	require.ErrorContains(t, err, "invalid history")
 }
 
 func BenchmarkCheck(b *testing.B) {
 	history := generateSerialHistory(rand.New(rand.NewPCG(1, 0)), 1_000_000)
 	for b.Loop() {
-		_, _ = Check(history)
+		_, _ = Check(history, Strict)
 	}
 }

@@ -1,4 +1,4 @@
-// Package listappend checks that a history of list-append transactions is strictly serializable.
+// Package listappend checks that a history of list-append transactions is serializable and respects real time.
 //
 // Each key holds a list, and a transaction appends unique elements to lists and reads whole lists.
 // A read therefore reveals the order of all earlier writes to its key, from which the checker
@@ -27,6 +27,12 @@ const (
 	RuleLostAppend check.Rule = "lost_append"
 	// RuleStaleRead: the same for an element that another read returned.
 	RuleStaleRead check.Rule = "stale_read"
+	// RulePartialCommit: a read lacks an element of a transaction whose commit an earlier read had revealed.
+	RulePartialCommit check.Rule = "partial_commit"
+	// RuleFutureRead: a read returned an element of a transaction that began after the read ended.
+	RuleFutureRead check.Rule = "future_read"
+	// RuleReorderedAppend: an element precedes one that was acknowledged before its own transaction began.
+	RuleReorderedAppend check.Rule = "reordered_append"
 	// RuleIncompatibleOrder: of two reads of one key, neither is a prefix of the other.
 	RuleIncompatibleOrder check.Rule = "incompatible_order"
 	// RuleInternal: a transaction's operations did not take effect in their order.
