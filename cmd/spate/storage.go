@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"spate/internal/socket"
 	"spate/internal/storage"
 )
 
@@ -33,7 +34,7 @@ func newStorageCommand() *cobra.Command {
 				if err != nil {
 					return fmt.Errorf("--listen: %w", err)
 				}
-				if !address.IP.IsLoopback() {
+				if !socket.IsLoopback(address) {
 					serverTLS.DynamicRecordSizingDisabled = true
 					config.S3TLS = serverTLS
 				}

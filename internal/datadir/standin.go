@@ -3,10 +3,10 @@ package datadir
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 
 	"spate/internal/objstore"
+	"spate/internal/socket"
 )
 
 // configureStandIn adds the key and the certificate authority of the stand-in to config. The stand-in serves
@@ -28,7 +28,7 @@ func (d Directory) configureStandIn(config *objstore.Config) error {
 		if err != nil {
 			return fmt.Errorf("--store-endpoint must have the form https://host:port: %w", err)
 		}
-		if endpoint.Scheme == "http" && endpoint.Hostname() != "localhost" && !net.ParseIP(endpoint.Hostname()).IsLoopback() {
+		if endpoint.Scheme == "http" && !socket.IsLoopbackHost(endpoint.Hostname()) {
 			endpoint.Scheme = "https"
 		}
 		endpoints = append(endpoints, endpoint.String())

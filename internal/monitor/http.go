@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"spate/internal/socket"
 )
 
 const (
@@ -50,7 +52,7 @@ func RequireToken(adminToken string, next http.Handler) http.Handler {
 // Listen opens an HTTP listener, which uses tlsConfig unless address is on loopback.
 func Listen(address string, tlsConfig *tls.Config) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
-	if err == nil && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+	if err == nil && !socket.IsLoopback(listener.Addr()) {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	return listener, err

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"io"
-	"net"
 	"strings"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 
 	"spate/internal/protocol/pgwire"
 	"spate/internal/protocol/settings"
+	"spate/internal/socket"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -39,7 +39,7 @@ func (c *client) logIn() error {
 	if err != nil {
 		return err
 	}
-	if _, isEncrypted := c.stream.(*tls.Conn); !isEncrypted && !isLocal(c.socket.RemoteAddr()) {
+	if _, isEncrypted := c.stream.(*tls.Conn); !isEncrypted && !socket.IsLoopback(c.socket.RemoteAddr()) {
 		return sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "connections from other hosts must use TLS").
 			WithHint("Connect with sslmode=require or stricter.")
 	}
@@ -65,11 +65,6 @@ func (c *client) logIn() error {
 	c.sendReady()
 	_ = c.socket.SetDeadline(time.Time{})
 	return c.proxy.stopping.Err()
-}
-
-func isLocal(address net.Addr) bool {
-	tcpAddress, isTCP := address.(*net.TCPAddr)
-	return !isTCP || tcpAddress.IP.IsLoopback()
 }
 
 // negotiateEncryption returns the start-up message, or io.EOF after a cancellation.

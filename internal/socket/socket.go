@@ -1,4 +1,4 @@
-// Package socket lowers the CPU time of reads and writes on TCP connections.
+// Package socket lowers the CPU time of reads and writes on TCP connections, and classifies their addresses.
 //
 // Package net tells the Go scheduler about each system call, although its sockets never block. In a
 // process that was idle, that wakes the runtime's monitor thread, which then polls every 20 µs. On a

@@ -145,7 +145,7 @@ func (c *Config) listen() (err error) {
 			return fmt.Errorf("listen for storage peers: %w", err)
 		}
 	}
-	if isReachableRemotely(c.PeerListener) && c.PeerTLS == nil {
+	if !socket.IsLoopback(c.PeerListener.Addr()) && c.PeerTLS == nil {
 		return fmt.Errorf("the storage peer address %s is not on loopback, so it needs mutual TLS", c.PeerListener.Addr())
 	}
 	if c.S3Listener == nil {
@@ -153,15 +153,10 @@ func (c *Config) listen() (err error) {
 			return fmt.Errorf("listen for S3 requests: %w", err)
 		}
 	}
-	if isReachableRemotely(c.S3Listener) && c.S3TLS == nil {
+	if !socket.IsLoopback(c.S3Listener.Addr()) && c.S3TLS == nil {
 		return fmt.Errorf("the S3 address %s is not on loopback, so it needs TLS", c.S3Listener.Addr())
 	}
 	return nil
-}
-
-func isReachableRemotely(listener net.Listener) bool {
-	address, isTCP := listener.Addr().(*net.TCPAddr)
-	return isTCP && !address.IP.IsLoopback()
 }
 
 func (s *Server) serveHTTP(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler) error {

@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/rpc"
+	"spate/internal/socket"
 )
 
 // Host confirms that an earlier process on this machine has exited, by taking over its address.
@@ -34,8 +35,7 @@ func (h Host) confirmExit(ctx context.Context, process *Process) error {
 		return err
 	}
 	// A cluster on loopback addresses has one machine, whose name may change, as that of a container does.
-	isLoopback := addressHost == "localhost" || net.ParseIP(addressHost).IsLoopback()
-	if process.HostName != "" && process.HostName != h.Name && !isLoopback {
+	if process.HostName != "" && process.HostName != h.Name && !socket.IsLoopbackHost(addressHost) {
 		return fmt.Errorf("process %d ran on host %q, but this is host %q", process.Id, process.HostName, h.Name)
 	}
 	var server sync.WaitGroup
