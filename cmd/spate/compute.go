@@ -27,7 +27,7 @@ const (
 	// maxProcessorUtilization leaves room for flushes and garbage collection. See journal/node-cores.md.
 	maxProcessorUtilization = 0.7
 	// initialStoreConnections covers the cold reads of a node's first partitions.
-	initialStoreConnections = 96
+	initialStoreConnections = 256
 	// leaveTimeout bounds how long a node that received SIGTERM waits to be drained.
 	leaveTimeout = 25 * time.Second
 )

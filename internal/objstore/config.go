@@ -77,6 +77,8 @@ func Open(ctx context.Context, config Config) (*S3, error) {
 		credentials: &credentialCache{retrieve: retrieveCredentials},
 		transport: newTransport(&tls.Config{
 			RootCAs: config.RootCAs, ServerName: config.ServerName, MinVersion: tls.VersionTLS12, DynamicRecordSizingDisabled: true,
+			// Every TLS 1.3 server has P-256. A resumed handshake costs 0.4 ms with it, and 0.7 ms with the default, X25519MLKEM768.
+			CurvePreferences: []tls.CurveID{tls.CurveP256, tls.CurveP384, tls.CurveP521},
 		}, proxy),
 	}
 	s.location.Store(&bucketLocation{config.Region, newEndpointSet(endpoints, s.probeEndpoint)})

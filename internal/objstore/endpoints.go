@@ -39,6 +39,7 @@ var errEndpointSilent = errors.New("the endpoint stopped answering")
 type endpoint struct {
 	scheme, host string
 	tlsSessions  tls.ClientSessionCache
+	maxDialCount int
 	bucketPath   string // "/bucket" with path addressing, else empty.
 
 	calls       map[*call]struct{}

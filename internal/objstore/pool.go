@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"spate/internal/socket"
 )
 
@@ -24,11 +26,13 @@ const (
 	idleTimeout = 15 * time.Second
 	// maxIdleConnections is the limit for each endpoint.
 	maxIdleConnections = 512
-	// A TLS handshake costs as much as 20 requests, so a process that opens a connection for every waiter falls further
-	// behind. These bound the dials in progress to one endpoint. One older than stalledDialAge no longer counts.
-	maxDialCount   = 8
-	waitersPerDial = 4
-	stalledDialAge = 250 * time.Millisecond
+	// A TLS handshake costs as much as five requests, so a process that opens a connection for every waiter falls further
+	// behind. The endpoints share maxDialCount dials in progress, but each may have minEndpointDialCount. A dial older
+	// than stalledDialAge no longer counts.
+	maxDialCount         = 32
+	minEndpointDialCount = 8
+	waitersPerDial       = 4
+	stalledDialAge       = 250 * time.Millisecond
 	// Without TLS, which has a buffer of its own, most responses take one system call with plainBufferBytes.
 	plainBufferBytes = 20 << 10
 	tlsBufferBytes   = 1 << 10
@@ -86,15 +90,20 @@ func (p *connectionPool) getEndpointPool(e *endpoint) *endpointPool {
 	return p.byEndpoint[e]
 }
 
-// addConnections opens count connections, one at a time. It stops at an error, which a request will meet too.
-func (p *connectionPool) addConnections(e *endpoint, count int) {
-	for range count {
-		c, err := p.dialEndpoint(e)
-		if err != nil {
-			return
-		}
-		p.returnConnection(e, c)
+// addConnections opens count connections, parallelism at a time. It stops at an error, which a request will meet too.
+func (p *connectionPool) addConnections(e *endpoint, count, parallelism int) {
+	dials, ctx := errgroup.WithContext(context.Background())
+	dials.SetLimit(parallelism)
+	for ; count > 0 && ctx.Err() == nil; count-- {
+		dials.Go(func() error {
+			c, err := p.dialEndpoint(e)
+			if err == nil {
+				p.returnConnection(e, c)
+			}
+			return err
+		})
 	}
+	_ = dials.Wait()
 }
 
 // takeConnection returns an idle connection, or the next one that is opened or returned. A write goes ahead of the
@@ -145,7 +154,7 @@ func (p *connectionPool) takeOrEnqueue(e *endpoint, isWrite bool) (*connection, 
 
 // startDials requires p.mu.
 func (p *connectionPool) startDials(e *endpoint, pool *endpointPool) {
-	for pool.dialCount < maxDialCount && pool.dialCount*waitersPerDial < len(pool.waiters) {
+	for pool.dialCount < e.maxDialCount && pool.dialCount*waitersPerDial < len(pool.waiters) {
 		pool.dialCount++
 		go p.runDial(e, pool)
 	}

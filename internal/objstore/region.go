@@ -76,6 +76,7 @@ func parseEndpoints(addresses []string, addressing Addressing, bucket, region st
 			endpoints[i] = &endpoint{scheme: parsed.Scheme, host: parsed.Host, bucketPath: "/" + bucket}
 		}
 		endpoints[i].tlsSessions = tls.NewLRUClientSessionCache(1)
+		endpoints[i].maxDialCount = max(maxDialCount/len(addresses), minEndpointDialCount)
 	}
 	return endpoints, nil
 }

@@ -22,6 +22,9 @@ const (
 	maxBackoff     = time.Second
 	// throttledBackoffFactor replaces the factor 2 after a response such as 503 SlowDown.
 	throttledBackoffFactor = 4
+
+	// preconnectParallelism keeps one processor busy if a handshake takes 8 ms.
+	preconnectParallelism = 16
 )
 
 // Reliable is a Store that retries transient errors until the context ends, bounds each attempt
@@ -65,7 +68,7 @@ func NewReliable(store Store) *Reliable {
 	}
 }
 
-// Preconnect opens about count connections in the background, spread over all endpoints, so that a burst of requests
+// Preconnect opens about count TLS connections in the background, spread over all endpoints, so that a burst of requests
 // within the next few seconds waits for no handshake.
 func (r *Reliable) Preconnect(count int) {
 	client, isS3 := r.store.(*S3)
@@ -73,8 +76,20 @@ func (r *Reliable) Preconnect(count int) {
 		return
 	}
 	endpoints := client.location.Load().endpoints.endpoints
+	getShare := func(total int) int { return (total + len(endpoints) - 1) / len(endpoints) }
 	for _, e := range endpoints {
-		go client.transport.connections.addConnections(e, (count+len(endpoints)-1)/len(endpoints))
+		if e.scheme != "https" {
+			continue
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+			defer cancel()
+			// The first response brings a session ticket, with which the other handshakes skip the certificates.
+			isUp := client.probeEndpoint(ctx, e)
+			if isUp {
+				client.transport.connections.addConnections(e, getShare(count)-1, getShare(preconnectParallelism))
+			}
+		}()
 	}
 }
 
