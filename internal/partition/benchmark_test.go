@@ -79,7 +79,7 @@ func BenchmarkApply(b *testing.B) {
 	for index := 0; b.Loop(); index++ {
 		if index%len(randomKeys) == 0 {
 			p.Freeze()
-			p.view = h.openEmpty(0, 1<<30).view
+			p.setView(h.openEmpty(0, 1<<30).GetView())
 		}
 		p.Apply(randomKeys[index%len(randomKeys)], makeVersion(Put, 10, value))
 	}
@@ -129,13 +129,12 @@ func BenchmarkQueue(b *testing.B) {
 func BenchmarkSplitSixteenWays(b *testing.B) {
 	_, p := newLayeredPartition(b, 100_000)
 	putRows(p, 0, 100_000, 200)
-	view := p.Freeze()
 	var routes [][]byte
 	for number := 6250; number < 100_000; number += 6250 {
 		routes = append(routes, makeRoute(number))
 	}
 	for b.Loop() {
-		(&Partition{store: p.store, view: view}).Split(routes)
+		p.Split(routes)
 	}
 }
 
@@ -164,7 +163,7 @@ func BenchmarkCompact(b *testing.B) {
 	h, p := newLayeredPartition(b, 200_000)
 	b.SetBytes(p.SizeBytes())
 	for b.Loop() {
-		planned := &Compaction{jobs: []*job{p.view.planUnion(p.view.segments)}}
+		planned := &Compaction{jobs: []*job{p.GetView().planUnion(p.GetView().segments)}}
 		h.runCompaction(planned, Retention{Horizon: 100}, nil)
 	}
 }

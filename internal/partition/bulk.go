@@ -63,7 +63,11 @@ func (p *Partition) Ingest(files []*FileReference, commit, proposal hlc.Timestam
 	if span := p.Span(); !slices.ContainsFunc(files, func(reference *FileReference) bool { return reference.mayOverlap(span) }) {
 		return
 	}
-	segments := slices.Clone(p.Freeze().segments)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.checkWritable()
+	view := p.freezeLocked()
+	segments := slices.Clone(view.segments)
 	for index := range segments {
 		current := &segments[index]
 		var runs []bulkRun // oldest first
@@ -85,7 +89,7 @@ func (p *Partition) Ingest(files []*FileReference, commit, proposal hlc.Timestam
 		}
 		current.layers = append(current.layers, older...)
 	}
-	p.view, p.emptyRanges = newView(segments, p.view.oldestSnapshot), nil
+	p.state.Store(&partitionState{view: newView(segments, view.oldestSnapshot)})
 }
 
 // mayOverlap reports whether the table may have keys within routes.
@@ -207,10 +211,13 @@ func (v *View) HasDroppedTables(retention Retention) bool {
 
 // RemoveDroppedTables removes the ingested tables of dropped indexes without a rewrite, and reports whether there were any.
 func (p *Partition) RemoveDroppedTables(retention Retention) bool {
-	if !p.view.HasDroppedTables(retention) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	view := p.GetView()
+	if !view.HasDroppedTables(retention) {
 		return false
 	}
-	segments := slices.Clone(p.view.segments)
+	segments := slices.Clone(view.segments)
 	for index := range segments {
 		segments[index].removeTables(func(reference *FileReference) bool {
 			if !retention.IsDropped(keys.GetIndex(reference.FirstKey)) {
@@ -221,7 +228,7 @@ func (p *Partition) RemoveDroppedTables(retention Retention) bool {
 		})
 	}
 	// A snapshot from before the drop could otherwise read the index as empty.
-	p.view = newView(segments, max(p.view.oldestSnapshot, retention.Horizon))
+	p.setView(newView(segments, max(view.oldestSnapshot, retention.Horizon)))
 	return true
 }
 

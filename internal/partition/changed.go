@@ -23,16 +23,19 @@ func (p *Partition) HasChanged(read *Read, span keys.Span, after, through hlc.Ti
 	if after >= through {
 		return false, true
 	}
-	if after < p.view.oldestSnapshot {
+	state := p.state.Load()
+	if after < state.view.oldestSnapshot {
 		return true, true
 	}
 	read.cache = p.store.cache
-	w, missingCount := &p.store.workspace, len(read.missing)
+	w := acquireWorkspace()
+	defer w.release()
+	missingCount := len(read.missing)
 	query := changeQuery{read: read, history: &w.history, after: after, through: through}
-	if p.active != nil && p.active.newestCommit > after && query.searchLayer(&layer{memory: p.active}, span) {
+	if state.active != nil && state.active.newestCommit.Load() > after && query.searchLayer(&layer{memory: state.active}, span) {
 		return true, true
 	}
-	segments := p.view.segments[p.view.findSegment(keys.GetRoute(span.Start)):]
+	segments := state.view.segments[state.view.findSegment(keys.GetRoute(span.Start)):]
 	for index := range segments {
 		current := &segments[index]
 		if index > 0 && (span.End == nil || bytes.Compare(current.routes.Start, keys.GetRoute(span.End)) >= 0) {
@@ -58,16 +61,10 @@ func (q *changeQuery) searchLayer(l *layer, span keys.Span) bool {
 	case span.IsEmpty():
 		return false
 	case l.memory != nil:
-		for at := l.memory.seek(span.Start); l.memory.isValid(at); at = l.memory.getNext(at) {
-			rowIndex := l.memory.getRow(at)
-			if bytes.Compare(l.memory.getKey(rowIndex), span.End) >= 0 {
-				break
-			}
-			if q.history.openMemory(l.memory, rowIndex); q.searchHistory(l.memory.getKey(rowIndex)) {
-				return true
-			}
-		}
-		return false
+		return !l.memory.visitRows(span, func(key []byte, address arenaAddress) bool {
+			q.history.openMemory(l.memory, address)
+			return !q.searchHistory(key)
+		})
 	}
 	for index, last := l.findTable(span.Start), l.findTable(span.End); index <= last; index++ {
 		if t := &l.tables[index]; t.reference.NewestCommit > q.after && q.searchTable(t, span) {

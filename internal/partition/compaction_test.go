@@ -131,7 +131,7 @@ func TestLargeCompactionStreamsIntoSeveralFilesAndDropsIndexes(t *testing.T) {
 	}
 	h.compactFully(Retention{Horizon: 15, IsDropped: func(index keys.IndexID) bool { return index == 2 }}, p)
 	require.EqualValues(t, 15, p.OldestSnapshot(), "no snapshot from before the drop may read the index")
-	require.Len(t, p.view.segments[0].layers, 1)
+	require.Len(t, p.GetView().segments[0].layers, 1)
 	require.Len(t, p.GetDescriptor().ListFiles(), 9)
 	require.Equal(t, 3000, h.countRows(p, makeSpan(1, 0, 3000)))
 	require.Zero(t, h.countRows(p, makeSpan(2, 0, 3000)))

@@ -68,7 +68,8 @@ func TestReverseScanSkipsDeletedTail(t *testing.T) {
 	h.flush(10, p)
 	deleteRows(p, 5000, 10_000, 20)
 	for _, expectedCount := range []int64{5001, 2} {
+		previousCount := h.store.Counters.ScannedVersions.Load()
 		require.Len(t, h.scan(p, &Read{Snapshot: 20}, makeSpan(1, 4999, 10_000), true, 1), 1)
-		require.LessOrEqual(t, h.store.Counters.ScannedVersions.Swap(0), 2*expectedCount)
+		require.LessOrEqual(t, h.store.Counters.ScannedVersions.Load()-previousCount, 2*expectedCount)
 	}
 }

@@ -177,7 +177,7 @@ func (h *harness) compact(horizon hlc.Timestamp, partitions ...*Partition) bool 
 
 // compactFully merges all runs of p into one.
 func (h *harness) compactFully(retention Retention, p *Partition) {
-	planned := &Compaction{jobs: []*job{p.view.planUnion(p.view.segments)}}
+	planned := &Compaction{jobs: []*job{p.GetView().planUnion(p.GetView().segments)}}
 	h.runCompaction(planned, retention, []*Partition{p})
 }
 
@@ -193,6 +193,6 @@ func (h *harness) countRequests(operation objstore.Operation) int64 {
 
 func (h *harness) loadTails(partitions ...*Partition) {
 	for _, p := range partitions {
-		require.NoError(h.t, h.store.visitTails(context.Background(), &Read{cache: h.store.cache}, p.view.segments, func(keys.Span, *table, *tableTail) {}))
+		require.NoError(h.t, h.store.visitTails(context.Background(), &Read{cache: h.store.cache}, p.GetView().segments, func(keys.Span, *table, *tableTail) {}))
 	}
 }

@@ -34,14 +34,14 @@ func encodeVersions(memory *memtable, routes keys.Span) []byte {
 	var versions []Version
 	var source history
 	for _, index := range memory.appendIndexes(nil) {
-		span := getKeySpan(index, routes)
-		for at, end := memory.seek(span.Start), memory.seek(span.End); at != end; at = memory.getNext(at) {
-			source.openMemory(memory, memory.getRow(at))
+		memory.visitRows(getKeySpan(index, routes), func(key []byte, address arenaAddress) bool {
+			source.openMemory(memory, address)
 			versions = source.appendVersions(nil, versions[:0])
 			for _, version := range slices.Backward(versions) {
-				encoded = appendRecord(appendPrefixed(encoded, memory.getKey(memory.getRow(at))), &version, 0)
+				encoded = appendRecord(appendPrefixed(encoded, key), &version, 0)
 			}
-		}
+			return true
+		})
 	}
 	return encoded
 }
@@ -84,7 +84,7 @@ func restoreRemainder(segments []segment, encoded []byte) error {
 		if int(stored.Segment) >= len(segments) || int(stored.Depth) > len(segments[stored.Segment].layers) {
 			return fmt.Errorf("%w: descriptor has no depth %d in segment %d", ErrCorrupt, stored.Depth, stored.Segment)
 		}
-		memory := newMemtable(memtableCounts{})
+		memory := newMemtable(memtableSize{})
 		for rest := stored.Versions; len(rest) > 0; {
 			var key []byte
 			var version Version

@@ -42,10 +42,13 @@ type replacement struct {
 // for any partition of the Store, whatever has happened since Freeze or PlanCompaction, but not
 // after Finish.
 func (p *Partition) Install(rewrite *Rewrite) {
-	if flushed := rewrite.flushed[p.view]; flushed != nil {
-		p.view = flushed
-	} else if rewrite.flushed == nil || p.view.memoryBytes > 0 {
-		p.view = p.store.applyReplacements(p.view, rewrite.replacements)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	view := p.GetView()
+	if flushed := rewrite.flushed[view]; flushed != nil {
+		p.setView(flushed)
+	} else if rewrite.flushed == nil || view.memoryBytes > 0 {
+		p.setView(p.store.applyReplacements(view, rewrite.replacements))
 	}
 }
 

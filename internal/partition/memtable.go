@@ -3,7 +3,8 @@ package partition
 import (
 	"bytes"
 	"math"
-	"slices"
+	"sync/atomic"
+	"unsafe"
 
 	"spate/internal/hlc"
 	"spate/internal/keys"
@@ -11,301 +12,275 @@ import (
 )
 
 const (
-	leafCapacity  = 64
-	minChunkBytes = 256
-	maxChunkBytes = 64 << 10
-	// A value of at least retainBytes is retained instead of copied.
-	retainBytes = 2 << 10
-
-	// Approximate memory per element, slack of the containers included.
-	rowOverheadBytes     = 72
-	versionOverheadBytes = 48
-	sumOverheadBytes     = 32
+	// Between two rows of the sparse index lie fewer than 2*indexInterval others.
+	indexInterval = 3
+	// rowOverheadBytes approximates the memory of a row in the hash table and the sparse index, and its share of the arena's slack.
+	rowOverheadBytes = 48
+	recentRowCount   = 32
+	// headAddress is that of a row without a key or versions, which closes the circular list of rows.
+	headAddress arenaAddress = 0
 )
 
-// arena is append-only storage for byte strings, addressed without pointers.
-type arena struct {
-	chunks  [][]byte
-	current int // the chunk that small strings are appended to
-	scratch []byte
-}
-
-type extent struct{ chunk, start, end uint32 }
-
-func (a *arena) add(data []byte) extent {
-	if len(data) >= retainBytes {
-		a.chunks = append(a.chunks, data)
-		return extent{uint32(len(a.chunks) - 1), 0, uint32(len(data))}
-	}
-	chunk := a.chunks[a.current]
-	if cap(chunk)-len(chunk) < len(data) {
-		chunk = make([]byte, 0, max(len(data), min(2*cap(chunk), maxChunkBytes)))
-		a.current, a.chunks = len(a.chunks), append(a.chunks, nil)
-	}
-	a.chunks[a.current] = append(chunk, data...)
-	return extent{uint32(a.current), uint32(len(chunk)), uint32(len(chunk) + len(data))}
-}
-
-// addSum adds the sum of two deltas.
-func (a *arena) addSum(first, second []byte) extent {
-	sum := row.AppendSum(a.scratch[:0], first, second)
-	if len(sum) < retainBytes {
-		a.scratch = sum
-	} else {
-		a.scratch = nil
-	}
-	return a.add(sum)
-}
-
-func (a *arena) get(e extent) []byte { return a.chunks[e.chunk][e.start:e.end:e.end] }
-
-// memtable holds unflushed versions in arrays without pointers, which the garbage collector does
-// not scan. Reads change nothing, so a frozen memtable can be shared between goroutines.
+// memtable holds unflushed versions. It has one writer and concurrent readers, which write nothing: a record is complete
+// before an atomic store publishes its address. See journal/concurrent-reads.md.
 type memtable struct {
-	// slots is a hash table with linear probing: the low half of the key's hash above the row index plus 1.
-	slots []uint64
-	// leaves is a B+ tree of two levels: the rows in key order. No leaf is empty.
-	leaves   []leaf
-	rows     []memoryRow
-	versions []memoryVersion // element 0 is unused, so that index 0 ends a chain
-	sums     []memorySum
-	arena    arena
+	rows hashTable
+	// index has every few rows, and is nil while the list is short.
+	index        atomic.Pointer[indexNode]
+	newestCommit atomic.Uint64
+	// versionCount counts the completed calls of apply.
+	versionCount atomic.Uint64
+	arena        arena
 
-	newestCommit hlc.Timestamp
-	bytes        int64
+	// Only the writer uses these while the memtable is active.
+	appliedBytes, retainedBytes int64
+	sumBuffer                   []byte
+	// recentRows is a ring, indexed by versionCount, of the rows of the last versions.
+	recentRows [recentRowCount]arenaAddress
 }
 
-type leaf struct {
-	// last is a copy of the last entry. The Index of an entry is that of its row.
-	last    keys.Abbreviation
-	entries []keys.Abbreviation
-}
-
+// memoryRow is the header of a keyed record.
 type memoryRow struct {
-	key    extent
-	newest uint32
+	_ [keyLengthBytes]byte
+	// next and previous are the neighbours in key order, and newest is the last version applied.
+	next, previous, newest atomic.Uint32
+	// unindexedCount counts the rows from this one, if the index has it, to the next such row.
+	unindexedCount uint32
 }
 
-// memoryVersion is an element of a row's chain. The chain is in the order of application, not of
-// commit, so a late delta invalidates no sum.
+// memoryVersion is an element of a row's chain, and precedes its value unless that is retained. The chain is in the order of
+// application, not of commit, so a late delta invalidates no sum.
 type memoryVersion struct {
 	commit, proposal hlc.Timestamp
 	columns          row.Mask
-	value            extent
-	previous         uint32
-	sum              uint32 // only for a Delta
-	kind             Kind
+	// previous is 0 at the end of the chain.
+	previous arenaAddress
+	// sum, only for a Delta, is a version that combines it with those applied before it, with their highest timestamps. Its
+	// previous is the Put or Delete below them.
+	sum arenaAddress
+	// value is the length of the value, or its index in arena.retained.
+	value      uint32
+	kind       Kind
+	isRetained bool
 }
 
-// memorySum combines a delta with those applied before it, back to the Put or Delete at base.
-type memorySum struct {
-	commit, proposal hlc.Timestamp // the highest
-	value            extent
-	base             uint32
+const memoryVersionBytes = int(unsafe.Sizeof(memoryVersion{}))
+
+var _ [keyOffset]byte = [unsafe.Sizeof(memoryRow{})]byte{}
+
+// memtableSize predicts the size of a memtable from its predecessor, which saves regrowing.
+type memtableSize struct{ rowCount, arenaBytes int }
+
+func newMemtable(expected memtableSize) *memtable {
+	m := &memtable{}
+	m.rows.initialize(expected.rowCount)
+	m.arena.initialize(expected.arenaBytes + keyOffset)
+	m.arena.allocateKeyed(nil, 0)
+	m.arena.allocatedBytes = 0
+	return m
 }
 
-// memtableCounts predicts the size of a memtable from its predecessor, which saves regrowing.
-type memtableCounts struct{ rows, versions, sums int }
+func (m *memtable) getSize() memtableSize {
+	return memtableSize{m.rows.keyCount, m.arena.allocatedBytes}
+}
 
-func newMemtable(expected memtableCounts) *memtable {
-	slotCount := 8
-	for slotCount < 2*expected.rows {
-		slotCount *= 2
+func (m *memtable) getMemoryBytes() int64 {
+	return int64(m.arena.allocatedBytes+m.rows.keyCount*rowOverheadBytes) + m.retainedBytes
+}
+
+func (m *memtable) getRow(address arenaAddress) *memoryRow {
+	return (*memoryRow)(unsafe.Pointer(unsafe.SliceData(m.arena.getBytes(address))))
+}
+
+// getVersion returns the version at address and its value.
+func (m *memtable) getVersion(address arenaAddress) (*memoryVersion, []byte) {
+	record := m.arena.getBytes(address)
+	version := (*memoryVersion)(unsafe.Pointer(unsafe.SliceData(record)))
+	if version.isRetained {
+		return version, m.arena.retained.get(version.value)
 	}
-	return &memtable{
-		slots:    make([]uint64, slotCount),
-		rows:     make([]memoryRow, 0, expected.rows),
-		versions: make([]memoryVersion, 1, max(expected.versions, 2)),
-		sums:     make([]memorySum, 0, expected.sums),
-		arena:    arena{chunks: [][]byte{make([]byte, 0, minChunkBytes)}},
-	}
+	end := memoryVersionBytes + int(version.value)
+	return version, record[memoryVersionBytes:end:end]
 }
 
-// appendDoubling copies a large slice a quarter as often as append, which grows it by 25%.
-func appendDoubling[T any](elements []T, element T) []T {
-	if len(elements) == cap(elements) {
-		elements = slices.Grow(elements, len(elements))
+// addVersion stores version, and may retain value.
+func (m *memtable) addVersion(version memoryVersion, value []byte) arenaAddress {
+	version.value, version.isRetained = uint32(len(value)), len(value) >= retainBytes
+	if version.isRetained {
+		m.retainedBytes += int64(len(value))
+		version.value = m.arena.retained.add(value[:len(value):len(value)])
+		value = nil
 	}
-	return append(elements, element)
+	address, record := m.arena.allocate(memoryVersionBytes + len(value))
+	*(*memoryVersion)(unsafe.Pointer(unsafe.SliceData(record))) = version
+	copy(record[memoryVersionBytes:], value)
+	return address
 }
 
-func (m *memtable) getCounts() memtableCounts {
-	return memtableCounts{len(m.rows), len(m.versions), len(m.sums)}
-}
-
-func (m *memtable) getKey(rowIndex uint32) []byte { return m.arena.get(m.rows[rowIndex].key) }
-
-func (m *memtable) findRow(key []byte, hash uint64) (rowIndex uint32, found bool) {
-	mask := uint32(len(m.slots) - 1)
-	for index := uint32(hash) & mask; ; index = (index + 1) & mask {
-		slot := m.slots[index]
-		if slot == 0 {
-			return 0, false
-		}
-		if uint32(slot>>32) == uint32(hash) && bytes.Equal(m.getKey(uint32(slot)-1), key) {
-			return uint32(slot) - 1, true
-		}
-	}
+func (m *memtable) findRow(key []byte, hash uint64) (address arenaAddress, found bool) {
+	address, _, found = m.rows.find(&m.arena, key, hash)
+	return address, found
 }
 
 func (m *memtable) apply(key []byte, version *Version) {
 	hash := hashKey(key)
-	rowIndex, found := m.findRow(key, hash)
+	address, slot, found := m.rows.find(&m.arena, key, hash)
 	if !found {
-		rowIndex = m.insertRow(key, hash)
+		address, _ = m.arena.allocateKeyed(key, 0)
 	}
+	header, value := m.getRow(address), version.Value
 	stored := memoryVersion{
 		commit: version.Commit, proposal: version.Proposal, columns: normalizeColumns(version.Columns),
-		previous: m.rows[rowIndex].newest, kind: version.Kind,
+		previous: header.newest.Load(), kind: version.Kind,
 	}
-	if version.Kind != Delete {
-		stored.value = m.arena.add(version.Value)
+	switch version.Kind {
+	case Delete:
+		value = nil
+	case Delta:
+		stored.sum = m.addSum(stored, value)
 	}
-	if version.Kind == Delta {
-		stored.sum = m.addSum(&stored)
+	if version.Commit > m.newestCommit.Load() {
+		m.newestCommit.Store(version.Commit)
 	}
-	m.rows[rowIndex].newest = uint32(len(m.versions))
-	m.versions = appendDoubling(m.versions, stored)
-	m.newestCommit = max(m.newestCommit, version.Commit)
-	m.bytes += versionOverheadBytes + int64(len(version.Value))
+	header.newest.Store(m.addVersion(stored, value))
+	if !found {
+		m.linkRow(key, address)
+		m.rows.insert(slot, hash, address)
+	}
+	m.recentRows[m.versionCount.Load()%recentRowCount] = address
+	m.versionCount.Add(1)
 }
 
-func (m *memtable) addSum(delta *memoryVersion) uint32 {
-	sum := memorySum{delta.commit, delta.proposal, delta.value, delta.previous}
-	if previous := &m.versions[delta.previous]; previous.kind == Delta {
-		older := &m.sums[previous.sum]
-		sum.commit, sum.proposal, sum.base = max(sum.commit, older.commit), max(sum.proposal, older.proposal), older.base
-		sum.value = m.arena.addSum(m.arena.get(older.value), m.arena.get(delta.value))
-		m.bytes += int64(sum.value.end - sum.value.start)
+// addSum returns the memoryVersion.sum of delta.
+func (m *memtable) addSum(delta memoryVersion, value []byte) arenaAddress {
+	if delta.previous == 0 {
+		return m.addVersion(delta, value)
 	}
-	m.sums = appendDoubling(m.sums, sum)
-	m.bytes += sumOverheadBytes
-	return uint32(len(m.sums) - 1)
+	previous, _ := m.getVersion(delta.previous)
+	if previous.kind != Delta {
+		return m.addVersion(delta, value)
+	}
+	older, olderValue := m.getVersion(previous.sum)
+	value = row.AppendSum(m.sumBuffer[:0], olderValue, value)
+	m.sumBuffer = nil
+	if len(value) < retainBytes {
+		m.sumBuffer = value
+	}
+	sum := memoryVersion{commit: max(delta.commit, older.commit), proposal: max(delta.proposal, older.proposal), previous: older.previous}
+	return m.addVersion(sum, value)
 }
 
-func (m *memtable) insertRow(key []byte, hash uint64) uint32 {
-	rowIndex := uint32(len(m.rows))
-	m.rows = appendDoubling(m.rows, memoryRow{key: m.arena.add(key)})
-	m.bytes += rowOverheadBytes + int64(len(key))
-	if 2*len(m.rows) > len(m.slots) {
-		old := m.slots
-		m.slots = make([]uint64, 2*len(old))
-		for _, slot := range old {
-			if slot != 0 {
-				m.insertSlot(slot)
-			}
-		}
-	}
-	m.insertSlot(hash<<32 | uint64(rowIndex+1))
-	m.insertInOrder(key, rowIndex)
-	return rowIndex
-}
+// linkRow inserts the row at address into the list, and indexes the middle of the unindexed rows around it if they are too many.
+func (m *memtable) linkRow(key []byte, address arenaAddress) {
+	indexed := m.findIndexedRow(key)
+	below, above := m.findNeighboursFrom(indexed, key)
+	added := m.getRow(address)
+	added.previous.Store(below)
+	added.next.Store(above)
+	m.getRow(below).next.Store(address)
+	m.getRow(above).previous.Store(address)
 
-func (m *memtable) insertSlot(slot uint64) {
-	mask := uint32(len(m.slots) - 1)
-	index := uint32(slot>>32) & mask
-	for m.slots[index] != 0 {
-		index = (index + 1) & mask
-	}
-	m.slots[index] = slot
-}
-
-func (m *memtable) insertInOrder(key []byte, rowIndex uint32) {
-	entry := keys.Abbreviate(key, rowIndex)
-	if len(m.leaves) == 0 {
-		m.leaves = []leaf{{entry, []keys.Abbreviation{entry}}}
+	first := m.getRow(indexed)
+	first.unindexedCount++
+	if first.unindexedCount < 2*indexInterval {
 		return
 	}
-	at := m.seek(key)
-	if at.leaf == len(m.leaves) {
-		at = position{at.leaf - 1, len(m.leaves[at.leaf-1].entries)}
+	middle := indexed
+	for range indexInterval + 1 {
+		middle = m.getNext(middle)
 	}
-	entries := slices.Insert(m.leaves[at.leaf].entries, at.slot, entry)
-	if len(entries) == leafCapacity {
-		upper := append(make([]keys.Abbreviation, 0, leafCapacity), entries[leafCapacity/2:]...)
-		m.leaves, entries = slices.Insert(m.leaves, at.leaf+1, leaf{upper[len(upper)-1], upper}), entries[:leafCapacity/2]
+	first.unindexedCount, m.getRow(middle).unindexedCount = indexInterval, indexInterval-1
+	root, target := m.index.Load(), newSearchKey(m.arena.getKey(middle), middle)
+	if root == nil {
+		m.index.Store(newIndexNode(indexEntry{lowest: keys.Abbreviate(nil, headAddress)}, indexEntry{lowest: target.abbreviation}))
+		return
 	}
-	m.leaves[at.leaf] = leaf{entries[len(entries)-1], entries}
+	replacement := root.insertIntoRoot(&m.arena, &target)
+	if replacement != root {
+		m.index.Store(replacement)
+	}
 }
 
-// position addresses a row in key order. A leaf out of range stands for either end.
-type position struct{ leaf, slot int }
-
-// isBelow reports whether the key of stored is below key, whose abbreviation is target.
-func (m *memtable) isBelow(stored, target *keys.Abbreviation, key []byte) bool {
-	isBelow, isKnown := stored.IsBelow(target)
-	return isBelow || !isKnown && bytes.Compare(m.getKey(stored.Index), key) < 0
+// findIndexedRow returns the last row below key that the index has, or headAddress.
+func (m *memtable) findIndexedRow(key []byte) arenaAddress {
+	root := m.index.Load()
+	if root == nil {
+		return headAddress
+	}
+	target := newSearchKey(key, 0)
+	return root.findPredecessor(&m.arena, &target)
 }
 
-// seek returns the position of the first row at or above key.
-func (m *memtable) seek(key []byte) position {
-	target := keys.Abbreviate(key, 0)
-	leafIndex := 0
-	for high := len(m.leaves); leafIndex < high; {
-		if middle := (leafIndex + high) >> 1; m.isBelow(&m.leaves[middle].last, &target, key) {
-			leafIndex = middle + 1
-		} else {
-			high = middle
+// findNeighbours returns the last row below key, and the first at or above it. Either is headAddress if there is none.
+func (m *memtable) findNeighbours(key []byte) (below, above arenaAddress) {
+	return m.findNeighboursFrom(m.findIndexedRow(key), key)
+}
+
+func (m *memtable) findNeighboursFrom(start arenaAddress, key []byte) (below, above arenaAddress) {
+	below, above = start, m.getNext(start)
+	for above != headAddress && bytes.Compare(m.arena.getKey(above), key) < 0 {
+		below, above = above, m.getNext(above)
+	}
+	return below, above
+}
+
+func (m *memtable) getNext(address arenaAddress) arenaAddress { return m.getRow(address).next.Load() }
+
+// visitRows calls visit for the rows of span in key order, until it returns false. It reports whether it has visited all.
+func (m *memtable) visitRows(span keys.Span, visit func(key []byte, address arenaAddress) bool) bool {
+	for _, address := m.findNeighbours(span.Start); address != headAddress; address = m.getNext(address) {
+		key := m.arena.getKey(address)
+		if bytes.Compare(key, span.End) >= 0 {
+			break
+		}
+		if !visit(key, address) {
+			return false
 		}
 	}
-	if leafIndex == len(m.leaves) {
-		return position{leaf: leafIndex}
+	return true
+}
+
+// mayHaveChanged reports whether a version after the first versionCount may lie within span. It must exclude the writer.
+func (m *memtable) mayHaveChanged(span keys.Span, versionCount uint64) bool {
+	currentCount := m.versionCount.Load()
+	if currentCount-versionCount > recentRowCount {
+		return true
 	}
-	entries, slot := m.leaves[leafIndex].entries, 0
-	for high := len(entries) - 1; slot < high; {
-		if middle := (slot + high) >> 1; m.isBelow(&entries[middle], &target, key) {
-			slot = middle + 1
-		} else {
-			high = middle
+	for ; versionCount < currentCount; versionCount++ {
+		if span.Contains(m.arena.getKey(m.recentRows[versionCount%recentRowCount])) {
+			return true
 		}
 	}
-	return position{leafIndex, slot}
-}
-
-func (m *memtable) isValid(at position) bool { return at.leaf >= 0 && at.leaf < len(m.leaves) }
-
-func (m *memtable) getRow(at position) uint32 { return m.leaves[at.leaf].entries[at.slot].Index }
-
-func (m *memtable) getNext(at position) position {
-	if at.slot+1 < len(m.leaves[at.leaf].entries) {
-		return position{at.leaf, at.slot + 1}
-	}
-	return position{leaf: at.leaf + 1}
-}
-
-func (m *memtable) getPrevious(at position) position {
-	switch {
-	case at.slot > 0:
-		return position{at.leaf, at.slot - 1}
-	case at.leaf > 0:
-		return position{at.leaf - 1, len(m.leaves[at.leaf-1].entries) - 1}
-	}
-	return position{leaf: -1}
+	return false
 }
 
 // appendIndexes appends the indexes that have rows, ascending.
 func (m *memtable) appendIndexes(indexes []keys.IndexID) []keys.IndexID {
-	for at := (position{}); m.isValid(at); {
-		index := keys.GetIndex(m.getKey(m.getRow(at)))
+	for address := m.getNext(headAddress); address != headAddress; {
+		index := keys.GetIndex(m.arena.getKey(address))
 		indexes = append(indexes, index)
 		if index == math.MaxUint32 {
 			break
 		}
-		at = m.seek(keys.Join(index+1, nil))
+		_, address = m.findNeighbours(keys.Join(index+1, nil))
 	}
 	return indexes
 }
 
-// countRows returns the number of rows within routes.
-func (m *memtable) countRows(routes keys.Span) int {
-	count := 0
+// weighRows returns a number that is roughly proportional to the rows within routes, and 0 only if there are none.
+func (m *memtable) weighRows(routes keys.Span) int64 {
+	weight := 0
 	for _, index := range m.appendIndexes(nil) {
-		span := getKeySpan(index, routes)
-		first, end := m.seek(span.Start), m.seek(span.End)
-		count += end.slot - first.slot
-		for _, leaf := range m.leaves[first.leaf:end.leaf] {
-			count += len(leaf.entries)
+		span, count := getKeySpan(index, routes), 0
+		isComplete := m.visitRows(span, func([]byte, arenaAddress) bool {
+			count++
+			return count < indexFanout*indexInterval
+		})
+		if !isComplete {
+			start, end := newSearchKey(span.Start, 0), newSearchKey(span.End, 0)
+			count = (m.index.Load().countRecords(&m.arena, &start, &end) - 1) * (indexInterval + 1)
 		}
+		weight += count
 	}
-	return count
+	return int64(weight)
 }

@@ -22,7 +22,7 @@ type cursor struct {
 	wasCached bool
 
 	memory *memtable
-	at     position
+	row    arenaAddress
 
 	layer                        *layer
 	tail                         *tableTail
@@ -105,7 +105,7 @@ func (m *merger) advance() bool {
 
 func (c *cursor) openHistory(h *history) {
 	if c.memory != nil {
-		h.openMemory(c.memory, c.memory.getRow(c.at))
+		h.openMemory(c.memory, c.row)
 	} else {
 		h.openRecords(&c.layer.tables[c.tableIndex], c.records)
 	}
@@ -152,21 +152,22 @@ func (m *merger) seekCursor(c *cursor) bool {
 		}
 		return ok
 	}
-	if c.at = c.memory.seek(m.getOrigin()); m.reverse {
-		c.at = c.memory.getPrevious(c.at)
+	below, above := c.memory.findNeighbours(m.getOrigin())
+	if m.reverse {
+		m.loadRow(c, below)
+	} else {
+		m.loadRow(c, above)
 	}
-	m.loadRow(c)
 	return true
 }
 
 func (m *merger) advanceCursor(c *cursor) bool {
 	if c.memory != nil {
 		if m.reverse {
-			c.at = c.memory.getPrevious(c.at)
+			m.loadRow(c, c.memory.getRow(c.row).previous.Load())
 		} else {
-			c.at = c.memory.getNext(c.at)
+			m.loadRow(c, c.memory.getNext(c.row))
 		}
-		m.loadRow(c)
 		return true
 	}
 	if c.slot += m.getStep(); m.loadEntry(c) {
@@ -176,9 +177,10 @@ func (m *merger) advanceCursor(c *cursor) bool {
 	return m.enterBlock(c)
 }
 
-func (m *merger) loadRow(c *cursor) {
-	if c.key = nil; c.memory.isValid(c.at) {
-		m.setKey(c, c.memory.getKey(c.memory.getRow(c.at)))
+func (m *merger) loadRow(c *cursor, address arenaAddress) {
+	c.key, c.row = nil, address
+	if address != headAddress {
+		m.setKey(c, c.memory.arena.getKey(address))
 	}
 }
 

@@ -223,12 +223,12 @@ func (m *machine) prepareCompaction(t *rapid.T) {
 // preparePartialCompaction rewrites any consecutive runs, or any consecutive tables of one.
 func (m *machine) preparePartialCompaction(t *rapid.T) {
 	p := m.drawPartition(t)
-	index := rapid.IntRange(0, len(p.view.segments)-1).Draw(t, "segment")
-	if runCount := len(p.view.segments[index].listRuns()); runCount > 0 {
+	index := rapid.IntRange(0, len(p.GetView().segments)-1).Draw(t, "segment")
+	if runCount := len(p.GetView().segments[index].listRuns()); runCount > 0 {
 		first, end := drawRange(t, 0, runCount)
-		planned := p.view.planRuns(&p.view.segments[index], first, end)
+		planned := p.GetView().planRuns(&p.GetView().segments[index], first, end)
 		if rapid.Bool().Draw(t, "isOneRun") {
-			planned = p.view.planRuns(&p.view.segments[index], first, first+1)
+			planned = p.GetView().planRuns(&p.GetView().segments[index], first, first+1)
 			planned.narrowToTables(drawRange(t, 0, len(planned.pieces[0].layers[0].tables)))
 		}
 		m.addCompaction(t, &Compaction{jobs: []*job{planned}})

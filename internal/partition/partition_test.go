@@ -84,10 +84,14 @@ func TestHotRowIsReadInFewSteps(t *testing.T) {
 	}
 	checkReads := func() {
 		for _, hiddenCount := range []uint64{0, 1, 10} {
-			h.store.workspace.stepCount = 0
-			value := h.get(p, &Read{Snapshot: 9 + deltaCount - hiddenCount}, key)
+			w, read := &workspace{}, &Read{Snapshot: 9 + deltaCount - hiddenCount}
+			var value []byte
+			h.retryRead(read, func() (ok bool) {
+				value, ok = w.get(p, read, key)
+				return ok
+			})
 			require.Equal(t, makeRow(int64(deltaCount-hiddenCount), 60), value)
-			require.Less(t, h.store.workspace.stepCount, 100)
+			require.Less(t, w.stepCount, 100)
 		}
 	}
 	checkReads()

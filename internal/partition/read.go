@@ -2,6 +2,8 @@ package partition
 
 import (
 	"bytes"
+	"sync"
+	"sync/atomic"
 
 	"spate/internal/hlc"
 	"spate/internal/keys"
@@ -46,19 +48,29 @@ type Filter interface {
 	MatchesVersion(key []byte, version *Version) bool
 }
 
-// workspace is the scratch memory of reads, which therefore do not allocate.
+// workspace is the scratch memory of one read at a time, which therefore does not allocate.
 type workspace struct {
 	history history
 	sum     accumulator
 	// activeSum holds the deltas of the active memtable while sum takes the other layers.
 	activeSum accumulator
-	sums      sumCache
 	// hasInvisible is set if the current key has a version above the snapshot.
 	hasInvisible bool
 	stepCount    int
 	cursors      []cursor
 	slab         []byte
+	// stripe selects a part of each StripedCounter. A workspace mostly stays on one core.
+	stripe uint32
 }
+
+var (
+	workspaceCount atomic.Uint32
+	workspaces     = sync.Pool{New: func() any { return &workspace{stripe: workspaceCount.Add(1)} }}
+)
+
+func acquireWorkspace() *workspace { return workspaces.Get().(*workspace) }
+
+func (w *workspace) release() { workspaces.Put(w) }
 
 // concatenate returns an immutable copy of first followed by second.
 func (w *workspace) concatenate(first, second []byte) []byte {
@@ -131,11 +143,11 @@ const (
 // openKey opens the history of key in l. It may treat as absent a key with no commit at or above lowestCommit.
 func (h *history) openKey(read *Read, l *layer, key []byte, hash uint64, lowestCommit hlc.Timestamp) lookupResult {
 	if l.memory != nil {
-		rowIndex, found := l.memory.findRow(key, hash)
+		address, found := l.memory.findRow(key, hash)
 		if !found {
 			return keyAbsent
 		}
-		h.openMemory(l.memory, rowIndex)
+		h.openMemory(l.memory, address)
 		return keyFound
 	}
 	t := &l.tables[l.findTable(key)]
@@ -173,19 +185,26 @@ func (h *history) openKey(read *Read, l *layer, key []byte, hash uint64, lowestC
 // Get returns the row of key at read.Snapshot: nil if it is absent, otherwise non-nil and immutable.
 // The route of key must lie within p. If ok is false, call Store.Fetch and retry.
 func (p *Partition) Get(read *Read, key []byte) (value []byte, ok bool) {
+	w := acquireWorkspace()
+	value, ok = w.get(p, read, key)
+	w.release()
+	return value, ok
+}
+
+func (w *workspace) get(p *Partition, read *Read, key []byte) (value []byte, ok bool) {
 	read.cache = p.store.cache
-	w, hash := &p.store.workspace, hashKey(key)
+	state, hash := p.state.Load(), hashKey(key)
 	w.startKey()
-	if p.active != nil {
-		if rowIndex, found := p.active.findRow(key, hash); found {
-			w.history.openMemory(p.active, rowIndex)
+	if state.active != nil {
+		if address, found := state.active.findRow(key, hash); found {
+			w.history.openMemory(state.active, address)
 			w.addHistory(read)
 		}
 	}
 	if !w.sum.isComplete() {
-		if cached, found := w.sums.find(p.view, key, hash, read.Snapshot); found {
+		if cached, found := p.store.sums.find(state.view, key, hash, read.Snapshot); found {
 			w.sum.addOlder(&cached)
-		} else if !w.addLayers(read, p.view, key, hash) {
+		} else if !w.addLayers(read, state.view, p.store.sums, key, hash) {
 			return nil, false
 		}
 	}
@@ -196,7 +215,7 @@ func (p *Partition) Get(read *Read, key []byte) (value []byte, ok bool) {
 func (w *workspace) hasDeltas() bool { return w.sum.isSet || w.activeSum.isSet }
 
 // addLayers adds the versions of key in view to the current key. It returns false if a block is missing.
-func (w *workspace) addLayers(read *Read, view *View, key []byte, hash uint64) bool {
+func (w *workspace) addLayers(read *Read, view *View, sums *sumCache, key []byte, hash uint64) bool {
 	w.sum, w.activeSum = w.activeSum, w.sum
 	w.startKey()
 	layers := view.segments[view.findSegment(keys.GetRoute(key))].layers
@@ -220,7 +239,7 @@ func (w *workspace) addLayers(read *Read, view *View, key []byte, hash uint64) b
 		}
 	}
 	if ok && foundCount > 1 && !w.hasInvisible && w.sum.Kind == Put {
-		w.sums.add(view, key, hash, &w.sum.Version)
+		sums.add(view, key, hash, &w.sum.Version)
 	}
 	if w.activeSum.isSet {
 		if w.sum, w.activeSum = w.activeSum, w.sum; w.activeSum.isSet {

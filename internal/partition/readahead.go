@@ -19,16 +19,18 @@ const (
 // that the following call will need, which would otherwise cost a storage round of their own.
 func (s *Store) ReadAhead(read *Read, span keys.Span, partitions iter.Seq[*Partition]) {
 	read.cache = s.cache
+	w := acquireWorkspace()
+	defer w.release()
 	window := min(maxReadAheadBytes, s.cache.getCapacity()/readAheadDivisor)
 	// Concurrent scans share the memory for GETs in flight.
 	window = min(window, max((s.limits.fetchWindowBytes-s.GetFetchingBytes())/4, minTableCostBytes))
 	for _, pass := range []readAheadPass{{read, window, true}, {read, 2 * window, false}} {
 		for p := range partitions {
-			if pass.remainingBytes <= 0 || s.workspace.clipSpan(span, keys.Span{Start: p.Span().Start, End: keys.GetRoute(span.End)}).IsEmpty() {
+			if pass.remainingBytes <= 0 || w.clipSpan(span, keys.Span{Start: p.Span().Start, End: keys.GetRoute(span.End)}).IsEmpty() {
 				break
 			}
-			for _, current := range p.view.segments {
-				if part := s.workspace.clipSpan(span, current.routes); !part.IsEmpty() && pass.remainingBytes > 0 {
+			for _, current := range p.GetView().segments {
+				if part := w.clipSpan(span, current.routes); !part.IsEmpty() && pass.remainingBytes > 0 {
 					pass.addSegment(current.layers, part)
 				}
 			}

@@ -7,8 +7,8 @@ import (
 )
 
 // Scan calls visit for each row of span that exists at read.Snapshot, in key order or its reverse.
-// span must lie within one index and within p. Keys and values are immutable. visit may read from
-// any partition but must not change one.
+// span must lie within one index and within p. Keys and values are immutable. visit may use any partition.
+// A version that is applied during the scan may or may not be seen.
 //
 // Scan stops early when visit returns false, after a bounded number of steps, or with ok false when
 // Store.Fetch must be called. unread is the part of span that is left; it is empty at the end.
@@ -19,17 +19,18 @@ func (p *Partition) Scan(read *Read, span keys.Span, reverse bool, visit func(ke
 // scan is Scan that, with visitsDeleted, also visits deleted keys, with a nil value.
 func (p *Partition) scan(read *Read, span keys.Span, reverse, visitsDeleted bool, visit func(key, value []byte) bool) (unread keys.Span, ok bool) {
 	read.cache = p.store.cache
-	w := &p.store.workspace
-	s := scan{partition: p, unread: span, remainingSteps: p.store.limits.scanSteps, visitsDeleted: visitsDeleted}
+	w := acquireWorkspace()
+	s := scan{partition: p, workspace: w, unread: span, remainingSteps: p.store.limits.scanSteps, visitsDeleted: visitsDeleted}
 	s.merger = merger{read: read, reverse: reverse, prefix: findSpanPrefix(span), cursors: w.cursors}
-	w.cursors = nil // A nested Scan must not share them.
+	s.state, s.versionCount = p.loadStateForScan()
 
 	outcome := segmentDone
 	for outcome == segmentDone && !s.unread.IsEmpty() {
 		outcome = s.scanSegment(visit)
 	}
 	w.cursors = s.cursors[:0]
-	p.store.Counters.ScannedVersions.Add(int64(p.store.limits.scanSteps - s.remainingSteps))
+	p.store.Counters.ScannedVersions.add(w.stripe, int64(p.store.limits.scanSteps-s.remainingSteps))
+	w.release()
 	return s.unread, outcome != scanMissed
 }
 
@@ -45,6 +46,9 @@ const (
 type scan struct {
 	merger
 	partition      *Partition
+	workspace      *workspace
+	state          *partitionState
+	versionCount   uint64
 	unread         keys.Span
 	remainingSteps int
 	visitsDeleted  bool
@@ -73,21 +77,21 @@ func (w *workspace) clipSpan(span, routes keys.Span) keys.Span {
 
 // scanSegment reads the part of s.unread that lies in its first segment.
 func (s *scan) scanSegment(visit func(key, value []byte) bool) scanOutcome {
-	p, w := s.partition, &s.partition.store.workspace
+	view, w := s.state.view, s.workspace
 	s.span = s.unread
 	route := keys.GetRoute(s.getOrigin())
-	index := p.view.findSegment(route)
-	if s.reverse && index > 0 && bytes.Equal(p.view.segments[index].routes.Start, route) {
+	index := view.findSegment(route)
+	if s.reverse && index > 0 && bytes.Equal(view.segments[index].routes.Start, route) {
 		index--
 	}
-	current := &p.view.segments[index]
+	current := &view.segments[index]
 	if s.span = w.clipSpan(s.unread, current.routes); s.span.IsEmpty() {
 		s.unread.Start = s.unread.End
 		return segmentDone
 	}
 	s.cursors = s.cursors[:0]
-	if p.active != nil {
-		s.cursors = append(s.cursors, cursor{memory: p.active})
+	if s.state.active != nil {
+		s.cursors = append(s.cursors, cursor{memory: s.state.active})
 	}
 	s.addLayers(current.layers)
 
@@ -113,7 +117,7 @@ func (s *scan) scanSegment(visit func(key, value []byte) bool) scanOutcome {
 }
 
 func (s *scan) visitRows(visit func(key, value []byte) bool) scanOutcome {
-	w := &s.partition.store.workspace
+	w := s.workspace
 	if s.reverse {
 		s.empty = emptyRange{end: s.span.End}
 	} else {
@@ -205,7 +209,7 @@ func (s *scan) resolveFilteredKey(key []byte) (value []byte, ok bool) {
 
 // resolveKey returns the row of the merger's current key. ok is false if a block is missing.
 func (s *scan) resolveKey() (value []byte, ok bool) {
-	w := &s.partition.store.workspace
+	w := s.workspace
 	w.startKey()
 	w.stepCount = 0
 	for index := 0; index < len(s.cursors) && !w.sum.isComplete(); index++ {
@@ -223,11 +227,11 @@ func (s *scan) resolveKey() (value []byte, ok bool) {
 // whether s.unread has skipped further keys.
 func (s *scan) extendEmptyRange(key []byte) bool {
 	if s.reverse && s.empty.end == nil {
-		s.empty = emptyRange{end: s.partition.store.workspace.concatenate(key, []byte{0})}
+		s.empty = emptyRange{end: s.workspace.concatenate(key, []byte{0})}
 	} else if !s.reverse && s.empty.start == nil {
 		s.empty = emptyRange{start: key}
 	}
-	sum := &s.partition.store.workspace.sum
+	sum := &s.workspace.sum
 	s.empty.commit, s.empty.proposal = max(s.empty.commit, sum.Commit), max(s.empty.proposal, sum.Proposal)
 	s.emptySteps++
 	if !s.skipEmptyRange(key) {
@@ -239,7 +243,7 @@ func (s *scan) extendEmptyRange(key []byte) bool {
 
 // skipEmptyRange moves s.unread past the known empty range that contains key, if there is one.
 func (s *scan) skipEmptyRange(key []byte) bool {
-	known := s.partition.emptyRanges.find(key)
+	known := s.state.emptyRanges.find(key)
 	if known == nil || known.commit > s.read.Snapshot {
 		return false
 	}
@@ -267,8 +271,7 @@ func (s *scan) closeEmptyRange(limit []byte, isRow bool) {
 		default:
 			s.empty.start = limit
 		}
-		s.empty.start, s.empty.end = bytes.Clone(s.empty.start), bytes.Clone(s.empty.end)
-		s.partition.emptyRanges.insert(s.empty)
+		s.partition.addEmptyRange(s.empty, s.state, s.versionCount)
 	}
 	s.empty.start, s.empty.end, s.emptySteps = nil, nil, 0
 }

@@ -36,7 +36,7 @@ func (s *Store) divideBytes(l *layer, pieces []segment) []int64 {
 
 func (s *Store) weighLayer(l *layer, routes keys.Span, pieceCount int) int64 {
 	if l.memory != nil {
-		return int64(l.memory.countRows(routes))
+		return l.memory.weighRows(routes)
 	}
 	var weight int64
 	for index := range l.tables {

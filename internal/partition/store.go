@@ -2,9 +2,8 @@
 // tree of memtables and immutable sorted files in object storage. docs/formats-partition.md
 // describes the stored formats.
 //
-// The caller holds one mutex per Store around every Partition method and Merge.
-// These never perform I/O: a read that lacks a block fails, and succeeds after Store.Fetch. All
-// other Store methods run outside that mutex, concurrently.
+// Methods of Store and Partition may run concurrently unless they say otherwise. Those of Partition never perform I/O: a
+// read that lacks a block fails, and succeeds after Store.Fetch.
 package partition
 
 import (
@@ -25,12 +24,12 @@ type FileID struct{ Node, Sequence uint64 }
 
 // Counters holds the totals of a Store.
 type Counters struct {
-	// AppliedBytes counts the keys and values of Apply, and WrittenBytes the sorted files.
+	// AppliedBytes counts the keys and values of Apply once they are frozen, and WrittenBytes the sorted files.
 	AppliedBytes, WrittenBytes atomic.Int64
 	// FlushedHistoryBytes counts the versions that a later one in the same flush has superseded, and that a snapshot needed.
 	FlushedHistoryBytes atomic.Int64
 	// ScannedVersions counts the versions that scans have visited, tombstones included.
-	ScannedVersions atomic.Int64
+	ScannedVersions StripedCounter
 }
 
 // Store holds what the partitions of one node share: the block cache and the file sequence.
@@ -43,6 +42,7 @@ type Store struct {
 	node    uint64
 	limits  limits
 	cache   *cache
+	sums    *sumCache
 	// These count the bytes of all GETs in flight, and of those in the background.
 	fetchWindow, prefetchWindow *semaphore.Weighted
 	// fetchingBytes counts the blocks that calls of Fetch are waiting for.
@@ -53,8 +53,7 @@ type Store struct {
 	lastSequence uint64
 	unfinished   map[uint64]struct{}
 
-	// The caller's mutex guards workspace. Only PlanCompaction uses reclaimer, and only WarmCache warmedTables.
-	workspace    workspace
+	// Only PlanCompaction uses reclaimer, and only WarmCache warmedTables.
 	reclaimer    reclaimer
 	warmedTables map[blockAddress]bool
 }
@@ -115,6 +114,7 @@ func NewStore(objects objstore.Store, node uint64, cacheBytes int64) *Store {
 		node:           node,
 		limits:         limits,
 		cache:          newCache(cacheBytes),
+		sums:           &sumCache{},
 		fetchWindow:    semaphore.NewWeighted(limits.fetchWindowBytes),
 		prefetchWindow: semaphore.NewWeighted(prefetchWindowBytes),
 		warmedTables:   map[blockAddress]bool{},

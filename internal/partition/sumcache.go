@@ -18,23 +18,29 @@ var lastViewID atomic.Uint64
 
 // sumCache holds rows that took deltas from several layers of a view, as a counter does: every flush adds a layer that
 // each read of it must visit. It is direct-mapped by the hash of the key. A view never changes, so no entry becomes wrong.
-type sumCache struct{ entries []cachedSum }
+type sumCache [sumCacheEntries]struct {
+	// tag saves most reads of entry. It is the sum of the view's ID and the key's hash.
+	tag   atomic.Uint64
+	entry atomic.Pointer[cachedSum]
+}
 
+// cachedSum is immutable.
 type cachedSum struct {
-	viewID, hash     uint64
+	viewID           uint64
 	commit, proposal hlc.Timestamp
-	// data is the key and then the row. It is immutable.
+	// data is the key and then the row.
 	data      []byte
 	keyLength int
 }
 
 // find returns what the layers of view hold for key at snapshot, if that is cached.
 func (c *sumCache) find(view *View, key []byte, hash uint64, snapshot hlc.Timestamp) (version Version, found bool) {
-	if c.entries == nil {
+	slot := &c[hash%sumCacheEntries]
+	if slot.tag.Load() != view.id+hash {
 		return version, false
 	}
-	entry := &c.entries[hash%sumCacheEntries]
-	if entry.viewID != view.id || entry.hash != hash || entry.commit > snapshot || !bytes.Equal(entry.data[:entry.keyLength], key) {
+	entry := slot.entry.Load()
+	if entry == nil || entry.viewID != view.id || entry.commit > snapshot || !bytes.Equal(entry.data[:entry.keyLength], key) {
 		return version, false
 	}
 	return Version{Commit: entry.commit, Proposal: entry.proposal, Kind: Put, Value: entry.data[entry.keyLength:]}, true
@@ -46,9 +52,8 @@ func (c *sumCache) add(view *View, key []byte, hash uint64, latest *Version) {
 	if size > maxCachedSumBytes {
 		return
 	}
-	if c.entries == nil {
-		c.entries = make([]cachedSum, sumCacheEntries)
-	}
 	data := append(append(make([]byte, 0, size), key...), latest.Value...)
-	c.entries[hash%sumCacheEntries] = cachedSum{view.id, hash, latest.Commit, latest.Proposal, data, len(key)}
+	slot := &c[hash%sumCacheEntries]
+	slot.entry.Store(&cachedSum{view.id, latest.Commit, latest.Proposal, data, len(key)})
+	slot.tag.Store(view.id + hash)
 }

@@ -145,15 +145,17 @@ type history struct {
 	// isMissing is set if the iteration ended at a block that must be fetched.
 	isMissing bool
 
-	memory *memtable
-	index  uint32 // of the next version in memory
+	memory  *memtable
+	address arenaAddress // of the next version in memory
+	// summaryBase is the version below those that the current summary combines.
+	summaryBase arenaAddress
 
 	table   *table
 	records []byte
 }
 
-func (h *history) openMemory(memory *memtable, rowIndex uint32) {
-	h.memory, h.index, h.isSummary, h.isMissing = memory, memory.rows[rowIndex].newest, false, false
+func (h *history) openMemory(memory *memtable, rowAddress arenaAddress) {
+	h.memory, h.address, h.isSummary, h.isMissing = memory, memory.getRow(rowAddress).newest.Load(), false, false
 }
 
 func (h *history) openRecords(table *table, records []byte) {
@@ -187,18 +189,18 @@ func (h *history) next(read *Read) bool {
 }
 
 func (h *history) nextInMemory() bool {
-	if h.index == 0 {
+	if h.address == 0 {
 		return false
 	}
-	stored := &h.memory.versions[h.index]
-	h.Kind = stored.kind
-	if h.isSummary = stored.kind == Delta && !h.isSummary; h.isSummary {
-		sum := &h.memory.sums[stored.sum]
-		h.Commit, h.Proposal, h.Value = sum.commit, sum.proposal, h.memory.arena.get(sum.value)
-		return true
+	stored, value := h.memory.getVersion(h.address)
+	h.Kind, h.isSummary = stored.kind, stored.kind == Delta && !h.isSummary
+	if h.isSummary {
+		stored, value = h.memory.getVersion(stored.sum)
+		h.summaryBase = stored.previous
+	} else {
+		h.Columns, h.address = stored.columns, stored.previous
 	}
-	h.Commit, h.Proposal, h.Columns = stored.commit, stored.proposal, stored.columns
-	h.Value, h.index = h.memory.arena.get(stored.value), stored.previous
+	h.Commit, h.Proposal, h.Value = stored.commit, stored.proposal, value
 	return true
 }
 
@@ -229,5 +231,5 @@ func (h *history) skipSummarized() {
 		h.records = nil
 		return
 	}
-	h.index, h.isSummary = h.memory.sums[h.memory.versions[h.index].sum].base, false
+	h.address, h.isSummary = h.summaryBase, false
 }

@@ -51,7 +51,7 @@ func getKeySpan(index keys.IndexID, routes keys.Span) keys.Span {
 }
 
 func newMemoryLayer(memory *memtable) layer {
-	return layer{memory: memory, newestCommit: memory.newestCommit, bytes: memory.bytes}
+	return layer{memory: memory, newestCommit: memory.newestCommit.Load(), bytes: memory.getMemoryBytes()}
 }
 
 func newRun(references []*FileReference) layer {
@@ -68,7 +68,7 @@ func newRun(references []*FileReference) layer {
 // getWholeBytes returns the size of l regardless of any bounds.
 func (l *layer) getWholeBytes() int64 {
 	if l.memory != nil {
-		return l.memory.bytes
+		return l.memory.getMemoryBytes()
 	}
 	var total int64
 	for index := range l.tables {
@@ -146,13 +146,11 @@ func (v *View) findSegment(route []byte) int {
 	})
 }
 
-// pushLayer returns v with a newest layer in each segment for which getLayer returns one.
-func (v *View) pushLayer(getLayer func(routes keys.Span) (layer, bool)) *View {
+// pushLayer returns v with the result of getLayer as the newest layer of each segment.
+func (v *View) pushLayer(getLayer func(routes keys.Span) layer) *View {
 	segments := slices.Clone(v.segments)
 	for index := range segments {
-		if top, ok := getLayer(segments[index].routes); ok {
-			segments[index].layers = slices.Concat([]layer{top}, segments[index].layers)
-		}
+		segments[index].layers = slices.Concat([]layer{getLayer(segments[index].routes)}, segments[index].layers)
 	}
 	return newView(segments, v.oldestSnapshot)
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"spate/internal/hlc"
 	"spate/internal/keys"
@@ -15,7 +16,7 @@ import (
 const bufferedWriteOverheadBytes = 64
 
 // WriteSet holds the uncommitted puts and deletes of one large transaction: the latest in a buffer, the
-// others in bulk files. Its timestamps are the caller's own and must not be 0. The caller's mutex guards it.
+// others in bulk files. Its timestamps are the caller's own and must not be 0. Its methods must not run concurrently.
 type WriteSet struct {
 	files *Partition
 	// frozen is being written to files while active fills. Both may be nil, and they share one timestamp.
@@ -26,17 +27,20 @@ type WriteSet struct {
 // writeBuffer holds writes in the order of their arrival. Unlike a memtable it is sorted only once, and
 // hashed only if it is searched, which a load in key order never does.
 type writeBuffer struct {
-	writes    []bufferedWrite
+	writes    []arenaAddress
 	arena     arena
 	dataBytes int64
-	// slots is a hash table over writes[:hashedCount], in the format of memtable.slots.
-	slots       []uint64
+	// latest holds the last write of each key among writes[:hashedCount].
+	latest      hashTable
 	hashedCount int
 }
 
+// bufferedWrite is the header of a keyed record. Its value follows the key unless it is retained.
 type bufferedWrite struct {
-	key, value extent
-	isDelete   bool
+	_ [keyLengthBytes]byte
+	// value is the length of the value, or its index in arena.retained.
+	value                uint32
+	isDelete, isRetained bool
 }
 
 // NewWriteSet returns an empty WriteSet.
@@ -44,18 +48,17 @@ func (s *Store) NewWriteSet() *WriteSet {
 	return &WriteSet{files: s.newPartition([]segment{{routes: keys.AllRoutes()}}, 0)}
 }
 
-// Apply buffers a put, or a delete if value is nil. It may retain key and value. timestamp may differ from
+// Apply buffers a put, or a delete if value is nil. It may retain value. timestamp may differ from
 // the previous one only if every write is in files.
 func (w *WriteSet) Apply(key, value []byte, timestamp hlc.Timestamp) {
 	if w.active == nil {
-		w.active, w.bufferTimestamp = &writeBuffer{arena: arena{chunks: [][]byte{{}}}}, timestamp
+		w.active, w.bufferTimestamp = &writeBuffer{}, timestamp
+		w.active.arena.initialize(0)
 		if w.frozen != nil {
-			w.active.writes = make([]bufferedWrite, 0, len(w.frozen.writes)*9/8)
+			w.active.writes = make([]arenaAddress, 0, len(w.frozen.writes)*9/8)
 		}
 	}
-	b := w.active
-	b.writes = appendDoubling(b.writes, bufferedWrite{b.arena.add(key), b.arena.add(value), value == nil})
-	b.dataBytes += int64(len(key) + len(value))
+	w.active.add(key, value)
 }
 
 // GetBufferedBytes estimates the memory of the writes since the last FreezeBuffer.
@@ -75,8 +78,8 @@ func (w *WriteSet) HasBufferedWrites(snapshot hlc.Timestamp) bool {
 func (w *WriteSet) Get(read *Read, key []byte) (value []byte, isWritten, ok bool) {
 	if w.HasBufferedWrites(read.Snapshot) {
 		for _, b := range [...]*writeBuffer{w.active, w.frozen} {
-			if found := b.find(key); found != nil {
-				return b.getValue(found), true, true
+			if address, found := b.find(key); found {
+				return b.getValue(address), true, true
 			}
 		}
 	}
@@ -91,7 +94,7 @@ func (w *WriteSet) Scan(read *Read, span keys.Span, reverse bool, visit func(key
 }
 
 // FreezeBuffer starts a new buffer. The returned function writes the previous one, which must not be empty,
-// to files, and runs outside the caller's mutex. AddFiles must precede the next FreezeBuffer.
+// to files, and may run beside the methods of w. AddFiles must precede the next FreezeBuffer.
 func (w *WriteSet) FreezeBuffer() func(context.Context) (*Bulk, error) {
 	b, store := w.active, w.files.store
 	w.active, w.frozen = nil, b
@@ -107,46 +110,62 @@ func (w *WriteSet) AddFiles(files []*FileReference, timestamp hlc.Timestamp) {
 	w.files.Ingest(files, timestamp, timestamp)
 }
 
-func (b *writeBuffer) getKey(position uint32) []byte { return b.arena.get(b.writes[position].key) }
+func (b *writeBuffer) add(key, value []byte) {
+	b.dataBytes += int64(len(key) + len(value))
+	length, isRetained, copied := uint32(len(value)), len(value) >= retainBytes, value
+	if isRetained {
+		length = b.arena.retained.add(value)
+		copied = nil
+	}
+	address, rest := b.arena.allocateKeyed(key, len(copied))
+	copy(rest, copied)
+	write := b.getWrite(address)
+	write.value, write.isDelete, write.isRetained = length, value == nil, isRetained
+	b.writes = appendDoubling(b.writes, address)
+}
 
-func (b *writeBuffer) getValue(write *bufferedWrite) []byte {
-	if write.isDelete {
+// appendDoubling copies a large slice a quarter as often as append, which grows it by 25%.
+func appendDoubling[T any](elements []T, element T) []T {
+	if len(elements) == cap(elements) {
+		elements = slices.Grow(elements, len(elements))
+	}
+	return append(elements, element)
+}
+
+func (b *writeBuffer) getWrite(address arenaAddress) *bufferedWrite {
+	return (*bufferedWrite)(unsafe.Pointer(unsafe.SliceData(b.arena.getBytes(address))))
+}
+
+func (b *writeBuffer) getKey(position uint32) []byte { return b.arena.getKey(b.writes[position]) }
+
+func (b *writeBuffer) getValue(address arenaAddress) []byte {
+	write := b.getWrite(address)
+	switch {
+	case write.isDelete:
 		return nil
+	case write.isRetained:
+		return b.arena.retained.get(write.value)
 	}
-	return b.arena.get(write.value)
+	return b.arena.getBytes(address)[keyOffset+len(b.arena.getKey(address)):][:write.value:write.value]
 }
 
-// findSlot returns the slot that holds key, or else the empty one where it belongs.
-func (b *writeBuffer) findSlot(key []byte, hash uint32) *uint64 {
-	mask := uint32(len(b.slots) - 1)
-	for index := hash & mask; ; index = (index + 1) & mask {
-		if slot := b.slots[index]; slot == 0 || uint32(slot>>32) == hash && bytes.Equal(b.getKey(uint32(slot)-1), key) {
-			return &b.slots[index]
-		}
-	}
-}
-
-// find returns the latest write of key, or nil. b may be nil.
-func (b *writeBuffer) find(key []byte) *bufferedWrite {
+// find returns the latest write of key. b may be nil.
+func (b *writeBuffer) find(key []byte) (address arenaAddress, found bool) {
 	if b == nil {
-		return nil
+		return 0, false
 	}
-	if 2*len(b.writes) > len(b.slots) {
-		slotCount := 8
-		for slotCount < 2*cap(b.writes) {
-			slotCount *= 2
-		}
-		b.slots, b.hashedCount = make([]uint64, slotCount), 0
+	if b.hashedCount == 0 {
+		b.latest.initialize(cap(b.writes))
 	}
-	for ; b.hashedCount < len(b.writes); b.hashedCount++ {
-		added := b.getKey(uint32(b.hashedCount))
-		hash := hashKey(added)
-		*b.findSlot(added, uint32(hash)) = hash<<32 | uint64(b.hashedCount+1)
+	for _, added := range b.writes[b.hashedCount:] {
+		addedKey := b.arena.getKey(added)
+		hash := hashKey(addedKey)
+		_, slot, _ := b.latest.find(&b.arena, addedKey, hash)
+		b.latest.insert(slot, hash, added)
 	}
-	if slot := *b.findSlot(key, uint32(hashKey(key))); slot != 0 {
-		return &b.writes[uint32(slot)-1]
-	}
-	return nil
+	b.hashedCount = len(b.writes)
+	address, _, found = b.latest.find(&b.arena, key, hashKey(key))
+	return address, found
 }
 
 // sortElement stands for a write. Most comparisons need only its abbreviation, and so miss no CPU cache.
@@ -172,7 +191,7 @@ func (b *writeBuffer) listSorted(yield func(key, value []byte) bool) {
 		for offset, element := range group {
 			key := b.getKey(element.position)
 			isOverwritten := offset+1 < len(group) && group[offset+1].abbreviation == element.abbreviation && bytes.Equal(b.getKey(group[offset+1].position), key)
-			if !isOverwritten && !yield(key, b.getValue(&b.writes[element.position])) {
+			if !isOverwritten && !yield(key, b.getValue(b.writes[element.position])) {
 				return
 			}
 		}
