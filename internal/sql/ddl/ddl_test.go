@@ -55,6 +55,8 @@ func TestPartitionGroups(t *testing.T) {
 		"CREATE TABLE names (customer text PRIMARY KEY)",
 		"CREATE TABLE apart (id int PRIMARY KEY) WITH (partition_group = 'apart')",
 		"CREATE TABLE beside (other int PRIMARY KEY) WITH (partition_group = apart)",
+		"CREATE TABLE warehouse (w_id int PRIMARY KEY, w_name text)", "CREATE TABLE item (i_id int PRIMARY KEY, i_name text)",
+		"CREATE TABLE stock (s_w_id int, s_i_id int, PRIMARY KEY (s_w_id, s_i_id))", "CREATE TABLE transfer (to_w_id int PRIMARY KEY, amount int)",
 		"CREATE TABLE loaded (id int)", "ALTER TABLE loaded ADD PRIMARY KEY (id)", "TRUNCATE seats")
 	members := map[any][]string{}
 	for _, index := range catalog.List[*catalog.Index](loadCatalog(t, db)) {
@@ -62,6 +64,7 @@ func TestPartitionGroups(t *testing.T) {
 	}
 	assert.ElementsMatch(t, [][]string{
 		{"shows_pkey", "seats_pkey", "seats_by_show"}, {"loaded_pkey"}, {"seats_by_customer", "customers_pkey"}, {"names_pkey"}, {"apart_pkey", "beside_pkey"},
+		{"warehouse_pkey", "stock_pkey"}, {"item_pkey"}, {"transfer_pkey"},
 	}, slices.Collect(maps.Values(members)))
 }
 

@@ -29,7 +29,7 @@ func (e *editor) chooseGroup(index *catalog.Index) keys.GroupID {
 		return group
 	}
 	column := e.table.Columns[first.Position]
-	name := "column=" + column.Name + " " + getKeyFamily(first.Type)
+	name := "column=" + trimTablePrefix(e.table, column.Name) + " " + getKeyFamily(first.Type)
 	if first.Descending {
 		name += " desc"
 	}
@@ -49,6 +49,20 @@ func (e *editor) chooseGroup(index *catalog.Index) keys.GroupID {
 
 // genericKeyNames are the column names that unrelated tables have in common.
 var genericKeyNames = []string{"id", "pk", "uuid"}
+
+// maxTablePrefixLength bounds the abbreviation of a table with which some schemas start all its column names.
+const maxTablePrefixLength = 3
+
+// trimTablePrefix removes that abbreviation from columnName unless the rest is generic, so that d_w_id, s_w_id and w_id match.
+func trimTablePrefix(definition *catalog.Table, columnName string) string {
+	prefix, rest, _ := strings.Cut(columnName, "_")
+	columns := definition.GetVisibleColumns()
+	if len(prefix) > maxTablePrefixLength || len(columns) == 1 || slices.Contains(genericKeyNames, strings.ToLower(rest)) ||
+		slices.ContainsFunc(columns, func(column *catalog.Column) bool { return !strings.HasPrefix(column.Name, prefix+"_") }) {
+		return columnName
+	}
+	return rest
+}
 
 // findGrowingElement finds the key element that makes new entries of index arrive at one end, or at a few.
 func (e *editor) findGrowingElement(index *catalog.Index) (sharding keys.Sharding, position int, found bool) {
