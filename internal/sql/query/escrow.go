@@ -119,17 +119,21 @@ func (m *modification) findCounter(a assignment) *counter {
 		sum = sum.arguments[0]
 	}
 	if !m.writer.AllowsDelta(column) || sum.kind != callKind || sum.name != "+" && sum.name != "-" || len(sum.arguments) != 2 ||
-		!sum.valueType.IsInteger() || sum.isVolatile() {
+		!isExactNumber(sum) || sum.isVolatile() {
 		return nil
 	}
 	operand, amount := sum.arguments[0], sum.arguments[1]
 	if sum.name == "+" && m.before.getColumn(amount) == column {
 		operand, amount = amount, operand
 	}
-	if m.before.getColumn(operand) != column || !amount.valueType.IsInteger() {
+	if m.before.getColumn(operand) != column || !isExactNumber(amount) {
 		return nil
 	}
 	return &counter{column: column, amount: amount, isSubtraction: sum.name == "-"}
+}
+
+func isExactNumber(e *expression) bool {
+	return e.valueType.IsInteger() || e.valueType.Kind == types.KindNumeric
 }
 
 // listChecks returns the conjuncts of CHECK constraints that read counterSlots. The others held before
@@ -150,7 +154,7 @@ func (m *modification) listChecks(counterSlots slotSet) (conjuncts []*expression
 func (e *escrow) addRestrictions(conjuncts []*expression, counterSlots slotSet, getList func(c *counter) *[]restriction) bool {
 	for _, conjunct := range conjuncts {
 		r, found := findRestriction(conjunct, counterSlots)
-		if !found || r.accepted == builtin.Less|builtin.Greater || !r.value.valueType.IsInteger() {
+		if !found || r.accepted == builtin.Less|builtin.Greater || !isExactNumber(r.value) {
 			return false
 		}
 		index := slices.IndexFunc(e.counters, func(c *counter) bool { return c.column == e.before.getColumn(r.operand) })
@@ -163,13 +167,13 @@ func (e *escrow) addRestrictions(conjuncts []*expression, counterSlots slotSet, 
 	return true
 }
 
-// narrowInterval intersects interval with restrictions. isValid is false if a value is NULL or fails,
-// or if the result is empty.
-func narrowInterval(f *frame, interval kv.Interval, restrictions []restriction) (_ kv.Interval, isValid bool) {
+// narrowInterval intersects interval with restrictions. isValid is false if a value is NULL, fails or is no
+// multiple of the column's unit, or if the result is empty.
+func (c *counter) narrowInterval(f *frame, interval kv.Interval, restrictions []restriction) (_ kv.Interval, isValid bool) {
 	for _, r := range restrictions {
 		value, err := r.value.evaluate(f)
-		bound := value.Int()
-		if err != nil || value.IsNull() || bound == math.MinInt64 || bound == math.MaxInt64 {
+		bound, isExact := c.column.Type.CountUnits(value)
+		if err != nil || !isExact || bound == math.MinInt64 || bound == math.MaxInt64 {
 			return interval, false
 		}
 		margin := int64(1)
@@ -189,18 +193,19 @@ func narrowInterval(f *frame, interval kv.Interval, restrictions []restriction) 
 // evaluateDelta leaves every unusual case, errors included, to the locked update by returning false.
 func (c *counter) evaluateDelta(f *frame) (delta kv.Delta, isValid bool) {
 	amount, err := c.amount.evaluate(f)
-	if err != nil || amount.IsNull() || amount.Int() == math.MinInt64 {
+	unitCount, isExact := c.column.Type.CountUnits(amount)
+	if err != nil || !isExact || unitCount == math.MinInt64 {
 		return delta, false
 	}
-	delta.Column, delta.Amount = c.column.ID, amount.Int()
+	delta.Column, delta.Amount = c.column.ID, unitCount
 	if c.isSubtraction {
 		delta.Amount = -delta.Amount
 	}
-	if delta.Condition, isValid = narrowInterval(f, kv.Interval{Min: math.MinInt64, Max: math.MaxInt64}, c.conditions); !isValid {
+	if delta.Condition, isValid = c.narrowInterval(f, kv.Interval{Min: math.MinInt64, Max: math.MaxInt64}, c.conditions); !isValid {
 		return delta, false
 	}
-	delta.Bounds.Min, delta.Bounds.Max = c.column.Type.GetIntegerRange()
-	delta.Bounds, isValid = narrowInterval(f, delta.Bounds, c.checks)
+	delta.Bounds.Min, delta.Bounds.Max = c.column.Type.GetUnitRange()
+	delta.Bounds, isValid = c.narrowInterval(f, delta.Bounds, c.checks)
 	return delta, isValid
 }
 

@@ -246,9 +246,12 @@ func (e *indexEncoder) appendKey(host Host, buffer []byte, values []types.Value)
 
 func (e *indexEncoder) appendValue(buffer []byte, values []types.Value) []byte {
 	for _, column := range e.fields {
-		if value := values[column.Position]; !value.IsNull() {
+		switch value := values[column.Position]; {
+		case !value.IsNull() && e.IsPrimary():
+			buffer = column.Type.AppendRowField(buffer, column.ID, value)
+		case !value.IsNull():
 			buffer = column.Type.AppendField(buffer, column.ID, value)
-		} else if column.Missing != nil {
+		case column.Missing != nil:
 			buffer = row.AppendNull(buffer, column.ID)
 		}
 	}

@@ -167,7 +167,7 @@ func (w *Writer) AllowsDelta(column *catalog.Column) bool {
 	for _, parent := range w.parents {
 		used |= parent.childMask
 	}
-	return column.Type.IsInteger() && !column.Type.HasDomain() && column.Generated == nil && used&row.GetMask(column.ID) == 0
+	return column.Type.IsFixedPoint() && !column.Type.HasDomain() && column.Generated == nil && used&row.GetMask(column.ID) == 0
 }
 
 func getMask(ids []row.ColumnID) (mask row.Mask) {

@@ -128,8 +128,8 @@ func (t *Type) ApplyModifier(value Value, isExplicit bool) (Value, error) {
 
 func (t *Type) applyLength(text string, isExplicit bool) (Value, error) {
 	limit := int(t.Modifier - modifierOffset)
-	if t.Kind == KindText && len(text) <= limit {
-		return NewText(text), nil
+	if t.Kind == KindText && len(text) <= limit || len(text) == limit && utf8.RuneCountInString(text) == limit {
+		return newString(t.Kind, text), nil
 	}
 	prefix, excess := SplitAtCharacter(text, limit)
 	if !isExplicit && TrimPadding(excess) != "" {
@@ -153,6 +153,11 @@ func SplitAtCharacter(text string, count int) (prefix, suffix string) {
 
 func (t *Type) applyNumericPrecision(value Value) (Value, error) {
 	precision, scale := t.GetNumericPrecision()
+	if unitCount, isExact := t.CountUnits(value); isExact && t.IsFixedPoint() {
+		if minimum, maximum := t.GetUnitRange(); unitCount >= minimum && unitCount <= maximum {
+			return NewSmallNumeric(unitCount, scale), nil
+		}
+	}
 	decimal := value.Numeric()
 	if decimal.Form == apd.NaN {
 		return value, nil

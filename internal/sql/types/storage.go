@@ -148,6 +148,8 @@ func (t *Type) DecodeField(field row.Field) (Value, error) {
 		return Value{kind: t.Kind, number: field.Integer}, nil
 	case field.Kind == row.Bytes:
 		return t.decodeFieldBytes(field.Bytes)
+	case field.Kind == row.Integer && t.IsFixedPoint():
+		return NewSmallNumeric(field.Integer, t.getUnitScale()), nil
 	case field.Kind == row.Integer:
 		return Null, newCorruptionError(t)
 	}
