@@ -163,6 +163,12 @@ func (s *Statement) IsCurrent(txn kv.Txn, session *Session, text string, paramet
 
 func (e *Engine) compile(txn kv.Txn, session *Session, text string, parameterOIDs []types.OID) (_ *Statement, err error) {
 	defer recoverPanic(&err)
+	if rows := parser.FindLiteralRows(text); rows != nil && len(parameterOIDs) == 0 {
+		p := e.queries.CompileLiteralRows(txn, session, rows)
+		if p != nil {
+			return &Statement{Columns: p.Columns, program: p}, nil
+		}
+	}
 	node, err := parser.ParseOne(text)
 	if err != nil || node == nil {
 		return &Statement{IsEmpty: true}, err

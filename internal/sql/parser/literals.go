@@ -71,4 +71,4 @@ func FindLiterals(text string) (literals []Literal) {
 	}
 }
 
-func isDigits(token string) bool { return token != "" && strings.Trim(token, "0123456789") == "" }
+func isDigits(token string) bool { return token != "" && skipDigits(token) == "" }

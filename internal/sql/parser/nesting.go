@@ -75,8 +75,9 @@ func splitToken(text string) (token, rest string) {
 
 func skipSpace(text string) string {
 	for {
-		text = strings.TrimLeft(text, " \t\n\r\f\v")
 		switch {
+		case text != "" && (text[0] == ' ' || text[0] >= '\t' && text[0] <= '\r'):
+			text = text[1:]
 		case strings.HasPrefix(text, "--"):
 			text = skipLine(text)
 		case strings.HasPrefix(text, "/*"):

@@ -6,6 +6,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/statistics"
@@ -48,6 +49,8 @@ type compiler struct {
 	pinsLiterals bool
 	// template is set if literals become parameters.
 	template *template
+	// literalRows, if not nil, replaces the VALUES list of the statement, which is an INSERT.
+	literalRows *parser.LiteralRows
 
 	tableSources                    []*tableSource
 	slotCount, stateCount           int

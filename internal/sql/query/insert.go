@@ -32,7 +32,7 @@ func (s *scope) bindInsert(statement *ast.InsertStmt) *query {
 		n := &insertion{modification: s.newModification("INSERT", statement.Relation), statement: statement}
 		n.candidate = n.after
 		targets := n.bindTargets()
-		for _, values := range n.bindSource(s) {
+		for _, values := range n.bindSource(s, targets) {
 			n.rows = append(n.rows, n.completeRow(targets, values))
 		}
 		volatileCount := s.volatileCount
@@ -60,17 +60,24 @@ func (n *insertion) bindTargets() (targets []*catalog.Column) {
 }
 
 // bindSource returns the rows of values to insert, with nil for DEFAULT.
-func (n *insertion) bindSource(s *scope) [][]*expression {
+func (n *insertion) bindSource(s *scope, targets []*catalog.Column) [][]*expression {
 	source := n.statement.SelectStmt.GetSelectStmt()
 	switch {
 	case source == nil:
 		return [][]*expression{nil}
-	case len(source.ValuesLists) > 0 && source.SortClause == nil && source.LimitCount == nil && source.LimitOffset == nil &&
-		source.LockingClause == nil && source.WithClause == nil:
+	case n.literalRows != nil:
+		return [][]*expression{n.bindLiteralRows(s, targets)}
+	case isPlainValuesList(source):
 		return s.bindRows(source.ValuesLists, s.inClause("VALUES", 0).bindValueList)
 	}
 	n.source = s.bindSelect(source)
 	return [][]*expression{getValues(n.source.columns)}
+}
+
+// isPlainValuesList accepts a nil source.
+func isPlainValuesList(source *ast.SelectStmt) bool {
+	return len(source.GetValuesLists()) > 0 && source.SortClause == nil && source.LimitCount == nil && source.LimitOffset == nil &&
+		source.LockingClause == nil && source.WithClause == nil
 }
 
 func (n *insertion) completeRow(targets []*catalog.Column, values []*expression) []*expression {

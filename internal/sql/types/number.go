@@ -106,7 +106,10 @@ func (integerCodec) appendBinary(t *Type, buffer []byte, value Value) []byte {
 
 // ParseNumberLiteral converts an unquoted SQL number to the first of int4, int8 and numeric that holds it.
 func ParseNumberLiteral(text string) (Value, *Type, error) {
-	number, err := parseInteger(text)
+	number, err := int64(0), strconv.ErrSyntax
+	if !strings.Contains(text, ".") { // The error of strconv would allocate.
+		number, err = parseInteger(text)
+	}
 	switch {
 	case err != nil:
 		value, err := parseNumeric(text)
