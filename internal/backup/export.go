@@ -12,7 +12,6 @@ import (
 	"spate/internal/kv"
 	"spate/internal/rpc"
 	"spate/internal/sql/catalog"
-	"spate/internal/txn"
 )
 
 const (
@@ -20,7 +19,6 @@ const (
 	chunkBytes = 2 << 20
 	// An export whose command reads nothing for readerTimeout ends, so that its old versions can be discarded.
 	readerTimeout = 2 * time.Minute
-	joinInterval  = 100 * time.Millisecond
 )
 
 var errExportEnded = &kv.RetryError{Cause: kv.Overload, Detail: "the snapshot has been released"}
@@ -149,9 +147,6 @@ func (e *export) readChunk(ctx context.Context, spans []keys.Span) (response *Re
 	var chunk Chunk
 	var entries []kv.Entry
 	for len(spans) > 0 && response.EntryBytes < chunkBytes {
-		if err := e.joinNewNodes(ctx); err != nil {
-			return nil, nil, err
-		}
 		scan := &kv.ScanRequest{Span: spans[0]}
 		if entries, err = e.transaction.Scan(ctx, scan, entries[:0]); err != nil {
 			return nil, nil, err
@@ -168,25 +163,13 @@ func (e *export) readChunk(ctx context.Context, spans []keys.Span) (response *Re
 	return response, spans, nil
 }
 
-func (e *export) joinNewNodes(ctx context.Context) error {
-	if distributed, ok := e.transaction.(*txn.Txn); ok {
-		return distributed.JoinNewNodes(ctx)
-	}
-	return nil
-}
-
 func (e *export) sendResponse(ctx context.Context, response *Response) error {
-	for deadline := time.Now().Add(readerTimeout); time.Now().Before(deadline); {
-		select {
-		case e.results <- result{response: response}:
-			return nil
-		case <-time.After(joinInterval):
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		if err := e.joinNewNodes(ctx); err != nil {
-			return err
-		}
+	select {
+	case e.results <- result{response: response}:
+		return nil
+	case <-time.After(readerTimeout):
+		return errExportEnded
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
-	return errExportEnded
 }

@@ -313,7 +313,7 @@ type Heartbeat struct {
 	// Partitions that had operations; about once a second, also every partition whose size changed.
 	Partitions  []*PartitionLoad `protobuf:"bytes,12,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	MemoryBytes int64            `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	// Transactions that the node coordinates now. Scale-in waits a while for them to end.
+	// Transactions that a draining node still coordinates. Scale-in waits for them to end.
 	OpenTransactionCount uint32 `protobuf:"varint,14,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
 	// How long the figures above have been waiting for the engine's mutex.
 	EngineStallNanos int64 `protobuf:"varint,15,opt,name=engine_stall_nanos,json=engineStallNanos,proto3" json:"engine_stall_nanos,omitempty"`

@@ -664,7 +664,10 @@ type CheckpointReference struct {
 	UploadWatermark uint64 `protobuf:"varint,3,opt,name=upload_watermark,json=uploadWatermark,proto3" json:"upload_watermark,omitempty"`
 	// The checkpoint reflects every record up to this timestamp. In a final checkpoint, it is above
 	// every timestamp that the node served.
-	Timestamp     uint64 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// In a final checkpoint, at or above every proposal and commit in the log. Unlike timestamp, it excludes the lease.
+	// 0 means unknown.
+	LastCommit    uint64 `protobuf:"varint,5,opt,name=last_commit,json=lastCommit,proto3" json:"last_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,6 +726,13 @@ func (x *CheckpointReference) GetUploadWatermark() uint64 {
 func (x *CheckpointReference) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *CheckpointReference) GetLastCommit() uint64 {
+	if x != nil {
+		return x.LastCommit
 	}
 	return 0
 }
@@ -1173,13 +1183,15 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x13next_truncated_slot\x18\f \x01(\x04R\x11nextTruncatedSlot\x12D\n" +
 	"\x1fnext_truncated_since_unix_nanos\x18\r \x01(\x03R\x1bnextTruncatedSinceUnixNanos\x120\n" +
 	"\x14recovered_unix_nanos\x18\x0e \x01(\x03R\x12recoveredUnixNanos\x12\x1b\n" +
-	"\thost_name\x18\x14 \x01(\tR\bhostName\"\x9b\x01\n" +
+	"\thost_name\x18\x14 \x01(\tR\bhostName\"\xbc\x01\n" +
 	"\x13CheckpointReference\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vreplay_slot\x18\x02 \x01(\x04R\n" +
 	"replaySlot\x12)\n" +
 	"\x10upload_watermark\x18\x03 \x01(\x04R\x0fuploadWatermark\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"\xe2\x01\n" +
+	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12\x1f\n" +
+	"\vlast_commit\x18\x05 \x01(\x04R\n" +
+	"lastCommit\"\xe2\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

@@ -202,6 +202,7 @@ func (m *CheckpointReference) CloneVT() *CheckpointReference {
 	r.ReplaySlot = m.ReplaySlot
 	r.UploadWatermark = m.UploadWatermark
 	r.Timestamp = m.Timestamp
+	r.LastCommit = m.LastCommit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -858,6 +859,11 @@ func (m *CheckpointReference) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastCommit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCommit))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Timestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
 		i--
@@ -1467,6 +1473,9 @@ func (m *CheckpointReference) SizeVT() (n int) {
 	}
 	if m.Timestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
+	}
+	if m.LastCommit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCommit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3012,6 +3021,25 @@ func (m *CheckpointReference) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Timestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommit", wireType)
+			}
+			m.LastCommit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5414,6 +5442,25 @@ func (m *CheckpointReference) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Timestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommit", wireType)
+			}
+			m.LastCommit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -53,8 +53,11 @@ func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.H
 	includesSizes := time.Since(r.sizeAt) >= sizeInterval
 	report := &cluster.Heartbeat{
 		ResolvedBefore: n.Engine.GetResolvedBefore(), Partitions: n.Engine.TakeLoad(includesSizes), Requests: n.sessions.TakeLoad(),
-		OpenTransactionCount: uint32(n.sessions.GetTransactionCount()), Bursts: n.bursts.takeBursts(),
+		Bursts:       n.bursts.takeBursts(),
 		Transactions: n.Engine.TakeTransactionSamples(),
+	}
+	if n.IsDraining() {
+		report.OpenTransactionCount = uint32(n.sessions.GetTransactionCount())
 	}
 	now, cpuTime := time.Now(), n.config.ReadCPUTime()
 	report.IntervalNanos, report.CpuNanos = int64(now.Sub(r.reportedAt)), int64(cpuTime-r.cpuTime)
@@ -97,7 +100,7 @@ func (n *Node) runHeartbeats() {
 	previous, reportedAt, missedReportCount := &cluster.Heartbeat{}, time.Now(), 0
 	var roundTrip time.Duration
 	for {
-		heartbeat := &cluster.Heartbeat{ResolvedBefore: previous.ResolvedBefore, MemoryBytes: previous.MemoryBytes}
+		heartbeat := &cluster.Heartbeat{ResolvedBefore: previous.ResolvedBefore, MemoryBytes: previous.MemoryBytes, OpenTransactionCount: previous.OpenTransactionCount}
 		select {
 		case heartbeat = <-reports:
 			reportedAt = time.Now()

@@ -17,8 +17,8 @@ const (
 	scaleInterval = policy.DecisionInterval
 	// listInterval is the period of the calls to Provisioner.List.
 	listInterval = 200 * time.Millisecond
-	// A drained node is sealed once it has coordinated nothing for drainedIdleTime, or after
-	// drainedTimeout, which aborts its open transactions as retryable.
+	// A drained node is sealed once it has coordinated nothing for drainedIdleTime. One that is slow or has
+	// received SIGTERM is also sealed after drainedTimeout, which aborts its open transactions as retryable.
 	drainedIdleTime = time.Second
 	drainedTimeout  = 30 * time.Second
 	// Each seal takes 48 PUTs, so a drained node waits while maxSealingCount nodes are being sealed or recovered.
@@ -148,7 +148,8 @@ func (s *scaler) sealDrained() {
 			continue
 		}
 		drainedTime := now.Sub(s.drainedAt[node.Id])
-		if min(drainedTime, now.Sub(s.monitor.getHealth(node.Id).activeAt)) >= drainedIdleTime || drainedTime >= drainedTimeout {
+		state := s.monitor.getHealth(node.Id)
+		if min(drainedTime, now.Sub(state.activeAt)) >= drainedIdleTime || state.isLeaving && drainedTime >= drainedTimeout {
 			finished = append(finished, node.Id)
 			if tracked := s.instances[node.Instance]; tracked != nil {
 				tracked.stopAt = now

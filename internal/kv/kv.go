@@ -130,7 +130,8 @@ type Txn interface {
 	// FixSnapshot moves the snapshot above the clocks of all nodes, and makes them keep its versions, so that no later
 	// Snapshot read has a conflict (I14). It does nothing if the transaction has locked or written.
 	FixSnapshot(ctx context.Context) error
-	// AllowLearnedLocks allows or forbids the locks of ReadSite. They are forbidden at first.
+	// AllowLearnedLocks allows or forbids the locks of ReadSite. They are forbidden at first. Forbidding them says that
+	// the transaction will not write, and so also cancels Options.LockReads.
 	AllowLearnedLocks(isAllowed bool)
 	// DisableRedirect clears Options.Redirect. The transaction stays usable after a *RedirectError.
 	DisableRedirect()

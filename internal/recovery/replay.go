@@ -43,22 +43,29 @@ func readRecordedCheckpoint(ctx context.Context, store objstore.Store, node uint
 	return nodestate.ReadCheckpoint(ctx, store, node, reference.Sequence)
 }
 
-// replay returns the state at the end of a sealed log, and a timestamp above all that the node served.
-func replay(ctx context.Context, store objstore.Store, files *partition.Store, node *cluster.Node) (*nodestate.State, hlc.Timestamp, error) {
+// replay returns the state at the end of the sealed log of node.
+func replay(ctx context.Context, store objstore.Store, node *cluster.Node) (*sealedLog, error) {
 	checkpoint, err := readRecordedCheckpoint(ctx, store, node.Id, node.Checkpoint)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	state := nodestate.NewState(node.Id, files)
-	if err := state.Restore(checkpoint); err != nil {
-		return nil, 0, err
+	log := &sealedLog{files: partition.NewStore(store, node.Id, 0), lastCommit: max(checkpoint.Timestamp, 1)}
+	log.state = nodestate.NewState(node.Id, log.files)
+	if err := log.state.Restore(checkpoint); err != nil {
+		return nil, err
 	}
 	lease, err := readRecords(ctx, store, node.Id, node.Checkpoint.GetReplaySlot(), node.EndSlot,
 		func(stamp hlc.Timestamp, record *nodestate.Record) error {
 			if stamp <= checkpoint.Timestamp {
 				return nil
 			}
-			return state.Apply(stamp, record)
+			log.lastCommit = max(log.lastCommit, stamp)
+			return log.state.Apply(stamp, record)
 		})
-	return state, max(checkpoint.Floor, lease), err
+	if err != nil {
+		return nil, err
+	}
+	log.floor = max(checkpoint.Floor, lease)
+	log.prepared = listInDoubt(log.state)
+	return log, nil
 }

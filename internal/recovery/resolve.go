@@ -78,6 +78,7 @@ func (s *Service) resolveInDoubt(ctx context.Context, node uint64, log *sealedLo
 	for _, transaction := range slices.SortedFunc(maps.Values(log.prepared), func(a, b *inDoubt) int { return cmp.Compare(a.Proposal, b.Proposal) }) {
 		if id := transaction.Record.GetTransactionID(); log.state.Prepared[id] != nil {
 			log.floor = max(log.floor, transaction.commit)
+			log.lastCommit = max(log.lastCommit, transaction.commit)
 			if err := log.state.ApplyOutcome(id, transaction.commit); err != nil {
 				return err
 			}

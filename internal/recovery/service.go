@@ -37,7 +37,8 @@ type sealedLog struct {
 	files *partition.Store
 	// prepared holds the votes in the log, which stay the answer whatever Recover concludes.
 	prepared map[vote.TransactionID]*inDoubt
-	floor    hlc.Timestamp
+	// floor is above all that the node served. lastCommit is cluster.CheckpointReference.LastCommit.
+	floor, lastCommit hlc.Timestamp
 }
 
 // cacheKey names a log or a checkpoint. A deposed controller may write a final checkpoint that is wrong, so
@@ -108,12 +109,7 @@ func (s *Service) evictObsolete() {
 
 func (s *Service) loadSealed(ctx context.Context, node *cluster.Node) (*sealedLog, error) {
 	return loadOnce(ctx, s, s.sealed, cacheKey{node: node.Id}, func(ctx context.Context) (*sealedLog, error) {
-		files := partition.NewStore(s.store, node.Id, 0)
-		state, floor, err := replay(ctx, s.store, files, node)
-		if err != nil {
-			return nil, err
-		}
-		return &sealedLog{state: state, files: files, floor: floor, prepared: listInDoubt(state)}, nil
+		return replay(ctx, s.store, node)
 	})
 }
 
@@ -150,7 +146,9 @@ func (s *Service) Recover(ctx context.Context, id, term uint64) (*cluster.Checkp
 	if err != nil {
 		return nil, err
 	}
-	reference := &cluster.CheckpointReference{Sequence: sequence, ReplaySlot: node.EndSlot, Timestamp: checkpoint.Timestamp}
+	log.mu.Lock()
+	reference := &cluster.CheckpointReference{Sequence: sequence, ReplaySlot: node.EndSlot, Timestamp: checkpoint.Timestamp, LastCommit: log.lastCommit}
+	log.mu.Unlock()
 	if err := nodestate.WriteCheckpoint(ctx, s.store, id, reference.Sequence, checkpoint); errors.Is(err, objstore.ErrPreconditionFailed) {
 		// An earlier attempt stored the same rows in other files. The collector keeps only those, so LoadFinal must read it.
 		return reference, nil

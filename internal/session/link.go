@@ -22,6 +22,9 @@ import (
 // rolled back, so that a paused proxy does not hold locks.
 const maxSilentIntervals = 4
 
+// abandonedTransactionTimeout is the idle time after which an open transaction no longer postpones a scale-in.
+const abandonedTransactionTimeout = 5 * time.Minute
+
 var errRolledBack = &kv.RetryError{Cause: kv.Move, Detail: "the transaction was rolled back on its node"}
 
 // link is the state of one proxy's connection.
@@ -54,6 +57,7 @@ type transaction struct {
 	// The fields of this group are guarded by link.mu. While isRunning, only endRequest ends the transaction.
 	isRunning    bool
 	isAborted    bool
+	idleSince    time.Time
 	cancel       context.CancelCauseFunc
 	rollbackCall rpc.Request
 	// continuations is made before the first partial reply.
@@ -115,7 +119,13 @@ func (l *link) run() {
 func (l *link) countTransactions() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.transactions)
+	count, idleCutoff := 0, time.Now().Add(-abandonedTransactionTimeout)
+	for _, t := range l.transactions {
+		if t.isRunning || t.idleSince.After(idleCutoff) {
+			count++
+		}
+	}
+	return count
 }
 
 // abort requires link.mu.
@@ -173,7 +183,9 @@ func (t *transaction) endRequest(isOpen, isCompleted bool) {
 	t.task.Finish(isCompleted)
 	if isOpen {
 		t.link.mu.Lock()
-		t.isRunning, isOpen = false, !t.isAborted
+		t.isRunning = false
+		t.idleSince = time.Now()
+		isOpen = !t.isAborted
 		t.link.mu.Unlock()
 	}
 	if !isOpen {

@@ -107,7 +107,7 @@ func handleOnLink[M any, P interface {
 	})
 }
 
-// GetTransactionCount returns the number of transactions in progress. A draining node waits for 0.
+// GetTransactionCount returns the number of transactions in progress, except abandoned ones. A draining node waits for 0.
 func (s *Server) GetTransactionCount() int {
 	count := 0
 	for _, value := range s.links.Range {

@@ -163,7 +163,11 @@ func (w *worker) executeBound(step *protocol.Step, prepared *sql.Statement) erro
 	// A speculative operation waits for its locks after the statement has ended, where no timeout applies.
 	hasTimeout := w.state.Current.StatementTimeout > 0 || w.state.Current.LockTimeout > 0
 	w.txn.Speculate(prepared.Copy == nil && !hasTimeout && (w.canRerun() || !w.request.IsLast))
-	w.txn.AllowLearnedLocks(!w.state.Current.IsReadOnly && (prepared.MayWrite() || !w.isAlone()))
+	mayWrite := !w.state.Current.IsReadOnly && (prepared.MayWrite() || !w.isAlone())
+	w.txn.AllowLearnedLocks(mayWrite)
+	if !mayWrite {
+		w.conflicts.updatedIndexes = 0 // they may be those of the connection's previous transaction
+	}
 	if prepared.Copy != nil {
 		out.beginCopy(prepared.Copy)
 		request.CopyInput, request.CopyOutput = (*copyInput)(out), (*copyOutput)(out)

@@ -31,7 +31,7 @@ func (t *Txn) acquireCredit(ctx context.Context, r *remote) error {
 	waiter := r.credit
 	defer context.AfterFunc(ctx, func() { sender.Cancel(waiter, ctx.Err()) })()
 	switch err := <-result; {
-	case err == nil:
+	case err == nil, t.isReader() && r.conn.Context().Err() != nil: // the call then fails at once, in handleLostCall
 		return nil
 	case errors.Is(err, credit.ErrOverloaded):
 		t.failure = errOverloaded

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -16,6 +17,8 @@ const (
 	clockRoundTimeout = 250 * time.Millisecond
 	// clockRequestInterval spaces a node's rounds by this much per request, so that their cost does not grow with the cluster.
 	clockRequestInterval = 200 * time.Microsecond
+	// recoveryTimeout is how long the verification of a round waits for the recovery of its missing nodes.
+	recoveryTimeout = 30 * time.Second
 )
 
 // clockRound reads the clocks of all nodes for the transactions that joined it before it started. See
@@ -27,15 +30,17 @@ type clockRound struct {
 	// clock is above the clocks of answeredNodes, which ascends.
 	clock         hlc.Timestamp
 	answeredNodes []uint64
-	// isComplete is set if every other node of view has been recovered, and clock is above its last timestamp too.
-	isComplete bool
-	// hasUnknownPeer is set if one of answeredNodes has worked with a node that view lacks.
-	hasUnknownPeer bool
-	endedAt        time.Time
+	// missingNodes holds the other nodes of view, except those that were recovered. clock is above their last timestamps too.
+	missingNodes []uint64
+	// highestPeer is the highest ClockReading.HighestPeer of answeredNodes.
+	highestPeer uint64
+	// isViewCurrent is set if view was read from storage during the round.
+	isViewCurrent bool
+	endedAt       time.Time
 
 	verifyOnce sync.Once
-	// isVerified, which is valid once verificationDone is closed, says that view lacked no node that had committed. Then clock is above every
-	// commit that was acknowledged before the round.
+	// isVerified, which is valid once verificationDone is closed, says that clock is above every commit that was acknowledged
+	// before the round.
 	verificationDone chan struct{}
 	isVerified       bool
 }
@@ -83,46 +88,67 @@ func (r *clockRounds) takeNext() *clockRound {
 
 func (e *Engine) startClockRounds() {
 	for round := e.clockRounds.takeNext(); round != nil; round = e.clockRounds.takeNext() {
-		round.view = e.Cluster.GetView()
-		go e.runClockRound(round)
-		time.Sleep(time.Duration(len(round.view.Nodes)-1) * clockRequestInterval)
+		view := e.Cluster.GetView()
+		go e.runClockRound(round, view)
+		time.Sleep(time.Duration(len(view.Nodes)-1) * clockRequestInterval)
 	}
 }
 
-func (e *Engine) runClockRound(round *clockRound) {
+func (e *Engine) runClockRound(round *clockRound, view *cluster.View) {
+	round.answeredNodes = []uint64{e.Node}
+	round.highestPeer = e.highestPeer.Load()
+	e.readClocks(round, view)
+	if len(round.missingNodes) > 0 || round.highestPeer >= view.NextNodeId {
+		ctx, cancel := context.WithTimeout(e.ctx, clockRoundTimeout)
+		current, err := e.Cluster.Refresh(ctx)
+		cancel()
+		if err == nil {
+			round.isViewCurrent = true
+			e.readClocks(round, current)
+		}
+	}
+	slices.Sort(round.answeredNodes)
+	round.clock = e.Clock.Now()
+	round.endedAt = time.Now()
+	close(round.done)
+}
+
+// readClocks asks the nodes that view adds to round.view, and then replaces that.
+func (e *Engine) readClocks(round *clockRound, view *cluster.View) {
 	ctx, cancel := context.WithTimeout(e.ctx, clockRoundTimeout)
 	defer cancel()
+	nodes := view.Nodes
+	if round.view != nil {
+		first, _ := cluster.SearchByID(nodes, round.view.NextNodeId)
+		nodes = nodes[first:]
+	}
+	round.view = view
 	var requests sync.WaitGroup
-	readings := make([]*ClockReading, len(round.view.Nodes))
-	for index, node := range round.view.Nodes {
+	readings := make([]*ClockReading, len(nodes))
+	for index, node := range nodes {
 		if node.Id != e.Node && node.IsLive() {
 			requests.Go(func() {
 				reading := &ClockReading{}
 				if e.Pool.Call(ctx, node.GetPeer(), methodReadClock, &ClockReading{}, reading) == nil {
-					e.Clock.Observe(reading.Timestamp)
 					readings[index] = reading
 				}
 			})
 		}
 	}
 	requests.Wait()
-	round.isComplete = true
-	highestPeer := e.highestPeer.Load()
-	for index, node := range round.view.Nodes {
-		highestPeer = max(highestPeer, readings[index].GetHighestPeer())
-		switch {
-		case readings[index] != nil || node.Id == e.Node:
+	for index, node := range nodes {
+		switch reading := readings[index]; {
+		case node.Id == e.Node:
+		case reading != nil:
+			e.Clock.Observe(reading.Timestamp)
+			round.highestPeer = max(round.highestPeer, reading.HighestPeer)
 			round.answeredNodes = append(round.answeredNodes, node.Id)
 		case node.State == cluster.NodeState_RECOVERED:
 			e.Clock.Observe(node.Checkpoint.GetTimestamp())
 		default:
-			round.isComplete = false
+			round.missingNodes = append(round.missingNodes, node.Id)
 		}
 	}
-	slices.Sort(round.answeredNodes)
-	round.clock, round.endedAt = e.Clock.Now(), time.Now()
-	round.hasUnknownPeer = highestPeer >= round.view.NextNodeId
-	close(round.done)
 }
 
 func (e *Engine) handleClockRequest(call rpc.Request, _ *ClockReading) {
@@ -136,15 +162,22 @@ func (e *Engine) recordPeer(node uint64) {
 	}
 }
 
-// excludesNewNodes reports whether a node that r.view lacks can have reached data before r only through a failover of a node
-// that answered.
-func (r *clockRound) excludesNewNodes() bool {
+// excludesNewNodes reports whether no node that r.view lacks had reached data before r. later must have been read after r.
+func (r *clockRound) excludesNewNodes(later *cluster.View) bool {
+	if later.NextNodeId == r.view.NextNodeId {
+		return true
+	}
 	hasSilentOwner := func(owned *cluster.Range) bool { return r.getReading(owned.Owner) == 0 }
 	hasSilentTarget := func(intent *cluster.Intent) bool { return slices.ContainsFunc(intent.Outputs, hasSilentOwner) }
-	return !r.hasUnknownPeer && !slices.ContainsFunc(r.view.Ranges, hasSilentOwner) && !slices.ContainsFunc(r.view.Intents, hasSilentTarget)
+	hasSuccessor := func(id uint64) bool {
+		node := later.GetNode(id)
+		return node == nil || node.State == cluster.NodeState_RECOVERED
+	}
+	return r.highestPeer < r.view.NextNodeId && !slices.ContainsFunc(r.answeredNodes, hasSuccessor) &&
+		!slices.ContainsFunc(r.view.Ranges, hasSilentOwner) && !slices.ContainsFunc(r.view.Intents, hasSilentTarget)
 }
 
-// startVerification reads the cluster state once for a round that is done, and returns round.verificationDone.
+// startVerification verifies a round that is done, at most once, and returns round.verificationDone.
 func (e *Engine) startVerification(round *clockRound) <-chan struct{} {
 	round.verifyOnce.Do(func() { go e.verifyRound(round) })
 	return round.verificationDone
@@ -152,11 +185,36 @@ func (e *Engine) startVerification(round *clockRound) <-chan struct{} {
 
 func (e *Engine) verifyRound(round *clockRound) {
 	defer close(round.verificationDone)
-	if !round.isComplete {
-		return
+	ctx, cancel := context.WithTimeout(e.ctx, recoveryTimeout)
+	defer cancel()
+	if !round.isViewCurrent {
+		later, err := e.Cluster.Refresh(ctx)
+		if err != nil || !round.excludesNewNodes(later) {
+			return
+		}
 	}
-	if view, err := e.Cluster.Refresh(e.ctx); err == nil {
-		hasAllNodes := view.NextNodeId == round.view.NextNodeId || round.excludesNewNodes()
-		round.isVerified = hasAllNodes && !slices.ContainsFunc(round.answeredNodes, view.IsFenced)
+	for _, node := range round.missingNodes {
+		if e.waitForLastCommit(ctx, node) > round.clock {
+			return
+		}
+	}
+	round.isVerified = true
+}
+
+// waitForLastCommit returns an upper bound on the commit timestamps of a node once it is recovered, or else hlc.Max.
+func (e *Engine) waitForLastCommit(ctx context.Context, id uint64) hlc.Timestamp {
+	for {
+		changed := e.Cluster.Changed()
+		node := e.Cluster.GetView().GetNode(id)
+		if node == nil {
+			return hlc.Max
+		} else if node.State == cluster.NodeState_RECOVERED {
+			return cmp.Or(node.Checkpoint.GetLastCommit(), node.Checkpoint.GetTimestamp())
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return hlc.Max
+		}
 	}
 }

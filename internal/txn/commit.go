@@ -41,22 +41,16 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 		return err
 	}
 	op.Reading = 0 // it was that of this node
-	var confirmations chan error
+	var confirmations chan confirmation
 	expected := 0
 	for _, r := range t.remotes {
 		if r.needsConfirm || op.ProvesLocks && r.hasLocks {
-			if expected++; confirmations == nil {
-				confirmations = make(chan error, len(t.remotes))
+			expected++
+			if confirmations == nil {
+				confirmations = make(chan confirmation, len(t.remotes))
 			}
-			result, done := &Result{}, confirmations
-			r.conn.Go(methodOperate, &t.operation, result, func(err error) {
-				if err == nil && result.Status == Result_RETRY {
-					err = result.getRetryError()
-				} else if err != nil || result.Status != Result_OK {
-					err = errNodeLost
-				}
-				done <- err
-			})
+			result, done, sentAt := &Result{}, confirmations, time.Now()
+			r.conn.Go(methodOperate, &t.operation, result, func(err error) { done <- confirmation{r, sentAt, result, err} })
 		} else if isLast && r.hasLocks {
 			r.conn.Send(methodOutcome, &Outcome{Coordinator: e.Node, Start: t.local.id.Start})
 		}
@@ -69,8 +63,8 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 	}
 	for range expected {
 		select {
-		case err := <-confirmations:
-			if err != nil {
+		case reply := <-confirmations:
+			if err := t.checkConfirmation(reply); err != nil {
 				t.failure = err
 				return err
 			}
@@ -82,6 +76,26 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 		r.needsConfirm = r.needsConfirm && isProvisional
 	}
 	t.mayHaveLostLocks = false
+	return nil
+}
+
+// confirmation is the end of a call with a CONFIRM.
+type confirmation struct {
+	remote *remote
+	sentAt time.Time
+	result *Result
+	err    error
+}
+
+func (t *Txn) checkConfirmation(reply confirmation) error {
+	switch {
+	case reply.err != nil:
+		return t.getLossError(reply.remote, reply.sentAt)
+	case reply.result.Status == Result_RETRY:
+		return reply.result.getRetryError()
+	case reply.result.Status != Result_OK:
+		return errNodeLost
+	}
 	return nil
 }
 

@@ -135,7 +135,7 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 	e := &Engine{
 		Config: config, ctx: ctx, flushNeeded: make(chan struct{}, 1), hasDecided: make(chan struct{}, 1),
 		state: nodestate.NewState(config.Node, config.Files),
-		locks: locktable.New(), retention: retentionState{byCoordinator: map[uint64]receivedRetention{}},
+		locks: locktable.New(), retention: retentionState{startedAt: time.Now(), byCoordinator: map[uint64]receivedRetention{}},
 		distributed: map[vote.TransactionID]*participant{}, catalog: newCatalogState(),
 		copies: copyTable{byID: map[uint64]*rowCopy{}, byKey: map[string]*rowCopy{}}, loans: loanTable{countByHolder: map[uint64]int{}},
 		participantConns: map[uint64]*rpc.Conn{}, children: map[uint64][]*participant{},

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"spate/internal/keys"
 	"spate/internal/kv"
@@ -15,6 +16,8 @@ type nodeCall struct {
 	node   uint64
 	op     request
 	result Result
+	// err is the failure of a remote call.
+	err error
 }
 
 // callAll runs operations, each on another node, at the same time. Only a single one may wait for an open transaction. An
@@ -29,7 +32,8 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 		t.calledNode.Store(calls[0].node)
 		defer t.calledNode.Store(0)
 	}
-	remotes, done, pendingCount := make([]*remote, len(calls)), make(chan error, len(calls)), 0
+	remotes, done, pendingCount := make([]*remote, len(calls)), make(chan struct{}, len(calls)), 0
+	sentAt := time.Now()
 	for index, call := range calls {
 		if call.node == t.engine.Node {
 			continue
@@ -40,7 +44,10 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 		t.fillHeader(&call.op)
 		call.op.Reading = t.round.getReading(call.node)
 		call.op.encode()
-		remotes[index].send(&call.op, &call.result, func(err error) { done <- err })
+		remotes[index].send(&call.op, &call.result, func(err error) {
+			call.err = err
+			done <- struct{}{}
+		})
 		pendingCount++
 	}
 	var localErr error
@@ -48,22 +55,26 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 		localErr = t.call(ctx, t.engine.Node, &calls[index].op, &calls[index].result)
 	}
 	for range pendingCount {
-		var err error
 		select {
-		case err = <-done:
+		case <-done:
 		case <-ctx.Done():
-			err = ctx.Err()
-		}
-		if err != nil {
 			t.failure = errNodeLost // operations may still be running
-			return cmp.Or(context.Cause(ctx), t.failure)
+			return context.Cause(ctx)
 		}
 	}
 	for index, r := range remotes {
-		if call := calls[index]; r != nil {
+		if call := calls[index]; r != nil && call.err == nil {
 			call.result.restoreAbsentRows()
 			t.recordReply(r, isAccess(call.op.Kind), &call.result)
 			t.recordResult(&call.result)
+		}
+	}
+	for index, call := range calls {
+		if call.err != nil {
+			if err := t.handleLostCall(ctx, remotes[index], sentAt); err != nil {
+				return err
+			}
+			call.result = Result{Status: Result_NOT_OWNER}
 		}
 	}
 	return localErr
@@ -160,7 +171,7 @@ func (t *Txn) isWideScan(scan *kv.ScanRequest) bool {
 // would find every version since the start uncertain, so on a busy table the scan would never complete. If nothing
 // has been read yet, the snapshot moves above these readings, and no version is uncertain at all.
 func (t *Txn) joinOwners(ctx context.Context, span keys.Span) error {
-	if t.round != nil && t.round.isComplete || t.joinedIndex == keys.GetIndex(span.Start) {
+	if t.round != nil && len(t.round.missingNodes) == 0 || t.joinedIndex == keys.GetIndex(span.Start) {
 		return nil
 	}
 	t.joinedIndex = keys.GetIndex(span.Start)

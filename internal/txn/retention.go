@@ -21,6 +21,7 @@ const (
 
 // retentionState holds the snapshots that this node keeps for others, and has asked others to keep. Engine.mu guards it.
 type retentionState struct {
+	startedAt     time.Time
 	byCoordinator map[uint64]receivedRetention
 	// historyMarks ascend. See getIdleCutoff.
 	historyMarks []historyMark
@@ -51,7 +52,8 @@ func (e *Engine) retainFixedSnapshots(view *cluster.View) {
 		if age >= sweepInterval {
 			e.startVerification(p.txn.round)
 		}
-		if p.txn.hasNewOperation.Swap(false) || p.txn.lastOperationAt.IsZero() {
+		hasNewOperation := p.txn.hasNewOperation.Swap(false)
+		if hasNewOperation || p.txn.lastOperationAt.IsZero() {
 			p.txn.lastOperationAt = now
 		}
 		if age >= retentionDelay {
@@ -100,6 +102,9 @@ func (e *Engine) handleRetention(_ rpc.Request, retention *Retention) {
 // getRetainedSnapshot returns the oldest snapshot of a coordinator that was used after idleCutoff, or hlc.Max.
 // It requires e.mu.
 func (e *Engine) getRetainedSnapshot(idleCutoff time.Time) hlc.Timestamp {
+	if time.Since(e.retention.startedAt) < retentionLifetime {
+		return 0 // a coordinator may not know this node yet
+	}
 	oldest := hlc.Max
 	for _, retained := range e.retention.byCoordinator {
 		for _, next := range retained.snapshots {

@@ -59,6 +59,7 @@ func (t *Txn) fillHeader(op *request) {
 	t.noteOperation()
 	op.HasLocks, op.ReadsLatest, op.IsInteractive = t.hasLocks, t.readsLatest(), t.options.ReadsProvisionally
 	op.IsLarge = t.isLarge
+	op.ConfirmsResult = t.hasConfirmed && t.isFixedReader()
 	op.Coordinator, op.Start, op.Priority = t.local.id.Coordinator, t.local.id.Start, t.local.owner.Priority
 	op.Snapshot, op.Position, op.LockTimeoutNanos, op.IsDeferrable = t.snapshot, t.position, int64(t.lockTimeout), t.isSnapshotGlobal
 	op.MayTakeOver = t.options.MayTakeOverLocks && t.lockTimeout == 0
@@ -139,12 +140,16 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 	op.encode()
 	r.markContacted(op)
 	t.calledNode.Store(node)
+	sentAt := time.Now()
 	err := r.conn.Call(ctx, methodOperate, op.Operation, result)
 	t.calledNode.Store(0)
 	if err != nil {
-		// The operation may still be running, so the participant cannot be used again.
-		t.failure = errNodeLost
-		return cmp.Or(context.Cause(ctx), t.failure)
+		r.needsConfirm = r.needsConfirm || op.Preceding != nil
+		if err := t.handleLostCall(ctx, r, sentAt); err != nil {
+			return err
+		}
+		*result = Result{Status: Result_NOT_OWNER}
+		return nil
 	}
 	result.restoreAbsentRows()
 	if op.IsFirst && op.Preceding == nil && result.Status == Result_NOT_OWNER && result.DoneCount == 0 {
@@ -243,7 +248,7 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 	}
 	t.hasOperated = t.hasOperated || result.Status != Result_NOT_OWNER || result.DoneCount > 0
 	if result.Status == Result_SNAPSHOT_TOO_OLD {
-		err = t.resolveUncertainty(ctx, result.AdvanceTo)
+		err = t.resolveUncertainty(ctx, owner, result.AdvanceTo)
 	} else if result.Status != Result_RETRY {
 		err = t.requireSnapshot(ctx, result.AdvanceTo)
 	}

@@ -117,6 +117,9 @@ func (p *participant) reply(finished remoteOperation) {
 		})
 	case result.Status == Result_OK && op.Kind == Operation_CONFIRM:
 		e.replyWhenDurable(call, barrier, result)
+	case op.ConfirmsResult && isAccess(op.Kind):
+		result.IsConfirmed = true
+		e.replyWhenDurable(call, barrier, result)
 	default:
 		result.IsConfirmed = e.Log.IsSatisfied(barrier)
 		call.Reply(result)

@@ -81,7 +81,10 @@ type siteLock struct {
 }
 
 // AllowLearnedLocks implements kv.Txn.
-func (t *Txn) AllowLearnedLocks(isAllowed bool) { t.allowsLearnedLocks = isAllowed }
+func (t *Txn) AllowLearnedLocks(isAllowed bool) {
+	t.allowsLearnedLocks = isAllowed
+	t.options.LockReads = t.options.LockReads && isAllowed
+}
 
 // chooseImplicitLock returns the lock that a read of span takes although it asks for none. span.End is nil for one key.
 func (t *Txn) chooseImplicitLock(options *kv.ReadOptions, span keys.Span) Operation_ImplicitLock {

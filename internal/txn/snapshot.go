@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"spate/internal/hlc"
 	"spate/internal/kv"
@@ -85,48 +86,59 @@ func (t *Txn) FixSnapshot(ctx context.Context) error {
 	return nil
 }
 
-// takeGlobalSnapshot fixes the snapshot of a transaction that has read nothing. A Deferrable one also waits for the nodes
-// that did not answer.
+// takeGlobalSnapshot fixes the snapshot of a transaction that has read nothing.
 func (t *Txn) takeGlobalSnapshot(ctx context.Context) error {
-	if err := t.FixSnapshot(ctx); err != nil {
-		return err
-	}
+	fixSnapshot := t.FixSnapshot
 	if t.options.Deferrable {
-		if err := t.runOnAllNodes(ctx, &Operation{Kind: Operation_JOIN}); err != nil {
-			return err
-		}
-		t.isSnapshotGlobal = true
+		fixSnapshot = t.fixVerifiedSnapshot
+	}
+	if err := fixSnapshot(ctx); err != nil {
+		return err
 	}
 	return t.refreshCatalog(ctx)
 }
 
-// resolveUncertainty follows a read that met a version above the snapshot, at target, which may have been acknowledged
-// before the transaction began (I10). It advances the snapshot unless it can prove that no such version exists.
-func (t *Txn) resolveUncertainty(ctx context.Context, target hlc.Timestamp) error {
-	if t.round != nil && !t.isSnapshotGlobal {
-		select {
-		case <-t.engine.startVerification(t.round):
-		case <-ctx.Done():
-			t.conflict = cmp.Or(t.conflict, error(errConflict))
-			return context.Cause(ctx)
+// fixVerifiedSnapshot repeats FixSnapshot until the round is verified. Each node then keeps the snapshot's versions for a
+// participant, so also if its clock jumps before the first Retention.
+func (t *Txn) fixVerifiedSnapshot(ctx context.Context) error {
+	for deadline := time.Now().Add(unavailableTimeout); !t.isSnapshotGlobal; {
+		if time.Now().After(deadline) || t.engine.ctx.Err() != nil {
+			return errUnavailable
 		}
+		t.engine.runLocked(func() { t.round = nil })
+		if err := t.FixSnapshot(ctx); err != nil {
+			return err
+		}
+		if err := t.waitForVerification(ctx, min(2*clockRoundTimeout, time.Until(deadline))); err != nil {
+			return err
+		}
+	}
+	return t.joinNodes(ctx, t.round.answeredNodes)
+}
+
+// waitForVerification sets t.isSnapshotGlobal if t.round is verified within timeout.
+func (t *Txn) waitForVerification(ctx context.Context, timeout time.Duration) error {
+	select {
+	case <-t.engine.startVerification(t.round):
 		t.isSnapshotGlobal = t.round.isVerified
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
+
+// resolveUncertainty follows a read on node that met a version above the snapshot, at target, which may have been acknowledged
+// before the transaction began (I10). It advances the snapshot unless it can prove that no such version exists.
+func (t *Txn) resolveUncertainty(ctx context.Context, node uint64, target hlc.Timestamp) error {
+	if t.round != nil && !t.isSnapshotGlobal && !t.hasAwaitedVerification && !slices.Contains(t.round.missingNodes, node) {
+		t.hasAwaitedVerification = true
+		if err := t.waitForVerification(ctx, unavailableTimeout); err != nil {
+			t.conflict = cmp.Or(t.conflict, error(errConflict))
+			return err
+		}
 		if t.isSnapshotGlobal && !t.hasLocks {
 			return nil
 		}
 	}
 	return t.advance(ctx, target)
-}
-
-// dropLostReaders lets a reader with a fixed snapshot outlive nodes that have stopped, if their results are confirmed.
-func (t *Txn) dropLostReaders() {
-	if t.round == nil || t.hasLocks || t.statistics.HasWrites {
-		return
-	}
-	for index, r := range slices.Backward(t.remotes) {
-		if !r.needsConfirm && r.conn.Context().Err() != nil {
-			t.hasLostReads = t.hasLostReads || r.hasReads
-			t.removeRemote(index)
-		}
-	}
 }

@@ -35,6 +35,8 @@ type Txn struct {
 	// round is set, under Engine.mu, once the snapshot is fixed. isSnapshotGlobal says that no version is uncertain (I10).
 	round            *clockRound
 	isSnapshotGlobal bool
+	// hasAwaitedVerification limits the transaction to one wait for the verification of round.
+	hasAwaitedVerification bool
 	// hasLostReads is set once a participant has been dropped whose reads a later validation would need.
 	hasLostReads bool
 	position     uint32
@@ -327,7 +329,8 @@ func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, forgetsRea
 		return err
 	}
 	t.catalog.rollBackTo(uint32(savepoint), forgetsReads)
-	for _, node := range t.listNodes(func(*remote) bool { return true }) {
+	t.dropLostReaders()
+	for _, node := range t.listNodes(func(*remote) bool { return forgetsReads || !t.isFixedReader() }) {
 		op := t.newRequest(Operation_ROLLBACK_TO)
 		op.Before, op.ForgetsReads = uint32(savepoint), forgetsReads
 		if _, err := t.runAt(ctx, node, op); err != nil {

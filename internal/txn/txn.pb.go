@@ -314,6 +314,8 @@ type Operation struct {
 	IsProvisional bool `protobuf:"varint,44,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	// The transaction can wait for its client although may_take_over is set.
 	IsInteractive bool `protobuf:"varint,45,opt,name=is_interactive,json=isInteractive,proto3" json:"is_interactive,omitempty"`
+	// The reply to a read waits like that to CONFIRM, so that the transaction does not depend on the node afterwards.
+	ConfirmsResult bool `protobuf:"varint,80,opt,name=confirms_result,json=confirmsResult,proto3" json:"confirms_result,omitempty"`
 	// With is_first: the coordinator has spent a credit, for which it has waited held_nanos. A probe has reported the
 	// operation if is_reported.
 	HasCredit  bool  `protobuf:"varint,60,opt,name=has_credit,json=hasCredit,proto3" json:"has_credit,omitempty"`
@@ -673,6 +675,13 @@ func (x *Operation) GetIsProvisional() bool {
 func (x *Operation) GetIsInteractive() bool {
 	if x != nil {
 		return x.IsInteractive
+	}
+	return false
+}
+
+func (x *Operation) GetConfirmsResult() bool {
+	if x != nil {
+		return x.ConfirmsResult
 	}
 	return false
 }
@@ -1684,7 +1693,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xc2\x0f\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xeb\x0f\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1736,7 +1745,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\bchain_id\x18* \x01(\x04R\achainId\x12%\n" +
 	"\x0ereleases_locks\x18+ \x01(\bR\rreleasesLocks\x12%\n" +
 	"\x0eis_provisional\x18, \x01(\bR\risProvisional\x12%\n" +
-	"\x0eis_interactive\x18- \x01(\bR\risInteractive\x12\x1d\n" +
+	"\x0eis_interactive\x18- \x01(\bR\risInteractive\x12'\n" +
+	"\x0fconfirms_result\x18P \x01(\bR\x0econfirmsResult\x12\x1d\n" +
 	"\n" +
 	"has_credit\x18< \x01(\bR\thasCredit\x12\x1d\n" +
 	"\n" +

@@ -58,6 +58,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.ReleasesLocks = m.ReleasesLocks
 	r.IsProvisional = m.IsProvisional
 	r.IsInteractive = m.IsInteractive
+	r.ConfirmsResult = m.ConfirmsResult
 	r.HasCredit = m.HasCredit
 	r.HeldNanos = m.HeldNanos
 	r.IsReported = m.IsReported
@@ -505,6 +506,18 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmsResult {
+		i--
+		if m.ConfirmsResult {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.FurtherBounds) > 0 {
 		for iNdEx := len(m.FurtherBounds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2011,6 +2024,9 @@ func (m *Operation) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ConfirmsResult {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3584,6 +3600,26 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			m.FurtherBounds = append(m.FurtherBounds, make([]byte, postIndex-iNdEx))
 			copy(m.FurtherBounds[len(m.FurtherBounds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmsResult", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConfirmsResult = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
