@@ -27,7 +27,7 @@ type LiteralItem struct {
 // that the list at Offset is the statement's source.
 func FindLiteralRows(text string) *LiteralRows {
 	token, rest := splitToken(text)
-	if len(text) <= maxLiteralTextBytes || !strings.EqualFold(token, "insert") || checkLimits(text) != nil {
+	if len(text) <= maxLiteralTextBytes || !strings.EqualFold(token, "insert") || checkLimits(text, MaxTokens) != nil {
 		return nil
 	}
 	for token != "" && !strings.EqualFold(token, "values") {

@@ -32,7 +32,7 @@ type Statement struct {
 
 // Parse returns the statements of text. Empty statements are omitted. Errors are *sqlerr.Error.
 func Parse(text string) ([]Statement, error) {
-	if err := checkLimits(text); err != nil {
+	if err := checkLimits(text, MaxDepth); err != nil {
 		return nil, err
 	}
 	tree, err := oliphant.Parse(text)
@@ -108,7 +108,8 @@ func convertError(err error) error {
 	return sqlerr.New(code, "%s", failure.Message).WithPosition(failure.Cursorpos)
 }
 
-func checkLimits(text string) error {
+// checkLimits counts tokens and nesting only in a text of more than safeLength bytes.
+func checkLimits(text string, safeLength int) error {
 	if len(text) > MaxTextBytes {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded,
 			"statement size of %d bytes exceeds the limit of %d bytes", len(text), MaxTextBytes)
@@ -116,7 +117,7 @@ func checkLimits(text string) error {
 	if err := types.ValidateEncoding(text); err != nil {
 		return err
 	}
-	if len(text) <= MaxDepth {
+	if len(text) <= safeLength {
 		return nil
 	}
 	return checkNesting(text)

@@ -128,8 +128,15 @@ type rowBuffer struct {
 }
 
 func (b *rowBuffer) reset(f *frame) {
+	b.values = recycle(b.values)
+	b.removeRows(f)
+}
+
+// removeRows is reset that keeps the capacity, for the next batch of the same execution.
+func (b *rowBuffer) removeRows(f *frame) {
 	b.release(f)
-	b.values, b.rowCount = recycle(b.values), 0
+	clear(b.values)
+	b.values, b.rowCount = b.values[:0], 0
 }
 
 func (b *rowBuffer) getRow(index int) []types.Value {

@@ -8,6 +8,12 @@ import (
 	"spate/internal/sql/table"
 )
 
+// After a batch of maxBatchRows, a lookup of narrow rows reads up to maxLookupRows at once, of about lookupBytes in all.
+const (
+	maxLookupRows = 8192
+	lookupBytes   = 1 << 20
+)
+
 // batchLookup reads one key of a primary index for each input row, for many rows in one round trip.
 // It keeps the order of its input.
 type batchLookup struct {
@@ -34,11 +40,20 @@ type lookupState struct {
 	// current is the entry for the row being emitted. Its value is nil if there is none.
 	current kv.Entry
 	filter  scanState
+	// extraRowCount is the number of rows by which the next batch may exceed maxBatchRows.
+	extraRowCount int
+}
+
+// startBatch keeps the buffers, however large.
+func (s *lookupState) startBatch(f *frame) {
+	s.rows.removeRows(f)
+	s.buffer, s.keys, s.rowIndexes = s.buffer[:0], s.keys[:0], s.rowIndexes[:0]
 }
 
 func (s *lookupState) reset(f *frame) {
 	s.rows.reset(f)
 	s.filter.reset(f)
+	s.extraRowCount = 0
 	s.buffer, s.keys, s.rowIndexes, s.current = recycle(s.buffer), recycle(s.keys), recycle(s.rowIndexes), kv.Entry{}
 }
 
@@ -56,7 +71,7 @@ func (l *batchLookup) link(c *compiler, input *plan, next step) step {
 		if err := state.rows.addSlots(f, l.saved); err != nil {
 			return err
 		}
-		if count := state.rows.rowCount; count >= maxBatchRows || l.demand != nil && int64(count) >= l.demand(f) {
+		if count := state.rows.rowCount; count >= maxBatchRows+state.extraRowCount || l.demand != nil && int64(count) >= l.demand(f) {
 			return l.flush(f, state, next)
 		}
 		return nil
@@ -80,12 +95,12 @@ func (l *batchLookup) flush(f *frame, state *lookupState, next step) error {
 	}
 	options := l.options
 	if l.lockFilter != nil {
-		options.Filter = state.filter.evaluateLockFilter(f, l.lockFilter)
+		options.Filter = state.filter.evaluateRowFilter(f, l.lockFilter)
 	}
 	if l.hidesOwnWrites {
 		options.Before = f.before
 	}
-	emitted := 0
+	emitted, byteCount := 0, int(state.rows.bytes)
 	emitRow := func(entry kv.Entry) error {
 		f.restoreSlots(l.saved, state.rows.getRow(emitted))
 		state.current, emitted = entry, emitted+1
@@ -101,12 +116,16 @@ func (l *batchLookup) flush(f *frame, state *lookupState, next step) error {
 		if err := emitUpTo(state.rowIndexes[index]); err != nil {
 			return err
 		}
+		byteCount += len(value)
 		return emitRow(kv.Entry{Key: state.keys[index], Value: value})
 	})
 	if err == nil {
 		err = emitUpTo(state.rows.rowCount)
 	}
-	state.reset(f)
+	if emitted >= maxBatchRows && options.Mode == kv.Snapshot {
+		state.extraRowCount = max(min(lookupBytes*emitted/byteCount, maxLookupRows)-maxBatchRows, 0)
+	}
+	state.startBatch(f)
 	return err
 }
 

@@ -96,19 +96,27 @@ func (s *tableScan) lockOnRead(lock *rowLock) {
 }
 
 // newLockFilter returns those of conjuncts that the owner of a row can evaluate before it grants lock.
-func (c *compiler) newLockFilter(lock *rowLock, conjuncts []*expression) (filter []pushedCondition) {
-	primary := accessPath{index: c.listIndexes(lock.source)[0]}
+func (c *compiler) newLockFilter(lock *rowLock, conjuncts []*expression) []pushedCondition {
+	if !lock.isExclusive() || lock.wait == kv.Skip {
+		return nil
+	}
+	return c.newRowFilter(lock.source, conjuncts)
+}
+
+// newRowFilter returns those of conjuncts that can be the kv.ReadOptions.Filter of a read by primary key.
+func (c *compiler) newRowFilter(source *tableSource, conjuncts []*expression) (filter []pushedCondition) {
+	primary := accessPath{index: c.listIndexes(source)[0]}
 	for _, conjunct := range conjuncts {
-		condition, isPushed := primary.pushCondition(lock.source, conjunct)
-		if isPushed && !condition.isInKey && lock.isExclusive() && lock.wait != kv.Skip && (condition.value == nil || condition.value.isKnownAtStart()) {
+		condition, isPushed := primary.pushCondition(source, conjunct)
+		if isPushed && !condition.isInKey && (condition.value == nil || condition.value.isKnownAtStart()) {
 			filter = append(filter, condition)
 		}
 	}
 	return filter
 }
 
-// evaluateLockFilter stops at a NULL or an error, which the statement's own filter then meets.
-func (s *scanState) evaluateLockFilter(f *frame, filter []pushedCondition) []row.Condition {
+// evaluateRowFilter stops at a NULL or an error, which the statement's own filter then meets.
+func (s *scanState) evaluateRowFilter(f *frame, filter []pushedCondition) []row.Condition {
 	_, _ = s.evaluateConditions(f, filter)
 	return s.request.Conditions
 }
@@ -117,7 +125,7 @@ func (s *scanState) evaluateLockFilter(f *frame, filter []pushedCondition) []row
 func (s *tableScan) getPointOptions(f *frame, state *scanState) kv.ReadOptions {
 	options := s.getOptions(f)
 	if s.lockFilter != nil {
-		options.Filter = state.evaluateLockFilter(f, s.lockFilter)
+		options.Filter = state.evaluateRowFilter(f, s.lockFilter)
 	}
 	return options
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"spate/internal/admission"
 	"spate/internal/keys"
@@ -20,6 +21,14 @@ const (
 	maxBatchSpans = 32
 )
 
+// A surplus candidate of SKIP LOCKED conflicts with nothing, and costs far less than a round trip. So once a filter has
+// rejected too many, the batch grows by candidateGrowthFactor, and the next spareExecutions start with spareCandidates more.
+const (
+	candidateGrowthFactor = 8
+	spareCandidates       = 12
+	spareExecutions       = 64
+)
+
 // tableScan reads a table along an access path.
 type tableScan struct {
 	*compiler
@@ -34,19 +43,22 @@ type tableScan struct {
 	// pushed holds the residual conjuncts that the owner of the data evaluates, and filter the others.
 	pushed []pushedCondition
 	filter []*expression
-	// lockFilter holds those of filter that the owner evaluates before it locks a row.
-	lockFilter      []pushedCondition
-	tableStatistics *statistics.Table
-	fetchSite       kv.ReadSite
+	// lockFilter holds those of filter that the owner evaluates before it locks a row, and fetchFilter before it returns a fetched one.
+	lockFilter, fetchFilter []pushedCondition
+	tableStatistics         *statistics.Table
+	fetchSite               kv.ReadSite
 	// decodesTextKey is set if decoded values can alias the key.
 	decodesTextKey bool
+	// spareCredit is the number of further executions that read spareCandidates.
+	spareCredit atomic.Int32
 	// With reduced or threshold, which may be nil, the scan returns rows in no particular order.
 	reduced   *reducedScan
 	threshold *sortThreshold
 
 	// prefixValues holds the values of the path's prefix during a run.
 	prefixValues slotSet
-	state        stateKey[scanState]
+	// fetchState holds the conditions of fetchFilter.
+	state, fetchState stateKey[scanState]
 }
 
 type scanState struct {
@@ -102,6 +114,7 @@ func (c *compiler) newPathScan(source *tableSource, path *accessPath, request pl
 	// Rows are locked by their primary keys, so only a fetch skips all the locked rows of a batch at once.
 	if !path.covers(source, needed) || source.isUnlocked && !path.index.IsPrimary() {
 		s.fetchDecoder, s.fetchSite = source.newValueDecoder(needed), c.getReadSite(source, source.table.Primary)
+		s.fetchFilter, s.fetchState = c.newRowFilter(source, s.filter), newState[scanState](c)
 		needed = source.getKeySlots()
 	}
 	positions := source.getPositions(needed)
@@ -319,10 +332,19 @@ func (s *tableScan) getBatchSize(f *frame, previous int) int {
 	if s.demand == nil {
 		return maxBatchRows
 	}
-	if s.isClaiming() {
-		previous = 0 // A surplus entry would be hidden from other claimers.
+	size := int(min(s.demand(f), maxBatchRows))
+	switch {
+	case s.isClaiming(): // A surplus entry would be hidden from other claimers.
+	case s.options.Mode != kv.Unlocked || s.filter == nil:
+		size = max(size, 2*previous)
+	case previous > 0:
+		s.spareCredit.Store(spareExecutions)
+		size = max(size, candidateGrowthFactor*previous)
+	case s.spareCredit.Load() > 0:
+		s.spareCredit.Add(-1)
+		size += spareCandidates
 	}
-	return int(min(max(s.demand(f), 2*int64(previous)), maxBatchRows))
+	return min(size, maxBatchRows)
 }
 
 func (s *tableScan) readKeys(f *frame, next step) error {
@@ -391,6 +413,9 @@ func (s *tableScan) emitEntries(f *frame, state *scanState, next step) (err erro
 	}
 	options := s.getOptions(f)
 	options.Columns, options.Site = s.fetchDecoder.GetMask(), s.fetchSite
+	if s.fetchFilter != nil {
+		options.Filter = s.fetchState.get(f).evaluateRowFilter(f, s.fetchFilter)
+	}
 	return f.readBatch(state.fetchKeys, options, func(index int, value []byte) error {
 		if value == nil && s.isClaiming() {
 			return f.runtime.txn.Unlock(f.runtime.ctx, [][]byte{state.entries[index].Key})
@@ -457,7 +482,7 @@ func (s *tableScan) readPrefixes(f *frame, state *scanState, prefixes [][]byte, 
 		if err == nil {
 			err = admission.Yield(f.runtime.ctx) // the owner has examined a whole batch
 		}
-		if s.demand != nil {
+		if err == nil && s.demand != nil {
 			request.Limit = s.getBatchSize(f, request.Limit)
 		}
 	}
