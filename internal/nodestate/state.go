@@ -4,9 +4,9 @@
 package nodestate
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"spate/internal/cluster"
 	"spate/internal/fifo"
@@ -22,12 +22,14 @@ type Owned struct {
 	Range *cluster.Range
 	// AcquiredAt is the stamp of the latest Acquire that contributed to the partition.
 	AcquiredAt hlc.Timestamp
-	Load       Load
+	// Sequence numbers the partitions in the order in which the state got them.
+	Sequence int
+	Load     Load
 }
 
 // Load counts the use of a partition since the last report.
 type Load struct {
-	OperationCount   uint64
+	OperationCount   atomic.Uint64
 	TransactionCount uint32
 	Samples          []*cluster.Access
 	ReportedSize     int64
@@ -42,10 +44,8 @@ type decision struct {
 type State struct {
 	node  uint64
 	store *partition.Store
-	// Partitions is ascending by range.
-	Partitions []*Owned
-	// ends holds the end of each partition, so that a search follows no pointers.
-	ends []keys.Abbreviation
+	Directory
+	nextSequence int
 	// Releases is keyed by the epoch under which the range was released.
 	Releases map[uint64]*Release
 	Prepared map[vote.TransactionID]*Prepared
@@ -55,7 +55,6 @@ type State struct {
 	// recentDecisions is in the order of the outcomes. delayedDecisions have left it, but have a lagging participant.
 	recentDecisions  fifo.Queue[queuedDecision]
 	delayedDecisions []queuedDecision
-	lastFound        *Owned
 }
 
 // NewState returns the state of node before its first record.
@@ -76,115 +75,62 @@ func (s *State) replacePartitions(first, end int, added ...*Owned) {
 	ends := make([]keys.Abbreviation, len(added))
 	for index, owned := range added {
 		ends[index] = keys.Abbreviate(owned.Range.End, 0)
+		owned.Sequence = s.nextSequence
+		s.nextSequence++
 	}
 	s.Partitions = slices.Replace(s.Partitions, first, end, added...)
 	s.ends = slices.Replace(s.ends, first, end, ends...)
-	s.lastFound = nil
-}
-
-// search returns the index of the first partition that ends above route.
-func (s *State) search(route []byte) int {
-	abbreviated := keys.Abbreviate(route, 0)
-	low, high := 0, len(s.Partitions)
-	for low < high {
-		middle := (low + high) / 2
-		isBelow, isKnown := abbreviated.IsBelow(&s.ends[middle])
-		if !isKnown {
-			isBelow = bytes.Compare(route, s.Partitions[middle].Range.End) < 0
-		}
-		if isBelow {
-			high = middle
-		} else {
-			low = middle + 1
-		}
-	}
-	return low
-}
-
-// Find returns the partition that contains route, or nil.
-func (s *State) Find(route []byte) *Owned {
-	if s.lastFound != nil && s.lastFound.Range.Span().Contains(route) {
-		return s.lastFound
-	}
-	if index := s.search(route); index < len(s.Partitions) && bytes.Compare(s.Partitions[index].Range.Start, route) <= 0 {
-		s.lastFound = s.Partitions[index]
-		return s.lastFound
-	}
-	return nil
-}
-
-// FindBefore returns the partition that contains the routes just below end, or nil.
-func (s *State) FindBefore(end []byte) *Owned {
-	index := s.search(end)
-	if index < len(s.Partitions) && bytes.Compare(s.Partitions[index].Range.Start, end) < 0 {
-		return s.Partitions[index]
-	}
-	if index > 0 && bytes.Equal(s.Partitions[index-1].Range.End, end) {
-		return s.Partitions[index-1]
-	}
-	return nil
 }
 
 // Apply advances the state by one record. It retains the writes and, for PREPARE, record itself.
 func (s *State) Apply(stamp hlc.Timestamp, record *Record) error {
+	changes, err := s.ApplyWithoutChanges(stamp, record)
+	if err != nil {
+		return err
+	}
+	return s.ApplyChanges(&changes)
+}
+
+// ApplyWithoutChanges is the first half of Apply. The caller must pass changes to ApplyChanges before their partitions are used.
+func (s *State) ApplyWithoutChanges(stamp hlc.Timestamp, record *Record) (changes Changes, err error) {
 	switch record.Kind {
 	case Record_COMMIT:
-		return s.applyWrites(record, stamp, stamp)
+		changes = Changes{Writes: record.Writes, Ingests: record.Ingests, Commit: stamp, Proposal: stamp}
 	case Record_PREPARE:
 		s.Prepared[record.GetTransactionID()] = &Prepared{Proposal: stamp, Record: record}
-		return nil
 	case Record_OUTCOME:
-		return s.ApplyOutcome(record.GetTransactionID(), record.CommitTimestamp)
+		changes, err = s.recordOutcome(record.GetTransactionID(), record.CommitTimestamp)
 	case Record_RESHAPE:
-		change, err := s.Reshape(record.Intent)
-		if err == nil {
-			s.RetainReleases(change, stamp, record.SentFiles)
-		}
-		return err
+		var releases []*Release
+		releases, err = s.Reshape(record.Intent)
+		s.RetainReleases(releases, stamp, record.SentFiles)
 	case Record_ACQUIRE:
-		return s.acquire(stamp, record.Handoffs)
+		err = s.acquire(stamp, record.Handoffs)
 	case Record_COPY_HOLDERS:
 		s.CopyHolders = record.CopyHolders
-		return nil
+	default:
+		err = fmt.Errorf("log record has unknown kind %d: upgrade Spate", record.Kind)
 	}
-	return fmt.Errorf("log record has unknown kind %d: upgrade Spate", record.Kind)
+	return changes, err
 }
 
 // ApplyOutcome commits a prepared transaction at commit, or aborts it if commit is 0.
 func (s *State) ApplyOutcome(id vote.TransactionID, commit hlc.Timestamp) error {
+	return s.Apply(0, &Record{Kind: Record_OUTCOME, Coordinator: id.Coordinator, Start: id.Start, CommitTimestamp: commit})
+}
+
+func (s *State) recordOutcome(id vote.TransactionID, commit hlc.Timestamp) (Changes, error) {
 	prepared := s.Prepared[id]
 	if prepared == nil {
-		return fmt.Errorf("outcome of transaction %v, which is not prepared", id)
+		return Changes{}, fmt.Errorf("outcome of transaction %v, which is not prepared", id)
 	}
 	delete(s.Prepared, id)
 	if commit == 0 {
-		return nil
+		return Changes{}, nil
 	}
 	s.decisions[id] = decision{commit, slices.Max(prepared.Record.Participants)}
 	s.recentDecisions.Push(queuedDecision{id, commit, prepared.Record.Participants})
-	return s.applyWrites(prepared.Record, commit, prepared.Proposal)
-}
-
-func (s *State) applyWrites(record *Record, commit, proposal hlc.Timestamp) (err error) {
-	for _, ingest := range record.Ingests {
-		for _, owned := range s.Partitions {
-			owned.Ingest(ingest.Files, commit, proposal)
-		}
-	}
-	var write Write
-	for rest := record.Writes; len(rest) > 0; {
-		if rest, err = DecodeWrite(rest, &write); err != nil {
-			return err
-		}
-		owned := s.Find(keys.GetRoute(write.Key))
-		if owned == nil {
-			return fmt.Errorf("write to key %x, which node %d does not own", write.Key, s.node)
-		}
-		owned.Apply(write.Key, partition.Version{
-			Commit: commit, Proposal: proposal, Kind: write.Kind, Columns: write.Columns, Value: write.Value,
-		})
-	}
-	return nil
+	return Changes{Writes: prepared.Record.Writes, Ingests: prepared.Record.Ingests, Commit: commit, Proposal: prepared.Proposal}, nil
 }
 
 // GetTransactionID returns the transaction that d names.

@@ -7,8 +7,6 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
-
-	"spate/internal/kv"
 )
 
 func TestPanicUnderEngineMutexEndsProcess(t *testing.T) {
@@ -24,11 +22,11 @@ func TestPanicUnderEngineMutexEndsProcess(t *testing.T) {
 	runScenario(t, func(_ *testing.T, s *scenario) {
 		txn := s.begin(s.nodes[0])
 		synctest.Wait()
-		s.nodes[0].Engine.Clock = nil // every operation uses the clock under the mutex
+		s.nodes[0].Engine.Log = nil // a commit uses the log under the central mutex and a latch
 		defer func() {
 			_ = recover() // as the SQL layer does
 			os.Exit(0)
 		}()
-		txn.read(0, kv.Snapshot)
+		_ = txn.put(0, 1).commit()
 	})
 }

@@ -10,6 +10,9 @@ import (
 // spinCount polls take about 100 µs, longer than nearly every critical section.
 const spinCount = 250_000
 
+// shortSpinCount polls outlast most critical sections. They precede the call of runtime.GOMAXPROCS, which takes the scheduler's lock.
+const shortSpinCount = 8_000
+
 // Mutex spins briefly, then sleeps until the next Unlock. The zero value is unlocked.
 //
 // Unlike sync.Mutex it never hands the lock to a waiter. Once sync.Mutex does, every acquisition waits for the
@@ -26,18 +29,28 @@ type Mutex struct {
 
 // Lock acquires m.
 func (m *Mutex) Lock() {
-	for isAcquired := m.isLocked.CompareAndSwap(false, true); !isAcquired; {
+	if !m.isLocked.CompareAndSwap(false, true) {
+		m.waitAndLock()
+	}
+}
+
+// IsLocked reports whether some goroutine holds m. It serves assertions.
+func (m *Mutex) IsLocked() bool { return m.isLocked.Load() }
+
+func (m *Mutex) waitAndLock() {
+	for isAcquired := false; !isAcquired; {
 		isAcquired = m.spin() || m.lockOrSleep()
 	}
 }
 
 // spin tries to acquire m while its holder is likely to be running.
 func (m *Mutex) spin() bool {
-	attemptCount := 1
-	if !m.hasSleepers.Load() && runtime.GOMAXPROCS(0) > 1 {
-		attemptCount = spinCount
-	}
-	for range attemptCount {
+	return m.poll(shortSpinCount) || !m.hasSleepers.Load() && runtime.GOMAXPROCS(0) > 1 && m.poll(spinCount)
+}
+
+// poll tries attemptCount times to acquire m.
+func (m *Mutex) poll(attemptCount int) bool {
+	for range attemptCount / pollCost {
 		if !m.isLocked.Load() && m.isLocked.CompareAndSwap(false, true) {
 			return true
 		}

@@ -12,11 +12,11 @@ import (
 // add decides a conditional change by escrow, or waits until a pending transaction has ended.
 func (p *participant) add(op *request, result *Result) blocker {
 	key := op.Keys[0]
-	owned := p.findOwned(key, result)
+	owned, next := p.findOwned(key, result)
 	if owned == nil {
-		return blocker{}
+		return next
 	}
-	entry := p.engine.locks.Find(key)
+	entry := p.shard.locks.Find(key)
 	lockRequest := locktable.Request{Mode: locktable.Escrow, RankLimit: p.rankLimit, Origin: locktable.Explicit}
 	for _, delta := range op.deltas {
 		lockRequest.Columns |= row.GetMask(delta.Column)
@@ -26,6 +26,8 @@ func (p *participant) add(op *request, result *Result) blocker {
 		return blocker{isStall: true}
 	case entry.IsBlocked(&p.owner, lockRequest):
 		return blocker{entry: entry, request: lockRequest}
+	case p.needsCentralToLock(entry, lockRequest):
+		return blocker{needsCentral: true}
 	case entry.GetExclusiveOwner() == &p.owner, p.spill.overlaps(keys.Span{Start: key}):
 		return result.finishAdd(kv.NeedsLock)
 	}
@@ -50,8 +52,8 @@ func (p *participant) add(op *request, result *Result) blocker {
 	case decision == escrow.Undecided:
 		return blocker{entry: entry, request: lockRequest}
 	case decision == escrow.Applied:
-		if reader := p.findBlockingReader(entry, key, &write); reader != nil {
-			return blocker{other: reader}
+		if next := p.findBlockingReader(entry, key, &write); !next.isComplete() {
+			return next
 		}
 	}
 	lock := p.grantLock(entry, key, lockRequest)

@@ -92,10 +92,9 @@ func (r *remoteTask) Run() {
 		r.task.YieldAfter(time.Duration(p.scanNanos.Load()))
 	}
 	start := time.Now()
-	p.engine.touchRows(r.op)
-	p.engine.mu.Lock()
+	next := p.stepAndLock(r.op, r.result)
 	defer p.engine.mu.Unlock()
-	if err := p.runOperation(&r.task, r.op, r.result); err != nil {
+	if err := p.runOperation(&r.task, r.op, r.result, next); err != nil {
 		r.result.Status, r.result.Detail = Result_FAILED, err.Error()
 	}
 	if r.op.Kind == Operation_SCAN && r.result.StorageReads == 0 {
@@ -107,8 +106,9 @@ func (r *remoteTask) Run() {
 // Refuse implements admission.Job.
 func (r *remoteTask) Refuse() {
 	p := r.participant
-	p.engine.mu.Lock()
+	p.engine.mu.LockCentral()
 	defer p.engine.mu.Unlock()
+	p.mayRunLatchOnly = false
 	r.result.fail(errOverloaded)
 	p.end(errOverloaded) // it has dropped the buffered operations
 	p.reply(r.remoteOperation)

@@ -238,7 +238,7 @@ func (p *participant) scanSpans(op *request, result *Result) (next blocker) {
 	}
 	if next.isMiss { // One fetch then loads the first blocks of all spans.
 		for pair := range slices.Chunk(bounds, 2) {
-			if owned := p.engine.state.Find(keys.GetRoute(pair[0])); owned != nil {
+			if owned := p.locate(keys.GetRoute(pair[0])); owned != nil {
 				owned.Scan(&p.read, owned.ClipSpan(keys.Span{Start: pair[0], End: pair[1]}), op.IsReverse, func(_, _ []byte) bool { return false })
 			}
 		}

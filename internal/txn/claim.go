@@ -53,7 +53,7 @@ func (p *participant) claim(op *request, result *Result) blocker {
 		if next != (blocker{}) || result.Status != Result_OK {
 			return next
 		}
-		if entry := p.engine.locks.Find(key); entry.IsBlocked(&p.owner, claimRequest) || !row.Matches(value, op.conditions) {
+		if entry := p.shard.locks.Find(key); entry.IsBlocked(&p.owner, claimRequest) || !row.Matches(value, op.conditions) {
 			value = nil
 		} else if value != nil {
 			p.grantLock(entry, key, claimRequest)
@@ -79,7 +79,7 @@ func (t *Txn) Unlock(ctx context.Context, batch [][]byte) error {
 func (p *participant) unlock(op *request, result *Result) {
 	isReleased := map[*locktable.Entry]bool{}
 	for _, key := range op.Keys {
-		isReleased[p.engine.locks.Find(key)] = true
+		isReleased[p.engine.findEntry(key)] = true
 	}
 	previousCount := len(p.owner.ListLocks())
 	p.engine.locks.ReleaseKeys(&p.owner, func(lock *locktable.Lock) bool {

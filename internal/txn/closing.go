@@ -36,6 +36,9 @@ func (c *closingRoutes) mustYield(p *participant) bool {
 	if c.isLockedBy(p) {
 		return false
 	}
+	if p.isLatchOnly {
+		return true // the step is repeated under the central mutex, which guards c.waiters
+	}
 	if c.waiters == nil {
 		c.waiters = map[vote.TransactionID]releaseWait{}
 	}

@@ -100,7 +100,10 @@ func (t *Txn) checkConfirmation(reply confirmation) error {
 }
 
 func (t *Txn) endLocal() {
-	t.engine.runLocked(func() { t.local.end(nil) })
+	t.engine.runLocked(func() {
+		t.local.mayRunLatchOnly = false
+		t.local.end(nil)
+	})
 }
 
 // finish tells the remote participants the outcome.
@@ -189,7 +192,7 @@ func (c *voteCounter) addReply(result *Result, err error) {
 	if err == nil && result.GetHint() != nil {
 		e.Cluster.Learn(result.Hint)
 	}
-	e.mu.Lock()
+	e.mu.LockCentral()
 	defer e.mu.Unlock()
 	switch {
 	case err != nil:

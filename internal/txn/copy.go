@@ -88,7 +88,7 @@ func (t *Txn) readCopies(node uint64, op *request, result *Result) bool {
 		return false
 	}
 	e, columns := t.engine, getReadColumns(op)
-	e.mu.Lock()
+	e.mu.LockCentral()
 	defer e.mu.Unlock()
 	defer exitOnPanic()
 	isComplete := true

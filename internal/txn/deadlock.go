@@ -19,6 +19,7 @@ func (p *participant) startProbe() {
 	if !p.mayBlockOthers() && !mayHaveDeclaredWaiters {
 		return // only younger transactions can wait for p
 	}
+	p.engine.mu.latchAllShards() // the probe inspects other participants
 	probe := &Probe{
 		InitiatorCoordinator: p.id.Coordinator, InitiatorStart: p.id.Start, InitiatorPriority: p.owner.Priority,
 		Origin: p.engine.Node, WaitNumber: p.waitNumber,
@@ -39,7 +40,7 @@ func (p *participant) listBlockers() (blockers []*participant) {
 	if p.blocker.other != nil {
 		return append(blockers, p.blocker.other)
 	}
-	for _, other := range p.owner.ListBlockers() {
+	for _, other := range p.engine.locks.ListBlockers(&p.owner) {
 		blockers = append(blockers, getParticipant(other))
 	}
 	return blockers

@@ -29,7 +29,7 @@ func (t *Txn) NotifyDeferred(done func(error)) {
 		e.Log.Notify(t.deferral.barrier, done)
 		return
 	}
-	e.mu.Lock()
+	e.mu.LockCentral()
 	if !t.local.hasEnded() && e.ctx.Err() == nil {
 		t.deferral.done = done
 		e.mu.Unlock()
@@ -78,7 +78,7 @@ func (e *Engine) runCompletions() {
 			isStopped = true
 		}
 		var undecided []func(error)
-		e.mu.Lock()
+		e.mu.LockCentral()
 		batch, e.decided = e.decided, batch[:0]
 		for index := 0; isStopped && index < len(e.active); index++ {
 			if t := e.active[index].txn; t != nil && t.deferral.done != nil {

@@ -1,9 +1,9 @@
 // Package txn implements serializable transactions over the partitions of a cluster (I9, I10).
 //
 // A Txn coordinates. It has one participant on each node that it uses, its own included, and drives each
-// through the same Operation messages. All participants of a node share one mutex, and each step of an
-// operation is atomic under it. A step that needs a lock or a cold block releases the mutex, waits, and
-// starts again.
+// through the same Operation messages. An operation consists of steps, each of which is atomic for the
+// partitions that it uses (locking.go). A step that needs a lock or a cold block waits without any mutex or
+// latch, and starts again.
 package txn
 
 import (
@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"spate/internal/admission"
 	"spate/internal/admission/credit"
 	"spate/internal/cluster"
@@ -19,7 +21,6 @@ import (
 	"spate/internal/nodestate"
 	"spate/internal/partition"
 	"spate/internal/rpc"
-	"spate/internal/spinlock"
 	"spate/internal/txn/locktable"
 	"spate/internal/vote"
 	"spate/internal/wal"
@@ -67,10 +68,23 @@ type Statistics struct {
 
 // Engine is the transaction layer of one compute node. It implements kv.DB.
 type Engine struct {
-	sampler transactionSampler
-
+	// Every operation reads the first group of fields, so paddings separate it from those that change often.
 	Config
+	// directory is a copy of state.Directory that needs no lock. It and the next two fields change at the exclusive level.
+	directory atomic.Pointer[nodestate.Directory]
+	// spilling holds the participants that have writes in files.
+	spilling []*participant
+	// closing holds the routes that are being released.
+	closing []*closingRoutes
+	locks   *locktable.Table
+	// isFlushOverdue is set while unflushedBytes exceeds MaxUnflushedBytes. It changes under the central mutex.
+	isFlushOverdue atomic.Bool
+	sampler        transactionSampler
+	_              cpu.CacheLinePad
+
+	shards     [locktable.ShardCount]shard
 	Statistics Statistics
+	_          cpu.CacheLinePad
 
 	ctx         context.Context
 	resolver    vote.Resolver
@@ -82,20 +96,19 @@ type Engine struct {
 	// highestPeer is ClockReading.HighestPeer. It changes under mu.
 	highestPeer atomic.Uint64
 
-	mu    spinlock.Mutex
+	_ cpu.CacheLinePad
+
+	// The central mutex guards the remaining fields.
+	mu    engineMutex
 	state *nodestate.State
 	// lastChange is at or above every commit timestamp applied and every change of ownership.
 	lastChange hlc.Timestamp
-	lastRecord hlc.Timestamp
+	// lastRecord is the stamp of the latest record. A latched shard reflects every record up to it.
+	lastRecord atomic.Uint64
 	record     nodestate.Record // reused for records that the state does not retain
 
-	locks          *locktable.Table
 	priorityWrites []priorityWrite
-	// filter is reused by every scan and validation.
-	filter    versionFilter
-	retention retentionState
-	// spilling holds the participants that have writes in files.
-	spilling []*participant
+	retention      retentionState
 
 	// active holds every participant; distributed holds those that other nodes know.
 	active      []*participant
@@ -118,8 +131,6 @@ type Engine struct {
 	catalog catalogState
 	copies  copyTable
 	loans   loanTable
-	// closing holds the routes that are being released.
-	closing []*closingRoutes
 	// stalled holds the participants that wait for a release, a flush or the catalog.
 	stalled []*participant
 	// releaseWaiterCount counts the transactions in waitForOwner that this node itself has refused.
@@ -127,19 +138,24 @@ type Engine struct {
 	// prefetchCount counts the fetches that Txn.Prefetch has started and that still run.
 	prefetchCount  atomic.Int32
 	unflushedBytes int64
-	random         *rand.Rand
 }
 
 // NewEngine returns an engine that owns nothing. ctx must end when the node stops or its log fails.
 func NewEngine(ctx context.Context, config Config) *Engine {
 	e := &Engine{
 		Config: config, ctx: ctx, flushNeeded: make(chan struct{}, 1), hasDecided: make(chan struct{}, 1),
-		state: nodestate.NewState(config.Node, config.Files),
-		locks: locktable.New(), retention: retentionState{startedAt: time.Now(), byCoordinator: map[uint64]receivedRetention{}},
+		state:       nodestate.NewState(config.Node, config.Files),
+		retention:   retentionState{startedAt: time.Now(), byCoordinator: map[uint64]receivedRetention{}},
 		distributed: map[vote.TransactionID]*participant{}, catalog: newCatalogState(),
 		copies: copyTable{byID: map[uint64]*rowCopy{}, byKey: map[string]*rowCopy{}}, loans: loanTable{countByHolder: map[uint64]int{}},
 		participantConns: map[uint64]*rpc.Conn{}, children: map[uint64][]*participant{},
-		random: rand.New(rand.NewPCG(config.Seed, config.Node)),
+	}
+	e.mu.engine = e
+	e.locks = locktable.New(e.mu.latchShards)
+	e.directory.Store(e.state.Clone())
+	for index := range e.shards {
+		e.shards[index].locks = locktable.NewShard(index)
+		e.shards[index].random = rand.New(rand.NewPCG(config.Seed+uint64(index), config.Node))
 	}
 	e.resolver = vote.Resolver{
 		Pool: config.Pool, GetView: config.Cluster.GetView,
@@ -152,17 +168,22 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 	return e
 }
 
-// appendRecord logs a record and applies it. It requires e.mu.
-func (e *Engine) appendRecord(record *nodestate.Record) hlc.Timestamp {
+// appendRecord logs a record and applies it. It requires the central mutex and the latches of the keys that the record's
+// transaction writes.
+func (e *Engine) appendRecord(record *nodestate.Record) (stamp hlc.Timestamp) {
+	e.mu.assertCentral()
 	if record.Kind == nodestate.Record_OUTCOME {
-		e.lastRecord = e.Log.AppendLazily(record) // GetResolvedBefore bounds the delay
+		stamp = e.Log.AppendLazily(record) // GetResolvedBefore bounds the delay
 	} else {
-		e.lastRecord = e.Log.Append(record)
+		stamp = e.Log.Append(record)
 	}
-	if err := e.state.Apply(e.lastRecord, record); err != nil {
+	e.lastRecord.Store(stamp)
+	changes, err := e.state.ApplyWithoutChanges(stamp, record)
+	if err != nil {
 		e.Fail(err)
 	}
-	return e.lastRecord
+	e.mu.addChanges(&changes)
+	return stamp
 }
 
 // send delivers a message that has no reply, if node can be reached.

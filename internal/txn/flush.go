@@ -18,7 +18,11 @@ import (
 const versionRetention = hlc.Timestamp(time.Second)
 
 func (e *Engine) addUnflushed(byteCount int64) {
-	if e.unflushedBytes += byteCount; e.unflushedBytes > e.MaxUnflushedBytes/3 {
+	e.unflushedBytes += byteCount
+	if isOverdue := e.unflushedBytes > e.MaxUnflushedBytes; isOverdue != e.isFlushOverdue.Load() {
+		e.isFlushOverdue.Store(isOverdue)
+	}
+	if e.unflushedBytes > e.MaxUnflushedBytes/3 {
 		wakeup.Send(e.flushNeeded)
 	}
 }
@@ -28,9 +32,9 @@ func (e *Engine) FlushNeeded() <-chan struct{} { return e.flushNeeded }
 
 // GetLastRecord returns the stamp of the node's latest record.
 func (e *Engine) GetLastRecord() hlc.Timestamp {
-	e.mu.Lock()
+	e.mu.LockCentral()
 	defer e.mu.Unlock()
-	return e.lastRecord
+	return e.lastRecord.Load()
 }
 
 const (
@@ -155,4 +159,13 @@ func (e *Engine) Compact(ctx context.Context) (bool, error) {
 	defer e.mu.Unlock()
 	e.install(rewrite)
 	return true, nil
+}
+
+// listViews requires e.mu.
+func (e *Engine) listViews() []*partition.View {
+	views := make([]*partition.View, len(e.state.Partitions))
+	for index, owned := range e.state.Partitions {
+		views[index] = owned.GetView()
+	}
+	return views
 }

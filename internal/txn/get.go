@@ -64,7 +64,7 @@ func (p *participant) acceptLatestRead(owned *nodestate.Owned, result *Result) {
 func (p *participant) newTrackedRead(op *request, read locktable.Read, isLatest bool) trackedRead {
 	tracked := trackedRead{Read: read, position: op.Position, site: op.Site}
 	if isLatest {
-		tracked.lastRecord = p.engine.lastRecord
+		tracked.lastRecord = p.engine.lastRecord.Load()
 	}
 	return tracked
 }
@@ -88,28 +88,27 @@ func (p *participant) get(op *request, result *Result) blocker {
 
 // collectMisses adds the blocks that key lacks to p.read, so that one fetch loads those of a whole batch.
 func (p *participant) collectMisses(key []byte) {
-	if owned := p.engine.state.Find(keys.GetRoute(key)); owned != nil {
+	if owned := p.locate(keys.GetRoute(key)); owned != nil {
 		owned.Get(&p.read, key)
 	}
 }
 
 func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, blocker) {
-	owned := p.findOwned(key, result)
+	owned, next := p.findOwned(key, result)
 	if owned == nil {
-		return nil, blocker{}
+		return nil, next
 	}
 	read := locktable.Read{Span: keys.Span{Start: key}, Columns: getReadColumns(op)}
 	if op.IsTrackingOnly {
 		p.trackRead(owned, trackedRead{Read: read, position: op.Before})
 		return nil, blocker{}
 	}
-	target := keyRead{read, owned, p.engine.locks.Find(key)}
+	target := keyRead{read, owned, p.shard.locks.Find(key)}
 	own, ok := p.findOwnWrite(target.entry, key, op.Before)
 	if !ok {
 		return nil, blocker{isMiss: true}
 	}
 	var value []byte
-	var next blocker
 	switch lockRequest, isLocking := p.getLockRequest(op, read.Columns); {
 	case own.IsComplete():
 	case isLocking:
@@ -134,7 +133,7 @@ type keyRead struct {
 func (p *participant) readSnapshot(op *request, target *keyRead, result *Result) ([]byte, blocker) {
 	p.startSnapshotRead(op, target.owned, target.Columns)
 	read := &p.read
-	if writer := p.engine.findPreparedWriter(&target.Read, max(read.Snapshot, read.Reading)); writer != nil {
+	if writer := p.findPreparedWriter(&target.Read, max(read.Snapshot, read.Reading)); writer != nil {
 		if p.mustNotWaitForOutcomes() {
 			p.readsLatest = true
 			return p.readLatest(op, target, result)
@@ -148,12 +147,12 @@ func (p *participant) readSnapshot(op *request, target *keyRead, result *Result)
 	return stored, blocker{isMiss: !ok}
 }
 
-// findPreparedWriter returns a transaction that changes read and was prepared at or below through, or nil.
-func (e *Engine) findPreparedWriter(read *locktable.Read, through hlc.Timestamp) *participant {
-	if writer, _ := e.locks.FindPreparedWriter(read, 0, through); writer != nil {
+// findPreparedWriter returns a transaction that changes read, which lies in p.shard, and was prepared at or below through, or nil.
+func (p *participant) findPreparedWriter(read *locktable.Read, through hlc.Timestamp) *participant {
+	if writer, _ := p.shard.locks.FindPreparedWriter(read, 0, through); writer != nil {
 		return getParticipant(writer)
 	}
-	return e.findPreparedSpill(read.Span, through)
+	return p.engine.findPreparedSpill(read.Span, through)
 }
 
 // readLatest reads the row as the prepared transactions leave it, without a lock.
@@ -174,9 +173,10 @@ func (p *participant) readLatest(op *request, target *keyRead, result *Result) (
 }
 
 // dependOnWriters makes p depend on the prepared writers of columns of entry, or returns one that it must wait for.
+// A latch-only step cannot depend on any.
 func (p *participant) dependOnWriters(entry *locktable.Entry, columns row.Mask) (blockingWriter *participant) {
 	entry.VisitPreparedWriters(columns, func(writer *locktable.Owner) bool {
-		if !writer.CanPrecede(p.rankLimit) {
+		if p.isLatchOnly || !writer.CanPrecede(p.rankLimit) {
 			blockingWriter = getParticipant(writer)
 			return false
 		}
@@ -209,6 +209,9 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 		return nil, blocker{isStall: true}
 	}
 	isBlocked := entry.IsBlocked(&p.owner, lockRequest)
+	if !isBlocked && p.needsCentralToLock(entry, lockRequest) {
+		return nil, blocker{needsCentral: true}
+	}
 	hasFilter := len(op.conditions) > 0 && p.owner.FindLock(entry) == nil && !entry.HasPreparedWrite(getConditionColumns(op))
 	var stored []byte
 	if !isBlocked || hasFilter {

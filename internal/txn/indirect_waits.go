@@ -70,7 +70,7 @@ func (e *Engine) handleWaitDeclaration(_ rpc.Request, declaration *WaitDeclarati
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, key := range declaration.Keys {
-		if holder := e.locks.Find(key).GetExclusiveOwner(); holder != nil {
+		if holder := e.findEntry(key).GetExclusiveOwner(); holder != nil {
 			getParticipant(holder).awaited = declaration
 		}
 	}

@@ -22,7 +22,7 @@ const (
 func (p *participant) chargeOperation(owned *nodestate.Owned) {
 	if p.lastUsed == nil {
 		p.firstUsed = owned
-		owned.Load.OperationCount += transactionOperationCount
+		owned.Load.OperationCount.Add(transactionOperationCount)
 	}
 	if p.lastUsed != owned {
 		p.lastUsedCount = 0
@@ -31,7 +31,7 @@ func (p *participant) chargeOperation(owned *nodestate.Owned) {
 	if p.txn != nil && p.lastUsedCount <= transactionOperationCount {
 		owned = p.firstUsed
 	}
-	owned.Load.OperationCount++
+	owned.Load.OperationCount.Add(1)
 }
 
 // countUse attributes one operation on route to owned, and keeps a uniform sample of its transactions.
@@ -49,7 +49,7 @@ func (p *participant) countUse(owned *nodestate.Owned, route []byte, result *Res
 		case index < samplesPerPartition:
 			load.Samples = append(load.Samples, nil)
 		default:
-			index = int(p.engine.random.Uint32N(load.TransactionCount - unsampledCount))
+			index = int(p.shard.random.Uint32N(load.TransactionCount - unsampledCount))
 		}
 		if index < samplesPerPartition {
 			route = bytes.Clone(route)
@@ -73,7 +73,7 @@ func (e *Engine) TakeLoad(includesSizes bool) (loads []*cluster.PartitionLoad) {
 	defer e.mu.Unlock()
 	for _, owned := range e.state.Partitions {
 		load := &owned.Load
-		isIdle := load.OperationCount == 0 && load.TransactionCount == 0
+		isIdle := load.OperationCount.Load() == 0 && load.TransactionCount == 0
 		if isIdle && !includesSizes {
 			continue
 		}
@@ -84,7 +84,7 @@ func (e *Engine) TakeLoad(includesSizes bool) (loads []*cluster.PartitionLoad) {
 		if isIdle && size == load.ReportedSize {
 			continue
 		}
-		report := &cluster.PartitionLoad{Id: owned.Range.Id, OperationCount: load.OperationCount, SizeBytes: size}
+		report := &cluster.PartitionLoad{Id: owned.Range.Id, OperationCount: load.OperationCount.Load(), SizeBytes: size}
 		for _, sample := range load.Samples {
 			report.Samples = append(report.Samples, &cluster.Access{Low: sample.Low, High: sample.High})
 		}

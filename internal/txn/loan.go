@@ -71,7 +71,7 @@ func (e *Engine) handleBorrow(call rpc.Request, borrow *Borrow) {
 	ctx, revoke := context.WithCancel(e.ctx)
 	p.loan, p.activeIndex, e.active = &loan{revoke}, len(e.active), append(e.active, p)
 	p.owner.Transaction = p
-	p.grantLock(e.locks.Find(borrow.Key), borrow.Key, newLoanRequest(borrow.Columns|row.Existence))
+	p.grantLock(p.shard.locks.Find(borrow.Key), borrow.Key, newLoanRequest(borrow.Columns|row.Existence))
 	e.locks.Lease(&p.owner)
 	e.loans.countByHolder[borrow.Holder]++
 	e.loans.count++
@@ -87,7 +87,9 @@ func newLoanRequest(columns row.Mask) locktable.Request {
 func (p *participant) readForLoan(key []byte, columns row.Mask) *Grant {
 	e := p.engine
 	defer p.finishOperation(&Result{})
-	owned, entry := e.state.Find(keys.GetRoute(key)), e.locks.Find(key)
+	owned := p.locate(keys.GetRoute(key))
+	p.enterShard(owned)
+	entry := p.shard.locks.Find(key)
 	if owned == nil || e.loans.count >= maxLoanCount || p.mustYieldToRelease(key) || p.findSpilledLock(key) != (blocker{}) ||
 		entry.GetExclusiveOwner() != nil || entry.IsBlocked(&p.owner, newLoanRequest(columns)) {
 		return &Grant{}

@@ -59,7 +59,12 @@ func (p *participant) getLockRequest(op *request, columns row.Mask) (lockRequest
 	return lockRequest, mode != kv.Unlocked
 }
 
-// grantLock takes a lock that is not blocked, and makes p depend on its predecessors. entry is that of key, or nil.
+// needsCentralToLock reports whether a latch-only step cannot take a lock that is not blocked, because it has predecessors.
+func (p *participant) needsCentralToLock(entry *locktable.Entry, lockRequest locktable.Request) bool {
+	return p.isLatchOnly && entry != nil && entry.HasConflict(&p.owner, lockRequest)
+}
+
+// grantLock takes a lock in p.shard that is not blocked, and makes p depend on its predecessors. entry is that of key, or nil.
 func (p *participant) grantLock(entry *locktable.Entry, key []byte, lockRequest locktable.Request) *locktable.Lock {
 	if entry == nil {
 		key = p.retain(key)
@@ -71,7 +76,7 @@ func (p *participant) grantLock(entry *locktable.Entry, key []byte, lockRequest 
 func (p *participant) grantRetainedLock(entry *locktable.Entry, key []byte, lockRequest locktable.Request) *locktable.Lock {
 	entry.VisitConflicts(&p.owner, lockRequest, p.dependOn)
 	previousCount := len(p.owner.ListLocks())
-	lock := p.engine.locks.Grant(&p.owner, entry, key, lockRequest)
+	lock := p.shard.locks.Grant(&p.owner, entry, key, lockRequest)
 	p.memoryBytes += int64(len(p.owner.ListLocks())-previousCount) * lockOverheadBytes
 	return lock
 }
@@ -81,11 +86,18 @@ func (p *participant) isLockedByOther(entry *locktable.Entry) bool {
 	return holder != nil && holder != &p.owner
 }
 
-// findBlockingReader returns a transaction whose read lock p must wait for before it makes write to key, or nil. A
+// findBlockingReader returns the transaction, if any, whose read lock p must wait for before it makes write to key. A
 // prepared reader does not delay a write: logWrites orders the commit after it.
-func (p *participant) findBlockingReader(entry *locktable.Entry, key []byte, write *locktable.Write) (reader *participant) {
+func (p *participant) findBlockingReader(entry *locktable.Entry, key []byte, write *locktable.Write) blocker {
 	e, hasPreparedReader := p.engine, false
 	needsPriority := p.txn == nil && p.rank == 0 && (p.rankLimit == 0 || p.owner.Priority != p.id.Start)
+	if !e.locks.MayHaveReaders(&p.owner, entry, key, write, needsPriority) {
+		return blocker{}
+	}
+	if p.isLatchOnly {
+		return blocker{needsCentral: true}
+	}
+	var reader *participant
 	e.locks.VisitReaders(&p.owner, entry, key, write, needsPriority, func(other *locktable.Owner) bool {
 		if other.CanPrecede(hlc.Max) {
 			hasPreparedReader = true
@@ -100,7 +112,7 @@ func (p *participant) findBlockingReader(entry *locktable.Entry, key []byte, wri
 	} else if hasPreparedReader && needsPriority && len(e.priorityWrites) < maxPriorityWrites {
 		e.priorityWrites = append(e.priorityWrites, priorityWrite{p, bytes.Clone(key), *write, time.Now().Add(writerPriorityDuration)})
 	}
-	return reader
+	return blocker{other: reader}
 }
 
 // enqueueWrite keeps younger transactions from locking a range around key until the current operation ends.
@@ -145,9 +157,15 @@ func (p *participant) countIdleTime() {
 
 // releaseImplicitLocks leaves the reads under them to validation.
 func (p *participant) releaseImplicitLocks() {
+	p.excludeLatchOnlySteps()
 	p.engine.locks.ReleaseKeys(&p.owner, func(lock *locktable.Lock) bool { return lock.GetOrigin() == locktable.Implicit })
 	p.engine.locks.ReleaseRanges(&p.owner, isImplicitRange)
 	p.wakeWaiters()
+}
+
+func (p *participant) hasImplicitLocks() bool {
+	p.excludeLatchOnlySteps()
+	return p.owner.HasImplicitLocks()
 }
 
 func isImplicitRange(lock *locktable.Range) bool { return lock.Origin == locktable.Implicit }
@@ -166,13 +184,13 @@ func (p *participant) replaceLocksByReads() {
 			read.Columns = row.AllColumns
 		}
 		if lock.GetOrigin() == locktable.Explicit {
-			p.reads = append(p.reads, trackedRead{Read: read, lastRecord: e.lastRecord})
+			p.reads = append(p.reads, trackedRead{Read: read, lastRecord: e.lastRecord.Load()})
 		}
 		return true
 	})
 	e.locks.ReleaseRanges(&p.owner, func(lock *locktable.Range) bool {
 		if lock.Origin == locktable.Explicit {
-			p.reads = append(p.reads, trackedRead{Read: lock.Read, lastRecord: e.lastRecord})
+			p.reads = append(p.reads, trackedRead{Read: lock.Read, lastRecord: e.lastRecord.Load()})
 		}
 		return true
 	})

@@ -107,9 +107,12 @@ func (e *Engine) applyIntents(drained []*drain) {
 			result.Handoffs = append(result.Handoffs, release.Handoff)
 		}
 		result.Stamp = e.Log.Append(record)
-		e.lastRecord = result.Stamp
+		e.lastRecord.Store(result.Stamp)
 		e.lastChange = result.Stamp
 		e.state.RetainReleases(releases[index], result.Stamp, nil)
+	}
+	if len(drained) > 0 {
+		e.publishPartitions()
 	}
 	for index, d := range drained {
 		d.results <- results[index]
@@ -132,13 +135,15 @@ func (e *Engine) Acquire(handoffs []*cluster.Handoff) (hlc.Timestamp, error) {
 	if err := e.state.CheckDisjoint(opened); err != nil {
 		return 0, err
 	}
-	e.lastRecord = e.Log.Append(&nodestate.Record{Kind: nodestate.Record_ACQUIRE, Handoffs: handoffs})
-	e.lastChange = e.lastRecord
+	stamp := e.Log.Append(&nodestate.Record{Kind: nodestate.Record_ACQUIRE, Handoffs: handoffs})
+	e.lastRecord.Store(stamp)
+	e.lastChange = stamp
 	for _, owned := range opened {
-		e.state.Insert(owned, e.lastRecord)
+		e.state.Insert(owned, stamp)
 		e.addUnflushed(owned.MemoryBytes())
 	}
-	return e.lastRecord, nil
+	e.publishPartitions()
+	return stamp, nil
 }
 
 // GetHandoffs returns the retained releases of ranges whose source is this node.

@@ -18,10 +18,10 @@ func exitOnPanic() {
 	select {}
 }
 
-// runLocked calls action under e.mu.
+// runLocked calls action under the central mutex.
 func (e *Engine) runLocked(action func()) {
 	defer exitOnPanic()
-	e.mu.Lock()
+	e.mu.LockCentral()
 	action()
 	e.mu.Unlock()
 }

@@ -45,7 +45,9 @@ type request struct {
 	preceding []precedingOperation
 }
 
-// participant is the state of one transaction on one node. Engine.mu guards it.
+// participant is the state of one transaction on one node. The central mutex guards it, but while mayRunLatchOnly is
+// set, a latch suffices for its own operation. Others may then use only its identity, its state and the fields for waits, unless
+// they call excludeLatchOnlySteps.
 type participant struct {
 	engine *Engine
 	id     vote.TransactionID
@@ -94,6 +96,13 @@ type participant struct {
 	loan *loan
 
 	isRunning bool
+	// Only the participant's own operations change mayRunLatchOnly, under the central mutex.
+	mayRunLatchOnly bool
+	// isLatchOnly is set while the operation holds the latch of shard and no other lock.
+	isLatchOnly bool
+	// shard is that of the partition which the current step uses.
+	shard  *shard
+	cursor partitionCursor
 	// scanNanos is the time that the scans of a remote coordinator have taken.
 	scanNanos atomic.Int64
 	// hasMovedPartition is Result.HasMovedPartition of the running operation.
@@ -145,6 +154,7 @@ func (p *participant) end(failure *kv.RetryError) {
 		return
 	}
 	e := p.engine
+	p.excludeLatchOnlySteps()
 	p.failure = failure
 	e.locks.End(&p.owner)
 	p.releaseSpill()
@@ -191,7 +201,9 @@ func (p *participant) retain(data []byte) []byte {
 }
 
 func (p *participant) beginOperation(op *request) {
-	p.engine.Clock.Observe(max(op.Snapshot, op.Rank))
+	if latest := max(op.Snapshot, op.Rank); latest > p.snapshot { // the clock has passed p.snapshot
+		p.engine.Clock.Observe(latest)
+	}
 	p.snapshot, p.isRunning = op.Snapshot, true
 	p.idleDuration = 0
 	p.hasMovedPartition = false
@@ -220,16 +232,24 @@ func (p *participant) finishOperation(result *Result) {
 	result.HasReads, result.HasDependencies = len(p.reads) > 0, p.pendingCount > 0 || p.dependencyCommit > p.snapshot
 }
 
-// runOperation repeats step until the operation is complete. It requires Engine.mu, and releases it
-// while it waits. It returns an error if ctx ends or storage fails.
-func (p *participant) runOperation(ctx context.Context, op *request, result *Result) (err error) {
+// runOperation repeats step until the operation is complete. next is the result of its latch-only steps. It releases the central
+// mutex while it waits. It returns an error if ctx ends or storage fails.
+func (p *participant) runOperation(ctx context.Context, op *request, result *Result, next blocker) (err error) {
+	p.mayRunLatchOnly = false
 	var wait waitState
 	for err == nil {
-		next := p.stepPreceding(op, result)
-		if next == (blocker{}) {
+		if next.needsCentral || next.isMiss && p.hasEnded() {
+			next = p.stepPreceding(op, result)
+		}
+		if next.isComplete() {
 			break
 		}
 		err = p.waitFor(ctx, next, op.getRunning(), result, &wait)
+		if next.isMiss && err == nil {
+			next = p.stepOutsideCentral(op, result)
+		} else {
+			next = blocker{needsCentral: true}
+		}
 	}
 	p.stopWaiting(&wait)
 	return err
@@ -242,6 +262,8 @@ func (p *participant) step(op *request, result *Result) blocker {
 		return blocker{}
 	case p.hasEnded():
 		return result.fail(p.failure)
+	case p.isLatchOnly && (op.IsLarge || !isAccess(op.Kind)):
+		return blocker{needsCentral: true}
 	case op.IsLarge && p.spill == nil:
 		p.ensureSpill()
 		return p.step(op, result)
@@ -332,19 +354,24 @@ var (
 	errSchemaChanged   = &kv.RetryError{Cause: kv.SchemaChange, Detail: "a concurrent transaction changed an object that this one used"}
 )
 
-// findOwned returns the partition of key, or nil after completing the operation with NOT_OWNER.
-func (p *participant) findOwned(key []byte, result *Result) *nodestate.Owned {
+// findOwned returns the partition of key and enters its shard. If that is nil, the step must return next: either the operation
+// is complete with NOT_OWNER, or the step must start again. It may run latch-only.
+func (p *participant) findOwned(key []byte, result *Result) (owned *nodestate.Owned, next blocker) {
 	route := keys.GetRoute(key)
-	return p.useOwned(p.engine.state.Find(route), route, result)
+	return p.useOwned(p.locate(route), route, result)
 }
 
-func (p *participant) useOwned(owned *nodestate.Owned, route []byte, result *Result) *nodestate.Owned {
+func (p *participant) useOwned(owned *nodestate.Owned, route []byte, result *Result) (*nodestate.Owned, blocker) {
 	if owned == nil {
 		result.Status, result.Hint = Result_NOT_OWNER, p.engine.Cluster.Locate(route)
-		return nil
+		return nil, blocker{}
+	}
+	isUninterrupted := p.enterShard(owned)
+	if !isUninterrupted {
+		return nil, blocker{hasChangedLatch: true}
 	}
 	p.observedStamp = max(p.observedStamp, owned.AcquiredAt)
 	p.hasMovedPartition = p.hasMovedPartition || owned.AcquiredAt > p.id.Start
 	p.countUse(owned, route, result)
-	return owned
+	return owned, blocker{}
 }

@@ -37,23 +37,22 @@ func (t *Txn) Prefetch(batch [][]byte) {
 
 func (e *Engine) handlePrefetch(_ rpc.Request, prefetch *Prefetch) { e.prefetchKeys(prefetch.Keys) }
 
-// prefetchKeys starts to load the missing blocks of those keys that this node owns.
+// prefetchKeys starts to load the missing blocks of those keys that this node owns. It needs no lock.
 func (e *Engine) prefetchKeys(batch [][]byte) {
 	if e.prefetchCount.Load() >= maxPrefetchCount {
 		return
 	}
 	read, isCached := &partition.Read{Snapshot: hlc.Max}, true
-	e.runLocked(func() {
-		for _, key := range batch {
-			if len(key) < keys.PrefixLength {
-				continue
-			}
-			if owned := e.state.Find(keys.GetRoute(key)); owned != nil {
-				_, ok := owned.Get(read, key)
-				isCached = isCached && ok
-			}
+	directory := e.directory.Load()
+	for _, key := range batch {
+		if len(key) < keys.PrefixLength {
+			continue
 		}
-	})
+		if owned := directory.Find(keys.GetRoute(key)); owned != nil {
+			_, ok := owned.Get(read, key)
+			isCached = isCached && ok
+		}
+	}
 	if isCached {
 		return
 	}

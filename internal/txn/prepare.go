@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"spate/internal/hlc"
+	"spate/internal/keys"
 	"spate/internal/nodestate"
 	"spate/internal/row"
 	"spate/internal/txn/locktable"
@@ -56,6 +57,8 @@ func (p *participant) appendWrites(op *request, size int) hlc.Timestamp {
 	for write := range p.listLoggedWrites {
 		writes = nodestate.AppendWrite(writes, &write)
 	}
+	// The latches precede the timestamp, so a read at a later snapshot finds the writes applied or prepared.
+	e.mu.latchShards(p.owner.ListShards())
 	e.addUnflushed(int64(size + min(size, len(p.undo))*memtableOverheadBytes))
 	if op.Kind == Operation_COMMIT && p.pendingCount > 0 {
 		op.Kind, op.Participants = Operation_PREPARE, []uint64{e.Node}
@@ -83,7 +86,7 @@ func (p *participant) findReaders() (preparedReaders []*participant, blockingRea
 		switch reader := getParticipant(owner); {
 		case owner.CanPrecede(rankLimit):
 			preparedReaders = append(preparedReaders, reader)
-		case p.txn == nil && reader.isOpen() && owner.Priority > p.owner.Priority && owner.HasImplicitLocks():
+		case p.txn == nil && reader.isOpen() && owner.Priority > p.owner.Priority && reader.hasImplicitLocks():
 			youngerReaders = append(youngerReaders, reader)
 		default:
 			blockingReader = reader
@@ -131,7 +134,8 @@ func (p *participant) markPrepared(proposal hlc.Timestamp) {
 	locks.ReleaseRanges(&p.owner, isImplicitRange)
 	for _, tracked := range p.reads {
 		if key := tracked.Span.Start; tracked.Span.End == nil {
-			locks.Grant(&p.owner, locks.Find(key), key, locktable.Request{Mode: locktable.Shared, Columns: tracked.Columns})
+			p.enterShard(p.locate(keys.GetRoute(key)))
+			p.shard.locks.Grant(&p.owner, p.shard.locks.Find(key), key, locktable.Request{Mode: locktable.Shared, Columns: tracked.Columns})
 		} else {
 			locks.GrantRange(&p.owner, locktable.Range{Read: tracked.Read})
 		}

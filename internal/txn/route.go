@@ -75,14 +75,8 @@ func (t *Txn) call(ctx context.Context, node uint64, op *request, result *Result
 	t.fillHeader(op)
 	op.Reading = t.round.getReading(node)
 	var err error
-	if e, p := t.engine, &t.local; node == e.Node {
-		defer exitOnPanic()
-		e.touchRows(op)
-		e.mu.Lock()
-		p.beginOperation(op)
-		err = p.runOperation(ctx, op, result)
-		p.finishOperation(result)
-		e.mu.Unlock()
+	if node == t.engine.Node {
+		err = t.local.runLocalOperation(ctx, op, result)
 	} else {
 		err = t.callRemote(ctx, node, op, result)
 	}

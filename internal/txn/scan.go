@@ -20,7 +20,7 @@ const (
 	maxScanBytes   = 1 << 20
 	// On a node with little memory, a batch takes 1/scanDivisor of MaxTransactionBytes.
 	scanDivisor = 128
-	// maxScanCalls calls of Partition.Scan hold the engine's mutex for about a millisecond.
+	// maxScanCalls calls of Partition.Scan hold a latch for about a millisecond.
 	maxScanCalls    = 12
 	maxPreparedRows = 1024
 )
@@ -90,8 +90,8 @@ func (s *scanner) emit(key, value []byte) bool {
 	if value == nil || !kv.MatchesKey(key, s.op.keyConditions) || !row.Matches(value, s.op.conditions) {
 		return true
 	}
-	if s.mode == unlockedScan && s.p.isLockedByOther(s.p.engine.locks.Find(key)) ||
-		s.mode == claimingScan && s.p.engine.locks.Find(key).IsBlocked(&s.p.owner, claimRequest) {
+	if s.mode == unlockedScan && s.p.isLockedByOther(s.p.shard.locks.Find(key)) ||
+		s.mode == claimingScan && s.p.shard.locks.Find(key).IsBlocked(&s.p.owner, claimRequest) {
 		return true
 	}
 	s.read.Predicate.AddMatch(key)
@@ -123,7 +123,7 @@ func (p *participant) readAhead(op *request, owned *nodestate.Owned) {
 	if op.Limit > 0 || op.IsReverse {
 		return
 	}
-	span, partitions := keys.Span{Start: op.SpanStart, End: op.SpanEnd}, p.engine.state.Partitions
+	span, partitions := keys.Span{Start: op.SpanStart, End: op.SpanEnd}, p.engine.directory.Load().Partitions
 	if wider := (keys.Span{Start: op.SpanStart, End: op.ReadAheadEnd}); isValidSpan(wider) {
 		span = wider
 	}
@@ -231,7 +231,7 @@ func (s *scanner) includesPreparedWrites() bool {
 
 // collectPrepared merges the rows that prepared transactions write into s.pending, and returns the part of span that it covers.
 func (s *scanner) collectPrepared(span keys.Span) keys.Span {
-	s.p.engine.locks.VisitPreparedEntries(span, s.op.IsReverse, func(entry *locktable.Entry) bool {
+	s.p.shard.locks.VisitPreparedEntries(span, s.op.IsReverse, func(entry *locktable.Entry) bool {
 		if entry.HasPreparedWrite(s.read.Columns) && s.read.Predicate.MatchesKey(entry.GetKey()) {
 			s.preparedRows = append(s.preparedRows, pendingRow{key: entry.GetKey(), entry: entry})
 		}
@@ -260,15 +260,19 @@ func (s *scanner) collectPrepared(span keys.Span) keys.Span {
 
 // scan reads one batch from the partition at the leading end of the span.
 func (p *participant) scan(op *request, result *Result) blocker {
-	e, mode, columns := p.engine, p.getScanMode(op), getReadColumns(op)
+	mode, columns := p.getScanMode(op), getReadColumns(op)
+	if mode == lockingScan && p.isLatchOnly {
+		return blocker{needsCentral: true}
+	}
 	var owned *nodestate.Owned
+	var next blocker
 	if end := keys.GetRoute(op.SpanEnd); op.IsReverse {
-		owned = p.useOwned(e.state.FindBefore(end), getRouteBefore(end), result)
+		owned, next = p.useOwned(p.engine.directory.Load().FindBefore(end), getRouteBefore(end), result)
 	} else {
-		owned = p.findOwned(op.SpanStart, result)
+		owned, next = p.findOwned(op.SpanStart, result)
 	}
 	if owned == nil {
-		return blocker{}
+		return next
 	}
 	result.Keys, result.Values, result.Count = result.Keys[:0], result.Values[:0], 0
 	s := scanner{p: p, op: op, result: result, limit: maxScanEntries, reducer: kv.Reducer{Reduction: kv.DecodeReduction(op.Reduction)}}
@@ -297,8 +301,8 @@ func (p *participant) scan(op *request, result *Result) blocker {
 		p.startSnapshotRead(op, owned, columns)
 	}
 	if len(op.keyConditions) > 0 {
-		e.filter.Read = s.read
-		read.Filter = &e.filter
+		p.shard.filter.Read = s.read
+		read.Filter = &p.shard.filter
 	}
 	unread, ok := owned.Scan(read, covered, op.IsReverse, s.visit)
 	for callCount := 1; ok && s.lastKey == nil && !unread.IsEmpty() && op.Limit == 0 && callCount < maxScanCalls; callCount++ {
@@ -319,7 +323,7 @@ func (p *participant) scan(op *request, result *Result) blocker {
 	if s.reducer.Reduction != nil {
 		s.reducer.ListGroups(s.addEntry)
 	}
-	owned.Load.OperationCount += uint64(result.Count) / 8
+	owned.Load.OperationCount.Add(uint64(result.Count) / 8)
 	if result.Resume = covered.End; op.IsReverse {
 		result.Resume = covered.Start
 	}

@@ -30,7 +30,7 @@ func (s *scanner) protectBatch(owned *nodestate.Owned) blocker {
 		p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
 		for _, key := range s.result.Keys {
 			if p.findSpilledLock(key) == (blocker{}) {
-				p.grantLock(p.engine.locks.Find(key), key, claimRequest)
+				p.grantLock(p.shard.locks.Find(key), key, claimRequest)
 			}
 		}
 	case unlockedScan:
@@ -41,7 +41,7 @@ func (s *scanner) protectBatch(owned *nodestate.Owned) blocker {
 
 func (s *scanner) acceptSnapshotBatch(owned *nodestate.Owned) blocker {
 	p := s.p
-	writer := p.engine.findPreparedWriter(&s.read, max(p.read.Snapshot, p.read.Reading))
+	writer := p.findPreparedWriter(&s.read, max(p.read.Snapshot, p.read.Reading))
 	switch {
 	case writer != nil && p.mustNotWaitForOutcomes():
 		p.readsLatest = true
@@ -58,7 +58,7 @@ func (s *scanner) acceptLatestBatch(owned *nodestate.Owned) blocker {
 	p := s.p
 	writer := p.engine.findPreparedSpill(s.read.Span, hlc.Max)
 	if !s.includesPreparedWrites() {
-		writer = p.engine.findPreparedWriter(&s.read, hlc.Max)
+		writer = p.findPreparedWriter(&s.read, hlc.Max)
 	}
 	// In a queue, the last rows belong to the latest members of a chain, which imply the others.
 	for _, prepared := range slices.Backward(s.preparedRows) {

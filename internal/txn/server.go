@@ -44,7 +44,7 @@ func (e *Engine) handleOperation(call rpc.Request, operation *Operation) {
 // startOperation runs op, on a new goroutine if it must wait, or returns the task that will.
 func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 	id, next := vote.TransactionID{Coordinator: op.Coordinator, Start: op.Start}, remoteOperation{call, op, &Result{}}
-	e.mu.Lock()
+	e.mu.LockCentral()
 	defer e.mu.Unlock()
 	p := e.distributed[id]
 	if p == nil && op.IsFirst && op.Kind == Operation_PREPARE && op.Start <= e.refusedThrough {
@@ -66,9 +66,15 @@ func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 		call.Fail(errInvalidOperation)
 	case op.needsAdmission():
 		p.beginOperation(op)
+		p.allowLatchOnlySteps()
 		return &remoteTask{remoteOperation: next, participant: p}
 	default:
-		if p.beginOperation(op); p.stepPreceding(op, next.result) == (blocker{}) {
+		p.beginOperation(op)
+		remaining := p.stepOutsideCentral(op, next.result)
+		if remaining.needsCentral {
+			remaining = p.stepPreceding(op, next.result)
+		}
+		if remaining.isComplete() {
 			p.reply(next)
 		} else {
 			go p.completeOperation(next)
@@ -79,9 +85,9 @@ func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 
 // completeOperation runs the rest of an operation that must wait.
 func (p *participant) completeOperation(current remoteOperation) {
-	p.engine.mu.Lock()
+	p.engine.mu.LockCentral()
 	defer p.engine.mu.Unlock()
-	if err := p.runOperation(current.call.Conn.Context(), current.op, current.result); err != nil {
+	if err := p.runOperation(current.call.Conn.Context(), current.op, current.result, blocker{needsCentral: true}); err != nil {
 		current.result.Status, current.result.Detail = Result_FAILED, err.Error()
 	}
 	p.reply(current)
@@ -127,7 +133,7 @@ func (p *participant) reply(finished remoteOperation) {
 }
 
 func (e *Engine) handleOutcome(call rpc.Request, outcome *Outcome) {
-	e.mu.Lock()
+	e.mu.LockCentral()
 	defer e.mu.Unlock()
 	if p := e.distributed[vote.TransactionID{Coordinator: outcome.Coordinator, Start: outcome.Start}]; p != nil && p.conn == call.Conn {
 		p.decide(outcome.CommitTimestamp, errEnded)

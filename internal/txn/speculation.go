@@ -177,7 +177,7 @@ func (p *participant) stepPreceding(op *request, result *Result) blocker {
 	for ; len(op.preceding) > 0 && result.Status == Result_OK; op.preceding = op.preceding[1:] {
 		current := &op.preceding[0]
 		next := p.step(&current.request, &current.result)
-		if next != (blocker{}) && (op.Kind != Operation_PREPARE || next.isMiss || next.isSpill) {
+		if next != (blocker{}) && (op.Kind != Operation_PREPARE || p.isLatchOnly || next.isMiss || next.isSpill) {
 			return next
 		}
 		result.PartitionCount += current.result.PartitionCount

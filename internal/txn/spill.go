@@ -132,6 +132,7 @@ func (p *participant) releaseSpill() {
 			p.spill.final.Finish()
 		}
 		p.spill = nil
+		p.engine.mu.latchAllShards()
 		p.engine.spilling = slices.DeleteFunc(p.engine.spilling, func(other *participant) bool { return other == p })
 	}
 }
@@ -205,6 +206,7 @@ func (p *participant) findSpillReader() *participant {
 	isRead := func(lock *locktable.Lock) bool {
 		return lock.GetSharedColumns() != 0 && p.spill.overlaps(keys.Span{Start: lock.GetKey()})
 	}
+	p.engine.mu.latchAllShards()
 	for _, other := range p.engine.active {
 		if other != p && (other.owner.HasRangeLock(p.spill.overlaps) || slices.ContainsFunc(other.owner.ListLocks(), isRead)) {
 			return other
@@ -243,6 +245,9 @@ func (p *participant) prepareSpill(position uint32) bool {
 		grownBytes -= p.spill.retainedBytes
 	}
 	if startsBulkInsert := p.startsBulkInsert(position); startsBulkInsert || grownBytes > min(maxHeldBytes, e.MaxTransactionBytes/spillDivisor) {
+		if p.isLatchOnly {
+			return false
+		}
 		s := p.ensureSpill()
 		if s.position != position && s.isInMemory() {
 			return false
@@ -256,7 +261,9 @@ func (p *participant) prepareSpill(position uint32) bool {
 
 func (p *participant) ensureSpill() *spill {
 	if e := p.engine; p.spill == nil {
-		p.spill, e.spilling = &spill{rows: e.Files.NewWriteSet()}, append(e.spilling, p)
+		e.mu.latchAllShards()
+		p.spill = &spill{rows: e.Files.NewWriteSet()}
+		e.spilling = append(e.spilling, p)
 	}
 	return p.spill
 }
@@ -317,7 +324,7 @@ func (p *participant) spillWrites(ctx context.Context, op *request) error {
 
 func (p *participant) waitForUpload(ctx context.Context, running *upload) error {
 	p.engine.mu.Unlock()
-	defer p.engine.mu.Lock()
+	defer p.engine.mu.LockCentral()
 	select {
 	case <-running.done:
 		return running.err
@@ -337,7 +344,7 @@ func (p *participant) startUpload() {
 		defer close(started.done)
 		defer cancel()
 		bulk, err := writeFiles(ctx)
-		e.mu.Lock()
+		e.mu.LockCentral()
 		defer e.mu.Unlock()
 		switch isCurrent := s.upload == started; {
 		case isCurrent && err != nil:
@@ -368,7 +375,7 @@ func (p *participant) writeFinalBulk(ctx context.Context) error {
 			}
 		}
 	})
-	e.mu.Lock()
+	e.mu.LockCentral()
 	if err != nil {
 		return err
 	} else if p.hasEnded() {

@@ -142,8 +142,9 @@ func (e *Engine) begin(ctx context.Context, options kv.Options, needsCatalog boo
 	t := &Txn{engine: e, options: options}
 	p := &t.local
 	p.engine, p.txn = e, t
-	e.mu.Lock()
+	e.mu.LockCentral()
 	p.start()
+	p.allowLatchOnlySteps()
 	t.snapshot, p.snapshot = p.reading, p.reading
 	p.id, p.owner.Priority = vote.TransactionID{Coordinator: e.Node, Start: p.reading}, cmp.Or(options.Priority, p.reading)
 	isCatalogSettled := e.catalog.isSettled()

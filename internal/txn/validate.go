@@ -51,7 +51,7 @@ func (p *participant) validate(through hlc.Timestamp, result *Result) blocker {
 		if writer := e.findPreparedSpill(tracked.Span, through); writer != nil {
 			return blocker{other: writer}
 		}
-		writer, lock := e.locks.FindPreparedWriter(&tracked.Read, tracked.lastRecord, through)
+		writer, lock := p.findPreparedChange(tracked, through)
 		if writer != nil && (p.rank != 0 || p.mustNotWaitForOutcomes()) {
 			p.failRead(tracked, errPrepareConflict, bytes.Clone(lock.GetKey()), lock.GetWrittenColumns(), result)
 		} else if writer != nil {
@@ -61,16 +61,32 @@ func (p *participant) validate(through hlc.Timestamp, result *Result) blocker {
 	return blocker{isMiss: isMiss && result.Status == Result_OK}
 }
 
+// findPreparedChange is locktable.Shard.FindPreparedWriter for a read whose partition may have been split since.
+func (p *participant) findPreparedChange(tracked *trackedRead, through hlc.Timestamp) (*locktable.Owner, *locktable.Lock) {
+	e, span := p.engine, tracked.Span
+	if len(e.state.Prepared) == 0 {
+		return nil, nil
+	}
+	for _, owned := range e.state.ListFrom(keys.GetRoute(span.Start)) {
+		writer, lock := e.latchPartition(owned).locks.FindPreparedWriter(&tracked.Read, tracked.lastRecord, through)
+		if writer != nil || span.End == nil || bytes.Compare(keys.GetRoute(span.End), owned.Range.End) <= 0 {
+			return writer, lock
+		}
+	}
+	return nil, nil
+}
+
 // validateRead fails result if a commit changed tracked. It returns false if blocks are missing.
 func (p *participant) validateRead(tracked *trackedRead, through hlc.Timestamp, result *Result) bool {
-	after, filter := max(p.snapshot, tracked.lastRecord), &p.engine.filter
-	filter.trackedRead = *tracked
+	after := max(p.snapshot, tracked.lastRecord)
 	for span := tracked.Span; ; {
-		owned := p.engine.state.Find(keys.GetRoute(span.Start))
+		owned := p.locate(keys.GetRoute(span.Start))
 		if owned == nil {
 			result.fail(errMoved)
 			return true
 		}
+		filter := &p.engine.latchPartition(owned).filter
+		filter.trackedRead = *tracked
 		if owned.OldestSnapshot() > after {
 			result.fail(errSnapshotTooOld)
 			return true

@@ -51,6 +51,7 @@ func (p *participant) decide(commit hlc.Timestamp, failure *kv.RetryError) {
 		return
 	}
 	e.Clock.Observe(commit)
+	e.mu.latchShards(p.owner.ListShards())
 	e.record = nodestate.Record{Kind: nodestate.Record_OUTCOME, Coordinator: p.id.Coordinator, Start: p.id.Start, CommitTimestamp: commit}
 	stamp := e.appendRecord(&e.record)
 	e.undurableOutcomes = append(e.undurableOutcomes, loggedOutcome{stamp, p.proposal})
@@ -141,7 +142,7 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 // refusedThrough keeps a prepare that is still on its way from creating one.
 func (e *Engine) handleVoteQuery(call rpc.Request, query *vote.Query) {
 	id := vote.TransactionID{Coordinator: query.Coordinator, Start: query.Start}
-	e.mu.Lock()
+	e.mu.LockCentral()
 	defer e.mu.Unlock()
 	if p := e.distributed[id]; p != nil && p.isPrepared() {
 		p.notifyVote(func(hlc.Timestamp) { e.replyWithVote(call, id) })
@@ -182,7 +183,7 @@ func (e *Engine) replyWhenDurable(call rpc.Request, barrier wal.Barrier, respons
 // GetResolvedBefore returns a timestamp below which every proposal of this node has a durable outcome. It
 // starts a slot if an outcome has been waiting for one since the previous call.
 func (e *Engine) GetResolvedBefore() hlc.Timestamp {
-	e.mu.Lock()
+	e.mu.LockCentral()
 	defer e.mu.Unlock()
 	e.undurableOutcomes = slices.DeleteFunc(e.undurableOutcomes, func(outcome loggedOutcome) bool {
 		return e.Log.IsSatisfied(wal.Barrier{Stamp: outcome.stamp})
@@ -203,7 +204,7 @@ func (e *Engine) GetResolvedBefore() hlc.Timestamp {
 
 // ForgetDecisions drops the votes that nobody can ask for, given every node's GetResolvedBefore.
 func (e *Engine) ForgetDecisions(watermark nodestate.Watermark) {
-	e.mu.Lock()
+	e.mu.LockCentral()
 	defer e.mu.Unlock()
 	e.state.ForgetDecisions(watermark)
 }

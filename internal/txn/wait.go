@@ -40,7 +40,11 @@ type blocker struct {
 	isMiss bool
 	// isSpill writes part of the write set to files.
 	isSpill bool
+	// Only a latch-only step returns these two. It is repeated under the central mutex, or under the latch that it holds now.
+	needsCentral, hasChangedLatch bool
 }
+
+func (b blocker) isComplete() bool { return b == blocker{} }
 
 // waitState belongs to one operation.
 type waitState struct {
@@ -98,6 +102,13 @@ func (p *participant) isQueuedWithoutLocks() bool {
 	return isQueued && !p.mayBlockOthers()
 }
 
+func (p *participant) hasIdleBlocker() bool {
+	return slices.ContainsFunc(p.listBlockers(), func(other *participant) bool {
+		other.excludeLatchOnlySteps()
+		return other.isIdle()
+	})
+}
+
 // scalePollDelay lengthens delay for a wait that is also signaled. Thousands of waiters that poll every few milliseconds
 // would starve the log, for whose release they wait, and the heartbeats.
 func scalePollDelay(delay time.Duration, waiterCount int) time.Duration {
@@ -123,7 +134,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	if next.isMiss || next.isSpill {
 		return p.waitForStorage(ctx, op, result, wait)
 	}
-	if op.ImplicitLock != Operation_NO_LOCK && slices.ContainsFunc(p.listBlockers(), (*participant).isIdle) {
+	if op.ImplicitLock != Operation_NO_LOCK && p.hasIdleBlocker() {
 		op.ImplicitLock = Operation_NO_LOCK
 		return nil
 	}
@@ -146,7 +157,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	}
-	e.mu.Lock()
+	e.mu.LockCentral()
 	hasTimedOut := op.LockTimeoutNanos > 0 && !next.isStall && time.Since(wait.startedAt) >= time.Duration(op.LockTimeoutNanos)
 	switch {
 	case err != nil:
@@ -192,7 +203,7 @@ func (p *participant) fetchBlocks(ctx context.Context, result *Result, wait *wai
 	e := p.engine
 	e.mu.Unlock()
 	count, err := e.Files.Fetch(ctx, &p.read)
-	e.mu.Lock()
+	e.mu.LockCentral()
 	result.StorageReads += uint32(count)
 	e.Statistics.StorageReads.Add(uint64(count))
 	if errors.Is(err, objstore.ErrNotFound) && wait.missingFileCount < maxMissingFileRetries {

@@ -10,7 +10,7 @@ import (
 
 // write consumes op.Writes, which it retains.
 func (p *participant) write(op *request, result *Result) blocker {
-	if p.engine.unflushedBytes > p.engine.MaxUnflushedBytes && len(p.undo) == 0 && p.spill == nil {
+	if p.engine.isFlushOverdue.Load() && len(p.undo) == 0 && p.spill == nil {
 		return blocker{isStall: true}
 	}
 	var write nodestate.Write
@@ -41,17 +41,20 @@ func (p *participant) write(op *request, result *Result) blocker {
 }
 
 func (p *participant) writeKey(op *request, write *nodestate.Write, result *Result) blocker {
-	owned := p.findOwned(write.Key, result)
+	owned, next := p.findOwned(write.Key, result)
 	if owned == nil {
-		return blocker{}
+		return next
 	}
-	entry := p.engine.locks.Find(write.Key)
+	entry := p.shard.locks.Find(write.Key)
 	if p.mustYieldToRelease(write.Key) {
 		return blocker{isStall: true}
 	}
 	lockRequest := locktable.Request{Mode: locktable.Exclusive, RankLimit: p.rankLimit, Origin: locktable.Explicit}
 	if entry.IsBlocked(&p.owner, lockRequest) {
 		return blocker{entry: entry, request: lockRequest}
+	}
+	if p.needsCentralToLock(entry, lockRequest) {
+		return blocker{needsCentral: true}
 	}
 	if next := p.findSpilledLock(write.Key); next != (blocker{}) {
 		return next
@@ -81,8 +84,8 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 		result.Status = Result_KEY_EXISTS
 		return blocker{}
 	}
-	if reader := p.findBlockingReader(entry, write.Key, &pending); reader != nil {
-		return blocker{other: reader}
+	if next := p.findBlockingReader(entry, write.Key, &pending); !next.isComplete() {
+		return next
 	}
 	p.pushWrite(lock, pending)
 	if entry == nil {
@@ -118,6 +121,7 @@ func (p *participant) rollBackTo(savepoint uint32, forgetsReads bool) {
 			break
 		}
 		p.memoryBytes -= int64(len(target.GetWrite().Value)) + writeOverheadBytes
+		p.engine.mu.latchShards(target.GetEntry().GetShardSet())
 		target.PopWrite()
 		p.undo = p.undo[:len(p.undo)-1]
 	}

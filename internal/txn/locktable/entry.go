@@ -37,7 +37,8 @@ func (r Request) isForExistence() bool { return r.Mode == Shared && r.Columns ==
 
 // Entry exists for each key that is locked or waited for. The methods that only read accept a nil receiver.
 type Entry struct {
-	key []byte
+	key   []byte
+	shard *Shard
 	// locks holds those that are not superseded.
 	locks []*Lock
 	// exclusive is the exclusive lock that has not been passed on, or nil.
@@ -46,7 +47,9 @@ type Entry struct {
 	barrier, base *Lock
 	// waiters is in arrival order, except that those with a lock come first.
 	waiters            []*Owner
-	preparedWriteCount int
+	preparedWriteCount int32
+	// shardSet is a copy of shard.set, whose cache line other cores change.
+	shardSet ShardSet
 	// sharedColumns is a superset of what locks read, and preparedColumns of what prepared ones write. With
 	// counters they keep the cost of an operation on a hot row independent of the number of locks.
 	sharedColumns, preparedColumns row.Mask
@@ -55,6 +58,14 @@ type Entry struct {
 
 // GetKey returns the key of e, which must not be nil.
 func (e *Entry) GetKey() []byte { return e.key }
+
+// GetShardSet returns the set that contains only the shard of e, or no shard if e is nil. It needs no latch.
+func (e *Entry) GetShardSet() ShardSet {
+	if e == nil {
+		return 0
+	}
+	return e.shardSet
+}
 
 // GetExclusiveOwner returns the latest owner of an exclusive lock, or nil.
 func (e *Entry) GetExclusiveOwner() *Owner {
@@ -114,6 +125,15 @@ func (e *Entry) VisitConflicts(owner *Owner, request Request, visit func(*Owner)
 	e.sharedColumns = sharedColumns
 }
 
+// HasConflict reports whether VisitConflicts would visit an owner.
+func (e *Entry) HasConflict(owner *Owner, request Request) (hasConflict bool) {
+	e.VisitConflicts(owner, request, func(*Owner) bool {
+		hasConflict = true
+		return false
+	})
+	return hasConflict
+}
+
 // IsBlocked reports whether request of owner must wait.
 func (e *Entry) IsBlocked(owner *Owner, request Request) (isBlocked bool) {
 	if e == nil {
@@ -149,13 +169,14 @@ func (e *Entry) isBehindWaiter(owner *Owner, request Request) bool {
 	return false
 }
 
-// ListBlockers returns the owners for which o waits, directly or behind another waiter, if it is in the queue of an entry.
-func (o *Owner) ListBlockers() (blockers []*Owner) {
-	if o.waitingAt == nil {
+// ListBlockers returns the owners for which owner waits, directly or behind another waiter, if it is in the queue of an entry.
+func (t *Table) ListBlockers(owner *Owner) (blockers []*Owner) {
+	if owner.waitingAt == nil {
 		return nil
 	}
-	for _, other := range o.waitingAt.locks {
-		if other.owner != o && other.conflictsWith(Request{Mode: Exclusive}) {
+	t.latchShards(owner.waitingAt.shardSet)
+	for _, other := range owner.waitingAt.locks {
+		if other.owner != owner && other.conflictsWith(Request{Mode: Exclusive}) {
 			blockers = append(blockers, other.owner)
 		}
 	}
@@ -191,7 +212,9 @@ func (e *Entry) listHolders(yield func(*escrow.Holder) bool) {
 // Enqueue moves owner to the queue of entry, or out of its queue if entry is nil.
 func (t *Table) Enqueue(owner *Owner, entry *Entry, request Request) {
 	previous := owner.waitingAt
-	owner.waitingAt, owner.request = entry, request
+	t.latchShards(previous.GetShardSet() | entry.GetShardSet())
+	owner.waitingAt = entry
+	owner.request = request
 	if previous != nil {
 		if index := slices.Index(previous.waiters, owner); index == 0 {
 			previous.waiters[0] = nil
@@ -206,27 +229,25 @@ func (t *Table) Enqueue(owner *Owner, entry *Entry, request Request) {
 		entry.waiters = append(entry.waiters, owner)
 	}
 	if previous != nil {
-		t.wakeOrDelete(previous)
+		previous.wakeOrDelete()
 	}
 }
 
 // Dequeue removes owner from the queue of an entry, if it is in one.
 func (t *Table) Dequeue(owner *Owner) { t.Enqueue(owner, nil, Request{}) }
 
-// wakeOrDelete wakes the waiters of entry that may now proceed, or deletes an unused entry.
-func (t *Table) wakeOrDelete(entry *Entry) {
-	if len(entry.locks) == 0 && len(entry.waiters) == 0 {
-		delete(t.entries, asString(entry.key))
-		if len(t.freeEntries) < maxFreeListLength {
-			entry.counters.Reset()
-			*entry = Entry{locks: entry.locks, counters: entry.counters}
-			t.freeEntries = append(t.freeEntries, entry)
-		}
+// wakeOrDelete wakes the waiters of e that may now proceed, or deletes e if it is unused.
+func (e *Entry) wakeOrDelete() {
+	if len(e.locks) == 0 && len(e.waiters) == 0 {
+		e.shard.deleteEntry(e)
+		e.counters.Reset()
+		*e = Entry{locks: e.locks, counters: e.counters}
+		entryPool.Put(e)
 		return
 	}
 	var granted Request
-	for index, waiter := range entry.waiters {
-		if (index == 0 || waiter.request != granted) && entry.IsBlocked(waiter, waiter.request) {
+	for index, waiter := range e.waiters {
+		if (index == 0 || waiter.request != granted) && e.IsBlocked(waiter, waiter.request) {
 			return
 		}
 		waiter.Transaction.Wake()

@@ -50,9 +50,8 @@ const (
 type Lock struct {
 	owner *Owner
 	entry *Entry
-	// list is entry.locks, or the superseded locks of another one. index is the position in it.
-	list  *[]*Lock
-	index int
+	// The list is entry.locks, or the superseded locks of another one.
+	listPosition[*Lock]
 	// sharedColumns holds the columns that the owner has read.
 	sharedColumns row.Mask
 	isExclusive   bool
@@ -137,20 +136,14 @@ func (l *Lock) Reserve(reservations []escrow.Reservation) {
 
 // attach adds l to list. Only the reservations of locks that are not superseded count.
 func (l *Lock) attach(list *[]*Lock) {
-	l.list, l.index = list, len(*list)
-	*list = append(*list, l)
+	link(l, list)
 	if list == &l.entry.locks {
 		l.entry.counters.Include(&l.reservations)
 	}
 }
 
 func (l *Lock) detach() {
-	locks := *l.list
-	last := len(locks) - 1
-	locks[last].index = l.index
-	locks[l.index] = locks[last]
-	locks[last] = nil
-	*l.list = locks[:last]
+	unlink(l)
 	if l.list == &l.entry.locks {
 		l.entry.counters.Exclude(&l.reservations)
 	}
@@ -158,16 +151,16 @@ func (l *Lock) detach() {
 
 // Grant gives owner the lock of request on key, whose entry may be nil. The request must not be blocked. Without an
 // entry, Grant retains key.
-func (t *Table) Grant(owner *Owner, entry *Entry, key []byte, request Request) *Lock {
+func (s *Shard) Grant(owner *Owner, entry *Entry, key []byte, request Request) *Lock {
 	owner.assertState(Open, "Grant")
 	lock := owner.FindLock(entry)
 	if entry == nil {
-		entry = takeFree(&t.freeEntries)
+		entry = entryPool.Get().(*Entry)
 		entry.key = key
-		t.entries[asString(key)] = entry
+		s.insertEntry(entry)
 	}
 	if lock == nil {
-		lock = takeFree(&t.freeLocks)
+		lock = lockPool.Get().(*Lock)
 		lock.owner, lock.entry = owner, entry
 		lock.attach(&entry.locks)
 		if owner.locks == nil {
@@ -208,22 +201,25 @@ func (o *Owner) FindLock(entry *Entry) *Lock {
 	return nil
 }
 
-// removeLock removes lock from its entry. The caller removes it from its owner.
-func (t *Table) removeLock(lock *Lock) {
-	entry := lock.entry
-	lock.detach()
-	if entry.exclusive == lock {
+// maxPooledCapacity bounds the slices that a pooled Lock keeps.
+const maxPooledCapacity = 8
+
+// remove removes l from its entry. The caller removes it from its owner.
+func (l *Lock) remove() {
+	entry := l.entry
+	l.detach()
+	if entry.exclusive == l {
 		entry.exclusive = nil
 	}
-	if lock.owner.state == Prepared {
-		t.removePrepared(lock)
+	if l.owner.state == Prepared {
+		removePrepared(l)
 	}
-	t.wakeOrDelete(entry)
-	if len(t.freeLocks) < maxFreeListLength && cap(lock.writes) <= 8 && cap(lock.superseded) <= 8 {
-		clear(lock.writes[:cap(lock.writes)])
-		clear(lock.superseded)
-		lock.reservations.Reset()
-		*lock = Lock{writes: lock.writes[:0], reservations: lock.reservations, superseded: lock.superseded[:0]}
-		t.freeLocks = append(t.freeLocks, lock)
+	entry.wakeOrDelete()
+	if cap(l.writes) <= maxPooledCapacity && cap(l.superseded) <= maxPooledCapacity {
+		clear(l.writes[:cap(l.writes)])
+		clear(l.superseded)
+		l.reservations.Reset()
+		*l = Lock{writes: l.writes[:0], reservations: l.reservations, superseded: l.superseded[:0]}
+		lockPool.Put(l)
 	}
 }

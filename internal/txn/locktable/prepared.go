@@ -2,7 +2,6 @@ package locktable
 
 import (
 	"spate/internal/hlc"
-	"spate/internal/keys"
 	"spate/internal/row"
 )
 
@@ -10,14 +9,16 @@ import (
 // of its writes. Its exclusive locks block others until PassLocks.
 func (t *Table) Prepare(owner *Owner, preparation Preparation) {
 	owner.assertState(Open, "Prepare")
-	owner.state, owner.preparation = Prepared, preparation
+	t.latchShards(owner.ListShards())
+	owner.state = Prepared
+	owner.preparation = preparation
 	for _, lock := range owner.locks {
 		entry := lock.entry
 		if len(lock.writes) > 0 {
 			entry.preparedColumns |= lock.GetWrittenColumns()
 			entry.preparedWriteCount++
 			if entry.preparedWriteCount == 1 {
-				t.preparedKeys.Set(asString(entry.key), entry)
+				entry.shard.preparedKeys.Set(asString(entry.key), entry)
 			}
 		}
 		if lock.isExclusive {
@@ -25,19 +26,21 @@ func (t *Table) Prepare(owner *Owner, preparation Preparation) {
 		}
 	}
 	for _, lock := range owner.rangeLocks {
-		lock.detach()
-		lock.attach(&lock.ranges.prepared)
+		unlink(lock)
+		link(lock, &lock.ranges.prepared)
+		t.getRangeCounter(lock.ranges.index).openCount.Add(-1)
 	}
 }
 
 // PassLocks lets requests follow prepared owner.
 func (t *Table) PassLocks(owner *Owner) {
 	owner.assertState(Prepared, "PassLocks")
+	t.latchShards(owner.ListShards())
 	for _, lock := range owner.locks {
 		if lock.entry.exclusive == lock {
 			lock.entry.exclusive = nil
 		}
-		t.wakeOrDelete(lock.entry)
+		lock.entry.wakeOrDelete()
 	}
 }
 
@@ -65,7 +68,7 @@ func (l *Lock) supersedePredecessors() {
 }
 
 // removePrepared follows the detachment of prepared lock. After an abort, the locks that it superseded count again.
-func (t *Table) removePrepared(lock *Lock) {
+func removePrepared(lock *Lock) {
 	entry := lock.entry
 	for _, restored := range lock.superseded {
 		restored.attach(lock.list)
@@ -89,7 +92,7 @@ func (t *Table) removePrepared(lock *Lock) {
 		entry.preparedWriteCount--
 		if entry.preparedWriteCount == 0 {
 			entry.preparedColumns = 0
-			t.preparedKeys.Delete(asString(entry.key))
+			entry.shard.preparedKeys.Delete(asString(entry.key))
 		}
 	}
 }
@@ -141,7 +144,7 @@ func (e *Entry) HasPreparedWrite(columns row.Mask) bool {
 	return e != nil && e.preparedColumns&columns != 0 && e.findPreparedWrite(&Read{Columns: columns}, 0, hlc.Max) != nil
 }
 
-// findPreparedWrite is Table.FindPreparedWriter for one entry.
+// findPreparedWrite is Shard.FindPreparedWriter for one entry.
 func (e *Entry) findPreparedWrite(read *Read, after, through hlc.Timestamp) (found *Lock) {
 	if e == nil || e.preparedColumns&read.Columns == 0 {
 		return nil
@@ -171,35 +174,4 @@ func (e *Entry) findPreparedWrite(read *Read, after, through hlc.Timestamp) (fou
 	}
 	e.preparedColumns = writtenColumns
 	return nil
-}
-
-// FindPreparedWriter returns an owner that changes read and has a proposal in (after, through], and its lock, or nils. Of
-// those on one key it is the latest. The earlier ones usually end before it, so the caller waits once.
-func (t *Table) FindPreparedWriter(read *Read, after, through hlc.Timestamp) (*Owner, *Lock) {
-	var found *Lock
-	switch {
-	case t.preparedKeys.Len() == 0:
-	case read.Span.End == nil:
-		found = t.Find(read.Span.Start).findPreparedWrite(read, after, through)
-	default:
-		t.VisitPreparedEntries(read.Span, false, func(entry *Entry) bool {
-			found = entry.findPreparedWrite(read, after, through)
-			return found == nil
-		})
-	}
-	if found == nil {
-		return nil, nil
-	}
-	return found.owner, found
-}
-
-// VisitPreparedEntries calls visit for the entries in span that a prepared owner writes, in key order or its reverse,
-// until it returns false.
-func (t *Table) VisitPreparedEntries(span keys.Span, isReverse bool, visit func(*Entry) bool) {
-	start, end := asString(span.Start), asString(span.End)
-	if isReverse {
-		t.preparedKeys.Descend(end, func(key string, entry *Entry) bool { return key == end || key >= start && visit(entry) })
-	} else {
-		t.preparedKeys.Ascend(start, func(key string, entry *Entry) bool { return key < end && visit(entry) })
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"spate/internal/keys"
 	"spate/internal/row"
@@ -41,9 +42,8 @@ type rangeLock struct {
 	Range
 	owner  *Owner
 	ranges *indexRanges
-	// list is ranges.open or ranges.prepared, and index the position in it.
-	list  *[]*rangeLock
-	index int
+	// The list is ranges.open or ranges.prepared.
+	listPosition[*rangeLock]
 }
 
 type queuedRange struct {
@@ -52,18 +52,13 @@ type queuedRange struct {
 	ranges *indexRanges
 }
 
-func (l *rangeLock) attach(list *[]*rangeLock) {
-	l.list, l.index = list, len(*list)
-	*list = append(*list, l)
-}
+const rangeCounterCount = 256
 
-func (l *rangeLock) detach() {
-	locks := *l.list
-	last := len(locks) - 1
-	locks[last].index = l.index
-	locks[l.index] = locks[last]
-	locks[last] = nil
-	*l.list = locks[:last]
+// rangeCounter counts the range locks of the indexes whose IDs are equal modulo rangeCounterCount.
+type rangeCounter struct{ openCount, totalCount atomic.Int32 }
+
+func (t *Table) getRangeCounter(index keys.IndexID) *rangeCounter {
+	return &t.rangeCounts[index%rangeCounterCount]
 }
 
 func (t *Table) ensureRanges(key []byte) *indexRanges {
@@ -88,7 +83,10 @@ func (t *Table) GrantRange(owner *Owner, granted Range) {
 		return
 	}
 	lock := &rangeLock{Range: granted, owner: owner, ranges: t.ensureRanges(granted.Span.Start)}
-	lock.attach(&lock.ranges.open)
+	link(lock, &lock.ranges.open)
+	counter := t.getRangeCounter(lock.ranges.index)
+	counter.openCount.Add(1)
+	counter.totalCount.Add(1)
 	owner.rangeLocks = append(owner.rangeLocks, lock)
 }
 
@@ -105,7 +103,12 @@ func (l *rangeLock) absorb(next Range) bool {
 }
 
 func (t *Table) removeRangeLock(lock *rangeLock) {
-	lock.detach()
+	unlink(lock)
+	counter := t.getRangeCounter(lock.ranges.index)
+	if lock.list == &lock.ranges.open {
+		counter.openCount.Add(-1)
+	}
+	counter.totalCount.Add(-1)
 	t.deleteIfUnused(lock.ranges)
 }
 
@@ -188,17 +191,9 @@ func (t *Table) DequeueRange(owner *Owner) bool {
 // entry is that of key, or nil. The writer must follow those that are prepared, and wait for the others. Prepared range
 // locks, which can be many, are visited only with includesPreparedRanges.
 func (t *Table) VisitReaders(owner *Owner, entry *Entry, key []byte, write *Write, includesPreparedRanges bool, visit func(*Owner) bool) {
-	if entry != nil && entry.sharedColumns&write.Columns != 0 {
-		var sharedColumns row.Mask
-		for _, other := range entry.locks {
-			if other.sharedColumns&write.Columns != 0 && other.owner != owner && !visit(other.owner) {
-				return
-			}
-			sharedColumns |= other.sharedColumns
-		}
-		entry.sharedColumns = sharedColumns
-	}
-	if len(t.ranges) == 0 {
+	t.latchShards(entry.GetShardSet())
+	isComplete := entry.visitReaders(owner, write.Columns, visit)
+	if !isComplete || len(t.ranges) == 0 {
 		return
 	}
 	visitRanges := func(locks []*rangeLock) bool {
@@ -209,4 +204,28 @@ func (t *Table) VisitReaders(owner *Owner, entry *Entry, key []byte, write *Writ
 	if ranges := t.ranges[keys.GetIndex(key)]; ranges != nil && visitRanges(ranges.open) && includesPreparedRanges {
 		visitRanges(ranges.prepared)
 	}
+}
+
+// MayHaveReaders returns false only if VisitReaders would visit no owner. It needs only the latch of the shard of key. It may
+// miss a range lock that is granted at the same time, which the writer then meets when it commits.
+func (t *Table) MayHaveReaders(owner *Owner, entry *Entry, key []byte, write *Write, includesPreparedRanges bool) bool {
+	counter := t.getRangeCounter(keys.GetIndex(key))
+	return counter.openCount.Load() > 0 || includesPreparedRanges && counter.totalCount.Load() > 0 ||
+		!entry.visitReaders(owner, write.Columns, func(*Owner) bool { return false })
+}
+
+// visitReaders calls visit for the owners other than writer that have read one of columns. It returns false if visit does.
+func (e *Entry) visitReaders(writer *Owner, columns row.Mask, visit func(*Owner) bool) bool {
+	if e == nil || e.sharedColumns&columns == 0 {
+		return true
+	}
+	var sharedColumns row.Mask
+	for _, other := range e.locks {
+		if other.sharedColumns&columns != 0 && other.owner != writer && !visit(other.owner) {
+			return false
+		}
+		sharedColumns |= other.sharedColumns
+	}
+	e.sharedColumns = sharedColumns
+	return true
 }

@@ -29,6 +29,7 @@ const (
 type script struct {
 	t            *testing.T
 	table        *Table
+	shard        Shard
 	owners       map[string]*Owner
 	stored       map[string][]byte
 	lastProposal hlc.Timestamp
@@ -83,7 +84,7 @@ func (s *script) getStored(key []byte) []byte {
 
 // acquire returns a nil lock if owner must wait.
 func (s *script) acquire(owner *Owner, key []byte, request Request) (*Lock, string) {
-	entry := s.table.Find(key)
+	entry := s.shard.Find(key)
 	if entry.IsBlocked(owner, request) {
 		if owner.waitingAt != entry {
 			s.table.Enqueue(owner, entry, request)
@@ -95,7 +96,7 @@ func (s *script) acquire(owner *Owner, key []byte, request Request) (*Lock, stri
 		predecessors = append(predecessors, getName(other))
 		return true
 	})
-	lock := s.table.Grant(owner, entry, key, request)
+	lock := s.shard.Grant(owner, entry, key, request)
 	s.table.Dequeue(owner)
 	if predecessors == nil {
 		return lock, "granted"
@@ -105,12 +106,12 @@ func (s *script) acquire(owner *Owner, key []byte, request Request) (*Lock, stri
 
 // addDelta adds amount unless the value would become negative.
 func (s *script) addDelta(owner *Owner, key []byte, amount int64, request Request) string {
-	if entry := s.table.Find(key); entry.IsBlocked(owner, request) {
+	if entry := s.shard.Find(key); entry.IsBlocked(owner, request) {
 		_, result := s.acquire(owner, key, request)
 		return result
 	}
 	delta := kv.Delta{Column: valueColumn, Amount: amount, Condition: kv.Interval{Min: -amount, Max: 999}, Bounds: kv.Interval{Max: 999}}
-	decision, reservations := s.table.Find(key).DecideDeltas(owner, s.getStored(key), []kv.Delta{delta}, nil)
+	decision, reservations := s.shard.Find(key).DecideDeltas(owner, s.getStored(key), []kv.Delta{delta}, nil)
 	if decision != escrow.Applied {
 		return map[escrow.Decision]string{escrow.NotMatched: "not matched", escrow.Undecided: "undecided"}[decision]
 	}
@@ -164,16 +165,16 @@ func (s *script) runCommand(owner *Owner, command string, arguments []string) st
 	case "add":
 		return s.addDelta(owner, key, s.parseInteger(arguments[1]), s.parseRequest(Escrow, arguments))
 	case "latest":
-		return strconv.FormatInt(row.FindField(s.table.Find(key).ApplyPrepared(s.getStored(key), row.AllColumns), valueColumn).Integer, 10)
+		return strconv.FormatInt(row.FindField(s.shard.Find(key).ApplyPrepared(s.getStored(key), row.AllColumns), valueColumn).Integer, 10)
 	case "writer-through":
-		writer, _ := s.table.FindPreparedWriter(&Read{Span: keys.Span{Start: key}, Columns: row.AllColumns}, 0, uint64(s.parseInteger(arguments[1])))
+		writer, _ := s.shard.FindPreparedWriter(&Read{Span: keys.Span{Start: key}, Columns: row.AllColumns}, 0, uint64(s.parseInteger(arguments[1])))
 		if writer == nil {
 			return "none"
 		}
 		return getName(writer)
 	case "readers":
 		var readers []string
-		s.table.VisitReaders(owner, s.table.Find(key), key, new(s.parseWrite(arguments[1])), true, func(reader *Owner) bool {
+		s.table.VisitReaders(owner, s.shard.Find(key), key, new(s.parseWrite(arguments[1])), true, func(reader *Owner) bool {
 			readers = append(readers, getName(reader))
 			return true
 		})
@@ -227,7 +228,7 @@ func TestScripts(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			text, err := os.ReadFile(path)
 			require.NoError(t, err)
-			s := &script{t: t, table: New(), owners: map[string]*Owner{}, stored: map[string][]byte{}}
+			s := &script{t: t, table: New(func(ShardSet) {}), shard: NewShard(0), owners: map[string]*Owner{}, stored: map[string][]byte{}}
 			for index, line := range strings.Split(string(text), "\n") {
 				if line != "" && !strings.HasPrefix(line, "#") {
 					command, expected, _ := strings.Cut(line, " -> ")
@@ -237,19 +238,20 @@ func TestScripts(t *testing.T) {
 			for _, owner := range s.owners {
 				s.endOwner(owner)
 			}
-			require.Empty(t, s.table.entries)
+			require.Empty(t, s.shard.entries)
 			require.Empty(t, s.table.ranges)
-			require.Zero(t, s.table.preparedKeys.Len())
+			require.Zero(t, s.shard.preparedKeys.Len())
 		})
 	}
 }
 
 func TestInvalidTransitionsPanic(t *testing.T) {
-	table, owner, key := New(), &Owner{}, keys.AppendPrefix(nil, keys.FirstUserID, keys.FirstUserID)
-	lock := table.Grant(owner, nil, key, Request{Mode: Shared, Columns: row.AllColumns})
+	table, shard := New(func(ShardSet) {}), NewShard(0)
+	owner, key := &Owner{}, keys.AppendPrefix(nil, keys.FirstUserID, keys.FirstUserID)
+	lock := shard.Grant(owner, nil, key, Request{Mode: Shared, Columns: row.AllColumns})
 	require.Panics(t, func() { lock.PushWrite(Write{}) })
 	require.Panics(t, func() { table.PassLocks(owner) })
 	table.Prepare(owner, Preparation{Proposal: 1, Rank: 1})
 	require.Panics(t, func() { table.Prepare(owner, Preparation{Proposal: 2, Rank: 2}) })
-	require.Panics(t, func() { table.Grant(owner, table.Find(key), key, Request{Mode: Exclusive}) })
+	require.Panics(t, func() { shard.Grant(owner, shard.Find(key), key, Request{Mode: Exclusive}) })
 }

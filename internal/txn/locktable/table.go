@@ -1,5 +1,6 @@
-// Package locktable holds the locks, the lock queues and the uncommitted writes of one node. It does no I/O, reads no
-// clock and is not safe for concurrent use.
+// Package locktable holds the locks, the lock queues and the uncommitted writes of one node. It does no I/O and reads no
+// clock. The entries of single keys are divided among shards, which different goroutines may use at the same time. The methods
+// of Shard, Entry and Lock require the caller's latch of that shard. An owner may read its own writes without it.
 //
 // One rule covers every pair of modes (I13). A request that conflicts with an open transaction waits. One that conflicts
 // only with prepared transactions is granted, and its transaction must commit after those, its predecessors. See
@@ -9,45 +10,23 @@ package locktable
 import (
 	"fmt"
 	"slices"
-	"unsafe"
-
-	"github.com/tidwall/btree"
 
 	"spate/internal/hlc"
 	"spate/internal/keys"
 )
 
-// maxFreeListLength bounds the memory kept for reuse after a large transaction.
-const maxFreeListLength = 4096
-
-// Table is the lock table of a node.
+// Table holds the range locks of a node, and performs the changes that concern several shards or owners. Unless a method says
+// otherwise, the caller must serialize its calls.
 type Table struct {
-	entries map[string]*Entry
-	// preparedKeys holds the entries that a prepared transaction writes.
-	preparedKeys btree.Map[string, *Entry]
-	ranges       map[keys.IndexID]*indexRanges
-	freeEntries  []*Entry
-	freeLocks    []*Lock
+	latchShards func(ShardSet)
+	ranges      map[keys.IndexID]*indexRanges
+	rangeCounts [rangeCounterCount]rangeCounter
 }
 
-// New returns an empty table.
-func New() *Table {
-	return &Table{entries: map[string]*Entry{}, ranges: map[keys.IndexID]*indexRanges{}}
-}
-
-// Find returns the entry of key, or nil if nobody locks it or waits for it.
-func (t *Table) Find(key []byte) *Entry { return t.entries[string(key)] }
-
-// asString returns a string that aliases key, which must never change.
-func asString(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
-
-func takeFree[T any](list *[]*T) *T {
-	if len(*list) == 0 {
-		return new(T)
-	}
-	item := (*list)[len(*list)-1]
-	*list = (*list)[:len(*list)-1]
-	return item
+// New returns an empty table. Before a method uses shards, it calls latchShards, which must exclude their other users
+// until the method has returned.
+func New(latchShards func(ShardSet)) *Table {
+	return &Table{latchShards: latchShards, ranges: map[keys.IndexID]*indexRanges{}}
 }
 
 // State is the state of an Owner. Open can become any other state, and every state can become Ended.
@@ -108,6 +87,14 @@ func (o *Owner) GetRank() hlc.Timestamp { return o.preparation.Rank }
 // ListLocks returns the locks of o on single keys. The caller must not change the slice.
 func (o *Owner) ListLocks() []*Lock { return o.locks }
 
+// ListShards returns the shards in which o has locks.
+func (o *Owner) ListShards() (shards ShardSet) {
+	for _, lock := range o.locks {
+		shards |= lock.entry.GetShardSet()
+	}
+	return shards
+}
+
 // HasLocks reports whether o has locked a key or a range.
 func (o *Owner) HasLocks() bool { return len(o.locks) > 0 || len(o.rangeLocks) > 0 }
 
@@ -131,13 +118,15 @@ func (o *Owner) assertState(expected State, action string) {
 // Lease makes open owner Leased.
 func (t *Table) Lease(owner *Owner) {
 	owner.assertState(Open, "Lease")
+	t.latchShards(owner.ListShards())
 	owner.state = Leased
 }
 
 // End releases the locks of owner for good. If it is queued, the caller must still call Dequeue.
 func (t *Table) End(owner *Owner) {
+	t.latchShards(owner.ListShards())
 	for _, lock := range owner.locks {
-		t.removeLock(lock)
+		lock.remove()
 	}
 	for _, lock := range owner.rangeLocks {
 		t.removeRangeLock(lock)
@@ -150,11 +139,12 @@ func (t *Table) End(owner *Owner) {
 // ReleaseKeys releases the locks of open owner on single keys for which isReleased returns true.
 func (t *Table) ReleaseKeys(owner *Owner, isReleased func(*Lock) bool) {
 	owner.assertState(Open, "ReleaseKeys")
+	t.latchShards(owner.ListShards())
 	owner.locks = slices.DeleteFunc(owner.locks, func(lock *Lock) bool {
 		if !isReleased(lock) {
 			return false
 		}
-		t.removeLock(lock)
+		lock.remove()
 		return true
 	})
 }

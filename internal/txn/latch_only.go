@@ -1,0 +1,156 @@
+package txn
+
+import (
+	"context"
+
+	"spate/internal/keys"
+	"spate/internal/nodestate"
+)
+
+// An operation first runs its steps latch-only. A step that would wait, or involve another transaction, returns a blocker before it
+// has done so, and is repeated under the central mutex. Both levels run the same code.
+
+// partitionCursor remembers the partition of the last route, which the next one usually shares.
+type partitionCursor struct {
+	directory *nodestate.Directory
+	owned     *nodestate.Owned
+}
+
+// locate returns the partition that contains route, or nil. It needs no lock, but only under one is the result current.
+func (p *participant) locate(route []byte) *nodestate.Owned {
+	cursor, directory := &p.cursor, p.engine.directory.Load()
+	if cursor.directory != directory || cursor.owned == nil || !cursor.owned.Range.Span().Contains(route) {
+		*cursor = partitionCursor{directory, directory.Find(route)}
+	}
+	return cursor.owned
+}
+
+// getNextKey returns a key of the partition that the next step of r probably uses, or nil if that step accesses no rows.
+func (r *request) getNextKey(result *Result) []byte {
+	switch {
+	case len(r.preceding) > 0:
+		return r.preceding[0].getNextKey(&r.preceding[0].result)
+	case !isAccess(r.Kind):
+		return nil
+	case int(result.DoneCount) < len(r.Keys):
+		return r.Keys[result.DoneCount]
+	case len(r.Writes) > 0:
+		var write nodestate.Write
+		_, _ = nodestate.DecodeWrite(r.Writes, &write) // the step reports the error
+		return write.Key
+	}
+	return r.SpanStart
+}
+
+// findLatchOnlyShard returns the shard whose latch the next step of op needs, or nil if it needs the central mutex. It needs no lock.
+func (p *participant) findLatchOnlyShard(op *request, result *Result) *shard {
+	key := op.getNextKey(result)
+	if !p.mayRunLatchOnly || op.IsLarge || len(key) < keys.PrefixLength {
+		return nil
+	}
+	return p.engine.getShard(p.locate(keys.GetRoute(key)))
+}
+
+// allowLatchOnlySteps requires the central mutex. Other transactions change a participant that has had a dependency.
+func (p *participant) allowLatchOnlySteps() {
+	p.mayRunLatchOnly = p.isOpen() && len(p.dependencies) == 0 && p.spill == nil
+}
+
+// excludeLatchOnlySteps lets the holder of the central mutex use every field of p, whose operation may be running.
+func (p *participant) excludeLatchOnlySteps() {
+	if p.mayRunLatchOnly {
+		p.engine.mu.latchAllShards()
+	}
+}
+
+func (p *participant) acquireLatch(target *shard) {
+	target.latch.Lock()
+	p.shard = target
+	p.isLatchOnly = true
+}
+
+func (p *participant) releaseLatch() {
+	p.isLatchOnly = false
+	p.shard.latch.Unlock()
+}
+
+// enterShard sets p.shard to the latched shard of owned, which may be nil. It may run latch-only, and then returns false if it
+// has exchanged the latch: p may have ended meanwhile, so the step must start again.
+func (p *participant) enterShard(owned *nodestate.Owned) bool {
+	if !p.isLatchOnly {
+		p.shard = p.engine.latchPartition(owned)
+		return true
+	}
+	target := p.engine.getShard(owned)
+	if target == p.shard {
+		return true
+	}
+	p.releaseLatch()
+	p.acquireLatch(target)
+	return false
+}
+
+// runLatchOnlySteps follows acquireLatch. It returns no blocker, isMiss or needsCentral.
+func (p *participant) runLatchOnlySteps(op *request, result *Result) blocker {
+	for len(p.engine.spilling) == 0 { // The keys of a spill count as locked, and the central mutex guards them.
+		switch next := p.stepPreceding(op, result); {
+		case next.isComplete() || next.isMiss:
+			return next
+		case !next.hasChangedLatch:
+			return blocker{needsCentral: true}
+		}
+	}
+	return blocker{needsCentral: true}
+}
+
+// runLocalOperation runs an operation of the coordinator on this node. The caller holds no lock.
+func (p *participant) runLocalOperation(ctx context.Context, op *request, result *Result) error {
+	defer exitOnPanic()
+	e, next := p.engine, blocker{needsCentral: true}
+	target := p.findLatchOnlyShard(op, result)
+	if target != nil {
+		p.acquireLatch(target)
+		p.beginOperation(op)
+		next = p.runLatchOnlySteps(op, result)
+		if next.isComplete() {
+			p.finishOperation(result)
+			p.releaseLatch()
+			return nil
+		}
+		p.releaseLatch()
+	}
+	e.mu.LockCentral()
+	if target == nil {
+		p.beginOperation(op)
+	}
+	err := p.runOperation(ctx, op, result, next)
+	p.finishOperation(result)
+	p.allowLatchOnlySteps()
+	e.mu.Unlock()
+	return err
+}
+
+// stepAndLock runs what it can of an operation that has begun latch-only, and then takes the central mutex. The caller holds no lock.
+func (p *participant) stepAndLock(op *request, result *Result) blocker {
+	next := blocker{needsCentral: true}
+	if target := p.findLatchOnlyShard(op, result); target != nil {
+		p.acquireLatch(target)
+		next = p.runLatchOnlySteps(op, result)
+		p.releaseLatch()
+	}
+	p.engine.mu.LockCentral()
+	p.mayRunLatchOnly = false
+	return next
+}
+
+// stepOutsideCentral is stepAndLock for the holder of the central mutex, which it may release meanwhile.
+func (p *participant) stepOutsideCentral(op *request, result *Result) blocker {
+	if op.getNextKey(result) != nil {
+		p.allowLatchOnlySteps()
+	}
+	if !p.mayRunLatchOnly {
+		return blocker{needsCentral: true}
+	}
+	p.engine.mu.Unlock()
+	return p.stepAndLock(op, result)
+}

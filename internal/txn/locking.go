@@ -1,0 +1,165 @@
+package txn
+
+import (
+	"math/bits"
+	"math/rand/v2"
+
+	"golang.org/x/sys/cpu"
+
+	"spate/internal/keys"
+	"spate/internal/nodestate"
+	"spate/internal/spinlock"
+	"spate/internal/txn/locktable"
+)
+
+// An engine has one central mutex, and one latch for each shard of its partitions. Code runs at one of three levels:
+//
+//   - Latch-only. A step holds one latch. It uses that shard and its own participant, and concerns no other transaction
+//     (latch_only.go). Uncontended reads and writes run here, so they use as many cores as there are busy shards.
+//   - Central (engineMutex.LockCentral). The holder may also use the log, the range locks, the fields of Engine and whatever
+//     relates transactions to each other. It latches each shard before its first use and keeps the latch until Unlock, so the
+//     critical section is atomic. Commits and waits run here.
+//   - Exclusive (engineMutex.Lock): the central mutex and every latch. Only this level changes what latch-only steps read outside
+//     their shard, or uses a participant whose latch-only step may be running. Ownership changes, flushes and sweeps run here.
+//
+// Only the holder of the central mutex waits for a latch while it holds a lock, so there is no deadlock. A method of participant
+// requires the central mutex unless its comment says that it is a step, or part of one, that "may run latch-only". See
+// journal/engine-latches.md.
+
+// shard is what one latch guards, together with the contents and the Load of the partitions that map to it.
+type shard struct {
+	latch spinlock.Mutex
+	locks locktable.Shard
+	// filter is reused by every scan and validation.
+	filter versionFilter
+	random *rand.Rand
+	_      cpu.CacheLinePad
+}
+
+// engineMutex is the central mutex together with the latches that its holder has taken.
+type engineMutex struct {
+	central spinlock.Mutex
+	latched locktable.ShardSet
+	// unapplied holds the versions of the latest commit, whose shards are latched. Unlock inserts them outside the central mutex.
+	unapplied nodestate.Changes
+	engine    *Engine
+}
+
+// Lock enters the exclusive level.
+func (m *engineMutex) Lock() {
+	m.central.Lock()
+	m.latchAllShards()
+}
+
+// LockCentral enters the central level.
+func (m *engineMutex) LockCentral() { m.central.Lock() }
+
+// Unlock leaves either level.
+func (m *engineMutex) Unlock() {
+	e, latched := m.engine, m.latched
+	if latched == 0 {
+		m.central.Unlock()
+		return
+	}
+	unapplied := m.takeUnapplied()
+	m.latched = 0
+	m.central.Unlock()
+	e.applyChanges(&unapplied)
+	for ; latched != 0; latched &= latched - 1 {
+		e.getLowestShard(latched).latch.Unlock()
+	}
+}
+
+// latchShards requires the central mutex. The latches last until Unlock.
+func (m *engineMutex) latchShards(shards locktable.ShardSet) {
+	m.assertCentral()
+	for missing := shards &^ m.latched; missing != 0; missing &= missing - 1 {
+		m.engine.getLowestShard(missing).latch.Lock()
+	}
+	m.latched |= shards
+}
+
+// latchAllShards goes from the central to the exclusive level.
+func (m *engineMutex) latchAllShards() {
+	m.latchShards(locktable.AllShards)
+	m.applyUnapplied()
+}
+
+// addChanges makes changes visible to whoever next uses their partitions. It requires the latches of changes.Writes.
+func (m *engineMutex) addChanges(changes *nodestate.Changes) {
+	if changes.IsEmpty() {
+		return
+	}
+	m.applyUnapplied()
+	m.unapplied = *changes
+	if len(changes.Ingests) > 0 || m.latched == locktable.AllShards {
+		m.latchAllShards()
+	}
+}
+
+func (m *engineMutex) takeUnapplied() nodestate.Changes {
+	unapplied := m.unapplied
+	m.unapplied = nodestate.Changes{}
+	return unapplied
+}
+
+func (m *engineMutex) applyUnapplied() {
+	if !m.unapplied.IsEmpty() {
+		unapplied := m.takeUnapplied()
+		m.engine.applyChanges(&unapplied)
+	}
+}
+
+func (m *engineMutex) assertCentral() {
+	if !m.central.IsLocked() {
+		panic("txn: the central mutex is not held")
+	}
+}
+
+func (m *engineMutex) assertExclusive() {
+	if m.latched != locktable.AllShards {
+		panic("txn: the latch of some shard is not held")
+	}
+}
+
+// applyChanges requires the latches of the partitions concerned.
+func (e *Engine) applyChanges(changes *nodestate.Changes) {
+	if err := e.directory.Load().ApplyChanges(changes); err != nil {
+		e.Fail(err)
+	}
+}
+
+func (e *Engine) getLowestShard(shards locktable.ShardSet) *shard {
+	return &e.shards[bits.TrailingZeros32(uint32(shards))]
+}
+
+// getShard returns the shard of owned. With nil it returns that of the keys which the node does not own.
+func (e *Engine) getShard(owned *nodestate.Owned) *shard {
+	if owned == nil {
+		return &e.shards[0]
+	}
+	return &e.shards[owned.Sequence%locktable.ShardCount]
+}
+
+// latchPartition lets the holder of the central mutex use owned, which may be nil, and returns its shard.
+func (e *Engine) latchPartition(owned *nodestate.Owned) *shard {
+	target := e.getShard(owned)
+	e.mu.latchShards(target.locks.GetShardSet())
+	e.mu.applyUnapplied()
+	return target
+}
+
+// findEntry returns the lock table's entry of key, or nil. It requires the central mutex.
+func (e *Engine) findEntry(key []byte) *locktable.Entry {
+	return e.latchPartition(e.state.Find(keys.GetRoute(key))).locks.Find(key)
+}
+
+// publishPartitions must follow each change of e.state.Partitions, in the same critical section.
+func (e *Engine) publishPartitions() {
+	e.mu.assertExclusive()
+	e.directory.Store(e.state.Clone())
+	findShard := func(key []byte) *locktable.Shard { return &e.getShard(e.state.Find(keys.GetRoute(key))).locks }
+	for index := range e.shards {
+		e.shards[index].locks.MoveEntries(findShard)
+	}
+}

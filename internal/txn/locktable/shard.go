@@ -1,0 +1,101 @@
+package locktable
+
+import (
+	"sync"
+	"unsafe"
+
+	"github.com/tidwall/btree"
+
+	"spate/internal/hlc"
+	"spate/internal/keys"
+)
+
+// ShardCount is the number of shards of a node.
+const ShardCount = 32
+
+// ShardSet has bit i set for the shard with index i.
+type ShardSet uint32
+
+// AllShards contains every shard.
+const AllShards ShardSet = 1<<ShardCount - 1
+
+// The pools are per processor, so a reused object is usually in the cache of the core that takes it.
+var (
+	entryPool = sync.Pool{New: func() any { return new(Entry) }}
+	lockPool  = sync.Pool{New: func() any { return new(Lock) }}
+)
+
+// Shard holds the entries of some keys. The caller decides which.
+type Shard struct {
+	set     ShardSet
+	entries map[string]*Entry
+	// preparedKeys holds the entries that a prepared transaction writes.
+	preparedKeys btree.Map[string, *Entry]
+}
+
+// NewShard returns an empty shard. index must be below ShardCount.
+func NewShard(index int) Shard { return Shard{set: 1 << index, entries: map[string]*Entry{}} }
+
+// GetShardSet returns the set that contains only s.
+func (s *Shard) GetShardSet() ShardSet { return s.set }
+
+// Find returns the entry of key, or nil if nobody locks it or waits for it.
+func (s *Shard) Find(key []byte) *Entry { return s.entries[string(key)] }
+
+// asString returns a string that aliases key, which must never change.
+func asString(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
+
+func (s *Shard) insertEntry(entry *Entry) {
+	entry.shard = s
+	entry.shardSet = s.set
+	s.entries[asString(entry.key)] = entry
+}
+
+func (s *Shard) deleteEntry(entry *Entry) { delete(s.entries, asString(entry.key)) }
+
+// MoveEntries moves each entry of s to the shard that findShard returns for its key. It requires the latches of those too.
+func (s *Shard) MoveEntries(findShard func(key []byte) *Shard) {
+	for key, entry := range s.entries {
+		target := findShard(entry.key)
+		if target == s {
+			continue
+		}
+		s.deleteEntry(entry)
+		target.insertEntry(entry)
+		if entry.preparedWriteCount > 0 {
+			s.preparedKeys.Delete(key)
+			target.preparedKeys.Set(key, entry)
+		}
+	}
+}
+
+// FindPreparedWriter returns an owner that changes read and has a proposal in (after, through], and its lock, or nils. Of
+// those on one key it is the latest. The earlier ones usually end before it, so the caller waits once.
+func (s *Shard) FindPreparedWriter(read *Read, after, through hlc.Timestamp) (*Owner, *Lock) {
+	var found *Lock
+	switch {
+	case s.preparedKeys.Len() == 0:
+	case read.Span.End == nil:
+		found = s.Find(read.Span.Start).findPreparedWrite(read, after, through)
+	default:
+		s.VisitPreparedEntries(read.Span, false, func(entry *Entry) bool {
+			found = entry.findPreparedWrite(read, after, through)
+			return found == nil
+		})
+	}
+	if found == nil {
+		return nil, nil
+	}
+	return found.owner, found
+}
+
+// VisitPreparedEntries calls visit for the entries in span that a prepared owner writes, in key order or its reverse,
+// until it returns false.
+func (s *Shard) VisitPreparedEntries(span keys.Span, isReverse bool, visit func(*Entry) bool) {
+	start, end := asString(span.Start), asString(span.End)
+	if isReverse {
+		s.preparedKeys.Descend(end, func(key string, entry *Entry) bool { return key == end || key >= start && visit(entry) })
+	} else {
+		s.preparedKeys.Ascend(start, func(key string, entry *Entry) bool { return key < end && visit(entry) })
+	}
+}
