@@ -70,6 +70,6 @@ func (s *Scheduler) TakeLoad() Load {
 	load := s.load.Load
 	load.QueueDelay = max(s.load.delays.getPercentile90(), s.load.remoteDelays.getPercentile90())
 	s.load = loadCounter{}
-	s.workers.stopIdleWorkers(s.workers.minIdleCount / idleWorkerDecay)
+	s.workers.StopUnused(idleWorkerDecay)
 	return load
 }

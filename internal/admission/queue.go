@@ -123,7 +123,7 @@ func (s *Scheduler) sweepBlocked() {
 }
 
 func (s *Scheduler) hasReadyTask() bool {
-	return !s.workers.isSimulatingWork && (s.continuing.waiting.Len() > 0 || s.remote.state == queueReady || s.ready.Len() > 0)
+	return !s.isSimulatingWork && (s.continuing.waiting.Len() > 0 || s.remote.state == queueReady || s.ready.Len() > 0)
 }
 
 // takeNextTask requires hasReadyTask. Ranges are served round-robin. One batch covers a whole queue, so that busy and

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"spate/internal/fifo"
+	"spate/internal/workers"
 )
 
 const (
@@ -55,7 +56,11 @@ type Scheduler struct {
 	// nodeScopeStartCount is the part of startCount to which credits of NodeKey apply.
 	startCount, nodeScopeStartCount int
 
-	workers   workerPool
+	workers workers.Pool
+	// burstCount counts the starts since a worker last yielded or found no task.
+	burstCount, burstLimit int
+	isSimulatingWork       bool
+
 	preempted preemptedTasks
 	load      loadCounter
 	lastAlarm time.Time
@@ -70,8 +75,16 @@ func NewScheduler(config Config) *Scheduler {
 	}
 	s := &Scheduler{config: config, createdAt: time.Now(), continuing: queue{key: ContinuingKey}, remote: queue{key: RemoteKey}}
 	s.queues = map[Key]*queue{ContinuingKey: &s.continuing, RemoteKey: &s.remote}
-	s.workers.burstLimit = startsPerCore * max(1, int(math.Ceil(config.Cores)))
+	s.workers = workers.Pool{Mutex: &s.mu, RunWorker: s.runWorker, MaxIdleCount: math.MaxInt}
+	s.burstLimit = startsPerCore * max(1, int(math.Ceil(config.Cores)))
 	return s
+}
+
+// Close stops each worker once it is idle. Later tasks still run.
+func (s *Scheduler) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.workers.Close()
 }
 
 // Submit runs or refuses the job of t. It returns the scope of the credits that the sender needs from now on, if that is

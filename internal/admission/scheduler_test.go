@@ -27,7 +27,7 @@ type script struct{ *Scheduler }
 func runScript(t *testing.T, test func(*testing.T, script)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := NewScheduler(Config{ReportOverload: func() {}})
-		s.workers.hasSpare = true
+		s.workers.RunWorker = func() {}
 		test(t, script{s})
 	})
 }

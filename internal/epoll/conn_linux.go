@@ -25,7 +25,7 @@ type Conn struct {
 	isNonBlocking bool
 	// The deadlines are in Unix nanoseconds, or 0.
 	readDeadline, writeDeadline atomic.Int64
-	onReady                     func()
+	waker                       Waker
 
 	wake                        chan struct{}
 	poller                      *Poller
@@ -45,7 +45,7 @@ func (c *Conn) notify(events uint32) {
 	}
 	if events&(unix.EPOLLIN|endEvents) != 0 {
 		c.isReadable.Store(true)
-		c.onReady()
+		c.waker.Wake()
 	}
 	c.signal()
 }
@@ -159,7 +159,7 @@ func (c *Conn) SetDeadline(deadline time.Time) error {
 // SetReadDeadline implements net.Conn.
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
 	if c.storeDeadline(&c.readDeadline, deadline) {
-		c.onReady()
+		c.waker.Wake()
 	}
 	return nil
 }

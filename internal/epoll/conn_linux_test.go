@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"spate/internal/wakeup"
 )
 
 type fixedInterval time.Duration
@@ -20,7 +22,11 @@ func (i fixedInterval) HandleBatch(_ int, notify func()) time.Duration {
 	return time.Duration(i)
 }
 
-// runWithConn runs test with and without pacing. ready receives the calls of onReady.
+type channelWaker chan struct{}
+
+func (w channelWaker) Wake() { wakeup.Send(w) }
+
+// runWithConn runs test with and without pacing. ready receives the calls of Wake.
 func runWithConn(t *testing.T, test func(t *testing.T, peer net.Conn, conn *Conn, ready chan struct{})) {
 	for _, interval := range []time.Duration{0, time.Millisecond} {
 		t.Run(interval.String(), func(t *testing.T) {
@@ -37,12 +43,7 @@ func runWithConn(t *testing.T, test func(t *testing.T, peer net.Conn, conn *Conn
 			accepted, err := listener.Accept()
 			require.NoError(t, err)
 			conn, ready := &Conn{}, make(chan struct{}, 1)
-			require.NoError(t, poller.Adopt(conn, accepted.(*net.TCPConn), func() {
-				select {
-				case ready <- struct{}{}:
-				default:
-				}
-			}))
+			require.NoError(t, poller.Adopt(conn, accepted.(*net.TCPConn), channelWaker(ready)))
 			test(t, peer, conn, ready)
 			require.NoError(t, conn.Close())
 			require.ErrorIs(t, conn.Close(), net.ErrClosed)

@@ -20,3 +20,9 @@ type wouldBlockError struct{}
 func (wouldBlockError) Error() string   { return "read would block" }
 func (wouldBlockError) Timeout() bool   { return false }
 func (wouldBlockError) Temporary() bool { return true }
+
+// Waker is the owner of a Conn.
+type Waker interface {
+	// Wake must not block.
+	Wake()
+}

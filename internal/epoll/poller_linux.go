@@ -13,6 +13,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"spate/internal/cpu"
 )
 
 const maxBatchEvents = 256
@@ -106,6 +108,12 @@ func (p *Poller) setArmed(isArmed bool) error {
 func (p *Poller) notifyConns(events []unix.EpollEvent) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	// The atomic operations of notify would wait for one cache miss after another.
+	for _, event := range events {
+		if conn := p.conns[event.Fd]; conn != nil {
+			cpu.Prefetch(conn)
+		}
+	}
 	for _, event := range events {
 		if conn := p.conns[event.Fd]; conn != nil {
 			conn.notify(event.Events)
@@ -113,9 +121,9 @@ func (p *Poller) notifyConns(events []unix.EpollEvent) {
 	}
 }
 
-// Adopt initializes conn with the socket of original, and closes original. onReady is called when data may have
-// arrived, or a read deadline is set that has passed. It must not block. After an error, original is still usable.
-func (p *Poller) Adopt(conn *Conn, original *net.TCPConn, onReady func()) error {
+// Adopt initializes conn with the socket of original, and closes original. waker is woken when data may have
+// arrived, or a read deadline is set that has passed. After an error, original is still usable.
+func (p *Poller) Adopt(conn *Conn, original *net.TCPConn, waker Waker) error {
 	raw, err := original.SyscallConn()
 	if err != nil {
 		return err
@@ -124,7 +132,7 @@ func (p *Poller) Adopt(conn *Conn, original *net.TCPConn, onReady func()) error 
 	if err := cmp.Or(raw.Control(func(source uintptr) { descriptor, err = unix.FcntlInt(source, unix.F_DUPFD_CLOEXEC, 0) }), err); err != nil {
 		return fmt.Errorf("duplicate socket: %w", err)
 	}
-	conn.poller, conn.descriptor, conn.onReady = p, descriptor, onReady
+	conn.poller, conn.descriptor, conn.waker = p, descriptor, waker
 	conn.localAddress, conn.remoteAddress, conn.wake = original.LocalAddr(), original.RemoteAddr(), make(chan struct{}, 1)
 	p.setConn(descriptor, conn)
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}

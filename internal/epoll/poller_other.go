@@ -23,7 +23,7 @@ func (*Poller) Run(Handler) error { return errors.ErrUnsupported }
 func (*Poller) Close() {}
 
 // Adopt returns errors.ErrUnsupported.
-func (*Poller) Adopt(*Conn, *net.TCPConn, func()) error { return errors.ErrUnsupported }
+func (*Poller) Adopt(*Conn, *net.TCPConn, Waker) error { return errors.ErrUnsupported }
 
 // SetNonBlocking does nothing.
 func (*Conn) SetNonBlocking(bool) {}

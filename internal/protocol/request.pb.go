@@ -299,7 +299,7 @@ func (x *Status) GetIsRestricted() bool {
 // Request runs steps in one transaction, which has at most one request in progress.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unique within the link.
+	// Counts from 1 within the link.
 	Transaction uint64 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// The request begins the transaction.
 	IsFirst bool `protobuf:"varint,2,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`

@@ -13,6 +13,9 @@ const (
 	maxBatchBytes = 4 << 20
 )
 
+// maxRetainedSteps bounds the steps and results that are kept for reuse.
+const maxRetainedSteps = 16
+
 type stepKind uint8
 
 const (
@@ -174,8 +177,9 @@ func (c *client) discardBatch() {
 	for _, s := range b.steps[b.next:] {
 		c.transaction.hasSkippedSteps = true
 		if s.kind == parseStep || s.kind == registerStep {
-			if s.statement.parseStep = 0; c.statements[s.statement.name] == s.statement {
-				c.removeStatement(s.statement.name)
+			s.statement.parseStep = 0
+			if name := s.statement.name; c.statements[name] == s.statement {
+				c.removeStatement(name)
 			}
 			c.portals.removeFunc(func(p *portal) bool { return p.statement == s.statement })
 		}
@@ -185,8 +189,8 @@ func (c *client) discardBatch() {
 	}
 	clear(b.steps)
 	clear(b.queries)
-	if len(b.steps) > 16 || cap(b.deferred) > maxRetainedBytes {
-		*b = batch{}
+	if len(b.steps) > maxRetainedSteps || cap(b.deferred) > maxRetainedBytes {
+		c.resetBatch()
 	} else {
 		*b = batch{steps: b.steps[:0], messages: b.messages[:0], queries: b.queries[:0], deferred: b.deferred[:0]}
 	}

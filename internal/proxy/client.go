@@ -31,9 +31,7 @@ type client struct {
 	storageFailed      chan struct{}
 	warnedRequestStart time.Time
 
-	// state is atomic, and runTask is run.
-	state   atomic.Int32
-	runTask func()
+	state atomic.Int32
 	// polled is socket if isPolled.
 	polled   epoll.Conn
 	isPolled bool
@@ -61,6 +59,8 @@ type client struct {
 	locks                                                advisoryLocks
 
 	statements map[string]*preparedStatement
+	// recentStatements caches entries of statements by the hash of their name.
+	recentStatements [32]*preparedStatement
 	// statementBytes estimates the memory of statements.
 	statementBytes int
 	portals        portalSet
@@ -69,6 +69,7 @@ type client struct {
 	exchange       exchange
 	// binding is a decoding buffer.
 	binding pgwire.Binding
+	inline  inlineStorage
 }
 
 // nodeError is an error that a node has already encoded.
@@ -88,7 +89,7 @@ func getErrorCode(err error) sqlerr.Code {
 
 func newClient(p *proxy, socket net.Conn) *client {
 	c := &client{proxy: p, socket: socket, stream: socket, input: reader{source: socket}, statements: map[string]*preparedStatement{}}
-	c.runTask = c.run
+	c.initializeInlineStorage()
 	c.storageFailed = make(chan struct{}, 1)
 	c.state.Store(clientRunning)
 	c.initializeExchange()
@@ -102,7 +103,7 @@ func (c *client) acceptLogin() {
 	}
 }
 
-// handleMessages returns when fatalErr is set, or the client must wait for wake.
+// handleMessages returns when fatalErr is set, or the client must wait for Wake.
 func (c *client) handleMessages() {
 	for c.fatalErr == nil {
 		if c.exchange.isSentAhead {
@@ -302,8 +303,9 @@ func (c *client) releaseBuffers() {
 	if cap(c.output) > maxRetainedBytes {
 		c.output = nil
 	}
-	clear(c.exchange.reply.Results)
+	c.exchange.reply.release()
 	clear(c.binding.Parameters)
+	clear(c.inline.parameters[:])
 	c.binding.ParameterFormats, c.binding.ResultFormats = nil, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spate/internal/epoll"
+	"spate/internal/rpc"
 )
 
 // A client has no goroutine while it waits for its next message, or for the reply to the request that ends a series of
@@ -20,12 +21,12 @@ const (
 	clientClosed
 )
 
-// wake makes a worker run the client. Any goroutine may call it, with or without a reason.
-func (c *client) wake() {
+// Wake makes a worker run the client. Any goroutine may call it, with or without a reason.
+func (c *client) Wake() {
 	for {
 		switch state := c.state.Load(); {
 		case state == clientParked && c.state.CompareAndSwap(state, clientRunning):
-			c.proxy.workers.submit(c.runTask)
+			c.proxy.tasks.submit(c)
 			return
 		case state == clientRunning && c.state.CompareAndSwap(state, clientWoken), state >= clientWoken:
 			return
@@ -35,6 +36,7 @@ func (c *client) wake() {
 
 // run serves the client until it is parked or closed.
 func (c *client) run() {
+	c.prefetch()
 	isParked := false
 	defer func() {
 		if value := recover(); !isParked {
@@ -45,8 +47,13 @@ func (c *client) run() {
 	if !c.isCounted {
 		c.acceptLogin()
 	}
-	for c.handleMessages(); c.fatalErr == nil; c.handleMessages() {
-		if isParked = c.state.CompareAndSwap(clientRunning, clientParked); isParked {
+	for {
+		c.handleMessages()
+		if c.fatalErr != nil {
+			return
+		}
+		isParked = c.state.CompareAndSwap(clientRunning, clientParked)
+		if isParked {
 			return
 		}
 		c.state.Store(clientRunning)
@@ -105,6 +112,10 @@ func (p *pacer) update(now time.Time, eventCount int) time.Duration {
 	return p.interval
 }
 
+type uncorkTask struct{ pool *rpc.Pool }
+
+func (t uncorkTask) run() { t.pool.Uncork() }
+
 // HandleBatch implements epoll.Handler.
 func (p *proxy) HandleBatch(eventCount int, notify func()) time.Duration {
 	if eventCount <= 1 {
@@ -112,7 +123,7 @@ func (p *proxy) HandleBatch(eventCount int, notify func()) time.Duration {
 	} else {
 		p.router.pool.Cork()
 		notify()
-		p.workers.submit(p.router.pool.Uncork)
+		p.tasks.submit(uncorkTask{p.router.pool})
 	}
 	return p.pacer.update(time.Now(), eventCount)
 }
@@ -136,7 +147,12 @@ func (p *proxy) startPoller(background *sync.WaitGroup) {
 
 // adoptSocket moves the client's socket to the poller, if that is possible.
 func (c *client) adoptSocket() {
-	if tcp, isTCP := c.socket.(*net.TCPConn); isTCP && c.proxy.poller != nil && c.proxy.poller.Adopt(&c.polled, tcp, c.wake) == nil {
-		c.socket, c.stream, c.input.source, c.isPolled = &c.polled, &c.polled, &c.polled, true
+	tcp, isTCP := c.socket.(*net.TCPConn)
+	if !isTCP || c.proxy.poller == nil {
+		return
+	}
+	if err := c.proxy.poller.Adopt(&c.polled, tcp, c); err == nil {
+		c.socket, c.stream, c.input.source = &c.polled, &c.polled, &c.polled
+		c.isPolled = true
 	}
 }

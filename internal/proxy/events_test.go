@@ -30,23 +30,26 @@ func TestPacerDelaysOnlyManySlowRequestsThatHoldNoLocks(t *testing.T) {
 	}
 }
 
+type funcTask func()
+
+func (f funcTask) run() { f() }
+
 func TestBlockedTasksDoNotDelayLaterOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const taskCount = 2 * maxIdleWorkers
-		var pool workerPool
+		pool := newTaskQueue()
 		defer pool.close()
 		for range 2 {
 			var started sync.WaitGroup
 			started.Add(taskCount)
 			for range taskCount {
-				pool.submit(func() {
+				pool.submit(funcTask(func() {
 					started.Done()
 					started.Wait()
-				})
+				}))
 			}
 			started.Wait()
 			synctest.Wait()
-			assert.Len(t, pool.idle, maxIdleWorkers)
 		}
 	})
 }

@@ -35,7 +35,7 @@ var (
 // exchange is a client's current request to a node, and the buffers that its requests reuse.
 type exchange struct {
 	request protocol.Request
-	reply   protocol.Reply
+	reply   pooledReply
 	// notifyDone ends a call. If isSentAhead, it sets callErr and isAnswered, and wakes the client. Otherwise it sends to done.
 	notifyDone  func(error)
 	isSentAhead bool
@@ -81,7 +81,7 @@ func (c *client) initializeExchange() {
 		}
 		e.callErr = err
 		e.isAnswered.Store(true)
-		c.wake()
+		c.Wake()
 	}
 }
 
@@ -208,8 +208,7 @@ func (c *client) startCall(continuation *protocol.Continuation) {
 		e.notifyDone(errNodeLost)
 		return
 	}
-	clear(e.reply.Results)
-	e.reply = protocol.Reply{Results: e.reply.Results[:0]}
+	e.reply.release()
 	switch {
 	case continuation != nil:
 		l.sendContinuation(continuation, &e.reply, e.notifyDone)
@@ -244,7 +243,7 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	if err == nil && e.reply.State != protocol.Reply_IN_DOUBT {
 		l.noteReply(e.reply.DurableSlot, e.reply.IsRestricted)
 		c.applyLocks(l, e.reply.Locks)
-		return &e.reply, nil
+		return e.reply.Reply, nil
 	}
 	if unsent, ok := errors.AsType[unsentError](err); ok {
 		c.loseTransaction()
@@ -260,12 +259,12 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	case cluster.LookupResponse_NOT_COMMITTED:
 		return nil, errNodeLost
 	case cluster.LookupResponse_COMMITTED:
-		e.reply = protocol.Reply{}
-		if e.reply.UnmarshalVT(outcome.Result) != nil || e.reply.State != protocol.Reply_COMMITTED && e.reply.State != protocol.Reply_HANDED_BACK {
+		err := e.reply.UnmarshalVT(outcome.Result)
+		if err != nil || e.reply.State != protocol.Reply_COMMITTED && e.reply.State != protocol.Reply_HANDED_BACK {
 			return nil, sqlerr.Convert(kv.ErrInDoubt).WithDetail("The transaction committed, but its result was too large to be kept.")
 		}
 		c.applyLocks(l, e.reply.Locks)
-		return &e.reply, nil
+		return e.reply.Reply, nil
 	case cluster.LookupResponse_UNKNOWN:
 	}
 	return nil, kv.ErrInDoubt
@@ -295,7 +294,7 @@ func (c *client) applyLastReply(reply *protocol.Reply) error {
 
 // abandonRequest rolls back a transaction whose output cannot be delivered because of err.
 func (c *client) abandonRequest(err error) error {
-	if c.exchange.reply.State == protocol.Reply_COMMITTED {
+	if c.exchange.reply.GetState() == protocol.Reply_COMMITTED {
 		c.transaction.link = nil
 		return sqlerr.Convert(kv.ErrInDoubt).WithDetail("The transaction committed, but its result was not delivered: %s.", err)
 	}

@@ -2,6 +2,8 @@ package proxy
 
 import (
 	"encoding/binary"
+	"hash/maphash"
+	"unique"
 
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
@@ -23,8 +25,10 @@ var extendedHandlers = [256]func(*client, []byte) error{
 
 // preparedStatement is a connection's use of a query.
 type preparedStatement struct {
-	name  string
-	query *query
+	// name is interned, because the connections of a pool use the same names, which then stay in the CPU's cache.
+	name       string
+	nameHandle unique.Handle[string]
+	query      *query
 	// description is what the client has been or will be told, and never changes. It is nil for commands,
 	// for statements of the simple protocol, and while parseStep is set.
 	description *protocol.Description
@@ -38,8 +42,17 @@ func (s *preparedStatement) getSize() int {
 	return len(s.name) + len(s.query.definition.Text) + queryOverheadBytes
 }
 
+func (c *client) getRecentSlot(nameHash uint64) **preparedStatement {
+	return &c.recentStatements[nameHash%uint64(len(c.recentStatements))]
+}
+
 func (c *client) findStatement(name []byte) (*preparedStatement, error) {
+	recent := c.getRecentSlot(maphash.Bytes(requestHashSeed, name))
+	if statement := *recent; statement != nil && statement.name == string(name) {
+		return statement, nil
+	}
 	if statement := c.statements[string(name)]; statement != nil {
+		*recent = statement
 		return statement, nil
 	} else if len(name) == 0 {
 		return nil, sqlerr.New(sqlerr.InvalidSQLStatementName, "unnamed prepared statement does not exist")
@@ -49,14 +62,15 @@ func (c *client) findStatement(name []byte) (*preparedStatement, error) {
 
 // addStatement registers q under name, until a queued step fails before q has been described.
 func (c *client) addStatement(name string, q *query) error {
-	statement := &preparedStatement{name: name, query: q, settings: c.settings.Current}
+	nameHandle := unique.Make(name)
+	statement := &preparedStatement{name: nameHandle.Value(), nameHandle: nameHandle, query: q, settings: c.settings.Current}
 	switch {
 	case c.statements[name] != nil:
 		return sqlerr.New(sqlerr.DuplicatePreparedStatement, `prepared statement "%s" already exists`, name)
 	case c.statementBytes+statement.getSize() > maxStatementBytes:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "prepared statements exceed the limit of %d bytes per connection", maxStatementBytes)
 	}
-	c.statements[name] = statement
+	c.statements[statement.name] = statement
 	c.statementBytes += statement.getSize()
 	return c.queueParse(statement)
 }
@@ -65,6 +79,7 @@ func (c *client) removeStatement(name string) {
 	if statement := c.statements[name]; statement != nil {
 		c.statementBytes -= statement.getSize()
 		delete(c.statements, name)
+		*c.getRecentSlot(maphash.String(requestHashSeed, name)) = nil
 	}
 }
 

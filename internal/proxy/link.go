@@ -102,7 +102,7 @@ func (l *link) noteReply(durableSlot uint64, isRestricted bool) {
 
 // sendRequest completes request with the statements and settings that the node lacks, and sends it.
 // queries has one entry per step.
-func (l *link) sendRequest(request *protocol.Request, queries []*query, current *settings.Settings, reply *protocol.Reply, done func(error)) {
+func (l *link) sendRequest(request *protocol.Request, queries []*query, current *settings.Settings, reply rpc.Message, done func(error)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	request.SettingsSlot, request.Settings = uint32(current.Hash%protocol.SettingsSlotCount), ""
@@ -125,7 +125,7 @@ func (l *link) sendRequest(request *protocol.Request, queries []*query, current 
 	l.conn.Go(protocol.MethodRun, request, reply, done)
 }
 
-func (l *link) sendContinuation(continuation *protocol.Continuation, reply *protocol.Reply, done func(error)) {
+func (l *link) sendContinuation(continuation *protocol.Continuation, reply rpc.Message, done func(error)) {
 	l.countCall()
 	l.conn.Go(protocol.MethodContinue, continuation, reply, done)
 }

@@ -50,8 +50,8 @@ type portal struct {
 type portalSet struct {
 	unnamed *portal
 	named   map[string]*portal
-	// spare is the last unnamed portal, for reuse.
-	spare *portal
+	// spare is reused for unnamed portals.
+	spare portal
 	// bound holds the named portals that were bound since the last statement started.
 	bound []*portal
 	// closedCursors is protocol.Request.ClosedCursors of the next request.
@@ -83,17 +83,15 @@ func (s *portalSet) add(name []byte, statement *preparedStatement, binding []byt
 	if err := s.reserve(portalOverheadBytes + len(name) + len(binding)); err != nil {
 		return nil, err
 	}
-	p := s.spare
-	if p == nil || p == s.streaming || !canReuse || len(name) > 0 {
+	p := &s.spare
+	if p == s.streaming || !canReuse || len(name) > 0 || len(binding) > maxRetainedBytes {
 		p = &portal{}
 	}
 	s.lastSequence++
 	*p = portal{statement: statement, binding: append(p.binding[:0], binding...), sequence: s.lastSequence}
 	switch {
-	case len(name) == 0 && len(binding) > maxRetainedBytes:
-		s.unnamed, s.spare = p, nil
 	case len(name) == 0:
-		s.unnamed, s.spare = p, p
+		s.unnamed = p
 	case s.named == nil:
 		s.named = map[string]*portal{string(name): p}
 	default:

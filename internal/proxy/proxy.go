@@ -12,9 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"spate/internal/verifier"
-
 	"spate/internal/epoll"
+	"spate/internal/verifier"
 )
 
 const (
@@ -33,9 +32,9 @@ type proxy struct {
 	queries  *queryCache
 	router   *router
 	// poller is nil if clients wait for their messages in Read.
-	poller  *epoll.Poller
-	pacer   pacer
-	workers workerPool
+	poller *epoll.Poller
+	pacer  pacer
+	tasks  *taskQueue
 	// connections counts the entries of clients.
 	connections sync.WaitGroup
 
@@ -54,7 +53,7 @@ func Run(ctx context.Context, config Config) error {
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Counters = cmp.Or(config.Counters, &Counters{})
-	p := &proxy{Config: config, stopping: ctx, queries: newQueryCache(), clients: map[uint32]*client{}}
+	p := &proxy{Config: config, stopping: ctx, queries: newQueryCache(), tasks: newTaskQueue(), clients: map[uint32]*client{}}
 	p.lastProcessID = mathrand.Uint32() // Different proxies should use different IDs.
 
 	routerCtx, stopRouter := context.WithCancel(context.WithoutCancel(ctx))
@@ -73,7 +72,8 @@ func Run(ctx context.Context, config Config) error {
 		p.forEachClient(func(c *client) { _ = c.socket.SetDeadline(time.Now()) })
 	})
 	p.connections.Wait()
-	if p.workers.close(); p.poller != nil {
+	p.tasks.close()
+	if p.poller != nil {
 		p.poller.Close()
 	}
 	timer.Stop()
@@ -91,7 +91,7 @@ func (p *proxy) acceptClients() {
 			p.Logger.Warn("cannot accept a client", "error", err)
 			time.Sleep(acceptBackoff)
 		} else if c := p.addClient(socket); c != nil {
-			p.workers.submit(c.runTask)
+			p.tasks.submit(c)
 		}
 	}
 }

@@ -30,7 +30,7 @@ func (p *proxy) watchStorage() {
 		p.Logger.Error("no transaction can commit", "error", health.Message)
 		p.forEachClient(func(c *client) {
 			wakeup.Send(c.storageFailed)
-			c.wake()
+			c.Wake()
 		})
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/fifo"
 	"spate/internal/wakeup"
 )
 
@@ -75,17 +76,20 @@ type Conn struct {
 	silentCount atomic.Int32
 	// receivedNanos is the Unix time of the last frame.
 	receivedNanos atomic.Int64
+	// readAt is that time. Only the reader uses it.
+	readAt time.Time
 
 	mu         sync.Mutex
 	queued     []byte
 	lastCallID uint64
-	pending    map[uint64]pendingCall // nil once closed
+	pending    fifo.Map[pendingCall]
+	isClosed   bool
 	// dequeued, if not nil, is closed when the writer takes queued.
 	dequeued chan struct{}
 }
 
 func newConn(stream net.Conn, handlers *Handlers, cork *cork) *Conn {
-	conn := &Conn{stream: stream, handlers: handlers, cork: cork, wake: make(chan struct{}, 1), pending: map[uint64]pendingCall{}}
+	conn := &Conn{stream: stream, handlers: handlers, cork: cork, wake: make(chan struct{}, 1)}
 	conn.ctx, conn.cancel = context.WithCancelCause(context.Background())
 	conn.receivedNanos.Store(time.Now().UnixNano()) // the handshake counts as a frame
 	go conn.runWriter()
@@ -106,12 +110,12 @@ const methodPing Method = 255
 // which nothing arrived, not even the reply to a ping. Counting periods keeps a process that was itself paused
 // from blaming its peer.
 func (c *Conn) CloseIfSilent(maxCount int32) {
-	c.mu.Lock()
-	isWaiting := len(c.pending) > 0
-	c.mu.Unlock()
-	if !isWaiting {
+	if !c.hasPendingCalls() {
 		c.silentCount.Store(0)
-	} else if count := c.silentCount.Add(1); count >= maxCount {
+		return
+	}
+	count := c.silentCount.Add(1)
+	if count >= maxCount {
 		c.Close()
 	} else if count == 2 { // the first may directly follow a frame
 		c.Go(methodPing, nil, nil, func(error) {})
@@ -160,14 +164,14 @@ func (c *Conn) Send(method Method, request Message) {
 // connection is closed, and must not block.
 func (c *Conn) Go(method Method, request, response Message, done func(error)) (callID uint64) {
 	c.mu.Lock()
-	if c.pending == nil {
+	if c.isClosed {
 		c.mu.Unlock()
 		done(context.Cause(c.ctx))
 		return 0
 	}
 	c.lastCallID++
 	callID = c.lastCallID
-	c.pending[callID] = pendingCall{response, done}
+	c.pending.Add(callID, pendingCall{response, done})
 	c.enqueue(requestFrame, method, callID, request)
 	c.mu.Unlock()
 	return callID
@@ -181,7 +185,8 @@ func (c *Conn) Call(ctx context.Context, method Method, request, response Messag
 	case err := <-result:
 		return err
 	case <-ctx.Done():
-		if _, ok := c.takeCall(callID); ok {
+		_, wasPending := c.takeCall(callID)
+		if wasPending {
 			return context.Cause(ctx)
 		}
 		return <-result
@@ -191,9 +196,7 @@ func (c *Conn) Call(ctx context.Context, method Method, request, response Messag
 func (c *Conn) takeCall(callID uint64) (pendingCall, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	call, ok := c.pending[callID]
-	delete(c.pending, callID)
-	return call, ok
+	return c.pending.Take(callID)
 }
 
 // enqueue requires c.mu.
@@ -202,7 +205,7 @@ func (c *Conn) enqueue(kind frameKind, method Method, callID uint64, message Mes
 	if message != nil {
 		size = message.SizeVT()
 	}
-	if c.pending == nil || size > MaxMessageBytes || len(c.queued)+size > maxQueuedBytes {
+	if c.isClosed || size > MaxMessageBytes || len(c.queued)+size > maxQueuedBytes {
 		c.Close()
 		return
 	}
@@ -245,8 +248,24 @@ func (c *Conn) runWriter() {
 	}
 }
 
+// timedReader reads the clock once for all frames of a read.
+type timedReader Conn
+
+func (r *timedReader) Read(buffer []byte) (int, error) {
+	count, err := r.stream.Read(buffer)
+	if count > 0 {
+		r.readAt = time.Now()
+		r.receivedNanos.Store(r.readAt.UnixNano())
+		r.silentCount.Store(0)
+	}
+	return count, err
+}
+
+// GetReadTime returns when the last bytes of the current request were read. Only an inline handler may call it.
+func (c *Conn) GetReadTime() time.Time { return c.readAt }
+
 func (c *Conn) runReader() {
-	reader := bufio.NewReaderSize(c.stream, bufferBytes)
+	reader := bufio.NewReaderSize((*timedReader)(c), bufferBytes)
 	var err error
 	for err == nil {
 		err = c.readFrame(reader)
@@ -255,9 +274,10 @@ func (c *Conn) runReader() {
 	c.wakeWriter()
 	c.mu.Lock()
 	pending := c.pending
-	c.pending, c.queued = nil, nil
+	c.pending, c.queued = fifo.Map[pendingCall]{}, nil
+	c.isClosed = true
 	c.mu.Unlock()
-	for _, call := range pending {
+	for call := range pending.Values {
 		call.done(context.Cause(c.ctx))
 	}
 	_ = c.stream.Close()
@@ -268,8 +288,6 @@ func (c *Conn) readFrame(reader *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
-	c.receivedNanos.Store(time.Now().UnixNano())
-	c.silentCount.Store(0)
 	size, kind := int(binary.LittleEndian.Uint32(header)), frameKind(header[4])
 	request := Request{Conn: c, method: Method(header[5]), callID: binary.LittleEndian.Uint64(header[6:])}
 	_, _ = reader.Discard(headerLength)
@@ -289,15 +307,17 @@ func (c *Conn) readFrame(reader *bufio.Reader) error {
 	}
 	if kind == requestFrame {
 		c.handlers.dispatch(request, payload)
-	} else if call, ok := c.takeCall(request.callID); ok {
-		switch {
-		case kind == errorFrame:
-			call.done(RemoteError(payload))
-		case call.response != nil:
-			call.done(call.response.UnmarshalVT(payload))
-		default:
-			call.done(nil)
-		}
+		return nil
+	}
+	call, wasPending := c.takeCall(request.callID)
+	switch {
+	case !wasPending:
+	case kind == errorFrame:
+		call.done(RemoteError(payload))
+	case call.response != nil:
+		call.done(call.response.UnmarshalVT(payload))
+	default:
+		call.done(nil)
 	}
 	return nil
 }

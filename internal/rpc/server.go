@@ -51,15 +51,20 @@ type messagePointer[M any] interface {
 // HandleInline registers a handler that runs on the connection's reader, in message order, and must
 // not block. It owns the decoded message.
 func HandleInline[M any, P messagePointer[M]](handlers *Handlers, method Method, handle func(Request, P)) {
-	function := func(request Request, payload []byte) {
+	HandleEncoded(handlers, method, func(request Request, payload []byte) {
 		message := P(new(M))
 		if err := message.UnmarshalVT(payload); err != nil {
 			request.Fail(fmt.Errorf("decode request of method %d: %w", method, err))
 			return
 		}
 		handle(request, message)
-	}
-	if !handlers.functions[method].CompareAndSwap(nil, &function) {
+	})
+}
+
+// HandleEncoded is HandleInline for a handler that decodes the message itself. payload is valid until handle returns.
+func HandleEncoded(handlers *Handlers, method Method, handle func(request Request, payload []byte)) {
+	previous := handlers.functions[method].Swap(&handle)
+	if previous != nil {
 		panic(fmt.Sprintf("rpc: method %d has two handlers", method))
 	}
 }

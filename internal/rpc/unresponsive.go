@@ -27,7 +27,7 @@ func (p *Pool) ListUnresponsive(maxAge time.Duration) (peers []Peer) {
 func (c *Conn) hasPendingCalls() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.pending) > 0
+	return c.pending.Len() > 0
 }
 
 // Ping returns nil once peer has answered.

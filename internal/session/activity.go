@@ -66,7 +66,7 @@ func (s *Server) FindStatements(priorities []uint64) map[uint64]*activity.Statem
 	for _, value := range s.links.Range {
 		l := value.(*link)
 		l.mu.Lock()
-		for _, t := range l.transactions {
+		for t := range l.transactions.Values {
 			t.progress.mu.Lock()
 			if _, isRequested := found[t.progress.priority]; isRequested {
 				found[t.progress.priority] = t.progress.statementProgress

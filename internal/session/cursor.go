@@ -24,8 +24,8 @@ type cursor struct {
 	formats    pgwire.Formats
 	// position hides the later writes of the transaction.
 	position kv.Savepoint
-	// firstFetch is the request that has fetched first, or nil.
-	firstFetch *protocol.Request
+	// firstFetch is the number of the request that has fetched first, or 0.
+	firstFetch uint64
 
 	resume func() (_ struct{}, isSuspended bool)
 	stop   func()
@@ -71,15 +71,15 @@ func (w *worker) deferCursorError(err error) error {
 // fetchFromCursor runs a step with Step.fetch_count.
 func (w *worker) fetchFromCursor(step *protocol.Step) error {
 	c := w.cursors[step.Cursor]
-	if c == nil || c.err != nil && c.firstFetch != w.request {
+	if c == nil || c.err != nil && c.firstFetch != w.requestNumber {
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal cannot be run")
 	}
 	w.txn.Speculate(false)
 	w.txn.DisableRedirect()
 	switch c.firstFetch {
-	case nil:
-		c.firstFetch = w.request
-	case w.request: // a retry
+	case 0:
+		c.firstFetch = w.requestNumber
+	case w.requestNumber: // a retry
 		c.stop()
 		if !c.start(w) {
 			w.restart.isValid = false

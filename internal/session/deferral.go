@@ -20,6 +20,8 @@ type deferredReply struct {
 	isPending bool
 	// retry is the error of a deferred commit after which the request runs again.
 	retry error
+	// resumeToken replaces that of the encoded request then.
+	resumeToken []byte
 }
 
 // SizeVT implements rpc.Message.
@@ -64,7 +66,9 @@ func (w *worker) deferReply(reply *protocol.Reply) {
 	t := w.transaction
 	deferred := deferredReply{
 		encoded: appendReply(make([]byte, 0, reply.SizeVT()+maxStatusBytes), reply), isOpen: reply.State == protocol.Reply_OPEN, isPending: true,
+		resumeToken: t.request.ResumeToken,
 	}
+	t.request = nil
 	deferred.isInterruptible = reply.State != protocol.Reply_COMMITTED || !t.txn.GetStatistics().HasWrites
 	if t.call = w.output.call; deferred.isOpen {
 		t.saveSession(&w.session)
@@ -90,6 +94,8 @@ func (t *transaction) sendDeferred(err error) {
 	case !isPending:
 	case err != nil && errors.As(err, new(*kv.RetryError)):
 		deferred.retry = err
+		t.request, _ = decodeRequest(t.encodedRequest) // it has been decoded before
+		t.request.ResumeToken = deferred.resumeToken
 		go newWorker(server).serveRequest(t)
 	case errors.Is(err, kv.ErrVoteTimeout):
 		t.endRequest(false, true)

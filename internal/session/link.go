@@ -1,14 +1,17 @@
 package session
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"spate/internal/admission"
+	"spate/internal/fifo"
 	"spate/internal/kv"
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
@@ -44,9 +47,7 @@ type link struct {
 
 	mu           sync.Mutex
 	isClosed     bool
-	transactions map[uint64]*transaction
-	// unfinished counts the entries of transactions.
-	unfinished sync.WaitGroup
+	transactions fifo.Map[*transaction]
 }
 
 // transaction is a client's transaction and its current request.
@@ -71,13 +72,16 @@ type transaction struct {
 	pausedSession *sql.Session
 	cursors       map[uint64]*cursor
 
-	ctx        context.Context
-	call       rpc.Request
-	request    *protocol.Request
-	settings   *settings.Settings
-	statements []*statement // one per step
-	arrival    time.Time
-	task       admission.Task
+	ctx  context.Context
+	call rpc.Request
+	// request is nil while the reply is deferred, and between two requests. requestNumber counts from 1.
+	request        *protocol.Request
+	encodedRequest []byte
+	requestNumber  uint64
+	settings       *settings.Settings
+	statements     []*statement // one per step
+	arrival        time.Time
+	task           admission.Task
 
 	firstStatements [2]*statement
 	progress        progress
@@ -90,7 +94,7 @@ type continuation struct {
 }
 
 func newLink(server *Server, conn *rpc.Conn, id uint64) *link {
-	return &link{server: server, conn: conn, id: id, ended: make(chan struct{}), transactions: map[uint64]*transaction{}}
+	return &link{server: server, conn: conn, id: id, ended: make(chan struct{})}
 }
 
 // run waits for the end of the connection, and then for that of its transactions.
@@ -108,19 +112,26 @@ func (l *link) run() {
 	}
 	l.mu.Lock()
 	l.isClosed = true
-	for _, t := range l.transactions {
+	for t := range l.transactions.Values {
 		t.abort()
 	}
+	l.endIfUnused()
 	l.mu.Unlock()
-	l.unfinished.Wait()
-	close(l.ended)
+	<-l.ended
+}
+
+// endIfUnused requires l.mu.
+func (l *link) endIfUnused() {
+	if l.isClosed && l.transactions.Len() == 0 {
+		close(l.ended)
+	}
 }
 
 func (l *link) countTransactions() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	count, idleCutoff := 0, time.Now().Add(-abandonedTransactionTimeout)
-	for _, t := range l.transactions {
+	for t := range l.transactions.Values {
 		if t.isRunning || t.idleSince.After(idleCutoff) {
 			count++
 		}
@@ -153,7 +164,8 @@ func (t *transaction) end() {
 	}
 	l := t.link
 	l.mu.Lock()
-	delete(l.transactions, t.id)
+	l.transactions.Take(t.id)
+	l.endIfUnused()
 	rollbackCall, continuations := t.rollbackCall, t.continuations
 	l.mu.Unlock()
 	select {
@@ -162,7 +174,6 @@ func (t *transaction) end() {
 	default:
 	}
 	rollbackCall.Reply(nil)
-	l.unfinished.Done()
 }
 
 // saveSession moves the engine's state into a transaction that stays open.
@@ -170,7 +181,8 @@ func (t *transaction) saveSession(session *sql.Session) {
 	if t.pausedSession == nil {
 		t.pausedSession = &sql.Session{}
 	}
-	*t.pausedSession, *session, t.request = *session, sql.Session{}, nil
+	*t.pausedSession = *session
+	*session = sql.Session{}
 }
 
 // endRequest ends a request that the scheduler has started, and its transaction unless that stays open. It must precede
@@ -183,6 +195,7 @@ func (t *transaction) endRequest(isOpen, isCompleted bool) {
 	t.task.Finish(isCompleted)
 	if isOpen {
 		t.link.mu.Lock()
+		t.request, t.encodedRequest = nil, nil
 		t.isRunning = false
 		t.idleSince = time.Now()
 		isOpen = !t.isAborted
@@ -198,7 +211,13 @@ func newErrorReply(err error) *protocol.Reply {
 	return &protocol.Reply{State: protocol.Reply_ABORTED, Error: pgwire.AppendError(nil, report), ErrorCode: report.Code}
 }
 
-func (l *link) receiveRequest(call rpc.Request, request *protocol.Request) {
+func (l *link) receiveRequest(call rpc.Request, payload []byte) {
+	encoded := bytes.Clone(payload)
+	request, err := decodeRequest(encoded)
+	if err != nil {
+		call.Fail(err)
+		return
+	}
 	// The proxy relies on the tables being updated, whatever happens to the request.
 	var buffer [8]*statement
 	statements, err := l.resolveStatements(request, buffer[:0])
@@ -211,7 +230,10 @@ func (l *link) receiveRequest(call rpc.Request, request *protocol.Request) {
 		l.server.sendReply(call, newErrorReply(errRolledBack))
 		return
 	}
-	t.call, t.request, t.settings, t.arrival = call, request, l.settings[request.SettingsSlot], time.Now()
+	t.call, t.arrival = call, call.Conn.GetReadTime()
+	t.request, t.encodedRequest = request, encoded
+	t.requestNumber++
+	t.settings = l.settings[request.SettingsSlot]
 	t.statements = append(t.firstStatements[:0], statements...)
 	t.submitRequest(true)
 }
@@ -220,7 +242,7 @@ func (l *link) receiveRequest(call rpc.Request, request *protocol.Request) {
 func (l *link) resolveStatements(request *protocol.Request, statements []*statement) ([]*statement, error) {
 	slot := request.SettingsSlot
 	if slot < protocol.SettingsSlotCount && request.Settings != "" {
-		l.settings[slot] = settings.Decode(request.Settings)
+		l.settings[slot] = settings.Decode(strings.Clone(request.Settings))
 	}
 	if slot >= protocol.SettingsSlotCount || l.settings[slot] == nil {
 		return nil, fmt.Errorf("settings slot %d is not defined", slot)
@@ -237,7 +259,9 @@ func (l *link) resolveStatements(request *protocol.Request, statements []*statem
 		case step.Statement == nil:
 			resolved = l.statements[slot]
 		default:
-			if resolved = (&statement{definition: step.Statement}); slot != 0 {
+			step.Statement.Text = strings.Clone(step.Statement.Text) // caches must not retain the whole request
+			resolved = &statement{definition: step.Statement}
+			if slot != 0 {
 				l.statements[slot] = resolved
 			}
 		}
@@ -253,15 +277,14 @@ func (l *link) resolveStatements(request *protocol.Request, statements []*statem
 func (l *link) startRequest(request *protocol.Request) *transaction {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	t := l.transactions[request.Transaction]
+	t, _ := l.transactions.Get(request.Transaction)
 	switch {
-	case l.isClosed || request.IsFirst != (t == nil):
+	case l.isClosed || request.Transaction == 0 || request.IsFirst != (t == nil):
 		return nil
 	case t == nil:
 		t = &transaction{link: l, id: request.Transaction}
 		t.task.Initialize(context.Background(), l.server.config.Scheduler, t)
-		l.transactions[t.id] = t
-		l.unfinished.Add(1)
+		l.transactions.Add(t.id, t)
 	case t.isRunning || t.isAborted:
 		return nil
 	}
@@ -273,7 +296,7 @@ func (l *link) startRequest(request *protocol.Request) *transaction {
 func (l *link) receiveContinuation(call rpc.Request, message *protocol.Continuation) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if t := l.transactions[message.Transaction]; t != nil && t.isRunning {
+	if t, _ := l.transactions.Get(message.Transaction); t != nil && t.isRunning {
 		select {
 		case t.continuations <- continuation{call, message}:
 			return
@@ -286,7 +309,7 @@ func (l *link) receiveContinuation(call rpc.Request, message *protocol.Continuat
 func (l *link) receiveCancel(_ rpc.Request, id *protocol.TransactionID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if t := l.transactions[id.Transaction]; t != nil && t.isRunning {
+	if t, _ := l.transactions.Get(id.Transaction); t != nil && t.isRunning {
 		t.cancel(context.Canceled)
 		t.interruptDeferred()
 	}
@@ -295,7 +318,7 @@ func (l *link) receiveCancel(_ rpc.Request, id *protocol.TransactionID) {
 func (l *link) receiveRollback(call rpc.Request, id *protocol.TransactionID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if t := l.transactions[id.Transaction]; t != nil && !t.isAborted {
+	if t, _ := l.transactions.Get(id.Transaction); t != nil && !t.isAborted {
 		t.rollbackCall = call
 		t.abort()
 		return

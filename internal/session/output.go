@@ -61,7 +61,7 @@ func (o *output) reset(call rpc.Request) {
 }
 
 func (o *output) releaseBuffers() {
-	if cap(o.buffer) > maxRetainedBytes || len(o.results) > 16 {
+	if cap(o.buffer) > maxRetainedBytes || len(o.results) > maxRetainedSteps {
 		*o = output{worker: o.worker}
 	}
 	o.input, o.formats = nil, nil

@@ -82,29 +82,28 @@ func (s *Server) Register(handlers *rpc.Handlers) {
 	rpc.Handle(handlers, protocol.MethodFindLogin, s.findLogin)
 	rpc.Handle(handlers, protocol.MethodDropTemporarySchema, s.dropTemporarySchema)
 	rpc.Handle(handlers, protocol.MethodFence, s.fenceLink)
-	handleOnLink(s, handlers, protocol.MethodPing, func(_ *link, call rpc.Request, _ *cluster.Empty) { call.Reply(s.getStatus()) })
-	handleOnLink(s, handlers, protocol.MethodRun, (*link).receiveRequest)
-	handleOnLink(s, handlers, protocol.MethodContinue, (*link).receiveContinuation)
-	handleOnLink(s, handlers, protocol.MethodCancel, (*link).receiveCancel)
-	handleOnLink(s, handlers, protocol.MethodRollback, (*link).receiveRollback)
-	handleOnLink(s, handlers, protocol.MethodWatchLock, (*link).receiveWatchLock)
-	handleOnLink(s, handlers, protocol.MethodUnlock, (*link).receiveUnlock)
+	rpc.HandleInline(handlers, protocol.MethodPing, bindToLink(s, func(_ *link, call rpc.Request, _ *cluster.Empty) { call.Reply(s.getStatus()) }))
+	rpc.HandleEncoded(handlers, protocol.MethodRun, bindToLink(s, (*link).receiveRequest))
+	rpc.HandleInline(handlers, protocol.MethodContinue, bindToLink(s, (*link).receiveContinuation))
+	rpc.HandleInline(handlers, protocol.MethodCancel, bindToLink(s, (*link).receiveCancel))
+	rpc.HandleInline(handlers, protocol.MethodRollback, bindToLink(s, (*link).receiveRollback))
+	rpc.HandleInline(handlers, protocol.MethodWatchLock, bindToLink(s, (*link).receiveWatchLock))
+	rpc.HandleInline(handlers, protocol.MethodUnlock, bindToLink(s, (*link).receiveUnlock))
 }
 
-func handleOnLink[M any, P interface {
-	*M
-	rpc.Message
-}](s *Server, handlers *rpc.Handlers, method rpc.Method, handle func(*link, rpc.Request, P)) {
-	rpc.HandleInline(handlers, method, func(call rpc.Request, message P) {
+func bindToLink[M any](s *Server, handle func(*link, rpc.Request, M)) func(rpc.Request, M) {
+	return func(call rpc.Request, message M) {
 		value, found := s.links.Load(call.Conn)
 		if !found {
 			call.Fail(errNoLink)
 			return
 		}
 		l := value.(*link)
-		l.silentIntervals.Store(0)
+		if l.silentIntervals.Load() != 0 { // a store would take the cache line from the workers
+			l.silentIntervals.Store(0)
+		}
 		handle(l, call, message)
-	})
+	}
 }
 
 // GetTransactionCount returns the number of transactions in progress, except abandoned ones. A draining node waits for 0.

@@ -67,6 +67,7 @@ func newWorker(server *Server) *worker {
 // serveRequest runs the current request of t, and sends or defers its last reply.
 func (w *worker) serveRequest(t *transaction) {
 	w.transaction, w.isDeferred = t, false
+	request := t.request
 	w.loadSession()
 	w.output.reset(t.call)
 	reply := w.runWithRetries()
@@ -84,6 +85,7 @@ func (w *worker) serveRequest(t *transaction) {
 		w.server.sendReply(w.output.call, reply)
 	}
 	w.transaction = nil
+	releaseRequest(request)
 	w.output.releaseBuffers()
 	clear(w.binding.Parameters)
 	clear(w.parameters)
