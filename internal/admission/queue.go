@@ -7,10 +7,6 @@ import (
 )
 
 const (
-	// minBatchLength is the least bound on the consecutive starts of one queue.
-	minBatchLength = 8
-	// remoteWeight is the number of remote operations that start for each new request. Their transactions hold locks already.
-	remoteWeight = 7
 	// maxUnblockCount bounds the blocked queues that the end of a task examines. Each sweep examines all.
 	maxUnblockCount = 8
 	sweepInterval   = 25 * time.Millisecond
@@ -20,7 +16,7 @@ type queueState uint8
 
 const (
 	queueEmpty   queueState = iota
-	queueReady              // in Scheduler.ready, unless it is Scheduler.remote
+	queueReady              // in Scheduler.ready or Scheduler.batches, unless it is Scheduler.remote
 	queueBlocked            // in Scheduler.blocked
 )
 
@@ -120,54 +116,6 @@ func (s *Scheduler) sweepBlocked() {
 	for _, t := range expired {
 		t.job.Refuse()
 	}
-}
-
-func (s *Scheduler) hasReadyTask() bool {
-	return !s.isSimulatingWork && (s.continuing.waiting.Len() > 0 || s.remote.state == queueReady || s.ready.Len() > 0)
-}
-
-// takeNextTask requires hasReadyTask. Ranges are served round-robin. One batch covers a whole queue, so that busy and
-// quiet ranges wait about equally long, but no more tasks than all others have waiting, so that one range takes at most
-// about half of the starts from them.
-func (s *Scheduler) takeNextTask() (t *Task, isAdmitted bool) {
-	if s.continuing.waiting.Len() > 0 {
-		s.continuing.runningCount++
-		return s.continuing.waiting.Pop(), true
-	}
-	now := time.Now()
-	if s.batchRemaining > 0 && !s.lastStartAt.IsZero() && now.Sub(s.lastStartAt) > quantum {
-		s.endBatch() // the next tasks of the queue are likely to be as long as the last
-	}
-	s.lastStartAt = now
-	if s.remote.state == queueReady && (s.remoteStreak < remoteWeight || s.ready.Len() == 0) {
-		s.remoteStreak++
-		t, isAdmitted = s.popTask(&s.remote, now)
-		s.listQueue(&s.remote, now)
-		return t, isAdmitted
-	}
-	s.remoteStreak = 0
-	q := s.ready.Peek()
-	if length := q.waiting.Len(); s.batchRemaining == 0 {
-		s.batchRemaining = min(length, max(minBatchLength, s.queuedCount-length))
-	}
-	t, isAdmitted = s.popTask(q, now)
-	s.batchRemaining--
-	if s.batchRemaining == 0 {
-		s.listQueue(s.ready.Pop(), now)
-	}
-	return t, isAdmitted
-}
-
-// blockUnstartable moves queues that have lost their memory, or were paused, from the front of s.ready to s.blocked.
-func (s *Scheduler) blockUnstartable() {
-	for s.ready.Len() > 0 && !s.isStartable(s.ready.Peek()) {
-		s.endBatch()
-	}
-}
-
-func (s *Scheduler) endBatch() {
-	s.batchRemaining = 0
-	s.listQueue(s.ready.Pop(), time.Now())
 }
 
 // popTask removes the first task of q, and starts it unless it has expired or is a probe.

@@ -43,10 +43,9 @@ type Scheduler struct {
 	continuing, remote queue
 	freeQueues         []*queue
 	ready, blocked     fifo.Queue[*queue]
-	// batchRemaining is the number of starts that the first of ready has left, or 0 if its batch has not begun.
-	batchRemaining int
-	// lastStartAt is zero if the workers have yielded since.
-	lastStartAt    time.Time
+	// batches has at most coreCount entries, in the order in which their queues have left ready.
+	batches        []batch
+	coreCount      int
 	remoteStreak   int
 	isSweepPending bool
 
@@ -58,8 +57,8 @@ type Scheduler struct {
 
 	workers workers.Pool
 	// burstCount counts the starts since a worker last yielded or found no task.
-	burstCount, burstLimit int
-	isSimulatingWork       bool
+	burstCount       int
+	isSimulatingWork bool
 
 	preempted preemptedTasks
 	load      loadCounter
@@ -76,7 +75,7 @@ func NewScheduler(config Config) *Scheduler {
 	s := &Scheduler{config: config, createdAt: time.Now(), continuing: queue{key: ContinuingKey}, remote: queue{key: RemoteKey}}
 	s.queues = map[Key]*queue{ContinuingKey: &s.continuing, RemoteKey: &s.remote}
 	s.workers = workers.Pool{Mutex: &s.mu, RunWorker: s.runWorker, MaxIdleCount: math.MaxInt}
-	s.burstLimit = startsPerCore * max(1, int(math.Ceil(config.Cores)))
+	s.coreCount = max(1, int(math.Ceil(config.Cores)))
 	return s
 }
 
@@ -145,12 +144,13 @@ func (s *Scheduler) findCongestion(q *queue, now time.Time) Scope {
 	length := q.waiting.Len()
 	isDelayed := length > 0 && now.Sub(q.waiting.Peek().ticket.Arrival) > TargetDelay
 	isCause := q.state == queueBlocked || q == &s.remote || length >= minBatchLength && length*keyCreditDivisor > s.queuedCount
+	oldest := s.findOldestReady()
 	switch {
 	case q.key == DescribeKey:
 		return NoCredit
 	case q.isPaused || isDelayed && isCause:
 		return KeyCredit
-	case q != &s.remote && s.ready.Len() > 0 && now.Sub(s.ready.Peek().readyAt) > TargetDelay:
+	case q != &s.remote && oldest != nil && now.Sub(oldest.readyAt) > TargetDelay:
 		return NodeCredit
 	}
 	return NoCredit

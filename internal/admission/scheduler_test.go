@@ -46,16 +46,15 @@ func (s script) submit(key Key, count int) (job *testJob, required Scope) {
 func (s script) start(limit int) (started []*Task) {
 	for len(started) < limit {
 		s.mu.Lock()
-		s.blockUnstartable()
 		if !s.hasReadyTask() {
 			s.mu.Unlock()
 			break
 		}
-		task, isAdmitted := s.takeNextTask()
+		task, isAdmitted := s.takeNextTask(&workerState{})
 		s.mu.Unlock()
 		if isAdmitted {
 			started = append(started, task)
-		} else {
+		} else if task != nil {
 			task.job.Refuse()
 		}
 	}

@@ -34,15 +34,15 @@ func retainFrame(*[stackReserveBytes]byte) {}
 // runTasks returns when no task is ready, or the burst is over and another worker will continue. It requires s.mu, and
 // releases it meanwhile, as the remaining functions of this file do.
 func (s *Scheduler) runTasks() {
+	var worker workerState
 	for {
-		s.blockUnstartable()
 		switch {
 		case !s.hasReadyTask():
 			s.burstCount = 0
 			return
-		case s.burstCount < s.burstLimit:
+		case s.burstCount < startsPerCore*s.coreCount:
 			s.burstCount++
-			s.runNextTask()
+			s.runNextTask(&worker)
 		case s.workers.HasSpare():
 			return
 		default:
@@ -51,8 +51,11 @@ func (s *Scheduler) runTasks() {
 	}
 }
 
-func (s *Scheduler) runNextTask() {
-	t, isAdmitted := s.takeNextTask()
+func (s *Scheduler) runNextTask(worker *workerState) {
+	t, isAdmitted := s.takeNextTask(worker)
+	if t == nil {
+		return
+	}
 	if isAdmitted && s.config.SimulateWork != nil {
 		s.simulateWork()
 	}
@@ -69,10 +72,12 @@ func (s *Scheduler) runNextTask() {
 func (s *Scheduler) endBurst() {
 	start := time.Now()
 	s.burstCount = 0
-	s.lastStartAt = time.Time{}
+	for index := range s.batches {
+		s.batches[index].lastStartAt = time.Time{}
+	}
 	s.preempted.resumeFirst(start, busyResumeInterval)
 	s.workers.YieldAsSpare()
-	s.burstCount += int(time.Duration(s.burstLimit) * time.Since(start) / maxRunQueueDelay)
+	s.burstCount += int(time.Duration(startsPerCore*s.coreCount) * time.Since(start) / maxRunQueueDelay)
 }
 
 func (s *Scheduler) simulateWork() {

@@ -35,7 +35,7 @@ type funcTask func()
 func (f funcTask) run() { f() }
 
 func TestBlockedTasksDoNotDelayLaterOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(*testing.T) {
 		const taskCount = 2 * maxIdleWorkers
 		pool := newTaskQueue()
 		defer pool.close()
