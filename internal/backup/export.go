@@ -135,10 +135,12 @@ func listSpans(source *kv.Catalog) (spans []keys.Span, err error) {
 	}
 	for _, table := range catalog.List[*catalog.Table](schema) {
 		for _, index := range table.ListIndexes() {
-			addIndex(index.ID, index.Group)
+			for _, group := range index.ListGroups() {
+				addIndex(index.ID, group)
+			}
 		}
 	}
-	slices.SortFunc(spans, func(a, b keys.Span) int { return cmp.Compare(keys.GetIndex(a.Start), keys.GetIndex(b.Start)) })
+	slices.SortStableFunc(spans, func(a, b keys.Span) int { return cmp.Compare(keys.GetIndex(a.Start), keys.GetIndex(b.Start)) })
 	return spans, nil
 }
 

@@ -81,6 +81,20 @@ func GetIndexSpan(index IndexID, group GroupID) Span {
 	return Span{Start: AppendPrefix(nil, index, group), End: AppendPrefix(nil, index, group.GetEnd())}
 }
 
+// NewTupleSpan returns the keys of index in group whose tuples are in [first, last). An empty last is the end of group.
+func NewTupleSpan(index IndexID, group GroupID, first, last []byte) Span {
+	endGroup := group
+	if len(last) == 0 {
+		endGroup++
+	}
+	return Span{append(AppendPrefix(nil, index, group), first...), append(AppendPrefix(nil, index, endGroup), last...)}
+}
+
+// GetTuples returns the tuples of the bounds of s, which holds keys and is not empty.
+func (s Span) GetTuples() (first, last []byte) {
+	return s.Start[PrefixLength:], s.End[min(PrefixLength, len(s.End)):]
+}
+
 // Contains reports whether key lies in s.
 func (s Span) Contains(key []byte) bool {
 	return bytes.Compare(s.Start, key) <= 0 && bytes.Compare(key, s.End) < 0

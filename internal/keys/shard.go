@@ -101,6 +101,11 @@ func SetShard(route []byte) {
 	}
 }
 
+// SetShardOf replaces the group of route with the shard that the encoded element has in the sharded group.
+func SetShardOf(route []byte, group GroupID, element []byte) {
+	binary.BigEndian.PutUint32(route, uint32(group.getShard(element)))
+}
+
 // CompareTuples orders two keys of one index, whatever their shards.
 func CompareTuples(a, b []byte) int { return bytes.Compare(a[PrefixLength:], b[PrefixLength:]) }
 
@@ -109,17 +114,10 @@ func CompareTuples(a, b []byte) int { return bytes.Compare(a[PrefixLength:], b[P
 // the tuples ascend from span to span; otherwise there is one span for each shard.
 func SplitByShard(span Span) (spans []Span, isOrdered bool) {
 	index, group := GetIndex(span.Start), GetGroup(GetRoute(span.Start))
-	newSpan := func(shard GroupID, start, end []byte) Span {
-		endShard := shard
-		if len(end) == 0 {
-			endShard++
-		}
-		return Span{append(AppendPrefix(nil, index, shard), start...), append(AppendPrefix(nil, index, endShard), end...)}
-	}
-	first, last := span.Start[PrefixLength:], span.End[min(PrefixLength, len(span.End)):]
+	first, last := span.GetTuples()
 	start, end := group.findShardElement(first)
 	if start < end && len(last) > 0 && bytes.Compare(last, PrefixEnd(first[:end])) <= 0 {
-		return []Span{newSpan(group.getShard(first[start:end]), first, last)}, true
+		return []Span{NewTupleSpan(index, group.getShard(first[start:end]), first, last)}, true
 	}
 	element, _, _ := DecodeElement(first[start:end])
 	if sharding, _ := group.GetSharding(); sharding == ByIntegerRun && element.Kind == IntegerElement && !element.Descending && len(last) > 0 {
@@ -131,15 +129,22 @@ func SplitByShard(span Span) (spans []Span, isOrdered bool) {
 			}
 			runEnd := AppendInteger(slices.Clip(first[:start]), next)
 			if bytes.Compare(last, runEnd) <= 0 {
-				return append(spans, newSpan(group.getIntegerShard(value), runStart, last)), true
+				return append(spans, NewTupleSpan(index, group.getIntegerShard(value), runStart, last)), true
 			}
-			spans = append(spans, newSpan(group.getIntegerShard(value), runStart, runEnd))
+			spans = append(spans, NewTupleSpan(index, group.getIntegerShard(value), runStart, runEnd))
 			runStart, value = runEnd, next
 		}
 	}
-	spans = spans[:0]
+	return ListShardSpans(span), false
+}
+
+// ListShardSpans returns the tuples of span, which is as in SplitByShard, in each shard.
+func ListShardSpans(span Span) []Span {
+	group := GetGroup(GetRoute(span.Start))
+	first, last := span.GetTuples()
+	spans := make([]Span, 0, 1+ShardCount)
 	for shard := group; shard < group.GetEnd(); shard++ {
-		spans = append(spans, newSpan(shard, first, last))
+		spans = append(spans, NewTupleSpan(GetIndex(span.Start), shard, first, last))
 	}
-	return spans, false
+	return spans
 }

@@ -84,7 +84,10 @@ type Index struct {
 	// ID and Group form the prefix of every key. ID changes when the table is truncated or rewritten.
 	ID    keys.IndexID
 	Group keys.GroupID
-	Keys  []*IndexKey
+	// The entries that Colocation names are in RowGroup, in the shard of their row's first key element.
+	Colocation Colocation   `json:",omitempty"`
+	RowGroup   keys.GroupID `json:",omitempty"`
+	Keys       []*IndexKey
 	// Include lists the further columns that the entries of a secondary index hold.
 	Include          []row.ColumnID `json:",omitempty"`
 	Unique           bool           `json:",omitempty"`

@@ -25,9 +25,36 @@ func (e *editor) allocateStorage() {
 func (e *editor) allocateIndexStorage(index *catalog.Index) {
 	index.ID = e.allocations.NextIndexID
 	e.allocations.NextIndexID++
-	if index.Group == 0 {
+	primary := e.table.Primary
+	if index.Group != 0 && (index.Colocation == catalog.NoEntries || index.RowGroup == primary.Group) {
+		return
+	}
+	index.Colocation, index.RowGroup = e.chooseColocation(index), 0
+	if index.Colocation != catalog.NoEntries {
+		index.RowGroup = primary.Group
+	}
+	index.Group = index.RowGroup
+	if index.Colocation != catalog.AllEntries {
 		index.Group = e.chooseGroup(index)
 	}
+}
+
+// chooseColocation selects the entries of index whose key does not spread their writes: all if it grows, and otherwise
+// those of a foreign key that is NULL. It selects none unless the table's own key spreads them.
+func (e *editor) chooseColocation(index *catalog.Index) catalog.Colocation {
+	first, primary := index.Keys[0], e.table.Primary
+	_, _, hasGrowingRows := e.findGrowingElement(primary)
+	if index.IsDeclaredUnique() || !hasGrowingRows || !primary.Group.IsSharded() || first.Column == primary.Keys[0].Column {
+		return catalog.NoEntries
+	}
+	_, _, isGrowing := e.findGrowingElement(index)
+	switch hasParent := e.findParentGroup(first) != 0; {
+	case hasParent && !first.Descending && !e.table.Columns[first.Position].NotNull:
+		return catalog.NullEntries
+	case !hasParent && isGrowing:
+		return catalog.AllEntries
+	}
+	return catalog.NoEntries
 }
 
 // getTable returns the table with oid, in its edited form if it is the edited one.

@@ -7,7 +7,6 @@ import (
 
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/statistics"
-	"spate/internal/sql/table"
 )
 
 // getStatistics returns nil if e keeps none.
@@ -16,7 +15,7 @@ func (e *Engine) getStatistics(definition *catalog.Table) *statistics.Table {
 		return nil
 	}
 	readable := filterItems(definition.ListIndexes(), func(index *catalog.Index) bool { return !index.WriteOnly })
-	return e.Statistics.GetTable(mapItems(readable, table.GetSpan))
+	return e.Statistics.GetTable(mapItems(readable, (*catalog.Index).GetEnclosingSpan))
 }
 
 // analyzeTables samples the tables of ANALYZE or VACUUM ANALYZE that the current role owns. statement may be nil.

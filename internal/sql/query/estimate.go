@@ -194,12 +194,12 @@ func (p *accessPath) lookUpPrefix(f *frame, histogram *statistics.Histogram, pre
 	state.spanBuffer = state.spanBuffer[:0]
 	if knownCount == len(p.prefix) && p.lower.isKnownAtStart() && p.upper.isKnownAtStart() && p.isKeyRestricted() {
 		span, _ := p.buildSpan(f, state, prefix) // the execution reports an error
-		return histogram.EstimateRows(span, knownCount, p.lower != nil || p.upper != nil)
+		return histogram.EstimateRows(p.index.ListSpans(span), knownCount, p.lower != nil || p.upper != nil)
 	}
 	entryCount := histogram.Total.GetRowCount()
 	if knownCount > 0 {
 		state.spanBuffer = incrementKey(append(state.spanBuffer, prefix...))
-		entryCount = histogram.EstimateRows(keys.Span{Start: prefix, End: state.spanBuffer}, knownCount, false)
+		entryCount = histogram.EstimateRows(p.index.ListSpans(keys.Span{Start: prefix, End: state.spanBuffer}), knownCount, false)
 	} else if p.isKeyRestricted() {
 		entryCount = histogram.NotNullCount // NULL, which fills most of an optional foreign key, matches no value.
 	}

@@ -221,7 +221,7 @@ func (s *tableScan) scanUnordered(f *frame, state *scanState, next step) error {
 		pushed = &s.reduced.Reduction
 	}
 	request := &state.request
-	return table.ScanParallel(f.runtime.ctx, f.runtime.txn, request, pushed, state.spans, func(entries []kv.Entry) error {
+	return table.ScanParallel(f.runtime.ctx, f.runtime.txn, request, pushed, s.path.index.Index, state.spans, func(entries []kv.Entry) error {
 		state.entries = append(state.entries[:0], entries...)
 		if err := s.emitEntries(f, state, next); err != nil {
 			return err

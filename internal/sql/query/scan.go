@@ -471,7 +471,7 @@ func (s *tableScan) readPrefixes(f *frame, state *scanState, prefixes [][]byte, 
 	}
 	var scanner table.Scanner
 	entryCount := 0
-	err := scanner.Start(f.runtime.ctx, f.runtime.txn, request, state.spans...)
+	err := scanner.Start(f.runtime.ctx, f.runtime.txn, request, s.path.index.Index, state.spans...)
 	for err == nil && !scanner.IsDone() {
 		state.entries, err = scanner.Next(f.runtime.ctx, f.runtime.txn, state.entries[:0])
 		if err == nil {

@@ -74,15 +74,11 @@ const BoundSelectivity = 0.2
 // show does that goes on sale.
 const maxUnseenRows = 100
 
-// EstimateRows returns the number of keys in span. They agree in their first prefixLength elements, and isBounded says that
-// span also limits the next element.
-func (h *Histogram) EstimateRows(span keys.Span, prefixLength int, isBounded bool) (rowCount float64) {
-	if span.IsEmpty() {
+// EstimateRows returns the number of keys in spans. They agree in their first prefixLength elements, and isBounded says that
+// spans also limit the next element.
+func (h *Histogram) EstimateRows(spans []keys.Span, prefixLength int, isBounded bool) (rowCount float64) {
+	if len(spans) == 0 {
 		return 0
-	}
-	spans := []keys.Span{span}
-	if keys.GetGroup(keys.GetRoute(span.Start)).IsSharded() {
-		spans, _ = keys.SplitByShard(span)
 	}
 	for _, part := range spans {
 		index := sort.Search(len(h.Buckets), func(index int) bool { return bytes.Compare(h.Buckets[index].Last, part.Start) >= 0 })

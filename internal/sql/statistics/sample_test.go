@@ -61,9 +61,9 @@ func TestEstimatesOfSampledIndexes(t *testing.T) {
 			valueError, rangeError := 1.0, 1.0
 			for index := 0; index < rowCount*9/10; index += 997 {
 				prefix := keys.Join(20, keys.TruncateRoute(keys.GetRoute(entries[index].Key), 1))
-				estimate := histogram.EstimateRows(keys.Span{Start: prefix, End: keys.PrefixEnd(prefix)}, 1, false)
+				estimate := histogram.EstimateRows([]keys.Span{{Start: prefix, End: keys.PrefixEnd(prefix)}}, 1, false)
 				valueError = max(valueError, getError(max(estimate, maxUnseenRows), max(frequencies[string(prefix)], maxUnseenRows)))
-				estimate = histogram.EstimateRows(keys.Span{Start: entries[index].Key, End: entries[index+rowCount/10].Key}, 0, true)
+				estimate = histogram.EstimateRows([]keys.Span{{Start: entries[index].Key, End: entries[index+rowCount/10].Key}}, 0, true)
 				rangeError = max(rangeError, getError(estimate, rowCount/10))
 			}
 			t.Logf("%d runs; error factors: rows %.2f, distinct %.2f, worst value %.2f, worst range %.2f", runCount, rowError, distinctError, valueError, rangeError)

@@ -38,7 +38,7 @@ func AppendPrimaryKey(buffer []byte, table *catalog.Table, values []types.Value)
 	return buffer
 }
 
-// GetSpan returns the span of all keys of index. Only a Scanner reads it in the order of the tuples.
+// GetSpan returns the span of all tuples of index. Only a Scanner reads it in the order of the tuples.
 func GetSpan(index *catalog.Index) keys.Span { return keys.GetIndexSpan(index.ID, index.Group) }
 
 func hasKeyColumn(index *catalog.Index, column *catalog.Column) bool {
@@ -239,6 +239,12 @@ func (e *indexEncoder) appendKey(host Host, buffer []byte, values []types.Value)
 		for _, key := range e.suffix {
 			buffer = types.AppendKey(buffer, values[key.Position], key.Descending)
 		}
+	}
+	if end := len(buffer); e.IsColocated(buffer[start+keys.PrefixLength:]) {
+		rowKey := e.Table.Primary.Keys[0]
+		buffer = types.AppendKey(buffer, values[rowKey.Position], rowKey.Descending)
+		keys.SetShardOf(keys.GetRoute(buffer[start:]), e.RowGroup, buffer[end:])
+		return buffer[:end], canCollide, nil
 	}
 	keys.SetShard(keys.GetRoute(buffer[start:]))
 	return buffer, canCollide, nil

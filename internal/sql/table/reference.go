@@ -122,7 +122,7 @@ func (r *reference) findChildren(host Host, tuples [][]types.Value, visit func(m
 	}
 	for _, prefix := range slices.Compact(prefixes) {
 		span := keys.Span{Start: []byte(prefix), End: keys.PrefixEnd([]byte(prefix))}
-		if err := scanSpan(host, child, indexDecoder, span, kv.Snapshot, visitEntry); err != nil {
+		if err := scanSpan(host, r.childIndex, indexDecoder, span, kv.Snapshot, visitEntry); err != nil {
 			return err
 		}
 	}

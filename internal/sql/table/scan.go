@@ -12,19 +12,19 @@ import (
 // write; the scan does not see those writes.
 func Scan(host Host, table *catalog.Table, mode kv.ReadMode, visit func(values []types.Value) error) error {
 	host.GetTransaction().UseCatalog([]kv.ObjectID{table.GetObjectID()})
-	return scanSpan(host, table, NewFullDecoder(table.Primary), GetSpan(table.Primary), mode, visit)
+	return scanSpan(host, table.Primary, NewFullDecoder(table.Primary), GetSpan(table.Primary), mode, visit)
 }
 
-func scanSpan(host Host, table *catalog.Table, decoder *Decoder, span keys.Span, mode kv.ReadMode, visit func(values []types.Value) error) (err error) {
+func scanSpan(host Host, index *catalog.Index, decoder *Decoder, span keys.Span, mode kv.ReadMode, visit func(values []types.Value) error) (err error) {
 	transaction := host.GetTransaction()
 	request := kv.ScanRequest{
 		ReadOptions: kv.ReadOptions{Mode: mode, Columns: decoder.GetMask(), Before: transaction.CreateSavepoint()},
 		Span:        span,
 	}
-	values := make([]types.Value, len(table.Columns))
+	values := make([]types.Value, len(index.Table.Columns))
 	var entries []kv.Entry
 	var scanner Scanner
-	if err := scanner.Start(host.GetContext(), transaction, &request, span); err != nil {
+	if err := scanner.Start(host.GetContext(), transaction, &request, index, span); err != nil {
 		return err
 	}
 	for !scanner.IsDone() {

@@ -8,6 +8,7 @@ import (
 	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/row"
+	"spate/internal/sql/catalog"
 )
 
 // shardBatchRows bounds the entries that a Scanner buffers for one shard.
@@ -31,27 +32,32 @@ type shardCursor struct {
 	entries []kv.Entry
 }
 
-// listSpans is keys.SplitByShard for each of ranges, without the shards that a small table leaves empty. isOrdered is set if
+// listSpans returns the spans of index that hold ranges, without the shards that a small table leaves empty. isOrdered is set if
 // the result is in the order of the scan.
-func listSpans(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, ranges []keys.Span) (spans []keys.Span, isOrdered bool, err error) {
+func listSpans(
+	ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, index *catalog.Index, ranges []keys.Span,
+) (spans []keys.Span, isOrdered bool, err error) {
 	isOrdered = true
 	for _, tuples := range ranges {
-		parts, arePartsOrdered := []keys.Span{tuples}, true
-		if isSharded(tuples) {
-			parts, arePartsOrdered = keys.SplitByShard(tuples)
-		}
-		if !arePartsOrdered && len(ranges) == 1 {
-			arePartsOrdered, err = areSpreadShardsEmpty(ctx, transaction, request, parts)
-			if arePartsOrdered {
-				parts = parts[:1]
+		var buffer [2]catalog.IndexRange
+		start := len(spans)
+		for _, indexRange := range index.AppendRanges(buffer[:0], tuples) {
+			parts, arePartsOrdered := indexRange.ListSpans()
+			if !arePartsOrdered && len(ranges) == 1 {
+				arePartsOrdered, err = areSpreadShardsEmpty(ctx, transaction, request, parts)
+				if err != nil {
+					return nil, false, err
+				} else if arePartsOrdered {
+					parts = parts[:1]
+				}
 			}
+			spans, isOrdered = append(spans, parts...), isOrdered && arePartsOrdered
 		}
 		if request.Reverse {
-			slices.Reverse(parts)
+			slices.Reverse(spans[start:])
 		}
-		spans, isOrdered = append(spans, parts...), isOrdered && arePartsOrdered
 	}
-	return spans, isOrdered, err
+	return spans, isOrdered, nil
 }
 
 // areSpreadShardsEmpty reports whether only the first of spans, which has one for each shard, can hold a key.
@@ -77,19 +83,17 @@ func getLookaheadMode(mode kv.ReadMode) kv.ReadMode {
 	return mode
 }
 
-func isSharded(span keys.Span) bool {
-	return !span.IsEmpty() && keys.GetGroup(keys.GetRoute(span.Start)).IsSharded()
-}
+func isSharded(index *catalog.Index) bool { return index.Group.IsSharded() || index.RowGroup != 0 }
 
 // Start begins a scan of ranges, which are disjoint and in the order of the scan. The bounds of each have the same shard. Next
 // modifies request, of which the caller may change Limit and Conditions. Without a Limit, several spans are read at once.
-func (s *Scanner) Start(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, ranges ...keys.Span) error {
+func (s *Scanner) Start(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, index *catalog.Index, ranges ...keys.Span) error {
 	*s = Scanner{request: request}
-	if len(ranges) == 1 && !isSharded(ranges[0]) {
+	if len(ranges) == 1 && !isSharded(index) {
 		request.Span = ranges[0]
 		return nil
 	}
-	spans, isOrdered, err := listSpans(ctx, transaction, request, ranges)
+	spans, isOrdered, err := listSpans(ctx, transaction, request, index, ranges)
 	request.Span = keys.Span{}
 	if len(spans) == 1 || isOrdered && request.Limit > 0 {
 		s.remaining = spans
@@ -191,13 +195,17 @@ func (s *Scanner) mergeCursors(entries []kv.Entry, limit int) []kv.Entry {
 
 // ScanParallel is kv.Txn.ScanParallel for ranges of tuples, as in Scanner.Start. One round reads all those that are short.
 func ScanParallel(
-	ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, reduction *kv.Reduction, ranges []keys.Span, visit func([]kv.Entry) error,
+	ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, reduction *kv.Reduction,
+	index *catalog.Index, ranges []keys.Span, visit func([]kv.Entry) error,
 ) (err error) {
 	spans := ranges
-	if first := ranges[0]; isSharded(first) && len(first.Start) == keys.PrefixLength && len(first.End) <= keys.PrefixLength {
-		spans = []keys.Span{keys.GetIndexSpan(keys.GetIndex(first.Start), keys.GetGroup(keys.GetRoute(first.Start)))}
-	} else if slices.ContainsFunc(ranges, isSharded) {
-		spans, _, err = listSpans(ctx, transaction, request, ranges)
+	if first := ranges[0]; isSharded(index) && !first.IsEmpty() && len(first.Start) == keys.PrefixLength && len(first.End) <= keys.PrefixLength {
+		spans = nil
+		for _, group := range index.ListGroups() {
+			spans = append(spans, keys.GetIndexSpan(index.ID, group))
+		}
+	} else if isSharded(index) {
+		spans, _, err = listSpans(ctx, transaction, request, index, ranges)
 	}
 	if err == nil && len(spans) > 1 {
 		var batches [][]kv.Entry
