@@ -216,7 +216,7 @@ type ReadOptions struct {
 	IsForUpdate bool
 	// Site identifies the plan step of a Snapshot read, or is 0.
 	Site ReadSite
-	// Filter lets an Exclusive Get return nil, and keep no lock, for a row that fails it. It may be ignored.
+	// Filter lets a Get return nil, and keep no lock, for a row that fails it. It may be ignored.
 	Filter []row.Condition
 }
 

@@ -10,12 +10,22 @@ import (
 	"spate/internal/row"
 )
 
-// A batch of reads that takes no lock first goes to all its owners at once. Whatever that round leaves unread takes the
+// A batch of reads that waits for no lock first goes to all its owners at once. Whatever that round leaves unread takes the
 // ordinary path, which waits for owners and advances the snapshot.
 
 // canReadInParallel reports whether reads with options, of which one covers span, may use callAll.
 func (t *Txn) canReadInParallel(options *kv.ReadOptions, span keys.Span) bool {
 	return (options.Mode == kv.Snapshot || options.Mode == kv.Unlocked) && !t.isAboutToRedirect(span) && t.chooseImplicitLock(options, span) == Operation_NO_LOCK
+}
+
+// minParallelLockCount is the size from which a batch gives up the order of its locks to save round trips.
+const minParallelLockCount = 8
+
+// canLockInParallel reports whether a GetBatch may take its locks out of order. That can cause a deadlock, so the caller must be
+// able to run the transaction again, which then keeps the order.
+func (t *Txn) canLockInParallel(batch [][]byte, options *kv.ReadOptions) bool {
+	return options.Mode == kv.Exclusive && !t.isAboutToRedirect(keys.Span{Start: batch[0]}) &&
+		(options.Wait == kv.Skip || len(batch) >= minParallelLockCount && t.options.IsRerunnable && t.options.Priority == 0 && !t.hasConfirmed)
 }
 
 func (t *Txn) isAboutToRedirect(span keys.Span) bool {
@@ -28,8 +38,9 @@ type ownerGroup struct {
 	indexes []int
 }
 
-// groupReads omits the nodes with buffered operations, which must run first and may wait for locks.
-func (t *Txn) groupReads(indexes []int, getRoute func(index int) []byte) (groups []ownerGroup) {
+// groupReads omits a single node with buffered operations, which must run first and may wait for locks. If there are several,
+// it runs those operations.
+func (t *Txn) groupReads(ctx context.Context, indexes []int, getRoute func(index int) []byte) (groups []ownerGroup, err error) {
 	for _, index := range indexes {
 		node := t.locateOwner(getRoute(index))
 		position := slices.IndexFunc(groups, func(group ownerGroup) bool { return group.node == node })
@@ -38,12 +49,20 @@ func (t *Txn) groupReads(indexes []int, getRoute func(index int) []byte) (groups
 		}
 		groups[position].indexes = append(groups[position].indexes, index)
 	}
-	return slices.DeleteFunc(groups, func(group ownerGroup) bool { return t.speculation.findNode(group.node) >= 0 })
+	hasBuffered := func(group ownerGroup) bool { return t.speculation.findNode(group.node) >= 0 }
+	if first := slices.IndexFunc(groups, hasBuffered); slices.ContainsFunc(groups[first+1:], hasBuffered) {
+		return groups, t.settle(ctx)
+	}
+	return slices.DeleteFunc(groups, hasBuffered), nil
 }
 
 func newReadCall(node uint64, op *request) *nodeCall {
 	op.ImplicitLock = Operation_NO_LOCK // its site may have learned a lock meanwhile
-	return &nodeCall{node: node, op: request{Operation: op.CloneVT(), conditions: op.conditions, keyConditions: op.keyConditions}}
+	batch := op.Keys
+	op.Keys = nil // they outlive the call, and need no copy
+	call := &nodeCall{node: node, op: request{Operation: op.CloneVT(), conditions: op.conditions, keyConditions: op.keyConditions}}
+	call.op.Keys = batch
+	return call
 }
 
 // runReadRound runs reads on different nodes at once. A result that is not OK can be tried again.
@@ -55,7 +74,7 @@ func (t *Txn) runReadRound(ctx context.Context, calls []*nodeCall) error {
 	advanceTo := t.snapshot
 	for _, call := range calls {
 		t.hasOperated = true
-		if status := call.result.Status; status != Result_NOT_OWNER && status != Result_SNAPSHOT_TOO_OLD {
+		if status := call.result.Status; status != Result_NOT_OWNER && status != Result_SNAPSHOT_TOO_OLD && status != Result_LOCK_UNAVAILABLE {
 			if err := t.convertStatus(&call.result); err != nil {
 				return err
 			}
@@ -67,7 +86,7 @@ func (t *Txn) runReadRound(ctx context.Context, calls []*nodeCall) error {
 
 // isScatteredBatch reports whether getInParallel applies. An expected read may need no call at all.
 func (t *Txn) isScatteredBatch(batch [][]byte, options *kv.ReadOptions) bool {
-	if options.IsExpected || len(batch) < 2 || !t.canReadInParallel(options, keys.Span{Start: batch[0]}) {
+	if options.IsExpected || len(batch) < 2 || !t.canReadInParallel(options, keys.Span{Start: batch[0]}) && !t.canLockInParallel(batch, options) {
 		return false
 	}
 	owner := t.locateOwner(keys.GetRoute(batch[0]))
@@ -79,12 +98,19 @@ func (t *Txn) getInParallel(ctx context.Context, batch [][]byte, options kv.Read
 	for index := range unread {
 		unread[index] = index
 	}
-	t.noteHome(keys.GetRoute(batch[0]), false)
-	groups := t.groupReads(unread, func(index int) []byte { return keys.GetRoute(batch[index]) })
+	t.noteHome(keys.GetRoute(batch[0]), options.Mode == kv.Exclusive)
+	groups, err := t.groupReads(ctx, unread, func(index int) []byte { return keys.GetRoute(batch[index]) })
+	if err != nil {
+		return nil, err
+	}
+	roundOptions := options
+	if options.Mode == kv.Exclusive && options.Wait == kv.Block {
+		roundOptions.Wait = kv.NoWait // a transaction waits for locks on one node at a time
+	}
 	var calls, uncached []*nodeCall
 	for _, group := range groups {
-		call := newReadCall(group.node, t.newGetRequest(selectKeys(batch, group.indexes), &options))
-		isCached := group.node != t.engine.Node && t.readCopies(group.node, &call.op, &call.result)
+		call := newReadCall(group.node, t.newGetRequest(selectKeys(batch, group.indexes), &roundOptions))
+		isCached := group.node != t.engine.Node && t.readCachedRows(group.node, &call.op, &call.result)
 		if !isCached {
 			uncached = append(uncached, call)
 		}
@@ -93,6 +119,9 @@ func (t *Txn) getInParallel(ctx context.Context, batch [][]byte, options kv.Read
 	t.hasOperated = true
 	t.noteOperation()
 	if err := t.runReadRound(ctx, uncached); err != nil {
+		if options.Mode == kv.Exclusive { // it may have locked a version above the snapshot
+			t.conflict = cmp.Or(t.conflict, error(errConflict))
+		}
 		return nil, err
 	}
 	const isRead = -1
@@ -171,12 +200,15 @@ func (t *Txn) scanInParallel(
 	ctx context.Context, scan *kv.ScanRequest, reduction []byte, spans []keys.Span, indexes []int, batches [][]kv.Entry, takesLocks bool,
 ) (unread []int, err error) {
 	t.noteHome(keys.GetRoute(spans[indexes[0]].Start), false)
-	groups := t.groupReads(indexes, func(index int) []byte {
+	groups, err := t.groupReads(ctx, indexes, func(index int) []byte {
 		if scan.Reverse {
 			return getRouteBefore(keys.GetRoute(spans[index].End))
 		}
 		return keys.GetRoute(spans[index].Start)
 	})
+	if err != nil {
+		return nil, err
+	}
 	calls := make([]*nodeCall, len(groups))
 	for position, group := range groups {
 		scan.Span = spans[group.indexes[0]]

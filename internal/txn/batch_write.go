@@ -46,6 +46,7 @@ func (t *Txn) newWriteRequest(mutations []kv.Mutation, indexes []int) *request {
 	for _, index := range indexes {
 		write := convertMutation(&mutations[index])
 		t.recordWrite(write.Key, write.Columns)
+		t.lockedRows.lockedIndexes.Add(keys.GetIndex(write.Key))
 		t.hasDeletes = t.hasDeletes || write.Kind == partition.Delete
 		size += write.GetEncodedSize()
 	}
@@ -65,7 +66,7 @@ func (t *Txn) recordWriteResult(_ []int, result *Result) {
 
 // isScatteredWrite reports whether mutations need a call to each of several other nodes.
 func (t *Txn) isScatteredWrite(mutations []kv.Mutation) bool {
-	isBuffered := t.speculation.isAllowed && !t.speculation.isDisabled && len(mutations) <= maxSpeculativeKeys
+	isBuffered := t.maySpeculate() && len(mutations) <= maxSpeculativeKeys
 	if isBuffered || len(mutations) < 2 || t.isAboutToRedirect(keys.Span{Start: mutations[0].Key}) {
 		return false
 	}

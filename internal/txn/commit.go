@@ -22,7 +22,7 @@ func (t *Txn) SetRollbackOnly() { t.isRollbackOnly = true }
 // confirm waits for the barrier of every participant. isLast releases their locks first (I13).
 func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 	e, mayDefer := t.engine, t.takeDeferralPermission()
-	t.speculation.isAllowed = false
+	t.speculation.isAllowed, t.lockedRows.entries = false, nil
 	if err := t.settle(ctx); err != nil {
 		return err
 	}
@@ -73,6 +73,7 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 		}
 	}
 	for _, r := range t.remotes {
+		r.hasEnded = r.needsConfirm && isLast
 		r.needsConfirm = r.needsConfirm && isProvisional
 	}
 	t.mayHaveLostLocks = false
@@ -111,7 +112,9 @@ func (t *Txn) finish(commit hlc.Timestamp) {
 	if len(t.remotes) > 0 {
 		outcome := &Outcome{Coordinator: t.local.id.Coordinator, Start: t.local.id.Start, CommitTimestamp: commit}
 		for _, r := range t.remotes {
-			r.conn.Send(methodOutcome, outcome)
+			if !r.hasEnded {
+				r.conn.Send(methodOutcome, outcome)
+			}
 		}
 		// Until now deadlock probes had to find the coordinator, even if its local participant had been aborted.
 		t.engine.runLocked(func() { delete(t.engine.distributed, t.local.id) })

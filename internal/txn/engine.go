@@ -92,6 +92,7 @@ type Engine struct {
 	flushNeeded chan struct{}
 	hasDecided  chan struct{}
 	sites       siteTable
+	counters    counterTable
 	clockRounds clockRounds
 	// highestPeer is ClockReading.HighestPeer. It changes under mu.
 	highestPeer atomic.Uint64

@@ -80,6 +80,9 @@ func (p *participant) get(op *request, result *Result) blocker {
 		if next != (blocker{}) || result.Status != Result_OK {
 			return next
 		}
+		if len(op.conditions) > 0 && kv.ReadMode(op.Mode) != kv.Exclusive && !row.Matches(value, op.conditions) {
+			value = nil
+		}
 		result.Values = append(result.Values, value)
 		result.DoneCount++
 	}

@@ -65,6 +65,7 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 	for index, r := range remotes {
 		if call := calls[index]; r != nil && call.err == nil {
 			call.result.restoreAbsentRows()
+			t.keepLockedRows(&call.op, &call.result)
 			t.recordReply(r, isAccess(call.op.Kind), &call.result)
 			t.recordResult(&call.result)
 		}

@@ -37,6 +37,8 @@ type remote struct {
 	hasReads     bool
 	hasLocks     bool
 	needsConfirm bool
+	// hasEnded is set if the participant needs no outcome.
+	hasEnded bool
 }
 
 func (r *remote) send(op *request, result *Result, done func(error)) {
@@ -146,6 +148,7 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 		return nil
 	}
 	result.restoreAbsentRows()
+	t.keepLockedRows(op, result)
 	if op.IsFirst && op.Preceding == nil && result.Status == Result_NOT_OWNER && result.DoneCount == 0 {
 		t.removeRemote(slices.Index(t.remotes, r))
 	} else {
@@ -232,7 +235,7 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 	if owner != e.Node && t.options.Redirect && !t.hasOperated {
 		return nil, false, &kv.RedirectError{Route: bytes.Clone(route)}
 	}
-	if result = t.newResult(); owner != e.Node && (t.readCopies(owner, op, result) || t.bufferOperation(owner, op, result)) {
+	if result = t.newResult(); owner != e.Node && (t.readCachedRows(owner, op, result) || t.bufferOperation(owner, op, result)) {
 		t.hasOperated = true
 		t.noteOperation()
 		return result, true, nil
@@ -262,6 +265,11 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 		return result, false, err
 	}
 	return result, true, t.convertStatus(result)
+}
+
+// readCachedRows fills in the result of op, which is for another node, or returns false.
+func (t *Txn) readCachedRows(node uint64, op *request, result *Result) bool {
+	return t.readCopies(node, op, result) || t.readLockedRows(op, result)
 }
 
 // waitForOwner pauses briefly unless route is already known to have left owner.

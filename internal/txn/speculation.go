@@ -44,6 +44,10 @@ func (t *Txn) Speculate(isAllowed bool) {
 	t.speculation.isAllowed = isAllowed && (t.options.Priority == 0 || t.options.MaySpeculate)
 }
 
+func (t *Txn) maySpeculate() bool {
+	return t.speculation.isAllowed && !t.speculation.isDisabled && !t.isFinished && t.failure == nil && t.conflict == nil
+}
+
 func (s *speculation) findNode(node uint64) int {
 	return slices.IndexFunc(s.buffered, func(buffered bufferedOperations) bool { return buffered.node == node })
 }
@@ -51,8 +55,7 @@ func (s *speculation) findNode(node uint64) int {
 // bufferOperation keeps op for the next request to node and fills in its expected result, or returns false.
 func (t *Txn) bufferOperation(node uint64, op *request, expected *Result) bool {
 	s := &t.speculation
-	if !s.isAllowed || s.isDisabled || op.expectedCount == 0 || op.expectedCount > maxSpeculativeKeys ||
-		t.isFinished || cmp.Or(t.failure, t.conflict) != nil {
+	if op.expectedCount == 0 || op.expectedCount > maxSpeculativeKeys || !t.maySpeculate() {
 		return false
 	}
 	index := s.findNode(node)
@@ -65,6 +68,10 @@ func (t *Txn) bufferOperation(node uint64, op *request, expected *Result) bool {
 		return false
 	}
 	kept := &Operation{Kind: op.Kind, Position: t.position, Mode: op.Mode, Wait: op.Wait, Columns: op.Columns, Before: op.Before, Writes: op.Writes}
+	if op.Kind == Operation_ADD {
+		op.encode()
+		kept.Deltas, expected.Count = op.Deltas, int64(kv.Applied)
+	}
 	for _, key := range op.Keys {
 		kept.Keys, expected.Values = append(kept.Keys, bytes.Clone(key)), append(expected.Values, []byte{})
 	}
@@ -183,7 +190,7 @@ func (p *participant) stepPreceding(op *request, result *Result) blocker {
 		result.PartitionCount += current.result.PartitionCount
 		result.AdvanceTo = max(result.AdvanceTo, current.result.AdvanceTo)
 		// While a partition was elsewhere, a read there may have missed the buffered write.
-		if next != (blocker{}) || current.result.Status != Result_OK || p.hasMovedPartition || slices.ContainsFunc(current.result.Values, isAbsent) {
+		if next != (blocker{}) || p.hasMovedPartition || !current.hasExpectedResult() {
 			p.engine.Statistics.FailedSpeculations.Add(1)
 			result.Hint = current.result.Hint
 			if current.result.Status == Result_NOT_OWNER || p.hasMovedPartition {
@@ -193,6 +200,11 @@ func (p *participant) stepPreceding(op *request, result *Result) blocker {
 		}
 	}
 	return p.step(op, result)
+}
+
+func (o *precedingOperation) hasExpectedResult() bool {
+	return o.result.Status == Result_OK && !slices.ContainsFunc(o.result.Values, isAbsent) &&
+		(o.Kind != Operation_ADD || kv.AddResult(o.result.Count) == kv.Applied)
 }
 
 func isAbsent(value []byte) bool { return value == nil }

@@ -69,6 +69,7 @@ type Txn struct {
 	isLarge      bool
 
 	speculation speculation
+	lockedRows  lockedRows
 	// copyUses changes under Engine.mu. requiredNodes has bit (ID mod 64) set for each node that no copy can stand for.
 	copyUses      []copyUse
 	requiredNodes uint64
@@ -182,12 +183,15 @@ func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span 
 	if options.Mode == kv.Exclusive {
 		t.statistics.UpdatedIndexes.Add(keys.GetIndex(span.Start))
 	}
+	if options.Mode == kv.Exclusive || op.ImplicitLock == Operation_UPDATE_LOCK {
+		t.lockedRows.lockedIndexes.Add(keys.GetIndex(span.Start))
+	}
 	return op
 }
 
 func (t *Txn) newGetRequest(batch [][]byte, options *kv.ReadOptions) *request {
 	var filter []row.Condition
-	if options.Mode == kv.Exclusive && !t.options.LockReads {
+	if options.Mode != kv.Shared && !t.options.LockReads {
 		filter = options.Filter
 	}
 	op := t.newReadRequest(Operation_GET, options, keys.Span{Start: batch[0]}, filter)
@@ -256,7 +260,7 @@ func (t *Txn) scanBatch(ctx context.Context, scan *kv.ScanRequest, reduction []b
 		return entries, fmt.Errorf("scan span [%x, %x) is not within one index", span.Start, span.End)
 	}
 	route := keys.GetRoute(span.Start)
-	t.noteHome(route, false)
+	t.noteHome(route, scan.Mode == kv.Unlocked) // it finds rows to lock
 	if scan.Reverse {
 		route = getRouteBefore(keys.GetRoute(span.End))
 	}
@@ -305,9 +309,16 @@ func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta) (kv.AddRes
 	}
 	op := t.newRequest(Operation_ADD)
 	op.Keys, op.deltas = append(t.keyBuffer[:0], key), deltas
+	isRemote := t.locateOwner(keys.GetRoute(key)) != t.engine.Node
+	if isRemote && t.isAddExpected(key) {
+		op.expectedCount = 1
+	}
 	result, err := t.runAtOwner(ctx, keys.GetRoute(key), op)
 	if err != nil {
 		return 0, err
+	}
+	if isRemote {
+		t.recordAddResult(key, result)
 	}
 	outcome := kv.AddResult(result.Count)
 	t.statistics.HasWrites = t.statistics.HasWrites || outcome == kv.Applied

@@ -67,26 +67,32 @@ func decodeRequest(op *Operation, node uint64) (*request, error) {
 	}
 	decoded := &request{Operation: op, preceding: make([]precedingOperation, len(op.Preceding))}
 	for index, buffered := range op.Preceding {
-		if buffered.Kind != Operation_GET && buffered.Kind != Operation_WRITE || !isValidOperation(buffered, node) || buffered.MayTakeOver {
+		if !isAccess(buffered.Kind) || !isValidOperation(buffered, node) || buffered.MayTakeOver {
 			return nil, errInvalidOperation
 		}
 		decoded.preceding[index].Operation = buffered
+		decoded.preceding[index].decode()
 	}
-	for _, condition := range op.Conditions {
-		decoded.conditions = append(decoded.conditions, row.Condition{
+	decoded.decode()
+	return decoded, nil
+}
+
+// decode reverses encode.
+func (r *request) decode() {
+	for _, condition := range r.Conditions {
+		r.conditions = append(r.conditions, row.Condition{
 			Operand: row.Field{Column: condition.Column, Integer: condition.Integer, Bytes: condition.Bytes}, Accepted: row.Ordering(condition.Accepted),
 		})
 	}
-	for _, condition := range op.KeyConditions {
-		decoded.keyConditions = append(decoded.keyConditions, kv.KeyCondition{
+	for _, condition := range r.KeyConditions {
+		r.keyConditions = append(r.keyConditions, kv.KeyCondition{
 			Element: int(condition.Column), Operand: condition.Bytes, Accepted: row.Ordering(condition.Accepted),
 		})
 	}
-	for _, delta := range op.Deltas {
-		decoded.deltas = append(decoded.deltas, kv.Delta{
+	for _, delta := range r.Deltas {
+		r.deltas = append(r.deltas, kv.Delta{
 			Column: delta.Column, Amount: delta.Amount,
 			Condition: kv.Interval{Min: delta.ConditionMin, Max: delta.ConditionMax}, Bounds: kv.Interval{Min: delta.BoundsMin, Max: delta.BoundsMax},
 		})
 	}
-	return decoded, nil
 }

@@ -10,12 +10,15 @@ import (
 	"spate/internal/sql/catalog"
 )
 
+// runTransaction passes the counter's lock on at the prepare. Held until the commit, it would allow about 25 allocations per second,
+// which ten nodes use up.
 func (s *Sequences) runTransaction(ctx context.Context, run func(context.Context, kv.Txn) error) error {
 	ctx, cancel := context.WithTimeout(ctx, allocationTimeout)
 	defer cancel()
 	for attempt := 1; ; attempt++ {
-		transaction, err := s.db.Begin(ctx, kv.Options{})
+		transaction, err := s.db.Begin(ctx, kv.Options{MayTakeOverLocks: true, IsRerunnable: true})
 		if err == nil {
+			transaction.Speculate(attempt == 1)
 			if err = run(ctx, transaction); err == nil {
 				err = transaction.Commit(ctx, kv.Receipt{})
 			}

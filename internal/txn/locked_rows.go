@@ -1,0 +1,58 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+
+	"spate/internal/keys"
+	"spate/internal/kv"
+)
+
+// maxLockedRows bounds the rows that a coordinator keeps.
+const maxLockedRows = 128
+
+// lockedRows holds rows that the transaction has locked on other nodes since its last Confirm, so that the UPDATE after a
+// SELECT ... FOR UPDATE needs no call. They are valid until the transaction writes their index.
+type lockedRows struct {
+	entries        []kv.Entry
+	writtenIndexes kv.IndexSet
+	// lockedIndexes holds the indexes in which the transaction may have an exclusive lock.
+	lockedIndexes kv.IndexSet
+}
+
+// canUseLockedRows is limited to speculation, because a lost lock is noticed only at the next Confirm or Commit.
+func (t *Txn) canUseLockedRows(op *request) bool {
+	return op.Kind == Operation_GET && kv.ReadMode(op.Mode) == kv.Exclusive && !op.IsPinned && t.maySpeculate() &&
+		!slices.ContainsFunc(op.Keys, func(key []byte) bool { return t.lockedRows.writtenIndexes.Contains(keys.GetIndex(key)) })
+}
+
+// keepLockedRows must follow every remote GET.
+func (t *Txn) keepLockedRows(op *request, result *Result) {
+	rows := &t.lockedRows
+	if len(rows.entries)+len(result.Values) > maxLockedRows || !t.canUseLockedRows(op) {
+		return
+	}
+	for index, value := range result.Values {
+		if value != nil { // otherwise it may have been skipped
+			rows.entries = append(rows.entries, kv.Entry{Key: bytes.Clone(op.Keys[index]), Value: value})
+		}
+	}
+}
+
+// readLockedRows fills in the result of op, or returns false.
+func (t *Txn) readLockedRows(op *request, result *Result) bool {
+	entries := t.lockedRows.entries
+	if len(entries) == 0 || !t.canUseLockedRows(op) {
+		return false
+	}
+	values := result.Values
+	for _, key := range op.Keys {
+		index := slices.IndexFunc(entries, func(entry kv.Entry) bool { return bytes.Equal(entry.Key, key) })
+		if index < 0 {
+			return false
+		}
+		values = append(values, entries[index].Value)
+	}
+	result.Values, result.DoneCount = values, uint32(len(op.Keys))
+	return true
+}
