@@ -1,0 +1,120 @@
+package partition
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/hlc"
+	"spate/internal/keys"
+	"spate/internal/row"
+)
+
+// An aged partition is one show.
+const (
+	agedShowCount    = 1024
+	agedSectionCount = 24
+	agedSeatCount    = 500
+	agedFlushCount   = 110
+	agedHoldsPerShow = 3 // in each flush
+	seatIndex        = 1
+	holdIndex        = 2
+)
+
+func appendSaleKey(buffer []byte, index keys.IndexID, elements ...int) []byte {
+	buffer = keys.AppendPrefix(buffer, index, 1)
+	for _, element := range elements {
+		buffer = keys.AppendInteger(buffer, int64(element))
+	}
+	return buffer
+}
+
+func (h *harness) loadShow(b *testing.B, show int) *Partition {
+	start, end := appendSaleKey(nil, seatIndex, show), appendSaleKey(nil, seatIndex, show+1)
+	p := h.open(&Image{Layout: &Descriptor{Start: keys.GetRoute(start), End: keys.GetRoute(end)}})
+	bulk, err := h.store.WriteBulk(b.Context(), func(yield func(key, value []byte) bool) {
+		var key []byte
+		for number := range agedSectionCount * agedSeatCount {
+			key = appendSaleKey(key[:0], seatIndex, show, number/agedSeatCount, number%agedSeatCount)
+			yield(key, []byte{})
+		}
+	})
+	require.NoError(b, err)
+	p.Ingest(bulk.Files, 1, 1)
+	bulk.Finish()
+	return p
+}
+
+// BenchmarkAgedSale reads 12 million seats after a sale of five minutes, with a cache that holds a tenth of them unpacked.
+// Nearly every read misses the processor's cache.
+func BenchmarkAgedSale(b *testing.B) {
+	h, random := newHarness(b, 128<<20), rand.New(rand.NewPCG(1, 2))
+	partitions := make([]*Partition, agedShowCount)
+	for show := range partitions {
+		partitions[show] = h.loadShow(b, show)
+	}
+	type hold struct{ show, section, id int }
+	var holds []hold
+	commit := hlc.Timestamp(1 << 60)
+	for flushCount := range agedFlushCount + 1 {
+		if flushCount > 0 {
+			h.flush(commit, partitions...)
+			h.compact(commit, partitions...)
+		}
+		for range agedShowCount * agedHoldsPerShow {
+			added, seat := hold{random.IntN(agedShowCount), random.IntN(agedSectionCount), 1<<40 + len(holds)}, random.IntN(agedSeatCount-2)
+			holds, commit = append(holds, added), commit+1+random.Uint64N(1e6)
+			p := partitions[added.show]
+			p.Apply(appendSaleKey(nil, holdIndex, added.show, added.section, added.id), makeVersion(Put, commit, makeRandomRow(added.id, 16)))
+			for offset := range 3 {
+				p.Apply(appendSaleKey(nil, seatIndex, added.show, added.section, seat+offset), makeVersion(Put, commit, row.AppendInteger(nil, 1, int64(added.id))))
+			}
+		}
+	}
+	runCount := 0
+	for _, p := range partitions {
+		runCount += len(p.GetView().segments[0].layers)
+	}
+
+	read := &Read{Snapshot: hlc.Max}
+	var key, end []byte
+	get := func(index keys.IndexID, show, section, id int) bool {
+		key = appendSaleKey(key[:0], index, show, section, id)
+		_, ok := partitions[show].Get(read, key)
+		return ok
+	}
+	scanSeats := func(show, section, count int) bool {
+		key, end = appendSaleKey(key[:0], seatIndex, show, section, random.IntN(agedSeatCount-count)), appendSaleKey(end[:0], seatIndex, show, section+1)
+		_, ok := partitions[show].Scan(read, keys.Span{Start: key, End: end}, false, func(_, _ []byte) bool {
+			count--
+			return count > 0
+		})
+		return ok
+	}
+	for _, benchmark := range []struct {
+		name string
+		run  func(target hold) bool
+	}{
+		{"GetSeat", func(target hold) bool { return get(seatIndex, target.show, target.section, random.IntN(agedSeatCount)) }},
+		{"GetHold", func(target hold) bool { return get(holdIndex, target.show, target.section, target.id) }},
+		{"GetAbsent", func(target hold) bool { return get(holdIndex, target.show, target.section, target.id+1<<30) }},
+		{"Claim3", func(target hold) bool { return scanSeats(target.show, target.section, 3) }},
+		{"Map100", func(target hold) bool { return scanSeats(target.show, target.section, 100) }},
+	} {
+		for _, targetCount := range []int{len(holds), 16} {
+			b.Run(fmt.Sprintf("%s/targets=%d", benchmark.name, targetCount), func(b *testing.B) {
+				b.ReportAllocs()
+				unpackCount := h.store.GetUnpackCount()
+				for index := 0; b.Loop(); index++ {
+					if !benchmark.run(holds[index%targetCount]) {
+						b.Fatal("a page is not cached")
+					}
+				}
+				b.ReportMetric(float64(h.store.GetUnpackCount()-unpackCount)/float64(b.N), "unpacks/op")
+				b.ReportMetric(float64(runCount)/agedShowCount, "runs")
+			})
+		}
+	}
+}
