@@ -89,7 +89,7 @@ func (p *Partition) Ingest(files []*FileReference, commit, proposal hlc.Timestam
 		}
 		current.layers = append(current.layers, older...)
 	}
-	p.state.Store(&partitionState{view: newView(segments, view.oldestSnapshot)})
+	p.setState(nil, newView(segments, view.oldestSnapshot), nil)
 }
 
 // mayOverlap reports whether the table may have keys within routes.

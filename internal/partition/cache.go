@@ -58,7 +58,7 @@ func newBlock(address blockAddress, kind blockType, payload []byte) *block {
 func (b *block) getMemoryBytes() int64 {
 	size := cap(b.payload) + blockOverheadBytes
 	if b.tail != nil {
-		size += 8*len(b.tail.blocks) + tailOverheadBytes
+		size += 8*(len(b.tail.unpackedBlocks)+len(b.tail.pages)) + tailOverheadBytes
 	}
 	if b.kind == typeVersion1Tail {
 		size += cap(b.tail.keyEnds) + cap(b.tail.pageExtents) + cap(b.tail.commits)
@@ -85,10 +85,13 @@ func (b *block) recordUse() {
 // cache holds blocks within a byte budget and evicts by CLOCK within each blockClass. A reader keeps a shortcut to each
 // block that it has looked up, which eviction clears, so a hit costs one atomic load.
 type cache struct {
-	// unpackCount counts the blocks that reads have unpacked.
-	unpackCount atomic.Int64
+	// filterCount counts the filters that have been added.
+	filterCount atomic.Uint32
+	_           [64]byte // Reads load filterCount.
 	// loadingBytes counts the GETs in flight or waiting for the window.
 	loadingBytes atomic.Int64
+	// unpackCount counts the blocks that reads have unpacked.
+	unpackCount atomic.Int64
 
 	mutex      sync.Mutex
 	capacity   int64
@@ -168,19 +171,23 @@ func (c *cache) setLiveFiles(files map[FileID]bool) {
 	c.generation++
 }
 
-// find returns the cached block at address, or nil. Unless that is a page, it sets shortcut, if not nil, until eviction.
+// find returns the cached block at address, or nil. It sets shortcut, if not nil, until eviction.
 func (c *cache) find(address blockAddress, shortcut *atomic.Pointer[block]) *block {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	b := c.getLocked(address)
-	if b == nil || shortcut == nil || b.kind == typePage || shortcut.Load() == b {
+	if b == nil || shortcut == nil || shortcut.Load() == b {
 		return b
 	}
 	shortcut.Store(b)
-	if b.shortcut == nil {
+	switch {
+	case b.shortcut == nil:
 		b.shortcut = shortcut
-	} else {
+	case b.tail != nil: // Partitions share tables.
 		c.moreShortcuts[address] = append(c.moreShortcuts[address], shortcut)
+	default: // The other one is in a tail that has been evicted.
+		b.shortcut.Store(nil)
+		b.shortcut = shortcut
 	}
 	return b
 }
@@ -191,6 +198,9 @@ func (c *cache) insert(b *block) {
 	if b.getMemoryBytes() <= c.capacity && c.getLocked(b.address) == nil {
 		c.addLocked(b)
 		c.indexes[b.address] = b.entry
+		if b.kind == typeFilter {
+			c.filterCount.Add(1)
+		}
 	}
 }
 

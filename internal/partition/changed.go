@@ -10,7 +10,7 @@ import (
 // changeQuery is one call of HasChanged.
 type changeQuery struct {
 	read           *Read
-	history        *history
+	workspace      *workspace
 	after, through hlc.Timestamp
 	isMissing      bool
 }
@@ -31,11 +31,11 @@ func (p *Partition) HasChanged(read *Read, span keys.Span, after, through hlc.Ti
 	w := acquireWorkspace()
 	defer w.release()
 	missingCount := len(read.missing)
-	query := changeQuery{read: read, history: &w.history, after: after, through: through}
+	query := changeQuery{read: read, workspace: w, after: after, through: through}
 	if state.active != nil && state.active.newestCommit.Load() > after && query.searchLayer(&layer{memory: state.active}, span) {
 		return true, true
 	}
-	segments := state.view.segments[state.view.findSegment(keys.GetRoute(span.Start)):]
+	segments := state.segments[findSegment(state.segments, keys.GetRoute(span.Start)):]
 	for index := range segments {
 		current := &segments[index]
 		if index > 0 && (span.End == nil || bytes.Compare(current.routes.Start, keys.GetRoute(span.End)) >= 0) {
@@ -55,14 +55,16 @@ func (p *Partition) HasChanged(read *Read, span keys.Span, after, through hlc.Ti
 func (q *changeQuery) searchLayer(l *layer, span keys.Span) bool {
 	switch {
 	case span.End == nil:
-		result := q.history.openKey(q.read, l, span.Start, hashKey(span.Start), q.after+1)
+		var probe filterProbe
+		probe.setHash(hashKey(span.Start))
+		result := q.workspace.openKey(q.read, l, span.Start, &probe, q.after+1)
 		q.isMissing = q.isMissing || result == presenceUnknown || result == blockMissing
 		return result == keyFound && q.searchHistory(span.Start)
 	case span.IsEmpty():
 		return false
 	case l.memory != nil:
 		return !l.memory.visitRows(span, func(key []byte, address arenaAddress) bool {
-			q.history.openMemory(l.memory, address)
+			q.workspace.history.openMemory(l.memory, address)
 			return !q.searchHistory(key)
 		})
 	}
@@ -84,7 +86,7 @@ func (q *changeQuery) searchTable(t *table, span keys.Span) bool {
 		if t.getNewestCommit(tail, blockIndex) <= q.after {
 			continue
 		}
-		data := q.read.findData(t, tail, blockIndex)
+		data, _ := q.workspace.findData(q.read, t, tail, blockIndex, unpackCost)
 		if data == nil {
 			q.isMissing = true
 			continue
@@ -94,7 +96,8 @@ func (q *changeQuery) searchTable(t *table, span keys.Span) bool {
 			if bytes.Compare(key, span.End) >= 0 {
 				break
 			}
-			if q.history.openRecords(t, records); q.searchHistory(key) {
+			q.workspace.history.openRecords(t, records)
+			if q.searchHistory(key) {
 				return true
 			}
 		}
@@ -103,7 +106,7 @@ func (q *changeQuery) searchTable(t *table, span keys.Span) bool {
 }
 
 func (q *changeQuery) searchHistory(key []byte) bool {
-	h := q.history
+	h := &q.workspace.history
 	for h.next(q.read) {
 		if h.Commit <= q.after {
 			// Only a single delta can be followed by a version with a higher commit.

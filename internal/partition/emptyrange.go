@@ -82,7 +82,7 @@ func (p *Partition) addEmptyRange(added emptyRange, scanned *partitionState, ver
 	bounds := slices.Concat(added.start, added.end)
 	start, end := bounds[:len(added.start):len(added.start)], bounds[len(added.start):]
 	ranges := state.emptyRanges.replace(start, end, &emptyRange{start, end, added.commit, added.proposal})
-	p.state.Store(&partitionState{state.active, state.view, ranges})
+	p.setState(state.active, state.view, ranges)
 }
 
 // loadStateForScan returns the state of p and a count of versions of its active memtable, all of which its empty ranges exclude.

@@ -83,47 +83,65 @@ func (r *Read) findTail(t *table) *tableTail {
 	return found.tail
 }
 
-// findData returns a data block of t, or nil if its page must be fetched.
-func (r *Read) findData(t *table, tail *tableTail, blockIndex int) dataBlock {
+// findData returns a block of t, either as data or else packed. Both are nil if its page must be fetched.
+func (r *Read) findData(t *table, tail *tableTail, blockIndex int) (data dataBlock, packed []byte) {
 	if len(tail.inlineBlock) > 0 {
-		return tail.inlineBlock
+		return tail.inlineBlock, nil
 	}
-	var shortcut *atomic.Pointer[block]
 	var found *block
-	if tail.blocks != nil {
-		shortcut = &tail.blocks[blockIndex]
-		found = shortcut.Load()
+	if tail.unpackedBlocks != nil {
+		found = tail.unpackedBlocks[blockIndex].Load()
 	}
 	if found != nil && !r.isBackground {
 		found.recordUse()
 	}
 	if found != nil && (r.pins == nil || len(tail.inlinePage) > 0) {
-		return found.payload
+		return found.payload, nil
+	}
+	if len(tail.inlinePage) > 0 {
+		return nil, page(tail.inlinePage).getPacked(blockIndex)
 	}
 	pageIndex, position := tail.findPage(blockIndex)
-	packed := page(tail.inlinePage)
 	if found != nil {
 		r.usePin(tail.getPageAddress(t.tail.file, pageIndex))
-		return found.payload
-	} else if len(packed) == 0 {
-		found = r.findPage(t, tail, pageIndex, shortcut)
-		if found == nil {
-			return nil
-		} else if found.kind == typeData {
-			return found.payload
-		}
-		packed = found.payload
+		return found.payload, nil
 	}
-	data := unpackBlock(packed.getPacked(position))
-	if !r.isBackground {
-		r.cache.insertUnpacked(data, shortcut)
+	found = r.findPage(t, tail, pageIndex)
+	switch {
+	case found == nil:
+		return nil, nil
+	case found.kind == typeData:
+		return found.payload, nil
 	}
-	return data
+	return nil, page(found.payload).getPacked(position)
+}
+
+// findData is Read.findData that unpacks and caches a packed block if that is due after a read of the given cost.
+func (w *workspace) findData(read *Read, t *table, tail *tableTail, blockIndex, cost int) (data dataBlock, packed []byte) {
+	data, packed = read.findData(t, tail, blockIndex)
+	if packed == nil || read.isBackground {
+		return data, packed
+	}
+	isDue := w.chargeRead(cost + len(packed))
+	if !isDue {
+		return nil, packed
+	}
+	data = w.stream.unpackBlock(packed)
+	read.cache.insertUnpacked(data, &tail.unpackedBlocks[blockIndex])
+	return data, nil
 }
 
 // findPage returns a page of t, or nil if it must be fetched.
-func (r *Read) findPage(t *table, tail *tableTail, pageIndex int, shortcut *atomic.Pointer[block]) *block {
-	found := r.findBlock(tail.getPageAddress(t.tail.file, pageIndex), shortcut)
+func (r *Read) findPage(t *table, tail *tableTail, pageIndex int) *block {
+	var cachedPointer *atomic.Pointer[block]
+	if tail.pages != nil {
+		cachedPointer = &tail.pages[pageIndex]
+		if found := cachedPointer.Load(); found != nil && r.pins == nil {
+			found.recordUse()
+			return found
+		}
+	}
+	found := r.findBlock(tail.getPageAddress(t.tail.file, pageIndex), cachedPointer)
 	if found == nil && !r.isBackground && !r.ignoresMisses {
 		r.requestRegion(t.tail.file, tail, pageIndex)
 	}

@@ -31,24 +31,65 @@ func getFilterBytes(keyCount int) int {
 func appendFilter(buffer []byte, hashes []uint64) []byte {
 	start := len(buffer)
 	buffer = append(buffer, make([]byte, getFilterBytes(len(hashes)))...)
+	var probe filterProbe
 	for _, hash := range hashes {
+		probe.setHash(hash)
 		bucket := getFilterBucket(buffer[start:], hash)
-		for word, salt := range &filterSalts {
-			bit := uint32(hash) * salt >> 27
-			bucket[4*word+int(bit>>3)] |= 1 << (bit & 7)
+		for word, mask := range &probe.masks {
+			binary.LittleEndian.PutUint64(bucket[8*word:], binary.LittleEndian.Uint64(bucket[8*word:])|mask)
 		}
 	}
 	return buffer
 }
 
-func mayContain(filter []byte, hash uint64) bool {
-	bucket := getFilterBucket(filter, hash)
-	for word, salt := range &filterSalts {
-		if binary.LittleEndian.Uint32(bucket[4*word:])>>(uint32(hash)*salt>>27)&1 == 0 {
-			return false
-		}
+// filterProbe is a key, or a prefix of keys, prepared for testing against many filters.
+type filterProbe struct {
+	hash uint64
+	// masks has the bits of hash in a bucket.
+	masks [filterBucketBytes / 8]uint64
+	// depth is the number of tuple elements of a prefix, and 0 for a key.
+	depth byte
+}
+
+func (p *filterProbe) setHash(hash uint64) {
+	p.hash = hash
+	for word := range p.masks {
+		p.masks[word] = 1<<(uint32(hash)*filterSalts[2*word]>>27) | 1<<32<<(uint32(hash)*filterSalts[2*word+1]>>27)
 	}
-	return true
+}
+
+// getUnsetBits returns 0 if filter may contain p.
+func (p *filterProbe) getUnsetBits(filter []byte) uint64 {
+	bucket := getFilterBucket(filter, p.hash)
+	return p.masks[0]&^binary.LittleEndian.Uint64(bucket[:]) | p.masks[1]&^binary.LittleEndian.Uint64(bucket[8:]) |
+		p.masks[2]&^binary.LittleEndian.Uint64(bucket[16:]) | p.masks[3]&^binary.LittleEndian.Uint64(bucket[24:])
+}
+
+// layerSet has a bit for each of the first 64 layers of a segment.
+type layerSet uint64
+
+func (s layerSet) contains(index int) bool { return s>>index&1 != 0 }
+
+// excludeLayers returns the runs of one table whose cached tail shows that they lack probe. No branch depends on a
+// filter's contents, so the processor overlaps the cache misses of all layers.
+func (r *Read) excludeLayers(layers []layer, probe *filterProbe) (excluded layerSet) {
+	if r.pins != nil {
+		return 0
+	}
+	for index := range layers {
+		tables := layers[index].tables
+		if len(tables) != 1 {
+			continue
+		}
+		found := tables[0].shortcut.Load()
+		if found == nil || len(found.tail.filter) == 0 || found.tail.prefixDepth < probe.depth {
+			continue
+		}
+		found.recordUse()
+		unset := probe.getUnsetBits(found.tail.filter)
+		excluded |= layerSet(unset|-unset) >> 63 << index
+	}
+	return excluded
 }
 
 // findFilter returns the filter of t, or nil if it has none in memory.
@@ -57,8 +98,9 @@ func (r *Read) findFilter(t *table, tail *tableTail) []byte {
 		return tail.filter
 	}
 	found := tail.filterBlock.Load()
-	if found == nil {
+	if filterCount := r.cache.filterCount.Load(); found == nil && tail.searchedFilterCount.Load() != filterCount {
 		found = r.cache.find(decodeExtent(t.tail.file, tail.filterExtent), &tail.filterBlock)
+		tail.searchedFilterCount.Store(filterCount)
 	}
 	if found == nil {
 		return nil
@@ -99,13 +141,8 @@ func listPrefixes(key []byte) iter.Seq[[]byte] {
 	}
 }
 
-// spanPrefix is the longest result of listPrefixes that all keys of a span start with. depth is 0 if there is none.
-type spanPrefix struct {
-	hash  uint64
-	depth byte
-}
-
-func findSpanPrefix(span keys.Span) (found spanPrefix) {
+// findSpanPrefix returns the longest result of listPrefixes that all keys of span start with. Its depth is 0 if there is none.
+func findSpanPrefix(span keys.Span) (found filterProbe) {
 	var longest []byte
 	for prefix := range listPrefixes(span.Start) {
 		shared, last := getSharedLength(prefix, span.End), len(prefix)-1
@@ -115,15 +152,15 @@ func findSpanPrefix(span keys.Span) (found spanPrefix) {
 		}
 		longest, found.depth = prefix, found.depth+1
 	}
-	found.hash = hashKey(longest)
+	found.setHash(hashKey(longest))
 	return found
 }
 
 // excludesPrefix reports whether a filter in memory shows that t has no key with prefix.
-func (r *Read) excludesPrefix(t *table, tail *tableTail, prefix spanPrefix) bool {
-	if prefix.depth == 0 || len(tail.filterDepth) == 0 || tail.filterDepth[0] < prefix.depth {
+func (r *Read) excludesPrefix(t *table, tail *tableTail, prefix *filterProbe) bool {
+	if prefix.depth == 0 || tail.prefixDepth < prefix.depth {
 		return false
 	}
 	filter := r.findFilter(t, tail)
-	return len(filter) > 0 && !mayContain(filter, prefix.hash)
+	return len(filter) > 0 && prefix.getUnsetBits(filter) != 0
 }

@@ -74,8 +74,8 @@ func (s *Store) evictTable(tail blockAddress, routes keys.Span) {
 	if found == nil || !found.tail.isWithin(routes) {
 		return
 	}
-	for blockIndex := range found.tail.blocks {
-		s.cache.remove(found.tail.blocks[blockIndex].Load())
+	for blockIndex := range found.tail.unpackedBlocks {
+		s.cache.remove(found.tail.unpackedBlocks[blockIndex].Load())
 	}
 	for extent := range slices.Chunk(slices.Concat(found.tail.pageExtents, found.tail.filterExtent), extentBytes) {
 		s.cache.remove(s.cache.find(decodeExtent(tail.file, extent), nil))

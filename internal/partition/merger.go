@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"slices"
 
 	"spate/internal/keys"
 )
@@ -24,26 +25,52 @@ type cursor struct {
 	memory *memtable
 	row    arenaAddress
 
-	layer                        *layer
-	tail                         *tableTail
+	layer *layer
+	tail  *tableTail
+	// data is nil if stream reads the block.
 	data                         dataBlock
+	stream                       entryStream
 	records                      []byte
 	tableIndex, blockIndex, slot int
 }
 
 // merger iterates over the keys that layers have within a span of one index. A method that returns
-// false has missed a block; the iteration then continues only with seek.
+// false has missed a block; the iteration then continues only with seek. Keys and records are immutable, except
+// that those of a background read are valid only until the iteration moves.
 type merger struct {
-	read    *Read
-	span    keys.Span
-	reverse bool
-	prefix  spanPrefix
-	cursors []cursor // newest layer first
+	read      *Read
+	workspace *workspace
+	span      keys.Span
+	reverse   bool
+	prefix    filterProbe
+	cursors   []cursor // newest layer first
+}
+
+// addCursor reuses the buffers of a closed cursor. l may be nil if memory is not.
+func (m *merger) addCursor(memory *memtable, l *layer) {
+	m.cursors = slices.Grow(m.cursors, 1)[:len(m.cursors)+1]
+	c := &m.cursors[len(m.cursors)-1]
+	c.memory, c.layer = memory, l
+}
+
+// closeCursors removes the cursors, and their references to cached data.
+func (m *merger) closeCursors() {
+	for index := range m.cursors {
+		c := &m.cursors[index]
+		c.key, c.memory, c.layer, c.tail, c.data, c.records = nil, nil, nil, nil, nil, nil
+	}
+	m.cursors = m.cursors[:0]
 }
 
 func (m *merger) addLayers(layers []layer) {
+	var excluded layerSet
+	if m.prefix.depth > 0 {
+		excluded = m.read.excludeLayers(layers, &m.prefix)
+	}
 	for index := range layers {
-		m.cursors = append(m.cursors, cursor{memory: layers[index].memory, layer: &layers[index]})
+		if !excluded.contains(index) {
+			m.addCursor(layers[index].memory, &layers[index])
+		}
 	}
 }
 
@@ -142,7 +169,7 @@ func (m *merger) setKey(c *cursor, key []byte) {
 func (m *merger) seekCursor(c *cursor) bool {
 	if c.memory == nil {
 		c.tableIndex, c.tail = c.layer.findTable(m.getOrigin()), nil
-		ok := m.enterBlock(c)
+		ok := m.enterBlock(c, seekCost)
 		switch {
 		case m.prefix.depth == 0 || c.tail == nil:
 		case !ok:
@@ -170,11 +197,13 @@ func (m *merger) advanceCursor(c *cursor) bool {
 		}
 		return true
 	}
-	if c.slot += m.getStep(); m.loadEntry(c) {
+	key := m.loadNextEntry(c)
+	if key != nil {
+		m.setKey(c, key)
 		return true
 	}
 	c.blockIndex += m.getStep()
-	return m.enterBlock(c)
+	return m.enterBlock(c, passCost)
 }
 
 func (m *merger) loadRow(c *cursor, address arenaAddress) {
@@ -184,23 +213,64 @@ func (m *merger) loadRow(c *cursor, address arenaAddress) {
 	}
 }
 
-// loadEntry reports whether c.slot lies within the block.
-func (m *merger) loadEntry(c *cursor) bool {
-	if c.slot < 0 || c.slot >= c.data.getCount() {
-		return false
+// loadSlot returns the key at slot of c.data, or nil if there is none.
+func (c *cursor) loadSlot(slot int) (key []byte) {
+	if slot >= 0 && slot < c.data.getCount() {
+		c.slot = slot
+		key, c.records = c.data.getEntry(slot)
 	}
-	var key []byte
-	key, c.records = c.data.getEntry(c.slot)
-	m.setKey(c, key)
-	return true
+	return key
+}
+
+// loadStreamedEntry returns the key of the current entry of c.stream.
+func (m *merger) loadStreamedEntry(c *cursor) []byte {
+	if m.read.isBackground {
+		c.records = c.stream.records
+		return c.stream.key
+	}
+	copied, length := m.workspace.concatenate(c.stream.key, c.stream.records), len(c.stream.key)
+	c.records = copied[length:]
+	return copied[:length:length]
+}
+
+// loadNextEntry moves c within its block and returns the key there. At the end of the block it returns nil and leaves c unchanged.
+func (m *merger) loadNextEntry(c *cursor) []byte {
+	if c.data != nil {
+		return c.loadSlot(c.slot + m.getStep())
+	}
+	found := c.stream.next()
+	if !found {
+		return nil
+	}
+	return m.loadStreamedEntry(c)
+}
+
+// loadFirstEntry returns the first key of the iteration in c.data, or else in packed, or nil if there is none.
+func (m *merger) loadFirstEntry(c *cursor, packed []byte) []byte {
+	switch {
+	case m.reverse:
+		return c.loadSlot(c.data.search(m.span.End) - 1)
+	case c.data != nil:
+		return c.loadSlot(c.data.search(m.span.Start))
+	}
+	c.stream.open(packed)
+	found := c.stream.seek(m.span.Start)
+	if !found {
+		return nil
+	}
+	return m.loadStreamedEntry(c)
 }
 
 // enterBlock moves c to the first key of the span from its block onward; if c.tail is nil, from its table onward.
-func (m *merger) enterBlock(c *cursor) bool {
+// cost is that of reading a packed block.
+func (m *merger) enterBlock(c *cursor, cost int) bool {
 	c.key = nil
+	if m.reverse {
+		cost = unpackCost // An entryStream moves only forward.
+	}
 	for {
 		t := &c.layer.tables[c.tableIndex]
-		if c.tail == nil && !t.reference.mayHoldKeys(m.span) {
+		if c.tail == nil && t.hasKeyBounds && !t.reference.mayHoldKeys(m.span) {
 			if !m.leaveTable(c) {
 				return true
 			}
@@ -210,7 +280,7 @@ func (m *merger) enterBlock(c *cursor) bool {
 			if c.tail = m.read.findTail(t); c.tail == nil {
 				return false
 			}
-			if !c.tail.hasIndex(keys.GetIndex(m.span.Start)) || m.read.excludesPrefix(t, c.tail, m.prefix) {
+			if !c.tail.hasIndex(keys.GetIndex(m.span.Start)) || m.read.excludesPrefix(t, c.tail, &m.prefix) {
 				c.blockIndex = -1
 			} else if c.blockIndex = c.tail.search(m.getOrigin()); m.reverse {
 				c.blockIndex = min(c.blockIndex, c.tail.getBlockCount()-1)
@@ -225,7 +295,9 @@ func (m *merger) enterBlock(c *cursor) bool {
 		if m.reverse && c.tail.endsBelow(c.blockIndex, m.span.Start) {
 			return true
 		}
-		if c.data = m.read.findData(t, c.tail, c.blockIndex); c.data == nil {
+		var packed []byte
+		c.data, packed = m.workspace.findData(m.read, t, c.tail, c.blockIndex, cost)
+		if c.data == nil && packed == nil {
 			m.readAhead(c)
 			return false
 		}
@@ -233,10 +305,9 @@ func (m *merger) enterBlock(c *cursor) bool {
 			pageIndex, _ := c.tail.findPage(c.blockIndex)
 			c.wasCached = c.tail.getPageCount() == 0 || m.read.cache.find(c.tail.getPageAddress(t.tail.file, pageIndex), nil) != nil
 		}
-		if c.slot = c.data.search(m.getOrigin()); m.reverse {
-			c.slot--
-		}
-		if m.loadEntry(c) {
+		key := m.loadFirstEntry(c, packed)
+		if key != nil {
+			m.setKey(c, key)
 			return true
 		}
 		c.blockIndex += m.getStep()

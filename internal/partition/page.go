@@ -3,7 +3,7 @@ package partition
 import (
 	"encoding/binary"
 	"fmt"
-	"sync"
+	"math/bits"
 
 	"github.com/klauspost/compress/s2"
 )
@@ -45,45 +45,37 @@ func (p *packer) packBlock(block dataBlock) []byte {
 
 func getSharedLength(a, b []byte) int {
 	length := 0
+	for ; length+8 <= min(len(a), len(b)); length += 8 {
+		if difference := binary.LittleEndian.Uint64(a[length:]) ^ binary.LittleEndian.Uint64(b[length:]); difference != 0 {
+			return length + bits.TrailingZeros64(difference)/8
+		}
+	}
 	for length < len(a) && length < len(b) && a[length] == b[length] {
 		length++
 	}
 	return length
 }
 
-var unpackBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// unpackBlock reverses packBlock. The checksum of packed must have been verified.
-func unpackBlock(packed []byte) dataBlock {
-	buffer := unpackBuffers.Get().(*[]byte)
-	defer unpackBuffers.Put(buffer)
-	entries, err := s2.Decode(*buffer, packed)
+// decompressBlock returns the front-coded entries of packed, in buffer if they fit.
+func decompressBlock(buffer, packed []byte) []byte {
+	entries, err := s2.Decode(buffer, packed)
 	if err != nil {
 		panic(fmt.Sprintf("partition: a block with a valid checksum cannot be decompressed: %v", err))
 	}
-	*buffer = entries
-	length, entries := cutUvarint(entries)
-	count, entries := cutUvarint(entries)
+	return entries
+}
+
+// unpackBlock reverses packBlock.
+func (s *entryStream) unpackBlock(packed []byte) dataBlock {
+	length, count := s.open(packed)
 	block := make(dataBlock, length)
 	tags, offsets := block[length-2-3*count:], block[length-2-2*count:]
 	binary.LittleEndian.PutUint16(block[length-2:], uint16(count))
 	output := block[:0]
-	var previous, suffix, records []byte
-	for slot := range count {
-		var shared uint64
-		shared, entries = cutUvarint(entries)
-		suffix, entries = cutPrefixed(entries)
-		records, entries = cutPrefixed(entries)
+	for slot := 0; s.next(); slot++ {
 		binary.LittleEndian.PutUint16(offsets[2*slot:], uint16(len(output)))
-		output = binary.AppendUvarint(output, shared+uint64(len(suffix)))
-		start := len(output)
-		output = append(append(output, previous[:shared]...), suffix...)
-		key := output[start:]
-		if int(shared) < len(previous) {
-			key[shared] += previous[shared]
-		}
-		tags[slot] = byte(hashKey(key))
-		output, previous = append(output, records...), key
+		output = append(appendPrefixed(output, s.key), s.records...)
+		tags[slot] = byte(hashKey(s.key))
 	}
 	return block
 }

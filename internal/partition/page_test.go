@@ -18,7 +18,8 @@ func TestPackedBlocksKeepAnyKeys(t *testing.T) {
 		h.store.limits.blockBytes, h.store.limits.pageBytes, h.store.limits.inlineBytes = 300, 400, 40
 		p := h.open(&Image{Layout: &Descriptor{Start: keys.AllRoutes().Start, End: keys.AllRoutes().End}})
 		prefix := bytes.Repeat([]byte{1}, rapid.SampledFrom([]int{4, 300}).Draw(t, "prefixLength"))
-		suffixes := rapid.SliceOfN(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 200, 255}), 0, 5), 1, 200).Draw(t, "suffixes")
+		suffixGenerator := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 200, 255}), 0, 5)
+		suffixes := rapid.SliceOfN(suffixGenerator, 1, 200).Draw(t, "suffixes")
 		slices.SortFunc(suffixes, bytes.Compare)
 		var expected []entry
 		for number, suffix := range slices.CompactFunc(suffixes, bytes.Equal) {
@@ -31,6 +32,14 @@ func TestPackedBlocksKeepAnyKeys(t *testing.T) {
 		require.Equal(t, expected, h.scan(p, &Read{Snapshot: 10}, getKeySpan(1, keys.AllRoutes()), false, 7))
 		for _, stored := range expected {
 			require.Equal(t, stored.value, h.get(p, &Read{Snapshot: 10}, stored.key))
+		}
+		for range 20 {
+			start := keys.Join(1, slices.Concat(prefix, suffixGenerator.Draw(t, "start")))
+			first, found := slices.BinarySearchFunc(expected, start, func(stored entry, key []byte) int { return bytes.Compare(stored.key, key) })
+			require.Equal(t, found, h.get(p, &Read{Snapshot: 10}, start) != nil)
+			if end := first + 2; end < len(expected) {
+				require.Equal(t, expected[first:end], h.scan(p, &Read{Snapshot: 10}, keys.Span{Start: start, End: expected[end].key}, false, 7))
+			}
 		}
 	})
 }
@@ -146,20 +155,23 @@ func TestPrefixScanReadsOnlyTheRunsThatHaveThePrefix(t *testing.T) {
 	require.Equal(t, 1, h.storageReads)
 }
 
-func TestTouchedRowsAreReadWithoutUnpacking(t *testing.T) {
+func TestOnlyBlocksThatAreReadOftenAreUnpacked(t *testing.T) {
+	const rowCount, stride = 50_000, 100
 	h := newHarness(t, 1<<24)
-	lower, upper := h.openEmpty(0, 10_000), h.openEmpty(10_000, 20_000)
-	putRows(lower, 0, 10_000, 10)
-	putRows(upper, 10_000, 20_000, 10)
-	h.flush(10, lower, upper)
-	h.store.PublishViews([]*View{lower.GetView(), upper.GetView()})
-	key, span := makeKey(1, 5000), makeSpan(1, 15_000, 15_001)
-	require.Zero(t, testing.AllocsPerRun(10, func() {
-		h.store.TouchKey(key)
-		h.store.TouchSpan(span, false)
-	}))
-	require.EqualValues(t, 2, h.store.GetUnpackCount())
-	require.NotNil(t, h.get(lower, &Read{Snapshot: 10}, key))
-	require.Equal(t, 1, h.countRows(upper, span))
-	require.EqualValues(t, 2, h.store.GetUnpackCount())
+	p, w := h.openEmpty(0, rowCount), &workspace{}
+	putRows(p, 0, rowCount, 10)
+	h.flush(10, p)
+	requireRow := func(number int) {
+		value, _ := w.get(p, &Read{Snapshot: 10}, makeKey(1, number))
+		require.Equal(t, makeRow(int64(number), 60), value)
+	}
+	for number := 0; number < rowCount; number += stride {
+		requireRow(number)
+	}
+	unpackCount := h.store.GetUnpackCount()
+	require.Less(t, unpackCount, int64(rowCount/stride/10))
+	for range 1000 {
+		requireRow(stride / 2)
+	}
+	require.Equal(t, unpackCount+1, h.store.GetUnpackCount())
 }

@@ -29,18 +29,31 @@ type partitionState struct {
 	active      *memtable
 	view        *View
 	emptyRanges emptyRanges
+	// These copies save a read two misses of the processor's cache. segments usually points to onlySegment.
+	viewID      uint64
+	segments    []segment
+	onlySegment [1]segment
+}
+
+// setState requires p.mutex.
+func (p *Partition) setState(active *memtable, view *View, ranges emptyRanges) {
+	state := &partitionState{active: active, view: view, emptyRanges: ranges, viewID: view.id, segments: view.segments}
+	if len(view.segments) == 1 {
+		state.segments = append(state.onlySegment[:0], view.segments...)
+	}
+	p.state.Store(state)
 }
 
 func (s *Store) newPartition(segments []segment, oldestSnapshot hlc.Timestamp) *Partition {
 	p := &Partition{store: s}
-	p.state.Store(&partitionState{view: newView(segments, oldestSnapshot)})
+	p.setState(nil, newView(segments, oldestSnapshot), nil)
 	return p
 }
 
 // setView requires p.mutex.
 func (p *Partition) setView(view *View) {
-	if state := *p.state.Load(); state.view != view {
-		p.state.Store(&partitionState{state.active, view, state.emptyRanges})
+	if state := p.state.Load(); state.view != view {
+		p.setState(state.active, view, state.emptyRanges)
 	}
 }
 
@@ -97,7 +110,7 @@ func (p *Partition) Apply(key []byte, version Version) {
 		active = newMemtable(p.expectedSize)
 	}
 	if active != state.active || state.emptyRanges.find(key) != nil {
-		p.state.Store(&partitionState{active, state.view, state.emptyRanges.removeKey(key)})
+		p.setState(active, state.view, state.emptyRanges.removeKey(key))
 	}
 	active.apply(key, &version)
 	active.appliedBytes += int64(len(key) + len(version.Value))
@@ -147,7 +160,7 @@ func (p *Partition) freezeLocked() *View {
 		}
 		return top
 	})
-	p.state.Store(&partitionState{view: view, emptyRanges: state.emptyRanges})
+	p.setState(nil, view, state.emptyRanges)
 	return view
 }
 

@@ -177,9 +177,9 @@ func (t *tableTail) getUnpackedUses(address blockAddress) (uses int32) {
 		pageIndex, _ := t.findPage(blockIndex)
 		return t.getPageAddress(address.file, pageIndex).offset
 	}
-	blockIndex := sort.Search(len(t.blocks), func(blockIndex int) bool { return getOffset(blockIndex) >= address.offset })
-	for ; blockIndex < len(t.blocks) && getOffset(blockIndex) == address.offset; blockIndex++ {
-		if unpacked := t.blocks[blockIndex].Load(); unpacked != nil {
+	blockIndex := sort.Search(len(t.unpackedBlocks), func(blockIndex int) bool { return getOffset(blockIndex) >= address.offset })
+	for ; blockIndex < len(t.unpackedBlocks) && getOffset(blockIndex) == address.offset; blockIndex++ {
+		if unpacked := t.unpackedBlocks[blockIndex].Load(); unpacked != nil {
 			uses = max(uses, unpacked.uses.Load())
 		}
 	}

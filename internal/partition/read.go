@@ -59,6 +59,9 @@ type workspace struct {
 	stepCount    int
 	cursors      []cursor
 	slab         []byte
+	// stream serves point reads and unpacking.
+	stream         entryStream
+	packedReadCost int
 	// stripe selects a part of each StripedCounter. A workspace mostly stays on one core.
 	stripe uint32
 }
@@ -140,18 +143,18 @@ const (
 	blockMissing
 )
 
-// openKey opens the history of key in l. It may treat as absent a key with no commit at or above lowestCommit.
-func (h *history) openKey(read *Read, l *layer, key []byte, hash uint64, lowestCommit hlc.Timestamp) lookupResult {
+// openKey opens w.history on key in l. It may treat as absent a key with no commit at or above lowestCommit.
+func (w *workspace) openKey(read *Read, l *layer, key []byte, probe *filterProbe, lowestCommit hlc.Timestamp) lookupResult {
 	if l.memory != nil {
-		address, found := l.memory.findRow(key, hash)
+		address, found := l.memory.findRow(key, probe.hash)
 		if !found {
 			return keyAbsent
 		}
-		h.openMemory(l.memory, address)
+		w.history.openMemory(l.memory, address)
 		return keyFound
 	}
 	t := &l.tables[l.findTable(key)]
-	if last := t.reference.LastKey; len(last) > 0 && (bytes.Compare(key, last) > 0 || bytes.Compare(key, t.reference.FirstKey) < 0) {
+	if t.hasKeyBounds && (bytes.Compare(key, t.reference.LastKey) > 0 || bytes.Compare(key, t.reference.FirstKey) < 0) {
 		return keyAbsent
 	}
 	tail := read.findTail(t)
@@ -159,27 +162,42 @@ func (h *history) openKey(read *Read, l *layer, key []byte, hash uint64, lowestC
 		return presenceUnknown
 	}
 	filter := read.findFilter(t, tail)
-	if len(filter) > 0 && !mayContain(filter, hash) {
+	if len(filter) > 0 && probe.getUnsetBits(filter) != 0 {
 		return keyAbsent
 	}
 	blockIndex := tail.search(key)
 	if blockIndex == tail.getBlockCount() || t.getNewestCommit(tail, blockIndex) < lowestCommit || len(filter) == 0 && !tail.hasIndex(keys.GetIndex(key)) {
 		return keyAbsent
 	}
-	data := read.findData(t, tail, blockIndex)
-	if data == nil && len(filter) > 0 {
+	var records []byte
+	data, packed := w.findData(read, t, tail, blockIndex, seekCost)
+	switch {
+	case data != nil:
+		records = data.findRecords(key, probe.hash)
+	case packed != nil:
+		records = w.findPackedRecords(packed, key)
+	case len(filter) > 0:
 		return blockMissing
-	} else if data == nil {
+	default:
 		read.requestFilter(t, tail)
 		return presenceUnknown
 	}
-	records := data.findRecords(key, hash)
 	if records == nil {
 		tail.noteAbsence()
 		return keyAbsent
 	}
-	h.openRecords(t, records)
+	w.history.openRecords(t, records)
 	return keyFound
+}
+
+// findPackedRecords returns a copy of the records of key, or nil.
+func (w *workspace) findPackedRecords(packed, key []byte) []byte {
+	w.stream.open(packed)
+	found := w.stream.seek(key)
+	if !found || !bytes.Equal(w.stream.key, key) {
+		return nil
+	}
+	return w.concatenate(w.stream.records, nil)
 }
 
 // Get returns the row of key at read.Snapshot: nil if it is absent, otherwise non-nil and immutable.
@@ -202,9 +220,9 @@ func (w *workspace) get(p *Partition, read *Read, key []byte) (value []byte, ok 
 		}
 	}
 	if !w.sum.isComplete() {
-		if cached, found := p.store.sums.find(state.view, key, hash, read.Snapshot); found {
+		if cached, found := p.store.sums.find(state.viewID, key, hash, read.Snapshot); found {
 			w.sum.addOlder(&cached)
-		} else if !w.addLayers(read, state.view, p.store.sums, key, hash) {
+		} else if !w.addLayers(read, state, p.store.sums, key, hash) {
 			return nil, false
 		}
 	}
@@ -215,13 +233,19 @@ func (w *workspace) get(p *Partition, read *Read, key []byte) (value []byte, ok 
 func (w *workspace) hasDeltas() bool { return w.sum.isSet || w.activeSum.isSet }
 
 // addLayers adds the versions of key in view to the current key. It returns false if a block is missing.
-func (w *workspace) addLayers(read *Read, view *View, sums *sumCache, key []byte, hash uint64) bool {
+func (w *workspace) addLayers(read *Read, state *partitionState, sums *sumCache, key []byte, hash uint64) bool {
 	w.sum, w.activeSum = w.activeSum, w.sum
 	w.startKey()
-	layers := view.segments[view.findSegment(keys.GetRoute(key))].layers
+	layers := state.segments[findSegment(state.segments, keys.GetRoute(key))].layers
+	var probe filterProbe
+	probe.setHash(hash)
+	excluded := read.excludeLayers(layers, &probe)
 	ok, foundCount := true, 0
 	for index := 0; index < len(layers) && !w.sum.isComplete(); index++ {
-		switch w.history.openKey(read, &layers[index], key, hash, 0) {
+		if excluded.contains(index) {
+			continue
+		}
+		switch w.openKey(read, &layers[index], key, &probe, 0) {
 		case keyAbsent:
 		case keyFound:
 			if ok {
@@ -239,7 +263,7 @@ func (w *workspace) addLayers(read *Read, view *View, sums *sumCache, key []byte
 		}
 	}
 	if ok && foundCount > 1 && !w.hasInvisible && w.sum.Kind == Put {
-		sums.add(view, key, hash, &w.sum.Version)
+		sums.add(state.viewID, key, hash, &w.sum.Version)
 	}
 	if w.activeSum.isSet {
 		if w.sum, w.activeSum = w.activeSum, w.sum; w.activeSum.isSet {

@@ -75,7 +75,7 @@ func (r *readAheadPass) addRun(l *layer, span keys.Span, limitBytes int64) (pass
 		for ; pageIndex < end && passedBytes+tableBytes < limitBytes; pageIndex++ {
 			tableBytes += int64(tail.getPageAddress(t.tail.file, pageIndex).length)
 			if r.includesData {
-				r.read.findPage(t, tail, pageIndex, nil)
+				r.read.findPage(t, tail, pageIndex)
 			}
 		}
 		passedBytes += max(tableBytes, minTableCostBytes)

@@ -106,6 +106,7 @@ type rewriter struct {
 	history   history
 	folder    folder
 	versions  []Version
+	mergedKey []byte
 }
 
 func (s *Store) runJobs(ctx context.Context, jobs []*job, retention Retention, fileBytes int, isCompaction bool) (*Rewrite, error) {
@@ -114,6 +115,7 @@ func (s *Store) runJobs(ctx context.Context, jobs []*job, retention Retention, f
 		inputBytes += current.inputBytes
 	}
 	r := rewriter{writer: s.newWriter(ctx, fileBytes, inputBytes), retention: retention}
+	r.merger.workspace = &workspace{}
 	r.folder.summaryBytes = s.limits.summaryBytes
 	if r.pacing = flushPacing; isCompaction {
 		r.pacing = compactionPacing
@@ -249,11 +251,12 @@ func (r *rewriter) runJob(current *job) error {
 // rewriteSpan writes the keys that the inputs of piece have within span.
 func (r *rewriter) rewriteSpan(piece *replacement, span keys.Span) error {
 	m := &r.merger
-	m.span, m.cursors = span, m.cursors[:0]
+	m.span = span
+	m.closeCursors()
 	m.addLayers(piece.sources)
 	isBottom := !r.store.mayHoldKeys(piece.older, span)
 	for {
-		var lastKey []byte
+		r.mergedKey = r.mergedKey[:0]
 		for ok := m.seek(); ok; ok = m.advance() {
 			key := m.findKey()
 			if key == nil {
@@ -268,10 +271,10 @@ func (r *rewriter) rewriteSpan(piece *replacement, span keys.Span) error {
 					return err
 				}
 			}
-			lastKey = key
+			r.mergedKey = append(r.mergedKey[:0], key...)
 		}
-		if lastKey != nil {
-			m.span.Start = keys.Next(lastKey)
+		if len(r.mergedKey) > 0 {
+			m.span.Start = keys.Next(r.mergedKey)
 		}
 		if _, err := r.store.Fetch(r.ctx, m.read); err != nil {
 			return err

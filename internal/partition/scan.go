@@ -20,15 +20,15 @@ func (p *Partition) Scan(read *Read, span keys.Span, reverse bool, visit func(ke
 func (p *Partition) scan(read *Read, span keys.Span, reverse, visitsDeleted bool, visit func(key, value []byte) bool) (unread keys.Span, ok bool) {
 	read.cache = p.store.cache
 	w := acquireWorkspace()
-	s := scan{partition: p, workspace: w, unread: span, remainingSteps: p.store.limits.scanSteps, visitsDeleted: visitsDeleted}
-	s.merger = merger{read: read, reverse: reverse, prefix: findSpanPrefix(span), cursors: w.cursors}
+	s := scan{partition: p, unread: span, remainingSteps: p.store.limits.scanSteps, visitsDeleted: visitsDeleted}
+	s.merger = merger{read: read, workspace: w, reverse: reverse, prefix: findSpanPrefix(span), cursors: w.cursors}
 	s.state, s.versionCount = p.loadStateForScan()
 
 	outcome := segmentDone
 	for outcome == segmentDone && !s.unread.IsEmpty() {
 		outcome = s.scanSegment(visit)
 	}
-	w.cursors = s.cursors[:0]
+	w.cursors = s.cursors
 	p.store.Counters.ScannedVersions.add(w.stripe, int64(p.store.limits.scanSteps-s.remainingSteps))
 	w.release()
 	return s.unread, outcome != scanMissed
@@ -46,7 +46,6 @@ const (
 type scan struct {
 	merger
 	partition      *Partition
-	workspace      *workspace
 	state          *partitionState
 	versionCount   uint64
 	unread         keys.Span
@@ -77,26 +76,25 @@ func (w *workspace) clipSpan(span, routes keys.Span) keys.Span {
 
 // scanSegment reads the part of s.unread that lies in its first segment.
 func (s *scan) scanSegment(visit func(key, value []byte) bool) scanOutcome {
-	view, w := s.state.view, s.workspace
+	segments, w := s.state.segments, s.workspace
 	s.span = s.unread
 	route := keys.GetRoute(s.getOrigin())
-	index := view.findSegment(route)
-	if s.reverse && index > 0 && bytes.Equal(view.segments[index].routes.Start, route) {
+	index := findSegment(segments, route)
+	if s.reverse && index > 0 && bytes.Equal(segments[index].routes.Start, route) {
 		index--
 	}
-	current := &view.segments[index]
+	current := &segments[index]
 	if s.span = w.clipSpan(s.unread, current.routes); s.span.IsEmpty() {
 		s.unread.Start = s.unread.End
 		return segmentDone
 	}
-	s.cursors = s.cursors[:0]
 	if s.state.active != nil {
-		s.cursors = append(s.cursors, cursor{memory: s.state.active})
+		s.addCursor(s.state.active, nil)
 	}
 	s.addLayers(current.layers)
 
 	outcome := s.visitRows(visit)
-	clear(s.cursors)
+	s.closeCursors()
 	switch {
 	case outcome == segmentDone && s.reverse:
 		s.unread.End = s.span.Start
@@ -176,18 +174,24 @@ func (s *scan) visitPlainRows(visit func(key, value []byte) bool) bool {
 			end = other.key
 		}
 	}
-	reference, endsInBlock := c.layer.tables[c.tableIndex].reference, !c.tail.endsBelow(c.blockIndex, end)
-	for last := c.data.getCount() - 1; c.slot < last && s.remainingSteps > 0; {
-		key, records := c.data.getEntry(c.slot + 1)
-		if endsInBlock && bytes.Compare(key, end) >= 0 {
+	reference := c.layer.tables[c.tableIndex].reference
+	for s.remainingSteps > 0 {
+		key := s.loadNextEntry(c)
+		if key == nil {
 			break
 		}
-		version := Version{Commit: reference.NewestCommit, Proposal: reference.IngestProposal}
-		if decodeRecord(records, &version); version.Kind != Put || version.Commit > s.read.Snapshot {
+		var version Version
+		if c.records[0]&flagIngested != 0 {
+			version.Commit, version.Proposal = reference.NewestCommit, reference.IngestProposal
+		}
+		decodeRecord(c.records, &version)
+		if version.Kind != Put || version.Commit > s.read.Snapshot || bytes.Compare(key, end) >= 0 {
+			s.setKey(c, key)
+			c.isCurrent = false // It has already advanced.
 			break
 		}
 		s.read.observe(version.Commit, version.Proposal)
-		c.slot, s.lastKey, s.remainingSteps = c.slot+1, key, s.remainingSteps-1
+		s.lastKey, s.remainingSteps = key, s.remainingSteps-1
 		if !visit(key, version.Value) {
 			return false
 		}

@@ -33,27 +33,27 @@ type cachedSum struct {
 	keyLength int
 }
 
-// find returns what the layers of view hold for key at snapshot, if that is cached.
-func (c *sumCache) find(view *View, key []byte, hash uint64, snapshot hlc.Timestamp) (version Version, found bool) {
+// find returns what the layers of a view hold for key at snapshot, if that is cached.
+func (c *sumCache) find(viewID uint64, key []byte, hash uint64, snapshot hlc.Timestamp) (version Version, found bool) {
 	slot := &c[hash%sumCacheEntries]
-	if slot.tag.Load() != view.id+hash {
+	if slot.tag.Load() != viewID+hash {
 		return version, false
 	}
 	entry := slot.entry.Load()
-	if entry == nil || entry.viewID != view.id || entry.commit > snapshot || !bytes.Equal(entry.data[:entry.keyLength], key) {
+	if entry == nil || entry.viewID != viewID || entry.commit > snapshot || !bytes.Equal(entry.data[:entry.keyLength], key) {
 		return version, false
 	}
 	return Version{Commit: entry.commit, Proposal: entry.proposal, Kind: Put, Value: entry.data[entry.keyLength:]}, true
 }
 
-// add records latest, which must be the sum of all versions of key in view back to a Put.
-func (c *sumCache) add(view *View, key []byte, hash uint64, latest *Version) {
+// add records latest, which must be the sum of all versions of key in a view back to a Put.
+func (c *sumCache) add(viewID uint64, key []byte, hash uint64, latest *Version) {
 	size := len(key) + len(latest.Value)
 	if size > maxCachedSumBytes {
 		return
 	}
 	data := append(append(make([]byte, 0, size), key...), latest.Value...)
 	slot := &c[hash%sumCacheEntries]
-	slot.entry.Store(&cachedSum{view.id, latest.Commit, latest.Proposal, data, len(key)})
-	slot.tag.Store(view.id + hash)
+	slot.entry.Store(&cachedSum{viewID, latest.Commit, latest.Proposal, data, len(key)})
+	slot.tag.Store(viewID + hash)
 }

@@ -29,7 +29,7 @@ func TestCachedSumServesOnlySnapshotsThatIncludeIt(t *testing.T) {
 	addDelta(30, 2)
 	h.flush(0, p)
 	requireCounters([]hlc.Timestamp{20, 30, 30, 20, 10}, 101, 103, 103, 101, 100)
-	_, found := h.store.sums.find(p.GetView(), key, hashKey(key), 30)
+	_, found := h.store.sums.find(p.GetView().id, key, hashKey(key), 30)
 	require.True(t, found)
 
 	addDelta(40, 4)

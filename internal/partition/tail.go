@@ -21,6 +21,8 @@ const (
 
 // tableTail is the decoded index of a table. Its blocks are stored in pages; an uncompressed block is a page by itself.
 type tableTail struct {
+	// prefixDepth is the value of filterDepth. Like filter, it shares a cache line with the block of the tail.
+	prefixDepth byte
 	// filter is empty if the table has none, or if filterExtent locates it.
 	filter, filterExtent []byte
 	// filterDepth is empty, or one byte: the filter also holds the key prefixes of up to that many tuple elements.
@@ -38,11 +40,13 @@ type tableTail struct {
 	indexes, statistics       []byte
 	lowestRoute, highestRoute []byte
 
-	// blocks points to the cached data blocks. It is nil for wide ones.
-	blocks []atomic.Pointer[block]
+	// These point to what the cache holds. The first is nil if no block is packed, and the second if the blocks are wide.
+	unpackedBlocks, pages []atomic.Pointer[block]
 	// regions has an element for each regionPageCount pages.
 	regions     []region
 	filterBlock atomic.Pointer[block]
+	// searchedFilterCount is cache.filterCount when the cache last lacked the filter.
+	searchedFilterCount atomic.Uint32
 	// needsFilter is set once a read has found nothing.
 	needsFilter atomic.Bool
 }
@@ -86,8 +90,14 @@ func (t *tableTail) decode(kind blockType, payload []byte) {
 	t.regions = make([]region, (pageCount+regionPageCount-1)/regionPageCount)
 	isWide := pageCount > 0 && len(t.firstBlocks) == 0 &&
 		t.getPageAddress(FileID{}, pageCount-1).getEnd()-int64(t.getPageAddress(FileID{}, 0).offset) >= int64(pageCount)*minWideBlockBytes
-	if len(t.inlineBlock) == 0 && !isWide {
-		t.blocks = make([]atomic.Pointer[block], t.getBlockCount())
+	if len(t.firstBlocks) > 0 {
+		pointers := make([]atomic.Pointer[block], pageCount+t.getBlockCount())
+		t.pages, t.unpackedBlocks = pointers[:pageCount], pointers[pageCount:]
+	} else if !isWide {
+		t.pages = make([]atomic.Pointer[block], pageCount)
+	}
+	if len(t.filterDepth) > 0 {
+		t.prefixDepth = t.filterDepth[0]
 	}
 }
 

@@ -48,7 +48,7 @@ func (s *Store) findPublishedLayers(key []byte) []layer {
 		return nil
 	}
 	view := index.views[next-1]
-	if current := &view.segments[view.findSegment(route)]; current.routes.Contains(route) {
+	if current := &view.segments[findSegment(view.segments, route)]; current.routes.Contains(route) {
 		return current.layers
 	}
 	return nil
@@ -57,9 +57,12 @@ func (s *Store) findPublishedLayers(key []byte) []layer {
 // TouchKey makes a following Partition.Get of key on this processor fast.
 func (s *Store) TouchKey(key []byte) {
 	layers, read, hash := s.findPublishedLayers(key), Read{cache: s.cache, ignoresMisses: true}, hashKey(key)
-	var h history
+	w := acquireWorkspace()
+	defer w.release()
+	var probe filterProbe
+	probe.setHash(hash)
 	for index := range layers {
-		if h.openKey(&read, &layers[index], key, hash, 0) == keyFound && h.next(&read) && h.Kind != Delta {
+		if w.openKey(&read, &layers[index], key, &probe, 0) == keyFound && w.history.next(&read) && w.history.Kind != Delta {
 			return
 		}
 	}
@@ -71,8 +74,11 @@ func (s *Store) TouchSpan(span keys.Span, reverse bool) {
 	if len(layers) == 0 {
 		return
 	}
-	m := merger{read: &Read{cache: s.cache, ignoresMisses: true}, span: span, reverse: reverse, prefix: findSpanPrefix(span)}
-	for index := range layers {
-		m.seekCursor(&cursor{memory: layers[index].memory, layer: &layers[index]})
-	}
+	w := acquireWorkspace()
+	defer w.release()
+	m := merger{workspace: w, cursors: w.cursors, read: &Read{cache: s.cache, ignoresMisses: true}, span: span, reverse: reverse, prefix: findSpanPrefix(span)}
+	m.addLayers(layers)
+	m.seek()
+	m.closeCursors()
+	w.cursors = m.cursors
 }

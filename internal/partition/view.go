@@ -44,6 +44,8 @@ type table struct {
 	shortcut  atomic.Pointer[block] // to the cached tail
 	tail      blockAddress
 	reference *FileReference
+	// hasKeyBounds saves reading reference, which is rarely in the processor's cache.
+	hasKeyBounds bool
 }
 
 func getKeySpan(index keys.IndexID, routes keys.Span) keys.Span {
@@ -58,6 +60,7 @@ func newRun(references []*FileReference) layer {
 	run := layer{tables: make([]table, len(references))}
 	for index, reference := range references {
 		run.tables[index].tail, run.tables[index].reference = reference.getTailAddress(), reference
+		run.tables[index].hasKeyBounds = len(reference.FirstKey) > 0
 		run.newestCommit = max(run.newestCommit, reference.NewestCommit)
 		run.maxEntryBytes = max(run.maxEntryBytes, int64(reference.MaxEntryBytes))
 	}
@@ -137,13 +140,11 @@ func (v *View) getSpan() keys.Span {
 }
 
 // findSegment returns the index of the segment that contains route, or else of the nearest.
-func (v *View) findSegment(route []byte) int {
-	if len(v.segments) == 1 {
+func findSegment(segments []segment, route []byte) int {
+	if len(segments) == 1 {
 		return 0
 	}
-	return sort.Search(len(v.segments)-1, func(index int) bool {
-		return bytes.Compare(v.segments[index].routes.End, route) > 0
-	})
+	return sort.Search(len(segments)-1, func(index int) bool { return bytes.Compare(segments[index].routes.End, route) > 0 })
 }
 
 // pushLayer returns v with the result of getLayer as the newest layer of each segment.
