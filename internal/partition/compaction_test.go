@@ -259,14 +259,6 @@ func TestConcurrentReadsAndRewrites(t *testing.T) {
 		}
 		return runRewrite(func() (*Rewrite, error) { return h.store.Compact(ctx, planned, Retention{}) })
 	})
-	repeatStep(400, func(iteration int) error {
-		h.store.PublishViews([]*View{p.GetView()})
-		mutex.Unlock()
-		defer mutex.Lock()
-		h.store.TouchKey(makeKey(1, iteration*397%rowCount))
-		h.store.TouchSpan(makeSpan(1, iteration, rowCount), iteration%2 == 0)
-		return nil
-	})
 	for range 4 {
 		repeatStep(100, func(iteration int) error {
 			for read := (&Read{Snapshot: hlc.Max}); ; {

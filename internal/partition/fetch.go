@@ -64,9 +64,9 @@ func (r *Read) findBlock(address blockAddress, shortcut *atomic.Pointer[block]) 
 	if found == nil {
 		found = r.cache.find(address, shortcut)
 	}
-	if found == nil && !r.ignoresMisses {
+	if found == nil {
 		r.missing = append(r.missing, address)
-	} else if found != nil && !r.isBackground {
+	} else if !r.isBackground {
 		found.recordUse()
 	}
 	return found
@@ -142,7 +142,7 @@ func (r *Read) findPage(t *table, tail *tableTail, pageIndex int) *block {
 		}
 	}
 	found := r.findBlock(tail.getPageAddress(t.tail.file, pageIndex), cachedPointer)
-	if found == nil && !r.isBackground && !r.ignoresMisses {
+	if found == nil && !r.isBackground {
 		r.requestRegion(t.tail.file, tail, pageIndex)
 	}
 	return found

@@ -118,7 +118,7 @@ func (t *tableTail) noteAbsence() {
 
 // requestFilter adds the filter of t to a miss of one of its pages, if it has been useful.
 func (r *Read) requestFilter(t *table, tail *tableTail) {
-	if !r.ignoresMisses && tail.needsFilter.Load() && tail.filterBlock.Load() == nil {
+	if tail.needsFilter.Load() && tail.filterBlock.Load() == nil {
 		r.missing = append(r.missing, decodeExtent(t.tail.file, tail.filterExtent))
 	}
 }

@@ -327,9 +327,6 @@ func (m *merger) leaveTable(c *cursor) bool {
 // readAhead requests the pages of the span that follow the one that c has missed. The more cached
 // pages precede it, the longer the scan has probably run, and the more are requested.
 func (m *merger) readAhead(c *cursor) {
-	if m.read.ignoresMisses {
-		return
-	}
 	step, file := m.getStep(), c.layer.tables[c.tableIndex].tail.file
 	missed, _ := c.tail.findPage(c.blockIndex)
 	isCached := func(pageIndex int) bool {

@@ -36,8 +36,6 @@ type Read struct {
 	attempt     int // counts fetches
 	// isBackground keeps the read from changing what the cache holds.
 	isBackground bool
-	// ignoresMisses is set if no Fetch follows.
-	ignoresMisses bool
 }
 
 // Filter narrows what a read depends on.

@@ -47,7 +47,6 @@ type Store struct {
 	fetchWindow, prefetchWindow *semaphore.Weighted
 	// fetchingBytes counts the blocks that calls of Fetch are waiting for.
 	fetchingBytes atomic.Int64
-	published     atomic.Pointer[viewIndex]
 
 	uploadMutex  sync.Mutex
 	lastSequence uint64
