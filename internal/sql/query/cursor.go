@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"errors"
 
 	"spate/internal/kv"
 )
@@ -26,7 +27,14 @@ func (p *Program) runRequest(r *Runtime) (rowCount int64, err error) {
 		}
 		f.before, r.before = r.cursorPosition, r.cursorPosition
 	}
-	return p.runFrame(f, (*clientSink)(r))
+	if p.variants != nil && p.IsQuery() && !p.isVolatile && r.request.WaitForFetch == nil && !p.variants.hasStatistics() {
+		f.awaitedVariants = p.variants
+	}
+	rowCount, err = p.runFrame(f, (*clientSink)(r))
+	if errors.Is(err, errStatisticsLoaded) {
+		return p.runRequest(r)
+	}
+	return rowCount, err
 }
 
 // isCursorLock reports whether options are those of a locking read of a cursor.

@@ -31,6 +31,8 @@ type frame struct {
 	rowCount     int64
 	// batch collects the writes. It is nil if the program has none.
 	batch *table.Batch
+	// awaitedVariants is set while a query that can start again runs on a plan made without statistics.
+	awaitedVariants *variantSet
 }
 
 type (

@@ -207,7 +207,7 @@ func (p *Program) releaseFrame(f *frame) {
 	}
 	clear(f.slots)
 	f.runtime.before = f.callerBefore
-	f.runtime, f.parameters, f.sink = nil, nil, nil
+	f.runtime, f.parameters, f.sink, f.awaitedVariants = nil, nil, nil, nil
 	p.frames.Put(f)
 }
 

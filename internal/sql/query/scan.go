@@ -433,6 +433,9 @@ func (s *tableScan) emitEntries(f *frame, state *scanState, next step) (err erro
 }
 
 func (s *tableScan) readSpans(f *frame, state *scanState, next step) error {
+	if f.canRestartWithStatistics() {
+		return errStatisticsLoaded
+	}
 	prefixes, err := s.listPrefixes(f, state)
 	if err != nil {
 		return err

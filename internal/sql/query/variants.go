@@ -79,6 +79,18 @@ func (p *Program) selectVariant(r *Runtime, parameters []types.Value) *Program {
 	return p.addVariant(r, parameters)
 }
 
+// errStatisticsLoaded stops a query that has not waited for the first statistics of its tables. Its plan may take
+// quadratic time, whereas a restart loses only the time that the sampling took.
+var errStatisticsLoaded = newStopSignal()
+
+func (f *frame) canRestartWithStatistics() bool {
+	return f.awaitedVariants != nil && f.rowCount == 0 && f.awaitedVariants.hasStatistics()
+}
+
+func (v *variantSet) hasStatistics() bool {
+	return allItems(v.tables, func(source *statistics.Table) bool { return source.PeekHistograms() != nil })
+}
+
 // findClosestVariant returns p if it has no variant.
 func (p *Program) findClosestVariant(r *Runtime, parameters []types.Value) (closest *Program, isNear bool) {
 	closest, lowest := p, 0.0
