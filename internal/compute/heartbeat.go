@@ -173,6 +173,7 @@ func (n *Node) adaptToLoad(heartbeat *cluster.Heartbeat) {
 	}
 	n.Engine.Log.SetPace(pace)
 	if capacity := float64(heartbeat.IntervalNanos) * n.config.Cores; capacity > 0 {
-		n.witnesses.ObserveLoad(float64(heartbeat.CpuNanos)/capacity, liveCount)
+		arrivalCount := heartbeat.Requests.GetArrivalCount() + heartbeat.Requests.GetRemoteArrivalCount()
+		n.witnesses.ObserveLoad(float64(heartbeat.CpuNanos)/capacity, float64(arrivalCount)/time.Duration(capacity).Seconds(), liveCount)
 	}
 }

@@ -20,6 +20,9 @@ const (
 	busyUtilization      = 0.42
 	saturatedUtilization = 0.7
 	busyGap              = 20 * time.Millisecond
+	// Few transactions need few checks, however busy compaction or a long statement keeps the node. So utilization counts
+	// only up to maxTransactionCost per transaction.
+	maxTransactionCost = 3 * time.Millisecond
 	// The gap also rises as the cluster grows beyond smallNodeCount. From maxGap, slots prove freshness.
 	smallNodeCount = 4
 	gapPerNode     = 500 * time.Microsecond
@@ -52,10 +55,10 @@ func NewClient(ctx context.Context, network rpc.Network, node uint64, getView fu
 	return &Client{node: node, pool: rpc.NewPool(ctx, network, nil), getView: getView, timer: time.NewTimer(0)}
 }
 
-// ObserveLoad sets the mean time between two checks, from the share of its cores that the node has used since
-// the previous call and the number of nodes that share the witnesses. One goroutine calls it.
-func (c *Client) ObserveLoad(utilization float64, nodeCount int) {
-	c.utilization += (min(utilization, 1) - c.utilization) / 4
+// ObserveLoad sets the mean time between two checks, from the share of its cores that the node has used since the previous
+// call, its transactions per second and core, and the number of nodes that share the witnesses. One goroutine calls it.
+func (c *Client) ObserveLoad(utilization, transactionRate float64, nodeCount int) {
+	c.utilization += (min(utilization, transactionRate*maxTransactionCost.Seconds(), 1) - c.utilization) / 4
 	byUtilization := time.Duration(min(1, (c.utilization-idleUtilization)/(busyUtilization-idleUtilization)) * float64(busyGap))
 	if c.utilization >= saturatedUtilization {
 		byUtilization = maxGap
