@@ -3,6 +3,8 @@ package admission
 import (
 	"math/bits"
 	"time"
+
+	"spate/internal/latency"
 )
 
 // Load is the traffic of a node in one interval. It includes what senders have held or refused.
@@ -21,7 +23,7 @@ type loadCounter struct {
 }
 
 // delayHistogram counts at index i the delays of i bits, in microseconds.
-type delayHistogram [32]uint32
+type delayHistogram [32]uint64
 
 func (c *loadCounter) countArrivals(key Key, count int) {
 	switch key {
@@ -42,17 +44,11 @@ func (c *loadCounter) recordDelay(delay time.Duration, isRemote bool) {
 }
 
 func (h *delayHistogram) getPercentile90() time.Duration {
-	var total, seen uint32
-	for _, count := range h {
-		total += count
+	bitCount, _ := latency.FindBucket(h[:], 0.9)
+	if bitCount < 0 {
+		return 0
 	}
-	for bitCount, count := range h {
-		seen += count
-		if count > 0 && seen >= total-total/10 {
-			return time.Microsecond << bitCount * 3 / 4 // the middle of the bucket
-		}
-	}
-	return 0
+	return time.Microsecond << bitCount * 3 / 4 // the middle of the bucket
 }
 
 // CountUnsubmitted records work for key that has arrived, or was refused, without a call of Submit.

@@ -1,4 +1,4 @@
-// Package cpu measures the CPU time of this process and fits GOMAXPROCS to it.
+// Package cpu measures the CPU time of this process and fits GOMAXPROCS to it. It also waits for idle processors and prefetches memory.
 package cpu
 
 import (
@@ -8,6 +8,8 @@ import (
 	"runtime/metrics"
 	"syscall"
 	"time"
+
+	"spate/internal/latency"
 )
 
 const (
@@ -44,11 +46,13 @@ func (g *governor) update(usedCores float64, runDelay time.Duration) {
 	g.quietIntervals++
 	switch {
 	case usedCores > g.MaxUtilization*float64(g.current) || runDelay > maxRunDelay:
-		g.current, g.quietIntervals = min(g.MaxCount, g.current+max(1, g.current/2)), 0
+		g.current = min(g.MaxCount, g.current+max(1, g.current/2))
+		g.quietIntervals = 0
 	case usedCores > (g.MaxUtilization-utilizationGap)*float64(g.current-1) || runDelay > maxRunDelay/2:
 		g.quietIntervals = 0
 	case g.quietIntervals >= shrinkIntervals:
-		g.current, g.quietIntervals = max(g.MinCount, g.current-max(1, g.current/4)), 0
+		g.current = max(g.MinCount, g.current-max(1, g.current/4))
+		g.quietIntervals = 0
 	}
 }
 
@@ -95,16 +99,15 @@ func (d *runDelays) takePercentile() time.Duration {
 		d.previous = make([]uint64, len(histogram.Counts))
 	}
 	defer copy(d.previous, histogram.Counts)
-	var total, seen uint64
+	added := d.previous
 	for index, count := range histogram.Counts {
-		total += count - d.previous[index]
+		added[index] = count - d.previous[index]
 	}
-	for index, count := range histogram.Counts {
-		if seen += count - d.previous[index]; total >= minSampleCount && seen >= total-total/10 {
-			return time.Duration(max(0, histogram.Buckets[index]) * float64(time.Second))
-		}
+	if latency.CountSamples(added) < minSampleCount {
+		return 0
 	}
-	return 0
+	bucket, _ := latency.FindBucket(added, 0.9)
+	return time.Duration(max(0, histogram.Buckets[bucket]) * float64(time.Second))
 }
 
 // ReadTime returns the user and system time of this process.

@@ -1,4 +1,4 @@
-// Package latency is a histogram with fixed buckets, so that the counts of many processes can be added.
+// Package latency computes quantiles. Its histogram has fixed buckets, so that the counts of many processes can be added.
 package latency
 
 import (
@@ -51,16 +51,9 @@ func (h *Histogram) GetSum() time.Duration { return time.Duration(h.sumNanos.Loa
 
 // EstimateQuantile returns the duration below which the share quantile of counts lies, or 0 if there are none.
 func EstimateQuantile(counts []uint64, quantile float64) time.Duration {
-	var total float64
-	for _, count := range counts {
-		total += float64(count)
+	bucket, fraction := FindBucket(counts, quantile)
+	if bucket < 0 {
+		return 0
 	}
-	rank := quantile * total
-	for bucket, count := range counts {
-		if count > 0 && rank <= float64(count) {
-			return interpolate(float64(bucket-1) + rank/float64(count))
-		}
-		rank -= float64(count)
-	}
-	return 0
+	return interpolate(float64(bucket-1) + fraction)
 }

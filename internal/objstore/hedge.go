@@ -6,10 +6,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"spate/internal/latency"
 )
 
 const (
-	hedgePercentile = 97
+	hedgeQuantile = 0.97
 	// requestsPerHedge limits hedges to 5% of requests.
 	requestsPerHedge    = 20
 	maxHedgesPerAttempt = 2
@@ -48,20 +50,20 @@ type latencyWindow struct {
 	sampleCount int
 }
 
-func (w *latencyWindow) addSample(latency time.Duration) {
+func (w *latencyWindow) addSample(sample time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.samples) < latencyWindowSize {
-		w.samples = append(w.samples, latency)
+		w.samples = append(w.samples, sample)
 	} else {
-		w.samples[w.sampleCount%latencyWindowSize] = latency
+		w.samples[w.sampleCount%latencyWindowSize] = sample
 	}
 	w.sampleCount++
 	if w.sampleCount%samplesPerEstimate == 0 {
 		sorted := slices.Clone(w.samples)
 		slices.Sort(sorted)
-		w.hedgeDelay.Store(int64(max(sorted[len(sorted)*hedgePercentile/100], minHedgeDelay)))
-		quartile, median := sorted[len(sorted)/4], sorted[len(sorted)/2]
+		w.hedgeDelay.Store(int64(max(latency.GetQuantile(sorted, hedgeQuantile), minHedgeDelay)))
+		quartile, median := latency.GetQuantile(sorted, 0.25), latency.GetQuantile(sorted, 0.5)
 		w.outlierLatency.Store(int64(median + max(outlierSpreadCount*(median-quartile), minOutlierExcess)))
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"sort"
 	"strconv"
 	"time"
+
+	"spate/internal/latency"
 )
 
 // Latency is a duration in microseconds. In JSON it is a number of milliseconds, or "inf".
@@ -69,7 +71,6 @@ func (s Samples) CountUpTo(limit Latency) int {
 
 // GetQuantile returns the nearest-rank quantile for a fraction in (0, 1], or 0 if s is empty.
 func (s Samples) GetQuantile(fraction float64) Latency {
-	const roundingSlack = 1e-9
-	rank := int(math.Ceil(fraction*float64(s.CountUpTo(Infinite)) - roundingSlack))
+	rank := latency.GetRank(s.CountUpTo(Infinite), fraction)
 	return Latency(sort.Search(int(Infinite), func(limit int) bool { return s.CountUpTo(Latency(limit)) >= rank }))
 }
