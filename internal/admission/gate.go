@@ -130,7 +130,8 @@ func (g *Gate) popWaiter() *Waiter {
 
 func (g *Gate) spendCredit(w *Waiter, now time.Time) {
 	g.creditCount -= 1 + w.ByteCount/creditBytes
-	w.Credit, w.HeldDelay = KeyCredit, now.Sub(w.arrival)
+	w.Credit = KeyCredit
+	w.HeldDelay = now.Sub(w.arrival)
 	if g.key == NodeKey {
 		w.Credit = NodeCredit
 	}

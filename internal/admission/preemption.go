@@ -78,7 +78,8 @@ func GetRunTime(ctx context.Context) time.Duration {
 // YieldAfter is Yield for a job that continues work which has run for totalTime.
 func (t *Task) YieldAfter(totalTime time.Duration) {
 	if totalTime >= quantum {
-		t.quantumTime, t.lastYieldCheck = totalTime, time.Since(t.scheduler.createdAt)
+		t.quantumTime = totalTime
+		t.lastYieldCheck = time.Since(t.scheduler.createdAt)
 		t.waitForQuantum(t)
 	}
 }
@@ -109,7 +110,8 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 	if isBacklog {
 		s.removeBacklog(t)
 	}
-	t.quantumTime, t.lastYieldCheck = 0, time.Since(s.createdAt)
+	t.quantumTime = 0
+	t.lastYieldCheck = time.Since(s.createdAt)
 }
 
 // addBacklog requires Scheduler.mu. isNewTask is false for a task that was preempted before.

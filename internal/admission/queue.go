@@ -89,7 +89,8 @@ func (s *Scheduler) listQueue(q *queue, now time.Time) {
 // unblockQueues lists the first count blocked queues again.
 func (s *Scheduler) unblockQueues(count int) {
 	for range count {
-		if q := s.blocked.Pop(); s.isStartable(q) {
+		q := s.blocked.Pop()
+		if s.isStartable(q) {
 			s.listQueue(q, time.Now())
 		} else {
 			s.blocked.Push(q)

@@ -92,7 +92,9 @@ func (t *Task) Submit(ticket Ticket) (required Scope) {
 	s := t.scheduler
 	s.mu.Lock()
 	q := s.getQueue(ticket.Key)
-	t.ticket, t.quantumTime, t.totalTime = ticket, 0, 0
+	t.ticket = ticket
+	t.quantumTime = 0
+	t.totalTime = 0
 	if q == &s.continuing {
 		t.queue = q
 		q.waiting.Push(t)

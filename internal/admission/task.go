@@ -84,7 +84,9 @@ type taskKey struct{}
 
 // Initialize must precede the first Submit.
 func (t *Task) Initialize(parent context.Context, scheduler *Scheduler, job Job) {
-	t.Context, t.scheduler, t.job = parent, scheduler, job
+	t.Context = parent
+	t.scheduler = scheduler
+	t.job = job
 }
 
 // Value implements context.Context.

@@ -90,7 +90,8 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		if err := c.checkUsable(&c.readDeadline); err != nil || len(buffer) == 0 {
 			return 0, err
 		}
-		if c.isReadable.Swap(false) || c.isHungUp.Load() {
+		wasReadable := c.isReadable.Swap(false)
+		if wasReadable || c.isHungUp.Load() {
 			count, errno := socket.Receive(uintptr(c.descriptor), buffer)
 			switch {
 			case errno == unix.EAGAIN:
@@ -171,7 +172,8 @@ func (c *Conn) SetWriteDeadline(deadline time.Time) error {
 }
 
 func (c *Conn) storeDeadline(target *atomic.Int64, deadline time.Time) (isExpired bool) {
-	switch isExpired = !deadline.IsZero() && !deadline.After(time.Now()); {
+	isExpired = !deadline.IsZero() && !deadline.After(time.Now())
+	switch {
 	case isExpired:
 		target.Store(1) // stays expired if the wall clock is set back
 	case deadline.IsZero():

@@ -45,7 +45,8 @@ func NewPoller() (*Poller, error) {
 		err = cmp.Or(unix.SetNonblock(trigger, true), unix.EpollCtl(trigger, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{}))
 	}
 	if err != nil {
-		_, _ = unix.Close(descriptor), unix.Close(trigger)
+		_ = unix.Close(descriptor)
+		_ = unix.Close(trigger)
 		return nil, fmt.Errorf("create epoll trigger: %w", err)
 	}
 	return &Poller{descriptor: descriptor, trigger: os.NewFile(uintptr(trigger), "epoll"), triggerDescriptor: trigger}, nil
@@ -66,21 +67,24 @@ func (p *Poller) Run(handler Handler) error {
 	var events []unix.EpollEvent
 	poll := func(uintptr) bool {
 		count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&buffer)), maxBatchEvents, 0, 0, 0)
-		if events = nil; errno == 0 {
+		events = nil
+		if errno == 0 {
 			events = buffer[:count]
 		}
 		return len(events) > 0 || errno == unix.EINTR
 	}
 	notify := func() { p.notifyConns(events) }
 	for interval := time.Duration(0); err == nil && !p.isClosed.Load(); {
-		if err = p.setArmed(interval == 0); err == nil && interval == 0 {
+		err = p.setArmed(interval == 0)
+		if err == nil && interval == 0 {
 			err = trigger.Read(poll)
 		} else {
 			poll(0)
 		}
 		if err == nil {
 			start := time.Now()
-			if interval = handler.HandleBatch(len(events), notify); interval > 0 && len(events) < maxBatchEvents {
+			interval = handler.HandleBatch(len(events), notify)
+			if interval > 0 && len(events) < maxBatchEvents {
 				time.Sleep(interval - time.Since(start))
 			} else {
 				runtime.Gosched() // the next poll finds more once this batch has run
@@ -98,7 +102,8 @@ func (p *Poller) setArmed(isArmed bool) error {
 		return nil
 	}
 	var event unix.EpollEvent
-	if p.isArmed = isArmed; isArmed {
+	p.isArmed = isArmed
+	if isArmed {
 		event.Events = unix.EPOLLIN
 	}
 	return unix.EpollCtl(p.triggerDescriptor, unix.EPOLL_CTL_MOD, p.descriptor, &event)
@@ -132,8 +137,12 @@ func (p *Poller) Adopt(conn *Conn, original *net.TCPConn, waker Waker) error {
 	if err := cmp.Or(raw.Control(func(source uintptr) { descriptor, err = unix.FcntlInt(source, unix.F_DUPFD_CLOEXEC, 0) }), err); err != nil {
 		return fmt.Errorf("duplicate socket: %w", err)
 	}
-	conn.poller, conn.descriptor, conn.waker = p, descriptor, waker
-	conn.localAddress, conn.remoteAddress, conn.wake = original.LocalAddr(), original.RemoteAddr(), make(chan struct{}, 1)
+	conn.poller = p
+	conn.descriptor = descriptor
+	conn.waker = waker
+	conn.localAddress = original.LocalAddr()
+	conn.remoteAddress = original.RemoteAddr()
+	conn.wake = make(chan struct{}, 1)
 	p.setConn(descriptor, conn)
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
 	if err := unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event); err != nil {

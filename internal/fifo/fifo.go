@@ -27,6 +27,7 @@ func (q *Queue[T]) Peek() T { return q.items[q.head] }
 // Pop removes and returns the first item, which must exist.
 func (q *Queue[T]) Pop() (item T) {
 	item, q.items[q.head] = q.items[q.head], item
-	q.head, q.count = (q.head+1)&(len(q.items)-1), q.count-1
+	q.head = (q.head + 1) & (len(q.items) - 1)
+	q.count--
 	return item
 }

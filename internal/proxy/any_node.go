@@ -23,13 +23,15 @@ func (r *router) waitForAnyLink(ctx context.Context) *link {
 func (r *router) callAnyNode(ctx context.Context, preferred *link, method rpc.Method, request, response rpc.Message) error {
 	for l := preferred; ; l = nil {
 		if !l.isUsable() {
-			if l = r.waitForAnyLink(ctx); l == nil {
+			l = r.waitForAnyLink(ctx)
+			if l == nil {
 				return context.Cause(ctx)
 			}
 		}
 		l.countCall()
 		err := l.conn.Call(ctx, method, request, response)
-		if l.replyCount.Add(1); err == nil {
+		l.replyCount.Add(1)
+		if err == nil {
 			return nil
 		}
 		ctxtime.Sleep(ctx, redialDelay)

@@ -86,8 +86,12 @@ func (b *batch) addMessage(statement *preparedStatement) *protocol.Step {
 	}
 	b.queries = append(b.queries, statement.query)
 	if description := statement.description; description != nil {
-		(*message).IsPinned, (*message).ParameterTypes, (*message).ColumnsHash = true, description.ParameterTypes, description.ColumnsHash
-	} else if (*message).PinnedByStep = uint32(statement.parseStep); statement.parseStep == 0 {
+		(*message).IsPinned = true
+		(*message).ParameterTypes = description.ParameterTypes
+		(*message).ColumnsHash = description.ColumnsHash
+	} else if statement.parseStep > 0 {
+		(*message).PinnedByStep = uint32(statement.parseStep)
+	} else {
 		b.size += len(statement.query.definition.Text)
 	}
 	return *message
@@ -102,7 +106,9 @@ func (c *client) queueParse(statement *preparedStatement) error {
 	}
 	held := statement.query.description.Load()
 	message := c.batch.addMessage(statement)
-	message.IsDescribeOnly, message.ParameterTypes, message.ColumnsHash = true, held.GetParameterTypes(), held.GetColumnsHash()
+	message.IsDescribeOnly = true
+	message.ParameterTypes = held.GetParameterTypes()
+	message.ColumnsHash = held.GetColumnsHash()
 	statement.parseStep = len(c.batch.messages)
 	return c.queue(step{kind: parseStep, statement: statement, heldDescription: held})
 }
@@ -126,7 +132,8 @@ func (c *client) addExecution(p *portal, statement *preparedStatement) *protocol
 	b := &c.batch
 	message := b.addMessage(statement)
 	message.Binding, message.HasRowLimit = p.binding, p.rowLimit != 0
-	message.SendsRowDescription, message.PositionOffset = p.isSimple, uint32(p.positionOffset)
+	message.SendsRowDescription = p.isSimple
+	message.PositionOffset = uint32(p.positionOffset)
 	if statement.settings != nil && statement.settings != c.settings.Current {
 		message.LiteralTimeZone, _ = statement.settings.Get("timezone")
 	}
@@ -152,7 +159,8 @@ func (c *client) runSteps(isLast, mayDeferLoss bool) error {
 	}
 	if !b.isEmpty() {
 		start := b.steps[0].outputOffset
-		b.deferred, c.output = append(b.deferred[:0], c.output[start:]...), c.output[:start]
+		b.deferred = append(b.deferred[:0], c.output[start:]...)
+		c.output = c.output[:start]
 	}
 	err := c.finishStreaming(isLast)
 	if err == nil {
@@ -219,7 +227,8 @@ func (c *client) exchangeBatch(isLast bool) error {
 			}
 			continuation.DiscardsRows = !p.isHeld
 		}
-		if c.flushOutput(); reply.State == protocol.Reply_NEEDS_INPUT {
+		c.flushOutput()
+		if reply.State == protocol.Reply_NEEDS_INPUT {
 			c.readCopyData(continuation, copiedBytes)
 			copiedBytes += len(continuation.Input)
 		}
@@ -266,7 +275,8 @@ func (c *client) mergeResult(result *protocol.Result) error {
 		return nil
 	}
 	if s.kind == parseStep {
-		if s.statement.description, s.statement.parseStep = s.heldDescription, 0; result.Description != nil {
+		s.statement.description, s.statement.parseStep = s.heldDescription, 0
+		if result.Description != nil {
 			s.statement.description = result.Description
 			s.statement.query.description.Store(result.Description)
 		}
@@ -280,7 +290,8 @@ func (c *client) completeStep() error {
 	base := b.steps[0].outputOffset
 	for {
 		start, end := b.steps[b.next].outputOffset-base, len(b.deferred)
-		if b.next++; b.next < len(b.steps) {
+		b.next++
+		if b.next < len(b.steps) {
 			end = b.steps[b.next].outputOffset - base
 		}
 		c.output = append(c.output, b.deferred[start:end]...)

@@ -125,7 +125,8 @@ func (c *client) handleMessages() {
 func (c *client) close(value any) {
 	if value != nil {
 		c.proxy.Logger.Error("client connection panicked", "value", value, "stack", string(debug.Stack()))
-		c.output, c.fatalErr = nil, sqlerr.New(sqlerr.InternalError, "internal error: %v", value)
+		c.output = nil
+		c.fatalErr = sqlerr.New(sqlerr.InternalError, "internal error: %v", value)
 	}
 	c.rollBackOnNode()
 	c.releaseLocks()
@@ -164,7 +165,8 @@ func (c *client) readMessage() (messageType byte, body []byte, err error) {
 	}
 	if timeout > 0 {
 		_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
-		if err = cmp.Or(c.proxy.stopping.Err(), c.checkTermination()); err == nil {
+		err = cmp.Or(c.proxy.stopping.Err(), c.checkTermination())
+		if err == nil {
 			err = c.input.fill(1)
 		}
 		_ = c.socket.SetReadDeadline(time.Time{})
@@ -178,7 +180,8 @@ func (c *client) readMessage() (messageType byte, body []byte, err error) {
 			err = sqlerr.New(sqlerr.IdleSessionTimeout, "terminating connection due to idle-session timeout")
 		}
 	}
-	if err = cmp.Or(c.checkTermination(), err); err == nil {
+	err = cmp.Or(c.checkTermination(), err)
+	if err == nil {
 		messageType, body, err = c.input.readMessage(maxMessageBytes)
 	}
 	if err != nil {
@@ -197,7 +200,8 @@ func (c *client) handleMessage(messageType byte, body []byte) {
 	case messageType == 'd' || messageType == 'c' || messageType == 'f': // the rest of a failed COPY
 	case messageType == 'H':
 		if !c.isSkipping {
-			if err = c.flushBatch(); err == nil {
+			err = c.flushBatch()
+			if err == nil {
 				c.flushOutput()
 			}
 		}
@@ -209,9 +213,11 @@ func (c *client) handleMessage(messageType byte, body []byte) {
 		c.fatalErr = sqlerr.New(sqlerr.ProtocolViolation, "invalid frontend message type %d", messageType)
 	case c.isSkipping:
 	default:
-		if err = c.runBatch(false); err != nil {
+		err = c.runBatch(false)
+		if err != nil {
 			break
-		} else if messageType == 'F' {
+		}
+		if messageType == 'F' {
 			c.finishRequest(sqlerr.NewUnsupported("the function call protocol"))
 		} else {
 			c.endSeries(c.handleQuery(body))

@@ -51,9 +51,11 @@ func (c *client) runCommand(p *portal) error {
 	case *ast.Node_VariableSetStmt:
 		tag, err = c.runSet(command.VariableSetStmt)
 	case *ast.Node_VariableShowStmt:
-		tag, err = "SHOW", c.runShow(p, command.VariableShowStmt)
+		tag = "SHOW"
+		err = c.runShow(p, command.VariableShowStmt)
 	case *ast.Node_PrepareStmt:
-		tag, err = "PREPARE", c.runPrepare(command.PrepareStmt)
+		tag = "PREPARE"
+		err = c.runPrepare(command.PrepareStmt)
 	case *ast.Node_ExecuteStmt:
 		return c.runExecute(p, command.ExecuteStmt)
 	case *ast.Node_DeallocateStmt:
@@ -61,7 +63,8 @@ func (c *client) runCommand(p *portal) error {
 	case *ast.Node_DiscardStmt:
 		tag, err = c.runDiscard(command.DiscardStmt.Target)
 	case *ast.Node_DeclareCursorStmt:
-		tag, err = "DECLARE CURSOR", c.runDeclare(p, command.DeclareCursorStmt)
+		tag = "DECLARE CURSOR"
+		err = c.runDeclare(p, command.DeclareCursorStmt)
 	case *ast.Node_FetchStmt:
 		tag, err = c.runFetch(p, command.FetchStmt)
 	case *ast.Node_ClosePortalStmt:
@@ -166,7 +169,8 @@ func (c *client) runExecute(p *portal, statement *ast.ExecuteStmt) error {
 	}
 	arguments := make([]string, len(statement.Params))
 	for index, expression := range statement.Params {
-		if arguments[index], err = catalog.DeparseExpression(expression); err != nil {
+		arguments[index], err = catalog.DeparseExpression(expression)
+		if err != nil {
 			return err
 		}
 	}
@@ -178,7 +182,8 @@ func (c *client) runDeallocate(statement *ast.DeallocateStmt) (tag string, err e
 		c.removeNamedStatements()
 		return "DEALLOCATE ALL", nil
 	}
-	if _, err = c.findStatement([]byte(statement.Name)); err == nil {
+	_, err = c.findStatement([]byte(statement.Name))
+	if err == nil {
 		c.removeStatement(statement.Name)
 	}
 	return "DEALLOCATE", err

@@ -70,7 +70,9 @@ func (c *client) sendWithCredit() {
 		e.notifyDone(unsentError{err})
 	}
 	e.mu.Lock()
-	e.link, e.transaction, e.waiter = l, c.transaction.id, w
+	e.link = l
+	e.transaction = c.transaction.id
+	e.waiter = w
 	e.mu.Unlock()
 	l.sender.Admit(w)
 	if e.isCancelled.Load() {
@@ -84,7 +86,8 @@ func (c *client) sendAdmitted(l *link, w *admission.Waiter) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.waiter = nil
-	e.request.Credit, e.request.HeldNanos = uint32(w.Credit), int64(w.HeldDelay)
+	e.request.Credit = uint32(w.Credit)
+	e.request.HeldNanos = int64(w.HeldDelay)
 	e.request.IsReported = e.request.IsReported || w.IsReported
 	c.sendOnLink(l)
 	if e.isCancelled.Load() {

@@ -47,7 +47,10 @@ func (c *client) runDeclare(p *portal, statement *ast.DeclareCursorStmt) error {
 	}
 	if isHeld {
 		// Its rows must outlive the transaction, so the statement runs to its end.
-		cursor.isHeld, cursor.isStarted, cursor.isSuspended, cursor.rowLimit = true, true, true, noRows
+		cursor.isHeld = true
+		cursor.isStarted = true
+		cursor.isSuspended = true
+		cursor.rowLimit = noRows
 		err = c.queueExecute(cursor, cursor.statement, nil)
 	} else {
 		err = c.queueOpen(cursor)
@@ -77,7 +80,8 @@ func (c *client) runFetch(p *portal, statement *ast.FetchStmt) (tag string, err 
 		return "", sqlerr.NewUnsupported("FETCH in the binary format, or from a portal that DECLARE did not create,")
 	}
 	var description []byte // precedes the first row or the tag, but not an error
-	if tag = "FETCH "; statement.Ismove {
+	tag = "FETCH "
+	if statement.Ismove {
 		tag = "MOVE "
 	} else if p.isSimple {
 		description = pgwire.AppendRowDescription(nil, cursor.statement.description.Columns, nil)
@@ -87,7 +91,8 @@ func (c *client) runFetch(p *portal, statement *ast.FetchStmt) (tag string, err 
 	err = c.fetchRows(cursor, rowLimit, func(messages []byte) []byte {
 		for len(messages) > 0 && rowCount < rowLimit {
 			var message []byte
-			if message, messages = pgwire.SplitMessage(messages); message[0] == pgwire.DataRow {
+			message, messages = pgwire.SplitMessage(messages)
+			if message[0] == pgwire.DataRow {
 				rowCount++
 			}
 			if message[0] != pgwire.CommandComplete && !statement.Ismove {
@@ -109,7 +114,8 @@ func (c *client) runCloseCursor(name string) (tag string, err error) {
 		c.portals.removeFunc(func(p *portal) bool { return p != c.portals.unnamed })
 		return "CLOSE CURSOR ALL", nil
 	}
-	if _, err = c.findCursor(name); err == nil {
+	_, err = c.findCursor(name)
+	if err == nil {
 		c.portals.remove(name)
 	}
 	return "CLOSE CURSOR", err

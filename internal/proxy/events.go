@@ -104,7 +104,8 @@ func (p *pacer) update(now time.Time, eventCount int) time.Duration {
 		openCount, period := p.openCount.Swap(0), elapsed/time.Duration(max(1, p.eventCount))
 		// By Little's law, the mean latency is the number of requests in progress times the period of arrivals.
 		latency := time.Duration(p.awaitingCount.Load()) * period
-		if p.interval = 0; period*minPacedEvents <= batchInterval && latency >= minPacedLatency && openCount*maxOpenRatio <= p.eventCount {
+		p.interval = 0
+		if period*minPacedEvents <= batchInterval && latency >= minPacedLatency && openCount*maxOpenRatio <= p.eventCount {
 			p.interval = batchInterval
 		}
 		p.windowStart, p.eventCount = now, 0
@@ -134,7 +135,8 @@ func (p *proxy) startPoller(background *sync.WaitGroup) {
 		return
 	}
 	var err error
-	if p.poller, err = epoll.NewPoller(); err == nil {
+	p.poller, err = epoll.NewPoller()
+	if err == nil {
 		background.Go(func() {
 			if err := p.poller.Run(p); err != nil {
 				panic(err) // no client could be served
@@ -152,7 +154,9 @@ func (c *client) adoptSocket() {
 		return
 	}
 	if err := c.proxy.poller.Adopt(&c.polled, tcp, c); err == nil {
-		c.socket, c.stream, c.input.source = &c.polled, &c.polled, &c.polled
+		c.socket = &c.polled
+		c.stream = &c.polled
+		c.input.source = &c.polled
 		c.isPolled = true
 	}
 }

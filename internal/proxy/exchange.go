@@ -73,7 +73,8 @@ type exchange struct {
 
 func (c *client) initializeExchange() {
 	e := &c.exchange
-	e.done, e.cancelled = make(chan error, 1), make(chan struct{}, 1)
+	e.done = make(chan error, 1)
+	e.cancelled = make(chan struct{}, 1)
 	e.notifyDone = func(err error) {
 		if !e.isSentAhead {
 			e.done <- err
@@ -103,7 +104,9 @@ func (c *client) cancelRequest() {
 func (c *client) setCancelTarget(l *link, transaction uint64) {
 	e := &c.exchange
 	e.mu.Lock()
-	e.link, e.transaction, e.waiter = l, transaction, nil
+	e.link = l
+	e.transaction = transaction
+	e.waiter = nil
 	e.mu.Unlock()
 	if l != nil && e.isCancelled.Load() {
 		c.cancelRequest()
@@ -139,7 +142,9 @@ func (c *client) buildRequest(isLast bool) {
 	if e.isCancelled.Load() {
 		e.isCancelled.Store(false) // it came while nothing was running
 	}
-	e.hasDelivered, e.learner, e.start = false, nil, time.Now()
+	e.hasDelivered = false
+	e.learner = nil
+	e.start = time.Now()
 	e.request = protocol.Request{
 		Transaction: t.id, IsFirst: t.link == nil, IsLast: isLast, Steps: c.batch.messages, Sequences: c.sequences, Locks: c.locks.held,
 		IsBlock: t.isExplicit || t.isImplicitBlock, Placement: protocol.Placement_THIS_NODE, ProcessId: c.processID,
@@ -151,7 +156,9 @@ func (c *client) buildRequest(isLast bool) {
 	case t.link != nil:
 	case c.batch.firstExecute == 0:
 		// Descriptions alone must not tie the transaction to a node that does not own its keys.
-		e.request.IsLast, e.request.SavepointCount, e.request.Placement = true, 0, protocol.Placement_ANY_NODE
+		e.request.IsLast = true
+		e.request.SavepointCount = 0
+		e.request.Placement = protocol.Placement_ANY_NODE
 	default:
 		e.request.IsRetry = e.refusedHash != 0 && e.refusedHash == c.hashFirstStatement()
 		e.refusedHash = 0
@@ -188,7 +195,8 @@ func (c *client) sendRequest(isLast bool) (*protocol.Reply, error) {
 
 func (c *client) beginTransaction(l *link) {
 	t := &c.transaction
-	t.link, t.id = l, l.lastTransaction.Add(1)
+	t.link = l
+	t.id = l.lastTransaction.Add(1)
 	c.exchange.request.Transaction = t.id
 }
 
@@ -315,6 +323,8 @@ func (c *client) loseTransaction() {
 func (c *client) rollBackOnNode() {
 	if t := &c.transaction; t.link != nil {
 		t.link.rollBack(t.id)
-		t.link, t.keptSavepoints, c.portals.streaming = nil, 0, nil
+		t.link = nil
+		t.keptSavepoints = 0
+		c.portals.streaming = nil
 	}
 }

@@ -164,11 +164,14 @@ func (c *client) handleDescribe(body []byte) error {
 	target := step{kind: describeStep}
 	if !isPortal {
 		target.statement, err = c.findStatement(name)
-	} else if target.portal, err = c.portals.find(name); err == nil {
-		target.statement = target.portal.statement
+	} else {
+		target.portal, err = c.portals.find(name)
 	}
 	if err != nil {
 		return err
+	}
+	if isPortal {
+		target.statement = target.portal.statement
 	}
 	statement := target.statement
 	if statement.query.isRemote() {
@@ -193,7 +196,8 @@ func (c *client) sendDescription(target *step) error {
 	description := target.statement.description
 	if description == nil {
 		var err error
-		if description, err = c.describeCommand(target.statement.query); err != nil {
+		description, err = c.describeCommand(target.statement.query)
+		if err != nil {
 			return err
 		}
 	}
@@ -232,7 +236,9 @@ func (c *client) handleExecute(body []byte) error {
 		return c.resumePortal(p, rowLimit)
 	}
 	t := &c.transaction
-	p.rowLimit, t.isImplicitBlock, t.hasExecuted = rowLimit, t.hasExecuted, true
+	p.rowLimit = rowLimit
+	t.isImplicitBlock = t.hasExecuted
+	t.hasExecuted = true
 	if err := c.startPortal(p); err != nil || !p.statement.query.isCopy {
 		return err
 	}

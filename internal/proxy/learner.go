@@ -71,10 +71,14 @@ func (l *routeLearner) appendRoute(buffer []byte, binding *pgwire.Binding) []byt
 	}
 	route := append(buffer, hint.group...) //nolint:gocritic // buffer is returned on failure
 	for index := range hint.elements {
-		var ok bool
-		if element := &hint.elements[index]; element.parameterType == nil {
+		element := &hint.elements[index]
+		if element.parameterType == nil {
 			route = append(route, element.constant...)
-		} else if route, ok = appendParameter(route, binding, element.parameter, element.parameterType, element.isDescending); !ok {
+			continue
+		}
+		var ok bool
+		route, ok = appendParameter(route, binding, element.parameter, element.parameterType, element.isDescending)
+		if !ok {
 			return buffer
 		}
 	}
@@ -127,7 +131,8 @@ func newObservation(route []byte, binding *pgwire.Binding, parameterTypes []*typ
 	for position, element := range observed.elements {
 		for index, parameterType := range parameterTypes {
 			if parameterType != nil {
-				if encoded, _ = appendParameter(encoded[:0], binding, index, parameterType, isDescending(element)); bytes.Equal(encoded, element) {
+				encoded, _ = appendParameter(encoded[:0], binding, index, parameterType, isDescending(element))
+				if bytes.Equal(encoded, element) {
 					observed.matches[position] |= 1 << index
 				}
 			}

@@ -105,9 +105,11 @@ func (l *link) noteReply(durableSlot uint64, isRestricted bool) {
 func (l *link) sendRequest(request *protocol.Request, queries []*query, current *settings.Settings, reply rpc.Message, done func(error)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	request.SettingsSlot, request.Settings = uint32(current.Hash%protocol.SettingsSlotCount), ""
+	request.SettingsSlot = uint32(current.Hash % protocol.SettingsSlotCount)
+	request.Settings = ""
 	if slot := &l.settings[request.SettingsSlot]; *slot != current.Encoded {
-		*slot, request.Settings = current.Encoded, current.Encoded.Value()
+		*slot = current.Encoded
+		request.Settings = current.Encoded.Value()
 	}
 	for index, step := range request.Steps {
 		switch q := queries[index]; {
@@ -115,7 +117,8 @@ func (l *link) sendRequest(request *protocol.Request, queries []*query, current 
 		case q.id == 0:
 			step.Statement = q.definition
 		default:
-			step.StatementSlot, step.Statement = uint32(1+q.id%(protocol.StatementSlotCount-1)), nil
+			step.StatementSlot = uint32(1 + q.id%(protocol.StatementSlotCount-1))
+			step.Statement = nil
 			if slot := &l.statements[step.StatementSlot]; *slot != q.id {
 				*slot, step.Statement = q.id, q.definition
 			}
@@ -168,18 +171,22 @@ func (l *link) watch(setSuspected func(bool), hasSuspects *atomic.Bool) {
 		case <-ticker.C:
 		}
 		replyCount := l.replyCount.Load()
-		if quietTicks++; replyCount != lastReplyCount {
+		quietTicks++
+		if replyCount != lastReplyCount {
 			lastReplyCount, quietTicks = replyCount, 0
 		}
-		if silentTicks++; quietTicks == 0 || !isPinging.Load() {
+		silentTicks++
+		if quietTicks == 0 || !isPinging.Load() {
 			silentTicks = 0
 		}
 		l.silenceNanos.Store(int64(silentTicks+undetectedTicks) * int64(tickInterval))
-		if setSuspected(silentTicks >= suspectTicks); silentTicks >= closeTicks {
+		setSuspected(silentTicks >= suspectTicks)
+		if silentTicks >= closeTicks {
 			l.close()
 		}
 		isWaiting := l.getCallCount() != replyCount || l.isRestricted.Load()
-		if quietTicks > 0 && (isWaiting || hasSuspects.Load() || quietTicks%idleTicks == 0) && isPinging.CompareAndSwap(false, true) {
+		if quietTicks > 0 && (isWaiting || hasSuspects.Load() || quietTicks%idleTicks == 0) && !isPinging.Load() {
+			isPinging.Store(true)
 			status := &protocol.Status{}
 			l.conn.Go(protocol.MethodPing, &cluster.Empty{}, status, func(err error) {
 				if err == nil {

@@ -34,11 +34,13 @@ func extractLiterals(text string, binding *pgwire.Binding) (shape string, parame
 		}
 		switch {
 		case isString:
-			binding.Parameters, parameterTypes = append(binding.Parameters, source[start+1:end]), append(parameterTypes, types.Text)
+			binding.Parameters = append(binding.Parameters, source[start+1:end])
+			parameterTypes = append(parameterTypes, types.Text)
 			builder.WriteString(stringPlaceholder)
 			end++
 		case isInteger:
-			binding.Parameters, parameterTypes = append(binding.Parameters, source[start:end]), append(parameterTypes, types.Int8)
+			binding.Parameters = append(binding.Parameters, source[start:end])
+			parameterTypes = append(parameterTypes, types.Int8)
 			builder.WriteString(integerPlaceholder)
 		default:
 			builder.Write(source[start:end])

@@ -30,7 +30,9 @@ type inlineStorage struct {
 // resetBatch empties the batch, and releases its buffers.
 func (c *client) resetBatch() {
 	s := &c.inline
-	s.steps, s.queries, s.message = [1]step{}, [1]*query{}, protocol.Step{}
+	s.steps = [1]step{}
+	s.queries = [1]*query{}
+	s.message = protocol.Step{}
 	s.messages[0] = &s.message
 	c.batch = batch{steps: s.steps[:0], messages: s.messages[:0], queries: s.queries[:0]}
 }

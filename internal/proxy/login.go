@@ -94,7 +94,8 @@ func (c *client) runSCRAM(credentials scram.StoredCredentials) (isValid bool, er
 	}
 	// A step that fails leaves the conversation invalid.
 	if challenge, stepErr := conversation.Step(string(body[4:])); stepErr == nil {
-		if body, err = c.exchangePassword(&pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)}); err != nil {
+		body, err = c.exchangePassword(&pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)})
+		if err != nil {
 			return false, err
 		}
 		if signature, stepErr := conversation.Step(string(body)); stepErr == nil && conversation.Valid() {

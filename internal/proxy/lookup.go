@@ -78,7 +78,8 @@ func (r *router) resolveLookups(l *link, lookups []*lookup, deadline time.Time) 
 				close(lookups[index].done)
 			}
 		}
-		if lookups = unknown; len(lookups) == 0 {
+		lookups = unknown
+		if len(lookups) == 0 {
 			return
 		}
 		// One old request, whose slots are truncated, must not make the outcomes of the others unknown.
@@ -86,8 +87,11 @@ func (r *router) resolveLookups(l *link, lookups []*lookup, deadline time.Time) 
 			split := slices.IndexFunc(lookups, func(entry *lookup) bool { return entry.firstSlot > oldest+(newest-oldest)/2 })
 			go r.resolveLookups(l, lookups[split:], deadline)
 			lookups = lookups[:split]
-		} else if unknownCount++; isFenced || unknownCount >= liveLookupAttempts {
-			break
+		} else {
+			unknownCount++
+			if isFenced || unknownCount >= liveLookupAttempts {
+				break
+			}
 		}
 	}
 	for _, entry := range lookups {
@@ -105,8 +109,11 @@ func (r *router) askForOutcomes(ctx context.Context, l *link, lookups []*lookup,
 	var err error
 	if isFenced {
 		err = r.cluster.CallController(ctx, cluster.MethodLookup, request, response)
-	} else if err = r.pool.Call(ctx, l.peer, protocol.MethodFence, &protocol.LinkID{Id: l.id}, nil); err == nil {
-		err = r.pool.Call(ctx, l.peer, cluster.MethodLookup, request, response)
+	} else {
+		err = r.pool.Call(ctx, l.peer, protocol.MethodFence, &protocol.LinkID{Id: l.id}, nil)
+		if err == nil {
+			err = r.pool.Call(ctx, l.peer, cluster.MethodLookup, request, response)
+		}
 	}
 	if err == nil && len(response.Outcomes) != len(lookups) {
 		err = fmt.Errorf("lookup of %d requests returned %d outcomes", len(lookups), len(response.Outcomes))

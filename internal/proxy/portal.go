@@ -186,8 +186,10 @@ func (c *client) deliverRows(p *portal, messages []byte, wasSuspended bool) []by
 			c.output = appendTagWithCount(c.output, message, p.rowCount)
 			continue
 		}
-		if c.output = append(c.output, message...); message[0] == pgwire.DataRow {
-			if p.rowCount++; p.rowCount == p.rowLimit {
+		c.output = append(c.output, message...)
+		if message[0] == pgwire.DataRow {
+			p.rowCount++
+			if p.rowCount == p.rowLimit {
 				p.isSuspended = true
 				c.output = pgwire.BeginMessage(c.output, pgwire.PortalSuspended)
 			}
@@ -217,7 +219,9 @@ func (c *client) resumePortal(p *portal, rowLimit int) error {
 		c.output = pgwire.AppendCommandComplete(c.output, "SELECT 0")
 		return nil
 	}
-	p.rowLimit, p.rowCount, p.isSuspended = rowLimit, 0, false
+	p.rowLimit = rowLimit
+	p.rowCount = 0
+	p.isSuspended = false
 	return c.fetchRows(p, cmp.Or(rowLimit, math.MaxInt), func(messages []byte) []byte { return c.deliverRows(p, messages, true) })
 }
 
@@ -240,7 +244,8 @@ func (c *client) fetchRows(p *portal, rowLimit int, consume func(messages []byte
 			p.isSuspended = false
 			continue
 		}
-		if c.flushOutput(); c.fatalErr != nil {
+		c.flushOutput()
+		if c.fatalErr != nil {
 			return c.fatalErr
 		}
 		if err := c.receiveChunk(); err != nil {

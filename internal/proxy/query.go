@@ -99,7 +99,8 @@ func newQuery(text string) (*query, error) {
 }
 
 func (q *query) classify(node *ast.Node) {
-	if q.isEmpty, q.isCopy = node == nil, node.GetCopyStmt() != nil; isCommand(node) {
+	q.isEmpty, q.isCopy = node == nil, node.GetCopyStmt() != nil
+	if isCommand(node) {
 		q.command = node
 	}
 }

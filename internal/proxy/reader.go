@@ -64,12 +64,15 @@ func (r *reader) fill(length int) error {
 		// A full buffer means a large message or a fast sender.
 		if r.end == len(r.buffer) && len(r.buffer) < max(length, copyChunkBytes) {
 			r.buffer = make([]byte, max(initialBufferBytes, min(4*len(r.buffer), max(length, copyChunkBytes))))
-			r.start, r.end = 0, copy(r.buffer, unread)
+			r.start = 0
+			r.end = copy(r.buffer, unread)
 		} else if r.start > 0 {
-			r.start, r.end = 0, copy(r.buffer, unread)
+			r.start = 0
+			r.end = copy(r.buffer, unread)
 		}
 		count, err := r.source.Read(r.buffer[r.end:])
-		if r.end += count; count == 0 && err != nil {
+		r.end += count
+		if count == 0 && err != nil {
 			return err
 		}
 	}
@@ -78,7 +81,9 @@ func (r *reader) fill(length int) error {
 
 func (r *reader) releaseBuffer() {
 	if len(r.buffer) > maxRetainedBytes && !r.hasBuffered() {
-		r.buffer, r.start, r.end = nil, 0, 0
+		r.buffer = nil
+		r.start = 0
+		r.end = 0
 	}
 }
 

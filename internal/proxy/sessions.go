@@ -33,7 +33,9 @@ func (c *client) publishStatement(text string) {
 	defer s.mu.Unlock()
 	if s.state != activity.ActiveState {
 		s.changedAt = time.Now().UnixMicro()
-		s.state, s.statementStart, s.transactionStart = activity.ActiveState, s.changedAt, cmp.Or(s.transactionStart, s.changedAt)
+		s.state = activity.ActiveState
+		s.statementStart = s.changedAt
+		s.transactionStart = cmp.Or(s.transactionStart, s.changedAt)
 	}
 	s.text = text
 }
@@ -42,7 +44,8 @@ func (c *client) publishIdleState() {
 	s := &c.status
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.settings, s.changedAt = c.settings.Current, time.Now().UnixMicro()
+	s.settings = c.settings.Current
+	s.changedAt = time.Now().UnixMicro()
 	s.connectedAt = cmp.Or(s.connectedAt, s.changedAt)
 	if len(s.text) > activity.MaxTextBytes {
 		s.text = activity.Redact(s.text) // An idle connection must not retain a large statement.

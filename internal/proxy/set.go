@@ -34,7 +34,8 @@ func (c *client) runSet(statement *ast.VariableSetStmt) (tag string, err error) 
 		value, _ := c.settings.Current.Get(name)
 		return "SET", c.setParameter(name, value, statement.IsLocal)
 	case ast.VariableSetKind_VAR_SET_DEFAULT, ast.VariableSetKind_VAR_RESET:
-		if tag = "SET"; statement.Kind == ast.VariableSetKind_VAR_RESET {
+		tag = "SET"
+		if statement.Kind == ast.VariableSetKind_VAR_RESET {
 			tag = "RESET"
 		}
 		value, _ := c.initialSettings.Get(name)
@@ -43,7 +44,8 @@ func (c *client) runSet(statement *ast.VariableSetStmt) (tag string, err error) 
 		target := c.initialSettings
 		for _, kept := range []string{"role", catalog.TemporarySchemaSetting} {
 			value, _ := c.settings.Session.Get(kept)
-			if target, err = target.With(kept, value); err != nil {
+			target, err = target.With(kept, value)
+			if err != nil {
 				return "", err
 			}
 		}

@@ -38,7 +38,8 @@ func (c *client) queueOpen(p *portal) error {
 // fetchFromNode starts to buffer up to rowCount further rows of p, which is suspended on the node.
 func (c *client) fetchFromNode(p *portal, rowCount int) error {
 	message := c.batch.addMessage(p.statement)
-	message.Cursor, message.FetchCount = p.sequence, uint64(rowCount)
+	message.Cursor = p.sequence
+	message.FetchCount = uint64(rowCount)
 	if err := c.queue(step{kind: cursorStep, statement: p.statement, portal: p}); err != nil {
 		return err
 	}

@@ -50,14 +50,16 @@ func (c *client) logIn() error {
 	}
 	c.initialSettings = settings.New(user, database).WithLogin(login.RoleId, login.IsSuperuser).WithDatabaseID(login.DatabaseId)
 	for _, source := range []map[string]string{login.Settings, parameters} {
-		if c.initialSettings, err = applyStartupParameters(c.initialSettings, source); err != nil {
+		c.initialSettings, err = applyStartupParameters(c.initialSettings, source)
+		if err != nil {
 			return err
 		}
 	}
 	c.committedSettings = c.initialSettings
 	c.settings = settings.State{Current: c.initialSettings, Session: c.initialSettings}
 	c.isCounted = true
-	if limit := c.proxy.MaxConnections; c.proxy.Counters.OpenConnections.Add(1) > int64(limit) {
+	openCount := c.proxy.Counters.OpenConnections.Add(1)
+	if limit := c.proxy.MaxConnections; openCount > int64(limit) {
 		return sqlerr.New(sqlerr.TooManyConnections, "sorry, too many clients already").WithDetail("The limit is %d connections.", limit)
 	}
 	c.reportSettings()
@@ -70,12 +72,14 @@ func (c *client) logIn() error {
 // negotiateEncryption returns the start-up message, or io.EOF after a cancellation.
 func (c *client) negotiateEncryption() (version uint32, body []byte, err error) {
 	for range 3 {
-		if body, err = c.input.readUntyped(maxLoginMessageBytes); err != nil {
+		body, err = c.input.readUntyped(maxLoginMessageBytes)
+		if err != nil {
 			return 0, nil, err
 		} else if len(body) < 4 {
 			break
 		}
-		switch version, body = binary.BigEndian.Uint32(body), body[4:]; {
+		version, body = binary.BigEndian.Uint32(body), body[4:]
+		switch {
 		case version == cancelRequestCode && len(body) >= 4:
 			c.proxy.cancelRequest(binary.BigEndian.Uint32(body), body[4:])
 			return 0, nil, io.EOF
@@ -147,7 +151,8 @@ func applyStartupParameters(result *settings.Settings, parameters map[string]str
 				return nil, sqlerr.NewUnsupported("replication")
 			}
 		default:
-			if result, err = result.With(name, value); err != nil {
+			result, err = result.With(name, value)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -102,7 +102,8 @@ func (c *client) failTransaction() {
 		c.endTransaction()
 		return
 	}
-	if t.isFailed = true; len(t.savepoints) == 0 {
+	t.isFailed = true
+	if len(t.savepoints) == 0 {
 		c.rollBackOnNode()
 		_ = c.resetSettings(c.committedSettings) // the modes, which only AND CHAIN needs, were valid before
 	} else {
@@ -145,7 +146,8 @@ func (c *client) begin(modes []*ast.Node) error {
 
 // finishBlock runs COMMIT or ROLLBACK.
 func (c *client) finishBlock(isCommit, isChained bool) (tag string, err error) {
-	if tag = "ROLLBACK"; isCommit {
+	tag = "ROLLBACK"
+	if isCommit {
 		tag = "COMMIT"
 	}
 	if !c.transaction.isExplicit && isChained {
@@ -203,7 +205,8 @@ func (c *client) releaseSavepoint(name string) error {
 		return err
 	}
 	accessMode, _ := t.savepoints[index].settings.Current.Get(settings.TransactionReadOnly)
-	t.savepoints, t.keptSavepoints = t.savepoints[:index], min(t.keptSavepoints, index)
+	t.savepoints = t.savepoints[:index]
+	t.keptSavepoints = min(t.keptSavepoints, index)
 	return c.settings.Set(settings.TransactionReadOnly, accessMode, true)
 }
 
@@ -218,7 +221,9 @@ func (c *client) rollBackTo(name string) error {
 	if err := c.finishStreaming(false); err != nil {
 		return err
 	}
-	t.savepoints, t.isFailed, c.settings = t.savepoints[:index+1], false, target.settings
+	t.savepoints = t.savepoints[:index+1]
+	t.isFailed = false
+	c.settings = target.settings
 	// If the node lacks the savepoint, nothing has run since its creation.
 	if index < t.keptSavepoints {
 		t.keptSavepoints, t.restoresSavepoint = index+1, true

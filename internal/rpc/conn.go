@@ -213,7 +213,8 @@ func (c *Conn) enqueue(kind frameKind, method Method, callID uint64, message Mes
 	c.queued = slices.Grow(c.queued, headerLength+size)[:offset+headerLength+size]
 	frame := c.queued[offset:]
 	binary.LittleEndian.PutUint32(frame, uint32(size))
-	frame[4], frame[5] = byte(kind), byte(method)
+	frame[4] = byte(kind)
+	frame[5] = byte(method)
 	binary.LittleEndian.PutUint64(frame[6:], callID)
 	if size > 0 {
 		_, _ = message.MarshalToSizedBufferVT(frame[headerLength:]) // proto3 marshalling cannot fail
@@ -229,7 +230,10 @@ func (c *Conn) wakeWriter() {
 
 func (c *Conn) runWriter() {
 	var batch []byte
-	for <-c.wake; c.ctx.Err() == nil; <-c.wake {
+	for range c.wake {
+		if c.ctx.Err() != nil {
+			return
+		}
 		runtime.Gosched() // lets runnable senders join this write
 		c.mu.Lock()
 		batch, c.queued = c.queued, batch[:0]

@@ -194,7 +194,8 @@ func (p *Pool) dial(ctx context.Context, peer Peer) (net.Conn, error) {
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = stream.Close() })
-	if err = verifyGreeting(stream, peer); !stop() {
+	err = verifyGreeting(stream, peer)
+	if !stop() {
 		return nil, ctx.Err()
 	} else if err != nil {
 		_ = stream.Close()

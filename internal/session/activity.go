@@ -43,9 +43,11 @@ func (w *worker) publishProgress() {
 }
 
 func (w *worker) noteOutcome(reply *protocol.Reply) {
-	if w.outcome = (requestOutcome{errorCode: reply.ErrorCode}); w.txn != nil {
+	w.outcome = (requestOutcome{errorCode: reply.ErrorCode})
+	if w.txn != nil {
 		statistics := w.txn.GetStatistics()
-		w.outcome.nodeCount, w.outcome.storageReads = int32(statistics.NodeCount), int32(statistics.StorageReads)
+		w.outcome.nodeCount = int32(statistics.NodeCount)
+		w.outcome.storageReads = int32(statistics.StorageReads)
 	}
 }
 
@@ -95,11 +97,13 @@ func (t *transaction) logIfSlow() {
 		// A statement that is described and then executed has two steps.
 		if index == 0 || t.statements[index] != t.statements[index-1] {
 			text := activity.Redact(t.statements[index].definition.Text)
-			texts, size = append(texts, strings.TrimSpace(text)), size+len(text)
+			texts = append(texts, strings.TrimSpace(text))
+			size += len(text)
 		}
 	}
 	request := t.progress.statementProgress
-	request.text, request.startedAt = cmp.Or(strings.Join(texts, "; "), "COMMIT"), t.arrival.UnixMicro()
+	request.text = cmp.Or(strings.Join(texts, "; "), "COMMIT")
+	request.startedAt = t.arrival.UnixMicro()
 	log.Add(&activity.SlowStatement{
 		Statement: request.describe(), DurationMicroseconds: duration.Microseconds(), ErrorCode: t.outcome.errorCode,
 		NodeCount: int64(t.outcome.nodeCount), StorageReadCount: int64(t.outcome.storageReads),

@@ -55,7 +55,8 @@ func (w *worker) allowDeferral() {
 
 // noteDeferral returns err, or nil if that only says that the wait is deferred.
 func (w *worker) noteDeferral(err error) error {
-	if w.isDeferred = errors.Is(err, kv.ErrDeferred); w.isDeferred {
+	w.isDeferred = errors.Is(err, kv.ErrDeferred)
+	if w.isDeferred {
 		return nil
 	}
 	return err
@@ -70,13 +71,15 @@ func (w *worker) deferReply(reply *protocol.Reply) {
 	}
 	t.request = nil
 	deferred.isInterruptible = reply.State != protocol.Reply_COMMITTED || !t.txn.GetStatistics().HasWrites
-	if t.call = w.output.call; deferred.isOpen {
+	t.call = w.output.call
+	if deferred.isOpen {
 		t.saveSession(&w.session)
 	} else {
 		t.txn.Rollback() // does nothing after a commit
 	}
 	t.link.mu.Lock()
-	if t.deferred = deferred; t.ctx.Err() != nil {
+	t.deferred = deferred
+	if t.ctx.Err() != nil {
 		t.interruptDeferred()
 	}
 	t.link.mu.Unlock()

@@ -105,7 +105,8 @@ func (l *link) run() {
 		select {
 		case <-l.conn.Context().Done():
 		case <-ticker.C:
-			if l.silentIntervals.Add(1) > maxSilentIntervals {
+			silentCount := l.silentIntervals.Add(1)
+			if silentCount > maxSilentIntervals {
 				l.conn.Close()
 			}
 		}
@@ -230,7 +231,8 @@ func (l *link) receiveRequest(call rpc.Request, payload []byte) {
 		l.server.sendReply(call, newErrorReply(errRolledBack))
 		return
 	}
-	t.call, t.arrival = call, call.Conn.GetReadTime()
+	t.call = call
+	t.arrival = call.Conn.GetReadTime()
 	t.request, t.encodedRequest = request, encoded
 	t.requestNumber++
 	t.settings = l.settings[request.SettingsSlot]

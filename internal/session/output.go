@@ -56,7 +56,9 @@ type output struct {
 }
 
 func (o *output) reset(call rpc.Request) {
-	o.call, o.hasCall, o.hasSent = call, true, false
+	o.call = call
+	o.hasCall = true
+	o.hasSent = false
 	o.truncate(0)
 }
 
@@ -70,7 +72,9 @@ func (o *output) releaseBuffers() {
 // truncate discards all but the first resultCount buffered results.
 func (o *output) truncate(resultCount int) {
 	if resultCount < o.resultCount {
-		o.buffer, o.starts, o.resultCount = o.buffer[:o.starts[resultCount]], o.starts[:resultCount], resultCount
+		o.buffer = o.buffer[:o.starts[resultCount]]
+		o.starts = o.starts[:resultCount]
+		o.resultCount = resultCount
 	}
 }
 
@@ -85,7 +89,8 @@ func (o *output) addResult() *protocol.Result {
 	}
 	result := o.results[o.resultCount]
 	*result = protocol.Result{}
-	o.starts, o.resultCount = append(o.starts, len(o.buffer)), o.resultCount+1
+	o.starts = append(o.starts, len(o.buffer))
+	o.resultCount++
 	return result
 }
 
@@ -111,9 +116,11 @@ func (o *output) discardFailedRows() {
 		return
 	}
 	rest := o.buffer[o.starts[o.resultCount-1]:]
-	for o.buffer = o.buffer[:len(o.buffer)-len(rest)]; len(rest) > 0; {
+	o.buffer = o.buffer[:len(o.buffer)-len(rest)]
+	for len(rest) > 0 {
 		var message []byte
-		if message, rest = pgwire.SplitMessage(rest); message[0] != pgwire.DataRow {
+		message, rest = pgwire.SplitMessage(rest)
+		if message[0] != pgwire.DataRow {
 			o.buffer = append(o.buffer, message...)
 		}
 	}
@@ -136,8 +143,11 @@ func (o *output) waitForCall() error {
 		return nil
 	}
 	w := o.worker
-	if o.isPortal && w.timer != nil && w.timer.Stop() {
-		defer w.timer.Reset(w.state.Current.StatementTimeout)
+	if o.isPortal && w.timer != nil {
+		wasRunning := w.timer.Stop()
+		if wasRunning {
+			defer w.timer.Reset(w.state.Current.StatementTimeout)
+		}
 	}
 	next := <-w.continuations
 	o.call, o.hasCall = next.call, true
@@ -183,8 +193,11 @@ func (o *output) sendPartial(state protocol.Reply_State) error {
 	reply := o.buildReply(state)
 	w.settleLocks(reply)
 	w.server.sendReply(o.call, reply)
-	o.hasCall, o.hasSent, w.restart.isValid = false, true, false
-	if o.truncate(0); !isComplete {
+	o.hasCall = false
+	o.hasSent = true
+	w.restart.isValid = false
+	o.truncate(0)
+	if !isComplete {
 		o.addResult()
 	}
 	return nil

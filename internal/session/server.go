@@ -122,7 +122,8 @@ func (s *Server) getStatus() *protocol.Status {
 }
 
 func (s *Server) addStatus(reply *protocol.Reply) *protocol.Reply {
-	reply.DurableSlot, reply.IsRestricted = s.config.Node.GetDurableSlot(), s.isRestricted()
+	reply.DurableSlot = s.config.Node.GetDurableSlot()
+	reply.IsRestricted = s.isRestricted()
 	return reply
 }
 
@@ -136,7 +137,8 @@ func newHandBack(route []byte, located *cluster.Range) *protocol.Reply {
 
 func (s *Server) openLink(call rpc.Request, id *protocol.LinkID) {
 	l := newLink(s, call.Conn, id.Id)
-	if _, exists := s.links.LoadOrStore(call.Conn, l); exists {
+	_, exists := s.links.LoadOrStore(call.Conn, l)
+	if exists {
 		call.Fail(errors.New("connection already has a link"))
 		return
 	}

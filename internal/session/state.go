@@ -28,7 +28,8 @@ func (w *worker) SaveSettings() (restore func()) {
 
 func loadSequences(state *sql.SequenceState, saved *protocol.Sequences) {
 	clear(state.Values)
-	state.Last, state.IsChanged = saved.GetLastId(), false
+	state.Last = saved.GetLastId()
+	state.IsChanged = false
 	for index := range min(len(saved.GetIds()), len(saved.GetValues())) {
 		if state.Values == nil {
 			state.Values = map[types.OID]int64{}
@@ -43,7 +44,8 @@ func saveSequences(state *sql.SequenceState) *protocol.Sequences {
 	}
 	saved := &protocol.Sequences{LastId: state.Last}
 	for id, value := range state.Values {
-		saved.Ids, saved.Values = append(saved.Ids, id), append(saved.Values, value)
+		saved.Ids = append(saved.Ids, id)
+		saved.Values = append(saved.Values, value)
 	}
 	return saved
 }

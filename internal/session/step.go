@@ -97,10 +97,13 @@ func (w *worker) prepare(step *protocol.Step) (*sql.Statement, error) {
 	isPinned, parameterTypes, columnsHash := step.IsPinned, step.ParameterTypes, step.ColumnsHash
 	if step.PinnedByStep > 0 {
 		pinned := w.descriptions[step.PinnedByStep-1]
-		isPinned, parameterTypes, columnsHash = true, pinned.ParameterTypes, pinned.ColumnsHash
+		isPinned = true
+		parameterTypes = pinned.ParameterTypes
+		columnsHash = pinned.ColumnsHash
 	}
 	if isPinned && !bytes.Equal(parameterTypes, described.description.ParameterTypes) {
-		if described, err = w.describe(entry, protocol.DecodeTypes(parameterTypes)); err != nil {
+		described, err = w.describe(entry, protocol.DecodeTypes(parameterTypes))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -155,7 +158,9 @@ func (w *worker) executeBound(step *protocol.Step, prepared *sql.Statement) erro
 	if prepared.IsStandalone {
 		request.CommitProgress, request.ResumeToken = w.commitProgress, w.request.ResumeToken
 	}
-	out.columns, out.formats, out.isPortal = prepared.Columns, w.binding.ResultFormats, step.HasRowLimit
+	out.columns = prepared.Columns
+	out.formats = w.binding.ResultFormats
+	out.isPortal = step.HasRowLimit
 	if step.SendsRowDescription && prepared.Columns != nil {
 		out.buffer = pgwire.AppendRowDescription(out.buffer, w.descriptions[w.nextStep].Columns, nil)
 	}
@@ -170,7 +175,8 @@ func (w *worker) executeBound(step *protocol.Step, prepared *sql.Statement) erro
 	}
 	if prepared.Copy != nil {
 		out.beginCopy(prepared.Copy)
-		request.CopyInput, request.CopyOutput = (*copyInput)(out), (*copyOutput)(out)
+		request.CopyInput = (*copyInput)(out)
+		request.CopyOutput = (*copyOutput)(out)
 	}
 	result, err := w.server.config.Engine.Execute(w.ctx, w.txn, &w.session, prepared, request)
 	if err == nil && prepared.Copy != nil {

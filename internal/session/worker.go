@@ -75,7 +75,8 @@ func (w *worker) serveRequest(t *transaction) {
 		reply.ResumeToken = w.request.ResumeToken
 	}
 	w.noteOutcome(reply)
-	if w.settleLocks(reply); w.isDeferred {
+	w.settleLocks(reply)
+	if w.isDeferred {
 		w.deferReply(reply)
 	} else {
 		if reply.State == protocol.Reply_OPEN {
@@ -94,13 +95,17 @@ func (w *worker) serveRequest(t *transaction) {
 func (w *worker) loadSession() {
 	if !w.request.IsFirst {
 		w.session = *w.pausedSession
-		w.session.Settings, w.session.SendNotice, w.session.StatementTime = w, w.sendNotice, w.arrival
+		w.session.Settings = w
+		w.session.SendNotice = w.sendNotice
+		w.session.StatementTime = w.arrival
 	}
 	for _, id := range w.request.ClosedCursors {
 		w.closeCursor(id)
 	}
 	w.state = settings.State{Current: w.settings, Session: w.settings}
-	w.restart, w.nextStep, w.homeRoute = restartPoint{isValid: true, state: w.state}, 0, nil
+	w.restart = restartPoint{isValid: true, state: w.state}
+	w.nextStep = 0
+	w.homeRoute = nil
 	w.descriptions = append(w.descriptions[:0], make([]*protocol.Description, len(w.request.Steps))...)
 	loadSequences(&w.session.Sequences, w.request.Sequences)
 	w.restart.locks = decodeLocks(w.request.Locks)
@@ -119,7 +124,8 @@ func (w *worker) begin(options kv.Options) (err error) {
 		DatabaseOID: w.settings.DatabaseID, ProcessID: w.request.ProcessId,
 		TransactionTime: w.arrival, StatementTime: w.arrival, Sequences: w.session.Sequences, Locks: w.session.Locks,
 	}
-	if w.txn, err = w.server.config.DB.Begin(w.ctx, options); err != nil {
+	w.txn, err = w.server.config.DB.Begin(w.ctx, options)
+	if err != nil {
 		w.txn = nil
 		return err
 	}
@@ -228,7 +234,8 @@ func (w *worker) commit() (*protocol.Reply, error) {
 
 func (w *worker) buildReply(state protocol.Reply_State) *protocol.Reply {
 	reply := w.output.buildReply(state)
-	reply.Route, reply.Sequences = w.homeRoute, saveSequences(&w.session.Sequences)
+	reply.Route = w.homeRoute
+	reply.Sequences = saveSequences(&w.session.Sequences)
 	return reply
 }
 

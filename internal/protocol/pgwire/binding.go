@@ -34,7 +34,8 @@ func (b *Binding) Decode(data []byte) (err error) {
 	if len(data) == 0 {
 		return nil
 	}
-	if b.ParameterFormats, data, err = splitFormats(data); err != nil {
+	b.ParameterFormats, data, err = splitFormats(data)
+	if err != nil {
 		return err
 	}
 	if len(data) < 2 {
@@ -44,12 +45,14 @@ func (b *Binding) Decode(data []byte) (err error) {
 	if formatCount := len(b.ParameterFormats) / 2; formatCount > 1 && formatCount != count {
 		return sqlerr.New(sqlerr.ProtocolViolation, "bind message has %d parameter formats but %d parameters", formatCount, count)
 	}
-	for data = data[2:]; count > 0; count-- {
+	data = data[2:]
+	for range count {
 		if len(data) < 4 {
 			return NewFormatError()
 		}
 		length := int(int32(binary.BigEndian.Uint32(data)))
-		if data = data[4:]; length < -1 || length > len(data) {
+		data = data[4:]
+		if length < -1 || length > len(data) {
 			return NewFormatError()
 		}
 		var value []byte
@@ -58,7 +61,8 @@ func (b *Binding) Decode(data []byte) (err error) {
 		}
 		b.Parameters = append(b.Parameters, value)
 	}
-	if b.ResultFormats, data, err = splitFormats(data); err == nil && len(data) > 0 {
+	b.ResultFormats, data, err = splitFormats(data)
+	if err == nil && len(data) > 0 {
 		return NewFormatError()
 	}
 	return err

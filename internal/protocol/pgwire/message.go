@@ -130,7 +130,8 @@ func AppendRowDescription(buffer, columns []byte, formats Formats) []byte {
 		for buffer[offset] != 0 {
 			offset++
 		}
-		if offset += bytesAfterName; formats.IsBinary(index) {
+		offset += bytesAfterName
+		if formats.IsBinary(index) {
 			buffer[offset-1] = 1
 		}
 	}

@@ -64,7 +64,8 @@ func New(user, database string) *Settings {
 // WithLogin returns s for the role with id, which is called s.User.
 func (s *Settings) WithLogin(id types.OID, isSuperuser bool) *Settings {
 	values := maps.Clone(s.values)
-	if values[userIDName] = strconv.FormatUint(uint64(id), 10); !isSuperuser {
+	values[userIDName] = strconv.FormatUint(uint64(id), 10)
+	if !isSuperuser {
 		values["is_superuser"] = "off"
 	}
 	return newSettings(values)
@@ -95,16 +96,21 @@ func newSettings(values map[string]string) *Settings {
 	s.Hash = maphash.String(hashSeed, encoded.String())
 	getValue := func(name string) string { value, _ := s.lookUp(name); return value }
 	getTimeout := func(name string) time.Duration { timeout, _ := parseDuration(getValue(name)); return timeout }
-	s.StatementTimeout, s.LockTimeout = getTimeout("statement_timeout"), getTimeout("lock_timeout")
+	s.StatementTimeout = getTimeout("statement_timeout")
+	s.LockTimeout = getTimeout("lock_timeout")
 	s.IdleInTransactionTimeout = getTimeout("idle_in_transaction_session_timeout")
 	s.SlowThreshold = getTimeout("log_min_duration_statement")
 	s.IdleSessionTimeout = getTimeout("idle_session_timeout")
-	s.IsReadOnly, s.IsDeferrable = getValue(TransactionReadOnly) == "on", getValue(TransactionDeferrable) == "on"
+	s.IsReadOnly = getValue(TransactionReadOnly) == "on"
+	s.IsDeferrable = getValue(TransactionDeferrable) == "on"
 	s.ReadsProvisionally = getValue(provisionalReads) == "on"
-	s.searchPath, s.timeZone, s.role = getValue("search_path"), getValue("timezone"), getValue("role")
+	s.searchPath = getValue("search_path")
+	s.timeZone = getValue("timezone")
+	s.role = getValue("role")
 	userID, _ := strconv.ParseUint(values[userIDName], 10, 32)
 	databaseID, _ := strconv.ParseUint(values[databaseIDName], 10, 32)
-	s.UserID, s.DatabaseID = types.OID(userID), types.OID(databaseID)
+	s.UserID = types.OID(userID)
+	s.DatabaseID = types.OID(databaseID)
 	s.temporarySchema = values[catalog.TemporarySchemaSetting]
 	s.minNoticeLevel = slices.Index(messageLevels, getValue("client_min_messages"))
 	return s
@@ -126,7 +132,8 @@ func (s *Settings) Get(name string) (value string, found bool) {
 }
 
 func (s *Settings) lookUp(name string) (value string, found bool) {
-	if value, found = s.values[name]; found {
+	value, found = s.values[name]
+	if found {
 		return value, true
 	}
 	if IsTransactionMode(name) {
@@ -212,14 +219,16 @@ func (s *State) Set(name, value string, isLocal bool) error {
 	case session == s.Current:
 		session = current
 	default:
-		if session, err = session.With(name, value); err != nil {
+		session, err = session.With(name, value)
+		if err != nil {
 			return err
 		}
 	}
 	// The modes of the transaction in progress do not follow a change of their defaults.
 	if mode, found := strings.CutPrefix(name, "default_"); found && IsTransactionMode(mode) {
 		previous, _ := s.Current.Get(mode)
-		if current, err = current.With(mode, previous); err != nil {
+		current, err = current.With(mode, previous)
+		if err != nil {
 			return err
 		}
 	}
