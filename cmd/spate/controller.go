@@ -16,7 +16,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"spate/internal/controller"
-	"spate/internal/controller/policy"
 	"spate/internal/datadir"
 	"spate/internal/dev"
 	"spate/internal/objstore"
@@ -27,7 +26,7 @@ import (
 
 // scalingFlags configures the autoscaler and the nodes that it starts.
 type scalingFlags struct {
-	policy     policy.Config
+	policy     controller.Policy
 	capacity   capacityFlags
 	startDelay time.Duration
 }
@@ -36,8 +35,8 @@ func (f *scalingFlags) register(command *cobra.Command, maxNodesDefault, coresDe
 	flags := command.Flags()
 	flags.IntVar(&f.policy.MinNodes, "min-nodes", 4, "least number of compute nodes")
 	flags.IntVar(&f.policy.MaxNodes, "max-nodes", 0, "greatest number of compute nodes (default: "+maxNodesDefault+")")
-	flags.DurationVar(&f.policy.ScaleInDelay, "scale-in-delay", policy.DefaultScaleInDelay, "quiet time before shrinking")
-	flags.Float64Var(&f.policy.TargetUtilization, "target-utilization", policy.DefaultTargetUtilization, "share of its capacity that a compute node should use")
+	flags.DurationVar(&f.policy.ScaleInDelay, "scale-in-delay", controller.DefaultScaleInDelay, "quiet time before shrinking")
+	flags.Float64Var(&f.policy.TargetUtilization, "target-utilization", controller.DefaultTargetUtilization, "share of its capacity that a compute node should use")
 	flags.DurationVar(&f.startDelay, "node-start-delay", 0, "delay before a local compute node starts, to imitate machine boot time")
 	f.capacity.register(command, coresDefault, memoryDefault)
 }
@@ -143,7 +142,7 @@ func newControllerCommand() *cobra.Command {
 				}
 				config.Policy.IsPlacementManual = !isBalancing
 				// A start that takes longer than assumed would get a substitute.
-				config.Policy.NodeStartTime = max(policy.DefaultNodeStartTime, scaling.startDelay)
+				config.Policy.NodeStartTime = max(controller.DefaultNodeStartTime, scaling.startDelay)
 				if config.Store, config.Network, err = node.connect(ctx); err != nil {
 					return err
 				}

@@ -17,7 +17,7 @@ import (
 	"spate/internal/bench/driver"
 	"spate/internal/bench/onsale"
 	"spate/internal/bench/pgclient"
-	"spate/internal/controller/policy"
+	"spate/internal/controller"
 	"spate/internal/ctxtime"
 	"spate/internal/datadir"
 	"spate/internal/dev"
@@ -60,7 +60,7 @@ func newDemo(output io.Writer, directory string, cores int) *demo {
 		BaseRate: 100, PeakRate: peakRate, Lead: 5 * time.Second, Ramp: 20 * time.Second, Hold: 35 * time.Second, Tail: 35 * time.Second,
 	}}
 	d.flags = devFlags{config: dev.Config{Directory: datadir.Directory(directory)}, latency: defaultStorageLatency}
-	d.flags.scaling.policy = policy.Config{MinNodes: 4, MaxNodes: 16, TargetUtilization: 0.1, ScaleInDelay: 10 * time.Second}
+	d.flags.scaling.policy = controller.Policy{MinNodes: 4, MaxNodes: 16, TargetUtilization: 0.1, ScaleInDelay: 10 * time.Second}
 	if cores < 16 {
 		d.flags.scaling.policy.MinNodes, d.flags.scaling.policy.MaxNodes = 2, 2+cores
 		d.flags.scaling.policy.TargetUtilization = 0.025

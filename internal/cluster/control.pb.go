@@ -67,7 +67,7 @@ func (x LookupResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LookupResponse_Status.Descriptor instead.
 func (LookupResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type StorageHealth_Condition int32
@@ -120,7 +120,7 @@ func (x StorageHealth_Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StorageHealth_Condition.Descriptor instead.
 func (StorageHealth_Condition) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Empty struct {
@@ -748,6 +748,51 @@ func (x *PartitionLoad) GetSamples() []*Access {
 	return nil
 }
 
+// The active controller's reply to a standby's heartbeat: the autoscaler's observations, oldest first.
+type DemandHistory struct {
+	state         protoimpl.MessageState       `protogen:"open.v1"`
+	Observations  []*DemandHistory_Observation `protobuf:"bytes,1,rep,name=observations,proto3" json:"observations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DemandHistory) Reset() {
+	*x = DemandHistory{}
+	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DemandHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DemandHistory) ProtoMessage() {}
+
+func (x *DemandHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DemandHistory.ProtoReflect.Descriptor instead.
+func (*DemandHistory) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DemandHistory) GetObservations() []*DemandHistory_Observation {
+	if x != nil {
+		return x.Observations
+	}
+	return nil
+}
+
 // Burst reports that requests for a range have left their usual rate since the previous heartbeat.
 type Burst struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -762,7 +807,7 @@ type Burst struct {
 
 func (x *Burst) Reset() {
 	*x = Burst{}
-	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +819,7 @@ func (x *Burst) String() string {
 func (*Burst) ProtoMessage() {}
 
 func (x *Burst) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +832,7 @@ func (x *Burst) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Burst.ProtoReflect.Descriptor instead.
 func (*Burst) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Burst) GetRangeId() uint64 {
@@ -823,7 +868,7 @@ type TransactionSample struct {
 
 func (x *TransactionSample) Reset() {
 	*x = TransactionSample{}
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +880,7 @@ func (x *TransactionSample) String() string {
 func (*TransactionSample) ProtoMessage() {}
 
 func (x *TransactionSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +893,7 @@ func (x *TransactionSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionSample.ProtoReflect.Descriptor instead.
 func (*TransactionSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TransactionSample) GetUses() []*RouteUse {
@@ -875,7 +920,7 @@ type RouteUse struct {
 
 func (x *RouteUse) Reset() {
 	*x = RouteUse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +932,7 @@ func (x *RouteUse) String() string {
 func (*RouteUse) ProtoMessage() {}
 
 func (x *RouteUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +945,7 @@ func (x *RouteUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteUse.ProtoReflect.Descriptor instead.
 func (*RouteUse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RouteUse) GetRoute() []byte {
@@ -929,7 +974,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +986,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +999,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Access) GetLow() []byte {
@@ -995,7 +1040,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1052,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1065,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeartbeatResponse) GetClock() uint64 {
@@ -1096,7 +1141,7 @@ type ReshapeRequest struct {
 
 func (x *ReshapeRequest) Reset() {
 	*x = ReshapeRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1153,7 @@ func (x *ReshapeRequest) String() string {
 func (*ReshapeRequest) ProtoMessage() {}
 
 func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1166,7 @@ func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeRequest.ProtoReflect.Descriptor instead.
 func (*ReshapeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReshapeRequest) GetIntent() *Intent {
@@ -1143,7 +1188,7 @@ type ReshapeBatch struct {
 
 func (x *ReshapeBatch) Reset() {
 	*x = ReshapeBatch{}
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1200,7 @@ func (x *ReshapeBatch) String() string {
 func (*ReshapeBatch) ProtoMessage() {}
 
 func (x *ReshapeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1213,7 @@ func (x *ReshapeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeBatch.ProtoReflect.Descriptor instead.
 func (*ReshapeBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReshapeBatch) GetIntents() []*Intent {
@@ -1194,7 +1239,7 @@ type ReshapeResults struct {
 
 func (x *ReshapeResults) Reset() {
 	*x = ReshapeResults{}
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1251,7 @@ func (x *ReshapeResults) String() string {
 func (*ReshapeResults) ProtoMessage() {}
 
 func (x *ReshapeResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1264,7 @@ func (x *ReshapeResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResults.ProtoReflect.Descriptor instead.
 func (*ReshapeResults) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReshapeResults) GetResults() []*ReshapeResult {
@@ -1244,7 +1289,7 @@ type ReshapeResult struct {
 
 func (x *ReshapeResult) Reset() {
 	*x = ReshapeResult{}
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1301,7 @@ func (x *ReshapeResult) String() string {
 func (*ReshapeResult) ProtoMessage() {}
 
 func (x *ReshapeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1314,7 @@ func (x *ReshapeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResult.ProtoReflect.Descriptor instead.
 func (*ReshapeResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReshapeResult) GetIntentId() uint64 {
@@ -1315,7 +1360,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1372,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1385,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Handoff) GetRange() *Range {
@@ -1374,7 +1419,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1431,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1444,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcquireRequest) GetHandoffs() []*Handoff {
@@ -1420,7 +1465,7 @@ type GetHandoffsRequest struct {
 
 func (x *GetHandoffsRequest) Reset() {
 	*x = GetHandoffsRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1477,7 @@ func (x *GetHandoffsRequest) String() string {
 func (*GetHandoffsRequest) ProtoMessage() {}
 
 func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1490,7 @@ func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoffsRequest.ProtoReflect.Descriptor instead.
 func (*GetHandoffsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetHandoffsRequest) GetRanges() []*Range {
@@ -1467,7 +1512,7 @@ type SuggestSplitRequest struct {
 
 func (x *SuggestSplitRequest) Reset() {
 	*x = SuggestSplitRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1524,7 @@ func (x *SuggestSplitRequest) String() string {
 func (*SuggestSplitRequest) ProtoMessage() {}
 
 func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1537,7 @@ func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestSplitRequest.ProtoReflect.Descriptor instead.
 func (*SuggestSplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SuggestSplitRequest) GetRangeId() uint64 {
@@ -1519,7 +1564,7 @@ type Boundaries struct {
 
 func (x *Boundaries) Reset() {
 	*x = Boundaries{}
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1576,7 @@ func (x *Boundaries) String() string {
 func (*Boundaries) ProtoMessage() {}
 
 func (x *Boundaries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1589,7 @@ func (x *Boundaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundaries.ProtoReflect.Descriptor instead.
 func (*Boundaries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Boundaries) GetRoutes() [][]byte {
@@ -1569,7 +1614,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1626,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1639,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LookupRequest) GetNode() uint64 {
@@ -1628,7 +1673,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1685,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1698,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LookupResponse) GetOutcomes() []*LookupResponse_Outcome {
@@ -1673,7 +1718,7 @@ type NonceRequest struct {
 
 func (x *NonceRequest) Reset() {
 	*x = NonceRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1730,7 @@ func (x *NonceRequest) String() string {
 func (*NonceRequest) ProtoMessage() {}
 
 func (x *NonceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1743,7 @@ func (x *NonceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceRequest.ProtoReflect.Descriptor instead.
 func (*NonceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NonceRequest) GetNonce() uint64 {
@@ -1718,7 +1763,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1775,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1788,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchRequest) GetVersion() uint64 {
@@ -1765,7 +1810,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1822,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1835,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchResponse) GetDeltas() []*Delta {
@@ -1823,7 +1868,7 @@ type ProxyHeartbeat struct {
 
 func (x *ProxyHeartbeat) Reset() {
 	*x = ProxyHeartbeat{}
-	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1880,7 @@ func (x *ProxyHeartbeat) String() string {
 func (*ProxyHeartbeat) ProtoMessage() {}
 
 func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1893,7 @@ func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyHeartbeat.ProtoReflect.Descriptor instead.
 func (*ProxyHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProxyHeartbeat) GetAddress() string {
@@ -1898,7 +1943,7 @@ type StorageHealth struct {
 
 func (x *StorageHealth) Reset() {
 	*x = StorageHealth{}
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1955,7 @@ func (x *StorageHealth) String() string {
 func (*StorageHealth) ProtoMessage() {}
 
 func (x *StorageHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +1968,7 @@ func (x *StorageHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageHealth.ProtoReflect.Descriptor instead.
 func (*StorageHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StorageHealth) GetCondition() StorageHealth_Condition {
@@ -1940,6 +1985,74 @@ func (x *StorageHealth) GetMessage() string {
 	return ""
 }
 
+type DemandHistory_Observation struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AgeNanos       int64                  `protobuf:"varint,1,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	Load           float32                `protobuf:"fixed32,2,opt,name=load,proto3" json:"load,omitempty"`
+	RequestRate    float32                `protobuf:"fixed32,3,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	CompletionRate float32                `protobuf:"fixed32,4,opt,name=completion_rate,json=completionRate,proto3" json:"completion_rate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DemandHistory_Observation) Reset() {
+	*x = DemandHistory_Observation{}
+	mi := &file_internal_cluster_control_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DemandHistory_Observation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DemandHistory_Observation) ProtoMessage() {}
+
+func (x *DemandHistory_Observation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DemandHistory_Observation.ProtoReflect.Descriptor instead.
+func (*DemandHistory_Observation) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *DemandHistory_Observation) GetAgeNanos() int64 {
+	if x != nil {
+		return x.AgeNanos
+	}
+	return 0
+}
+
+func (x *DemandHistory_Observation) GetLoad() float32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *DemandHistory_Observation) GetRequestRate() float32 {
+	if x != nil {
+		return x.RequestRate
+	}
+	return 0
+}
+
+func (x *DemandHistory_Observation) GetCompletionRate() float32 {
+	if x != nil {
+		return x.CompletionRate
+	}
+	return 0
+}
+
 type LookupResponse_Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status LookupResponse_Status  `protobuf:"varint,1,opt,name=status,proto3,enum=spate.cluster.LookupResponse_Status" json:"status,omitempty"`
@@ -1951,7 +2064,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2076,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2089,7 @@ func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*LookupResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *LookupResponse_Outcome) GetStatus() LookupResponse_Status {
@@ -2056,7 +2169,14 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x0foperation_count\x18\x02 \x01(\x04R\x0eoperationCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12/\n" +
-	"\asamples\x18\x04 \x03(\v2\x15.spate.cluster.AccessR\asamples\"]\n" +
+	"\asamples\x18\x04 \x03(\v2\x15.spate.cluster.AccessR\asamples\"\xea\x01\n" +
+	"\rDemandHistory\x12L\n" +
+	"\fobservations\x18\x01 \x03(\v2(.spate.cluster.DemandHistory.ObservationR\fobservations\x1a\x8a\x01\n" +
+	"\vObservation\x12\x1b\n" +
+	"\tage_nanos\x18\x01 \x01(\x03R\bageNanos\x12\x12\n" +
+	"\x04load\x18\x02 \x01(\x02R\x04load\x12!\n" +
+	"\frequest_rate\x18\x03 \x01(\x02R\vrequestRate\x12'\n" +
+	"\x0fcompletion_rate\x18\x04 \x01(\x02R\x0ecompletionRate\"]\n" +
 	"\x05Burst\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12!\n" +
 	"\frequest_rate\x18\x02 \x01(\x01R\vrequestRate\x12\x16\n" +
@@ -2162,69 +2282,72 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_cluster_control_proto_goTypes = []any{
-	(LookupResponse_Status)(0),     // 0: spate.cluster.LookupResponse.Status
-	(StorageHealth_Condition)(0),   // 1: spate.cluster.StorageHealth.Condition
-	(*Empty)(nil),                  // 2: spate.cluster.Empty
-	(*RegisterRequest)(nil),        // 3: spate.cluster.RegisterRequest
-	(*RegisterResponse)(nil),       // 4: spate.cluster.RegisterResponse
-	(*Heartbeat)(nil),              // 5: spate.cluster.Heartbeat
-	(*Usage)(nil),                  // 6: spate.cluster.Usage
-	(*RequestLoad)(nil),            // 7: spate.cluster.RequestLoad
-	(*PartitionLoad)(nil),          // 8: spate.cluster.PartitionLoad
-	(*Burst)(nil),                  // 9: spate.cluster.Burst
-	(*TransactionSample)(nil),      // 10: spate.cluster.TransactionSample
-	(*RouteUse)(nil),               // 11: spate.cluster.RouteUse
-	(*Access)(nil),                 // 12: spate.cluster.Access
-	(*HeartbeatResponse)(nil),      // 13: spate.cluster.HeartbeatResponse
-	(*ReshapeRequest)(nil),         // 14: spate.cluster.ReshapeRequest
-	(*ReshapeBatch)(nil),           // 15: spate.cluster.ReshapeBatch
-	(*ReshapeResults)(nil),         // 16: spate.cluster.ReshapeResults
-	(*ReshapeResult)(nil),          // 17: spate.cluster.ReshapeResult
-	(*Handoff)(nil),                // 18: spate.cluster.Handoff
-	(*AcquireRequest)(nil),         // 19: spate.cluster.AcquireRequest
-	(*GetHandoffsRequest)(nil),     // 20: spate.cluster.GetHandoffsRequest
-	(*SuggestSplitRequest)(nil),    // 21: spate.cluster.SuggestSplitRequest
-	(*Boundaries)(nil),             // 22: spate.cluster.Boundaries
-	(*LookupRequest)(nil),          // 23: spate.cluster.LookupRequest
-	(*LookupResponse)(nil),         // 24: spate.cluster.LookupResponse
-	(*NonceRequest)(nil),           // 25: spate.cluster.NonceRequest
-	(*WatchRequest)(nil),           // 26: spate.cluster.WatchRequest
-	(*WatchResponse)(nil),          // 27: spate.cluster.WatchResponse
-	(*ProxyHeartbeat)(nil),         // 28: spate.cluster.ProxyHeartbeat
-	(*StorageHealth)(nil),          // 29: spate.cluster.StorageHealth
-	(*LookupResponse_Outcome)(nil), // 30: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),    // 31: spate.cluster.CheckpointReference
-	(*Intent)(nil),                 // 32: spate.cluster.Intent
-	(*Range)(nil),                  // 33: spate.cluster.Range
-	(*Delta)(nil),                  // 34: spate.cluster.Delta
+	(LookupResponse_Status)(0),        // 0: spate.cluster.LookupResponse.Status
+	(StorageHealth_Condition)(0),      // 1: spate.cluster.StorageHealth.Condition
+	(*Empty)(nil),                     // 2: spate.cluster.Empty
+	(*RegisterRequest)(nil),           // 3: spate.cluster.RegisterRequest
+	(*RegisterResponse)(nil),          // 4: spate.cluster.RegisterResponse
+	(*Heartbeat)(nil),                 // 5: spate.cluster.Heartbeat
+	(*Usage)(nil),                     // 6: spate.cluster.Usage
+	(*RequestLoad)(nil),               // 7: spate.cluster.RequestLoad
+	(*PartitionLoad)(nil),             // 8: spate.cluster.PartitionLoad
+	(*DemandHistory)(nil),             // 9: spate.cluster.DemandHistory
+	(*Burst)(nil),                     // 10: spate.cluster.Burst
+	(*TransactionSample)(nil),         // 11: spate.cluster.TransactionSample
+	(*RouteUse)(nil),                  // 12: spate.cluster.RouteUse
+	(*Access)(nil),                    // 13: spate.cluster.Access
+	(*HeartbeatResponse)(nil),         // 14: spate.cluster.HeartbeatResponse
+	(*ReshapeRequest)(nil),            // 15: spate.cluster.ReshapeRequest
+	(*ReshapeBatch)(nil),              // 16: spate.cluster.ReshapeBatch
+	(*ReshapeResults)(nil),            // 17: spate.cluster.ReshapeResults
+	(*ReshapeResult)(nil),             // 18: spate.cluster.ReshapeResult
+	(*Handoff)(nil),                   // 19: spate.cluster.Handoff
+	(*AcquireRequest)(nil),            // 20: spate.cluster.AcquireRequest
+	(*GetHandoffsRequest)(nil),        // 21: spate.cluster.GetHandoffsRequest
+	(*SuggestSplitRequest)(nil),       // 22: spate.cluster.SuggestSplitRequest
+	(*Boundaries)(nil),                // 23: spate.cluster.Boundaries
+	(*LookupRequest)(nil),             // 24: spate.cluster.LookupRequest
+	(*LookupResponse)(nil),            // 25: spate.cluster.LookupResponse
+	(*NonceRequest)(nil),              // 26: spate.cluster.NonceRequest
+	(*WatchRequest)(nil),              // 27: spate.cluster.WatchRequest
+	(*WatchResponse)(nil),             // 28: spate.cluster.WatchResponse
+	(*ProxyHeartbeat)(nil),            // 29: spate.cluster.ProxyHeartbeat
+	(*StorageHealth)(nil),             // 30: spate.cluster.StorageHealth
+	(*DemandHistory_Observation)(nil), // 31: spate.cluster.DemandHistory.Observation
+	(*LookupResponse_Outcome)(nil),    // 32: spate.cluster.LookupResponse.Outcome
+	(*CheckpointReference)(nil),       // 33: spate.cluster.CheckpointReference
+	(*Intent)(nil),                    // 34: spate.cluster.Intent
+	(*Range)(nil),                     // 35: spate.cluster.Range
+	(*Delta)(nil),                     // 36: spate.cluster.Delta
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	31, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	33, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
 	7,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
 	8,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
 	6,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
-	9,  // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
-	10, // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
-	12, // 6: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	11, // 7: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
-	32, // 8: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	32, // 9: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
-	17, // 10: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
-	33, // 11: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
-	18, // 12: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	33, // 13: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	30, // 14: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	34, // 15: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
-	6,  // 16: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
-	1,  // 17: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
-	0,  // 18: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
+	11, // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
+	13, // 6: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
+	31, // 7: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
+	12, // 8: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
+	34, // 9: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	34, // 10: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
+	18, // 11: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
+	35, // 12: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	19, // 13: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
+	35, // 14: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	32, // 15: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	36, // 16: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	6,  // 17: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
+	1,  // 18: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
+	0,  // 19: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_proto_init() }
@@ -2239,7 +2362,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/cluster"
+	"spate/internal/controller/allocator"
 	"spate/internal/controller/draft"
-	"spate/internal/controller/policy"
 	"spate/internal/keys"
 )
 
@@ -24,19 +24,19 @@ const (
 	maxSizePieceCount = 1024
 )
 
-func (l *leader) takeSnapshot(state *cluster.State) *policy.Snapshot {
+func (l *leader) takeSnapshot(state *cluster.State) *allocator.Snapshot {
 	l.trackerMu.Lock()
 	defer l.trackerMu.Unlock()
 	return l.tracker.TakeSnapshot(time.Now(), state, l.monitor.isHealthy)
 }
 
 // addIntent records a reshape in the draft and in the load history.
-func (l *leader) addIntent(d *draft.Draft, reshape policy.Reshape) error {
+func (l *leader) addIntent(d *draft.Draft, reshape allocator.Reshape) error {
 	intent, err := d.AddIntent(reshape.Inputs, reshape.Pieces)
 	if err != nil {
 		return err
 	}
-	if reshape.Reason == policy.ReasonOverload && len(intent.Outputs) > 1 {
+	if reshape.Reason == allocator.ReasonBurst {
 		// The source drains and the targets load their pieces during the update, which saves a storage round.
 		source, request := d.GetNode(intent.Source), &cluster.ReshapeRequest{Intent: intent}
 		l.background.Go(func() { _ = l.callNode(l.ctx, source, cluster.MethodAnnounce, request, nil) })
@@ -75,9 +75,9 @@ func (l *leader) runBalancer() {
 	}
 }
 
-func (l *leader) applyPlan(reshapes []policy.Reshape) {
+func (l *leader) applyPlan(reshapes []allocator.Reshape) {
 	l.mustUpdate(func(d *draft.Draft) {
-		counts := map[policy.Reason]int{}
+		counts := map[allocator.Reason]int{}
 		pieceCount := 0
 		for _, reshape := range reshapes {
 			// An intent is refused if the state changed since the snapshot. The next plan reflects that.
@@ -108,7 +108,7 @@ func (l *leader) runSizeSplitter() {
 			if maxBytes := l.Policy.MaxPartitionBytes; candidate.SizeBytes > maxBytes {
 				pieceCount = min(candidate.SizeBytes/(maxBytes*3/4+1)+1, maxSizePieceCount)
 			}
-			if candidate.IsBusy || candidate.SizeBytes <= 0 || pieceCount == 1 && !policy.SpansGroups(candidate.Span()) {
+			if candidate.IsBusy || candidate.SizeBytes <= 0 || pieceCount == 1 && !allocator.SpansGroups(candidate.Span()) {
 				continue
 			}
 			group.Go(func() error {
@@ -139,11 +139,11 @@ func (l *leader) splitBySize(view *cluster.View, current *cluster.Range, pieceCo
 	if err != nil || len(routes) == 0 {
 		return err == nil
 	}
-	reshape := policy.Reshape{Inputs: []*cluster.Range{current}, Pieces: []draft.Piece{{Owner: current.Owner}}, Reason: "size"}
+	reshape := allocator.Reshape{Inputs: []*cluster.Range{current}, Pieces: []draft.Piece{{Owner: current.Owner}}, Reason: allocator.ReasonSize}
 	for _, route := range routes {
 		reshape.Pieces = append(reshape.Pieces, draft.Piece{Start: route, Owner: current.Owner})
 	}
-	l.applyPlan([]policy.Reshape{reshape})
+	l.applyPlan([]allocator.Reshape{reshape})
 	return false
 }
 

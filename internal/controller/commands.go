@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"spate/internal/cluster"
+	"spate/internal/controller/allocator"
 	"spate/internal/controller/draft"
-	"spate/internal/controller/policy"
 	"spate/internal/keys"
 )
 
@@ -29,7 +29,7 @@ func (l *leader) updateUntilDone(ctx context.Context, step func(*draft.Draft) er
 
 // startReshape returns draft.ErrBusy unless the reshape is invalid.
 func (l *leader) startReshape(d *draft.Draft, inputs []*cluster.Range, pieces ...draft.Piece) error {
-	if err := l.addIntent(d, policy.Reshape{Inputs: inputs, Pieces: pieces, Reason: policy.ReasonManual}); err != nil {
+	if err := l.addIntent(d, allocator.Reshape{Inputs: inputs, Pieces: pieces, Reason: allocator.ReasonManual}); err != nil {
 		return err
 	}
 	return draft.ErrBusy
@@ -51,7 +51,7 @@ func (l *leader) splitAt(ctx context.Context, request *cluster.Boundaries) error
 	}
 	routes := sortRoutes(request.Routes)
 	return l.updateUntilDone(ctx, func(d *draft.Draft) (err error) {
-		var snapshot *policy.Snapshot
+		var snapshot *allocator.Snapshot
 		for remaining := routes; len(remaining) > 0; {
 			index := d.FindRangeIndex(remaining[0])
 			if bytes.Equal(d.Ranges[index].Start, remaining[0]) {
@@ -129,7 +129,7 @@ func (l *leader) merge(ctx context.Context, request *MergeRequest) error {
 		return err
 	}
 	boundary := view.Ranges[index].End
-	if policy.IsGroupStart(boundary) {
+	if allocator.IsGroupStart(boundary) {
 		return fmt.Errorf("partition %d is the last of its partition group, so it has no neighbour to merge with", request.RangeId)
 	}
 	return l.updateUntilDone(ctx, func(d *draft.Draft) error {

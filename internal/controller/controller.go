@@ -14,11 +14,12 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/controller/autoscaler"
 	"spate/internal/controller/liveness"
-	"spate/internal/controller/policy"
 	"spate/internal/ctxtime"
 	"spate/internal/objstore"
 	"spate/internal/provision"
@@ -69,7 +70,7 @@ type Config struct {
 	ReadClock func() time.Time
 	// Provisioner may be nil. Then nodes are started by hand and stay until they leave or fail.
 	Provisioner provision.Provisioner
-	Policy      policy.Config
+	Policy      Policy
 	// LogRetention is how long log slots outlive the checkpoint that covers them, and failed nodes their
 	// recovery, so that proxies can look up outcomes (I11). 0 selects DefaultLogRetention.
 	LogRetention time.Duration
@@ -87,6 +88,8 @@ type process struct {
 	client   *cluster.Client
 	listener *gatedListener
 	witness  *witness.Server // nil without a WitnessListener
+	// demandHistory is that of the active controller. A standby copies it, so that it can take over in a ramp.
+	demandHistory atomic.Pointer[autoscaler.History]
 }
 
 // Run is a standby until no other controller is active, then the active controller until it is deposed,
@@ -117,6 +120,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		config.Seed = rand.Uint64()
 	}
 	p := &process{Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), listener: &gatedListener{inner: config.Listener}}
+	p.demandHistory.Store(&autoscaler.History{})
 	p.pool = rpc.NewPool(ctx, config.Network, nil)
 	p.client = cluster.NewClient(config.Store, p.pool)
 	if _, err := p.client.Refresh(ctx); err != nil && ctx.Err() == nil {
@@ -152,7 +156,11 @@ func (p *process) waitAsStandby(ctx context.Context, timeout time.Duration) (ter
 	background.Go(func() {
 		runPeriodically(ctx, cluster.ProxyHeartbeatInterval, func() {
 			heartbeat := &StandbyHeartbeat{Address: p.Address, Pid: int64(os.Getpid()), Usage: cluster.NewUsage(p.Store), Witness: p.witness.GetIdentity()}
-			_ = p.client.CallController(ctx, methodStandbyHeartbeat, heartbeat, nil) // it fails only when ctx ends
+			response := &cluster.DemandHistory{}
+			err := p.client.CallController(ctx, methodStandbyHeartbeat, heartbeat, response)
+			if err == nil { // it fails only when ctx ends
+				p.demandHistory.Store(new(autoscaler.DecodeHistory(time.Now(), response)))
+			}
 		})
 	})
 	start := time.Now()

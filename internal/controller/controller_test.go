@@ -13,7 +13,6 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/controller"
-	"spate/internal/controller/policy"
 	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/layout"
@@ -26,7 +25,7 @@ const rowCount = 24
 
 var seedCount = flag.Int("seeds", 4, "number of random failure schedules")
 
-var threeNodes = policy.Config{MinNodes: 3, MaxNodes: 8}
+var threeNodes = controller.Policy{MinNodes: 3, MaxNodes: 8}
 
 // runLoadedCluster starts three nodes that share rowCount rows of generation 1.
 func runLoadedCluster(t *testing.T, test func(*testing.T, *testCluster)) {
@@ -238,7 +237,7 @@ func TestScaleOutWithSlowAndHungStarts(t *testing.T) {
 }
 
 func TestLoadScalesOutSplitsAndReturns(t *testing.T) {
-	config := policy.Config{MinNodes: 2, MaxNodes: 8, ScaleInDelay: 10 * time.Second, TargetUtilization: 0.25}
+	config := controller.Policy{MinNodes: 2, MaxNodes: 8, ScaleInDelay: 10 * time.Second, TargetUtilization: 0.25}
 	runCluster(t, config, func(_ *testing.T, c *testCluster) {
 		const hotRowCount = 200
 		c.writeRows(hotRowCount, 1)
@@ -267,7 +266,7 @@ func TestLoadScalesOutSplitsAndReturns(t *testing.T) {
 }
 
 func TestLargeRangeIsSplitBySize(t *testing.T) {
-	runCluster(t, policy.Config{MinNodes: 1, MaxPartitionBytes: 64 << 10}, func(_ *testing.T, c *testCluster) {
+	runCluster(t, controller.Policy{MinNodes: 1, MaxPartitionBytes: 64 << 10}, func(_ *testing.T, c *testCluster) {
 		c.writeRows(20_000, 1)
 		c.waitUntil("the range is split", func() bool { return c.getStatus().PartitionCount > 3 })
 		c.checkRows(20_000, 1)

@@ -19,7 +19,6 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/compute"
 	"spate/internal/controller"
-	"spate/internal/controller/policy"
 	"spate/internal/keys"
 	"spate/internal/kv"
 	"spate/internal/objstore/memstore"
@@ -130,7 +129,7 @@ type computeInstance struct {
 type testCluster struct {
 	t           *testing.T
 	ctx         context.Context
-	policy      policy.Config
+	policy      controller.Policy
 	store       *memstore.Store
 	network     memnet.Network
 	logger      *slog.Logger
@@ -151,7 +150,7 @@ type testCluster struct {
 const logRetention = 4 * time.Second
 
 // runCluster calls test once two controllers and the minimum number of nodes are ready.
-func runCluster(t *testing.T, config policy.Config, test func(*testing.T, *testCluster)) {
+func runCluster(t *testing.T, config controller.Policy, test func(*testing.T, *testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)

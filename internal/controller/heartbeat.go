@@ -78,7 +78,7 @@ func (l *leader) handleStandbyHeartbeat(request rpc.Request, heartbeat *StandbyH
 	l.monitor.observeStandby(key)
 	l.standbyWitness.observe(heartbeat.Witness)
 	l.reports.usage.observe(usageSource{process: key}, heartbeat.Usage)
-	request.Reply(nil)
+	request.Reply(l.demandHistory.Load().Encode(time.Now()))
 }
 
 // detectFailures never blocks, because a late tick counts as a pause of the controller.

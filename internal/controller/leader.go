@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/controller/allocator"
 	"spate/internal/controller/collector"
 	"spate/internal/controller/draft"
-	"spate/internal/controller/policy"
 	"spate/internal/ctxtime"
 	"spate/internal/recovery"
 	"spate/internal/rpc"
@@ -51,7 +51,7 @@ type leader struct {
 	confirmedAt atomic.Pointer[time.Time]
 
 	trackerMu sync.Mutex
-	tracker   *policy.Tracker
+	tracker   *allocator.Tracker
 }
 
 // lead replaces the controller of failedTerm, and returns why it is not or no longer active.
@@ -76,7 +76,7 @@ func (p *process) lead(ctx context.Context, failedTerm uint64) error {
 	defer stepDown(nil)
 	l := &leader{
 		process: p, ctx: ctx, term: view.Term, writer: writer, monitor: newMonitor(time.Now(), view),
-		recovery: recovery.NewService(p.Store, p.pool, p.client.GetView), tracker: policy.NewTracker(p.Policy),
+		recovery: recovery.NewService(p.Store, p.pool, p.client.GetView), tracker: allocator.NewTracker(p.Policy.GetAllocatorConfig()),
 		edits: make(chan pendingEdit), alarm: make(chan struct{}, 1),
 		loadReports: make(chan loadReport, loadReportQueueLength),
 		tasks:       taskSet{running: map[taskKey]bool{}, finished: make(chan struct{}, 1)},

@@ -9,6 +9,7 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/controller/liveness"
+	"spate/internal/decay"
 	"spate/internal/hlc"
 	"spate/internal/rpc"
 )
@@ -130,10 +131,9 @@ func (m *monitor) observeHeartbeat(now time.Time, conn *rpc.Conn, heartbeat *clu
 	if requests.GetCompletedCount() > 0 || heartbeat.OpenTransactionCount > 0 {
 		node.activeAt = now
 	}
-	if interval := time.Duration(heartbeat.IntervalNanos).Seconds(); interval > 0 {
-		weight := 1 - math.Exp(-interval/rateWindow.Seconds())
-		node.requestRate += weight * (float64(requests.GetCompletedCount())/interval - node.requestRate)
-		node.refusalRate += weight * (float64(requests.GetRefusedCount())/interval - node.refusalRate)
+	if interval := time.Duration(heartbeat.IntervalNanos); interval > 0 {
+		decay.UpdateAverage(&node.requestRate, float64(requests.GetCompletedCount())/interval.Seconds(), interval, rateWindow)
+		decay.UpdateAverage(&node.refusalRate, float64(requests.GetRefusedCount())/interval.Seconds(), interval, rateWindow)
 		node.queueDelay = time.Duration(requests.GetQueueDelayNanos())
 	}
 	return response

@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
-	"spate/internal/controller/policy"
+	"spate/internal/controller"
 )
 
 func TestNodeFloorAppliesOnlyDuringItsPeriod(t *testing.T) {
-	runCluster(t, policy.Config{MinNodes: 2, MaxNodes: 8, ScaleInDelay: 10 * time.Second}, func(t *testing.T, c *testCluster) {
+	runCluster(t, controller.Policy{MinNodes: 2, MaxNodes: 8, ScaleInDelay: 10 * time.Second}, func(t *testing.T, c *testCluster) {
 		now := time.Now().Unix()
 		require.ErrorContains(t, c.admin.AddNodeFloor(c.ctx, &cluster.NodeFloor{NodeCount: 9, Until: now + 60}), "maximum of 8")
 		require.ErrorContains(t, c.admin.AddNodeFloor(c.ctx, &cluster.NodeFloor{NodeCount: 5, Until: now - 1}), "must end in the future")

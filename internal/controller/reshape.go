@@ -60,6 +60,6 @@ func (l *leader) endIntent(d *draft.Draft, result *cluster.ReshapeResult) {
 	if intent != nil {
 		l.trackerMu.Lock()
 		defer l.trackerMu.Unlock()
-		l.tracker.NoteDecline(time.Now(), intent)
+		l.tracker.RecordDecline(time.Now(), intent)
 	}
 }

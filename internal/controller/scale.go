@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/controller/autoscaler"
 	"spate/internal/controller/draft"
-	"spate/internal/controller/policy"
+	"spate/internal/controller/load"
 )
 
 const (
-	scaleInterval = policy.DecisionInterval
+	scaleInterval = autoscaler.DecisionInterval
 	// listInterval is the period of the calls to Provisioner.List.
 	listInterval = 200 * time.Millisecond
 	// A drained node is sealed once it has coordinated nothing for drainedIdleTime. One that is slow or has
@@ -29,7 +30,7 @@ const (
 // scaler carries out the autoscaler's decisions, and retires the nodes that are draining.
 type scaler struct {
 	instanceSet
-	autoscaler *policy.Autoscaler
+	autoscaler *autoscaler.Autoscaler
 	// drainedAt holds the time since which each draining node has had no range.
 	drainedAt map[uint64]time.Time
 	listedAt  time.Time
@@ -40,7 +41,7 @@ type scaler struct {
 func newScaler(l *leader, random *rand.Rand) *scaler {
 	return &scaler{
 		instanceSet: instanceSet{leader: l, random: random, instances: map[string]*instance{}, startTime: l.Policy.NodeStartTime},
-		autoscaler:  policy.NewAutoscaler(time.Now(), l.Policy), drainedAt: map[uint64]time.Time{},
+		autoscaler:  autoscaler.New(time.Now(), l.Policy.GetAutoscalerConfig(), *l.demandHistory.Load()), drainedAt: map[uint64]time.Time{},
 	}
 }
 
@@ -85,7 +86,13 @@ func (s *scaler) resize(view *cluster.View) {
 	startingCount := starting.count
 	s.reports.startingNodeCount.Store(uint32(startingCount))
 	s.trackerMu.Lock()
-	demand := s.tracker.MeasureDemand(view.Nodes)
+	var loads []*load.Node
+	for _, node := range view.Nodes {
+		if node.IsLive() {
+			loads = append(loads, s.tracker.GetLoad(node))
+		}
+	}
+	demand := autoscaler.MeasureDemand(loads)
 	s.tracker.ExpectedNextNodeID = view.NextNodeId + uint64(starting.imminentCount)
 	s.trackerMu.Unlock()
 	demand.PinnedCount, demand.StartTime = int(view.PinnedNodeCount), s.startTime
@@ -106,6 +113,10 @@ func (s *scaler) resize(view *cluster.View) {
 	demand.StartingCount = startingCount - starting.overdueCount
 	demand.NodeCount = servingCount + demand.StartingCount
 	bounds := s.autoscaler.Decide(time.Now(), demand)
+	s.demandHistory.Store(new(s.autoscaler.GetHistory()))
+	s.trackerMu.Lock()
+	s.tracker.ExpectedGrowth = bounds.ExpectedGrowth
+	s.trackerMu.Unlock()
 	s.cancelStarts(starting.cancellable[:min(bounds.CancelCount, len(starting.cancellable))])
 	if missingCount := bounds.Floor - demand.NodeCount; missingCount > 0 {
 		resumable = resumable[:min(missingCount, len(resumable))]

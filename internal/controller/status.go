@@ -51,7 +51,7 @@ func (l *leader) appendDecision(decision *Decision) {
 func (l *leader) getOfferedLoad(node *cluster.Node) float64 {
 	l.trackerMu.Lock()
 	defer l.trackerMu.Unlock()
-	return l.tracker.GetOfferedLoad(node)
+	return l.tracker.GetLoad(node).Offered
 }
 
 func (l *leader) describeNode(node *cluster.Node) *NodeStatus {

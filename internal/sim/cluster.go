@@ -22,7 +22,6 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/compute"
 	"spate/internal/controller"
-	"spate/internal/controller/policy"
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
 	"spate/internal/provision"
@@ -47,7 +46,7 @@ type Options struct {
 	OmitsPeerReports bool
 	// WitnessTimeout is that of every controller.
 	WitnessTimeout time.Duration
-	// IsPlacementManual is that of policy.Config.
+	// IsPlacementManual is that of controller.Policy.
 	IsPlacementManual bool
 	// Objects, if not nil, is the contents of the store, in place of a new cluster.
 	Objects map[string][]byte
@@ -215,7 +214,7 @@ func (c *Cluster) runController(p *Process) {
 	witnessListener, _ := p.Listen("witness-" + p.Name)
 	config := controller.Config{
 		Store: p.Store, Network: p, Listener: listener, WitnessListener: witnessListener, Provisioner: provisioner{c}, Seed: c.drawSeed(),
-		Policy:   policy.Config{MinNodes: c.options.NodeCount, MaxNodes: 2 * c.options.NodeCount, IsPlacementManual: c.options.IsPlacementManual},
+		Policy:   controller.Policy{MinNodes: c.options.NodeCount, MaxNodes: 2 * c.options.NodeCount, IsPlacementManual: c.options.IsPlacementManual},
 		HostName: p.Host, ReadClock: p.ReadWallClock,
 		LogRetention: c.options.LogRetention, WitnessTimeout: c.options.WitnessTimeout, Logger: c.logger.With("process", p.Name),
 	}

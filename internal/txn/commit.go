@@ -123,6 +123,7 @@ func (t *Txn) finish(commit hlc.Timestamp) {
 
 // Rollback implements kv.Txn.
 func (t *Txn) Rollback() {
+	t.endSample()
 	if !t.isFinished {
 		t.isFinished = true
 		t.endLocal()

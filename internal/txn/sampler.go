@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// clusterSampleCount is the number of transactions that all nodes together sample for one report each. A cluster
-	// with more nodes samples none.
+	// clusterSampleCount is the number of transactions that all nodes together sample for one report each.
 	clusterSampleCount = 128
 	maxSampledUseCount = 48
 )
@@ -21,27 +20,21 @@ const (
 // ranges together that are used together.
 type transactionSampler struct {
 	remainingCount atomic.Int32
-	// mu guards the lists and their samples. A sample is reported one interval late, when it is usually complete.
-	mu                sync.Mutex
-	current, previous []*cluster.TransactionSample
+	// mu guards the other fields.
+	mu    sync.Mutex
+	ended []*cluster.TransactionSample
+	// credit is the remainder of dividing clusterSampleCount among the nodes.
+	credit int
 }
 
 // sampleUse must precede the first assignment of t.homeRoute.
 func (t *Txn) sampleUse(route []byte, isLock bool) {
-	s := &t.engine.sampler
-	isNew := t.homeRoute == nil && s.remainingCount.Load() > 0
-	if t.sample == nil && !isNew {
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if isNew {
-		s.remainingCount.Add(-1)
+	if remainingCount := &t.engine.sampler.remainingCount; t.homeRoute == nil && remainingCount.Load() > 0 {
+		remainingCount.Add(-1)
 		t.sample = &cluster.TransactionSample{}
-		s.current = append(s.current, t.sample)
 	}
 	isEqual := func(use *cluster.RouteUse) bool { return use.IsLock == isLock && bytes.Equal(use.Route, route) }
-	if len(t.sample.Uses) < maxSampledUseCount && !slices.ContainsFunc(t.sample.Uses, isEqual) {
+	if t.sample != nil && len(t.sample.Uses) < maxSampledUseCount && !slices.ContainsFunc(t.sample.Uses, isEqual) {
 		t.sample.Uses = append(t.sample.Uses, &cluster.RouteUse{Route: bytes.Clone(route), IsLock: isLock})
 	}
 }
@@ -62,21 +55,32 @@ func (t *Txn) sampleBatch(count int, isLock bool, getKey func(int) []byte) {
 
 func (t *Txn) sampleEscrow() {
 	if t.sample != nil {
-		t.engine.sampler.mu.Lock()
-		defer t.engine.sampler.mu.Unlock()
 		t.sample.HasEscrow = true
 	}
 }
 
-// TakeTransactionSamples returns the transactions that were sampled before the previous call.
-func (e *Engine) TakeTransactionSamples() (samples []*cluster.TransactionSample) {
+// endSample passes the sample to the next report. Until now it may have lacked the routes after a lock wait.
+func (t *Txn) endSample() {
+	if t.sample == nil {
+		return
+	}
+	s := &t.engine.sampler
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ended = append(s.ended, t.sample)
+	t.sample = nil
+}
+
+// TakeTransactionSamples returns the sampled transactions that have ended since the previous call.
+func (e *Engine) TakeTransactionSamples() []*cluster.TransactionSample {
 	s := &e.sampler
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, sample := range s.previous {
-		samples = append(samples, &cluster.TransactionSample{Uses: sample.Uses, HasEscrow: sample.HasEscrow})
-	}
-	s.previous, s.current = s.current, nil
-	s.remainingCount.Store(int32(clusterSampleCount / max(len(e.Cluster.GetView().Nodes), 4)))
+	samples := s.ended
+	s.ended = nil
+	nodeCount := max(len(e.Cluster.GetView().Nodes), 4)
+	s.credit += clusterSampleCount
+	s.remainingCount.Store(int32(s.credit / nodeCount))
+	s.credit %= nodeCount
 	return samples
 }

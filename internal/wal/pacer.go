@@ -3,6 +3,8 @@ package wal
 import (
 	"math"
 	"time"
+
+	"spate/internal/decay"
 )
 
 const (
@@ -44,9 +46,9 @@ type pacer struct {
 
 // closeSlot returns the least time until the next slot. wasThrottled covers the time since the previous call.
 func (p *pacer) closeSlot(now time.Time, wasThrottled bool) time.Duration {
-	elapsed := float64(now.Sub(p.closedAt))
-	p.recentCount = p.recentCount*math.Exp(-elapsed/float64(rateHorizon)) + float64(p.recordCount)
-	p.throttledInterval = time.Duration(float64(p.throttledInterval) * math.Exp(-elapsed/float64(throttleHorizon)))
+	elapsed := now.Sub(p.closedAt)
+	p.recentCount = decay.Apply(p.recentCount, elapsed, rateHorizon) + float64(p.recordCount)
+	p.throttledInterval = decay.Apply(p.throttledInterval, elapsed, throttleHorizon)
 	p.recordCount, p.closedAt = 0, now
 	interval := max(p.Shortest, p.throttledInterval, time.Duration(min(float64(p.Longest), recordsPerSlot*float64(rateHorizon)/p.recentCount)))
 	if wasThrottled {

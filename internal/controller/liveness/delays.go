@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/decay"
 )
 
 const (
@@ -35,8 +36,7 @@ type delayEvidence struct {
 // addSample moves mean toward delay. A long delay has the weight of all the heartbeats that it displaced.
 func addSample(mean *time.Duration, delay, gap time.Duration) {
 	delay = min(delay, maxDelaySample)
-	weight := getSampleWeight(max(min(gap, cluster.HeartbeatInterval), delay), delayWindow)
-	*mean += time.Duration(weight * float64(delay-*mean))
+	decay.UpdateAverage(mean, delay, max(min(gap, cluster.HeartbeatInterval), delay), delayWindow)
 }
 
 func (n *node) observeDelays(gap, roundTrip time.Duration) {

@@ -8,11 +8,11 @@ package liveness
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/decay"
 )
 
 const (
@@ -229,7 +229,7 @@ type decayingPeak struct {
 }
 
 func (p *decayingPeak) getDelay(now time.Time) time.Duration {
-	return time.Duration(float64(p.delay) * math.Exp2(-max(now.Sub(p.recordedAt), 0).Seconds()/delayHalfLife.Seconds()))
+	return decay.ApplyHalfLife(p.delay, now.Sub(p.recordedAt), delayHalfLife)
 }
 
 func (p *decayingPeak) record(now time.Time, delay time.Duration) {
@@ -241,9 +241,4 @@ func (p *decayingPeak) record(now time.Time, delay time.Duration) {
 // extendTimeout returns timeout, or more after recent delays.
 func (p *decayingPeak) extendTimeout(now time.Time, timeout time.Duration) time.Duration {
 	return max(timeout, delayRatio*p.getDelay(now))
-}
-
-// getSampleWeight returns the weight, in a moving average with the given time constant, of a sample that covers gap.
-func getSampleWeight(gap, timeConstant time.Duration) float64 {
-	return 1 - math.Exp(-gap.Seconds()/timeConstant.Seconds())
 }

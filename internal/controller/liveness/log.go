@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/decay"
 )
 
 const (
@@ -41,7 +42,7 @@ type logEvidence struct {
 func (l *logEvidence) observe(now time.Time, gap time.Duration, heartbeat *cluster.Heartbeat) (endedStall time.Duration) {
 	slotCount := max(heartbeat.DurableSlot, l.durableSlot) - l.durableSlot
 	if gap > 0 {
-		l.slotRate += getSampleWeight(gap, time.Second) * (float64(slotCount)/gap.Seconds() - l.slotRate)
+		decay.UpdateAverage(&l.slotRate, float64(slotCount)/gap.Seconds(), gap, time.Second)
 	}
 	if slotCount > 0 {
 		endedStall = l.stall

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
-	"spate/internal/controller/policy"
+	"spate/internal/controller/load"
 )
 
 const (
@@ -58,7 +58,7 @@ func getUtilization(requestRate, cost float64) float64 {
 // findTargetRate returns the request rate at which the policy sees a node at targetUtilization.
 func findTargetRate(targetUtilization float64) float64 {
 	return float64(sort.Search(1/requestSeconds, func(rate int) bool {
-		return policy.RemoveOverhead(getUtilization(float64(rate), requestSeconds), 1, float64(rate)) >= targetUtilization
+		return load.RemoveOverhead(getUtilization(float64(rate), requestSeconds), 1, float64(rate)) >= targetUtilization
 	}))
 }
 

@@ -9,8 +9,11 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/controller"
+	"spate/internal/controller/allocator"
+	"spate/internal/controller/autoscaler"
 	"spate/internal/controller/draft"
-	"spate/internal/controller/policy"
+	"spate/internal/controller/load"
 	"spate/internal/keys"
 )
 
@@ -54,8 +57,8 @@ type simulation struct {
 	result
 	workload   *workload
 	state      *draft.Draft
-	tracker    *policy.Tracker
-	autoscaler *policy.Autoscaler
+	tracker    *allocator.Tracker
+	autoscaler *autoscaler.Autoscaler
 	start, now time.Time
 	nodes      map[uint64]*node
 	// pendingStarts holds the times at which starting nodes register, and inFlight the intents of each tick.
@@ -70,13 +73,13 @@ type simulation struct {
 	planTimes             []time.Duration
 }
 
-func newSimulation(base setup, source trace, config policy.Config) *simulation {
+func newSimulation(base setup, source trace, config controller.Policy) *simulation {
 	start := time.Unix(0, 0)
 	tableCount := source.applicationCount * tablesPerApplication
 	s := &simulation{
 		setup: base, start: start, now: start, workload: newWorkload(source, base.partitionCount, rand.New(rand.NewPCG(base.seed, 0))),
 		state:   draft.New(&cluster.State{NextNodeId: 1, NextEpoch: uint64(base.partitionCount+tableCount) + 1, Counters: &cluster.Counters{}}),
-		tracker: policy.NewTracker(config), autoscaler: policy.NewAutoscaler(start, config),
+		tracker: allocator.NewTracker(config.GetAllocatorConfig()), autoscaler: autoscaler.New(start, config.GetAutoscalerConfig(), nil),
 		nodes: map[uint64]*node{}, spans: map[uint64]*cachedSpan{}, isPaused: map[uint64]bool{}, departures: map[departure]time.Time{},
 	}
 	nodeCount := max(minNodeCount, int(source.getRate(0)*float64(base.peakNodeCount)))
@@ -111,7 +114,7 @@ func (s *simulation) registerNode() *node {
 
 func simulate(base setup, source trace) (result, error) {
 	maxNodeCount := base.peakNodeCount * cmp.Or(source.maxNodeRatio, 8)
-	config, err := policy.Config{MinNodes: minNodeCount, MaxNodes: maxNodeCount, NodeStartTime: base.startDelay}.Resolve()
+	config, err := controller.Policy{MinNodes: minNodeCount, MaxNodes: maxNodeCount, NodeStartTime: base.startDelay}.Resolve()
 	if err != nil {
 		return result{}, err
 	}
@@ -206,7 +209,7 @@ func (s *simulation) completeIntent(intent *cluster.Intent) {
 	}
 }
 
-func (s *simulation) takeSnapshot() *policy.Snapshot {
+func (s *simulation) takeSnapshot() *allocator.Snapshot {
 	return s.tracker.TakeSnapshot(s.now, s.state.State, func(uint64) bool { return true })
 }
 
@@ -230,7 +233,11 @@ func (s *simulation) balance() (intents []*cluster.Intent, err error) {
 }
 
 func (s *simulation) scale() {
-	demand := s.tracker.MeasureDemand(s.state.Nodes)
+	var loads []*load.Node
+	for _, node := range s.state.Nodes {
+		loads = append(loads, s.tracker.GetLoad(node))
+	}
+	demand := autoscaler.MeasureDemand(loads)
 	demand.NodeCount, demand.StartingCount = len(s.pendingStarts), len(s.pendingStarts)
 	demand.StartTime = s.startDelay
 	var draining []uint64
@@ -250,6 +257,7 @@ func (s *simulation) scale() {
 		}
 	}
 	bounds := s.autoscaler.Decide(s.now, demand)
+	s.tracker.ExpectedGrowth = bounds.ExpectedGrowth
 	for count := demand.NodeCount; count < bounds.Floor; count++ {
 		jitter := time.Duration(s.workload.random.Float64() * float64(startJitter))
 		s.pendingStarts = append(s.pendingStarts, s.now.Add(s.startDelay+jitter))

@@ -2,12 +2,14 @@ package main
 
 import (
 	"math"
+	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/keys"
 )
 
 const (
+	roundTrip = 3 * time.Millisecond
 	// spanningShare of the requests also use a uniformly random cell.
 	spanningShare = 0.15
 	// A range that gets burstRatio times its usual arrivals, and minBurstCount more, reports a burst.
@@ -38,7 +40,7 @@ func (s *simulation) serveRequests(meanCount float64) (offeredCount, delayedCoun
 	for _, live := range s.state.Nodes {
 		n := s.nodes[live.Id]
 		n.arrivalCount, n.remoteCount = 0, 0
-		n.heartbeat = &cluster.Heartbeat{IntervalNanos: int64(tick)}
+		n.heartbeat = &cluster.Heartbeat{IntervalNanos: int64(tick), RoundTripNanos: int64(roundTrip)}
 	}
 	delayedCount = s.offerShowRequests(meanCount)
 	for application := range s.workload.applicationCount {

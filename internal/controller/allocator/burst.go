@@ -1,0 +1,44 @@
+package allocator
+
+import (
+	"slices"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/controller/load"
+)
+
+// observeBursts sets the load of the ranges whose bursts began too recently for an average to show them, if together they
+// overload node. It reports whether they do. See journal/hot-shift.md.
+func (t *Tracker) observeBursts(now time.Time, node *nodeHistory, bursts []*cluster.Burst) bool {
+	getLoad := func(burst *cluster.Burst) float64 {
+		return min(burst.RequestRate*node.GetArrivalCost(), maxChildCount*node.Cores)
+	}
+	minChildLoad := t.config.getMinChildLoad(node.Cores)
+	bursts = slices.DeleteFunc(slices.Clone(bursts), func(burst *cluster.Burst) bool {
+		tracked := t.getRange(now, burst.RangeId)
+		// The backlog of a hot range looks like a burst to its new owner.
+		isBacklog := now.Sub(tracked.changedAt) < load.SlowTimeConstant && tracked.load.value > minChildLoad/2
+		// So does each run of serial IDs to its shard.
+		return isBacklog || slices.ContainsFunc(burst.Routes, isInSpreadShard) || !(getLoad(burst) > 2*tracked.load.value)
+	})
+	var addedLoad float64
+	for _, burst := range bursts {
+		addedLoad += getLoad(burst)
+	}
+	// The first requests miss the cache, which doubles their cost.
+	if 2*addedLoad < t.config.TargetUtilization*node.Cores || node.Offered+2*addedLoad <= t.overload.limit*node.Cores {
+		return false
+	}
+	for _, burst := range bursts {
+		tracked := t.getRange(now, burst.RangeId)
+		tracked.load = average{getLoad(burst) * t.getCoverage(now), now}
+		tracked.burstAt = now
+		tracked.samples = nil
+		weight := getLoad(burst) * cluster.HeartbeatInterval.Seconds() / float64(len(burst.Routes))
+		for _, route := range burst.Routes {
+			tracked.samples = append(tracked.samples, sample{route, route, weight, now})
+		}
+	}
+	return true
+}

@@ -1,0 +1,53 @@
+package allocator
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/cluster"
+	"spate/internal/keys"
+)
+
+// planBurst returns the plan for the range with a burst on the first of eight nodes, which has been using half of its core.
+func planBurst(t *testing.T, requestRate float64, drawRoute func(index int) []byte) []Reshape {
+	all := keys.AllRoutes()
+	state := &cluster.State{NextNodeId: 9, Ranges: []*cluster.Range{
+		{Id: 1, Owner: 1, Start: all.Start, End: getRoute(7)}, {Id: 2, Owner: 1, Start: getRoute(7), End: all.End},
+	}}
+	for id := range uint64(8) {
+		state.Nodes = append(state.Nodes, &cluster.Node{Id: id + 1, Cores: 1})
+	}
+	tracker, now := NewTracker(testConfig), time.Unix(0, 0)
+	heartbeat := &cluster.Heartbeat{
+		IntervalNanos: int64(cluster.HeartbeatInterval), CpuNanos: int64(cluster.HeartbeatInterval / 2),
+		Requests: &cluster.RequestLoad{ArrivalCount: 250, CompletedCount: 250}, Partitions: []*cluster.PartitionLoad{{Id: 1, OperationCount: 1000}},
+	}
+	for range 100 {
+		now = now.Add(cluster.HeartbeatInterval)
+		require.False(t, tracker.Observe(now, state.Nodes[0], heartbeat))
+	}
+	heartbeat.Bursts = []*cluster.Burst{{RangeId: 2, RequestRate: requestRate}}
+	for index := range 200 {
+		heartbeat.Bursts[0].Routes = append(heartbeat.Bursts[0].Routes, drawRoute(index))
+	}
+	tracker.Observe(now, state.Nodes[0], heartbeat)
+	plan := tracker.TakeSnapshot(now, state, func(uint64) bool { return true }).Plan()
+	return slices.DeleteFunc(plan, func(reshape Reshape) bool { return reshape.Inputs[0].Id != 2 })
+}
+
+func TestBurstIsSplitBeforeItsOwnerQueues(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	drawSection := func(int) []byte { return getRoute(7, random.IntN(1000)) }
+	plan := planBurst(t, 30_000, drawSection)
+	require.Len(t, plan, 1)
+	require.EqualValues(t, 2, plan[0].Inputs[0].Id)
+	require.GreaterOrEqual(t, len(plan[0].Pieces), 7)
+
+	require.Empty(t, planBurst(t, 1000, drawSection), "the owner can serve it")
+	require.Empty(t, planBurst(t, 30_000, func(int) []byte { return getRoute(7, 1) }), "one row, or the head of one index")
+	require.Empty(t, planBurst(t, 30_000, func(index int) []byte { return getRoute(7, index) }), "increasing keys")
+}

@@ -1,0 +1,84 @@
+package allocator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/keys"
+)
+
+func getFirstNode(int) uint64 { return 1 }
+
+// newTenantCluster returns four nodes with eight tables whose keys begin with a tenant, under different column names as in TPC-C.
+// A transaction uses one row of one tenant in each.
+func newTenantCluster(t *testing.T, tenantCount int, getOwner func(index int) uint64) *testCluster {
+	var groups []keys.GroupID
+	for index := range keys.GroupID(8) {
+		groups = append(groups, keys.FirstUserID+index)
+	}
+	c := newTestCluster(t, 4, groups, getOwner)
+	c.useCost = 100 * time.Microsecond
+	c.drawRoutes = func() (routes [][]byte) {
+		tenant := c.random.IntN(tenantCount)
+		for _, group := range groups {
+			routes = append(routes, getGroupRoute(group, tenant, c.random.IntN(1000)))
+		}
+		return routes
+	}
+	return c
+}
+
+func TestTablesOfOneTenantAreSplitAndMovedTogether(t *testing.T) {
+	for _, tenantCount := range []int{8, 10_000} {
+		c := newTenantCluster(t, tenantCount, getFirstNode)
+		c.runLoad(2560, 20*time.Second)
+		require.Less(t, c.participantCount, 1.05)
+		require.Less(t, c.getHighestLoad(), 0.8)
+		require.LessOrEqual(t, c.planCount, 2)
+	}
+}
+
+func TestScatteredTablesAreRegroupedByTenant(t *testing.T) {
+	c := newTenantCluster(t, 16, func(index int) uint64 { return uint64(1 + index%4) })
+	c.runLoad(2560, 40*time.Second)
+	require.Less(t, c.participantCount, 1.05)
+	require.Less(t, c.getHighestLoad(), 0.8)
+}
+
+func TestScatteredTablesThatFitOneNodeAreJoined(t *testing.T) {
+	c := newTenantCluster(t, 16, func(index int) uint64 { return uint64(1 + index%4) })
+	c.useCost /= 2
+	c.runLoad(640, 20*time.Second)
+	require.Len(t, c.loads, 1)
+	require.Len(t, c.state.Ranges, 8)
+	require.Equal(t, 1, c.planCount)
+}
+
+// A transaction updates a random row of one table, and inserts a row with a serial ID into each of two others, which have
+// two indexes each in the shard of the row.
+func TestShardsOfTableAndIndexesStayTogether(t *testing.T) {
+	var groups []keys.GroupID
+	for index := range keys.GroupID(7) {
+		groups = append(groups, keys.NewShardedGroup(keys.FirstUserID+index, keys.ByIntegerRun, 0))
+	}
+	c := newTestCluster(t, 12, groups, getFirstNode)
+	c.useCost = 80 * time.Microsecond
+	serial := keys.FirstSpreadInteger
+	c.drawRoutes = func() [][]byte {
+		serial += 8
+		routes := [][]byte{getGroupRoute(groups[0], c.random.IntN(1000))}
+		for index, group := range groups[1:] {
+			routes = append(routes, getGroupRoute(group, serial+index/3*serial*618/1000))
+		}
+		return routes
+	}
+	c.runLoad(640, 5*time.Second)
+	c.runLoad(5120, 40*time.Second)
+	require.Less(t, c.participantCount, 3.3, "a random placement has 5.5")
+	require.Less(t, c.planCount, 8)
+	for _, current := range c.state.Ranges {
+		require.False(t, isInSpreadShard(current.Start) && len(current.Start) > keys.GroupLength, "%x lies inside a shard", current.Start)
+	}
+}

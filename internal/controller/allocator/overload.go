@@ -1,0 +1,53 @@
+package allocator
+
+import (
+	"time"
+
+	"spate/internal/decay"
+)
+
+// overloadDetector is a CUSUM test on each node's load. A node is overloaded once its load above a limit, summed over
+// time, equals what a rebalancing costs. So a large excess is acted on at once, a small one after seconds, and a
+// stall or a compaction not at all.
+type overloadDetector struct {
+	// limit is a load per core.
+	limit float64
+	// recentCount counts rebalancings, with a decay over returnDelay from rebalancedAt.
+	recentCount  float64
+	rebalancedAt time.Time
+}
+
+func (d *overloadDetector) setLimit(meanUtilization, targetUtilization float64) {
+	d.limit = max((1+handoffCost)*meanUtilization, (1+2*handoffCost)*targetUtilization)
+}
+
+// getThreshold rises with each recent rebalancing in the cluster. Its pauses leave backlogs on any node, which would
+// otherwise cause the next one.
+func (d *overloadDetector) getThreshold(now time.Time) float64 {
+	return cooldown.Seconds() / 2 * (1 + d.getRecentCount(now))
+}
+
+func (d *overloadDetector) getRecentCount(now time.Time) float64 {
+	return decay.Apply(d.recentCount, now.Sub(d.rebalancedAt), returnDelay)
+}
+
+// recordRebalancing counts all intents within one cooldown as one.
+func (d *overloadDetector) recordRebalancing(now time.Time) {
+	if now.Sub(d.rebalancedAt) >= cooldown {
+		d.recentCount = d.getRecentCount(now) + 1
+		d.rebalancedAt = now
+	}
+}
+
+// observe adds the latest report of node, which covers interval.
+func (d *overloadDetector) observe(node *nodeHistory, interval time.Duration) {
+	if node.ReportedAt.Sub(node.transferredAt) < cooldown {
+		return
+	}
+	excess := (node.Served+node.Waiting)/node.Cores/d.limit - 1
+	node.excessSeconds = min(max(node.excessSeconds+excess*interval.Seconds(), 0), d.getThreshold(node.ReportedAt))
+}
+
+func (d *overloadDetector) isOverloaded(node *nodeHistory) bool {
+	return node.excessSeconds >= d.getThreshold(node.ReportedAt)
+}

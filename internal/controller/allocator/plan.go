@@ -1,0 +1,287 @@
+package allocator
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"spate/internal/cluster"
+	"spate/internal/controller/draft"
+)
+
+// Reason names the cause of a Reshape.
+type Reason string
+
+// The causes of a Reshape.
+const (
+	ReasonManual   Reason = "manual"
+	ReasonDrain    Reason = "drain"
+	ReasonMerge    Reason = "merge"
+	ReasonBurst    Reason = "burst"
+	ReasonOverload Reason = "overload"
+	ReasonNewNode  Reason = "new-node"
+	ReasonSize     Reason = "size"
+	ReasonCoAccess Reason = "co-access"
+)
+
+// maxBackgroundTransferCount bounds the ranges in transit to one node for a drain or a merge.
+const maxBackgroundTransferCount = 64
+
+// Reshape is a proposed intent.
+type Reshape struct {
+	Inputs []*cluster.Range
+	Pieces []draft.Piece
+	// Shares holds each output's part of the load, or is nil for equal parts.
+	Shares []float64
+	Reason Reason
+}
+
+type planner struct {
+	*Snapshot
+	receivers []*Node
+	// cheapest caches the receiver with the lowest price.
+	cheapest *Node
+	// reason is that of the present step. It selects the rules of canTake.
+	reason Reason
+	// changed holds the ranges with a moved segment.
+	changed []*Range
+	merges  []Reshape
+	mark    int
+}
+
+// Plan returns the moves, splits by load and merges that the snapshot calls for.
+func (s *Snapshot) Plan() []Reshape {
+	p := &planner{Snapshot: s, receivers: s.getReceivers()}
+	if len(p.receivers) == 0 {
+		return nil
+	}
+	if !s.config.IsPlacementManual {
+		p.spreadBursts()
+	}
+	if len(p.changed) == 0 { // nothing may delay the intents of a burst
+		p.drainNodes()
+		if !s.config.IsPlacementManual {
+			p.mergeColdRanges()
+			p.rebalanceNodes()
+		}
+	}
+	// A source releases ranges in the order of the intents. Neighbours with similar loads stay in one batch.
+	slices.SortStableFunc(p.changed, func(a, b *Range) int { return cmp.Compare(math.Ilogb(b.Load), math.Ilogb(a.Load)) })
+	reshapes := p.merges
+	for _, current := range p.changed {
+		reshapes = append(reshapes, current.buildReshape())
+	}
+	return reshapes
+}
+
+// spreadBursts splits each range with a burst, or moves it whole if it is small.
+func (p *planner) spreadBursts() {
+	p.reason = ReasonBurst
+	for index := range p.Ranges {
+		candidate := &p.Ranges[index]
+		if !candidate.hasBurst || !candidate.node.canReceive() {
+			continue
+		}
+		if p.isLarge(candidate) {
+			p.splitByLoad(candidate)
+		} else if best := p.evaluateMove(candidate.getWhole(), p.findTarget(candidate)); best.gain > 0 {
+			p.moveSegments(best.segments, best.target)
+		}
+	}
+}
+
+// rebalanceNodes relieves the nodes that need it, fills new ones, and otherwise brings ranges together.
+func (p *planner) rebalanceNodes() {
+	exceedsMean := func(node *Node, margin float64) bool {
+		return node.Load > (1+margin)*max(p.meanLoad, p.targetUtilization)*node.Cores
+	}
+	// Under steady load the margin is doubled, so that noise does not tip a node that the last plan left just below it.
+	hasOverload := slices.ContainsFunc(p.receivers, func(node *Node) bool {
+		isSteady := !node.isSaturated && p.targetUtilization == p.config.TargetUtilization
+		return node.isOverloaded && (exceedsMean(node, 2*handoffCost) || !isSteady && exceedsMean(node, handoffCost))
+	})
+	hasNewNode := slices.ContainsFunc(p.receivers, func(node *Node) bool { return node.isNew })
+	reasons := map[*Node]Reason{}
+	for _, node := range p.receivers {
+		switch {
+		case hasOverload && exceedsMean(node, handoffCost): // simultaneous handoffs share one pause
+			reasons[node] = ReasonOverload
+		case p.hasExcessData(node):
+			reasons[node] = ReasonSize
+		case hasNewNode && !node.isNew:
+			reasons[node] = ReasonNewNode
+		}
+	}
+	if len(reasons) == 0 && !p.isCoAccessDue {
+		return
+	}
+	p.indexTransactions()
+	sources := slices.DeleteFunc(slices.Clone(p.receivers), func(node *Node) bool { return reasons[node] == "" })
+	slices.SortStableFunc(sources, func(a, b *Node) int { return p.comparePrices(b, a) })
+	for _, source := range sources {
+		p.reason = reasons[source]
+		// The effect of earlier moves is not known yet, but neither a hot range nor a new node can wait for that.
+		isInTransit := source.transferCount > 0
+		p.splitLargeRanges(source)
+		if isInTransit || hasNewNode {
+			p.reason = ReasonNewNode
+		}
+		if !isInTransit || hasNewNode {
+			p.relieveNode(source)
+		}
+	}
+	if p.isCoAccessDue && len(p.changed) == 0 {
+		p.regroupRanges()
+		p.colocateRanges()
+	}
+}
+
+// hasExcessData reports whether node has far more data than another, which has no more load to make up for it.
+func (p *planner) hasExcessData(node *Node) bool {
+	cheapest := p.getCheapest()
+	return node.size/node.Cores-cheapest.size/cheapest.Cores > p.meanSize/2 && p.getPrice(node)-p.getPrice(cheapest) > 1-handoffCost
+}
+
+// getLoadWithFollowers returns the load that the owner of seed loses if seed moves with its followers.
+func (p *planner) getLoadWithFollowers(seed *Range) (total float64) {
+	if len(seed.uses) == 0 {
+		return seed.Load
+	}
+	for _, current := range p.addFollowers(seed.getWhole()) {
+		if current.node == seed.node {
+			total += current.Load
+		}
+	}
+	return total
+}
+
+// isLarge reports whether a range and its followers have too much load for another node to take them whole.
+func (p *planner) isLarge(candidate *Range) bool {
+	return p.getLoadWithFollowers(candidate) > max(p.meanWeight, p.config.TargetUtilization)*candidate.node.Cores/2
+}
+
+func (s *Snapshot) getReceivers() []*Node {
+	return slices.DeleteFunc(slices.Clone(s.Nodes), func(node *Node) bool { return !node.canReceive() })
+}
+
+func (s *Snapshot) comparePrices(a, b *Node) int { return cmp.Compare(s.getPrice(a), s.getPrice(b)) }
+
+func (p *planner) getCheapest() *Node {
+	if p.cheapest == nil {
+		p.cheapest = slices.MinFunc(p.receivers, p.comparePrices)
+	}
+	return p.cheapest
+}
+
+// findTarget returns the node with the lowest price that can take moved, or nil if there is none below the mean.
+func (p *planner) findTarget(moved *Range) (target *Node) {
+	candidates := p.receivers
+	if cheapest := p.getCheapest(); p.canTake(cheapest, moved) {
+		candidates = []*Node{cheapest}
+	}
+	lowestPrice := 1.0
+	for _, node := range candidates {
+		if price := p.getPrice(node); price < lowestPrice && p.canTake(node, moved) {
+			target, lowestPrice = node, price
+		}
+	}
+	return target
+}
+
+// move is a candidate for the plan.
+type move struct {
+	segments []*segment
+	target   *Node
+	gain     float64
+}
+
+// evaluateMove returns the better of moving seed to target alone and with its followers.
+func (p *planner) evaluateMove(seed *segment, target *Node) move {
+	best := move{segments: []*segment{seed}, target: target}
+	if target == nil || !p.canTake(target, seed.parent) {
+		return best
+	}
+	best.gain = p.getGain(best.segments, target)
+	together := slices.DeleteFunc(p.addFollowers(seed), func(current *segment) bool { return !p.canTake(target, current.parent) })
+	if len(together) > 1 {
+		if gain := p.getGain(together, target); gain > best.gain {
+			return move{together, target, gain}
+		}
+	}
+	return best
+}
+
+func (p *planner) isRelieved(source *Node) bool {
+	return p.getPrice(source) <= max(1, p.getPrice(p.getCheapest())+handoffCost)
+}
+
+func (p *planner) splitLargeRanges(source *Node) {
+	sampled := slices.DeleteFunc(slices.Clone(source.ranges), func(candidate *Range) bool { return len(candidate.samples) == 0 })
+	slices.SortStableFunc(sampled, func(a, b *Range) int { return cmp.Compare(b.Load, a.Load) })
+	for _, candidate := range sampled {
+		if !p.isRelieved(source) && candidate.canBeSeed() && p.isLarge(candidate) {
+			p.splitByLoad(candidate)
+		}
+	}
+}
+
+// relieveNode brings source down to the mean, by the moves that lower the cost. A large range moves only if the others have
+// not been enough, and one that adds exchanges only after those that add fewer for their load.
+func (p *planner) relieveNode(source *Node) {
+	if p.isRelieved(source) {
+		return
+	}
+	var small, large []*Range
+	exchangesPerLoad := map[*Range]float64{}
+	for _, candidate := range source.ranges {
+		switch {
+		case !candidate.canBeSeed():
+			continue
+		case p.isLarge(candidate):
+			large = append(large, candidate)
+		default:
+			small = append(small, candidate)
+		}
+		if len(candidate.uses) >= minIntervalScore && candidate.Load > 0 {
+			moved := p.addFollowers(candidate.getWhole())
+			exchangeRate, _ := p.estimateExchanges(moved, p.getCheapest())
+			exchangesPerLoad[candidate] = exchangeRate / sumUsage(moved).Load
+		}
+	}
+	slices.SortStableFunc(small, func(a, b *Range) int { return cmp.Compare(exchangesPerLoad[a], exchangesPerLoad[b]) })
+	var target *Node
+	for _, candidate := range slices.Concat(small, large) {
+		if p.getPrice(source) <= 1 {
+			return
+		} else if !candidate.canBeSeed() {
+			continue
+		}
+		// The target changes only when it is full, which keeps neighbours together.
+		var best move
+		if target != nil && p.getWeight(target.usage)+p.getWeight(candidate.usage) <= p.meanWeight*target.Cores {
+			best = p.evaluateMove(candidate.getWhole(), target)
+		}
+		if best.gain <= 0 {
+			best = p.evaluateMove(candidate.getWhole(), p.findTarget(candidate))
+		}
+		if best.gain > 0 {
+			target = best.target
+			p.moveSegments(best.segments, target)
+		}
+	}
+}
+
+// drainNodes gives the ranges of draining nodes to the others, in runs of neighbours.
+func (p *planner) drainNodes() {
+	p.reason = ReasonDrain
+	for _, node := range p.Nodes {
+		if !node.IsDraining {
+			continue
+		}
+		for index, target := range p.placeRanges(node.ranges, p.receivers) {
+			if target.transferCount < maxBackgroundTransferCount {
+				p.moveSegments([]*segment{node.ranges[index].getWhole()}, target)
+			}
+		}
+	}
+}

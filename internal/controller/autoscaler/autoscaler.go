@@ -1,0 +1,223 @@
+// Package autoscaler decides how many compute nodes run. It does no I/O and reads no clock, so the controller and the
+// policy simulator run the same code. See journal/autoscaler.md.
+package autoscaler
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/controller/load"
+)
+
+// DecisionInterval is the period of Autoscaler.Decide.
+const DecisionInterval = cluster.HeartbeatInterval / 2
+
+const (
+	// batchInterval is the growth that one scale-out provides for beyond the start time.
+	batchInterval = 3 * time.Second
+	// minBatchShare of the node count is the least that a ramp adds at once, because every batch pauses ranges.
+	minBatchShare = 0.5
+	// maxRateGrowth bounds the forecast relative to the baseline rate, so the start of a load on an idle cluster is no ramp.
+	maxRateGrowth = 30
+	// Nodes are added above hysteresisRatio times the target utilization, and removed as far as the rest stay as much below it.
+	hysteresisRatio = 1.1
+)
+
+// Config holds the settings of the autoscaler.
+type Config struct {
+	MinNodes, MaxNodes int
+	// TargetUtilization is the share of its capacity that a node should use.
+	TargetUtilization float64
+	// ScaleInDelay is how long load must stay low before nodes are removed.
+	ScaleInDelay time.Duration
+}
+
+// Bounds is a scaling decision: start nodes up to Floor, and drain those above Ceiling.
+type Bounds struct {
+	Floor, Ceiling             int
+	FloorReason, CeilingReason string
+	// CancelCount is the number of starting nodes whose forecast has not come true.
+	CancelCount int
+	// ExpectedGrowth is the ratio of the forecast request rate to the present one.
+	ExpectedGrowth float64
+}
+
+// Autoscaler derives the node count from the history of demand.
+type Autoscaler struct {
+	config    Config
+	recent    History
+	startedAt time.Time
+	// peaks holds the loads within the scale-in delay that no later one exceeded, highest first.
+	peaks []observation
+	// scaledOutAt is the time of the last scale-out, risingAt that of the last trend or saturation, and neededAt the
+	// last at which no node could be removed. The start of the history counts as each.
+	scaledOutAt, risingAt, neededAt time.Time
+	// beforeScaleOut is the demand before the last scale-out, until that has been enough. beforeScaleIn is the demand
+	// before a scale-in, until rescalePeaks has used it.
+	beforeScaleOut, beforeScaleIn *observation
+	previousCount, floor          int
+}
+
+// New returns an autoscaler that removes no node until it has seen a whole scale-in delay. inherited is the history of
+// the previous controller, or nil.
+func New(now time.Time, config Config, inherited History) *Autoscaler {
+	return &Autoscaler{
+		config: config, recent: slices.Clip(inherited), startedAt: now, scaledOutAt: now, risingAt: now, neededAt: now, floor: config.MinNodes,
+	}
+}
+
+// GetHistory returns the observations so far. Later decisions do not modify the result.
+func (a *Autoscaler) GetHistory() History { return a.recent }
+
+// decision is the state of one call to Decide.
+type decision struct {
+	*Autoscaler
+	Demand
+	Bounds
+	present observation
+	horizon time.Duration
+	// nodeLoad is the load of one node at the target utilization, and forecast that of the cluster after horizon.
+	nodeLoad, forecast float64
+}
+
+// Decide records demand and returns the bounds on the node count.
+func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
+	d := decision{Autoscaler: a, Demand: demand, horizon: demand.StartTime + batchInterval}
+	d.present = a.recordDemand(now, demand)
+	addedRate := a.recent.estimateAddedRate(d.horizon)
+	d.ExpectedGrowth = 1 + addedRate/d.present.requestRate
+	if count := demand.PinnedCount; count > 0 {
+		a.floor = a.config.MinNodes
+		reason := fmt.Sprintf("the node count is pinned at %d", count)
+		return Bounds{Floor: count, Ceiling: count, FloorReason: reason, CeilingReason: reason, ExpectedGrowth: d.ExpectedGrowth}
+	}
+	d.nodeLoad = a.config.TargetUtilization * cmp.Or(demand.CoresPerNode, 1)
+	d.forecast = d.present.load + addedRate*d.estimateRequestCost()
+	d.scaleOut()
+	// Nodes that present load needs are replaced even if an earlier controller started them.
+	a.floor = max(a.floor, d.getNodeCount(0), min(demand.NodeCount, d.getNodeCount(d.present.load)))
+	d.cancelStarts()
+	d.scaleIn()
+	d.Floor = a.floor
+	d.FloorReason = cmp.Or(d.FloorReason, fmt.Sprintf("the cluster needs %d nodes", a.floor))
+	return d.Bounds
+}
+
+func (d *decision) getNodeCount(offeredLoad float64) int {
+	return int(math.Ceil(min(max(offeredLoad/d.nodeLoad, float64(max(d.config.MinNodes, d.MinCount))), float64(d.config.MaxNodes))))
+}
+
+func (d *decision) getServingCapacity() float64 {
+	return d.nodeLoad * float64(d.NodeCount-d.StartingCount)
+}
+
+// estimateRequestCost returns the load of one more request per second. On nearly idle nodes, the measured cost is a
+// small difference of CPU time and estimated overhead, and varies fourfold between runs. It can then show that
+// requests are expensive, but not that they are cheap.
+func (d *decision) estimateRequestCost() float64 {
+	// Idle nodes and nodes with cold caches both have a higher cost than the larger cluster will have.
+	cost := min(d.recent.getQuantile(0.25, 0, 2*trendWindow, observation.getCost),
+		d.recent.getMedian(0, load.FastTimeConstant, observation.getCost), load.MaxUnitCost.Seconds())
+	if 2*d.present.load < d.getServingCapacity() && d.ExpectedGrowth > 2 {
+		return max(cost, load.AssumedRequestCost.Seconds())
+	}
+	return cost
+}
+
+func (d *decision) scaleOut() {
+	capacity := d.nodeLoad * float64(max(d.floor, d.NodeCount))
+	switch {
+	case d.forecast <= hysteresisRatio*capacity:
+		if d.present.at.Sub(d.scaledOutAt) > d.horizon+trendWindow && hysteresisRatio*d.present.completionRate >= d.present.requestRate-1 {
+			d.beforeScaleOut = nil
+		}
+	case d.canRaiseGoodput(d.present, d.StartTime):
+		d.floor = d.getNodeCount(max(d.forecast, capacity+min(d.forecast-d.present.load, minBatchShare*d.getServingCapacity())))
+		d.scaledOutAt = d.present.at
+		if d.beforeScaleOut == nil || d.present.at.Sub(d.beforeScaleOut.at) >= d.StartTime {
+			d.beforeScaleOut = new(d.present)
+		}
+		d.FloorReason = fmt.Sprintf("offered load is %.1f cores at %.0f requests/s, and expected to be %.1f at %.0f in %s",
+			d.present.load, d.present.requestRate, d.forecast, d.ExpectedGrowth*d.present.requestRate, d.horizon.Round(time.Second))
+	}
+}
+
+func (d *decision) cancelStarts() {
+	if d.ExpectedGrowth > hysteresisRatio || d.IsSaturated || !d.recent.hasBaseline() {
+		d.risingAt = d.present.at
+	}
+	keptCount := max(d.getNodeCount(d.forecast), d.NodeCount-d.StartingCount)
+	if d.present.at.Sub(d.risingAt) >= load.SlowTimeConstant && d.NodeCount > keptCount {
+		d.floor = keptCount
+		d.CancelCount = d.NodeCount - keptCount
+		if d.CancelCount == d.StartingCount {
+			d.beforeScaleOut = nil
+		}
+	}
+}
+
+// scaleIn keeps nodes for a tenth of the scale-in delay longer. A load that fell over some seconds then causes one step,
+// and no range moves to a node that drains next.
+func (d *decision) scaleIn() {
+	now, delay, peak := d.present.at, d.config.ScaleInDelay, d.peaks[0]
+	d.Ceiling = d.config.MaxNodes
+	d.CeilingReason = fmt.Sprintf("the maximum is %d nodes", d.config.MaxNodes)
+	ceiling := d.getNodeCount(hysteresisRatio * max(peak.load, d.forecast))
+	isRising := now.Sub(peak.at) < min(trendWindow, delay/2)
+	if now.Sub(d.scaledOutAt) < delay || isRising || ceiling >= max(d.floor, d.NodeCount) {
+		d.neededAt = now
+	} else if now.Sub(d.neededAt) >= delay/10 {
+		d.floor = min(d.floor, ceiling)
+		d.beforeScaleIn = new(d.present)
+		d.Ceiling = ceiling
+		d.CeilingReason = fmt.Sprintf("offered load stayed at or below %.1f cores for %s", peak.load, delay)
+	}
+}
+
+func (a *Autoscaler) recordDemand(now time.Time, demand Demand) (present observation) {
+	// Nodes take a moment to find a new controller. Until then, a lower rate than the inherited one shows missing reports.
+	if count := len(a.recent); count == 0 || now.Sub(a.startedAt) > 2*load.FastTimeConstant || demand.RequestRate >= a.recent[count-1].requestRate {
+		a.recent = a.recent.add(observation{now, demand.OfferedLoad, demand.RequestRate, demand.CompletionRate})
+	}
+	present = a.recent.estimatePresent()
+	present.at = now
+	a.rescalePeaks(present)
+	a.peaks = slices.DeleteFunc(a.peaks, func(old observation) bool {
+		return old.load < present.load || now.Sub(old.at) > a.config.ScaleInDelay
+	})
+	a.peaks = append(a.peaks, present)
+	if demand.NodeCount < a.previousCount {
+		a.neededAt = now
+	}
+	a.previousCount = demand.NodeCount
+	return present
+}
+
+// canRaiseGoodput is false for one scale-in delay if the nodes of the last scale-out have started, and
+// completions have not risen. Then the limit is elsewhere, for example in a machine that the nodes share.
+func (a *Autoscaler) canRaiseGoodput(present observation, startTime time.Duration) bool {
+	before := a.beforeScaleOut
+	if before == nil {
+		return true
+	}
+	age := present.at.Sub(before.at)
+	return age < startTime || age > a.config.ScaleInDelay || present.completionRate >= hysteresisRatio*before.completionRate
+}
+
+// rescalePeaks lowers the recorded peaks by as much as a scale-in has lowered the cost of a request, at most by half.
+// A lightly loaded node spends most of its CPU on log writes, whose number depends on the node count, so without this
+// every further step would wait for a whole scale-in delay.
+func (a *Autoscaler) rescalePeaks(present observation) {
+	before := a.beforeScaleIn
+	if before == nil || before.load == 0 || present.at.Sub(before.at) < 2*trendWindow {
+		return
+	}
+	for index := range a.peaks {
+		a.peaks[index].load *= min(1, max(present.getCost()/before.getCost(), 0.5))
+	}
+	a.beforeScaleIn = nil
+}

@@ -1,0 +1,42 @@
+package autoscaler
+
+import (
+	"time"
+
+	"spate/internal/controller/load"
+)
+
+// Demand is the input of one scaling decision.
+type Demand struct {
+	// OfferedLoad, RequestRate and CompletionRate are sums over all nodes. RequestRate counts first attempts as they arrive.
+	OfferedLoad, RequestRate, CompletionRate float64
+	// IsSaturated reports that so many nodes have a queue that clients may be unable to send their requests.
+	IsSaturated  bool
+	CoresPerNode float64
+	// NodeCount counts the nodes that serve or are starting, and StartingCount the latter.
+	NodeCount, StartingCount int
+	// PinnedCount overrides the autoscaler unless it is 0. MinCount raises Config.MinNodes.
+	PinnedCount, MinCount int
+	// StartTime is how long a new node takes to become ready.
+	StartTime time.Duration
+}
+
+// MeasureDemand returns the load, the rates and the node size of nodes.
+func MeasureDemand(nodes []*load.Node) (demand Demand) {
+	var saturatedShare, waiting float64
+	for _, node := range nodes {
+		demand.OfferedLoad += node.Served
+		demand.RequestRate += node.ArrivalRate
+		demand.CompletionRate += node.CompletionRate
+		demand.CoresPerNode += node.Cores
+		waiting += node.Waiting
+		if node.IsSaturated {
+			saturatedShare += 1 / float64(len(nodes))
+		}
+	}
+	// What a few nodes leave unserved while the others have free capacity needs a move, or cannot be divided.
+	demand.OfferedLoad += waiting * saturatedShare * saturatedShare
+	demand.IsSaturated = saturatedShare >= 0.5
+	demand.CoresPerNode /= float64(max(len(nodes), 1))
+	return demand
+}
