@@ -6,6 +6,9 @@ import (
 	"spate/internal/decay"
 )
 
+// steadyThresholdRatio raises the threshold for a node that has no queue and expects no growth. No client waits for it.
+const steadyThresholdRatio = 4
+
 // overloadDetector is a CUSUM test on each node's load. A node is overloaded once its load above a limit, summed over
 // time, equals what a rebalancing costs. So a large excess is acted on at once, a small one after seconds, and a
 // stall or a compaction not at all.
@@ -15,10 +18,15 @@ type overloadDetector struct {
 	// recentCount counts rebalancings, with a decay over returnDelay from rebalancedAt.
 	recentCount  float64
 	rebalancedAt time.Time
+	// nodeAddedAt is the time of the latest first report.
+	nodeAddedAt time.Time
 }
 
-func (d *overloadDetector) setLimit(meanUtilization, targetUtilization float64) {
-	d.limit = max((1+handoffCost)*meanUtilization, (1+2*handoffCost)*targetUtilization)
+// setLimit raises the margin above the target with the time since a node joined. So a node that is near the limit is
+// relieved early or never, and noise moves nothing under steady load.
+func (d *overloadDetector) setLimit(now time.Time, meanUtilization, targetUtilization float64) {
+	margin := 3*handoffCost - decay.Apply(2*handoffCost, now.Sub(d.nodeAddedAt), returnDelay/2)
+	d.limit = max((1+handoffCost)*meanUtilization, (1+margin)*targetUtilization)
 }
 
 // getThreshold rises with each recent rebalancing in the cluster. Its pauses leave backlogs on any node, which would
@@ -45,9 +53,13 @@ func (d *overloadDetector) observe(node *nodeHistory, interval time.Duration) {
 		return
 	}
 	excess := (node.Served+node.Waiting)/node.Cores/d.limit - 1
-	node.excessSeconds = min(max(node.excessSeconds+excess*interval.Seconds(), 0), d.getThreshold(node.ReportedAt))
+	node.excessSeconds = min(max(node.excessSeconds+excess*interval.Seconds(), 0), steadyThresholdRatio*d.getThreshold(node.ReportedAt))
 }
 
-func (d *overloadDetector) isOverloaded(node *nodeHistory) bool {
-	return node.excessSeconds >= d.getThreshold(node.ReportedAt)
+func (d *overloadDetector) isOverloaded(node *nodeHistory, expectsGrowth bool) bool {
+	threshold := d.getThreshold(node.ReportedAt)
+	if !node.IsSaturated && !expectsGrowth {
+		threshold *= steadyThresholdRatio
+	}
+	return node.excessSeconds >= threshold
 }

@@ -92,19 +92,15 @@ func (p *planner) spreadBursts() {
 
 // rebalanceNodes relieves the nodes that need it, fills new ones, and otherwise brings ranges together.
 func (p *planner) rebalanceNodes() {
-	exceedsMean := func(node *Node, margin float64) bool {
-		return node.Load > (1+margin)*max(p.meanLoad, p.targetUtilization)*node.Cores
+	isAboveMean := func(node *Node) bool {
+		return node.Load > (1+handoffCost)*max(p.meanLoad, p.targetUtilization)*node.Cores
 	}
-	// Under steady load the margin is doubled, so that noise does not tip a node that the last plan left just below it.
-	hasOverload := slices.ContainsFunc(p.receivers, func(node *Node) bool {
-		isSteady := !node.isSaturated && p.targetUtilization == p.config.TargetUtilization
-		return node.isOverloaded && (exceedsMean(node, 2*handoffCost) || !isSteady && exceedsMean(node, handoffCost))
-	})
+	hasOverload := slices.ContainsFunc(p.receivers, func(node *Node) bool { return node.isOverloaded && isAboveMean(node) })
 	hasNewNode := slices.ContainsFunc(p.receivers, func(node *Node) bool { return node.isNew })
 	reasons := map[*Node]Reason{}
 	for _, node := range p.receivers {
 		switch {
-		case hasOverload && exceedsMean(node, handoffCost): // simultaneous handoffs share one pause
+		case hasOverload && isAboveMean(node): // simultaneous handoffs share one pause
 			reasons[node] = ReasonOverload
 		case p.hasExcessData(node):
 			reasons[node] = ReasonSize

@@ -138,7 +138,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		described := &Node{
 			ID: node.Id, Cores: history.Cores, IsDraining: node.State == cluster.NodeState_DRAINING, IsHealthy: isHealthy(node.Id),
 			isSaturated: history.IsSaturated, isBacklogged: now.Sub(history.BackloggedAt) < load.SlowTimeConstant,
-			isOverloaded: t.overload.isOverloaded(history), isNew: now.Sub(history.joinedAt) < cooldown,
+			isOverloaded: t.overload.isOverloaded(history, t.ExpectedGrowth > 1), isNew: now.Sub(history.joinedAt) < cooldown,
 		}
 		if described.IsHealthy {
 			reportedLoad += history.Served + history.Waiting
@@ -153,7 +153,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 	if len(roundTrips) > 0 {
 		slices.Sort(roundTrips)
 		snapshot.roundTrip = roundTrips[(len(roundTrips)-1)/2]
-		t.overload.setLimit(reportedLoad/cores, snapshot.targetUtilization)
+		t.overload.setLimit(now, reportedLoad/cores, snapshot.targetUtilization)
 	}
 	snapshot.Ranges = t.describeRanges(now, state, nodes)
 	for _, node := range snapshot.Nodes {

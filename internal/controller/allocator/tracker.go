@@ -106,7 +106,7 @@ type Tracker struct {
 // NewTracker returns a tracker with no history.
 func NewTracker(config Config) *Tracker {
 	tracker := &Tracker{config: config, nodes: map[uint64]*nodeHistory{}, ranges: map[uint64]*rangeHistory{}}
-	tracker.overload.setLimit(0, config.TargetUtilization)
+	tracker.overload.setLimit(time.Time{}, 0, config.TargetUtilization)
 	return tracker
 }
 
@@ -149,6 +149,9 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	}
 	if t.firstReportAt.IsZero() {
 		t.firstReportAt = now.Add(-interval)
+	}
+	if history.ReportedAt.IsZero() {
+		t.overload.nodeAddedAt = now
 	}
 	// A node that already serves ranges is new only to this controller.
 	isNew := history.ReportedAt.IsZero() && len(heartbeat.Partitions) == 0

@@ -20,7 +20,7 @@ const (
 	// batchInterval is the growth that one scale-out provides for beyond the start time.
 	batchInterval = 3 * time.Second
 	// minBatchShare of the node count is the least that a ramp adds at once, because every batch pauses ranges.
-	minBatchShare = 0.5
+	minBatchShare = 1.0 / 3
 	// maxRateGrowth bounds the forecast relative to the baseline rate, so the start of a load on an idle cluster is no ramp.
 	maxRateGrowth = 30
 	// Nodes are added above hysteresisRatio times the target utilization, and removed as far as the rest stay as much below it.
@@ -122,7 +122,7 @@ func (d *decision) estimateRequestCost() float64 {
 	// Idle nodes and nodes with cold caches both have a higher cost than the larger cluster will have.
 	cost := min(d.recent.getQuantile(0.25, 0, 2*trendWindow, observation.getCost),
 		d.recent.getMedian(0, load.FastTimeConstant, observation.getCost), load.MaxUnitCost.Seconds())
-	if 2*d.present.load < d.getServingCapacity() && d.ExpectedGrowth > 2 {
+	if 3*d.present.load < d.getServingCapacity() && d.ExpectedGrowth > 2 {
 		return max(cost, load.AssumedRequestCost.Seconds())
 	}
 	return cost

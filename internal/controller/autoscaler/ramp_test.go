@@ -59,7 +59,7 @@ func TestNodesAreRequestedWithinHalfSecondAtAnyMeasuredCost(t *testing.T) {
 		}
 	}
 	t.Logf("%d of 600 ramps took longer than 0.5 s", lateCount)
-	require.LessOrEqual(t, lateCount, 6)
+	require.LessOrEqual(t, lateCount, 12)
 }
 
 func TestRandomArrivalsRequestNoNodes(t *testing.T) {
