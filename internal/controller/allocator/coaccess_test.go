@@ -82,3 +82,19 @@ func TestShardsOfTableAndIndexesStayTogether(t *testing.T) {
 		require.False(t, isInSpreadShard(current.Start) && len(current.Start) > keys.GroupLength, "%x lies inside a shard", current.Start)
 	}
 }
+
+// Each transaction inserts 20 consecutive rows into the second table, which all coordinators share.
+func TestRowsOfSingleTransactionsAreNotSplitOff(t *testing.T) {
+	const shared = keys.FirstUserID + 2
+	c := newTestCluster(t, 3, []keys.GroupID{shared - 2, shared - 1, shared}, func(index int) uint64 { return uint64(1 + index) })
+	c.useCost = 25 * time.Microsecond
+	c.drawRoutes = func() (routes [][]byte) {
+		table, order := shared-1-keys.GroupID(c.random.IntN(2)), c.random.Int()
+		for line := range 20 {
+			routes = append(routes, getGroupRoute(table, line), getGroupRoute(shared, 1, order, line))
+		}
+		return routes
+	}
+	c.runLoad(640, 10*time.Second)
+	require.Len(t, c.state.Ranges, 3)
+}

@@ -14,31 +14,33 @@ const (
 	minIntervalScore = 12
 )
 
-// canDivide reports whether a boundary may lie between two routes. Inside a shard, keys only grow, so what a sample shows
-// of an interval does not last.
+// canDivide reports whether two routes differ in their shard, or in their first key column outside a spread shard. What a
+// sample shows of a finer interval, such as the newest orders of a tenant, does not last.
 func canDivide(lower, upper []byte) bool {
-	if len(lower) < keys.GroupLength || len(upper) < keys.GroupLength {
-		return false
+	depth := 1
+	if isInSpreadShard(upper) {
+		depth = 0
 	}
-	if bytes.Equal(lower[:keys.GroupLength], upper[:keys.GroupLength]) {
-		return !isInSpreadShard(upper) && !bytes.Equal(lower, upper)
-	}
-	return true
+	return len(upper) >= keys.GroupLength && bytes.Compare(keys.TruncateRoute(upper, depth), lower) > 0
 }
 
 // interval holds the uses of a range from index first up to end.
 type interval struct{ first, end int }
 
 // findIntervals returns the intervals of uses that belong to the matching transactions. They maximize the sum of their
-// scores, less minIntervalScore for each (the Viterbi algorithm with two states).
+// scores, less a penalty for each (the Viterbi algorithm with two states).
 func findIntervals(uses []*use, matches func(*use) bool, canDivide func(lower, upper []byte) bool) (intervals []interval) {
 	// The best solutions up to the present use: that whose last interval has ended, and that whose last one began at first.
 	var closed, open []interval
-	closedScore, openScore, first := 0, -minIntervalScore, 0
+	// Among many uses, some consecutive ones match by chance. Those of one shard must be enough.
+	penalty := max(minIntervalScore, len(uses)/keys.ShardCount/4)
+	closedScore, openScore, first := 0, -penalty, 0
 	for index := 1; index <= len(uses); index++ {
-		if matches(uses[index-1]) {
+		switch current := uses[index-1]; {
+		case index > 1 && uses[index-2].transaction == current.transaction:
+		case matches(current):
 			openScore++
-		} else {
+		default:
 			openScore -= mismatchWeight
 		}
 		switch {
@@ -46,9 +48,9 @@ func findIntervals(uses []*use, matches func(*use) bool, canDivide func(lower, u
 		case openScore > closedScore:
 			closed = append(open, interval{first, index}) //nolint:gocritic // closed extends open, and replaces its last extension
 			closedScore = openScore
-		case closedScore-minIntervalScore > openScore:
+		case closedScore-penalty > openScore:
 			open = slices.Grow(closed, 1)
-			openScore = closedScore - minIntervalScore
+			openScore = closedScore - penalty
 			first = index
 		}
 	}

@@ -98,7 +98,10 @@ func (p *planner) rebalanceNodes() {
 	hasOverload := slices.ContainsFunc(p.receivers, func(node *Node) bool { return node.isOverloaded && isAboveMean(node) })
 	hasNewNode := slices.ContainsFunc(p.receivers, func(node *Node) bool { return node.isNew })
 	reasons := map[*Node]Reason{}
+	// The effect of a node's earlier moves is not known yet. Only a hot range or a new node cannot wait for it.
+	isInTransit := map[*Node]bool{}
 	for _, node := range p.receivers {
+		isInTransit[node] = node.transferCount > 0
 		switch {
 		case hasOverload && isAboveMean(node): // simultaneous handoffs share one pause
 			reasons[node] = ReasonOverload
@@ -116,13 +119,13 @@ func (p *planner) rebalanceNodes() {
 	slices.SortStableFunc(sources, func(a, b *Node) int { return p.comparePrices(b, a) })
 	for _, source := range sources {
 		p.reason = reasons[source]
-		// The effect of earlier moves is not known yet, but neither a hot range nor a new node can wait for that.
-		isInTransit := source.transferCount > 0
-		p.splitLargeRanges(source)
-		if isInTransit || hasNewNode {
+		if p.reason != ReasonSize {
+			p.splitLargeRanges(source)
+		}
+		if hasNewNode {
 			p.reason = ReasonNewNode
 		}
-		if !isInTransit || hasNewNode {
+		if hasNewNode || !isInTransit[source] {
 			p.relieveNode(source)
 		}
 	}

@@ -23,7 +23,7 @@ func getRoute(elements ...int) []byte {
 var testConfig = Config{TargetUtilization: 0.5, MergeDelay: 5 * time.Minute, MaxPartitionBytes: 256 << 20}
 
 // planOverload returns the plan for one range that saturates the first of four nodes.
-func planOverload(t require.TestingT, drawAccess func(index int) *cluster.Access) []Reshape {
+func planOverload(drawAccess func(index int) *cluster.Access) []Reshape {
 	state := &cluster.State{NextNodeId: 5, Ranges: []*cluster.Range{{Id: 1, Owner: 1, Start: keys.AllRoutes().Start, End: keys.AllRoutes().End}}}
 	for id := range uint64(4) {
 		state.Nodes = append(state.Nodes, &cluster.Node{Id: id + 1, Cores: 1})
@@ -45,7 +45,7 @@ func planOverload(t require.TestingT, drawAccess func(index int) *cluster.Access
 
 func TestHotRangeIsSplitBetweenSectionsAndSpread(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	plan := planOverload(t, func(int) *cluster.Access {
+	plan := planOverload(func(int) *cluster.Access {
 		section, seat := random.IntN(20), random.IntN(1000)
 		return &cluster.Access{Low: getRoute(7, section, seat), High: getRoute(7, section, seat+5)}
 	})
@@ -70,14 +70,14 @@ func TestIndivisibleLoadIsLeftInPlace(t *testing.T) {
 			return &cluster.Access{Low: getRoute(7), High: getRoute(7, 50+random.IntN(2))}
 		},
 	} {
-		require.Empty(t, planOverload(t, drawAccess), name)
+		require.Empty(t, planOverload(drawAccess), name)
 	}
 }
 
 func TestMalformedSamplesGiveValidBoundaries(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		routes := rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 0, 8), 1, 30).Draw(t, "routes")
-		plan := planOverload(t, func(index int) *cluster.Access {
+		plan := planOverload(func(index int) *cluster.Access {
 			return &cluster.Access{Low: routes[index%len(routes)], High: routes[index/2%len(routes)]}
 		})
 		for _, reshape := range plan {

@@ -14,7 +14,7 @@ var (
 )
 
 // runAutoscaler returns the node count in each second, if nodes start and stop at once.
-func runAutoscaler(t *testing.T, seconds int, getLoad func(second float64) float64) (counts []int) {
+func runAutoscaler(seconds int, getLoad func(second float64) float64) (counts []int) {
 	start, count := time.Unix(0, 0), 4
 	autoscaler := New(start, testConfig, nil)
 	for step := range 5 * seconds {
@@ -30,13 +30,13 @@ func runAutoscaler(t *testing.T, seconds int, getLoad func(second float64) float
 
 func TestAutoscalerStaysOneStartTimeAheadOfSteepRamp(t *testing.T) {
 	getLoad := func(second float64) float64 { return 1 + second/2 }
-	for second, count := range runAutoscaler(t, 45, getLoad)[6:] {
+	for second, count := range runAutoscaler(45, getLoad)[6:] {
 		require.GreaterOrEqual(t, hysteresisRatio*float64(count), getLoad(float64(second+6+10)))
 	}
 }
 
 func TestAutoscalerDoesNotExtrapolateStepAndShrinksAfterDelay(t *testing.T) {
-	counts := runAutoscaler(t, 450, func(second float64) float64 {
+	counts := runAutoscaler(450, func(second float64) float64 {
 		if second > 20.7 && second < 60 {
 			return 20
 		}
@@ -48,7 +48,7 @@ func TestAutoscalerDoesNotExtrapolateStepAndShrinksAfterDelay(t *testing.T) {
 }
 
 func TestAutoscalerKeepsNodesWhileLoadRises(t *testing.T) {
-	counts := runAutoscaler(t, 600, func(second float64) float64 {
+	counts := runAutoscaler(600, func(second float64) float64 {
 		if second < 10 {
 			return 40
 		}
@@ -75,13 +75,13 @@ func TestAutoscalerIgnoresShortRiseOfLoadWithoutMoreRequests(t *testing.T) {
 }
 
 func TestAutoscalerExtrapolatesSteepRampWithinThreeSeconds(t *testing.T) {
-	counts := runAutoscaler(t, 24, func(second float64) float64 { return 1 + 1.5*max(0, second-20) })
+	counts := runAutoscaler(24, func(second float64) float64 { return 1 + 1.5*max(0, second-20) })
 	require.GreaterOrEqual(t, counts[23], 18)
 }
 
 func TestAutoscalerDoesNotExtrapolateEndOfOutage(t *testing.T) {
 	for _, recoveryTime := range []float64{2, 6} {
-		counts := runAutoscaler(t, 40, func(second float64) float64 {
+		counts := runAutoscaler(40, func(second float64) float64 {
 			if second < 20 {
 				return 4
 			}
@@ -92,7 +92,7 @@ func TestAutoscalerDoesNotExtrapolateEndOfOutage(t *testing.T) {
 }
 
 func TestEndOfLongOutageIsNotExtrapolated(t *testing.T) {
-	counts := runAutoscaler(t, 60, func(second float64) float64 {
+	counts := runAutoscaler(60, func(second float64) float64 {
 		if second < 20 {
 			return 40
 		}

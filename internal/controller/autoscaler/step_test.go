@@ -52,13 +52,13 @@ func TestScalingOutStopsWhileGoodputFallsDuringRamp(t *testing.T) {
 // Arrivals follow a ramp, stay level while the nodes are saturated, and then make up for that.
 func TestDrainingBacklogIsNotTakenForSteeperRamp(t *testing.T) {
 	getRamp := func(second float64) float64 { return 0.3 + 0.44*max(0, second-20) }
-	counts := runAutoscaler(t, 37, func(second float64) float64 {
+	counts := runAutoscaler(37, func(second float64) float64 {
 		if second > 31 && second < 35 {
 			return getRamp(31) + 3*max(0, second-33.5)
 		}
 		return getRamp(second)
 	})
-	require.LessOrEqual(t, slices.Max(counts), slices.Max(runAutoscaler(t, 37, getRamp))*3/2)
+	require.LessOrEqual(t, slices.Max(counts), slices.Max(runAutoscaler(37, getRamp))*3/2)
 }
 
 // On separate machines, the load of a request was 44 µs up to 18,000 requests/s, and 110 µs at 38,000.
