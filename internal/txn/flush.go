@@ -120,9 +120,7 @@ func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.Che
 	default:
 	}
 	e.addUnflushed(0)
-	views = e.listViews()
 	e.mu.Unlock()
-	e.Files.PublishViews(views)
 	return checkpoint, reference, e.Log.Wait(ctx, wal.Barrier{Stamp: reference.Timestamp})
 }
 
@@ -138,7 +136,6 @@ func (e *Engine) Compact(ctx context.Context) (bool, error) {
 	e.mu.Lock()
 	retention, views := e.getRetention(), e.listViews()
 	e.mu.Unlock()
-	e.Files.PublishViews(views)
 	if slices.ContainsFunc(views, func(view *partition.View) bool { return view.HasDroppedTables(retention) }) {
 		e.mu.Lock()
 		defer e.mu.Unlock()

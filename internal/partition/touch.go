@@ -1,4 +1,0 @@
-package partition
-
-// PublishViews does nothing.
-func (s *Store) PublishViews([]*View) {}
