@@ -46,9 +46,7 @@ func (f *storeFlags) resolve(directory datadir.Directory) (datadir.Store, error)
 
 // nodeFlags holds what every role takes.
 type nodeFlags struct {
-	// minProcessorCount is the least GOMAXPROCS of a role without a fixed core count.
-	minProcessorCount int
-	joinMode          datadir.JoinMode
+	joinMode datadir.JoinMode
 
 	directory         datadir.Directory
 	store             storeFlags
@@ -101,7 +99,7 @@ func (f *nodeFlags) runUntilSignal(command *cobra.Command, run func(context.Cont
 		ctx, cancel := context.WithCancel(lifetime)
 		defer cancel()
 		defer context.AfterFunc(command.Context(), cancel)()
-		go cpu.RunGovernor(ctx, cpu.Limits{MinCount: max(f.minProcessorCount, 1), MaxCount: cpu.CoreCount, MaxUtilization: 0.9}, nil)
+		go cpu.RunGovernor(ctx, cpu.Limits{MinCount: 1, MaxCount: cpu.CoreCount, MaxUtilization: 0.9}, nil)
 		if err := run(ctx); ctx.Err() == nil {
 			return err
 		}

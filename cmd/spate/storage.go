@@ -14,7 +14,7 @@ import (
 )
 
 func newStorageCommand() *cobra.Command {
-	node := nodeFlags{minProcessorCount: 2} // an fsync holds one processor until the runtime notices
+	var node nodeFlags
 	var config storage.Config
 	var latency latencyRange
 	command := &cobra.Command{

@@ -193,7 +193,12 @@ func (j *Journal) Flush() {
 // Run writes and syncs queued records, as many at a time as have accumulated, and calls onSync with
 // each position that has become durable. After an error the journal must be reopened.
 func (j *Journal) Run(ctx context.Context, onSync func(position int64)) error {
-	writer := segmentWriter{journal: j}
+	syncer, err := newSyncer()
+	if err != nil {
+		return err
+	}
+	defer syncer.close()
+	writer := segmentWriter{journal: j, syncer: syncer}
 	defer writer.close()
 	for {
 		select {
@@ -201,7 +206,7 @@ func (j *Journal) Run(ctx context.Context, onSync func(position int64)) error {
 			return nil
 		case <-j.wake:
 		}
-		// The fsync holds this processor until the runtime notices, so the packets to the other replicas leave first.
+		// The packets to the other replicas leave first, and those that have arrived add their records.
 		runtime.Gosched()
 		j.mu.Lock()
 		writes, position := j.pending, j.position
@@ -227,6 +232,7 @@ func (j *Journal) Run(ctx context.Context, onSync func(position int64)) error {
 // segmentWriter holds the segment that is being written.
 type segmentWriter struct {
 	journal *Journal
+	syncer  *syncer
 	number  uint32
 	file    vfs.File
 	// size counts the bytes of records, fileSize those of the file.
@@ -248,9 +254,6 @@ func (w *segmentWriter) writeDurably(write pendingWrite) error {
 		}
 		w.fileSize = info.Size()
 	}
-	if _, err := w.file.Write(write.data); err != nil {
-		return err
-	}
 	w.size += int64(len(write.data))
 	if w.size > w.fileSize && len(write.data) <= maxPaddedWrite {
 		count, err := w.file.WriteAt(padding[:min(paddingBytes, max(0, int64(j.segmentSize)-w.size))], w.size)
@@ -259,10 +262,21 @@ func (w *segmentWriter) writeDurably(write pendingWrite) error {
 		}
 		w.fileSize = w.size + int64(count)
 	}
+	if err := w.syncer.writeAndSync(w.file, write.data); err != nil {
+		return err
+	}
 	j.segmentsMu.Lock()
 	j.sizes[w.number], j.written = w.size, Location{w.number, uint32(w.size)}
 	j.segmentsMu.Unlock()
-	return w.file.SyncData()
+	return nil
+}
+
+// writeAndSync writes data at the offset of file, and makes the file's contents durable.
+func writeAndSync(file vfs.File, data []byte) error {
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	return file.SyncData()
 }
 
 func (j *Journal) createSegment(number uint32) (vfs.File, error) {
