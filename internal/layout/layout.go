@@ -58,7 +58,7 @@ func (k Kind) ParseName(name string) (node, sequence uint64, ok bool) {
 func FileName(node, sequence uint64) string { return File.Name(node, sequence) }
 
 // FormatVersion is the newest envelope version that this build reads, and the one that it writes.
-const FormatVersion = 2
+const FormatVersion = 3
 
 const trailerLength = 8
 

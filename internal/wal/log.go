@@ -295,7 +295,7 @@ func (l *Log) closeSlot() (*pendingSlot, time.Duration) {
 
 func (l *Log) createSlot(ctx context.Context, slot *pendingSlot) error {
 	name := layout.Slot.Name(l.node, slot.index)
-	existing, err := l.store.CreateWithSpare(ctx, name, layout.Wrap(name, slot.data))
+	existing, err := l.store.CreateWithSpare(ctx, name, encodeSlot(name, slot.data))
 	return convertCreateResult(name, existing, err)
 }
 
@@ -313,7 +313,7 @@ func (l *Log) createSlotAndCheckHistory(ctx context.Context, slot *pendingSlot) 
 	historyErr := make(chan error, 1)
 	go func() { historyErr <- l.CheckHistory(ctx) }()
 	names := ListNames(l.node, slot.index)
-	object := layout.Wrap(names[0], slot.data)
+	object := encodeSlot(names[0], slot.data)
 	var creates errgroup.Group
 	for _, name := range names {
 		creates.Go(func() error {

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/klauspost/compress/s2"
+
 	"spate/internal/hlc"
 	"spate/internal/layout"
 	"spate/internal/objstore"
@@ -11,17 +13,20 @@ import (
 
 // A data slot is the byte dataSlot, then the clock, the lease and Slot.DurableCount (8 bytes each), then its records,
 // each a stamp (8 bytes), a length (4 bytes) and a payload. A version1DataSlot has no DurableCount. A seal is the
-// single byte sealSlot.
+// single byte sealSlot. A compressedSlot is that byte and a data slot as an S2 block.
 const (
 	version1DataSlot byte = iota
 	sealSlot
 	dataSlot
+	compressedSlot
 
 	version1HeaderLength = 17
 	slotHeaderLength     = 25
 	recordHeaderLength   = 12
 	// version1Window is the most slots that a writer of version1DataSlot had in flight.
 	version1Window = 24
+	// minCompressedLength is the length from which a slot has enough similar records to compress.
+	minCompressedLength = 1 << 10
 )
 
 // Slot is a decoded data slot.
@@ -54,6 +59,17 @@ func encodeHeader(data []byte, clock hlc.Timestamp, durableCount uint64) {
 	binary.LittleEndian.PutUint64(data[17:], durableCount)
 }
 
+// encodeSlot returns the object for a data slot. A byte costs storage several times the CPU time that compressing it
+// takes; see journal/storage-wakeups.md.
+func encodeSlot(name string, data []byte) []byte {
+	if len(data) >= minCompressedLength {
+		buffer := make([]byte, 1+s2.MaxEncodedLen(len(data)))
+		buffer[0] = compressedSlot
+		data = buffer[:1+len(s2.Encode(buffer[1:], data))]
+	}
+	return layout.Wrap(name, data)
+}
+
 func encodeSeal(name string) []byte { return layout.Wrap(name, []byte{sealSlot}) }
 
 // decodeSlot returns nil for a seal.
@@ -62,6 +78,12 @@ func decodeSlot(node, index uint64, object []byte) (*Slot, error) {
 	data, err := layout.Unwrap(name, object)
 	if err != nil || len(data) == 1 && data[0] == sealSlot {
 		return nil, err
+	}
+	if len(data) > 0 && data[0] == compressedSlot {
+		data, err = s2.Decode(nil, data[1:])
+		if err != nil {
+			return nil, fmt.Errorf("%w: decompress %s: %w", layout.ErrCorrupt, name, err)
+		}
 	}
 	slot, header := &Slot{Index: index}, data
 	switch {
