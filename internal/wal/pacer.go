@@ -12,6 +12,10 @@ const (
 	DefaultSlotInterval = 5 * time.Millisecond
 	// recordsPerSlot is how many records justify a slot before Pace.Longest has passed.
 	recordsPerSlot = 12
+	// maxClusterSlotRate is the most slots per second of all nodes together, until that takes an interval above
+	// maxSlotInterval. See journal/slot-cost.md.
+	maxClusterSlotRate = 6000
+	maxSlotInterval    = 50 * time.Millisecond
 	// rateHorizon is the time constant of the estimate of the record rate.
 	rateHorizon = 100 * time.Millisecond
 	// A throttled PUT lengthens the interval by throttleGrowth, up to maxThrottledInterval. That decays with the time
@@ -27,10 +31,11 @@ const (
 type Pace struct{ Shortest, Longest time.Duration }
 
 // ChoosePace trades latency for fewer PUTs as the cluster grows: 5 to 11 ms up to 4 nodes, 10 to 20 ms at 16,
-// and 16 to 20 ms from 41.
+// 16 to 20 ms from 41 to 96, and 50 ms from 300.
 func ChoosePace(nodeCount int) Pace {
 	shortest := time.Duration(float64(DefaultSlotInterval) * min(max(math.Sqrt(float64(nodeCount))/2, 1), 3.2))
-	return Pace{shortest, min(shortest*11/5, 20*time.Millisecond)}
+	shortest = max(shortest, min(time.Duration(nodeCount)*time.Second/maxClusterSlotRate, maxSlotInterval))
+	return Pace{shortest, max(shortest, min(shortest*11/5, 20*time.Millisecond))}
 }
 
 // pacer chooses the interval after each slot.
