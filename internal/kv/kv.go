@@ -23,7 +23,16 @@ type DB interface {
 	// DeclareWaiters tells deadlock detection that whoever has locked one of keys exclusively waits for the transaction
 	// with priority, which this DB coordinates, until stop is called.
 	DeclareWaiters(priority uint64, keys [][]byte) (stop func())
+
+	// RegisterProcedure makes this node answer CallOwner for the keys of index.
+	RegisterProcedure(index keys.IndexID, procedure Procedure)
+	// CallOwner runs the Procedure of the index of key on the presumed owner of key, where it can change a contended row
+	// without a round trip under its lock. After an error the procedure may or may not have run.
+	CallOwner(ctx context.Context, key []byte, arguments []int64) ([]int64, error)
 }
+
+// Procedure runs transactions of its own.
+type Procedure func(ctx context.Context, arguments []int64) (results []int64, err error)
 
 // OldestPriority is the Options.Priority of a transaction that a deadlock never aborts.
 const OldestPriority = 1

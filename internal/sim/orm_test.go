@@ -15,14 +15,14 @@ import (
 
 func TestSequenceServesManyNodes(t *testing.T) {
 	options := getScenarioOptions()
-	options.NodeCount = 20
+	options.NodeCount = 80
 	Run(t, options, func(t *testing.T, c *Cluster) {
 		s := &sqlScenario{scenario: &scenario{Cluster: c, t: t}, proxy: c.StartProxy(), client: newSQLClient(t, c, rand.New(rand.NewPCG(1, 1)))}
 		s.client.mustRunScript("CREATE SEQUENCE ids")
 		var mutex sync.Mutex
 		var values []int64
 		var longest time.Duration
-		result := s.runContendingClients(80, time.Second, func(client *sqlClient, _ int64) error {
+		result := s.runContendingClients(160, time.Second, func(client *sqlClient, _ int64) error {
 			time.Sleep(30 * time.Millisecond)
 			start := time.Now()
 			result, err := client.query("SELECT nextval('ids')")

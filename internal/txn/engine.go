@@ -9,6 +9,7 @@ package txn
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,7 @@ const (
 	methodPrefetch                                                // Prefetch
 	methodReadClock                                               // ClockReading, ClockReading
 	methodRetainVersions                                          // Retention
+	methodCallProcedure                                           // ProcedureCall, ProcedureCall
 )
 
 // Config holds the parts of a compute node that the engine uses.
@@ -94,6 +96,8 @@ type Engine struct {
 	sites       siteTable
 	counters    counterTable
 	clockRounds clockRounds
+	// procedures maps keys.IndexID to kv.Procedure.
+	procedures sync.Map
 	// highestPeer is ClockReading.HighestPeer. It changes under mu.
 	highestPeer atomic.Uint64
 

@@ -18,6 +18,7 @@ func (e *Engine) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, methodPrefetch, e.handlePrefetch)
 	rpc.HandleInline(handlers, methodReadClock, e.handleClockRequest)
 	rpc.HandleInline(handlers, methodRetainVersions, e.handleRetention)
+	rpc.Handle(handlers, methodCallProcedure, e.runProcedure)
 	rpc.HandleInline(handlers, methodBorrow, e.handleBorrow)
 	rpc.HandleInline(handlers, vote.MethodRevoke, e.handleRevocation)
 }

@@ -1689,6 +1689,59 @@ func (x *Grant) GetValidFrom() uint64 {
 	return 0
 }
 
+// ProcedureCall holds the arguments of a kv.Procedure, or in a reply its results.
+type ProcedureCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Values        []int64                `protobuf:"zigzag64,2,rep,packed,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcedureCall) Reset() {
+	*x = ProcedureCall{}
+	mi := &file_internal_txn_txn_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcedureCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcedureCall) ProtoMessage() {}
+
+func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_txn_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
+func (*ProcedureCall) Descriptor() ([]byte, []int) {
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ProcedureCall) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ProcedureCall) GetValues() []int64 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
@@ -1873,7 +1926,10 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"is_granted\x18\x01 \x01(\bR\tisGranted\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
-	"valid_from\x18\x03 \x01(\x04R\tvalidFromB\x14Z\x12spate/internal/txnb\x06proto3"
+	"valid_from\x18\x03 \x01(\x04R\tvalidFrom\"=\n" +
+	"\rProcedureCall\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\x12R\x06valuesB\x14Z\x12spate/internal/txnb\x06proto3"
 
 var (
 	file_internal_txn_txn_proto_rawDescOnce sync.Once
@@ -1888,7 +1944,7 @@ func file_internal_txn_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_txn_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_txn_txn_proto_goTypes = []any{
 	(Operation_Kind)(0),         // 0: spate.txn.Operation.Kind
 	(Operation_ImplicitLock)(0), // 1: spate.txn.Operation.ImplicitLock
@@ -1906,7 +1962,8 @@ var file_internal_txn_txn_proto_goTypes = []any{
 	(*RetainedSnapshot)(nil),    // 13: spate.txn.RetainedSnapshot
 	(*Borrow)(nil),              // 14: spate.txn.Borrow
 	(*Grant)(nil),               // 15: spate.txn.Grant
-	(*cluster.Range)(nil),       // 16: spate.cluster.Range
+	(*ProcedureCall)(nil),       // 16: spate.txn.ProcedureCall
+	(*cluster.Range)(nil),       // 17: spate.cluster.Range
 }
 var file_internal_txn_txn_proto_depIdxs = []int32{
 	0,  // 0: spate.txn.Operation.kind:type_name -> spate.txn.Operation.Kind
@@ -1917,7 +1974,7 @@ var file_internal_txn_txn_proto_depIdxs = []int32{
 	4,  // 5: spate.txn.Operation.key_conditions:type_name -> spate.txn.Condition
 	1,  // 6: spate.txn.Operation.implicit_lock:type_name -> spate.txn.Operation.ImplicitLock
 	2,  // 7: spate.txn.Result.status:type_name -> spate.txn.Result.Status
-	16, // 8: spate.txn.Result.hint:type_name -> spate.cluster.Range
+	17, // 8: spate.txn.Result.hint:type_name -> spate.cluster.Range
 	7,  // 9: spate.txn.Result.further:type_name -> spate.txn.Result
 	13, // 10: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
 	11, // [11:11] is the sub-list for method output_type
@@ -1938,7 +1995,7 @@ func file_internal_txn_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_txn_txn_proto_rawDesc), len(file_internal_txn_txn_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,8 @@ type DB struct {
 	catalog *kv.Catalog
 	// domains holds the user keys, and then the system keys by index.
 	domains [keys.FirstUserID]domain
+	// procedures maps keys.IndexID to kv.Procedure.
+	procedures sync.Map
 }
 
 type domain struct {
@@ -67,6 +69,17 @@ func (*DB) DeclareChild(kv.Txn) {}
 
 // DeclareWaiters implements kv.DB.
 func (*DB) DeclareWaiters(uint64, [][]byte) (stop func()) { return func() {} }
+
+// RegisterProcedure implements kv.DB.
+func (db *DB) RegisterProcedure(index keys.IndexID, procedure kv.Procedure) {
+	db.procedures.Store(index, procedure)
+}
+
+// CallOwner implements kv.DB.
+func (db *DB) CallOwner(ctx context.Context, key []byte, arguments []int64) ([]int64, error) {
+	procedure, _ := db.procedures.Load(keys.GetIndex(key))
+	return procedure.(kv.Procedure)(ctx, arguments)
+}
 
 type transaction struct {
 	db                   *DB

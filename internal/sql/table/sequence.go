@@ -59,7 +59,9 @@ type SequenceUsage struct {
 
 // NewSequences returns the sequence state of a node.
 func NewSequences(db kv.DB) *Sequences {
-	return &Sequences{db: db, caches: map[counterRules]*sequenceCache{}}
+	s := &Sequences{db: db, caches: map[counterRules]*sequenceCache{}}
+	db.RegisterProcedure(counterIndex, s.serveAllocation)
+	return s
 }
 
 func findSequence(host Host, oid types.OID) (*catalog.Catalog, *catalog.Sequence, error) {

@@ -1,7 +1,6 @@
 package table
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -127,20 +126,9 @@ func (c *sequenceCache) startAllocation(sequence *catalog.Sequence) {
 
 // runAllocation takes the mutex. request stands for the first waiterCount waiters.
 func (c *sequenceCache) runAllocation(sequence *catalog.Sequence, request blockRequest, waiterCount int, isDefinitionStable bool) {
-	var before counter
-	var allocated block
-	err := c.owner.runTransaction(context.Background(), func(ctx context.Context, transaction kv.Txn) (err error) {
-		if !isDefinitionStable {
-			_, err := transaction.Get(ctx, getSequenceKey(definitionIndex, sequence), kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait})
-			if errors.Is(err, kv.ErrLockUnavailable) {
-				return errDefinitionLocked
-			} else if err != nil {
-				return err
-			}
-		}
-		before, allocated, err = advanceCounter(ctx, transaction, sequence, request)
-		return err
-	})
+	completed := allocation{sequence: *sequence, request: request, isDefinitionStable: isDefinitionStable}
+	err := c.owner.allocateAtOwner(&completed)
+	before, allocated := completed.before, completed.allocated
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	close(c.pending)
