@@ -22,13 +22,16 @@ import (
 // for the copy, which a writer must revoke (loan.go). See spec/copy.pml and journal/read-copies.md.
 
 const (
-	// A row is borrowed at its borrowThreshold-th remote read within borrowWindow.
-	borrowThreshold = 16
-	borrowWindow    = time.Second
+	// A row is borrowed at its borrowThreshold-th remote read within borrowWindow. A read counts stableReadWeight times
+	// if no copy of its index was revoked within stableIndexAge.
+	borrowThreshold  = 16
+	stableReadWeight = 4
+	stableIndexAge   = 10 * time.Second
+	borrowWindow     = time.Second
 	// borrowInterval is the least time between two requests for one row.
 	borrowInterval  = 100 * time.Millisecond
-	readCounterSize = 256
-	maxCopyCount    = 1024
+	readCounterSize = 2048
+	maxCopyCount    = 2048
 	maxCopyBytes    = 8 << 10
 	// maxCopyKeys is the largest batch that counts towards a copy.
 	maxCopyKeys = 4
@@ -70,6 +73,12 @@ type copyTable struct {
 	byID     map[uint64]*rowCopy
 	byKey    map[string]*rowCopy
 	counters [readCounterSize]readCounter
+	// revokedAt is indexed by index ID modulo its length.
+	revokedAt [64]time.Time
+}
+
+func (c *copyTable) getRevocationTime(key []byte) *time.Time {
+	return &c.revokedAt[int(keys.GetIndex(key))%len(c.revokedAt)]
 }
 
 // noteNodeAccess records that op gives node a part in the transaction that no copy can replace.
@@ -122,14 +131,19 @@ func (e *Engine) countRemoteRead(owner uint64, key []byte, columns row.Mask) {
 	_, _ = hasher.Write(key) // cannot fail
 	hash, now := hasher.Sum64(), time.Now()
 	counter := &e.copies.counters[hash%readCounterSize]
-	if now.Sub(counter.start) > borrowWindow || counter.hash != hash && counter.count <= 1 {
+	weight := 1
+	if now.Sub(*e.copies.getRevocationTime(key)) > stableIndexAge {
+		weight = stableReadWeight
+	}
+	if now.Sub(counter.start) > borrowWindow || counter.hash != hash && counter.count <= weight {
 		*counter = readCounter{hash: hash, start: now}
 	} else if counter.hash != hash {
-		counter.count-- // the key with most reads keeps the counter
+		counter.count -= weight // the key with most reads keeps the counter
 		return
 	}
 	counter.columns |= columns
-	if counter.count++; counter.count < borrowThreshold || now.Sub(counter.requestedAt) < borrowInterval || len(e.copies.byID) >= maxCopyCount {
+	counter.count += weight
+	if counter.count < borrowThreshold || now.Sub(counter.requestedAt) < borrowInterval || len(e.copies.byID) >= maxCopyCount {
 		return
 	}
 	counter.start, counter.requestedAt, counter.count = now, now, borrowThreshold/2
@@ -193,7 +207,11 @@ func (e *Engine) handleRevocation(call rpc.Request, revocation *vote.Revocation)
 		if held.owner != revocation.Owner || revocation.CopyId != 0 && id != revocation.CopyId {
 			return false
 		}
-		if held.revokedAt.Store(now); e.copies.byKey[string(held.key)] == held {
+		if !revocation.IsIfUnused {
+			*e.copies.getRevocationTime(held.key) = time.Now()
+		}
+		held.revokedAt.Store(now)
+		if e.copies.byKey[string(held.key)] == held {
 			delete(e.copies.byKey, string(held.key))
 		}
 		return true

@@ -2,7 +2,9 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
 
 	"spate/internal/hlc"
@@ -45,7 +47,7 @@ type spill struct {
 	retainedBytes int64
 	// upload takes the previous buffer to files while the next one fills. It may be nil.
 	upload *upload
-	// bounds covers the keys, with one span per index.
+	// bounds covers the keys, with one span per index and shard, in ascending order.
 	bounds []keys.Span
 	// final holds every put and delete that was still in the lock table at commit. Their locks remain.
 	final *partition.Bulk
@@ -72,8 +74,18 @@ func (s *spill) isInMemory() bool { return s != nil && s.rows.HasBufferedWrites(
 
 // overlaps takes a span, or the key span.Start if span.End is nil.
 func (s *spill) overlaps(span keys.Span) bool {
-	return s != nil && slices.ContainsFunc(s.bounds, func(bound keys.Span) bool {
-		return bound.Contains(span.Start) || span.End != nil && bound.Overlaps(span)
+	if s == nil {
+		return false
+	} else if span.End != nil {
+		return slices.ContainsFunc(s.bounds, span.Overlaps)
+	}
+	index, isFound := s.findBound(span.Start)
+	return isFound && s.bounds[index].Contains(span.Start)
+}
+
+func (s *spill) findBound(key []byte) (index int, isFound bool) {
+	return slices.BinarySearchFunc(s.bounds, binary.BigEndian.Uint64(key[:keys.PrefixLength]), func(bound keys.Span, prefix uint64) int {
+		return cmp.Compare(binary.BigEndian.Uint64(bound.Start), prefix)
 	})
 }
 
@@ -115,9 +127,9 @@ func (s *spill) rollBackTo(files *partition.Store, savepoint uint32) (hasDropped
 // add buffers a write of the statement at s.position. A nil value deletes key.
 func (s *spill) add(key, value []byte) {
 	s.rows.Apply(key, value, hlc.Timestamp(s.position)+1)
-	index := slices.IndexFunc(s.bounds, func(bound keys.Span) bool { return keys.GetIndex(bound.Start) == keys.GetIndex(key) })
-	if index < 0 {
-		s.bounds = append(s.bounds, keys.Span{Start: bytes.Clone(key), End: keys.Next(key)})
+	index, isFound := s.findBound(key)
+	if !isFound {
+		s.bounds = slices.Insert(s.bounds, index, keys.Span{Start: bytes.Clone(key), End: keys.Next(key)})
 	} else if bound := &s.bounds[index]; bytes.Compare(key, bound.End) >= 0 {
 		bound.End = append(append(bound.End[:0], key...), 0)
 	} else if bytes.Compare(key, bound.Start) < 0 {

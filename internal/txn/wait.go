@@ -16,7 +16,7 @@ const (
 	// A waiter looks for a deadlock after firstProbeDelay, then at doubling intervals up to maxProbeDelay.
 	firstProbeDelay = 4 * time.Millisecond
 	maxProbeDelay   = 64 * time.Millisecond
-	// queuedProbeDelay replaces them for a transaction that has nothing locked and is not first in its queue.
+	// queuedProbeDelay replaces them for a transaction that has nothing locked, and awaits an outcome or is not first in its queue.
 	// Shorter timers would take most of the CPU time of a node with thousands of waiters for one row.
 	// The wait must still be reported before the requests that are queued behind it expire.
 	queuedProbeDelay = admission.MaxDelay / 2
@@ -99,7 +99,8 @@ func (p *participant) stopWaiting(wait *waitState) {
 
 func (p *participant) isQueuedWithoutLocks() bool {
 	isQueued := p.blocker.isRangeWait || p.blocker.request.Mode == locktable.Exclusive && !p.owner.IsFirstWaiter()
-	return isQueued && !p.mayBlockOthers()
+	awaitsOutcome := p.blocker.other != nil && p.blocker.other.isPrepared()
+	return (isQueued || awaitsOutcome) && !p.mayBlockOthers()
 }
 
 func (p *participant) hasIdleBlocker() bool {
