@@ -37,7 +37,10 @@ func (r Request) isForExistence() bool { return r.Mode == Shared && r.Columns ==
 
 // Entry exists for each key that is locked or waited for. The methods that only read accept a nil receiver.
 type Entry struct {
-	key   []byte
+	key  []byte
+	hash uint64
+	// next is the following entry of a bucket of shard.
+	next  *Entry
 	shard *Shard
 	// locks holds those that are not superseded.
 	locks []*Lock

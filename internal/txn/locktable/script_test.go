@@ -238,7 +238,7 @@ func TestScripts(t *testing.T) {
 			for _, owner := range s.owners {
 				s.endOwner(owner)
 			}
-			require.Empty(t, s.shard.entries)
+			require.Zero(t, s.shard.entryCount)
 			require.Empty(t, s.table.ranges)
 			require.Zero(t, s.shard.preparedKeys.Len())
 		})

@@ -1,6 +1,10 @@
 package locktable
 
 import (
+	"bytes"
+	"hash/maphash"
+	"iter"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -19,6 +23,14 @@ type ShardSet uint32
 // AllShards contains every shard.
 const AllShards ShardSet = 1<<ShardCount - 1
 
+const (
+	minBucketCount = 16
+	// A table of up to maxSparseBucketCount buckets does not shrink, so ordinary transactions do not resize it.
+	maxSparseBucketCount = 256
+)
+
+var hashSeed = maphash.MakeSeed()
+
 // The pools are per processor, so a reused object is usually in the cache of the core that takes it.
 var (
 	entryPool = sync.Pool{New: func() any { return new(Entry) }}
@@ -27,20 +39,65 @@ var (
 
 // Shard holds the entries of some keys. The caller decides which.
 type Shard struct {
-	set     ShardSet
-	entries map[string]*Entry
+	set        ShardSet
+	entryCount int32
+	// buckets is a hash table with chaining. Unlike a map it shrinks, so a large transaction does not leave every lookup a cache miss.
+	buckets []*Entry
 	// preparedKeys holds the entries that a prepared transaction writes.
 	preparedKeys btree.Map[string, *Entry]
 }
 
 // NewShard returns an empty shard. index must be below ShardCount.
-func NewShard(index int) Shard { return Shard{set: 1 << index, entries: map[string]*Entry{}} }
+func NewShard(index int) Shard {
+	return Shard{set: 1 << index, buckets: make([]*Entry, minBucketCount)}
+}
 
 // GetShardSet returns the set that contains only s.
 func (s *Shard) GetShardSet() ShardSet { return s.set }
 
 // Find returns the entry of key, or nil if nobody locks it or waits for it.
-func (s *Shard) Find(key []byte) *Entry { return s.entries[string(key)] }
+func (s *Shard) Find(key []byte) *Entry {
+	if s.entryCount == 0 {
+		return nil
+	}
+	hash := maphash.Bytes(hashSeed, key)
+	entry := *s.getBucket(hash)
+	for entry != nil && (entry.hash != hash || !bytes.Equal(entry.key, key)) {
+		entry = entry.next
+	}
+	return entry
+}
+
+func (s *Shard) getBucket(hash uint64) **Entry { return &s.buckets[hash&uint64(len(s.buckets)-1)] }
+
+// listEntries yields the entries of buckets. The caller may unlink the current one.
+func listEntries(buckets []*Entry) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for _, entry := range buckets {
+			for entry != nil {
+				next := entry.next
+				if !yield(entry) {
+					return
+				}
+				entry = next
+			}
+		}
+	}
+}
+
+func (s *Shard) linkEntry(entry *Entry) {
+	bucket := s.getBucket(entry.hash)
+	entry.next = *bucket
+	*bucket = entry
+}
+
+func (s *Shard) resizeBuckets(bucketCount int) {
+	entries := listEntries(s.buckets)
+	s.buckets = make([]*Entry, bucketCount)
+	for entry := range entries {
+		s.linkEntry(entry)
+	}
+}
 
 // asString returns a string that aliases key, which must never change.
 func asString(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
@@ -48,15 +105,30 @@ func asString(key []byte) string { return unsafe.String(unsafe.SliceData(key), l
 func (s *Shard) insertEntry(entry *Entry) {
 	entry.shard = s
 	entry.shardSet = s.set
-	s.entries[asString(entry.key)] = entry
+	entry.hash = maphash.Bytes(hashSeed, entry.key)
+	s.linkEntry(entry)
+	s.entryCount++
+	if int(s.entryCount) > len(s.buckets) {
+		s.resizeBuckets(4 * len(s.buckets))
+	}
 }
 
-func (s *Shard) deleteEntry(entry *Entry) { delete(s.entries, asString(entry.key)) }
+func (s *Shard) deleteEntry(entry *Entry) {
+	reference := s.getBucket(entry.hash)
+	for *reference != entry {
+		reference = &(*reference).next
+	}
+	*reference = entry.next
+	s.entryCount--
+	if len(s.buckets) > maxSparseBucketCount && 16*int(s.entryCount) < len(s.buckets) {
+		s.resizeBuckets(len(s.buckets) / 4)
+	}
+}
 
 // MoveEntries moves each entry of s to the shard that findShard returns for its key. It requires the latches of those too.
 func (s *Shard) MoveEntries(findShard func(key []byte) *Shard) {
-	for key, entry := range s.entries {
-		target := findShard(entry.key)
+	for _, entry := range slices.Collect(listEntries(s.buckets)) {
+		key, target := asString(entry.key), findShard(entry.key)
 		if target == s {
 			continue
 		}

@@ -1,0 +1,41 @@
+package locktable
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/hlc"
+	"spate/internal/keys"
+	"spate/internal/row"
+)
+
+func TestEntriesSurviveResizeAndMove(t *testing.T) {
+	const keyCount = 5000
+	encodeKey := func(number int64) []byte {
+		return keys.AppendInteger(keys.AppendPrefix(nil, keys.FirstUserID, keys.FirstUserID), number)
+	}
+	var latched ShardSet
+	table, shards, owner := New(func(added ShardSet) { latched |= added }), [2]Shard{NewShard(0), NewShard(5)}, &Owner{}
+	for number := range int64(keyCount) {
+		shards[0].Grant(owner, nil, encodeKey(number), Request{Mode: Exclusive}).PushWrite(Write{Columns: row.AllColumns})
+	}
+	table.Prepare(owner, Preparation{Proposal: 1, Rank: 1})
+	findShard := func(key []byte) *Shard { return &shards[key[len(key)-1]%2] }
+	shards[0].MoveEntries(findShard)
+	for number := range int64(keyCount) {
+		key := encodeKey(number)
+		require.Equal(t, key, findShard(key).Find(key).GetKey())
+		writer, _ := findShard(key).FindPreparedWriter(&Read{Span: keys.Span{Start: key, End: keys.Next(key)}, Columns: row.AllColumns}, 0, hlc.Max)
+		require.Same(t, owner, writer)
+	}
+	require.Nil(t, shards[0].Find(encodeKey(keyCount)))
+
+	table.End(owner)
+	require.Equal(t, shards[0].GetShardSet()|shards[1].GetShardSet(), latched)
+	for index := range shards {
+		require.Zero(t, shards[index].entryCount)
+		require.Zero(t, shards[index].preparedKeys.Len())
+		require.LessOrEqual(t, len(shards[index].buckets), maxSparseBucketCount)
+	}
+}
