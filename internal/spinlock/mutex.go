@@ -34,6 +34,9 @@ func (m *Mutex) Lock() {
 	}
 }
 
+// TryLock acquires m unless it is held, and reports whether it did.
+func (m *Mutex) TryLock() bool { return m.isLocked.CompareAndSwap(false, true) }
+
 // IsLocked reports whether some goroutine holds m. It serves assertions.
 func (m *Mutex) IsLocked() bool { return m.isLocked.Load() }
 

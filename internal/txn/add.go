@@ -34,7 +34,7 @@ func (p *participant) add(op *request, result *Result) blocker {
 	if next := p.findSpilledLock(key); next != (blocker{}) {
 		return next
 	}
-	stored, ok := owned.Get(p.startRead(row.AllColumns), key)
+	stored, ok := p.readRow(owned, p.startRead(row.AllColumns), key)
 	if !ok {
 		return blocker{isMiss: true}
 	}

@@ -113,7 +113,9 @@ type Engine struct {
 	record     nodestate.Record // reused for records that the state does not retain
 
 	priorityWrites []priorityWrite
-	retention      retentionState
+	// filter is reused by every validation.
+	filter    versionFilter
+	retention retentionState
 
 	// active holds every participant; distributed holds those that other nodes know.
 	active      []*participant

@@ -143,7 +143,7 @@ func (p *participant) readSnapshot(op *request, target *keyRead, result *Result)
 		}
 		return nil, blocker{other: writer}
 	}
-	stored, ok := target.owned.Get(read, target.Span.Start)
+	stored, ok := p.readRow(target.owned, read, target.Span.Start)
 	if ok && p.acceptSnapshotRead(target.owned, result) {
 		p.trackRead(target.owned, p.newTrackedRead(op, target.Read, false))
 	}
@@ -163,7 +163,7 @@ func (p *participant) readLatest(op *request, target *keyRead, result *Result) (
 	if writer := p.engine.findPreparedSpill(target.Span, hlc.Max); writer != nil {
 		return nil, blocker{other: writer}
 	}
-	stored, ok := target.owned.Get(p.startRead(target.Columns), target.Span.Start)
+	stored, ok := p.readRow(target.owned, p.startRead(target.Columns), target.Span.Start)
 	if !ok {
 		return nil, blocker{isMiss: true}
 	}
@@ -195,7 +195,7 @@ func (p *participant) readUnlocked(target *keyRead) ([]byte, blocker) {
 	} else if next != (blocker{}) {
 		return nil, next
 	}
-	stored, ok := target.owned.Get(p.startRead(target.Columns), target.Span.Start)
+	stored, ok := p.readRow(target.owned, p.startRead(target.Columns), target.Span.Start)
 	p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
 	return target.entry.ApplyBase(stored), blocker{isMiss: !ok}
 }
@@ -219,7 +219,7 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	var stored []byte
 	if !isBlocked || hasFilter {
 		var ok bool
-		if stored, ok = target.owned.Get(p.startRead(target.Columns), key); !ok {
+		if stored, ok = p.readRow(target.owned, p.startRead(target.Columns), key); !ok {
 			return nil, blocker{isMiss: true}
 		}
 	}

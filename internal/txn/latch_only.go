@@ -63,8 +63,24 @@ func (p *participant) excludeLatchOnlySteps() {
 	}
 }
 
+// enterLatchOnly takes the latch that findLatchOnlyShard has returned.
+func (p *participant) enterLatchOnly(target *shard, op *request, result *Result) {
+	if owned := p.cursor.owned; owned != nil && op.Kind != Operation_SCAN && target.isContended() {
+		p.early = readEarly(owned, target, op, result)
+	}
+	p.acquireLatch(target)
+}
+
+func (p *participant) leaveLatchOnly() {
+	p.releaseLatch()
+	if p.early != nil {
+		p.early.release()
+		p.early = nil
+	}
+}
+
 func (p *participant) acquireLatch(target *shard) {
-	target.latch.Lock()
+	target.lockAndMeasure()
 	p.shard = target
 	p.isLatchOnly = true
 }
@@ -90,7 +106,7 @@ func (p *participant) enterShard(owned *nodestate.Owned) bool {
 	return false
 }
 
-// runLatchOnlySteps follows acquireLatch. It returns no blocker, isMiss or needsCentral.
+// runLatchOnlySteps follows enterLatchOnly. It returns no blocker, isMiss or needsCentral.
 func (p *participant) runLatchOnlySteps(op *request, result *Result) blocker {
 	for len(p.engine.spilling) == 0 { // The keys of a spill count as locked, and the central mutex guards them.
 		switch next := p.stepPreceding(op, result); {
@@ -109,15 +125,15 @@ func (p *participant) runLocalOperation(ctx context.Context, op *request, result
 	e, next := p.engine, blocker{needsCentral: true}
 	target := p.findLatchOnlyShard(op, result)
 	if target != nil {
-		p.acquireLatch(target)
+		p.enterLatchOnly(target, op, result)
 		p.beginOperation(op)
 		next = p.runLatchOnlySteps(op, result)
 		if next.isComplete() {
 			p.finishOperation(result)
-			p.releaseLatch()
+			p.leaveLatchOnly()
 			return nil
 		}
-		p.releaseLatch()
+		p.leaveLatchOnly()
 	}
 	e.mu.LockCentral()
 	if target == nil {
@@ -134,9 +150,9 @@ func (p *participant) runLocalOperation(ctx context.Context, op *request, result
 func (p *participant) stepAndLock(op *request, result *Result) blocker {
 	next := blocker{needsCentral: true}
 	if target := p.findLatchOnlyShard(op, result); target != nil {
-		p.acquireLatch(target)
+		p.enterLatchOnly(target, op, result)
 		next = p.runLatchOnlySteps(op, result)
-		p.releaseLatch()
+		p.leaveLatchOnly()
 	}
 	p.engine.mu.LockCentral()
 	p.mayRunLatchOnly = false

@@ -3,6 +3,7 @@ package txn
 import (
 	"math/bits"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
 
@@ -28,12 +29,13 @@ import (
 
 // shard is what one latch guards, together with the contents and the Load of the partitions that map to it.
 type shard struct {
-	latch spinlock.Mutex
-	locks locktable.Shard
-	// filter is reused by every scan and validation.
-	filter versionFilter
-	random *rand.Rand
-	_      cpu.CacheLinePad
+	// changeCount rises before the holder of the central mutex releases the latch. It and contention change under the latch.
+	changeCount atomic.Uint64
+	contention  atomic.Int32
+	latch       spinlock.Mutex
+	locks       locktable.Shard
+	random      *rand.Rand
+	_           cpu.CacheLinePad
 }
 
 // engineMutex is the central mutex together with the latches that its holder has taken.
@@ -66,7 +68,9 @@ func (m *engineMutex) Unlock() {
 	m.central.Unlock()
 	e.applyChanges(&unapplied)
 	for ; latched != 0; latched &= latched - 1 {
-		e.getLowestShard(latched).latch.Unlock()
+		next := e.getLowestShard(latched)
+		next.changeCount.Add(1)
+		next.latch.Unlock()
 	}
 }
 

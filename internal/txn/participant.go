@@ -35,10 +35,12 @@ type request struct {
 	*Operation
 	// hasScannedFirstSpan is set while a scan is at its further spans.
 	hasScannedFirstSpan bool
-	conditions          []row.Condition
-	keyConditions       []kv.KeyCondition
-	deltas              []kv.Delta
-	receipt             kv.Receipt
+	// keepsLatch is set once a scan without the latch had to start again.
+	keepsLatch    bool
+	conditions    []row.Condition
+	keyConditions []kv.KeyCondition
+	deltas        []kv.Delta
+	receipt       kv.Receipt
 	// expectedCount is the number of keys or writes of an operation that may be sent speculatively.
 	expectedCount int
 	// preceding holds the buffered operations that have yet to run before this one.
@@ -101,7 +103,9 @@ type participant struct {
 	// isLatchOnly is set while the operation holds the latch of shard and no other lock.
 	isLatchOnly bool
 	// shard is that of the partition which the current step uses.
-	shard  *shard
+	shard *shard
+	// early is set during latch-only steps in a contended shard.
+	early  *earlyRead
 	cursor partitionCursor
 	// scanNanos is the time that the scans of a remote coordinator have taken.
 	scanNanos atomic.Int64

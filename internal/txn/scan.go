@@ -20,7 +20,7 @@ const (
 	maxScanBytes   = 1 << 20
 	// On a node with little memory, a batch takes 1/scanDivisor of MaxTransactionBytes.
 	scanDivisor = 128
-	// maxScanCalls calls of Partition.Scan hold a latch for about a millisecond.
+	// maxScanCalls calls of Partition.Scan take about a millisecond.
 	maxScanCalls    = 12
 	maxPreparedRows = 1024
 )
@@ -76,7 +76,13 @@ type scanner struct {
 	byteCount int
 	// lastKey is set once the batch is full.
 	lastKey []byte
+	gap     latchGap
 }
+
+// keyFilter implements partition.Filter for a scan.
+type keyFilter struct{ *locktable.Predicate }
+
+func (keyFilter) MatchesVersion([]byte, *partition.Version) bool { return true }
 
 func (s *scanner) isBefore(a, b []byte) bool {
 	if s.op.IsReverse {
@@ -89,6 +95,13 @@ func (s *scanner) isBefore(a, b []byte) bool {
 func (s *scanner) emit(key, value []byte) bool {
 	if value == nil || !kv.MatchesKey(key, s.op.keyConditions) || !row.Matches(value, s.op.conditions) {
 		return true
+	}
+	if s.mode != snapshotScan {
+		s.closeGap()
+	}
+	if s.gap.isInvalid {
+		s.lastKey = key
+		return false
 	}
 	if s.mode == unlockedScan && s.p.isLockedByOther(s.p.shard.locks.Find(key)) ||
 		s.mode == claimingScan && s.p.shard.locks.Find(key).IsBlocked(&s.p.owner, claimRequest) {
@@ -301,12 +314,16 @@ func (p *participant) scan(op *request, result *Result) blocker {
 		p.startSnapshotRead(op, owned, columns)
 	}
 	if len(op.keyConditions) > 0 {
-		p.shard.filter.Read = s.read
-		read.Filter = &p.shard.filter
+		read.Filter = keyFilter{s.read.Predicate}
 	}
+	s.openGap(covered)
 	unread, ok := owned.Scan(read, covered, op.IsReverse, s.visit)
 	for callCount := 1; ok && s.lastKey == nil && !unread.IsEmpty() && op.Limit == 0 && callCount < maxScanCalls; callCount++ {
 		unread, ok = owned.Scan(read, unread, op.IsReverse, s.visit)
+	}
+	s.closeGap()
+	if s.gap.isInvalid {
+		return blocker{hasChangedLatch: true}
 	}
 	if s.lastKey == nil {
 		covered = s.subtract(covered, unread)

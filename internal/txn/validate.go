@@ -78,15 +78,15 @@ func (p *participant) findPreparedChange(tracked *trackedRead, through hlc.Times
 
 // validateRead fails result if a commit changed tracked. It returns false if blocks are missing.
 func (p *participant) validateRead(tracked *trackedRead, through hlc.Timestamp, result *Result) bool {
-	after := max(p.snapshot, tracked.lastRecord)
+	after, filter := max(p.snapshot, tracked.lastRecord), &p.engine.filter
+	filter.trackedRead = *tracked
 	for span := tracked.Span; ; {
 		owned := p.locate(keys.GetRoute(span.Start))
 		if owned == nil {
 			result.fail(errMoved)
 			return true
 		}
-		filter := &p.engine.latchPartition(owned).filter
-		filter.trackedRead = *tracked
+		p.engine.latchPartition(owned)
 		if owned.OldestSnapshot() > after {
 			result.fail(errSnapshotTooOld)
 			return true

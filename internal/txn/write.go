@@ -65,7 +65,7 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 		if !ok {
 			return blocker{isMiss: true}
 		} else if !own.IsComplete() {
-			if existing, ok = owned.Get(p.startRead(row.AllColumns), write.Key); !ok {
+			if existing, ok = p.readRow(owned, p.startRead(row.AllColumns), write.Key); !ok {
 				return blocker{isMiss: true}
 			}
 			existing = entry.ApplyBase(existing)
