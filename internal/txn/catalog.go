@@ -190,7 +190,9 @@ func (p *participant) announceCatalogChanges(changes []*CatalogChange) blocker {
 	if writer := e.catalog.writer; writer != nil && writer != p {
 		return blocker{other: writer}
 	}
-	e.catalog.writer, p.catalogChanges = p, changes
+	e.catalog.writer = p
+	e.catalogUnchangedSince.Store(hlc.Max)
+	p.catalogChanges = changes
 	for _, other := range e.active {
 		if other.isPrepared() && other.txn != nil && other.txn.catalog.isAffectedBy(changes) {
 			return blocker{other: other}

@@ -101,6 +101,9 @@ func (t *Txn) checkConfirmation(reply confirmation) error {
 }
 
 func (t *Txn) endLocal() {
+	if t.local.hadEnded {
+		return
+	}
 	t.engine.runLocked(func() {
 		t.local.mayRunLatchOnly = false
 		t.local.end(nil)

@@ -81,8 +81,10 @@ type Engine struct {
 	locks   *locktable.Table
 	// isFlushOverdue is set while unflushedBytes exceeds MaxUnflushedBytes. It changes under the central mutex.
 	isFlushOverdue atomic.Bool
-	sampler        transactionSampler
-	_              cpu.CacheLinePad
+	// catalogUnchangedSince is catalog.lastChange, or hlc.Max while catalog.writer is set.
+	catalogUnchangedSince atomic.Uint64
+	sampler               transactionSampler
+	_                     cpu.CacheLinePad
 
 	shards     [locktable.ShardCount]shard
 	Statistics Statistics

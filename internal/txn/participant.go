@@ -100,6 +100,8 @@ type participant struct {
 	isRunning bool
 	// Only the participant's own operations change mayRunLatchOnly, under the central mutex.
 	mayRunLatchOnly bool
+	// The coordinator uses these two without a lock. They describe the end of its latest operation.
+	hadReads, hadEnded bool
 	// isLatchOnly is set while the operation holds the latch of shard and no other lock.
 	isLatchOnly bool
 	// shard is that of the partition which the current step uses.
@@ -176,6 +178,7 @@ func (p *participant) end(failure *kv.RetryError) {
 	}
 	if e.catalog.writer == p {
 		e.catalog.writer = nil
+		e.catalogUnchangedSince.Store(e.catalog.lastChange)
 	}
 	p.Wake()
 	p.wakeWaiters()
@@ -231,6 +234,8 @@ func (p *participant) finishOperation(result *Result) {
 	if wasQueued {
 		p.wakeWaiters()
 	}
+	p.hadReads = len(p.reads) > 0
+	p.hadEnded = p.hasEnded()
 	result.HasMovedPartition = p.hasMovedPartition
 	result.HasLocks, result.IsContended = p.hasLocks(), p.isContended
 	result.HasReads, result.HasDependencies = len(p.reads) > 0, p.pendingCount > 0 || p.dependencyCommit > p.snapshot

@@ -36,6 +36,10 @@ func (t *Txn) validateReads(ctx context.Context, target hlc.Timestamp) error {
 	if t.hasLostReads {
 		return errSnapshotTooOld
 	}
+	t.engine.Clock.Observe(target) // a schema change that is announced from now on commits above it
+	if t.hasNothingToValidate() {
+		return cmp.Or(t.failure, t.conflict)
+	}
 	t.engine.Statistics.SnapshotAdvances.Add(1)
 	_, err := t.runOnNodes(ctx, t.listNodes(hasReads), &Operation{Kind: Operation_VALIDATE, Target: target})
 	if retry, ok := errors.AsType[*kv.RetryError](err); ok && retry.Cause == kv.Move && t.failure == nil && !t.hasLocks {

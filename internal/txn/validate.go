@@ -120,3 +120,9 @@ func (p *participant) failRead(tracked *trackedRead, err *kv.RetryError, key []b
 		result.UpgradedSite = tracked.site
 	}
 }
+
+// hasNothingToValidate reports whether every participant would pass validate at any timestamp so far. It needs no lock.
+func (t *Txn) hasNothingToValidate() bool {
+	return !t.isFinished && !t.local.hadReads && !t.local.hadEnded && len(t.copyUses) == 0 && !slices.ContainsFunc(t.remotes, hasReads) &&
+		t.engine.catalogUnchangedSince.Load() <= t.catalog.stamp
+}
