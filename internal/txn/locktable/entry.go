@@ -49,8 +49,9 @@ type Entry struct {
 	// barrier is the latest exclusive lock that is prepared, and base the latest of those with a put or delete.
 	barrier, base *Lock
 	// waiters is in arrival order, except that those with a lock come first.
-	waiters            []*Owner
-	preparedWriteCount int32
+	waiters []*Owner
+	// firstWrite and lastWrite are the ends of the list of all prepared locks with a write, which ascends by proposal.
+	firstWrite, lastWrite *Lock
 	// shardSet is a copy of shard.set, whose cache line other cores change.
 	shardSet ShardSet
 	// sharedColumns is a superset of what locks read, and preparedColumns of what prepared ones write. With

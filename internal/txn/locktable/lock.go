@@ -61,6 +61,8 @@ type Lock struct {
 	reservations escrow.Holder
 	// superseded holds prepared locks that this prepared one follows. Whoever follows this one need not know them.
 	superseded []*Lock
+	// earlierWrite and laterWrite link the list of Entry.firstWrite.
+	earlierWrite, laterWrite *Lock
 }
 
 // GetKey returns the locked key.

@@ -6,20 +6,15 @@ import (
 )
 
 // Prepare makes open owner Prepared. It must already follow the predecessors of its requests and the prepared readers
-// of its writes. Its exclusive locks block others until PassLocks.
+// of its writes, and have the highest proposal so far. Its exclusive locks block others until PassLocks.
 func (t *Table) Prepare(owner *Owner, preparation Preparation) {
 	owner.assertState(Open, "Prepare")
 	t.latchShards(owner.ListShards())
 	owner.state = Prepared
 	owner.preparation = preparation
 	for _, lock := range owner.locks {
-		entry := lock.entry
 		if len(lock.writes) > 0 {
-			entry.preparedColumns |= lock.GetWrittenColumns()
-			entry.preparedWriteCount++
-			if entry.preparedWriteCount == 1 {
-				entry.shard.preparedKeys.Set(asString(entry.key), entry)
-			}
+			lock.entry.appendPreparedWrite(lock)
 		}
 		if lock.isExclusive {
 			lock.supersedePredecessors()
@@ -89,12 +84,59 @@ func removePrepared(lock *Lock) {
 		}
 	}
 	if len(lock.writes) > 0 {
-		entry.preparedWriteCount--
-		if entry.preparedWriteCount == 0 {
-			entry.preparedColumns = 0
-			entry.shard.preparedKeys.Delete(asString(entry.key))
-		}
+		entry.removePreparedWrite(lock)
 	}
+}
+
+func (e *Entry) appendPreparedWrite(lock *Lock) {
+	e.preparedColumns |= lock.GetWrittenColumns()
+	lock.earlierWrite = e.lastWrite
+	if e.lastWrite == nil {
+		e.firstWrite = lock
+		e.shard.preparedKeys.Set(asString(e.key), e)
+	} else {
+		e.lastWrite.laterWrite = lock
+	}
+	e.lastWrite = lock
+}
+
+func (e *Entry) removePreparedWrite(lock *Lock) {
+	if lock.earlierWrite == nil {
+		e.firstWrite = lock.laterWrite
+	} else {
+		lock.earlierWrite.laterWrite = lock.laterWrite
+	}
+	if lock.laterWrite == nil {
+		e.lastWrite = lock.earlierWrite
+	} else {
+		lock.laterWrite.earlierWrite = lock.earlierWrite
+	}
+	if e.firstWrite == nil {
+		e.preparedColumns = 0
+		e.shard.preparedKeys.Delete(asString(e.key))
+	}
+}
+
+func (l *Lock) getProposal() hlc.Timestamp { return l.owner.preparation.Proposal }
+
+// findLastWrite returns the latest prepared write with a proposal up to through, or nil. It searches from the nearer end.
+func (e *Entry) findLastWrite(through hlc.Timestamp) *Lock {
+	first, last := e.firstWrite, e.lastWrite
+	switch {
+	case last == nil || last.getProposal() <= through:
+		return last
+	case first.getProposal() > through:
+		return nil
+	case through-first.getProposal() < last.getProposal()-through:
+		for first.laterWrite.getProposal() <= through {
+			first = first.laterWrite
+		}
+		return first
+	}
+	for last.getProposal() > through {
+		last = last.earlierWrite
+	}
+	return last
 }
 
 // ApplyBase returns the row after the latest prepared put or delete, given the committed row.
@@ -145,33 +187,21 @@ func (e *Entry) HasPreparedWrite(columns row.Mask) bool {
 }
 
 // findPreparedWrite is Shard.FindPreparedWriter for one entry.
-func (e *Entry) findPreparedWrite(read *Read, after, through hlc.Timestamp) (found *Lock) {
+func (e *Entry) findPreparedWrite(read *Read, after, through hlc.Timestamp) *Lock {
 	if e == nil || e.preparedColumns&read.Columns == 0 {
 		return nil
 	}
 	var writtenColumns row.Mask
-	for locks := e.locks; len(locks) > 0; {
-		var older []*Lock
-		isOlderExcluded := false
-		for _, lock := range locks {
-			write, proposal := lock.GetWrite(), lock.owner.preparation.Proposal
-			if write == nil || lock.owner.state != Prepared {
-				continue
-			}
-			writtenColumns |= write.Columns
-			if write.IsComplete() {
-				older, isOlderExcluded = lock.superseded, proposal <= after
-			}
-			isLatest := found == nil || proposal > found.owner.preparation.Proposal
-			if isLatest && after < proposal && proposal <= through && read.IsChangedBy(e.key, write) {
-				found = lock
-			}
+	lock := e.findLastWrite(through)
+	isFromEnd := lock == e.lastWrite
+	for ; lock != nil && lock.getProposal() > after; lock = lock.earlierWrite {
+		if read.IsChangedBy(e.key, lock.GetWrite()) {
+			return lock
 		}
-		if found != nil || isOlderExcluded {
-			return found
-		}
-		locks = older
+		writtenColumns |= lock.GetWrittenColumns()
 	}
-	e.preparedColumns = writtenColumns
+	if isFromEnd && lock == nil {
+		e.preparedColumns = writtenColumns
+	}
 	return nil
 }

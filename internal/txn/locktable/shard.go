@@ -134,7 +134,7 @@ func (s *Shard) MoveEntries(findShard func(key []byte) *Shard) {
 		}
 		s.deleteEntry(entry)
 		target.insertEntry(entry)
-		if entry.preparedWriteCount > 0 {
+		if entry.firstWrite != nil {
 			s.preparedKeys.Delete(key)
 			target.preparedKeys.Set(key, entry)
 		}
