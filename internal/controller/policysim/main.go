@@ -12,13 +12,18 @@ import (
 	"sync"
 	"text/tabwriter"
 	"time"
+
+	"spate/internal/controller"
 )
 
 func main() {
 	var base setup
-	flag.IntVar(&base.peakNodeCount, "nodes", 100, "nodes that the peak load needs at the target utilization")
+	flag.IntVar(&base.peakNodeCount, "nodes", 100, "nodes that the peak load needs at the default target utilization")
 	flag.IntVar(&base.partitionCount, "partitions", 8192, "partitions at the start")
 	flag.DurationVar(&base.startDelay, "node-start-delay", 10*time.Second, "time that a node takes to start")
+	flag.Float64Var(&base.targetUtilization, "target-utilization", controller.DefaultTargetUtilization, "target of the policy; it does not change the load")
+	flag.IntVar(&base.nodeLimit, "max-nodes", 0, "greatest number of nodes (default: by the trace)")
+	flag.DurationVar(&base.duration, "duration", 0, "simulated time (default: by the trace)")
 	flag.Uint64Var(&base.seed, "seed", 1, "seed of the workload")
 	flag.BoolVar(&base.isVerbose, "v", false, "print every intent")
 	name := flag.String("trace", "", "name of the only trace to run")
@@ -41,15 +46,17 @@ func main() {
 	}
 	runs.Wait()
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "trace\tdelayed\tworst 5 s\tpeak nodes\tfinal nodes\tnode-seconds/ideal\tmoves\treturns\tsplits\tmerges\tfinal ranges\tstarts\tfirst start\tshare delay\tplan p50\tplan max")
+	fmt.Fprintln(table, "trace\tdelayed\tworst 5 s\tpeak nodes\tfinal nodes\tnode-seconds/ideal\tmoves\treturns\tsplits\tmerges\tfinal ranges\tstarts\tfirst start\tshare delay\tpeak at\tfinal at\t"+
+		"heartbeat KB/s\tplan p50\tplan max")
 	for index, r := range results {
 		if errs[index] != nil {
 			fmt.Fprintf(os.Stderr, "policysim: trace %s: %v\n", selected[index].name, errs[index])
 			os.Exit(1)
 		}
-		fmt.Fprintf(table, "%s\t%.3f%%\t%.1f%%\t%d\t%d\t%.2f\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", selected[index].name,
+		fmt.Fprintf(table, "%s\t%.3f%%\t%.1f%%\t%d\t%d\t%.2f\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%.0f\t%s\t%s\n", selected[index].name,
 			100*r.delayedShare, 100*r.worstDelayedShare, r.maxNodeCount, r.finalNodeCount, r.nodeTimeRatio, r.counters.Moves, r.returnCount,
 			r.counters.Splits, r.counters.Merges, r.finalRangeCount, r.startCount, r.firstStart, r.maxShareDelay,
+			r.peakTime, r.finalTime, float64(r.maxHeartbeatBytes)/tick.Seconds()/1000,
 			r.medianPlanTime.Round(100*time.Microsecond), r.maxPlanTime.Round(time.Millisecond))
 	}
 	_ = table.Flush()

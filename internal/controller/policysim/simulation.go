@@ -33,6 +33,10 @@ type setup struct {
 	startDelay                    time.Duration
 	seed                          uint64
 	isVerbose                     bool
+	// The remaining fields are optional.
+	targetUtilization float64
+	nodeLimit         int
+	duration          time.Duration
 }
 
 type result struct {
@@ -48,6 +52,10 @@ type result struct {
 	// of a node until it had a third of the mean arrivals.
 	firstStart, maxShareDelay   time.Duration
 	medianPlanTime, maxPlanTime time.Duration
+	// peakTime is when the last node got that share, and finalTime when the last one was removed.
+	peakTime, finalTime time.Duration
+	// maxHeartbeatBytes is the largest size of the heartbeats of one tick.
+	maxHeartbeatBytes int
 }
 
 type departure struct{ rangeID, node uint64 }
@@ -113,16 +121,18 @@ func (s *simulation) registerNode() *node {
 }
 
 func simulate(base setup, source trace) (result, error) {
-	maxNodeCount := base.peakNodeCount * cmp.Or(source.maxNodeRatio, 8)
-	config, err := controller.Policy{MinNodes: minNodeCount, MaxNodes: maxNodeCount, NodeStartTime: base.startDelay}.Resolve()
+	maxNodeCount := cmp.Or(base.nodeLimit, base.peakNodeCount*cmp.Or(source.maxNodeRatio, 8))
+	config, err := controller.Policy{
+		MinNodes: minNodeCount, MaxNodes: maxNodeCount, NodeStartTime: base.startDelay, TargetUtilization: base.targetUtilization,
+	}.Resolve()
 	if err != nil {
 		return result{}, err
 	}
 	s := newSimulation(base, source, config)
-	targetRate := findTargetRate(config.TargetUtilization) / (1 + spanningShare*remoteCostRatio)
+	targetRate := findTargetRate(controller.DefaultTargetUtilization) / (1 + spanningShare*remoteCostRatio)
 	var offered, delayed []float64
 	var nodeTicks, idealNodeTicks float64
-	for index := range int(source.duration / tick) {
+	for index := range int(cmp.Or(base.duration, source.duration) / tick) {
 		elapsed := time.Duration(index) * tick
 		if source.startsAtPeak && elapsed == warmUp {
 			offered, delayed = nil, nil
@@ -170,11 +180,13 @@ func (s *simulation) runTick(index int, rate float64) (offeredCount, delayedCoun
 	for _, live := range s.state.Nodes {
 		if n := s.nodes[live.Id]; !n.hasShare {
 			n.hasShare = 3*n.arrivalCount >= offeredCount/float64(len(s.state.Nodes))
+			s.peakTime = s.now.Sub(s.start)
 			s.maxShareDelay = max(s.maxShareDelay, s.now.Sub(n.registeredAt))
 		}
 	}
 	s.scale()
-	if isUrgent := s.tracker.TakeUrgency(); isUrgent || index%2 == 0 {
+	isUrgent := s.tracker.TakeUrgency()
+	if isUrgent || index%2 == 0 {
 		s.inFlight[index%handoffTicks], err = s.balance()
 	}
 	return offeredCount, delayedCount, err
@@ -253,6 +265,7 @@ func (s *simulation) scale() {
 		for _, id := range draining {
 			if !isReferenced[id] {
 				s.state.RemoveNode(id)
+				s.finalTime = s.now.Sub(s.start)
 			}
 		}
 	}

@@ -48,7 +48,7 @@ func (s *simulation) serveRequests(meanCount float64) (offeredCount, delayedCoun
 		offeredCount += waitingCount
 		delayedCount += waitingCount
 	}
-	random := s.workload.random
+	random, heartbeatBytes := s.workload.random, 0
 	for _, live := range s.state.Nodes {
 		n, cost := s.nodes[live.Id], requestSeconds*max(0.5, 1+costNoise*random.NormFloat64())
 		if s.workload.speedDeviation > 0 {
@@ -64,7 +64,9 @@ func (s *simulation) serveRequests(meanCount float64) (offeredCount, delayedCoun
 		offeredCount += n.arrivalCount
 		delayedCount += n.serveArrivals(s.now, cost)
 		s.tracker.Observe(s.now, live, n.heartbeat)
+		heartbeatBytes += n.heartbeat.SizeVT()
 	}
+	s.maxHeartbeatBytes = max(s.maxHeartbeatBytes, heartbeatBytes)
 	return offeredCount, min(delayedCount, offeredCount)
 }
 
