@@ -51,3 +51,18 @@ func TestBurstIsSplitBeforeItsOwnerQueues(t *testing.T) {
 	require.Empty(t, planBurst(t, 30_000, func(int) []byte { return getRoute(7, 1) }), "one row, or the head of one index")
 	require.Empty(t, planBurst(t, 30_000, func(index int) []byte { return getRoute(7, index) }), "increasing keys")
 }
+
+// A show that was hot before consists of many ranges, which a scale-in has brought to one node.
+func TestSmallBurstsThatTogetherOverloadNodeAreSpread(t *testing.T) {
+	c := newUniformCluster(t, 8, 1)
+	heartbeat := &cluster.Heartbeat{IntervalNanos: int64(cluster.HeartbeatInterval)}
+	for id := range uint64(16) {
+		heartbeat.Bursts = append(heartbeat.Bursts, &cluster.Burst{RangeId: id + 1, RequestRate: 1000})
+	}
+	c.tracker.Observe(c.now, c.state.Nodes[0], heartbeat)
+	targets := map[uint64]int{}
+	for _, reshape := range c.applyPlan() {
+		targets[reshape.Pieces[0].Owner]++
+	}
+	require.Len(t, targets, 7)
+}

@@ -77,3 +77,20 @@ func TestNewControllerKnowsRangeLoadsAfterOneReport(t *testing.T) {
 	c.observeNode(0, 400, 0.8, &cluster.RequestLoad{ArrivalCount: 1000, CompletedCount: 1000})
 	require.InDelta(t, 0.64, c.tracker.TakeSnapshot(c.now, c.state.State, func(uint64) bool { return true }).Nodes[0].Load, 0.01)
 }
+
+func TestReplacementWaitsForRangesOfFailedNode(t *testing.T) {
+	c := newUniformCluster(t, 5, 4)
+	c.state.SetLiveState(4, cluster.NodeState_SEALING)
+	for range 20 {
+		c.now = c.now.Add(cluster.HeartbeatInterval)
+		for index := range 3 {
+			c.observeNode(index, 400, 0.6, &cluster.RequestLoad{ArrivalCount: 1000, CompletedCount: 1000})
+		}
+		c.observeNode(4, 0, 0, nil)
+		require.Empty(t, c.applyPlan())
+	}
+	for _, orphan := range c.state.Ranges[1200:] {
+		orphan.Owner = 1
+	}
+	require.NotEmpty(t, c.applyPlan(), "the replacement got no orphan, and takes its share")
+}

@@ -105,13 +105,14 @@ func (p *planner) rebalanceNodes() {
 		switch {
 		case hasOverload && isAboveMean(node): // simultaneous handoffs share one pause
 			reasons[node] = ReasonOverload
+		case p.hasOrphans:
 		case p.hasExcessData(node):
 			reasons[node] = ReasonSize
 		case hasNewNode && !node.isNew:
 			reasons[node] = ReasonNewNode
 		}
 	}
-	if len(reasons) == 0 && !p.isCoAccessDue {
+	if len(reasons) == 0 && (!p.isCoAccessDue || p.hasOrphans) {
 		return
 	}
 	p.indexTransactions()

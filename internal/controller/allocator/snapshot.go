@@ -107,6 +107,8 @@ type Snapshot struct {
 	meanLoad, meanSize, meanWeight float64
 	// isCoAccessDue reports that the plan should look for ranges to bring together.
 	isCoAccessDue bool
+	// hasOrphans reports that a failed node still has ranges. Empty nodes wait for those.
+	hasOrphans bool
 }
 
 func (s *Snapshot) getWeight(used usage) float64 { return used.Load + s.sizeLoad*used.size }
@@ -156,7 +158,11 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		t.overload.setLimit(now, reportedLoad/cores, snapshot.targetUtilization)
 	}
 	snapshot.Ranges = t.describeRanges(now, state, nodes)
+	snapshot.hasOrphans = slices.ContainsFunc(state.Ranges, func(current *cluster.Range) bool { return nodes[current.Owner] == nil })
 	for _, node := range snapshot.Nodes {
+		if node.isNew && snapshot.hasOrphans {
+			t.nodes[node.ID].joinedAt = now
+		}
 		node.spreadLoad(t.nodes[node.ID].unattributedLoad / t.getCoverage(now))
 	}
 	snapshot.computeMeans(joiningCount)
