@@ -48,7 +48,7 @@ type workerState struct {
 	lastQueue *queue
 }
 
-// takeNextTask requires hasReadyTask. It returns nil if the next queue has lost its memory or was paused.
+// takeNextTask requires hasReadyTask. It returns nil if it has only ended a batch.
 func (s *Scheduler) takeNextTask(worker *workerState) (t *Task, isAdmitted bool) {
 	if s.continuing.waiting.Len() > 0 {
 		s.continuing.runningCount++
@@ -62,12 +62,10 @@ func (s *Scheduler) takeNextTask(worker *workerState) (t *Task, isAdmitted bool)
 		return t, isAdmitted
 	}
 	index := s.selectBatch(worker.lastQueue)
-	if lastStartAt := s.batches[index].lastStartAt; !lastStartAt.IsZero() && now.Sub(lastStartAt) > quantum {
-		s.endBatch(index, now) // the next tasks of the queue are likely to be as long as the last
-		index = s.selectBatch(nil)
-	}
 	current := &s.batches[index]
-	if !s.isStartable(current.queue) {
+	// The next tasks of the queue are likely to be as long as the last.
+	wasLong := !current.lastStartAt.IsZero() && now.Sub(current.lastStartAt) > quantum
+	if wasLong || !s.isStartable(current.queue) {
 		s.endBatch(index, now)
 		return nil, false
 	}

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -33,5 +34,17 @@ func TestBatchOfABlockedWorkerIsContinued(t *testing.T) {
 		}
 		blocked, other := &workerState{}, &workerState{}
 		assert.Equal(t, []Key{0, 1, 1, 2, 2, 0, 3}, s.takeKeys(blocked, other, other, other, other, other, other))
+	})
+}
+
+func TestOnlyReadyQueueIsPausedDuringALongTask(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.submit(1, 2)
+		s.start(1)
+		s.SetPaused(1, true)
+		time.Sleep(2 * quantum)
+		assert.Empty(t, s.startAll())
+		s.SetPaused(1, false)
+		assert.Equal(t, []Key{1}, s.startAll())
 	})
 }
