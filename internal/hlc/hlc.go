@@ -45,3 +45,6 @@ func (c *Clock) Observe(timestamp Timestamp) {
 		}
 	}
 }
+
+// GetLatest returns the highest timestamp issued or observed so far. Unlike Now it changes nothing.
+func (c *Clock) GetLatest() Timestamp { return c.last.Load() }

@@ -37,6 +37,9 @@ func (m *Mutex) Lock() {
 // TryLock acquires m unless it is held, and reports whether it did.
 func (m *Mutex) TryLock() bool { return m.isLocked.CompareAndSwap(false, true) }
 
+// TryLockBriefly is TryLock that spins for a few microseconds.
+func (m *Mutex) TryLockBriefly() bool { return m.TryLock() || m.poll(shortSpinCount) }
+
 // IsLocked reports whether some goroutine holds m. It serves assertions.
 func (m *Mutex) IsLocked() bool { return m.isLocked.Load() }
 

@@ -172,7 +172,7 @@ func (e *Engine) findEarlierWriter(object kv.ObjectID) *participant {
 	isEarlier := func(used usedObjects) bool {
 		return used.stamp < e.catalog.changedAt[uint64(object)] && slices.Contains(used.ids, object)
 	}
-	for _, other := range e.active {
+	for _, other := range e.listActive() {
 		if other.txn != nil && slices.ContainsFunc(other.txn.catalog.confirmedWrites, isEarlier) {
 			return other
 		}
@@ -190,10 +190,11 @@ func (p *participant) announceCatalogChanges(changes []*CatalogChange) blocker {
 	if writer := e.catalog.writer; writer != nil && writer != p {
 		return blocker{other: writer}
 	}
+	e.mu.latchAllShards()
 	e.catalog.writer = p
 	e.catalogUnchangedSince.Store(hlc.Max)
 	p.catalogChanges = changes
-	for _, other := range e.active {
+	for _, other := range e.listActive() {
 		if other.isPrepared() && other.txn != nil && other.txn.catalog.isAffectedBy(changes) {
 			return blocker{other: other}
 		}

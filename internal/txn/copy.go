@@ -196,7 +196,7 @@ func (e *Engine) handleRevocation(call rpc.Request, revocation *vote.Revocation)
 	defer e.mu.Unlock()
 	if held := e.copies.byID[revocation.CopyId]; held != nil && revocation.IsIfUnused {
 		isHeld := func(other *rowCopy) bool { return other == held }
-		if held.isUsed || slices.ContainsFunc(e.active, func(p *participant) bool { return p.usesCopy(isHeld) }) {
+		if held.isUsed || slices.ContainsFunc(e.listActive(), func(p *participant) bool { return p.usesCopy(isHeld) }) {
 			held.isUsed = false
 			call.Reply(&vote.Revoked{})
 			return
@@ -224,7 +224,7 @@ func (e *Engine) handleRevocation(call rpc.Request, revocation *vote.Revocation)
 			call.Reply(&vote.Revoked{Timestamp: e.Clock.Now()})
 		}
 	}
-	for _, p := range e.active {
+	for _, p := range e.listActive() {
 		if p.isPrepared() && p.usesCopy(isRevoked) {
 			missingCount++
 			p.outcomeCallbacks = append(p.outcomeCallbacks, countUser)

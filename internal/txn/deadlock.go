@@ -108,7 +108,7 @@ func (e *Engine) handleProbe(_ rpc.Request, probe *Probe) {
 	case probe.Origin != e.Node:
 		e.forwardProbe(probe, initiator, probe.Origin)
 	default:
-		for _, candidate := range e.active {
+		for _, candidate := range e.listActive() {
 			if candidate.id == initiator {
 				candidate.abortDeadlock(probe)
 				break

@@ -80,8 +80,12 @@ func (e *Engine) runCompletions() {
 		var undecided []func(error)
 		e.mu.LockCentral()
 		batch, e.decided = e.decided, batch[:0]
-		for index := 0; isStopped && index < len(e.active); index++ {
-			if t := e.active[index].txn; t != nil && t.deferral.done != nil {
+		var stopped []*participant
+		if isStopped {
+			stopped = e.listActive()
+		}
+		for _, p := range stopped {
+			if t := p.txn; t != nil && t.deferral.done != nil {
 				undecided, t.deferral.done = append(undecided, t.deferral.done), nil
 			}
 		}

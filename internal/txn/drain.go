@@ -34,7 +34,7 @@ type drain struct {
 func isDraining(c *closingRoutes) bool { return c.drain != nil }
 
 func (e *Engine) getPollDelay() time.Duration {
-	return max(drainPollInterval, time.Duration(len(e.active))*pollDelayPerTransaction)
+	return max(drainPollInterval, time.Duration(e.countActive())*pollDelayPerTransaction)
 }
 
 // runDrains polls until no drain is left or the engine stops.
@@ -127,7 +127,7 @@ func (e *Engine) scanHolders() {
 			c.drain.holders = c.drain.holders[:0]
 		}
 	}
-	for _, p := range e.active {
+	for _, p := range e.listActive() {
 		addHolder := func(c *closingRoutes) {
 			if d := c.drain; d != nil && (len(d.holders) == 0 || d.holders[len(d.holders)-1] != p) {
 				d.holders = append(d.holders, p)

@@ -79,16 +79,18 @@ type Engine struct {
 	// closing holds the routes that are being released.
 	closing []*closingRoutes
 	locks   *locktable.Table
-	// isFlushOverdue is set while unflushedBytes exceeds MaxUnflushedBytes. It changes under the central mutex.
+	// isFlushOverdue is set while unflushedBytes exceeds MaxUnflushedBytes. It is cleared at the exclusive level.
 	isFlushOverdue atomic.Bool
-	// catalogUnchangedSince is catalog.lastChange, or hlc.Max while catalog.writer is set.
+	// catalogUnchangedSince is catalog.lastChange, or hlc.Max while catalog.writer is set. Below that, a latch suffices
+	// to read catalog.
 	catalogUnchangedSince atomic.Uint64
 	sampler               transactionSampler
 	_                     cpu.CacheLinePad
 
-	shards     [locktable.ShardCount]shard
-	Statistics Statistics
-	_          cpu.CacheLinePad
+	shards         [locktable.ShardCount]shard
+	unflushedBytes atomic.Int64
+	Statistics     Statistics
+	_              cpu.CacheLinePad
 
 	ctx         context.Context
 	resolver    vote.Resolver
@@ -108,19 +110,16 @@ type Engine struct {
 	// The central mutex guards the remaining fields.
 	mu    engineMutex
 	state *nodestate.State
-	// lastChange is at or above every commit timestamp applied and every change of ownership.
-	lastChange hlc.Timestamp
-	// lastRecord is the stamp of the latest record. A latched shard reflects every record up to it.
-	lastRecord atomic.Uint64
-	record     nodestate.Record // reused for records that the state does not retain
+	// lastRecord is the stamp of the latest record other than a latch-only commit.
+	lastRecord hlc.Timestamp
+	// outcomeRecord is reused, because the state does not retain it.
+	outcomeRecord nodestate.Record
 
 	priorityWrites []priorityWrite
-	// filter is reused by every validation.
-	filter    versionFilter
-	retention retentionState
+	retention      retentionState
 
-	// active holds every participant; distributed holds those that other nodes know.
-	active      []*participant
+	centralActive activeList
+	// distributed holds the participants that other nodes know.
 	distributed map[vote.TransactionID]*participant
 	// children holds, by priority and from the outermost, the transactions for which another one waits.
 	children map[uint64][]*participant
@@ -145,8 +144,7 @@ type Engine struct {
 	// releaseWaiterCount counts the transactions in waitForOwner that this node itself has refused.
 	releaseWaiterCount atomic.Int32
 	// prefetchCount counts the fetches that Txn.Prefetch has started and that still run.
-	prefetchCount  atomic.Int32
-	unflushedBytes int64
+	prefetchCount atomic.Int32
 }
 
 // NewEngine returns an engine that owns nothing. ctx must end when the node stops or its log fails.
@@ -163,6 +161,7 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 	e.locks = locktable.New(e.mu.latchShards)
 	e.directory.Store(e.state.Clone())
 	for index := range e.shards {
+		e.shards[index].index = index
 		e.shards[index].locks = locktable.NewShard(index)
 		e.shards[index].random = rand.New(rand.NewPCG(config.Seed+uint64(index), config.Node))
 	}
@@ -186,7 +185,7 @@ func (e *Engine) appendRecord(record *nodestate.Record) (stamp hlc.Timestamp) {
 	} else {
 		stamp = e.Log.Append(record)
 	}
-	e.lastRecord.Store(stamp)
+	e.lastRecord = stamp
 	changes, err := e.state.ApplyWithoutChanges(stamp, record)
 	if err != nil {
 		e.Fail(err)

@@ -10,6 +10,7 @@ import (
 	"spate/internal/keys"
 	"spate/internal/nodestate"
 	"spate/internal/partition"
+	"spate/internal/txn/locktable"
 	"spate/internal/wakeup"
 	"spate/internal/wal"
 )
@@ -17,12 +18,13 @@ import (
 // versionRetention is how old a snapshot may be when it first reaches a node without having to advance.
 const versionRetention = hlc.Timestamp(time.Second)
 
+// addUnflushed requires the central mutex or a latch.
 func (e *Engine) addUnflushed(byteCount int64) {
-	e.unflushedBytes += byteCount
-	if isOverdue := e.unflushedBytes > e.MaxUnflushedBytes; isOverdue != e.isFlushOverdue.Load() {
-		e.isFlushOverdue.Store(isOverdue)
+	totalBytes := e.unflushedBytes.Add(byteCount)
+	if totalBytes > e.MaxUnflushedBytes {
+		e.isFlushOverdue.Store(true)
 	}
-	if e.unflushedBytes > e.MaxUnflushedBytes/3 {
+	if totalBytes > e.MaxUnflushedBytes/3 {
 		wakeup.Send(e.flushNeeded)
 	}
 }
@@ -32,9 +34,9 @@ func (e *Engine) FlushNeeded() <-chan struct{} { return e.flushNeeded }
 
 // GetLastRecord returns the stamp of the node's latest record.
 func (e *Engine) GetLastRecord() hlc.Timestamp {
-	e.mu.LockCentral()
+	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.lastRecord.Load()
+	return max(e.lastRecord, e.getLastChange(locktable.AllShards))
 }
 
 const (
@@ -73,7 +75,7 @@ func (e *Engine) getRetention() partition.Retention {
 	horizon := min(max(e.Clock.Now(), versionRetention)-versionRetention, e.Log.GetDurableClock())
 	idleCutoff := e.getIdleCutoff()
 	horizon = min(horizon, e.getRetainedSnapshot(idleCutoff))
-	for _, p := range e.active {
+	for _, p := range e.listActive() {
 		if !p.isIdle() || p.idleSince.After(idleCutoff) {
 			horizon = min(horizon, p.snapshot)
 		}
@@ -97,7 +99,7 @@ func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.Che
 	e.mu.Lock()
 	reference.UploadWatermark = e.Files.GetUploadWatermark()
 	reference.Timestamp, reference.ReplaySlot = e.Log.StartProof()
-	checkpoint, retention, flushedBytes := e.state.NewCheckpoint(), e.getRetention(), e.unflushedBytes
+	checkpoint, retention, flushedBytes := e.state.NewCheckpoint(), e.getRetention(), e.unflushedBytes.Load()
 	views := make([]*partition.View, len(e.state.Partitions))
 	for index, owned := range e.state.Partitions {
 		views[index] = owned.Freeze()
@@ -113,13 +115,13 @@ func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.Che
 	}
 	e.mu.Lock()
 	e.install(rewrite)
-	e.unflushedBytes -= flushedBytes
+	e.isFlushOverdue.Store(false)
 	e.wakeStalled()
 	select {
 	case <-e.flushNeeded:
 	default:
 	}
-	e.addUnflushed(0)
+	e.addUnflushed(-flushedBytes)
 	e.mu.Unlock()
 	return checkpoint, reference, e.Log.Wait(ctx, wal.Barrier{Stamp: reference.Timestamp})
 }

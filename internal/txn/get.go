@@ -64,7 +64,7 @@ func (p *participant) acceptLatestRead(owned *nodestate.Owned, result *Result) {
 func (p *participant) newTrackedRead(op *request, read locktable.Read, isLatest bool) trackedRead {
 	tracked := trackedRead{Read: read, position: op.Position, site: op.Site}
 	if isLatest {
-		tracked.lastRecord = p.engine.lastRecord.Load()
+		tracked.lastRecord = p.engine.Clock.GetLatest() // a commit takes its timestamp under its latches
 	}
 	return tracked
 }

@@ -75,11 +75,3 @@ func (e *Engine) handleWaitDeclaration(_ rpc.Request, declaration *WaitDeclarati
 		}
 	}
 }
-
-// findActive returns a participant that matches, or nil. It requires e.mu.
-func (e *Engine) findActive(matches func(*participant) bool) *participant {
-	if index := slices.IndexFunc(e.active, matches); index >= 0 {
-		return e.active[index]
-	}
-	return nil
-}

@@ -3,12 +3,17 @@ package txn
 import (
 	"context"
 
+	"spate/internal/hlc"
 	"spate/internal/keys"
 	"spate/internal/nodestate"
+	"spate/internal/txn/locktable"
 )
 
 // An operation first runs its steps latch-only. A step that would wait, or involve another transaction, returns a blocker before it
 // has done so, and is repeated under the central mutex. Both levels run the same code.
+
+// maxStartAttempts is the number of latches that a new transaction tries.
+const maxStartAttempts = 4
 
 // partitionCursor remembers the partition of the last route, which the next one usually shares.
 type partitionCursor struct {
@@ -45,13 +50,70 @@ func (r *request) getNextKey(result *Result) []byte {
 // findLatchOnlyShard returns the shard whose latch the next step of op needs, or nil if it needs the central mutex. It needs no lock.
 func (p *participant) findLatchOnlyShard(op *request, result *Result) *shard {
 	key := op.getNextKey(result)
-	if !p.mayRunLatchOnly || op.IsLarge || len(key) < keys.PrefixLength {
+	switch {
+	case !p.mayRunLatchOnly || op.IsLarge:
 		return nil
+	case len(key) >= keys.PrefixLength:
+		return p.engine.getShard(p.locate(keys.GetRoute(key)))
+	case p.isSelfContained(op):
+		return p.shard
 	}
-	return p.engine.getShard(p.locate(keys.GetRoute(key)))
+	return nil
 }
 
-// allowLatchOnlySteps requires the central mutex. Other transactions change a participant that has had a dependency.
+// isSelfContained reports whether op concerns the whole transaction, which only this node knows. It needs no lock.
+func (p *participant) isSelfContained(op *request) bool {
+	return (op.Kind == Operation_COMMIT || op.Kind == Operation_CONFIRM || op.Kind == Operation_VALIDATE) &&
+		p.homeShard != nil && len(p.txn.remotes) == 0 && len(p.txn.copyUses) == 0
+}
+
+// latchWholeTransaction adds the latches that a latch-only op needs if isSelfContained. It returns false if one is busy, or if
+// another transaction is concerned.
+func (p *participant) latchWholeTransaction(op *request) bool {
+	e := p.engine
+	shards := p.homeShard.locks.GetShardSet() | p.owner.ListShards()
+	if op.Kind != Operation_CONFIRM {
+		shards |= p.listReadShards()
+	}
+	for next := range e.listShards(shards &^ p.shard.locks.GetShardSet()) {
+		isAcquired := next.latch.TryLockBriefly()
+		if !isAcquired {
+			return false
+		}
+		p.furtherShards |= next.locks.GetShardSet()
+	}
+	return p.owner.CanEndWithoutTable() && e.catalogUnchangedSince.Load() != hlc.Max && len(p.waiters) == 0 && !p.isChild
+}
+
+// lockForStart takes some latch, preferably that of the shard with preferredIndex, or else the central mutex.
+func (p *participant) lockForStart(preferredIndex int) {
+	e := p.engine
+	for offset := range maxStartAttempts {
+		next := &e.shards[(preferredIndex+offset)%len(e.shards)]
+		isAcquired := next.latch.TryLock()
+		if !isAcquired {
+			continue
+		}
+		if e.catalogUnchangedSince.Load() == hlc.Max {
+			next.latch.Unlock()
+			break
+		}
+		p.shard = next
+		p.isLatchOnly = true
+		return
+	}
+	e.mu.LockCentral()
+}
+
+func (p *participant) unlockAfterStart() {
+	if p.isLatchOnly {
+		p.releaseLatch()
+	} else {
+		p.engine.mu.Unlock()
+	}
+}
+
+// allowLatchOnlySteps requires the central mutex, or the lock of lockForStart. Other transactions change a participant that has had a dependency.
 func (p *participant) allowLatchOnlySteps() {
 	p.mayRunLatchOnly = p.isOpen() && len(p.dependencies) == 0 && p.spill == nil
 }
@@ -65,13 +127,17 @@ func (p *participant) excludeLatchOnlySteps() {
 
 // enterLatchOnly takes the latch that findLatchOnlyShard has returned.
 func (p *participant) enterLatchOnly(target *shard, op *request, result *Result) {
-	if owned := p.cursor.owned; owned != nil && op.Kind != Operation_SCAN && target.isContended() {
+	if owned := p.cursor.owned; owned != nil && len(op.Keys)+len(op.Writes)+len(op.preceding) > 0 && target.isContended() {
 		p.early = readEarly(owned, target, op, result)
 	}
 	p.acquireLatch(target)
 }
 
 func (p *participant) leaveLatchOnly() {
+	for next := range p.engine.listShards(p.furtherShards) {
+		next.latch.Unlock()
+	}
+	p.furtherShards = 0
 	p.releaseLatch()
 	if p.early != nil {
 		p.early.release()
@@ -88,6 +154,15 @@ func (p *participant) acquireLatch(target *shard) {
 func (p *participant) releaseLatch() {
 	p.isLatchOnly = false
 	p.shard.latch.Unlock()
+}
+
+// latchShards is engineMutex.latchShards. A latch-only step must hold the latches already.
+func (p *participant) latchShards(shards locktable.ShardSet) {
+	if !p.isLatchOnly {
+		p.engine.mu.latchShards(shards)
+	} else if shards&^(p.furtherShards|p.shard.locks.GetShardSet()) != 0 {
+		panic("txn: a latch-only step uses a shard without its latch")
+	}
 }
 
 // enterShard sets p.shard to the latched shard of owned, which may be nil. It may run latch-only, and then returns false if it

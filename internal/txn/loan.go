@@ -69,7 +69,8 @@ func (e *Engine) handleBorrow(call rpc.Request, borrow *Borrow) {
 		return
 	}
 	ctx, revoke := context.WithCancel(e.ctx)
-	p.loan, p.activeIndex, e.active = &loan{revoke}, len(e.active), append(e.active, p)
+	p.loan = &loan{revoke}
+	e.centralActive.add(p)
 	p.owner.Transaction = p
 	p.grantLock(p.shard.locks.Find(borrow.Key), borrow.Key, newLoanRequest(borrow.Columns|row.Existence))
 	e.locks.Lease(&p.owner)

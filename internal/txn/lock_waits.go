@@ -10,7 +10,7 @@ import (
 func (e *Engine) ListLockWaits() (waits []*activity.LockWait) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	for _, p := range e.active {
+	for _, p := range e.listActive() {
 		for _, other := range p.listBlockers() {
 			wait := &activity.LockWait{Node: e.Node, Waiter: p.identify(), Blocker: other.identify()}
 			if p.blocker.entry != nil {

@@ -1,12 +1,14 @@
 package txn
 
 import (
+	"iter"
 	"math/bits"
 	"math/rand/v2"
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
 
+	"spate/internal/hlc"
 	"spate/internal/keys"
 	"spate/internal/nodestate"
 	"spate/internal/spinlock"
@@ -15,27 +17,34 @@ import (
 
 // An engine has one central mutex, and one latch for each shard of its partitions. Code runs at one of three levels:
 //
-//   - Latch-only. A step holds one latch. It uses that shard and its own participant, and concerns no other transaction
-//     (latch_only.go). Uncontended reads and writes run here, so they use as many cores as there are busy shards.
-//   - Central (engineMutex.LockCentral). The holder may also use the log, the range locks, the fields of Engine and whatever
+//   - Latch-only. A step holds the latches of the shards that it uses, and concerns no other transaction (latch_only.go). A
+//     transaction on one node that meets no other runs here from its start to its commit, so only the log orders such transactions.
+//   - Central (engineMutex.LockCentral). The holder may also use the range locks, the fields of Engine and whatever
 //     relates transactions to each other. It latches each shard before its first use and keeps the latch until Unlock, so the
-//     critical section is atomic. Commits and waits run here.
+//     critical section is atomic. Waits, prepares and outcomes run here.
 //   - Exclusive (engineMutex.Lock): the central mutex and every latch. Only this level changes what latch-only steps read outside
 //     their shard, or uses a participant whose latch-only step may be running. Ownership changes, flushes and sweeps run here.
 //
-// Only the holder of the central mutex waits for a latch while it holds a lock, so there is no deadlock. A method of participant
+// Only the holder of the central mutex waits without a limit for a latch while it holds a lock, so there is no deadlock. A method of participant
 // requires the central mutex unless its comment says that it is a step, or part of one, that "may run latch-only". See
 // journal/engine-latches.md.
 
 // shard is what one latch guards, together with the contents and the Load of the partitions that map to it.
 type shard struct {
-	// changeCount rises before the holder of the central mutex releases the latch. It and contention change under the latch.
+	// changeCount rises after a latch-only commit, and before the holder of the central mutex releases the latch. It and
+	// contention change under the latch.
 	changeCount atomic.Uint64
 	contention  atomic.Int32
 	latch       spinlock.Mutex
 	locks       locktable.Shard
-	random      *rand.Rand
-	_           cpu.CacheLinePad
+	// lastChange is at or above every commit timestamp applied in the shard, and every change of ownership.
+	lastChange hlc.Timestamp
+	active     activeList
+	index      int
+	// filter is reused by every validation.
+	filter versionFilter
+	random *rand.Rand
+	_      cpu.CacheLinePad
 }
 
 // engineMutex is the central mutex together with the latches that its holder has taken.
@@ -67,8 +76,7 @@ func (m *engineMutex) Unlock() {
 	m.latched = 0
 	m.central.Unlock()
 	e.applyChanges(&unapplied)
-	for ; latched != 0; latched &= latched - 1 {
-		next := e.getLowestShard(latched)
+	for next := range e.listShards(latched) {
 		next.changeCount.Add(1)
 		next.latch.Unlock()
 	}
@@ -77,8 +85,8 @@ func (m *engineMutex) Unlock() {
 // latchShards requires the central mutex. The latches last until Unlock.
 func (m *engineMutex) latchShards(shards locktable.ShardSet) {
 	m.assertCentral()
-	for missing := shards &^ m.latched; missing != 0; missing &= missing - 1 {
-		m.engine.getLowestShard(missing).latch.Lock()
+	for missing := range m.engine.listShards(shards &^ m.latched) {
+		missing.latch.Lock()
 	}
 	m.latched |= shards
 }
@@ -133,8 +141,22 @@ func (e *Engine) applyChanges(changes *nodestate.Changes) {
 	}
 }
 
-func (e *Engine) getLowestShard(shards locktable.ShardSet) *shard {
-	return &e.shards[bits.TrailingZeros32(uint32(shards))]
+func (e *Engine) listShards(shards locktable.ShardSet) iter.Seq[*shard] {
+	return func(yield func(*shard) bool) {
+		for rest := shards; rest != 0; rest &= rest - 1 {
+			if !yield(&e.shards[bits.TrailingZeros32(uint32(rest))]) {
+				return
+			}
+		}
+	}
+}
+
+// getLastChange requires the latches of shards.
+func (e *Engine) getLastChange(shards locktable.ShardSet) (lastChange hlc.Timestamp) {
+	for next := range e.listShards(shards) {
+		lastChange = max(lastChange, next.lastChange)
+	}
+	return lastChange
 }
 
 // getShard returns the shard of owned. With nil it returns that of the keys which the node does not own.
@@ -162,8 +184,10 @@ func (e *Engine) findEntry(key []byte) *locktable.Entry {
 func (e *Engine) publishPartitions() {
 	e.mu.assertExclusive()
 	e.directory.Store(e.state.Clone())
+	now := e.Clock.Now()
 	findShard := func(key []byte) *locktable.Shard { return &e.getShard(e.state.Find(keys.GetRoute(key))).locks }
 	for index := range e.shards {
+		e.shards[index].lastChange = now
 		e.shards[index].locks.MoveEntries(findShard)
 	}
 }

@@ -184,13 +184,13 @@ func (p *participant) replaceLocksByReads() {
 			read.Columns = row.AllColumns
 		}
 		if lock.GetOrigin() == locktable.Explicit {
-			p.reads = append(p.reads, trackedRead{Read: read, lastRecord: e.lastRecord.Load()})
+			p.reads = append(p.reads, trackedRead{Read: read, lastRecord: e.Clock.GetLatest()})
 		}
 		return true
 	})
 	e.locks.ReleaseRanges(&p.owner, func(lock *locktable.Range) bool {
 		if lock.Origin == locktable.Explicit {
-			p.reads = append(p.reads, trackedRead{Read: lock.Read, lastRecord: e.lastRecord.Load()})
+			p.reads = append(p.reads, trackedRead{Read: lock.Read, lastRecord: e.Clock.GetLatest()})
 		}
 		return true
 	})

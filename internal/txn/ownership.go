@@ -107,8 +107,7 @@ func (e *Engine) applyIntents(drained []*drain) {
 			result.Handoffs = append(result.Handoffs, release.Handoff)
 		}
 		result.Stamp = e.Log.Append(record)
-		e.lastRecord.Store(result.Stamp)
-		e.lastChange = result.Stamp
+		e.lastRecord = result.Stamp
 		e.state.RetainReleases(releases[index], result.Stamp, nil)
 	}
 	if len(drained) > 0 {
@@ -136,8 +135,7 @@ func (e *Engine) Acquire(handoffs []*cluster.Handoff) (hlc.Timestamp, error) {
 		return 0, err
 	}
 	stamp := e.Log.Append(&nodestate.Record{Kind: nodestate.Record_ACQUIRE, Handoffs: handoffs})
-	e.lastRecord.Store(stamp)
-	e.lastChange = stamp
+	e.lastRecord = stamp
 	for _, owned := range opened {
 		e.state.Insert(owned, stamp)
 		e.addUnflushed(owned.MemoryBytes())

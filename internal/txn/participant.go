@@ -88,8 +88,10 @@ type participant struct {
 	isResolving bool
 	commit      hlc.Timestamp
 	// failure says why the participant ended without committing.
-	failure     *kv.RetryError
+	failure *kv.RetryError
+	// activeIndex is the position in the activeList of homeShard, or else of the engine.
 	activeIndex int
+	homeShard   *shard
 
 	commitOrder
 	// outcomeCallbacks run under Engine.mu once a prepared participant has ended.
@@ -102,8 +104,9 @@ type participant struct {
 	mayRunLatchOnly bool
 	// The coordinator uses these two without a lock. They describe the end of its latest operation.
 	hadReads, hadEnded bool
-	// isLatchOnly is set while the operation holds the latch of shard and no other lock.
-	isLatchOnly bool
+	// isLatchOnly is set while the operation holds the latches of shard and furtherShards, and no other lock.
+	isLatchOnly   bool
+	furtherShards locktable.ShardSet
 	// shard is that of the partition which the current step uses.
 	shard *shard
 	// early is set during latch-only steps in a contended shard.
@@ -143,33 +146,45 @@ func (p *participant) isOpen() bool     { return p.owner.GetState() == locktable
 func (p *participant) isPrepared() bool { return p.owner.GetState() == locktable.Prepared }
 func (p *participant) hasEnded() bool   { return p.owner.GetState() == locktable.Ended }
 
-// start registers p, whose engine and ID are set, and starts its freshness proof (I5).
+// start registers p, whose engine and ID are set, and starts its freshness proof (I5). It may run latch-only.
 func (p *participant) start() {
 	e := p.engine
 	p.owner.Transaction = p
 	e.recordPeer(p.id.Coordinator)
 	p.reading = e.Log.StartRead()
 	p.proofStart = p.reading
-	p.observedStamp, p.activeIndex = e.catalog.lastChange, len(e.active)
-	e.active = append(e.active, p)
+	p.observedStamp = e.catalog.lastChange
+	if p.isLatchOnly {
+		p.homeShard = p.shard
+		p.homeShard.active.add(p)
+	} else {
+		e.centralActive.add(p)
+	}
 }
 
-// end releases p. It does nothing if p has ended.
+// end releases p. It does nothing if p has ended. It may run latch-only after latchWholeTransaction.
 func (p *participant) end(failure *kv.RetryError) {
 	if p.hasEnded() {
 		return
 	}
 	e := p.engine
-	p.excludeLatchOnlySteps()
+	if p.isLatchOnly {
+		p.owner.EndWithoutTable()
+	} else {
+		p.excludeLatchOnlySteps()
+		e.locks.End(&p.owner)
+	}
 	p.failure = failure
-	e.locks.End(&p.owner)
 	p.releaseSpill()
 	if p.cancelFetch != nil {
 		p.cancelFetch()
 	}
-	last := len(e.active) - 1
-	e.active[p.activeIndex], e.active[last].activeIndex = e.active[last], p.activeIndex
-	e.active[last], e.active = nil, e.active[:last]
+	if p.homeShard != nil {
+		p.latchShards(p.homeShard.locks.GetShardSet())
+		p.homeShard.active.remove(p)
+	} else {
+		e.centralActive.remove(p)
+	}
 	if p.txn == nil {
 		delete(e.distributed, p.id)
 	}
@@ -271,7 +286,7 @@ func (p *participant) step(op *request, result *Result) blocker {
 		return blocker{}
 	case p.hasEnded():
 		return result.fail(p.failure)
-	case p.isLatchOnly && (op.IsLarge || !isAccess(op.Kind)):
+	case p.isLatchOnly && op.IsLarge:
 		return blocker{needsCentral: true}
 	case op.IsLarge && p.spill == nil:
 		p.ensureSpill()
@@ -279,6 +294,12 @@ func (p *participant) step(op *request, result *Result) blocker {
 	case p.memoryBytes > p.engine.MaxTransactionBytes && isAccess(op.Kind):
 		result.Status, result.Count = Result_TOO_LARGE, p.engine.MaxTransactionBytes
 		return blocker{}
+	}
+	if p.isLatchOnly && !isAccess(op.Kind) {
+		isLatched := p.isSelfContained(op) && p.latchWholeTransaction(op)
+		if !isLatched {
+			return blocker{needsCentral: true}
+		}
 	}
 	switch op.Kind {
 	case Operation_GET:

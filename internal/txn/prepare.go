@@ -15,11 +15,14 @@ import (
 
 // logWrites validates p and logs its commit or its vote. Once any participant is prepared, none may wait
 // for a transaction, or two prepared ones could wait for each other. The coordinator's own participant
-// prepares first, so it alone waits; the others refuse.
+// prepares first, so it alone waits; the others refuse. A COMMIT may run latch-only.
 func (p *participant) logWrites(op *request, result *Result) blocker {
+	if p.isLatchOnly && p.mayHaveReaders() {
+		return blocker{needsCentral: true}
+	}
 	next := p.validate(hlc.Max, result)
 	var preparedReaders []*participant
-	if next == (blocker{}) && result.Status == Result_OK {
+	if next == (blocker{}) && result.Status == Result_OK && !p.isLatchOnly {
 		preparedReaders, next.other = p.findReaders()
 	}
 	switch {
@@ -58,14 +61,15 @@ func (p *participant) appendWrites(op *request, size int) hlc.Timestamp {
 		writes = nodestate.AppendWrite(writes, &write)
 	}
 	// The latches precede the timestamp, so a read at a later snapshot finds the writes applied or prepared.
-	e.mu.latchShards(p.owner.ListShards())
+	p.latchShards(p.listWrittenShards())
 	e.addUnflushed(int64(size + min(size, len(p.undo))*memtableOverheadBytes))
 	if op.Kind == Operation_COMMIT && p.pendingCount > 0 {
 		op.Kind, op.Participants = Operation_PREPARE, []uint64{e.Node}
 	}
 	if op.Kind == Operation_COMMIT {
-		e.record = nodestate.Record{Writes: writes, Ingests: p.spill.listIngests(), RequestId: op.receipt.RequestID, Result: op.receipt.Result}
-		commit := e.appendRecord(&e.record)
+		record := &p.txn.commitRecord
+		*record = nodestate.Record{Writes: writes, Ingests: p.spill.listIngests(), RequestId: op.receipt.RequestID, Result: op.receipt.Result}
+		commit := p.appendCommit(record)
 		// Locks are released before the record is durable: whatever depends on it is later in the same log.
 		p.endCommitted(commit)
 		return commit
@@ -76,6 +80,36 @@ func (p *participant) appendWrites(op *request, size int) hlc.Timestamp {
 		Coordinator: p.id.Coordinator, Start: p.id.Start, Participants: op.Participants, Dependencies: p.listDependencies(),
 	}))
 	return p.proposal
+}
+
+// appendCommit is Engine.appendRecord for a COMMIT. It may run latch-only.
+func (p *participant) appendCommit(record *nodestate.Record) hlc.Timestamp {
+	e := p.engine
+	if !p.isLatchOnly {
+		return e.appendRecord(record)
+	}
+	stamp := e.Log.Append(record)
+	e.applyChanges(&nodestate.Changes{Writes: record.Writes, Commit: stamp, Proposal: stamp})
+	for changed := range e.listShards(p.listWrittenShards()) {
+		changed.changeCount.Add(1)
+	}
+	return stamp
+}
+
+// listWrittenShards returns a superset of the shards that the commit of p changes.
+func (p *participant) listWrittenShards() locktable.ShardSet {
+	if p.spill != nil {
+		return locktable.AllShards
+	}
+	return p.owner.ListShards()
+}
+
+// mayHaveReaders returns false only if findReaders would return nothing. It may run latch-only.
+func (p *participant) mayHaveReaders() bool {
+	return slices.ContainsFunc(p.owner.ListLocks(), func(lock *locktable.Lock) bool {
+		write := lock.GetWrite()
+		return write != nil && p.engine.locks.MayHaveReaders(&p.owner, lock.GetEntry(), lock.GetKey(), write, true)
+	})
 }
 
 // findReaders returns the prepared transactions that have read what p writes, or else a reader that p must wait for.

@@ -44,7 +44,7 @@ func (e *Engine) retainFixedSnapshots(view *cluster.View) {
 		return now.Sub(retained.receivedAt) > retentionLifetime
 	})
 	var snapshots []*RetainedSnapshot
-	for _, p := range e.active {
+	for _, p := range e.listActive() {
 		if p.txn == nil || p.txn.round == nil {
 			continue
 		}

@@ -218,8 +218,7 @@ func (p *participant) findSpillReader() *participant {
 	isRead := func(lock *locktable.Lock) bool {
 		return lock.GetSharedColumns() != 0 && p.spill.overlaps(keys.Span{Start: lock.GetKey()})
 	}
-	p.engine.mu.latchAllShards()
-	for _, other := range p.engine.active {
+	for _, other := range p.engine.listActive() {
 		if other != p && (other.owner.HasRangeLock(p.spill.overlaps) || slices.ContainsFunc(other.owner.ListLocks(), isRead)) {
 			return other
 		}

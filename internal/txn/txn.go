@@ -15,6 +15,7 @@ import (
 	"spate/internal/hlc"
 	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/nodestate"
 	"spate/internal/row"
 	"spate/internal/vote"
 )
@@ -97,11 +98,14 @@ type Txn struct {
 // scratch holds the buffers that each operation reuses. A transaction returns them before it waits for
 // storage, so that few are in use and they stay in the CPU's cache.
 type scratch struct {
-	operation   Operation
-	request     request
-	result      Result
-	keyBuffer   [1][]byte
-	indexBuffer [8]int
+	operation    Operation
+	request      request
+	result       Result
+	keyBuffer    [1][]byte
+	indexBuffer  [8]int
+	commitRecord nodestate.Record
+	// lastShardIndex is that of the shard which the previous transaction on this processor used last.
+	lastShardIndex int
 }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
@@ -114,6 +118,9 @@ func (t *Txn) acquireScratch() {
 
 func (t *Txn) releaseScratch() {
 	if t.scratch != nil {
+		if t.local.shard != nil {
+			t.lastShardIndex = t.local.shard.index
+		}
 		scratchPool.Put(t.scratch)
 		t.scratch = nil
 	}
@@ -143,14 +150,15 @@ func (e *Engine) begin(ctx context.Context, options kv.Options, needsCatalog boo
 	t := &Txn{engine: e, options: options}
 	p := &t.local
 	p.engine, p.txn = e, t
-	e.mu.LockCentral()
+	t.acquireScratch()
+	p.lockForStart(t.lastShardIndex)
 	p.start()
 	p.allowLatchOnlySteps()
 	t.snapshot, p.snapshot = p.reading, p.reading
 	p.id, p.owner.Priority = vote.TransactionID{Coordinator: e.Node, Start: p.reading}, cmp.Or(options.Priority, p.reading)
 	isCatalogSettled := e.catalog.isSettled()
 	t.catalog.committed, t.catalog.stamp = e.catalog.current, p.reading
-	e.mu.Unlock()
+	p.unlockAfterStart()
 	if needsCatalog && !isCatalogSettled {
 		waitCtx, cancel := context.WithTimeoutCause(ctx, unavailableTimeout, errUnavailable)
 		defer cancel()

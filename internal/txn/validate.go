@@ -32,17 +32,19 @@ func (f *versionFilter) MatchesVersion(key []byte, version *partition.Version) b
 }
 
 // validate checks that the tracked reads and the catalog objects in use are the same at through as when they were
-// read. With hlc.Max it checks them against everything committed or prepared so far.
+// read. With hlc.Max it checks them against everything committed or prepared so far. It may run latch-only.
 func (p *participant) validate(through hlc.Timestamp, result *Result) blocker {
 	e := p.engine
 	if next := p.validateCatalog(through, result); next != (blocker{}) || result.Status != Result_OK {
 		return next
 	}
 	p.validateCopies(through, result)
-	isMiss := false
+	readShards := p.listReadShards()
+	p.latchShards(readShards)
+	isMiss, lastChange := false, e.getLastChange(readShards)
 	for index := 0; index < len(p.reads) && result.Status == Result_OK; index++ {
 		tracked := &p.reads[index]
-		if e.lastChange > p.snapshot && !p.validateRead(tracked, through, result) {
+		if lastChange > p.snapshot && !p.validateRead(tracked, through, result) {
 			isMiss = true
 		}
 		if result.Status != Result_OK {
@@ -61,15 +63,26 @@ func (p *participant) validate(through hlc.Timestamp, result *Result) blocker {
 	return blocker{isMiss: isMiss && result.Status == Result_OK}
 }
 
-// findPreparedChange is locktable.Shard.FindPreparedWriter for a read whose partition may have been split since.
-func (p *participant) findPreparedChange(tracked *trackedRead, through hlc.Timestamp) (*locktable.Owner, *locktable.Lock) {
-	e, span := p.engine, tracked.Span
-	if len(e.state.Prepared) == 0 {
-		return nil, nil
+// findShards returns the shards of a span that p has read, whose partition may have been split or released since.
+func (p *participant) findShards(span keys.Span) locktable.ShardSet {
+	e, first := p.engine, p.locate(keys.GetRoute(span.Start))
+	if span.End != nil && (first == nil || bytes.Compare(keys.GetRoute(span.End), first.Range.End) > 0) {
+		return locktable.AllShards
 	}
-	for _, owned := range e.state.ListFrom(keys.GetRoute(span.Start)) {
-		writer, lock := e.latchPartition(owned).locks.FindPreparedWriter(&tracked.Read, tracked.lastRecord, through)
-		if writer != nil || span.End == nil || bytes.Compare(keys.GetRoute(span.End), owned.Range.End) <= 0 {
+	return e.getShard(first).locks.GetShardSet()
+}
+
+func (p *participant) listReadShards() (shards locktable.ShardSet) {
+	for index := range p.reads {
+		shards |= p.findShards(p.reads[index].Span)
+	}
+	return shards
+}
+
+// findPreparedChange is locktable.Shard.FindPreparedWriter for all shards of tracked, whose latches it requires.
+func (p *participant) findPreparedChange(tracked *trackedRead, through hlc.Timestamp) (*locktable.Owner, *locktable.Lock) {
+	for next := range p.engine.listShards(p.findShards(tracked.Span)) {
+		if writer, lock := next.locks.FindPreparedWriter(&tracked.Read, tracked.lastRecord, through); writer != nil {
 			return writer, lock
 		}
 	}
@@ -78,15 +91,15 @@ func (p *participant) findPreparedChange(tracked *trackedRead, through hlc.Times
 
 // validateRead fails result if a commit changed tracked. It returns false if blocks are missing.
 func (p *participant) validateRead(tracked *trackedRead, through hlc.Timestamp, result *Result) bool {
-	after, filter := max(p.snapshot, tracked.lastRecord), &p.engine.filter
-	filter.trackedRead = *tracked
+	after := max(p.snapshot, tracked.lastRecord)
 	for span := tracked.Span; ; {
 		owned := p.locate(keys.GetRoute(span.Start))
 		if owned == nil {
 			result.fail(errMoved)
 			return true
 		}
-		p.engine.latchPartition(owned)
+		filter := &p.engine.getShard(owned).filter
+		filter.trackedRead = *tracked
 		if owned.OldestSnapshot() > after {
 			result.fail(errSnapshotTooOld)
 			return true

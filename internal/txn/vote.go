@@ -29,8 +29,12 @@ var errVotePending = errors.New("the participant is still waiting for admission 
 
 type loggedOutcome struct{ stamp, proposal hlc.Timestamp }
 
+// endCommitted requires the latches of listWrittenShards. It may run latch-only.
 func (p *participant) endCommitted(commit hlc.Timestamp) {
-	p.commit, p.engine.lastChange = commit, max(p.engine.lastChange, commit)
+	p.commit = commit
+	for changed := range p.engine.listShards(p.listWrittenShards()) {
+		changed.lastChange = max(changed.lastChange, commit)
+	}
 	if p.catalogChanges != nil {
 		p.engine.catalog.apply(p.catalogChanges, commit)
 	}
@@ -51,9 +55,9 @@ func (p *participant) decide(commit hlc.Timestamp, failure *kv.RetryError) {
 		return
 	}
 	e.Clock.Observe(commit)
-	e.mu.latchShards(p.owner.ListShards())
-	e.record = nodestate.Record{Kind: nodestate.Record_OUTCOME, Coordinator: p.id.Coordinator, Start: p.id.Start, CommitTimestamp: commit}
-	stamp := e.appendRecord(&e.record)
+	e.mu.latchShards(p.listWrittenShards())
+	e.outcomeRecord = nodestate.Record{Kind: nodestate.Record_OUTCOME, Coordinator: p.id.Coordinator, Start: p.id.Start, CommitTimestamp: commit}
+	stamp := e.appendRecord(&e.outcomeRecord)
 	e.undurableOutcomes = append(e.undurableOutcomes, loggedOutcome{stamp, p.proposal})
 	p.queueCompletion()
 	if commit == 0 {
@@ -107,7 +111,7 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 		view := e.Cluster.GetView()
 		var overdue []func(error)
 		e.mu.Lock()
-		for _, p := range slices.Clone(e.active) {
+		for _, p := range e.listActive() {
 			if done := p.takeOverdueCompletion(); done != nil {
 				overdue = append(overdue, done)
 			}

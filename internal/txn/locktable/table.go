@@ -125,15 +125,27 @@ func (t *Table) Lease(owner *Owner) {
 // End releases the locks of owner for good. If it is queued, the caller must still call Dequeue.
 func (t *Table) End(owner *Owner) {
 	t.latchShards(owner.ListShards())
-	for _, lock := range owner.locks {
-		lock.remove()
-	}
 	for _, lock := range owner.rangeLocks {
 		t.removeRangeLock(lock)
 	}
 	t.DequeueRange(owner)
-	owner.locks, owner.rangeLocks = nil, nil
-	owner.state = Ended
+	owner.rangeLocks = nil
+	owner.EndWithoutTable()
+}
+
+// CanEndWithoutTable reports whether the end of open o concerns only its own shards, whose latches it requires.
+func (o *Owner) CanEndWithoutTable() bool {
+	return len(o.rangeLocks) == 0 && o.rangeRequest == nil &&
+		!slices.ContainsFunc(o.locks, func(lock *Lock) bool { return len(lock.entry.waiters) > 0 })
+}
+
+// EndWithoutTable is Table.End if CanEndWithoutTable is true.
+func (o *Owner) EndWithoutTable() {
+	for _, lock := range o.locks {
+		lock.remove()
+	}
+	o.locks = nil
+	o.state = Ended
 }
 
 // ReleaseKeys releases the locks of open owner on single keys for which isReleased returns true.
