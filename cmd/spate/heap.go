@@ -12,9 +12,14 @@ const (
 	executableBytes = 24 << 20
 	// gcPercent lets the heap grow to four times its live size, as long as the memory limit allows.
 	gcPercent = 300
+	// Huge pages cover up to hugePagePercent of the memory limit. The kernel may refill what Go has released of one, so
+	// the top of the heap, where Go releases first, has small pages. maxHugePageBytes bounds the runtime's metadata at the start.
+	hugePagePercent  = 70
+	maxHugePageBytes = 8 << 30
 )
 
 func configureHeap(memoryLimit int64) {
+	adviseHugePages(min((memoryLimit-fixedMemoryBytes)*hugePagePercent/100, maxHugePageBytes))
 	debug.SetMemoryLimit((memoryLimit - executableBytes) * heapLimitPercent / 100)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
