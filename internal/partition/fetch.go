@@ -80,6 +80,7 @@ func (r *Read) findTail(t *table) *tableTail {
 	} else if found = r.findBlock(t.tail, &t.shortcut); found == nil {
 		return nil
 	}
+	found.tail.prefetchIndex()
 	return found.tail
 }
 

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+
+	"spate/internal/cpu"
 )
 
 const (
@@ -12,6 +14,8 @@ const (
 	fileMagic     = "SPATESF"
 	// A trailer is the block type, the format version and the checksum.
 	trailerBytes = 6
+	// maxPrefetchedBlockBytes load faster than the dependent cache misses of a binary search in them.
+	maxPrefetchedBlockBytes = 4 << 10
 )
 
 type blockType uint8
@@ -77,6 +81,7 @@ func (b dataBlock) getEntry(slot int) (key, records []byte) {
 func (b dataBlock) findRecords(key []byte, hash uint64) []byte {
 	count := b.getCount()
 	tags := b[len(b)-2-3*count:][:count]
+	cpu.PrefetchBytes(b[len(b)-2-3*count:])
 	for slot := 0; ; slot++ {
 		distance := bytes.IndexByte(tags[slot:], byte(hash))
 		if distance < 0 {
@@ -91,6 +96,9 @@ func (b dataBlock) findRecords(key []byte, hash uint64) []byte {
 
 // search returns the slot of the first entry at or above key.
 func (b dataBlock) search(key []byte) int {
+	if len(b) <= maxPrefetchedBlockBytes {
+		cpu.PrefetchBytes(b)
+	}
 	low, high := 0, b.getCount()
 	offsets := b[len(b)-2-2*high:]
 	for low < high {

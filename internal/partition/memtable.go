@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"spate/internal/cpu"
 	"spate/internal/hlc"
 	"spate/internal/keys"
 	"spate/internal/row"
@@ -213,6 +214,9 @@ func (m *memtable) findIndexedRow(key []byte) arenaAddress {
 
 // findNeighbours returns the last row below key, and the first at or above it. Either is headAddress if there is none.
 func (m *memtable) findNeighbours(key []byte) (below, above arenaAddress) {
+	if len(m.arena.firstChunk) <= maxPrefetchedBytes {
+		cpu.PrefetchBytes(m.arena.firstChunk)
+	}
 	return m.findNeighboursFrom(m.findIndexedRow(key), key)
 }
 

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 
 	"github.com/klauspost/compress/s2"
+
+	"spate/internal/cpu"
 )
 
 // page holds consecutive packed blocks, the 16-bit offset of each, and their count. It is what one GET reads and what
@@ -58,6 +60,7 @@ func getSharedLength(a, b []byte) int {
 
 // decompressBlock returns the front-coded entries of packed, in buffer if they fit.
 func decompressBlock(buffer, packed []byte) []byte {
+	cpu.PrefetchBytes(packed[:min(len(packed), maxPrefetchedBytes)])
 	entries, err := s2.Decode(buffer, packed)
 	if err != nil {
 		panic(fmt.Sprintf("partition: a block with a valid checksum cannot be decompressed: %v", err))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync/atomic"
 
+	"spate/internal/cpu"
 	"spate/internal/keys"
 )
 
@@ -50,6 +51,7 @@ func (n *indexNode) findPredecessor(records *arena, target *searchKey) arenaAddr
 	for n.children != nil {
 		n = n.children[n.searchEntries(records, target)].Load()
 	}
+	cpu.Prefetch(n)
 	return n.entries[n.searchEntries(records, target)].Index
 }
 

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"spate/internal/cpu"
 	"spate/internal/hlc"
 	"spate/internal/keys"
 )
@@ -15,14 +16,18 @@ import (
 const (
 	// An extent is an offset and a length within a file.
 	extentBytes = 8
+	// maxPrefetchedBytes take about as long to load as two dependent misses of the processor's cache.
+	maxPrefetchedBytes = 1536
 	// Uncompressed blocks of this mean size get no shortcuts, which would be a third of their tail's memory.
 	minWideBlockBytes = 16 << 10
 )
 
 // tableTail is the decoded index of a table. Its blocks are stored in pages; an uncompressed block is a page by itself.
 type tableTail struct {
-	// prefixDepth is the value of filterDepth. Like filter, it shares a cache line with the block of the tail.
+	// prefixDepth is the value of filterDepth. It and the next two fields are adjacent to the block of the tail.
 	prefixDepth byte
+	// searchedBytes is the start of the sections that a search reads.
+	searchedBytes []byte
 	// filter is empty if the table has none, or if filterExtent locates it.
 	filter, filterExtent []byte
 	// filterDepth is empty, or one byte: the filter also holds the key prefixes of up to that many tuple elements.
@@ -81,6 +86,9 @@ func (t *tableTail) decode(kind blockType, payload []byte) {
 		t.decodeVersion1(payload)
 	} else {
 		for _, section := range t.listSections() {
+			if section == &t.indexes {
+				t.searchedBytes = payload[:min(len(payload), maxPrefetchedBytes)]
+			}
 			if len(payload) > 0 { // Absent trailing sections are empty.
 				*section, payload = cutPrefixed(payload)
 			}
@@ -99,6 +107,12 @@ func (t *tableTail) decode(kind blockType, payload []byte) {
 	if len(t.filterDepth) > 0 {
 		t.prefixDepth = t.filterDepth[0]
 	}
+}
+
+// prefetchIndex overlaps the misses of the processor's cache that a search of t would have one after another.
+func (t *tableTail) prefetchIndex() {
+	cpu.Prefetch(t)
+	cpu.PrefetchBytes(t.searchedBytes)
 }
 
 // decodeVersion1 converts an index with 20 bytes per block: the end of its last key, its extent and its highest commit.
