@@ -117,21 +117,6 @@ func (r *Read) findData(t *table, tail *tableTail, blockIndex int) (data dataBlo
 	return nil, page(found.payload).getPacked(position)
 }
 
-// findData is Read.findData that unpacks and caches a packed block if that is due after a read of the given cost.
-func (w *workspace) findData(read *Read, t *table, tail *tableTail, blockIndex, cost int) (data dataBlock, packed []byte) {
-	data, packed = read.findData(t, tail, blockIndex)
-	if packed == nil || read.isBackground {
-		return data, packed
-	}
-	isDue := w.chargeRead(cost + len(packed))
-	if !isDue {
-		return nil, packed
-	}
-	data = w.stream.unpackBlock(packed)
-	read.cache.insertUnpacked(data, &tail.unpackedBlocks[blockIndex])
-	return data, nil
-}
-
 // findPage returns a page of t, or nil if it must be fetched.
 func (r *Read) findPage(t *table, tail *tableTail, pageIndex int) *block {
 	var cachedPointer *atomic.Pointer[block]

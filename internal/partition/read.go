@@ -53,11 +53,13 @@ type workspace struct {
 	// activeSum holds the deltas of the active memtable while sum takes the other layers.
 	activeSum accumulator
 	// hasInvisible is set if the current key has a version above the snapshot.
-	hasInvisible bool
-	stepCount    int
-	cursors      []cursor
-	slab         []byte
-	// stream serves point reads and unpacking.
+	hasInvisible      bool
+	stepCount         int
+	cursors           []cursor
+	slab              []byte
+	recentStreams     [4]recentStream
+	openedStreamCount int
+	// stream unpacks blocks.
 	stream         entryStream
 	packedReadCost int
 	// stripe selects a part of each StripedCounter. A workspace mostly stays on one core.
@@ -167,13 +169,9 @@ func (w *workspace) openKey(read *Read, l *layer, key []byte, probe *filterProbe
 	if blockIndex == tail.getBlockCount() || t.getNewestCommit(tail, blockIndex) < lowestCommit || len(filter) == 0 && !tail.hasIndex(keys.GetIndex(key)) {
 		return keyAbsent
 	}
-	var records []byte
-	data, packed := w.findData(read, t, tail, blockIndex, seekCost)
+	records, ok := w.findRecords(read, t, tail, blockIndex, key, probe.hash)
 	switch {
-	case data != nil:
-		records = data.findRecords(key, probe.hash)
-	case packed != nil:
-		records = w.findPackedRecords(packed, key)
+	case ok:
 	case len(filter) > 0:
 		return blockMissing
 	default:
@@ -186,16 +184,6 @@ func (w *workspace) openKey(read *Read, l *layer, key []byte, probe *filterProbe
 	}
 	w.history.openRecords(t, records)
 	return keyFound
-}
-
-// findPackedRecords returns a copy of the records of key, or nil.
-func (w *workspace) findPackedRecords(packed, key []byte) []byte {
-	w.stream.open(packed)
-	found := w.stream.seek(key)
-	if !found || !bytes.Equal(w.stream.key, key) {
-		return nil
-	}
-	return w.concatenate(w.stream.records, nil)
 }
 
 // Get returns the row of key at read.Snapshot: nil if it is absent, otherwise non-nil and immutable.

@@ -1,23 +1,88 @@
 package partition
 
+import "bytes"
+
 // A read normally decodes only the entries of a packed block that it needs. Unpacking the whole block costs up to 30 times
 // as much and pays only if the block is read often. So each workspace charges its reads of packed blocks, in units of
 // bytes decompressed, and the read that reaches unpackCost unpacks its block and caches it. See journal/packed-reads.md.
 const (
 	unpackCost = 32 << 10
 	seekCost   = 512
+	resumeCost = 64
 	// passCost is that of a block which a scan enters from its predecessor, and probably reads whole.
 	passCost = unpackCost / 4
 )
 
-// chargeRead adds cost, and reports whether the read should unpack its block.
-func (w *workspace) chargeRead(cost int) bool {
+// unpackIfDue charges a read of a packed block of tail, and returns the unpacked block or nil.
+func (w *workspace) unpackIfDue(read *Read, tail *tableTail, blockIndex int, packed []byte, cost int) dataBlock {
 	w.packedReadCost += cost
-	if w.packedReadCost < unpackCost {
-		return false
+	if w.packedReadCost < unpackCost || read.isBackground {
+		return nil
 	}
 	w.packedReadCost %= unpackCost
-	return true
+	data := w.stream.unpackBlock(packed)
+	read.cache.insertUnpacked(data, &tail.unpackedBlocks[blockIndex])
+	return data
+}
+
+// findData is Read.findData with unpackIfDue. packed matters only if data is nil.
+func (w *workspace) findData(read *Read, t *table, tail *tableTail, blockIndex, cost int) (data dataBlock, packed []byte) {
+	data, packed = read.findData(t, tail, blockIndex)
+	if packed != nil {
+		data = w.unpackIfDue(read, tail, blockIndex, packed, cost+len(packed))
+	}
+	return data, packed
+}
+
+// recentStream is the position of a point read in a packed block. The next one often continues from there, as in an UPDATE of a range.
+type recentStream struct {
+	// source is the first byte of the packed block.
+	source *byte
+	entryStream
+}
+
+// findRecords returns the records of key in a block of t, or nil. ok is false if the block's page must be fetched.
+func (w *workspace) findRecords(read *Read, t *table, tail *tableTail, blockIndex int, key []byte, hash uint64) (records []byte, ok bool) {
+	data, packed := read.findData(t, tail, blockIndex)
+	if data == nil && packed == nil {
+		return nil, false
+	}
+	var recent *recentStream
+	if packed != nil {
+		recent = w.findRecentStream(packed, key)
+		cost := resumeCost
+		if recent == nil {
+			cost = seekCost + len(packed)
+		}
+		data = w.unpackIfDue(read, tail, blockIndex, packed, cost)
+	}
+	if data != nil {
+		return data.findRecords(key, hash), true
+	}
+	if recent == nil {
+		w.openedStreamCount++
+		recent = &w.recentStreams[w.openedStreamCount%len(w.recentStreams)]
+		recent.source = &packed[0]
+		recent.open(packed)
+		recent.seek(key)
+	}
+	for len(recent.rest) > 0 && bytes.Compare(recent.key, key) < 0 {
+		recent.next()
+	}
+	if !bytes.Equal(recent.key, key) {
+		return nil, true
+	}
+	return w.concatenate(recent.records, nil), true
+}
+
+// findRecentStream returns a stream of packed that has not passed key, or nil.
+func (w *workspace) findRecentStream(packed, key []byte) *recentStream {
+	for index := range w.recentStreams {
+		if recent := &w.recentStreams[index]; recent.source == &packed[0] && bytes.Compare(recent.key, key) <= 0 {
+			return recent
+		}
+	}
+	return nil
 }
 
 // entryStream reads the entries of one packed block in key order.

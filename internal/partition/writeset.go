@@ -174,8 +174,25 @@ type sortElement struct {
 	position     uint32
 }
 
+func (b *writeBuffer) isStrictlyAscending() bool {
+	for position := uint32(1); position < uint32(len(b.writes)); position++ {
+		if bytes.Compare(b.getKey(position-1), b.getKey(position)) >= 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // listSorted yields the latest write of each key, in key order.
 func (b *writeBuffer) listSorted(yield func(key, value []byte) bool) {
+	if b.isStrictlyAscending() {
+		for _, address := range b.writes {
+			if !yield(b.arena.getKey(address), b.getValue(address)) {
+				return
+			}
+		}
+		return
+	}
 	var indexes []keys.IndexID
 	var groups [][]sortElement
 	for position := range uint32(len(b.writes)) {
