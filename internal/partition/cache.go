@@ -18,13 +18,13 @@ const (
 )
 
 // block is a verified block in memory. Its payload is immutable and never reused. A full cache has about 100,000, which
-// decide how long the collector marks, so it is small and has few pointers. See journal/cpu-warm-state.md.
+// decide how long the garbage collector marks, so it is small and has few pointers. See journal/cpu-warm-state.md.
 type block struct {
 	payload []byte
 	tail    *tableTail // only for a tail
-	// shortcut is the first that points to the block, and entry its index in cache.entries, or 0. The cache's mutex guards both.
-	shortcut *atomic.Pointer[block]
-	// address is zero for a block that was unpacked from a page, which only its shortcut leads to.
+	// cachedPointer is the first that points to the block, and entry its index in cache.entries, or 0. The cache's mutex guards both.
+	cachedPointer *atomic.Pointer[block]
+	// address is zero for a block that was unpacked from a page, which only its cachedPointer leads to.
 	address blockAddress
 	entry   int32
 	// uses counts recent reads up to maxUses; each pass of the eviction hand takes one away.
@@ -82,7 +82,7 @@ func (b *block) recordUse() {
 	}
 }
 
-// cache holds blocks within a byte budget and evicts by CLOCK within each blockClass. A reader keeps a shortcut to each
+// cache holds blocks within a byte budget and evicts by CLOCK within each blockClass. A reader keeps a pointer to each
 // block that it has looked up, which eviction clears, so a hit costs one atomic load.
 type cache struct {
 	// filterCount counts the filters that have been added.
@@ -102,13 +102,13 @@ type cache struct {
 	// entries[class] is the sentinel of a circular list, whose next is the next candidate for eviction.
 	entries     []cacheEntry
 	freeIndexes []int32
-	// moreShortcuts holds the shortcuts of a block other than block.shortcut.
-	moreShortcuts map[blockAddress][]*atomic.Pointer[block]
+	// moreCachedPointers holds the cached pointers of a block other than block.cachedPointer.
+	moreCachedPointers map[blockAddress][]*atomic.Pointer[block]
 	// liveFiles holds the files of the node's partitions, and generation counts its replacements.
 	liveFiles  map[FileID]bool
 	generation int32
-	// regionsPaidAt is when the budget of regions will be full again.
-	regionsPaidAt time.Time
+	// regionsRefilledAt is when the budget of regions will be full again.
+	regionsRefilledAt time.Time
 }
 
 type cacheEntry struct {
@@ -121,7 +121,7 @@ type cacheEntry struct {
 func newCache(capacity int64) *cache {
 	c := &cache{
 		capacity: capacity, loads: map[blockAddress]*load{}, indexes: map[blockAddress]int32{},
-		moreShortcuts: map[blockAddress][]*atomic.Pointer[block]{},
+		moreCachedPointers: map[blockAddress][]*atomic.Pointer[block]{},
 	}
 	for class := range classCount {
 		c.entries = append(c.entries, cacheEntry{previous: class, next: class})
@@ -142,14 +142,14 @@ func (c *cache) getUsedBytes() int64 {
 	return c.getUsedBytesLocked()
 }
 
-// getRoomBytes returns the size of the blocks that nobody has asked for and that can be added without evicting stored ones.
-func (c *cache) getRoomBytes() int64 {
+// getFreeBytes returns the size of the blocks that nobody has asked for and that can be added without evicting stored ones.
+func (c *cache) getFreeBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return (c.capacity-c.classBytes[classMetadata])*(100-unpackedPercent)/100 - c.classBytes[classStored] - c.capacity/16
 }
 
-func (c *cache) hasRoom() bool { return c.getRoomBytes() > 0 }
+func (c *cache) hasFreeCapacity() bool { return c.getFreeBytes() > 0 }
 
 func (c *cache) getCapacity() int64 {
 	c.mutex.Lock()
@@ -171,23 +171,23 @@ func (c *cache) setLiveFiles(files map[FileID]bool) {
 	c.generation++
 }
 
-// find returns the cached block at address, or nil. It sets shortcut, if not nil, until eviction.
-func (c *cache) find(address blockAddress, shortcut *atomic.Pointer[block]) *block {
+// find returns the cached block at address, or nil. It sets cachedPointer, if not nil, until eviction.
+func (c *cache) find(address blockAddress, cachedPointer *atomic.Pointer[block]) *block {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	b := c.getLocked(address)
-	if b == nil || shortcut == nil || shortcut.Load() == b {
+	if b == nil || cachedPointer == nil || cachedPointer.Load() == b {
 		return b
 	}
-	shortcut.Store(b)
+	cachedPointer.Store(b)
 	switch {
-	case b.shortcut == nil:
-		b.shortcut = shortcut
+	case b.cachedPointer == nil:
+		b.cachedPointer = cachedPointer
 	case b.tail != nil: // Partitions share tables.
-		c.moreShortcuts[address] = append(c.moreShortcuts[address], shortcut)
+		c.moreCachedPointers[address] = append(c.moreCachedPointers[address], cachedPointer)
 	default: // The other one is in a tail that has been evicted.
-		b.shortcut.Store(nil)
-		b.shortcut = shortcut
+		b.cachedPointer.Store(nil)
+		b.cachedPointer = cachedPointer
 	}
 	return b
 }
@@ -204,15 +204,15 @@ func (c *cache) insert(b *block) {
 	}
 }
 
-// insertUnpacked keeps data at shortcut until eviction.
-func (c *cache) insertUnpacked(data dataBlock, shortcut *atomic.Pointer[block]) {
+// insertUnpacked keeps data at cachedPointer until eviction.
+func (c *cache) insertUnpacked(data dataBlock, cachedPointer *atomic.Pointer[block]) {
 	c.unpackCount.Add(1)
-	b := &block{payload: data, kind: typeData, shortcut: shortcut}
+	b := &block{payload: data, kind: typeData, cachedPointer: cachedPointer}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if b.getMemoryBytes() <= c.capacity && shortcut.Load() == nil {
+	if b.getMemoryBytes() <= c.capacity && cachedPointer.Load() == nil {
 		c.addLocked(b)
-		shortcut.Store(b)
+		cachedPointer.Store(b)
 	}
 }
 
@@ -295,15 +295,15 @@ func (c *cache) remove(b *block) {
 }
 
 func (c *cache) removeLocked(b *block) {
-	if b.shortcut != nil {
-		b.shortcut.Store(nil)
-		b.shortcut = nil
+	if b.cachedPointer != nil {
+		b.cachedPointer.Store(nil)
+		b.cachedPointer = nil
 	}
 	if b.getClass() != classUnpacked {
-		for _, shortcut := range c.moreShortcuts[b.address] {
-			shortcut.Store(nil)
+		for _, cachedPointer := range c.moreCachedPointers[b.address] {
+			cachedPointer.Store(nil)
 		}
-		delete(c.moreShortcuts, b.address)
+		delete(c.moreCachedPointers, b.address)
 		delete(c.indexes, b.address)
 	}
 	c.unlink(b)

@@ -30,7 +30,7 @@ type Compaction struct {
 	inputBytes int64
 }
 
-// addJob does nothing if c has no room for added, which a later plan finds again.
+// addJob does nothing if c has no capacity for added, which a later plan finds again.
 func (c *Compaction) addJob(added *job) {
 	if len(c.jobs) == 0 || c.inputBytes+added.inputBytes <= compactionBytes {
 		c.jobs, c.inputBytes = append(c.jobs, added), c.inputBytes+added.inputBytes
@@ -76,7 +76,9 @@ func (s *Store) PlanCompaction(views []*View, retention Retention) *Compaction {
 // Compact writes the files that c plans, in bounded memory. retention must be that of the plan.
 func (s *Store) Compact(ctx context.Context, c *Compaction, retention Retention) (*Rewrite, error) {
 	// Route order keeps the tails of neighbours, which tend to move together, close in the file.
-	slices.SortFunc(c.jobs, func(a, b *job) int { return slices.Compare(a.pieces[0].routes.Start, b.pieces[0].routes.Start) })
+	slices.SortFunc(c.jobs, func(a, b *job) int {
+		return slices.Compare(a.replacements[0].routes.Start, b.replacements[0].routes.Start)
+	})
 	return s.runJobs(ctx, c.jobs, retention, s.limits.fileBytes, true)
 }
 
@@ -114,7 +116,7 @@ func (s *Store) planMerge(view *View, group []segment, index, first, end int, ho
 // planRuns returns the job that merges the runs [first, end) of current.
 func (v *View) planRuns(current *segment, first, end int) *job {
 	planned, runs := &job{oldestSnapshot: v.oldestSnapshot}, current.listRuns()
-	planned.addPiece(current.routes, runs[first:end], runs[end:])
+	planned.addReplacement(current.routes, runs[first:end], runs[end:])
 	return planned
 }
 
@@ -122,7 +124,7 @@ func (v *View) planRuns(current *segment, first, end int) *job {
 func (v *View) planUnion(group []segment) *job {
 	planned := &job{oldestSnapshot: v.oldestSnapshot}
 	for index := range group {
-		planned.addPiece(group[index].routes, group[index].listRuns(), nil)
+		planned.addReplacement(group[index].routes, group[index].listRuns(), nil)
 	}
 	return planned
 }

@@ -52,17 +52,17 @@ func (r *Read) usePin(address blockAddress) *block {
 	return pinned.block
 }
 
-// findBlock returns the block at address, or nil after noting that it must be fetched.
-func (r *Read) findBlock(address blockAddress, shortcut *atomic.Pointer[block]) *block {
+// findBlock returns the block at address, or nil after recording that it must be fetched.
+func (r *Read) findBlock(address blockAddress, cachedPointer *atomic.Pointer[block]) *block {
 	found := r.usePin(address)
 	if found != nil {
 		return found
 	}
-	if shortcut != nil {
-		found = shortcut.Load()
+	if cachedPointer != nil {
+		found = cachedPointer.Load()
 	}
 	if found == nil {
-		found = r.cache.find(address, shortcut)
+		found = r.cache.find(address, cachedPointer)
 	}
 	if found == nil {
 		r.missing = append(r.missing, address)
@@ -74,10 +74,10 @@ func (r *Read) findBlock(address blockAddress, shortcut *atomic.Pointer[block]) 
 
 // findTail returns the tail of t, or nil if it must be fetched.
 func (r *Read) findTail(t *table) *tableTail {
-	found := t.shortcut.Load()
+	found := t.cachedPointer.Load()
 	if found != nil && r.pins == nil {
 		found.recordUse()
-	} else if found = r.findBlock(t.tail, &t.shortcut); found == nil {
+	} else if found = r.findBlock(t.tail, &t.cachedPointer); found == nil {
 		return nil
 	}
 	found.tail.prefetchIndex()

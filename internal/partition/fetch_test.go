@@ -216,18 +216,18 @@ func TestDenseMissesReadWholeRegions(t *testing.T) {
 	require.Less(t, byteCount, int64(readCount*defaultLimits.pageBytes+1<<20), "regions of a table that exceeds the cache are within a budget")
 }
 
-func TestPreloadReadsAPieceInTwoRounds(t *testing.T) {
+func TestPreloadReadsAChildRangeInTwoRounds(t *testing.T) {
 	for cacheBytes, expectsBlocks := range map[int64]bool{16 << 20: true, 1 << 20: false} {
 		synctest.Test(t, func(t *testing.T) {
 			h, p := newColdPartition(t, 100_000, cacheBytes)
-			piece := p.Split([][]byte{makeRoute(50_000)})[0]
+			change := p.Split([][]byte{makeRoute(50_000)})[0]
 			h.objects.SetOptions(memstore.Options{MinLatency: time.Second, MaxLatency: time.Second})
 			start := time.Now()
-			require.NoError(t, h.store.Preload(t.Context(), []*Descriptor{piece.GetDescriptor()}))
+			require.NoError(t, h.store.Preload(t.Context(), []*Descriptor{change.GetDescriptor()}))
 			require.LessOrEqual(t, time.Since(start), 2*time.Second)
 			require.Less(t, h.store.GetCacheBytes(), int64(3<<20), "a quarter of 9 MB")
 			for number := 0; number < 50_000; number += 1000 {
-				_, ok := piece.Get(&Read{Snapshot: 10}, makeKey(1, number))
+				_, ok := change.Get(&Read{Snapshot: 10}, makeKey(1, number))
 				require.Equal(t, expectsBlocks, ok)
 			}
 		})

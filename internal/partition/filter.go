@@ -81,7 +81,7 @@ func (r *Read) excludeLayers(layers []layer, probe *filterProbe) (excluded layer
 		if len(tables) != 1 {
 			continue
 		}
-		found := tables[0].shortcut.Load()
+		found := tables[0].cachedPointer.Load()
 		if found == nil || len(found.tail.filter) == 0 || found.tail.prefixDepth < probe.depth {
 			continue
 		}
@@ -109,8 +109,8 @@ func (r *Read) findFilter(t *table, tail *tableTail) []byte {
 	return found.payload
 }
 
-// noteAbsence records that a read of t found nothing, which the filter could have said without a page.
-func (t *tableTail) noteAbsence() {
+// recordAbsence records that a read of t found nothing, which the filter could have said without a page.
+func (t *tableTail) recordAbsence() {
 	if len(t.filterExtent) > 0 && !t.needsFilter.Load() {
 		t.needsFilter.Store(true)
 	}

@@ -34,9 +34,9 @@ func (s *Store) visitStatistics(run *layer, routes keys.Span, visit func(keys.In
 	isComplete := true
 	for position := range run.tables {
 		t := &run.tables[position]
-		found := t.shortcut.Load()
+		found := t.cachedPointer.Load()
 		if found == nil {
-			found = s.cache.find(t.tail, &t.shortcut)
+			found = s.cache.find(t.tail, &t.cachedPointer)
 		}
 		if found == nil {
 			isComplete = false

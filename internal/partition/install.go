@@ -56,13 +56,13 @@ func (p *Partition) Install(rewrite *Rewrite) {
 // has replaced. Call it after Install, or when r is abandoned.
 func (r *Rewrite) Finish() {
 	r.store.finishFiles(r.files)
-	for _, piece := range r.replacements {
-		if !piece.isInstalled.Swap(false) {
+	for _, change := range r.replacements {
+		if !change.isInstalled.Swap(false) {
 			continue
 		}
-		for _, l := range piece.sources {
+		for _, l := range change.sources {
 			for index := range l.tables {
-				r.store.evictTable(l.tables[index].tail, piece.routes)
+				r.store.evictTable(l.tables[index].tail, change.routes)
 			}
 		}
 	}
@@ -91,26 +91,26 @@ func (s *Store) applyReplacements(view *View, replacements []*replacement) *View
 	})
 	var segments []segment // a copy of view.segments from the first change onward
 	current, oldestSnapshot := view.segments, view.oldestSnapshot
-	for _, piece := range replacements[first:] {
-		if bytes.Compare(piece.routes.Start, span.End) >= 0 {
+	for _, change := range replacements[first:] {
+		if bytes.Compare(change.routes.Start, span.End) >= 0 {
 			break
 		}
 		index := sort.Search(len(current), func(index int) bool {
-			return bytes.Compare(current[index].routes.End, piece.routes.Start) > 0
+			return bytes.Compare(current[index].routes.End, change.routes.Start) > 0
 		})
-		for ; index < len(current) && current[index].routes.Overlaps(piece.routes); index++ {
-			depth := piece.findInputs(current[index].layers)
+		for ; index < len(current) && current[index].routes.Overlaps(change.routes); index++ {
+			depth := change.findInputs(current[index].layers)
 			if depth < 0 {
 				continue
 			}
 			if segments == nil {
 				segments = slices.Clone(current)
 			}
-			parts := s.replaceLayers(segments[index], piece, depth)
+			parts := s.replaceLayers(segments[index], change, depth)
 			segments = slices.Replace(segments, index, index+1, parts...)
 			current, index = segments, index+len(parts)-1
-			oldestSnapshot = max(oldestSnapshot, piece.oldestSnapshot)
-			piece.isInstalled.Store(true)
+			oldestSnapshot = max(oldestSnapshot, change.oldestSnapshot)
+			change.isInstalled.Store(true)
 		}
 	}
 	if segments == nil {
@@ -129,19 +129,19 @@ func (r *replacement) findInputs(layers []layer) int {
 	return -1
 }
 
-// replaceLayers applies piece to whole, which it divides if piece covers only a part of it.
-func (s *Store) replaceLayers(whole segment, piece *replacement, depth int) []segment {
-	parts := s.cutSegment(whole, [][]byte{piece.routes.Start, piece.routes.End})
+// replaceLayers applies change to whole, which it divides if change covers only a part of it.
+func (s *Store) replaceLayers(whole segment, change *replacement, depth int) []segment {
+	parts := s.cutSegment(whole, [][]byte{change.routes.Start, change.routes.End})
 	for index := range parts {
 		part := &parts[index]
-		if !part.routes.Overlaps(piece.routes) {
+		if !part.routes.Overlaps(change.routes) {
 			continue
 		}
 		var output []layer
-		end := depth + len(piece.layers)
-		if len(piece.output.tables) > 0 {
-			output = []layer{piece.output}
-			output[0].bytes = min(piece.output.bytes, scaleBytes(piece.output.bytes, sumBytes(part.layers[depth:end]), sumBytes(piece.layers)))
+		end := depth + len(change.layers)
+		if len(change.output.tables) > 0 {
+			output = []layer{change.output}
+			output[0].bytes = min(change.output.bytes, scaleBytes(change.output.bytes, sumBytes(part.layers[depth:end]), sumBytes(change.layers)))
 		}
 		part.layers = slices.Concat(part.layers[:depth], output, part.layers[end:])
 	}

@@ -175,7 +175,7 @@ func (m *merger) seekCursor(c *cursor) bool {
 		case !ok:
 			m.read.requestFilter(&c.layer.tables[c.tableIndex], c.tail)
 		case c.key == nil:
-			c.tail.noteAbsence()
+			c.tail.recordAbsence()
 		}
 		return ok
 	}

@@ -229,7 +229,7 @@ func (m *machine) preparePartialCompaction(t *rapid.T) {
 		planned := p.GetView().planRuns(&p.GetView().segments[index], first, end)
 		if rapid.Bool().Draw(t, "isOneRun") {
 			planned = p.GetView().planRuns(&p.GetView().segments[index], first, first+1)
-			planned.narrowToTables(drawRange(t, 0, len(planned.pieces[0].layers[0].tables)))
+			planned.narrowToTables(drawRange(t, 0, len(planned.replacements[0].layers[0].tables)))
 		}
 		m.addCompaction(t, &Compaction{jobs: []*job{planned}})
 	}

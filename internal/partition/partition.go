@@ -171,12 +171,12 @@ func (p *Partition) Split(routes [][]byte) []*Partition {
 	children := make([]*Partition, 0, len(routes)+1)
 	var pending []segment
 	for _, whole := range view.segments {
-		for _, piece := range p.store.cutSegment(whole, routes) {
-			if len(pending) > 0 && len(children) < len(routes) && bytes.Equal(piece.routes.Start, routes[len(children)]) {
+		for _, subrange := range p.store.cutSegment(whole, routes) {
+			if len(pending) > 0 && len(children) < len(routes) && bytes.Equal(subrange.routes.Start, routes[len(children)]) {
 				children, pending = append(children, p.store.newPartition(pending, view.oldestSnapshot)), nil
 			}
-			piece.removeTables(func(reference *FileReference) bool { return !reference.mayOverlap(piece.routes) })
-			pending = append(pending, piece)
+			subrange.removeTables(func(reference *FileReference) bool { return !reference.mayOverlap(subrange.routes) })
+			pending = append(pending, subrange)
 		}
 	}
 	if len(children) != len(routes) {

@@ -52,7 +52,7 @@ func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*
 		return err
 	}
 	var pages []blockAddress
-	budgetBytes = min(budgetBytes, s.cache.getRoomBytes())
+	budgetBytes = min(budgetBytes, s.cache.getFreeBytes())
 	for _, descriptor := range descriptors {
 		for _, reference := range descriptor.GetFiles() {
 			if found := s.cache.find(reference.getTailAddress(), nil); found != nil {

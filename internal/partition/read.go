@@ -179,7 +179,7 @@ func (w *workspace) openKey(read *Read, l *layer, key []byte, probe *filterProbe
 		return presenceUnknown
 	}
 	if records == nil {
-		tail.noteAbsence()
+		tail.recordAbsence()
 		return keyAbsent
 	}
 	w.history.openRecords(t, records)

@@ -31,7 +31,7 @@ func (r *region) recordMiss(now time.Time, position int) bool {
 	return next != previous && bits.OnesCount32(uint32(next)) == regionMissCount
 }
 
-// requestRegion notes a miss of a page of tail, and requests the page's neighbours if misses are dense there.
+// requestRegion records a miss of a page of tail, and requests the page's neighbours if misses are dense there.
 func (r *Read) requestRegion(file FileID, tail *tableTail, pageIndex int) {
 	now, first := time.Now(), pageIndex/regionPageCount*regionPageCount
 	if !tail.regions[pageIndex/regionPageCount].recordMiss(now, pageIndex-first) {
@@ -54,10 +54,10 @@ func (r *Read) requestRegion(file FileID, tail *tableTail, pageIndex int) {
 func (c *cache) takeRegionBudget(now time.Time, byteCount int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	backlog := max(c.regionsPaidAt.Sub(now), 0) + time.Duration(scaleBytes(int64(regionRefillTime), byteCount, c.capacity))
+	backlog := max(c.regionsRefilledAt.Sub(now), 0) + time.Duration(scaleBytes(int64(regionRefillTime), byteCount, c.capacity))
 	if backlog > regionRefillTime/2 || byteCount > c.capacity {
 		return false
 	}
-	c.regionsPaidAt = now.Add(backlog)
+	c.regionsRefilledAt = now.Add(backlog)
 	return true
 }

@@ -24,8 +24,8 @@ func (r Retention) isDropped(index keys.IndexID) bool {
 
 // job merges layers into one run.
 type job struct {
-	// pieces are disjoint and ascending.
-	pieces []*replacement
+	// replacements are disjoint and ascending.
+	replacements []*replacement
 	// oldestSnapshot is that of the partition. Versions up to it must be folded whatever the horizon,
 	// because a late delta may lie above a folded version with a higher commit.
 	oldestSnapshot hlc.Timestamp
@@ -33,29 +33,29 @@ type job struct {
 	output         []*FileReference
 }
 
-func (j *job) addPiece(routes keys.Span, inputs, older []layer) *replacement {
-	piece := &replacement{segment: segment{routes, inputs}, sources: inputs, older: older}
-	j.pieces = append(j.pieces, piece)
+func (j *job) addReplacement(routes keys.Span, inputs, older []layer) *replacement {
+	change := &replacement{segment: segment{routes, inputs}, sources: inputs, older: older}
+	j.replacements = append(j.replacements, change)
 	j.inputBytes += sumBytes(inputs)
-	return piece
+	return change
 }
 
 // narrowToTables makes a job of one run rewrite only its tables [first, end).
 func (j *job) narrowToTables(first, end int) {
-	piece := j.pieces[0]
-	references := listReferences(piece.layers[0].tables)
-	piece.keptBefore, piece.sources, piece.keptAfter = references[:first], []layer{newRun(references[first:end])}, references[end:]
-	j.inputBytes = min(j.inputBytes, piece.sources[0].getWholeBytes())
+	change := j.replacements[0]
+	references := listReferences(change.layers[0].tables)
+	change.keptBefore, change.sources, change.keptAfter = references[:first], []layer{newRun(references[first:end])}, references[end:]
+	j.inputBytes = min(j.inputBytes, change.sources[0].getWholeBytes())
 }
 
 // Flush writes the memtables of views to one file, or to several if they are large.
 func (s *Store) Flush(ctx context.Context, views []*View, retention Retention) (*Rewrite, error) {
 	var jobs []*job
-	pieces := make([][]*replacement, len(views))
+	replacements := make([][]*replacement, len(views))
 	for index, view := range views {
 		if view.memoryBytes > 0 {
 			var viewJobs []*job
-			viewJobs, pieces[index] = view.planFlush()
+			viewJobs, replacements[index] = view.planFlush()
 			jobs = append(jobs, viewJobs...)
 		}
 	}
@@ -66,8 +66,8 @@ func (s *Store) Flush(ctx context.Context, views []*View, retention Retention) (
 	rewrite.Descriptors = make([]*Descriptor, len(views))
 	rewrite.flushed = make(map[*View]*View, len(jobs))
 	for index, view := range views {
-		if len(pieces[index]) > 0 {
-			flushed := s.applyReplacements(view, pieces[index])
+		if len(replacements[index]) > 0 {
+			flushed := s.applyReplacements(view, replacements[index])
 			rewrite.flushed[view], view = flushed, flushed
 		}
 		rewrite.Descriptors[index] = view.getDescriptor()
@@ -76,8 +76,8 @@ func (s *Store) Flush(ctx context.Context, views []*View, retention Retention) (
 }
 
 // planFlush returns a job for the newest consecutive memtables of all segments, and further jobs for
-// memtables below ingested runs. It also returns the pieces of all jobs in route order.
-func (v *View) planFlush() (jobs []*job, pieces []*replacement) {
+// memtables below ingested runs. It also returns the replacements of all jobs in route order.
+func (v *View) planFlush() (jobs []*job, replacements []*replacement) {
 	for _, current := range v.segments {
 		jobIndex := 0
 		for first := 0; first < len(current.layers); first++ {
@@ -91,11 +91,11 @@ func (v *View) planFlush() (jobs []*job, pieces []*replacement) {
 			if jobIndex == len(jobs) {
 				jobs = append(jobs, &job{})
 			}
-			pieces = append(pieces, jobs[jobIndex].addPiece(current.routes, current.layers[first:end], current.layers[end:]))
+			replacements = append(replacements, jobs[jobIndex].addReplacement(current.routes, current.layers[first:end], current.layers[end:]))
 			first, jobIndex = end, jobIndex+1
 		}
 	}
-	return jobs, pieces
+	return jobs, replacements
 }
 
 // rewriter runs the jobs of one flush or compaction.
@@ -104,7 +104,7 @@ type rewriter struct {
 	retention Retention
 	merger    merger
 	history   history
-	folder    folder
+	combiner  versionCombiner
 	versions  []Version
 	mergedKey []byte
 }
@@ -116,7 +116,7 @@ func (s *Store) runJobs(ctx context.Context, jobs []*job, retention Retention, f
 	}
 	r := rewriter{writer: s.newWriter(ctx, fileBytes, inputBytes), retention: retention}
 	r.merger.workspace = &workspace{}
-	r.folder.summaryBytes = s.limits.summaryBytes
+	r.combiner.summaryBytes = s.limits.summaryBytes
 	if r.pacing = flushPacing; isCompaction {
 		r.pacing = compactionPacing
 	}
@@ -146,17 +146,17 @@ func (s *Store) runJobs(ctx context.Context, jobs []*job, retention Retention, f
 	rewrite := &Rewrite{store: s, files: r.files}
 	for _, current := range jobs {
 		current.assignOutput()
-		rewrite.replacements = append(rewrite.replacements, current.pieces...)
+		rewrite.replacements = append(rewrite.replacements, current.replacements...)
 	}
 	slices.SortFunc(rewrite.replacements, func(a, b *replacement) int { return bytes.Compare(a.routes.Start, b.routes.Start) })
 	return rewrite, nil
 }
 
-// assignOutput gives each piece the output run and its share of the size.
+// assignOutput gives each replacement the output run and its share of the size.
 func (j *job) assignOutput() {
-	if piece := j.pieces[0]; piece.isPartial() {
-		piece.output = linkRun(slices.Concat(piece.keptBefore, j.output, piece.keptAfter))
-		piece.output.bytes = min(piece.layers[0].bytes, piece.output.getWholeBytes())
+	if change := j.replacements[0]; change.isPartial() {
+		change.output = linkRun(slices.Concat(change.keptBefore, j.output, change.keptAfter))
+		change.output.bytes = min(change.layers[0].bytes, change.output.getWholeBytes())
 		return
 	}
 	if len(j.output) == 0 {
@@ -164,12 +164,12 @@ func (j *job) assignOutput() {
 	}
 	run := newRun(j.output)
 	var writtenBytes int64
-	for _, piece := range j.pieces {
-		writtenBytes += piece.writtenBytes
+	for _, change := range j.replacements {
+		writtenBytes += change.writtenBytes
 	}
-	for _, piece := range j.pieces {
-		piece.output = run
-		piece.output.bytes = scaleBytes(run.bytes, piece.writtenBytes, writtenBytes)
+	for _, change := range j.replacements {
+		change.output = run
+		change.output.bytes = scaleBytes(run.bytes, change.writtenBytes, writtenBytes)
 	}
 }
 
@@ -178,8 +178,8 @@ func (r *replacement) isPartial() bool { return len(r.keptBefore)+len(r.keptAfte
 func listInputs(jobs ...*job) []segment {
 	var inputs []segment
 	for _, current := range jobs {
-		for _, piece := range current.pieces {
-			inputs = append(inputs, segment{piece.routes, piece.sources})
+		for _, change := range current.replacements {
+			inputs = append(inputs, segment{change.routes, change.sources})
 		}
 	}
 	return inputs
@@ -211,12 +211,12 @@ func (r *rewriter) runBatch(jobs []*job, shouldPreload bool) error {
 
 func (r *rewriter) runJob(current *job) error {
 	var indexes []keys.IndexID
-	first := current.pieces[0]
+	first := current.replacements[0]
 	r.hasKeyBounds, r.continuesRun = first.isPartial() && first.layers[0].isIngested(), len(first.keptBefore) > 0
-	r.folder.horizon = max(r.retention.Horizon, current.oldestSnapshot)
-	for _, piece := range current.pieces {
-		for _, l := range piece.sources {
-			piece.oldestSnapshot = max(piece.oldestSnapshot, min(l.newestCommit, r.folder.horizon))
+	r.combiner.horizon = max(r.retention.Horizon, current.oldestSnapshot)
+	for _, change := range current.replacements {
+		for _, l := range change.sources {
+			change.oldestSnapshot = max(change.oldestSnapshot, min(l.newestCommit, r.combiner.horizon))
 			if l.memory != nil {
 				indexes = l.memory.appendIndexes(indexes)
 			}
@@ -231,30 +231,30 @@ func (r *rewriter) runJob(current *job) error {
 	slices.Sort(indexes)
 	for _, index := range slices.Compact(indexes) {
 		if r.retention.isDropped(index) {
-			for _, piece := range current.pieces {
-				piece.oldestSnapshot = r.folder.horizon // a snapshot from before the drop would read the index as empty
+			for _, change := range current.replacements {
+				change.oldestSnapshot = r.combiner.horizon // a snapshot from before the drop would read the index as empty
 			}
 			continue
 		}
-		for _, piece := range current.pieces {
+		for _, change := range current.replacements {
 			before := r.writtenBytes
-			if err := r.rewriteSpan(piece, getKeySpan(index, piece.routes)); err != nil {
+			if err := r.rewriteSpan(change, getKeySpan(index, change.routes)); err != nil {
 				return err
 			}
-			piece.writtenBytes += r.writtenBytes - before
+			change.writtenBytes += r.writtenBytes - before
 		}
 	}
 	current.output = r.finishRun()
 	return nil
 }
 
-// rewriteSpan writes the keys that the inputs of piece have within span.
-func (r *rewriter) rewriteSpan(piece *replacement, span keys.Span) error {
+// rewriteSpan writes the keys that the inputs of change have within span.
+func (r *rewriter) rewriteSpan(change *replacement, span keys.Span) error {
 	m := &r.merger
 	m.span = span
 	m.closeCursors()
-	m.addLayers(piece.sources)
-	isBottom := !r.store.mayHoldKeys(piece.older, span)
+	m.addLayers(change.sources)
+	isBottom := !r.store.mayHoldKeys(change.older, span)
 	for {
 		r.mergedKey = r.mergedKey[:0]
 		for ok := m.seek(); ok; ok = m.advance() {
@@ -266,7 +266,7 @@ func (r *rewriter) rewriteSpan(piece *replacement, span keys.Span) error {
 			if !isComplete {
 				break
 			}
-			if records, newestCommit := r.folder.fold(r.versions, isBottom); len(records) > 0 {
+			if records, newestCommit := r.combiner.fold(r.versions, isBottom); len(records) > 0 {
 				if err := r.addEntry(key, records, newestCommit, wasCached); err != nil {
 					return err
 				}
@@ -314,7 +314,7 @@ func (r *rewriter) collectVersions() (wasCached, isComplete bool) {
 		}
 		wasCached = wasCached || c.memory != nil || c.wasCached
 		for c.openHistory(h); h.next(r.merger.read); {
-			isFolded := h.Commit <= r.folder.horizon
+			isFolded := h.Commit <= r.combiner.horizon
 			if h.isSummary && (!isFolded || c.memory != nil) { // a memtable's summary has no column mask
 				continue
 			}

@@ -227,7 +227,7 @@ func (s *scan) resolveKey() (value []byte, ok bool) {
 	return w.finishKey(s.read), true
 }
 
-// extendEmptyRange notes that key, just resolved, has no row at or above the snapshot. It reports
+// extendEmptyRange records that key, just resolved, has no row at or above the snapshot. It reports
 // whether s.unread has skipped further keys.
 func (s *scan) extendEmptyRange(key []byte) bool {
 	if s.reverse && s.empty.end == nil {

@@ -15,18 +15,18 @@ func scaleBytes(total, numerator, denominator int64) int64 {
 	return int64(float64(total) * float64(numerator) / float64(denominator))
 }
 
-// divideBytes distributes the size of l over pieces: by row count for a memtable, by the indexes of
+// divideBytes distributes the size of l over subranges: by row count for a memtable, by the indexes of
 // the cached tails for a run, and evenly where nothing is known.
-func (s *Store) divideBytes(l *layer, pieces []segment) []int64 {
-	shares := make([]int64, len(pieces))
+func (s *Store) divideBytes(l *layer, subranges []segment) []int64 {
+	shares := make([]int64, len(subranges))
 	var total int64
-	for index := range pieces {
-		shares[index] = s.weighLayer(l, pieces[index].routes, len(pieces))
+	for index := range subranges {
+		shares[index] = s.weighLayer(l, subranges[index].routes, len(subranges))
 		total += shares[index]
 	}
 	for index := range shares {
 		if total == 0 {
-			shares[index] = l.bytes / int64(len(pieces))
+			shares[index] = l.bytes / int64(len(subranges))
 		} else {
 			shares[index] = scaleBytes(l.bytes, shares[index], total)
 		}
@@ -34,7 +34,7 @@ func (s *Store) divideBytes(l *layer, pieces []segment) []int64 {
 	return shares
 }
 
-func (s *Store) weighLayer(l *layer, routes keys.Span, pieceCount int) int64 {
+func (s *Store) weighLayer(l *layer, routes keys.Span, rangeCount int) int64 {
 	if l.memory != nil {
 		return l.memory.weighRows(routes)
 	}
@@ -50,7 +50,7 @@ func (s *Store) weighLayer(l *layer, routes keys.Span, pieceCount int) int64 {
 		}
 		found := s.cache.find(t.tail, nil)
 		if found == nil || found.tail.getBlockCount() == 1 {
-			weight += tableBytes / int64(pieceCount)
+			weight += tableBytes / int64(rangeCount)
 			continue
 		}
 		found.tail.visitBlockRanges(t.reference, routes, func(first, end int, blockBytes int64) { weight += int64(end-first) * blockBytes })
@@ -102,9 +102,9 @@ func (t *tableTail) appendSamples(samples []routeSample, reference *FileReferenc
 	return samples
 }
 
-// findQuantiles returns pieceCount-1 routes, ascending but not always distinct, that divide samples
+// findQuantiles returns rangeCount-1 routes, ascending but not always distinct, that divide samples
 // evenly by size. It returns none for no samples.
-func findQuantiles(samples []routeSample, pieceCount int) [][]byte {
+func findQuantiles(samples []routeSample, rangeCount int) [][]byte {
 	slices.SortFunc(samples, func(a, b routeSample) int { return bytes.Compare(a.route, b.route) })
 	var total, passed int64
 	for _, sample := range samples {
@@ -113,17 +113,17 @@ func findQuantiles(samples []routeSample, pieceCount int) [][]byte {
 	var routes [][]byte
 	for _, sample := range samples {
 		passed += sample.bytes
-		for len(routes) < pieceCount-1 && passed*int64(pieceCount) >= total*int64(len(routes)+1) {
+		for len(routes) < rangeCount-1 && passed*int64(rangeCount) >= total*int64(len(routes)+1) {
 			routes = append(routes, bytes.Clone(sample.route))
 		}
 	}
 	return routes
 }
 
-// SuggestSplit returns ascending routes strictly within descriptor: at most pieceCount-1 that divide
+// SuggestSplit returns ascending routes strictly within descriptor: at most rangeCount-1 that divide
 // its flushed data evenly by size, to the precision of a block, and the start of each partition group
 // after the first that has data.
-func (s *Store) SuggestSplit(ctx context.Context, descriptor *Descriptor, pieceCount int) ([][]byte, error) {
+func (s *Store) SuggestSplit(ctx context.Context, descriptor *Descriptor, rangeCount int) ([][]byte, error) {
 	segments, err := descriptor.decodeSegments()
 	if err != nil {
 		return nil, err
@@ -136,7 +136,7 @@ func (s *Store) SuggestSplit(ctx context.Context, descriptor *Descriptor, pieceC
 	if err != nil {
 		return nil, err
 	}
-	routes := findQuantiles(samples, pieceCount)
+	routes := findQuantiles(samples, rangeCount)
 	for index := 1; index < len(samples); index++ {
 		if route := samples[index].route; len(route) >= keys.GroupLength && !bytes.HasPrefix(samples[index-1].route, route[:keys.GroupLength]) {
 			routes = append(routes, bytes.Clone(route[:keys.GroupLength]))

@@ -64,7 +64,11 @@ func (w *workspace) findRecords(read *Read, t *table, tail *tableTail, blockInde
 		recent = &w.recentStreams[w.openedStreamCount%len(w.recentStreams)]
 		recent.source = &packed[0]
 		recent.open(packed)
-		recent.seek(key)
+		found := recent.seek(key)
+		if !found {
+			recent.source = nil
+			return nil, true
+		}
 	}
 	for len(recent.rest) > 0 && bytes.Compare(recent.key, key) < 0 {
 		recent.next()

@@ -82,7 +82,7 @@ func (w *writer) appendEntry(key, records []byte, newestCommit hlc.Timestamp, wa
 	}
 	// Reading the latest version of a hot row, or its neighbours, should not load a long history.
 	if len(older) > w.store.limits.historyBytes {
-		address := w.appendBlock(older, typeHistory, wasCached && w.store.cache.hasRoom())
+		address := w.appendBlock(older, typeHistory, wasCached && w.store.cache.hasFreeCapacity())
 		records = appendExtent(append(bytes.Clone(records[:len(records)-len(older)]), flagOverflow), address)
 		records = binary.LittleEndian.AppendUint64(records, findLowestProposal(older))
 		w.tableBytes += len(older)
@@ -158,7 +158,7 @@ func (w *writer) finishPage(isLast bool) {
 }
 
 func (w *writer) appendPage(payload []byte, kind blockType, wasCached bool) {
-	shouldCache := wasCached || w.store.cache.hasRoom()
+	shouldCache := wasCached || w.store.cache.hasFreeCapacity()
 	w.tail.pageExtents = appendExtent(w.tail.pageExtents, w.appendBlock(payload, kind, shouldCache))
 	w.hasCachedPage = w.hasCachedPage || shouldCache
 }

@@ -18,7 +18,7 @@ const (
 	extentBytes = 8
 	// maxPrefetchedBytes take about as long to load as two dependent misses of the processor's cache.
 	maxPrefetchedBytes = 1536
-	// Uncompressed blocks of this mean size get no shortcuts, which would be a third of their tail's memory.
+	// Uncompressed blocks of this mean size get no cached pointers, which would be a third of their tail's memory.
 	minWideBlockBytes = 16 << 10
 )
 

@@ -41,9 +41,9 @@ type layer struct {
 
 // table is a handle on one table of a sorted file.
 type table struct {
-	shortcut  atomic.Pointer[block] // to the cached tail
-	tail      blockAddress
-	reference *FileReference
+	cachedPointer atomic.Pointer[block] // to the cached tail
+	tail          blockAddress
+	reference     *FileReference
 	// hasKeyBounds saves reading reference, which is rarely in the processor's cache.
 	hasKeyBounds bool
 }
@@ -158,23 +158,23 @@ func (v *View) pushLayer(getLayer func(routes keys.Span) layer) *View {
 
 // cutSegment divides whole at the ascending routes that lie strictly within it.
 func (s *Store) cutSegment(whole segment, routes [][]byte) []segment {
-	var pieces []segment
+	var subranges []segment
 	start := whole.routes.Start
 	for _, route := range routes {
 		if bytes.Compare(route, start) > 0 && bytes.Compare(route, whole.routes.End) < 0 {
-			pieces, start = append(pieces, segment{routes: keys.Span{Start: start, End: route}}), route
+			subranges, start = append(subranges, segment{routes: keys.Span{Start: start, End: route}}), route
 		}
 	}
-	if len(pieces) == 0 {
+	if len(subranges) == 0 {
 		return []segment{whole}
 	}
-	pieces = append(pieces, segment{routes: keys.Span{Start: start, End: whole.routes.End}})
+	subranges = append(subranges, segment{routes: keys.Span{Start: start, End: whole.routes.End}})
 	for _, l := range whole.layers {
-		for index, share := range s.divideBytes(&l, pieces) {
+		for index, share := range s.divideBytes(&l, subranges) {
 			part := l
 			part.bytes = share
-			pieces[index].layers = append(pieces[index].layers, part)
+			subranges[index].layers = append(subranges[index].layers, part)
 		}
 	}
-	return pieces
+	return subranges
 }

@@ -17,7 +17,7 @@ const (
 )
 
 // WarmCache loads the tails of descriptors, which must be all those of the node, so that a cold read takes one round.
-// If they need too much of the cache, it loads the smallest. While the cache has room, it then loads the narrow rows of each
+// If they need too much of the cache, it loads the smallest. While the cache has free capacity, it then loads the narrow rows of each
 // table once. hasMore reports whether another call would load more of those. Calls must not overlap.
 func (s *Store) WarmCache(ctx context.Context, descriptors []*Descriptor) (hasMore bool, err error) {
 	references, liveFiles := make(map[blockAddress]*FileReference, len(descriptors)), map[FileID]bool{}
@@ -76,7 +76,7 @@ func (s *Store) listNarrowPages(descriptor *Descriptor, reference *FileReference
 // takeNarrowPages returns the pages and filters of narrow rows in tables that it has not returned yet. The node's own
 // tables were cached when it wrote them.
 func (s *Store) takeNarrowPages(descriptors []*Descriptor) (addresses []blockAddress, hasMore bool) {
-	roomBytes, takenBytes := s.cache.getRoomBytes(), int64(0)
+	freeBytes, takenBytes := s.cache.getFreeBytes(), int64(0)
 	taken := map[blockAddress]bool{} // Partitions share tables.
 	defer func() { maps.Copy(s.warmedTables, taken) }()
 	for _, descriptor := range descriptors {
@@ -93,7 +93,7 @@ func (s *Store) takeNarrowPages(descriptors []*Descriptor) (addresses []blockAdd
 			for _, address := range added {
 				takenBytes += int64(address.length) + blockOverheadBytes
 			}
-			if takenBytes > roomBytes {
+			if takenBytes > freeBytes {
 				return addresses, false
 			}
 			addresses, taken[tail] = append(addresses, added...), true

@@ -18,7 +18,7 @@ import (
 const (
 	// The writer checks its time slice after about this many bytes.
 	yieldBytes = 8 << 10
-	// bulkSampleCount is the number of pieces into which the route samples divide a bulk table.
+	// bulkSampleCount is the number of subranges into which the route samples divide a bulk table.
 	bulkSampleCount = 32
 	// maxTableKeys bounds the tail and the filter that a cold read may have to load.
 	maxTableKeys = 64 << 10
@@ -101,7 +101,7 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 	// Go polls the network only when nothing is runnable, or every 10 ms. On a node with one core, yielding
 	// without sleeping would therefore add 10 ms to every message while a file is written.
 	if slice := time.Since(w.resumedAt); slice >= timeSlice {
-		ratio := w.pacing.usualRatio
+		ratio := w.pacing.defaultRatio
 		if w.store.IsOverloaded != nil && w.store.IsOverloaded() {
 			ratio = w.pacing.overloadRatio
 		}
@@ -196,7 +196,7 @@ const (
 )
 
 // pacing gives the pause after a time slice as a multiple of the slice: usually, and while requests queue.
-type pacing struct{ usualRatio, overloadRatio time.Duration }
+type pacing struct{ defaultRatio, overloadRatio time.Duration }
 
 // Background work that takes the rest of a busy core builds a queue that lasts for seconds. See
 // journal/spike-latency.md.
