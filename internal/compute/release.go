@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"spate/internal/cluster"
 	"spate/internal/txn"
@@ -18,10 +21,11 @@ import (
 const (
 	// urgencyDuration is how long a node counts as overloaded after an alarm.
 	urgencyDuration = 500 * time.Millisecond
-	// A series starts with firstBatchLength moves. Later batches are sized to warm up in about batchWarmingTime.
-	firstBatchLength = 16
-	minBatchLength   = 4
-	batchWarmingTime = 300 * time.Millisecond
+	// The moves to one target form batches of batchLength, of which maxWarmingBatchCount warm up at once.
+	batchLength          = 32
+	maxWarmingBatchCount = 3
+	// Up to maxColdMoveCount moves of an overloaded source do not wait for their targets.
+	maxColdMoveCount = 16
 	// A batch waits for its target for warmingTimeout or urgentWarmingTimeout, and a series maxWarmingTimeoutCount times as long.
 	warmingTimeout         = 2 * time.Second
 	urgentWarmingTimeout   = time.Second
@@ -71,6 +75,7 @@ func (n *Node) handleReshape(ctx context.Context, request *cluster.ReshapeBatch)
 	}
 	all, added := n.transfers.addReshapes(request.Intents, n.cluster.GetView())
 	if len(added) > 0 {
+		n.reportSurge(len(added))
 		go n.runReshapes(added, request.IsUrgent || time.Since(*n.overloadedAt.Load()) < urgencyDuration)
 	}
 	return waitForResults(ctx, all)
@@ -126,7 +131,7 @@ func (n *Node) runReshapes(reshapes []*reshape, isUrgent bool) {
 	movesByTarget := map[uint64][]*reshape{}
 	for _, current := range reshapes {
 		outputs := current.intent.Outputs
-		if len(outputs) == 1 && outputs[0].Owner != n.ID && (!isUrgent || len(reshapes) > firstBatchLength) {
+		if len(outputs) == 1 && outputs[0].Owner != n.ID && (!isUrgent || len(reshapes) > maxColdMoveCount) {
 			n.transfers.waitingMoves.Store(outputs[0].Id, current)
 			movesByTarget[outputs[0].Owner] = append(movesByTarget[outputs[0].Owner], current)
 		} else {
@@ -145,23 +150,17 @@ func (n *Node) runReshapes(reshapes []*reshape, isUrgent bool) {
 	}
 }
 
-// runSeries starts the moves to one target in batches. Other sources share that target's link, so its rate is measured.
+// runSeries starts the moves to one target in order. Several batches are in flight, so that the target's link never idles.
 func (n *Node) runSeries(moves []*reshape, isUrgent bool, timeout time.Duration) {
 	deadline := time.Now().Add(maxWarmingTimeoutCount * timeout)
-	for length := firstBatchLength; len(moves) > 0; {
-		start := time.Now()
-		if length > len(moves) || start.After(deadline) {
-			length = len(moves)
-		}
-		n.startBatch(moves[:length], isUrgent, min(timeout, deadline.Sub(start)))
-		moves = moves[length:]
-		length = getNextBatchLength(length, time.Since(start))
+	var batches errgroup.Group
+	batches.SetLimit(maxWarmingBatchCount)
+	for batch := range slices.Chunk(moves, batchLength) {
+		batches.Go(func() error {
+			n.startBatch(batch, isUrgent, min(timeout, time.Until(deadline)))
+			return nil
+		})
 	}
-}
-
-// getNextBatchLength returns the length that would have taken batchWarmingTime, but at most twice length.
-func getNextBatchLength(length int, warmingTime time.Duration) int {
-	return max(minBatchLength, int(time.Duration(length)*batchWarmingTime/max(warmingTime, batchWarmingTime/2)))
 }
 
 // startBatch waits up to timeout for the targets of reshapes to warm their caches, and then starts the release.

@@ -3,22 +3,19 @@ package compute
 import (
 	"time"
 
-	"spate/internal/ctxtime"
 	"spate/internal/wakeup"
 )
 
-const (
-	tailRetentionInterval = 3 * time.Second
-	minTailRetentionGap   = 500 * time.Millisecond
-)
+const tailRetentionInterval = 3 * time.Second
 
 // runTailRetention keeps the index of every table of the node in the cache, and loads narrow rows while it has room.
 func (n *Node) runTailRetention() {
-	for ctxtime.Sleep(n.ctx, minTailRetentionGap) {
+	for {
 		select {
 		case <-n.tailsNeeded:
 		case <-time.After(tailRetentionInterval):
 		case <-n.ctx.Done():
+			return
 		}
 		// A file can be compacted and collected meanwhile. A read that needs a damaged one reports it.
 		hasMore, err := n.Engine.Files.WarmCache(n.ctx, n.Engine.ListDescriptors())

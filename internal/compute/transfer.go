@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"spate/internal/cluster"
@@ -22,6 +23,8 @@ type transfers struct {
 	reshapes map[uint64]*reshape
 	// waitingMoves holds, by range ID, each *reshape that waits for its target to warm up.
 	waitingMoves *sync.Map
+	// prefetchSlots has an element for each batch that the node is loading.
+	prefetchSlots chan struct{}
 	// acquired is keyed by epoch.
 	acquired map[uint64]acquisition
 	// prunedVersion is the version of the cluster state for which reshapes was last pruned.
@@ -34,7 +37,10 @@ type acquisition struct {
 }
 
 func newTransfers() transfers {
-	return transfers{mu: &sync.Mutex{}, waitingMoves: &sync.Map{}, reshapes: map[uint64]*reshape{}, acquired: map[uint64]acquisition{}}
+	return transfers{
+		mu: &sync.Mutex{}, waitingMoves: &sync.Map{}, reshapes: map[uint64]*reshape{}, acquired: map[uint64]acquisition{},
+		prefetchSlots: make(chan struct{}, maxPrefetchCount),
+	}
 }
 
 func (n *Node) registerTransferHandlers(handlers *rpc.Handlers) {
@@ -66,7 +72,15 @@ func (n *Node) callNode(ctx context.Context, id uint64, method rpc.Method, reque
 	return n.Engine.Pool.Call(ctx, peer, method, request, nil)
 }
 
+// reportSurge gives the node all its cores for the transfer of many ranges, so that requests do not wait behind that work.
+func (n *Node) reportSurge(rangeCount int) {
+	if rangeCount >= batchLength && n.config.ReportSurge != nil {
+		n.config.ReportSurge()
+	}
+}
+
 func (n *Node) handleAcquire(ctx context.Context, request *cluster.AcquireRequest) (*cluster.Empty, error) {
+	n.reportSurge(len(request.Handoffs))
 	stamp, err := n.acquireOnce(request.Handoffs)
 	if err != nil {
 		return nil, err
@@ -92,13 +106,15 @@ func (n *Node) acquireOnce(handoffs []*cluster.Handoff) (stamp hlc.Timestamp, er
 		} else if isSuperseded(view, target) {
 			return 0, fmt.Errorf("range %d has been assigned again since epoch %d", target.Id, target.Epoch)
 		} else {
-			added, targets = append(added, handoff), append(targets, target)
+			added = append(added, handoff)
+			targets = append(targets, target)
 		}
 	}
 	if len(added) == 0 {
 		return stamp, nil
 	}
-	if stamp, err = n.Engine.Acquire(added); err != nil {
+	stamp, err = n.Engine.Acquire(added)
+	if err != nil {
 		return 0, err
 	}
 	if len(t.acquired) > 2*n.Engine.GetPartitionCount() {
@@ -108,7 +124,10 @@ func (n *Node) acquireOnce(handoffs []*cluster.Handoff) (stamp hlc.Timestamp, er
 		t.acquired[target.Epoch] = acquisition{target, stamp}
 	}
 	n.cluster.Learn(targets...)
-	wakeup.Send(n.tailsNeeded)
+	isCold := func(target *cluster.Range) bool { return !view.GetNode(target.Source).IsLive() } // a live source has warmed it
+	if slices.ContainsFunc(targets, isCold) {
+		wakeup.Send(n.tailsNeeded)
+	}
 	return stamp, nil
 }
 

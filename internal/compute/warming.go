@@ -25,6 +25,8 @@ const (
 	// of transactions on the same connection. See journal/mass-handoff.md.
 	copiedBytes         = 64 << 10
 	maxBatchCopiedBytes = 256 << 10
+	// A target loads maxPrefetchCount batches at once, in order of arrival. If all shared its link, all would end late.
+	maxPrefetchCount = 4
 )
 
 // targetShare is what one node receives from a batch of intents.
@@ -116,5 +118,8 @@ func (n *Node) handlePrefetch(_ context.Context, request *PrefetchRequest) (*clu
 	if request.IsHot {
 		return &cluster.Empty{}, n.Engine.Files.Preload(n.ctx, request.Descriptors)
 	}
+	n.reportSurge(len(request.Descriptors))
+	n.transfers.prefetchSlots <- struct{}{}
+	defer func() { <-n.transfers.prefetchSlots }()
 	return &cluster.Empty{}, n.Engine.Files.Prefetch(n.ctx, request.Descriptors, request.HotBlocks, request.BudgetBytes)
 }

@@ -199,10 +199,12 @@ func (l *leader) seal(view *cluster.View, key taskKey) error {
 	if node.GetState() != cluster.NodeState_SEALING {
 		return nil
 	}
+	durableSlot := max(l.monitor.getHealth(node.Id).durableSlot, node.Checkpoint.GetReplaySlot())
+	l.recovery.StartReplay(l.ctx, node, durableSlot)
 	if err := l.checkAtomicity(); err != nil {
 		return err
 	}
-	end, err := wal.Seal(l.ctx, l.Store, node.Id, max(l.monitor.getHealth(node.Id).durableSlot, node.Checkpoint.GetReplaySlot()))
+	end, err := wal.Seal(l.ctx, l.Store, node.Id, durableSlot)
 	if err != nil {
 		return err
 	}

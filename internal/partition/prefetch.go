@@ -15,8 +15,8 @@ import (
 const (
 	// A node's background GETs have at most prefetchWindowBytes in flight, and each counts as at least
 	// minPrefetchBytes. Fetch is not subject to that, and loads a block itself if its prefetch has not started.
-	prefetchWindowBytes = maxRangeBytes
-	minPrefetchBytes    = prefetchWindowBytes / 32
+	prefetchWindowBytes = 4 * maxRangeBytes
+	minPrefetchBytes    = prefetchWindowBytes / 128
 	// Preload may replace 1/preloadDivisor of the cache.
 	preloadDivisor = 4
 )

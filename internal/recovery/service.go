@@ -39,6 +39,9 @@ type sealedLog struct {
 	prepared map[vote.TransactionID]*inDoubt
 	// floor is above all that the node served. lastCommit is cluster.CheckpointReference.LastCommit.
 	floor, lastCommit hlc.Timestamp
+	// state reflects the records up to checkpointedThrough, and those in the slots below nextSlot.
+	checkpointedThrough hlc.Timestamp
+	nextSlot            uint64
 }
 
 // cacheKey names a log or a checkpoint. A deposed controller may write a final checkpoint that is wrong, so
@@ -55,11 +58,14 @@ type Service struct {
 	mu     sync.Mutex
 	sealed map[cacheKey]*sealedLog
 	finals map[cacheKey]*Final
+	// prefixes holds, by node, the result of StartReplay.
+	prefixes map[uint64]chan *sealedLog
 }
 
 // NewService returns a service for the cluster whose last durable state getView returns.
 func NewService(store objstore.Store, pool *rpc.Pool, getView func() *cluster.View) *Service {
 	s := &Service{store: store, getView: getView, sealed: map[cacheKey]*sealedLog{}, finals: map[cacheKey]*Final{}}
+	s.prefixes = map[uint64]chan *sealedLog{}
 	s.resolver = vote.Resolver{Pool: pool, GetView: getView, QuerySealed: s.queryVote}
 	return s
 }
@@ -109,7 +115,7 @@ func (s *Service) evictObsolete() {
 
 func (s *Service) loadSealed(ctx context.Context, node *cluster.Node) (*sealedLog, error) {
 	return loadOnce(ctx, s, s.sealed, cacheKey{node: node.Id}, func(ctx context.Context) (*sealedLog, error) {
-		return replay(ctx, s.store, node)
+		return s.replay(ctx, node)
 	})
 }
 
@@ -169,7 +175,8 @@ func (l *sealedLog) newCheckpoint(ctx context.Context, lastSequence uint64) (*no
 	var views []*partition.View
 	var unflushedBytes int64
 	for _, owned := range l.state.Partitions {
-		views, unflushedBytes = append(views, owned.Freeze()), unflushedBytes+owned.MemoryBytes()
+		views = append(views, owned.Freeze())
+		unflushedBytes += owned.MemoryBytes()
 	}
 	if unflushedBytes <= maxInlineBytes {
 		defer l.mu.Unlock()
