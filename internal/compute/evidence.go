@@ -17,6 +17,8 @@ const (
 	peerTickInterval = cluster.HeartbeatInterval
 	// unreachableTickCount ticks without an answer to a ping, or any other frame, make a peer unreachable.
 	unreachableTickCount = 4
+	// outageTickCount, the ticks before the ping and the polls of a lock wait stay within the 2 s of I12.
+	outageTickCount = 13
 	// After each redialTickCount ticks, a ping is repeated on a new connection. After a cut, an old one waits for TCP's backoff.
 	redialTickCount = 15
 	// evidenceDelay is the silence of the controller, or the stall of the log, from which the node writes a slot per tick.
@@ -78,7 +80,7 @@ func (n *Node) runPeerPings() {
 				pings[id] = &ping{}
 			}
 		}
-		var unreachable []uint64
+		var unreachable, outages []uint64
 		for id, p := range pings {
 			peer, err := view.FindLivePeer(id)
 			conn := pool.FindConn(peer)
@@ -88,6 +90,9 @@ func (n *Node) runPeerPings() {
 			}
 			if p.silentTickCount >= unreachableTickCount {
 				unreachable = append(unreachable, id)
+			}
+			if p.silentTickCount >= outageTickCount {
+				outages = append(outages, id)
 			}
 			p.silentTickCount++
 			if conn != nil && p.silentTickCount%redialTickCount == 0 {
@@ -99,6 +104,7 @@ func (n *Node) runPeerPings() {
 			}
 		}
 		n.evidence.unreachable.Store(&unreachable)
+		n.Engine.SetOutages(outages)
 	}
 }
 

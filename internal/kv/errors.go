@@ -46,6 +46,8 @@ type RetryError struct {
 	Columns row.Mask
 	// HasNewOwner is set if a completed handoff caused the error, rather than the wait for an owner.
 	HasNewOwner bool
+	// IsOutage is set if a node has been unreachable for so long that an immediate retry would fail too.
+	IsOutage bool
 }
 
 func (e *RetryError) Error() string { return fmt.Sprintf("%s: %s", e.Cause, e.Detail) }

@@ -111,7 +111,7 @@ func (c *client) waitForLink(start time.Time) (*link, error) {
 	if l := r.findLink(&e.request); l != nil && remaining > 0 {
 		return l, nil
 	}
-	timer := time.NewTimer(protocol.MaxPartitionWait - time.Since(start))
+	timer := time.NewTimer(min(protocol.MaxPartitionWait-time.Since(start), r.getMaxWait(&e.request)))
 	defer timer.Stop()
 	for remaining > 0 {
 		changed := r.getChanged()
@@ -126,7 +126,11 @@ func (c *client) waitForLink(start time.Time) (*link, error) {
 				return nil, context.Canceled
 			}
 		case <-timer.C:
-			remaining = 0
+			if r.getMaxWait(&e.request) == outageWait || time.Since(start) >= protocol.MaxPartitionWait {
+				remaining = 0
+			} else { // the node has been sealed meanwhile
+				timer.Reset(protocol.MaxPartitionWait - time.Since(start))
+			}
 		}
 	}
 	c.proxy.Counters.UnavailableErrors.Add(1)

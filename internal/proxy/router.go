@@ -19,7 +19,11 @@ import (
 	"spate/internal/wakeup"
 )
 
-const redialDelay = 25 * time.Millisecond
+const (
+	redialDelay = 25 * time.Millisecond
+	// outageWait holds a connection about as long as a commit does, and paces a client that retries at once.
+	outageWait = 40 * time.Millisecond
+)
 
 // router keeps a link to every live node, and chooses the link of each transaction.
 type router struct {
@@ -53,6 +57,8 @@ type node struct {
 	link atomic.Pointer[link]
 	// isSuspected is set while the node cannot be connected to, or does not answer.
 	isSuspected atomic.Bool
+	// suspectedAt is when isSuspected was last set.
+	suspectedAt atomic.Pointer[time.Time]
 }
 
 // GetId implements cluster.Identified.
@@ -135,13 +141,16 @@ func (r *router) maintainLink(ctx context.Context, n *node) {
 }
 
 func (r *router) setSuspected(n *node, isSuspected bool) {
-	if n.isSuspected.Swap(isSuspected) == isSuspected {
+	if n.isSuspected.Load() == isSuspected {
 		return
 	}
 	if !isSuspected {
+		n.isSuspected.Store(false)
 		r.notifyChanged()
 		return
 	}
+	n.suspectedAt.Store(new(time.Now()))
+	n.isSuspected.Store(true)
 	r.logger.Warn("compute node does not answer", "node", n.peer.Node, "address", n.peer.Address)
 	wakeup.Send(r.heartbeatNeeded)
 }
@@ -152,6 +161,21 @@ func (n *node) getLink() *link {
 		return l
 	}
 	return nil
+}
+
+// getMaxWait returns how long request may wait for a link. All requests for a node that does not answer share one
+// protocol.MaxPartitionWait. If each waited that long, they would occupy every pooled connection of the clients (I12).
+func (r *router) getMaxWait(request *protocol.Request) time.Duration {
+	if len(request.Route) == 0 {
+		return protocol.MaxPartitionWait
+	}
+	nodes := *r.nodes.Load()
+	index, isLive := cluster.SearchByID(nodes, r.cluster.Locate(request.Route).Owner)
+	if !isLive || !nodes[index].isSuspected.Load() {
+		return protocol.MaxPartitionWait
+	}
+	silence := time.Since(*nodes[index].suspectedAt.Load()) + suspectTicks*tickInterval
+	return max(protocol.MaxPartitionWait-silence, outageWait)
 }
 
 // findLink returns the link for a first request, or nil if it has to wait. It may change the placement.

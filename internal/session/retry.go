@@ -172,7 +172,7 @@ func (w *worker) canHandBack() bool { return w.canRerun() && time.Since(w.arriva
 
 func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int, moveWaitStart time.Time) bool {
 	switch {
-	case attemptCount >= maxAttempts || w.ctx.Err() != nil || retry.Cause == kv.Overload:
+	case attemptCount >= maxAttempts || w.ctx.Err() != nil || retry.Cause == kv.Overload || retry.IsOutage:
 		return false
 	case retry.Cause == kv.Deadlock && len(w.request.Locks) > 0 && attemptCount > lockReadsAfter:
 		return false // a retry keeps the session-level locks, so a deadlock through them recurs

@@ -56,13 +56,19 @@ func (c *Cluster) ListProxies() []*Proxy {
 	return slices.DeleteFunc(slices.Clone(c.proxies), (*Proxy).IsDead)
 }
 
+const connectionString = "host=proxy user=" + proxyUser + " password=" + proxyPassword + " sslmode=disable"
+
 // Connect opens a PostgreSQL connection from the process to target.
 func (p *Process) Connect(ctx context.Context, target *Proxy) (*pgconn.PgConn, error) {
-	config, err := pgconn.ParseConfig(fmt.Sprintf("host=proxy user=%s password=%s sslmode=disable", proxyUser, proxyPassword))
+	config, err := pgconn.ParseConfig(connectionString)
 	if err != nil {
 		return nil, err
 	}
+	p.configureDialing(config, target)
+	return pgconn.ConnectConfig(ctx, config)
+}
+
+func (p *Process) configureDialing(config *pgconn.Config, target *Proxy) {
 	config.LookupFunc = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }
 	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return p.Dial(ctx, target.address) }
-	return pgconn.ConnectConfig(ctx, config)
 }

@@ -126,7 +126,7 @@ func (e *Engine) readClocks(round *clockRound, view *cluster.View) {
 	var requests sync.WaitGroup
 	readings := make([]*ClockReading, len(nodes))
 	for index, node := range nodes {
-		if node.Id != e.Node && node.IsLive() {
+		if node.Id != e.Node && node.IsLive() && !e.hasOutage(node.Id) {
 			requests.Go(func() {
 				reading := &ClockReading{}
 				if e.Pool.Call(ctx, node.GetPeer(), methodReadClock, &ClockReading{}, reading) == nil {

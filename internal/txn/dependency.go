@@ -32,6 +32,8 @@ type commitOrder struct {
 	voteCallbacks    []func(hlc.Timestamp)
 	// postponedCommit is an outcome that arrived before those of the dependencies.
 	postponedCommit hlc.Timestamp
+	// isInDoubt is set while the outcome waits, directly or through a dependency, for a node that has an outage.
+	isInDoubt bool
 
 	// rank is the proposal of the coordinator, or 0 before the prepare.
 	rank hlc.Timestamp

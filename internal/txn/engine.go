@@ -104,6 +104,7 @@ type Engine struct {
 	procedures sync.Map
 	// highestPeer is ClockReading.HighestPeer. It changes under mu.
 	highestPeer atomic.Uint64
+	outages     atomic.Pointer[[]uint64]
 
 	_ cpu.CacheLinePad
 
@@ -127,6 +128,8 @@ type Engine struct {
 	declarationCount atomic.Int32
 	// participantConns holds the connections over which this node has coordinated transactions.
 	participantConns map[uint64]*rpc.Conn
+	// inDoubt holds the participants with isInDoubt.
+	inDoubt []*participant
 	// undurableOutcomes holds, in log order, the outcome records that may not be durable yet.
 	undurableOutcomes []loggedOutcome
 	// decided holds the deferred commits that runCompletions has yet to complete.

@@ -358,7 +358,7 @@ func (r *Result) failOnKey(err *kv.RetryError, key []byte, columns row.Mask) blo
 func (r *Result) getRetryError() *kv.RetryError {
 	cause := kv.Cause(min(r.Cause, uint32(kv.SchemaChange)))
 	return &kv.RetryError{
-		Cause: cause, Detail: r.Detail, Key: r.ConflictKey, Columns: r.ConflictColumns,
+		Cause: cause, Detail: r.Detail, Key: r.ConflictKey, Columns: r.ConflictColumns, IsOutage: r.Detail == errOutage.Detail,
 		HasNewOwner: r.Detail == errMoved.Detail || r.Detail == errEnded.Detail || r.Detail == errMisroutedSpeculation.Detail,
 	}
 }

@@ -28,6 +28,8 @@ func (p *participant) logWrites(op *request, result *Result) blocker {
 	switch {
 	case result.Status != Result_OK:
 		return blocker{}
+	case next.other != nil && next.other.isInDoubt:
+		return result.fail(errOutage)
 	case next.other != nil && p.txn == nil:
 		return result.fail(errPrepareConflict)
 	case next != blocker{}:

@@ -300,6 +300,8 @@ func (t *Txn) waitForOwner(ctx context.Context, owner uint64, route []byte, dead
 	switch {
 	case time.Now().After(*deadline) || e.ctx.Err() != nil:
 		t.failure = errUnavailable
+	case e.hasOutage(owner) && e.Cluster.Locate(route).Owner == owner:
+		t.failure = errOutage
 	case owner == e.Node && !t.hasOperated && e.Cluster.Locate(route).Owner != owner:
 		t.failure = errMoved // the new owner is the better coordinator
 	}

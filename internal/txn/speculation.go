@@ -83,7 +83,7 @@ func (t *Txn) bufferOperation(node uint64, op *request, expected *Result) bool {
 // stopped, a running controller seals it, and its log then supplies the vote. Otherwise node itself must have been heard.
 func (e *Engine) isVoteExpected(node uint64) bool {
 	peer, err := e.Cluster.GetView().FindLivePeer(node)
-	if err != nil {
+	if err != nil || e.hasOutage(node) {
 		return false
 	}
 	isSupervised := e.Cluster.GetControllerSilence() < unavailableTimeout

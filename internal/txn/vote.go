@@ -127,6 +127,7 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 			}
 			p.countIdleTime()
 		}
+		e.markInDoubt()
 		e.retainFixedSnapshots(view)
 		e.state.ForgetReleases(view)
 		// A participant that is paused or cut off is not always sealed in time, or at all (I12).

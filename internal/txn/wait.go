@@ -169,6 +169,8 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		op.ImplicitLock = Operation_NO_LOCK
 	case hasTimedOut:
 		result.Status = Result_LOCK_UNAVAILABLE
+	case isTimerDue && p.hasBlockerInDoubt():
+		result.fail(errOutage)
 	case isTimerDue && !next.isStall && !admission.ReportLockWait(ctx):
 		result.fail(errTooManyWaiters)
 	case isTimerDue:

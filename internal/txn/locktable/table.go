@@ -109,6 +109,12 @@ func (o *Owner) CanPrecede(rankLimit hlc.Timestamp) bool {
 	return o.state == Prepared && o.preparation.Rank < rankLimit
 }
 
+// RefuseFollowers makes further conflicting requests wait for prepared o, which must not precede an owner that accepts them.
+func (o *Owner) RefuseFollowers() {
+	o.assertState(Prepared, "RefuseFollowers")
+	o.preparation.Rank = hlc.Max
+}
+
 func (o *Owner) assertState(expected State, action string) {
 	if o.state != expected {
 		panic(fmt.Sprintf("locktable: %s requires an owner in state %v, but it is %v", action, expected, o.state))

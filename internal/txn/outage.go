@@ -1,0 +1,55 @@
+package txn
+
+import (
+	"slices"
+
+	"spate/internal/kv"
+)
+
+// A node has an outage if it has been unreachable for longer than a request may wait, and no controller has sealed it. Requests
+// that need it then fail at once, or they would occupy every pooled connection of the clients (I12). See journal/lasting-outage.md.
+
+var errOutage = &kv.RetryError{Cause: kv.Move, Detail: "a node that the transaction needs is unreachable, and has not been replaced yet", IsOutage: true}
+
+// SetOutages replaces the list of nodes that have an outage.
+func (e *Engine) SetOutages(nodes []uint64) { e.outages.Store(&nodes) }
+
+func (e *Engine) hasOutage(node uint64) bool {
+	nodes := e.outages.Load()
+	return nodes != nil && slices.Contains(*nodes, node)
+}
+
+// markInDoubt sets participant.isInDoubt for the current outages. It requires the exclusive level.
+func (e *Engine) markInDoubt() {
+	for _, p := range e.inDoubt {
+		p.isInDoubt = false
+	}
+	e.inDoubt = nil
+	if nodes := e.outages.Load(); nodes == nil || len(*nodes) == 0 {
+		return
+	}
+	var pending []*participant
+	for _, p := range e.listActive() {
+		if p.isPrepared() && slices.ContainsFunc(e.state.Prepared[p.id].Record.Participants, e.hasOutage) {
+			pending = append(pending, p)
+		}
+	}
+	for ; len(pending) > 0; pending = pending[1:] {
+		switch p := pending[0]; {
+		case p.isOpen():
+			p.end(errOutage)
+		case p.isPrepared() && !p.isInDoubt:
+			p.isInDoubt = true
+			p.owner.RefuseFollowers() // once prepared, they could not abort either
+			e.inDoubt = append(e.inDoubt, p)
+			for _, edge := range p.dependents {
+				pending = append(pending, edge.participant)
+			}
+		}
+	}
+}
+
+// hasBlockerInDoubt requires the central mutex.
+func (p *participant) hasBlockerInDoubt() bool {
+	return len(p.engine.inDoubt) > 0 && slices.ContainsFunc(p.listBlockers(), func(other *participant) bool { return other.isInDoubt })
+}
