@@ -62,10 +62,17 @@ type remoteTask struct {
 	task        admission.Task
 }
 
-// needsAdmission reports whether op is new work, or may be one batch of a long scan. Other operations run on the
+// Larger operations would delay the outcomes that follow them on the connection.
+const (
+	maxInlineWriteBytes = 32 << 10
+	maxInlineKeys       = 512
+)
+
+// needsAdmission reports whether op is new work, is large, or may be one batch of a long scan. Other operations run on the
 // connection's reader.
 func (r *request) needsAdmission() bool {
-	return r.Kind == Operation_SCAN || r.IsFirst && (len(r.Preceding) > 0 || len(r.Keys) > 0 || len(r.Writes) > 0)
+	return r.Kind == Operation_SCAN || len(r.Writes) > maxInlineWriteBytes || len(r.Keys) > maxInlineKeys ||
+		r.IsFirst && (len(r.Preceding) > 0 || len(r.Keys) > 0 || len(r.Writes) > 0)
 }
 
 // submit must be called without Engine.mu. The participant exists already, so an outcome or a vote query may overtake the task.
