@@ -59,6 +59,8 @@ type Options struct {
 	MayTakeOverLocks bool
 	// MaySpeculate lets Txn.Speculate apply although this is not the first attempt.
 	MaySpeculate bool
+	// MayYieldLocks lets a read on another node fail with *RetryError in place of keeping a contended lock for a round trip.
+	MayYieldLocks bool
 	// Redirect makes the first operation fail with *RedirectError if another node owns its key.
 	Redirect bool
 	// IsRerunnable says that the caller repeats the transaction after a *RetryError, so a move need not wait for it.

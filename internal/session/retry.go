@@ -16,6 +16,8 @@ const (
 	maxAttempts = 100
 	// lockReadsAfter is the number of conflicts after which a transaction locks what it reads.
 	lockReadsAfter = 2
+	// yieldingAttemptCount is the number of attempts that may end in order to read from another node without their locks.
+	yieldingAttemptCount = 3
 	// waitForOutcomesAfter is the number of attempts after which a transaction no longer risks a cascading abort.
 	waitForOutcomesAfter = 16
 	// moveRetryWindow is how long a request is retried for a moving partition. The last attempt may itself
@@ -32,6 +34,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		Redirect:   w.request.Placement == protocol.Placement_BY_FIRST_KEY,
 		// The replies of an interactive transaction would wait for the previous holder's outcome anyway.
 		MayTakeOverLocks: w.request.IsFirst && w.request.IsLast,
+		MayYieldLocks:    true,
 		// The input of COPY, which runs on any node, cannot be read again.
 		IsRerunnable: w.request.IsFirst && w.request.IsLast && w.request.Placement != protocol.Placement_ANY_NODE,
 	}
@@ -98,6 +101,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 			w.applyConflictHistory(&options)
 			// A rerun that waits for its remote writes holds its locks for a round trip each.
 			options.MaySpeculate = (retry.Cause == kv.Cascade || retry.HasNewOwner) && w.conflicts.count < lockReadsAfter
+			options.MayYieldLocks = attemptCount < yieldingAttemptCount
 			options.MayTakeOverLocks = options.MayTakeOverLocks && attemptCount < waitForOutcomesAfter
 			w.restart = restartPoint{isValid: true, state: settings.State{Current: w.settings, Session: w.settings}, locks: decodeLocks(w.request.Locks)}
 			w.rewind()

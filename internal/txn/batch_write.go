@@ -46,6 +46,7 @@ func (t *Txn) newWriteRequest(mutations []kv.Mutation, indexes []int) *request {
 	for _, index := range indexes {
 		write := convertMutation(&mutations[index])
 		t.recordWrite(write.Key, write.Columns)
+		t.notePredictedWrite(write)
 		t.lockedRows.lockedIndexes.Add(keys.GetIndex(write.Key))
 		t.hasDeletes = t.hasDeletes || write.Kind == partition.Delete
 		size += write.GetEncodedSize()

@@ -232,6 +232,7 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 	t.releaseScratch()
 	e.runLocked(func() {
 		if mustPassLocks {
+			t.publishWrites()
 			p.passLocks()
 		}
 		p.notifyVote(votes.addVote)

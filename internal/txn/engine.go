@@ -63,7 +63,7 @@ type Config struct {
 type Statistics struct {
 	SingleNodeCommits, MultiNodeCommits, Conflicts, Deadlocks, RefusedPrepares, Resolutions atomic.Uint64
 	FailedSpeculations, SnapshotAdvances, LockWaits, StorageReads, MoveAborts               atomic.Uint64
-	LockTakeovers, CascadingAborts, CopyReads, CopyRevocations                              atomic.Uint64
+	LockTakeovers, CascadingAborts, CopyReads, CopyRevocations, PredictedReads              atomic.Uint64
 	// WaitPolls counts the timers that have woken a waiting transaction.
 	WaitPolls atomic.Uint64
 }
@@ -99,6 +99,7 @@ type Engine struct {
 	hasDecided  chan struct{}
 	sites       siteTable
 	counters    counterTable
+	predictions predictionCache
 	clockRounds clockRounds
 	// procedures maps keys.IndexID to kv.Procedure.
 	procedures sync.Map
@@ -136,6 +137,8 @@ type Engine struct {
 	decided []completion
 	// resolvedAt is the clock at the last GetResolvedBefore.
 	resolvedAt hlc.Timestamp
+	// lastOrderedStarts holds, by coordinator, the start of the transaction whose ordered prepare arrived last.
+	lastOrderedStarts map[uint64]hlc.Timestamp
 	// refusedThrough is at or above the start of every transaction for which a vote query got a refusal.
 	refusedThrough hlc.Timestamp
 
@@ -158,7 +161,8 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 		retention:   retentionState{startedAt: time.Now(), byCoordinator: map[uint64]receivedRetention{}},
 		distributed: map[vote.TransactionID]*participant{}, catalog: newCatalogState(),
 		copies: copyTable{byID: map[uint64]*rowCopy{}, byKey: map[string]*rowCopy{}}, loans: loanTable{countByHolder: map[uint64]int{}},
-		participantConns: map[uint64]*rpc.Conn{}, children: map[uint64][]*participant{},
+		lastOrderedStarts: map[uint64]hlc.Timestamp{},
+		participantConns:  map[uint64]*rpc.Conn{}, children: map[uint64][]*participant{},
 	}
 	e.mu.engine = e
 	e.locks = locktable.New(e.mu.latchShards)

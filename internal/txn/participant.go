@@ -45,6 +45,8 @@ type request struct {
 	expectedCount int
 	// preceding holds the buffered operations that have yet to run before this one.
 	preceding []precedingOperation
+	// predecessor, which may be nil, must prepare or end before the operation runs.
+	predecessor *participant
 }
 
 // participant is the state of one transaction on one node. The central mutex guards it, but while mayRunLatchOnly is

@@ -189,7 +189,7 @@ func (p *participant) markPrepared(proposal hlc.Timestamp) {
 // mustSendPreparesFirst reports whether a transaction like t uses remote rows that its predecessor writes. If it overtook
 // that one's prepare, it would have to run again. One that only adds rows on other nodes can pass its locks sooner.
 func (t *Txn) mustSendPreparesFirst() bool {
-	return slices.ContainsFunc(t.remotes, func(r *remote) bool { return r.hasServed || t.hasDeletes })
+	return slices.ContainsFunc(t.remotes, func(r *remote) bool { return r.hasServed || t.hasDeletes || !t.predictions.isEmpty() })
 }
 
 // passLocks lets others follow prepared p.

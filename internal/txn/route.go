@@ -61,6 +61,7 @@ func (t *Txn) fillHeader(op *request) {
 	t.noteOperation()
 	op.HasLocks, op.ReadsLatest, op.IsInteractive = t.hasLocks, t.readsLatest(), t.options.ReadsProvisionally
 	op.IsLarge = t.isLarge
+	op.IsOrdered = !t.predictions.isEmpty() || t.hasDependencies && t.engine.predictions.activeIndexes.Load() != 0
 	op.ConfirmsResult = t.hasConfirmed && t.isFixedReader()
 	op.Coordinator, op.Start, op.Priority = t.local.id.Coordinator, t.local.id.Start, t.local.owner.Priority
 	op.Snapshot, op.Position, op.LockTimeoutNanos, op.IsDeferrable = t.snapshot, t.position, int64(t.lockTimeout), t.isSnapshotGlobal
@@ -204,6 +205,9 @@ func (t *Txn) convertStatus(result *Result) error {
 		return &kv.LimitError{Name: "the size of a transaction on one node", Limit: result.Count}
 	case Result_RETRY:
 		t.conflict = result.getRetryError()
+		if result.Detail == errSpeculation.Detail {
+			t.engine.predictions.recordOutcome(t.predictions.indexes, false)
+		}
 		return t.conflict
 	case Result_NOT_OWNER, Result_SNAPSHOT_TOO_OLD:
 		t.conflict = errUnavailable
@@ -239,6 +243,14 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 		t.hasOperated = true
 		t.noteOperation()
 		return result, true, nil
+	}
+	if owner != e.Node {
+		isPredicted, err := t.predictRead(ctx, owner, op, result)
+		if err != nil {
+			return nil, false, err
+		} else if isPredicted {
+			return result, true, nil
+		}
 	}
 	if err := t.call(ctx, owner, op, result); err != nil {
 		return nil, false, err

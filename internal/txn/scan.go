@@ -93,7 +93,7 @@ func (s *scanner) isBefore(a, b []byte) bool {
 
 // emit returns false once the batch is full.
 func (s *scanner) emit(key, value []byte) bool {
-	if value == nil || !kv.MatchesKey(key, s.op.keyConditions) || !row.Matches(value, s.op.conditions) {
+	if !s.op.matchesRow(key, value) {
 		return true
 	}
 	if s.mode != snapshotScan {
@@ -117,7 +117,7 @@ func (s *scanner) emit(key, value []byte) bool {
 		s.reducer.Add(key, value)
 		entryCount, s.byteCount = s.reducer.GetSize()
 	} else {
-		s.addEntry(key, value)
+		s.result.addEntry(key, value)
 		entryCount, s.byteCount = len(s.result.Keys), s.byteCount+len(key)+len(value)
 	}
 	if entryCount >= s.limit || s.byteCount >= min(maxScanBytes, int(s.p.engine.MaxTransactionBytes/scanDivisor)) {
@@ -126,8 +126,12 @@ func (s *scanner) emit(key, value []byte) bool {
 	return s.lastKey == nil
 }
 
-func (s *scanner) addEntry(key, value []byte) bool {
-	s.result.Keys, s.result.Values = append(s.result.Keys, key), append(s.result.Values, value)
+func (r *request) matchesRow(key, value []byte) bool {
+	return value != nil && kv.MatchesKey(key, r.keyConditions) && row.Matches(value, r.conditions)
+}
+
+func (r *Result) addEntry(key, value []byte) bool {
+	r.Keys, r.Values = append(r.Keys, key), append(r.Values, value)
 	return true
 }
 
@@ -338,7 +342,7 @@ func (p *participant) scan(op *request, result *Result) blocker {
 		return blocker{isMiss: true}
 	}
 	if s.reducer.Reduction != nil {
-		s.reducer.ListGroups(s.addEntry)
+		s.reducer.ListGroups(s.result.addEntry)
 	}
 	owned.Load.OperationCount.Add(uint64(result.Count) / 8)
 	if result.Resume = covered.End; op.IsReverse {

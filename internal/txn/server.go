@@ -66,10 +66,12 @@ func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 	case p.conn != call.Conn || p.isPrepared() || p.isRunning:
 		call.Fail(errInvalidOperation)
 	case op.needsAdmission():
+		p.orderOperation(op)
 		p.beginOperation(op)
 		p.allowLatchOnlySteps()
 		return &remoteTask{remoteOperation: next, participant: p}
 	default:
+		p.orderOperation(op)
 		p.beginOperation(op)
 		remaining := p.stepOutsideCentral(op, next.result)
 		if remaining.needsCentral {

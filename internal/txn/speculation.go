@@ -54,10 +54,27 @@ func (s *speculation) findNode(node uint64) int {
 
 // bufferOperation keeps op for the next request to node and fills in its expected result, or returns false.
 func (t *Txn) bufferOperation(node uint64, op *request, expected *Result) bool {
-	s := &t.speculation
 	if op.expectedCount == 0 || op.expectedCount > maxSpeculativeKeys || !t.maySpeculate() {
 		return false
 	}
+	kept := &Operation{Kind: op.Kind, Mode: op.Mode, Wait: op.Wait, Columns: op.Columns, Before: op.Before, Writes: op.Writes}
+	if !t.addBuffered(node, kept) {
+		return false
+	}
+	if op.Kind == Operation_ADD {
+		op.encode()
+		kept.Deltas, expected.Count = op.Deltas, int64(kv.Applied)
+	}
+	for _, key := range op.Keys {
+		kept.Keys, expected.Values = append(kept.Keys, bytes.Clone(key)), append(expected.Values, []byte{})
+	}
+	expected.DoneCount = uint32(op.expectedCount)
+	return true
+}
+
+// addBuffered retains op for the next request to node, or returns false.
+func (t *Txn) addBuffered(node uint64, op *Operation) bool {
+	s := &t.speculation
 	index := s.findNode(node)
 	if index < 0 {
 		if !t.engine.isVoteExpected(node) {
@@ -67,15 +84,8 @@ func (t *Txn) bufferOperation(node uint64, op *request, expected *Result) bool {
 	} else if len(s.buffered[index].operations) >= maxSpeculativeCount {
 		return false
 	}
-	kept := &Operation{Kind: op.Kind, Position: t.position, Mode: op.Mode, Wait: op.Wait, Columns: op.Columns, Before: op.Before, Writes: op.Writes}
-	if op.Kind == Operation_ADD {
-		op.encode()
-		kept.Deltas, expected.Count = op.Deltas, int64(kv.Applied)
-	}
-	for _, key := range op.Keys {
-		kept.Keys, expected.Values = append(kept.Keys, bytes.Clone(key)), append(expected.Values, []byte{})
-	}
-	s.buffered[index].operations, expected.DoneCount = append(s.buffered[index].operations, kept), uint32(op.expectedCount)
+	op.Position = t.position
+	s.buffered[index].operations = append(s.buffered[index].operations, op)
 	return true
 }
 
@@ -173,6 +183,7 @@ func (t *Txn) settle(ctx context.Context) error {
 		t.recordResult(&call.result)
 		if advanceTo = max(advanceTo, call.result.AdvanceTo); call.result.Status != Result_OK {
 			t.conflict = errSpeculation
+			t.engine.predictions.recordOutcome(t.predictions.indexes, false)
 		}
 	}
 	return cmp.Or(t.conflict, t.advance(ctx, advanceTo))
@@ -181,6 +192,9 @@ func (t *Txn) settle(ctx context.Context) error {
 // stepPreceding runs the buffered operations that op carries. With a prepare they wait for no transaction and no
 // release, because the coordinator is prepared already.
 func (p *participant) stepPreceding(op *request, result *Result) blocker {
+	if next := p.waitForPredecessor(op); !next.isComplete() {
+		return next
+	}
 	for ; len(op.preceding) > 0 && result.Status == Result_OK; op.preceding = op.preceding[1:] {
 		current := &op.preceding[0]
 		next := p.step(&current.request, &current.result)
@@ -203,6 +217,9 @@ func (p *participant) stepPreceding(op *request, result *Result) blocker {
 }
 
 func (o *precedingOperation) hasExpectedResult() bool {
+	if len(o.ExpectedResult) > 0 {
+		return o.result.Status == Result_OK && bytes.Equal(encodeReadResult(&o.request, &o.result), o.ExpectedResult)
+	}
 	return o.result.Status == Result_OK && !slices.ContainsFunc(o.result.Values, isAbsent) &&
 		(o.Kind != Operation_ADD || kv.AddResult(o.result.Count) == kv.Applied)
 }

@@ -71,6 +71,7 @@ type Txn struct {
 
 	speculation speculation
 	lockedRows  lockedRows
+	predictions predictionUse
 	// copyUses changes under Engine.mu. requiredNodes has bit (ID mod 64) set for each node that no copy can stand for.
 	copyUses      []copyUse
 	requiredNodes uint64

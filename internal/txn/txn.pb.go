@@ -275,8 +275,8 @@ type Operation struct {
 	CatalogChanges []*CatalogChange `protobuf:"bytes,25,rep,name=catalog_changes,json=catalogChanges,proto3" json:"catalog_changes,omitempty"`
 	// PREPARE
 	Participants []uint64 `protobuf:"varint,26,rep,packed,name=participants,proto3" json:"participants,omitempty"`
-	// GET and WRITE operations, without a header, that run first. This operation fails unless each finds all
-	// its rows or applies all its writes.
+	// Reads and writes, without a header, that run first. This operation fails unless each has its expected_result, or
+	// without one finds all its rows or applies all its writes.
 	Preceding []*Operation `protobuf:"bytes,27,rep,name=preceding,proto3" json:"preceding,omitempty"`
 	// The transaction may follow prepared ones instead of waiting for their outcomes.
 	MayTakeOver bool `protobuf:"varint,28,opt,name=may_take_over,json=mayTakeOver,proto3" json:"may_take_over,omitempty"`
@@ -316,6 +316,10 @@ type Operation struct {
 	IsInteractive bool `protobuf:"varint,45,opt,name=is_interactive,json=isInteractive,proto3" json:"is_interactive,omitempty"`
 	// The reply to a read waits like that to CONFIRM, so that the transaction does not depend on the node afterwards.
 	ConfirmsResult bool `protobuf:"varint,80,opt,name=confirms_result,json=confirmsResult,proto3" json:"confirms_result,omitempty"`
+	// In preceding: if not empty, the operation fails unless its result has this encoding.
+	ExpectedResult []byte `protobuf:"bytes,90,opt,name=expected_result,json=expectedResult,proto3" json:"expected_result,omitempty"`
+	// Runs after the last PREPARE with this flag that the coordinator has sent.
+	IsOrdered bool `protobuf:"varint,91,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
 	// With is_first: the coordinator has spent a credit, for which it has waited held_nanos. A probe has reported the
 	// operation if is_reported.
 	HasCredit  bool  `protobuf:"varint,60,opt,name=has_credit,json=hasCredit,proto3" json:"has_credit,omitempty"`
@@ -682,6 +686,20 @@ func (x *Operation) GetIsInteractive() bool {
 func (x *Operation) GetConfirmsResult() bool {
 	if x != nil {
 		return x.ConfirmsResult
+	}
+	return false
+}
+
+func (x *Operation) GetExpectedResult() []byte {
+	if x != nil {
+		return x.ExpectedResult
+	}
+	return nil
+}
+
+func (x *Operation) GetIsOrdered() bool {
+	if x != nil {
+		return x.IsOrdered
 	}
 	return false
 }
@@ -1746,7 +1764,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xeb\x0f\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xb3\x10\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1799,7 +1817,10 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x0ereleases_locks\x18+ \x01(\bR\rreleasesLocks\x12%\n" +
 	"\x0eis_provisional\x18, \x01(\bR\risProvisional\x12%\n" +
 	"\x0eis_interactive\x18- \x01(\bR\risInteractive\x12'\n" +
-	"\x0fconfirms_result\x18P \x01(\bR\x0econfirmsResult\x12\x1d\n" +
+	"\x0fconfirms_result\x18P \x01(\bR\x0econfirmsResult\x12'\n" +
+	"\x0fexpected_result\x18Z \x01(\fR\x0eexpectedResult\x12\x1d\n" +
+	"\n" +
+	"is_ordered\x18[ \x01(\bR\tisOrdered\x12\x1d\n" +
 	"\n" +
 	"has_credit\x18< \x01(\bR\thasCredit\x12\x1d\n" +
 	"\n" +

@@ -59,6 +59,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.IsProvisional = m.IsProvisional
 	r.IsInteractive = m.IsInteractive
 	r.ConfirmsResult = m.ConfirmsResult
+	r.IsOrdered = m.IsOrdered
 	r.HasCredit = m.HasCredit
 	r.HeldNanos = m.HeldNanos
 	r.IsReported = m.IsReported
@@ -145,6 +146,11 @@ func (m *Operation) CloneVT() *Operation {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.KeyConditions = tmpContainer
+	}
+	if rhs := m.ExpectedResult; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ExpectedResult = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -528,6 +534,27 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOrdered {
+		i--
+		if m.IsOrdered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if len(m.ExpectedResult) > 0 {
+		i -= len(m.ExpectedResult)
+		copy(dAtA[i:], m.ExpectedResult)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExpectedResult)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.ConfirmsResult {
 		i--
@@ -2107,6 +2134,13 @@ func (m *Operation) SizeVT() (n int) {
 		}
 	}
 	if m.ConfirmsResult {
+		n += 3
+	}
+	l = len(m.ExpectedResult)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsOrdered {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3721,6 +3755,60 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ConfirmsResult = bool(v != 0)
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedResult", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedResult = append(m.ExpectedResult[:0], dAtA[iNdEx:postIndex]...)
+			if m.ExpectedResult == nil {
+				m.ExpectedResult = []byte{}
+			}
+			iNdEx = postIndex
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOrdered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOrdered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

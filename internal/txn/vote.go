@@ -59,6 +59,9 @@ func (p *participant) decide(commit hlc.Timestamp, failure *kv.RetryError) {
 	e.outcomeRecord = nodestate.Record{Kind: nodestate.Record_OUTCOME, Coordinator: p.id.Coordinator, Start: p.id.Start, CommitTimestamp: commit}
 	stamp := e.appendRecord(&e.outcomeRecord)
 	e.undurableOutcomes = append(e.undurableOutcomes, loggedOutcome{stamp, p.proposal})
+	if p.txn != nil {
+		e.predictions.recordOutcome(p.txn.predictions.indexes, commit != 0)
+	}
 	p.queueCompletion()
 	if commit == 0 {
 		p.end(failure)

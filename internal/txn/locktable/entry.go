@@ -71,6 +71,9 @@ func (e *Entry) GetShardSet() ShardSet {
 	return e.shardSet
 }
 
+// CountWaiters returns the length of the queue of e, which must not be nil.
+func (e *Entry) CountWaiters() int { return len(e.waiters) }
+
 // GetExclusiveOwner returns the latest owner of an exclusive lock, or nil.
 func (e *Entry) GetExclusiveOwner() *Owner {
 	switch {
