@@ -26,7 +26,7 @@ PostgreSQL analyzes `holds` while it is empty, and its cached plans can then sca
 - A planner estimate that counted NULL keys made the ticket limit scan all seats.
 - A request costs 0.7 to 1.2 ms of CPU at 4,000 to 8,000/s. A hold makes several dependent calls to other nodes while it holds its seats.
   That ramp held 5,000/s on 4 nodes and collapsed at 12,000/s on 22, with 7 cores busy. With escrow in the sweep and a policy that
-  moves less, it holds 11,000/s on 4 pinned nodes and completes every request on 14, with a p99 of seconds. The cause of that is not established.
+  moves less, it holds 11,000/s on 4 pinned nodes and completes every request on 14, with a p99 of seconds. [orm-scaling.md](orm-scaling.md) has the cause.
 
 ## A wrong conclusion
 

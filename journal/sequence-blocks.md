@@ -66,3 +66,19 @@ A `currval` from before a restart must not count. It is recognized by lying beyo
 Any value that a node holds can be the one that another node lacks, and taking values back needs a message to every node. So near
 its end a sequence allocates one value per waiting call, all waiters of a node in one commit. A bulk insert would then take 30 ms per
 row; from its ninth wait a statement doubles a surplus, and returns the rest when it ends.
+
+## Many nodes
+
+The table above assumed that allocations of different nodes overlap. They did not: each held the counter's lock until its commit was durable, which
+allows about 25 a second. A node needs two to four, so about ten nodes saturate a sequence, and every insert then waits with its locks held.
+
+`TestSequenceServesManyNodes`, in virtual time, one run each. Its clients allow about 2,600 calls a second on 20 nodes, and twice that on 80.
+
+| Allocation | Nodes | Calls in one second | Longest call |
+|---|---|---|---|
+| Holds the lock until its commit | 20 | 143 | 1,498 ms |
+| Passes the lock at its prepare | 20 | 2,122 | 132 ms |
+| Runs on the counter's owner (kept) | 80 | 2,669 | 103 ms |
+
+The second still has a round trip under the lock, so by computation it ends near 250 allocations a second, or 80 nodes. It remains as the
+path after a failed call.

@@ -218,6 +218,9 @@ func TestRetryKeepsPriorityAndThenLocksReads(t *testing.T) {
 		assert.Equal(f, protocol.Reply_COMMITTED, reply.State)
 		assert.Len(f, reply.Results, 1)
 		expected := []kv.Options{{MayTakeOverLocks: true}, {MayTakeOverLocks: true, Priority: 42}, {MayTakeOverLocks: true, Priority: 42, LockReads: true}}
+		for index := range expected {
+			expected[index].MayYieldLocks = true
+		}
 		assert.Equal(f, expected, attempts)
 	})
 }

@@ -1,0 +1,53 @@
+# Why the ORM's on-sale did not scale
+
+## Problem
+
+On separate machines it held 11,000 requests/s on four nodes, had a p99 of seconds on 14, and collapsed on 22 with seven cores busy.
+
+## Method
+
+A build that delays each message by 1.5 ms and logs every call, wait and retry, on eight nodes at 2,500 requests/s. The machine was busy, so only counts
+mean anything.
+
+## Cause
+
+One line of the waits: 35 a second for the lock of a sequence's counter, 14 ms each, at a rate at which nothing else queued. Allocations grow with the number
+of nodes, not with the load, and ten nodes saturate a counter ([sequence-blocks.md](sequence-blocks.md#many-nodes)).
+
+The suspects had been the sweep, the report, the show's counter and cascading aborts. Together they caused fewer than five retries a second. The first trace
+also hid the cause, because the balancer had put nearly all inserts on two nodes.
+
+## Round trips
+
+Sequential calls of a hold before its prepare. Each row is the count of one kind of call in the trace, so it is that change's own gain.
+
+| Change | Calls removed |
+|---|---|
+| The search for unlocked rows sets the home route, so a hold runs on its section's node | 2.9, and 0.9 added for the customer's index |
+| A row that the transaction has locked is not read again | 1.1 |
+| The counter's delta travels with the prepare | 1.0, also for a release; 2.6 for a sweep |
+| Larger batches of candidates for `SKIP LOCKED` | 0.7 |
+
+In all, 8.4 became 3.0 to 3.3 (on four and five nodes). The floor with this placement is three: the customer's holds, the candidates, their locks. A payment and a
+release make one call. [Colocated entries](colocated-entries.md) halve the participants.
+
+A buffered delta would cost every request for a sold-out counter a prepare and an abort. So a coordinator that gets any other result than "applied" waits for that
+row's results for 2 s.
+
+## The hot show's node
+
+A fifth of all requests use one row, which cannot be split. Its readers woke eight times each, mostly for deadlock probes, although they hold no lock. Without
+those probes the first trace's 2.9 waits per read became 1.2 at twice the rate. Each also read its section from another node, 15 times a second per row at most, just
+below the threshold for a read copy. That threshold is now 4 in an index without recent revocations; its gain was not measured by itself.
+
+## Loading
+
+A large `COPY` kept one span per index as the bounds of its spilled keys. In a sharded index those spans all overlap, so each key was looked up in every other
+`COPY`: 29% of the CPU time. With a span per shard that lookup left the profile. The load is still limited by the one node that has all seats, because a range
+does not move during a bulk write.
+
+## Not built
+
+- IDs chosen so that a new row lands on the coordinator. It would save a participant, but consume up to 4,096 values per step of a session.
+- Validation without a prepare for a participant that was only read: about one of six for a hold.
+- A writer that survives the move of a partition that it read.
