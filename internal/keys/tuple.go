@@ -146,10 +146,10 @@ func DecodeElement(tuple []byte) (element Element, rest []byte, ok bool) {
 	}
 	mask := getDirectionMask(tuple[0])
 	element = Element{Kind: IntegerElement, Descending: mask != 0}
-	switch tag := tuple[0] ^ mask; {
-	case tag == tagNull:
+	switch tuple[0] ^ mask {
+	case tagNull:
 		element.Kind = NullElement
-	case tag == tagBytes:
+	case tagBytes:
 		element.Kind, element.Bytes = BytesElement, tuple[1:length-2:length-2]
 		if element.Descending {
 			element.Bytes = bytes.Clone(element.Bytes)
@@ -158,17 +158,31 @@ func DecodeElement(tuple []byte) (element Element, rest []byte, ok bool) {
 		if bytes.IndexByte(element.Bytes, 0) >= 0 {
 			element.Bytes = bytes.ReplaceAll(element.Bytes, []byte{0, escapedZero}, []byte{0})
 		}
-	case length == 1:
-		element.Integer = int64(tag - tagZero)
 	default:
-		if tag < tagZero {
-			element.Integer = -1
-		}
-		for _, digit := range tuple[1:length] {
-			element.Integer = element.Integer<<8 | int64(digit^mask)
-		}
+		element.Integer, _ = DecodeInteger(tuple)
 	}
 	return element, tuple[length:], true
+}
+
+// DecodeInteger returns the first element of tuple and its length, which is 0 unless that is a whole integer.
+func DecodeInteger(tuple []byte) (value int64, length int) {
+	length = GetElementLength(tuple)
+	if length == 0 {
+		return 0, 0
+	}
+	mask := getDirectionMask(tuple[0])
+	switch tag := tuple[0] ^ mask; {
+	case tag >= tagBytes:
+		return 0, 0
+	case length == 1:
+		return int64(tag - tagZero), 1
+	case tag < tagZero:
+		value = -1
+	}
+	for _, digit := range tuple[1:length] {
+		value = value<<8 | int64(digit^mask)
+	}
+	return value, length
 }
 
 // SplitTuple returns the encoded elements of tuple, and the trailing bytes that are not a whole element.

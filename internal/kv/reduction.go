@@ -106,7 +106,7 @@ func (r *Reducer) GetSize() (entryCount, byteCount int) { return len(r.groups), 
 
 // Add adds a row. It retains key and value.
 func (r *Reducer) Add(key, value []byte) {
-	r.identity, r.fields = r.identity[:0], r.fields[:0]
+	r.identity, r.fields = r.identity[:0], slices.Grow(r.fields[:0], len(r.Fields))[:len(r.Fields)]
 	for elements, tuple := r.KeyElements, key[keys.PrefixLength:]; elements != 0; elements >>= 1 {
 		length := keys.GetElementLength(tuple)
 		if elements&1 != 0 {
@@ -116,17 +116,21 @@ func (r *Reducer) Add(key, value []byte) {
 	}
 	fieldsOffset := len(r.identity)
 	var next row.Field
-	var encoded []byte // of next
-	for _, reduced := range r.Fields {
+	var encoded []byte // starts with next
+	for index, reduced := range r.Fields {
 		for next.Column < reduced.Column && len(value) > 0 {
 			encoded = value
-			next, value = row.DecodeField(value)
-			encoded = encoded[:len(encoded)-len(value)]
+			value = next.Decode(value)
 		}
+		field := &r.fields[index]
 		if next.Column != reduced.Column {
-			r.fields = append(r.fields, row.Field{})
-		} else if r.fields = append(r.fields, next); reduced.Role == Group {
-			r.identity = append(r.identity, encoded...)
+			field.Kind, field.Integer = row.Absent, 0
+			continue
+		}
+		// A copy of the whole struct would wait for the narrower stores of Decode.
+		field.Column, field.Kind, field.Integer, field.Bytes = next.Column, next.Kind, next.Integer, next.Bytes
+		if reduced.Role == Group {
+			r.identity = append(r.identity, encoded[:len(encoded)-len(value)]...)
 		}
 	}
 	if !r.findGroup() || r.overflows() {

@@ -64,44 +64,61 @@ func AppendNull(buffer []byte, column ColumnID) []byte {
 	return protowire.AppendFixed32(protowire.AppendTag(buffer, protowire.Number(column), protowire.Fixed32Type), 0)
 }
 
-// DecodeField returns the first field of encoded and the remaining bytes. The kind is Absent if
-// encoded does not start with a whole field.
-func DecodeField(encoded []byte) (Field, []byte) {
-	number, wireType, tagLength := protowire.ConsumeTag(encoded)
-	if tagLength < 0 {
-		return Field{}, nil
+// Decode sets f to the first field of encoded and returns the remaining bytes. The kind is Absent if encoded does not
+// start with a whole field. A loop over rows should use it, because returning a Field costs more than decoding it.
+func (f *Field) Decode(encoded []byte) (rest []byte) {
+	tag, offset := readVarint(encoded, 0)
+	number, end := readVarint(encoded, offset)
+	f.Column, f.Integer, f.Bytes = ColumnID(tag>>3), 0, nil
+	switch wireType := protowire.Type(tag & 7); {
+	case f.Column == 0 || end > len(encoded):
+	case wireType == protowire.VarintType:
+		f.Kind, f.Integer = Integer, protowire.DecodeZigZag(number)
+		return encoded[end:]
+	case wireType == protowire.BytesType && number <= uint64(len(encoded)-end):
+		f.Kind, f.Bytes = Bytes, encoded[end:][:number]
+		return encoded[end:][number:]
+	case wireType == protowire.Fixed32Type && offset+protowire.SizeFixed32() <= len(encoded):
+		f.Kind = Null
+		return encoded[offset+protowire.SizeFixed32():]
 	}
-	field, length := Field{Column: ColumnID(number)}, 0
-	encoded = encoded[tagLength:]
-	switch wireType {
-	case protowire.VarintType:
-		var value uint64
-		value, length = protowire.ConsumeVarint(encoded)
-		field.Kind, field.Integer = Integer, protowire.DecodeZigZag(value)
-	case protowire.BytesType:
-		field.Kind = Bytes
-		field.Bytes, length = protowire.ConsumeBytes(encoded)
-	default:
-		field.Kind = Null
-		_, length = protowire.ConsumeFixed32(encoded)
-	}
-	if length < 0 {
-		return Field{}, nil
-	}
-	return field, encoded[length:]
+	f.Column, f.Kind = 0, Absent
+	return nil
 }
 
-// FindField returns the field of column, with kind Absent if encoded has none.
-func FindField(encoded []byte, column ColumnID) Field {
-	for len(encoded) > 0 {
-		var field Field
-		if field, encoded = DecodeField(encoded); field.Column == column {
-			return field
-		} else if field.Column > column {
+// readVarint returns the varint at offset and its end, which exceeds len(encoded) if it is truncated. Unlike that of
+// protowire, it is inlined.
+func readVarint(encoded []byte, offset int) (number uint64, end int) {
+	for shift := 0; offset < len(encoded); offset, shift = offset+1, shift+7 {
+		number |= uint64(encoded[offset]&0x7f) << (shift & 63)
+		if encoded[offset] < 0x80 {
 			break
 		}
 	}
-	return Field{}
+	return number, offset + 1
+}
+
+// DecodeField is Field.Decode that returns the field.
+func DecodeField(encoded []byte) (field Field, rest []byte) {
+	rest = field.Decode(encoded)
+	return field, rest
+}
+
+// FindField returns the field of column, with kind Absent if encoded has none.
+func FindField(encoded []byte, column ColumnID) (field Field) {
+	field.AdvanceTo(encoded, column)
+	if field.Column != column {
+		return Field{}
+	}
+	return field
+}
+
+// AdvanceTo decodes the fields of encoded, which follow f, until f.Column reaches column or none is left. It returns the remaining bytes.
+func (f *Field) AdvanceTo(encoded []byte, column ColumnID) (rest []byte) {
+	for f.Column < column && len(encoded) > 0 {
+		encoded = f.Decode(encoded)
+	}
+	return encoded
 }
 
 // AppendSum appends base plus delta. delta is a row of integer fields; a column that base lacks
@@ -149,12 +166,14 @@ type Condition struct {
 func Matches(encoded []byte, conditions []Condition) bool {
 	for index := range conditions {
 		condition, result := &conditions[index], IsNull
-		switch field := FindField(encoded, condition.Operand.Column); field.Kind {
-		case Integer:
+		var field Field
+		field.AdvanceTo(encoded, condition.Operand.Column)
+		switch {
+		case field.Column != condition.Operand.Column:
+		case field.Kind == Integer:
 			result = Less << (1 + cmp.Compare(field.Integer, condition.Operand.Integer))
-		case Bytes:
+		case field.Kind == Bytes:
 			result = Less << (1 + bytes.Compare(field.Bytes, condition.Operand.Bytes))
-		case Absent, Null:
 		}
 		if condition.Accepted&result == 0 {
 			return false

@@ -150,7 +150,7 @@ func (s *reducedScan) decodeGroup(f *frame, state *scanState, value []byte) (_ [
 	for index, target := range s.partials {
 		partial := &state.partials[s.fieldIndexes[index]]
 		f.slots[target.count] = types.NewInt(partial.Count)
-		if f.slots[target.value], err = target.column.Type.DecodeField(partial.Value); err != nil {
+		if f.slots[target.value], err = target.column.Type.DecodeField(&partial.Value); err != nil {
 			return nil, err
 		}
 	}

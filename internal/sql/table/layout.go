@@ -153,13 +153,15 @@ func (d *Decoder) Decode(key, value []byte, values []types.Value) (err error) {
 	var next row.Field
 	for _, column := range d.fields {
 		for next.Column < column.ID && len(value) > 0 {
-			if next, value = row.DecodeField(value); next.Kind == row.Absent {
+			value = next.Decode(value)
+			if next.Kind == row.Absent {
 				return sqlerr.New(sqlerr.DataCorrupted, "row at key %x is truncated", key)
 			}
 		}
-		field := next
-		if field.Column != column.ID {
-			field, _ = row.DecodeField(column.Missing)
+		field := &next
+		if next.Column != column.ID {
+			field = new(row.Field)
+			field.Decode(column.Missing)
 		}
 		if values[column.Position], err = column.Type.DecodeField(field); err != nil {
 			return err

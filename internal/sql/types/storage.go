@@ -71,9 +71,10 @@ func (t *Type) IsFieldOrdered() bool { return t.IsKeyDecodable() }
 // DecodeKey returns the first element of tuple, in either direction, and the remaining bytes.
 // It requires IsKeyDecodable. The result may alias tuple.
 func (t *Type) DecodeKey(tuple []byte) (Value, []byte, error) {
+	if number, length := keys.DecodeInteger(tuple); length > 0 && (t.Kind == KindInt || t.Kind == KindBool) {
+		return Value{kind: t.Kind, number: number}, tuple[length:], nil
+	}
 	switch element, rest, _ := keys.DecodeElement(tuple); {
-	case element.Kind == keys.IntegerElement && (t.Kind == KindInt || t.Kind == KindBool):
-		return Value{kind: t.Kind, number: element.Integer}, rest, nil
 	case element.Kind == keys.BytesElement && t.Kind == KindText:
 		return NewBytes(element.Bytes), rest, nil
 	case element.Kind == keys.NullElement:
@@ -142,7 +143,7 @@ func (t *Type) encodeFieldBytes(value Value) (data []byte) {
 }
 
 // DecodeField converts a stored field; Absent and Null give NULL. The result may alias field.Bytes.
-func (t *Type) DecodeField(field row.Field) (Value, error) {
+func (t *Type) DecodeField(field *row.Field) (Value, error) {
 	switch {
 	case field.Kind == row.Integer && (t.Kind == KindInt || t.Kind == KindBool):
 		return Value{kind: t.Kind, number: field.Integer}, nil
@@ -192,7 +193,7 @@ func (t *Type) decodeElements(data []byte) (Value, error) {
 		case field.Column != elementColumn || elementType == nil:
 			return Null, newCorruptionError(t)
 		default:
-			element, err := elementType.DecodeField(field)
+			element, err := elementType.DecodeField(&field)
 			if err != nil {
 				return Null, err
 			}

@@ -77,8 +77,8 @@ func requireRoundTrips(t *testing.T, valueType *Type, value Value) {
 	}
 	requireRestored(valueType.ParseText(text, nil))
 	requireRestored(valueType.ParseBinary(valueType.AppendBinary(nil, value)))
-	requireRestored(valueType.DecodeField(row.FindField(valueType.AppendField(nil, 3, value), 3)))
-	requireRestored(valueType.DecodeField(valueType.EncodeField(3, value)))
+	requireRestored(valueType.DecodeField(new(row.FindField(valueType.AppendField(nil, 3, value), 3))))
+	requireRestored(valueType.DecodeField(new(valueType.EncodeField(3, value))))
 	if valueType.IsKeyDecodable() {
 		restored, _, err := valueType.DecodeKey(AppendKey(nil, value, true))
 		requireRestored(restored, err)
@@ -93,7 +93,7 @@ func TestCommonTypesDoNotAllocate(t *testing.T) {
 			valueType.AppendText(buffer, value, nil)
 			if valueType.IsKeyDecodable() {
 				AppendKey(buffer, value, false)
-				value, _ = valueType.DecodeField(row.FindField(valueType.AppendField(buffer, 1, value), 1))
+				value, _ = valueType.DecodeField(new(row.FindField(valueType.AppendField(buffer, 1, value), 1)))
 				valueType.AppendBinary(buffer, value)
 			}
 		}
@@ -155,7 +155,7 @@ func FuzzInput(f *testing.F) {
 		valueType := fuzzedTypes[int(typeIndex)%len(fuzzedTypes)]
 		_, _ = SplitQualifiedName(string(data))
 		_, _ = LoadTimeZone(string(data))
-		_, _ = valueType.DecodeField(row.Field{Kind: row.Bytes, Bytes: data})
+		_, _ = valueType.DecodeField(&row.Field{Kind: row.Bytes, Bytes: data})
 		if value, err := valueType.ParseText(string(data), nil); err == nil {
 			requireRoundTrips(t, valueType, value)
 		}
