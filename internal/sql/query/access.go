@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"spate/internal/kv"
 	"spate/internal/sql/builtin"
@@ -281,6 +282,8 @@ type accessPath struct {
 	isOrdered, isReverse bool
 	// residual holds the conjuncts that the keys do not enforce.
 	residual []*expression
+	// firstLookup saves each execution the search for a prefix that never changes, such as a status.
+	firstLookup atomic.Pointer[prefixLookup]
 }
 
 // newAccessPath returns the path that reads all of index, whose predicate conjuncts imply.

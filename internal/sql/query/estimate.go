@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -157,7 +158,23 @@ func (p *accessPath) assumeBoundSelectivity() float64 {
 // histogram gives the entries under the leading values that are known, and each further one selects an average share.
 func (p *accessPath) lookUpEntries(f *frame, histogram *statistics.Histogram, tuple []types.Value) float64 {
 	prefix, knownCount := p.peekPrefix(f, tuple)
-	return max(p.lookUpPrefix(f, histogram, prefix, knownCount), histogram.GetCorrection(p.site, prefix))
+	correction, first := histogram.GetCorrection(p.site, prefix), p.firstLookup.Load()
+	isFirstCurrent := first != nil && first.histogram == histogram
+	if isFirstCurrent && bytes.Equal(first.prefix, prefix) {
+		return max(first.entryCount, correction)
+	}
+	entryCount := p.lookUpPrefix(f, histogram, prefix, knownCount)
+	if !isFirstCurrent && p.lower == nil && p.upper == nil {
+		p.firstLookup.Store(&prefixLookup{histogram, bytes.Clone(prefix), entryCount})
+	}
+	return max(entryCount, correction)
+}
+
+// prefixLookup is a result of lookUpPrefix.
+type prefixLookup struct {
+	histogram  *statistics.Histogram
+	prefix     []byte
+	entryCount float64
 }
 
 // correctEstimate records that one run of s has read entryCount entries, if the statistics predict far fewer.
