@@ -101,6 +101,9 @@ func (c *Client) Locate(route []byte) *Range {
 
 // Learn records assignments that the view may not show yet. They must not be modified afterwards.
 func (c *Client) Learn(ranges ...*Range) {
+	if len(ranges) == 1 && ranges[0] != nil && c.Locate(ranges[0].Start).Epoch == ranges[0].Epoch {
+		return // every request that is handed back repeats the hint
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	next := *c.current.Load()

@@ -27,6 +27,8 @@ type transfers struct {
 	prefetchSlots chan struct{}
 	// acquired is keyed by epoch.
 	acquired map[uint64]acquisition
+	// keptAcquiredCount is len(acquired) after it was last pruned.
+	keptAcquiredCount int
 	// prunedVersion is the version of the cluster state for which reshapes was last pruned.
 	prunedVersion uint64
 }
@@ -117,8 +119,9 @@ func (n *Node) acquireOnce(handoffs []*cluster.Handoff) (stamp hlc.Timestamp, er
 	if err != nil {
 		return 0, err
 	}
-	if len(t.acquired) > 2*n.Engine.GetPartitionCount() {
+	if len(t.acquired) > 2*t.keptAcquiredCount {
 		maps.DeleteFunc(t.acquired, func(_ uint64, old acquisition) bool { return isSuperseded(view, old.target) })
+		t.keptAcquiredCount = len(t.acquired)
 	}
 	for _, target := range targets {
 		t.acquired[target.Epoch] = acquisition{target, stamp}

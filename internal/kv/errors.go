@@ -3,6 +3,7 @@ package kv
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"spate/internal/row"
 )
@@ -48,6 +49,8 @@ type RetryError struct {
 	HasNewOwner bool
 	// IsOutage is set if a node has been unreachable for so long that an immediate retry would fail too.
 	IsOutage bool
+	// WaitStart, unless zero, is when a wait for a partition began that a retry continues.
+	WaitStart time.Time
 }
 
 func (e *RetryError) Error() string { return fmt.Sprintf("%s: %s", e.Cause, e.Detail) }

@@ -83,6 +83,9 @@ func (w *worker) runWithRetries() *protocol.Reply {
 			return w.newFailureReply(err)
 		}
 		w.recordConflict(retry)
+		if !retry.WaitStart.IsZero() {
+			options.OwnerDeadline = retry.WaitStart.Add(protocol.MaxPartitionWait - 2*replyMargin)
+		}
 		if retry.HasNewOwner && !hasSeenHandoff {
 			hasSeenHandoff = true
 			moveWaitStart = time.Now().Add(-time.Duration(w.request.WaitedNanos))

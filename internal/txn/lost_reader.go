@@ -11,8 +11,8 @@ import (
 
 // A transaction that only reads outlives the nodes that it has read (I14). See journal/read-only-snapshots.md.
 
-// errReadsLost is a conflict, so the time that a reader has run does not limit its retries.
-var errReadsLost = &kv.RetryError{Cause: kv.Conflict, Detail: "a node stopped before it confirmed what the transaction had read"}
+// lostCallTimeout bounds a lost call together with the wait for the next owner (I12).
+const lostCallTimeout = unavailableTimeout + 300*time.Millisecond
 
 // isReader reports whether the participants hold nothing but tracked reads.
 func (t *Txn) isReader() bool {
@@ -42,8 +42,9 @@ func (t *Txn) dropReader(r *remote) {
 // cannot be used again. If the result is nil, r has been removed and the operation can go to the partition's next owner.
 func (t *Txn) handleLostCall(ctx context.Context, r *remote, sentAt time.Time) error {
 	err := t.getLossError(r, sentAt)
-	if err == errReadsLost && t.round != nil && !r.needsConfirm && ctx.Err() == nil {
+	if err != errNodeLost && t.round != nil && !r.needsConfirm && ctx.Err() == nil {
 		t.dropReader(r)
+		t.options.OwnerDeadline = sentAt.Add(lostCallTimeout)
 		return nil
 	}
 	t.failure = err
@@ -54,7 +55,8 @@ func (t *Txn) handleLostCall(ctx context.Context, r *remote, sentAt time.Time) e
 func (t *Txn) getLossError(r *remote, sentAt time.Time) *kv.RetryError {
 	hasTimedOut := time.Since(sentAt) >= unavailableTimeout-sweepInterval && !t.engine.Cluster.GetView().IsFenced(r.node)
 	if t.isReader() && !hasTimedOut {
-		return errReadsLost
+		// As a conflict, its retries are not limited by the time that the reader has run.
+		return &kv.RetryError{Cause: kv.Conflict, Detail: "a node stopped before it confirmed what the transaction had read", WaitStart: sentAt}
 	}
 	return errNodeLost
 }
