@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -101,8 +102,11 @@ func (c *Client) Locate(route []byte) *Range {
 
 // Learn records assignments that the view may not show yet. They must not be modified afterwards.
 func (c *Client) Learn(ranges ...*Range) {
-	if len(ranges) == 1 && ranges[0] != nil && c.Locate(ranges[0].Start).Epoch == ranges[0].Epoch {
-		return // every request that is handed back repeats the hint
+	if len(ranges) == 1 && ranges[0] != nil {
+		known := c.Locate(ranges[0].Start)
+		if known.Epoch == ranges[0].Epoch && bytes.Equal(known.End, ranges[0].End) {
+			return // every request that is handed back repeats the hint
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
