@@ -47,6 +47,11 @@ type Partial struct {
 	Value row.Field
 }
 
+// GroupsByField reports whether a field has the role Group. r may be nil.
+func (r *Reduction) GroupsByField() bool {
+	return r != nil && slices.ContainsFunc(r.Fields, func(field ReducedField) bool { return field.Role == Group })
+}
+
 // Encode returns the wire form of r, which is not empty.
 func (r *Reduction) Encode() []byte {
 	encoded := binary.AppendUvarint(nil, r.KeyElements)

@@ -10,6 +10,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/row"
+	"spate/internal/sim"
 	"spate/internal/sql"
 )
 
@@ -60,4 +61,35 @@ func TestLookupBatchesGrowOnlyForNarrowRows(t *testing.T) {
 	assert.Equal(t, "GetBatch, GetBatch", c.recordCalls(t, join).formatCalls())
 	c.mustRun(t, "UPDATE seats SET status = repeat('x', 2000) WHERE id < 4000")
 	assert.Len(t, c.recordCalls(t, join).calls, 4)
+}
+
+// reductionTxn records whether each ScanParallel has a reduction.
+type reductionTxn struct {
+	kv.Txn
+	isReduced []bool
+}
+
+func (r *reductionTxn) ScanParallel(ctx context.Context, request *kv.ScanRequest, reduction *kv.Reduction, visit func([]kv.Entry) error) error {
+	r.isReduced = append(r.isReduced, reduction != nil)
+	return r.Txn.ScanParallel(ctx, request, reduction, visit)
+}
+
+func TestScanAbandonsReductionThatCombinesNoRows(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
+		c.mustRun(t, "CREATE TABLE item (id int PRIMARY KEY, code int, kind int, amount int, note text)")
+		c.mustRun(t, "INSERT INTO item SELECT g, g, g % 200, nullif(g % 3, 0), 'x' FROM generate_series(1, 30000) g")
+		for _, test := range []struct {
+			list, row string
+			isReduced bool
+		}{
+			{"sum(code + length(note)), count(*), count(amount), sum(amount), min(amount)", "450045000|30000|20000|30000|1", false},
+			{"sum(kind + length(note))", "3015000", true},
+			{"sum(code + 1)", "450045000", true}, // The owner omits the notes.
+		} {
+			txn := &reductionTxn{Txn: c.begin()}
+			assert.Equal(t, []string{test.row}, c.runIn(txn, "SELECT "+test.list+" FROM item").rows)
+			assert.Equal(t, []bool{test.isReduced}, txn.isReduced, test.list)
+			txn.Rollback()
+		}
+	})
 }

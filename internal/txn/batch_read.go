@@ -153,6 +153,12 @@ func (t *Txn) ScanBatch(ctx context.Context, scan *kv.ScanRequest, reduction *kv
 			unread, isParallel = append(unread, index), isParallel && isValidSpan(span)
 		}
 	}
+	if len(unread) == 1 {
+		scan.Span = spans[unread[0]]
+		if t.isWideScan(scan) {
+			err = t.joinOwners(ctx, scan.Span)
+		}
+	}
 	batches = make([][]kv.Entry, len(spans))
 	for len(unread) > 0 && err == nil {
 		switch first := spans[unread[0]]; {

@@ -103,6 +103,30 @@ type reducedScan struct {
 	partials []partialAggregate
 	// fieldIndexes has the index in Fields of each of partials.
 	fieldIndexes []int
+	// isOptional is set if whole rows are little larger than groups of one row.
+	isOptional bool
+}
+
+// reductionProgress counts the entries that one run of a reducedScan has decoded, and the rows for which they stand.
+type reductionProgress struct {
+	entryCount, rowCount int64
+	// isAbandoned is set once the entries are whole rows.
+	isAbandoned bool
+}
+
+// minJudgedEntries is the number of entries from which a scan abandons an optional reduction that does not halve them.
+const minJudgedEntries = 100
+
+// chooseReduction accepts a nil s.
+func (s *reducedScan) chooseReduction(progress *reductionProgress) *kv.Reduction {
+	if s == nil {
+		return nil
+	}
+	progress.isAbandoned = s.isOptional && progress.entryCount >= minJudgedEntries && 2*progress.entryCount > progress.rowCount
+	if progress.isAbandoned {
+		return nil
+	}
+	return &s.Reduction
 }
 
 // planReduction returns nil unless s reads spans of an index that has the aggregated columns, and rows can agree in
@@ -138,15 +162,23 @@ func (s *tableScan) planReduction(r *reduction) *reducedScan {
 		reduced.fieldIndexes = append(reduced.fieldIndexes, slices.Index(reduced.Fields, kv.ReducedField{Column: partial.column.ID, Role: partial.role}))
 		s.options.Columns |= row.GetMask(partial.column.ID)
 	}
+	reduced.isOptional = allItems(s.source.table.Columns, func(column *catalog.Column) bool {
+		return column.Type.Size > 0 || slices.Contains(columns, column.ID)
+	})
 	r.isApplied = true
 	return reduced
 }
 
 // decodeGroup sets the slots of the reduction from the value of an entry, and returns the row of its other columns.
 func (s *reducedScan) decodeGroup(f *frame, state *scanState, value []byte) (_ []byte, err error) {
+	if state.progress.isAbandoned {
+		return value, s.decodeSingleRow(f, value)
+	}
 	state.partials = slices.Grow(state.partials[:0], len(s.Fields))[:len(s.Fields)]
 	rowCount, grouped := s.DecodeGroup(value, state.partials)
 	f.slots[s.rowCount] = types.NewInt(rowCount)
+	state.progress.entryCount++
+	state.progress.rowCount += rowCount
 	for index, target := range s.partials {
 		partial := &state.partials[s.fieldIndexes[index]]
 		f.slots[target.count] = types.NewInt(partial.Count)
@@ -155,6 +187,22 @@ func (s *reducedScan) decodeGroup(f *frame, state *scanState, value []byte) (_ [
 		}
 	}
 	return grouped, nil
+}
+
+// decodeSingleRow sets the slots of the reduction for a group of only the row in value.
+func (s *reducedScan) decodeSingleRow(f *frame, value []byte) (err error) {
+	f.slots[s.rowCount] = types.NewInt(1)
+	for _, target := range s.partials {
+		f.slots[target.value], err = target.column.Type.DecodeField(new(row.FindField(value, target.column.ID)))
+		if err != nil {
+			return err
+		}
+		f.slots[target.count] = types.NewInt(1)
+		if f.slots[target.value].IsNull() {
+			f.slots[target.count] = types.NewInt(0)
+		}
+	}
+	return nil
 }
 
 // newAdder returns the function that adds a reduced row to the aggregator of runner, after its FILTER.
@@ -216,12 +264,10 @@ func (s *tableScan) pushThreshold(key sortKey) *sortThreshold {
 
 // scanUnordered reads state.spans on all their owners at once.
 func (s *tableScan) scanUnordered(f *frame, state *scanState, next step) error {
-	var pushed *kv.Reduction
-	if s.reduced != nil {
-		pushed = &s.reduced.Reduction
-	}
+	state.progress = reductionProgress{}
+	chooseReduction := func() *kv.Reduction { return s.reduced.chooseReduction(&state.progress) }
 	request := &state.request
-	return table.ScanParallel(f.runtime.ctx, f.runtime.txn, request, pushed, s.path.index.Index, state.spans, func(entries []kv.Entry) error {
+	return table.ScanParallel(f.runtime.ctx, f.runtime.txn, request, chooseReduction, s.path.index.Index, state.spans, func(entries []kv.Entry) error {
 		state.entries = append(state.entries[:0], entries...)
 		if err := s.emitEntries(f, state, next); err != nil {
 			return err

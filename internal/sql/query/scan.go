@@ -69,6 +69,7 @@ type scanState struct {
 	request                               kv.ScanRequest
 	entries                               []kv.Entry
 	partials                              []kv.Partial
+	progress                              reductionProgress
 	// operandBuffer holds the operands of request.KeyConditions.
 	operandBuffer []byte
 }

@@ -194,8 +194,10 @@ func (s *Scanner) mergeCursors(entries []kv.Entry, limit int) []kv.Entry {
 }
 
 // ScanParallel is kv.Txn.ScanParallel for ranges of tuples, as in Scanner.Start. One round reads all those that are short.
+// chooseReduction returns the reduction, or nil, of the entries that visit gets next. If that groups by a field, it is asked
+// again after the first round.
 func ScanParallel(
-	ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, reduction *kv.Reduction,
+	ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, chooseReduction func() *kv.Reduction,
 	index *catalog.Index, ranges []keys.Span, visit func([]kv.Entry) error,
 ) (err error) {
 	spans := ranges
@@ -207,7 +209,7 @@ func ScanParallel(
 	} else if isSharded(index) {
 		spans, _, err = listSpans(ctx, transaction, request, index, ranges)
 	}
-	if err == nil && len(spans) > 1 {
+	if reduction := chooseReduction(); err == nil && (len(spans) > 1 || reduction.GroupsByField()) {
 		var batches [][]kv.Entry
 		batches, err = transaction.ScanBatch(ctx, request, reduction, spans)
 		if err == nil {
@@ -217,7 +219,7 @@ func ScanParallel(
 	for _, span := range spans {
 		if err == nil && !span.IsEmpty() {
 			request.Span = span
-			err = transaction.ScanParallel(ctx, request, reduction, visit)
+			err = transaction.ScanParallel(ctx, request, chooseReduction(), visit)
 		}
 	}
 	return err
