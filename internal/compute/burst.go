@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// A burst begins when a range has received burstRatio times its usual count of requests since the last
-	// report, and burstSlack more. usualCountWeight is the weight of one report in that usual count.
+	// A burst begins when a range has received burstRatio times its mean count of requests since the last
+	// report, and burstSlack more. meanCountWeight is the weight of one report in that mean count.
 	burstRatio       = 4
 	burstSlack       = 8
-	usualCountWeight = 0.125
+	meanCountWeight = 0.125
 	// A burst is reported once it has minBurstRouteCount requests and has lasted minBurstDuration.
 	minBurstRouteCount = 48
 	maxBurstRouteCount = 768
@@ -25,13 +25,13 @@ const (
 type burstDetector struct {
 	mu     sync.Mutex
 	ranges map[uint64]*arrivals
-	// count and usualCount are the sums over ranges.
-	count, usualCount float64
+	// count and meanCount are the sums over ranges.
+	count, meanCount float64
 }
 
 // arrivals describes the requests for one range since the last report.
 type arrivals struct {
-	count, usualCount float64
+	count, meanCount float64
 	// The other fields describe the requests of a burst.
 	burstCount int
 	startedAt  time.Time
@@ -48,13 +48,15 @@ func (d *burstDetector) countArrival(rangeID uint64, route []byte) bool {
 		a = &arrivals{}
 		d.ranges[rangeID] = a
 	}
-	a.count, d.count = a.count+1, d.count+1
+	a.count++
+	d.count++
 	// After a stall of a proxy or a client, the requests for all ranges arrive together.
-	otherGrowth := max(1, (d.count-a.count)/max(d.usualCount-a.usualCount, burstSlack))
-	if a.count <= burstRatio*otherGrowth*a.usualCount+burstSlack {
+	otherGrowth := max(1, (d.count-a.count)/max(d.meanCount-a.meanCount, burstSlack))
+	if a.count <= burstRatio*otherGrowth*a.meanCount+burstSlack {
 		return false
 	}
-	if a.burstCount++; a.burstCount == 1 {
+	a.burstCount++
+	if a.burstCount == 1 {
 		a.startedAt = time.Now()
 	}
 	if len(a.routes) < maxBurstRouteCount {
@@ -71,15 +73,16 @@ func (d *burstDetector) countArrival(rangeID uint64, route []byte) bool {
 func (d *burstDetector) takeBursts() (bursts []*cluster.Burst) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.count, d.usualCount = 0, 0
+	d.count, d.meanCount = 0, 0
 	for id, a := range d.ranges {
 		if a.isSignaled {
 			bursts = append(bursts, &cluster.Burst{RangeId: id, RequestRate: float64(a.burstCount) / time.Since(a.startedAt).Seconds(), Routes: a.routes})
 		}
-		if *a = (arrivals{usualCount: a.usualCount + (a.count-a.usualCount)*usualCountWeight}); a.usualCount < usualCountWeight/2 {
+		*a = arrivals{meanCount: a.meanCount + (a.count-a.meanCount)*meanCountWeight}
+		if a.meanCount < meanCountWeight/2 {
 			delete(d.ranges, id)
 		}
-		d.usualCount += a.usualCount
+		d.meanCount += a.meanCount
 	}
 	return bursts
 }

@@ -49,22 +49,29 @@ func (l *leader) addIntent(d *draft.Draft, reshape allocator.Reshape) error {
 	return nil
 }
 
-// runBalancer plans periodically, and at once when a node joins or a burst begins.
+func (l *leader) takeUrgency() bool {
+	l.trackerMu.Lock()
+	defer l.trackerMu.Unlock()
+	return l.tracker.TakeUrgency()
+}
+
+// runBalancer plans periodically, and at once when a node joins or a range with a burst can be split.
 func (l *leader) runBalancer() {
 	periodic := time.NewTimer(balanceInterval)
 	defer periodic.Stop()
 	for {
+		isDue := false
 		select {
 		case <-periodic.C:
+			isDue = true
 		case <-l.alarm:
-			l.trackerMu.Lock()
-			isUrgent := l.tracker.TakeUrgency()
-			l.trackerMu.Unlock()
-			if !isUrgent {
-				continue
-			}
+		case <-l.client.Changed():
 		case <-l.ctx.Done():
 			return
+		}
+		isUrgent := l.takeUrgency()
+		if !isDue && !isUrgent {
+			continue
 		}
 		start := time.Now()
 		reshapes := l.takeSnapshot(l.client.GetView().State).Plan()

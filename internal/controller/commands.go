@@ -55,7 +55,8 @@ func (l *leader) splitAt(ctx context.Context, request *cluster.Boundaries) error
 		for remaining := routes; len(remaining) > 0; {
 			index := d.FindRangeIndex(remaining[0])
 			if bytes.Equal(d.Ranges[index].Start, remaining[0]) {
-				if d.Pin(index); !d.Ranges[index].IsPinned {
+				d.Pin(index)
+				if !d.Ranges[index].IsPinned {
 					err = draft.ErrBusy
 				}
 				remaining = remaining[1:]
@@ -63,12 +64,13 @@ func (l *leader) splitAt(ctx context.Context, request *cluster.Boundaries) error
 			}
 			current := d.Ranges[index]
 			count, _ := slices.BinarySearchFunc(remaining, current.End, bytes.Compare)
-			if err = draft.ErrBusy; !d.IsBusy(current) {
+			err = draft.ErrBusy
+			if !d.IsBusy(current) {
 				if snapshot == nil {
 					snapshot = l.takeSnapshot(d.State)
 				}
 				pieces := make([]draft.Piece, count+1)
-				for position, owner := range snapshot.SpreadPieces(current.Owner, len(pieces)) {
+				for position, owner := range snapshot.SpreadChildren(current.Owner, len(pieces)) {
 					pieces[position] = draft.Piece{Start: remaining[max(0, position-1)], Owner: owner, IsPinned: true}
 				}
 				if err = l.startReshape(d, []*cluster.Range{current}, pieces...); !errors.Is(err, draft.ErrBusy) {
@@ -88,7 +90,8 @@ func (l *leader) splitEvenly(ctx context.Context, request *SplitRequest) error {
 	var current *cluster.Range
 	err := l.updateUntilDone(ctx, func(d *draft.Draft) error {
 		index, err := findRangeByID(d.State, request.RangeId)
-		if current = d.Ranges[index]; err == nil && d.IsBusy(current) {
+		current = d.Ranges[index]
+		if err == nil && d.IsBusy(current) {
 			return draft.ErrBusy
 		}
 		return err

@@ -128,7 +128,8 @@ func (s *instanceSet) updateInstances(listed []provision.Instance, view *cluster
 		tracked.hasRegistered = tracked.hasRegistered || node != nil
 		switch age := now.Sub(tracked.startedAt); {
 		case node.IsLive():
-			if tracked.stopAt = (time.Time{}); tracked.isStarting && s.monitor.getHealth(node.Id).isReady {
+			tracked.stopAt = time.Time{}
+			if tracked.isStarting && s.monitor.getHealth(node.Id).isReady {
 				tracked.isStarting = false
 				s.recordStartTime(age)
 			}
@@ -155,7 +156,9 @@ func (s *instanceSet) recordStartTime(measured time.Duration) {
 	if s.isStartTimeMeasured && measured < s.startTime {
 		measured = (3*s.startTime + measured) / 4
 	}
-	s.startTime, s.isStartTimeMeasured, s.startBackoff = measured, true, 0
+	s.startTime = measured
+	s.isStartTimeMeasured = true
+	s.startBackoff = 0
 }
 
 func (s *instanceSet) delayStarts(cause error) {

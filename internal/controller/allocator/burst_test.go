@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
+	"spate/internal/controller/draft"
 	"spate/internal/keys"
 )
 
@@ -65,4 +66,26 @@ func TestSmallBurstsThatTogetherOverloadNodeAreSpread(t *testing.T) {
 		targets[reshape.Pieces[0].Owner]++
 	}
 	require.Len(t, targets, 7)
+}
+
+func TestBurstOfMovingRangeIsSplitWhenItArrives(t *testing.T) {
+	c := newUniformCluster(t, 8, 1)
+	move := Reshape{Inputs: c.state.Ranges[:1], Pieces: []draft.Piece{{Owner: 2}}, Reason: ReasonNewNode}
+	intent, err := c.state.AddIntent(move.Inputs, move.Pieces)
+	require.NoError(t, err)
+	c.tracker.RecordIntent(c.now, intent, move)
+	burst := &cluster.Burst{RangeId: 1, RequestRate: 30_000}
+	for range 200 {
+		burst.Routes = append(burst.Routes, getRoute(7, c.random.IntN(1000)))
+	}
+	c.tracker.Observe(c.now, c.state.Nodes[0], &cluster.Heartbeat{IntervalNanos: int64(cluster.HeartbeatInterval), Bursts: []*cluster.Burst{burst}})
+	for range 5 {
+		c.now = c.now.Add(cluster.HeartbeatInterval)
+		require.True(t, c.tracker.TakeUrgency())
+		require.Empty(t, c.applyPlan())
+	}
+	c.state.AcceptIntent(intent.Id, []uint64{1})
+	plan := c.applyPlan()
+	require.Len(t, plan, 1)
+	require.GreaterOrEqual(t, len(plan[0].Pieces), 7)
 }

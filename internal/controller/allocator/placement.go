@@ -27,7 +27,8 @@ func fillEvenly(nodes []*Node, maxCount int, amount float64, getAmount func(*Nod
 		if cores > 0 && getAmount(node)/node.Cores >= amount/cores {
 			break
 		}
-		amount, cores = amount+getAmount(node), cores+node.Cores
+		amount += getAmount(node)
+		cores += node.Cores
 		allocations = append(allocations, allocation{node: node})
 	}
 	for index := range allocations {
@@ -49,7 +50,8 @@ func assignRuns(amounts []float64, allocations []allocation) []*Node {
 			allocations = allocations[1:]
 			remaining += allocations[0].amount
 		}
-		nodes[index], remaining = allocations[0].node, remaining-amount
+		nodes[index] = allocations[0].node
+		remaining -= amount
 	}
 	return nodes
 }
@@ -89,15 +91,15 @@ func (s *Snapshot) ChooseSuccessors(orphans []*cluster.Range) []uint64 {
 	return getIDs(s.placeRanges(ranges, candidates))
 }
 
-// SpreadPieces returns owners for the pieces of a range of source. It evens out the range counts, and
-// leaves a few pieces where they are.
-func (s *Snapshot) SpreadPieces(source uint64, pieceCount int) []uint64 {
+// SpreadChildren returns owners for the children of a range of source. It evens out the range counts, and
+// leaves a few children where they are.
+func (s *Snapshot) SpreadChildren(source uint64, childCount int) []uint64 {
 	receivers := s.getReceivers()
-	if len(receivers) == 0 || pieceCount < 4 {
-		return slices.Repeat([]uint64{source}, pieceCount)
+	if len(receivers) == 0 || childCount < 4 {
+		return slices.Repeat([]uint64{source}, childCount)
 	}
-	nodes := assignRuns(slices.Repeat([]float64{1}, pieceCount),
-		fillEvenly(receivers, pieceCount, float64(pieceCount), func(node *Node) float64 { return float64(node.RangeCount) }))
+	nodes := assignRuns(slices.Repeat([]float64{1}, childCount),
+		fillEvenly(receivers, childCount, float64(childCount), func(node *Node) float64 { return float64(node.RangeCount) }))
 	for _, node := range nodes {
 		node.RangeCount++
 	}

@@ -217,6 +217,11 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 			Range: current, SizeBytes: history.sizeBytes, IsBusy: true, samples: history.samples,
 			changedAt: history.changedAt, warmAt: history.warmAt, previousOwners: history.previousOwners, node: node,
 		}
+		hasBurst := now.Sub(history.burstAt) < load.FastTimeConstant
+		if hasBurst && (reshaping[current.Id] || current.IsPending()) { // the split follows the move at once
+			history.burstAt = now
+			t.needsPlan = true
+		}
 		if reshaping[current.Id] {
 			described.Load = history.load.value
 			described.node = targets[current.Id]
@@ -227,8 +232,7 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 			age := now.Sub(history.changedAt)
 			described.IsBusy = false
 			described.isHeld = age < history.splitBackoff || history.isManual && age < manualPlacementTime && !node.isSaturated
-			described.hasBurst = age >= history.splitBackoff && history.burstAt.After(history.changedAt) &&
-				now.Sub(history.burstAt) < load.FastTimeConstant
+			described.hasBurst = hasBurst && age >= history.splitBackoff
 			node.ranges = append(node.ranges, described)
 		}
 	}

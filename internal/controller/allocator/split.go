@@ -167,7 +167,8 @@ func chooseBoundaries(candidates []boundary, expectedShares []float64, minShare 
 		if best < 0 {
 			continue
 		}
-		chosen, usedShare = append(chosen, candidates[best]), candidates[best].shareBelow
+		chosen = append(chosen, candidates[best])
+		usedShare = candidates[best].shareBelow
 		candidates = candidates[best+1:]
 	}
 	return chosen

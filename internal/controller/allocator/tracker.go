@@ -209,7 +209,7 @@ func (t *Tracker) observeRanges(now time.Time, node *nodeHistory, heartbeat *clu
 	}
 }
 
-// TakeUrgency reports whether a node has joined or a burst has begun since the previous call.
+// TakeUrgency reports whether a node has joined or a burst has begun since the previous call, or a burst waits for a move.
 func (t *Tracker) TakeUrgency() bool {
 	needsPlan := t.needsPlan
 	t.needsPlan = false
@@ -245,6 +245,7 @@ func (h *rangeHistory) getChildBackoff(now time.Time) time.Duration {
 // RecordIntent passes the history of the inputs of an intent, which carries out reshape, on to its outputs.
 func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Reshape) {
 	inputs, parent := t.combineInputs(now, intent.Inputs), t.getRange(now, intent.Inputs[0].Id)
+	parent.burstAt = time.Time{}
 	var splitBackoff time.Duration
 	if len(reshape.Shares) > 1 {
 		splitBackoff = parent.getChildBackoff(now)
