@@ -114,9 +114,7 @@ func (p *planner) getGain(moved []*segment, target *Node) float64 {
 	}
 	for _, current := range moved {
 		source := current.node
-		// Even an idle range costs a handoff.
-		fixedWeight := handoffCost * p.getWeight(source.usage) / float64(source.RangeCount)
-		increase += (p.getWeight(current.usage) + current.share*fixedWeight) * handoffCost
+		increase += handoffCost * p.getWeight(current.usage)
 		if exchangeRate > 0 {
 			utilization = max(utilization, source.Load/source.Cores)
 		}

@@ -19,8 +19,6 @@ const DecisionInterval = cluster.HeartbeatInterval / 2
 const (
 	// batchInterval is the growth that one scale-out provides for beyond the start time.
 	batchInterval = 3 * time.Second
-	// minBatchShare of the node count is the least that a ramp adds at once, because every batch pauses ranges.
-	minBatchShare = 1.0 / 3
 	// maxRateGrowth bounds the forecast relative to the baseline rate, so the start of a load on an idle cluster is no ramp.
 	maxRateGrowth = 30
 	// Nodes are added above hysteresisRatio times the target utilization, and removed as far as the rest stay as much below it.
@@ -111,10 +109,6 @@ func (d *decision) getNodeCount(offeredLoad float64) int {
 	return int(math.Ceil(min(max(offeredLoad/d.nodeLoad, float64(max(d.config.MinNodes, d.MinCount))), float64(d.config.MaxNodes))))
 }
 
-func (d *decision) getServingCapacity() float64 {
-	return d.nodeLoad * float64(d.NodeCount-d.StartingCount)
-}
-
 // estimateRequestCost returns the load of one more request per second. On nearly idle nodes, the measured cost is a
 // small difference of CPU time and estimated overhead, and varies fourfold between runs. It can then show that
 // requests are expensive, but not that they are cheap.
@@ -122,7 +116,7 @@ func (d *decision) estimateRequestCost() float64 {
 	// Idle nodes and nodes with cold caches both have a higher cost than the larger cluster will have.
 	cost := min(d.recent.getQuantile(0.25, 0, 2*trendWindow, observation.getCost),
 		d.recent.getMedian(0, load.FastTimeConstant, observation.getCost), load.MaxUnitCost.Seconds())
-	if 3*d.present.load < d.getServingCapacity() && d.ExpectedGrowth > 2 {
+	if 3*d.present.load < d.nodeLoad*float64(d.NodeCount-d.StartingCount) && d.ExpectedGrowth > 2 {
 		return max(cost, load.AssumedRequestCost.Seconds())
 	}
 	return cost
@@ -136,7 +130,7 @@ func (d *decision) scaleOut() {
 			d.beforeScaleOut = nil
 		}
 	case d.canRaiseGoodput(d.present, d.StartTime):
-		d.floor = d.getNodeCount(max(d.forecast, capacity+min(d.forecast-d.present.load, minBatchShare*d.getServingCapacity())))
+		d.floor = d.getNodeCount(d.forecast)
 		d.scaledOutAt = d.present.at
 		if d.beforeScaleOut == nil || d.present.at.Sub(d.beforeScaleOut.at) >= d.StartTime {
 			d.beforeScaleOut = new(d.present)

@@ -130,7 +130,7 @@ func (n *Node) Observe(now time.Time, heartbeat *cluster.Heartbeat) {
 		n.Waiting = max(n.Unserved, n.Served*min(queueDelay.Seconds()/FastTimeConstant.Seconds(), 1))
 	}
 	if !n.HasQueue {
-		n.arrivalCost.observe(n.Served, arrivalRate+remoteRate, interval)
+		n.arrivalCost.observe(min(n.Served, (arrivalRate+remoteRate)*MaxUnitCost.Seconds()), arrivalRate+remoteRate, interval)
 	}
 	var operationCount uint64
 	for _, partition := range heartbeat.Partitions {

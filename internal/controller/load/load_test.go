@@ -39,3 +39,14 @@ func TestRemoveOverheadDiscountsOnlyCheapRequestsOnNodesWithIdleTime(t *testing.
 	require.InDelta(t, 2, RemoveOverhead(2, 2, 30_000), 0.001)
 	require.Less(t, RemoveOverhead(0.05, 1, 0), 0.003)
 }
+
+// Otherwise the first requests after a bulk load look like an overload, and their range is split.
+func TestBulkLoadDoesNotRaiseCostOfLaterRequests(t *testing.T) {
+	node := &Node{Cores: 1}
+	for index := range 50 {
+		node.Observe(time.Unix(0, 0).Add(time.Duration(index)*cluster.HeartbeatInterval), &cluster.Heartbeat{
+			IntervalNanos: int64(cluster.HeartbeatInterval), CpuNanos: int64(cluster.HeartbeatInterval), Requests: &cluster.RequestLoad{ArrivalCount: 1},
+		})
+	}
+	require.InEpsilon(t, AssumedRequestCost.Seconds(), node.GetArrivalCost(), 0.25)
+}

@@ -108,7 +108,8 @@ func (w *workload) drawAccess(span cellSpan) *cluster.Access {
 func (w *workload) drawCell(span cellSpan) int {
 	remaining := w.random.Float64() * w.getShare(span)
 	for _, hot := range w.hotSpans {
-		if remaining -= w.getHotShare(hot, span); remaining < 0 {
+		remaining -= w.getHotShare(hot, span)
+		if remaining < 0 {
 			first := max(hot.first, span.first)
 			return first + w.random.IntN(min(hot.end, span.end)-first)
 		}
