@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/cluster"
 	"spate/internal/keys"
 )
 
@@ -81,6 +82,18 @@ func TestShardsOfTableAndIndexesStayTogether(t *testing.T) {
 	for _, current := range c.state.Ranges {
 		require.False(t, isInSpreadShard(current.Start) && len(current.Start) > keys.GroupLength, "%x lies inside a shard", current.Start)
 	}
+}
+
+// The samples cover only two runs of serial IDs.
+func TestShardedRangeIsDividedIntoEqualShards(t *testing.T) {
+	group := keys.NewShardedGroup(keys.FirstUserID, keys.ByIntegerRun, 0)
+	plan := planOverload(func(index int) *cluster.Access {
+		route := getGroupRoute(group, keys.FirstSpreadInteger+index)
+		return &cluster.Access{Low: route, High: route}
+	})
+	require.Len(t, plan, 1)
+	require.InDeltaSlice(t, []float64{0.25, 0.25, 0.25, 0.25}, plan[0].Shares, 1e-9)
+	require.Equal(t, keys.AppendGroup(nil, group+5), plan[0].Pieces[1].Start)
 }
 
 // Each transaction inserts 20 consecutive rows into the second table, which all coordinators share.

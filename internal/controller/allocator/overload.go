@@ -6,9 +6,6 @@ import (
 	"spate/internal/decay"
 )
 
-// steadyThresholdRatio raises the threshold for a node that has no queue and expects no growth. No client waits for it.
-const steadyThresholdRatio = 4
-
 // overloadDetector is a CUSUM test on each node's load. A node is overloaded once its load above a limit, summed over
 // time, equals what a rebalancing costs. So a large excess is acted on at once, a small one after seconds, and a
 // stall or a compaction not at all.
@@ -53,13 +50,9 @@ func (d *overloadDetector) observe(node *nodeHistory, interval time.Duration) {
 		return
 	}
 	excess := (node.Served+node.Waiting)/node.Cores/d.limit - 1
-	node.excessSeconds = min(max(node.excessSeconds+excess*interval.Seconds(), 0), steadyThresholdRatio*d.getThreshold(node.ReportedAt))
+	node.excessSeconds = min(max(node.excessSeconds+excess*interval.Seconds(), 0), d.getThreshold(node.ReportedAt))
 }
 
-func (d *overloadDetector) isOverloaded(node *nodeHistory, expectsGrowth bool) bool {
-	threshold := d.getThreshold(node.ReportedAt)
-	if !node.IsSaturated && !expectsGrowth {
-		threshold *= steadyThresholdRatio
-	}
-	return node.excessSeconds >= threshold
+func (d *overloadDetector) isOverloaded(node *nodeHistory) bool {
+	return node.excessSeconds >= d.getThreshold(node.ReportedAt)
 }

@@ -140,7 +140,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		described := &Node{
 			ID: node.Id, Cores: history.Cores, IsDraining: node.State == cluster.NodeState_DRAINING, IsHealthy: isHealthy(node.Id),
 			isSaturated: history.IsSaturated, isBacklogged: now.Sub(history.BackloggedAt) < load.SlowTimeConstant,
-			isOverloaded: t.overload.isOverloaded(history, t.ExpectedGrowth > 1), isNew: now.Sub(history.joinedAt) < cooldown,
+			isOverloaded: t.overload.isOverloaded(history), isNew: now.Sub(history.joinedAt) < cooldown,
 		}
 		if described.IsHealthy {
 			reportedLoad += history.Served + history.Waiting

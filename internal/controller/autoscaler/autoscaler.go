@@ -54,10 +54,9 @@ type Autoscaler struct {
 	// scaledOutAt is the time of the last scale-out, risingAt that of the last trend or saturation, and neededAt the
 	// last at which no node could be removed. The start of the history counts as each.
 	scaledOutAt, risingAt, neededAt time.Time
-	// beforeScaleOut is the demand before the last scale-out, until that has been enough. beforeScaleIn is the demand
-	// before a scale-in, until rescalePeaks has used it.
-	beforeScaleOut, beforeScaleIn *observation
-	previousCount, floor          int
+	// beforeScaleOut is the demand before the last scale-out, until that has been enough.
+	beforeScaleOut       *observation
+	previousCount, floor int
 }
 
 // New returns an autoscaler that removes no node until it has seen a whole scale-in delay. inherited is the history of
@@ -166,7 +165,6 @@ func (d *decision) scaleIn() {
 		d.neededAt = now
 	} else if now.Sub(d.neededAt) >= delay/10 {
 		d.floor = min(d.floor, ceiling)
-		d.beforeScaleIn = new(d.present)
 		d.Ceiling = ceiling
 		d.CeilingReason = fmt.Sprintf("offered load stayed at or below %.1f cores for %s", peak.load, delay)
 	}
@@ -179,7 +177,6 @@ func (a *Autoscaler) recordDemand(now time.Time, demand Demand) (present observa
 	}
 	present = a.recent.estimatePresent()
 	present.at = now
-	a.rescalePeaks(present)
 	a.peaks = slices.DeleteFunc(a.peaks, func(old observation) bool {
 		return old.load < present.load || now.Sub(old.at) > a.config.ScaleInDelay
 	})
@@ -200,18 +197,4 @@ func (a *Autoscaler) canRaiseGoodput(present observation, startTime time.Duratio
 	}
 	age := present.at.Sub(before.at)
 	return age < startTime || age > a.config.ScaleInDelay || present.completionRate >= hysteresisRatio*before.completionRate
-}
-
-// rescalePeaks lowers the recorded peaks by as much as a scale-in has lowered the cost of a request, at most by half.
-// A lightly loaded node spends most of its CPU on log writes, whose number depends on the node count, so without this
-// every further step would wait for a whole scale-in delay.
-func (a *Autoscaler) rescalePeaks(present observation) {
-	before := a.beforeScaleIn
-	if before == nil || before.load == 0 || present.at.Sub(before.at) < 2*trendWindow {
-		return
-	}
-	for index := range a.peaks {
-		a.peaks[index].load *= min(1, max(present.getCost()/before.getCost(), 0.5))
-	}
-	a.beforeScaleIn = nil
 }
