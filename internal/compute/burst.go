@@ -11,8 +11,8 @@ import (
 const (
 	// A burst begins when a range has received burstRatio times its mean count of requests since the last
 	// report, and burstSlack more. meanCountWeight is the weight of one report in that mean count.
-	burstRatio       = 4
-	burstSlack       = 8
+	burstRatio      = 4
+	burstSlack      = 8
 	meanCountWeight = 0.125
 	// A burst is reported once it has minBurstRouteCount requests and has lasted minBurstDuration.
 	minBurstRouteCount = 48

@@ -231,7 +231,7 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 		if node != nil && node.IsHealthy && !current.IsPending() && now.Sub(history.declinedAt) >= load.FastTimeConstant {
 			age := now.Sub(history.changedAt)
 			described.IsBusy = false
-			described.isHeld = age < history.splitBackoff || history.isManual && age < manualPlacementTime && !node.isSaturated
+			described.isHeld = age < history.splitBackoff || now.Sub(history.commandedAt) < manualPlacementTime && !node.isSaturated
 			described.hasBurst = hasBurst && age >= history.splitBackoff
 			node.ranges = append(node.ranges, described)
 		}

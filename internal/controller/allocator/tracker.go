@@ -65,10 +65,11 @@ type rangeHistory struct {
 	previousOwners [2]uint64
 	// splitBackoff is how long the range stays as it is after the split that made it. It grows while splits do not help.
 	splitBackoff time.Duration
-	isManual     bool
-	warmAt       time.Time
-	declinedAt   time.Time
-	burstAt      time.Time
+	// commandedAt is when a command placed the range, or the range from which it was split.
+	commandedAt time.Time
+	warmAt      time.Time
+	declinedAt  time.Time
+	burstAt     time.Time
 	// seenAt is when the range was last in the cluster state or in a report.
 	seenAt time.Time
 }
@@ -246,6 +247,9 @@ func (h *rangeHistory) getChildBackoff(now time.Time) time.Duration {
 func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Reshape) {
 	inputs, parent := t.combineInputs(now, intent.Inputs), t.getRange(now, intent.Inputs[0].Id)
 	parent.burstAt = time.Time{}
+	if reshape.Reason == ReasonManual {
+		parent.commandedAt = now
+	}
 	var splitBackoff time.Duration
 	if len(reshape.Shares) > 1 {
 		splitBackoff = parent.getChildBackoff(now)
@@ -257,7 +261,7 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 		history := t.getRange(now, output.Id)
 		history.changedAt = now
 		history.splitBackoff = splitBackoff
-		history.isManual = reshape.Reason == ReasonManual
+		history.commandedAt = parent.commandedAt
 		if output.Owner != intent.Source {
 			history.previousOwners = [2]uint64{intent.Source, history.previousOwners[0]}
 			t.recordTransfer(now, intent.Source)
