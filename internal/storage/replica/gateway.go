@@ -173,8 +173,8 @@ func (n *Node) List(ctx context.Context, prefix, firstName string) ([]Object, er
 // executeOnLeader repeats op only while it is certain that op has had no effect.
 func (n *Node) executeOnLeader(ctx context.Context, shardIndex int, op *operation, delay *Delay) result {
 	start := time.Now()
-	if delay.isPending() && delay.Until.After(start) {
-		start = delay.Until
+	if delay.isPending() && delay.Deadline.After(start) {
+		start = delay.Deadline
 	} else {
 		delay.Wait()
 	}

@@ -62,8 +62,8 @@ type Node struct {
 	throttle              throttle
 	writeLimit, readLimit *rate.Limiter
 
-	batchesMu sync.Mutex
-	batches   map[int64]*batch // By start time in microseconds.
+	batchMu   sync.Mutex
+	openBatch *batch // nil if no submission waits.
 
 	mu          sync.Mutex
 	shards      []*shard // By shard index; nil for a shard without a replica here.
@@ -94,7 +94,7 @@ func Open(options Options) (*Node, error) {
 	n := &Node{
 		options: options, logger: options.Logger, transport: newPeerTransport(options.PeerTLS),
 		shards: make([]*shard, nodeCount), peers: make([]*peer, nodeCount), leaderHints: make([]atomic.Int32, nodeCount),
-		lastRequestID: rand.Uint64(), liveBytes: map[uint32]int64{}, batches: map[int64]*batch{},
+		lastRequestID: rand.Uint64(), liveBytes: map[uint32]int64{},
 		throttle:   throttle{limit: 4 * minBytesPerTick},
 		writeLimit: newRateLimit(options.MaxWriteRate / float64(nodeCount)), readLimit: newRateLimit(options.MaxReadRate / float64(nodeCount)),
 	}
@@ -179,7 +179,7 @@ func (n *Node) stopOnError(err error) {
 }
 
 // runPeriodically starts at a multiple of tickInterval on the clock, so that its wake-ups and packets
-// coincide with those of batches and of other nodes.
+// coincide with those of other nodes.
 func (n *Node) runPeriodically(interval time.Duration, task func()) {
 	time.Sleep(tickInterval - time.Duration(time.Now().UnixNano())%tickInterval)
 	ticker := time.NewTicker(interval)

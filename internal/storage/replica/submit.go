@@ -16,13 +16,16 @@ type submission struct {
 	reply     chan<- result // Receives exactly one result, and has room for it.
 }
 
-// batch holds the submissions that share a start time. They take one Raft round and one fsync together.
+// batch holds submissions that take one Raft round and one fsync together. It starts at the earliest of their
+// deadlines, which gives the fewest rounds. See journal/storage-wakeups.md.
 type batch struct {
 	submissions []submission
+	deadline    time.Time
+	timer       *time.Timer
 	startTime   time.Time // When the batch actually started; set before any reply.
 }
 
-// execute runs op on this replica if it is the leader, not before delay.Until.
+// execute runs op on this replica if it is the leader, after delay.
 func (s *shard) execute(ctx context.Context, op *operation, delay *Delay) result {
 	n, reply := s.node, make(chan result, 1)
 	if err := n.chargeRateLimit(op); err != nil {
@@ -34,7 +37,7 @@ func (s *shard) execute(ctx context.Context, op *operation, delay *Delay) result
 	}
 	var joined *batch
 	if delay.isPending() {
-		joined = n.joinBatch(delay.Until, next)
+		joined = n.joinBatch(delay.Deadline, next)
 	} else {
 		n.update(func() { n.submitAll([]submission{next}) })
 	}
@@ -50,24 +53,32 @@ func (s *shard) execute(ctx context.Context, op *operation, delay *Delay) result
 	return result{err: ErrUnavailable}
 }
 
-func (n *Node) joinBatch(startTime time.Time, next submission) *batch {
-	n.batchesMu.Lock()
-	defer n.batchesMu.Unlock()
-	key := startTime.UnixMicro()
-	joined := n.batches[key]
-	if joined == nil {
-		joined = &batch{}
-		n.batches[key] = joined
-		time.AfterFunc(time.Until(startTime), func() {
-			n.batchesMu.Lock()
-			delete(n.batches, key)
-			n.batchesMu.Unlock()
-			joined.startTime = time.Now()
-			n.update(func() { n.submitAll(joined.submissions) })
-		})
+// joinBatch adds next to the open batch, which then starts no later than deadline.
+func (n *Node) joinBatch(deadline time.Time, next submission) *batch {
+	n.batchMu.Lock()
+	defer n.batchMu.Unlock()
+	if n.openBatch == nil {
+		n.openBatch = &batch{deadline: deadline, timer: time.AfterFunc(time.Until(deadline), n.startBatch)}
+	}
+	joined := n.openBatch
+	if deadline.Before(joined.deadline) {
+		joined.deadline = deadline
+		wasPending := joined.timer.Stop()
+		if wasPending {
+			joined.timer.Reset(time.Until(deadline))
+		}
 	}
 	joined.submissions = append(joined.submissions, next)
 	return joined
+}
+
+func (n *Node) startBatch() {
+	n.batchMu.Lock()
+	started := n.openBatch
+	n.openBatch = nil
+	n.batchMu.Unlock()
+	started.startTime = time.Now()
+	n.update(func() { n.submitAll(started.submissions) })
 }
 
 func (n *Node) submitAll(submissions []submission) {
@@ -122,11 +133,11 @@ func (n *Node) hasFullReplica(shardIndex int) bool {
 	return false
 }
 
-// Delay postpones an operation. Operations with the same Until are committed together. A Delay serves
+// Delay postpones an operation until Deadline, or until that of another waiting operation. A Delay serves
 // one request at a time; nil means no delay.
 type Delay struct {
-	Until time.Time
-	// EndTime is when the wait ended, which timers make slightly later than Until. It is zero before that.
+	Deadline time.Time
+	// EndTime is when the wait ended, which a timer can make slightly later than Deadline. It is zero before that.
 	EndTime time.Time
 }
 
@@ -135,7 +146,7 @@ func (d *Delay) isPending() bool { return d != nil && d.EndTime.IsZero() }
 // Wait blocks until the delay has ended.
 func (d *Delay) Wait() {
 	if d.isPending() {
-		time.Sleep(time.Until(d.Until))
+		time.Sleep(time.Until(d.Deadline))
 		d.EndTime = time.Now()
 	}
 }

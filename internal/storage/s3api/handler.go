@@ -28,8 +28,9 @@ const (
 	// maxConcurrentRequests and largeBodyBudget bound the node's memory.
 	maxConcurrentRequests = 8192
 	largeBodyBudget       = 2 * replica.MaxObjectSize
-	maxEffectInterval     = 10 * time.Millisecond
 	bodyReadTimeout       = 5 * time.Minute
+	// maxPercentBeforeEffect bounds the part of a request's injected latency that precedes its effect.
+	maxPercentBeforeEffect = 95
 )
 
 // Faults gives the share of requests that suffer each injected fault. storage.Faults documents the fields.
@@ -106,7 +107,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 
 	start := time.Now()
 	latency := h.drawLatency()
-	r.delay.Until = h.drawEffectTime(start, latency)
+	r.delay.Deadline = start.Add(latency * maxPercentBeforeEffect / 100)
 	var reply response
 	if err == nil {
 		reply, err = h.executeRequest(r)
@@ -135,22 +136,6 @@ func (h *Handler) drawLatency() time.Duration {
 		latency += rand.N(h.options.Faults.TailLatency + 1)
 	}
 	return latency
-}
-
-// drawEffectTime chooses when, within its injected latency, a request takes effect. The choice does not
-// change that latency, so it is made from a grid of clock times: requests then share Raft rounds and
-// fsyncs, which dominate the node's CPU time (journal/storage-cpu.md).
-func (h *Handler) drawEffectTime(start time.Time, latency time.Duration) time.Time {
-	interval := min(h.options.MinLatency, maxEffectInterval)
-	if interval == 0 {
-		return start.Add(rand.N(latency + 1))
-	}
-	// Most requests can wait for a point of a coarser grid, so a lightly loaded node skips most other points.
-	if coarse := 2 * interval; coarse-time.Duration(start.UnixNano())%coarse <= latency {
-		interval = coarse
-	}
-	first := interval - time.Duration(start.UnixNano())%interval
-	return start.Add(first + interval*rand.N((latency-first)/interval+1))
 }
 
 func (h *Handler) readRequest(r *request) error {
