@@ -60,7 +60,8 @@ func FileName(node, sequence uint64) string { return File.Name(node, sequence) }
 // FormatVersion is the newest envelope version that this build reads, and the one that it writes.
 const FormatVersion = 3
 
-const trailerLength = 8
+// TrailerLength is the number of bytes that Wrap appends.
+const TrailerLength = 8
 
 // ErrCorrupt reports an object whose checksum or structure is invalid.
 var ErrCorrupt = errors.New("object is corrupt")
@@ -79,7 +80,7 @@ func Wrap(name string, payload []byte) []byte {
 
 // Unwrap verifies an object written by Wrap and returns its payload.
 func Unwrap(name string, data []byte) ([]byte, error) {
-	length := len(data) - trailerLength
+	length := len(data) - TrailerLength
 	if length < 0 || binary.LittleEndian.Uint32(data[length+4:]) != computeChecksum(name, data[:length+4]) {
 		return nil, fmt.Errorf("%w: checksum mismatch in %s", ErrCorrupt, name)
 	}

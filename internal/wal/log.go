@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +21,7 @@ import (
 	"spate/internal/hlc"
 	"spate/internal/layout"
 	"spate/internal/objstore"
+	"spate/internal/spinlock"
 	"spate/internal/wakeup"
 )
 
@@ -55,7 +55,7 @@ func (b Barrier) getRequiredClock() hlc.Timestamp {
 type pendingSlot struct {
 	index     uint64
 	clock     hlc.Timestamp // hlc.Max while the slot is open
-	data      []byte
+	data      []byte        // the header and the records, until Run replaces them by the encoded object
 	startedAt time.Time
 	isStored  bool
 	callbacks []func(error)
@@ -78,7 +78,7 @@ type Log struct {
 	durableSlot  atomic.Uint64 // every lower slot is durable
 	witness      witnessState
 
-	mu sync.Mutex
+	mu spinlock.Mutex
 	// pending holds the slots in flight, then the open slot.
 	pending     []*pendingSlot
 	isRequested bool // the open slot must be written
@@ -90,7 +90,7 @@ type Log struct {
 func NewLog(store objstore.Store, node uint64, clock *hlc.Clock, slotInterval time.Duration) *Log {
 	log := &Log{store: objstore.NewReliable(store), node: node, clock: clock, wake: make(chan struct{}, 1)}
 	log.SetPace(Pace{slotInterval, slotInterval})
-	log.openSlot(0, 0)
+	log.pending = []*pendingSlot{newOpenSlot(nil)}
 	log.witness.wake = make(chan struct{}, 1)
 	return log
 }
@@ -102,9 +102,9 @@ func (l *Log) SetPace(pace Pace) {
 	l.pacer.Pace = pace
 }
 
-func (l *Log) openSlot(index uint64, capacity int) {
-	data := make([]byte, slotHeaderLength, 256+min(capacity, 1<<20))
-	l.pending = append(l.pending, &pendingSlot{index: index, clock: hlc.Max, data: data, done: make(chan struct{})})
+// newOpenSlot takes an empty buffer for the slot's data.
+func newOpenSlot(buffer []byte) *pendingSlot {
+	return &pendingSlot{clock: hlc.Max, data: append(buffer, make([]byte, slotHeaderLength)...), done: make(chan struct{})}
 }
 
 func (l *Log) getOpenSlot() *pendingSlot { return l.pending[len(l.pending)-1] }
@@ -250,17 +250,21 @@ func (l *Log) GetStall() time.Duration {
 func (l *Log) Run(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	previousClock := l.clock.Now()
+	previousClock, next := l.clock.Now(), newOpenSlot(nil)
+	var encoder slotEncoder
 	for ctx.Err() == nil {
 		select {
 		case <-l.wake:
 		case <-ctx.Done():
 		}
 		for ctx.Err() == nil {
-			slot, interval := l.closeSlot()
+			slot, interval := l.closeSlot(next)
 			if slot == nil {
 				break
 			}
+			records := slot.data
+			slot.data = encoder.encodeSlot(layout.Slot.Name(l.node, slot.index), records)
+			next = newOpenSlot(recycleBuffer(records))
 			if l.CheckHistory != nil && slot.clock-previousClock >= historyCheckGap {
 				// The next slot waits too, because it could extend the log of the other history.
 				l.storeSlot(ctx, slot, l.createSlotAndCheckHistory, fail)
@@ -279,7 +283,8 @@ func (l *Log) Run(ctx context.Context) error {
 	return l.err
 }
 
-func (l *Log) closeSlot() (*pendingSlot, time.Duration) {
+// closeSlot replaces the open slot by next. It returns nil if no slot is requested or the window is full.
+func (l *Log) closeSlot(next *pendingSlot) (*pendingSlot, time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.isRequested || len(l.pending) > window {
@@ -288,14 +293,15 @@ func (l *Log) closeSlot() (*pendingSlot, time.Duration) {
 	slot := l.getOpenSlot()
 	slot.clock, slot.startedAt, l.isRequested = l.clock.Now(), time.Now(), false
 	encodeHeader(slot.data, slot.clock, l.durableSlot.Load())
-	l.openSlot(slot.index+1, len(slot.data)*5/4)
+	next.index = slot.index + 1
+	l.pending = append(l.pending, next)
 	interval := l.pacer.closeSlot(slot.startedAt, l.store.WasThrottledSince(objstore.OpPut, l.pacer.closedAt))
 	return slot, interval
 }
 
 func (l *Log) createSlot(ctx context.Context, slot *pendingSlot) error {
 	name := layout.Slot.Name(l.node, slot.index)
-	existing, err := l.store.CreateWithSpare(ctx, name, encodeSlot(name, slot.data))
+	existing, err := l.store.CreateWithSpare(ctx, name, slot.data)
 	return convertCreateResult(name, existing, err)
 }
 
@@ -313,11 +319,10 @@ func (l *Log) createSlotAndCheckHistory(ctx context.Context, slot *pendingSlot) 
 	historyErr := make(chan error, 1)
 	go func() { historyErr <- l.CheckHistory(ctx) }()
 	names := ListNames(l.node, slot.index)
-	object := encodeSlot(names[0], slot.data)
 	var creates errgroup.Group
 	for _, name := range names {
 		creates.Go(func() error {
-			existing, err := objstore.Create(ctx, l.store, name, object)
+			existing, err := objstore.Create(ctx, l.store, name, slot.data)
 			return convertCreateResult(name, existing, err)
 		})
 	}

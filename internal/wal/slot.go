@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -27,6 +28,7 @@ const (
 	version1Window = 24
 	// minCompressedLength is the length from which a slot has enough similar records to compress.
 	minCompressedLength = 1 << 10
+	maxRecycledCapacity = 2 << 20
 )
 
 // Slot is a decoded data slot.
@@ -59,15 +61,26 @@ func encodeHeader(data []byte, clock hlc.Timestamp, durableCount uint64) {
 	binary.LittleEndian.PutUint64(data[17:], durableCount)
 }
 
-// encodeSlot returns the object for a data slot. A byte costs storage several times the CPU time that compressing it
+// slotEncoder keeps a buffer from one slot to the next.
+type slotEncoder struct{ compressed []byte }
+
+// encodeSlot returns a new object for a data slot. A byte costs storage several times the CPU time that compressing it
 // takes; see journal/storage-wakeups.md.
-func encodeSlot(name string, data []byte) []byte {
+func (e *slotEncoder) encodeSlot(name string, data []byte) []byte {
 	if len(data) >= minCompressedLength {
-		buffer := make([]byte, 1+s2.MaxEncodedLen(len(data)))
-		buffer[0] = compressedSlot
-		data = buffer[:1+len(s2.Encode(buffer[1:], data))]
+		buffer := slices.Grow(append(e.compressed, compressedSlot), s2.MaxEncodedLen(len(data)))
+		data = buffer[:1+len(s2.Encode(buffer[1:cap(buffer)], data))]
+		e.compressed = recycleBuffer(buffer)
 	}
-	return layout.Wrap(name, data)
+	return layout.Wrap(name, append(make([]byte, 0, len(data)+layout.TrailerLength), data...))
+}
+
+// recycleBuffer returns buffer with length 0, or nil if it is too large to keep.
+func recycleBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxRecycledCapacity {
+		return nil
+	}
+	return buffer[:0]
 }
 
 func encodeSeal(name string) []byte { return layout.Wrap(name, []byte{sealSlot}) }
