@@ -30,6 +30,41 @@ The stand-in's CPU time did not change measurably (288 to 334 µs).
 Four saturated two-core nodes, with about 1,100 GET/s among them, spent 2.6% of their CPU time in GETs. That is about 170 µs each, so the aim is missed.
 A third of it is the kernel. Most of the fall from a third to 2.6% comes from making fewer GETs ([cold-reads.md](cold-reads.md)).
 
+## A new process's first burst
+
+The 96 connections were opened one at a time per endpoint, and without resumption: a client receives its session ticket only when it reads a response.
+Client CPU time of one connection, in µs, two runs of 400 on a shared machine:
+
+| Key exchange | Full handshake | Resumed |
+|---|---|---|
+| X25519MLKEM768 (Go's default) | 939, 881 | 741, 749 |
+| X25519 | 729, 738 | 500, 640 |
+| P-256 (kept) | 666, 614 | 433, 420 |
+
+The price is that recorded traffic has no post-quantum protection. `Preconnect` now sends one request first, and then dials 16 at once. A server without
+resumption costs the first column; Amazon S3 was not measured. `go test -tags faults ./internal/storage -run TestFirstBurst -v -cpu 1`, 512 GETs at once:
+
+| Connections in advance | Before: their CPU time, ms | Burst, ms | Now: their CPU time, ms | Burst, ms |
+|---|---|---|---|---|
+| 0 | | 226, 190, 195 | | 155, 148, 140 |
+| 96 (before) | 74, 78, 77 | 151, 126, 139 | 38, 36, 47 | 121, 167, 118 |
+| 256 (now) | 196, 166, 189 | 97, 86, 91 | 97, 102, 89 | 91, 83, 114 |
+
+## Why the client is not the SDK's
+
+Each row removes a layer. The first two figures come from a trial of libraries before this client was written: 16 KiB without TLS, 16 in flight. The others are 8 KiB with TLS,
+96 in flight on one processor with a 100 MiB heap, in turn on a shared machine. The SDK's client was not measured again.
+
+| Client CPU time of a ranged GET, µs | Library trial | Against the stand-in |
+|---|---|---|
+| The AWS SDK's S3 client | 159 | |
+| `net/http` and the SDK's signer, without retries or hedges | 61 | 113, 117, 133 |
+| This client, with both | | 70, 73, 82 |
+| The floor: write a request that is already signed, and read the response without parsing it | | 39, 41, 39 |
+
+The SDK's client also runs on `net/http`, which closes the connection of each request that loses to its hedge. The SDK still supplies the credential chain, and the tests compare
+signatures with its signer. The 70 to 82 µs hold for a closed loop on loopback. `TestCost/get` on one processor gives 123 µs with its load generator, and the 170 µs on separate machines was not measured again.
+
 ## Not built
 
 | Option | Reason |

@@ -59,3 +59,20 @@ from 400 PUT/s on, almost all of it wake-ups.
 
 A one-core node's collector runs for about 20 ms every 2 s at 5,000 requests/s, and a flush about as long every 3 s. Together that is 2% of the time on
 each node, which is the likely source of the p99 of commits on three nodes.
+
+## Large clusters
+
+At 16 ms, 300 nodes wrote 17,400 PUT/s, which costs $313 an hour on Amazon S3. The interval now grows so that a cluster writes at most 6,000 slots a second, up to 50 ms.
+`TestPutRateOfLargeClustersIsBounded` runs one log in virtual time and multiplies by the node count. PUTs include hedges, but no files or checkpoints.
+
+| Nodes | No limit: PUT/s; p99 of a record, ms | 6,000 slots/s (kept) | 3,000 slots/s |
+|---|---|---|---|
+| 60 | 3,834; 43 | 3,834; 43 | 3,054; 47 |
+| 100 | 6,390; 43 | 6,140; 44 | 3,070; 60 |
+| 150 | 9,585; 43 | 6,120; 52 | 3,075; 76 |
+| 300 | 19,140; 44 | 6,150; 76 | 6,150; 76 |
+
+The lower limit would slow the clusters that serve the spike, and a hot shift waits for several slots in turn.
+
+A spike to 7,000 requests/s on four nodes with `--max-write-rate 200 --max-read-rate 320`, about half of the PUTs that they would send, completed every request and passed the checker.
+Its worst window was 104 ms (one run, shared machine).
