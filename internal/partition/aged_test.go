@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +15,6 @@ import (
 
 // An aged partition is one show.
 const (
-	agedShowCount    = 1024
 	agedSectionCount = 24
 	agedSeatCount    = 500
 	agedFlushCount   = 110
@@ -31,31 +31,31 @@ func appendSaleKey(buffer []byte, index keys.IndexID, elements ...int) []byte {
 	return buffer
 }
 
-func (h *harness) loadShow(b *testing.B, show int) *Partition {
+func (h *harness) loadShow(t testing.TB, show int) *Partition {
 	start, end := appendSaleKey(nil, seatIndex, show), appendSaleKey(nil, seatIndex, show+1)
 	p := h.open(&Image{Layout: &Descriptor{Start: keys.GetRoute(start), End: keys.GetRoute(end)}})
-	bulk, err := h.store.WriteBulk(b.Context(), func(yield func(key, value []byte) bool) {
+	bulk, err := h.store.WriteBulk(t.Context(), func(yield func(key, value []byte) bool) {
 		var key []byte
 		for number := range agedSectionCount * agedSeatCount {
 			key = appendSaleKey(key[:0], seatIndex, show, number/agedSeatCount, number%agedSeatCount)
 			yield(key, []byte{})
 		}
 	})
-	require.NoError(b, err)
+	require.NoError(t, err)
 	p.Ingest(bulk.Files, 1, 1)
 	bulk.Finish()
 	return p
 }
 
-// BenchmarkAgedSale reads 12 million seats after a sale of five minutes, with a cache that holds a tenth of them unpacked.
-// Nearly every read misses the processor's cache.
-func BenchmarkAgedSale(b *testing.B) {
-	h, random := newHarness(b, 128<<20), rand.New(rand.NewPCG(1, 2))
-	partitions := make([]*Partition, agedShowCount)
+type hold struct{ show, section, id int }
+
+// runSale loads shows and applies the holds of five minutes, with a flush for every three seconds.
+func (h *harness) runSale(t testing.TB, showCount int) ([]*Partition, []hold) {
+	random := rand.New(rand.NewPCG(1, 2))
+	partitions := make([]*Partition, showCount)
 	for show := range partitions {
-		partitions[show] = h.loadShow(b, show)
+		partitions[show] = h.loadShow(t, show)
 	}
-	type hold struct{ show, section, id int }
 	var holds []hold
 	commit := hlc.Timestamp(1 << 60)
 	for flushCount := range agedFlushCount + 1 {
@@ -63,8 +63,8 @@ func BenchmarkAgedSale(b *testing.B) {
 			h.flush(commit, partitions...)
 			h.compact(commit, partitions...)
 		}
-		for range agedShowCount * agedHoldsPerShow {
-			added, seat := hold{random.IntN(agedShowCount), random.IntN(agedSectionCount), 1<<40 + len(holds)}, random.IntN(agedSeatCount-2)
+		for range showCount * agedHoldsPerShow {
+			added, seat := hold{random.IntN(showCount), random.IntN(agedSectionCount), 1<<40 + len(holds)}, random.IntN(agedSeatCount-2)
 			holds, commit = append(holds, added), commit+1+random.Uint64N(1e6)
 			p := partitions[added.show]
 			p.Apply(appendSaleKey(nil, holdIndex, added.show, added.section, added.id), makeVersion(Put, commit, makeRandomRow(added.id, 16)))
@@ -73,6 +73,46 @@ func BenchmarkAgedSale(b *testing.B) {
 			}
 		}
 	}
+	return partitions, holds
+}
+
+func TestGetsPerReadGrowGraduallyAsTheCacheShrinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount = 2000
+		source, random := newHarness(t, 0), rand.New(rand.NewPCG(1, 2))
+		written, holds := source.runSale(t, 32)
+		var storedBytes int64
+		var descriptors []*Descriptor
+		source.flush(0, written...)
+		for _, p := range written {
+			descriptors = append(descriptors, p.GetDescriptor())
+			for _, reference := range p.GetDescriptor().Files {
+				storedBytes += reference.getStoredBytes()
+			}
+		}
+		for _, cachePercent := range []int64{200, 100, 50} {
+			h := source.newPeer(storedBytes * cachePercent / 100)
+			var partitions []*Partition
+			for _, descriptor := range descriptors {
+				partitions = append(partitions, h.open(&Image{Layout: descriptor}))
+			}
+			_, err := h.store.WarmCache(t.Context(), descriptors)
+			require.NoError(t, err)
+			for range readCount {
+				target := holds[random.IntN(len(holds))]
+				require.NotNil(t, h.get(partitions[target.show], &Read{Snapshot: hlc.Max}, appendSaleKey(nil, holdIndex, target.show, target.section, target.id)))
+			}
+			require.LessOrEqual(t, int64(h.storageReads), readCount*max(125-cachePercent, 0)/100, "the cache has %d%% of the files' size", cachePercent)
+		}
+	})
+}
+
+// BenchmarkAgedSale reads 12 million seats, with a cache that holds a tenth of them unpacked. With many targets, nearly every
+// read misses the processor's cache.
+func BenchmarkAgedSale(b *testing.B) {
+	const showCount = 1024
+	h, random := newHarness(b, 128<<20), rand.New(rand.NewPCG(3, 4))
+	partitions, holds := h.runSale(b, showCount)
 	runCount := 0
 	for _, p := range partitions {
 		runCount += len(p.GetView().segments[0].layers)
@@ -113,7 +153,7 @@ func BenchmarkAgedSale(b *testing.B) {
 					}
 				}
 				b.ReportMetric(float64(h.store.GetUnpackCount()-unpackCount)/float64(b.N), "unpacks/op")
-				b.ReportMetric(float64(runCount)/agedShowCount, "runs")
+				b.ReportMetric(float64(runCount)/showCount, "runs")
 			})
 		}
 	}
