@@ -21,6 +21,7 @@ const (
 	agedHoldsPerShow = 3 // in each flush
 	seatIndex        = 1
 	holdIndex        = 2
+	sectionIndex     = 3
 )
 
 func appendSaleKey(buffer []byte, index keys.IndexID, elements ...int) []byte {
@@ -39,6 +40,9 @@ func (h *harness) loadShow(t testing.TB, show int) *Partition {
 		for number := range agedSectionCount * agedSeatCount {
 			key = appendSaleKey(key[:0], seatIndex, show, number/agedSeatCount, number%agedSeatCount)
 			yield(key, []byte{})
+		}
+		for section := range agedSectionCount {
+			yield(appendSaleKey(nil, sectionIndex, show, section), makeRow(agedSeatCount, 4))
 		}
 	})
 	require.NoError(t, err)
@@ -68,6 +72,7 @@ func (h *harness) runSale(t testing.TB, showCount int) ([]*Partition, []hold) {
 			holds, commit = append(holds, added), commit+1+random.Uint64N(1e6)
 			p := partitions[added.show]
 			p.Apply(appendSaleKey(nil, holdIndex, added.show, added.section, added.id), makeVersion(Put, commit, makeRandomRow(added.id, 16)))
+			p.Apply(appendSaleKey(nil, sectionIndex, added.show, added.section), makeVersion(Delta, commit, row.AppendInteger(nil, 1, -3)))
 			for offset := range 3 {
 				p.Apply(appendSaleKey(nil, seatIndex, added.show, added.section, seat+offset), makeVersion(Put, commit, row.AppendInteger(nil, 1, int64(added.id))))
 			}
@@ -120,9 +125,9 @@ func BenchmarkAgedSale(b *testing.B) {
 
 	read := &Read{Snapshot: hlc.Max}
 	var key, end []byte
-	get := func(index keys.IndexID, show, section, id int) bool {
-		key = appendSaleKey(key[:0], index, show, section, id)
-		_, ok := partitions[show].Get(read, key)
+	get := func(index keys.IndexID, elements ...int) bool {
+		key = appendSaleKey(key[:0], index, elements...)
+		_, ok := partitions[elements[0]].Get(read, key)
 		return ok
 	}
 	scanSeats := func(show, section, count int) bool {
@@ -137,6 +142,7 @@ func BenchmarkAgedSale(b *testing.B) {
 		name string
 		run  func(target hold) bool
 	}{
+		{"GetCounter", func(target hold) bool { return get(sectionIndex, target.show, target.section) }},
 		{"GetSeat", func(target hold) bool { return get(seatIndex, target.show, target.section, random.IntN(agedSeatCount)) }},
 		{"GetHold", func(target hold) bool { return get(holdIndex, target.show, target.section, target.id) }},
 		{"GetAbsent", func(target hold) bool { return get(holdIndex, target.show, target.section, target.id+1<<30) }},
