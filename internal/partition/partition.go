@@ -29,15 +29,14 @@ type partitionState struct {
 	active      *memtable
 	view        *View
 	emptyRanges emptyRanges
-	// These copies save a read two misses of the processor's cache. segments usually points to onlySegment.
-	viewID      uint64
+	// segments is view.segments. It usually points to onlySegment, which saves a read two misses of the processor's cache.
 	segments    []segment
 	onlySegment [1]segment
 }
 
 // setState requires p.mutex.
 func (p *Partition) setState(active *memtable, view *View, ranges emptyRanges) {
-	state := &partitionState{active: active, view: view, emptyRanges: ranges, viewID: view.id, segments: view.segments}
+	state := &partitionState{active: active, view: view, emptyRanges: ranges, segments: view.segments}
 	if len(view.segments) == 1 {
 		state.segments = append(state.onlySegment[:0], view.segments...)
 	}

@@ -50,8 +50,6 @@ type Filter interface {
 type workspace struct {
 	history history
 	sum     accumulator
-	// activeSum holds the deltas of the active memtable while sum takes the other layers.
-	activeSum accumulator
 	// hasInvisible is set if the current key has a version above the snapshot.
 	hasInvisible      bool
 	stepCount         int
@@ -206,27 +204,20 @@ func (w *workspace) get(p *Partition, read *Read, key []byte) (value []byte, ok 
 		}
 	}
 	if !w.sum.isComplete() {
-		if cached, found := p.store.sums.find(state.viewID, key, hash, read.Snapshot); found {
-			w.sum.addOlder(&cached)
-		} else if !w.addLayers(read, state, p.store.sums, key, hash) {
+		ok = w.addLayers(read, state.segments[findSegment(state.segments, keys.GetRoute(key))].layers, key, hash)
+		if !ok {
 			return nil, false
 		}
 	}
 	return w.finishKey(read), true
 }
 
-// hasDeltas reports whether addLayers, which has not completed the current key, has met a version of it.
-func (w *workspace) hasDeltas() bool { return w.sum.isSet || w.activeSum.isSet }
-
-// addLayers adds the versions of key in view to the current key. It returns false if a block is missing.
-func (w *workspace) addLayers(read *Read, state *partitionState, sums *sumCache, key []byte, hash uint64) bool {
-	w.sum, w.activeSum = w.activeSum, w.sum
-	w.startKey()
-	layers := state.segments[findSegment(state.segments, keys.GetRoute(key))].layers
+// addLayers adds the versions of key in layers to the current key. It returns false if a block is missing.
+func (w *workspace) addLayers(read *Read, layers []layer, key []byte, hash uint64) bool {
 	var probe filterProbe
 	probe.setHash(hash)
 	excluded := read.excludeLayers(layers, &probe)
-	ok, foundCount := true, 0
+	ok := true
 	for index := 0; index < len(layers) && !w.sum.isComplete(); index++ {
 		if excluded.contains(index) {
 			continue
@@ -235,25 +226,18 @@ func (w *workspace) addLayers(read *Read, state *partitionState, sums *sumCache,
 		case keyAbsent:
 		case keyFound:
 			if ok {
-				ok, foundCount = w.addHistory(read), foundCount+1
-			} else if !w.hasDeltas() {
+				ok = w.addHistory(read)
+			} else if !w.sum.isSet {
 				return false
 			}
 		case presenceUnknown:
 			ok = false // The loop continues, so that one Fetch serves all layers.
 		case blockMissing:
-			// A counter has deltas in most layers, so one Fetch loads all their blocks.
-			if ok = false; !w.hasDeltas() {
+			// A row with a delta may have more in every layer, so one Fetch loads all their blocks.
+			ok = false
+			if !w.sum.isSet {
 				return false
 			}
-		}
-	}
-	if ok && foundCount > 1 && !w.hasInvisible && w.sum.Kind == Put {
-		sums.add(state.viewID, key, hash, &w.sum.Version)
-	}
-	if w.activeSum.isSet {
-		if w.sum, w.activeSum = w.activeSum, w.sum; w.activeSum.isSet {
-			w.sum.addOlder(&w.activeSum.Version)
 		}
 	}
 	return ok

@@ -266,6 +266,9 @@ func (r *rewriter) rewriteSpan(change *replacement, span keys.Span) error {
 			if !isComplete {
 				break
 			}
+			if !isBottom && change.sources[0].memory != nil {
+				r.collectBaseRow(change, key)
+			}
 			if records, newestCommit := r.combiner.fold(r.versions, isBottom); len(records) > 0 {
 				if err := r.addEntry(key, records, newestCommit, wasCached); err != nil {
 					return err
@@ -279,6 +282,21 @@ func (r *rewriter) rewriteSpan(change *replacement, span keys.Span) error {
 		if _, err := r.store.Fetch(r.ctx, m.read); err != nil {
 			return err
 		}
+	}
+}
+
+// collectBaseRow adds to r.versions, if they end with a delta, the narrow row below them, so that a read of a counter ends
+// at the first run that has it. It does nothing if that row is not cached, or has versions above the horizon.
+func (r *rewriter) collectBaseRow(change *replacement, key []byte) {
+	if r.versions[len(r.versions)-1].Kind != Delta {
+		return
+	}
+	w, read := r.merger.workspace, Read{Snapshot: r.combiner.horizon, cache: r.store.cache, isBackground: true}
+	w.startKey()
+	ok := w.addLayers(&read, change.older, key, hashKey(key))
+	if ok && w.sum.isComplete() && !w.hasInvisible && len(w.sum.Value) <= maxNarrowBytes {
+		r.versions = append(r.versions, w.sum.Version)
+		change.oldestSnapshot = max(change.oldestSnapshot, w.sum.Commit)
 	}
 }
 

@@ -42,7 +42,6 @@ type Store struct {
 	node    uint64
 	limits  limits
 	cache   *cache
-	sums    *sumCache
 	// These count the bytes of all GETs in flight, and of those in the background.
 	fetchWindow, prefetchWindow *semaphore.Weighted
 	// fetchingBytes counts the blocks that calls of Fetch are waiting for.
@@ -113,7 +112,6 @@ func NewStore(objects objstore.Store, node uint64, cacheBytes int64) *Store {
 		node:           node,
 		limits:         limits,
 		cache:          newCache(cacheBytes),
-		sums:           &sumCache{},
 		fetchWindow:    semaphore.NewWeighted(limits.fetchWindowBytes),
 		prefetchWindow: semaphore.NewWeighted(prefetchWindowBytes),
 		warmedTables:   map[blockAddress]bool{},

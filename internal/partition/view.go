@@ -12,7 +12,6 @@ import (
 
 // View is an immutable state of a partition.
 type View struct {
-	id uint64
 	// segments are adjacent, ascending and never empty. Neighbours differ in their layers.
 	segments       []segment
 	oldestSnapshot hlc.Timestamp
@@ -113,7 +112,7 @@ func sumBytes(layers []layer) int64 {
 
 // newView takes ownership of segments, but not of their layers, and joins equal neighbours.
 func newView(segments []segment, oldestSnapshot hlc.Timestamp) *View {
-	view := &View{id: lastViewID.Add(1), segments: segments[:0], oldestSnapshot: oldestSnapshot}
+	view := &View{segments: segments[:0], oldestSnapshot: oldestSnapshot}
 	for _, next := range segments {
 		for _, l := range next.layers {
 			view.sizeBytes += l.bytes

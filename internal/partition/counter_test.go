@@ -9,7 +9,7 @@ import (
 	"spate/internal/row"
 )
 
-func TestCachedSumServesOnlySnapshotsThatIncludeIt(t *testing.T) {
+func TestFlushStoresACounterWithItsDeltas(t *testing.T) {
 	h := newHarness(t, 1<<20)
 	p, key := h.openEmpty(0, 10), makeKey(1, 5)
 	addDelta := func(commit hlc.Timestamp, amount int64) {
@@ -29,11 +29,17 @@ func TestCachedSumServesOnlySnapshotsThatIncludeIt(t *testing.T) {
 	addDelta(30, 2)
 	h.flush(0, p)
 	requireCounters([]hlc.Timestamp{20, 30, 30, 20, 10}, 101, 103, 103, 101, 100)
-	_, found := h.store.sums.find(p.GetView().id, key, hashKey(key), 30)
-	require.True(t, found)
 
 	addDelta(40, 4)
 	requireCounters([]hlc.Timestamp{40, 30}, 107, 103)
 	h.flush(0, p)
 	requireCounters([]hlc.Timestamp{40, 40, 30}, 107, 107, 103)
+
+	addDelta(50, 8)
+	h.flush(45, p)
+	requireCounters([]hlc.Timestamp{50, 40}, 115, 107)
+	peer := h.newPeer(1 << 20)
+	descriptor := p.GetDescriptor().CloneVT()
+	descriptor.Files = descriptor.Files[:1]
+	require.Equal(t, makeRow(115, 0), peer.get(peer.open(&Image{Layout: descriptor}), &Read{Snapshot: 50}, key), "the newest run suffices")
 }
