@@ -30,6 +30,8 @@ const (
 	warmingTimeout         = 2 * time.Second
 	urgentWarmingTimeout   = time.Second
 	maxWarmingTimeoutCount = 6
+	// releaseGatherDelay lets the batches of all targets share a scan of the transactions, a slot and a message to each proxy.
+	releaseGatherDelay = 5 * time.Millisecond
 	// handoffTimeout bounds the source's own delivery of handoffs; the controller completes the rest.
 	handoffTimeout = 500 * time.Millisecond
 	// resultBatchDelay is how long the result of an intent waits for those of the others in its request, so that they
@@ -76,10 +78,12 @@ func (n *Node) handleReshape(ctx context.Context, request *cluster.ReshapeBatch)
 	all, added := n.transfers.addReshapes(request.Intents, n.cluster.GetView())
 	if len(added) > 0 {
 		n.reportSurge(len(added))
-		go n.runReshapes(added, request.IsUrgent || time.Since(*n.overloadedAt.Load()) < urgencyDuration)
+		go n.runReshapes(added, request.IsUrgent || n.isOverloaded())
 	}
 	return waitForResults(ctx, all)
 }
+
+func (n *Node) isOverloaded() bool { return time.Since(*n.overloadedAt.Load()) < urgencyDuration }
 
 // addReshapes returns the reshape of each intent, and those among them that are new (I8).
 func (t *transfers) addReshapes(intents []*cluster.Intent, view *cluster.View) (all, added []*reshape) {
@@ -157,14 +161,40 @@ func (n *Node) runSeries(moves []*reshape, isUrgent bool, timeout time.Duration)
 	batches.SetLimit(maxWarmingBatchCount)
 	for batch := range slices.Chunk(moves, batchLength) {
 		batches.Go(func() error {
-			n.startBatch(batch, isUrgent, min(timeout, time.Until(deadline)))
+			logger := n.warmBatch(batch, isUrgent, min(timeout, time.Until(deadline)))
+			n.queueRelease(batch, isUrgent, logger)
 			return nil
 		})
 	}
 }
 
-// startBatch waits up to timeout for the targets of reshapes to warm their caches, and then starts the release.
+// queueRelease releases moves together with all others that become warm within releaseGatherDelay.
+func (n *Node) queueRelease(moves []*reshape, isUrgent bool, logger *slog.Logger) {
+	t := &n.transfers
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	isFirst := len(t.warmMoves) == 0
+	t.warmMoves = append(t.warmMoves, moves...)
+	if isFirst {
+		time.AfterFunc(releaseGatherDelay, func() { n.releaseBatch(t.takeWarmMoves(), isUrgent, logger) })
+	}
+}
+
+func (t *transfers) takeWarmMoves() []*reshape {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	moves := t.warmMoves
+	t.warmMoves = nil
+	return moves
+}
+
 func (n *Node) startBatch(reshapes []*reshape, isUrgent bool, timeout time.Duration) {
+	logger := n.warmBatch(reshapes, isUrgent, timeout)
+	go n.releaseBatch(reshapes, isUrgent, logger)
+}
+
+// warmBatch waits up to timeout for the targets of reshapes to warm their caches. It returns the logger for their release.
+func (n *Node) warmBatch(reshapes []*reshape, isUrgent bool, timeout time.Duration) *slog.Logger {
 	intents := make([]*cluster.Intent, len(reshapes))
 	for index, current := range reshapes {
 		intents[index] = current.intent
@@ -174,7 +204,7 @@ func (n *Node) startBatch(reshapes []*reshape, isUrgent bool, timeout time.Durat
 	case <-n.warmTargets(n.prepareHandoffs(intents, isUrgent), isUrgent):
 	case <-time.After(timeout):
 	}
-	go n.releaseBatch(reshapes, n.logger.With("is_urgent", isUrgent, "warming", time.Since(startedAt)))
+	return n.logger.With("is_urgent", isUrgent, "warming", time.Since(startedAt))
 }
 
 // expediteMove releases a range that has become hot, if its move waits for the target. Until then it cannot be split.
@@ -185,7 +215,7 @@ func (n *Node) expediteMove(rangeID uint64) {
 }
 
 // releaseBatch releases those of reshapes that no other batch has claimed.
-func (n *Node) releaseBatch(reshapes []*reshape, logger *slog.Logger) {
+func (n *Node) releaseBatch(reshapes []*reshape, isUrgent bool, logger *slog.Logger) {
 	var intents []*cluster.Intent
 	byID := make(map[uint64]*reshape, len(reshapes))
 	for _, current := range reshapes {
@@ -200,7 +230,7 @@ func (n *Node) releaseBatch(reshapes []*reshape, logger *slog.Logger) {
 		}
 	}
 	closedAt := time.Now()
-	queue := resultQueue{log: n.Engine.Log, source: n.Engine.Reshape(intents)}
+	queue := resultQueue{log: n.Engine.Log, source: n.Engine.Reshape(intents, func() bool { return isUrgent || n.isOverloaded() })}
 	var firstDurableDelay time.Duration
 	for remainingCount := len(intents); remainingCount > 0; {
 		durable, err := queue.takeDurable(n.ctx)

@@ -23,6 +23,8 @@ type transfers struct {
 	reshapes map[uint64]*reshape
 	// waitingMoves holds, by range ID, each *reshape that waits for its target to warm up.
 	waitingMoves *sync.Map
+	// warmMoves wait for releaseGatherDelay.
+	warmMoves []*reshape
 	// prefetchSlots has an element for each batch that the node is loading.
 	prefetchSlots chan struct{}
 	// acquired is keyed by epoch.

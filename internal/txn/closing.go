@@ -19,6 +19,8 @@ import (
 type closingRoutes struct {
 	spans       []keys.Span
 	isAnnounced bool
+	// isPostponed keeps the routes open to all, while the drain waits for a moment without an interactive transaction.
+	isPostponed bool
 	// drain is set while a release waits for the locks in spans.
 	drain *drain
 	// waiters holds the transactions that have yielded to the release.
@@ -33,7 +35,7 @@ type releaseWait struct {
 
 // mustYield reports whether p may take no lock in c, and if so records it as a waiter.
 func (c *closingRoutes) mustYield(p *participant) bool {
-	if c.isLockedBy(p) {
+	if c.isPostponed || c.isLockedBy(p) {
 		return false
 	}
 	if p.isLatchOnly {

@@ -25,10 +25,13 @@ const (
 // drain is a wait until no transaction holds a lock in some closingRoutes. One goroutine polls all of an engine's drains.
 type drain struct {
 	startedAt time.Time
-	// holders were found by the last scan. No other transaction may become one.
+	// holders were found by the last scan. Unless the routes are postponed, no other transaction may become one.
 	holders []*participant
 	intent  *cluster.Intent
 	results chan<- ReshapeResult
+	// isUrgent and isUsedInteractively decide when closingRoutes.isPostponed ends.
+	isUrgent            func() bool
+	isUsedInteractively bool
 }
 
 func isDraining(c *closingRoutes) bool { return c.drain != nil }
@@ -50,9 +53,10 @@ func (e *Engine) runDrains(delay time.Duration) {
 
 // pollDrains applies, together, the intents of all drains that have no holder left. It requires e.mu.
 func (e *Engine) pollDrains() {
+	e.endPostponements()
 	closingCount, needsScan := len(e.closing), false
 	e.closing = slices.DeleteFunc(slices.Clone(e.closing), func(c *closingRoutes) bool {
-		if c.drain == nil {
+		if c.drain == nil || c.isPostponed {
 			return false
 		}
 		if err := e.pruneHolders(c); err != nil {
@@ -69,7 +73,7 @@ func (e *Engine) pollDrains() {
 		e.scanHolders()
 		var drained []*drain
 		e.closing = slices.DeleteFunc(e.closing, func(c *closingRoutes) bool {
-			isDrained := c.drain != nil && len(c.drain.holders) == 0
+			isDrained := c.drain != nil && !c.isPostponed && len(c.drain.holders) == 0
 			if isDrained {
 				drained = append(drained, c.drain)
 			}
@@ -102,7 +106,8 @@ func (e *Engine) pruneHolders(c *closingRoutes) error {
 			e.Statistics.MoveAborts.Add(1)
 			p.end(errMoved)
 		default:
-			if isBlocked = true; p.loan != nil {
+			isBlocked = true
+			if p.loan != nil {
 				p.loan.revoke()
 			}
 		}
@@ -114,7 +119,8 @@ func (e *Engine) pruneHolders(c *closingRoutes) error {
 }
 
 func (p *participant) getReleaseGrace() time.Duration {
-	if p.txn != nil && p.txn.options.IsRerunnable && p.memoryBytes <= maxRerunBytes {
+	isPreparing := p.rank != 0 // its coordinator is prepared, so an abort would cascade
+	if p.isRerunnable && !isPreparing && p.memoryBytes <= maxRerunBytes {
 		return rerunGrace
 	}
 	return releaseGrace
@@ -145,6 +151,15 @@ func (e *Engine) scanHolders() {
 		}
 		for span := range p.owner.ListRangeSpans {
 			addSpanHolder(span)
+		}
+		if p.isAwaitedByMoves() {
+			for index := range p.reads {
+				for c := range e.listClosing(p.reads[index].Span) {
+					if c.isPostponed {
+						addHolder(c)
+					}
+				}
+			}
 		}
 		if p.spill != nil {
 			for _, span := range p.listPinnedSpans() {

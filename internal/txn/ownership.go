@@ -63,15 +63,15 @@ type ReshapeResult struct {
 
 // Reshape closes, at once, all outputs of intents that go to other nodes, and logs and applies each intent as soon as no
 // transaction holds a lock in them. The channel receives one result per intent, unless the engine stops.
-// spec/release.pml is the model.
-func (e *Engine) Reshape(intents []*cluster.Intent) <-chan ReshapeResult {
+// Until isUrgent, which must not block, interactive transactions postpone the closing. spec/release.pml is the model.
+func (e *Engine) Reshape(intents []*cluster.Intent, isUrgent func() bool) <-chan ReshapeResult {
 	results, now := make(chan ReshapeResult, len(intents)), time.Now()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	isPolling := slices.ContainsFunc(e.closing, isDraining)
 	var local []*drain
 	for _, intent := range intents {
-		next := &drain{startedAt: now, intent: intent, results: results}
+		next := &drain{startedAt: now, intent: intent, results: results, isUrgent: isUrgent}
 		closing, err := e.closeRoutes(intent)
 		switch {
 		case err != nil:
@@ -80,6 +80,7 @@ func (e *Engine) Reshape(intents []*cluster.Intent) <-chan ReshapeResult {
 			local = append(local, next)
 		default:
 			closing.drain = next
+			closing.isPostponed = !isUrgent()
 		}
 	}
 	e.applyIntents(local)
@@ -106,11 +107,12 @@ func (e *Engine) applyIntents(drained []*drain) {
 			record.SentFiles = append(record.SentFiles, release.Files...)
 			result.Handoffs = append(result.Handoffs, release.Handoff)
 		}
-		result.Stamp = e.Log.Append(record)
+		result.Stamp = e.Log.AppendLazily(record)
 		e.lastRecord = result.Stamp
 		e.state.RetainReleases(releases[index], result.Stamp, nil)
 	}
 	if len(drained) > 0 {
+		e.Log.StartProof()
 		e.publishPartitions()
 	}
 	for index, d := range drained {

@@ -101,7 +101,7 @@ type participant struct {
 	// loan is set if the participant stands for a read copy on another node.
 	loan *loan
 
-	isRunning bool
+	isRunning, isRerunnable, hasFixedSnapshot bool
 	// Only the participant's own operations change mayRunLatchOnly, under the central mutex.
 	mayRunLatchOnly bool
 	// The coordinator uses these two without a lock. They describe the end of its latest operation.
@@ -230,11 +230,13 @@ func (p *participant) beginOperation(op *request) {
 	}
 	p.snapshot, p.isRunning = op.Snapshot, true
 	p.idleDuration = 0
+	p.isRerunnable = op.IsRerunnable
 	p.hasMovedPartition = false
 	p.isOneRequest = op.MayTakeOver && !op.IsInteractive
 	p.hasLocksElsewhere, p.readsLatest, p.isProvisional = op.HasLocks, op.ReadsLatest, op.IsProvisional
 	if op.Reading != 0 {
 		p.reading = min(p.reading, op.Reading)
+		p.hasFixedSnapshot = true
 	}
 	if op.Kind == Operation_PREPARE && p.txn == nil {
 		p.rank, p.coordinatorChainID = max(op.Rank, op.Snapshot), op.ChainId

@@ -316,6 +316,8 @@ type Operation struct {
 	IsInteractive bool `protobuf:"varint,45,opt,name=is_interactive,json=isInteractive,proto3" json:"is_interactive,omitempty"`
 	// The reply to a read waits like that to CONFIRM, so that the transaction does not depend on the node afterwards.
 	ConfirmsResult bool `protobuf:"varint,80,opt,name=confirms_result,json=confirmsResult,proto3" json:"confirms_result,omitempty"`
+	// kv.Options.IsRerunnable
+	IsRerunnable bool `protobuf:"varint,81,opt,name=is_rerunnable,json=isRerunnable,proto3" json:"is_rerunnable,omitempty"`
 	// In preceding: if not empty, the operation fails unless its result has this encoding.
 	ExpectedResult []byte `protobuf:"bytes,90,opt,name=expected_result,json=expectedResult,proto3" json:"expected_result,omitempty"`
 	// Runs after the last PREPARE with this flag that the coordinator has sent.
@@ -686,6 +688,13 @@ func (x *Operation) GetIsInteractive() bool {
 func (x *Operation) GetConfirmsResult() bool {
 	if x != nil {
 		return x.ConfirmsResult
+	}
+	return false
+}
+
+func (x *Operation) GetIsRerunnable() bool {
+	if x != nil {
+		return x.IsRerunnable
 	}
 	return false
 }
@@ -1764,7 +1773,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xb3\x10\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xd8\x10\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1817,7 +1826,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x0ereleases_locks\x18+ \x01(\bR\rreleasesLocks\x12%\n" +
 	"\x0eis_provisional\x18, \x01(\bR\risProvisional\x12%\n" +
 	"\x0eis_interactive\x18- \x01(\bR\risInteractive\x12'\n" +
-	"\x0fconfirms_result\x18P \x01(\bR\x0econfirmsResult\x12'\n" +
+	"\x0fconfirms_result\x18P \x01(\bR\x0econfirmsResult\x12#\n" +
+	"\ris_rerunnable\x18Q \x01(\bR\fisRerunnable\x12'\n" +
 	"\x0fexpected_result\x18Z \x01(\fR\x0eexpectedResult\x12\x1d\n" +
 	"\n" +
 	"is_ordered\x18[ \x01(\bR\tisOrdered\x12\x1d\n" +

@@ -59,6 +59,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.IsProvisional = m.IsProvisional
 	r.IsInteractive = m.IsInteractive
 	r.ConfirmsResult = m.ConfirmsResult
+	r.IsRerunnable = m.IsRerunnable
 	r.IsOrdered = m.IsOrdered
 	r.HasCredit = m.HasCredit
 	r.HeldNanos = m.HeldNanos
@@ -555,6 +556,18 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.IsRerunnable {
+		i--
+		if m.IsRerunnable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.ConfirmsResult {
 		i--
@@ -2134,6 +2147,9 @@ func (m *Operation) SizeVT() (n int) {
 		}
 	}
 	if m.ConfirmsResult {
+		n += 3
+	}
+	if m.IsRerunnable {
 		n += 3
 	}
 	l = len(m.ExpectedResult)
@@ -3755,6 +3771,26 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ConfirmsResult = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRerunnable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRerunnable = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedResult", wireType)
