@@ -38,3 +38,6 @@ func (p *Pool) Ping(ctx context.Context, peer Peer) error {
 	}
 	return err
 }
+
+// ResetSilence restarts the count of CloseIfSilent, for a peer that has answered on another connection.
+func (c *Conn) ResetSilence() { c.silentCount.Store(0) }

@@ -1,0 +1,109 @@
+package compute
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/ctxtime"
+	"spate/internal/rpc"
+)
+
+const (
+	// unreachableTickCount ticks without an answer to a ping, or any other frame, make a peer unreachable.
+	unreachableTickCount = 4
+	// outageTickCount, the ticks before the ping and the polls of a lock wait stay within the 2 s of I12.
+	outageTickCount = 13
+	// After each redialTickCount ticks, a ping is repeated on new connections. After a cut, old ones wait for TCP's backoff.
+	redialTickCount = 15
+	// maxBacklogDuration is how long a connection may be silent while its peer answers on another.
+	maxBacklogDuration = 10 * time.Second
+)
+
+// ping is a test of the path to one peer.
+type ping struct {
+	silentTickCount int
+	// A ping first uses the connection of the transactions. It can wait there behind their messages, so a spare one follows.
+	isRunning, isRunningOnSpare, isAnswered atomic.Bool
+}
+
+// peerPinger pings the peers that leave calls unanswered and those that the controller suspects, each until it answers.
+type peerPinger struct {
+	ctx             context.Context
+	pool, sparePool *rpc.Pool
+}
+
+func (n *Node) runPeerPings() {
+	pinger := peerPinger{ctx: n.ctx, pool: n.Engine.Pool, sparePool: rpc.NewPool(n.ctx, n.config.Network, nil)}
+	pings := map[uint64]*ping{}
+	for ctxtime.Sleep(n.ctx, peerTickInterval) {
+		view := n.cluster.GetView()
+		pinger.sparePool.Disconnect(func(peer rpc.Peer) bool { return view.IsFenced(peer.Node) })
+		maps.DeleteFunc(pings, func(_ uint64, p *ping) bool { return p.isAnswered.Load() })
+		for _, id := range n.listSuspects() {
+			if pings[id] == nil && id != n.ID {
+				pings[id] = &ping{}
+			}
+		}
+		var unreachable, outages []uint64
+		for id, p := range pings {
+			peer, err := view.FindLivePeer(id)
+			conn := pinger.pool.FindConn(peer)
+			if err != nil || conn != nil && conn.HasReceivedWithin(2*peerTickInterval) {
+				delete(pings, id)
+				continue
+			}
+			if p.silentTickCount >= unreachableTickCount {
+				unreachable = append(unreachable, id)
+			}
+			if p.silentTickCount >= outageTickCount {
+				outages = append(outages, id)
+			}
+			pinger.advancePing(p, peer)
+		}
+		n.evidence.unreachable.Store(&unreachable)
+		n.Engine.SetOutages(outages)
+	}
+}
+
+func (n *Node) listSuspects() []uint64 {
+	suspects := slices.Clone(n.evidence.requests.Load().GetSuspectNodes())
+	for _, peer := range n.Engine.Pool.ListUnresponsive(2 * peerTickInterval) {
+		suspects = append(suspects, peer.Node)
+	}
+	return suspects
+}
+
+func (g peerPinger) advancePing(p *ping, peer rpc.Peer) {
+	p.silentTickCount++
+	if p.silentTickCount%redialTickCount == 0 {
+		for _, conn := range []*rpc.Conn{g.pool.FindConn(peer), g.sparePool.FindConn(peer)} {
+			if conn != nil {
+				conn.Close()
+			}
+		}
+	}
+	g.startPing(p, peer, g.pool, &p.isRunning)
+	if p.silentTickCount > 1 {
+		g.startPing(p, peer, g.sparePool, &p.isRunningOnSpare)
+	}
+}
+
+func (g peerPinger) startPing(p *ping, peer rpc.Peer, pool *rpc.Pool, isRunning *atomic.Bool) {
+	wasRunning := isRunning.Swap(true)
+	if wasRunning {
+		return
+	}
+	go func() {
+		defer isRunning.Store(false)
+		if pool.Ping(g.ctx, peer) != nil {
+			return
+		}
+		p.isAnswered.Store(true)
+		if conn := g.pool.FindConn(peer); conn != nil && conn.HasReceivedWithin(maxBacklogDuration) {
+			conn.ResetSilence()
+		}
+	}()
+}
