@@ -48,4 +48,3 @@ func (n *Node) needsEvidenceSlot() bool {
 	_, isSentinel := cluster.SearchByID(n.cluster.GetView().ListSentinels(), n.ID)
 	return isSentinel
 }
-

@@ -31,7 +31,7 @@ const (
 	urgentWarmingTimeout   = time.Second
 	maxWarmingTimeoutCount = 6
 	// releaseGatherDelay lets the batches of all targets share a scan of the transactions, a slot and a message to each proxy.
-	releaseGatherDelay = 5 * time.Millisecond
+	releaseGatherDelay = 20 * time.Millisecond
 	// handoffTimeout bounds the source's own delivery of handoffs; the controller completes the rest.
 	handoffTimeout = 500 * time.Millisecond
 	// resultBatchDelay is how long the result of an intent waits for those of the others in its request, so that they
@@ -136,6 +136,7 @@ func (n *Node) runReshapes(reshapes []*reshape, isUrgent bool) {
 	for _, current := range reshapes {
 		outputs := current.intent.Outputs
 		if len(outputs) == 1 && outputs[0].Owner != n.ID && (!isUrgent || len(reshapes) > maxColdMoveCount) {
+			n.transfers.coldMoveCount.Add(1)
 			n.transfers.waitingMoves.Store(outputs[0].Id, current)
 			movesByTarget[outputs[0].Owner] = append(movesByTarget[outputs[0].Owner], current)
 		} else {
@@ -175,8 +176,12 @@ func (n *Node) queueRelease(moves []*reshape, isUrgent bool, logger *slog.Logger
 	defer t.mu.Unlock()
 	isFirst := len(t.warmMoves) == 0
 	t.warmMoves = append(t.warmMoves, moves...)
-	if isFirst {
-		time.AfterFunc(releaseGatherDelay, func() { n.releaseBatch(t.takeWarmMoves(), isUrgent, logger) })
+	release := func() { n.releaseBatch(t.takeWarmMoves(), isUrgent, logger) }
+	coldCount := t.coldMoveCount.Add(-int64(len(moves)))
+	if coldCount == 0 {
+		go release()
+	} else if isFirst {
+		time.AfterFunc(releaseGatherDelay, release)
 	}
 }
 
@@ -228,6 +233,9 @@ func (n *Node) releaseBatch(reshapes []*reshape, isUrgent bool, logger *slog.Log
 		for _, output := range current.intent.Outputs {
 			n.transfers.waitingMoves.Delete(output.Id)
 		}
+	}
+	if len(intents) == 0 {
+		return
 	}
 	closedAt := time.Now()
 	queue := resultQueue{log: n.Engine.Log, source: n.Engine.Reshape(intents, func() bool { return isUrgent || n.isOverloaded() })}

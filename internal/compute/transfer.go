@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"spate/internal/cluster"
 	"spate/internal/hlc"
@@ -23,8 +24,9 @@ type transfers struct {
 	reshapes map[uint64]*reshape
 	// waitingMoves holds, by range ID, each *reshape that waits for its target to warm up.
 	waitingMoves *sync.Map
-	// warmMoves wait for releaseGatherDelay.
-	warmMoves []*reshape
+	// warmMoves wait for releaseGatherDelay, or until coldMoveCount others have become warm too.
+	warmMoves     []*reshape
+	coldMoveCount atomic.Int64
 	// prefetchSlots has an element for each batch that the node is loading.
 	prefetchSlots chan struct{}
 	// acquired is keyed by epoch.

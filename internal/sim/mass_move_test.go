@@ -98,7 +98,7 @@ func TestReleaseOutlastsSlowOutcome(t *testing.T) {
 		vote := s.holdRequests(func(p *Process, request memstore.Request) bool {
 			return isSlotPut(p, request) || isSlotProbe(p, request)
 		})
-		commit := startCall(s.begin(source).put(0, 1).put(1, 1).commit)
+		commit := startCall(s.beginWith(source, kv.Options{IsRerunnable: true}).put(0, 1).put(1, 1).commit)
 		vote.waitForHit(nil)
 		move := startCall(func() error {
 			return s.Admin.MovePartition(s.ctx, s.getView().FindRange(encodeRoute(0)).Id, s.nodes[2].ID)
