@@ -54,10 +54,10 @@ type Entry struct {
 	firstWrite, lastWrite *Lock
 	// shardSet is a copy of shard.set, whose cache line other cores change.
 	shardSet ShardSet
-	// sharedColumns is a superset of what locks read, and preparedColumns of what prepared ones write. With
-	// counters they keep the cost of an operation on a hot row independent of the number of locks.
-	sharedColumns, preparedColumns row.Mask
-	counters                       escrow.Row
+	// sharedColumns is a superset of what locks read, writtenColumns of what they write, and preparedColumns of what prepared ones
+	// write. With counters they keep the cost of an operation on a hot row independent of the number of locks.
+	sharedColumns, writtenColumns, preparedColumns row.Mask
+	counters                                       escrow.Row
 }
 
 // GetKey returns the key of e, which must not be nil.
@@ -112,6 +112,9 @@ func (e *Entry) VisitConflicts(owner *Owner, request Request, visit func(*Owner)
 		if latest := e.GetExclusiveOwner(); latest != nil {
 			visit(latest)
 		}
+		return
+	}
+	if request.Mode == Shared && e.writtenColumns&request.Columns == 0 && e.GetExclusiveOwner() == nil {
 		return
 	}
 	if request.isForExistence() {

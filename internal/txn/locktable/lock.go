@@ -50,8 +50,9 @@ const (
 type Lock struct {
 	owner *Owner
 	entry *Entry
-	// The list is entry.locks, or the superseded locks of another one.
-	listPosition[*Lock]
+	// list is entry.locks, or the superseded locks of another one. index is the position in it.
+	list  *[]*Lock
+	index int
 	// sharedColumns holds the columns that the owner has read.
 	sharedColumns row.Mask
 	isExclusive   bool
@@ -123,6 +124,7 @@ func (l *Lock) PushWrite(write Write) {
 	}
 	write.Columns |= l.GetWrittenColumns()
 	l.writes = append(l.writes, write)
+	l.entry.writtenColumns |= write.Columns
 }
 
 // PopWrite undoes the latest write.
@@ -138,14 +140,21 @@ func (l *Lock) Reserve(reservations []escrow.Reservation) {
 
 // attach adds l to list. Only the reservations of locks that are not superseded count.
 func (l *Lock) attach(list *[]*Lock) {
-	link(l, list)
+	l.list = list
+	l.index = len(*list)
+	*list = append(*list, l)
 	if list == &l.entry.locks {
 		l.entry.counters.Include(&l.reservations)
 	}
 }
 
 func (l *Lock) detach() {
-	unlink(l)
+	locks := *l.list
+	last := len(locks) - 1
+	locks[last].index = l.index
+	locks[l.index] = locks[last]
+	locks[last] = nil
+	*l.list = locks[:last]
 	if l.list == &l.entry.locks {
 		l.entry.counters.Exclude(&l.reservations)
 	}

@@ -21,8 +21,7 @@ func (t *Table) Prepare(owner *Owner, preparation Preparation) {
 		}
 	}
 	for _, lock := range owner.rangeLocks {
-		unlink(lock)
-		link(lock, &lock.ranges.prepared)
+		lock.moveTo(&lock.ranges.prepared)
 		t.getRangeCounter(lock.ranges.index).openCount.Add(-1)
 	}
 }

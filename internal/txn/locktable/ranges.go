@@ -33,23 +33,35 @@ type Range struct {
 // indexRanges holds the range locks and requests of one index.
 type indexRanges struct {
 	index          keys.IndexID
-	open, prepared []*rangeLock
-	// queue ascends by the priority of the owners, so the oldest is first.
-	queue []*queuedRange
+	open, prepared intervalTree[*rangeLock]
+	// queue ascends by the priority of the owners, so the oldest is first. queueBySpan has the same elements.
+	queue       []*queuedRange
+	queueBySpan intervalTree[*queuedRange]
 }
 
 type rangeLock struct {
 	Range
 	owner  *Owner
 	ranges *indexRanges
-	// The list is ranges.open or ranges.prepared.
-	listPosition[*rangeLock]
+	// tree is ranges.open or ranges.prepared.
+	tree *intervalTree[*rangeLock]
+	node intervalNode[*rangeLock]
+}
+
+// moveTo puts l into tree with its current span.
+func (l *rangeLock) moveTo(tree *intervalTree[*rangeLock]) {
+	if l.tree != nil {
+		l.tree.remove(&l.node)
+	}
+	l.tree = tree
+	tree.insert(&l.node, l.Span, l)
 }
 
 type queuedRange struct {
 	Range
 	owner  *Owner
 	ranges *indexRanges
+	node   intervalNode[*queuedRange]
 }
 
 const rangeCounterCount = 256
@@ -70,7 +82,7 @@ func (t *Table) ensureRanges(key []byte) *indexRanges {
 }
 
 func (t *Table) deleteIfUnused(ranges *indexRanges) {
-	if len(ranges.open) == 0 && len(ranges.prepared) == 0 && len(ranges.queue) == 0 {
+	if ranges.open.isEmpty() && ranges.prepared.isEmpty() && len(ranges.queue) == 0 {
 		delete(t.ranges, ranges.index)
 	}
 }
@@ -83,7 +95,7 @@ func (t *Table) GrantRange(owner *Owner, granted Range) {
 		return
 	}
 	lock := &rangeLock{Range: granted, owner: owner, ranges: t.ensureRanges(granted.Span.Start)}
-	link(lock, &lock.ranges.open)
+	lock.moveTo(&lock.ranges.open)
 	counter := t.getRangeCounter(lock.ranges.index)
 	counter.openCount.Add(1)
 	counter.totalCount.Add(1)
@@ -97,15 +109,16 @@ func (l *rangeLock) absorb(next Range) bool {
 		return false
 	case bytes.Equal(l.Span.End, next.Span.Start):
 		l.Span.End = next.Span.End
+		l.moveTo(l.tree)
 		return true
 	}
 	return l.Span.Contains(next.Span.Start) && bytes.Compare(next.Span.End, l.Span.End) <= 0
 }
 
 func (t *Table) removeRangeLock(lock *rangeLock) {
-	unlink(lock)
+	lock.tree.remove(&lock.node)
 	counter := t.getRangeCounter(lock.ranges.index)
-	if lock.list == &lock.ranges.open {
+	if lock.tree == &lock.ranges.open {
 		counter.openCount.Add(-1)
 	}
 	counter.totalCount.Add(-1)
@@ -136,25 +149,44 @@ func (r *Range) excludes(request *Range) bool {
 
 // FindRangeBlocker returns the owner for which request must wait, or nil. That is the youngest of the older conflicting
 // waiters if there is one, so that each release wakes one waiter.
-func (t *Table) FindRangeBlocker(owner *Owner, request *Range) *Owner {
+func (t *Table) FindRangeBlocker(owner *Owner, request *Range) (blocker *Owner) {
 	ranges := t.ranges[keys.GetIndex(request.Span.Start)]
 	if ranges == nil {
 		return nil
 	}
 	// The waiters may be waiting for a lock that owner has already.
-	if !slices.ContainsFunc(ranges.open, func(lock *rangeLock) bool { return lock.owner == owner }) {
-		for _, waiter := range slices.Backward(ranges.queue[:ranges.searchQueue(owner)]) {
-			if waiter.owner.state == Open && waiter.excludes(request) {
-				return waiter.owner
+	if !slices.ContainsFunc(owner.rangeLocks, func(lock *rangeLock) bool { return lock.ranges == ranges }) {
+		blocker = ranges.findOlderWaiter(owner, request)
+	}
+	if blocker == nil && request.Mode == UpdateRange {
+		ranges.open.visitOverlaps(request.Span, func(lock *rangeLock) bool {
+			if lock.owner != owner && lock.excludes(request) {
+				blocker = lock.owner
 			}
+			return blocker == nil
+		})
+	}
+	return blocker
+}
+
+// findOlderWaiter returns the youngest waiter that is older than owner and excludes request, or nil.
+func (r *indexRanges) findOlderWaiter(owner *Owner, request *Range) (youngest *Owner) {
+	// In a long queue for one range, the tree would visit every waiter, but the result is among the nearest in age.
+	const nearestCount = 8
+	isBlocking := func(waiter *queuedRange) bool { return waiter.owner.state == Open && waiter.excludes(request) }
+	olderCount := r.searchQueue(owner)
+	for _, waiter := range slices.Backward(r.queue[max(olderCount-nearestCount, 0):olderCount]) {
+		if isBlocking(waiter) {
+			return waiter.owner
 		}
 	}
-	for _, lock := range ranges.open {
-		if lock.owner != owner && lock.excludes(request) {
-			return lock.owner
+	r.queueBySpan.visitOverlaps(request.Span, func(waiter *queuedRange) bool {
+		if priority := waiter.owner.Priority; priority < owner.Priority && (youngest == nil || priority > youngest.Priority) && isBlocking(waiter) {
+			youngest = waiter.owner
 		}
-	}
-	return nil
+		return true
+	})
+	return youngest
 }
 
 // searchQueue returns the number of waiters that are older than owner.
@@ -168,7 +200,8 @@ func (t *Table) EnqueueRange(owner *Owner, request Range) {
 	t.DequeueRange(owner)
 	request.Span = keys.Span{Start: bytes.Clone(request.Span.Start), End: bytes.Clone(request.Span.End)}
 	ranges := t.ensureRanges(request.Span.Start)
-	owner.rangeRequest = &queuedRange{request, owner, ranges}
+	owner.rangeRequest = &queuedRange{Range: request, owner: owner, ranges: ranges}
+	ranges.queueBySpan.insert(&owner.rangeRequest.node, request.Span, owner.rangeRequest)
 	ranges.queue = slices.Insert(ranges.queue, ranges.searchQueue(owner), owner.rangeRequest)
 }
 
@@ -182,6 +215,7 @@ func (t *Table) DequeueRange(owner *Owner) bool {
 	index := ranges.searchQueue(owner)
 	index += slices.Index(ranges.queue[index:], request)
 	ranges.queue = slices.Delete(ranges.queue, index, index+1)
+	ranges.queueBySpan.remove(&request.node)
 	owner.rangeRequest = nil
 	t.deleteIfUnused(ranges)
 	return true
@@ -196,13 +230,13 @@ func (t *Table) VisitReaders(owner *Owner, entry *Entry, key []byte, write *Writ
 	if !isComplete || len(t.ranges) == 0 {
 		return
 	}
-	visitRanges := func(locks []*rangeLock) bool {
-		return !slices.ContainsFunc(locks, func(lock *rangeLock) bool {
-			return lock.owner != owner && lock.Span.Contains(key) && lock.IsChangedBy(key, write) && !visit(lock.owner)
+	visitRanges := func(locks *intervalTree[*rangeLock]) bool {
+		return locks.visitOverlaps(keys.Span{Start: key}, func(lock *rangeLock) bool {
+			return lock.owner == owner || !lock.IsChangedBy(key, write) || visit(lock.owner)
 		})
 	}
-	if ranges := t.ranges[keys.GetIndex(key)]; ranges != nil && visitRanges(ranges.open) && includesPreparedRanges {
-		visitRanges(ranges.prepared)
+	if ranges := t.ranges[keys.GetIndex(key)]; ranges != nil && visitRanges(&ranges.open) && includesPreparedRanges {
+		visitRanges(&ranges.prepared)
 	}
 }
 
