@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"context"
-	"time"
-)
+import "context"
 
 const (
 	// taskBytes estimates the stack and buffers of a task in progress, and queuedBytes a task that has not started.
@@ -54,27 +51,4 @@ func ChargeBytes(ctx context.Context, byteCount int) {
 	if t.chargedBytes > 0 {
 		s.setCharge(t, max(t.chargedBytes, min(copyCount*int64(byteCount), s.config.MemoryBytes/maxChargeDivisor)))
 	}
-}
-
-// ReportLockWait, called periodically during a wait for a lock, moves the task of ctx from the memory of its queue to the
-// node's bound on lock waiters. It returns false if the task must fail, because that bound has had no room for MaxDelay.
-func ReportLockWait(ctx context.Context) (mayWait bool) {
-	t := findTask(ctx)
-	if t == nil {
-		return true
-	}
-	s := t.scheduler
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch {
-	case t.isLockWaiter || t.queue == nil:
-		return true
-	case s.lockWaiterCount*taskBytes >= s.config.LockWaiterBytes:
-		return t.getDelay(time.Now()) < MaxDelay
-	}
-	t.isLockWaiter = true
-	s.lockWaiterCount++
-	s.setCharge(t, max(0, t.chargedBytes-taskBytes))
-	s.wakeSpare()
-	return true
 }

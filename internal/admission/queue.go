@@ -62,7 +62,7 @@ func (s *Scheduler) deleteIfUnused(q *queue) {
 }
 
 func (s *Scheduler) isStartable(q *queue) bool {
-	return !q.isPaused && !q.isBacklogged && s.hasMemory(q)
+	return q == &s.woken || !q.isPaused && !q.isBacklogged && s.hasMemory(q)
 }
 
 // listQueue sets the state of q, which is in neither list.
@@ -123,6 +123,9 @@ func (s *Scheduler) sweepBlocked() {
 func (s *Scheduler) popTask(q *queue, now time.Time) (_ *Task, isAdmitted bool) {
 	t := q.waiting.Pop()
 	s.queuedCount--
+	if q == &s.woken {
+		return t, true
+	}
 	delay := t.getDelay(now)
 	if t.probe != nil {
 		s.measureProbe(t.probe, q, delay)

@@ -41,8 +41,10 @@ type Scheduler struct {
 	// queues also holds continuing and remote.
 	queues             map[Key]*queue
 	continuing, remote queue
-	freeQueues         []*queue
-	ready, blocked     fifo.Queue[*queue]
+	// woken holds the resumptions of lock waiters.
+	woken          queue
+	freeQueues     []*queue
+	ready, blocked fifo.Queue[*queue]
 	// batches has at most coreCount entries, in the order in which their queues have left ready.
 	batches        []batch
 	coreCount      int
@@ -73,6 +75,7 @@ func NewScheduler(config Config) *Scheduler {
 		config.WaitForIdle = runtime.Gosched
 	}
 	s := &Scheduler{config: config, createdAt: time.Now(), continuing: queue{key: ContinuingKey}, remote: queue{key: RemoteKey}}
+	s.woken.key = ContinuingKey
 	s.queues = map[Key]*queue{ContinuingKey: &s.continuing, RemoteKey: &s.remote}
 	s.workers = workers.Pool{Mutex: &s.mu, RunWorker: s.runWorker, MaxIdleCount: math.MaxInt}
 	s.coreCount = max(1, int(math.Ceil(config.Cores)))

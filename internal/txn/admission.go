@@ -97,6 +97,7 @@ func (r *remoteTask) Run() {
 	defer r.task.Finish(true)
 	if r.op.Kind == Operation_SCAN {
 		r.task.YieldAfter(time.Duration(p.scanNanos.Load()))
+		r.result = scanResultPool.Get().(*Result)
 	}
 	start := time.Now()
 	next := p.stepAndLock(r.op, r.result)

@@ -139,7 +139,7 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 	r.markContacted(op)
 	t.calledNode.Store(node)
 	sentAt := time.Now()
-	err := r.conn.Call(ctx, methodOperate, op.Operation, result)
+	err := r.conn.Call(ctx, methodOperate, op.Operation, result.asReplyTo(op))
 	t.calledNode.Store(0)
 	if err != nil {
 		r.needsConfirm = r.needsConfirm || op.Preceding != nil
@@ -304,6 +304,7 @@ func (t *Txn) waitForOwner(ctx context.Context, owner uint64, route []byte, dead
 		}
 		select {
 		case <-changed:
+			admission.YieldAfterLockWait(ctx)
 		case <-time.After(delay):
 			e.Statistics.WaitPolls.Add(1)
 		case <-ctx.Done():

@@ -132,6 +132,9 @@ func (p *participant) reply(finished remoteOperation) {
 	default:
 		result.IsConfirmed = e.Log.IsSatisfied(barrier)
 		call.Reply(result)
+		if op.Kind == Operation_SCAN {
+			releaseScanResult(result)
+		}
 	}
 }
 

@@ -152,6 +152,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	isTimerDue := false
 	select {
 	case <-p.wake:
+		admission.YieldAfterLockWait(ctx)
 	case <-wait.timer.C:
 		isTimerDue = true
 		e.Statistics.WaitPolls.Add(1)
@@ -175,6 +176,9 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		result.fail(errTooManyWaiters)
 	case isTimerDue:
 		wait.probeDelay = max(wait.probeDelay, min(2*wait.probeDelay, maxProbeDelay))
+		if op.LockTimeoutNanos == 0 && op.ImplicitLock == Operation_NO_LOCK && p.isQueuedWithoutLocks() {
+			wait.probeDelay = max(queuedProbeDelay, e.Scheduler.GetLockPollInterval())
+		}
 		p.startProbe()
 	}
 	return nil
