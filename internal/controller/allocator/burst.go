@@ -8,6 +8,10 @@ import (
 	"spate/internal/controller/load"
 )
 
+// burstRatio is the least rise of a range's load that counts as a burst. A burst is also divided as if it rose as much again,
+// because it is reported after its first milliseconds, when only some clients have turned to the range.
+const burstRatio = 4
+
 // observeBursts sets the load of the ranges whose bursts began too recently for an average to show them, if together they
 // overload node. It reports whether they do. See journal/hot-shift.md.
 func (t *Tracker) observeBursts(now time.Time, node *nodeHistory, bursts []*cluster.Burst) bool {
@@ -17,10 +21,11 @@ func (t *Tracker) observeBursts(now time.Time, node *nodeHistory, bursts []*clus
 	minChildLoad := t.config.getMinChildLoad(node.Cores)
 	bursts = slices.DeleteFunc(slices.Clone(bursts), func(burst *cluster.Burst) bool {
 		tracked := t.getRange(now, burst.RangeId)
-		// The backlog of a hot range looks like a burst to its new owner.
-		isBacklog := now.Sub(tracked.changedAt) < load.SlowTimeConstant && tracked.load.value > minChildLoad/2
+		// The backlog of a hot range looks like a burst, after a handoff or a queue.
+		isBacklog := now.Sub(tracked.changedAt) < load.SlowTimeConstant && tracked.load.value > minChildLoad/burstRatio ||
+			now.Sub(node.BackloggedAt) < load.SlowTimeConstant && tracked.load.value > 2*minChildLoad
 		// So does each run of serial IDs to its shard.
-		return isBacklog || slices.ContainsFunc(burst.Routes, isInSpreadShard) || !(getLoad(burst) > 2*tracked.load.value)
+		return isBacklog || slices.ContainsFunc(burst.Routes, isInSpreadShard) || !(getLoad(burst) > burstRatio*tracked.load.value)
 	})
 	var addedLoad float64
 	for _, burst := range bursts {

@@ -89,3 +89,18 @@ func TestBurstOfMovingRangeIsSplitWhenItArrives(t *testing.T) {
 	require.Len(t, plan, 1)
 	require.GreaterOrEqual(t, len(plan[0].Pieces), 7)
 }
+
+// On separate machines, a show with 33,000 requests/s was reported so early that it was divided among 3 to 5 of 16 nodes.
+func TestEarlyReportOfBurstIsDividedWidely(t *testing.T) {
+	c := newUniformCluster(t, 16, 1)
+	burst := &cluster.Burst{RangeId: 1, RequestRate: 2000}
+	for range 48 {
+		burst.Routes = append(burst.Routes, getRoute(7, c.random.IntN(1000)))
+	}
+	c.tracker.Observe(c.now, c.state.Nodes[0], &cluster.Heartbeat{
+		IntervalNanos: int64(cluster.HeartbeatInterval), CpuNanos: int64(cluster.HeartbeatInterval), Bursts: []*cluster.Burst{burst},
+	})
+	plan := c.applyPlan()
+	require.Len(t, plan, 1)
+	require.GreaterOrEqual(t, len(plan[0].Pieces), 14)
+}

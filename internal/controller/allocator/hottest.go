@@ -23,7 +23,7 @@ func (r *Range) FindHottestRoute(now time.Time) (route []byte, share float64) {
 			countRoute(current.high)
 		}
 	}
-	if highestCount <= samplesPerChild { // so few may hit one route by chance
+	if highestCount <= 2*samplesPerChild { // so few may hit one route by chance
 		return nil, 0
 	}
 	return route, float64(highestCount) / float64(sampleCount)

@@ -94,3 +94,18 @@ func TestReplacementWaitsForRangesOfFailedNode(t *testing.T) {
 	}
 	require.NotEmpty(t, c.applyPlan(), "the replacement got no orphan, and takes its share")
 }
+
+// The first node has all the data. Its load differs from another's by more than the mean, but is below the target.
+func TestUnevenSizesMoveNothingInBusyCluster(t *testing.T) {
+	c := newUniformCluster(t, 3, 3)
+	for _, pinned := range c.state.Ranges[:400] {
+		pinned.IsPinned = true
+	}
+	for range 50 {
+		c.now = c.now.Add(cluster.HeartbeatInterval)
+		for index, utilization := range []float64{0.7, 0.7, 0.35} {
+			c.observeNode(index, 400, utilization, &cluster.RequestLoad{ArrivalCount: 1000, CompletedCount: 1000})
+		}
+		require.Empty(t, c.applyPlan())
+	}
+}

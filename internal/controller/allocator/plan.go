@@ -74,17 +74,21 @@ func (s *Snapshot) Plan() []Reshape {
 	return reshapes
 }
 
-// spreadBursts splits each range with a burst, or moves it whole if it is small.
+// spreadBursts splits each range with a burst, or moves it whole if it is small and indivisible.
 func (p *planner) spreadBursts() {
 	p.reason = ReasonBurst
 	for index := range p.Ranges {
 		candidate := &p.Ranges[index]
-		if !candidate.hasBurst || !candidate.node.canReceive() {
+		if !candidate.hasBurst || !candidate.node.canReceive() || p.getPrice(candidate.node) <= 1+handoffCost {
 			continue
 		}
-		if p.isLarge(candidate) {
+		if burstRatio*candidate.Load > p.getLargeLoad(candidate.node) {
 			p.splitByLoad(candidate)
-		} else if best := p.evaluateMove(candidate.getWhole(), p.findTarget(candidate)); best.gain > 0 {
+		}
+		if !candidate.canBeSeed() || p.isLarge(candidate) {
+			continue
+		}
+		if best := p.evaluateMove(candidate.getWhole(), p.findTarget(candidate)); best.gain > 0 {
 			p.moveSegments(best.segments, best.target)
 		}
 	}
@@ -106,13 +110,13 @@ func (p *planner) rebalanceNodes() {
 		case hasOverload && isAboveMean(node): // simultaneous handoffs share one pause
 			reasons[node] = ReasonOverload
 		case p.hasOrphans:
-		case p.hasExcessData(node):
-			reasons[node] = ReasonSize
 		case hasNewNode && !node.isNew:
 			reasons[node] = ReasonNewNode
+		case p.isBackgroundDue && p.hasExcessData(node):
+			reasons[node] = ReasonSize
 		}
 	}
-	if len(reasons) == 0 && (!p.isCoAccessDue || p.hasOrphans) {
+	if len(reasons) == 0 && (!p.isBackgroundDue || p.hasOrphans) {
 		return
 	}
 	p.indexTransactions()
@@ -130,16 +134,18 @@ func (p *planner) rebalanceNodes() {
 			p.relieveNode(source)
 		}
 	}
-	if p.isCoAccessDue && len(p.changed) == 0 {
+	if p.isBackgroundDue && len(p.changed) == 0 {
 		p.regroupRanges()
 		p.colocateRanges()
 	}
 }
 
-// hasExcessData reports whether node has far more data than another, which has no more load to make up for it.
+// hasExcessData reports whether the size of node alone makes its price far higher than another's. In a busy cluster it never
+// does, because size counts for little there.
 func (p *planner) hasExcessData(node *Node) bool {
 	cheapest := p.getCheapest()
-	return node.size/node.Cores-cheapest.size/cheapest.Cores > p.meanSize/2 && p.getPrice(node)-p.getPrice(cheapest) > 1-handoffCost
+	sizePrice := p.sizeLoad * ((node.size-1)/node.Cores - cheapest.size/cheapest.Cores) / p.meanWeight
+	return min(2*sizePrice, p.getPrice(node)-p.getPrice(cheapest)) > 1-handoffCost
 }
 
 // getLoadWithFollowers returns the load that the owner of seed loses if seed moves with its followers.
@@ -157,7 +163,11 @@ func (p *planner) getLoadWithFollowers(seed *Range) (total float64) {
 
 // isLarge reports whether a range and its followers have too much load for another node to take them whole.
 func (p *planner) isLarge(candidate *Range) bool {
-	return p.getLoadWithFollowers(candidate) > max(p.meanWeight, p.config.TargetUtilization)*candidate.node.Cores/2
+	return p.getLoadWithFollowers(candidate) > p.getLargeLoad(candidate.node)
+}
+
+func (p *planner) getLargeLoad(node *Node) float64 {
+	return max(p.meanWeight, p.config.TargetUtilization) * node.Cores / 2
 }
 
 func (s *Snapshot) getReceivers() []*Node {
@@ -235,7 +245,7 @@ func (p *planner) relieveNode(source *Node) {
 	exchangesPerLoad := map[*Range]float64{}
 	for _, candidate := range source.ranges {
 		switch {
-		case !candidate.canBeSeed():
+		case !candidate.canBeSeed() || p.reason == ReasonSize && candidate.size == 0:
 			continue
 		case p.isLarge(candidate):
 			large = append(large, candidate)

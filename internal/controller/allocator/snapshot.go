@@ -105,8 +105,8 @@ type Snapshot struct {
 	sizeLoad float64
 	// meanLoad, meanSize and meanWeight are per core, if all ranges were spread evenly, over the joining nodes too.
 	meanLoad, meanSize, meanWeight float64
-	// isCoAccessDue reports that the plan should look for ranges to bring together.
-	isCoAccessDue bool
+	// isBackgroundDue reports that the plan should also even out sizes and bring ranges together.
+	isBackgroundDue bool
 	// hasOrphans reports that a failed node still has ranges. Empty nodes wait for those.
 	hasOrphans bool
 }
@@ -126,7 +126,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 	}
 	// About one plan in each window of samples, once a whole window has followed the last rebalancing.
 	rebalancingAge := now.Sub(t.overload.rebalancedAt).Seconds()
-	snapshot.isCoAccessDue = now.Sub(now.Truncate(load.SlowTimeConstant)) < load.FastTimeConstant &&
+	snapshot.isBackgroundDue = now.Sub(now.Truncate(load.SlowTimeConstant)) < load.FastTimeConstant &&
 		rebalancingAge >= sampleWindow.Seconds()*t.overload.getThreshold(now)
 	nodes := make(map[uint64]*Node, len(state.Nodes))
 	joiningCount := int(max(t.ExpectedNextNodeID, state.NextNodeId) - state.NextNodeId)

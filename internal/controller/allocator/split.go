@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	samplesPerChild = 6
+	samplesPerChild = 3
 	maxChildCount   = 128
 	// maxCrossingRatio bounds the transactions that a boundary cuts, relative to the load on its smaller side. The ratio is 1
 	// at the median of transactions with two random keys, and 2 if no transaction stays on that side.
@@ -181,6 +181,9 @@ func (p *planner) divideByLoad(hot *Range, loads map[*Node]float64) (moves []mov
 	var totalLoad float64
 	for _, node := range p.receivers {
 		totalLoad += loads[node]
+	}
+	if p.reason == ReasonBurst {
+		totalLoad *= burstRatio
 	}
 	minChildLoad := p.config.getMinChildLoad(source.Cores)
 	childCount := min(int(totalLoad/minChildLoad), maxChildCount, len(hot.samples)/samplesPerChild)

@@ -69,7 +69,9 @@ type rangeHistory struct {
 	commandedAt time.Time
 	warmAt      time.Time
 	declinedAt  time.Time
-	burstAt     time.Time
+	// isBurstChild reports that the range was sized from the few samples of a burst.
+	isBurstChild bool
+	burstAt      time.Time
 	// seenAt is when the range was last in the cluster state or in a report.
 	seenAt time.Time
 }
@@ -191,6 +193,9 @@ func (t *Tracker) observeRanges(now time.Time, node *nodeHistory, heartbeat *clu
 		tracked.load = average{tracked.load.getValue(now.Add(-interval)), now}
 		if node.IsSaturated && 4*partition.OperationCount > totalCount {
 			decay.UpdateAverage(&tracked.load.value, reported*coverage, interval, load.FastTimeConstant)
+			if tracked.isBurstChild && now.Sub(tracked.changedAt) < tracked.splitBackoff+load.SlowTimeConstant {
+				tracked.burstAt = now
+			}
 		} else {
 			decay.UpdateAverage(&tracked.load.value, reported, interval, load.SlowTimeConstant)
 		}
@@ -206,7 +211,7 @@ func (t *Tracker) observeRanges(now time.Time, node *nodeHistory, heartbeat *clu
 		for _, access := range partition.Samples {
 			tracked.samples = append(tracked.samples, sample{access.Low, access.High, weight, now})
 		}
-		tracked.samples = tracked.samples[max(0, len(tracked.samples)-samplesPerChild*maxChildCount):]
+		tracked.samples = tracked.samples[max(0, len(tracked.samples)-2*samplesPerChild*maxChildCount):]
 	}
 }
 
@@ -261,6 +266,7 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 		history := t.getRange(now, output.Id)
 		history.changedAt = now
 		history.splitBackoff = splitBackoff
+		history.isBurstChild = reshape.Reason == ReasonBurst
 		history.commandedAt = parent.commandedAt
 		if output.Owner != intent.Source {
 			history.previousOwners = [2]uint64{intent.Source, history.previousOwners[0]}

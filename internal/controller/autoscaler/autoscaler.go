@@ -115,8 +115,10 @@ func (d *decision) estimateRequestCost() float64 {
 	// Idle nodes and nodes with cold caches both have a higher cost than the larger cluster will have.
 	cost := min(d.recent.getQuantile(0.25, 0, 2*trendWindow, observation.getCost),
 		d.recent.getMedian(0, load.FastTimeConstant, observation.getCost), load.MaxUnitCost.Seconds())
-	if 3*d.present.load < d.nodeLoad*float64(d.NodeCount-d.StartingCount) && d.ExpectedGrowth > 2 {
-		return max(cost, load.AssumedRequestCost.Seconds())
+	loadShare := d.present.load / (d.nodeLoad * float64(d.NodeCount-d.StartingCount))
+	if 3*loadShare < 1 && d.ExpectedGrowth > 2 {
+		// The estimated cost is proportional to the share of CPU time, which is the square root of that of load.
+		return max(cost*min(math.Sqrt(0.5/loadShare), 2), load.AssumedRequestCost.Seconds())
 	}
 	return cost
 }
