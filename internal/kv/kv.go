@@ -175,6 +175,8 @@ type Txn interface {
 	// A *RetryError is possible only with canRetry, in a first attempt. Any other error means that the node is
 	// stopping, and leaves the outcome of a commit unknown.
 	NotifyDeferred(done func(error))
+	// Release lets a transaction that has ended give its memory to another. Only Rollback and NotifyDeferred may follow it.
+	Release()
 }
 
 // ReadMode selects the version that a read returns and how the read is protected.

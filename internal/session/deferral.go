@@ -76,6 +76,9 @@ func (w *worker) deferReply(reply *protocol.Reply) {
 		t.saveSession(&w.session)
 	} else {
 		t.txn.Rollback() // does nothing after a commit
+		if len(t.cursors) == 0 {
+			t.txn.Release()
+		}
 	}
 	t.link.mu.Lock()
 	t.deferred = deferred

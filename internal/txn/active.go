@@ -26,6 +26,9 @@ func (e *Engine) listActive() []*participant {
 	for index := range e.shards {
 		active = append(active, e.shards[index].active...)
 	}
+	for _, p := range active {
+		p.mayBeReferenced = true
+	}
 	return active
 }
 

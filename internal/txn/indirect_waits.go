@@ -16,7 +16,7 @@ const declarationInterval = 50 * time.Millisecond
 
 // DeclareChild implements kv.DB.
 func (e *Engine) DeclareChild(child kv.Txn) {
-	p := &child.(*Txn).local
+	p := &child.(*handle).local
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if !p.hasEnded() {

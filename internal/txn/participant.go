@@ -94,6 +94,10 @@ type participant struct {
 	// activeIndex is the position in the activeList of homeShard, or else of the engine.
 	activeIndex int
 	homeShard   *shard
+	buffers     *participantBuffers
+	// mayBeReferenced is set once code under the central mutex may have kept a pointer to p. isUnreferenced is set if p has ended
+	// before that.
+	mayBeReferenced, isUnreferenced bool
 
 	commitOrder
 	// outcomeCallbacks run under Engine.mu once a prepared participant has ended.
@@ -152,6 +156,7 @@ func (p *participant) hasEnded() bool   { return p.owner.GetState() == locktable
 func (p *participant) start() {
 	e := p.engine
 	p.owner.Transaction = p
+	p.acquireBuffers()
 	e.recordPeer(p.id.Coordinator)
 	p.reading = e.Log.StartRead()
 	p.proofStart = p.reading
@@ -172,6 +177,7 @@ func (p *participant) end(failure *kv.RetryError) {
 	e := p.engine
 	if p.isLatchOnly {
 		p.owner.EndWithoutTable()
+		p.isUnreferenced = !p.mayBeReferenced
 	} else {
 		p.excludeLatchOnlySteps()
 		e.locks.End(&p.owner)
@@ -203,6 +209,7 @@ func (p *participant) end(failure *kv.RetryError) {
 	p.readIndex = readIndex{}
 	p.reads, p.waiters, p.arena, p.lastUsed, p.sample = nil, nil, nil, nil, nil
 	p.firstUsed = nil
+	p.releaseBuffers()
 }
 
 func (p *participant) getBarrier() wal.Barrier {
@@ -264,6 +271,7 @@ func (p *participant) finishOperation(result *Result) {
 // mutex while it waits. It returns an error if ctx ends or storage fails.
 func (p *participant) runOperation(ctx context.Context, op *request, result *Result, next blocker) (err error) {
 	p.mayRunLatchOnly = false
+	p.mayBeReferenced = true
 	var wait waitState
 	for err == nil {
 		if next.needsCentral || next.isMiss && p.hasEnded() {

@@ -65,9 +65,6 @@ func (p *participant) trackRead(owned *nodestate.Owned, added trackedRead) {
 	}
 	previousBytes := p.memoryBytes
 	added.Span = p.retainSpan(added.Span)
-	if p.reads == nil {
-		p.reads = make([]trackedRead, 0, 4)
-	}
 	p.reads = append(p.reads, added)
 	p.memoryBytes += readOverheadBytes + int64(added.Predicate.GetSizeBytes())
 	p.readIndex.sizeBytes += p.memoryBytes - previousBytes

@@ -114,6 +114,7 @@ func (t *Txn) findRemote(ctx context.Context, node uint64) *remote {
 	}
 	e.runLocked(func() {
 		e.distributed[t.local.id] = &t.local
+		t.local.mayBeReferenced = true
 		e.participantConns[node] = conn
 		t.remotes = append(t.remotes, &remote{node: node, conn: conn})
 	})

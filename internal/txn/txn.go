@@ -20,7 +20,7 @@ import (
 	"spate/internal/vote"
 )
 
-// Txn is the coordinator of one transaction. It implements kv.Txn.
+// Txn is the coordinator of one transaction. Within a handle it implements kv.Txn.
 type Txn struct {
 	engine  *Engine
 	options kv.Options
@@ -105,8 +105,9 @@ type scratch struct {
 	keyBuffer    [1][]byte
 	indexBuffer  [8]int
 	commitRecord nodestate.Record
-	// lastShardIndex is that of the shard which the previous transaction on this processor used last.
+	// These two describe the partition that the previous transaction on this processor used last.
 	lastShardIndex int
+	lastCursor     partitionCursor
 }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
@@ -122,6 +123,7 @@ func (t *Txn) releaseScratch() {
 		if t.local.shard != nil {
 			t.lastShardIndex = t.local.shard.index
 		}
+		t.lastCursor = t.local.cursor
 		scratchPool.Put(t.scratch)
 		t.scratch = nil
 	}
@@ -143,15 +145,18 @@ func (e *Engine) Begin(ctx context.Context, options kv.Options) (kv.Txn, error) 
 			return nil, err
 		}
 	}
-	return t, nil
+	return &handle{Txn: t}, nil
 }
 
 func (e *Engine) begin(ctx context.Context, options kv.Options, needsCatalog bool) (*Txn, error) {
 	defer exitOnPanic()
-	t := &Txn{engine: e, options: options}
+	t := txnPool.Get().(*Txn)
+	t.engine = e
+	t.options = options
 	p := &t.local
 	p.engine, p.txn = e, t
 	t.acquireScratch()
+	p.cursor = t.lastCursor
 	p.lockForStart(t.lastShardIndex)
 	p.start()
 	p.allowLatchOnlySteps()

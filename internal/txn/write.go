@@ -105,9 +105,6 @@ func (p *participant) hasReader(key []byte, write *locktable.Write) (hasReader b
 
 func (p *participant) pushWrite(target *locktable.Lock, write locktable.Write) {
 	target.PushWrite(write)
-	if p.undo == nil {
-		p.undo = make([]*locktable.Lock, 0, 16)
-	}
 	p.undo = append(p.undo, target)
 	p.writtenIndexes.Add(keys.GetIndex(target.GetKey()))
 	p.memoryBytes += int64(len(write.Value)) + writeOverheadBytes

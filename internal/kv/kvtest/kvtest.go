@@ -475,6 +475,7 @@ func (t *transaction) DropIndex(_ context.Context, index keys.IndexID) error {
 
 func (*transaction) Speculate(bool)             {}
 func (*transaction) DisableRedirect()           {}
+func (*transaction) Release()                   {}
 func (*transaction) AllowDeferral(bool)         {}
 func (*transaction) NotifyDeferred(func(error)) { panic("NotifyDeferred without kv.ErrDeferred") }
 

@@ -174,9 +174,6 @@ func (s *Shard) Grant(owner *Owner, entry *Entry, key []byte, request Request) *
 		lock = lockPool.Get().(*Lock)
 		lock.owner, lock.entry = owner, entry
 		lock.attach(&entry.locks)
-		if owner.locks == nil {
-			owner.locks = make([]*Lock, 0, 8)
-		}
 		owner.locks = append(owner.locks, lock)
 	}
 	lock.origin = max(lock.origin, request.Origin)

@@ -42,6 +42,9 @@ type Predicate struct {
 	conditions    []row.Condition
 	keyConditions []kv.KeyCondition
 	matchHashes   []uint64
+	// The buffers save a typical predicate four allocations.
+	conditionBuffer [1]row.Condition
+	hashBuffer      [8]uint64
 }
 
 // NewPredicate copies its arguments. It returns nil if both are empty.
@@ -49,7 +52,9 @@ func NewPredicate(conditions []row.Condition, keyConditions []kv.KeyCondition) *
 	if len(conditions) == 0 && len(keyConditions) == 0 {
 		return nil
 	}
-	p := &Predicate{conditions: slices.Clone(conditions), keyConditions: slices.Clone(keyConditions)}
+	p := &Predicate{keyConditions: slices.Clone(keyConditions)}
+	p.conditions = append(p.conditionBuffer[:0], conditions...)
+	p.matchHashes = p.hashBuffer[:0]
 	for index := range p.conditions {
 		operand := &p.conditions[index].Operand
 		operand.Bytes = bytes.Clone(operand.Bytes)

@@ -87,6 +87,9 @@ func (o *Owner) GetRank() hlc.Timestamp { return o.preparation.Rank }
 // ListLocks returns the locks of o on single keys. The caller must not change the slice.
 func (o *Owner) ListLocks() []*Lock { return o.locks }
 
+// SetLockBuffer gives o, which has no locks, memory for its list of them. o uses it until it ends.
+func (o *Owner) SetLockBuffer(buffer []*Lock) { o.locks = buffer }
+
 // ListShards returns the shards in which o has locks.
 func (o *Owner) ListShards() (shards ShardSet) {
 	for _, lock := range o.locks {
