@@ -31,8 +31,14 @@ type Owned struct {
 type Load struct {
 	OperationCount   atomic.Uint64
 	TransactionCount uint32
-	Samples          []*cluster.Access
+	Samples          []Sample
 	ReportedSize     int64
+}
+
+// Sample holds the lowest and the highest route that one transaction used. Later samples reuse its memory.
+type Sample struct {
+	Transaction vote.TransactionID
+	Low, High   []byte
 }
 
 type decision struct {

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 
 	"spate/internal/cluster"
 	"spate/internal/nodestate"
@@ -39,31 +40,59 @@ func (p *participant) countUse(owned *nodestate.Owned, route []byte, result *Res
 	load := &owned.Load
 	p.chargeOperation(owned)
 	if p.lastUsed != owned {
-		p.lastUsed, p.sample = owned, nil
+		p.lastUsed = owned
 		result.PartitionCount++
 		load.TransactionCount++
-		index := len(load.Samples)
-		switch {
-		case load.TransactionCount <= unsampledCount:
-			return
-		case index < samplesPerPartition:
-			load.Samples = append(load.Samples, nil)
-		default:
-			index = int(p.shard.random.Uint32N(load.TransactionCount - unsampledCount))
-		}
-		if index < samplesPerPartition {
-			route = bytes.Clone(route)
-			p.sample = &cluster.Access{Low: route, High: route}
-			load.Samples[index] = p.sample
-		}
+		p.startSample(load, route)
+		return
 	}
-	switch {
-	case p.sample == nil:
-	case bytes.Compare(route, p.sample.Low) < 0:
-		p.sample.Low = bytes.Clone(route)
-	case bytes.Compare(route, p.sample.High) > 0:
-		p.sample.High = bytes.Clone(route)
+	if p.sampleIndex >= len(load.Samples) {
+		return
 	}
+	switch sample := &load.Samples[p.sampleIndex]; {
+	case sample.Transaction != p.id:
+	case bytes.Compare(route, sample.Low) < 0:
+		sample.Low = append(sample.Low[:0], route...)
+	case bytes.Compare(route, sample.High) > 0:
+		sample.High = append(sample.High[:0], route...)
+	}
+}
+
+// startSample sets p.sampleIndex, which is out of range unless the transaction is sampled.
+func (p *participant) startSample(load *nodestate.Load, route []byte) {
+	switch count := len(load.Samples); {
+	case load.TransactionCount <= unsampledCount:
+		p.sampleIndex = samplesPerPartition
+	case count < samplesPerPartition:
+		p.sampleIndex = count
+		load.Samples = slices.Grow(load.Samples, 1)[:count+1]
+	default:
+		p.sampleIndex = int(p.shard.random.Uint32N(load.TransactionCount - unsampledCount))
+	}
+	if p.sampleIndex < samplesPerPartition {
+		sample := &load.Samples[p.sampleIndex]
+		*sample = nodestate.Sample{Transaction: p.id, Low: append(sample.Low[:0], route...), High: append(sample.High[:0], route...)}
+	}
+}
+
+// copySamples needs three allocations in all.
+func copySamples(samples []nodestate.Sample) []*cluster.Access {
+	byteCount := 0
+	for _, sample := range samples {
+		byteCount += len(sample.Low) + len(sample.High)
+	}
+	routes := make([]byte, 0, byteCount)
+	copyRoute := func(route []byte) []byte {
+		routes = append(routes, route...)
+		return slices.Clip(routes[len(routes)-len(route):])
+	}
+	accesses, copies := make([]cluster.Access, len(samples)), make([]*cluster.Access, len(samples))
+	for index, sample := range samples {
+		accesses[index].Low = copyRoute(sample.Low)
+		accesses[index].High = copyRoute(sample.High)
+		copies[index] = &accesses[index]
+	}
+	return copies
 }
 
 // TakeLoad returns the use of each partition since the previous call. With includesSizes it also reports
@@ -85,8 +114,10 @@ func (e *Engine) TakeLoad(includesSizes bool) (loads []*cluster.PartitionLoad) {
 			continue
 		}
 		report := &cluster.PartitionLoad{Id: owned.Range.Id, OperationCount: load.OperationCount.Load(), SizeBytes: size}
-		for _, sample := range load.Samples {
-			report.Samples = append(report.Samples, &cluster.Access{Low: sample.Low, High: sample.High})
+		if len(load.Samples) > 0 {
+			report.Samples = copySamples(load.Samples)
+		} else {
+			load.Samples = nil // a partition that has cooled keeps no memory for them
 		}
 		*load = nodestate.Load{Samples: load.Samples[:0], ReportedSize: size}
 		loads = append(loads, report)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"spate/internal/cluster"
 	"spate/internal/hlc"
 	"spate/internal/keys"
 	"spate/internal/kv"
@@ -145,7 +144,8 @@ type participant struct {
 	firstUsed, lastUsed *nodestate.Owned
 	// lastUsedCount is the number of consecutive operations in lastUsed.
 	lastUsedCount int
-	sample        *cluster.Access
+	// sampleIndex is a position in lastUsed.Load.Samples.
+	sampleIndex int
 }
 
 func (p *participant) isOpen() bool     { return p.owner.GetState() == locktable.Open }
@@ -207,7 +207,7 @@ func (p *participant) end(failure *kv.RetryError) {
 	p.wakeWaiters()
 	p.undo, p.ordered, p.dependencies = nil, nil, nil
 	p.readIndex = readIndex{}
-	p.reads, p.waiters, p.arena, p.lastUsed, p.sample = nil, nil, nil, nil, nil
+	p.reads, p.waiters, p.arena, p.lastUsed = nil, nil, nil, nil
 	p.firstUsed = nil
 	p.releaseBuffers()
 }
