@@ -128,6 +128,7 @@ func (w *parallelWorkload) runTransaction(random *rand.Rand) {
 	} else {
 		txn.Rollback()
 	}
+	txn.Release()
 	w.pendingCommits.Add(1)
 	recordOutcome := func(err error) {
 		defer w.pendingCommits.Done()

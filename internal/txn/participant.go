@@ -101,6 +101,8 @@ type participant struct {
 	commitOrder
 	// outcomeCallbacks run under Engine.mu once a prepared participant has ended.
 	outcomeCallbacks []func()
+	// pendingQueries holds the vote queries that wait for the running operation.
+	pendingQueries []rpc.Request
 	// loan is set if the participant stands for a read copy on another node.
 	loan *loan
 

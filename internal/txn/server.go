@@ -99,6 +99,7 @@ func (p *participant) completeOperation(current remoteOperation) {
 func (p *participant) reply(finished remoteOperation) {
 	e, call, op, result := p.engine, finished.call, finished.op, finished.result
 	p.finishOperation(result)
+	defer p.answerPendingQueries()
 	barrier, isPrepare := p.getBarrier(), op.Kind == Operation_PREPARE
 	if isPrepare && result.Status != Result_OK {
 		e.Statistics.RefusedPrepares.Add(1)

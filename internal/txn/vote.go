@@ -2,7 +2,6 @@ package txn
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -23,9 +22,6 @@ const (
 	// voteTimeout is how long Commit waits for the votes before it returns kv.ErrVoteTimeout.
 	voteTimeout = 30 * time.Second
 )
-
-// errVotePending makes the sender of a vote query ask again.
-var errVotePending = errors.New("the participant is still waiting for admission or storage")
 
 type loggedOutcome struct{ stamp, proposal hlc.Timestamp }
 
@@ -85,11 +81,13 @@ func (p *participant) startResolving() {
 	p.isResolving = true
 	e.Statistics.Resolutions.Add(1)
 	participants := e.state.Prepared[p.id].Record.Participants
+	ctx, cancel := context.WithCancel(e.ctx)
+	p.outcomeCallbacks = append(p.outcomeCallbacks, cancel)
 	go func() {
-		if e.Log.Wait(e.ctx, wal.Barrier{Stamp: p.proposal}) != nil {
+		if e.Log.Wait(ctx, wal.Barrier{Stamp: p.proposal}) != nil {
 			return
 		}
-		commit, err := e.resolver.Resolve(e.ctx, p.id, participants, e.Node, p.proposal)
+		commit, err := e.resolver.Resolve(ctx, p.id, participants, e.Node, p.proposal)
 		if err == nil && commit == 0 {
 			// If this node has been sealed, the others may have committed and then forgotten.
 			proof, _ := e.Log.StartProof()
@@ -149,15 +147,27 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 // handleVoteQuery answers for this node. A refusal is binding: a participant that is not prepared yet ends, and
 // refusedThrough keeps a prepare that is still on its way from creating one.
 func (e *Engine) handleVoteQuery(call rpc.Request, query *vote.Query) {
-	id := vote.TransactionID{Coordinator: query.Coordinator, Start: query.Start}
 	e.mu.LockCentral()
 	defer e.mu.Unlock()
+	e.answerVoteQuery(call, vote.TransactionID{Coordinator: query.Coordinator, Start: query.Start})
+}
+
+// answerPendingQueries must follow each operation of a remote coordinator.
+func (p *participant) answerPendingQueries() {
+	for _, call := range p.pendingQueries {
+		p.engine.answerVoteQuery(call, p.id)
+	}
+	p.pendingQueries = nil
+}
+
+// answerVoteQuery requires the central mutex.
+func (e *Engine) answerVoteQuery(call rpc.Request, id vote.TransactionID) {
 	if p := e.distributed[id]; p != nil && p.isPrepared() {
 		p.notifyVote(func(hlc.Timestamp) { e.replyWithVote(call, id) })
 		return
 	} else if p != nil && p.isRunning && p.txn == nil {
 		// A prepare waits only for admission or storage. Refusing it would waste that wait, and its retry would cost more.
-		call.Fail(errVotePending)
+		p.pendingQueries = append(p.pendingQueries, call)
 		return
 	} else if p != nil {
 		p.end(errNodeLost)
