@@ -2,21 +2,13 @@ package cpu
 
 import "unsafe"
 
-const cacheLineBytes = 64
+// Prefetch starts to load *object into the CPU's cache, so that its misses overlap with each other and with the code that
+// follows. Other goroutines may write to it meanwhile.
+func Prefetch[T any](object *T) { prefetchRange(unsafe.Pointer(object), unsafe.Sizeof(*object)) }
 
-// Prefetch loads *object into the CPU's cache. Its loads do not depend on each other, so their misses overlap, unlike those
-// of the code that then uses the object. Other goroutines may write to it meanwhile.
-func Prefetch[T any](object *T) {
-	PrefetchBytes(unsafe.Slice((*byte)(unsafe.Pointer(object)), unsafe.Sizeof(*object)))
-}
-
-// PrefetchBytes is Prefetch for a slice. Its result only keeps the compiler from removing the loads.
-//
-//go:noinline
-//go:norace
-func PrefetchBytes(data []byte) (sum byte) {
-	for offset := 0; offset < len(data); offset += cacheLineBytes {
-		sum += data[offset]
+// PrefetchSlice is Prefetch for the elements of a slice.
+func PrefetchSlice[T any](elements []T) {
+	if len(elements) > 0 {
+		prefetchRange(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
 	}
-	return sum
 }

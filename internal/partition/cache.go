@@ -4,13 +4,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 )
 
 const (
 	maxUses = 3
-	// blockOverheadBytes approximates the block structure and its entries in the cache, tailOverheadBytes a tableTail.
+	// blockOverheadBytes approximates the block structure and its entries in the cache.
 	blockOverheadBytes = 200
-	tailOverheadBytes  = 400
+	tailOverheadBytes  = int(unsafe.Sizeof(tableTail{}))
 	// Tails and filters are evicted only above metadataPercent of the cache, and unpacked blocks only above
 	// unpackedPercent of the rest. Each class may use what the others leave free.
 	metadataPercent = 66

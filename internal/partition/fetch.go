@@ -80,7 +80,6 @@ func (r *Read) findTail(t *table) *tableTail {
 	} else if found = r.findBlock(t.tail, &t.cachedPointer); found == nil {
 		return nil
 	}
-	found.tail.prefetchIndex()
 	return found.tail
 }
 

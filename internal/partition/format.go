@@ -79,9 +79,10 @@ func (b dataBlock) getEntry(slot int) (key, records []byte) {
 
 // findRecords returns the records of key, or nil. It touches fewer cache lines than search.
 func (b dataBlock) findRecords(key []byte, hash uint64) []byte {
+	const typicalTrailerBytes = 512
+	cpu.PrefetchSlice(b[max(len(b)-typicalTrailerBytes, 0):])
 	count := b.getCount()
 	tags := b[len(b)-2-3*count:][:count]
-	cpu.PrefetchBytes(b[len(b)-2-3*count:])
 	for slot := 0; ; slot++ {
 		distance := bytes.IndexByte(tags[slot:], byte(hash))
 		if distance < 0 {
@@ -94,11 +95,15 @@ func (b dataBlock) findRecords(key []byte, hash uint64) []byte {
 	}
 }
 
+// prefetch prepares a search.
+func (b dataBlock) prefetch() {
+	if len(b) <= maxPrefetchedBlockBytes {
+		cpu.PrefetchSlice(b)
+	}
+}
+
 // search returns the slot of the first entry at or above key.
 func (b dataBlock) search(key []byte) int {
-	if len(b) <= maxPrefetchedBlockBytes {
-		cpu.PrefetchBytes(b)
-	}
 	low, high := 0, b.getCount()
 	offsets := b[len(b)-2-2*high:]
 	for low < high {

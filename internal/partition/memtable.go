@@ -25,6 +25,17 @@ const (
 // memtable holds unflushed versions. It has one writer and concurrent readers, which write nothing: a record is complete
 // before an atomic store publishes its address. See journal/concurrent-reads.md.
 type memtable struct {
+	memtableHeader
+
+	// Only the writer uses these while the memtable is active.
+	appliedBytes, retainedBytes int64
+	sumBuffer                   []byte
+	// recentRows is a ring, indexed by versionCount, of the rows of the last versions.
+	recentRows [recentRowCount]arenaAddress
+}
+
+// memtableHeader holds the fields that readers use.
+type memtableHeader struct {
 	rows hashTable
 	// index has every few rows, and is nil while the list is short.
 	index        atomic.Pointer[indexNode]
@@ -32,12 +43,6 @@ type memtable struct {
 	// versionCount counts the completed calls of apply.
 	versionCount atomic.Uint64
 	arena        arena
-
-	// Only the writer uses these while the memtable is active.
-	appliedBytes, retainedBytes int64
-	sumBuffer                   []byte
-	// recentRows is a ring, indexed by versionCount, of the rows of the last versions.
-	recentRows [recentRowCount]arenaAddress
 }
 
 // memoryRow is the header of a keyed record.
@@ -202,6 +207,16 @@ func (m *memtable) linkRow(key []byte, address arenaAddress) {
 	}
 }
 
+// prefetchIndex prepares a search in key order.
+func (m *memtable) prefetchIndex() {
+	if root := m.index.Load(); root != nil {
+		cpu.Prefetch(root)
+	}
+	if len(m.arena.firstChunk) <= maxPrefetchedBytes {
+		cpu.PrefetchSlice(m.arena.firstChunk)
+	}
+}
+
 // findIndexedRow returns the last row below key that the index has, or headAddress.
 func (m *memtable) findIndexedRow(key []byte) arenaAddress {
 	root := m.index.Load()
@@ -214,9 +229,6 @@ func (m *memtable) findIndexedRow(key []byte) arenaAddress {
 
 // findNeighbours returns the last row below key, and the first at or above it. Either is headAddress if there is none.
 func (m *memtable) findNeighbours(key []byte) (below, above arenaAddress) {
-	if len(m.arena.firstChunk) <= maxPrefetchedBytes {
-		cpu.PrefetchBytes(m.arena.firstChunk)
-	}
 	return m.findNeighboursFrom(m.findIndexedRow(key), key)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"spate/internal/cpu"
 	"spate/internal/keys"
 )
 
@@ -27,10 +28,10 @@ type cursor struct {
 
 	layer *layer
 	tail  *tableTail
-	// data is nil if stream reads the block.
+	// data is nil if stream reads packed.
 	data                         dataBlock
 	stream                       entryStream
-	records                      []byte
+	packed, records              []byte
 	tableIndex, blockIndex, slot int
 }
 
@@ -57,7 +58,7 @@ func (m *merger) addCursor(memory *memtable, l *layer) {
 func (m *merger) closeCursors() {
 	for index := range m.cursors {
 		c := &m.cursors[index]
-		c.key, c.memory, c.layer, c.tail, c.data, c.records = nil, nil, nil, nil, nil, nil
+		c.key, c.memory, c.layer, c.tail, c.data, c.packed, c.records = nil, nil, nil, nil, nil, nil, nil
 	}
 	m.cursors = m.cursors[:0]
 }
@@ -75,10 +76,17 @@ func (m *merger) addLayers(layers []layer) {
 }
 
 // seek moves every cursor to the first key of m.span in the direction of the iteration.
+// It takes each step for all cursors before the next, so that their misses of the processor's cache overlap.
 func (m *merger) seek() bool {
+	for index := range m.cursors {
+		m.prefetchIndex(&m.cursors[index])
+	}
 	ok := true
 	for index := range m.cursors {
-		ok = m.seekCursor(&m.cursors[index]) && ok
+		ok = m.startSeek(&m.cursors[index]) && ok
+	}
+	for index := range m.cursors {
+		ok = m.finishSeek(&m.cursors[index]) && ok
 	}
 	return ok
 }
@@ -89,7 +97,7 @@ func (m *merger) skipTo(rest keys.Span) bool {
 	ok := true
 	for index := range m.cursors {
 		if c := &m.cursors[index]; c.key != nil && !rest.Contains(c.key) {
-			ok = m.seekCursor(c) && ok
+			ok = m.startSeek(c) && m.finishSeek(c) && ok
 		}
 	}
 	return ok
@@ -166,20 +174,39 @@ func (m *merger) setKey(c *cursor, key []byte) {
 	}
 }
 
-func (m *merger) seekCursor(c *cursor) bool {
+func (m *merger) prefetchIndex(c *cursor) {
+	if c.memory != nil {
+		c.memory.prefetchIndex()
+	} else if found := c.layer.tables[0].cachedPointer.Load(); found != nil && len(c.layer.tables) == 1 {
+		found.tail.prefetchIndex()
+	}
+}
+
+// startSeek finds the block or the indexed row at which finishSeek continues.
+func (m *merger) startSeek(c *cursor) bool {
+	if c.memory != nil {
+		c.row = c.memory.findIndexedRow(m.getOrigin())
+		cpu.Prefetch(c.memory.getRow(c.row))
+		return true
+	}
+	c.tableIndex, c.tail = c.layer.findTable(m.getOrigin()), nil
+	ok := m.findBlock(c, seekCost)
+	if !ok && m.prefix.depth > 0 && c.tail != nil {
+		m.read.requestFilter(&c.layer.tables[c.tableIndex], c.tail)
+	}
+	return ok
+}
+
+func (m *merger) finishSeek(c *cursor) bool {
 	if c.memory == nil {
-		c.tableIndex, c.tail = c.layer.findTable(m.getOrigin()), nil
-		ok := m.enterBlock(c, seekCost)
-		switch {
-		case m.prefix.depth == 0 || c.tail == nil:
-		case !ok:
-			m.read.requestFilter(&c.layer.tables[c.tableIndex], c.tail)
-		case c.key == nil:
+		hasBlock := c.hasBlock()
+		ok := m.enterBlock(c)
+		if hasBlock && ok && c.key == nil && m.prefix.depth > 0 && c.tail != nil {
 			c.tail.recordAbsence()
 		}
 		return ok
 	}
-	below, above := c.memory.findNeighbours(m.getOrigin())
+	below, above := c.memory.findNeighboursFrom(c.row, m.getOrigin())
 	if m.reverse {
 		m.loadRow(c, below)
 	} else {
@@ -203,7 +230,7 @@ func (m *merger) advanceCursor(c *cursor) bool {
 		return true
 	}
 	c.blockIndex += m.getStep()
-	return m.enterBlock(c, passCost)
+	return m.findBlock(c, passCost) && m.enterBlock(c)
 }
 
 func (m *merger) loadRow(c *cursor, address arenaAddress) {
@@ -245,15 +272,15 @@ func (m *merger) loadNextEntry(c *cursor) []byte {
 	return m.loadStreamedEntry(c)
 }
 
-// loadFirstEntry returns the first key of the iteration in c.data, or else in packed, or nil if there is none.
-func (m *merger) loadFirstEntry(c *cursor, packed []byte) []byte {
+// loadFirstEntry returns the first key of the iteration in c.data, or else in c.packed, or nil if there is none.
+func (m *merger) loadFirstEntry(c *cursor) []byte {
 	switch {
 	case m.reverse:
 		return c.loadSlot(c.data.search(m.span.End) - 1)
 	case c.data != nil:
 		return c.loadSlot(c.data.search(m.span.Start))
 	}
-	c.stream.open(packed)
+	c.stream.open(c.packed)
 	found := c.stream.seek(m.span.Start)
 	if !found {
 		return nil
@@ -261,10 +288,27 @@ func (m *merger) loadFirstEntry(c *cursor, packed []byte) []byte {
 	return m.loadStreamedEntry(c)
 }
 
-// enterBlock moves c to the first key of the span from its block onward; if c.tail is nil, from its table onward.
-// cost is that of reading a packed block.
-func (m *merger) enterBlock(c *cursor, cost int) bool {
-	c.key = nil
+func (c *cursor) hasBlock() bool { return c.data != nil || c.packed != nil }
+
+// enterBlock moves c to the first key of the span from the result of findBlock onward.
+func (m *merger) enterBlock(c *cursor) bool {
+	ok := true
+	for c.hasBlock() {
+		key := m.loadFirstEntry(c)
+		if key != nil {
+			m.setKey(c, key)
+			break
+		}
+		c.blockIndex += m.getStep()
+		ok = m.findBlock(c, seekCost)
+	}
+	return ok
+}
+
+// findBlock gives c the first block that may have keys of the span, if any, from c.blockIndex onward; if c.tail is nil,
+// from its table onward. cost is that of reading a packed block.
+func (m *merger) findBlock(c *cursor, cost int) bool {
+	c.key, c.data, c.packed = nil, nil, nil
 	if m.reverse {
 		cost = unpackCost // An entryStream moves only forward.
 	}
@@ -277,13 +321,19 @@ func (m *merger) enterBlock(c *cursor, cost int) bool {
 			continue
 		}
 		if c.tail == nil {
-			if c.tail = m.read.findTail(t); c.tail == nil {
+			c.tail = m.read.findTail(t)
+			if c.tail == nil {
 				return false
+			}
+			if len(c.layer.tables) > 1 {
+				c.tail.prefetchIndex()
 			}
 			if !c.tail.hasIndex(keys.GetIndex(m.span.Start)) || m.read.excludesPrefix(t, c.tail, &m.prefix) {
 				c.blockIndex = -1
-			} else if c.blockIndex = c.tail.search(m.getOrigin()); m.reverse {
-				c.blockIndex = min(c.blockIndex, c.tail.getBlockCount()-1)
+			} else if m.reverse {
+				c.blockIndex = min(c.tail.search(m.span.End), c.tail.getBlockCount()-1)
+			} else {
+				c.blockIndex = c.tail.search(m.span.Start)
 			}
 		}
 		if c.blockIndex < 0 || c.blockIndex >= c.tail.getBlockCount() {
@@ -295,9 +345,8 @@ func (m *merger) enterBlock(c *cursor, cost int) bool {
 		if m.reverse && c.tail.endsBelow(c.blockIndex, m.span.Start) {
 			return true
 		}
-		var packed []byte
-		c.data, packed = m.workspace.findData(m.read, t, c.tail, c.blockIndex, cost)
-		if c.data == nil && packed == nil {
+		c.data, c.packed = m.workspace.findData(m.read, t, c.tail, c.blockIndex, cost)
+		if !c.hasBlock() {
 			m.readAhead(c)
 			return false
 		}
@@ -305,12 +354,8 @@ func (m *merger) enterBlock(c *cursor, cost int) bool {
 			pageIndex, _ := c.tail.findPage(c.blockIndex)
 			c.wasCached = c.tail.getPageCount() == 0 || m.read.cache.find(c.tail.getPageAddress(t.tail.file, pageIndex), nil) != nil
 		}
-		key := m.loadFirstEntry(c, packed)
-		if key != nil {
-			m.setKey(c, key)
-			return true
-		}
-		c.blockIndex += m.getStep()
+		c.data.prefetch()
+		return true
 	}
 }
 

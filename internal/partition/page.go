@@ -20,7 +20,9 @@ func (p page) getPacked(position int) []byte {
 	if position+1 < count {
 		end = int(binary.LittleEndian.Uint16(offsets[2:]))
 	}
-	return p[binary.LittleEndian.Uint16(offsets):end]
+	packed := p[binary.LittleEndian.Uint16(offsets):end]
+	cpu.PrefetchSlice(packed[:min(len(packed), maxPrefetchedBlockBytes)])
+	return packed
 }
 
 // packer compresses data blocks.
@@ -60,7 +62,6 @@ func getSharedLength(a, b []byte) int {
 
 // decompressBlock returns the front-coded entries of packed, in buffer if they fit.
 func decompressBlock(buffer, packed []byte) []byte {
-	cpu.PrefetchBytes(packed[:min(len(packed), maxPrefetchedBytes)])
 	entries, err := s2.Decode(buffer, packed)
 	if err != nil {
 		panic(fmt.Sprintf("partition: a block with a valid checksum cannot be decompressed: %v", err))

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"spate/internal/cpu"
 	"spate/internal/hlc"
 	"spate/internal/keys"
 )
@@ -32,6 +33,18 @@ type partitionState struct {
 	// segments is view.segments. It usually points to onlySegment, which saves a read two misses of the processor's cache.
 	segments    []segment
 	onlySegment [1]segment
+}
+
+// prefetchLayers overlaps the first misses of the processor's cache in layers with those in the active memtable.
+func (s *partitionState) prefetchLayers(layers []layer) {
+	if s.active != nil {
+		cpu.Prefetch(&s.active.memtableHeader)
+	}
+	for index := range layers {
+		if tables := layers[index].tables; len(tables) == 1 {
+			cpu.Prefetch(&tables[0].cachedPointer)
+		}
+	}
 }
 
 // setState requires p.mutex.

@@ -159,6 +159,7 @@ func (w *workspace) openKey(read *Read, l *layer, key []byte, probe *filterProbe
 	if tail == nil {
 		return presenceUnknown
 	}
+	tail.prefetchIndex()
 	filter := read.findFilter(t, tail)
 	if len(filter) > 0 && probe.getUnsetBits(filter) != 0 {
 		return keyAbsent
@@ -196,6 +197,8 @@ func (p *Partition) Get(read *Read, key []byte) (value []byte, ok bool) {
 func (w *workspace) get(p *Partition, read *Read, key []byte) (value []byte, ok bool) {
 	read.cache = p.store.cache
 	state, hash := p.state.Load(), hashKey(key)
+	layers := state.segments[findSegment(state.segments, keys.GetRoute(key))].layers
+	state.prefetchLayers(layers)
 	w.startKey()
 	if state.active != nil {
 		if address, found := state.active.findRow(key, hash); found {
@@ -204,7 +207,7 @@ func (w *workspace) get(p *Partition, read *Read, key []byte) (value []byte, ok 
 		}
 	}
 	if !w.sum.isComplete() {
-		ok = w.addLayers(read, state.segments[findSegment(state.segments, keys.GetRoute(key))].layers, key, hash)
+		ok = w.addLayers(read, layers, key, hash)
 		if !ok {
 			return nil, false
 		}

@@ -49,9 +49,10 @@ func (n *indexNode) searchEntries(records *arena, target *searchKey) int {
 // findPredecessor returns the last record of the tree below target, or else the first.
 func (n *indexNode) findPredecessor(records *arena, target *searchKey) arenaAddress {
 	for n.children != nil {
+		cpu.Prefetch(n.children)
 		n = n.children[n.searchEntries(records, target)].Load()
+		cpu.Prefetch(n)
 	}
-	cpu.Prefetch(n)
 	return n.entries[n.searchEntries(records, target)].Index
 }
 

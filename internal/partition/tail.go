@@ -47,6 +47,8 @@ type tableTail struct {
 
 	// These point to what the cache holds. The first is nil if no block is packed, and the second if the blocks are wide.
 	unpackedBlocks, pages []atomic.Pointer[block]
+	// inlinePointers holds their elements if they are few.
+	inlinePointers [12]atomic.Pointer[block]
 	// regions has an element for each regionPageCount pages.
 	regions     []region
 	filterBlock atomic.Pointer[block]
@@ -99,20 +101,27 @@ func (t *tableTail) decode(kind blockType, payload []byte) {
 	isWide := pageCount > 0 && len(t.firstBlocks) == 0 &&
 		t.getPageAddress(FileID{}, pageCount-1).getEnd()-int64(t.getPageAddress(FileID{}, 0).offset) >= int64(pageCount)*minWideBlockBytes
 	if len(t.firstBlocks) > 0 {
-		pointers := make([]atomic.Pointer[block], pageCount+t.getBlockCount())
+		pointers := t.makePointers(pageCount + t.getBlockCount())
 		t.pages, t.unpackedBlocks = pointers[:pageCount], pointers[pageCount:]
 	} else if !isWide {
-		t.pages = make([]atomic.Pointer[block], pageCount)
+		t.pages = t.makePointers(pageCount)
 	}
 	if len(t.filterDepth) > 0 {
 		t.prefixDepth = t.filterDepth[0]
 	}
 }
 
+func (t *tableTail) makePointers(count int) []atomic.Pointer[block] {
+	if count <= len(t.inlinePointers) {
+		return t.inlinePointers[:count]
+	}
+	return make([]atomic.Pointer[block], count)
+}
+
 // prefetchIndex overlaps the misses of the processor's cache that a search of t would have one after another.
 func (t *tableTail) prefetchIndex() {
 	cpu.Prefetch(t)
-	cpu.PrefetchBytes(t.searchedBytes)
+	cpu.PrefetchSlice(t.searchedBytes)
 }
 
 // decodeVersion1 converts an index with 20 bytes per block: the end of its last key, its extent and its highest commit.

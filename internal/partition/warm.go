@@ -52,7 +52,7 @@ func (s *Store) listUncachedTails(references map[blockAddress]*FileReference) (t
 	}
 	slices.SortFunc(tails, func(a, b blockAddress) int { return cmp.Or(cmp.Compare(a.length, b.length), compareAddresses(a, b)) })
 	for index, address := range tails {
-		budgetBytes -= int64(address.length) + blockOverheadBytes + tailOverheadBytes
+		budgetBytes -= int64(address.length) + blockOverheadBytes + int64(tailOverheadBytes)
 		if budgetBytes < 0 {
 			return tails[:index]
 		}

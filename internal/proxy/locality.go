@@ -55,7 +55,7 @@ func (c *client) prefetch() {
 }
 
 func prefetchBuffer(buffer []byte) {
-	cpu.PrefetchBytes(buffer[:min(cap(buffer), prefetchedBufferBytes)])
+	cpu.PrefetchSlice(buffer[:min(cap(buffer), prefetchedBufferBytes)])
 }
 
 var replyPool = sync.Pool{New: func() any { return &protocol.Reply{} }}
