@@ -194,7 +194,7 @@ func TestPrefetchWarmsTailsAndHotBlocks(t *testing.T) {
 }
 
 func TestDenseMissesReadWholeRegions(t *testing.T) {
-	const rowCount, readCount = 100_000, 5000 // 480 pages
+	const rowCount, readCount = 100_000, 5000 // 430 pages
 	countGets := func(cacheBytes int64, interval time.Duration) (getCount int, byteCount int64) {
 		synctest.Test(t, func(t *testing.T) {
 			h, p := newColdPartition(t, rowCount, cacheBytes)
@@ -211,7 +211,7 @@ func TestDenseMissesReadWholeRegions(t *testing.T) {
 	denseCount, _ := countGets(64<<20, 100*time.Microsecond)
 	require.Less(t, denseCount, 100)
 	sparseCount, _ := countGets(64<<20, time.Second)
-	require.Greater(t, sparseCount, 450)
+	require.Greater(t, sparseCount, 420)
 	_, byteCount := countGets(1<<20, 100*time.Microsecond)
 	require.Less(t, byteCount, int64(readCount*defaultLimits.pageBytes+1<<20), "regions of a table that exceeds the cache are within a budget")
 }

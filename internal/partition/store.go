@@ -76,7 +76,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	blockBytes:       4 << 10,
+	blockBytes:       2 << 10,
 	minBlockEntries:  8,
 	pageBytes:        16 << 10,
 	inlineBytes:      4 << 10,
