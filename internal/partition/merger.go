@@ -328,11 +328,12 @@ func (m *merger) findBlock(c *cursor, cost int) bool {
 			if len(c.layer.tables) > 1 {
 				c.tail.prefetchIndex()
 			}
-			if !c.tail.hasIndex(keys.GetIndex(m.span.Start)) || m.read.excludesPrefix(t, c.tail, &m.prefix) {
+			switch {
+			case !c.tail.hasIndex(keys.GetIndex(m.span.Start)) || m.read.excludesPrefix(t, c.tail, &m.prefix):
 				c.blockIndex = -1
-			} else if m.reverse {
+			case m.reverse:
 				c.blockIndex = min(c.tail.search(m.span.End), c.tail.getBlockCount()-1)
-			} else {
+			default:
 				c.blockIndex = c.tail.search(m.span.Start)
 			}
 		}

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A block of wide rows grows to limits.minBlockEntries or maxBlockBytes, so that the index of 500 GB of them fits
-	// in a default cache. A larger block has one entry, and is not packed: a read unpacks under the caller's mutex.
+	// in a default cache. A larger block has one entry, and is not packed, which bounds the time of a read.
 	maxBlockBytes = 40 << 10
 	// Packing must save 1/minSavingDivisor of a block.
 	minSavingDivisor = 8

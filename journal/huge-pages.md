@@ -1,0 +1,29 @@
+# Huge pages for a compute node's heap
+
+## Problem
+
+After [packed-reads.md](packed-reads.md), a lookup's profile was flat: every first touch of an object cost the same. A random pointer chase over 512 MiB in this
+virtual machine took 426 and 370 ns per load with small pages, and 215 and 235 ns with huge ones. So nearly half of a miss was the nested page walk.
+The kernel's setting is `madvise`, and Go does not ask.
+
+[node-cores.md](node-cores.md) had found no gain from huge pages. We do not know why; advice on memory that is in use already takes effect at only 16 MiB per 10 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Tell operators to set `always` | No fix, and the whole heap could then exceed the memory limit |
+| A cache outside Go's heap | Not built. Reads return its memory, so it would need reference counts. |
+| `MADV_COLLAPSE` on resident regions, in the background | Built and dropped, not in history. It took 5% of the node's CPU time, and had covered 178 of 628 MB after 36 s. |
+| At the start, allocate 70% of the limit without touching it, advise it, and free it | Chosen. Later heap growth gets huge pages at its first fault. |
+
+## Result
+
+`BenchmarkAgedSale` on a busy machine, one run each, in µs:
+
+| | Seat | Hold | Absent key | Claim | Map |
+|---|---|---|---|---|---|
+| Small pages, without and with prefetching | 6.2, 6.3 | 5.5, 5.3 | 1.5, 1.2 | 19.2, 13.2 | 26.5, 17.3 |
+| Huge pages | 2.6, 3.3 | 2.2, 2.5 | 0.3, 0.5 | 13.2, 11.3 | 18.2, 16.5 |
+
+The start takes 8 ms and 2 MB more with the default limit, and 19 ms and 9 MB at the cap of 8 GiB.
