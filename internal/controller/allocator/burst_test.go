@@ -93,7 +93,7 @@ func TestBurstOfMovingRangeIsSplitWhenItArrives(t *testing.T) {
 // On separate machines, a show with 33,000 requests/s was reported so early that it was divided among 3 to 5 of 16 nodes.
 func TestEarlyReportOfBurstIsDividedWidely(t *testing.T) {
 	c := newUniformCluster(t, 16, 1)
-	burst := &cluster.Burst{RangeId: 1, RequestRate: 2000}
+	burst := &cluster.Burst{RangeId: 1, RequestRate: 3000}
 	for range 48 {
 		burst.Routes = append(burst.Routes, getRoute(7, c.random.IntN(1000)))
 	}
