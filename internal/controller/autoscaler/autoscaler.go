@@ -112,9 +112,9 @@ func (d *decision) getNodeCount(offeredLoad float64) int {
 // small difference of CPU time and estimated overhead, and varies fourfold between runs. It can then show that
 // requests are expensive, but not that they are cheap.
 func (d *decision) estimateRequestCost() float64 {
-	// Idle nodes and nodes with cold caches both have a higher cost than the larger cluster will have.
+	// Cold caches, or a bulk load before the rise, give a higher cost than the added requests will have.
 	cost := min(d.recent.getQuantile(0.25, 0, 2*trendWindow, observation.getCost),
-		d.recent.getMedian(0, load.FastTimeConstant, observation.getCost), load.MaxUnitCost.Seconds())
+		d.recent.getQuantile(0, 0, load.FastTimeConstant, observation.getCost), load.MaxUnitCost.Seconds())
 	loadShare := d.present.load / (d.nodeLoad * float64(d.NodeCount-d.StartingCount))
 	if 3*loadShare < 1 && d.ExpectedGrowth > 2 {
 		// The estimated cost is proportional to the share of CPU time, which is the square root of that of load.

@@ -1,6 +1,7 @@
 package autoscaler
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -73,4 +74,15 @@ func TestRampOnNearlyIdleNodesIsNotUnderpriced(t *testing.T) {
 		}).Floor
 	}
 	require.InDelta(t, 11, count, 1)
+}
+
+// Clients start just after a bulk load, whose few requests took most of a core.
+func TestRiseIsNotPricedAtCostOfEarlierBulkLoad(t *testing.T) {
+	start := time.Unix(0, 0)
+	autoscaler := New(start, defaultConfig, nil)
+	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += DecisionInterval {
+		rate := min(40*math.Pow(4, max(0, 10*(elapsed.Seconds()-7))), 3000)
+		demand := Demand{OfferedLoad: 0.7, RequestRate: rate, CoresPerNode: 1, NodeCount: 4, StartTime: 200 * time.Millisecond}
+		require.Equal(t, 4, autoscaler.Decide(start.Add(elapsed), demand).Floor, elapsed)
+	}
 }

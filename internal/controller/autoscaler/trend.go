@@ -95,7 +95,9 @@ func (h History) estimateSlope(bucket time.Duration, baselineRate float64) float
 		return newest-reference > max(minTrendDeviations*deviation, reference*maxArrivalJitter.Seconds()/bucket.Seconds())
 	}
 	// At the onset of a ramp the reference is the baseline, which has no noise, and one bucket may be level by chance.
-	isOnset := oldest-baselineRate < minTrendDeviations*baselineDeviation && exceedsNoise(baselineRate, math.Sqrt(newest/bucket.Seconds()))
+	// That needs a baseline with enough arrivals to stand out from 0.
+	baselineNoise := minTrendDeviations * baselineDeviation
+	isOnset := baselineRate > baselineNoise && oldest-baselineRate < baselineNoise && exceedsNoise(baselineRate, math.Sqrt(newest/bucket.Seconds()))
 	if isOnset && leastRise+deviation > rise/2 && rise > baselineDeviation {
 		return rise / bucket.Seconds()
 	}
