@@ -14,8 +14,7 @@ mean anything.
 One line of the waits: 35 a second for the lock of a sequence's counter, 14 ms each, at a rate at which nothing else queued. Allocations grow with the number
 of nodes, not with the load, and ten nodes saturate a counter ([sequence-blocks.md](sequence-blocks.md#many-nodes)).
 
-The suspects had been the sweep, the report, the show's counter and cascading aborts. Together they caused fewer than five retries a second. The first trace
-also hid the cause, because the balancer had put nearly all inserts on two nodes.
+The suspects had been the sweep, the report, the show's counter and cascading aborts. Together they caused fewer than five retries a second.
 
 ## Round trips
 
@@ -37,13 +36,13 @@ row's results for 2 s.
 ## The hot show's node
 
 A fifth of all requests use one row, which cannot be split. Its readers woke eight times each, mostly for deadlock probes, although they hold no lock. Without
-those probes the first trace's 2.9 waits per read became 1.2 at twice the rate. Each also read its section from another node, 15 times a second per row at most, just
+those probes the first trace's 2.9 waits per read became 1.1 at twice the rate. Each also read its section from another node, 15 times a second per row at most, just
 below the threshold for a read copy. That threshold is now 4 in an index without recent revocations; its gain was not measured by itself.
 
 ## Loading
 
 A large `COPY` kept one span per index as the bounds of its spilled keys. In a sharded index those spans all overlap, so each key was looked up in every other
-`COPY`: 29% of the CPU time. With a span per shard that lookup left the profile. The load is still limited by the one node that has all seats, because a range
+`COPY`: 29% of the CPU time. With a span per shard that lookup is below 9%. The load is still limited by the one node that has all seats, because a range
 does not move during a bulk write.
 
 ## Not built
