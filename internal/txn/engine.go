@@ -99,6 +99,7 @@ type Engine struct {
 	hasDecided  chan struct{}
 	sites       siteTable
 	counters    counterTable
+	sharedRows  sharedRowTable
 	predictions predictionCache
 	clockRounds clockRounds
 	// procedures maps keys.IndexID to kv.Procedure.

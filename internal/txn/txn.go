@@ -228,6 +228,9 @@ func (t *Txn) Get(ctx context.Context, key []byte, options kv.ReadOptions) ([]by
 	t.noteHome(keys.GetRoute(key), options.Mode == kv.Exclusive)
 	t.acquireScratch()
 	op := t.newGetRequest(append(t.keyBuffer[:0], key), &options)
+	if t.mayShareRead(op) {
+		return t.getShared(ctx, op)
+	}
 	result, err := t.runAtOwner(ctx, keys.GetRoute(key), op)
 	if err != nil {
 		return nil, err
