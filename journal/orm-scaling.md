@@ -39,11 +39,16 @@ A fifth of all requests use one row, which cannot be split. Its readers woke eig
 those probes the first trace's 2.9 waits per read became 1.1 at twice the rate. Each also read its section from another node, 15 times a second per row at most, just
 below the threshold for a read copy. That threshold is now 4 in an index without recent revocations; its gain was not measured by itself.
 
+On separate machines, at about 20,000 requests/s under overload, that node then spent 20% of its time summing deltas and 32% waiting for the mutex meanwhile. A reader
+passes every delta that committed during its wait, so the cost is the product of the read rate, the write rate and the backlog. Now transactions that start with one contended
+row share a read every 4 ms, and take its snapshot. In `TestReadersOfBusyCounterShareTheirWaits` that left 900 waits for 6,008 reads, against 7,355 for 6,669. The
+closed loop is 10% slower there, where CPU time is free: a reader waits for the next shared read, and for more writers.
+
 ## Loading
 
 A large `COPY` kept one span per index as the bounds of its spilled keys. In a sharded index those spans all overlap, so each key was looked up in every other
-`COPY`: 29% of the CPU time. With a span per shard that lookup is below 9%. The load is still limited by the one node that has all seats, because a range
-does not move during a bulk write.
+`COPY`: 29% of the CPU time. With a span per shard it was below 9% early in a load and 15% later. The load is still limited by the one node that has all seats, because a range
+does not move during a bulk write. That node writes under its central mutex, and spends 30% on the filters of overlapping files.
 
 ## Not built
 

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -49,6 +48,8 @@ type spill struct {
 	upload *upload
 	// bounds covers the keys, with one span per index and shard, in ascending order.
 	bounds []keys.Span
+	// boundPrefixes has the index and the shard of each of bounds.
+	boundPrefixes []uint64
 	// final holds every put and delete that was still in the lock table at commit. Their locks remain.
 	final *partition.Bulk
 }
@@ -84,9 +85,7 @@ func (s *spill) overlaps(span keys.Span) bool {
 }
 
 func (s *spill) findBound(key []byte) (index int, isFound bool) {
-	return slices.BinarySearchFunc(s.bounds, binary.BigEndian.Uint64(key[:keys.PrefixLength]), func(bound keys.Span, prefix uint64) int {
-		return cmp.Compare(binary.BigEndian.Uint64(bound.Start), prefix)
-	})
+	return slices.BinarySearch(s.boundPrefixes, binary.BigEndian.Uint64(key))
 }
 
 func (s *spill) listIngests() []*nodestate.Ingest {
@@ -129,6 +128,7 @@ func (s *spill) add(key, value []byte) {
 	s.rows.Apply(key, value, hlc.Timestamp(s.position)+1)
 	index, isFound := s.findBound(key)
 	if !isFound {
+		s.boundPrefixes = slices.Insert(s.boundPrefixes, index, binary.BigEndian.Uint64(key))
 		s.bounds = slices.Insert(s.bounds, index, keys.Span{Start: bytes.Clone(key), End: keys.Next(key)})
 	} else if bound := &s.bounds[index]; bytes.Compare(key, bound.End) >= 0 {
 		bound.End = append(append(bound.End[:0], key...), 0)
