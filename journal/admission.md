@@ -134,3 +134,14 @@ One of two runs beside 10,000 lock waiters sealed a healthy node. Quadratic work
 they take about a tenth of a core. Their arrival looks like a burst, so their range is split, and from its closing until the release was durable each of them
 polled as often as every 4 ms, ahead of the log that they waited for. The interval now grows with their number, up to 250 ms. In the simulator, 4,000 waiters of one move went
 from 235,000 polls to under 40,000. They still wake together, so other statements took up to 0.7 s during such a move.
+
+## Several cores
+
+Once partitions had latches of their own, workers spun for 27% of the time on four cores, because all took their tasks from the one queue whose turn it was. Each core now has
+a batch of its own, and workers share a queue only if no other is ready. The gain of this change alone was not measured.
+
+A scheduler per core was not built. On a saturated node with eight cores and 71,000 requests/s, `admission` took 3% of the CPU time, and waiting for the
+mutexes of `admission`, `session` and `rpc` about 1% (one profile, shared machine).
+
+Polling the sockets after every 2.5 ms of short requests, instead of Go's 10 ms, was tried again with that change. It lowered an exact hot counter across nodes from
+26,100, 35,400 and 36,800/s to 22,700, 31,500 and 31,200/s. The saturated on-sale went from 35,700, 42,500 and 41,200/s to 25,600, 47,900 and 42,400/s. It was not kept.

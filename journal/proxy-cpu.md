@@ -67,3 +67,39 @@ The send (12 µs, which on loopback includes waking the client) and the receive 
 
 The poller waits in Go's own poller, through a second epoll instance that it disarms while it paces. Without that, every arriving
 packet would wake a thread although nobody reads it yet.
+
+## Third round: cache misses
+
+In the stress mix at 40,000 requests/s on four one-core nodes, compute nodes had 50% of the server's CPU time, the proxy 27%, storage 21% and the controllers 2%
+(`perf`, shared machine). Each sample counts for the innermost package of ours, so system calls and allocations count for their caller.
+
+| Process | Shares |
+|---|---|
+| Proxy | Send to the client 31%, receive 12%, its own code and decoding 33%, `rpc` 10%, Go's scheduler 9% |
+| Node, stress mix | `txn` 24%, `partition` 23%, `sql` 15%, `rpc` 11%, `session` 8%, runtime 7%, log and S3 client 6%, `admission` 2% |
+| Node, one hot row on two cores | `txn` 22%, `session` 21%, spinning 14%, `partition` 10%, runtime 9%, `admission` 6%, `rpc` 4% |
+| Node, ORM schema on two cores | `txn` 22%, `sql` 18%, `rpc` 17%, `partition` 13%, runtime 12%, spinning 7%, `session` 4% |
+| Node, pgbench `simple-update` | `txn` 21%, `partition` 17%, `rpc` 14%, `session` 14%, runtime 13%, `sql` 5%, `admission` 4% |
+
+The proxy's own code was a series of dependent cache misses on a client that had been idle for 30 ms. A client now contains its first step, portal and
+parameters, and is prefetched as a whole, so the misses overlap. Statement names are interned, and replies come from a pool. A node decodes a request
+into a pooled message and reads the clock once per packet. Calls and transactions are kept in the order of their IDs (`fifo.Map`).
+
+Commit `0727089` against its parent, side by side on 16 cores each of a quiet machine; three runs of 15 s (hot row: 6 s). The parts were not measured separately.
+
+| µs per request | Before | After |
+|---|---|---|
+| Stress mix: the proxy's user time, load included | 15.1, 13.5, 11.9 | 11.6, 10.5, 9.6 |
+| Its system time | 21.2, 18.7, 17.4 | 21.1, 19.6, 17.1 |
+| The whole server | 138, 125, 113 | 136, 125, 112 |
+| One hot row: the whole server | 66, 58, 53 | 63, 56, 49 |
+
+The estimate was 8 µs in the proxy and 3 in the nodes. The proxy gained 3, and the nodes' gain is below the noise. With several processors, the reader of a link
+and the worker of a client run on different cores, so pooled replies miss the cache too.
+
+Two thirds of the proxy's time is now in the kernel, mostly for the one send and one receive that the protocol needs.
+
+| Not built | Reason |
+|---|---|
+| Avoiding the acknowledgement that a receive sends, 6% of the proxy | Linux sends it once a reply has taken over 40 ms, and would otherwise send it from a timer |
+| Writing a call from its caller's goroutine, to save the wake-up of a second thread | By the profile, up to 4% of a two-core node on the ORM schema. The write could block, and would end the coalescing. |
