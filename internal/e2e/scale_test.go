@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,6 +20,8 @@ var (
 	scaleNodeCount  = flag.Int("scale-nodes", 0, "peak node count of TestMeasureScaleOutAndIn; 0 skips it")
 	scaleStartDelay = flag.Duration("scale-start-delay", 10*time.Second, "node start delay in TestMeasureScaleOutAndIn")
 	scaleRate       = flag.Int("scale-rate", 300, "on-sale requests per second in TestMeasureScaleOutAndIn")
+	scaleKillCount  = flag.Int("scale-kill-count", 0, "nodes that TestMeasureScaleOutAndIn kills at once at the peak")
+	scalesInAtOnce  = flag.Bool("scale-in-at-once", false, "make TestMeasureScaleOutAndIn pin the minimum again without a pause")
 )
 
 // TestMeasureScaleOutAndIn pins the cluster to many nodes under a light on-sale, and then lets the autoscaler
@@ -48,8 +51,22 @@ func TestMeasureScaleOutAndIn(t *testing.T) {
 				return 3*node.PartitionCount**scaleNodeCount < status.PartitionCount
 			})
 		})
-		time.Sleep(5 * observationTime)
-		c.Run("scale", "auto")
+		if *scaleKillCount > 0 {
+			victims := c.ListServing(admin.RoleCompute)[measuredNodeCount:][:*scaleKillCount]
+			start = time.Now()
+			c.Signal(syscall.SIGKILL, victims...)
+			waitForStep(time.Minute, "the killed nodes have no partition", func(status *admin.Status) bool {
+				return !slices.ContainsFunc(status.Nodes, func(node admin.Node) bool {
+					return node.PartitionCount > 0 && slices.ContainsFunc(victims, func(victim admin.Node) bool { return victim.ID == node.ID })
+				})
+			})
+		}
+		if *scalesInAtOnce {
+			c.Run("scale", strconv.Itoa(measuredNodeCount))
+		} else {
+			time.Sleep(5 * observationTime)
+			c.Run("scale", "auto")
+		}
 		start = time.Now()
 		waitForStep(20*time.Minute, "the minimum of processes is left", func(*admin.Status) bool {
 			processes, err := c.ListProcesses()
