@@ -22,9 +22,10 @@ const (
 	// received SIGTERM is also sealed after drainedTimeout, which aborts its open transactions as retryable.
 	drainedIdleTime = time.Second
 	drainedTimeout  = 30 * time.Second
-	// Each seal takes 48 PUTs, so a drained node waits while maxSealingCount nodes are being sealed or recovered.
-	// See journal/mass-scale-in.md.
+	// Each seal takes 96 PUTs, and schema changes wait until the node is recovered. So drained nodes are sealed in groups of
+	// maxSealingCount, sealingPause after the last recovery. See journal/mass-scale-in.md.
 	maxSealingCount = 2
+	sealingPause    = 100 * time.Millisecond
 )
 
 // scaler carries out the autoscaler's decisions, and retires the nodes that are draining.
@@ -32,8 +33,8 @@ type scaler struct {
 	instanceSet
 	autoscaler *autoscaler.Autoscaler
 	// drainedAt holds the time since which each draining node has had no range.
-	drainedAt map[uint64]time.Time
-	listedAt  time.Time
+	drainedAt            map[uint64]time.Time
+	listedAt, nextSealAt time.Time
 	// isListed reports that the latest call to Provisioner.List succeeded.
 	isListed bool
 }
@@ -142,11 +143,8 @@ func (s *scaler) sealDrained() {
 	}
 	maps.DeleteFunc(s.drainedAt, func(id uint64, _ time.Time) bool { return !isDrained(id) })
 	var finished []uint64
-	sealingCount := 0
-	for _, node := range view.Nodes {
-		if !node.IsLive() && node.State != cluster.NodeState_RECOVERED {
-			sealingCount++
-		}
+	if slices.ContainsFunc(view.Nodes, func(node *cluster.Node) bool { return !node.IsLive() && node.State != cluster.NodeState_RECOVERED }) {
+		s.nextSealAt = now.Add(scaleInterval + sealingPause)
 	}
 	for _, node := range view.Nodes {
 		if !isDrained(node.Id) {
@@ -155,7 +153,7 @@ func (s *scaler) sealDrained() {
 		if s.drainedAt[node.Id].IsZero() {
 			s.drainedAt[node.Id] = now
 		}
-		if sealingCount+len(finished) >= maxSealingCount {
+		if now.Before(s.nextSealAt) || len(finished) == maxSealingCount {
 			continue
 		}
 		drainedTime := now.Sub(s.drainedAt[node.Id])
