@@ -68,7 +68,8 @@ func (n *Node) writeCheckpoint(ctx context.Context, through hlc.Timestamp, onFlu
 	}
 	c.isOutdated.Store(false)
 	checkpoint, reference, err := n.Engine.Flush(ctx)
-	if onFlushed(); err != nil {
+	onFlushed()
+	if err != nil {
 		return err
 	}
 	c.sequence++

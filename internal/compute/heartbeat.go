@@ -60,11 +60,13 @@ func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.H
 		report.OpenTransactionCount = uint32(n.sessions.GetTransactionCount())
 	}
 	now, cpuTime := time.Now(), n.config.ReadCPUTime()
-	report.IntervalNanos, report.CpuNanos = int64(now.Sub(r.reportedAt)), int64(cpuTime-r.cpuTime)
+	report.IntervalNanos = int64(now.Sub(r.reportedAt))
+	report.CpuNanos = int64(cpuTime - r.cpuTime)
 	if previous == nil {
 		report.CpuNanos = 0 // the work of starting up is no load
 	}
-	r.reportedAt, r.cpuTime = now, cpuTime
+	r.reportedAt = now
+	r.cpuTime = cpuTime
 	if includesSizes {
 		r.sizeAt = now
 	}
@@ -132,13 +134,16 @@ func (n *Node) runHeartbeats() {
 
 func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatResponse {
 	log, clock := n.Engine.Log, n.Engine.Clock
-	heartbeat.Node, heartbeat.Clock = n.ID, clock.Now()
-	heartbeat.DurableSlot, heartbeat.LogStallNanos = log.GetDurableSlot(), int64(log.GetStall())
+	heartbeat.Node = n.ID
+	heartbeat.Clock = clock.Now()
+	heartbeat.DurableSlot = log.GetDurableSlot()
+	heartbeat.LogStallNanos = int64(log.GetStall())
 	heartbeat.UnreachableNodes = *n.evidence.unreachable.Load()
 	heartbeat.TimerDelayNanos = n.evidence.timerDelayNanos.Load()
 	heartbeat.ProofSlot = n.evidence.proofSlot.Load()
 	heartbeat.Checkpoint = n.checkpoints.latest.Load()
-	heartbeat.IsReady, heartbeat.IsLeaving = n.isReady.Load(), n.isLeaving.Load()
+	heartbeat.IsReady = n.isReady.Load()
+	heartbeat.IsLeaving = n.isLeaving.Load()
 	heartbeat.Usage = cluster.NewUsage(n.Store)
 	heartbeat.Usage.SingleNodeCommits = n.Engine.Statistics.SingleNodeCommits.Load()
 	heartbeat.Usage.MultiNodeCommits = n.Engine.Statistics.MultiNodeCommits.Load()

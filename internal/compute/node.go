@@ -160,7 +160,8 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	})
 	n.Engine.Files.IsOverloaded = n.isQueueing
 	n.checkpoints.lock = make(chan struct{}, 1)
-	n.transfers, n.bursts.ranges = newTransfers(), map[uint64]*arrivals{}
+	n.transfers = newTransfers()
+	n.bursts.ranges = map[uint64]*arrivals{}
 	n.witnesses = witness.NewClient(n.ctx, config.Network, n.ID, n.cluster.GetView)
 	n.witnesses.Register(handlers)
 	witness.Host{Network: config.Network, Name: config.HostName, ListenAddress: config.Listener.Addr().String()}.Register(handlers)

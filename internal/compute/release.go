@@ -145,7 +145,8 @@ func (n *Node) runReshapes(reshapes []*reshape, isUrgent bool) {
 	}
 	timeout, othersTimeout := warmingTimeout, warmingTimeout
 	if isUrgent {
-		timeout, othersTimeout = urgentWarmingTimeout, 0
+		timeout = urgentWarmingTimeout
+		othersTimeout = 0
 	}
 	for _, moves := range movesByTarget {
 		go n.runSeries(moves, isUrgent, timeout)

@@ -106,7 +106,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if config.Policy, err = config.Policy.Resolve(); err != nil {
+	config.Policy, err = config.Policy.Resolve()
+	if err != nil {
 		return err
 	}
 	config.Store = objstore.NewReliable(config.Store)
@@ -168,7 +169,9 @@ func (p *process) waitAsStandby(ctx context.Context, timeout time.Duration) (ter
 	for {
 		now, view := time.Now(), p.client.GetView()
 		if view.Term != term || now.Sub(lastTick) > pauseThreshold {
-			term, watchedSince, acceptedAt = view.Term, now, now
+			term = view.Term
+			watchedSince = now
+			acceptedAt = now
 		}
 		lastTick = now
 		if view.ControllerAddress == "" || view.ControllerAddress == p.Address {
@@ -178,7 +181,8 @@ func (p *process) waitAsStandby(ctx context.Context, timeout time.Duration) (ter
 			acceptedAt = now
 		}
 		if p.client.GetControllerSilence() < now.Sub(start) {
-			wasAnswered, timeout = true, takeoverTimeout
+			wasAnswered = true
+			timeout = takeoverTimeout
 		}
 		silence := min(p.client.GetControllerSilence(), now.Sub(watchedSince))
 		if silence >= timeout || now.Sub(acceptedAt) >= refusedTakeoverTimeout || !ctxtime.Sleep(ctx, tickInterval) {

@@ -65,9 +65,11 @@ func (p *process) lead(ctx context.Context, failedTerm uint64) error {
 	}
 	start, elected := time.Now(), view.Copy()
 	leaseStart := p.ReadClock()
-	elected.Term, elected.ControllerAddress = failedTerm+1, p.Address
+	elected.Term = failedTerm + 1
+	elected.ControllerAddress = p.Address
 	elected.ControllerId = writer.GetControllerID()
-	if view, err = writer.Commit(ctx, elected); err != nil {
+	view, err = writer.Commit(ctx, elected)
+	if err != nil {
 		return err
 	}
 	p.witness.RenewLease(view.Term, leaseStart)

@@ -207,8 +207,10 @@ func (m *monitor) updateResolvedBefore(now time.Time, view *cluster.View) {
 	if lowestOfOthers == math.MaxUint64 {
 		lowestOfOthers = 0
 	}
-	m.resolvedBefore, m.nextNodeID = lowest, view.NextNodeId
-	m.othersResolvedBefore, m.laggingNodes = lowestOfOthers, laggingNodes
+	m.resolvedBefore = lowest
+	m.nextNodeID = view.NextNodeId
+	m.othersResolvedBefore = lowestOfOthers
+	m.laggingNodes = laggingNodes
 }
 
 func (m *monitor) observeProxy(key processKey, unreachableNodes []uint64) {

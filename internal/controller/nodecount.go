@@ -29,7 +29,8 @@ func (l *leader) pinNodeCount(ctx context.Context, request *ScaleRequest) error 
 		return err
 	}
 	return l.update(ctx, func(d *draft.Draft) error {
-		d.PinnedNodeCount, d.IsChanged = request.NodeCount, true
+		d.PinnedNodeCount = request.NodeCount
+		d.IsChanged = true
 		return nil
 	})
 }
@@ -37,7 +38,8 @@ func (l *leader) pinNodeCount(ctx context.Context, request *ScaleRequest) error 
 func (l *leader) addNodeFloor(ctx context.Context, floor *cluster.NodeFloor) error {
 	if floor.NodeCount == 0 {
 		return l.update(ctx, func(d *draft.Draft) error {
-			d.NodeFloors, d.IsChanged = nil, true
+			d.NodeFloors = nil
+			d.IsChanged = true
 			return nil
 		})
 	}
@@ -59,7 +61,8 @@ func (l *leader) addNodeFloor(ctx context.Context, floor *cluster.NodeFloor) err
 			return fmt.Errorf("the cluster already has the maximum of %d floors", maxNodeFloorCount)
 		}
 		floors = append(floors, floor)
-		d.NodeFloors, d.IsChanged = floors, true
+		d.NodeFloors = floors
+		d.IsChanged = true
 		return nil
 	})
 }

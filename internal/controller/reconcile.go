@@ -180,7 +180,8 @@ func (l *leader) getHandoffs(source *cluster.Node, ranges []*cluster.Range) (*cl
 		if err != nil {
 			return nil, err
 		}
-		if request.Handoffs, err = final.GetHandoffs(ranges); err != nil {
+		request.Handoffs, err = final.GetHandoffs(ranges)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -211,7 +212,8 @@ func (l *leader) seal(view *cluster.View, key taskKey) error {
 	l.mustUpdate(func(d *draft.Draft) {
 		d.EditNode(node.Id, func(edited *cluster.Node) bool {
 			isSealing := edited.State == cluster.NodeState_SEALING
-			edited.State, edited.EndSlot = cluster.NodeState_SEALED, end
+			edited.State = cluster.NodeState_SEALED
+			edited.EndSlot = end
 			return isSealing
 		})
 	})
@@ -248,7 +250,8 @@ func (l *leader) recoverNode(view *cluster.View, key taskKey) error {
 func (l *leader) regrantOrphans(view *cluster.View, key taskKey) (err error) {
 	var final draft.Final
 	if node := view.GetNode(key.id); node != nil {
-		if final, err = l.recovery.LoadFinal(l.ctx, node.Id, node.Checkpoint); err != nil {
+		final, err = l.recovery.LoadFinal(l.ctx, node.Id, node.Checkpoint)
+		if err != nil {
 			return err
 		}
 	}

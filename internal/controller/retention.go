@@ -76,9 +76,11 @@ func (r *retention) advanceLive(d *draft.Draft, node *cluster.Node, now time.Tim
 	r.points[node.Id] = points
 	if checkpoint != node.Checkpoint || truncated != node.TruncatedSlot {
 		d.EditNode(node.Id, func(edited *cluster.Node) bool {
-			edited.Checkpoint, edited.TruncatedSlot = checkpoint, truncated
+			edited.Checkpoint = checkpoint
+			edited.TruncatedSlot = truncated
 			if len(points) > 0 {
-				edited.NextTruncatedSlot, edited.NextTruncatedSinceUnixNanos = points[0].slot, points[0].since.UnixNano()
+				edited.NextTruncatedSlot = points[0].slot
+				edited.NextTruncatedSinceUnixNanos = points[0].since.UnixNano()
 			}
 			return true
 		})

@@ -58,9 +58,12 @@ func (l *leader) describeNode(node *cluster.Node) *NodeStatus {
 	status := &NodeStatus{Id: node.Id, State: node.State, Address: node.Address, Instance: node.Instance, Pid: node.Pid, Cores: node.Cores}
 	if node.IsLive() {
 		state := l.monitor.getHealth(node.Id)
-		status.IsReady, status.Load = state.isReady && l.monitor.isHealthy(node.Id), l.getOfferedLoad(node)
-		status.RequestRate, status.RefusalRate = state.requestRate, state.refusalRate
-		status.QueueDelayNanos, status.MemoryBytes = int64(state.queueDelay), state.memoryBytes
+		status.IsReady = state.isReady && l.monitor.isHealthy(node.Id)
+		status.Load = l.getOfferedLoad(node)
+		status.RequestRate = state.requestRate
+		status.RefusalRate = state.refusalRate
+		status.QueueDelayNanos = int64(state.queueDelay)
+		status.MemoryBytes = state.memoryBytes
 	}
 	return status
 }
@@ -121,7 +124,8 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 	}
 	l.reports.mu.Lock()
 	defer l.reports.mu.Unlock()
-	status.Decisions, status.LoadHistory = slices.Clone(l.reports.decisions), slices.Clone(l.reports.loadHistory)
+	status.Decisions = slices.Clone(l.reports.decisions)
+	status.LoadHistory = slices.Clone(l.reports.loadHistory)
 	return status, nil
 }
 

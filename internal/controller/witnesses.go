@@ -41,7 +41,8 @@ func (s *standbyWitness) observe(identity *cluster.Witness) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if identity != nil && (identity.Id == s.identity.GetId() || time.Since(s.heardAt) > standbyWitnessTimeout) {
-		s.identity, s.heardAt = identity, time.Now()
+		s.identity = identity
+		s.heardAt = time.Now()
 	}
 }
 

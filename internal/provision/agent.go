@@ -98,10 +98,12 @@ func (a *Agents) call(ctx context.Context, target *agent, method rpc.Method, nam
 	err := a.pool.Call(ctx, target.peer, method, &AgentRequest{Name: name}, state)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if target.isSilent = err != nil; err != nil {
+	target.isSilent = err != nil
+	if err != nil {
 		return fmt.Errorf("agent %s: %w", target.peer.Address, err)
 	}
-	target.state, target.answeredAt = state, time.Now()
+	target.state = state
+	target.answeredAt = time.Now()
 	return nil
 }
 
@@ -121,7 +123,8 @@ func (a *Agents) List(ctx context.Context) (instances []Instance, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, target := range a.agents {
-		target.startCount, target.listedCount = 0, len(target.state.GetInstances())
+		target.startCount = 0
+		target.listedCount = len(target.state.GetInstances())
 		if time.Since(target.answeredAt) < silenceTimeout {
 			for _, running := range target.state.Instances {
 				instances = append(instances, Instance{Name: running.Name, StartedAt: target.answeredAt.Add(-time.Duration(running.AgeNanos))})
@@ -139,7 +142,8 @@ func (a *Agents) Start(ctx context.Context, name string) error {
 	for _, candidate := range a.agents {
 		if candidate.state != nil && !candidate.isSilent {
 			if share := float64(candidate.listedCount+candidate.startCount) / float64(candidate.state.Capacity); share < lowestShare {
-				chosen, lowestShare = candidate, share
+				chosen = candidate
+				lowestShare = share
 			}
 		}
 	}

@@ -84,7 +84,9 @@ func (l *Local) launch(name string) error {
 	command := exec.Command("/bin/sh", slices.Concat(
 		[]string{"-c", launchScript, delay, l.Executable, "compute"}, l.Arguments, []string{"--instance", name})...)
 	command.Env = append(os.Environ(), l.Environment...)
-	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
+	command.Stdout = logFile
+	command.Stderr = logFile
+	command.ExtraFiles = []*os.File{pidFile}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
 		return err

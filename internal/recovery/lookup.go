@@ -40,7 +40,8 @@ func lookUp(ctx context.Context, store objstore.Store, request *cluster.LookupRe
 	}
 	markCommitted := func(record *nodestate.Record) {
 		outcome := outcomes[string(record.RequestId)]
-		outcome.Status, outcome.Result = cluster.LookupResponse_COMMITTED, record.Result
+		outcome.Status = cluster.LookupResponse_COMMITTED
+		outcome.Result = record.Result
 	}
 	undecided := map[vote.TransactionID]*nodestate.Record{}
 	_, err := readRecords(ctx, store, request.Node, max(request.FirstSlot, truncated), end, func(_ hlc.Timestamp, record *nodestate.Record) error {

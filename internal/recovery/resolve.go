@@ -39,7 +39,8 @@ func listInDoubt(state *nodestate.State) map[vote.TransactionID]*inDoubt {
 	for _, transaction := range all {
 		for _, named := range transaction.Record.Dependencies {
 			if dependency := all[named.GetTransactionID()]; dependency != nil {
-				transaction.dependencies, dependency.hasDependents = append(transaction.dependencies, dependency), true
+				transaction.dependencies = append(transaction.dependencies, dependency)
+				dependency.hasDependents = true
 			}
 		}
 	}

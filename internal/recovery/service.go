@@ -171,7 +171,8 @@ func (s *Service) Recover(ctx context.Context, id, term uint64) (*cluster.Checkp
 func (l *sealedLog) newCheckpoint(ctx context.Context, lastSequence uint64) (*nodestate.Checkpoint, error) {
 	l.mu.Lock()
 	checkpoint := l.state.NewCheckpoint()
-	checkpoint.Timestamp, checkpoint.Floor = l.floor, l.floor
+	checkpoint.Timestamp = l.floor
+	checkpoint.Floor = l.floor
 	var views []*partition.View
 	var unflushedBytes int64
 	for _, owned := range l.state.Partitions {

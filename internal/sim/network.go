@@ -46,7 +46,8 @@ func (n *network) update(change func()) {
 	n.changed.Broadcast()
 	open := n.streams[:0]
 	for _, s := range n.streams {
-		if s.readable.Broadcast(); !s.isClosed {
+		s.readable.Broadcast()
+		if !s.isClosed {
 			open = append(open, s)
 		}
 	}
@@ -91,8 +92,10 @@ func (p *Process) Dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, fmt.Errorf("dial %s: %w", address, syscall.ECONNREFUSED)
 	}
 	client, server := &stream{process: p, readable: sync.NewCond(&n.mu)}, &stream{process: target.process, readable: sync.NewCond(&n.mu)}
-	client.peer, server.peer = server, client
-	n.streams, target.backlog = append(n.streams, client, server), append(target.backlog, server)
+	client.peer = server
+	server.peer = client
+	n.streams = append(n.streams, client, server)
+	target.backlog = append(target.backlog, server)
 	n.changed.Broadcast()
 	return client, nil
 }
@@ -182,7 +185,8 @@ func (s *stream) Read(buffer []byte) (int, error) {
 			return 0, io.EOF
 		default:
 			count := copy(buffer, s.inbound[0].data)
-			if s.inbound[0].data = s.inbound[0].data[count:]; len(s.inbound[0].data) == 0 {
+			s.inbound[0].data = s.inbound[0].data[count:]
+			if len(s.inbound[0].data) == 0 {
 				s.inbound = s.inbound[1:]
 			}
 			return count, nil
@@ -236,7 +240,8 @@ func (s *stream) Close() error {
 	if !s.isClosed && !s.process.isSilent {
 		s.send(nil)
 	}
-	s.isClosed, s.inbound = true, nil
+	s.isClosed = true
+	s.inbound = nil
 	s.readable.Broadcast()
 	return nil
 }

@@ -58,7 +58,9 @@ func (p *Process) JumpClock(offset time.Duration) {
 func (p *Process) Kill(isSilent bool) {
 	p.network.update(func() {
 		if !p.isDead {
-			p.isDead, p.isSilent, p.isPaused = true, isSilent, false
+			p.isDead = true
+			p.isSilent = isSilent
+			p.isPaused = false
 		}
 	})
 	p.cancel()
@@ -74,7 +76,8 @@ func (p *Process) IsDead() bool { return p.ctx.Err() != nil }
 // goroutines and timers keep running, which no other process can observe before Resume.
 func (p *Process) Pause(stopsClock bool) {
 	p.network.update(func() {
-		if p.isPaused = !p.isDead; stopsClock && p.clockStoppedAt.IsZero() {
+		p.isPaused = !p.isDead
+		if stopsClock && p.clockStoppedAt.IsZero() {
 			p.clockStoppedAt = time.Now()
 		}
 	})
@@ -90,8 +93,10 @@ func (p *Process) IsPaused() bool {
 // Resume undoes Pause. A stopped clock continues from where it stopped.
 func (p *Process) Resume() {
 	p.network.update(func() {
-		if p.isPaused = false; !p.clockStoppedAt.IsZero() {
-			p.clockOffset, p.clockStoppedAt = p.clockOffset-time.Since(p.clockStoppedAt), time.Time{}
+		p.isPaused = false
+		if !p.clockStoppedAt.IsZero() {
+			p.clockOffset = p.clockOffset - time.Since(p.clockStoppedAt)
+			p.clockStoppedAt = time.Time{}
 		}
 	})
 }
@@ -124,7 +129,8 @@ func (p *Process) ResetConnections(target *Process) {
 	p.network.update(func() {
 		for _, s := range p.network.streams {
 			if s.process == p && s.peer.process == target {
-				s.isReset, s.peer.isReset = true, true
+				s.isReset = true
+				s.peer.isReset = true
 			}
 		}
 	})

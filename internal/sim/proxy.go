@@ -40,7 +40,8 @@ func (c *Cluster) StartProxy() *Proxy {
 	defer c.mu.Unlock()
 	p := &Proxy{Process: c.NewProcess(fmt.Sprintf("proxy-%d", len(c.proxies)))}
 	listener, _ := p.Listen("sql")
-	p.address, c.proxies = listener.Addr().String(), append(c.proxies, p)
+	p.address = listener.Addr().String()
+	c.proxies = append(c.proxies, p)
 	config := proxy.Config{
 		Listener: listener, Store: objstore.NewReliable(p.Store), Network: p.Process, Verifier: getVerifier(),
 		Logger: c.logger.With("process", p.Name), Counters: &p.Counters,

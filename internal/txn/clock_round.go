@@ -82,7 +82,8 @@ func (r *clockRounds) takeNext() *clockRound {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	next := r.next
-	r.next, r.isRunning = nil, next != nil
+	r.next = nil
+	r.isRunning = next != nil
 	return next
 }
 

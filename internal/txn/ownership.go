@@ -126,7 +126,8 @@ func (e *Engine) Acquire(handoffs []*cluster.Handoff) (hlc.Timestamp, error) {
 	opened := make([]*nodestate.Owned, len(handoffs))
 	for index, handoff := range handoffs {
 		var err error
-		if opened[index], err = e.state.OpenHandoff(handoff); err != nil {
+		opened[index], err = e.state.OpenHandoff(handoff)
+		if err != nil {
 			return 0, err
 		}
 		e.Clock.Observe(handoff.Floor)
@@ -152,7 +153,8 @@ func (e *Engine) GetHandoffs(ranges []*cluster.Range) ([]*cluster.Handoff, error
 	defer e.mu.Unlock()
 	handoffs := make([]*cluster.Handoff, len(ranges))
 	for index, target := range ranges {
-		if handoffs[index] = e.state.GetHandoff(target); handoffs[index] == nil {
+		handoffs[index] = e.state.GetHandoff(target)
+		if handoffs[index] == nil {
 			return nil, fmt.Errorf("node %d holds no release of range %d at epoch %d", e.Node, target.Id, target.SourceEpoch)
 		}
 	}

@@ -65,7 +65,9 @@ func (e *Engine) retainFixedSnapshots(view *cluster.View) {
 	if oldest == hlc.Max || !isDue {
 		return
 	}
-	state.sentAt, state.sentSnapshot, state.sentNextNode = now, oldest, view.NextNodeId
+	state.sentAt = now
+	state.sentSnapshot = oldest
+	state.sentNextNode = view.NextNodeId
 	snapshots = removeCoveredSnapshots(snapshots)
 	state.byCoordinator[e.Node] = receivedRetention{snapshots, now}
 	for _, node := range view.Nodes {

@@ -89,7 +89,9 @@ func (c *Client) Confirm(ctx context.Context) bool {
 		return false
 	}
 	if set.Id != c.set.GetId() {
-		c.set, c.replies, c.outstandingCount = set, make(chan bool, len(set.Members)), 0
+		c.set = set
+		c.replies = make(chan bool, len(set.Members))
+		c.outstandingCount = 0
 		c.pool.Disconnect(func(peer rpc.Peer) bool {
 			return !slices.ContainsFunc(set.Members, func(member *cluster.Witness) bool { return getPeer(member) == peer })
 		})
@@ -120,7 +122,8 @@ func (c *Client) collectReplies() bool {
 	for c.outstandingCount > 0 {
 		select {
 		case isConfirmed := <-c.replies:
-			if c.outstandingCount--; !isConfirmed {
+			c.outstandingCount--
+			if !isConfirmed {
 				return false
 			}
 		case <-c.timer.C:

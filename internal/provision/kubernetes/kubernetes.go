@@ -162,7 +162,8 @@ func (p *Provisioner) List(ctx context.Context) ([]provision.Instance, error) {
 	if err := p.client.call(ctx, http.MethodGet, p.getPodsPath("status.phase!=Succeeded,status.phase!=Failed"), nil, &pods); err != nil {
 		return nil, err
 	}
-	p.listed, p.listedAt = nil, time.Now()
+	p.listed = nil
+	p.listedAt = time.Now()
 	for _, item := range pods.Items {
 		if item.Metadata.DeletionTimestamp.IsZero() {
 			p.listed = append(p.listed, provision.Instance{Name: item.Metadata.Name, StartedAt: item.Metadata.CreationTimestamp})
