@@ -210,3 +210,15 @@ func TestReaderTakesNoLocksAfterFailedWriter(t *testing.T) {
 		require.Less(t, time.Since(start), settleDelay)
 	})
 }
+
+func TestFixedSnapshotIncludesCommitOfDeadNodeWithFastClock(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.nodes[1].Process.SetTwoWayCuts(s.ListControllers(), true) // its heartbeats would spread the clock
+		s.nodes[1].Process.JumpClock(time.Minute)
+		require.NoError(t, s.begin(s.nodes[1]).put(1, 7).commit())
+		s.nodes[1].Process.Kill(false)
+		reader := s.beginWith(s.nodes[0], kv.Options{FixesSnapshot: true})
+		s.waitForOwner(1, s.nodes[1])
+		require.EqualValues(t, 7, reader.read(1, kv.Snapshot))
+	})
+}
