@@ -42,3 +42,19 @@ so they had their whole share only after 3 to 4 s.
 
 In that run batches had up to 128 ranges, an urgent one waited 0.6 s, and a series 3 s. Half of the urgent batches timed out, and the end of the series released up to 278 cold ranges at once, in the slowest
 second (p99 450 ms). Batches are now sized by the measured warming time, and those limits are 1 and 6 s.
+
+## Keeping the target's link busy
+
+The link was not the limit. A share of 430 ranges is 35 to 56 MB in about 1,500 GETs, and targets loaded 16 to 20 MB/s. A source waited for each batch before it sent the next, a batch takes two rounds of GETs, and
+a node had at most 1 MiB or 32 GETs in flight, which is 40 MB/s at 25 ms. The target's CPU time sets the roofline: 90 µs per GET and 1.5 µs per KiB make 0.2 s, plus 0.1 s for the intent and the release.
+
+Now three batches of 32 are in flight per source, a target loads four at once in order of arrival, and its window is 4 MiB or 128 GETs. A node also takes all its cores for a transfer. These were not measured apart.
+
+| Run | Before | After |
+|---|---|---|
+| One node becomes three at 7,000 requests/s; 390 ranges and 33 MB to one target; four shared cores; one run each | 2.0 s; worst 5 s p99 83 ms | 0.7 s; 94 ms |
+| Simulator, 384 ranges (`TestTargetWarmsSeveralBatchesAtOnce`) | 819 ms | 270 to 300 ms |
+
+Sending all blocks from the source would cost the saturated node an estimated 0.3 to 0.5 s of CPU time. Warming before registration gains at most the 100 ms that a process takes to start.
+
+Batches of 32 spread a source's releases over more slots, so those that become warm within 20 ms share one.

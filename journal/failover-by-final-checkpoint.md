@@ -35,3 +35,14 @@ outcome is known.
 - **The collector reads log tails** as well as checkpoints, so a source can drop a release as soon as the
   target's Acquire is durable. An absent slot ends that read, so the collector checks afterwards that the log
   was not truncated meanwhile.
+
+## A failover in the ramp
+
+Killing one of the first four nodes gave a worst window of 3.4 s, although its partitions had owners after 0.63 s. Three nodes held about 35,000 requests/s, which the ramp passed in that second. New nodes came 3.3 s
+later and needed 4 s more for their share. So most of the window is backlog, and depends on a node's capacity and on the speed of warming ([batched-release.md](batched-release.md)).
+
+| Finding | Change |
+|---|---|
+| Successors warmed their first 128 ranges, and then paused for 500 ms | No pause. In the simulator, 189 of 384 ranges were cold 100 ms after the failover, and none is now. |
+| The checkpoint and the log were read only after the seal was recorded | The slots that a heartbeat showed durable are replayed meanwhile. The gain was not measured; an idle log shows none. |
+| The median gap of all partitions after a kill had risen from 53 to about 100 ms. A replacement that starts at once registers before the recovery ends, and the balancer moved 1,338 healthy ranges to it. | See [allocator.md](allocator.md) |

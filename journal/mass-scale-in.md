@@ -27,3 +27,13 @@ No healthy node was sealed in those five runs. The start of 19 processes per cor
 - Two runs of a build whose balancer spread the ranges over all 80 nodes at once overloaded the stand-in for about 40 s. Its nodes lacked CPU time, lost each other and answered 503. The failure detector
   added to that in the first run ([failure-detection.md](failure-detection.md)).
 - Wrong guess: Linux schedules each session as one group, and each compute node has its own, while storage, controllers and proxy share one. Giving each a session did not clearly help, and was not kept.
+
+## 300 processes
+
+    go test -tags faults ./internal/e2e -run ScaleOutAndIn -scale-nodes 300 -scale-start-delay 2s -scale-kill-count 30 -scale-in-at-once
+
+One checked run on a shared 32-core machine, at 300 requests/s: all nodes served after 4 s and had their partitions after 7.3 s. Thirty nodes that were killed at once had lost their partitions after 1.4 s,
+and four processes were left 32 s later. The worst 5 s p99 was 744 ms, no client got an error, and no healthy node was sealed.
+
+A schema change needs a moment in which no node awaits recovery. Overlapping seals left none: it waited 1.3 s while 18 nodes retired in the simulator, and fails after 1.5 s. Seals now go in pairs with
+a pause between them. That came after the run above, and slows the retirement to an estimated six nodes a second.

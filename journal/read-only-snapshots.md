@@ -38,3 +38,20 @@ unfenced. That still lets two sessions run a critical section at once until one 
 
 Stopping the node and unlocking the mutex would let other goroutines answer from half-changed state until their connections close. The process exits instead, as it does for a
 panic in a remote operation.
+
+## Readers that outlive nodes
+
+An independent check still saw `40001` for readers. Each cause now has a test in `internal/sim/reader_survival_test.go`.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A long export failed in a scale-in | Its drained coordinator was sealed after 30 s | The node stays until its transactions end or have been idle for 5 minutes |
+| "Conflict" about a second after any seal | A round that missed a node was never verified, so every moved partition was uncertain | The round is verified when that node is recovered and its last commit is below the snapshot. The lease would not do: it is 300 ms ahead. |
+| Failure of a node that was being read | Its results awaited a later confirmation | A lost call goes to the successor. Once the client has seen something, each reply is confirmed; before, the statement runs again. |
+| A reader was a deadlock victim | It inherited the locking reads of its connection's failed writer | A reader drops them |
+| Versions missing on a new node (found by reading) | It could flush before any coordinator had asked it to keep them | It keeps all versions for its first 3 s |
+
+Confirming every reply from the start would cost a proof per node in series, about 25 ms each without witnesses. Making every reader wait for a complete round would let one silent node stop them all.
+Moving a transaction to another coordinator was not built: a statement that is streaming cannot resume elsewhere.
+
+`spec/clock_round.pml` was written after the code and found nothing. A first version let the retry wait another 1.5 s after a lost call, which broke the 2 s bound in a third of the runs of its test.

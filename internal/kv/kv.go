@@ -70,6 +70,13 @@ type Options struct {
 	OwnerDeadline time.Time
 }
 
+// LimitOwnerWait sets OwnerDeadline, unless an earlier one is still ahead.
+func (o *Options) LimitOwnerWait(deadline time.Time) {
+	if time.Now().After(o.OwnerDeadline) || deadline.Before(o.OwnerDeadline) {
+		o.OwnerDeadline = deadline
+	}
+}
+
 // Txn is one transaction. It is used by one goroutine at a time and ends with Commit or Rollback.
 // After a *RetryError, only RestartFrom and Rollback are valid.
 type Txn interface {

@@ -84,7 +84,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		}
 		w.recordConflict(retry)
 		if !retry.WaitStart.IsZero() {
-			options.OwnerDeadline = retry.WaitStart.Add(protocol.MaxPartitionWait - 2*replyMargin)
+			options.LimitOwnerWait(retry.WaitStart.Add(protocol.MaxPartitionWait - 2*replyMargin))
 		}
 		if retry.HasNewOwner && !hasSeenHandoff {
 			hasSeenHandoff = true

@@ -44,7 +44,7 @@ func (t *Txn) handleLostCall(ctx context.Context, r *remote, sentAt time.Time) e
 	err := t.getLossError(r, sentAt)
 	if err != errNodeLost && t.round != nil && !r.needsConfirm && ctx.Err() == nil {
 		t.dropReader(r)
-		t.options.OwnerDeadline = sentAt.Add(lostCallTimeout)
+		t.options.LimitOwnerWait(sentAt.Add(lostCallTimeout))
 		return nil
 	}
 	t.failure = err
