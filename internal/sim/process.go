@@ -95,7 +95,7 @@ func (p *Process) Resume() {
 	p.network.update(func() {
 		p.isPaused = false
 		if !p.clockStoppedAt.IsZero() {
-			p.clockOffset = p.clockOffset - time.Since(p.clockStoppedAt)
+			p.clockOffset -= time.Since(p.clockStoppedAt)
 			p.clockStoppedAt = time.Time{}
 		}
 	})
