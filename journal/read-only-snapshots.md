@@ -55,3 +55,5 @@ Confirming every reply from the start would cost a proof per node in series, abo
 Moving a transaction to another coordinator was not built: a statement that is streaming cannot resume elsewhere.
 
 `spec/clock_round.pml` was written after the code and found nothing. A first version let the retry wait another 1.5 s after a lost call, which broke the 2 s bound in a third of the runs of its test.
+
+Four `pg_dump` processes, slowed to 60 s, completed on real processes under a sale while the cluster was pinned to 6, 1, 8, 2, 5 and 1 nodes.
