@@ -8,6 +8,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"spate/internal/cpu"
 	"spate/internal/hlc"
 	"spate/internal/keys"
 )
@@ -136,8 +137,6 @@ func (b *writeBuffer) getWrite(address arenaAddress) *bufferedWrite {
 	return (*bufferedWrite)(unsafe.Pointer(unsafe.SliceData(b.arena.getBytes(address))))
 }
 
-func (b *writeBuffer) getKey(position uint32) []byte { return b.arena.getKey(b.writes[position]) }
-
 func (b *writeBuffer) getValue(address arenaAddress) []byte {
 	write := b.getWrite(address)
 	switch {
@@ -171,12 +170,16 @@ func (b *writeBuffer) find(key []byte) (address arenaAddress, found bool) {
 // sortElement stands for a write. Most comparisons need only its abbreviation, and so miss no CPU cache.
 type sortElement struct {
 	abbreviation uint64
-	position     uint32
+	// address rises with the order of arrival.
+	address arenaAddress
 }
 
+// A sorted writeBuffer is read in random order, so listSorted prefetches the write that is sortedPrefetchDistance elements ahead.
+const sortedPrefetchDistance = 8
+
 func (b *writeBuffer) isStrictlyAscending() bool {
-	for position := uint32(1); position < uint32(len(b.writes)); position++ {
-		if bytes.Compare(b.getKey(position-1), b.getKey(position)) >= 0 {
+	for position := 1; position < len(b.writes); position++ {
+		if bytes.Compare(b.arena.getKey(b.writes[position-1]), b.arena.getKey(b.writes[position])) >= 0 {
 			return false
 		}
 	}
@@ -195,20 +198,21 @@ func (b *writeBuffer) listSorted(yield func(key, value []byte) bool) {
 	}
 	var indexes []keys.IndexID
 	var groups [][]sortElement
-	for position := range uint32(len(b.writes)) {
-		index := keys.GetIndex(b.getKey(position))
+	for _, address := range b.writes {
+		index := keys.GetIndex(b.arena.getKey(address))
 		group, isKnown := slices.BinarySearch(indexes, index)
 		if !isKnown {
 			indexes, groups = slices.Insert(indexes, group, index), slices.Insert(groups, group, nil)
 		}
-		groups[group] = appendDoubling(groups[group], sortElement{position: position})
+		groups[group] = appendDoubling(groups[group], sortElement{address: address})
 	}
 	for _, group := range groups {
 		b.sortElements(group)
 		for offset, element := range group {
-			key := b.getKey(element.position)
-			isOverwritten := offset+1 < len(group) && group[offset+1].abbreviation == element.abbreviation && bytes.Equal(b.getKey(group[offset+1].position), key)
-			if !isOverwritten && !yield(key, b.getValue(b.writes[element.position])) {
+			cpu.Prefetch(b.getWrite(group[min(offset+sortedPrefetchDistance, len(group)-1)].address))
+			key := b.arena.getKey(element.address)
+			isOverwritten := offset+1 < len(group) && group[offset+1].abbreviation == element.abbreviation && bytes.Equal(b.arena.getKey(group[offset+1].address), key)
+			if !isOverwritten && !yield(key, b.getValue(element.address)) {
 				return
 			}
 		}
@@ -217,21 +221,21 @@ func (b *writeBuffer) listSorted(yield func(key, value []byte) bool) {
 
 // sortElements sorts by key and then by arrival. An abbreviation is the 8 bytes after the keys' common prefix.
 func (b *writeBuffer) sortElements(group []sortElement) {
-	prefix := b.getKey(group[0].position)
+	prefix := b.arena.getKey(group[0].address)
 	for _, element := range group {
-		for key := b.getKey(element.position); !bytes.HasPrefix(key, prefix); {
+		for key := b.arena.getKey(element.address); !bytes.HasPrefix(key, prefix); {
 			prefix = prefix[:len(prefix)-1]
 		}
 	}
 	for offset := range group {
 		var padded [8]byte
-		copy(padded[:], b.getKey(group[offset].position)[len(prefix):])
+		copy(padded[:], b.arena.getKey(group[offset].address)[len(prefix):])
 		group[offset].abbreviation = binary.BigEndian.Uint64(padded[:])
 	}
 	slices.SortFunc(group, func(left, right sortElement) int {
 		if left.abbreviation != right.abbreviation {
 			return cmp.Compare(left.abbreviation, right.abbreviation)
 		}
-		return cmp.Or(bytes.Compare(b.getKey(left.position), b.getKey(right.position)), cmp.Compare(left.position, right.position))
+		return cmp.Or(bytes.Compare(b.arena.getKey(left.address), b.arena.getKey(right.address)), cmp.Compare(left.address, right.address))
 	})
 }
