@@ -77,3 +77,9 @@ statistics are before and after [parallel-reads.md](parallel-reads.md).
 
 The medians of 10 to 24 ms are not those of the plans. Of 50 consecutive executions of the first query, 44 took 0.4 to 3.8 ms, and six in a row took
 12 to 17 ms; its execution alone takes 0.16 ms. That is about one storage round, but I did not find which wait it is.
+
+## Queries that start before their statistics
+
+One query of go-tpc's consistency check ran for over 100 s after a fresh load, and for 0.5 s when repeated. Sampling had taken more than the 100 ms that a
+statement waits, and the plan by rule scanned 30,000 rows for each of 30,000 customers. A longer wait would delay every first statement, and other rules
+would fail on other schemas. A query without side effects that has returned no row now starts again when the statistics arrive.

@@ -58,3 +58,9 @@ So witnesses cost about 15% at light load, where the cores are idle anyway, abou
 50 checks a second from 42% on, which is 200 messages. The rows come from different commits, so compare only within a row.
 
 Sending the check with other traffic was not built. The only other traffic to a controller is a heartbeat every 100 ms, and the standby gets none.
+
+## Few transactions on a busy node
+
+Some of the queries of `benchmarks/planner` took 10 to 20 ms, a different one in each run, with good plans. They follow a load or a long query, which had raised
+the node's utilization and so the gap. Utilization now counts only up to 3 ms per transaction, so a node with under 100 a second and core checks at once.
+That costs it at most about 4% of a core.
