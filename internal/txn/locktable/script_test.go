@@ -240,7 +240,7 @@ func TestScripts(t *testing.T) {
 			}
 			require.Zero(t, s.shard.entryCount)
 			require.Empty(t, s.table.ranges)
-			require.Zero(t, s.shard.preparedKeys.Len())
+			require.False(t, s.shard.hasPreparedWrites())
 		})
 	}
 }

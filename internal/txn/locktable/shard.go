@@ -43,14 +43,18 @@ type Shard struct {
 	entryCount int32
 	// buckets is a hash table with chaining. Unlike a map it shrinks, so a large transaction does not leave every lookup a cache miss.
 	buckets []*Entry
-	// preparedKeys holds the entries that a prepared transaction writes.
+	// preparedKeys holds the entries that a prepared transaction writes, and the empty key, which keeps the root allocated.
 	preparedKeys btree.Map[string, *Entry]
 }
 
 // NewShard returns an empty shard. index must be below ShardCount.
 func NewShard(index int) Shard {
-	return Shard{set: 1 << index, buckets: make([]*Entry, minBucketCount)}
+	s := Shard{set: 1 << index, buckets: make([]*Entry, minBucketCount)}
+	s.preparedKeys.Set("", nil)
+	return s
 }
+
+func (s *Shard) hasPreparedWrites() bool { return s.preparedKeys.Len() > 1 }
 
 // GetShardSet returns the set that contains only s.
 func (s *Shard) GetShardSet() ShardSet { return s.set }
@@ -146,7 +150,7 @@ func (s *Shard) MoveEntries(findShard func(key []byte) *Shard) {
 func (s *Shard) FindPreparedWriter(read *Read, after, through hlc.Timestamp) (*Owner, *Lock) {
 	var found *Lock
 	switch {
-	case s.preparedKeys.Len() == 0:
+	case !s.hasPreparedWrites():
 	case read.Span.End == nil:
 		found = s.Find(read.Span.Start).findPreparedWrite(read, after, through)
 	default:

@@ -35,7 +35,7 @@ func TestEntriesSurviveResizeAndMove(t *testing.T) {
 	require.Equal(t, shards[0].GetShardSet()|shards[1].GetShardSet(), latched)
 	for index := range shards {
 		require.Zero(t, shards[index].entryCount)
-		require.Zero(t, shards[index].preparedKeys.Len())
+		require.False(t, shards[index].hasPreparedWrites())
 		require.LessOrEqual(t, len(shards[index].buckets), maxSparseBucketCount)
 	}
 }
