@@ -59,6 +59,7 @@ func TestParallelTransactionsAreSerializable(t *testing.T) {
 						w.runTransaction(random)
 					}
 					w.splitAndMerge(random)
+					w.abortRunningWrite(random)
 					time.Sleep(tickInterval)
 				}
 			})
@@ -109,6 +110,22 @@ func (w *parallelWorkload) splitAndMerge(random *rand.Rand) {
 		engine.ListLockWaits()
 		runtime.Gosched()
 	}
+}
+
+// abortRunningWrite sends a long write and its abort so that both reach the participant at one instant.
+func (w *parallelWorkload) abortRunningWrite(random *rand.Rand) {
+	txn, err := w.owners[branchCount-1].Engine.Begin(w.ctx, kv.Options{})
+	if !assert.NoError(w.t, err) {
+		return
+	}
+	defer txn.Rollback()
+	branch, mutations := random.Int64N(branchCount), make([]kv.Mutation, 200)
+	for index := range mutations {
+		mutations[index] = kv.Mutation{Key: encodeKey(ledgerIndex, branch, 0, w.lastID.Add(1)), Value: encodeAmount(0), MustNotExist: true}
+	}
+	ctx, cancel := context.WithCancel(w.ctx)
+	go cancel()
+	assert.Error(w.t, txn.Write(ctx, mutations))
 }
 
 // A parallelBody returns the function that records or checks its results once it has committed.

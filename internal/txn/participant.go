@@ -111,7 +111,8 @@ type participant struct {
 	mayRunLatchOnly bool
 	// The coordinator uses these two without a lock. They describe the end of its latest operation.
 	hadReads, hadEnded bool
-	// isLatchOnly is set while the operation holds the latches of shard and furtherShards, and no other lock.
+	// isLatchOnly is set while the operation holds the latches of shard and furtherShards, and no other lock. Another
+	// goroutine may read it only after excludeLatchOnlySteps, when it is false.
 	isLatchOnly   bool
 	furtherShards locktable.ShardSet
 	// shard is that of the partition which the current step uses.
@@ -171,17 +172,22 @@ func (p *participant) start() {
 	}
 }
 
-// end releases p. It does nothing if p has ended. It may run latch-only after latchWholeTransaction.
+// end releases p, whose operation may be running on another goroutine. It does nothing if p has ended.
 func (p *participant) end(failure *kv.RetryError) {
-	if p.hasEnded() {
-		return
+	p.engine.mu.assertCentral()
+	p.excludeLatchOnlySteps()
+	if !p.hasEnded() {
+		p.release(failure)
 	}
+}
+
+// release is end for the operation of p itself, or for a prepared p. It may run latch-only after latchWholeTransaction.
+func (p *participant) release(failure *kv.RetryError) {
 	e := p.engine
 	if p.isLatchOnly {
 		p.owner.EndWithoutTable()
 		p.isUnreferenced = !p.mayBeReferenced
 	} else {
-		p.excludeLatchOnlySteps()
 		e.locks.End(&p.owner)
 	}
 	p.failure = failure
@@ -357,7 +363,7 @@ func (p *participant) confirm(op *request, result *Result) blocker {
 		p.proofStart = p.engine.Log.StartRead()
 	}
 	if op.ReleasesLocks {
-		p.end(nil)
+		p.release(nil)
 	}
 	return blocker{}
 }

@@ -34,7 +34,7 @@ func (p *participant) endCommitted(commit hlc.Timestamp) {
 	if p.catalogChanges != nil {
 		p.engine.catalog.apply(p.catalogChanges, commit)
 	}
-	p.end(nil)
+	p.release(nil)
 }
 
 // decide ends p, with a commit if it is prepared and commit is not 0. It does nothing if p has ended.
