@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,8 +31,9 @@ const (
 // preemptedTasks holds the tasks that have used their quantum. Scheduler.mu guards it.
 type preemptedTasks struct {
 	// entries ascends by due.
-	entries    []preemptedTask
-	isResuming bool
+	entries []preemptedTask
+	// isResuming may be read without the mutex.
+	isResuming atomic.Bool
 	resumedAt  time.Time
 }
 
@@ -47,6 +49,9 @@ func (p *preemptedTasks) resumeFirst(now time.Time, minInterval time.Duration) {
 		p.entries, p.resumedAt = p.entries[1:], now
 	}
 }
+
+// HasPreemptedTasks reports whether a long task waits for a processor. It takes no lock.
+func (s *Scheduler) HasPreemptedTasks() bool { return s.preempted.isResuming.Load() }
 
 // Yield returns ctx.Err(). Once the task of ctx has used its quantum, it first waits until a processor is idle, so that
 // long statements delay neither short ones nor the node's own goroutines. Call it after every few hundred rows, on the
@@ -98,8 +103,8 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 	if isBacklog {
 		t.queue.addBacklog(t.lastYieldCheck, isFirst)
 	}
-	if !preempted.isResuming {
-		preempted.isResuming = true
+	if !preempted.isResuming.Load() {
+		preempted.isResuming.Store(true)
 		go s.resumePreempted()
 	}
 	s.mu.Unlock()
@@ -150,7 +155,7 @@ func (s *Scheduler) resumePreempted() {
 		s.mu.Lock()
 		preempted.resumeFirst(now, minInterval)
 		isLast := len(preempted.entries) == 0
-		preempted.isResuming = !isLast
+		preempted.isResuming.Store(!isLast)
 		s.mu.Unlock()
 		if isLast {
 			return

@@ -261,7 +261,7 @@ func (p *participant) scanSpans(op *request, result *Result) (next blocker) {
 		op.hasScannedFirstSpan = next == (blocker{}) && len(op.FurtherBounds) > 0
 	}
 	bounds := op.FurtherBounds[2*len(result.Further):]
-	for next == (blocker{}) && len(bounds) > 0 && result.Status == Result_OK && !p.isReplyFull(result) {
+	for next == (blocker{}) && len(bounds) > 0 && result.Status == Result_OK && !p.isReplyFull(op, result) {
 		further := &Result{}
 		op.SpanStart, op.SpanEnd = bounds[0], bounds[1]
 		next = p.scan(op, further)
@@ -284,7 +284,7 @@ func (p *participant) scanSpans(op *request, result *Result) (next blocker) {
 	return next
 }
 
-func (p *participant) isReplyFull(result *Result) bool {
+func (p *participant) isReplyFull(op *request, result *Result) bool {
 	rowCount, byteCount := int64(0), 0
 	for _, part := range append([]*Result{result}, result.Further...) {
 		rowCount += part.Count
@@ -292,5 +292,5 @@ func (p *participant) isReplyFull(result *Result) bool {
 			byteCount += len(key) + len(part.Values[index])
 		}
 	}
-	return rowCount >= 2*maxScanEntries || byteCount >= min(maxScanBytes, int(p.engine.MaxTransactionBytes/scanDivisor))
+	return rowCount >= int64(p.scaleBatchBound(op, 2*maxScanEntries)) || byteCount >= min(maxScanBytes, int(p.engine.MaxTransactionBytes/scanDivisor))
 }

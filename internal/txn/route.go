@@ -43,7 +43,7 @@ type remote struct {
 
 func (r *remote) send(op *request, result *Result, done func(error)) {
 	r.markContacted(op)
-	r.conn.Go(methodOperate, op.Operation, result, done)
+	r.conn.Go(methodOperate, op.Operation, result.asReplyTo(op), done)
 }
 
 // listNodes returns this node, then the remote participants that match.

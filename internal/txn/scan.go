@@ -23,7 +23,17 @@ const (
 	// maxScanCalls calls of Partition.Scan take about a millisecond.
 	maxScanCalls    = 12
 	maxPreparedRows = 1024
+	busyScanDivisor = 8
 )
+
+// scaleBatchBound lowers a bound of a scan batch while long statements wait for a processor. A batch cannot be preempted, and
+// each waiting statement keeps one in memory. Their round trips overlap, so more of them cost no throughput.
+func (p *participant) scaleBatchBound(op *request, bound int) int {
+	if op.IsCoordinatorBusy || p.engine.Scheduler.HasPreemptedTasks() {
+		return bound / busyScanDivisor
+	}
+	return bound
+}
 
 // pendingRow holds the uncommitted changes that a scan applies to one stored row. Either of entry and write may be nil.
 type pendingRow struct {
@@ -292,7 +302,7 @@ func (p *participant) scan(op *request, result *Result) blocker {
 		return next
 	}
 	result.Keys, result.Values, result.Count = result.Keys[:0], result.Values[:0], 0
-	s := scanner{p: p, op: op, result: result, limit: maxScanEntries, reducer: kv.Reducer{Reduction: kv.DecodeReduction(op.Reduction)}}
+	s := scanner{p: p, op: op, result: result, limit: p.scaleBatchBound(op, maxScanEntries), reducer: kv.Reducer{Reduction: kv.DecodeReduction(op.Reduction)}}
 	s.mode, s.read.Columns = mode, columns
 	if mode != unlockedScan && mode != claimingScan {
 		s.read.Predicate = locktable.NewPredicate(op.conditions, op.keyConditions)
@@ -322,7 +332,7 @@ func (p *participant) scan(op *request, result *Result) blocker {
 	}
 	s.openGap(covered)
 	unread, ok := owned.Scan(read, covered, op.IsReverse, s.visit)
-	for callCount := 1; ok && s.lastKey == nil && !unread.IsEmpty() && op.Limit == 0 && callCount < maxScanCalls; callCount++ {
+	for callCount := 1; ok && s.lastKey == nil && !unread.IsEmpty() && op.Limit == 0 && callCount < p.scaleBatchBound(op, maxScanCalls); callCount++ {
 		unread, ok = owned.Scan(read, unread, op.IsReverse, s.visit)
 	}
 	s.closeGap()

@@ -293,6 +293,7 @@ func (t *Txn) newScanRequest(scan *kv.ScanRequest, reduction []byte) *request {
 	op.SpanStart, op.SpanEnd, op.IsReverse, op.IsCountOnly = scan.Span.Start, scan.Span.End, scan.Reverse, scan.CountOnly
 	op.Limit, op.Reduction = uint32(min(max(scan.Limit, 0), maxScanEntries)), reduction
 	op.keyConditions = scan.KeyConditions
+	op.IsCoordinatorBusy = t.engine.Scheduler.HasPreemptedTasks()
 	return op
 }
 

@@ -328,9 +328,11 @@ type Operation struct {
 	HeldNanos  int64 `protobuf:"varint,61,opt,name=held_nanos,json=heldNanos,proto3" json:"held_nanos,omitempty"`
 	IsReported bool  `protobuf:"varint,62,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
 	// The running time of the coordinator's statement, if that has been preempted.
-	RunNanos      int64 `protobuf:"varint,63,opt,name=run_nanos,json=runNanos,proto3" json:"run_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunNanos int64 `protobuf:"varint,63,opt,name=run_nanos,json=runNanos,proto3" json:"run_nanos,omitempty"`
+	// SCAN: long statements wait for a processor at the coordinator.
+	IsCoordinatorBusy bool `protobuf:"varint,64,opt,name=is_coordinator_busy,json=isCoordinatorBusy,proto3" json:"is_coordinator_busy,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -739,6 +741,13 @@ func (x *Operation) GetRunNanos() int64 {
 		return x.RunNanos
 	}
 	return 0
+}
+
+func (x *Operation) GetIsCoordinatorBusy() bool {
+	if x != nil {
+		return x.IsCoordinatorBusy
+	}
+	return false
 }
 
 // Condition is a row.Condition.
@@ -1773,7 +1782,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xd8\x10\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x88\x11\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1837,7 +1846,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"held_nanos\x18= \x01(\x03R\theldNanos\x12\x1f\n" +
 	"\vis_reported\x18> \x01(\bR\n" +
 	"isReported\x12\x1b\n" +
-	"\trun_nanos\x18? \x01(\x03R\brunNanos\"\xd4\x01\n" +
+	"\trun_nanos\x18? \x01(\x03R\brunNanos\x12.\n" +
+	"\x13is_coordinator_busy\x18@ \x01(\bR\x11isCoordinatorBusy\"\xd4\x01\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\t\n" +
