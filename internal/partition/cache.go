@@ -22,12 +22,13 @@ const (
 // decide how long the garbage collector marks, so it is small and has few pointers. See journal/cpu-warm-state.md.
 type block struct {
 	payload []byte
-	tail    *tableTail // only for a tail
 	// cachedPointer is the first that points to the block, and entry its index in cache.entries, or 0. The cache's mutex guards both.
 	cachedPointer *atomic.Pointer[block]
 	// address is zero for a block that was unpacked from a page, which only its cachedPointer leads to.
 	address blockAddress
-	entry   int32
+	// tail is set only for a tail. It and the fields below share a cache line with the filter of the tableTail that follows.
+	tail  *tableTail
+	entry int32
 	// uses counts recent reads up to maxUses; each pass of the eviction hand takes one away.
 	uses atomic.Int32
 	kind blockType

@@ -177,7 +177,7 @@ func (m *merger) setKey(c *cursor, key []byte) {
 func (m *merger) prefetchIndex(c *cursor) {
 	if c.memory != nil {
 		c.memory.prefetchIndex()
-	} else if found := c.layer.tables[0].cachedPointer.Load(); found != nil && len(c.layer.tables) == 1 {
+	} else if found := c.layer.tables[c.layer.findTable(m.getOrigin())].cachedPointer.Load(); found != nil {
 		found.tail.prefetchIndex()
 	}
 }
@@ -314,7 +314,7 @@ func (m *merger) findBlock(c *cursor, cost int) bool {
 	}
 	for {
 		t := &c.layer.tables[c.tableIndex]
-		if c.tail == nil && t.hasKeyBounds && !t.reference.mayHoldKeys(m.span) {
+		if c.tail == nil && !t.mayHoldKeys(m.span) {
 			if !m.leaveTable(c) {
 				return true
 			}
@@ -324,9 +324,6 @@ func (m *merger) findBlock(c *cursor, cost int) bool {
 			c.tail = m.read.findTail(t)
 			if c.tail == nil {
 				return false
-			}
-			if len(c.layer.tables) > 1 {
-				c.tail.prefetchIndex()
 			}
 			switch {
 			case !c.tail.hasIndex(keys.GetIndex(m.span.Start)) || m.read.excludesPrefix(t, c.tail, &m.prefix):

@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"bytes"
 	"sync"
 	"sync/atomic"
 
@@ -152,7 +151,7 @@ func (w *workspace) openKey(read *Read, l *layer, key []byte, probe *filterProbe
 		return keyFound
 	}
 	t := &l.tables[l.findTable(key)]
-	if t.hasKeyBounds && (bytes.Compare(key, t.reference.LastKey) > 0 || bytes.Compare(key, t.reference.FirstKey) < 0) {
+	if !t.mayHoldKeys(keys.Span{Start: key}) {
 		return keyAbsent
 	}
 	tail := read.findTail(t)

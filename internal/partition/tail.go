@@ -24,12 +24,12 @@ const (
 
 // tableTail is the decoded index of a table. Its blocks are stored in pages; an uncompressed block is a page by itself.
 type tableTail struct {
-	// prefixDepth is the value of filterDepth. It and the next two fields are adjacent to the block of the tail.
+	// prefixDepth is the value of filterDepth.
 	prefixDepth byte
-	// searchedBytes is the start of the sections that a search reads.
-	searchedBytes []byte
 	// filter is empty if the table has none, or if filterExtent locates it.
 	filter, filterExtent []byte
+	// searchedBytes is the start of the sections that a search reads.
+	searchedBytes []byte
 	// filterDepth is empty, or one byte: the filter also holds the key prefixes of up to that many tuple elements.
 	filterDepth []byte
 	// The last key of each block is keyPrefix and a part of keySuffixes, whose 32-bit end is in keyEnds.

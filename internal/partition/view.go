@@ -43,8 +43,26 @@ type table struct {
 	cachedPointer atomic.Pointer[block] // to the cached tail
 	tail          blockAddress
 	reference     *FileReference
-	// hasKeyBounds saves reading reference, which is rarely in the processor's cache.
-	hasKeyBounds bool
+	// These save most reads of reference and its keys, which are rarely in the processor's cache.
+	hasKeyBounds                bool
+	lowerKey, firstKey, lastKey keys.Abbreviation
+}
+
+// mayHoldKeys is FileReference.mayHoldKeys. If span.End is nil, span is the single key span.Start.
+func (t *table) mayHoldKeys(span keys.Span) bool {
+	if !t.hasKeyBounds {
+		return true
+	}
+	start := keys.Abbreviate(span.Start, 0)
+	isAboveFirst, _ := t.firstKey.IsBelow(&start)
+	isBelowLast, _ := start.IsBelow(&t.lastKey)
+	switch {
+	case isAboveFirst && isBelowLast:
+		return true
+	case span.End == nil:
+		return bytes.Compare(span.Start, t.reference.LastKey) <= 0 && bytes.Compare(span.Start, t.reference.FirstKey) >= 0
+	}
+	return t.reference.mayHoldKeys(span)
 }
 
 func getKeySpan(index keys.IndexID, routes keys.Span) keys.Span {
@@ -58,8 +76,11 @@ func newMemoryLayer(memory *memtable) layer {
 func newRun(references []*FileReference) layer {
 	run := layer{tables: make([]table, len(references))}
 	for index, reference := range references {
-		run.tables[index].tail, run.tables[index].reference = reference.getTailAddress(), reference
-		run.tables[index].hasKeyBounds = len(reference.FirstKey) > 0
+		t := &run.tables[index]
+		t.tail, t.reference, t.lowerKey = reference.getTailAddress(), reference, keys.Abbreviate(reference.LowerKey, 0)
+		if len(reference.FirstKey) > 0 {
+			t.hasKeyBounds, t.firstKey, t.lastKey = true, keys.Abbreviate(reference.FirstKey, 0), keys.Abbreviate(reference.LastKey, 0)
+		}
 		run.newestCommit = max(run.newestCommit, reference.NewestCommit)
 		run.maxEntryBytes = max(run.maxEntryBytes, int64(reference.MaxEntryBytes))
 	}
@@ -84,8 +105,11 @@ func (l *layer) findTable(key []byte) int {
 	if len(l.tables) == 1 {
 		return 0
 	}
+	target := keys.Abbreviate(key, 0)
 	return sort.Search(len(l.tables)-1, func(index int) bool {
-		return bytes.Compare(l.tables[index+1].reference.LowerKey, key) > 0
+		next := &l.tables[index+1]
+		isBelow, isKnown := target.IsBelow(&next.lowerKey)
+		return isBelow || !isKnown && bytes.Compare(key, next.reference.LowerKey) < 0
 	})
 }
 
