@@ -44,6 +44,12 @@ passes every delta that committed during its wait, so the cost is the product of
 row share a read every 4 ms, and take its snapshot. In `TestReadersOfBusyCounterShareTheirWaits` that left 900 waits for 6,008 reads, against 7,355 for 6,669. The
 closed loop is 10% slower there, where CPU time is free: a reader waits for the next shared read, and for more writers.
 
+## Moves
+
+A write uses five or six partitions, so each move meets many. In a local ramp the most frequent retry, 8 a second for holds, was a buffered write at a partition
+acquired after the transaction began. That included writers which had already waited for the move and locked their rows at the new owner. The test is now against the time
+of buffering. Such a retry also counted as a conflict, and two of them made a transaction take range locks; it no longer counts. Neither gain was measured.
+
 ## Loading
 
 A large `COPY` kept one span per index as the bounds of its spilled keys. In a sharded index those spans all overlap, so each key was looked up in every other

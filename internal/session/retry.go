@@ -103,7 +103,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		if w.canRerun() {
 			w.applyConflictHistory(&options)
 			// A rerun that waits for its remote writes holds its locks for a round trip each.
-			options.MaySpeculate = (retry.Cause == kv.Cascade || retry.HasNewOwner) && w.conflicts.count < lockReadsAfter
+			options.MaySpeculate = (retry.Cause == kv.Cascade || retry.HasNewOwner && attemptCount == 1) && w.conflicts.count < lockReadsAfter
 			options.MayYieldLocks = attemptCount < yieldingAttemptCount
 			options.MayTakeOverLocks = options.MayTakeOverLocks && attemptCount < waitForOutcomesAfter
 			w.restart = restartPoint{isValid: true, state: settings.State{Current: w.settings, Session: w.settings}, locks: decodeLocks(w.request.Locks)}
@@ -130,8 +130,9 @@ func isConflict(retry *kv.RetryError) bool {
 	return retry.Cause == kv.Conflict || retry.Cause == kv.Deadlock
 }
 
+// recordConflict ignores a handoff, against which locking reads do not help.
 func (w *worker) recordConflict(retry *kv.RetryError) {
-	if isConflict(retry) && w.txn != nil {
+	if isConflict(retry) && !retry.HasNewOwner && w.txn != nil {
 		w.conflicts.count++
 		statistics := w.txn.GetStatistics()
 		w.conflicts.updatedIndexes |= statistics.UpdatedIndexes

@@ -135,3 +135,26 @@ func TestLargeBatchIsLockedOnAllOwnersAtOnce(t *testing.T) {
 		require.EqualValues(t, 9, decodeAmount(values[0]))
 	})
 }
+
+func TestWriteThatIsBufferedAfterMoveCommits(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		writer := s.beginSpeculation()
+		s.move(encodeRoute(1), s.nodes[2])
+		writer.read(1, kv.Exclusive)
+		require.NoError(t, writer.put(1, 6).commit())
+		s.requireAmounts(0, 6)
+	})
+}
+
+func TestBufferedWriteFailsIfItsPartitionWasElsewhere(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		writer := s.beginSpeculation().put(1, 6)
+		s.move(encodeRoute(1), s.nodes[2])
+		time.Sleep(settleDelay)
+		writer.read(0, kv.Unlocked) // replaces the cached route
+		require.Zero(t, writer.read(1, kv.Unlocked), "the read must have missed the write")
+		s.move(encodeRoute(1), s.nodes[1])
+		time.Sleep(settleDelay)
+		requireRetryable(t, kv.Conflict, writer.commit())
+	})
+}

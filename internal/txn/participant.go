@@ -122,8 +122,8 @@ type participant struct {
 	cursor partitionCursor
 	// scanNanos is the time that the scans of a remote coordinator have taken.
 	scanNanos atomic.Int64
-	// hasMovedPartition is Result.HasMovedPartition of the running operation.
-	hasMovedPartition bool
+	// lastAcquiredAt is the highest AcquiredAt of the partitions that the running operation has used.
+	lastAcquiredAt hlc.Timestamp
 	// idleDuration is the time since the last operation, as the sweeper counts it.
 	idleDuration time.Duration
 	idleSince    time.Time
@@ -246,7 +246,7 @@ func (p *participant) beginOperation(op *request) {
 	p.snapshot, p.isRunning = op.Snapshot, true
 	p.idleDuration = 0
 	p.isRerunnable = op.IsRerunnable
-	p.hasMovedPartition = false
+	p.lastAcquiredAt = 0
 	p.isOneRequest = op.MayTakeOver && !op.IsInteractive
 	p.hasLocksElsewhere, p.readsLatest, p.isProvisional = op.HasLocks, op.ReadsLatest, op.IsProvisional
 	if op.Reading != 0 {
@@ -270,7 +270,7 @@ func (p *participant) finishOperation(result *Result) {
 	}
 	p.hadReads = len(p.reads) > 0
 	p.hadEnded = p.hasEnded()
-	result.HasMovedPartition = p.hasMovedPartition
+	result.HasMovedPartition = p.lastAcquiredAt > p.id.Start
 	result.HasLocks, result.IsContended = p.hasLocks(), p.isContended
 	result.HasReads, result.HasDependencies = len(p.reads) > 0, p.pendingCount > 0 || p.dependencyCommit > p.snapshot
 }
@@ -421,7 +421,7 @@ func (p *participant) useOwned(owned *nodestate.Owned, route []byte, result *Res
 		return nil, blocker{hasChangedLatch: true}
 	}
 	p.observedStamp = max(p.observedStamp, owned.AcquiredAt)
-	p.hasMovedPartition = p.hasMovedPartition || owned.AcquiredAt > p.id.Start
+	p.lastAcquiredAt = max(p.lastAcquiredAt, owned.AcquiredAt)
 	p.countUse(owned, route, result)
 	return owned, blocker{}
 }

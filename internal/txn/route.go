@@ -61,6 +61,7 @@ func (t *Txn) fillHeader(op *request) {
 	t.noteOperation()
 	op.HasLocks, op.ReadsLatest, op.IsInteractive = t.hasLocks, t.readsLatest(), t.options.ReadsProvisionally
 	op.IsLarge = t.isLarge
+	op.BufferedSince = t.speculation.bufferedSince
 	op.IsRerunnable = t.options.IsRerunnable
 	op.IsOrdered = !t.predictions.isEmpty() || t.hasDependencies && t.engine.predictions.activeIndexes.Load() != 0
 	op.ConfirmsResult = t.hasConfirmed && t.isFixedReader()

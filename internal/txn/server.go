@@ -37,6 +37,7 @@ func (e *Engine) handleOperation(call rpc.Request, operation *Operation) {
 		call.Fail(err)
 		return
 	}
+	e.Clock.Observe(op.BufferedSince)
 	if task := e.startOperation(call, op); task != nil {
 		task.submit()
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 
+	"spate/internal/hlc"
 	"spate/internal/kv"
 )
 
@@ -21,6 +22,7 @@ const (
 type speculation struct {
 	isAllowed, isDisabled bool
 	buffered              []bufferedOperations
+	bufferedSince         hlc.Timestamp
 }
 
 // bufferedOperations is never empty.
@@ -83,6 +85,9 @@ func (t *Txn) addBuffered(node uint64, op *Operation) bool {
 		index, s.buffered = len(s.buffered), append(s.buffered, bufferedOperations{node: node})
 	} else if len(s.buffered[index].operations) >= maxSpeculativeCount {
 		return false
+	}
+	if s.bufferedSince == 0 {
+		s.bufferedSince = t.engine.Clock.Now()
 	}
 	op.Position = t.position
 	s.buffered[index].operations = append(s.buffered[index].operations, op)
@@ -204,10 +209,11 @@ func (p *participant) stepPreceding(op *request, result *Result) blocker {
 		result.PartitionCount += current.result.PartitionCount
 		result.AdvanceTo = max(result.AdvanceTo, current.result.AdvanceTo)
 		// While a partition was elsewhere, a read there may have missed the buffered write.
-		if next != (blocker{}) || p.hasMovedPartition || !current.hasExpectedResult() {
+		hasMovedPartition := p.lastAcquiredAt > op.BufferedSince
+		if next != (blocker{}) || hasMovedPartition || !current.hasExpectedResult() {
 			p.engine.Statistics.FailedSpeculations.Add(1)
 			result.Hint = current.result.Hint
-			if current.result.Status == Result_NOT_OWNER || p.hasMovedPartition {
+			if current.result.Status == Result_NOT_OWNER || hasMovedPartition {
 				return result.fail(errMisroutedSpeculation)
 			}
 			return result.fail(errSpeculation)

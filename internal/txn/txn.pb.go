@@ -322,6 +322,8 @@ type Operation struct {
 	ExpectedResult []byte `protobuf:"bytes,90,opt,name=expected_result,json=expectedResult,proto3" json:"expected_result,omitempty"`
 	// Runs after the last PREPARE with this flag that the coordinator has sent.
 	IsOrdered bool `protobuf:"varint,91,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
+	// The coordinator's clock when it first buffered an operation, or 0. It raises the participant's clock.
+	BufferedSince uint64 `protobuf:"varint,92,opt,name=buffered_since,json=bufferedSince,proto3" json:"buffered_since,omitempty"`
 	// With is_first: the coordinator has spent a credit, for which it has waited held_nanos. A probe has reported the
 	// operation if is_reported.
 	HasCredit  bool  `protobuf:"varint,60,opt,name=has_credit,json=hasCredit,proto3" json:"has_credit,omitempty"`
@@ -713,6 +715,13 @@ func (x *Operation) GetIsOrdered() bool {
 		return x.IsOrdered
 	}
 	return false
+}
+
+func (x *Operation) GetBufferedSince() uint64 {
+	if x != nil {
+		return x.BufferedSince
+	}
+	return 0
 }
 
 func (x *Operation) GetHasCredit() bool {
@@ -1782,7 +1791,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x88\x11\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xaf\x11\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1839,7 +1848,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\ris_rerunnable\x18Q \x01(\bR\fisRerunnable\x12'\n" +
 	"\x0fexpected_result\x18Z \x01(\fR\x0eexpectedResult\x12\x1d\n" +
 	"\n" +
-	"is_ordered\x18[ \x01(\bR\tisOrdered\x12\x1d\n" +
+	"is_ordered\x18[ \x01(\bR\tisOrdered\x12%\n" +
+	"\x0ebuffered_since\x18\\ \x01(\x04R\rbufferedSince\x12\x1d\n" +
 	"\n" +
 	"has_credit\x18< \x01(\bR\thasCredit\x12\x1d\n" +
 	"\n" +

@@ -62,6 +62,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.ConfirmsResult = m.ConfirmsResult
 	r.IsRerunnable = m.IsRerunnable
 	r.IsOrdered = m.IsOrdered
+	r.BufferedSince = m.BufferedSince
 	r.HasCredit = m.HasCredit
 	r.HeldNanos = m.HeldNanos
 	r.IsReported = m.IsReported
@@ -537,6 +538,13 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BufferedSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BufferedSince))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsOrdered {
 		i--
@@ -2175,6 +2183,9 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	if m.IsOrdered {
 		n += 3
+	}
+	if m.BufferedSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BufferedSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3882,6 +3893,25 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOrdered = bool(v != 0)
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BufferedSince", wireType)
+			}
+			m.BufferedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BufferedSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7471,6 +7501,25 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOrdered = bool(v != 0)
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BufferedSince", wireType)
+			}
+			m.BufferedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BufferedSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,7 +50,7 @@ func isAccess(kind Operation_Kind) bool {
 
 func isValidOperation(op *Operation, node uint64) bool {
 	switch {
-	case !isRemoteKind(op.Kind) || op.Mode > uint32(kv.Unlocked) || max(op.Snapshot, op.Target) >= hlc.Max,
+	case !isRemoteKind(op.Kind) || op.Mode > uint32(kv.Unlocked) || max(op.Snapshot, op.Target, op.BufferedSince) >= hlc.Max,
 		slices.ContainsFunc(op.Keys, func(key []byte) bool { return len(key) < keys.PrefixLength }),
 		!areValidFurtherSpans(op.FurtherBounds),
 		op.Kind == Operation_ADD && len(op.Keys) != 1,
