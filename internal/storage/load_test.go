@@ -31,7 +31,8 @@ const (
 // runOpenLoop sends rate requests a second for duration. It returns their sorted latencies, each
 // measured from its scheduled time.
 func runOpenLoop(t testing.TB, rate int, duration time.Duration, send func(context.Context) error) []time.Duration {
-	ctx, cancel := context.WithTimeout(t.Context(), duration+30*time.Second)
+	// t.Context ends before the cleanup functions, one of which may wait for this call.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), duration+30*time.Second)
 	defer cancel()
 	latencies := make([]time.Duration, int(duration.Seconds()*float64(rate)))
 	var requests sync.WaitGroup
