@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -138,7 +139,7 @@ func (w *parallelWorkload) runTransaction(random *rand.Rand) {
 		return
 	}
 	txn.Speculate(random.IntN(2) == 0)
-	onCommit, err := pick(random, []parallelBody{w.transferAmount, w.transferAmount, w.auditBranch, w.replaceTicket})(txn, random, branch)
+	onCommit, err := pick(random, []parallelBody{w.transferAmount, w.transferAmount, w.transferClaimed, w.auditBranch, w.replaceTicket})(txn, random, branch)
 	if err == nil {
 		txn.AllowDeferral(true)
 		err = txn.Commit(w.ctx, kv.Receipt{})
@@ -178,6 +179,24 @@ func (w *parallelWorkload) transferAmount(txn kv.Txn, random *rand.Rand, branch 
 		w.balanceChanges[branch][source].Add(-amount)
 		w.balanceChanges[branch][target].Add(amount)
 	}, nil
+}
+
+// transferClaimed takes 1 from the first unlocked account. Its scan must have returned the latest balance.
+func (w *parallelWorkload) transferClaimed(txn kv.Txn, random *rand.Rand, branch int64) (func(), error) {
+	scan := kv.ScanRequest{Span: getBranchSpan(accountIndex, branch), Limit: 1, ReadOptions: kv.ReadOptions{Mode: kv.Exclusive, Wait: kv.Skip}}
+	claimed, err := txn.Scan(w.ctx, &scan, nil)
+	if err != nil || len(claimed) == 0 || decodeAmount(claimed[0].Value) == 0 {
+		return nil, cmp.Or(err, errDeclined)
+	}
+	source, target := decodeKey(claimed[0].Key)[1], random.Int64N(accountsPerBranch/2)
+	if err := putAmount(w.ctx, txn, claimed[0].Key, decodeAmount(claimed[0].Value)-1); err != nil {
+		return nil, err
+	}
+	_, err = addAmount(w.ctx, txn, encodeKey(accountIndex, branch, target), 1)
+	return func() {
+		w.balanceChanges[branch][source].Add(-1)
+		w.balanceChanges[branch][target].Add(1)
+	}, err
 }
 
 // auditBranch reads the accounts twice, by key and by a scan.
