@@ -91,3 +91,12 @@ func (m *Mutex) Unlock() {
 		m.unlocked.Broadcast()
 	}
 }
+
+// SpinWhileEqual returns once counter differs from value, or after about 10 µs.
+func SpinWhileEqual(counter *atomic.Uint64, value uint64) {
+	for range spinCount / 10 / pollCost {
+		if counter.Load() != value {
+			return
+		}
+	}
+}

@@ -6,14 +6,20 @@ import (
 	"spate/internal/hlc"
 	"spate/internal/keys"
 	"spate/internal/nodestate"
+	"spate/internal/spinlock"
 	"spate/internal/txn/locktable"
 )
 
 // An operation first runs its steps latch-only. A step that would wait, or involve another transaction, returns a blocker before it
 // has done so, and is repeated under the central mutex. Both levels run the same code.
 
-// maxStartAttempts is the number of latches that a new transaction tries.
-const maxStartAttempts = 4
+const (
+	// maxStartAttempts is the number of latches that a new transaction tries.
+	maxStartAttempts = 4
+	// An operation spins for a row lock at most maxRowSpinCount times, and not behind more than maxSpinQueueLength waiters.
+	maxRowSpinCount    = 2
+	maxSpinQueueLength = 16
+)
 
 // partitionCursor remembers the partition of the last route, which the next one usually shares.
 type partitionCursor struct {
@@ -183,15 +189,38 @@ func (p *participant) enterShard(owned *nodestate.Owned) bool {
 
 // runLatchOnlySteps follows enterLatchOnly. It returns no blocker, isMiss or needsCentral.
 func (p *participant) runLatchOnlySteps(op *request, result *Result) blocker {
+	spinCount := 0
 	for len(p.engine.spilling) == 0 { // The keys of a spill count as locked, and the central mutex guards them.
-		switch next := p.stepPreceding(op, result); {
+		next := p.stepPreceding(op, result)
+		switch {
 		case next.isComplete() || next.isMiss:
 			return next
+		case spinCount < maxRowSpinCount && p.isLockedBriefly(next.entry):
+			spinCount++
+			p.spinUntilCommit()
 		case !next.hasChangedLatch:
 			return blocker{needsCentral: true}
 		}
 	}
 	return blocker{needsCentral: true}
+}
+
+// isLockedBriefly reports whether the holder of entry, which may be nil, is probably running on another core and about to commit.
+func (p *participant) isLockedBriefly(entry *locktable.Entry) bool {
+	owner := entry.GetExclusiveOwner()
+	if owner == nil || owner.GetState() != locktable.Open || !p.shard.isContended() || entry.CountWaiters() > maxSpinQueueLength {
+		return false
+	}
+	holder := getParticipant(owner).txn
+	return holder != nil && holder.options.IsRerunnable
+}
+
+// spinUntilCommit releases the latch until the next commit in p.shard, or for about as long as sleeping and waking would take.
+func (p *participant) spinUntilCommit() {
+	changeCount := p.shard.changeCount.Load()
+	p.releaseLatch()
+	spinlock.SpinWhileEqual(&p.shard.changeCount, changeCount)
+	p.acquireLatch(p.shard)
 }
 
 // runLocalOperation runs an operation of the coordinator on this node. The caller holds no lock.
