@@ -54,7 +54,8 @@ func (s *State) Reshape(intent *cluster.Intent) ([]*Release, error) {
 	var acquiredAt hlc.Timestamp
 	pieces := make([]*partition.Partition, len(inputs))
 	for index, input := range inputs {
-		pieces[index], acquiredAt = input.Partition, max(acquiredAt, input.AcquiredAt)
+		pieces[index] = input.Partition
+		acquiredAt = max(acquiredAt, input.AcquiredAt)
 	}
 	if len(pieces) > 1 {
 		pieces = []*partition.Partition{partition.Merge(pieces)}
@@ -74,7 +75,8 @@ func (s *State) Reshape(intent *cluster.Intent) ([]*Release, error) {
 			kept = append(kept, &Owned{Partition: pieces[index], Range: output, AcquiredAt: acquiredAt})
 			continue
 		}
-		output.Source, output.SourceEpoch = s.node, output.Epoch
+		output.Source = s.node
+		output.SourceEpoch = output.Epoch
 		image := pieces[index].Export()
 		encoded, _ := image.MarshalVT() // proto3 marshalling cannot fail
 		releases = append(releases, &Release{

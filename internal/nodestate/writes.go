@@ -42,7 +42,8 @@ func AppendWrite(buffer []byte, write *Write) []byte {
 
 // DecodeWrite decodes the first write of a non-empty sequence, aliasing it, and returns the rest.
 func DecodeWrite(encoded []byte, write *Write) (rest []byte, err error) {
-	write.Kind, write.MustNotExist = partition.Kind(encoded[0]&^mustNotExistFlag), encoded[0]&mustNotExistFlag != 0
+	write.Kind = partition.Kind(encoded[0] &^ mustNotExistFlag)
+	write.MustNotExist = encoded[0]&mustNotExistFlag != 0
 	columns, length := protowire.ConsumeVarint(encoded[1:])
 	if length < 0 || write.Kind > partition.Delta {
 		return nil, errInvalidWrite
@@ -57,6 +58,8 @@ func DecodeWrite(encoded []byte, write *Write) (rest []byte, err error) {
 	if length < 0 {
 		return nil, errInvalidWrite
 	}
-	write.Columns, write.Key, write.Value = ^columns, key[:len(key):len(key)], value[:len(value):len(value)]
+	write.Columns = ^columns
+	write.Key = key[:len(key):len(key)]
+	write.Value = value[:len(value):len(value)]
 	return rest[length:], nil
 }

@@ -31,7 +31,7 @@ func (p *participant) add(op *request, result *Result) blocker {
 	case entry.GetExclusiveOwner() == &p.owner, p.spill.overlaps(keys.Span{Start: key}):
 		return result.finishAdd(kv.NeedsLock)
 	}
-	if next := p.findSpilledLock(key); next != (blocker{}) {
+	if next := p.findSpilledLock(key); !next.isZero() {
 		return next
 	}
 	stored, ok := p.readRow(owned, p.startRead(row.AllColumns), key)
@@ -52,7 +52,7 @@ func (p *participant) add(op *request, result *Result) blocker {
 	case decision == escrow.Undecided:
 		return blocker{entry: entry, request: lockRequest}
 	case decision == escrow.Applied:
-		if next := p.findBlockingReader(entry, key, &write); !next.isComplete() {
+		if next := p.findBlockingReader(entry, key, &write); !next.isZero() {
 			return next
 		}
 	}
@@ -81,6 +81,7 @@ func (p *participant) encodeDeltas(deltas []kv.Delta, previous *locktable.Write)
 }
 
 func (r *Result) finishAdd(outcome kv.AddResult) blocker {
-	r.Count, r.DoneCount = int64(outcome), 1
+	r.Count = int64(outcome)
+	r.DoneCount = 1
 	return blocker{}
 }

@@ -51,7 +51,8 @@ func (r *remote) markContacted(op *request) {
 	op.RunNanos = int64(r.runTime)
 	op.HasCredit = r.credit != nil && r.credit.Credit != admission.NoCredit
 	if op.HasCredit {
-		op.HeldNanos, op.IsReported = int64(r.credit.HeldDelay), r.credit.IsReported
+		op.HeldNanos = int64(r.credit.HeldDelay)
+		op.IsReported = r.credit.IsReported
 	}
 }
 
@@ -75,7 +76,7 @@ func (r *request) needsAdmission() bool {
 		r.IsFirst && (len(r.Preceding) > 0 || len(r.Keys) > 0 || len(r.Writes) > 0)
 }
 
-// submit must be called without Engine.mu. The participant exists already, so an outcome or a vote query may overtake the task.
+// submit must be called without the central mutex. The participant exists already, so an outcome or a vote query may overtake the task.
 func (r *remoteTask) submit() {
 	op, conn := r.op, r.call.Conn
 	ticket := admission.Ticket{Key: admission.ContinuingKey, Arrival: time.Now()}
@@ -85,7 +86,9 @@ func (r *remoteTask) submit() {
 		ticket.Key = admission.RemoteKey
 	}
 	if op.IsFirst && op.HasCredit {
-		ticket.Credit, ticket.HeldDelay, ticket.IsCounted = admission.KeyCredit, time.Duration(op.HeldNanos), op.IsReported
+		ticket.Credit = admission.KeyCredit
+		ticket.HeldDelay = time.Duration(op.HeldNanos)
+		ticket.IsCounted = op.IsReported
 	}
 	r.task.Initialize(conn.Context(), r.participant.engine.Scheduler, r)
 	credit.SubmitTask(conn, &r.task, ticket)
@@ -103,7 +106,8 @@ func (r *remoteTask) Run() {
 	next := p.stepAndLock(r.op, r.result)
 	defer p.engine.mu.Unlock()
 	if err := p.runOperation(&r.task, r.op, r.result, next); err != nil {
-		r.result.Status, r.result.Detail = Result_FAILED, err.Error()
+		r.result.Status = Result_FAILED
+		r.result.Detail = err.Error()
 	}
 	if r.op.Kind == Operation_SCAN && r.result.StorageReads == 0 {
 		p.scanNanos.Add(int64(time.Since(start)))

@@ -45,7 +45,8 @@ func (t *Txn) groupReads(ctx context.Context, indexes []int, getRoute func(index
 		node := t.locateOwner(getRoute(index))
 		position := slices.IndexFunc(groups, func(group ownerGroup) bool { return group.node == node })
 		if position < 0 {
-			position, groups = len(groups), append(groups, ownerGroup{node: node})
+			position = len(groups)
+			groups = append(groups, ownerGroup{node: node})
 		}
 		groups[position].indexes = append(groups[position].indexes, index)
 	}
@@ -128,7 +129,8 @@ func (t *Txn) getInParallel(ctx context.Context, batch [][]byte, options kv.Read
 	for position, call := range calls {
 		for offset, index := range groups[position].indexes {
 			if call.result.Status == Result_OK {
-				values[index], unread[index] = call.result.Values[offset], isRead
+				values[index] = call.result.Values[offset]
+				unread[index] = isRead
 			}
 		}
 	}
@@ -150,7 +152,8 @@ func (t *Txn) ScanBatch(ctx context.Context, scan *kv.ScanRequest, reduction *kv
 	isParallel := true
 	for index, span := range spans {
 		if !span.IsEmpty() {
-			unread, isParallel = append(unread, index), isParallel && isValidSpan(span)
+			unread = append(unread, index)
+			isParallel = isParallel && isValidSpan(span)
 		}
 	}
 	if len(unread) == 1 {
@@ -172,7 +175,8 @@ func (t *Txn) ScanBatch(ctx context.Context, scan *kv.ScanRequest, reduction *kv
 			index := unread[0]
 			scan.Span = spans[index]
 			batches[index], err = t.scanBatch(ctx, scan, encoded, nil)
-			spans[index], unread = scan.Span, unread[1:]
+			spans[index] = scan.Span
+			unread = unread[1:]
 		}
 	}
 	return batches, err
@@ -237,7 +241,8 @@ func (t *Txn) scanInParallel(
 			if index := groups[position].indexes[offset]; call.result.Status == Result_OK && result.Status == Result_OK {
 				scan.Span = spans[index]
 				batches[index] = collectEntries(scan, result, nil)
-				spans[index], isRead[index] = scan.Span, true
+				spans[index] = scan.Span
+				isRead[index] = true
 			}
 		}
 	}
@@ -258,21 +263,23 @@ func areValidFurtherSpans(bounds [][]byte) bool {
 func (p *participant) scanSpans(op *request, result *Result) (next blocker) {
 	if !op.hasScannedFirstSpan {
 		next = p.scan(op, result)
-		op.hasScannedFirstSpan = next == (blocker{}) && len(op.FurtherBounds) > 0
+		op.hasScannedFirstSpan = next.isZero() && len(op.FurtherBounds) > 0
 	}
 	bounds := op.FurtherBounds[2*len(result.Further):]
-	for next == (blocker{}) && len(bounds) > 0 && result.Status == Result_OK && !p.isReplyFull(op, result) {
+	for next.isZero() && len(bounds) > 0 && result.Status == Result_OK && !p.isReplyFull(op, result) {
 		further := &Result{}
-		op.SpanStart, op.SpanEnd = bounds[0], bounds[1]
+		op.SpanStart = bounds[0]
+		op.SpanEnd = bounds[1]
 		next = p.scan(op, further)
-		if next != (blocker{}) {
+		if !next.isZero() {
 			break
 		}
 		if further.Status == Result_OK {
 			result.AdvanceTo = max(result.AdvanceTo, further.AdvanceTo)
 		}
 		result.PartitionCount += further.PartitionCount
-		result.Further, bounds = append(result.Further, further), bounds[2:]
+		result.Further = append(result.Further, further)
+		bounds = bounds[2:]
 	}
 	if next.isMiss { // One fetch then loads the first blocks of all spans.
 		for pair := range slices.Chunk(bounds, 2) {

@@ -53,7 +53,8 @@ func (t *Txn) newWriteRequest(mutations []kv.Mutation, indexes []int) *request {
 	}
 	t.writtenBytes += size + len(indexes)*lockOverheadBytes
 	op := t.newRequest(Operation_WRITE)
-	op.Writes, op.expectedCount = make([]byte, 0, size), len(indexes)
+	op.Writes = make([]byte, 0, size)
+	op.expectedCount = len(indexes)
 	for _, index := range indexes {
 		write := convertMutation(&mutations[index])
 		op.Writes = nodestate.AppendWrite(op.Writes, &write)

@@ -66,7 +66,8 @@ func applyCatalogChanges(base *kv.Catalog, changes []*CatalogChange) *kv.Catalog
 }
 
 func (c *catalogState) apply(changes []*CatalogChange, commit hlc.Timestamp) {
-	c.current, c.lastChange = applyCatalogChanges(c.current, changes), max(c.lastChange, commit)
+	c.current = applyCatalogChanges(c.current, changes)
+	c.lastChange = max(c.lastChange, commit)
 	for _, change := range changes {
 		c.changedAt[change.Entry] = commit
 		if !change.IsAdditive {
@@ -102,12 +103,15 @@ type catalogUse struct {
 
 func (u *catalogUse) rollBackTo(savepoint uint32, forgetsUse bool) {
 	if count, _ := slices.BinarySearch(u.positions, savepoint); count < len(u.changes) {
-		u.changes, u.positions, u.changed = u.changes[:count], u.positions[:count], nil
+		u.changes = u.changes[:count]
+		u.positions = u.positions[:count]
+		u.changed = nil
 	}
 	for forgetsUse && len(u.used) > 0 && u.used[len(u.used)-1].position >= savepoint {
 		u.used = u.used[:len(u.used)-1]
 	}
-	u.confirmedCount, u.completedCount = min(u.confirmedCount, len(u.used)), min(u.completedCount, len(u.used))
+	u.confirmedCount = min(u.confirmedCount, len(u.used))
+	u.completedCount = min(u.completedCount, len(u.used))
 }
 
 func usesAny(uses []usedObjects, matches func(kv.ObjectID) bool) bool {
@@ -157,7 +161,7 @@ func (p *participant) confirmCatalog(result *Result) blocker {
 		through = hlc.Max - 1
 	}
 	next := p.validateCatalog(through, result)
-	if next == (blocker{}) && result.Status == Result_OK {
+	if next.isZero() && result.Status == Result_OK {
 		use := &p.txn.catalog
 		use.confirmedCount = len(use.used)
 		if p.txn.statistics.HasWrites {
@@ -210,11 +214,14 @@ func (p *participant) readCatalog(result *Result) blocker {
 	} else if !catalog.isSettled() {
 		return blocker{other: catalog.writer}
 	}
-	if p.validateCatalog(now, result); result.Status == Result_OK {
+	p.validateCatalog(now, result)
+	if result.Status == Result_OK {
 		use := &p.txn.catalog
 		p.observedStamp = max(p.observedStamp, catalog.lastChange)
-		if use.stamp = now; use.committed != catalog.current {
-			use.committed, use.changed = catalog.current, nil
+		use.stamp = now
+		if use.committed != catalog.current {
+			use.committed = catalog.current
+			use.changed = nil
 		}
 	}
 	return blocker{}
@@ -268,7 +275,8 @@ func (t *Txn) CompleteStatements() {
 		}
 	}
 	use.used = slices.Delete(use.used, len(completed), use.confirmedCount)
-	use.confirmedCount, use.completedCount = len(completed), len(completed)
+	use.confirmedCount = len(completed)
+	use.completedCount = len(completed)
 }
 
 // containsRecentUse keeps a loop from growing the list, because a plan passes the same slice each time.
@@ -324,7 +332,8 @@ func (t *Txn) writeCatalogEntry(ctx context.Context, entry uint64, data []byte) 
 		return err
 	}
 	use.changes = append(use.changes, &CatalogChange{Entry: entry, Data: data, IsDeleted: data == nil})
-	use.positions, use.changed = append(use.positions, t.position), nil
+	use.positions = append(use.positions, t.position)
+	use.changed = nil
 	return nil
 }
 
@@ -351,7 +360,8 @@ func (e *Engine) LoadCatalog(ctx context.Context) error {
 	scan := &kv.ScanRequest{Span: keys.Span{Start: encodeCatalogKey(0), End: encodeCatalogKey(lockEntryID)}}
 	scan.Mode = kv.Shared
 	for !scan.Span.IsEmpty() {
-		if entries, err = t.Scan(ctx, scan, entries); err != nil {
+		entries, err = t.Scan(ctx, scan, entries)
+		if err != nil {
 			return err
 		}
 	}
@@ -371,7 +381,8 @@ func (e *Engine) LoadCatalog(ctx context.Context) error {
 			objects[kv.ObjectID(id)] = bytes.Clone(entry.Value)
 		}
 	}
-	catalog.current, catalog.isLoaded = &kv.Catalog{Objects: objects}, true
+	catalog.current = &kv.Catalog{Objects: objects}
+	catalog.isLoaded = true
 	e.wakeStalled()
 	return nil
 }

@@ -27,7 +27,8 @@ func (t *Txn) Claim(ctx context.Context, scan *kv.ScanRequest, candidates [][]by
 			batch = batch[:end]
 		}
 		op := t.newReadRequest(Operation_CLAIM, &kv.ReadOptions{Mode: kv.Unlocked, Before: scan.Before}, keys.Span{Start: batch[0]}, scan.Conditions)
-		op.Keys, op.Limit = batch, uint32(min(limit, len(batch)))
+		op.Keys = batch
+		op.Limit = uint32(min(limit, len(batch)))
 		result, _, err := t.attempt(ctx, owner, route, op, &deadline)
 		if err != nil {
 			return entries, examinedCount, err
@@ -50,7 +51,7 @@ func (p *participant) claim(op *request, result *Result) blocker {
 			return blocker{isStall: true}
 		}
 		value, next := p.getKey(op, key, result)
-		if next != (blocker{}) || result.Status != Result_OK {
+		if !next.isZero() || result.Status != Result_OK {
 			return next
 		}
 		if entry := p.shard.locks.Find(key); entry.IsBlocked(&p.owner, claimRequest) || !row.Matches(value, op.conditions) {

@@ -156,7 +156,7 @@ func (e *Engine) handleClockRequest(call rpc.Request, _ *ClockReading) {
 	call.Reply(&ClockReading{Timestamp: e.Clock.Now(), HighestPeer: e.highestPeer.Load()})
 }
 
-// recordPeer requires e.mu.
+// recordPeer requires the central mutex.
 func (e *Engine) recordPeer(node uint64) {
 	if node > e.highestPeer.Load() {
 		e.highestPeer.Store(node)

@@ -136,8 +136,9 @@ func (p *participant) hasReadClosingRoutes() bool {
 		slices.ContainsFunc(p.reads, func(tracked trackedRead) bool { return p.mustYieldRangeToRelease(tracked.Span) })
 }
 
-// closeRoutes stops new locks in the outputs of intent that go to other nodes. It requires e.mu, as does reopenRoutes.
+// closeRoutes stops new locks in the outputs of intent that go to other nodes. It requires the exclusive level, as does reopenRoutes.
 func (e *Engine) closeRoutes(intent *cluster.Intent) (*closingRoutes, error) {
+	e.mu.assertExclusive()
 	if _, _, err := e.state.FindInputs(intent); err != nil {
 		return nil, err
 	}
@@ -165,6 +166,7 @@ func (e *Engine) closeRoutes(intent *cluster.Intent) (*closingRoutes, error) {
 }
 
 func (e *Engine) reopenRoutes(closing *closingRoutes) {
+	e.mu.assertExclusive()
 	e.closing = slices.DeleteFunc(e.closing, func(other *closingRoutes) bool { return other == closing })
 	e.wakeStalled()
 }

@@ -22,7 +22,8 @@ func (t *Txn) SetRollbackOnly() { t.isRollbackOnly = true }
 // confirm waits for the barrier of every participant. isLast releases their locks first (I13).
 func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 	e, mayDefer := t.engine, t.takeDeferralPermission()
-	t.speculation.isAllowed, t.lockedRows.entries = false, nil
+	t.speculation.isAllowed = false
+	t.lockedRows.entries = nil
 	if err := t.settle(ctx); err != nil {
 		return err
 	}
@@ -35,7 +36,9 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 		}
 	}
 	op := t.newRequest(Operation_CONFIRM)
-	op.ProvesLocks, op.ReleasesLocks, op.IsProvisional = provesLocks, isLast, isProvisional
+	op.ProvesLocks = provesLocks
+	op.ReleasesLocks = isLast
+	op.IsProvisional = isProvisional
 	t.hasConfirmed = true
 	if _, err := t.runAt(ctx, e.Node, op); err != nil {
 		return err
@@ -55,7 +58,8 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 			r.conn.Send(methodOutcome, &Outcome{Coordinator: e.Node, Start: t.local.id.Start})
 		}
 	}
-	if t.releaseScratch(); mayDefer && expected == 0 {
+	t.releaseScratch()
+	if mayDefer && expected == 0 {
 		return t.deferWait(t.local.getBarrier())
 	}
 	if err := e.Log.Wait(ctx, t.local.getBarrier()); err != nil {
@@ -156,8 +160,10 @@ func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
 		return err
 	}
 	op := t.newRequest(Operation_COMMIT)
-	if op.receipt = receipt; len(t.remotes) > 0 {
-		op.Kind, op.Participants = Operation_PREPARE, t.listNodes(func(*remote) bool { return true })
+	op.receipt = receipt
+	if len(t.remotes) > 0 {
+		op.Kind = Operation_PREPARE
+		op.Participants = t.listNodes(func(*remote) bool { return true })
 	}
 	result, err := t.runAt(ctx, e.Node, op)
 	if err != nil {
@@ -169,7 +175,8 @@ func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
 	t.isFinished = true
 	e.Statistics.SingleNodeCommits.Add(1)
 	barrier := wal.Barrier{Stamp: result.Timestamp}
-	if t.releaseScratch(); t.takeDeferralPermission() {
+	t.releaseScratch()
+	if t.takeDeferralPermission() {
 		return t.deferWait(barrier)
 	}
 	if e.Log.Wait(context.Background(), barrier) != nil {
@@ -178,7 +185,7 @@ func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
 	return nil
 }
 
-// voteCounter counts the votes for a transaction whose local participant is prepared. Engine.mu guards it.
+// voteCounter counts the votes for a transaction whose local participant is prepared. The central mutex guards it.
 type voteCounter struct {
 	participant  *participant
 	missingCount int
@@ -187,7 +194,8 @@ type voteCounter struct {
 
 func (c *voteCounter) addVote(timestamp hlc.Timestamp) {
 	c.commit = max(c.commit, timestamp)
-	if c.missingCount--; c.missingCount == 0 {
+	c.missingCount--
+	if c.missingCount == 0 {
 		c.participant.decide(c.commit, nil)
 	}
 }
@@ -223,7 +231,9 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 		e.Log.Notify(barrier, func(err error) { votes.addReply(nil, err) })
 	}
 	mustPassLocks := t.mustSendPreparesFirst()
-	op.Rank, op.ChainId, op.Reading = proposal, p.chainID, 0
+	op.Rank = proposal
+	op.ChainId = p.chainID
+	op.Reading = 0
 	for _, r := range t.remotes {
 		result := &Result{}
 		op.Preceding = t.speculation.takeBuffered(r.node)
@@ -249,7 +259,8 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 // completeCommit sends the outcome of a transaction that has been decided, and calls done with the result of Commit.
 func (t *Txn) completeCommit(done func(error)) {
 	e, p := t.engine, &t.local
-	switch t.finish(p.commit); {
+	t.finish(p.commit)
+	switch {
 	case p.commit == 0:
 		done(p.failure)
 	case len(t.remotes) > 0:
@@ -279,7 +290,8 @@ func (t *Txn) runOnAllNodes(ctx context.Context, op *Operation) error {
 		if !errors.Is(err, errUnavailable) || t.failure != nil || time.Now().After(deadline) {
 			return err
 		}
-		if t.conflict = nil; !ctxtime.Sleep(ctx, 5*rerouteDelay) {
+		t.conflict = nil
+		if !ctxtime.Sleep(ctx, 5*rerouteDelay) {
 			return context.Cause(ctx)
 		}
 	}

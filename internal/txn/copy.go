@@ -37,7 +37,7 @@ const (
 	maxCopyKeys = 4
 )
 
-// rowCopy is a borrowed row. Engine.mu guards it.
+// rowCopy is a borrowed row. The central mutex guards it.
 type rowCopy struct {
 	owner   uint64
 	key     []byte
@@ -93,7 +93,8 @@ func (t *Txn) isNodeRequired(node uint64) bool { return t.requiredNodes&(1<<(nod
 // readCopies fills in the result of op, which is for another node, or returns false. The transaction's own writes
 // are on required nodes, so a copy never hides one.
 func (t *Txn) readCopies(node uint64, op *request, result *Result) bool {
-	if t.noteNodeAccess(node, op); t.isNodeRequired(node) || op.IsTrackingOnly || t.isFinished || t.failure != nil || t.conflict != nil {
+	t.noteNodeAccess(node, op)
+	if t.isNodeRequired(node) || op.IsTrackingOnly || t.isFinished || t.failure != nil || t.conflict != nil {
 		return false
 	}
 	e, columns := t.engine, getReadColumns(op)
@@ -103,7 +104,8 @@ func (t *Txn) readCopies(node uint64, op *request, result *Result) bool {
 	isComplete := true
 	for _, key := range op.Keys {
 		if held := e.copies.byKey[string(key)]; held == nil || columns&^held.columns != 0 {
-			if isComplete = false; len(op.Keys) <= maxCopyKeys {
+			isComplete = false
+			if len(op.Keys) <= maxCopyKeys {
 				e.countRemoteRead(node, key, columns)
 			}
 		} else if held.validFrom > t.snapshot || t.isNodeRequired(held.owner) {
@@ -116,7 +118,8 @@ func (t *Txn) readCopies(node uint64, op *request, result *Result) bool {
 	for _, key := range op.Keys {
 		held := e.copies.byKey[string(key)]
 		t.mayHaveLostLocks = t.mayHaveLostLocks || held.grantedAt > t.local.id.Start
-		held.isUsed, result.Values = true, append(result.Values, held.value)
+		held.isUsed = true
+		result.Values = append(result.Values, held.value)
 		if !slices.ContainsFunc(t.copyUses, func(use copyUse) bool { return use.rowCopy == held && columns&^use.readColumns == 0 }) {
 			t.copyUses = append(t.copyUses, copyUse{held, columns, t.position})
 		}
@@ -146,7 +149,9 @@ func (e *Engine) countRemoteRead(owner uint64, key []byte, columns row.Mask) {
 	if counter.count < borrowThreshold || now.Sub(counter.requestedAt) < borrowInterval || len(e.copies.byID) >= maxCopyCount {
 		return
 	}
-	counter.start, counter.requestedAt, counter.count = now, now, borrowThreshold/2
+	counter.start = now
+	counter.requestedAt = now
+	counter.count = borrowThreshold / 2
 	// It is registered first, because its revocation can overtake the grant.
 	id, pending := e.Clock.Now(), &rowCopy{owner: owner, key: bytes.Clone(key), columns: counter.columns}
 	if held := e.copies.byKey[string(key)]; held != nil {
@@ -171,7 +176,8 @@ func (e *Engine) borrowCopy(id uint64, pending *rowCopy) {
 		return
 	}
 	e.Clock.Observe(grant.ValidFrom)
-	pending.value, pending.validFrom = append([]byte{}, grant.Value...), grant.ValidFrom
+	pending.value = append([]byte{}, grant.Value...)
+	pending.validFrom = grant.ValidFrom
 	pending.grantedAt = e.Clock.Now()
 	e.copies.byKey[string(pending.key)] = pending
 }
@@ -220,7 +226,8 @@ func (e *Engine) handleRevocation(call rpc.Request, revocation *vote.Revocation)
 	isRevoked := func(held *rowCopy) bool { return held.owner == revocation.Owner && held.revokedAt.Load() != 0 }
 	missingCount := 1
 	countUser := func() {
-		if missingCount--; missingCount == 0 {
+		missingCount--
+		if missingCount == 0 {
 			call.Reply(&vote.Revoked{Timestamp: e.Clock.Now()})
 		}
 	}
@@ -244,10 +251,14 @@ func (t *Txn) replaceRevokedCopies(ctx context.Context) error {
 		use, callerScratch := t.copyUses[index], t.scratch
 		t.scratch = nil
 		op := t.newRequest(Operation_GET)
-		op.Keys, op.Columns, op.Before, op.IsTrackingOnly = [][]byte{use.key}, use.readColumns, use.position, true
+		op.Keys = [][]byte{use.key}
+		op.Columns = use.readColumns
+		op.Before = use.position
+		op.IsTrackingOnly = true
 		_, err := t.runAtOwner(ctx, keys.GetRoute(use.key), op)
 		t.releaseScratch()
-		if t.scratch = callerScratch; err != nil {
+		t.scratch = callerScratch
+		if err != nil {
 			return err
 		}
 		t.forgetCopyUses(func(other copyUse) bool { return other == use })

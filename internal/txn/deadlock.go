@@ -58,11 +58,13 @@ func (p *participant) followWaits(probe *Probe, visited map[*participant]bool) b
 		case age == 0:
 			return true
 		case next.awaited != nil:
-			if visited[next] = true; next.awaited.Priority <= probe.InitiatorPriority {
+			visited[next] = true
+			if next.awaited.Priority <= probe.InitiatorPriority {
 				p.engine.forwardProbe(probe, vote.TransactionID{Coordinator: next.awaited.Coordinator, Start: next.awaited.Start}, next.awaited.Coordinator)
 			}
 		case next.isRunning:
-			if visited[next] = true; next.followWaits(probe, visited) {
+			visited[next] = true
+			if next.followWaits(probe, visited) {
 				return true
 			}
 		case next.txn == nil:
@@ -79,7 +81,9 @@ func (p *participant) followWaits(probe *Probe, visited map[*participant]bool) b
 func (e *Engine) forwardProbe(probe *Probe, target vote.TransactionID, node uint64) {
 	if node != 0 && probe.HopCount < maxProbeHops {
 		forwarded := probe.CloneVT()
-		forwarded.Coordinator, forwarded.Start, forwarded.HopCount = target.Coordinator, target.Start, probe.HopCount+1
+		forwarded.Coordinator = target.Coordinator
+		forwarded.Start = target.Start
+		forwarded.HopCount = probe.HopCount + 1
 		e.send(node, methodProbe, forwarded)
 	}
 }
@@ -97,7 +101,8 @@ func (e *Engine) handleProbe(_ rpc.Request, probe *Probe) {
 		return
 	}
 	initiator := vote.TransactionID{Coordinator: probe.InitiatorCoordinator, Start: probe.InitiatorStart}
-	switch p = p.findInnermostChild(); {
+	p = p.findInnermostChild()
+	switch {
 	case p.id == initiator && probe.Origin == e.Node:
 		p.abortDeadlock(probe)
 	case p.id == initiator:

@@ -12,14 +12,15 @@ import (
 type deferral struct {
 	isAllowed, canRetry bool
 	barrier             wal.Barrier
-	// needsOutcome is set if the deferred wait is for the outcome of a prepare. Engine.mu guards done.
+	// needsOutcome is set if the deferred wait is for the outcome of a prepare. The central mutex guards done.
 	needsOutcome bool
 	done         func(error)
 }
 
 // AllowDeferral implements kv.Txn.
 func (t *Txn) AllowDeferral(canRetry bool) {
-	t.deferral.isAllowed, t.deferral.canRetry = true, canRetry && t.options.Priority == 0
+	t.deferral.isAllowed = true
+	t.deferral.canRetry = canRetry && t.options.Priority == 0
 }
 
 // NotifyDeferred implements kv.Txn.
@@ -36,7 +37,8 @@ func (t *Txn) NotifyDeferred(done func(error)) {
 		return
 	}
 	hasEnded := t.local.hasEnded()
-	if e.mu.Unlock(); hasEnded {
+	e.mu.Unlock()
+	if hasEnded {
 		t.completeCommit(done)
 	} else {
 		done(kv.ErrInDoubt)
@@ -53,7 +55,7 @@ func (p *participant) queueCompletion() {
 }
 
 // takeOverdueCompletion returns the callback of a commit that has had no outcome for voteTimeout, or nil. The
-// transaction stays prepared, and its outcome is still sent to the participants. It requires Engine.mu.
+// transaction stays prepared, and its outcome is still sent to the participants. It requires the central mutex.
 func (p *participant) takeOverdueCompletion() func(error) {
 	if p.txn == nil || p.txn.deferral.done == nil || time.Since(p.preparedAt) < voteTimeout {
 		return nil
@@ -68,7 +70,7 @@ type completion struct {
 	done func(error)
 }
 
-// runCompletions completes the deferred commits outside Engine.mu, until the engine stops.
+// runCompletions completes the deferred commits outside the central mutex, until the engine stops.
 func (e *Engine) runCompletions() {
 	var batch []completion
 	for isStopped := false; !isStopped; clear(batch) {
@@ -86,7 +88,8 @@ func (e *Engine) runCompletions() {
 		}
 		for _, p := range stopped {
 			if t := p.txn; t != nil && t.deferral.done != nil {
-				undecided, t.deferral.done = append(undecided, t.deferral.done), nil
+				undecided = append(undecided, t.deferral.done)
+				t.deferral.done = nil
 			}
 		}
 		e.mu.Unlock()

@@ -59,6 +59,7 @@ func (p *participant) dependOn(owner *locktable.Owner) bool {
 
 // addDependency records that p follows other. Those with isOrderOnly must be added last.
 func (p *participant) addDependency(other *participant, isOrderOnly bool) {
+	p.assertCentral()
 	if !other.isPrepared() {
 		panic("txn: dependency on a transaction in state " + other.owner.GetState().String())
 	}
@@ -123,7 +124,7 @@ func (p *participant) listDependencies() (listed []*nodestate.Dependency) {
 }
 
 // notifyVote calls callback with the vote of prepared p once its dependencies have committed, or with 0 once
-// p has aborted. The vote may not be durable yet. callback runs under Engine.mu, possibly before notifyVote returns.
+// p has aborted. The vote may not be durable yet. callback runs under the central mutex, possibly before notifyVote returns.
 func (p *participant) notifyVote(callback func(hlc.Timestamp)) {
 	switch {
 	case p.hasEnded():

@@ -51,8 +51,9 @@ func (e *Engine) runDrains(delay time.Duration) {
 	}
 }
 
-// pollDrains applies, together, the intents of all drains that have no holder left. It requires e.mu.
+// pollDrains applies, together, the intents of all drains that have no holder left. It requires the exclusive level.
 func (e *Engine) pollDrains() {
+	e.mu.assertExclusive()
 	e.endPostponements()
 	closingCount, needsScan := len(e.closing), false
 	e.closing = slices.DeleteFunc(slices.Clone(e.closing), func(c *closingRoutes) bool {

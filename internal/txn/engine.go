@@ -104,7 +104,7 @@ type Engine struct {
 	clockRounds clockRounds
 	// procedures maps keys.IndexID to kv.Procedure.
 	procedures sync.Map
-	// highestPeer is ClockReading.HighestPeer. It changes under mu.
+	// highestPeer is ClockReading.HighestPeer. It changes under the central mutex.
 	highestPeer atomic.Uint64
 	outages     atomic.Pointer[[]uint64]
 

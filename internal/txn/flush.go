@@ -53,7 +53,7 @@ type historyMark struct {
 	byteCount int64
 }
 
-// getIdleCutoff returns the time after which a transaction must have been used to keep its snapshot. It requires e.mu.
+// getIdleCutoff returns the time after which a transaction must have been used to keep its snapshot. It requires the exclusive level.
 func (e *Engine) getIdleCutoff() (cutoff time.Time) {
 	marks, limit := e.retention.historyMarks, idleHistoryFactor*e.MaxUnflushedBytes
 	current := historyMark{time.Now(), e.Files.Counters.FlushedHistoryBytes.Load()}
@@ -63,14 +63,16 @@ func (e *Engine) getIdleCutoff() (cutoff time.Time) {
 	e.retention.historyMarks = marks
 	for index, mark := range marks {
 		if current.byteCount-mark.byteCount > limit && current.time.Sub(mark.time) > minIdleRetention {
-			cutoff, e.retention.historyMarks = mark.time, marks[index:]
+			cutoff = mark.time
+			e.retention.historyMarks = marks[index:]
 		}
 	}
 	return cutoff
 }
 
-// getRetention requires e.mu.
+// getRetention requires the exclusive level.
 func (e *Engine) getRetention() partition.Retention {
+	e.mu.assertExclusive()
 	// A version that is not durable must stay, even a tombstone, so that its readers wait for it (I1).
 	horizon := min(max(e.Clock.Now(), versionRetention)-versionRetention, e.Log.GetDurableClock())
 	idleCutoff := e.getIdleCutoff()
@@ -105,7 +107,8 @@ func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.Che
 		views[index] = owned.Freeze()
 	}
 	e.mu.Unlock()
-	checkpoint.Timestamp, checkpoint.Floor = reference.Timestamp, reference.Timestamp+wal.LeaseDuration
+	checkpoint.Timestamp = reference.Timestamp
+	checkpoint.Floor = reference.Timestamp + wal.LeaseDuration
 	rewrite, err := e.Files.Flush(ctx, views, retention)
 	if err != nil {
 		return nil, nil, err
@@ -127,6 +130,7 @@ func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.Che
 }
 
 func (e *Engine) install(rewrite *partition.Rewrite) {
+	e.mu.assertExclusive()
 	for _, owned := range e.state.Partitions {
 		owned.Install(rewrite)
 	}
@@ -160,8 +164,9 @@ func (e *Engine) Compact(ctx context.Context) (bool, error) {
 	return true, nil
 }
 
-// listViews requires e.mu.
+// listViews requires the exclusive level.
 func (e *Engine) listViews() []*partition.View {
+	e.mu.assertExclusive()
 	views := make([]*partition.View, len(e.state.Partitions))
 	for index, owned := range e.state.Partitions {
 		views[index] = owned.GetView()

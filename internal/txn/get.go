@@ -28,9 +28,13 @@ func getConditionColumns(op *request) row.Mask {
 // startRead prepares p.read for the latest versions of owned. It keeps the pinned blocks.
 func (p *participant) startRead(columns row.Mask) *partition.Read {
 	read := &p.read
-	read.Snapshot, read.Reading, read.Columns = hlc.Max, 0, columns
+	read.Snapshot = hlc.Max
+	read.Reading = 0
+	read.Columns = columns
 	read.Filter = nil
-	read.Uncertain, read.NewestCommit, read.NewestProposal = 0, 0, 0
+	read.Uncertain = 0
+	read.NewestCommit = 0
+	read.NewestProposal = 0
 	return read
 }
 
@@ -47,7 +51,8 @@ func (p *participant) startSnapshotRead(op *request, owned *nodestate.Owned, col
 // acceptSnapshotRead reports whether p.read is valid at the snapshot; otherwise it asks for a later one.
 func (p *participant) acceptSnapshotRead(owned *nodestate.Owned, result *Result) bool {
 	if required := max(p.read.Uncertain, owned.OldestSnapshot(), p.dependencyCommit); required > p.snapshot {
-		result.Status, result.AdvanceTo = Result_SNAPSHOT_TOO_OLD, max(result.AdvanceTo, required)
+		result.Status = Result_SNAPSHOT_TOO_OLD
+		result.AdvanceTo = max(result.AdvanceTo, required)
 		return false
 	}
 	p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
@@ -77,7 +82,7 @@ func (p *participant) get(op *request, result *Result) blocker {
 				p.collectMisses(key)
 			}
 		}
-		if next != (blocker{}) || result.Status != Result_OK {
+		if !next.isZero() || result.Status != Result_OK {
 			return next
 		}
 		if len(op.conditions) > 0 && kv.ReadMode(op.Mode) != kv.Exclusive && !row.Matches(value, op.conditions) {
@@ -192,7 +197,7 @@ func (p *participant) readUnlocked(target *keyRead) ([]byte, blocker) {
 	next := p.findSpilledLock(target.Span.Start)
 	if next.other != nil || p.isLockedByOther(target.entry) {
 		return nil, blocker{}
-	} else if next != (blocker{}) {
+	} else if !next.isZero() {
 		return nil, next
 	}
 	stored, ok := p.readRow(target.owned, p.startRead(target.Columns), target.Span.Start)
@@ -219,7 +224,8 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	var stored []byte
 	if !isBlocked || hasFilter {
 		var ok bool
-		if stored, ok = p.readRow(target.owned, p.startRead(target.Columns), key); !ok {
+		stored, ok = p.readRow(target.owned, p.startRead(target.Columns), key)
+		if !ok {
 			return nil, blocker{isMiss: true}
 		}
 	}

@@ -20,7 +20,8 @@ func (e *Engine) DeclareChild(child kv.Txn) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if !p.hasEnded() {
-		p.isChild, e.children[p.owner.Priority] = true, append(e.children[p.owner.Priority], p)
+		p.isChild = true
+		e.children[p.owner.Priority] = append(e.children[p.owner.Priority], p)
 	}
 }
 

@@ -151,6 +151,14 @@ func (p *participant) leaveLatchOnly() {
 	}
 }
 
+// assertCentral is for the operation of p itself.
+func (p *participant) assertCentral() {
+	if p.isLatchOnly {
+		panic("txn: a latch-only step needs the central mutex")
+	}
+	p.engine.mu.assertCentral()
+}
+
 func (p *participant) acquireLatch(target *shard) {
 	target.lockAndMeasure()
 	p.shard = target
@@ -193,7 +201,7 @@ func (p *participant) runLatchOnlySteps(op *request, result *Result) blocker {
 	for len(p.engine.spilling) == 0 { // The keys of a spill count as locked, and the central mutex guards them.
 		next := p.stepPreceding(op, result)
 		switch {
-		case next.isComplete() || next.isMiss:
+		case next.isZero() || next.isMiss:
 			return next
 		case spinCount < maxRowSpinCount && p.isLockedBriefly(next.entry):
 			spinCount++
@@ -232,7 +240,7 @@ func (p *participant) runLocalOperation(ctx context.Context, op *request, result
 		p.enterLatchOnly(target, op, result)
 		p.beginOperation(op)
 		next = p.runLatchOnlySteps(op, result)
-		if next.isComplete() {
+		if next.isZero() {
 			p.finishOperation(result)
 			p.leaveLatchOnly()
 			return nil

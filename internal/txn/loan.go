@@ -91,7 +91,7 @@ func (p *participant) readForLoan(key []byte, columns row.Mask) *Grant {
 	owned := p.locate(keys.GetRoute(key))
 	p.enterShard(owned)
 	entry := p.shard.locks.Find(key)
-	if owned == nil || e.loans.count >= maxLoanCount || p.mustYieldToRelease(key) || p.findSpilledLock(key) != (blocker{}) ||
+	if owned == nil || e.loans.count >= maxLoanCount || p.mustYieldToRelease(key) || !p.findSpilledLock(key).isZero() ||
 		entry.GetExclusiveOwner() != nil || entry.IsBlocked(&p.owner, newLoanRequest(columns)) {
 		return &Grant{}
 	}
@@ -133,7 +133,8 @@ func (p *participant) runLoan(ctx context.Context) {
 			e.Clock.Observe(timestamp)
 			e.Statistics.CopyRevocations.Add(1)
 			e.loans.count--
-			if e.loans.countByHolder[holder]--; e.loans.countByHolder[holder] == 0 {
+			e.loans.countByHolder[holder]--
+			if e.loans.countByHolder[holder] == 0 {
 				delete(e.loans.countByHolder, holder)
 				e.logCopyHolders()
 			}
@@ -144,7 +145,8 @@ func (p *participant) runLoan(ctx context.Context) {
 		if revocation.IsIfUnused && e.Log.GetDurableClock()+wal.LeaseDuration < e.Clock.Now() {
 			e.logCopyHolders() // an idle node would hold back getLoanWatermark
 		}
-		if e.mu.Unlock(); err != nil {
+		e.mu.Unlock()
+		if err != nil {
 			ctxtime.Sleep(e.ctx, 5*rerouteDelay)
 		}
 	}

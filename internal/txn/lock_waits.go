@@ -16,7 +16,8 @@ func (e *Engine) ListLockWaits() (waits []*activity.LockWait) {
 			if p.blocker.entry != nil {
 				wait.Key = bytes.Clone(p.blocker.entry.GetKey())
 			}
-			if waits = append(waits, wait); len(waits) == activity.MaxLockWaits {
+			waits = append(waits, wait)
+			if len(waits) == activity.MaxLockWaits {
 				return waits
 			}
 		}

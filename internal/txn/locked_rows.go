@@ -53,6 +53,7 @@ func (t *Txn) readLockedRows(op *request, result *Result) bool {
 		}
 		values = append(values, entries[index].Value)
 	}
-	result.Values, result.DoneCount = values, uint32(len(op.Keys))
+	result.Values = values
+	result.DoneCount = uint32(len(op.Keys))
 	return true
 }

@@ -25,9 +25,9 @@ import (
 //   - Exclusive (engineMutex.Lock): the central mutex and every latch. Only this level changes what latch-only steps read outside
 //     their shard, or uses a participant whose latch-only step may be running. Ownership changes, flushes and sweeps run here.
 //
-// Only the holder of the central mutex waits without a limit for a latch while it holds a lock, so there is no deadlock. A method of participant
-// requires the central mutex unless its comment says that it is a step, or part of one, that "may run latch-only". See
-// journal/engine-latches.md.
+// Only the holder of the central mutex waits without a limit for a latch while it holds a lock, so there is no deadlock. The steps that access
+// rows (get.go, scan.go, write.go, add.go, claim.go) and what they call may run latch-only. Any other method of participant requires
+// the central mutex unless its comment says otherwise. See journal/engine-latches.md.
 
 // shard is what one latch guards, together with the contents and the Load of the partitions that map to it.
 type shard struct {

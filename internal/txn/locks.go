@@ -117,6 +117,7 @@ func (p *participant) findBlockingReader(entry *locktable.Entry, key []byte, wri
 
 // enqueueWrite keeps younger transactions from locking a range around key until the current operation ends.
 func (p *participant) enqueueWrite(key []byte, write *locktable.Write) {
+	p.assertCentral()
 	written := locktable.Read{Span: keys.Span{Start: key}, Columns: write.Columns}
 	p.engine.locks.EnqueueRange(&p.owner, locktable.Range{Read: written, Mode: locktable.WriteRequest})
 }
@@ -177,7 +178,8 @@ func (p *participant) replaceLocksByReads() {
 		return
 	}
 	e := p.engine
-	p.undo, p.ordered = nil, nil
+	p.undo = nil
+	p.ordered = nil
 	e.locks.ReleaseKeys(&p.owner, func(lock *locktable.Lock) bool {
 		read := locktable.Read{Span: keys.Span{Start: lock.GetKey()}, Columns: lock.GetSharedColumns()}
 		if lock.IsExclusive() || lock.HasReservations() {

@@ -21,6 +21,7 @@ func (e *Engine) hasOutage(node uint64) bool {
 
 // markInDoubt sets participant.isInDoubt for the current outages. It requires the exclusive level.
 func (e *Engine) markInDoubt() {
+	e.mu.assertExclusive()
 	for _, p := range e.inDoubt {
 		p.isInDoubt = false
 	}

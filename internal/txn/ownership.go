@@ -90,8 +90,9 @@ func (e *Engine) Reshape(intents []*cluster.Intent, isUrgent func() bool) <-chan
 	return results
 }
 
-// applyIntents applies the intents of drained, and then appends all their records, so that they share a slot. It requires e.mu.
+// applyIntents applies the intents of drained, and then appends all their records, so that they share a slot. It requires the exclusive level.
 func (e *Engine) applyIntents(drained []*drain) {
+	e.mu.assertExclusive()
 	results, releases := make([]ReshapeResult, len(drained)), make([][]*nodestate.Release, len(drained))
 	for index, d := range drained {
 		results[index].Intent = d.intent

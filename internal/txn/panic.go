@@ -6,7 +6,7 @@ import (
 )
 
 // exitOnPanic ends the process after a panic, which leaves the node's log to recovery. Every function that takes
-// Engine.mu on a caller's goroutine must defer it: the SQL layer recovers from panics, and would leave the mutex
+// the central mutex or a latch on a caller's goroutine must defer it: the SQL layer recovers from panics, and would leave the mutex
 // locked or the engine's state half changed.
 func exitOnPanic() {
 	value := recover()

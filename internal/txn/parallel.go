@@ -37,7 +37,9 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 	for index, call := range calls {
 		if call.node == t.engine.Node {
 			continue
-		} else if remotes[index] = t.findRemote(ctx, call.node); remotes[index] == nil {
+		}
+		remotes[index] = t.findRemote(ctx, call.node)
+		if remotes[index] == nil {
 			call.result.Status = Result_NOT_OWNER
 			continue
 		}
@@ -143,7 +145,9 @@ func (t *Txn) divideSpans(spans ...keys.Span) (owners []ownerSpans) {
 			}
 			index, isKnown := indexes[located.Owner]
 			if !isKnown {
-				index, indexes[located.Owner], owners = len(owners), len(owners), append(owners, ownerSpans{node: located.Owner})
+				index = len(owners)
+				indexes[located.Owner] = len(owners)
+				owners = append(owners, ownerSpans{node: located.Owner})
 			}
 			// Adjacent parts stay together, so that their owner can read ahead from one into the next.
 			if parts := owners[index].spans; isKnown && bytes.Equal(parts[len(parts)-1].End, part.Start) {
@@ -200,7 +204,8 @@ func (t *Txn) ScanParallel(ctx context.Context, scan *kv.ScanRequest, reduction 
 	}
 	var entries []kv.Entry
 	scanNext := func(part *kv.ScanRequest) (err error) {
-		if entries, err = t.scanBatch(ctx, part, encoded, entries[:0]); err != nil {
+		entries, err = t.scanBatch(ctx, part, encoded, entries[:0])
+		if err != nil {
 			return err
 		}
 		return visit(entries)
@@ -226,7 +231,8 @@ func (t *Txn) ScanParallel(ctx context.Context, scan *kv.ScanRequest, reduction 
 		var misrouted []keys.Span
 		for index, call := range calls {
 			owner := &owners[index]
-			if scan.Span = owner.spans[0]; call.result.Status == Result_OK {
+			scan.Span = owner.spans[0]
+			if call.result.Status == Result_OK {
 				entries = collectEntries(scan, &call.result, entries[:0])
 				err = visit(entries)
 			} else {
@@ -235,13 +241,16 @@ func (t *Txn) ScanParallel(ctx context.Context, scan *kv.ScanRequest, reduction 
 			if err != nil {
 				return err
 			}
-			if owner.spans[0] = scan.Span; call.result.Status != Result_OK {
-				misrouted, owner.spans = append(misrouted, owner.spans...), nil
+			owner.spans[0] = scan.Span
+			if call.result.Status != Result_OK {
+				misrouted = append(misrouted, owner.spans...)
+				owner.spans = nil
 			} else if scan.Span.IsEmpty() {
 				owner.spans = owner.spans[1:]
 			}
 		}
-		if owners = slices.DeleteFunc(owners, func(owner ownerSpans) bool { return len(owner.spans) == 0 }); misrouted != nil {
+		owners = slices.DeleteFunc(owners, func(owner ownerSpans) bool { return len(owner.spans) == 0 })
+		if misrouted != nil {
 			for _, owner := range owners {
 				misrouted = append(misrouted, owner.spans...)
 			}

@@ -99,7 +99,7 @@ type participant struct {
 	mayBeReferenced, isUnreferenced bool
 
 	commitOrder
-	// outcomeCallbacks run under Engine.mu once a prepared participant has ended.
+	// outcomeCallbacks run under the central mutex once a prepared participant has ended.
 	outcomeCallbacks []func()
 	// pendingQueries holds the vote queries that wait for the running operation.
 	pendingQueries []rpc.Request
@@ -213,9 +213,14 @@ func (p *participant) release(failure *kv.RetryError) {
 	}
 	p.Wake()
 	p.wakeWaiters()
-	p.undo, p.ordered, p.dependencies = nil, nil, nil
+	p.undo = nil
+	p.ordered = nil
+	p.dependencies = nil
 	p.readIndex = readIndex{}
-	p.reads, p.waiters, p.arena, p.lastUsed = nil, nil, nil, nil
+	p.reads = nil
+	p.waiters = nil
+	p.arena = nil
+	p.lastUsed = nil
 	p.firstUsed = nil
 	p.releaseBuffers()
 }
@@ -239,22 +244,27 @@ func (p *participant) retain(data []byte) []byte {
 	return p.arena[offset:len(p.arena):len(p.arena)]
 }
 
+// beginOperation, step and finishOperation may run latch-only.
 func (p *participant) beginOperation(op *request) {
 	if latest := max(op.Snapshot, op.Rank); latest > p.snapshot { // the clock has passed p.snapshot
 		p.engine.Clock.Observe(latest)
 	}
-	p.snapshot, p.isRunning = op.Snapshot, true
+	p.snapshot = op.Snapshot
+	p.isRunning = true
 	p.idleDuration = 0
 	p.isRerunnable = op.IsRerunnable
 	p.lastAcquiredAt = 0
 	p.isOneRequest = op.MayTakeOver && !op.IsInteractive
-	p.hasLocksElsewhere, p.readsLatest, p.isProvisional = op.HasLocks, op.ReadsLatest, op.IsProvisional
+	p.hasLocksElsewhere = op.HasLocks
+	p.readsLatest = op.ReadsLatest
+	p.isProvisional = op.IsProvisional
 	if op.Reading != 0 {
 		p.reading = min(p.reading, op.Reading)
 		p.hasFixedSnapshot = true
 	}
 	if op.Kind == Operation_PREPARE && p.txn == nil {
-		p.rank, p.coordinatorChainID = max(op.Rank, op.Snapshot), op.ChainId
+		p.rank = max(op.Rank, op.Snapshot)
+		p.coordinatorChainID = op.ChainId
 	}
 	p.rankLimit = 0
 	if op.MayTakeOver {
@@ -263,7 +273,8 @@ func (p *participant) beginOperation(op *request) {
 }
 
 func (p *participant) finishOperation(result *Result) {
-	p.isRunning, p.read = false, partition.Read{}
+	p.isRunning = false
+	p.read = partition.Read{}
 	wasQueued := p.engine.locks.DequeueRange(&p.owner)
 	if wasQueued {
 		p.wakeWaiters()
@@ -271,8 +282,10 @@ func (p *participant) finishOperation(result *Result) {
 	p.hadReads = len(p.reads) > 0
 	p.hadEnded = p.hasEnded()
 	result.HasMovedPartition = p.lastAcquiredAt > p.id.Start
-	result.HasLocks, result.IsContended = p.hasLocks(), p.isContended
-	result.HasReads, result.HasDependencies = len(p.reads) > 0, p.pendingCount > 0 || p.dependencyCommit > p.snapshot
+	result.HasLocks = p.hasLocks()
+	result.IsContended = p.isContended
+	result.HasReads = len(p.reads) > 0
+	result.HasDependencies = p.pendingCount > 0 || p.dependencyCommit > p.snapshot
 }
 
 // runOperation repeats step until the operation is complete. next is the result of its latch-only steps. It releases the central
@@ -285,7 +298,7 @@ func (p *participant) runOperation(ctx context.Context, op *request, result *Res
 		if next.needsCentral || next.isMiss && p.hasEnded() {
 			next = p.stepPreceding(op, result)
 		}
-		if next.isComplete() {
+		if next.isZero() {
 			break
 		}
 		err = p.waitFor(ctx, next, op.getRunning(), result, &wait)
@@ -312,7 +325,8 @@ func (p *participant) step(op *request, result *Result) blocker {
 		p.ensureSpill()
 		return p.step(op, result)
 	case p.memoryBytes > p.engine.MaxTransactionBytes && isAccess(op.Kind):
-		result.Status, result.Count = Result_TOO_LARGE, p.engine.MaxTransactionBytes
+		result.Status = Result_TOO_LARGE
+		result.Count = p.engine.MaxTransactionBytes
 		return blocker{}
 	}
 	if p.isLatchOnly && !isAccess(op.Kind) {
@@ -356,7 +370,7 @@ func (p *participant) step(op *request, result *Result) blocker {
 
 // confirm leaves the wait for getBarrier to its caller.
 func (p *participant) confirm(op *request, result *Result) blocker {
-	if next := p.confirmCatalog(result); next != (blocker{}) {
+	if next := p.confirmCatalog(result); !next.isZero() {
 		return next
 	}
 	if op.ProvesLocks && p.hasLocks() {
@@ -370,7 +384,8 @@ func (p *participant) confirm(op *request, result *Result) blocker {
 
 // failOnKey is fail for a conflict on columns of key.
 func (r *Result) failOnKey(err *kv.RetryError, key []byte, columns row.Mask) blocker {
-	r.ConflictKey, r.ConflictColumns = key, columns
+	r.ConflictKey = key
+	r.ConflictColumns = columns
 	return r.fail(err)
 }
 
@@ -388,7 +403,9 @@ func (r *Result) fail(err *kv.RetryError) blocker {
 	if err == nil {
 		err = errEnded
 	}
-	r.Status, r.Cause, r.Detail = Result_RETRY, uint32(err.Cause), err.Detail
+	r.Status = Result_RETRY
+	r.Cause = uint32(err.Cause)
+	r.Detail = err.Detail
 	return blocker{}
 }
 
@@ -413,7 +430,8 @@ func (p *participant) findOwned(key []byte, result *Result) (owned *nodestate.Ow
 
 func (p *participant) useOwned(owned *nodestate.Owned, route []byte, result *Result) (*nodestate.Owned, blocker) {
 	if owned == nil {
-		result.Status, result.Hint = Result_NOT_OWNER, p.engine.Cluster.Locate(route)
+		result.Status = Result_NOT_OWNER
+		result.Hint = p.engine.Cluster.Locate(route)
 		return nil, blocker{}
 	}
 	isUninterrupted := p.enterShard(owned)

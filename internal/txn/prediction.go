@@ -77,8 +77,11 @@ func (t *Txn) predictRead(ctx context.Context, node uint64, op *request, result 
 	}
 	t.predictions.indexes = addUsedIndex(t.predictions.indexes, cached)
 	t.engine.Statistics.PredictedReads.Add(1)
-	result.Keys, result.Values, result.Resume = predicted.Keys, predicted.Values, predicted.Resume
-	result.Count, result.DoneCount = predicted.Count, predicted.DoneCount
+	result.Keys = predicted.Keys
+	result.Values = predicted.Values
+	result.Resume = predicted.Resume
+	result.Count = predicted.Count
+	result.DoneCount = predicted.DoneCount
 	return true, nil
 }
 
@@ -180,7 +183,8 @@ func encodeReadResult(op *request, result *Result) []byte {
 // notePredictedWrite keeps write for publishWrites if its index is cached.
 func (t *Txn) notePredictedWrite(write nodestate.Write) {
 	if t.engine.predictions.isActive(write.Key) && len(t.predictions.writes) < maxPredictedRows && len(write.Value) <= maxPredictedBytes {
-		write.Key, write.Value = bytes.Clone(write.Key), bytes.Clone(write.Value)
+		write.Key = bytes.Clone(write.Key)
+		write.Value = bytes.Clone(write.Value)
 		t.predictions.writes = append(t.predictions.writes, write)
 	}
 }

@@ -212,7 +212,8 @@ func (c *cachedIndex) predictScan(op *request, owned keys.Span, result *Result) 
 			entryCount = len(result.Keys)
 		}
 		if op.Limit > 0 && entryCount >= int(op.Limit) {
-			result.Resume, isComplete = keys.Next(key), true
+			result.Resume = keys.Next(key)
+			isComplete = true
 			return false
 		}
 		return result.Count <= maxPredictedRows

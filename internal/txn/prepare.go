@@ -22,7 +22,7 @@ func (p *participant) logWrites(op *request, result *Result) blocker {
 	}
 	next := p.validate(hlc.Max, result)
 	var preparedReaders []*participant
-	if next == (blocker{}) && result.Status == Result_OK && !p.isLatchOnly {
+	if next.isZero() && result.Status == Result_OK && !p.isLatchOnly {
 		preparedReaders, next.other = p.findReaders()
 	}
 	switch {
@@ -32,7 +32,7 @@ func (p *participant) logWrites(op *request, result *Result) blocker {
 		return result.fail(errOutage)
 	case next.other != nil && p.txn == nil:
 		return result.fail(errPrepareConflict)
-	case next != blocker{}:
+	case !next.isZero():
 		return next
 	case op.Kind == Operation_COMMIT:
 	case p.hasReadClosingRoutes():
@@ -66,7 +66,8 @@ func (p *participant) appendWrites(op *request, size int) hlc.Timestamp {
 	p.latchShards(p.listWrittenShards())
 	e.addUnflushed(int64(size + min(size, len(p.undo))*memtableOverheadBytes))
 	if op.Kind == Operation_COMMIT && p.pendingCount > 0 {
-		op.Kind, op.Participants = Operation_PREPARE, []uint64{e.Node}
+		op.Kind = Operation_PREPARE
+		op.Participants = []uint64{e.Node}
 	}
 	if op.Kind == Operation_COMMIT {
 		record := &p.txn.commitRecord
@@ -164,9 +165,12 @@ func (p *participant) listLoggedWrites(yield func(nodestate.Write) bool) {
 
 // markPrepared locks the reads of p until its outcome, and makes readers wait for its writes or depend on them.
 func (p *participant) markPrepared(proposal hlc.Timestamp) {
+	p.assertCentral()
 	locks := p.engine.locks
-	p.proposal, p.preparedAt = proposal, time.Now()
-	p.rank, p.chainID = cmp.Or(p.rank, proposal), cmp.Or(p.chainID, proposal)
+	p.proposal = proposal
+	p.preparedAt = time.Now()
+	p.rank = cmp.Or(p.rank, proposal)
+	p.chainID = cmp.Or(p.chainID, proposal)
 	locks.ReleaseRanges(&p.owner, isImplicitRange)
 	for _, tracked := range p.reads {
 		if key := tracked.Span.Start; tracked.Span.End == nil {

@@ -49,7 +49,8 @@ func (p *participant) trackRead(owned *nodestate.Owned, added trackedRead) {
 	isIndexed := len(p.reads) >= minIndexedReads
 	if isIndexed {
 		if p.readIndex.byHash == nil {
-			p.readIndex.byHash, p.readIndex.summaries = map[uint64]int{}, map[summaryKey]int{}
+			p.readIndex.byHash = map[uint64]int{}
+			p.readIndex.summaries = map[summaryKey]int{}
 		}
 		hash = xxhash.Sum64(added.Span.Start) ^ bits.RotateLeft64(xxhash.Sum64(added.Span.End), 1) ^ added.Columns
 		if index, exists := p.readIndex.byHash[hash]; exists && p.reads[index].covers(&added) {
@@ -102,7 +103,8 @@ func (p *participant) summarizeRead(key summaryKey, added trackedRead) {
 // dropReadsSince stops validating the reads made since savepoint.
 func (p *participant) dropReadsSince(savepoint uint32) {
 	p.reads = slices.DeleteFunc(p.reads, func(tracked trackedRead) bool { return tracked.position >= savepoint })
-	p.readIndex.byHash, p.readIndex.summaries = nil, nil
+	p.readIndex.byHash = nil
+	p.readIndex.summaries = nil
 }
 
 func (p *participant) retainSpan(span keys.Span) keys.Span {

@@ -19,7 +19,7 @@ const (
 	retentionLifetime = 3 * retentionInterval
 )
 
-// retentionState holds the snapshots that this node keeps for others, and has asked others to keep. Engine.mu guards it.
+// retentionState holds the snapshots that this node keeps for others, and has asked others to keep. The central mutex guards it.
 type retentionState struct {
 	startedAt     time.Time
 	byCoordinator map[uint64]receivedRetention
@@ -37,8 +37,9 @@ type receivedRetention struct {
 }
 
 // retainFixedSnapshots keeps the fixed snapshots of this node's transactions readable wherever their partitions are or
-// go. It also verifies their rounds while the cluster is unlikely to have changed. It requires e.mu.
+// go. It also verifies their rounds while the cluster is unlikely to have changed. It requires the exclusive level.
 func (e *Engine) retainFixedSnapshots(view *cluster.View) {
+	e.mu.assertExclusive()
 	state, now, oldest := &e.retention, time.Now(), hlc.Max
 	maps.DeleteFunc(state.byCoordinator, func(_ uint64, retained receivedRetention) bool {
 		return now.Sub(retained.receivedAt) > retentionLifetime
@@ -102,7 +103,7 @@ func (e *Engine) handleRetention(_ rpc.Request, retention *Retention) {
 }
 
 // getRetainedSnapshot returns the oldest snapshot of a coordinator that was used after idleCutoff, or hlc.Max.
-// It requires e.mu.
+// It requires the exclusive level.
 func (e *Engine) getRetainedSnapshot(idleCutoff time.Time) hlc.Timestamp {
 	if time.Since(e.retention.startedAt) < retentionLifetime {
 		return 0 // a coordinator may not know this node yet

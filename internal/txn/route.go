@@ -59,14 +59,21 @@ func (t *Txn) listNodes(matches func(*remote) bool) []uint64 {
 
 func (t *Txn) fillHeader(op *request) {
 	t.noteOperation()
-	op.HasLocks, op.ReadsLatest, op.IsInteractive = t.hasLocks, t.readsLatest(), t.options.ReadsProvisionally
+	op.HasLocks = t.hasLocks
+	op.ReadsLatest = t.readsLatest()
+	op.IsInteractive = t.options.ReadsProvisionally
 	op.IsLarge = t.isLarge
 	op.BufferedSince = t.speculation.bufferedSince
 	op.IsRerunnable = t.options.IsRerunnable
 	op.IsOrdered = !t.predictions.isEmpty() || t.hasDependencies && t.engine.predictions.activeIndexes.Load() != 0
 	op.ConfirmsResult = t.hasConfirmed && t.isFixedReader()
-	op.Coordinator, op.Start, op.Priority = t.local.id.Coordinator, t.local.id.Start, t.local.owner.Priority
-	op.Snapshot, op.Position, op.LockTimeoutNanos, op.IsDeferrable = t.snapshot, t.position, int64(t.lockTimeout), t.isSnapshotGlobal
+	op.Coordinator = t.local.id.Coordinator
+	op.Start = t.local.id.Start
+	op.Priority = t.local.owner.Priority
+	op.Snapshot = t.snapshot
+	op.Position = t.position
+	op.LockTimeoutNanos = int64(t.lockTimeout)
+	op.IsDeferrable = t.isSnapshotGlobal
 	op.MayTakeOver = t.options.MayTakeOverLocks && t.lockTimeout == 0
 }
 
@@ -177,7 +184,8 @@ func (t *Txn) recordReply(r *remote, isAccess bool, result *Result) {
 	t.engine.Clock.Observe(result.Timestamp)
 	r.hasServed = r.hasServed || isAccess
 	r.hasLocks = result.HasLocks
-	r.hasReads, r.needsConfirm = result.HasReads, r.hasServed && !result.IsConfirmed
+	r.hasReads = result.HasReads
+	r.needsConfirm = r.hasServed && !result.IsConfirmed
 	if result.Status == Result_RETRY && result.Hint != nil { // a buffered operation found its partition gone
 		t.engine.Cluster.Learn(result.Hint)
 		t.located = nil
@@ -242,7 +250,8 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 	if owner != e.Node && t.options.Redirect && !t.hasOperated {
 		return nil, false, &kv.RedirectError{Route: bytes.Clone(route)}
 	}
-	if result = t.newResult(); owner != e.Node && (t.readCachedRows(owner, op, result) || t.bufferOperation(owner, op, result)) {
+	result = t.newResult()
+	if owner != e.Node && (t.readCachedRows(owner, op, result) || t.bufferOperation(owner, op, result)) {
 		t.hasOperated = true
 		t.noteOperation()
 		return result, true, nil
@@ -271,7 +280,8 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 	case Result_SNAPSHOT_TOO_OLD:
 		return result, false, nil
 	case Result_NOT_OWNER:
-		if t.located = nil; result.Hint != nil && owner != e.Node {
+		t.located = nil
+		if result.Hint != nil && owner != e.Node {
 			e.Cluster.Learn(result.Hint)
 		}
 		if result.DoneCount == 0 {

@@ -128,7 +128,8 @@ func (s *scanner) emit(key, value []byte) bool {
 		entryCount, s.byteCount = s.reducer.GetSize()
 	} else {
 		s.result.addEntry(key, value)
-		entryCount, s.byteCount = len(s.result.Keys), s.byteCount+len(key)+len(value)
+		entryCount = len(s.result.Keys)
+		s.byteCount = s.byteCount + len(key) + len(value)
 	}
 	if entryCount >= s.limit || s.byteCount >= min(maxScanBytes, int(s.p.engine.MaxTransactionBytes/scanDivisor)) {
 		s.lastKey = key
@@ -141,7 +142,8 @@ func (r *request) matchesRow(key, value []byte) bool {
 }
 
 func (r *Result) addEntry(key, value []byte) bool {
-	r.Keys, r.Values = append(r.Keys, key), append(r.Values, value)
+	r.Keys = append(r.Keys, key)
+	r.Values = append(r.Values, value)
 	return true
 }
 
@@ -196,7 +198,8 @@ func (s *scanner) collectOwn(span keys.Span) keys.Span {
 		return span
 	}
 	if p.ordered == nil {
-		p.ordered, p.orderedCount = &btree.Map[string, *locktable.Lock]{}, 0
+		p.ordered = &btree.Map[string, *locktable.Lock]{}
+		p.orderedCount = 0
 	}
 	for ; p.orderedCount < len(p.undo); p.orderedCount++ {
 		p.ordered.Set(string(p.undo[p.orderedCount].GetKey()), p.undo[p.orderedCount])
@@ -241,7 +244,8 @@ func (s *scanner) collectSpilled(span keys.Span) (covered keys.Span, ok bool) {
 	s.pending = nil
 	unread, ok := p.spill.rows.Scan(p.startSpillRead(s.op.Before), span, s.op.IsReverse, func(key, value []byte) bool {
 		for len(inMemory) > 0 && s.isBefore(inMemory[0].key, key) {
-			s.pending, inMemory = append(s.pending, inMemory[0]), inMemory[1:]
+			s.pending = append(s.pending, inMemory[0])
+			inMemory = inMemory[1:]
 		}
 		if len(inMemory) == 0 || !bytes.Equal(inMemory[0].key, key) {
 			s.pending = append(s.pending, pendingRow{key: key, write: newSpilledWrite(value)})
@@ -274,7 +278,8 @@ func (s *scanner) collectPrepared(span keys.Span) keys.Span {
 			s.pending = append(s.pending, own[0])
 		}
 		if len(own) > 0 && bytes.Equal(own[0].key, next.key) {
-			next.write, own = own[0].write, own[1:]
+			next.write = own[0].write
+			own = own[1:]
 		}
 		s.pending = append(s.pending, next)
 	}
@@ -301,9 +306,12 @@ func (p *participant) scan(op *request, result *Result) blocker {
 	if owned == nil {
 		return next
 	}
-	result.Keys, result.Values, result.Count = result.Keys[:0], result.Values[:0], 0
+	result.Keys = result.Keys[:0]
+	result.Values = result.Values[:0]
+	result.Count = 0
 	s := scanner{p: p, op: op, result: result, limit: p.scaleBatchBound(op, maxScanEntries), reducer: kv.Reducer{Reduction: kv.DecodeReduction(op.Reduction)}}
-	s.mode, s.read.Columns = mode, columns
+	s.mode = mode
+	s.read.Columns = columns
 	if mode != unlockedScan && mode != claimingScan {
 		s.read.Predicate = locktable.NewPredicate(op.conditions, op.keyConditions)
 	}
@@ -316,7 +324,8 @@ func (p *participant) scan(op *request, result *Result) blocker {
 			return blocker{isSpill: true}
 		}
 		var ok bool
-		if covered, ok = s.collectSpilled(covered); !ok {
+		covered, ok = s.collectSpilled(covered)
+		if !ok {
 			return blocker{isMiss: true}
 		}
 	}
@@ -355,7 +364,8 @@ func (p *participant) scan(op *request, result *Result) blocker {
 		s.reducer.ListGroups(s.result.addEntry)
 	}
 	owned.Load.OperationCount.Add(uint64(result.Count) / 8)
-	if result.Resume = covered.End; op.IsReverse {
+	result.Resume = covered.End
+	if op.IsReverse {
 		result.Resume = covered.Start
 	}
 	s.read.Span = covered

@@ -19,7 +19,7 @@ func (s *scanner) protectBatch(owned *nodestate.Owned) blocker {
 		return s.acceptLatestBatch(owned)
 	case lockingScan:
 		// The lock comes first, so that no further writer can prepare while this one waits.
-		if next := s.lockRange(); next != (blocker{}) {
+		if next := s.lockRange(); !next.isZero() {
 			return next
 		}
 		return s.acceptLatestBatch(owned)
@@ -29,7 +29,7 @@ func (s *scanner) protectBatch(owned *nodestate.Owned) blocker {
 		}
 		p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
 		for _, key := range s.result.Keys {
-			if p.findSpilledLock(key) == (blocker{}) {
+			if p.findSpilledLock(key).isZero() {
 				p.grantLock(p.shard.locks.Find(key), key, claimRequest)
 			}
 		}

@@ -47,7 +47,8 @@ func (r *Result) separateFields() {
 			column[index] = slices.Clip(column[index])
 		}
 	}
-	r.Resume, r.ConflictKey = slices.Clip(r.Resume), slices.Clip(r.ConflictKey)
+	r.Resume = slices.Clip(r.Resume)
+	r.ConflictKey = slices.Clip(r.ConflictKey)
 	r.Hint = r.Hint.CloneVT()
 	for _, further := range r.Further {
 		further.separateFields()

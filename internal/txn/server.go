@@ -78,7 +78,7 @@ func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 		if remaining.needsCentral {
 			remaining = p.stepPreceding(op, next.result)
 		}
-		if remaining.isComplete() {
+		if remaining.isZero() {
 			p.reply(next)
 		} else {
 			go p.completeOperation(next)
@@ -92,7 +92,8 @@ func (p *participant) completeOperation(current remoteOperation) {
 	p.engine.mu.LockCentral()
 	defer p.engine.mu.Unlock()
 	if err := p.runOperation(current.call.Conn.Context(), current.op, current.result, blocker{needsCentral: true}); err != nil {
-		current.result.Status, current.result.Detail = Result_FAILED, err.Error()
+		current.result.Status = Result_FAILED
+		current.result.Detail = err.Error()
 	}
 	p.reply(current)
 }
@@ -119,7 +120,8 @@ func (p *participant) reply(finished remoteOperation) {
 	switch {
 	case result.Status == Result_OK && isPrepare:
 		p.notifyCoordinator(func(timestamp hlc.Timestamp) {
-			if result.Timestamp = timestamp; timestamp == 0 {
+			result.Timestamp = timestamp
+			if timestamp == 0 {
 				result.fail(p.failure)
 				call.Reply(result)
 			} else {

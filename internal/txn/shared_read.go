@@ -91,7 +91,8 @@ func (t *Txn) adoptSharedRead(ctx context.Context, op *request, read *sharedRead
 		return err
 	}
 	t.local.observedStamp = max(t.local.observedStamp, read.observedStamp)
-	op.IsTrackingOnly, op.Before = true, t.position
+	op.IsTrackingOnly = true
+	op.Before = t.position
 	_, err := t.runAtOwner(ctx, keys.GetRoute(op.Keys[0]), op)
 	return err
 }
@@ -128,7 +129,9 @@ func (e *Engine) runSharedRead(shared *sharedRow) {
 	case len(reader.remotes) > 0 || len(reader.copyUses) > 0:
 		read.err = errMoved
 	default:
-		read.value, read.snapshot, read.observedStamp = result.Values[0], reader.snapshot, reader.local.observedStamp
+		read.value = result.Values[0]
+		read.snapshot = reader.snapshot
+		read.observedStamp = reader.local.observedStamp
 	}
 	if read.err != nil || !reader.isContended {
 		e.sharedRows.getSlot(shared.key, shared.columns).CompareAndSwap(shared, nil)

@@ -65,10 +65,12 @@ func (t *Txn) bufferOperation(node uint64, op *request, expected *Result) bool {
 	}
 	if op.Kind == Operation_ADD {
 		op.encode()
-		kept.Deltas, expected.Count = op.Deltas, int64(kv.Applied)
+		kept.Deltas = op.Deltas
+		expected.Count = int64(kv.Applied)
 	}
 	for _, key := range op.Keys {
-		kept.Keys, expected.Values = append(kept.Keys, bytes.Clone(key)), append(expected.Values, []byte{})
+		kept.Keys = append(kept.Keys, bytes.Clone(key))
+		expected.Values = append(expected.Values, []byte{})
 	}
 	expected.DoneCount = uint32(op.expectedCount)
 	return true
@@ -82,7 +84,8 @@ func (t *Txn) addBuffered(node uint64, op *Operation) bool {
 		if !t.engine.isVoteExpected(node) {
 			return false
 		}
-		index, s.buffered = len(s.buffered), append(s.buffered, bufferedOperations{node: node})
+		index = len(s.buffered)
+		s.buffered = append(s.buffered, bufferedOperations{node: node})
 	} else if len(s.buffered[index].operations) >= maxSpeculativeCount {
 		return false
 	}
@@ -135,7 +138,8 @@ func (t *Txn) addBufferedRemotes(ctx context.Context) error {
 	for _, buffered := range t.speculation.buffered {
 		r := t.findRemote(ctx, buffered.node)
 		if r == nil {
-			t.conflict, t.located = errSpeculation, nil
+			t.conflict = errSpeculation
+			t.located = nil
 			return cmp.Or(context.Cause(ctx), t.conflict)
 		}
 		if err := t.acquireCredit(ctx, r); err != nil {
@@ -164,7 +168,8 @@ func (t *Txn) settle(ctx context.Context) error {
 	op := &request{Operation: &Operation{Kind: Operation_JOIN}}
 	t.fillHeader(op)
 	for _, r := range t.remotes {
-		if op.Preceding = t.speculation.takeBuffered(r.node); op.Preceding != nil {
+		op.Preceding = t.speculation.takeBuffered(r.node)
+		if op.Preceding != nil {
 			call := &pendingCall{remote: r, done: make(chan error, 1)}
 			r.send(op, &call.result, func(err error) { call.done <- err })
 			calls = append(calls, call)
@@ -186,7 +191,8 @@ func (t *Txn) settle(ctx context.Context) error {
 		}
 		t.recordReply(call.remote, true, &call.result)
 		t.recordResult(&call.result)
-		if advanceTo = max(advanceTo, call.result.AdvanceTo); call.result.Status != Result_OK {
+		advanceTo = max(advanceTo, call.result.AdvanceTo)
+		if call.result.Status != Result_OK {
 			t.conflict = errSpeculation
 			t.engine.predictions.recordOutcome(t.predictions.indexes, false)
 		}
@@ -197,20 +203,20 @@ func (t *Txn) settle(ctx context.Context) error {
 // stepPreceding runs the buffered operations that op carries. With a prepare they wait for no transaction and no
 // release, because the coordinator is prepared already.
 func (p *participant) stepPreceding(op *request, result *Result) blocker {
-	if next := p.waitForPredecessor(op); !next.isComplete() {
+	if next := p.waitForPredecessor(op); !next.isZero() {
 		return next
 	}
 	for ; len(op.preceding) > 0 && result.Status == Result_OK; op.preceding = op.preceding[1:] {
 		current := &op.preceding[0]
 		next := p.step(&current.request, &current.result)
-		if next != (blocker{}) && (op.Kind != Operation_PREPARE || p.isLatchOnly || next.isMiss || next.isSpill) {
+		if !next.isZero() && (op.Kind != Operation_PREPARE || p.isLatchOnly || next.isMiss || next.isSpill) {
 			return next
 		}
 		result.PartitionCount += current.result.PartitionCount
 		result.AdvanceTo = max(result.AdvanceTo, current.result.AdvanceTo)
 		// While a partition was elsewhere, a read there may have missed the buffered write.
 		hasMovedPartition := p.lastAcquiredAt > op.BufferedSince
-		if next != (blocker{}) || hasMovedPartition || !current.hasExpectedResult() {
+		if !next.isZero() || hasMovedPartition || !current.hasExpectedResult() {
 			p.engine.Statistics.FailedSpeculations.Add(1)
 			result.Hint = current.result.Hint
 			if current.result.Status == Result_NOT_OWNER || hasMovedPartition {

@@ -110,7 +110,11 @@ func (s *spill) rollBackTo(files *partition.Store, savepoint uint32) (hasDropped
 	if s.upload != nil {
 		s.upload.cancel()
 	}
-	s.rows, s.upload, s.position, s.isBulkInsert, s.retainedBytes = files.NewWriteSet(), nil, 0, false, 0
+	s.rows = files.NewWriteSet()
+	s.upload = nil
+	s.position = 0
+	s.isBulkInsert = false
+	s.retainedBytes = 0
 	s.bulks = slices.DeleteFunc(s.bulks, func(bulk spilledBulk) bool {
 		if bulk.position >= savepoint {
 			bulk.Finish()
@@ -160,7 +164,8 @@ func (p *participant) startSpillRead(before uint32) *partition.Read {
 // findOwnWrite returns the effect of the writes to key made before savepoint before, or nil. ok is false
 // if blocks are missing.
 func (p *participant) findOwnWrite(entry *locktable.Entry, key []byte, before uint32) (write *locktable.Write, ok bool) {
-	if write = p.owner.FindLock(entry).GetWriteBefore(before); write != nil || !p.spill.overlaps(keys.Span{Start: key}) {
+	write = p.owner.FindLock(entry).GetWriteBefore(before)
+	if write != nil || !p.spill.overlaps(keys.Span{Start: key}) {
 		return write, true
 	}
 	value, isWritten, ok := p.spill.rows.Get(p.startSpillRead(before), key)
@@ -241,7 +246,9 @@ func (p *participant) startsBulkInsert(position uint32) bool {
 	for _, lock := range slices.Backward(p.undo) {
 		if !isSpillable(lock, position) || !isNewRow(lock.GetWrite()) {
 			break
-		} else if remainingBytes -= getSpillableBytes(lock); remainingBytes < 0 {
+		}
+		remainingBytes -= getSpillableBytes(lock)
+		if remainingBytes < 0 {
 			return true
 		}
 	}
@@ -263,7 +270,8 @@ func (p *participant) prepareSpill(position uint32) bool {
 		if s.position != position && s.isInMemory() {
 			return false
 		}
-		s.position, s.isBulkInsert = position, startsBulkInsert || p.isBulkInsert(position)
+		s.isBulkInsert = startsBulkInsert || p.isBulkInsert(position)
+		s.position = position
 		p.spillLocks()
 	}
 	// The buffers and uploads of all participants together stay near MaxTransactionBytes.
@@ -292,7 +300,8 @@ func getSpillableBytes(lock *locktable.Lock) int64 {
 // spillLocks buffers the puts and deletes of the statement at spill.position, and releases their locks.
 func (p *participant) spillLocks() {
 	s := p.spill
-	p.undo, p.ordered = slices.DeleteFunc(p.undo, func(lock *locktable.Lock) bool { return isSpillable(lock, s.position) }), nil
+	p.undo = slices.DeleteFunc(p.undo, func(lock *locktable.Lock) bool { return isSpillable(lock, s.position) })
+	p.ordered = nil
 	p.engine.locks.ReleaseKeys(&p.owner, func(lock *locktable.Lock) bool {
 		if !isSpillable(lock, s.position) {
 			return false
@@ -320,7 +329,7 @@ func isNewRow(write *locktable.Write) bool {
 }
 
 // spillWrites takes the next step toward having the writes of p in files: it waits for the upload, starts
-// one, or at commit writes the puts and deletes of the lock table. It may release Engine.mu meanwhile.
+// one, or at commit writes the puts and deletes of the lock table. It may release the central mutex meanwhile.
 func (p *participant) spillWrites(ctx context.Context, op *request) error {
 	switch s := p.spill; {
 	case s != nil && s.upload != nil:
@@ -361,7 +370,8 @@ func (p *participant) startUpload() {
 		case isCurrent && err != nil:
 			started.err = err
 		case isCurrent:
-			s.upload, s.bulks = nil, append(s.bulks, spilledBulk{bulk, s.position})
+			s.upload = nil
+			s.bulks = append(s.bulks, spilledBulk{bulk, s.position})
 			s.rows.AddFiles(bulk.Files, hlc.Timestamp(s.position)+1)
 		case err == nil:
 			bulk.Finish()

@@ -25,7 +25,7 @@ type Txn struct {
 	engine  *Engine
 	options kv.Options
 	local   participant
-	// remotes changes under Engine.mu.
+	// remotes changes under the central mutex.
 	remotes []*remote
 	// calledNode is the remote node that is running an operation, or 0. Deadlock probes follow it.
 	calledNode atomic.Uint64
@@ -33,7 +33,7 @@ type Txn struct {
 	snapshot hlc.Timestamp
 	// requiredSnapshot is what the snapshot must reach before a result is confirmed.
 	requiredSnapshot hlc.Timestamp
-	// round is set, under Engine.mu, once the snapshot is fixed. isSnapshotGlobal says that no version is uncertain (I10).
+	// round is set, under the central mutex, once the snapshot is fixed. isSnapshotGlobal says that no version is uncertain (I10).
 	round            *clockRound
 	isSnapshotGlobal bool
 	// hasAwaitedVerification limits the transaction to one wait for the verification of round.
@@ -72,7 +72,7 @@ type Txn struct {
 	speculation speculation
 	lockedRows  lockedRows
 	predictions predictionUse
-	// copyUses changes under Engine.mu. requiredNodes has bit (ID mod 64) set for each node that no copy can stand for.
+	// copyUses changes under the central mutex. requiredNodes has bit (ID mod 64) set for each node that no copy can stand for.
 	copyUses      []copyUse
 	requiredNodes uint64
 	deferral      deferral
@@ -154,16 +154,20 @@ func (e *Engine) begin(ctx context.Context, options kv.Options, needsCatalog boo
 	t.engine = e
 	t.options = options
 	p := &t.local
-	p.engine, p.txn = e, t
+	p.engine = e
+	p.txn = t
 	t.acquireScratch()
 	p.cursor = t.lastCursor
 	p.lockForStart(t.lastShardIndex)
 	p.start()
 	p.allowLatchOnlySteps()
-	t.snapshot, p.snapshot = p.reading, p.reading
-	p.id, p.owner.Priority = vote.TransactionID{Coordinator: e.Node, Start: p.reading}, cmp.Or(options.Priority, p.reading)
+	t.snapshot = p.reading
+	p.snapshot = p.reading
+	p.id = vote.TransactionID{Coordinator: e.Node, Start: p.reading}
+	p.owner.Priority = cmp.Or(options.Priority, p.reading)
 	isCatalogSettled := e.catalog.isSettled()
-	t.catalog.committed, t.catalog.stamp = e.catalog.current, p.reading
+	t.catalog.committed = e.catalog.current
+	t.catalog.stamp = p.reading
 	p.unlockAfterStart()
 	if needsCatalog && !isCatalogSettled {
 		waitCtx, cancel := context.WithTimeoutCause(ctx, unavailableTimeout, errUnavailable)
@@ -187,8 +191,13 @@ func (t *Txn) newRequest(kind Operation_Kind) *request {
 // newReadRequest returns a request that reads span, or a batch whose first key is span.Start if span.End is nil.
 func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span keys.Span, conditions []row.Condition) *request {
 	op := t.newRequest(kind)
-	op.Mode, op.Wait, op.Columns, op.Before = uint32(options.Mode), uint32(options.Wait), options.Columns, uint32(options.Before)
-	op.IsPinned, op.Site, op.conditions = options.IsPinned, uint32(options.Site), conditions
+	op.Mode = uint32(options.Mode)
+	op.Wait = uint32(options.Wait)
+	op.Columns = options.Columns
+	op.Before = uint32(options.Before)
+	op.IsPinned = options.IsPinned
+	op.Site = uint32(options.Site)
+	op.conditions = conditions
 	op.ImplicitLock = t.chooseImplicitLock(options, span)
 	t.hasUpdateLock = t.hasUpdateLock || op.ImplicitLock == Operation_UPDATE_LOCK
 	if op.ImplicitLock != Operation_NO_LOCK {
@@ -219,7 +228,8 @@ func (t *Txn) newGetRequest(batch [][]byte, options *kv.ReadOptions) *request {
 func (t *Txn) noteHome(route []byte, isLock bool) {
 	t.sampleUse(route, isLock)
 	if t.homeRoute == nil || isLock && !t.isHomeLock {
-		t.homeRoute, t.isHomeLock = append(t.homeBuffer[:0], route...), isLock
+		t.homeRoute = append(t.homeBuffer[:0], route...)
+		t.isHomeLock = isLock
 	}
 }
 
@@ -290,8 +300,12 @@ func (t *Txn) scanBatch(ctx context.Context, scan *kv.ScanRequest, reduction []b
 
 func (t *Txn) newScanRequest(scan *kv.ScanRequest, reduction []byte) *request {
 	op := t.newReadRequest(Operation_SCAN, &scan.ReadOptions, scan.Span, scan.Conditions)
-	op.SpanStart, op.SpanEnd, op.IsReverse, op.IsCountOnly = scan.Span.Start, scan.Span.End, scan.Reverse, scan.CountOnly
-	op.Limit, op.Reduction = uint32(min(max(scan.Limit, 0), maxScanEntries)), reduction
+	op.SpanStart = scan.Span.Start
+	op.SpanEnd = scan.Span.End
+	op.IsReverse = scan.Reverse
+	op.IsCountOnly = scan.CountOnly
+	op.Limit = uint32(min(max(scan.Limit, 0), maxScanEntries))
+	op.Reduction = reduction
 	op.keyConditions = scan.KeyConditions
 	op.IsCoordinatorBusy = t.engine.Scheduler.HasPreemptedTasks()
 	return op
@@ -326,7 +340,8 @@ func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta) (kv.AddRes
 		t.recordWrite(key, row.GetMask(delta.Column))
 	}
 	op := t.newRequest(Operation_ADD)
-	op.Keys, op.deltas = append(t.keyBuffer[:0], key), deltas
+	op.Keys = append(t.keyBuffer[:0], key)
+	op.deltas = deltas
 	isRemote := t.locateOwner(keys.GetRoute(key)) != t.engine.Node
 	if isRemote && t.isAddExpected(key) {
 		op.expectedCount = 1
@@ -362,7 +377,8 @@ func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, forgetsRea
 	t.dropLostReaders()
 	for _, node := range t.listNodes(func(*remote) bool { return forgetsReads || !t.isFixedReader() }) {
 		op := t.newRequest(Operation_ROLLBACK_TO)
-		op.Before, op.ForgetsReads = uint32(savepoint), forgetsReads
+		op.Before = uint32(savepoint)
+		op.ForgetsReads = forgetsReads
 		if _, err := t.runAt(ctx, node, op); err != nil {
 			t.failure = cmp.Or(t.failure, t.conflict, err)
 			return err
@@ -375,7 +391,8 @@ func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, forgetsRea
 func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
 	t.speculation.dropSince(uint32(savepoint))
 	t.forgetCopyUses(func(use copyUse) bool { return use.position >= uint32(savepoint) })
-	t.conflict, t.speculation.isDisabled = nil, true
+	t.conflict = nil
+	t.speculation.isDisabled = true
 	err := t.rollBackTo(ctx, savepoint, true)
 	if err == nil {
 		err = t.refreshCatalog(ctx)

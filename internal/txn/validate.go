@@ -27,7 +27,8 @@ func (f *versionFilter) MatchesVersion(key []byte, version *partition.Version) b
 	if version.Proposal <= f.lastRecord || !f.IsChangedBy(key, &write) {
 		return false
 	}
-	f.changedKey, f.changedColumns = bytes.Clone(key), version.Columns
+	f.changedKey = bytes.Clone(key)
+	f.changedColumns = version.Columns
 	return true
 }
 
@@ -35,7 +36,7 @@ func (f *versionFilter) MatchesVersion(key []byte, version *partition.Version) b
 // read. With hlc.Max it checks them against everything committed or prepared so far. It may run latch-only.
 func (p *participant) validate(through hlc.Timestamp, result *Result) blocker {
 	e := p.engine
-	if next := p.validateCatalog(through, result); next != (blocker{}) || result.Status != Result_OK {
+	if next := p.validateCatalog(through, result); !next.isZero() || result.Status != Result_OK {
 		return next
 	}
 	p.validateCopies(through, result)

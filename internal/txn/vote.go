@@ -39,6 +39,7 @@ func (p *participant) endCommitted(commit hlc.Timestamp) {
 
 // decide ends p, with a commit if it is prepared and commit is not 0. It does nothing if p has ended.
 func (p *participant) decide(commit hlc.Timestamp, failure *kv.RetryError) {
+	p.engine.mu.assertCentral()
 	e := p.engine
 	if !p.isPrepared() {
 		p.end(failure)
@@ -210,7 +211,8 @@ func (e *Engine) GetResolvedBefore() hlc.Timestamp {
 		e.Log.StartProof()
 	}
 	resolvedBefore := e.Clock.Now()
-	e.resolvedAt, resolvedBefore = resolvedBefore, min(resolvedBefore, e.getLoanWatermark())
+	e.resolvedAt = resolvedBefore
+	resolvedBefore = min(resolvedBefore, e.getLoanWatermark())
 	for _, outcome := range e.undurableOutcomes {
 		resolvedBefore = min(resolvedBefore, outcome.proposal)
 	}

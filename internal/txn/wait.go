@@ -44,7 +44,7 @@ type blocker struct {
 	needsCentral, hasChangedLatch bool
 }
 
-func (b blocker) isComplete() bool { return b == blocker{} }
+func (b blocker) isZero() bool { return b == blocker{} }
 
 // waitState belongs to one operation.
 type waitState struct {
@@ -77,6 +77,7 @@ func (e *Engine) wakeStalled() {
 
 // setBlocker moves p from the queue of its current blocker to that of next.
 func (p *participant) setBlocker(next blocker) {
+	p.assertCentral()
 	p.blocker = next
 	p.waitNumber++
 	p.engine.locks.Enqueue(&p.owner, next.entry, next.request)
@@ -89,7 +90,7 @@ func (p *participant) setBlocker(next blocker) {
 }
 
 func (p *participant) stopWaiting(wait *waitState) {
-	if p.blocker != (blocker{}) {
+	if !p.blocker.isZero() {
 		p.setBlocker(blocker{})
 	}
 	if wait.timer != nil {
@@ -116,12 +117,13 @@ func scalePollDelay(delay time.Duration, waiterCount int) time.Duration {
 	return max(delay, min(time.Duration(waiterCount)*pollDelayPerWaiter, queuedProbeDelay))
 }
 
-// waitFor releases Engine.mu until next may have changed.
+// waitFor releases the central mutex until next may have changed.
 func (p *participant) waitFor(ctx context.Context, next blocker, op *request, result *Result, wait *waitState) error {
 	e := p.engine
 	if next != p.blocker {
 		p.setBlocker(next)
-		wait.probeDelay, wait.startedAt = firstProbeDelay, time.Now()
+		wait.probeDelay = firstProbeDelay
+		wait.startedAt = time.Now()
 		if op.LockTimeoutNanos == 0 && p.isQueuedWithoutLocks() {
 			wait.probeDelay = queuedProbeDelay
 		} else if next.isStall {

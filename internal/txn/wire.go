@@ -15,7 +15,9 @@ var errInvalidOperation = errors.New("invalid transaction operation")
 
 // encode completes the Operation of r for the wire.
 func (r *request) encode() {
-	r.Conditions, r.KeyConditions, r.Deltas = nil, nil, nil
+	r.Conditions = nil
+	r.KeyConditions = nil
+	r.Deltas = nil
 	for _, condition := range r.keyConditions {
 		r.KeyConditions = append(r.KeyConditions, &Condition{
 			Column: uint32(condition.Element), Accepted: uint32(condition.Accepted), Bytes: condition.Operand,

@@ -20,18 +20,20 @@ func (p *participant) write(op *request, result *Result) blocker {
 		}
 		rest, err := nodestate.DecodeWrite(op.Writes, &write)
 		if err != nil || write.Kind == partition.Delta {
-			result.Status, result.Detail = Result_FAILED, "operation holds an invalid write"
+			result.Status = Result_FAILED
+			result.Detail = "operation holds an invalid write"
 			return blocker{}
 		}
 		next := p.writeKey(op, &write, result)
 		for next.isMiss && len(rest) > 0 {
-			if rest, err = nodestate.DecodeWrite(rest, &write); err == nil && write.MustNotExist {
+			rest, err = nodestate.DecodeWrite(rest, &write)
+			if err == nil && write.MustNotExist {
 				p.collectMisses(write.Key)
 			}
 		}
 		if next.entry != nil || next.other != nil {
 			return applyWaitPolicy(op, next, result)
-		} else if next != (blocker{}) || result.Status != Result_OK {
+		} else if !next.isZero() || result.Status != Result_OK {
 			return next
 		}
 		op.Writes = rest
@@ -56,7 +58,7 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 	if p.needsCentralToLock(entry, lockRequest) {
 		return blocker{needsCentral: true}
 	}
-	if next := p.findSpilledLock(write.Key); next != (blocker{}) {
+	if next := p.findSpilledLock(write.Key); !next.isZero() {
 		return next
 	}
 	var existing []byte
@@ -65,7 +67,8 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 		if !ok {
 			return blocker{isMiss: true}
 		} else if !own.IsComplete() {
-			if existing, ok = p.readRow(owned, p.startRead(row.AllColumns), write.Key); !ok {
+			existing, ok = p.readRow(owned, p.startRead(row.AllColumns), write.Key)
+			if !ok {
 				return blocker{isMiss: true}
 			}
 			existing = entry.ApplyBase(existing)
@@ -84,7 +87,7 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 		result.Status = Result_KEY_EXISTS
 		return blocker{}
 	}
-	if next := p.findBlockingReader(entry, write.Key, &pending); !next.isComplete() {
+	if next := p.findBlockingReader(entry, write.Key, &pending); !next.isZero() {
 		return next
 	}
 	p.pushWrite(lock, pending)

@@ -172,7 +172,8 @@ func (s *Shard) Grant(owner *Owner, entry *Entry, key []byte, request Request) *
 	}
 	if lock == nil {
 		lock = lockPool.Get().(*Lock)
-		lock.owner, lock.entry = owner, entry
+		lock.owner = owner
+		lock.entry = entry
 		lock.attach(&entry.locks)
 		owner.locks = append(owner.locks, lock)
 	}

@@ -69,7 +69,8 @@ func removePrepared(lock *Lock) {
 		entry.sharedColumns |= restored.sharedColumns
 	}
 	if entry.base == lock || entry.barrier == lock {
-		entry.base, entry.barrier = nil, nil
+		entry.base = nil
+		entry.barrier = nil
 		for _, other := range entry.locks {
 			if !other.isExclusive || other.owner.state != Prepared {
 				continue

@@ -70,7 +70,8 @@ func (p *Predicate) AddMatch(key []byte) {
 	switch {
 	case p == nil || len(p.conditions) == 0:
 	case len(p.matchHashes) == maxMatchCount:
-		p.conditions, p.matchHashes = nil, nil
+		p.conditions = nil
+		p.matchHashes = nil
 	default:
 		p.matchHashes = append(p.matchHashes, xxhash.Sum64(key))
 	}
