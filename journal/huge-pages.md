@@ -26,4 +26,7 @@ The kernel's setting is `madvise`, and Go does not ask.
 | Small pages, without and with prefetching | 6.2, 6.3 | 5.5, 5.3 | 1.5, 1.2 | 19.2, 13.2 | 26.5, 17.3 |
 | Huge pages | 2.6, 3.3 | 2.2, 2.5 | 0.3, 0.5 | 13.2, 11.3 | 18.2, 16.5 |
 
-The start takes 8 ms and 2 MB more with the default limit, and 19 ms and 9 MB at the cap of 8 GiB.
+One saturated two-core node with 12.7 million rows, on a quiet machine: 32,600, 27,800 and 29,100 requests/s, against 28,700, 25,500 and 26,300 at the same time
+with small pages.
+
+The highest peaks of `TestMeasureMemory` were 123 of 128 MiB and 462 of 512, in one run each. The start takes 8 ms and 2 MB more with the default limit, and 19 ms and 9 MB at the cap of 8 GiB.

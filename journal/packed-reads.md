@@ -45,6 +45,22 @@ The builds ran at the same time on one core of a busy machine, which inflates al
 We expected 40% from the stages. With a core each, the first two builds took 18.2 and 12.0 µs for a claim and 28.1 and 24.4 for a map, so their gain is uncertain. Smaller blocks
 cost 3.5% more bytes written and 11% more memory for tails. Prefetching by loads, against none, showed no clear gain for point reads and 10 to 35% for scans.
 
+| Also tried in that way | Result | Kept |
+|---|---|---|
+| Abbreviated key bounds in each table, and a tail's filter in one cache line with its use count | 2 to 16% less | Yes |
+| Unpacking an eighth as often | No gain | No |
+| Merging three runs instead of four | 4.8 runs instead of 5.6 and about 5% less, for 15% more bytes written | No |
+
+## On a node
+
+One saturated two-core node with 12.7 million rows in 1,024 partitions and small pages, on a quiet machine: 28,700, 25,500 and 26,300 requests/s, against 28,500, 24,700 and 24,200
+at the same time without this entry's changes. We had expected 15%, not 1 to 9. With skewed shows, the old cache probably kept most blocks unpacked.
+
+Lookups still take 22 to 26% of that node. A request makes 3.8 point reads and 0.5 scans, in 6.7 runs; a scan merges 4.7 layers; 1.8 blocks of 1.6 KB are decompressed.
+A quarter of that time is the filters, and no other step exceeds a sixth. Fewer runs, or overlapping the misses of several requests, would be the next step.
+
+Write amplification in the ten-minute run of [tiered-compaction.md](tiered-compaction.md) is 4.1, and 5.4 in the worst minute. Files are 2.8 of that, up from 2.6; the log has shrunk.
+
 ## When the cache is too small
 
 GETs per point read of aged rows, by the cache's size as a share of the files. Their tails need a cache of about 60%.
@@ -62,4 +78,5 @@ One node with 12.7 million rows in 1,024 partitions, at 4,000 requests/s; the wh
 | 384 MiB | 9 bytes, as for 300 million rows on four default nodes | 0.03 | All completed |
 | 192 MiB | 4 bytes | 1.1, rising to 3.9 | 75% completed |
 
-The likely cause of that rise: the GETs saturated the cores, and waiting requests took memory from the cache. This was not fixed.
+At 2,500 requests/s on three cores, the smaller node completed all with a steady 1.5 GETs each, and its cache kept its size. So the likely cause of the rise is that
+the GETs saturated the cores, and waiting requests took memory from the cache. This was not fixed.

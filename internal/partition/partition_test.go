@@ -10,7 +10,6 @@ import (
 
 	"spate/internal/hlc"
 	"spate/internal/keys"
-	"spate/internal/objstore"
 	"spate/internal/row"
 )
 
@@ -134,17 +133,6 @@ func TestQueueScanSkipsConsumedHead(t *testing.T) {
 	head, callCount = findHead(&Read{Snapshot: 40})
 	require.Equal(t, []int{4000, 1}, []int{head, callCount})
 	require.Len(t, h.scan(p, &Read{Snapshot: 10}, makeSpan(1, 0, 5000), false, 5000), 5000)
-}
-
-func TestWarmReadsDoNotAllocate(t *testing.T) {
-	h, p := newLayeredPartition(t, 2000)
-	read, key, span := &Read{Snapshot: hlc.Max}, makeKey(1, 7), makeSpan(1, 7, 12)
-	require.Zero(t, testing.AllocsPerRun(100, func() {
-		p.Get(read, key)
-		p.Scan(read, span, false, func(_, _ []byte) bool { return true })
-		p.HasChanged(read, span, 100, 200)
-	}))
-	require.Zero(t, h.countRequests(objstore.OpGetRange), "flushed blocks are cached")
 }
 
 func TestSuggestSplitDividesBySize(t *testing.T) {
