@@ -61,3 +61,5 @@ does not move during a bulk write. That node writes under its central mutex, and
 - IDs chosen so that a new row lands on the coordinator. It would save a participant, but consume up to 4,096 values per step of a session.
 - Validation without a prepare for a participant that was only read: about one of six for a hold.
 - A writer that survives the move of a partition that it read.
+- A fixed snapshot from the start for a query that has needed one. The report runs up to three times under load. A trial in the simulator changed nothing (11 to 25
+  conflicts in 20 reports, against 9 to 25), so it was dropped.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/keys"
 )
 
 // Each script increments row 2, on node 2, by way of a read. abs prevents an escrow update.
@@ -61,6 +63,27 @@ func TestWrongPredictionLosesNoUpdate(t *testing.T) {
 					return lockFirstCounter + increment
 				})
 				require.Greater(t, result.commitCount.Load(), int64(2*storageBoundRate))
+			})
+		})
+	}
+}
+
+func TestPredictedReadsSurviveFaults(t *testing.T) {
+	for name, disturb := range map[string]func(*sqlScenario){
+		"remote row moves": func(s *sqlScenario) { s.move(keys.AppendInteger(s.group, 2), s.nodes[1]) },
+		"locked row moves": func(s *sqlScenario) { s.move(keys.AppendInteger(s.group, 0), s.nodes[1]) },
+		"participant dies": func(s *sqlScenario) { s.nodes[2].Process.Kill(false) },
+		"coordinator dies": func(s *sqlScenario) { s.nodes[0].Process.Kill(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				disturbance := startCall(func() error {
+					time.Sleep(400 * time.Millisecond)
+					disturb(s)
+					return nil
+				})
+				s.runIncrements(func(int64) string { return lockFirstCounter + remoteIncrements["aggregate"] })
+				require.NoError(t, disturbance.wait(t))
 			})
 		})
 	}
