@@ -62,6 +62,6 @@ not measured apart from the link threshold. The simulator hardly tells the burst
 - A handoff cost was expected to replace the dampers. A real node's load varies by more than any useful cost, because *u*² doubles the noise of CPU time.
 - Single moves were expected to gather scattered tables. With a transaction's tables spread evenly, no single move gains.
 
-## Not built
+## Replaced since
 
-Reverting a move after which throughput fell. Links have fixed prices, so a workload that is slower on several nodes for another reason stays spread.
+Links, the cooldown and the two imbalance thresholds are in `c1c8c6e`. [sampled-placement](sampled-placement.md) and [overload-test](overload-test.md) describe what replaced them.

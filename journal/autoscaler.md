@@ -64,4 +64,31 @@ Arrivals were expected to make the guards against backlogs unnecessary. They rem
 
 A fault test pauses the controllers for 10 s while a node is dead. After the failover the clients' backlog arrived within half a second, and the autoscaler
 doubled the cluster. Its test for a backlog looks for a dip in arrivals, and its history had no observation of the dip. It now extrapolates only after it has
-observed for 3.2 s, and cancels no start until then. A controller that takes over in a ramp therefore forecasts that much later; this was not measured.
+observed for 3.2 s, and cancels no start until then.
+
+## The late run
+
+One rehearsal in three requested nodes 3 s late. Its log shows the first request at a forecast of 3.5 cores, exactly the threshold, and the trend long established. At 3,000 requests/s the
+estimate *u*² is the square of a number that is mostly overhead: the same ramp was forecast at 13.1, 6.6 and under 3.5 cores. A correction factor cannot repair that, and faster nodes make it worse.
+
+| Option | Verdict |
+|---|---|
+| Extrapolate CPU time, not its square | At the threshold again once nodes are twice as fast |
+| Double the cluster whenever the rate will grow tenfold | Also for 100 to 3,000 requests/s |
+| **On nearly idle nodes, price a steep ramp at no less than 150 µs a request** | Chosen. The decision depends on the slope and the cores. The test runs it with measured costs from 1 to 128 µs. |
+
+Random arrivals were a second cause. Of 600 simulated ramps:
+
+| Test for a trend | Later than 0.5 s |
+|---|---|
+| Every bucket rises, and the last exceeds the first by four deviations | 133, some over 0.7 s |
+| At the onset, compare with the baseline, and let one bucket be level | 33 |
+| Count the noise of the last bucket only | 8, all within 0.6 s |
+
+Four buckets cannot tell such a ramp from a step of a third, so zero is out of reach without more false starts. The recorded spike is now detected at 0.4 s, not 0.6. One run on separate machines
+requested nodes at 0.4 s, and had one false start before that: two nodes for 3 s.
+
+## Takeover in a ramp
+
+With the controller killed 7 s into a ramp, its successor had no trend for 3.2 s. Its averages of ranges started at 0, and it took the four nodes for new ones. A standby now gets the demand history in each reply to
+its heartbeat, averages are divided by their coverage, and a node that reports load is not new. These have unit tests; the run was not repeated.

@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -110,4 +111,35 @@ func TestRowsOfSingleTransactionsAreNotSplitOff(t *testing.T) {
 	}
 	c.runLoad(640, 10*time.Second)
 	require.Len(t, c.state.Ranges, 3)
+}
+
+// The draft refuses an intent with unordered boundaries, or a second one for a range.
+func TestRandomWorkloadsGiveValidIntents(t *testing.T) {
+	planCount := 0
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		groups := []keys.GroupID{keys.FirstUserID, keys.FirstUserID + 1, keys.FirstUserID + 2, keys.NewShardedGroup(keys.FirstUserID+3, keys.ByIntegerRun, 0)}
+		c := newTestCluster(t, 6, groups, func(int) uint64 { return 1 + random.Uint64N(3) })
+		for phase := range 4 {
+			tenantCount, strayPeriod := 1<<random.IntN(20), 2+random.IntN(50)
+			c.useCost = time.Duration(20+random.IntN(300)) * time.Microsecond
+			c.drawRoutes = func() (routes [][]byte) {
+				tenant := random.IntN(tenantCount)
+				for range 1 + random.IntN(6) {
+					if random.IntN(strayPeriod) == 0 {
+						tenant = random.IntN(tenantCount)
+					}
+					routes = append(routes, getGroupRoute(groups[random.IntN(len(groups))], []int{tenant, random.IntN(10)}[:1+random.IntN(2)]...))
+				}
+				return routes
+			}
+			if phase == 3 {
+				c.state.SetLiveState(1, cluster.NodeState_DRAINING)
+			}
+			c.runLoad(640*float64(1+random.IntN(8)), 3*time.Second)
+			c.now = c.now.Add(returnDelay)
+		}
+		planCount += c.planCount
+	}
+	require.Greater(t, planCount, 24)
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The allocator lowers one cost, in cores, with three terms.
+// The allocator lowers one cost, in cores, with three terms. See journal/sampled-placement.md.
 //
 //   - Each node costs the squares of its load and its size, scaled so that one more unit of weight costs about 1 at the mean.
 //   - Each exchange of a transaction with another node adds load to both, and costs a part of its round trip.

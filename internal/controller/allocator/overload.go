@@ -8,7 +8,7 @@ import (
 
 // overloadDetector is a CUSUM test on each node's load. A node is overloaded once its load above a limit, summed over
 // time, equals what a rebalancing costs. So a large excess is acted on at once, a small one after seconds, and a
-// stall or a compaction not at all.
+// stall or a compaction not at all. See journal/overload-test.md.
 type overloadDetector struct {
 	// limit is a load per core.
 	limit float64

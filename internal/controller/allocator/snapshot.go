@@ -166,6 +166,11 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		node.spreadLoad(t.nodes[node.ID].unattributedLoad / t.getCoverage(now))
 	}
 	snapshot.computeMeans(joiningCount)
+	if snapshot.isBackgroundDue && 2*snapshot.meanLoad > t.config.TargetUtilization {
+		for _, node := range snapshot.Nodes { // its share may have been in transit when it joined
+			node.isNew = node.isNew || now.Sub(t.nodes[node.ID].joinedAt) < returnDelay && 3*snapshot.getPrice(node) < 1
+		}
+	}
 	if now.Sub(t.prunedAt) >= returnDelay {
 		t.prunedAt = now
 		maps.DeleteFunc(t.ranges, func(_ uint64, history *rangeHistory) bool { return now.Sub(history.seenAt) >= returnDelay })
