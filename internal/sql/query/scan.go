@@ -526,6 +526,8 @@ func (p *accessPath) buildSpan(f *frame, state *scanState, prefix []byte) (span 
 		}
 	case isBounded && !isDescending: // NULL sorts last.
 		buffer = types.AppendKey(buffer, types.Null, false)
+	case len(prefix) == keys.PrefixLength:
+		buffer = keys.AppendPrefix(buffer[:startLength], p.index.ID, keys.GetGroup(keys.GetRoute(prefix))+1)
 	default:
 		buffer = incrementKey(buffer)
 	}
@@ -545,7 +547,8 @@ func appendBound(f *frame, buffer []byte, bound *keyBound, isDescending bool) (_
 	return buffer, false, nil
 }
 
-// incrementKey is keys.PrefixEnd in place, for the key that ends buffer.
+// incrementKey is keys.PrefixEnd in place, for the key that ends buffer. That key must have an element, or the
+// result could be shorter than keys.PrefixLength.
 func incrementKey(buffer []byte) []byte {
 	for buffer[len(buffer)-1] == 0xff {
 		buffer = buffer[:len(buffer)-1]
