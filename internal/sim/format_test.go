@@ -106,6 +106,16 @@ const archiveCaseMapping = `
 	INSERT INTO tags (id, name) VALUES (1, 'ÉTÉ'), (2, 'été'), (3, 'NOËL') ON CONFLICT DO NOTHING;
 	UPDATE artists SET code = lower('ÉP') WHERE id = 1`
 
+// archiveColocatedEntries has indexes whose entries, or whose NULL entries, are in the shard of their row.
+const archiveColocatedEntries = `
+	CREATE TABLE carts (id bigserial PRIMARY KEY);
+	CREATE TABLE tickets (id bigserial PRIMARY KEY, cart_id bigint REFERENCES carts, status text, expires_at timestamptz);
+	CREATE INDEX ON tickets (cart_id);
+	CREATE INDEX ON tickets (status);
+	CREATE INDEX ON tickets (expires_at);
+	INSERT INTO carts SELECT generate_series(60000, 90000, 1000);
+	INSERT INTO tickets SELECT n, CASE WHEN n % 2 = 0 THEN n - n % 1000 END, 'status ' || n % 40, to_timestamp(n % 97) FROM generate_series(60000, 90000, 101) n`
+
 // archiveQueries read every table and index. They change nothing but sequences.
 var archiveQueries = []string{
 	"SELECT * FROM shows ORDER BY show_id",
@@ -131,6 +141,10 @@ var archiveQueries = []string{
 	"SELECT id, name FROM tags ORDER BY id",
 	"SELECT id FROM artists WHERE lower(name) = lower('ÉDITH')",
 	"SELECT id FROM members WHERE lower(email) = lower('ZOË@x.fr')",
+	"SELECT id FROM tickets WHERE status = 'status 7' ORDER BY id",
+	"SELECT id FROM tickets WHERE expires_at = to_timestamp(5) ORDER BY id",
+	"SELECT id FROM tickets WHERE cart_id = 80000 ORDER BY id",
+	"SELECT count(*) FROM tickets WHERE cart_id IS NULL",
 }
 
 func queryText(client *sqlClient, query string) string {
@@ -182,7 +196,7 @@ func TestWriteStoreArchive(t *testing.T) {
 		for _, script := range []string{
 			archiveSchema, "SELECT spate_split('shows', n::text) FROM generate_series(1, 400) n", archiveRows,
 			"ALTER TABLE shows DROP COLUMN dropped, ADD COLUMN venue text DEFAULT 'arena'; DROP TABLE temporary_rows",
-			archiveRolesAndTriggers, archiveCaseMapping,
+			archiveRolesAndTriggers, archiveCaseMapping, archiveColocatedEntries,
 		} {
 			client.mustRunScript(script)
 		}
