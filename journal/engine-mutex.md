@@ -1,5 +1,7 @@
 # One mutex per node, and reads that never block under it
 
+[engine-latches.md](engine-latches.md) replaced this design.
+
 ## Problem
 
 Locks, memtables, the clock and the log buffer must change together at a commit, and a cold read takes 20 ms.

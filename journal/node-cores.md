@@ -26,7 +26,7 @@ The second core adds a fifth. The estimate of three useful cores in [engine-mute
 cores, spinning takes 18% of the time, and the rest costs a third more, spread over hundreds of lines, as data moves between the cores' caches.
 
 One engine per core is the best use of the cores, and `--node-cores 1` gives it. It was not built into one process: each engine has a log, so the PUTs
-of a lightly loaded cluster would double. A sharded engine was not built.
+of a lightly loaded cluster would double. The sharded engine came later ([engine-latches.md](engine-latches.md)).
 
 | Also tried | Result |
 |---|---|
