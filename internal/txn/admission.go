@@ -104,7 +104,6 @@ func (r *remoteTask) Run() {
 	}
 	start := time.Now()
 	next := p.stepAndLock(r.op, r.result)
-	defer p.engine.mu.Unlock()
 	if err := p.runOperation(&r.task, r.op, r.result, next); err != nil {
 		r.result.Status = Result_FAILED
 		r.result.Detail = err.Error()
@@ -112,16 +111,15 @@ func (r *remoteTask) Run() {
 	if r.op.Kind == Operation_SCAN && r.result.StorageReads == 0 {
 		p.scanNanos.Add(int64(time.Since(start)))
 	}
-	p.reply(r.remoteOperation)
+	p.replyAndUnlock(r.remoteOperation)
 }
 
 // Refuse implements admission.Job.
 func (r *remoteTask) Refuse() {
 	p := r.participant
 	p.engine.mu.LockCentral()
-	defer p.engine.mu.Unlock()
 	p.mayRunLatchOnly = false
 	r.result.fail(errOverloaded)
 	p.end(errOverloaded) // it has dropped the buffered operations
-	p.reply(r.remoteOperation)
+	p.replyAndUnlock(r.remoteOperation)
 }

@@ -47,9 +47,9 @@ func (e *Engine) handleOperation(call rpc.Request, operation *Operation) {
 func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 	id, next := vote.TransactionID{Coordinator: op.Coordinator, Start: op.Start}, remoteOperation{call, op, &Result{}}
 	e.mu.LockCentral()
-	defer e.mu.Unlock()
 	p := e.distributed[id]
 	if p == nil && op.IsFirst && op.Kind == Operation_PREPARE && op.Start <= e.refusedThrough {
+		e.mu.Unlock()
 		next.result.fail(errSpeculation)
 		call.Reply(next.result)
 		return nil
@@ -62,14 +62,17 @@ func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 	}
 	switch {
 	case p == nil:
+		e.mu.Unlock()
 		next.result.fail(errEnded)
 		call.Reply(next.result)
 	case p.conn != call.Conn || p.isPrepared() || p.isRunning:
+		e.mu.Unlock()
 		call.Fail(errInvalidOperation)
 	case op.needsAdmission():
 		p.orderOperation(op)
 		p.beginOperation(op)
 		p.allowLatchOnlySteps()
+		e.mu.Unlock()
 		return &remoteTask{remoteOperation: next, participant: p}
 	default:
 		p.orderOperation(op)
@@ -79,34 +82,62 @@ func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 			remaining = p.stepPreceding(op, next.result)
 		}
 		if remaining.isZero() {
-			p.reply(next)
+			p.replyAndUnlock(next)
 		} else {
-			go p.completeOperation(next)
+			e.mu.Unlock()
+			go p.completeOperation(next, remaining.isMiss)
 		}
 	}
 	return nil
 }
 
 // completeOperation runs the rest of an operation that must wait.
-func (p *participant) completeOperation(current remoteOperation) {
+func (p *participant) completeOperation(current remoteOperation, isMiss bool) {
 	p.engine.mu.LockCentral()
-	defer p.engine.mu.Unlock()
-	if err := p.runOperation(current.call.Conn.Context(), current.op, current.result, blocker{needsCentral: true}); err != nil {
+	if err := p.runOperation(current.call.Conn.Context(), current.op, current.result, blocker{isMiss: isMiss, needsCentral: !isMiss}); err != nil {
 		current.result.Status = Result_FAILED
 		current.result.Detail = err.Error()
 	}
-	p.reply(current)
+	p.replyAndUnlock(current)
 }
 
-func (p *participant) reply(finished remoteOperation) {
-	e, call, op, result := p.engine, finished.call, finished.op, finished.result
-	p.finishOperation(result)
-	defer p.answerPendingQueries()
-	barrier, isPrepare := p.getBarrier(), op.Kind == Operation_PREPARE
-	if isPrepare && result.Status != Result_OK {
+// replyAndUnlock ends an operation and releases the central mutex. Rows are encoded outside it.
+func (p *participant) replyAndUnlock(finished remoteOperation) {
+	e, isPrepare := p.engine, finished.op.Kind == Operation_PREPARE
+	p.finishOperation(finished.result)
+	barrier := p.getBarrier()
+	if isPrepare {
+		p.replyToPrepare(finished.call, finished.result)
+	}
+	p.answerPendingQueries()
+	e.mu.Unlock()
+	if !isPrepare {
+		e.sendResult(finished, barrier)
+	}
+}
+
+func (p *participant) replyToPrepare(call rpc.Request, result *Result) {
+	e := p.engine
+	if result.Status != Result_OK {
 		e.Statistics.RefusedPrepares.Add(1)
 		p.end(errEnded)
+		call.Reply(result)
+		return
 	}
+	p.notifyCoordinator(func(timestamp hlc.Timestamp) {
+		result.Timestamp = timestamp
+		if timestamp == 0 {
+			result.fail(p.failure)
+			call.Reply(result)
+		} else {
+			e.replyWhenDurable(call, wal.Barrier{Stamp: p.proposal}, result)
+		}
+	})
+}
+
+// sendResult replies to an operation other than a prepare. It needs no lock.
+func (e *Engine) sendResult(finished remoteOperation, barrier wal.Barrier) {
+	call, op, result := finished.call, finished.op, finished.result
 	if op.Kind == Operation_GET || op.Kind == Operation_CLAIM {
 		for index, value := range result.Values {
 			if value == nil {
@@ -114,20 +145,8 @@ func (p *participant) reply(finished remoteOperation) {
 			}
 		}
 	}
-	if !isPrepare {
-		result.Timestamp = e.Clock.Now()
-	}
+	result.Timestamp = e.Clock.Now()
 	switch {
-	case result.Status == Result_OK && isPrepare:
-		p.notifyCoordinator(func(timestamp hlc.Timestamp) {
-			result.Timestamp = timestamp
-			if timestamp == 0 {
-				result.fail(p.failure)
-				call.Reply(result)
-			} else {
-				e.replyWhenDurable(call, wal.Barrier{Stamp: p.proposal}, result)
-			}
-		})
 	case result.Status == Result_OK && op.Kind == Operation_CONFIRM:
 		e.replyWhenDurable(call, barrier, result)
 	case op.ConfirmsResult && isAccess(op.Kind):
