@@ -29,13 +29,12 @@ run of 6 to 12 s, and each row group had another host, so compare ratios. Other 
 | One mutex (`c1c8c6e`) | 20.5 | 26.8 | 38.0 | | |
 | Reads and writes under latches; each core takes its batch from another range | 21.9 | 38.7 | 63.6 | 96.0 | 20% |
 | Also begin and commit; the log spins and reuses its buffers | 19.3 | 37.7 | 69.1 | 112.5 | 4% |
-@FINAL@
 
 Single changes:
 
 | Change | Without | With |
 |---|---|---|
-@SINGLE@
+| Spinning for a row lock: `hotrow --exact` on two cores, CPU per transaction; one run on a busy machine | 23.3 µs | 19.8 µs |
 | Range locks in interval trees: lock a range and write into it beside 2,000 others (`BenchmarkRangeLockAmongMany`) | 42.9 µs | 2.1 µs |
 
 These were found in profiles and not timed by themselves. The share is that before the change.
