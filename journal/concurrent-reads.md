@@ -26,3 +26,9 @@ Without that check, `TestParallelReadsMatchModel` failed in 0.08 s.
 
 `BenchmarkApply`, 32,768 random keys, on a quiet machine: 808, 689 and 584 ns against 429, 467 and 411. An insert walks up to six rows and copies a tree node
 for every fourth. `Apply` took 2.8% of saturated nodes in the on-sale, and 5% of a node with the ORM schema.
+
+## Write sets
+
+A large transaction's buffer now uses the same arena and hash table. Eight concurrent loads into a random index spent half of the node's time searching each other's write sets.
+A Bloom filter per buffer took that from 6.0 to 4.8 s, and the load from 222,000 to 245,000 rows/s (one run each, on a busy machine). One filter for all buffers would
+need one miss instead of 14, and was not built.

@@ -34,10 +34,7 @@ func appendFilter(buffer []byte, hashes []uint64) []byte {
 	var probe filterProbe
 	for _, hash := range hashes {
 		probe.setHash(hash)
-		bucket := getFilterBucket(buffer[start:], hash)
-		for word, mask := range &probe.masks {
-			binary.LittleEndian.PutUint64(bucket[8*word:], binary.LittleEndian.Uint64(bucket[8*word:])|mask)
-		}
+		probe.setBits(buffer[start:])
 	}
 	return buffer
 }
@@ -55,6 +52,13 @@ func (p *filterProbe) setHash(hash uint64) {
 	p.hash = hash
 	for word := range p.masks {
 		p.masks[word] = 1<<(uint32(hash)*filterSalts[2*word]>>27) | 1<<32<<(uint32(hash)*filterSalts[2*word+1]>>27)
+	}
+}
+
+func (p *filterProbe) setBits(filter []byte) {
+	bucket := getFilterBucket(filter, p.hash)
+	for word, mask := range &p.masks {
+		binary.LittleEndian.PutUint64(bucket[8*word:], binary.LittleEndian.Uint64(bucket[8*word:])|mask)
 	}
 }
 

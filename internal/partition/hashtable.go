@@ -40,7 +40,7 @@ func (t *hashTable) initialize(expectedKeyCount int) {
 	for slotCount < 2*expectedKeyCount {
 		slotCount *= 2
 	}
-	t.initialSlots = make([]atomic.Uint64, slotCount)
+	t.initialSlots, t.keyCount = make([]atomic.Uint64, slotCount), 0
 	t.slots.Store(&t.initialSlots)
 }
 

@@ -34,6 +34,8 @@ type writeBuffer struct {
 	// latest holds the last write of each key among writes[:hashedCount].
 	latest      hashTable
 	hashedCount int
+	// filter has the keys of latest in a tenth of its memory. Concurrent loads search each other's buffers for every key.
+	filter []byte
 }
 
 // bufferedWrite is the header of a keyed record. Its value follows the key unless it is retained.
@@ -78,8 +80,10 @@ func (w *WriteSet) HasBufferedWrites(snapshot hlc.Timestamp) bool {
 // Get is Partition.Get that also reports whether key was written. read.NewestCommit must be 0.
 func (w *WriteSet) Get(read *Read, key []byte) (value []byte, isWritten, ok bool) {
 	if w.HasBufferedWrites(read.Snapshot) {
+		var probe filterProbe
+		probe.setHash(hashKey(key))
 		for _, b := range [...]*writeBuffer{w.active, w.frozen} {
-			if address, found := b.find(key); found {
+			if address, found := b.find(key, &probe); found {
 				return b.getValue(address), true, true
 			}
 		}
@@ -149,22 +153,34 @@ func (b *writeBuffer) getValue(address arenaAddress) []byte {
 }
 
 // find returns the latest write of key. b may be nil.
-func (b *writeBuffer) find(key []byte) (address arenaAddress, found bool) {
+func (b *writeBuffer) find(key []byte, probe *filterProbe) (address arenaAddress, found bool) {
 	if b == nil {
 		return 0, false
 	}
-	if b.hashedCount == 0 {
+	if b.hashedCount < len(b.writes) {
+		b.hashNewWrites()
+	}
+	if probe.getUnsetBits(b.filter) != 0 {
+		return 0, false
+	}
+	address, _, found = b.latest.find(&b.arena, key, probe.hash)
+	return address, found
+}
+
+func (b *writeBuffer) hashNewWrites() {
+	if filterBytes := getFilterBytes(cap(b.writes)); len(b.filter) < filterBytes {
+		b.filter, b.hashedCount = make([]byte, filterBytes), 0
 		b.latest.initialize(cap(b.writes))
 	}
-	for _, added := range b.writes[b.hashedCount:] {
-		addedKey := b.arena.getKey(added)
-		hash := hashKey(addedKey)
-		_, slot, _ := b.latest.find(&b.arena, addedKey, hash)
-		b.latest.insert(slot, hash, added)
+	var probe filterProbe
+	for _, address := range b.writes[b.hashedCount:] {
+		key := b.arena.getKey(address)
+		probe.setHash(hashKey(key))
+		probe.setBits(b.filter)
+		_, slot, _ := b.latest.find(&b.arena, key, probe.hash)
+		b.latest.insert(slot, probe.hash, address)
 	}
 	b.hashedCount = len(b.writes)
-	address, _, found = b.latest.find(&b.arena, key, hashKey(key))
-	return address, found
 }
 
 // sortElement stands for a write. Most comparisons need only its abbreviation, and so miss no CPU cache.
