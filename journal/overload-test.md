@@ -32,7 +32,7 @@ loaded nodes exchanged 1,580 ranges in 20 s.
 | Removed: rescaling peaks after a scale-in | 300 nodes to 4 | 11.0 min | 10.8 min |
 
 The return delay and the exclusion of queues stay without support from the simulator, as do the autoscaler's jitter bound and backlog test, which it does not tell apart on one seed.
-The three packages have 35 named constants, and there are 4 defaults; there were 53 in all. Part of that is reuse: several values are now small multiples of one constant. The aim of 25 is missed.
+The three packages have 36 named constants, and there are 4 defaults; there were 53 in all. Part of that is reuse: several values are now small multiples of one constant. The aim of 25 is missed.
 
 ## Real runs
 

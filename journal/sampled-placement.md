@@ -31,7 +31,7 @@ Closed-loop unit tests with modelled CPU time (`coaccess_test.go`):
 |---|---|---|
 | Eight tables by tenant, from one overloaded node to four; 8 or 10,000 tenants | 1.00 | 1 |
 | The same, from two tables on each node | 4.00 to 1.00 | 1 |
-| Two sharded tables with two indexes each, and a third table; 12 nodes | 2.9; about 5.5 at random | 4 |
+| Two sharded tables with two indexes each, and a third table; 12 nodes | 2.9; about 5.5 at random | 3 |
 
 Without followers the first two fail, and without regrouping the second. A real TPC-C with 8 warehouses on four nodes ended with seven warehouses whole and an index of
 another group cut to match. Its throughput on a quiet machine was not measured.
@@ -47,6 +47,7 @@ uses each of its ranges, so a plan stalls all of them, and its IDs give no place
 | Followers may be cut anywhere | Real TPC-C: 40 ranges, many holding the lines of one order | A transaction counts once, and cuts lie between first columns or shards |
 | Nine samples are needed for any price | Three small tables were separated in the first report of a load | A t-test, for which three equal samples suffice |
 | Only overloaded nodes split ranges | Two tables on each of four nodes are balanced, so nothing moved | Regrouping evaluates all children together, and undoes them if they do not gain |
+| An exchange always costs 60 µs | sysbench stayed on one node at a load of 0.7, beside three empty ones. Spread by hand, each had 0.2, so an exchange added 4 to 30 µs. | 15 µs in moves for load; everywhere, it prevented regrouping. Shown in a unit test only. Capping the price at half of the moved load failed: the reward for following was not capped, so all tables moved from node to node. |
 | Samples are reported one interval after they begin | Transactions in a lock queue lacked their later keys, and needed a memory of one minute | They are reported when they end |
 
 ## Not built

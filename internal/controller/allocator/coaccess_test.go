@@ -143,3 +143,19 @@ func TestRandomWorkloadsGiveValidIntents(t *testing.T) {
 	}
 	require.Greater(t, planCount, 24)
 }
+
+// As in sysbench, each transaction uses 18 rows of random tables, so the first table to leave adds the most exchanges.
+func TestOverloadedNodeIsRelievedAlthoughEveryMoveAddsExchanges(t *testing.T) {
+	c := newTenantCluster(t, 1, getFirstNode)
+	c.useCost = 25 * time.Microsecond
+	c.drawRoutes = func() (routes [][]byte) {
+		for range 18 {
+			routes = append(routes, getGroupRoute(keys.FirstUserID+keys.GroupID(c.random.IntN(8)), c.random.Int()))
+		}
+		return routes
+	}
+	c.runLoad(1920, 20*time.Second)
+	require.Len(t, c.loads, 4)
+	require.Less(t, c.getHighestLoad(), 0.8, "one node has 0.86")
+	require.LessOrEqual(t, c.planCount, 3)
+}

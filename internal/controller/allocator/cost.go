@@ -14,8 +14,10 @@ import (
 const (
 	// handoffCost is the least difference of prices at which a range moves.
 	handoffCost = 0.2
-	// exchangeCost is the CPU time of one exchange on each of the two nodes.
-	exchangeCost = 60 * time.Microsecond
+	// exchangeCost is the CPU time of one exchange on each of the two nodes. Between busy nodes, many share a packet and cost
+	// batchedExchangeCost. Moves for load assume that, so that an overloaded node does not keep its ranges beside empty nodes.
+	exchangeCost        = 60 * time.Microsecond
+	batchedExchangeCost = 15 * time.Microsecond
 	// A change of the exchange rate is sampling noise below minDeviations standard deviations.
 	minDeviations = 3
 	// returnDelay is how long a range stays away from a node that it left.
@@ -68,9 +70,9 @@ type nodeChange struct {
 }
 
 // listChanges returns the change of target, and then that of each source. The measured load of a segment includes its
-// present exchanges and moves with it, so only the change of their rate is added, at both ends.
-func listChanges(moved []*segment, target *Node, exchangeRate float64) []nodeChange {
-	exchanges := usage{Load: exchangeRate * exchangeCost.Seconds()}
+// present exchanges and moves with it, so only exchangeLoad, their change, is added, at both ends.
+func listChanges(moved []*segment, target *Node, exchangeLoad float64) []nodeChange {
+	exchanges := usage{Load: exchangeLoad}
 	changes := []nodeChange{{exchanges, target}}
 	for _, current := range moved {
 		index := slices.IndexFunc(changes, func(change nodeChange) bool { return change.node == current.node })
@@ -106,7 +108,11 @@ func (p *planner) getGain(moved []*segment, target *Node) float64 {
 		return math.Inf(-1)
 	}
 	exchangeRate, blockingRate := p.estimateExchanges(moved, target)
-	changes := listChanges(moved, target, exchangeRate)
+	cost := batchedExchangeCost
+	if p.reason == ReasonCoAccess {
+		cost = exchangeCost
+	}
+	changes := listChanges(moved, target, exchangeRate*cost.Seconds())
 	utilization := (target.Load + changes[0].Load) / target.Cores
 	var increase float64
 	for _, change := range changes {
