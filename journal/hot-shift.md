@@ -99,3 +99,36 @@ in its first run the host withheld CPU time. So the gain at five times a node's 
 | 230, 50, 0, 50 | 200, never, 1,120, 110 |
 | 40, 0, 70, 0 | 40, 80, 20, 0 |
 | 0, 50, 30, 30 | 40, 40, 30, 30 |
+
+## One shift, traced
+
+Temporary log lines, with 3 ms added to round trips; 8 one-core nodes, 20,000 requests/s on the hot show. Milliseconds after the shift, for five shifts of one run:
+
+| Burst detected | Planned | Routes closed | Record at the source | Release durable | Targets loaded | p99 below 100 ms |
+|---|---|---|---|---|---|---|
+| 11 to 17 | 16 to 33 | 21 to 36 | 36 to 57 | 67 to 83 | 79 to 120 | 0 to 40 |
+
+At 56,000/s it took 69 to 132 ms from detection to the durable release; that run's latencies are void, because its requests queued before they reached the nodes. So the protocol is near its floor,
+and an owner that splits to nodes granted in advance would save the 25 to 40 ms between detection and the record. It remains unbuilt. The slow shifts on separate machines were the policy's:
+
+| Case | Evidence | Change |
+|---|---|---|
+| The burst is reported when its rate is still low | 33,000/s went to 3 and 5 of 16 nodes. One child saturated its node, for a p99 of 1 s. | It is divided as if four times as large, with three samples per child |
+| That child waits for the overload test | 2.7 s | A burst's child that saturates its node is split after 1 s |
+| The show was hot before, and its ranges share a node | A shift with no split, and 314 moves instead; inferred from the log | Bursts are summed per node |
+| The range is in transit | By reading: the burst expired during the move, and the target's report was taken for a backlog | The burst waits for the move |
+
+None of these has been measured on separate machines yet.
+
+## Standing hash placement
+
+The commit "Try standing hash placement of shows" hashes the section into one of 16 shards, so that a show is always on all nodes. Three one-core nodes on four cores of a busy machine, 10,000 requests/s
+with 80% on the hot show; p99 of the first second after each shift, in ms:
+
+| Ranges | Hashed |
+|---|---|
+| 127, 150, 118, 149 | 88, 97, 301, 113 (the last two began with a backlog) |
+| 99, 86, 81, 86 | 52, 54, 70, 55 |
+
+Hashing has no pause: a shift does not show in the latencies. Ranges delay the requests of the first 60 to 120 ms by up to 100 ms. No table option was built. Sixteen shards are few
+for 120,000 requests/s, a scan of one show visits all of them, and primary keys that are sharded by a later column have no tests.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"spate/internal/cluster"
@@ -48,11 +47,6 @@ func (l *leader) splitAt(ctx context.Context, request *cluster.Boundaries) error
 	for _, route := range request.Routes {
 		if len(route) < keys.GroupLength || len(route) > maxBoundaryBytes || !keys.AllRoutes().Contains(route) {
 			return fmt.Errorf("boundary %.32x is not a route of %d to %d bytes", route, keys.GroupLength, maxBoundaryBytes)
-		}
-	}
-	for i, r := range request.Routes {
-		if g := keys.GetGroup(r); os.Getenv("SPATE_HASH") != "" && g.IsSharded() {
-			copy(r, keys.AppendGroup(nil, g+1+keys.GroupID(i%16)))
 		}
 	}
 	routes := sortRoutes(request.Routes)

@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -132,9 +131,6 @@ func getKeyFamily(t *types.Type) string {
 func (c *change) getNamedGroup(name string) keys.GroupID {
 	if c.allocations.Groups[name] == 0 {
 		c.allocations.Groups[name] = c.allocateGroup()
-		if os.Getenv("SPATE_HASH") != "" && name == "column=show_id integer" {
-			c.allocations.Groups[name] = keys.NewShardedGroup(c.allocations.Groups[name], keys.ByHash, 1)
-		}
 	}
 	return c.allocations.Groups[name]
 }
