@@ -112,7 +112,7 @@ func (s *Shard) insertEntry(entry *Entry) {
 	entry.hash = maphash.Bytes(hashSeed, entry.key)
 	s.linkEntry(entry)
 	s.entryCount++
-	if int(s.entryCount) > len(s.buckets) {
+	if 2*int(s.entryCount) > len(s.buckets) {
 		s.resizeBuckets(4 * len(s.buckets))
 	}
 }
@@ -124,8 +124,8 @@ func (s *Shard) deleteEntry(entry *Entry) {
 	}
 	*reference = entry.next
 	s.entryCount--
-	if len(s.buckets) > maxSparseBucketCount && 16*int(s.entryCount) < len(s.buckets) {
-		s.resizeBuckets(len(s.buckets) / 4)
+	if len(s.buckets) > maxSparseBucketCount && 256*int(s.entryCount) < len(s.buckets) {
+		s.resizeBuckets(max(len(s.buckets)/64, maxSparseBucketCount))
 	}
 }
 

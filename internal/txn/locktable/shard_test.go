@@ -39,3 +39,19 @@ func TestEntriesSurviveResizeAndMove(t *testing.T) {
 		require.LessOrEqual(t, len(shards[index].buckets), maxSparseBucketCount)
 	}
 }
+
+// A large statement fills a shard and empties it, again and again.
+func BenchmarkLockManyKeys(b *testing.B) {
+	lockedKeys := make([][]byte, 30_000)
+	for index := range lockedKeys {
+		lockedKeys[index] = keys.AppendInteger(keys.AppendPrefix(nil, keys.FirstUserID, keys.FirstUserID), int64(index))
+	}
+	table, shard := New(func(ShardSet) {}), NewShard(0)
+	for b.Loop() {
+		owner := &Owner{}
+		for _, key := range lockedKeys {
+			shard.Grant(owner, shard.Find(key), key, Request{Mode: Exclusive})
+		}
+		table.End(owner)
+	}
+}
