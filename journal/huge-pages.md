@@ -30,3 +30,9 @@ One saturated two-core node with 12.7 million rows, on a quiet machine: 32,600, 
 with small pages.
 
 The highest peaks of `TestMeasureMemory` were 123 of 128 MiB and 462 of 512, in one run each. The start takes 8 ms and 2 MB more with the default limit, and 19 ms and 9 MB at the cap of 8 GiB.
+
+## Cost of a growing heap
+
+This virtual machine reports free huge pages to its host, which takes their memory back. The first touch of one then takes 7 ms: 512 MiB took 1.8 s, against 0.3 s with small
+pages, which reuse fragments that the host still backs. While 10,000 lock waiters arrived, such faults took 22% of two nodes' time. The nodes above were new, so their gain includes
+this cost. Its effect on the p99 of a ramp was not measured by itself. Touching the heap in advance was not built, because it would raise the memory of an idle node.
