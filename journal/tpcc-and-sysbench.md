@@ -21,3 +21,21 @@ Not built:
 
 - Read copies of a whole range that never changes. They need revocation by range, and a model.
 - An addition that is confirmed before the previous additions are durable. It would shorten a payment by a storage round, and amends I1.
+
+On a quiet machine, 32 warehouses on four one-core nodes did 52,100 tpmC with 320 clients and 67,400 with 480 (14 cores, one 15 s run each; 76 and 2 transactions
+failed). PostgreSQL did 43,300 on six cores and 16 warehouses, with 2,191 failures. One node and 16 were not reached in that run.
+
+## sysbench
+
+The retries are real overlaps of a 100-row range with another writer, and follow the clients per row: 4% with 128 clients on 2,000,000 rows, and 12% with 256 on 1,200,000.
+
+A quiet machine gave 1,170 per second on one node, 950 to 1,340 on four and 800 to 930 on 16, with up to 1,024 clients; PostgreSQL gave 1,860 on six cores.
+The guess was that remote statements cost too much. They do not. On four shared cores, at about 19,000 statements/s:
+
+| Placement | Load of the nodes |
+|---|---|
+| By the allocator, with an exchange priced at 60 µs | 0.61, 0, 0, 0 |
+| By hand, two tables each | 0.17, 0.22, 0.19, 0.16 |
+| By the allocator, with 15 µs in moves for load | 0.38, 0.07, 0.17, 0.12 |
+
+The first table to move adds the most exchanges for its load, so a greedy search with the high price never started. The placement is still uneven.
