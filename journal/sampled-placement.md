@@ -36,9 +36,14 @@ Closed-loop unit tests with modelled CPU time (`coaccess_test.go`):
 Without followers the first two fail, and without regrouping the second. A real TPC-C with 8 warehouses on four nodes ended with seven warehouses whole and an index of
 another group cut to match. Its throughput on a quiet machine was not measured.
 
-**The ORM sale still does not scale.** On separate machines a ramp collapsed at 17,000 to 24,000/s, with the first version below. On 12 cores of one machine, with
-3 ms added to round trips, two autoscaled ramps reached 14,000/s on 8 nodes, but their p99 was 240 to 2,400 ms from the first split at 5,000 to 7,000/s. Nearly every write
-uses each of its ranges, so a plan stalls all of them, and its IDs give no placement with few exchanges.
+The ORM sale, autoscaled on separate machines, one ramp to 60,000/s each. The engine changed too, so these are not gains of the allocator alone.
+
+| Code | Result |
+|---|---|
+| `1b3e16a` | Collapse at 17,000 to 24,000/s, which began in the second of a split for a false burst |
+| `d04af4d` | About 50,000/s on 24 or more nodes, with failures at the peak. Up to 34,000/s, seconds without a plan have a p99 below 250 ms, and those with one up to 900 ms. |
+
+Nearly every write uses each range, so a plan stalls all of them. A hot shift raised no burst, because the range of the show's sections was already warm. It waited 1 to 2.4 s for the overload test.
 
 ## What failed
 
