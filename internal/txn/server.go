@@ -46,6 +46,10 @@ func (e *Engine) handleOperation(call rpc.Request, operation *Operation) {
 // startOperation runs op, on a new goroutine if it must wait, or returns the task that will.
 func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 	id, next := vote.TransactionID{Coordinator: op.Coordinator, Start: op.Start}, remoteOperation{call, op, &Result{}}
+	var added *participant
+	if op.IsFirst {
+		added = &participant{engine: e, id: id, conn: call.Conn}
+	}
 	e.mu.LockCentral()
 	p := e.distributed[id]
 	if p == nil && op.IsFirst && op.Kind == Operation_PREPARE && op.Start <= e.refusedThrough {
@@ -54,7 +58,7 @@ func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 		call.Reply(next.result)
 		return nil
 	} else if p == nil && op.IsFirst {
-		p = &participant{engine: e, id: id, conn: call.Conn}
+		p = added
 		p.owner.Priority = op.Priority
 		e.distributed[id] = p
 		e.Clock.Observe(op.Snapshot)

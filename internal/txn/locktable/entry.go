@@ -52,6 +52,9 @@ type Entry struct {
 	waiters []*Owner
 	// firstWrite and lastWrite are the ends of the list of all prepared locks with a write, which ascends by proposal.
 	firstWrite, lastWrite *Lock
+	// These two locate an entry with a prepared write in Shard.preparedKeys.
+	isSorted      bool
+	unsortedIndex int32
 	// shardSet is a copy of shard.set, whose cache line other cores change.
 	shardSet ShardSet
 	// sharedColumns is a superset of what locks read, writtenColumns of what they write, and preparedColumns of what prepared ones

@@ -93,7 +93,7 @@ func (e *Entry) appendPreparedWrite(lock *Lock) {
 	lock.earlierWrite = e.lastWrite
 	if e.lastWrite == nil {
 		e.firstWrite = lock
-		e.shard.preparedKeys.Set(asString(e.key), e)
+		e.shard.preparedKeys.add(e)
 	} else {
 		e.lastWrite.laterWrite = lock
 	}
@@ -113,7 +113,7 @@ func (e *Entry) removePreparedWrite(lock *Lock) {
 	}
 	if e.firstWrite == nil {
 		e.preparedColumns = 0
-		e.shard.preparedKeys.Delete(asString(e.key))
+		e.shard.preparedKeys.remove(e)
 	}
 }
 

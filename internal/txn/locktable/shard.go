@@ -8,8 +8,6 @@ import (
 	"sync"
 	"unsafe"
 
-	"github.com/tidwall/btree"
-
 	"spate/internal/hlc"
 	"spate/internal/keys"
 )
@@ -42,19 +40,16 @@ type Shard struct {
 	set        ShardSet
 	entryCount int32
 	// buckets is a hash table with chaining. Unlike a map it shrinks, so a large transaction does not leave every lookup a cache miss.
-	buckets []*Entry
-	// preparedKeys holds the entries that a prepared transaction writes, and the empty key, which keeps the root allocated.
-	preparedKeys btree.Map[string, *Entry]
+	buckets      []*Entry
+	preparedKeys preparedKeys
 }
 
 // NewShard returns an empty shard. index must be below ShardCount.
 func NewShard(index int) Shard {
-	s := Shard{set: 1 << index, buckets: make([]*Entry, minBucketCount)}
-	s.preparedKeys.Set("", nil)
-	return s
+	return Shard{set: 1 << index, buckets: make([]*Entry, minBucketCount)}
 }
 
-func (s *Shard) hasPreparedWrites() bool { return s.preparedKeys.Len() > 1 }
+func (s *Shard) hasPreparedWrites() bool { return s.preparedKeys.count > 0 }
 
 // GetShardSet returns the set that contains only s.
 func (s *Shard) GetShardSet() ShardSet { return s.set }
@@ -132,15 +127,15 @@ func (s *Shard) deleteEntry(entry *Entry) {
 // MoveEntries moves each entry of s to the shard that findShard returns for its key. It requires the latches of those too.
 func (s *Shard) MoveEntries(findShard func(key []byte) *Shard) {
 	for _, entry := range slices.Collect(listEntries(s.buckets)) {
-		key, target := asString(entry.key), findShard(entry.key)
+		target := findShard(entry.key)
 		if target == s {
 			continue
 		}
 		s.deleteEntry(entry)
 		target.insertEntry(entry)
 		if entry.firstWrite != nil {
-			s.preparedKeys.Delete(key)
-			target.preparedKeys.Set(key, entry)
+			s.preparedKeys.remove(entry)
+			target.preparedKeys.add(entry)
 		}
 	}
 }
@@ -166,12 +161,16 @@ func (s *Shard) FindPreparedWriter(read *Read, after, through hlc.Timestamp) (*O
 }
 
 // VisitPreparedEntries calls visit for the entries in span that a prepared owner writes, in key order or its reverse,
-// until it returns false.
+// until it returns false. span must lie within one index.
 func (s *Shard) VisitPreparedEntries(span keys.Span, isReverse bool, visit func(*Entry) bool) {
+	if !s.hasPreparedWrites() {
+		return
+	}
+	sorted := s.preparedKeys.sortIndex(span.Start)
 	start, end := asString(span.Start), asString(span.End)
 	if isReverse {
-		s.preparedKeys.Descend(end, func(key string, entry *Entry) bool { return key == end || key >= start && visit(entry) })
+		sorted.Descend(end, func(key string, entry *Entry) bool { return key == end || key >= start && visit(entry) })
 	} else {
-		s.preparedKeys.Ascend(start, func(key string, entry *Entry) bool { return key < end && visit(entry) })
+		sorted.Ascend(start, func(key string, entry *Entry) bool { return key < end && visit(entry) })
 	}
 }

@@ -55,3 +55,19 @@ func BenchmarkLockManyKeys(b *testing.B) {
 		table.End(owner)
 	}
 }
+
+// Each transaction prepares four writes, and ends after 200 later ones have prepared.
+func BenchmarkPrepareAmongMany(b *testing.B) {
+	table, shard := New(func(ShardSet) {}), NewShard(0)
+	var owners [200]Owner
+	for number := uint64(1); b.Loop(); number++ {
+		owner := &owners[number%uint64(len(owners))]
+		table.End(owner)
+		*owner = Owner{}
+		for index := range keys.IndexID(4) {
+			key := keys.AppendInteger(keys.AppendPrefix(make([]byte, 0, 24), keys.FirstUserID+index, keys.FirstUserID), int64(number*7919%100_003))
+			shard.Grant(owner, nil, key, Request{Mode: Exclusive}).PushWrite(Write{Columns: row.AllColumns})
+		}
+		table.Prepare(owner, Preparation{Proposal: number, Rank: number})
+	}
+}
