@@ -58,3 +58,17 @@ Now three batches of 32 are in flight per source, a target loads four at once in
 Sending all blocks from the source would cost the saturated node an estimated 0.3 to 0.5 s of CPU time. Warming before registration gains at most the 100 ms that a process takes to start.
 
 Batches of 32 spread a source's releases over more slots, so those that become warm within 20 ms share one.
+
+In `TestMeasureMassHandoff` the balancer now moves about 3,900 ranges to the new nodes while the test's commands move 2,000, so its figures no longer compare with earlier ones.
+
+| Machine and window | 2,000 commands, s | Worst 5 s p99 without / with moves, ms | Gap p99, ms |
+|---|---|---|---|
+| 16 cores whose host withheld CPU time; 10,000 requests/s; 4 MiB | 1.1, 1.3, 1.6 | 51 / 111, 92 / 116, 61 / 138 | 256, 315, 337 |
+| 20 shared cores; 6,000 requests/s, tickets of 500 bytes; 4 MiB | 0.8, 1.0 | 49 / 90, 57 / 74 | 188, 138 |
+| The same, 2 MiB | 1.0, 1.0 | 90 / 77, 49 / 61 | 110, 176 |
+| The same, 1 MiB | 1.1, 2.0 | 62 / 65, 48 / 58 | 131, 173 |
+
+A larger window costs about 20 ms of p99 where nobody needs relief. It was kept because in a ramp the backlog costs more.
+
+We first blamed the window for the gaps. But nearly all probes have their longest gap at one instant. In one run that sent the commands 2.5 s later, that instant moved with them and preceded their
+first release, and the balancer's 4,021 moves in 0.9 s were no probe's longest gap. The 2,000 concurrent commands come from the process of the probes; which process stalls was not found.

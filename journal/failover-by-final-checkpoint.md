@@ -46,3 +46,5 @@ later and needed 4 s more for their share. So most of the window is backlog, and
 | Successors warmed their first 128 ranges, and then paused for 500 ms | No pause. In the simulator, 189 of 384 ranges were cold 100 ms after the failover, and none is now. |
 | The checkpoint and the log were read only after the seal was recorded | The slots that a heartbeat showed durable are replayed meanwhile. The gain was not measured; an idle log shows none. |
 | The median gap of all partitions after a kill had risen from 53 to about 100 ms. A replacement that starts at once registers before the recovery ends, and the balancer moved 1,338 healthy ranges to it. | The replacement stays empty for the ranges of the failed node |
+
+Afterwards `TestMeasureOutages` had median gaps of 68, 61 and 74 ms after a kill, and outages of 0.56 to 0.61 s, which is unchanged.
