@@ -56,6 +56,19 @@ A large `COPY` kept one span per index as the bounds of its spilled keys. In a s
 `COPY`: 29% of the CPU time. With a span per shard it was below 9% early in a load and 15% later. The load is still limited by the one node that has all seats, because a range
 does not move during a bulk write. That node writes under its central mutex, and spends 30% on the filters of overlapping files.
 
+## Where it stands
+
+Autoscaled two-core nodes. These figures come with no history check.
+
+| Run | Result |
+|---|---|
+| Separate machines, `1b3e16a`, 1,200/s more each second | Late from 17,000/s. A node also crashed, and range locks were still in lists. |
+| Separate machines, `d04af4d`, 600/s more each second | p99 of 120 to 250 ms up to 33,000/s in most seconds without moves, and 300 to 950 ms with them. Requests go unsent from 53,000/s. |
+| One quiet machine with delayed messages, `be916ae`, at most 12 nodes, to 45,000/s in 35 s, three runs | All stalled for over 10 s from about 16,000/s. Two recovered to a p99 of 173 and 202 ms at 35,000/s, and one completed 45,000/s at 390 to 530 ms. |
+
+At 46,000/s the hot show's row took 0.5 cores. The busiest ranges were that show's sections, at 1.3 and 0.9 cores and not yet split. The remaining cost in latency is mostly
+moves: the balancer made a plan every 1 to 4 s. The cause of the stall on one machine is not established. Four nodes are full at that rate, and the IDs of `holds` leave shard 0 at about the same time.
+
 ## Not built
 
 - IDs chosen so that a new row lands on the coordinator. It would save a participant, but consume up to 4,096 values per step of a session.
