@@ -54,6 +54,18 @@ The last two are used, switching after 8 s of refusals. One node, 30,000/s on 14
 17,000/s: goodput averaged 5,600/s in seconds 3 to 9, and 14,600/s afterwards. A client that queues for longer than a second before it gets a connection sees no goodput
 in any order.
 
+## Dips under lasting overload
+
+At three times the capacity of two one-core nodes, single seconds had half the usual goodput. The cause is not established. On a busy machine, with each node's CPU time recorded
+every second of one run, goodput was usually 28,000 to 38,000/s:
+
+| Dip | Meanwhile |
+|---|---|
+| To 13,000 to 20,000/s | Both nodes were only 50 to 80% busy, and waited for a core more than usual. A node's queue holds 10 to 20 ms of work, so a proxy that waits longer for a core probably lets it run empty. |
+| To 24,000 to 29,000/s, twice | One node's heap grew, and its system time rose from 4% to 10 and 23% |
+
+In a 12 s trace of another run, a collection took at most 145 ms and background work 5% of the CPU time, so neither explains a halved second.
+
 ## What failed
 
 - Probes for the whole node shared one queue. Later ones waited for less than a round and were divided by fewer senders, so the queue was 57 ms long
@@ -65,4 +77,6 @@ in any order.
 ## Not built
 
 - A second connection for outcomes. New operations now leave the reader at once, so outcomes wait only for decoding, and an abort cannot overtake its prepare.
+- Credits for remote operations that go first to transactions which hold locks. On three one-core nodes, the ORM schema completed 4,600 requests/s with 300 connections and
+  7,200/s with 5,000, but its p99 rose from 0.16 to 3.5 s (one run each, busy machine).
 - Standing hash placement of a hot table, as the alternative to splitting it.

@@ -20,6 +20,14 @@ The median had risen by only 6 ms, so the cause was a rare stall. Execution trac
 At 5,000 requests/s, the third change took the p99 from 257 to 53 ms, the node's memory from 590 to 292 MiB, and marking from 230 ms to 50 to 110. The first two changes showed no
 gain in p99 by themselves: 612 ms with them and 367 ms without, at 10,000/s, which is within the noise of that machine.
 
+With all processes on four shared cores:
+
+| Beside | Requests/s | Alone | Beside it |
+|---|---|---|---|
+| 200 scanning reports, 30 s; the balancer moved about 30 partitions | 10,000 | 72 ms | 126 ms |
+| One export after another | 5,000 | 52 ms | 52 ms |
+| An idle transaction | 5,000 | 54 ms | 49 ms |
+
 A lone scan keeps large batches, because each costs it a round trip.
 
 A pause after every slice that overran its quantum, meant to leave idle time to the collector, gave 269 ms in that comparison. It treats the symptom, and was not kept.
