@@ -196,7 +196,7 @@ func (w *worker) handBackIfMoved() *protocol.Reply {
 	if len(route) == 0 && w.txn != nil {
 		route = w.txn.GetHomeRoute()
 	}
-	if !w.canRerun() || len(route) == 0 {
+	if !w.canHandBack() || len(route) == 0 {
 		return nil
 	}
 	if located, isLocal := w.server.config.Node.Locate(route); !isLocal {

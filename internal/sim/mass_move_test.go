@@ -90,6 +90,11 @@ func TestThousandsOfRangesMoveUnderLoadInFewSlots(t *testing.T) {
 func isReshape(record *nodestate.Record) bool { return record.Kind == nodestate.Record_RESHAPE }
 
 func TestReleaseOutlastsSlowOutcome(t *testing.T) {
+	t.Run("rerunnable holder", func(t *testing.T) { checkReleaseWithSlowOutcome(t, kv.Options{IsRerunnable: true}) })
+	t.Run("interactive holder", func(t *testing.T) { checkReleaseWithSlowOutcome(t, kv.Options{}) })
+}
+
+func checkReleaseWithSlowOutcome(t *testing.T, holder kv.Options) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		source := s.nodes[0]
 		// Storage is slow with the voter's slots for everyone, so the voter is not sealed.
@@ -98,7 +103,7 @@ func TestReleaseOutlastsSlowOutcome(t *testing.T) {
 		vote := s.holdRequests(func(p *Process, request memstore.Request) bool {
 			return isSlotPut(p, request) || isSlotProbe(p, request)
 		})
-		commit := startCall(s.beginWith(source, kv.Options{IsRerunnable: true}).put(0, 1).put(1, 1).commit)
+		commit := startCall(s.beginWith(source, holder).put(0, 1).put(1, 1).commit)
 		vote.waitForHit(nil)
 		move := startCall(func() error {
 			return s.Admin.MovePartition(s.ctx, s.getView().FindRange(encodeRoute(0)).Id, s.nodes[2].ID)
@@ -107,6 +112,12 @@ func TestReleaseOutlastsSlowOutcome(t *testing.T) {
 		WaitUntil(t, "the intent is recorded", func() bool { intents = s.getView().Intents; return len(intents) > 0 })
 		time.Sleep(settleDelay)
 
+		if !holder.IsRerunnable {
+			require.NoError(t, runOnce(s.ctx, source.Engine, kv.Options{}, func(txn kv.Txn) error {
+				return putAmount(s.ctx, txn, encodeKey(ledgerIndex, 0), 1)
+			}), "the range stays open while the move is postponed")
+			time.Sleep(2 * time.Second)
+		}
 		start, writer := time.Now(), s.begin(source)
 		requireRetryable(t, kv.Move, putAmount(s.ctx, writer, encodeKey(ledgerIndex, 0), 1))
 		require.Less(t, time.Since(start), 2*time.Second)

@@ -12,6 +12,7 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/objstore/memstore"
 )
 
 func (s *sqlScenario) readTotal(id int64) int64 {
@@ -221,4 +222,28 @@ func TestFixedSnapshotIncludesCommitOfDeadNodeWithFastClock(t *testing.T) {
 		s.waitForOwner(1, s.nodes[1])
 		require.EqualValues(t, 7, reader.read(1, kv.Snapshot))
 	})
+}
+
+func TestLateFirstReadMeetsMove(t *testing.T) {
+	for name, begin := range map[string]string{"single request": "", "read only": "BEGIN READ ONLY"} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				const query = "SELECT CASE WHEN pg_sleep($2::int) IS NOT NULL THEN (SELECT total FROM counters WHERE id = $1) END"
+				for id := range int64(30) { // the proxy learns the route
+					_, err := s.client.query(query, id%3, 0)
+					require.NoError(t, err)
+				}
+				s.client.mustRunScript(begin)
+				read := startCall(func() error {
+					_, err := s.client.query(query, 0, 3)
+					return err
+				})
+				time.Sleep(2800 * time.Millisecond)
+				release := s.holdRequests(matchRecords(s.nodes[0].Process, memstore.AfterEffect, isReshape))
+				time.AfterFunc(300*time.Millisecond, release.release)
+				s.move(keys.AppendInteger(s.group, 0), s.nodes[1])
+				require.NoError(t, read.wait(t))
+			})
+		})
+	}
 }

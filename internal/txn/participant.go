@@ -415,7 +415,7 @@ var (
 	errPrepareConflict = &kv.RetryError{Cause: kv.Conflict, Detail: "a concurrent transaction is committing on the same data"}
 	errSnapshotTooOld  = &kv.RetryError{Cause: kv.Conflict, Detail: "the versions that the transaction read are no longer retained"}
 	errDeadlock        = &kv.RetryError{Cause: kv.Deadlock, Detail: "the transaction was the youngest in a cycle of lock waits"}
-	errMoved           = &kv.RetryError{Cause: kv.Move, Detail: "a partition that the transaction used has moved"}
+	errMoved           = &kv.RetryError{Cause: kv.Move, Detail: "a partition that the transaction used has moved", HasNewOwner: true}
 	errNodeLost        = &kv.RetryError{Cause: kv.Move, Detail: "the connection to a node that the transaction used was lost"}
 	errUnavailable     = &kv.RetryError{Cause: kv.Move, Detail: fmt.Sprintf("a partition had no reachable owner for %v", unavailableTimeout)}
 	errSchemaChanged   = &kv.RetryError{Cause: kv.SchemaChange, Detail: "a concurrent transaction changed an object that this one used"}

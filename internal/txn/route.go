@@ -328,7 +328,7 @@ func (t *Txn) waitForOwner(ctx context.Context, owner uint64, route []byte, dead
 		t.failure = errUnavailable
 	case e.hasOutage(owner) && e.Cluster.Locate(route).Owner == owner:
 		t.failure = errOutage
-	case owner == e.Node && !t.hasOperated && e.Cluster.Locate(route).Owner != owner:
+	case owner == e.Node && !t.hasOperated && t.round == nil && e.Cluster.Locate(route).Owner != owner:
 		t.failure = errMoved // the new owner is the better coordinator
 	}
 	return t.failure
