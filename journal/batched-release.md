@@ -53,6 +53,7 @@ Now three batches of 32 are in flight per source, a target loads four at once in
 | Run | Before | After |
 |---|---|---|
 | One node becomes three at 7,000 requests/s; 390 ranges and 33 MB to one target; four shared cores; one run each | 2.0 s; worst 5 s p99 83 ms | 0.7 s; 94 ms |
+| The ramp on separate machines, one run each with other changes | 4,400 ranges to 8 nodes: 2.2 s, and 7 s for one source | 3,900 ranges to 5 nodes: 1.4 s |
 | Simulator, 384 ranges (`TestTargetWarmsSeveralBatchesAtOnce`) | 819 ms | 270 to 300 ms |
 
 Sending all blocks from the source would cost the saturated node an estimated 0.3 to 0.5 s of CPU time. Warming before registration gains at most the 100 ms that a process takes to start.
