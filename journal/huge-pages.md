@@ -36,3 +36,6 @@ The highest peaks of `TestMeasureMemory` were 123 of 128 MiB and 462 of 512, in 
 This virtual machine reports free huge pages to its host, which takes their memory back. The first touch of one then takes 7 ms: 512 MiB took 1.8 s, against 0.3 s with small
 pages, which reuse fragments that the host still backs. While 10,000 lock waiters arrived, such faults took 22% of two nodes' time. The nodes above were new, so their gain includes
 this cost. Its effect on the p99 of a ramp was not measured by itself. Touching the heap in advance was not built, because it would raise the memory of an idle node.
+
+In a ramp on separate machines, first touches rose from about 2.5% to 6% of the nodes' time. A file's buffer, sized before compression and zeroed at once, took each node 30 to 80 ms in 10 s.
+It now grows in steps; that was not timed.

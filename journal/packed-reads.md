@@ -63,15 +63,18 @@ Write amplification in the ten-minute run of [tiered-compaction.md](tiered-compa
 
 ## When the cache is too small
 
-GETs per point read of aged rows, by the cache's size as a share of the files. Their tails need a cache of about 60%.
+GETs per point read of aged rows, by the cache's size as a share of the files. In memory, their tails take half that size.
 
-| 200% | 100% | 50% | 35% | 25% | 12% |
-|---|---|---|---|---|---|
-| 0 | 0.07 | 0.64 | 2.2 | 3.3 | 5.0 |
+| | 200% | 100% | 70% | 50% | 35% | 25% | 12% |
+|---|---|---|---|---|---|---|---|
+| Tails get two thirds of the cache | 0 | 0.16 | 0.53 | 1.10 | 2.5 | 3.6 | 5.0 |
+| Those in use get 95% (kept) | 0 | 0.16 | 0.52 | 0.66 | 1.3 | 2.7 | 4.6 |
 
-Once tails are evicted, a read takes a GET for each run, though still only two rounds. An aged partition has 15 KB of them, so a default node reaches that point at about 30,000 partitions.
+Smaller blocks and a larger tail structure had raised the figure at 50% from 0.64, and its test was first moved to 70%. That was wrong, and it is back.
 
-One node with 12.7 million rows in 1,024 partitions, at 4,000 requests/s; the whole cluster shared two cores:
+Once tails are evicted, a read takes a GET for each run. An aged partition has 15 KB of them, so a default node reaches that point at about 40,000 partitions.
+
+One node with 12.7 million rows in 1,024 partitions, at 4,000 requests/s and with the old shares; the whole cluster shared two cores:
 
 | Memory limit | Cache per row | GETs per request | |
 |---|---|---|---|

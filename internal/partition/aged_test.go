@@ -95,7 +95,7 @@ func TestGetsPerReadGrowGraduallyAsTheCacheShrinks(t *testing.T) {
 				storedBytes += reference.getStoredBytes()
 			}
 		}
-		for _, cachePercent := range []int64{200, 100, 70} { // Below 65, the tails do not fit.
+		for _, cachePercent := range []int64{200, 100, 50} {
 			h := source.newPeer(storedBytes * cachePercent / 100)
 			var partitions []*Partition
 			for _, descriptor := range descriptors {

@@ -12,10 +12,12 @@ const (
 	// blockOverheadBytes approximates the block structure and its entries in the cache.
 	blockOverheadBytes = 200
 	tailOverheadBytes  = int(unsafe.Sizeof(tableTail{}))
-	// Tails and filters are evicted only above metadataPercent of the cache, and unpacked blocks only above
-	// unpackedPercent of the rest. Each class may use what the others leave free.
-	metadataPercent = 66
-	unpackedPercent = 25
+	// Tails and filters are evicted only above metadataPercent of the cache, and those in use only above usedMetadataPercent: a
+	// read needs the tails of all runs, but one page. Unpacked blocks are evicted only above unpackedPercent of the rest.
+	// Each class may use what the others leave free.
+	metadataPercent     = 66
+	usedMetadataPercent = 95
+	unpackedPercent     = 25
 )
 
 // block is a verified block in memory. Its payload is immutable and never reused. A full cache has about 100,000, which
@@ -256,7 +258,8 @@ func (c *cache) evictDownTo(byteCount int64) {
 func (c *cache) chooseVictimClass() blockClass {
 	stored, unpacked, metadata := c.classBytes[classStored], c.classBytes[classUnpacked], c.classBytes[classMetadata]
 	switch {
-	case metadata > c.capacity*metadataPercent/100 || stored+unpacked == 0:
+	case metadata > c.capacity*usedMetadataPercent/100 || stored+unpacked == 0,
+		c.hasExcessMetadata() && c.getCandidate(classMetadata).uses.Load() == 0:
 		return classMetadata
 	case unpacked > (c.capacity-metadata)*unpackedPercent/100 || stored == 0:
 		return classUnpacked
@@ -264,7 +267,11 @@ func (c *cache) chooseVictimClass() blockClass {
 	return classStored
 }
 
-// sweepMetadata examines one tail or filter, and removes it if no partition of the node uses its file any more.
+func (c *cache) hasExcessMetadata() bool {
+	return c.classBytes[classMetadata] > c.capacity*metadataPercent/100
+}
+
+// sweepMetadata moves the eviction hand past one tail or filter, and removes it if no partition of the node uses its file any more.
 func (c *cache) sweepMetadata() {
 	// A new table may wait this many generations for its partition to arrive, or for its rewrite to be installed.
 	const graceGenerations = 8
@@ -279,6 +286,8 @@ func (c *cache) sweepMetadata() {
 		}
 		b.uses.Store(0) // A WriteSet may still use it.
 		entry.generation = c.generation
+	} else if c.hasExcessMetadata() {
+		b.uses.Store(max(b.uses.Load()-1, 0))
 	}
 	c.unlink(b)
 	c.link(b)

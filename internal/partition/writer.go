@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -111,8 +112,19 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 	return context.Cause(w.ctx)
 }
 
+// growBuffer makes w.data fit byteCount more. It approaches the expected size in steps, because that ignores compression, and
+// touching a buffer of many megabytes takes a core for longer than a time slice.
+func (w *writer) growBuffer(byteCount int) {
+	const initialBytes, growthFactor = 256 << 10, 4
+	if neededBytes := len(w.data) + byteCount; neededBytes > cap(w.data) {
+		expectedBytes := min(int64(neededBytes+w.tailBytes)+max(w.expectedBytes-w.writtenBytes, 0), int64(w.fileBytes)) * 9 / 8
+		w.data = slices.Grow(w.data, max(byteCount, min(int(expectedBytes), max(growthFactor*len(w.data), initialBytes))-len(w.data)))
+	}
+}
+
 func (w *writer) appendBlock(payload []byte, kind blockType, shouldCache bool) blockAddress {
 	address := blockAddress{w.file, uint32(len(w.data)), uint32(len(payload) + trailerBytes)}
+	w.growBuffer(int(address.length))
 	w.data = appendTrailer(append(w.data, payload...), kind, w.file, address.offset)
 	if shouldCache {
 		if kind != typeTail {
@@ -127,8 +139,7 @@ func (w *writer) startTable(firstKey []byte) {
 	if w.data == nil {
 		w.file = w.store.allocateFile()
 		w.files = append(w.files, w.file)
-		capacity := min(max(w.expectedBytes-w.writtenBytes, 0), int64(w.fileBytes))
-		w.data = append(append(make([]byte, 0, capacity+capacity/8), fileMagic...), formatVersion)
+		w.data = append([]byte(fileMagic), formatVersion)
 	}
 	w.reference, w.tableStart = &FileReference{Node: w.file.Node, Sequence: w.file.Sequence}, len(w.data)
 	if w.hasKeyBounds {
@@ -154,6 +165,7 @@ func (w *writer) finishFile() {
 		return
 	}
 	fileBytes := uint32(len(w.data) + w.tailBytes)
+	w.data = slices.Grow(w.data, w.tailBytes)
 	for _, tail := range w.tails {
 		address := w.appendBlock(tail.payload, typeTail, true)
 		tail.reference.TailOffset, tail.reference.TailLength, tail.reference.FileBytes = address.offset, address.length, fileBytes
