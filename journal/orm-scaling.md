@@ -69,6 +69,9 @@ Autoscaled two-core nodes. These figures come with no history check.
 At 46,000/s the hot show's row took 0.5 cores. The busiest ranges were that show's sections, at 1.3 and 0.9 cores and not yet split. The remaining cost in latency is mostly
 moves: the balancer made a plan every 1 to 4 s. The cause of the stall on one machine is not established. Four nodes are full at that rate, and the IDs of `holds` leave shard 0 at about the same time.
 
+Three pinned one-core nodes that were offered 24,000/s for 14 s kept completing 9,000 to 12,800/s, their capacity, and were normal 2 s after the load fell (one run). Only 5,000 to 10,700/s
+were on time, because a request queues once at each node that it calls. The balancer also split 12 ranges into 31 on those saturated nodes.
+
 ## Not built
 
 - IDs chosen so that a new row lands on the coordinator. It would save a participant, but consume up to 4,096 values per step of a session.
