@@ -72,4 +72,6 @@ In `TestMeasureMassHandoff` the balancer now moves about 3,900 ranges to the new
 A larger window costs about 20 ms of p99 where nobody needs relief. It was kept because in a ramp the backlog costs more.
 
 We first blamed the window for the gaps. But nearly all probes have their longest gap at one instant. In one run that sent the commands 2.5 s later, that instant moved with them and preceded their
-first release, and the balancer's 4,021 moves in 0.9 s were no probe's longest gap. The 2,000 concurrent commands come from the process of the probes; which process stalls was not found.
+first release, and the balancer's 4,021 moves in 0.9 s were no probe's longest gap. The proxy serves the admin API, so the test's 2,000 connections delayed all SQL.
+The test now sends one command per target. On the 20 shared cores with 4 MiB, three runs took 0.70, 0.87 and 0.95 s, with worst windows of 74, 69 and 69 ms and a gap p99 of 112, 94 and 104 ms.
+That corrects the measurement; the moves themselves are no faster.

@@ -33,11 +33,20 @@ type Command struct {
 	// Floor is the argument of the command floor. A node count of 0 removes all floors.
 	Floor NodeFloor `json:"floor,omitzero"`
 	// NodeCount 0 hands the node count back to the autoscaler.
-	NodeCount  uint32   `json:"node_count,omitempty"`
-	Partition  uint64   `json:"partition,omitempty"`
+	NodeCount uint32 `json:"node_count,omitempty"`
+	Partition uint64 `json:"partition,omitempty"`
+	// Partitions replaces Partition in a move of several.
+	Partitions []uint64 `json:"partitions,omitempty"`
 	Node       uint64   `json:"node,omitempty"`
 	PieceCount uint32   `json:"piece_count,omitempty"`
 	Routes     []string `json:"routes,omitempty"`
+}
+
+func (c Command) listPartitions() []uint64 {
+	if len(c.Partitions) > 0 {
+		return c.Partitions
+	}
+	return []uint64{c.Partition}
 }
 
 // Server answers from the active controller.
@@ -79,7 +88,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	handle(mux, "POST /v1/floor", s.addNodeFloor)
 	handle(mux, "POST /v1/scale", func(ctx context.Context, c Command) (any, error) { return nil, s.Controller.Scale(ctx, c.NodeCount) })
 	handle(mux, "POST /v1/move", func(ctx context.Context, c Command) (any, error) {
-		return nil, s.Controller.MovePartition(ctx, c.Partition, c.Node)
+		return nil, s.Controller.MovePartitions(ctx, c.listPartitions(), c.Node)
 	})
 	handle(mux, "POST /v1/merge", func(ctx context.Context, c Command) (any, error) {
 		return nil, s.Controller.MergePartition(ctx, c.Partition)

@@ -808,7 +808,7 @@ func (x *PartitionStatus) GetHottestShare() float64 {
 
 type MoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	RangeIds      []uint64               `protobuf:"varint,1,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
 	Node          uint64                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -844,11 +844,11 @@ func (*MoveRequest) Descriptor() ([]byte, []int) {
 	return file_internal_controller_admin_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *MoveRequest) GetRangeId() uint64 {
+func (x *MoveRequest) GetRangeIds() []uint64 {
 	if x != nil {
-		return x.RangeId
+		return x.RangeIds
 	}
-	return 0
+	return nil
 }
 
 func (x *MoveRequest) GetNode() uint64 {
@@ -1085,9 +1085,9 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x17\n" +
 	"\ais_busy\x18\x04 \x01(\bR\x06isBusy\x12#\n" +
 	"\rhottest_route\x18\x05 \x01(\fR\fhottestRoute\x12#\n" +
-	"\rhottest_share\x18\x06 \x01(\x01R\fhottestShare\"<\n" +
-	"\vMoveRequest\x12\x19\n" +
-	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
+	"\rhottest_share\x18\x06 \x01(\x01R\fhottestShare\">\n" +
+	"\vMoveRequest\x12\x1b\n" +
+	"\trange_ids\x18\x01 \x03(\x04R\brangeIds\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x04R\x04node\"J\n" +
 	"\fSplitRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1f\n" +

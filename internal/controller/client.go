@@ -39,7 +39,12 @@ func (c *Client) ListPartitions(ctx context.Context) ([]*PartitionStatus, error)
 
 // MovePartition returns once node owns the range. The balancer may move it again later.
 func (c *Client) MovePartition(ctx context.Context, rangeID, node uint64) error {
-	return c.cluster.CallController(ctx, methodMove, &MoveRequest{RangeId: rangeID, Node: node}, nil)
+	return c.MovePartitions(ctx, []uint64{rangeID}, node)
+}
+
+// MovePartitions is MovePartition for several ranges at once.
+func (c *Client) MovePartitions(ctx context.Context, rangeIDs []uint64, node uint64) error {
+	return c.cluster.CallController(ctx, methodMove, &MoveRequest{RangeIds: rangeIDs, Node: node}, nil)
 }
 
 // SplitPartition divides a range into at most pieceCount pieces of equal size, with pinned boundaries.

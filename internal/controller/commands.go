@@ -108,19 +108,35 @@ func (l *leader) splitEvenly(ctx context.Context, request *SplitRequest) error {
 	return l.splitAt(ctx, &cluster.Boundaries{Routes: routes})
 }
 
+// move checks the whole request before it starts any move. A range that has arrived is done, even if it moves on.
 func (l *leader) move(ctx context.Context, request *MoveRequest) error {
+	remainingIDs := request.RangeIds
 	return l.updateUntilDone(ctx, func(d *draft.Draft) error {
-		index, err := findRangeByID(d.State, request.RangeId)
-		if err != nil {
-			return err
+		var unmoved []*cluster.Range
+		for _, id := range remainingIDs {
+			index, err := findRangeByID(d.State, id)
+			if err != nil {
+				return err
+			}
+			if current := d.Ranges[index]; current.Owner != request.Node || current.IsPending() {
+				unmoved = append(unmoved, current)
+			}
 		}
 		if node := d.GetNode(request.Node); node == nil || node.State != cluster.NodeState_SERVING {
 			return fmt.Errorf("node %d is not serving", request.Node)
 		}
-		if current := d.Ranges[index]; current.Owner == request.Node && !current.IsPending() {
+		if len(unmoved) == 0 {
 			return nil
 		}
-		return l.startReshape(d, d.Ranges[index:index+1], draft.Piece{Owner: request.Node})
+		remainingIDs = nil
+		for _, current := range unmoved {
+			remainingIDs = append(remainingIDs, current.Id)
+			err := l.startReshape(d, []*cluster.Range{current}, draft.Piece{Owner: request.Node})
+			if !errors.Is(err, draft.ErrBusy) {
+				return err
+			}
+		}
+		return draft.ErrBusy
 	})
 }
 

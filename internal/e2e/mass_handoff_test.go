@@ -123,8 +123,14 @@ func moveToNodes(t *testing.T, client *admin.Client, targets []admin.Node, shows
 		}
 	}
 	var group errgroup.Group
-	for index, partition := range partitions[:movedPartitionCount] {
-		group.Go(func() error { return moveToNode(t.Context(), client, partition, targets[index%len(targets)]) })
+	for targetIndex, target := range targets {
+		node, err := strconv.ParseUint(target.ID, 10, 64)
+		require.NoError(t, err)
+		command := admin.Command{Node: node}
+		for index := targetIndex; index < movedPartitionCount; index += len(targets) {
+			command.Partitions = append(command.Partitions, partitions[index].ID)
+		}
+		group.Go(func() error { return client.Run(t.Context(), "move", command) })
 	}
 	require.NoError(t, group.Wait())
 	return partitions[:movedPartitionCount]

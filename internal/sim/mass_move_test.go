@@ -178,3 +178,15 @@ func TestSourceServesUntilTargetIsWarm(t *testing.T) {
 		require.Zero(t, reader.GetStatistics().StorageReads)
 	})
 }
+
+func TestOneCommandMovesSeveralRanges(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		findRange := func(account int64) *cluster.Range { return s.getView().FindRange(encodeRoute(account)) }
+		target := s.nodes[2].ID
+		require.ErrorContains(t, s.Admin.MovePartitions(s.ctx, []uint64{findRange(0).Id, 1 << 40}, target), "does not exist")
+		time.Sleep(settleDelay)
+		require.Equal(t, s.nodes[0].ID, findRange(0).Owner)
+		require.NoError(t, s.Admin.MovePartitions(s.ctx, []uint64{findRange(0).Id, findRange(1).Id, findRange(1).Id, findRange(2).Id}, target))
+		require.Equal(t, []uint64{target, target}, []uint64{findRange(0).Owner, findRange(1).Owner})
+	})
+}
