@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/sim"
+	"spate/internal/sql"
 )
 
 func TestScanOfGroupWhoseIDEndsInAMaximalByte(t *testing.T) {
@@ -24,4 +25,9 @@ func TestScanOfGroupWhoseIDEndsInAMaximalByte(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNullBoundOfShardedIndexReadsNothing(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE t (at timestamp PRIMARY KEY)")
+	require.Empty(t, c.recordCalls(t, "SELECT at FROM t WHERE at < NULL::timestamp").calls)
 }

@@ -39,6 +39,9 @@ func listSpans(
 ) (spans []keys.Span, isOrdered bool, err error) {
 	isOrdered = true
 	for _, tuples := range ranges {
+		if tuples.IsEmpty() {
+			continue
+		}
 		var buffer [2]catalog.IndexRange
 		start := len(spans)
 		for _, indexRange := range index.AppendRanges(buffer[:0], tuples) {
