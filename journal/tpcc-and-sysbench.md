@@ -39,3 +39,14 @@ The guess was that remote statements cost too much. They do not. On four shared 
 | By the allocator, with 15 µs in moves for load | 0.38, 0.07, 0.17, 0.12 |
 
 The first table to move adds the most exchanges for its load, so a greedy search with the high price never started. The placement is still uneven.
+
+## After these changes
+
+Each workload on 16 cores of one otherwise idle machine, side by side, with one-core nodes. The 15 s runs follow each other on one load, so the first of a cell includes the moves.
+
+| | 1 node | 4 nodes | 16 nodes |
+|---|---|---|---|
+| tpmC, 24 warehouses; 240 clients on one node, otherwise 400 | 20,500, 21,700 | 43,100, 53,700 | 43,100, 48,100 |
+| sysbench per second, 4,000,000 rows; 256 clients on one node, otherwise 512 | 741 | 735, 1,269, 1,430 | 1,079, 1,444, 1,519 |
+
+From four nodes on, TPC-C is near the limit of its 24 warehouses, and 16 nodes were 10% slower. The load took about 110 s.
