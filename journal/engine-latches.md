@@ -22,19 +22,23 @@ A shard is a set of partitions, not of key hashes, so that a scan needs one latc
 ## Measurements
 
 One node, pinned to its own cores of a 32-core virtual machine; `onsale --closed-loop --partitions 64 --hot-share 0` with 2,500 to 10,000 connections. Each figure is one
-run of 6 to 12 s, and each row group had another host, so compare ratios. Other changes landed in between.
+run of 6 to 12 s, and only the first two rows share a host, so compare ratios. Other changes landed in between.
 
 | Thousand requests/s | 1 core | 2 | 4 | 8 | Spinning at 8 |
 |---|---|---|---|---|---|
 | One mutex (`c1c8c6e`) | 20.5 | 26.8 | 38.0 | | |
 | Reads and writes under latches; each core takes its batch from another range | 21.9 | 38.7 | 63.6 | 96.0 | 20% |
 | Also begin and commit; the log spins and reuses its buffers | 19.3 | 37.7 | 69.1 | 112.5 | 4% |
+| With all changes below | 19.6 | 36.6 | 64.0 | 113.7 | |
 
 Single changes:
 
 | Change | Without | With |
 |---|---|---|
-| Spinning for a row lock: `hotrow --exact` on two cores, CPU per transaction; one run on a busy machine | 23.3 µs | 19.8 µs |
+| Spinning up to 20 µs for a row lock whose holder is running: `hotrow --exact` on two cores | 49,700 and 48,800/s | 78,200 and 81,200/s |
+| Reading a contended shard without its latch, together with that spin: the stress mix, not split, on four cores | 37,300/s | 49,700/s |
+| Reusing the `Txn`: CPU per request on one core. The gain is within the noise: `c1c8c6e` had 46.7 and 37.4 µs beside them. | 45.5 and 42.4 µs | 37.4 and 42.2 µs |
+| Sorting prepared keys on demand, if no range is read (`BenchmarkPrepareAmongMany`) | 2.1 µs | 1.1 µs |
 | Range locks in interval trees: lock a range and write into it beside 2,000 others (`BenchmarkRangeLockAmongMany`) | 42.9 µs | 2.1 µs |
 
 These were found in profiles and not timed by themselves. The share is that before the change.
@@ -45,6 +49,15 @@ These were found in profiles and not timed by themselves. The share is that befo
 | A transaction without reads validated each advance of its snapshot | 3.4% on a hot row | One atomic load |
 | Load samples | 1.3%, and a seventh of all allocations | Reused buffers |
 | A snapshot read of a counter visited all its prepared deltas | | A list in proposal order |
+
+One hot row on a two-core node, 6,000 connections for 6 s, side by side, in thousands per second:
+
+| | `bd62fbc` | `c1c8c6e` | Latches |
+|---|---|---|---|
+| `hotrow` | 87, 87 | 68, 73 | 92, 100 |
+| `--exact` | 57, 56 | | 78, 81 |
+| `--span` | | 44 | 61 |
+| `--span --exact` | | 24 | 27 |
 
 ## Failures and wrong guesses
 
