@@ -118,7 +118,8 @@ and an owner that splits to nodes granted in advance would save the 25 to 40 ms 
 | The show was hot before, and its ranges share a node | A shift with no split, and 314 moves instead; inferred from the log | Bursts are summed per node |
 | The range is in transit | By reading: the burst expired during the move, and the target's report was taken for a backlog | The burst waits for the move |
 
-None of these has been measured on separate machines yet.
+With all four, the two shifts of one run on separate machines took 240 and 230 ms, with 13 and 4 children. That run's worst window began with its first second, in which a burst was split at
+3,000 requests/s. Bursts are now ignored in the first second after the cluster was idle.
 
 ## Standing hash placement
 

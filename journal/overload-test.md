@@ -39,6 +39,7 @@ The three packages have 36 named constants, and there are 4 defaults; there were
 | Run | Result |
 |---|---|
 | Separate machines, the same ramp, one run of the first version | 908 node-seconds against 1,309, and one plan for overload at the peak, for a hot show. But 1,450 ranges moved there for size. |
+| Separate machines, four nodes, a ramp past saturation | One plan early in the ramp, unnoticed in the p99. Two more at saturation moved 1,100 ranges while goodput fell from 92,000/s; whether they caused that is not known. |
 | Four saturated nodes, two runs | 67,000 and 54,900/s with the hot show, 63,900 and 45,200 without; 8 to 17 moves. Four more runs, three of them of the former policy, timed out beside an ORM run. |
 
 ## Wrong guesses

@@ -73,12 +73,15 @@ func (t *Txn) endSample() {
 
 // TakeTransactionSamples returns the sampled transactions that have ended since the previous call.
 func (e *Engine) TakeTransactionSamples() []*cluster.TransactionSample {
-	s := &e.sampler
+	return e.sampler.takeEnded(max(len(e.Cluster.GetView().Nodes), 4))
+}
+
+// takeEnded also starts the sampling for the next report.
+func (s *transactionSampler) takeEnded(nodeCount int) []*cluster.TransactionSample {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	samples := s.ended
 	s.ended = nil
-	nodeCount := max(len(e.Cluster.GetView().Nodes), 4)
 	s.credit += clusterSampleCount
 	s.remainingCount.Store(int32(s.credit / nodeCount))
 	s.credit %= nodeCount

@@ -15,6 +15,9 @@ const burstRatio = 4
 // observeBursts sets the load of the ranges whose bursts began too recently for an average to show them, if together they
 // overload node. It reports whether they do. See journal/hot-shift.md.
 func (t *Tracker) observeBursts(now time.Time, node *nodeHistory, bursts []*cluster.Burst) bool {
+	if now.Sub(t.idleAt) < cooldown { // the first requests of all clients arrive together
+		return false
+	}
 	getLoad := func(burst *cluster.Burst) float64 {
 		return min(burst.RequestRate*node.GetArrivalCost(), maxChildCount*node.Cores)
 	}

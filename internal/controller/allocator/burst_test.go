@@ -104,3 +104,18 @@ func TestEarlyReportOfBurstIsDividedWidely(t *testing.T) {
 	require.Len(t, plan, 1)
 	require.GreaterOrEqual(t, len(plan[0].Pieces), 14)
 }
+
+func TestFirstRequestsOnIdleClusterAreNoBurst(t *testing.T) {
+	c := newUniformCluster(t, 4, 1)
+	for range 20 {
+		c.now = c.now.Add(cluster.HeartbeatInterval)
+		c.observeNode(0, 0, 0, nil)
+		require.Empty(t, c.applyPlan())
+	}
+	burst := &cluster.Burst{RangeId: 1, RequestRate: 6000}
+	for range 48 {
+		burst.Routes = append(burst.Routes, getRoute(7, c.random.IntN(1000)))
+	}
+	c.tracker.Observe(c.now, c.state.Nodes[0], &cluster.Heartbeat{IntervalNanos: int64(cluster.HeartbeatInterval), Bursts: []*cluster.Burst{burst}})
+	require.Empty(t, c.applyPlan())
+}

@@ -159,3 +159,30 @@ func TestOverloadedNodeIsRelievedAlthoughEveryMoveAddsExchanges(t *testing.T) {
 	require.Less(t, c.getHighestLoad(), 0.8, "one node has 0.86")
 	require.LessOrEqual(t, c.planCount, 3)
 }
+
+// While transactions wait in a lock queue, none ends, so no sample arrives.
+func TestContentionIsRememberedUntilOtherSamplesReplaceIt(t *testing.T) {
+	c := newTestCluster(t, 2, []keys.GroupID{keys.FirstUserID, keys.FirstUserID + 1}, getFirstNode)
+	// runFor returns the rate of the exchanges under a contended lock that a move of the second table would add.
+	runFor := func(duration time.Duration, useCount int) float64 {
+		for index := range int(duration / cluster.HeartbeatInterval) {
+			c.now = c.now.Add(cluster.HeartbeatInterval)
+			heartbeat := &cluster.Heartbeat{
+				IntervalNanos: int64(cluster.HeartbeatInterval), Requests: &cluster.RequestLoad{ArrivalCount: 100},
+			}
+			if useCount > 0 {
+				uses := []*cluster.RouteUse{{Route: getRoute(0), IsLock: true}, {Route: getGroupRoute(keys.FirstUserID+1, index), IsLock: true}}
+				heartbeat.Transactions = []*cluster.TransactionSample{{Uses: uses[:useCount]}}
+			}
+			c.tracker.Observe(c.now, c.state.Nodes[0], heartbeat)
+		}
+		p := &planner{Snapshot: c.tracker.TakeSnapshot(c.now, c.state.State, func(uint64) bool { return true })}
+		p.roundTrip = 3 * time.Millisecond
+		p.indexTransactions()
+		_, blockingRate := p.estimateExchanges([]*segment{p.Ranges[1].getWhole()}, p.Nodes[1])
+		return blockingRate
+	}
+	require.InEpsilon(t, 1000, runFor(time.Second, 2), 0.05)
+	require.InEpsilon(t, 1000, runFor(10*time.Second, 0), 0.05)
+	require.Zero(t, runFor(time.Minute, 1))
+}

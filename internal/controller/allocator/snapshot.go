@@ -131,7 +131,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 	nodes := make(map[uint64]*Node, len(state.Nodes))
 	joiningCount := int(max(t.ExpectedNextNodeID, state.NextNodeId) - state.NextNodeId)
 	var roundTrips []time.Duration
-	var reportedLoad, cores float64
+	var reportedLoad, arrivalRate, cores float64
 	for _, node := range state.Nodes {
 		if !node.IsLive() {
 			continue
@@ -144,6 +144,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		}
 		if described.IsHealthy {
 			reportedLoad += history.Served + history.Waiting
+			arrivalRate += history.ArrivalRate
 			cores += history.Cores
 			roundTrips = append(roundTrips, history.roundTrip)
 		} else if history.ReportedAt.IsZero() {
@@ -151,6 +152,9 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		}
 		nodes[node.Id] = described
 		snapshot.Nodes = append(snapshot.Nodes, described)
+	}
+	if arrivalRate*cluster.HeartbeatInterval.Seconds() < float64(len(roundTrips)) && now.Sub(t.firstReportAt) > cooldown {
+		t.idleAt = now
 	}
 	if len(roundTrips) > 0 {
 		slices.Sort(roundTrips)

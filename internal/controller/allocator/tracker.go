@@ -103,7 +103,9 @@ type Tracker struct {
 	transactions            transactionWindow
 	overload                overloadDetector
 	firstReportAt, prunedAt time.Time
-	needsPlan               bool
+	// idleAt is when a snapshot last found less than one arrival per node and report.
+	idleAt    time.Time
+	needsPlan bool
 }
 
 // NewTracker returns a tracker with no history.
