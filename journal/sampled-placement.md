@@ -44,6 +44,7 @@ The ORM sale, autoscaled on separate machines, one ramp to 60,000/s each. The en
 | `d04af4d` | About 50,000/s on 24 or more nodes, with failures at the peak. Up to 34,000/s, seconds without a plan have a p99 below 250 ms, and those with one up to 900 ms. |
 
 Nearly every write uses each range, so a plan stalls all of them. A hot shift raised no burst, because the range of the show's sections was already warm. It waited 1 to 2.4 s for the overload test.
+Twenty seconds later one child still had 1.26 cores. The likely cause is the split backoff, which also grew after splits that had helped. It no longer does; the run was not repeated.
 
 ## What failed
 

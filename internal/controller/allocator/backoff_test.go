@@ -56,3 +56,17 @@ func TestSplitsThatDoNotSpreadLoadBackOff(t *testing.T) {
 	require.Positive(t, splitCount)
 	require.LessOrEqual(t, splitCount, 5)
 }
+
+// In a ramp, a range is split again and again although each split halves its load.
+func TestSplitsThatSpreadLoadDoNotBackOff(t *testing.T) {
+	tracker, now := NewTracker(testConfig), time.Unix(0, 0)
+	parent := &cluster.Range{Id: 1}
+	tracker.getRange(now, parent.Id).load = average{8, now}
+	for range 4 {
+		children := []*cluster.Range{{Id: 2 * parent.Id}, {Id: 2*parent.Id + 1}}
+		tracker.RecordIntent(now, &cluster.Intent{Inputs: []*cluster.Range{parent}, Outputs: children}, Reshape{Shares: []float64{0.5, 0.5}})
+		parent = children[0]
+		require.Equal(t, cooldown, tracker.getRange(now, parent.Id).splitBackoff)
+		now = now.Add(4 * time.Second)
+	}
+}

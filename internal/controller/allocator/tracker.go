@@ -65,6 +65,7 @@ type rangeHistory struct {
 	previousOwners [2]uint64
 	// splitBackoff is how long the range stays as it is after the split that made it. It grows while splits do not help.
 	splitBackoff time.Duration
+	parentLoad   float64
 	// commandedAt is when a command placed the range, or the range from which it was split.
 	commandedAt time.Time
 	warmAt      time.Time
@@ -242,9 +243,10 @@ func (t *Tracker) combineInputs(now time.Time, inputs []*cluster.Range) (combine
 	return combined
 }
 
-// getChildBackoff returns the splitBackoff of the children of a split by load.
+// getChildBackoff returns the splitBackoff of the children of a split by load. The previous split has helped unless h
+// has kept two thirds of the load.
 func (h *rangeHistory) getChildBackoff(now time.Time) time.Duration {
-	if now.Sub(h.changedAt) >= h.splitBackoff+2*load.SlowTimeConstant {
+	if now.Sub(h.changedAt) >= h.splitBackoff+2*load.SlowTimeConstant || 3*h.load.value < 2*h.parentLoad {
 		return cooldown
 	}
 	return min(max(cooldown, 4*h.splitBackoff), returnDelay)
@@ -268,6 +270,7 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 		history := t.getRange(now, output.Id)
 		history.changedAt = now
 		history.splitBackoff = splitBackoff
+		history.parentLoad = inputs.load.value
 		history.isBurstChild = reshape.Reason == ReasonBurst
 		history.commandedAt = parent.commandedAt
 		if output.Owner != intent.Source {
