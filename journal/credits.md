@@ -66,6 +66,9 @@ every second of one run, goodput was usually 28,000 to 38,000/s:
 
 In a 12 s trace of another run, a collection took at most 145 ms and background work 5% of the CPU time, so neither explains a halved second.
 
+In six runs of 26 s on a quiet machine (`e5d58a9`), at least one node was almost fully busy in every second, so credits did not limit them. Goodput was usually 35,000 to 47,000/s. The two seconds below 30,000/s, at
+23,000 and 28,000, had 7,000 to 10,000 page faults and 18 to 22% system time in a node, against a usual 4%. Other seconds with as many faults had no dip, so their cost probably depends on the host.
+
 ## What failed
 
 - Probes for the whole node shared one queue. Later ones waited for less than a round and were divided by fewer senders, so the queue was 57 ms long

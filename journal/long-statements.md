@@ -28,6 +28,17 @@ With all processes on four shared cores:
 | One export after another | 5,000 | 52 ms | 52 ms |
 | An idle transaction | 5,000 | 54 ms | 49 ms |
 
+On eight cores of a quiet machine, at 10,000 requests/s for 25 s (`e5d58a9`), no node was sealed. The sale alone was not run there; it had 45 to 52 ms before.
+
+| Beside | p99, ms |
+|---|---|
+| 200 scanning reports | 70, 57, 58, 61, 50, 121 |
+| 200 computing reports | 59, 56, 51 |
+| One export after another | 49, 51, 50 |
+| An idle transaction | 68, 51, 45 |
+
+The 200 reports share the idle time equally, so none of them ended within a run. The effect of smaller batches on their throughput was not measured.
+
 A lone scan keeps large batches, because each costs it a round trip.
 
 A pause after every slice that overran its quantum, meant to leave idle time to the collector, gave 269 ms in that comparison. It treats the symptom, and was not kept.
