@@ -134,6 +134,8 @@ func (n *Node) acquireOnce(handoffs []*cluster.Handoff) (stamp hlc.Timestamp, er
 	isCold := func(target *cluster.Range) bool { return !view.GetNode(target.Source).IsLive() } // a live source has warmed it
 	if slices.ContainsFunc(targets, isCold) {
 		wakeup.Send(n.tailsNeeded)
+	} else {
+		go n.prefetchLateFiles(added)
 	}
 	return stamp, nil
 }

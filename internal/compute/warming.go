@@ -6,6 +6,7 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/keys"
+	"spate/internal/nodestate"
 	"spate/internal/partition"
 	"spate/internal/rpc"
 )
@@ -122,4 +123,14 @@ func (n *Node) handlePrefetch(_ context.Context, request *PrefetchRequest) (*clu
 	n.transfers.prefetchSlots <- struct{}{}
 	defer func() { <-n.transfers.prefetchSlots }()
 	return &cluster.Empty{}, n.Engine.Files.Prefetch(n.ctx, request.Descriptors, request.HotBlocks, request.BudgetBytes)
+}
+
+// prefetchLateFiles loads what the source of handoffs has flushed or compacted since its request to prefetch.
+func (n *Node) prefetchLateFiles(handoffs []*cluster.Handoff) {
+	var descriptors []*partition.Descriptor
+	for _, handoff := range handoffs {
+		image, _ := nodestate.DecodeImage(handoff) // Engine.Acquire has decoded it too
+		descriptors = append(descriptors, image.GetLayout())
+	}
+	_ = n.Engine.Files.Prefetch(n.ctx, descriptors, nil, copiedBytes*int64(len(handoffs))) // a read that needs the file reports the error
 }

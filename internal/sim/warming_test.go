@@ -81,3 +81,16 @@ func TestSuccessorsAreWarmSoonAfterFailover(t *testing.T) {
 		require.Zero(t, s.countColdAccounts())
 	})
 }
+
+func TestTargetLoadsFileThatIsFlushedWhileItWarms(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		_, reads, move := s.startMoveToColdTarget()
+		require.NoError(t, s.begin(s.nodes[0]).put(0, 1).commit())
+		time.Sleep(1300 * time.Millisecond) // a checkpoint flushes the row
+		reads.release()
+		require.NoError(t, move.wait(t))
+		reader := s.begin(s.nodes[1])
+		require.EqualValues(t, 1, reader.read(0, kv.Snapshot))
+		require.Zero(t, reader.GetStatistics().StorageReads)
+	})
+}
