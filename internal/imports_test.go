@@ -5,8 +5,10 @@ import (
 	"go/token"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,67 +16,78 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// readLayers returns the row of each top-level package in the table of docs/architecture.md.
+// readLayers returns the row of each directory in the table of docs/architecture.md.
 func readLayers(t *testing.T) map[string]int {
 	page, err := os.ReadFile("../docs/architecture.md")
 	require.NoError(t, err)
 	layers := map[string]int{}
 	for layer, row := range regexp.MustCompile("(?m)^\\| `[^|]*").FindAllString(string(page), -1) {
-		for _, name := range regexp.MustCompile(`\w+`).FindAllString(row, -1) {
+		for _, name := range regexp.MustCompile(`[\w/]+`).FindAllString(row, -1) {
 			layers[name] = layer
 		}
 	}
 	return layers
 }
 
-// listImports returns the top-level packages that the files below directory import, under any build tags. It skips
-// tests and the packages that support them, such as storagetest.
-func listImports(t *testing.T, directory string) map[string]bool {
-	imported := map[string]bool{}
-	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") || strings.HasSuffix(filepath.Dir(path), "test") {
+// findLayer returns the row of the longest listed directory that contains the package.
+func findLayer(t *testing.T, layers map[string]int, packagePath string) int {
+	for directory := packagePath; directory != "."; directory = path.Dir(directory) {
+		if layer, isListed := layers[directory]; isListed {
+			return layer
+		}
+	}
+	t.Fatalf("docs/architecture.md lists no directory that contains package %s", packagePath)
+	return 0
+}
+
+// listImports maps each package below root to the internal packages that it imports, under any build tags. It skips
+// tests and the packages that support them, such as kvtest.
+func listImports(t *testing.T, root string) map[string][]string {
+	imports := map[string][]string{}
+	require.NoError(t, filepath.WalkDir(root, func(filePath string, _ fs.DirEntry, err error) error {
+		importer := path.Dir(filePath)
+		if err != nil || !strings.HasSuffix(filePath, ".go") || strings.HasSuffix(filePath, "_test.go") || strings.HasSuffix(importer, "test") {
 			return err
 		}
-		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.ImportsOnly)
+		file, err := parser.ParseFile(token.NewFileSet(), filePath, nil, parser.ImportsOnly)
 		if err != nil {
 			return err
 		}
+		imported := imports[importer]
 		for _, specification := range file.Imports {
 			importPath, _ := strconv.Unquote(specification.Path.Value) // the parser has checked it
-			if relativePath, isInternal := strings.CutPrefix(importPath, "spate/internal/"); isInternal {
-				name, _, _ := strings.Cut(relativePath, "/")
-				imported[name] = true
+			relativePath, isInternal := strings.CutPrefix(importPath, "spate/internal/")
+			if isInternal && !slices.Contains(imported, relativePath) {
+				imported = append(imported, relativePath)
 			}
 		}
+		imports[importer] = imported
 		return nil
 	}))
-	delete(imported, directory)
-	return imported
+	return imports
 }
 
 func TestImportsRunDownThePackageTable(t *testing.T) {
 	layers := readLayers(t)
-	entries, err := os.ReadDir(".")
-	require.NoError(t, err)
-	for _, entry := range entries {
-		if name := entry.Name(); entry.IsDir() {
-			require.Contains(t, layers, name, "docs/architecture.md must list the package")
-			for imported := range listImports(t, name) {
-				if layers[imported] < layers[name] {
-					t.Errorf("%s imports %s, which docs/architecture.md lists above it", name, imported)
-				}
+	for importer, imports := range listImports(t, ".") {
+		layer := findLayer(t, layers, importer)
+		for _, imported := range imports {
+			if findLayer(t, layers, imported) < layer {
+				t.Errorf("%s imports %s, which docs/architecture.md lists above it", importer, imported)
 			}
 		}
 	}
-	for name := range layers {
-		require.DirExists(t, name, "docs/architecture.md lists the package")
+	for directory := range layers {
+		require.DirExists(t, directory, "docs/architecture.md lists the directory")
 	}
 }
 
 func TestSQLDoesNotImportTheTransactionEngine(t *testing.T) {
-	imported := listImports(t, "sql")
-	require.Contains(t, imported, "kv")
-	for _, name := range []string{"txn", "nodestate", "partition", "wal", "objstore"} {
-		require.NotContains(t, imported, name)
+	imports := listImports(t, "sql")
+	require.Contains(t, imports["sql"], "kv")
+	for importer := range imports {
+		for _, imported := range imports[importer] {
+			require.NotRegexp(t, "^(txn|engine|objstore)", imported, "package %s", importer)
+		}
 	}
 }

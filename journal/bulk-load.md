@@ -19,7 +19,7 @@ One `psql \copy` of 10 million rows of four integers, on one-core nodes of a bus
 | An array, sorted once at upload by 8-byte abbreviations, and hashed only if searched | 10.7 s (both on one node) | 26.9 s |
 
 The second row also has a faster integer parser. The memtable spent 60% of the owner's time on cache misses in its hash table
-and on its tree, and a load in key order needs neither. The array is `partition.WriteSet`.
+and on its tree, and a load in key order needs neither. The array is `lsm.WriteSet`.
 
 ## Decisions
 

@@ -42,7 +42,7 @@ Client CPU time of one connection, in µs, two runs of 400 on a shared machine:
 | P-256 (kept) | 666, 614 | 433, 420 |
 
 The price is that recorded traffic has no post-quantum protection. `Preconnect` now sends one request first, and then dials 16 at once. A server without
-resumption costs the first column; Amazon S3 was not measured. `go test -tags faults ./internal/storage -run TestFirstBurst -v -cpu 1`, 512 GETs at once:
+resumption costs the first column; Amazon S3 was not measured. `go test -tags faults ./internal/s3server -run TestFirstBurst -v -cpu 1`, 512 GETs at once:
 
 | Connections in advance | Before: their CPU time, ms | Burst, ms | Now: their CPU time, ms | Burst, ms |
 |---|---|---|---|---|

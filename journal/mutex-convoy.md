@@ -19,7 +19,7 @@ the balancer could not relieve the node.
 
 ## Result
 
-Option 2 (`internal/spinlock`). The same spike, data and machines, one run each, with that build's logging:
+Option 2 (`internal/base/spinlock`). The same spike, data and machines, one run each, with that build's logging:
 
 | Mutex | Completed | Worst 5 s p99 | Longest wait for the mutex at the peak |
 |---|---|---|---|

@@ -37,7 +37,7 @@ The goal of 0.5 µs is about met while the rows fit the processor's cache, and m
 
 ## Other figures
 
-`go test -run '^$' -bench . ./internal/partition`, same machine:
+`go test -run '^$' -bench . ./internal/engine/lsm`, same machine:
 
 | Operation | Cost |
 |---|---|

@@ -35,7 +35,7 @@ spare name. A retry after a closed connection now keeps its name, and the slot a
 
 The 97th percentile cannot tell the client what is slow once more than 3% of the attempts are. It uses the median and the lower quartile.
 
-`go test -tags faults -v ./internal/storage -run TestLogLatencyPerFault`: one log on three in-process nodes, 5 s with the fault starting after 0.5 s.
+`go test -tags faults -v ./internal/s3server -run TestLogLatencyPerFault`: one log on three in-process nodes, 5 s with the fault starting after 0.5 s.
 One run each on a shared machine, in ms.
 
 | Fault of one node | p50 before | p99 | Maximum | p50 now | p99 | Maximum |

@@ -42,6 +42,6 @@ a fast path, and Raft's 400 ms timeout remains for the rest. Slowest PUT, with 1
 
 ## Do the tests notice?
 
-Each of these changes to the source made `go test ./internal/storage` fail: no fsync of the journal; no fsync of
+Each of these changes to the source made `go test ./internal/s3server` fail: no fsync of the journal; no fsync of
 checkpoints and large bodies; reads without ReadIndex; a leader that keeps a restarted follower's progress. Sixty seeds of
 `TestManySeeds` (375,000 operations) found no violation. The recovery rule is argued and tested, not model-checked.

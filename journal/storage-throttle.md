@@ -7,7 +7,7 @@ declared each other dead, and log writes took 1 to 9 s. Separate connections do 
 
 `TestBulkLoad` reproduces it on one machine: 36 uploaders of 5 MiB beside 400 small PUT/s. For a saturated link it runs in a network namespace:
 
-    go test -c -tags faults -o storage.test ./internal/storage
+    go test -c -tags faults -o storage.test ./internal/s3server
     unshare -n sh -c 'ip link set lo up && tc qdisc add dev lo root tbf rate 2400mbit burst 1mb latency 1s &&
       ./storage.test -test.v -test.run TestBulkLoad'
 

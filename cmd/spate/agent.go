@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"spate/internal/cpu"
-	"spate/internal/monitor"
-	"spate/internal/provision"
+	"spate/internal/base/cpu"
+	"spate/internal/cluster/witness"
+	"spate/internal/controller/provision"
+	"spate/internal/ops/metrics"
 	"spate/internal/rpc"
-	"spate/internal/witness"
 )
 
 func newAgentCommand() *cobra.Command {
@@ -59,7 +59,7 @@ listen on free ports of the --listen host, and outlive the agent.`,
 				witness.Host{Network: network, Name: hostName, ListenAddress: node.listen}.Register(handlers)
 				provision.RegisterAgent(handlers, host, maxNodes)
 				node.monitor.SetReadinessCheck(nil)
-				node.monitor.AddSource(func(sink monitor.Sink) {
+				node.monitor.AddSource(func(sink metrics.Sink) {
 					sink.AddGauge("agent_max_nodes", "The value of --max-nodes.", float64(maxNodes))
 					if instances, err := host.List(ctx); err == nil {
 						sink.AddGauge("agent_nodes", "Compute nodes on this machine.", float64(len(instances)))

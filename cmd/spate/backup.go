@@ -9,9 +9,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"spate/internal/backup"
-	"spate/internal/datadir"
+	"spate/internal/compute/backup"
 	"spate/internal/objstore"
+	"spate/internal/ops/datadir"
 )
 
 const backupLocationHelp = `URL is s3://bucket/prefix. By default it is on the servers of the cluster's own store. The command runs on a

@@ -15,7 +15,7 @@ import (
 	"spate/internal/bench/pgclient"
 	"spate/internal/bench/report"
 	"spate/internal/check"
-	"spate/internal/datadir"
+	"spate/internal/ops/datadir"
 )
 
 const defaultHistoryDirectory = "./spate-history"

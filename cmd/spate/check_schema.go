@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"spate/internal/schemacheck"
+	"spate/internal/ops/schemacheck"
 )
 
 func newCheckSchemaCommand() *cobra.Command {

@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"spate/internal/admin"
+	"spate/internal/base/cpu"
+	"spate/internal/base/wakeup"
 	"spate/internal/compute"
-	"spate/internal/cpu"
-	"spate/internal/datadir"
 	"spate/internal/objstore"
+	"spate/internal/ops/admin"
+	"spate/internal/ops/datadir"
 	"spate/internal/sql/types"
-	"spate/internal/wakeup"
 )
 
 const (

@@ -16,11 +16,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"spate/internal/controller"
-	"spate/internal/datadir"
-	"spate/internal/dev"
+	"spate/internal/controller/provision"
+	"spate/internal/controller/provision/kubernetes"
 	"spate/internal/objstore"
-	"spate/internal/provision"
-	"spate/internal/provision/kubernetes"
+	"spate/internal/ops/datadir"
+	"spate/internal/ops/dev"
 	"spate/internal/rpc"
 )
 

@@ -13,14 +13,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"spate/internal/admin"
+	"spate/internal/base/ctxtime"
 	"spate/internal/bench/driver"
 	"spate/internal/bench/onsale"
 	"spate/internal/bench/pgclient"
 	"spate/internal/controller"
-	"spate/internal/ctxtime"
-	"spate/internal/datadir"
-	"spate/internal/dev"
+	"spate/internal/ops/admin"
+	"spate/internal/ops/datadir"
+	"spate/internal/ops/dev"
 )
 
 const (

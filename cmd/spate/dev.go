@@ -11,8 +11,8 @@ import (
 	"github.com/pbnjay/memory"
 	"github.com/spf13/cobra"
 
-	"spate/internal/datadir"
-	"spate/internal/dev"
+	"spate/internal/ops/datadir"
+	"spate/internal/ops/dev"
 )
 
 // devFlags describes a cluster on this machine.

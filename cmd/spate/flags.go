@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"spate/internal/datadir"
+	"spate/internal/ops/datadir"
 )
 
 func registerDataDirectory(command *cobra.Command, directory *datadir.Directory) {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"spate/internal/cluster"
-	"spate/internal/datadir"
+	"spate/internal/ops/datadir"
 )
 
 func newInitCommand() *cobra.Command {

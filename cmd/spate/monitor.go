@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"spate/internal/monitor"
+	"spate/internal/ops/metrics"
 )
 
 // startMonitor serves the process's health and metrics until ctx ends, if --monitor-listen is set.
@@ -25,12 +25,12 @@ func (f *nodeFlags) startMonitor(ctx context.Context) error {
 	if err := errors.Join(secretsErr, tlsErr); err != nil {
 		return err
 	}
-	listener, err := monitor.Listen(f.monitorAddress, serverTLS)
+	listener, err := metrics.Listen(f.monitorAddress, serverTLS)
 	if err != nil {
 		return fmt.Errorf("--monitor-listen: %w", err)
 	}
 	go func() {
-		if err := monitor.Serve(ctx, listener, monitor.RequireToken(secrets.AdminToken, f.monitor.NewHandler())); err != nil {
+		if err := metrics.Serve(ctx, listener, metrics.RequireToken(secrets.AdminToken, f.monitor.NewHandler())); err != nil {
 			slog.Error("the monitor listener failed", "error", err)
 		}
 	}()
@@ -88,7 +88,7 @@ Prometheus access to the metrics. It permits no change.`,
 		if err != nil {
 			return err
 		}
-		token := monitor.DeriveReadToken(secrets.AdminToken)
+		token := metrics.DeriveReadToken(secrets.AdminToken)
 		if *isTokenOnly {
 			fmt.Fprintln(command.OutOrStdout(), token)
 			return nil

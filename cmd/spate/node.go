@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"spate/internal/cpu"
-	"spate/internal/datadir"
-	"spate/internal/dev"
-	"spate/internal/monitor"
+	"spate/internal/base/cpu"
 	"spate/internal/objstore"
+	"spate/internal/ops/datadir"
+	"spate/internal/ops/dev"
+	"spate/internal/ops/metrics"
 	"spate/internal/rpc"
 )
 
@@ -53,7 +53,7 @@ type nodeFlags struct {
 	listen, advertise string
 	isSupervised      bool
 	monitorAddress    string
-	monitor           monitor.Process
+	monitor           metrics.Process
 }
 
 func (f *nodeFlags) registerCommon(command *cobra.Command) {

@@ -9,7 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"spate/internal/admin"
+	"spate/internal/ops/admin"
 )
 
 func newPartitionsCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"spate/internal/datadir"
+	"spate/internal/ops/datadir"
 )
 
 const profileDuration = 10 * time.Second

@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"spate/internal/admin"
-	"spate/internal/monitor"
+	"spate/internal/base/scramverifier"
+	"spate/internal/ops/admin"
+	"spate/internal/ops/metrics"
 	"spate/internal/proxy"
-	"spate/internal/verifier"
 )
 
 type proxyCommand struct {
@@ -62,7 +62,7 @@ func (c *proxyCommand) run(ctx context.Context) error {
 		}
 		config.TLS.Certificates = []tls.Certificate{certificate}
 	}
-	if config.Verifier, err = verifier.New(secrets.Password); err != nil {
+	if config.Verifier, err = scramverifier.New(secrets.Password); err != nil {
 		return err
 	}
 	if config.Store, config.Network, err = c.node.connect(ctx); err != nil {
@@ -78,7 +78,7 @@ func (c *proxyCommand) run(ctx context.Context) error {
 		// A browser gets the first certificate; the commands ask for the node certificate by its name.
 		adminTLS := nodeTLS.Clone()
 		adminTLS.Certificates = slices.Concat(config.TLS.Certificates, nodeTLS.Certificates)
-		listener, err := monitor.Listen(c.adminAddress, adminTLS)
+		listener, err := metrics.Listen(c.adminAddress, adminTLS)
 		if err != nil {
 			return fmt.Errorf("--admin-listen: %w", err)
 		}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"spate/internal/admin"
+	"spate/internal/ops/admin"
 )
 
 // timeFlag is a flag such as 2027-03-05T10:00:00+01:00, "2027-03-05 10:00" in local time, or 90m from now.

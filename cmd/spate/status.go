@@ -14,9 +14,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"spate/internal/admin"
 	"spate/internal/bench/driver"
-	"spate/internal/datadir"
+	"spate/internal/ops/admin"
+	"spate/internal/ops/datadir"
 )
 
 // adminFlags locates the admin API of a cluster.

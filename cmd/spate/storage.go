@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"spate/internal/socket"
-	"spate/internal/storage"
+	"spate/internal/base/socket"
+	"spate/internal/s3server"
 )
 
 func newStorageCommand() *cobra.Command {
 	var node nodeFlags
-	var config storage.Config
+	var config s3server.Config
 	var latency latencyRange
 	command := &cobra.Command{
 		Use:     "storage",
@@ -43,7 +43,7 @@ func newStorageCommand() *cobra.Command {
 				if config.DataDirectory == "" {
 					config.DataDirectory = node.directory.Join("storage", strconv.Itoa(config.NodeIndex))
 				}
-				server := storage.NewServer(config)
+				server := s3server.NewServer(config)
 				node.monitor.WatchStorage(server)
 				return server.Run(ctx)
 			})

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"spate/internal/fifo"
+	"spate/internal/base/fifo"
 )
 
 const (

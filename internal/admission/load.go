@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"time"
 
-	"spate/internal/latency"
+	"spate/internal/base/latency"
 )
 
 // Load is the traffic of a node in one interval. It includes what senders have held or refused.

@@ -3,7 +3,7 @@ package admission
 import (
 	"time"
 
-	"spate/internal/fifo"
+	"spate/internal/base/fifo"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"spate/internal/fifo"
-	"spate/internal/workers"
+	"spate/internal/base/fifo"
+	"spate/internal/base/workers"
 )
 
 const (

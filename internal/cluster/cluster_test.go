@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
-	"spate/internal/keys"
-	"spate/internal/layout"
+	"spate/internal/kv/keys"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
 )
 

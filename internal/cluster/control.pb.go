@@ -1350,7 +1350,7 @@ type Handoff struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With the owner and epoch of the acquisition, and the source and source_epoch of the contents.
 	Range *Range `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	// A partition.Image. Empty for the first grant of a new cluster.
+	// A lsm.Image. Empty for the first grant of a new cluster.
 	Image []byte `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
 	// The new owner issues timestamps only above this one.
 	Floor         uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // copyHeader returns s without its nodes, ranges and intents.

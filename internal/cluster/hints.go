@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // hint is the part of a learned range that no hint with a higher epoch covers.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sync/atomic"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // An index is built after one search per rangesPerSearch ranges, which have then cost about as much as building it.

@@ -7,9 +7,9 @@ import (
 	"strconv"
 	"strings"
 
-	"spate/internal/keys"
-	"spate/internal/layout"
+	"spate/internal/kv/keys"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/rpc"
 )
 

@@ -7,7 +7,7 @@ import (
 	"cmp"
 	"slices"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 	"spate/internal/rpc"
 )
 

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/base/ctxtime"
+	"spate/internal/base/hlc"
 	"spate/internal/cluster"
-	"spate/internal/ctxtime"
-	"spate/internal/hlc"
-	"spate/internal/nodestate"
+	"spate/internal/engine/nodestate"
 )
 
 const (

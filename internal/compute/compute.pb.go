@@ -10,7 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
-	partition "spate/internal/partition"
+	lsm "spate/internal/engine/lsm"
 	sync "sync"
 	unsafe "unsafe"
 )
@@ -24,10 +24,10 @@ const (
 
 // PrefetchRequest asks the target of a move to warm its cache while the source still serves.
 type PrefetchRequest struct {
-	state       protoimpl.MessageState      `protogen:"open.v1"`
-	Descriptors []*partition.Descriptor     `protobuf:"bytes,1,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
-	HotBlocks   []*partition.BlockReference `protobuf:"bytes,2,rep,name=hot_blocks,json=hotBlocks,proto3" json:"hot_blocks,omitempty"`
-	BudgetBytes int64                       `protobuf:"varint,3,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Descriptors []*lsm.Descriptor      `protobuf:"bytes,1,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
+	HotBlocks   []*lsm.BlockReference  `protobuf:"bytes,2,rep,name=hot_blocks,json=hotBlocks,proto3" json:"hot_blocks,omitempty"`
+	BudgetBytes int64                  `protobuf:"varint,3,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
 	// The descriptors are pieces of a partition that has just become hot, so the target loads all their blocks.
 	IsHot         bool `protobuf:"varint,4,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -64,14 +64,14 @@ func (*PrefetchRequest) Descriptor() ([]byte, []int) {
 	return file_internal_compute_compute_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *PrefetchRequest) GetDescriptors() []*partition.Descriptor {
+func (x *PrefetchRequest) GetDescriptors() []*lsm.Descriptor {
 	if x != nil {
 		return x.Descriptors
 	}
 	return nil
 }
 
-func (x *PrefetchRequest) GetHotBlocks() []*partition.BlockReference {
+func (x *PrefetchRequest) GetHotBlocks() []*lsm.BlockReference {
 	if x != nil {
 		return x.HotBlocks
 	}
@@ -96,11 +96,11 @@ var File_internal_compute_compute_proto protoreflect.FileDescriptor
 
 const file_internal_compute_compute_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/compute/compute.proto\x12\rspate.compute\x1a\"internal/partition/partition.proto\"\xca\x01\n" +
-	"\x0fPrefetchRequest\x12=\n" +
-	"\vdescriptors\x18\x01 \x03(\v2\x1b.spate.partition.DescriptorR\vdescriptors\x12>\n" +
+	"\x1einternal/compute/compute.proto\x12\rspate.compute\x1a#internal/engine/lsm/partition.proto\"\xbe\x01\n" +
+	"\x0fPrefetchRequest\x127\n" +
+	"\vdescriptors\x18\x01 \x03(\v2\x15.spate.lsm.DescriptorR\vdescriptors\x128\n" +
 	"\n" +
-	"hot_blocks\x18\x02 \x03(\v2\x1f.spate.partition.BlockReferenceR\thotBlocks\x12!\n" +
+	"hot_blocks\x18\x02 \x03(\v2\x19.spate.lsm.BlockReferenceR\thotBlocks\x12!\n" +
 	"\fbudget_bytes\x18\x03 \x01(\x03R\vbudgetBytes\x12\x15\n" +
 	"\x06is_hot\x18\x04 \x01(\bR\x05isHotB\x18Z\x16spate/internal/computeb\x06proto3"
 
@@ -118,13 +118,13 @@ func file_internal_compute_compute_proto_rawDescGZIP() []byte {
 
 var file_internal_compute_compute_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_internal_compute_compute_proto_goTypes = []any{
-	(*PrefetchRequest)(nil),          // 0: spate.compute.PrefetchRequest
-	(*partition.Descriptor)(nil),     // 1: spate.partition.Descriptor
-	(*partition.BlockReference)(nil), // 2: spate.partition.BlockReference
+	(*PrefetchRequest)(nil),    // 0: spate.compute.PrefetchRequest
+	(*lsm.Descriptor)(nil),     // 1: spate.lsm.Descriptor
+	(*lsm.BlockReference)(nil), // 2: spate.lsm.BlockReference
 }
 var file_internal_compute_compute_proto_depIdxs = []int32{
-	1, // 0: spate.compute.PrefetchRequest.descriptors:type_name -> spate.partition.Descriptor
-	2, // 1: spate.compute.PrefetchRequest.hot_blocks:type_name -> spate.partition.BlockReference
+	1, // 0: spate.compute.PrefetchRequest.descriptors:type_name -> spate.lsm.Descriptor
+	2, // 1: spate.compute.PrefetchRequest.hot_blocks:type_name -> spate.lsm.BlockReference
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

@@ -10,7 +10,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
-	partition "spate/internal/partition"
+	lsm "spate/internal/engine/lsm"
 )
 
 const (
@@ -28,14 +28,14 @@ func (m *PrefetchRequest) CloneVT() *PrefetchRequest {
 	r.BudgetBytes = m.BudgetBytes
 	r.IsHot = m.IsHot
 	if rhs := m.Descriptors; rhs != nil {
-		tmpContainer := make([]*partition.Descriptor, len(rhs))
+		tmpContainer := make([]*lsm.Descriptor, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Descriptors = tmpContainer
 	}
 	if rhs := m.HotBlocks; rhs != nil {
-		tmpContainer := make([]*partition.BlockReference, len(rhs))
+		tmpContainer := make([]*lsm.BlockReference, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -210,7 +210,7 @@ func (m *PrefetchRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Descriptors = append(m.Descriptors, &partition.Descriptor{})
+			m.Descriptors = append(m.Descriptors, &lsm.Descriptor{})
 			if err := m.Descriptors[len(m.Descriptors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -244,7 +244,7 @@ func (m *PrefetchRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.HotBlocks = append(m.HotBlocks, &partition.BlockReference{})
+			m.HotBlocks = append(m.HotBlocks, &lsm.BlockReference{})
 			if err := m.HotBlocks[len(m.HotBlocks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

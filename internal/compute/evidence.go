@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
-	"spate/internal/ctxtime"
 )
 
 // Silence is counted in ticks, so that a node that was itself paused does not report its peers.

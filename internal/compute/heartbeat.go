@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
-	"spate/internal/nodestate"
-	"spate/internal/wakeup"
-	"spate/internal/wal"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/wal"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"spate/internal/cluster"
-	"spate/internal/wal"
+	"spate/internal/engine/wal"
 )
 
 // ErrReverted reports that the cluster state knows log slots of this node that the process has not written.

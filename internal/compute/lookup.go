@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"spate/internal/cluster"
-	"spate/internal/recovery"
-	"spate/internal/wal"
+	"spate/internal/engine/recovery"
+	"spate/internal/engine/wal"
 )
 
 // lookUpRequests answers I11 from the node's own log. The proxy has made sure that the requests have

@@ -5,7 +5,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 
-	"spate/internal/wakeup"
+	"spate/internal/base/wakeup"
 )
 
 const (

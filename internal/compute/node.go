@@ -15,20 +15,20 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spate/internal/activity"
 	"spate/internal/admission"
-	"spate/internal/backup"
+	"spate/internal/base/cpu"
+	"spate/internal/base/hlc"
 	"spate/internal/cluster"
-	"spate/internal/cpu"
-	"spate/internal/hlc"
+	"spate/internal/cluster/activity"
+	"spate/internal/cluster/witness"
+	"spate/internal/compute/backup"
+	"spate/internal/compute/session"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/wal"
 	"spate/internal/objstore"
-	"spate/internal/partition"
 	"spate/internal/rpc"
-	"spate/internal/session"
 	"spate/internal/sql"
 	"spate/internal/txn"
-	"spate/internal/wal"
-	"spate/internal/witness"
 )
 
 // Shares of Config.MemoryBytes, as divisors. The rest is headroom for Go's collector.
@@ -146,7 +146,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.Engine = txn.NewEngine(n.ctx, txn.Config{
 		Scheduler: scheduler,
 		Node:      n.ID, Clock: clock, Log: log, Cluster: n.cluster, Pool: pool, Seed: config.Seed, Fail: n.stop,
-		Files:               partition.NewStore(n.Store, n.ID, config.MemoryBytes/cacheDivisor),
+		Files:               lsm.NewStore(n.Store, n.ID, config.MemoryBytes/cacheDivisor),
 		MaxTransactionBytes: config.MemoryBytes / transactionDivisor,
 		MaxUnflushedBytes:   config.MemoryBytes / unflushedDivisor,
 	})

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/cluster"
+	"spate/internal/engine/wal"
 	"spate/internal/txn"
-	"spate/internal/wal"
 )
 
 const (

@@ -3,7 +3,7 @@ package compute
 import (
 	"time"
 
-	"spate/internal/wakeup"
+	"spate/internal/base/wakeup"
 )
 
 const tailRetentionInterval = 3 * time.Second

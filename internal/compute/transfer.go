@@ -9,11 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"spate/internal/base/hlc"
+	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
-	"spate/internal/hlc"
+	"spate/internal/engine/wal"
 	"spate/internal/rpc"
-	"spate/internal/wakeup"
-	"spate/internal/wal"
 )
 
 const maxPieceCount = 1024

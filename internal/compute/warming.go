@@ -5,9 +5,9 @@ import (
 	"sync"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
-	"spate/internal/nodestate"
-	"spate/internal/partition"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
+	"spate/internal/kv/keys"
 	"spate/internal/rpc"
 )
 
@@ -32,7 +32,7 @@ const (
 
 // targetShare is what one node receives from a batch of intents.
 type targetShare struct {
-	descriptors    []*partition.Descriptor
+	descriptors    []*lsm.Descriptor
 	unflushedBytes int64
 	// isHot means that all descriptors are pieces of ranges that are split because of their load.
 	isHot bool
@@ -74,7 +74,7 @@ func (n *Node) describeShares(intents []*cluster.Intent, isUrgent bool) (shares 
 			for _, descriptor := range inputs.Descriptors {
 				common := output.Span().Intersect(keys.Span{Start: descriptor.Start, End: descriptor.End})
 				if !common.IsEmpty() && len(descriptor.Files) > 0 {
-					share.descriptors = append(share.descriptors, &partition.Descriptor{Start: common.Start, End: common.End, Files: descriptor.Files})
+					share.descriptors = append(share.descriptors, &lsm.Descriptor{Start: common.Start, End: common.End, Files: descriptor.Files})
 				}
 			}
 		}
@@ -127,7 +127,7 @@ func (n *Node) handlePrefetch(_ context.Context, request *PrefetchRequest) (*clu
 
 // prefetchLateFiles loads what the source of handoffs has flushed or compacted since its request to prefetch.
 func (n *Node) prefetchLateFiles(handoffs []*cluster.Handoff) {
-	var descriptors []*partition.Descriptor
+	var descriptors []*lsm.Descriptor
 	for _, handoff := range handoffs {
 		image, _ := nodestate.DecodeImage(handoff) // Engine.Acquire has decoded it too
 		descriptors = append(descriptors, image.GetLayout())

@@ -12,7 +12,7 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/controller/allocator"
 	"spate/internal/controller/draft"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/controller/allocator"
 	"spate/internal/controller/draft"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // maxBoundaryBytes bounds a boundary set by hand, because every process holds all boundaries.

@@ -17,14 +17,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
+	"spate/internal/cluster/witness"
 	"spate/internal/controller/autoscaler"
 	"spate/internal/controller/liveness"
-	"spate/internal/ctxtime"
+	"spate/internal/controller/provision"
 	"spate/internal/objstore"
-	"spate/internal/provision"
 	"spate/internal/rpc"
-	"spate/internal/witness"
 )
 
 // DefaultLogRetention is the default of Config.LogRetention.

@@ -13,12 +13,12 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/controller"
-	"spate/internal/keys"
+	"spate/internal/engine/wal"
 	"spate/internal/kv"
-	"spate/internal/layout"
+	"spate/internal/kv/keys"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/rpc"
-	"spate/internal/wal"
 )
 
 const rowCount = 24

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"time"
 
+	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
 	"spate/internal/controller/liveness"
+	"spate/internal/engine/wal"
 	"spate/internal/objstore"
 	"spate/internal/rpc"
-	"spate/internal/wakeup"
-	"spate/internal/wal"
 )
 
 // loadReportQueueLength covers several seconds of the heartbeats of 1,000 nodes.

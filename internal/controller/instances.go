@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/cluster"
-	"spate/internal/provision"
+	"spate/internal/controller/provision"
 )
 
 const (

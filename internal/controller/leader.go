@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
 	"spate/internal/controller/allocator"
-	"spate/internal/controller/collector"
 	"spate/internal/controller/draft"
-	"spate/internal/ctxtime"
-	"spate/internal/recovery"
+	"spate/internal/controller/gc"
+	"spate/internal/engine/recovery"
 	"spate/internal/rpc"
 )
 
@@ -93,7 +93,7 @@ func (p *process) lead(ctx context.Context, failedTerm uint64) error {
 		func() { runPeriodically(ctx, scaleInterval, scaler.scale) },
 		func() { runPeriodically(ctx, tickInterval, l.detectFailures) },
 		func() { runPeriodically(ctx, time.Second, l.recordLoadPoint) },
-		func() { collector.Run(ctx, l.newCollectorConfig()) },
+		func() { gc.Run(ctx, l.newCollectorConfig()) },
 		l.runLoadReports, l.runWitnessKeeper, l.runExitedInstanceDeletion,
 		l.runReconciler, l.runRetention, l.runStoreChecks, l.runBalancer, l.runSizeSplitter,
 	} {

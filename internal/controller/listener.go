@@ -5,7 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 
-	"spate/internal/ctxtime"
+	"spate/internal/base/ctxtime"
 )
 
 // gatedListener passes connections to the current term, and closes those that arrive at a standby. So no

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"spate/internal/base/decay"
+	"spate/internal/base/hlc"
 	"spate/internal/cluster"
 	"spate/internal/controller/liveness"
-	"spate/internal/decay"
-	"spate/internal/hlc"
 	"spate/internal/rpc"
 )
 

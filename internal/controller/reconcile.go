@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"spate/internal/base/ctxtime"
+	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
-	"spate/internal/ctxtime"
-	"spate/internal/wakeup"
-	"spate/internal/wal"
+	"spate/internal/engine/wal"
 )
 
 const (

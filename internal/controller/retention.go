@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"spate/internal/cluster"
-	"spate/internal/controller/collector"
 	"spate/internal/controller/draft"
+	"spate/internal/controller/gc"
 )
 
 // retentionInterval is the period of the update that records checkpoints and truncation points.
@@ -110,8 +110,8 @@ func (r *retention) retire(d *draft.Draft, nodes []*cluster.Node) {
 	}
 }
 
-func (l *leader) newCollectorConfig() collector.Config {
-	return collector.Config{
+func (l *leader) newCollectorConfig() gc.Config {
+	return gc.Config{
 		Store: l.Store, GetView: l.client.GetView, Interval: l.LogRetention / 4, Logger: l.Logger,
 		RecordCollected: func(slots map[uint64]uint64) {
 			l.mustUpdate(func(d *draft.Draft) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/layout"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 )
 
 func TestLogsAreCollectedAcrossShortControllerTerms(t *testing.T) {

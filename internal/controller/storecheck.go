@@ -3,7 +3,7 @@ package controller
 import (
 	"time"
 
-	"spate/internal/ctxtime"
+	"spate/internal/base/ctxtime"
 	"spate/internal/objstore"
 )
 

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"spate/internal/base/latency"
 	"spate/internal/cluster"
-	"spate/internal/latency"
 )
 
 const (

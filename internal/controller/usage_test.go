@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/base/latency"
 	"spate/internal/cluster"
-	"spate/internal/latency"
 )
 
 func TestUsageCountsEachIncreaseOnce(t *testing.T) {

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
+	"spate/internal/cluster/witness"
 	"spate/internal/controller/draft"
-	"spate/internal/ctxtime"
-	"spate/internal/provision"
+	"spate/internal/controller/provision"
 	"spate/internal/rpc"
-	"spate/internal/witness"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/datadir"
+	"spate/internal/ops/datadir"
 )
 
 // The data set has 35 million rows and 4 GiB. With coldMemoryLimit, that is ten times the cache of four nodes.

@@ -17,10 +17,10 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
-	"spate/internal/datadir"
-	"spate/internal/dev"
-	"spate/internal/provision"
+	"spate/internal/controller/provision"
+	"spate/internal/ops/admin"
+	"spate/internal/ops/datadir"
+	"spate/internal/ops/dev"
 )
 
 const machineCount = 3

@@ -16,8 +16,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
-	"spate/internal/datadir"
+	"spate/internal/ops/admin"
+	"spate/internal/ops/datadir"
 )
 
 func listPartitions(t *testing.T, c *Cluster) (partitions []admin.Partition) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
+	"spate/internal/ops/admin"
 )
 
 func TestScaleRaisesMinimumForPeriod(t *testing.T) {

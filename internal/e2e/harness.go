@@ -19,8 +19,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
-	"spate/internal/datadir"
+	"spate/internal/ops/admin"
+	"spate/internal/ops/datadir"
 )
 
 // executable is set by RunTests.

@@ -18,9 +18,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 
-	"spate/internal/admin"
+	"spate/internal/base/ctxtime"
 	"spate/internal/bench/pgclient"
-	"spate/internal/ctxtime"
+	"spate/internal/ops/admin"
 )
 
 const (

@@ -27,10 +27,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
-	"spate/internal/datadir"
-	"spate/internal/provision"
-	"spate/internal/provision/kubernetes"
+	"spate/internal/controller/provision"
+	"spate/internal/controller/provision/kubernetes"
+	"spate/internal/ops/admin"
+	"spate/internal/ops/datadir"
 )
 
 const (

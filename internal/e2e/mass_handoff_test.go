@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"spate/internal/admin"
-	"spate/internal/layout"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+	"spate/internal/ops/admin"
 )
 
 const movedPartitionCount = 2000

@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
+	"spate/internal/ops/admin"
 )
 
 var (

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"spate/internal/admin"
+	"spate/internal/ops/admin"
 )
 
 // TestMeasureMemory prints how long a compute node takes to start, and its resident memory when idle and under

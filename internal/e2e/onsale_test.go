@@ -15,9 +15,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
 	"spate/internal/bench/driver"
-	"spate/internal/dev"
+	"spate/internal/ops/admin"
+	"spate/internal/ops/dev"
 )
 
 // sale is an on-sale whose steps run as separate commands.

@@ -24,7 +24,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
+	"spate/internal/ops/admin"
 )
 
 var smallClusterFlags = strings.Fields("--min-nodes 3 --max-nodes 3 --node-cores 1")

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
 	"spate/internal/bench/pgclient"
+	"spate/internal/ops/admin"
 )
 
 func TestCPUBoundStatementsStarveNeitherHeartbeatsNorShortStatements(t *testing.T) {

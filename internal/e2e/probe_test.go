@@ -19,10 +19,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/bench/driver"
 	"spate/internal/bench/pgclient"
 	"spate/internal/check"
-	"spate/internal/ctxtime"
 )
 
 // probeTimeout exceeds the 30 s after which the proxy answers 40003.

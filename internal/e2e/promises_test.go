@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
 	"spate/internal/bench/pgclient"
+	"spate/internal/ops/admin"
 )
 
 const (

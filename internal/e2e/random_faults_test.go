@@ -19,11 +19,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
 	"spate/internal/bench/driver"
 	"spate/internal/bench/pgclient"
-	"spate/internal/datadir"
-	"spate/internal/dev"
+	"spate/internal/ops/admin"
+	"spate/internal/ops/datadir"
+	"spate/internal/ops/dev"
 )
 
 var (

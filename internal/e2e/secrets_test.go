@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/datadir"
+	"spate/internal/ops/datadir"
 )
 
 func TestStandInOnAllInterfacesServesOnlyTLS(t *testing.T) {

@@ -22,9 +22,9 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/assert"
 
-	"spate/internal/admin"
-	"spate/internal/ctxtime"
-	"spate/internal/storage"
+	"spate/internal/base/ctxtime"
+	"spate/internal/ops/admin"
+	"spate/internal/s3server"
 )
 
 const (
@@ -163,7 +163,7 @@ func (c *Cluster) waitUntilRebuilt() error {
 	return nil
 }
 
-func getStorageStatus(ctx context.Context, endpoint string, credentials aws.Credentials) (status storage.Status, err error) {
+func getStorageStatus(ctx context.Context, endpoint string, credentials aws.Credentials) (status s3server.Status, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/?status=", nil)
 	if err != nil {
 		return status, err

@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
-	"spate/internal/ctxtime"
-	"spate/internal/layout"
+	"spate/internal/base/ctxtime"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+	"spate/internal/ops/admin"
 )
 
 // openStore returns a client of the cluster's object store. It is valid until the cluster stops.

@@ -3,7 +3,7 @@ package kv
 import (
 	"sync/atomic"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // IndexSet is a set of indexes that may also contain others than those added.

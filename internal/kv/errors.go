@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"spate/internal/row"
+	"spate/internal/kv/row"
 )
 
 var (

@@ -9,8 +9,8 @@ import (
 	"context"
 	"time"
 
-	"spate/internal/keys"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 // DB starts transactions that this node coordinates.

@@ -3,8 +3,8 @@ package kv
 import (
 	"bytes"
 
-	"spate/internal/keys"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 // KeyCondition compares the encoded element at index Element of a key's tuple with Operand, bytewise.

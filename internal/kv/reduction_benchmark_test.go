@@ -3,9 +3,9 @@ package kv_test
 import (
 	"testing"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 // BenchmarkScannedRow measures what the owner of a row does with it in a scan.

@@ -20,8 +20,8 @@ import (
 
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
-	"spate/internal/storage"
-	"spate/internal/storage/storagetest"
+	"spate/internal/s3server"
+	"spate/internal/s3server/s3servertest"
 )
 
 func TestContractOnMemstore(t *testing.T) {
@@ -29,7 +29,7 @@ func TestContractOnMemstore(t *testing.T) {
 }
 
 func TestContractOnStandIn(t *testing.T) {
-	cluster := storagetest.NewCluster(t, 3, func(config *storage.Config) {
+	cluster := s3servertest.NewCluster(t, 3, func(config *s3server.Config) {
 		config.FileSystem, config.DataDirectory, config.MinFreeBytes = vfs.Default, t.TempDir(), 1
 	})
 	client := cluster.OpenClient()
@@ -39,7 +39,7 @@ func TestContractOnStandIn(t *testing.T) {
 
 // With five nodes and one endpoint, most requests are forwarded, some by a node without a replica.
 func TestContractOnStandInThroughOneOfFiveNodes(t *testing.T) {
-	runContract(t, storagetest.NewCluster(t, 5, nil).OpenClient(0))
+	runContract(t, s3servertest.NewCluster(t, 5, nil).OpenClient(0))
 }
 
 func TestContractOnMinIO(t *testing.T) {
@@ -63,14 +63,14 @@ func startMinIO(t *testing.T, pools ...string) *objstore.S3 {
 	server.Env = []string{
 		"HOME=" + t.TempDir(), "MINIO_UPDATE=off", "MINIO_CALLHOME_ENABLE=off", "MINIO_BROWSER=off",
 		"MINIO_CI_CD=1", // Accepts several drives on the root file system.
-		"MINIO_ROOT_USER=" + storagetest.AccessKeyID, "MINIO_ROOT_PASSWORD=" + storagetest.SecretAccessKey,
+		"MINIO_ROOT_USER=" + s3servertest.AccessKeyID, "MINIO_ROOT_PASSWORD=" + s3servertest.SecretAccessKey,
 	}
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
 
 	client, err := objstore.Open(t.Context(), objstore.Config{
 		URL: "s3://bucket/some prefix/", Endpoints: []string{"http://" + address},
-		AccessKeyID: storagetest.AccessKeyID, SecretAccessKey: storagetest.SecretAccessKey,
+		AccessKeyID: s3servertest.AccessKeyID, SecretAccessKey: s3servertest.SecretAccessKey,
 	})
 	require.NoError(t, err)
 	t.Cleanup(client.Close)

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spate/internal/latency"
+	"spate/internal/base/latency"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"spate/internal/socket"
+	"spate/internal/base/socket"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"net/url"
 	"time"
 
-	"spate/internal/placement"
+	"spate/internal/base/placement"
 )
 
 // largeTransferBytes is the size from which a request is expected to be slow.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spate/internal/placement"
+	"spate/internal/base/placement"
 )
 
 const (

@@ -3,7 +3,7 @@ package proxy
 import (
 	"context"
 
-	"spate/internal/ctxtime"
+	"spate/internal/base/ctxtime"
 	"spate/internal/protocol"
 	"spate/internal/rpc"
 )

@@ -11,7 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"spate/internal/epoll"
+	"spate/internal/base/epoll"
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/protocol/settings"

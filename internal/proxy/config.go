@@ -9,8 +9,8 @@ import (
 	"net"
 	"sync/atomic"
 
+	"spate/internal/base/latency"
 	"spate/internal/cluster"
-	"spate/internal/latency"
 	"spate/internal/objstore"
 	"spate/internal/rpc"
 )
@@ -28,7 +28,7 @@ type Config struct {
 	Network rpc.Network
 	// TLS is offered to clients. Clients that are not on loopback must use it, so nil refuses them.
 	TLS *tls.Config
-	// Verifier is the result of verifier.New for the password of the bootstrap superuser.
+	// Verifier is the result of scramverifier.New for the password of the bootstrap superuser.
 	Verifier string
 	// MaxConnections bounds the client connections. 0 selects DefaultMaxConnections.
 	MaxConnections int

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spate/internal/epoll"
+	"spate/internal/base/epoll"
 	"spate/internal/rpc"
 )
 

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"spate/internal/admission"
+	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
 	"spate/internal/kv"
 	"spate/internal/protocol"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
-	"spate/internal/wakeup"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/base/scramverifier"
 	"spate/internal/proxy"
 	"spate/internal/sim"
-	"spate/internal/verifier"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 	testPassword = "correct horse"
 )
 
-var getVerifier = sync.OnceValues(func() (string, error) { return verifier.New(testPassword) })
+var getVerifier = sync.OnceValues(func() (string, error) { return scramverifier.New(testPassword) })
 
 // testProxy is a proxy in a simulated cluster.
 type testProxy struct {

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/types"
 )

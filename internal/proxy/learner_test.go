@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/types"
 )

@@ -3,7 +3,7 @@ package proxy
 import (
 	"sync"
 
-	"spate/internal/cpu"
+	"spate/internal/base/cpu"
 	"spate/internal/protocol"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 	"spate/internal/proxy"
 	"spate/internal/sim"
 )

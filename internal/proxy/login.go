@@ -11,11 +11,11 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
 
+	"spate/internal/base/scramverifier"
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
-	"spate/internal/verifier"
 )
 
 // loginLookupTimeout bounds the search for a node that can describe a role.
@@ -46,7 +46,7 @@ func (p *proxy) newMockCredentials(user string) scram.StoredCredentials {
 	salt.Write([]byte(user))
 	key := sha256.Sum256([]byte(rand.Text()))
 	return scram.StoredCredentials{
-		KeyFactors: scram.KeyFactors{Salt: string(salt.Sum(nil)[:verifier.SaltBytes]), Iters: verifier.Iterations}, StoredKey: key[:], ServerKey: key[:],
+		KeyFactors: scram.KeyFactors{Salt: string(salt.Sum(nil)[:scramverifier.SaltBytes]), Iters: scramverifier.Iterations}, StoredKey: key[:], ServerKey: key[:],
 	}
 }
 
@@ -56,7 +56,7 @@ func (c *client) authenticate(user, database string) (*protocol.Login, error) {
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := verifier.Parse(login.Verifier)
+	credentials, err := scramverifier.Parse(login.Verifier)
 	if err != nil {
 		credentials = c.proxy.newMockCredentials(user)
 	}
@@ -84,12 +84,12 @@ func (c *client) runSCRAM(credentials scram.StoredCredentials) (isValid bool, er
 		return false, err
 	}
 	conversation := server.NewConversation()
-	body, err := c.exchangePassword(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{verifier.Mechanism}})
+	body, err := c.exchangePassword(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramverifier.Mechanism}})
 	if err != nil {
 		return false, err
 	}
 	mechanism, body, _ := bytes.Cut(body, []byte{0})
-	if string(mechanism) != verifier.Mechanism || len(body) < 4 {
+	if string(mechanism) != scramverifier.Mechanism || len(body) < 4 {
 		return false, sqlerr.New(sqlerr.ProtocolViolation, "client selected an invalid SASL authentication mechanism")
 	}
 	// A step that fails leaves the conversation invalid.

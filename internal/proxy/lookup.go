@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
-	"spate/internal/ctxtime"
 	"spate/internal/protocol"
 )
 

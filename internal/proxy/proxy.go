@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"spate/internal/epoll"
-	"spate/internal/verifier"
+	"spate/internal/base/epoll"
+	"spate/internal/base/scramverifier"
 )
 
 const (
@@ -47,7 +47,7 @@ type proxy struct {
 // Run serves clients until ctx ends. It returns an error only if config is invalid.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
-	if _, err := verifier.Parse(config.Verifier); err != nil {
+	if _, err := scramverifier.Parse(config.Verifier); err != nil {
 		return err
 	}
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)

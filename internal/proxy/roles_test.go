@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/base/scramverifier"
 	"spate/internal/kv"
-	"spate/internal/verifier"
 )
 
 func (p *testProxy) logIn(t *testing.T, user, password string) (*pgx.Conn, error) {
@@ -43,7 +43,7 @@ func requireFailure(t *testing.T, expectedCode string, conn *pgx.Conn, sql strin
 }
 
 func TestLoginFollowsRoleChanges(t *testing.T) {
-	stored, err := verifier.New("hashed")
+	stored, err := scramverifier.New("hashed")
 	require.NoError(t, err)
 	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
 		administrator := p.connect(t)
@@ -84,7 +84,7 @@ func TestOnlyVerifiersAreStored(t *testing.T) {
 		require.NoError(t, err)
 		defer txn.Rollback()
 		stored := bytes.Join(slices.Collect(maps.Values(txn.GetCatalog().Objects)), nil)
-		assert.Contains(t, string(stored), verifier.Mechanism)
+		assert.Contains(t, string(stored), scramverifier.Mechanism)
 		assert.NotContains(t, string(stored), "secret")
 	})
 }

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"spate/internal/admission/credit"
+	"spate/internal/base/ctxtime"
+	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
-	"spate/internal/ctxtime"
 	"spate/internal/objstore"
 	"spate/internal/protocol"
 	"spate/internal/rpc"
-	"spate/internal/wakeup"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"spate/internal/activity"
 	"spate/internal/cluster"
+	"spate/internal/cluster/activity"
 	"spate/internal/protocol"
 	"spate/internal/protocol/settings"
 	"spate/internal/sql/catalog"

@@ -10,9 +10,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"spate/internal/base/socket"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/protocol/settings"
-	"spate/internal/socket"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )

@@ -3,12 +3,12 @@ package proxy
 import (
 	"time"
 
+	"spate/internal/base/ctxtime"
+	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
-	"spate/internal/ctxtime"
 	"spate/internal/kv"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/sqlerr"
-	"spate/internal/wakeup"
 )
 
 const storageCheckInterval = 500 * time.Millisecond

@@ -3,8 +3,8 @@ package proxy
 import (
 	"sync"
 
-	"spate/internal/fifo"
-	"spate/internal/workers"
+	"spate/internal/base/fifo"
+	"spate/internal/base/workers"
 )
 
 // maxIdleWorkers covers the clients that one slot releases from a blocking COMMIT.

@@ -16,8 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spate/internal/fifo"
-	"spate/internal/wakeup"
+	"spate/internal/base/fifo"
+	"spate/internal/base/wakeup"
 )
 
 // Message is a Protocol Buffers message with vtprotobuf methods.

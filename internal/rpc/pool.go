@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"spate/internal/socket"
+	"spate/internal/base/socket"
 )
 
 // Network opens authenticated streams. The simulator supplies its own.

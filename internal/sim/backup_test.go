@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/backup"
-	"spate/internal/keys"
+	"spate/internal/compute/backup"
+	"spate/internal/kv/keys"
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
 )

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/row"
 )
 
 const (

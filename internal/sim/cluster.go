@@ -22,9 +22,9 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/compute"
 	"spate/internal/controller"
+	"spate/internal/controller/provision"
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
-	"spate/internal/provision"
 	"spate/internal/rpc"
 )
 

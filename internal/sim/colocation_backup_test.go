@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/backup"
+	"spate/internal/compute/backup"
 	"spate/internal/objstore/memstore"
 )
 

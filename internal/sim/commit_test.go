@@ -8,8 +8,8 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/kv"
-	"spate/internal/layout"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
 )
 

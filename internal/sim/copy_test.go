@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
+	"spate/internal/kv/row"
 	"spate/internal/objstore/memstore"
-	"spate/internal/row"
 )
 
 // borrow makes holder keep a copy of account, which another node owns.

@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"sync/atomic"
 
-	"spate/internal/wal"
+	"spate/internal/engine/wal"
 )
 
 // Counters holds event counts by name. They show which branches a run reached.

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
+	"spate/internal/cluster/witness"
 	"spate/internal/kv"
-	"spate/internal/witness"
 )
 
 // isolateWithWitnesses cuts the owner of account 0 and both witnesses off from storage and from every other process.

@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
+	"spate/internal/engine/wal"
 	"spate/internal/kv"
-	"spate/internal/layout"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
-	"spate/internal/wal"
 )
 
 func TestOldOwnerWakesAfterItsLogIsCollected(t *testing.T) {

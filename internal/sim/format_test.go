@@ -19,13 +19,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
-	"spate/internal/layout"
-	"spate/internal/nodestate"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/recovery"
+	"spate/internal/engine/wal"
+	"spate/internal/kv/keys"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
-	"spate/internal/recovery"
-	"spate/internal/wal"
 )
 
 var storeArchivePath = flag.String("write-store", "", "file that TestWriteStoreArchive creates, such as testdata/stores/2.json.gz")

@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/wal"
 	"spate/internal/kv"
-	"spate/internal/layout"
-	"spate/internal/nodestate"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
 	"spate/internal/rpc"
-	"spate/internal/wal"
 )
 
 func acquiresFirstAccount(record *nodestate.Record) bool {

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/engine/nodestate"
 	"spate/internal/kv"
-	"spate/internal/layout"
-	"spate/internal/nodestate"
+	"spate/internal/kv/row"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
-	"spate/internal/row"
 )
 
 func (s *scenario) getCounter(name string) uint64 {

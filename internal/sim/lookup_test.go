@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
-	"spate/internal/layout"
-	"spate/internal/nodestate"
+	"spate/internal/engine/nodestate"
+	"spate/internal/kv/keys"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 func TestTransactionDoesNotMissItsWriteAfterAMove(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/keys"
+	"spate/internal/engine/nodestate"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
+	"spate/internal/kv/keys"
 	"spate/internal/objstore/memstore"
 )
 

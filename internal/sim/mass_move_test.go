@@ -13,13 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
+	"spate/internal/engine/nodestate"
 	"spate/internal/kv"
-	"spate/internal/layout"
-	"spate/internal/nodestate"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
-	"spate/internal/row"
 )
 
 // moveAccounts moves the ranges of the accounts from 0 to count - 1 at once.

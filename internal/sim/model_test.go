@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 // modelRun applies random operations of one transaction at a time to the cluster and to a map.

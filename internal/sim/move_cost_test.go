@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
-	"spate/internal/layout"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
-	"spate/internal/row"
 )
 
 var movedMegabytes = flag.Int("moved-megabytes", 8, "size of the larger partition in TestMoveWritesNoFile; a full one has 256")

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // movingTable is a table with a range for every rowsPerRange rows, and clients that use it while all ranges move.

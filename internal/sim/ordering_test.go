@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/keys"
+	"spate/internal/engine/nodestate"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/objstore/memstore"
-	"spate/internal/row"
 )
 
 // startPreparedReader starts a transaction that reads account 0 and sets account 1, where its prepare is held.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // Each script increments row 2, on node 2, by way of a read. abs prevents an escrow update.

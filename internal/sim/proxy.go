@@ -9,9 +9,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"spate/internal/base/scramverifier"
 	"spate/internal/objstore"
 	"spate/internal/proxy"
-	"spate/internal/verifier"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 )
 
 var getVerifier = sync.OnceValue(func() string {
-	stored, err := verifier.New(proxyPassword)
+	stored, err := scramverifier.New(proxyPassword)
 	if err != nil {
 		panic(err)
 	}

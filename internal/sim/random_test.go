@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/controller"
-	"spate/internal/wal"
+	"spate/internal/engine/wal"
 )
 
 var (

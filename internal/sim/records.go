@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/layout"
-	"spate/internal/nodestate"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/wal"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
-	"spate/internal/wal"
 )
 
 // decodeRecords returns the records in the PUT of a slot, and none for a seal.

@@ -10,10 +10,10 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/kv"
-	"spate/internal/layout"
+	"spate/internal/kv/row"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
-	"spate/internal/row"
 )
 
 func TestRecoveryOfLargeStateIsRepeatedInOneTerm(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
-	"spate/internal/layout"
+	"spate/internal/kv/row"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
-	"spate/internal/row"
 )
 
 func TestCollectorReadsNoLogWhileOwnersStay(t *testing.T) {

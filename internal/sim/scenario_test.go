@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
+	"spate/internal/engine/nodestate"
 	"spate/internal/kv"
-	"spate/internal/layout"
-	"spate/internal/nodestate"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
 )
 

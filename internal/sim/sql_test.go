@@ -14,7 +14,7 @@ import (
 
 	"spate/internal/check"
 	"spate/internal/check/listappend"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 const (

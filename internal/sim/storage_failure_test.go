@@ -11,9 +11,9 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
+	"spate/internal/ops/admin"
 )
 
 func TestStorageFailureIsReportedWithinSeconds(t *testing.T) {

@@ -6,13 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/base/hlc"
 	"spate/internal/cluster"
-	"spate/internal/hlc"
+	"spate/internal/engine/wal"
 	"spate/internal/kv"
-	"spate/internal/layout"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
-	"spate/internal/wal"
 )
 
 // appendEmptySlots continues the log of a paused node, as the node itself did before its machine was reverted.

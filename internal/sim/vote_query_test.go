@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/engine/vote"
 	"spate/internal/rpc"
-	"spate/internal/vote"
 )
 
 // An error would make the sender poll a node that is overloaded already.

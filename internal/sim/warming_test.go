@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/row"
 )
 
 const warmedAccountCount, warmedRowCount = 384, 200

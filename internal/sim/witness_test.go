@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
+	"spate/internal/engine/wal"
 	"spate/internal/kv"
-	"spate/internal/layout"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
-	"spate/internal/wal"
 )
 
 // waitForWitnessReads returns once a read on the owner of account 0 is faster than any storage request.

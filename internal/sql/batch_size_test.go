@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/row"
 	"spate/internal/sim"
 	"spate/internal/sql"
 )

@@ -14,8 +14,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
-	"spate/internal/datadir"
+	"spate/internal/ops/admin"
+	"spate/internal/ops/datadir"
 	"spate/internal/sim"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"

@@ -1,10 +1,10 @@
 package txn
 
 import (
-	"spate/internal/keys"
+	"spate/internal/engine/lsm"
 	"spate/internal/kv"
-	"spate/internal/partition"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/txn/escrow"
 	"spate/internal/txn/locktable"
 )
@@ -45,7 +45,7 @@ func (p *participant) add(op *request, result *Result) blocker {
 	}
 	var buffer [4]escrow.Reservation
 	decision, reservations := entry.DecideDeltas(&p.owner, stored, op.deltas, buffer[:0])
-	write := locktable.Write{Columns: lockRequest.Columns, Position: op.Position, Kind: partition.Delta}
+	write := locktable.Write{Columns: lockRequest.Columns, Position: op.Position, Kind: lsm.Delta}
 	switch {
 	case decision == escrow.Unsupported, decision == escrow.Undecided && p.mustNotWaitForOutcomes():
 		return result.finishAdd(kv.NeedsLock)

@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 // A batch of reads that waits for no lock first goes to all its owners at once. Whatever that round leaves unread takes the

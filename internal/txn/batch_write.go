@@ -6,17 +6,17 @@ import (
 	"maps"
 	"slices"
 
-	"spate/internal/keys"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
-	"spate/internal/partition"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 func convertMutation(mutation *kv.Mutation) nodestate.Write {
 	write := nodestate.Write{Key: mutation.Key, Value: mutation.Value, Columns: mutation.Columns, MustNotExist: mutation.MustNotExist}
 	if mutation.Value == nil {
-		write.Kind = partition.Delete
+		write.Kind = lsm.Delete
 	}
 	if write.Columns == 0 || mutation.Value == nil || mutation.MustNotExist {
 		write.Columns = row.AllColumns
@@ -48,7 +48,7 @@ func (t *Txn) newWriteRequest(mutations []kv.Mutation, indexes []int) *request {
 		t.recordWrite(write.Key, write.Columns)
 		t.notePredictedWrite(write)
 		t.lockedRows.lockedIndexes.Add(keys.GetIndex(write.Key))
-		t.hasDeletes = t.hasDeletes || write.Kind == partition.Delete
+		t.hasDeletes = t.hasDeletes || write.Kind == lsm.Delete
 		size += write.GetEncodedSize()
 	}
 	t.writtenBytes += size + len(indexes)*lockOverheadBytes

@@ -7,9 +7,9 @@ import (
 	"maps"
 	"slices"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
+	"spate/internal/base/hlc"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 )
 
 // The catalog is stored in keys.CatalogIndex and copied in the memory of every node. A transaction reads

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/txn/locktable"
 )
 

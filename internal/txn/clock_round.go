@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"spate/internal/base/hlc"
 	"spate/internal/cluster"
-	"spate/internal/hlc"
 	"spate/internal/rpc"
 )
 

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
+	"spate/internal/engine/vote"
+	"spate/internal/kv/keys"
 	"spate/internal/txn/locktable"
-	"spate/internal/vote"
 )
 
 // closingRoutes are routes in which only transactions that already hold a lock there may take another.

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"time"
 
+	"spate/internal/base/ctxtime"
+	"spate/internal/base/hlc"
 	"spate/internal/cluster"
-	"spate/internal/ctxtime"
-	"spate/internal/hlc"
+	"spate/internal/engine/wal"
 	"spate/internal/kv"
-	"spate/internal/wal"
 )
 
 // Confirm implements kv.Txn.

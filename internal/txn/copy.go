@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/vote"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/rpc"
-	"spate/internal/vote"
 )
 
 // A node whose transactions keep reading one row of another node, such as the parent of a foreign key, borrows

@@ -3,8 +3,8 @@ package txn
 import (
 	"cmp"
 
+	"spate/internal/engine/vote"
 	"spate/internal/rpc"
-	"spate/internal/vote"
 )
 
 // maxProbeHops ends a probe that circles in a cycle which does not contain its initiator.

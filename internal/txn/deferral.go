@@ -3,9 +3,9 @@ package txn
 import (
 	"time"
 
+	"spate/internal/base/wakeup"
+	"spate/internal/engine/wal"
 	"spate/internal/kv"
-	"spate/internal/wakeup"
-	"spate/internal/wal"
 )
 
 // deferral is the state of AllowDeferral and NotifyDeferred.

@@ -3,11 +3,11 @@ package txn
 import (
 	"context"
 
-	"spate/internal/hlc"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/wal"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
 	"spate/internal/txn/locktable"
-	"spate/internal/wal"
 )
 
 // A transaction that conflicts with a prepared one follows it instead of waiting for it (I13). This node withholds

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
-	"spate/internal/ctxtime"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 const (

@@ -17,14 +17,14 @@ import (
 
 	"spate/internal/admission"
 	"spate/internal/admission/credit"
+	"spate/internal/base/hlc"
 	"spate/internal/cluster"
-	"spate/internal/hlc"
-	"spate/internal/nodestate"
-	"spate/internal/partition"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/vote"
+	"spate/internal/engine/wal"
 	"spate/internal/rpc"
 	"spate/internal/txn/locktable"
-	"spate/internal/vote"
-	"spate/internal/wal"
 )
 
 const (
@@ -44,7 +44,7 @@ type Config struct {
 	Node    uint64
 	Clock   *hlc.Clock
 	Log     *wal.Log
-	Files   *partition.Store
+	Files   *lsm.Store
 	Cluster *cluster.Client
 	Pool    *rpc.Pool
 	// Scheduler admits the operations of other nodes.

@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/base/hlc"
+	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
-	"spate/internal/hlc"
-	"spate/internal/keys"
-	"spate/internal/nodestate"
-	"spate/internal/partition"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/wal"
+	"spate/internal/kv/keys"
 	"spate/internal/txn/locktable"
-	"spate/internal/wakeup"
-	"spate/internal/wal"
 )
 
 // versionRetention is how old a snapshot may be when it first reaches a node without having to advance.
@@ -47,7 +47,7 @@ const (
 	historyMarkCount  = 16
 )
 
-// historyMark is the value of partition.Counters.FlushedHistoryBytes at a time.
+// historyMark is the value of lsm.Counters.FlushedHistoryBytes at a time.
 type historyMark struct {
 	time      time.Time
 	byteCount int64
@@ -71,7 +71,7 @@ func (e *Engine) getIdleCutoff() (cutoff time.Time) {
 }
 
 // getRetention requires the exclusive level.
-func (e *Engine) getRetention() partition.Retention {
+func (e *Engine) getRetention() lsm.Retention {
 	e.mu.assertExclusive()
 	// A version that is not durable must stay, even a tombstone, so that its readers wait for it (I1).
 	horizon := min(max(e.Clock.Now(), versionRetention)-versionRetention, e.Log.GetDurableClock())
@@ -89,9 +89,9 @@ func (e *Engine) getRetention() partition.Retention {
 		}
 	}
 	if len(isDropped) == 0 {
-		return partition.Retention{Horizon: horizon}
+		return lsm.Retention{Horizon: horizon}
 	}
-	return partition.Retention{Horizon: horizon, IsDropped: func(index keys.IndexID) bool { return isDropped[index] }}
+	return lsm.Retention{Horizon: horizon, IsDropped: func(index keys.IndexID) bool { return isDropped[index] }}
 }
 
 // Flush writes everything applied so far to files, and returns it as a checkpoint of durable records. The
@@ -102,7 +102,7 @@ func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.Che
 	reference.UploadWatermark = e.Files.GetUploadWatermark()
 	reference.Timestamp, reference.ReplaySlot = e.Log.StartProof()
 	checkpoint, retention, flushedBytes := e.state.NewCheckpoint(), e.getRetention(), e.unflushedBytes.Load()
-	views := make([]*partition.View, len(e.state.Partitions))
+	views := make([]*lsm.View, len(e.state.Partitions))
 	for index, owned := range e.state.Partitions {
 		views[index] = owned.Freeze()
 	}
@@ -114,7 +114,7 @@ func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.Che
 		return nil, nil, err
 	}
 	for index, descriptor := range rewrite.Descriptors {
-		checkpoint.Partitions[index].Image = &partition.Image{Layout: descriptor}
+		checkpoint.Partitions[index].Image = &lsm.Image{Layout: descriptor}
 	}
 	e.mu.Lock()
 	e.install(rewrite)
@@ -129,7 +129,7 @@ func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.Che
 	return checkpoint, reference, e.Log.Wait(ctx, wal.Barrier{Stamp: reference.Timestamp})
 }
 
-func (e *Engine) install(rewrite *partition.Rewrite) {
+func (e *Engine) install(rewrite *lsm.Rewrite) {
 	e.mu.assertExclusive()
 	for _, owned := range e.state.Partitions {
 		owned.Install(rewrite)
@@ -142,7 +142,7 @@ func (e *Engine) Compact(ctx context.Context) (bool, error) {
 	e.mu.Lock()
 	retention, views := e.getRetention(), e.listViews()
 	e.mu.Unlock()
-	if slices.ContainsFunc(views, func(view *partition.View) bool { return view.HasDroppedTables(retention) }) {
+	if slices.ContainsFunc(views, func(view *lsm.View) bool { return view.HasDroppedTables(retention) }) {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		for _, owned := range e.state.Partitions {
@@ -165,9 +165,9 @@ func (e *Engine) Compact(ctx context.Context) (bool, error) {
 }
 
 // listViews requires the exclusive level.
-func (e *Engine) listViews() []*partition.View {
+func (e *Engine) listViews() []*lsm.View {
 	e.mu.assertExclusive()
-	views := make([]*partition.View, len(e.state.Partitions))
+	views := make([]*lsm.View, len(e.state.Partitions))
 	for index, owned := range e.state.Partitions {
 		views[index] = owned.GetView()
 	}

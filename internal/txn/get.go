@@ -1,12 +1,12 @@
 package txn
 
 import (
-	"spate/internal/hlc"
-	"spate/internal/keys"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
-	"spate/internal/partition"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/txn/locktable"
 )
 
@@ -26,7 +26,7 @@ func getConditionColumns(op *request) row.Mask {
 }
 
 // startRead prepares p.read for the latest versions of owned. It keeps the pinned blocks.
-func (p *participant) startRead(columns row.Mask) *partition.Read {
+func (p *participant) startRead(columns row.Mask) *lsm.Read {
 	read := &p.read
 	read.Snapshot = hlc.Max
 	read.Reading = 0

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"spate/internal/ctxtime"
-	"spate/internal/keys"
+	"spate/internal/base/ctxtime"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 	"spate/internal/rpc"
 )
 

@@ -3,10 +3,10 @@ package txn
 import (
 	"context"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
-	"spate/internal/nodestate"
-	"spate/internal/spinlock"
+	"spate/internal/base/hlc"
+	"spate/internal/base/spinlock"
+	"spate/internal/engine/nodestate"
+	"spate/internal/kv/keys"
 	"spate/internal/txn/locktable"
 )
 

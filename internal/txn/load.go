@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"spate/internal/cluster"
-	"spate/internal/nodestate"
+	"spate/internal/engine/nodestate"
 )
 
 const (

@@ -6,16 +6,16 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/base/ctxtime"
+	"spate/internal/base/hlc"
 	"spate/internal/cluster"
-	"spate/internal/ctxtime"
-	"spate/internal/hlc"
-	"spate/internal/keys"
-	"spate/internal/nodestate"
-	"spate/internal/row"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/vote"
+	"spate/internal/engine/wal"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/rpc"
 	"spate/internal/txn/locktable"
-	"spate/internal/vote"
-	"spate/internal/wal"
 )
 
 const (

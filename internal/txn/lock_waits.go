@@ -3,7 +3,7 @@ package txn
 import (
 	"bytes"
 
-	"spate/internal/activity"
+	"spate/internal/cluster/activity"
 )
 
 // ListLockWaits returns one entry for each transaction that waits on this node and each one that blocks it.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 )
 
 // maxLockedRows bounds the rows that a coordinator keeps.

@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sys/cpu"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
-	"spate/internal/nodestate"
-	"spate/internal/spinlock"
+	"spate/internal/base/hlc"
+	"spate/internal/base/spinlock"
+	"spate/internal/engine/nodestate"
+	"spate/internal/kv/keys"
 	"spate/internal/txn/locktable"
 )
 

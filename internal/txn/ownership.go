@@ -5,17 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/base/hlc"
 	"spate/internal/cluster"
-	"spate/internal/hlc"
-	"spate/internal/nodestate"
-	"spate/internal/partition"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
 )
 
 const announcementTimeout = 150 * time.Millisecond
 
 // IntentInputs describes the inputs of an intent. It is empty if the node does not own them.
 type IntentInputs struct {
-	Descriptors    []*partition.Descriptor
+	Descriptors    []*lsm.Descriptor
 	UnflushedBytes int64
 }
 
@@ -163,7 +163,7 @@ func (e *Engine) GetHandoffs(ranges []*cluster.Range) ([]*cluster.Handoff, error
 }
 
 // GetDescriptor returns the flushed state of the range with the given ID, or nil if the node does not own it.
-func (e *Engine) GetDescriptor(rangeID uint64) *partition.Descriptor {
+func (e *Engine) GetDescriptor(rangeID uint64) *lsm.Descriptor {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, owned := range e.state.Partitions {
@@ -175,10 +175,10 @@ func (e *Engine) GetDescriptor(rangeID uint64) *partition.Descriptor {
 }
 
 // ListDescriptors returns the flushed state of every partition that the node owns.
-func (e *Engine) ListDescriptors() []*partition.Descriptor {
+func (e *Engine) ListDescriptors() []*lsm.Descriptor {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	descriptors := make([]*partition.Descriptor, len(e.state.Partitions))
+	descriptors := make([]*lsm.Descriptor, len(e.state.Partitions))
 	for index, owned := range e.state.Partitions {
 		descriptors[index] = owned.GetDescriptor()
 	}

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 )
 
 // nodeCall is one of the operations that callAll runs.

@@ -9,16 +9,16 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/vote"
+	"spate/internal/engine/wal"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
-	"spate/internal/partition"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/rpc"
 	"spate/internal/txn/locktable"
-	"spate/internal/vote"
-	"spate/internal/wal"
 )
 
 // Estimates of bookkeeping memory, for the limits in Config.
@@ -134,7 +134,7 @@ type participant struct {
 	// isChild and awaited are set through kv.DB.
 	isChild bool
 	awaited *WaitDeclaration
-	read    partition.Read
+	read    lsm.Read
 	blocker blocker
 	// cancelFetch is set while the operation waits for blocks.
 	cancelFetch func()
@@ -274,7 +274,7 @@ func (p *participant) beginOperation(op *request) {
 
 func (p *participant) finishOperation(result *Result) {
 	p.isRunning = false
-	p.read = partition.Read{}
+	p.read = lsm.Read{}
 	wasQueued := p.engine.locks.DequeueRange(&p.owner)
 	if wasQueued {
 		p.wakeWaiters()

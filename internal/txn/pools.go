@@ -3,8 +3,8 @@ package txn
 import (
 	"sync"
 
+	"spate/internal/engine/wal"
 	"spate/internal/txn/locktable"
-	"spate/internal/wal"
 )
 
 // New memory misses the processor's cache, and often has no page yet. So a transaction reuses that of the previous one on its

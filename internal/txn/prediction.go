@@ -9,12 +9,12 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"spate/internal/keys"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/vote"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/txn/locktable"
-	"spate/internal/vote"
 )
 
 // A call under a contended lock limits its row to one transaction per round trip. The holder of such a lock therefore takes the

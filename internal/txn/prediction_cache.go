@@ -9,10 +9,10 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"spate/internal/keys"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
-	"spate/internal/partition"
+	"spate/internal/kv/keys"
 )
 
 const (
@@ -93,7 +93,7 @@ func (c *predictionCache) applyWrites(writes []nodestate.Write, used []*cachedIn
 		if cached == nil || cached.isInvalid {
 			continue
 		}
-		if write.Kind == partition.Delete {
+		if write.Kind == lsm.Delete {
 			write.Value = nil
 		}
 		cached.setRow(write.Key, write.Value)

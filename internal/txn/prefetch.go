@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
-	"spate/internal/partition"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/lsm"
+	"spate/internal/kv/keys"
 	"spate/internal/rpc"
 )
 
@@ -42,7 +42,7 @@ func (e *Engine) prefetchKeys(batch [][]byte) {
 	if e.prefetchCount.Load() >= maxPrefetchCount {
 		return
 	}
-	read, isCached := &partition.Read{Snapshot: hlc.Max}, true
+	read, isCached := &lsm.Read{Snapshot: hlc.Max}, true
 	directory := e.directory.Load()
 	for _, key := range batch {
 		if len(key) < keys.PrefixLength {

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
-	"spate/internal/nodestate"
-	"spate/internal/row"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/nodestate"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/txn/locktable"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 )
 
 // RegisterProcedure implements kv.DB.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
-	"spate/internal/nodestate"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/nodestate"
+	"spate/internal/kv/keys"
 	"spate/internal/txn/locktable"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/base/hlc"
 	"spate/internal/cluster"
-	"spate/internal/hlc"
 	"spate/internal/rpc"
 )
 

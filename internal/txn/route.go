@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"spate/internal/admission"
-	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 	"spate/internal/rpc"
 )
 

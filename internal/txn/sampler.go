@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"spate/internal/keys"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
-	"spate/internal/partition"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/txn/locktable"
 )
 
@@ -89,10 +89,10 @@ type scanner struct {
 	gap     latchGap
 }
 
-// keyFilter implements partition.Filter for a scan.
+// keyFilter implements lsm.Filter for a scan.
 type keyFilter struct{ *locktable.Predicate }
 
-func (keyFilter) MatchesVersion([]byte, *partition.Version) bool { return true }
+func (keyFilter) MatchesVersion([]byte, *lsm.Version) bool { return true }
 
 func (s *scanner) isBefore(a, b []byte) bool {
 	if s.op.IsReverse {
@@ -156,7 +156,7 @@ func (p *participant) readAhead(op *request, owned *nodestate.Owned) {
 	if wider := (keys.Span{Start: op.SpanStart, End: op.ReadAheadEnd}); isValidSpan(wider) {
 		span = wider
 	}
-	p.engine.Files.ReadAhead(&p.read, span, func(yield func(*partition.Partition) bool) {
+	p.engine.Files.ReadAhead(&p.read, span, func(yield func(*lsm.Partition) bool) {
 		for _, next := range partitions[slices.Index(partitions, owned):] {
 			if !yield(next.Partition) {
 				return

@@ -3,9 +3,9 @@ package txn
 import (
 	"slices"
 
-	"spate/internal/hlc"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/nodestate"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
 	"spate/internal/txn/locktable"
 )
 

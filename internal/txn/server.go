@@ -1,10 +1,10 @@
 package txn
 
 import (
-	"spate/internal/hlc"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/vote"
+	"spate/internal/engine/wal"
 	"spate/internal/rpc"
-	"spate/internal/vote"
-	"spate/internal/wal"
 )
 
 // Register adds the handlers through which other nodes reach this node's participants. Config.Pool must use them too.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"spate/internal/hlc"
+	"spate/internal/base/hlc"
 	"spate/internal/kv"
 )
 

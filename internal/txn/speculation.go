@@ -6,7 +6,7 @@ import (
 	"context"
 	"slices"
 
-	"spate/internal/hlc"
+	"spate/internal/base/hlc"
 	"spate/internal/kv"
 )
 

@@ -6,12 +6,12 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
-	"spate/internal/partition"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/txn/locktable"
 )
 
@@ -36,7 +36,7 @@ const (
 // counts as locked exclusively: whoever asks for a lock within bounds looks the key up.
 type spill struct {
 	// rows serves each write at the timestamp position+1, so that a snapshot selects a savepoint.
-	rows  *partition.WriteSet
+	rows  *lsm.WriteSet
 	bulks []spilledBulk
 	// position is that of the statement whose writes are in the buffer of rows, or in upload.
 	position uint32
@@ -51,11 +51,11 @@ type spill struct {
 	// boundPrefixes has the index and the shard of each of bounds.
 	boundPrefixes []uint64
 	// final holds every put and delete that was still in the lock table at commit. Their locks remain.
-	final *partition.Bulk
+	final *lsm.Bulk
 }
 
 type spilledBulk struct {
-	*partition.Bulk
+	*lsm.Bulk
 	position uint32
 }
 
@@ -103,7 +103,7 @@ func (s *spill) listIngests() []*nodestate.Ingest {
 }
 
 // rollBackTo drops the writes made since savepoint, and reports whether there may have been any.
-func (s *spill) rollBackTo(files *partition.Store, savepoint uint32) (hasDropped bool) {
+func (s *spill) rollBackTo(files *lsm.Store, savepoint uint32) (hasDropped bool) {
 	if s.position < savepoint {
 		return false
 	}
@@ -153,7 +153,7 @@ func (p *participant) releaseSpill() {
 	}
 }
 
-func (p *participant) startSpillRead(before uint32) *partition.Read {
+func (p *participant) startSpillRead(before uint32) *lsm.Read {
 	read := p.startRead(row.AllColumns)
 	if before != 0 {
 		read.Snapshot = hlc.Timestamp(before)
@@ -177,7 +177,7 @@ func (p *participant) findOwnWrite(entry *locktable.Entry, key []byte, before ui
 
 func newSpilledWrite(value []byte) *locktable.Write {
 	if value == nil {
-		return &locktable.Write{Kind: partition.Delete}
+		return &locktable.Write{Kind: lsm.Delete}
 	}
 	return &locktable.Write{Value: value}
 }
@@ -325,7 +325,7 @@ func (t *Txn) markLarge(ctx context.Context) error {
 
 // isNewRow reports whether a write replaces every column and the existence of a row, as an insert does.
 func isNewRow(write *locktable.Write) bool {
-	return write.Kind == partition.Put && write.Columns == row.AllColumns
+	return write.Kind == lsm.Put && write.Columns == row.AllColumns
 }
 
 // spillWrites takes the next step toward having the writes of p in files: it waits for the upload, starts

@@ -11,13 +11,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/base/hlc"
 	"spate/internal/cluster"
-	"spate/internal/hlc"
-	"spate/internal/keys"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/vote"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
-	"spate/internal/row"
-	"spate/internal/vote"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 // Txn is the coordinator of one transaction. Within a handle it implements kv.Txn.

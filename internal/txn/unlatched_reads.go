@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"sync"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
-	"spate/internal/nodestate"
-	"spate/internal/partition"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
+	"spate/internal/kv/keys"
 	"spate/internal/txn/locktable"
 )
 
@@ -38,7 +38,7 @@ type earlyRead struct {
 	owned       *nodestate.Owned
 	changeCount uint64
 	rows        []earlyRow
-	read        partition.Read
+	read        lsm.Read
 }
 
 type earlyRow struct {
@@ -79,7 +79,7 @@ func (r *earlyRead) addRow(key []byte) {
 	if len(r.rows) == maxEarlyRows || !r.owned.Range.Span().Contains(keys.GetRoute(key)) {
 		return
 	}
-	r.read = partition.Read{Snapshot: hlc.Max}
+	r.read = lsm.Read{Snapshot: hlc.Max}
 	value, ok := r.owned.Get(&r.read, key)
 	if ok {
 		r.rows = append(r.rows, earlyRow{key, value, r.read.NewestCommit, r.read.NewestProposal})
@@ -93,7 +93,7 @@ func (r *earlyRead) release() {
 }
 
 // readRow is owned.Get, for which it uses an early read if that is still current. It may run latch-only.
-func (p *participant) readRow(owned *nodestate.Owned, read *partition.Read, key []byte) (value []byte, ok bool) {
+func (p *participant) readRow(owned *nodestate.Owned, read *lsm.Read, key []byte) (value []byte, ok bool) {
 	if early := p.early; early != nil && early.owned == owned && early.changeCount == p.shard.changeCount.Load() {
 		for index := range early.rows {
 			if row := &early.rows[index]; row.commit <= read.Snapshot && bytes.Equal(row.key, key) {

@@ -6,14 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/base/hlc"
 	"spate/internal/cluster"
-	"spate/internal/hlc"
-	"spate/internal/keys"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/wal"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/objstore/memstore"
-	"spate/internal/partition"
-	"spate/internal/row"
-	"spate/internal/wal"
 )
 
 var testKey = keys.AppendInteger(keys.AppendPrefix(nil, keys.FirstUserID, keys.FirstUserID), 1)
@@ -23,7 +23,7 @@ func newTestEngine(t *testing.T) *Engine {
 	const node = 1
 	store, clock, routes := memstore.New(memstore.Options{}).NewClient(nil), hlc.NewClock(time.Now), keys.AllRoutes()
 	e := NewEngine(t.Context(), Config{
-		Node: node, Clock: clock, Log: wal.NewLog(store, node, clock, time.Second), Files: partition.NewStore(store, node, 1<<20),
+		Node: node, Clock: clock, Log: wal.NewLog(store, node, clock, time.Second), Files: lsm.NewStore(store, node, 1<<20),
 		MaxTransactionBytes: 1 << 20, MaxUnflushedBytes: 1 << 20,
 	})
 	_, err := e.Acquire([]*cluster.Handoff{{Range: &cluster.Range{Id: 1, Start: routes.Start, End: routes.End, Owner: node}}})

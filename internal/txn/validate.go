@@ -4,15 +4,15 @@ import (
 	"bytes"
 	"slices"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/lsm"
 	"spate/internal/kv"
-	"spate/internal/partition"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/txn/locktable"
 )
 
-// versionFilter implements partition.Filter for one read.
+// versionFilter implements lsm.Filter for one read.
 type versionFilter struct {
 	trackedRead
 	// changedKey and changedColumns describe the last version that matched.
@@ -22,7 +22,7 @@ type versionFilter struct {
 
 func (f *versionFilter) MatchesKey(key []byte) bool { return f.Predicate.MatchesKey(key) }
 
-func (f *versionFilter) MatchesVersion(key []byte, version *partition.Version) bool {
+func (f *versionFilter) MatchesVersion(key []byte, version *lsm.Version) bool {
 	write := locktable.Write{Value: version.Value, Columns: version.Columns, Kind: version.Kind}
 	if version.Proposal <= f.lastRecord || !f.IsChangedBy(key, &write) {
 		return false

@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"spate/internal/ctxtime"
-	"spate/internal/hlc"
+	"spate/internal/base/ctxtime"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/vote"
+	"spate/internal/engine/wal"
 	"spate/internal/kv"
-	"spate/internal/nodestate"
 	"spate/internal/rpc"
-	"spate/internal/vote"
-	"spate/internal/wal"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"spate/internal/admission"
+	"spate/internal/base/wakeup"
 	"spate/internal/objstore"
 	"spate/internal/txn/locktable"
-	"spate/internal/wakeup"
 )
 
 const (

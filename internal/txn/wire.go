@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
+	"spate/internal/base/hlc"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 var errInvalidOperation = errors.New("invalid transaction operation")

@@ -1,10 +1,10 @@
 package txn
 
 import (
-	"spate/internal/keys"
-	"spate/internal/nodestate"
-	"spate/internal/partition"
-	"spate/internal/row"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/txn/locktable"
 )
 
@@ -19,7 +19,7 @@ func (p *participant) write(op *request, result *Result) blocker {
 			return blocker{isSpill: true}
 		}
 		rest, err := nodestate.DecodeWrite(op.Writes, &write)
-		if err != nil || write.Kind == partition.Delta {
+		if err != nil || write.Kind == lsm.Delta {
 			result.Status = Result_FAILED
 			result.Detail = "operation holds an invalid write"
 			return blocker{}

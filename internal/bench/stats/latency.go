@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"spate/internal/latency"
+	"spate/internal/base/latency"
 )
 
 // Latency is a duration in microseconds. In JSON it is a number of milliseconds, or "inf".

@@ -9,7 +9,7 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // The samples are uniform over the hot range, but after each split all load is on its first piece.

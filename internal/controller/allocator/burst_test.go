@@ -10,7 +10,7 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // planBurst returns the plan for the range with a burst on the first of eight nodes, which has been using half of its core.

@@ -7,9 +7,9 @@ import (
 	"sort"
 	"time"
 
+	"spate/internal/base/decay"
 	"spate/internal/cluster"
 	"spate/internal/controller/load"
-	"spate/internal/decay"
 )
 
 const sampleWindow = 2 * load.SlowTimeConstant

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 func getFirstNode(int) uint64 { return 1 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // regroupRanges splits each range whose followers are on other nodes and too much for one, and gives each child its followers.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // Four one-core nodes. Node 1 has 2,048 evenly loaded ranges, is saturated, and is told to drain.

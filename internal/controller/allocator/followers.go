@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 
 	"spate/internal/controller/draft"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // SpansGroups reports whether span can hold routes of more than one partition group.

@@ -3,7 +3,7 @@ package allocator
 import (
 	"time"
 
-	"spate/internal/decay"
+	"spate/internal/base/decay"
 )
 
 // overloadDetector is a CUSUM test on each node's load. A node is overloaded once its load above a limit, summed over

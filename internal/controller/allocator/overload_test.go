@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // newUniformCluster returns nodes of which the first ownerCount have 400 ranges each.

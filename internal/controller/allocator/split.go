@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sort"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 const (

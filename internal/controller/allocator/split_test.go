@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 func getRoute(elements ...int) []byte {

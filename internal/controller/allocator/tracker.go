@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/base/decay"
 	"spate/internal/cluster"
 	"spate/internal/controller/load"
-	"spate/internal/decay"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // testCluster runs the allocator in a closed loop on one-core nodes. Each table is a partition group, and the first route of a

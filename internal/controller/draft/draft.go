@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // ErrBusy reports a range that has changed, is under an intent or awaits its owner. Try again later.

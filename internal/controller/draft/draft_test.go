@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // fakeFinal lists the epochs that a node owned at the end of its log.

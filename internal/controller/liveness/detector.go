@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/base/decay"
 	"spate/internal/cluster"
-	"spate/internal/decay"
 )
 
 const (

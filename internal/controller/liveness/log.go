@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"spate/internal/base/decay"
 	"spate/internal/cluster"
-	"spate/internal/decay"
 )
 
 const (

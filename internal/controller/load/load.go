@@ -5,8 +5,8 @@ package load
 import (
 	"time"
 
+	"spate/internal/base/decay"
 	"spate/internal/cluster"
-	"spate/internal/decay"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"spate/internal/controller/autoscaler"
 	"spate/internal/controller/draft"
 	"spate/internal/controller/load"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // The key space is a sequence of cells, each one section of one show. A transaction uses one cell.

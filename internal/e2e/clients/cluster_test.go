@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"spate/internal/admin"
 	"spate/internal/e2e"
+	"spate/internal/ops/admin"
 	"spate/internal/sql/pgtest"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
 	"spate/internal/e2e"
+	"spate/internal/ops/admin"
 )
 
 // TestImportLargerThanMemory loads more data in one COPY than all compute nodes together may hold.

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/admin"
 	"spate/internal/e2e"
+	"spate/internal/ops/admin"
 )
 
 // TestLimitsAreEnforcedUnderMemoryCap exceeds each stated limit on small nodes, which must all survive.

@@ -18,9 +18,9 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 type tree = btree.Map[string, []byte]

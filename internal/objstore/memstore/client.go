@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spate/internal/ctxtime"
+	"spate/internal/base/ctxtime"
 	"spate/internal/objstore"
 )
 

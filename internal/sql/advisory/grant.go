@@ -16,10 +16,10 @@ import (
 	"slices"
 	"time"
 
-	"spate/internal/ctxtime"
-	"spate/internal/keys"
+	"spate/internal/base/ctxtime"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/sql/sqlerr"
 )
 

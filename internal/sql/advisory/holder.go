@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"spate/internal/ctxtime"
+	"spate/internal/base/ctxtime"
 	"spate/internal/kv"
 )
 

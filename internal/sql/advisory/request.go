@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"spate/internal/ctxtime"
+	"spate/internal/base/ctxtime"
 	"spate/internal/kv"
 )
 

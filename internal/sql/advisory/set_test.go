@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 	"spate/internal/sim"
 	"spate/internal/sql/advisory"
 	"spate/internal/sql/sqlerr"

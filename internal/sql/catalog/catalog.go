@@ -6,8 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 	"spate/internal/sql/types"
 )
 

@@ -3,7 +3,7 @@ package catalog
 import (
 	"bytes"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // Colocation says which entries of an index are stored in the shard of their row, so that writing them needs no further node.

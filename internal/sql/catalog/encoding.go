@@ -7,8 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )

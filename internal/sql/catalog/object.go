@@ -9,7 +9,7 @@ import (
 	"strconv"
 
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/row"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/types"
 )

@@ -21,7 +21,7 @@ const PublicRoleOID types.OID = 0
 type Role struct {
 	Header
 	IsSuperuser, CanLogin, Inherits, CanCreateRole, CanCreateDatabase bool `json:",omitempty"`
-	// Verifier is a result of verifier.New, or empty if the role has no password.
+	// Verifier is a result of scramverifier.New, or empty if the role has no password.
 	Verifier string `json:",omitempty"`
 	// ValidUntil is the timestamptz at which the password expires.
 	ValidUntil  *int64       `json:",omitempty"`

@@ -3,8 +3,8 @@ package catalog
 import (
 	"slices"
 
-	"spate/internal/keys"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/sql/types"
 )
 

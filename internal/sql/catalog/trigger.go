@@ -3,7 +3,7 @@ package catalog
 import (
 	"slices"
 
-	"spate/internal/row"
+	"spate/internal/kv/row"
 	"spate/internal/sql/types"
 )
 

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"

@@ -7,8 +7,8 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"

@@ -8,11 +8,11 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/base/scramverifier"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
-	"spate/internal/verifier"
 )
 
 func newDenial(format string, arguments ...any) *sqlerr.Error {
@@ -160,7 +160,7 @@ func (c *change) setRoleAttributes(role *catalog.Role, options map[string]*ast.D
 func (c *change) newVerifier(argument *ast.Node) (string, error) {
 	const md5Length = 35
 	password := argument.GetString_().GetSval()
-	_, parseErr := verifier.Parse(password)
+	_, parseErr := scramverifier.Parse(password)
 	switch {
 	case argument.GetNode() == nil:
 		return "", nil
@@ -172,7 +172,7 @@ func (c *change) newVerifier(argument *ast.Node) (string, error) {
 	case len(password) == md5Length && strings.HasPrefix(password, "md5") && strings.Trim(password[3:], "0123456789abcdef") == "":
 		return "", sqlerr.NewUnsupported("an MD5-encrypted password").WithHint("Pass the password or a SCRAM-SHA-256 verifier.")
 	}
-	return verifier.New(password)
+	return scramverifier.New(password)
 }
 
 func (c *change) alterRole(statement *ast.AlterRoleStmt) error {

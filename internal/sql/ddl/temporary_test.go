@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"spate/internal/activity"
+	"spate/internal/cluster/activity"
 	"spate/internal/kv/kvtest"
 	"spate/internal/sql"
 	"spate/internal/sql/pgcatalog"

@@ -9,7 +9,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
 
-	"spate/internal/row"
+	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"spate/internal/activity"
-	"spate/internal/keys"
+	"spate/internal/cluster/activity"
+	"spate/internal/kv/keys"
 	"spate/internal/sql/advisory"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"

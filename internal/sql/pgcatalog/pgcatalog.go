@@ -16,7 +16,7 @@ import (
 	"strings"
 	"sync"
 
-	"spate/internal/row"
+	"spate/internal/kv/row"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"spate/internal/row"
+	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )

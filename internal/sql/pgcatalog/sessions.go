@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"spate/internal/activity"
+	"spate/internal/cluster/activity"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"

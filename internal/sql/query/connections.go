@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"spate/internal/activity"
-	"spate/internal/ctxtime"
+	"spate/internal/base/ctxtime"
+	"spate/internal/cluster/activity"
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"

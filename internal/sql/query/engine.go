@@ -10,8 +10,8 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/base/quota"
 	"spate/internal/kv"
-	"spate/internal/quota"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
 	"spate/internal/sql/pgcatalog"

@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 	"spate/internal/sql/statistics"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"

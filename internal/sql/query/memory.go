@@ -3,7 +3,7 @@ package query
 import (
 	"errors"
 
-	"spate/internal/quota"
+	"spate/internal/base/quota"
 	"spate/internal/sql/sqlerr"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"spate/internal/admission"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/row"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/table"

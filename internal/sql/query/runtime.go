@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"spate/internal/admission"
+	"spate/internal/base/quota"
 	"spate/internal/kv"
-	"spate/internal/quota"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
 	"spate/internal/sql/plpgsql"

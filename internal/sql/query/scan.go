@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 
 	"spate/internal/admission"
-	"spate/internal/keys"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/sql/statistics"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"

@@ -7,7 +7,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
-	"spate/internal/ctxtime"
+	"spate/internal/base/ctxtime"
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	sqlcopy "spate/internal/sql/copy"

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 )
 
 const (

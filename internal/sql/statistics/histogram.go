@@ -8,7 +8,7 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // Histogram describes one index.

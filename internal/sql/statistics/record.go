@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/admission"
-	"spate/internal/ctxtime"
-	"spate/internal/keys"
+	"spate/internal/base/ctxtime"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 )
 
 // The sampler splits a range at the bytewise midpoint of its first and last key, and reads a run of keys on each side of that

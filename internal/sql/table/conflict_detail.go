@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"strings"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"

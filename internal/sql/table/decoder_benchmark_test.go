@@ -3,8 +3,8 @@ package table_test
 import (
 	"testing"
 
-	"spate/internal/keys"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"

@@ -3,8 +3,8 @@ package table
 import (
 	"bytes"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 	"spate/internal/sql/types"
 )
 

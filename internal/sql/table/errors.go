@@ -4,7 +4,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"

@@ -3,8 +3,8 @@ package table
 import (
 	"slices"
 
-	"spate/internal/keys"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"

@@ -2,8 +2,8 @@ package table
 
 import (
 	"spate/internal/admission"
-	"spate/internal/keys"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )

@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"spate/internal/keys"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
 )
 

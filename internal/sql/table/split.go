@@ -3,7 +3,7 @@ package table
 import (
 	"context"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"

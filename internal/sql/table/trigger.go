@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"

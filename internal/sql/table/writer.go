@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/row"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"

@@ -3,7 +3,7 @@ package types
 import (
 	"math"
 
-	"spate/internal/row"
+	"spate/internal/kv/row"
 )
 
 // The values of an integer type or of numeric(p, s) are multiples of a unit, 1 or 10^-s. A row stores such a value as its number

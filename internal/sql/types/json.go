@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // JSONKind is the type of a JSON value. The order is that of jsonb comparison.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 	"spate/internal/sql/sqlerr"
 )
 

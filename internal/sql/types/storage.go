@@ -5,8 +5,8 @@ import (
 	"math"
 	"strings"
 
-	"spate/internal/keys"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/sql/sqlerr"
 )
 

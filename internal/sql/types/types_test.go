@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/row"
+	"spate/internal/kv/row"
 	"spate/internal/sql/sqlerr"
 )
 

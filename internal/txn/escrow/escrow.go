@@ -8,7 +8,7 @@ import (
 	"iter"
 
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/row"
 )
 
 // Escrow applies only within these magnitudes, so that sums of pending deltas cannot overflow.

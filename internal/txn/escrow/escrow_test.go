@@ -8,7 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/row"
 )
 
 const testColumn row.ColumnID = 1

@@ -3,9 +3,9 @@ package locktable
 import (
 	"slices"
 
-	"spate/internal/hlc"
+	"spate/internal/base/hlc"
 	"spate/internal/kv"
-	"spate/internal/row"
+	"spate/internal/kv/row"
 	"spate/internal/txn/escrow"
 )
 

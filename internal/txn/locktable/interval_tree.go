@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // intervalTree finds the spans that overlap another in logarithmic time. It is a treap in the order of their starts.

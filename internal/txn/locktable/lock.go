@@ -3,8 +3,8 @@ package locktable
 import (
 	"fmt"
 
-	"spate/internal/partition"
-	"spate/internal/row"
+	"spate/internal/engine/lsm"
+	"spate/internal/kv/row"
 	"spate/internal/txn/escrow"
 )
 
@@ -14,20 +14,20 @@ type Write struct {
 	Columns row.Mask
 	// Position is the latest savepoint before the write.
 	Position uint32
-	Kind     partition.Kind
+	Kind     lsm.Kind
 }
 
 // IsComplete reports whether w, which may be nil, determines the row without its previous version.
-func (w *Write) IsComplete() bool { return w != nil && w.Kind != partition.Delta }
+func (w *Write) IsComplete() bool { return w != nil && w.Kind != lsm.Delta }
 
 // ApplyTo returns the row after w, which may be nil.
 func (w *Write) ApplyTo(previous []byte) []byte {
 	switch {
 	case w == nil:
 		return previous
-	case w.Kind == partition.Put:
+	case w.Kind == lsm.Put:
 		return w.Value
-	case w.Kind == partition.Delete || previous == nil:
+	case w.Kind == lsm.Delete || previous == nil:
 		return nil
 	}
 	return row.AppendSum(nil, previous, w.Value)

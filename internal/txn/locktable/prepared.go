@@ -1,8 +1,8 @@
 package locktable
 
 import (
-	"spate/internal/hlc"
-	"spate/internal/row"
+	"spate/internal/base/hlc"
+	"spate/internal/kv/row"
 )
 
 // Prepare makes open owner Prepared. It must already follow the predecessors of its requests and the prepared readers

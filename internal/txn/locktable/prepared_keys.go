@@ -3,7 +3,7 @@ package locktable
 import (
 	"github.com/tidwall/btree"
 
-	"spate/internal/keys"
+	"spate/internal/kv/keys"
 )
 
 // preparedKeys holds the entries that a prepared transaction writes. Many leave before any range of their index is read, so they

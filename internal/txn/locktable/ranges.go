@@ -6,8 +6,8 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"spate/internal/keys"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 // RangeMode is the mode of a request for a range.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"spate/internal/keys"
+	"spate/internal/engine/lsm"
 	"spate/internal/kv"
-	"spate/internal/partition"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 // maxMatchCount is the number of matching rows above which a Predicate ignores its conditions on values.
@@ -104,10 +104,10 @@ func (p *Predicate) isAffectedBy(key []byte, write *Write) bool {
 		return false
 	case p == nil || len(p.conditions) == 0 || slices.Contains(p.matchHashes, xxhash.Sum64(key)):
 		return true
-	case write.Kind == partition.Delta:
+	case write.Kind == lsm.Delta:
 		return slices.ContainsFunc(p.conditions, func(condition row.Condition) bool {
 			return write.Columns&row.GetMask(condition.Operand.Column) != 0
 		})
 	}
-	return write.Kind == partition.Put && row.Matches(write.Value, p.conditions)
+	return write.Kind == lsm.Put && row.Matches(write.Value, p.conditions)
 }

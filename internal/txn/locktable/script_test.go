@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
+	"spate/internal/base/hlc"
+	"spate/internal/engine/lsm"
 	"spate/internal/kv"
-	"spate/internal/partition"
-	"spate/internal/row"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/txn/escrow"
 )
 
@@ -117,13 +117,13 @@ func (s *script) addDelta(owner *Owner, key []byte, amount int64, request Reques
 	}
 	lock, result := s.acquire(owner, key, request)
 	lock.Reserve(reservations)
-	lock.PushWrite(Write{Kind: partition.Delta, Columns: request.Columns, Value: row.AppendInteger(nil, valueColumn, amount)})
+	lock.PushWrite(Write{Kind: lsm.Delta, Columns: request.Columns, Value: row.AppendInteger(nil, valueColumn, amount)})
 	return result
 }
 
 func (s *script) parseWrite(text string) Write {
 	if text == "deleted" {
-		return Write{Kind: partition.Delete, Columns: row.AllColumns}
+		return Write{Kind: lsm.Delete, Columns: row.AllColumns}
 	}
 	return Write{Columns: row.GetMask(valueColumn), Value: row.AppendInteger(nil, valueColumn, s.parseInteger(text))}
 }

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"unsafe"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
+	"spate/internal/base/hlc"
+	"spate/internal/kv/keys"
 )
 
 // ShardCount is the number of shards of a node.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
-	"spate/internal/row"
+	"spate/internal/base/hlc"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 func TestEntriesSurviveResizeAndMove(t *testing.T) {

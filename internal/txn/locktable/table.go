@@ -11,8 +11,8 @@ import (
 	"fmt"
 	"slices"
 
-	"spate/internal/hlc"
-	"spate/internal/keys"
+	"spate/internal/base/hlc"
+	"spate/internal/kv/keys"
 )
 
 // Table holds the range locks of a node, and performs the changes that concern several shards or owners. Unless a method says

@@ -1,0 +1,255 @@
+// Package gc deletes the objects that nothing can refer to any more (I3, I7).
+//
+// Each decision rests on one durable version of the cluster state, and what is garbage in one version is
+// garbage in every later one. So a collector may pause anywhere, and may outlive its controller's term.
+package gc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"spate/internal/base/ctxtime"
+	"spate/internal/cluster"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/recovery"
+	"spate/internal/engine/wal"
+	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+)
+
+const (
+	deleteBatchSize = 1000
+	concurrency     = 8
+	// Marking reads the checkpoint of every node. One read at a time for nodesPerMarker nodes spreads that load
+	// over several seconds.
+	nodesPerMarker = 16
+	// sweepPeriod is the number of cycles between listings of all log slots, which are costly.
+	sweepPeriod = 40
+	// deletionsPerCycle spreads the deletion of slots, which shares the store's write rate limit with the logs.
+	deletionsPerCycle = 15
+)
+
+// Config configures a collector.
+type Config struct {
+	Store objstore.Store
+	// GetView returns a durable version of the cluster state.
+	GetView func() *cluster.View
+	// RecordCollected stores Node.CollectedSlot for the nodes with the given IDs.
+	RecordCollected func(slots map[uint64]uint64)
+	Interval        time.Duration
+	Logger          *slog.Logger
+}
+
+// Collector holds what one cycle leaves for the next. Losing it costs only time.
+type Collector struct {
+	config Config
+	// garbageFiles are deleted one cycle after they were found, so that a read that began before a
+	// compaction can finish.
+	garbageFiles []string
+	// collectedVersion is the version of the last complete cycle.
+	collectedVersion uint64
+	// sealCounts holds, for removed nodes, the number of slots that are known to be seals.
+	sealCounts map[uint64]int
+}
+
+// New returns a collector.
+func New(config Config) *Collector { return &Collector{config: config, sealCounts: map[uint64]int{}} }
+
+// Run collects every Config.Interval until ctx ends.
+func Run(ctx context.Context, config Config) {
+	collector := New(config)
+	for cycle := 1; ; cycle++ {
+		for range deletionsPerCycle {
+			if !ctxtime.Sleep(ctx, config.Interval/deletionsPerCycle) {
+				return
+			}
+			_ = collector.deleteTruncatedSlots(ctx, config.GetView()) // Collect repeats it and reports the error
+		}
+		if err := collector.Collect(ctx, cycle%sweepPeriod == 0); err != nil && ctx.Err() == nil {
+			config.Logger.Warn("garbage collection is postponed", "error", err)
+		}
+	}
+}
+
+// Collect runs one cycle. isSweep also finds the slots under spare names, and objects that a fenced node or a late duplicate of a PUT
+// created after they were collected.
+func (c *Collector) Collect(ctx context.Context, isSweep bool) error {
+	if err := c.deleteObjects(ctx, c.garbageFiles); err != nil {
+		return err
+	}
+	c.garbageFiles = nil
+	view := c.config.GetView()
+	if view.Version == c.collectedVersion && !isSweep {
+		return nil
+	}
+	// Files come first: marking reads the checkpoints and slots that later versions allow to be deleted.
+	err := errors.Join(c.findGarbageFiles(ctx, view), c.deleteTruncatedSlots(ctx, view), c.deleteCheckpoints(ctx, view),
+		cluster.DeleteOldSnapshots(ctx, c.config.Store))
+	if err == nil && isSweep {
+		err = c.sweepSlots(ctx, view)
+	}
+	if err == nil {
+		c.collectedVersion = view.Version
+	}
+	return err
+}
+
+func isRemoved(view *cluster.View, node uint64) bool {
+	return node < view.NextNodeId && view.GetNode(node) == nil
+}
+
+func newGroup(ctx context.Context) (*errgroup.Group, context.Context) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	return group, ctx
+}
+
+func (c *Collector) deleteObjects(ctx context.Context, names []string) error {
+	group, ctx := newGroup(ctx)
+	for batch := range slices.Chunk(names, deleteBatchSize) {
+		group.Go(func() error { return c.config.Store.Delete(ctx, batch) })
+	}
+	return group.Wait()
+}
+
+// visitObjects calls visit for every object of kind, one call at a time.
+func (c *Collector) visitObjects(ctx context.Context, kind layout.Kind, visit func(node, sequence uint64)) error {
+	var mu sync.Mutex
+	group, ctx := newGroup(ctx)
+	for _, prefix := range kind.ListPrefixes() {
+		group.Go(func() error {
+			objects, err := c.config.Store.List(ctx, prefix)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, object := range objects {
+				if node, sequence, ok := kind.ParseName(object.Name); ok {
+					visit(node, sequence)
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (c *Collector) deleteTruncatedSlots(ctx context.Context, view *cluster.View) error {
+	var names []string
+	collected := map[uint64]uint64{}
+	for _, node := range view.Nodes {
+		for slot := node.CollectedSlot; slot < node.TruncatedSlot; slot++ {
+			names, collected[node.Id] = append(names, layout.Slot.Name(node.Id, slot)), slot+1
+		}
+	}
+	if err := c.deleteObjects(ctx, names); err != nil || len(names) == 0 {
+		return err
+	}
+	c.config.RecordCollected(collected)
+	return nil
+}
+
+func (c *Collector) deleteCheckpoints(ctx context.Context, view *cluster.View) error {
+	var names []string
+	err := c.visitObjects(ctx, layout.Checkpoint, func(node, sequence uint64) {
+		if isRemoved(view, node) || sequence < view.GetNode(node).GetCheckpoint().GetSequence() {
+			names = append(names, layout.Checkpoint.Name(node, sequence))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return c.deleteObjects(ctx, names)
+}
+
+func (c *Collector) findGarbageFiles(ctx context.Context, view *cluster.View) error {
+	unmarked := map[lsm.FileID]bool{}
+	err := c.visitObjects(ctx, layout.File, func(node, sequence uint64) {
+		writer := view.GetNode(node)
+		if isRemoved(view, node) || writer.GetState() == cluster.NodeState_RECOVERED || sequence < writer.GetCheckpoint().GetUploadWatermark() {
+			unmarked[lsm.FileID{Node: node, Sequence: sequence}] = true
+		}
+	})
+	if err != nil || len(unmarked) == 0 {
+		return err
+	}
+	var mu sync.Mutex
+	group, ctx := newGroup(ctx)
+	heldEpochs := recovery.ListHeldEpochs(view)
+	group.SetLimit(1 + len(view.Nodes)/nodesPerMarker)
+	for _, node := range view.Nodes {
+		group.Go(func() error {
+			files, err := recovery.ListFiles(ctx, c.config.Store, node, heldEpochs[node.Id])
+			if err != nil {
+				return fmt.Errorf("list the files of node %d: %w", node.Id, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for _, file := range files {
+				delete(unmarked, file)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for file := range unmarked {
+		c.garbageFiles = append(c.garbageFiles, layout.FileName(file.Node, file.Sequence))
+	}
+	return nil
+}
+
+// sweepSlots deletes the slots below a truncation point, and those of removed nodes that hold data.
+func (c *Collector) sweepSlots(ctx context.Context, view *cluster.View) error {
+	var names []string
+	removedSlots := map[uint64][]uint64{}
+	err := c.visitObjects(ctx, layout.Slot, func(node, slot uint64) {
+		if isRemoved(view, node) {
+			removedSlots[node] = append(removedSlots[node], slot)
+		} else if slot < view.GetNode(node).GetTruncatedSlot() {
+			names = append(names, wal.ListNames(node, slot)...)
+		}
+	})
+	if err = errors.Join(err, c.deleteObjects(ctx, names)); err != nil {
+		return err
+	}
+	for node, slots := range removedSlots {
+		if len(slots) == c.sealCounts[node] {
+			continue
+		}
+		dataNames, err := c.findDataSlots(ctx, node, slots)
+		if err = errors.Join(err, c.deleteObjects(ctx, dataNames)); err != nil {
+			return err
+		}
+		c.sealCounts[node] = len(slots) - len(dataNames)
+	}
+	return nil
+}
+
+// findDataSlots returns the names of slots that hold data. slots may have duplicates.
+func (c *Collector) findDataSlots(ctx context.Context, node uint64, slots []uint64) ([]string, error) {
+	slots = slices.Compact(slices.Sorted(slices.Values(slots)))
+	names := make([][]string, len(slots))
+	group, ctx := newGroup(ctx)
+	for index, slot := range slots {
+		group.Go(func() error {
+			for _, name := range wal.ListNames(node, slot) {
+				contents, err := wal.ReadObject(ctx, c.config.Store, node, slot, name)
+				if err != nil {
+					return err
+				} else if contents != nil {
+					names[index] = append(names[index], name)
+				}
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(names...), err
+}

@@ -1,0 +1,70 @@
+package gc
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/base/hlc"
+	"spate/internal/cluster"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/wal"
+	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+	"spate/internal/objstore/memstore"
+)
+
+func newCollector(store objstore.Store, state *cluster.State) *Collector {
+	return New(Config{Store: store, GetView: func() *cluster.View { return &cluster.View{State: state} }, RecordCollected: func(map[uint64]uint64) {}})
+}
+
+func exists(t *testing.T, store objstore.Store, name string) bool {
+	_, err := store.Head(t.Context(), name)
+	return err == nil
+}
+
+func TestFilesAreKeptUnlessEveryNodeWasRead(t *testing.T) {
+	store := memstore.New(memstore.Options{})
+	referenced, garbage, ofLaterNode := layout.FileName(1, 1), layout.FileName(1, 2), layout.FileName(3, 1)
+	for _, name := range []string{referenced, garbage, ofLaterNode} {
+		_, err := store.Put(t.Context(), name, nil, objstore.Condition{})
+		require.NoError(t, err)
+	}
+	collector := newCollector(store, &cluster.State{Version: 1, NextNodeId: 3, Nodes: []*cluster.Node{
+		{Id: 2, State: cluster.NodeState_RECOVERED, Checkpoint: &cluster.CheckpointReference{Sequence: 7}},
+	}})
+	for range 2 {
+		require.Error(t, collector.Collect(t.Context(), false), "the checkpoint of node 2 is absent")
+	}
+	require.True(t, exists(t, store, garbage))
+
+	release := &nodestate.Release{Files: []*nodestate.File{{Node: 1, Sequence: 1}}}
+	require.NoError(t, nodestate.WriteCheckpoint(t.Context(), store, 2, 7, &nodestate.Checkpoint{Releases: []*nodestate.Release{release}}))
+	for range 2 {
+		require.NoError(t, collector.Collect(t.Context(), false))
+	}
+	require.False(t, exists(t, store, garbage))
+	require.True(t, exists(t, store, referenced))
+	require.True(t, exists(t, store, ofLaterNode))
+}
+
+func TestSweepDeletesDataSlotsOfRemovedNodeButNoSeal(t *testing.T) {
+	store := memstore.New(memstore.Options{})
+	clock := hlc.NewClock(time.Now)
+	log := wal.NewLog(store, 1, clock, wal.DefaultSlotInterval)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { _ = log.Run(ctx) }()
+	require.NoError(t, log.Wait(ctx, wal.Barrier{Stamp: clock.Now()}))
+	end, err := wal.Seal(ctx, store, 1, 0)
+	require.NoError(t, err)
+	require.NotZero(t, end)
+	objectCount := store.GetStats().ObjectCount
+
+	require.NoError(t, newCollector(store, &cluster.State{Version: 1, NextNodeId: 2}).Collect(ctx, true))
+	require.False(t, exists(t, store, layout.Slot.Name(1, 0)))
+	require.Equal(t, objectCount-int64(end), store.GetStats().ObjectCount)
+	require.ErrorIs(t, log.Wait(ctx, wal.Barrier{Stamp: clock.Now()}), wal.ErrFenced)
+}

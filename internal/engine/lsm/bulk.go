@@ -1,0 +1,243 @@
+package lsm
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+
+	"spate/internal/base/hlc"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
+)
+
+// Bulk is a set of uploaded files whose versions have no timestamps yet.
+type Bulk struct {
+	Files []*FileReference
+	store *Store
+	files []FileID
+}
+
+// Finish lets the upload watermark pass the files. Call it once they are ingested or abandoned.
+func (b *Bulk) Finish() { b.store.finishFiles(b.files) }
+
+// WriteBulk writes rows with strictly ascending keys to sorted files, in bounded memory. A nil value
+// deletes its key. Keys and values are copied.
+func (s *Store) WriteBulk(ctx context.Context, sorted iter.Seq2[[]byte, []byte]) (*Bulk, error) {
+	return s.writeBulk(ctx, sorted, 0)
+}
+
+func (s *Store) writeBulk(ctx context.Context, sorted iter.Seq2[[]byte, []byte], expectedBytes int64) (*Bulk, error) {
+	w := s.newWriter(ctx, s.limits.fileBytes, expectedBytes)
+	w.isBulk, w.hasKeyBounds = true, true
+	var record []byte
+	var err error
+	for key, value := range sorted {
+		if len(key) < keys.IndexLength || bytes.Compare(key, w.lastKey) <= 0 {
+			err = fmt.Errorf("bulk key %x has no index ID or is not above its predecessor %x", key, w.lastKey)
+			break
+		}
+		version := Version{Columns: row.AllColumns, Value: value}
+		if value == nil {
+			version.Kind = Delete
+		}
+		record = appendRecord(record[:0], &version, flagIngested)
+		w.expectedBytes = cmp.Or(expectedBytes, 4*w.writtenBytes)
+		if err = w.addEntry(key, record, 0, false); err != nil {
+			break
+		}
+	}
+	references := w.finishRun()
+	if err := w.finish(err); err != nil {
+		return nil, err
+	}
+	return &Bulk{Files: references, store: s, files: w.files}, nil
+}
+
+// Ingest adds the part of files within p as its newest versions, with the given timestamps. files is the
+// Files of one Bulk, or of several in a row, in which case a later one overrides an earlier one.
+func (p *Partition) Ingest(files []*FileReference, commit, proposal hlc.Timestamp) {
+	if span := p.Span(); !slices.ContainsFunc(files, func(reference *FileReference) bool { return reference.mayOverlap(span) }) {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.checkWritable()
+	view := p.freezeLocked()
+	segments := slices.Clone(view.segments)
+	for index := range segments {
+		current := &segments[index]
+		var runs []bulkRun // oldest first
+		for len(runs) < len(current.layers) && current.layers[len(runs)].isIngested() {
+			runs = append(runs, newBulkRun(current.layers[len(runs)]))
+		}
+		slices.Reverse(runs)
+		older := current.layers[len(runs):]
+		for _, reference := range files {
+			if reference.mayOverlap(current.routes) {
+				added := reference.CloneVT()
+				added.NewestCommit, added.IngestProposal, added.RouteSamples = commit, proposal, nil
+				runs = insertTable(runs, added, estimateBulkBytes(reference, current.routes))
+			}
+		}
+		current.layers = make([]layer, 0, len(runs)+len(older))
+		for _, run := range slices.Backward(runs) {
+			current.layers = append(current.layers, run.build())
+		}
+		current.layers = append(current.layers, older...)
+	}
+	p.setState(nil, newView(segments, view.oldestSnapshot), nil)
+}
+
+// mayOverlap reports whether the table may have keys within routes.
+func (r *FileReference) mayOverlap(routes keys.Span) bool {
+	return len(r.FirstKey) == 0 ||
+		bytes.Compare(keys.GetRoute(r.FirstKey), routes.End) < 0 && bytes.Compare(keys.GetRoute(r.LastKey), routes.Start) >= 0
+}
+
+// mayHoldKeys reports whether the bounds of the table, if it has any, overlap span.
+func (r *FileReference) mayHoldKeys(span keys.Span) bool {
+	return len(r.FirstKey) == 0 || bytes.Compare(r.FirstKey, span.End) < 0 && bytes.Compare(r.LastKey, span.Start) >= 0
+}
+
+// isWithin reports whether the table is known to have no keys outside routes.
+func (r *FileReference) isWithin(routes keys.Span) bool {
+	return len(r.FirstKey) > 0 && routes.Contains(keys.GetRoute(r.FirstKey)) && routes.Contains(keys.GetRoute(r.LastKey))
+}
+
+// isIngested reports whether l is a run of tables of WriteBulk, whose key bounds are known.
+func (l *layer) isIngested() bool { return l.memory == nil && len(l.tables[0].reference.FirstKey) > 0 }
+
+// bulkRun is an ingested run whose list of tables is being changed.
+type bulkRun struct {
+	original   layer
+	references []*FileReference
+	addedBytes int64
+}
+
+func newBulkRun(original layer) bulkRun {
+	return bulkRun{original: original, references: listReferences(original.tables)}
+}
+
+// findGap returns the position of added among the tables of r. ok is false if it overlaps one of them.
+func (r *bulkRun) findGap(added *FileReference) (position int, ok bool) {
+	position = sort.Search(len(r.references), func(index int) bool { return bytes.Compare(r.references[index].LastKey, added.FirstKey) >= 0 })
+	return position, position == len(r.references) || bytes.Compare(added.LastKey, r.references[position].FirstKey) < 0
+}
+
+// insertTable puts added into the oldest of runs such that it overlaps neither that run nor a newer one,
+// or else into a new run. Tables with disjoint keys therefore form one run, which needs no compaction.
+func insertTable(runs []bulkRun, added *FileReference, addedBytes int64) []bulkRun {
+	target, position := len(runs), 0
+	for ; target > 0; target-- {
+		gap, ok := runs[target-1].findGap(added)
+		if !ok {
+			break
+		}
+		position = gap
+	}
+	if target == len(runs) {
+		runs = append(runs, bulkRun{})
+	}
+	runs[target].references = slices.Insert(runs[target].references, position, added)
+	runs[target].addedBytes += addedBytes
+	return runs
+}
+
+// build requires that tables were only added or only removed, and that at least one remains.
+func (r *bulkRun) build() layer {
+	if len(r.references) == len(r.original.tables) {
+		return r.original
+	}
+	run := linkRun(r.references)
+	run.bytes = min(r.original.bytes+r.addedBytes, run.getWholeBytes())
+	return run
+}
+
+// linkRun is newRun for references that had other positions. It replaces those whose LowerKey must be set or cleared.
+func linkRun(references []*FileReference) layer {
+	for index, reference := range references {
+		if hasLowerKey := len(reference.LowerKey) > 0; hasLowerKey != (index > 0) {
+			references[index] = reference.CloneVT()
+			references[index].LowerKey = nil
+			if index > 0 {
+				references[index].LowerKey = reference.FirstKey
+			}
+		}
+	}
+	return newRun(references)
+}
+
+func listReferences(tables []table) []*FileReference {
+	references := make([]*FileReference, len(tables))
+	for index := range tables {
+		references[index] = tables[index].reference
+	}
+	return references
+}
+
+// removeTables removes the ingested tables that match. The sizes of the layers stay, as far as they can.
+func (s *segment) removeTables(matches func(*FileReference) bool) {
+	kept := make([]layer, 0, len(s.layers))
+	for _, l := range s.layers {
+		if l.isIngested() {
+			run := newBulkRun(l)
+			if run.references = slices.DeleteFunc(run.references, matches); len(run.references) == 0 {
+				continue
+			}
+			l = run.build()
+		}
+		kept = append(kept, l)
+	}
+	s.layers = kept
+}
+
+// HasDroppedTables reports whether v has an ingested table of a dropped index.
+func (v *View) HasDroppedTables(retention Retention) bool {
+	return retention.IsDropped != nil && slices.ContainsFunc(v.segments, func(current segment) bool {
+		for _, l := range current.layers {
+			for index := 0; l.isIngested() && index < len(l.tables); index++ {
+				if retention.IsDropped(keys.GetIndex(l.tables[index].reference.FirstKey)) {
+					return true
+				}
+			}
+		}
+		return false
+	})
+}
+
+// RemoveDroppedTables removes the ingested tables of dropped indexes without a rewrite, and reports whether there were any.
+func (p *Partition) RemoveDroppedTables(retention Retention) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	view := p.GetView()
+	if !view.HasDroppedTables(retention) {
+		return false
+	}
+	segments := slices.Clone(view.segments)
+	for index := range segments {
+		segments[index].removeTables(func(reference *FileReference) bool {
+			if !retention.IsDropped(keys.GetIndex(reference.FirstKey)) {
+				return false
+			}
+			p.store.evictTable(reference.getTailAddress(), keys.AllRoutes())
+			return true
+		})
+	}
+	// A snapshot from before the drop could otherwise read the index as empty.
+	p.setView(newView(segments, max(view.oldestSnapshot, retention.Horizon)))
+	return true
+}
+
+func estimateBulkBytes(reference *FileReference, routes keys.Span) int64 {
+	var count int64
+	for _, route := range reference.RouteSamples {
+		if routes.Contains(route) {
+			count++
+		}
+	}
+	return scaleBytes(int64(reference.TableBytes), count, int64(len(reference.RouteSamples)))
+}

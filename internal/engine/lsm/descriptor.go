@@ -1,0 +1,91 @@
+package lsm
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"spate/internal/kv/keys"
+)
+
+// ListFiles returns the distinct files that d refers to, ascending.
+func (d *Descriptor) ListFiles() []FileID {
+	files := make([]FileID, len(d.GetFiles()))
+	for index, reference := range d.GetFiles() {
+		files[index] = FileID{reference.Node, reference.Sequence}
+	}
+	slices.SortFunc(files, func(a, b FileID) int {
+		return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Sequence, b.Sequence))
+	})
+	return slices.Compact(files)
+}
+
+func (r *FileReference) getTailAddress() blockAddress {
+	return blockAddress{FileID{r.Node, r.Sequence}, r.TailOffset, r.TailLength}
+}
+
+func (r *FileReference) getStoredBytes() int64 { return int64(cmp.Or(r.StoredBytes, r.TableBytes)) }
+
+// getDescriptor describes the runs of v and omits its memtables.
+func (v *View) getDescriptor() *Descriptor {
+	if cached := v.descriptor.Load(); cached != nil {
+		return cached
+	}
+	span := v.getSpan()
+	descriptor := &Descriptor{Start: span.Start, End: span.End, OldestSnapshot: v.oldestSnapshot}
+	for index, current := range v.segments {
+		if index > 0 {
+			boundary := &SegmentBoundary{Route: current.routes.Start, FileIndex: uint32(len(descriptor.Files))}
+			descriptor.Boundaries = append(descriptor.Boundaries, boundary)
+		}
+		for _, l := range current.layers {
+			descriptor.Files = l.appendReferences(descriptor.Files)
+		}
+	}
+	v.descriptor.Store(descriptor)
+	return descriptor
+}
+
+func (l *layer) appendReferences(references []*FileReference) []*FileReference {
+	excludedBytes := uint64(max(l.getWholeBytes()-l.bytes, 0))
+	for index := range l.tables {
+		reference := l.tables[index].reference
+		if index == 0 && reference.ExcludedBytes != excludedBytes {
+			reference = reference.CloneVT()
+			reference.ExcludedBytes = excludedBytes
+		}
+		references = append(references, reference)
+	}
+	return references
+}
+
+// splitRuns groups references into runs.
+func splitRuns(references []*FileReference) [][]*FileReference {
+	var runs [][]*FileReference
+	for len(references) > 0 {
+		count := 1
+		for count < len(references) && len(references[count].LowerKey) > 0 {
+			count++
+		}
+		runs, references = append(runs, references[:count]), references[count:]
+	}
+	return runs
+}
+
+func (d *Descriptor) decodeSegments() ([]segment, error) {
+	start, firstFile, files := d.GetStart(), 0, d.GetFiles()
+	last := &SegmentBoundary{Route: d.GetEnd(), FileIndex: uint32(len(files))}
+	var segments []segment
+	for _, boundary := range append(slices.Clip(d.GetBoundaries()), last) {
+		next, endFile := segment{routes: keys.Span{Start: start, End: boundary.Route}}, int(boundary.FileIndex)
+		if next.routes.IsEmpty() || endFile < firstFile || endFile > len(files) {
+			return nil, fmt.Errorf("%w: descriptor has a segment with routes [%x, %x) and files [%d, %d) of %d",
+				ErrCorrupt, start, boundary.Route, firstFile, endFile, len(files))
+		}
+		for _, references := range splitRuns(files[firstFile:endFile]) {
+			next.layers = append(next.layers, newRun(references))
+		}
+		segments, start, firstFile = append(segments, next), boundary.Route, endFile
+	}
+	return segments, nil
+}

@@ -1,0 +1,115 @@
+package lsm
+
+import (
+	"slices"
+
+	"spate/internal/kv/keys"
+)
+
+const (
+	// Runs are rewritten if that frees 1/garbageRatio of them, and at least minGarbageBytes or all of them.
+	garbageRatio    = 4
+	minGarbageBytes = 32 << 10
+)
+
+// indexGarbage sums the statistics of one index over the runs [first, end) of a segment.
+type indexGarbage struct {
+	index      keys.IndexID
+	first, end int
+	indexStatistics
+}
+
+// estimateBytes returns what a merge of the runs would free, if each tombstone hides a row of the mean size.
+func (g *indexGarbage) estimateBytes() int64 {
+	rowCount := g.keyCount - g.tombstoneCount
+	if rowCount <= 0 {
+		return g.obsoleteBytes
+	}
+	return g.obsoleteBytes + scaleBytes(g.bytes-g.obsoleteBytes, min(g.tombstoneCount, rowCount), rowCount)
+}
+
+// visitStatistics calls visit for each index of each cached tail of run, scaled to the part within routes. It reports
+// whether all tails are cached.
+func (s *Store) visitStatistics(run *layer, routes keys.Span, visit func(keys.IndexID, indexStatistics)) bool {
+	isComplete := true
+	for position := range run.tables {
+		t := &run.tables[position]
+		found := t.cachedPointer.Load()
+		if found == nil {
+			found = s.cache.find(t.tail, &t.cachedPointer)
+		}
+		if found == nil {
+			isComplete = false
+			continue
+		}
+		isWithin := found.tail.isWithin(routes)
+		for index, statistics := range found.tail.listStatistics(t.reference) {
+			if !isWithin {
+				first, end := found.tail.findBlocks(getKeySpan(index, routes))
+				wholeFirst, wholeEnd := found.tail.findBlocks(getKeySpan(index, keys.AllRoutes()))
+				for _, field := range statistics.listFields() {
+					*field = scaleBytes(*field, int64(end-first), int64(wholeEnd-wholeFirst))
+				}
+			}
+			visit(index, statistics)
+		}
+	}
+	return isComplete
+}
+
+// planGarbage returns a job that frees the dropped indexes, deleted rows or superseded versions of current, or nil if
+// they are too few. Its inputBytes omits dropped indexes, which it does not read.
+func (s *Store) planGarbage(view *View, current *segment, retention Retention) *job {
+	runs := current.listRuns()
+	var indexes []indexGarbage
+	for depth := range runs {
+		var droppedBytes, keptBytes int64
+		isComplete := s.visitStatistics(&runs[depth], current.routes, func(index keys.IndexID, statistics indexStatistics) {
+			if retention.isDropped(index) {
+				droppedBytes += statistics.bytes
+				return
+			}
+			keptBytes += statistics.bytes
+			if runs[depth].newestCommit > retention.Horizon {
+				statistics.tombstoneCount, statistics.obsoleteBytes = 0, 0
+			}
+			position := slices.IndexFunc(indexes, func(known indexGarbage) bool { return known.index == index })
+			if position < 0 && statistics.obsoleteBytes == 0 {
+				return // Runs above the newest garbage need no rewrite.
+			} else if position < 0 {
+				position, indexes = len(indexes), append(indexes, indexGarbage{index: index, first: depth})
+			}
+			indexes[position].end = depth + 1
+			for field, total := range indexes[position].listFields() {
+				*total += *statistics.listFields()[field]
+			}
+		})
+		for position := range indexes {
+			if !isComplete && s.mayHoldKeys(runs[depth:depth+1], getKeySpan(indexes[position].index, current.routes)) {
+				indexes[position].end = depth + 1 // or the merge would keep the tombstones
+			}
+		}
+		if droppedBytes > 0 && (keptBytes == 0 || isWorthRewriting(droppedBytes, runs[depth].bytes)) {
+			planned := view.planRuns(current, depth, depth+1)
+			planned.inputBytes = max(planned.inputBytes-droppedBytes, keptBytes)
+			return planned
+		}
+	}
+	for _, candidate := range indexes {
+		var garbageBytes int64
+		for _, covered := range indexes {
+			if covered.first >= candidate.first && covered.end <= candidate.end {
+				garbageBytes += covered.estimateBytes()
+			}
+		}
+		window := runs[candidate.first:candidate.end]
+		if isWorthRewriting(garbageBytes, sumBytes(window)) && s.limits.canMerge(window, retention.Horizon) {
+			return view.planRuns(current, candidate.first, candidate.end)
+		}
+	}
+	return nil
+}
+
+func isWorthRewriting(garbageBytes, totalBytes int64) bool {
+	return garbageBytes >= max(minGarbageBytes, totalBytes/garbageRatio)
+}

@@ -1,0 +1,75 @@
+package lsm
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/kv/keys"
+)
+
+// reclaim runs compactions of p until none is planned, and returns their number.
+func (h *harness) reclaim(p *Partition, retention Retention) (count int) {
+	for ; ; count++ {
+		require.Less(h.t, count, 10)
+		time.Sleep(reclaimInterval)
+		planned := h.store.PlanCompaction([]*View{p.GetView()}, retention)
+		if planned == nil {
+			return count
+		}
+		h.runCompaction(planned, retention, []*Partition{p})
+	}
+}
+
+func TestDroppedIndexIsReclaimedWithoutFurtherWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, 1<<24)
+		p := h.openEmpty(0, 10_000)
+		putRows(p, 0, 5000, 10)
+		h.flush(10, p)
+		putRows(p, 5000, 6000, 20)
+		p.Apply(makeKey(2, 7), makeVersion(Put, 20, makeRow(7, 0)))
+		h.flush(20, p)
+		require.Zero(t, h.reclaim(p, Retention{Horizon: 30}))
+		h.reclaim(p, Retention{Horizon: 30, IsDropped: func(index keys.IndexID) bool { return index == 1 }})
+		require.Less(t, p.SizeBytes(), int64(300))
+		require.Equal(t, 1, h.countRows(p, makeSpan(2, 0, 10_000)))
+	})
+}
+
+func TestDeletedRowsAreReclaimedWithoutRewritingOtherIndexes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, 1<<24)
+		p := h.openEmpty(0, 30_000)
+		h.loadRows(t, p, 2, 30_000, func(number int) []byte { return makeRow(int64(number), 1000) })
+		otherFiles := p.GetDescriptor().ListFiles()
+		putRows(p, 0, 30_000, 20)
+		h.flush(20, p)
+		deleteRows(p, 29_900, 30_000, 30)
+		h.flush(20, p)
+		require.Zero(t, h.reclaim(p, Retention{Horizon: 30}), "few tombstones")
+		deleteRows(p, 10_000, 29_900, 40)
+		h.flush(30, p)
+		require.Zero(t, h.reclaim(p, Retention{Horizon: 30}), "a snapshot needs the rows")
+
+		require.Equal(t, 1, h.reclaim(p, Retention{Horizon: 40}))
+		require.Subset(t, p.GetDescriptor().ListFiles(), otherFiles)
+		require.Len(t, h.scan(p, &Read{Snapshot: 40}, makeSpan(1, 9999, 30_000), true, 1), 1)
+		require.EqualValues(t, 1, h.store.Counters.ScannedVersions.Load())
+	})
+}
+
+func TestReverseScanSkipsDeletedTail(t *testing.T) {
+	h := newHarness(t, 1<<24)
+	p := h.openEmpty(0, 10_000)
+	putRows(p, 0, 10_000, 10)
+	h.flush(10, p)
+	deleteRows(p, 5000, 10_000, 20)
+	for _, expectedCount := range []int64{5001, 2} {
+		previousCount := h.store.Counters.ScannedVersions.Load()
+		require.Len(t, h.scan(p, &Read{Snapshot: 20}, makeSpan(1, 4999, 10_000), true, 1), 1)
+		require.LessOrEqual(t, h.store.Counters.ScannedVersions.Load()-previousCount, 2*expectedCount)
+	}
+}

@@ -1,0 +1,399 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+
+	"spate/internal/base/cpu"
+	"spate/internal/kv/keys"
+)
+
+// Bounds of the pages that one miss of a scan requests.
+const (
+	minReadAheadPages = 2
+	maxReadAheadPages = 128
+)
+
+// cursor is a position in one layer.
+type cursor struct {
+	// key is nil once the cursor has left the span.
+	key []byte
+	// isCurrent is set if key is the merger's current key.
+	isCurrent bool
+	// wasCached is set in a background read if the block is in memory for other reasons.
+	wasCached bool
+
+	memory *memtable
+	row    arenaAddress
+
+	layer *layer
+	tail  *tableTail
+	// data is nil if stream reads packed.
+	data                         dataBlock
+	stream                       entryStream
+	packed, records              []byte
+	tableIndex, blockIndex, slot int
+}
+
+// merger iterates over the keys that layers have within a span of one index. A method that returns
+// false has missed a block; the iteration then continues only with seek. Keys and records are immutable, except
+// that those of a background read are valid only until the iteration moves.
+type merger struct {
+	read      *Read
+	workspace *workspace
+	span      keys.Span
+	reverse   bool
+	prefix    filterProbe
+	cursors   []cursor // newest layer first
+}
+
+// addCursor reuses the buffers of a closed cursor. l may be nil if memory is not.
+func (m *merger) addCursor(memory *memtable, l *layer) {
+	m.cursors = slices.Grow(m.cursors, 1)[:len(m.cursors)+1]
+	c := &m.cursors[len(m.cursors)-1]
+	c.memory, c.layer = memory, l
+}
+
+// closeCursors removes the cursors, and their references to cached data.
+func (m *merger) closeCursors() {
+	for index := range m.cursors {
+		c := &m.cursors[index]
+		c.key, c.memory, c.layer, c.tail, c.data, c.packed, c.records = nil, nil, nil, nil, nil, nil, nil
+	}
+	m.cursors = m.cursors[:0]
+}
+
+func (m *merger) addLayers(layers []layer) {
+	var excluded layerSet
+	if m.prefix.depth > 0 {
+		excluded = m.read.excludeLayers(layers, &m.prefix)
+	}
+	for index := range layers {
+		if !excluded.contains(index) {
+			m.addCursor(layers[index].memory, &layers[index])
+		}
+	}
+}
+
+// seek moves every cursor to the first key of m.span in the direction of the iteration.
+// It takes each step for all cursors before the next, so that their misses of the processor's cache overlap.
+func (m *merger) seek() bool {
+	for index := range m.cursors {
+		m.prefetchIndex(&m.cursors[index])
+	}
+	ok := true
+	for index := range m.cursors {
+		ok = m.startSeek(&m.cursors[index]) && ok
+	}
+	for index := range m.cursors {
+		ok = m.finishSeek(&m.cursors[index]) && ok
+	}
+	return ok
+}
+
+// skipTo moves the iteration ahead to rest, which is the remaining part of m.span.
+func (m *merger) skipTo(rest keys.Span) bool {
+	m.span = rest
+	ok := true
+	for index := range m.cursors {
+		if c := &m.cursors[index]; c.key != nil && !rest.Contains(c.key) {
+			ok = m.startSeek(c) && m.finishSeek(c) && ok
+		}
+	}
+	return ok
+}
+
+// findKey returns the next key, or nil at the end, and marks the cursors that are on it.
+func (m *merger) findKey() []byte {
+	var key []byte
+	first := 0
+	for index := range m.cursors {
+		c := &m.cursors[index]
+		if c.isCurrent = c.key != nil; !c.isCurrent {
+			continue
+		}
+		order := -1
+		if key != nil {
+			order = bytes.Compare(c.key, key) * m.getStep()
+		}
+		if order < 0 {
+			for ; first < index; first++ {
+				m.cursors[first].isCurrent = false
+			}
+			key = c.key
+		}
+		c.isCurrent = order <= 0
+	}
+	return key
+}
+
+// advance moves past the key that findKey has returned.
+func (m *merger) advance() bool {
+	ok := true
+	for index := range m.cursors {
+		if c := &m.cursors[index]; c.isCurrent {
+			ok = m.advanceCursor(c) && ok
+		}
+	}
+	return ok
+}
+
+func (c *cursor) openHistory(h *history) {
+	if c.memory != nil {
+		h.openMemory(c.memory, c.row)
+	} else {
+		h.openRecords(&c.layer.tables[c.tableIndex], c.records)
+	}
+}
+
+func (m *merger) getStep() int {
+	if m.reverse {
+		return -1
+	}
+	return 1
+}
+
+// getOrigin returns the bound of the span at which the iteration starts.
+func (m *merger) getOrigin() []byte {
+	if m.reverse {
+		return m.span.End
+	}
+	return m.span.Start
+}
+
+func (m *merger) isPastEnd(key []byte) bool {
+	if m.reverse {
+		return bytes.Compare(key, m.span.Start) < 0
+	}
+	return bytes.Compare(key, m.span.End) >= 0
+}
+
+func (m *merger) setKey(c *cursor, key []byte) {
+	if c.key = key; m.isPastEnd(key) {
+		c.key = nil
+	}
+}
+
+func (m *merger) prefetchIndex(c *cursor) {
+	if c.memory != nil {
+		c.memory.prefetchIndex()
+	} else if found := c.layer.tables[c.layer.findTable(m.getOrigin())].cachedPointer.Load(); found != nil {
+		found.tail.prefetchIndex()
+	}
+}
+
+// startSeek finds the block or the indexed row at which finishSeek continues.
+func (m *merger) startSeek(c *cursor) bool {
+	if c.memory != nil {
+		c.row = c.memory.findIndexedRow(m.getOrigin())
+		cpu.Prefetch(c.memory.getRow(c.row))
+		return true
+	}
+	c.tableIndex, c.tail = c.layer.findTable(m.getOrigin()), nil
+	ok := m.findBlock(c, seekCost)
+	if !ok && m.prefix.depth > 0 && c.tail != nil {
+		m.read.requestFilter(&c.layer.tables[c.tableIndex], c.tail)
+	}
+	return ok
+}
+
+func (m *merger) finishSeek(c *cursor) bool {
+	if c.memory == nil {
+		hasBlock := c.hasBlock()
+		ok := m.enterBlock(c)
+		if hasBlock && ok && c.key == nil && m.prefix.depth > 0 && c.tail != nil {
+			c.tail.recordAbsence()
+		}
+		return ok
+	}
+	below, above := c.memory.findNeighboursFrom(c.row, m.getOrigin())
+	if m.reverse {
+		m.loadRow(c, below)
+	} else {
+		m.loadRow(c, above)
+	}
+	return true
+}
+
+func (m *merger) advanceCursor(c *cursor) bool {
+	if c.memory != nil {
+		if m.reverse {
+			m.loadRow(c, c.memory.getRow(c.row).previous.Load())
+		} else {
+			m.loadRow(c, c.memory.getNext(c.row))
+		}
+		return true
+	}
+	key := m.loadNextEntry(c)
+	if key != nil {
+		m.setKey(c, key)
+		return true
+	}
+	c.blockIndex += m.getStep()
+	return m.findBlock(c, passCost) && m.enterBlock(c)
+}
+
+func (m *merger) loadRow(c *cursor, address arenaAddress) {
+	c.key, c.row = nil, address
+	if address != headAddress {
+		m.setKey(c, c.memory.arena.getKey(address))
+	}
+}
+
+// loadSlot returns the key at slot of c.data, or nil if there is none.
+func (c *cursor) loadSlot(slot int) (key []byte) {
+	if slot >= 0 && slot < c.data.getCount() {
+		c.slot = slot
+		key, c.records = c.data.getEntry(slot)
+	}
+	return key
+}
+
+// loadStreamedEntry returns the key of the current entry of c.stream.
+func (m *merger) loadStreamedEntry(c *cursor) []byte {
+	if m.read.isBackground {
+		c.records = c.stream.records
+		return c.stream.key
+	}
+	copied, length := m.workspace.concatenate(c.stream.key, c.stream.records), len(c.stream.key)
+	c.records = copied[length:]
+	return copied[:length:length]
+}
+
+// loadNextEntry moves c within its block and returns the key there. At the end of the block it returns nil and leaves c unchanged.
+func (m *merger) loadNextEntry(c *cursor) []byte {
+	if c.data != nil {
+		return c.loadSlot(c.slot + m.getStep())
+	}
+	found := c.stream.next()
+	if !found {
+		return nil
+	}
+	return m.loadStreamedEntry(c)
+}
+
+// loadFirstEntry returns the first key of the iteration in c.data, or else in c.packed, or nil if there is none.
+func (m *merger) loadFirstEntry(c *cursor) []byte {
+	switch {
+	case m.reverse:
+		return c.loadSlot(c.data.search(m.span.End) - 1)
+	case c.data != nil:
+		return c.loadSlot(c.data.search(m.span.Start))
+	}
+	c.stream.open(c.packed)
+	found := c.stream.seek(m.span.Start)
+	if !found {
+		return nil
+	}
+	return m.loadStreamedEntry(c)
+}
+
+func (c *cursor) hasBlock() bool { return c.data != nil || c.packed != nil }
+
+// enterBlock moves c to the first key of the span from the result of findBlock onward.
+func (m *merger) enterBlock(c *cursor) bool {
+	ok := true
+	for c.hasBlock() {
+		key := m.loadFirstEntry(c)
+		if key != nil {
+			m.setKey(c, key)
+			break
+		}
+		c.blockIndex += m.getStep()
+		ok = m.findBlock(c, seekCost)
+	}
+	return ok
+}
+
+// findBlock gives c the first block that may have keys of the span, if any, from c.blockIndex onward; if c.tail is nil,
+// from its table onward. cost is that of reading a packed block.
+func (m *merger) findBlock(c *cursor, cost int) bool {
+	c.key, c.data, c.packed = nil, nil, nil
+	if m.reverse {
+		cost = unpackCost // An entryStream moves only forward.
+	}
+	for {
+		t := &c.layer.tables[c.tableIndex]
+		if c.tail == nil && !t.mayHoldKeys(m.span) {
+			if !m.leaveTable(c) {
+				return true
+			}
+			continue
+		}
+		if c.tail == nil {
+			c.tail = m.read.findTail(t)
+			if c.tail == nil {
+				return false
+			}
+			switch {
+			case !c.tail.hasIndex(keys.GetIndex(m.span.Start)) || m.read.excludesPrefix(t, c.tail, &m.prefix):
+				c.blockIndex = -1
+			case m.reverse:
+				c.blockIndex = min(c.tail.search(m.span.End), c.tail.getBlockCount()-1)
+			default:
+				c.blockIndex = c.tail.search(m.span.Start)
+			}
+		}
+		if c.blockIndex < 0 || c.blockIndex >= c.tail.getBlockCount() {
+			if !m.leaveTable(c) {
+				return true
+			}
+			continue
+		}
+		if m.reverse && c.tail.endsBelow(c.blockIndex, m.span.Start) {
+			return true
+		}
+		c.data, c.packed = m.workspace.findData(m.read, t, c.tail, c.blockIndex, cost)
+		if !c.hasBlock() {
+			m.readAhead(c)
+			return false
+		}
+		if m.read.isBackground {
+			pageIndex, _ := c.tail.findPage(c.blockIndex)
+			c.wasCached = c.tail.getPageCount() == 0 || m.read.cache.find(c.tail.getPageAddress(t.tail.file, pageIndex), nil) != nil
+		}
+		c.data.prefetch()
+		return true
+	}
+}
+
+// leaveTable moves c to the next table and reports whether that may have keys of the span.
+func (m *merger) leaveTable(c *cursor) bool {
+	next := c.tableIndex + m.getStep()
+	if next < 0 || next >= len(c.layer.tables) || m.isPastEnd(c.layer.tables[max(next, c.tableIndex)].reference.LowerKey) {
+		return false
+	}
+	c.tableIndex, c.tail = next, nil
+	return true
+}
+
+// readAhead requests the pages of the span that follow the one that c has missed. The more cached
+// pages precede it, the longer the scan has probably run, and the more are requested.
+func (m *merger) readAhead(c *cursor) {
+	step, file := m.getStep(), c.layer.tables[c.tableIndex].tail.file
+	missed, _ := c.tail.findPage(c.blockIndex)
+	isCached := func(pageIndex int) bool {
+		address := c.tail.getPageAddress(file, pageIndex)
+		return m.read.pins[address] != nil || m.read.cache.find(address, nil) != nil
+	}
+	count := minReadAheadPages
+	if m.read.isBackground {
+		count = maxReadAheadPages
+	}
+	for behind := missed - step; count < maxReadAheadPages; behind -= step {
+		if behind < 0 || behind >= c.tail.getPageCount() || !isCached(behind) {
+			break
+		}
+		count += 4
+	}
+	first, end := c.tail.findPages(m.span)
+	remainingBytes := maxRangeBytes
+	for ahead := missed + step; count > 1 && ahead >= first && ahead < end && !isCached(ahead); ahead += step {
+		address := c.tail.getPageAddress(file, ahead)
+		if remainingBytes -= int(address.length); remainingBytes < 0 {
+			break
+		}
+		m.read.missing = append(m.read.missing, address)
+		count--
+	}
+}

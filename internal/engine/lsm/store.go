@@ -1,0 +1,168 @@
+// Package lsm stores the multi-version rows of route ranges: each partition is a small LSM
+// tree of memtables and immutable sorted files in object storage. docs/formats-partition.md
+// describes the stored formats.
+//
+// Methods of Store and Partition may run concurrently unless they say otherwise. Those of Partition never perform I/O: a
+// read that lacks a block fails, and succeeds after Store.Fetch.
+package lsm
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"spate/internal/objstore"
+)
+
+// ErrCorrupt reports a block, descriptor or remainder that fails its checksum or cannot be decoded.
+var ErrCorrupt = errors.New("corrupt partition data")
+
+// FileID identifies a sorted file.
+type FileID struct{ Node, Sequence uint64 }
+
+// Counters holds the totals of a Store.
+type Counters struct {
+	// AppliedBytes counts the keys and values of Apply once they are frozen, and WrittenBytes the sorted files.
+	AppliedBytes, WrittenBytes atomic.Int64
+	// FlushedHistoryBytes counts the versions that a later one in the same flush has superseded, and that a snapshot needed.
+	FlushedHistoryBytes atomic.Int64
+	// ScannedVersions counts the versions that scans have visited, tombstones included.
+	ScannedVersions StripedCounter
+}
+
+// Store holds what the partitions of one node share: the block cache and the file sequence.
+type Store struct {
+	// IsOverloaded, if set before the first write, slows flushes and compactions while it returns true.
+	IsOverloaded func() bool
+	Counters     Counters
+
+	objects objstore.Store
+	node    uint64
+	limits  limits
+	cache   *cache
+	// These count the bytes of all GETs in flight, and of those in the background.
+	fetchWindow, prefetchWindow *semaphore.Weighted
+	// fetchingBytes counts the blocks that calls of Fetch are waiting for.
+	fetchingBytes atomic.Int64
+
+	uploadMutex  sync.Mutex
+	lastSequence uint64
+	unfinished   map[uint64]struct{}
+
+	// Only PlanCompaction uses reclaimer, and only WarmCache warmedTables.
+	reclaimer    reclaimer
+	warmedTables map[blockAddress]bool
+}
+
+// limits holds the sizes that shape files and reads. Tests shrink them.
+type limits struct {
+	blockBytes       int // before compression
+	minBlockEntries  int
+	pageBytes        int // less than 64 KiB: block offsets have 16 bits
+	inlineBytes      int // a table's only page, and its filter, up to this size are stored in its tail
+	historyBytes     int // older versions of a key beyond this size get a block of their own
+	summaryBytes     int // least distance between two summary records
+	flushFileBytes   int
+	fileBytes        int // of compaction and bulk ingest
+	tier             tierRule
+	mergedEntryBytes int64 // of the versions of one key that a compaction keeps
+	scanSteps        int
+	emptyRangeSteps  int   // least work for which an empty range is remembered
+	pinnedBytes      int   // per Read, before blocks that it no longer uses are released
+	preloadBytes     int64 // of the small jobs of a compaction whose blocks are read together
+	fetchWindowBytes int64 // of the node's GETs in flight
+}
+
+var defaultLimits = limits{
+	blockBytes:       2 << 10,
+	minBlockEntries:  8,
+	pageBytes:        16 << 10,
+	inlineBytes:      4 << 10,
+	historyBytes:     4 << 10,
+	summaryBytes:     512,
+	flushFileBytes:   64 << 20,
+	fileBytes:        32 << 20,
+	tier:             tierRule{minRunCount: 4, maxPercent: 40},
+	mergedEntryBytes: 16 << 20,
+	scanSteps:        2000,
+	emptyRangeSteps:  8,
+	pinnedBytes:      4 << 20,
+	preloadBytes:     8 << 20,
+	fetchWindowBytes: 64 << 20,
+}
+
+// fitCache keeps the buffers of files and GETs small compared with the cache, if there is one.
+func (l limits) fitCache(cacheBytes int64) limits {
+	if cacheBytes > 0 {
+		share := max(cacheBytes/16, 2<<20)
+		l.fileBytes, l.flushFileBytes = min(l.fileBytes, int(share)), min(l.flushFileBytes, int(2*share))
+		l.mergedEntryBytes = min(l.mergedEntryBytes, share)
+		l.preloadBytes, l.fetchWindowBytes = min(l.preloadBytes, share), min(l.fetchWindowBytes, 6*share)
+	}
+	return l
+}
+
+// NewStore returns the Store of node. objects must retry transient failures itself.
+func NewStore(objects objstore.Store, node uint64, cacheBytes int64) *Store {
+	limits := defaultLimits.fitCache(cacheBytes)
+	return &Store{
+		objects:        objects,
+		node:           node,
+		limits:         limits,
+		cache:          newCache(cacheBytes),
+		fetchWindow:    semaphore.NewWeighted(limits.fetchWindowBytes),
+		prefetchWindow: semaphore.NewWeighted(prefetchWindowBytes),
+		warmedTables:   map[blockAddress]bool{},
+		unfinished:     map[uint64]struct{}{},
+	}
+}
+
+// SetCacheCapacity changes the memory that cached blocks and tails may occupy, and evicts what exceeds it.
+func (s *Store) SetCacheCapacity(byteCount int64) { s.cache.setCapacity(byteCount) }
+
+// GetCacheBytes returns the memory that cached blocks and tails occupy.
+func (s *Store) GetCacheBytes() int64 { return s.cache.getUsedBytes() }
+
+// GetUnpackCount returns the number of blocks that reads have unpacked from pages.
+func (s *Store) GetUnpackCount() int64 { return s.cache.unpackCount.Load() }
+
+// GetFetchingBytes returns the size of the blocks that calls of Fetch are waiting for.
+func (s *Store) GetFetchingBytes() int64 { return s.fetchingBytes.Load() }
+
+// SkipSequences makes the sequences of later files exceed last.
+func (s *Store) SkipSequences(last uint64) {
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	s.lastSequence = max(s.lastSequence, last)
+}
+
+// GetUploadWatermark returns a sequence such that every file of this node with a lower one belongs
+// to a finished Rewrite or Bulk, or to a failed upload. A checkpoint must read it no later than it
+// freezes the partitions, or a compaction that finishes in between is in neither.
+func (s *Store) GetUploadWatermark() uint64 {
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	watermark := s.lastSequence + 1
+	for sequence := range s.unfinished {
+		watermark = min(watermark, sequence)
+	}
+	return watermark
+}
+
+func (s *Store) allocateFile() FileID {
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	s.lastSequence++
+	s.unfinished[s.lastSequence] = struct{}{}
+	return FileID{s.node, s.lastSequence}
+}
+
+func (s *Store) finishFiles(files []FileID) {
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	for _, file := range files {
+		delete(s.unfinished, file.Sequence)
+	}
+}

@@ -1,0 +1,121 @@
+// Package recovery reads the logs of other processes: it replays a sealed log into a final checkpoint,
+// and answers for a sealed node's votes and request outcomes.
+package recovery
+
+import (
+	"context"
+	"fmt"
+
+	"spate/internal/base/hlc"
+	"spate/internal/cluster"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/wal"
+	"spate/internal/objstore"
+)
+
+// readRecords calls visit for every record in the slots from first up to end, and returns their highest lease.
+func readRecords(ctx context.Context, store objstore.Store, node, first, end uint64,
+	visit func(hlc.Timestamp, *nodestate.Record) error,
+) (lease hlc.Timestamp, err error) {
+	err = wal.Read(ctx, store, node, first, end, func(slot *wal.Slot) error {
+		lease = slot.Lease
+		for _, entry := range slot.Records {
+			record := &nodestate.Record{}
+			err := record.UnmarshalVTUnsafe(entry.Payload)
+			if err == nil {
+				err = visit(entry.Stamp, record)
+			}
+			if err != nil {
+				return fmt.Errorf("node %d, slot %d: %w", node, slot.Index, err)
+			}
+		}
+		return nil
+	})
+	return lease, err
+}
+
+// readRecordedCheckpoint returns an empty checkpoint if reference is nil.
+func readRecordedCheckpoint(ctx context.Context, store objstore.Store, node uint64, reference *cluster.CheckpointReference) (*nodestate.Checkpoint, error) {
+	if reference == nil {
+		return &nodestate.Checkpoint{}, nil
+	}
+	return nodestate.ReadCheckpoint(ctx, store, node, reference.Sequence)
+}
+
+// replayPrefix returns the state of a fenced node after the slots below end.
+func replayPrefix(ctx context.Context, store objstore.Store, node *cluster.Node, end uint64) (*sealedLog, error) {
+	checkpoint, err := readRecordedCheckpoint(ctx, store, node.Id, node.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	log := &sealedLog{
+		files: lsm.NewStore(store, node.Id, 0), nextSlot: node.Checkpoint.GetReplaySlot(),
+		checkpointedThrough: checkpoint.Timestamp, floor: checkpoint.Floor, lastCommit: max(checkpoint.Timestamp, 1),
+	}
+	log.state = nodestate.NewState(node.Id, log.files)
+	if err := log.state.Restore(checkpoint); err != nil {
+		return nil, err
+	}
+	return log, log.replaySlots(ctx, store, node.Id, end)
+}
+
+// replaySlots applies the slots from l.nextSlot up to end. No other goroutine may use l yet, and none at all after an error.
+func (l *sealedLog) replaySlots(ctx context.Context, store objstore.Store, node, end uint64) error {
+	lease, err := readRecords(ctx, store, node, l.nextSlot, end, func(stamp hlc.Timestamp, record *nodestate.Record) error {
+		if stamp <= l.checkpointedThrough {
+			return nil
+		}
+		l.lastCommit = max(l.lastCommit, stamp)
+		return l.state.Apply(stamp, record)
+	})
+	l.floor = max(l.floor, lease)
+	l.nextSlot = max(l.nextSlot, end)
+	return err
+}
+
+// StartReplay replays the slots below durableSlot of a SEALING node while its seal is written. They are part of the log
+// wherever that ends, and nothing uses the result before the end is recorded (I2).
+func (s *Service) StartReplay(ctx context.Context, node *cluster.Node, durableSlot uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.prefixes[node.Id] != nil {
+		return
+	}
+	prefix := make(chan *sealedLog, 1)
+	s.prefixes[node.Id] = prefix
+	go func() {
+		defer close(prefix)
+		log, err := replayPrefix(ctx, s.store, node, durableSlot)
+		if err == nil { // otherwise replay starts again, and reports the error
+			prefix <- log
+		}
+	}()
+}
+
+// takePrefix returns the result of StartReplay, or nil.
+func (s *Service) takePrefix(node uint64) *sealedLog {
+	s.mu.Lock()
+	prefix := s.prefixes[node]
+	delete(s.prefixes, node)
+	s.mu.Unlock()
+	if prefix == nil {
+		return nil
+	}
+	return <-prefix
+}
+
+// replay returns the state at the end of the log of a SEALED node.
+func (s *Service) replay(ctx context.Context, node *cluster.Node) (log *sealedLog, err error) {
+	log = s.takePrefix(node.Id)
+	if log != nil && log.nextSlot <= node.EndSlot {
+		err = log.replaySlots(ctx, s.store, node.Id, node.EndSlot)
+	} else {
+		log, err = replayPrefix(ctx, s.store, node, node.EndSlot)
+	}
+	if err != nil {
+		return nil, err
+	}
+	log.prepared = listInDoubt(log.state)
+	return log, nil
+}

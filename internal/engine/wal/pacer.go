@@ -1,0 +1,63 @@
+package wal
+
+import (
+	"math"
+	"time"
+
+	"spate/internal/base/decay"
+)
+
+const (
+	// DefaultSlotInterval is the least time between two slots of a busy node in a small cluster.
+	DefaultSlotInterval = 5 * time.Millisecond
+	// recordsPerSlot is how many records justify a slot before Pace.Longest has passed.
+	recordsPerSlot = 12
+	// maxClusterSlotRate is the most slots per second of all nodes together, until that takes an interval above
+	// maxSlotInterval. See journal/slot-cost.md.
+	maxClusterSlotRate = 6000
+	maxSlotInterval    = 50 * time.Millisecond
+	// rateHorizon is the time constant of the estimate of the record rate.
+	rateHorizon = 100 * time.Millisecond
+	// A throttled PUT lengthens the interval by throttleGrowth, up to maxThrottledInterval. That decays with the time
+	// constant throttleHorizon.
+	throttleGrowth       = 1.25
+	maxThrottledInterval = 100 * time.Millisecond
+	throttleHorizon      = 10 * time.Second
+)
+
+// Pace bounds the time between two slots. A slot costs the same however few records it has, so the interval
+// is Longest on a lightly loaded node and falls to Shortest as the record rate rises. The first record after
+// an idle interval never waits. See journal/slot-cost.md.
+type Pace struct{ Shortest, Longest time.Duration }
+
+// ChoosePace trades latency for fewer PUTs as the cluster grows: 5 to 11 ms up to 4 nodes, 10 to 20 ms at 16,
+// 16 to 20 ms from 41 to 96, and 50 ms from 300.
+func ChoosePace(nodeCount int) Pace {
+	shortest := time.Duration(float64(DefaultSlotInterval) * min(max(math.Sqrt(float64(nodeCount))/2, 1), 3.2))
+	shortest = max(shortest, min(time.Duration(nodeCount)*time.Second/maxClusterSlotRate, maxSlotInterval))
+	return Pace{shortest, max(shortest, min(shortest*11/5, 20*time.Millisecond))}
+}
+
+// pacer chooses the interval after each slot.
+type pacer struct {
+	Pace
+	// recordCount counts the urgent records of the open slot; recentCount decays with rateHorizon.
+	recordCount int
+	recentCount float64
+	closedAt    time.Time
+	// throttledInterval is the least interval that the store's request rate limit allows.
+	throttledInterval time.Duration
+}
+
+// closeSlot returns the least time until the next slot. wasThrottled covers the time since the previous call.
+func (p *pacer) closeSlot(now time.Time, wasThrottled bool) time.Duration {
+	elapsed := now.Sub(p.closedAt)
+	p.recentCount = decay.Apply(p.recentCount, elapsed, rateHorizon) + float64(p.recordCount)
+	p.throttledInterval = decay.Apply(p.throttledInterval, elapsed, throttleHorizon)
+	p.recordCount, p.closedAt = 0, now
+	interval := max(p.Shortest, p.throttledInterval, time.Duration(min(float64(p.Longest), recordsPerSlot*float64(rateHorizon)/p.recentCount)))
+	if wasThrottled {
+		p.throttledInterval = min(time.Duration(throttleGrowth*float64(interval)), maxThrottledInterval)
+	}
+	return max(interval, p.throttledInterval)
+}

@@ -1,0 +1,151 @@
+package wal
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"spate/internal/base/ctxtime"
+	"spate/internal/base/hlc"
+	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+	"spate/internal/objstore/memstore"
+)
+
+// measureP99 appends a record every 2 ms for duration, and returns the 99th percentile of their latency.
+func measureP99(log *Log, duration time.Duration) time.Duration {
+	const recordInterval = 2 * time.Millisecond
+	latencies := make([]time.Duration, duration/recordInterval)
+	var waiters sync.WaitGroup
+	waiters.Add(len(latencies))
+	for index := range latencies {
+		start := time.Now()
+		log.Notify(Barrier{Stamp: log.Append(text("record"))}, func(error) { latencies[index] = time.Since(start); waiters.Done() })
+		time.Sleep(recordInterval)
+	}
+	waiters.Wait()
+	slices.Sort(latencies)
+	return latencies[len(latencies)*99/100]
+}
+
+func TestSlowPrefixesDoNotDelayTheLog(t *testing.T) {
+	for _, delay := range []time.Duration{30 * time.Millisecond, 150 * time.Millisecond, time.Hour} {
+		runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
+			usual := measureP99(log, 5*time.Second)
+			store.SetHook(func(ctx context.Context, request memstore.Request) error {
+				if request.Name < "08/" && request.Phase == memstore.BeforeEffect {
+					ctxtime.Sleep(ctx, delay)
+				}
+				return ctx.Err()
+			})
+			time.AfterFunc(61*time.Second, func() { store.SetHook(nil) })
+			first, later := measureP99(log, 5*time.Second), measureP99(log, 55*time.Second)
+			t.Logf("8 of 64 prefixes take %v longer: p99 %v before, %v in the first 5 s, %v later", delay, usual, first, later)
+			require.Less(t, first, 65*time.Millisecond)
+			require.Less(t, later, 50*time.Millisecond)
+
+			time.Sleep(time.Second)
+			end, err := Seal(t.Context(), store, testNode, 0)
+			require.NoError(t, err)
+			payloads, err := readPayloads(t, store, end)
+			require.NoError(t, err)
+			require.Equal(t, 32_500, len(payloads))
+		})
+	}
+}
+
+func TestSlotUnderSpareNameOutranksSealUnderFirstName(t *testing.T) {
+	runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
+		name := layout.Slot.Name(testNode, 0)
+		_, err := objstore.Create(t.Context(), store, name, encodeSeal(name)) // A sealer that stopped halfway.
+		require.NoError(t, err)
+		sealer := store.NewClient(nil)
+		store.SetHook(func(_ context.Context, request memstore.Request) error {
+			if request.Name == name || request.Name == layout.Slot.Name(testNode, 1) {
+				return memstore.ErrInjected
+			}
+			return nil
+		})
+		require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("acknowledged"))}))
+
+		end, err := Seal(t.Context(), sealer, testNode, 0)
+		require.NoError(t, err)
+		payloads, err := readPayloads(t, sealer, end)
+		require.NoError(t, err)
+		require.Equal(t, []string{"acknowledged"}, payloads)
+		require.ErrorIs(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("late"))}), ErrFenced)
+	})
+}
+
+func TestLogSlowsToTheRequestRateOfTheStore(t *testing.T) {
+	runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
+		limit := rate.NewLimiter(60, 6)
+		var throttledCount atomic.Int64
+		store.SetHook(func(_ context.Context, request memstore.Request) error {
+			if request.Phase != memstore.BeforeEffect || limit.Allow() {
+				return nil
+			}
+			throttledCount.Add(1)
+			time.Sleep(20 * time.Millisecond)
+			return &objstore.ResponseError{StatusCode: http.StatusServiceUnavailable, Code: "SlowDown"}
+		})
+		first, later := measureP99(log, 5*time.Second), measureP99(log, 25*time.Second)
+		t.Logf("p99 %v in the first 5 s, %v later; %d slots, %d refusals", first, later, log.GetDurableSlot(), throttledCount.Load())
+		require.Less(t, later, 80*time.Millisecond)
+		require.Less(t, throttledCount.Load(), int64(log.GetDurableSlot()/10))
+
+		store.SetHook(nil)
+		measureP99(log, 15*time.Second)
+		before := log.GetDurableSlot()
+		measureP99(log, time.Second)
+		require.InEpsilon(t, float64(time.Second/DefaultSlotInterval), log.GetDurableSlot()-before, 0.1, "slots per second after the limit is lifted")
+	})
+}
+
+func TestFindSlotSeesSlotUnderSpareName(t *testing.T) {
+	runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
+		store.SetHook(func(ctx context.Context, request memstore.Request) error {
+			if request.Name == layout.Slot.Name(testNode, 0) {
+				return memstore.ErrInjected
+			}
+			return ctx.Err()
+		})
+		require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("record"))}))
+		require.NoError(t, FindSlot(t.Context(), store, testNode, 0))
+		require.ErrorIs(t, FindSlot(t.Context(), store, testNode, 1), objstore.ErrNotFound)
+	})
+}
+
+func TestRevertedWriterMeetsItsOtherHistoryUnderEitherName(t *testing.T) {
+	for _, occupied := range ListNames(testNode, 0) {
+		synctest.Test(t, func(t *testing.T) {
+			store := memstore.New(memstore.Options{})
+			_, err := objstore.Create(t.Context(), store, occupied, []byte("other history"))
+			require.NoError(t, err)
+			var requestCount atomic.Int32
+			store.SetHook(func(_ context.Context, request memstore.Request) error {
+				if request.Name != occupied {
+					return nil
+				}
+				number := requestCount.Add(1)
+				if number == 1 {
+					return memstore.ErrInjected
+				}
+				return nil
+			})
+			log := NewLog(store, testNode, hlc.NewClock(time.Now), DefaultSlotInterval)
+			log.CheckHistory = func(context.Context) error { return nil }
+			go func() { _ = log.Run(t.Context()) }()
+			time.Sleep(time.Minute)
+			require.ErrorIs(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("record"))}), ErrFenced)
+		})
+	}
+}

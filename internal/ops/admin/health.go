@@ -1,0 +1,124 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"spate/internal/controller"
+	"spate/internal/ops/metrics"
+)
+
+const (
+	probeTimeout = 2 * time.Second
+	// maxRefusedShare is the share of refused requests from which the cluster counts as degraded.
+	maxRefusedShare = 0.05
+)
+
+// States of a cluster, from best to worst.
+const (
+	HealthOK       = "ok"
+	HealthDegraded = "degraded"
+	HealthDown     = "down"
+)
+
+// Health is the state of a cluster with its causes, the worst first.
+type Health struct {
+	State  string   `json:"state"`
+	Causes []string `json:"causes,omitempty"`
+}
+
+// String returns one line.
+func (h Health) String() string {
+	return strings.TrimSuffix(h.State+": "+strings.Join(h.Causes, "; "), ": ")
+}
+
+func (h *Health) addCause(state, format string, arguments ...any) {
+	if h.State != HealthDown {
+		h.State = state
+	}
+	h.Causes = append(h.Causes, fmt.Sprintf(format, arguments...))
+}
+
+// observation is the result of probing storage and the controller once.
+type observation struct {
+	time           time.Time
+	storageLatency time.Duration
+	storageErr     error
+	// source is nil if no controller has answered.
+	source     *controller.Status
+	otherNodes []Node
+}
+
+// observeCluster also adds its result to the timeline.
+func (s *Server) observeCluster(ctx context.Context) observation {
+	// A client that leaves must not make the probes fail.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+	defer cancel()
+	o := observation{time: time.Now()}
+	var probes sync.WaitGroup
+	probes.Go(func() {
+		_, o.storageErr = s.state.Refresh(ctx)
+		o.storageLatency = time.Since(o.time)
+	})
+	if source, err := s.Controller.GetStatus(ctx); err == nil {
+		o.source = source
+	}
+	probes.Wait()
+	if s.ListOtherNodes != nil {
+		o.otherNodes = s.ListOtherNodes()
+	}
+	s.timeline.record(o)
+	return o
+}
+
+func (o observation) getHealth() Health {
+	health := Health{State: HealthOK}
+	switch {
+	case o.storageErr != nil:
+		health.addCause(HealthDown, "storage is unreachable, so no transaction commits (%v)", o.storageErr)
+	case o.source == nil:
+		health.addCause(HealthDegraded, "no controller answers, so nothing fails over or scales, and the state of the nodes is unknown")
+	default:
+		health.addCausesOf(convertStatus(o.source))
+	}
+	for _, node := range o.otherNodes {
+		if node.State != StateServing {
+			health.addCause(HealthDegraded, "%s is %s", node.ID, node.State)
+		}
+	}
+	return health
+}
+
+func (h *Health) addCausesOf(status *Status) {
+	if len(status.ListNodes(RoleProxy, StateServing)) == 0 {
+		h.addCause(HealthDown, "no proxy is running, so no client is served")
+	}
+	if err := status.CheckServing(1); err != nil && len(status.ListNodes(RoleCompute, StateServing)) == 0 {
+		h.addCause(HealthDown, "%v", err)
+	} else if err != nil {
+		h.addCause(HealthDegraded, "%v", err)
+	}
+	var requestRate, refusalRate float64
+	for _, node := range status.Nodes {
+		requestRate, refusalRate = requestRate+node.RequestRate, refusalRate+node.RefusalRate
+	}
+	if refusalRate > max(maxRefusedShare*(requestRate+refusalRate), 1) {
+		h.addCause(HealthDegraded, "overloaded nodes refuse more than %.0f%% of the requests", 100*maxRefusedShare)
+	}
+}
+
+// writeReadiness succeeds in a degraded cluster only if every partition is known to be served.
+func (s *Server) writeReadiness(writer http.ResponseWriter, request *http.Request) {
+	o := s.observeCluster(request.Context())
+	health := o.getHealth()
+	if health.State == HealthDown || o.source == nil || convertStatus(o.source).CheckServing(1) != nil {
+		metrics.WriteCheck(writer, errors.New(health.String()))
+		return
+	}
+	fmt.Fprintln(writer, health)
+}

@@ -1,0 +1,292 @@
+// Package dev runs a whole cluster on this machine, each node as a process.
+package dev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"spate/internal/base/ctxtime"
+	"spate/internal/cluster"
+	"spate/internal/controller/provision"
+	"spate/internal/ops/admin"
+	"spate/internal/ops/datadir"
+)
+
+// Directories within the data directory.
+const (
+	LogDirectory      = "logs"
+	InstanceDirectory = "instances"
+)
+
+const (
+	storageNodeCount = 3
+	controllerCount  = 2
+	standInURL       = "s3://spate"
+	startTimeout     = 2 * time.Minute
+	stopTimeout      = 5 * time.Second
+	readyPollDelay   = 50 * time.Millisecond
+)
+
+// Config configures a cluster.
+type Config struct {
+	// Executable is the spate binary.
+	Executable string
+	Directory  datadir.Directory
+	// Port and AdminPort are on loopback. 0 picks a free port.
+	Port, AdminPort int
+	// Store, if it has a URL, replaces the storage stand-in.
+	Store datadir.Store
+	// IsAdopting gives the stored cluster a new identity before it starts.
+	IsAdopting bool
+	// StorageArguments and ControllerArguments are added to the command lines of those roles.
+	StorageArguments, ControllerArguments []string
+	// NodeCount is the number of compute nodes that Start waits for.
+	NodeCount int
+	// NodeStartDelay extends the time that Start waits.
+	NodeStartDelay time.Duration
+}
+
+// Cluster is a running cluster.
+type Cluster struct {
+	// DSN is a connection URL with the password.
+	DSN      string
+	AdminURL string
+	Admin    *admin.Server
+
+	config Config
+	logger *slog.Logger
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+	lock   *os.File
+	// storage does not change once Admin serves.
+	storage []*process
+}
+
+// Start returns once the cluster accepts queries. ctx bounds only the start; call Stop to end the cluster.
+func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
+	directory, err := filepath.Abs(string(config.Directory))
+	if err != nil {
+		return nil, err
+	}
+	config.Directory = datadir.Directory(directory)
+	c := &Cluster{config: config, logger: slog.Default()}
+	if err := c.lockDirectory(); err != nil {
+		return nil, err
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	ctx, cancel := context.WithTimeout(ctx, startTimeout+config.NodeStartDelay)
+	defer cancel()
+	if err := c.start(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("%w (logs are in %s)", err, config.Directory.Join(LogDirectory)), c.Stop())
+	}
+	return c, nil
+}
+
+func (c *Cluster) lockDirectory() (err error) {
+	directory := c.config.Directory
+	if err := os.MkdirAll(directory.Join(LogDirectory), 0o700); err != nil {
+		return err
+	}
+	if c.lock, err = lockExclusively(directory.Join(supervisorLock), time.Second); err != nil {
+		return fmt.Errorf("another `spate dev` uses %s: %w", directory, err)
+	}
+	// The members of a supervisor that was killed exit only while its lock is free.
+	if err = errors.Join(c.lock.Close(), c.stopMembers()); err == nil {
+		c.lock, err = lockExclusively(directory.Join(supervisorLock), time.Second)
+	}
+	return err
+}
+
+// stopMembers waits for the processes of the directory, whose supervisor lock must be free.
+func (c *Cluster) stopMembers() error {
+	directory := c.config.Directory
+	for _, name := range []string{datadir.DSNFile, datadir.ServiceFile, datadir.AdminURLFile} {
+		if err := os.Remove(directory.Join(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 3*stopTimeout)
+	defer cancel()
+	instances := &provision.Local{Directory: directory.Join(InstanceDirectory)}
+	// The second call ends the nodes that a controller started while it was exiting.
+	return errors.Join(instances.StopAll(ctx), waitForMembers(directory, stopTimeout), instances.StopAll(ctx))
+}
+
+func (c *Cluster) startProcess(name, role string, arguments ...string) *process {
+	p := &process{name: name, role: role, arguments: arguments}
+	c.tasks.Go(func() { c.supervise(c.ctx, p) })
+	return p
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	directory := c.config.Directory
+	if _, err := directory.CreateCredentials(); err != nil {
+		return err
+	}
+	adminListener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", c.config.AdminPort))
+	if err != nil {
+		return fmt.Errorf("%w; choose another --admin-port", err)
+	}
+	context.AfterFunc(c.ctx, func() { _ = adminListener.Close() })
+	addresses, releaseAddresses, err := ReserveAddresses(1 + 2*storageNodeCount)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(c.ctx, releaseAddresses)
+	proxyAddress := addresses[0]
+	if c.config.Port != 0 {
+		proxyAddress = fmt.Sprintf("127.0.0.1:%d", c.config.Port)
+		probe, err := net.Listen("tcp", proxyAddress)
+		if err != nil {
+			return fmt.Errorf("%w; choose another --port", err)
+		}
+		_ = probe.Close()
+	}
+	store, err := c.startStorage(ctx, addresses[1:])
+	if err != nil {
+		return err
+	}
+	secrets, secretsErr := directory.ReadSecrets()
+	client, storeErr := directory.OpenStore(ctx, store)
+	if err := errors.Join(secretsErr, storeErr); err != nil {
+		return err
+	}
+	if c.config.IsAdopting {
+		if err := directory.AdoptCluster(ctx, client, store.URL); err != nil {
+			return err
+		}
+	}
+	network, err := directory.JoinCluster(ctx, client, store.URL, datadir.JoinAsController)
+	if err != nil {
+		return err
+	}
+	for index := range controllerCount {
+		c.startProcess(fmt.Sprintf("controller-%d", index), admin.RoleController, c.config.ControllerArguments...)
+	}
+	c.startProcess("proxy", admin.RoleProxy, "--listen", proxyAddress)
+
+	c.Admin = admin.NewServer(c.ctx, client, network, secrets.AdminToken)
+	c.Admin.ListOtherNodes = c.listStorageNodes
+	c.tasks.Go(func() { _ = c.Admin.Serve(c.ctx, adminListener) }) // ends when the listener closes
+	c.AdminURL = "http://" + adminListener.Addr().String()
+	c.DSN = (&url.URL{
+		Scheme: "postgres", User: url.UserPassword(datadir.User, secrets.Password), Host: proxyAddress, Path: datadir.User, RawQuery: "sslmode=disable",
+	}).String()
+	if err := c.waitUntilReady(ctx); err != nil {
+		return err
+	}
+	host, port, err := net.SplitHostPort(proxyAddress)
+	if err != nil {
+		return err
+	}
+	service := fmt.Appendf(nil, "[spate]\nhost=%s\nport=%s\ndbname=%s\nuser=%[3]s\npassword=%s\nsslmode=disable\n", host, port, datadir.User, secrets.Password)
+	return errors.Join(
+		datadir.WriteFile(directory.Join(datadir.AdminURLFile), []byte(c.AdminURL+"\n")),
+		datadir.WriteFile(directory.Join(datadir.ServiceFile), service),
+		datadir.WriteFile(directory.Join(datadir.DSNFile), []byte(c.DSN+"\n")),
+	)
+}
+
+// startStorage starts the stand-in on addresses unless the cluster has another store, and creates the
+// cluster state on first use.
+func (c *Cluster) startStorage(ctx context.Context, addresses []string) (datadir.Store, error) {
+	directory, store := c.config.Directory, c.config.Store
+	recorded, err := directory.ReadStore()
+	isNew := errors.Is(err, fs.ErrNotExist)
+	switch {
+	case err != nil && !isNew:
+		return store, err
+	case !isNew && store.URL == "":
+		store = recorded
+	case !isNew && store.URL != recorded.URL:
+		return store, fmt.Errorf("%s belongs to the cluster in %s; use another --data-dir for %s", directory, recorded.URL, store.URL)
+	}
+	if store.URL == "" || store.IsStandIn && store.URL == standInURL {
+		store = datadir.Store{URL: standInURL, IsStandIn: true}
+		for index, address := range addresses[:storageNodeCount] {
+			replicaDirectory := directory.Join("storage", strconv.Itoa(index))
+			p := c.startProcess(fmt.Sprintf("storage-%d", index), admin.RoleStorage, slices.Concat(c.config.StorageArguments, []string{
+				"--index", strconv.Itoa(index), "--listen", address, "--peers", strings.Join(addresses[storageNodeCount:], ","), "--replica-dir", replicaDirectory,
+			})...)
+			p.dataDirectory = replicaDirectory
+			c.tasks.Go(func() { c.watchStorageNode(p, "http://"+address) })
+			c.storage, store.Endpoints = append(c.storage, p), append(store.Endpoints, "http://"+address)
+		}
+	}
+	// A directory that has been used is never initialized again, so that lost storage is an error.
+	if isNew {
+		if err := directory.InitializeStore(ctx, store); err != nil && !errors.Is(err, cluster.ErrAlreadyInitialized) {
+			return store, err
+		}
+	}
+	return store, directory.WriteStore(store)
+}
+
+func (c *Cluster) listStorageNodes() (nodes []admin.Node) {
+	for _, p := range c.storage {
+		node := admin.Node{ID: p.name, Role: p.role, State: admin.StateServing, PID: int(p.pid.Load()), DataDirectory: p.dataDirectory}
+		if node.PID == 0 {
+			node.State = "restarting"
+		} else if p.isUnresponsive.Load() {
+			node.State = "unresponsive"
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+func (c *Cluster) waitUntilReady(ctx context.Context) error {
+	for {
+		err := c.checkReady(ctx)
+		if err == nil {
+			return nil
+		}
+		if !ctxtime.Sleep(ctx, readyPollDelay) {
+			return fmt.Errorf("the cluster did not become ready: %w", err)
+		}
+	}
+}
+
+func (c *Cluster) checkReady(ctx context.Context) error {
+	status, err := c.Admin.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	expected := c.config.NodeCount
+	if status.PinnedNodeCount != 0 {
+		expected = min(expected, status.PinnedNodeCount)
+	}
+	if err := status.CheckServing(expected); err != nil {
+		return err
+	}
+	conn, err := pgconn.Connect(ctx, c.DSN)
+	if err != nil {
+		return err
+	}
+	return errors.Join(conn.Exec(ctx, "SELECT 1").Close(), conn.Close(ctx))
+}
+
+// Stop ends every process. Committed data is already durable.
+func (c *Cluster) Stop() error {
+	c.cancel()
+	err := errors.Join(c.lock.Close(), c.stopMembers())
+	if err == nil {
+		c.tasks.Wait()
+	}
+	return err
+}

@@ -1,0 +1,244 @@
+package s3server_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"spate/internal/objstore"
+	"spate/internal/s3server"
+	"spate/internal/s3server/s3servertest"
+)
+
+func newTimeoutContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// putObjects creates count objects, of which every tenth is large, and returns their contents by name.
+func putObjects(t *testing.T, cluster *s3servertest.Cluster, prefix string, count int) map[string][]byte {
+	random, objects := rand.New(rand.NewPCG(uint64(count), 0)), map[string][]byte{}
+	ctx, store := newTimeoutContext(t), objstore.NewReliable(cluster.OpenClient())
+	var group errgroup.Group
+	group.SetLimit(16)
+	for i := range count {
+		name, size := fmt.Sprint(prefix, i), random.IntN(20_000)
+		if i%10 == 0 {
+			size += 256 << 10
+		}
+		data := generateData(random, size)
+		objects[name] = data
+		group.Go(func() error {
+			_, err := objstore.Create(ctx, store, name, data)
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	return objects
+}
+
+func requireObjects(t *testing.T, client objstore.Store, expected map[string][]byte) {
+	t.Helper()
+	ctx, store := newTimeoutContext(t), objstore.NewReliable(client)
+	for name, expectedData := range expected {
+		data, _, err := store.Get(ctx, name)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expectedData, data), "contents of %s", name)
+	}
+}
+
+func getDiskUsage(disk *s3servertest.Disk) (total int64) {
+	for _, size := range disk.ListFiles("/data") {
+		total += size
+	}
+	return total
+}
+
+// At the end no node has its first disk, so every object has been copied by repair.
+func TestEveryMachineCanBeReplacedInTurn(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 4} {
+		cluster := s3servertest.NewCluster(t, nodeCount, func(config *s3server.Config) { config.SegmentBytes = 64 << 10 })
+		objects := putObjects(t, cluster, "object/", 100)
+		for index := range nodeCount {
+			cluster.WaitUntilRebuilt()
+			cluster.StopNode(index)
+			requireObjects(t, cluster.OpenClient(), objects)
+			cluster.Disks[index] = s3servertest.NewDisk()
+			cluster.StartNode(index)
+		}
+		cluster.WaitUntilRebuilt()
+		requireObjects(t, cluster.OpenClient(), objects)
+	}
+}
+
+// hideWritesOnOneNode leaves node 1 as the only holder of some objects, and stopped. Node 0 has
+// acknowledged them and gets the disk that it had before. Node 2 never saw them.
+func hideWritesOnOneNode(t *testing.T) (*s3servertest.Cluster, map[string][]byte) {
+	cluster := s3servertest.NewCluster(t, 3, nil)
+	putObjects(t, cluster, "early/", 10)
+	oldDisk := cluster.Disks[0].CloneAfterCrash(nil)
+	cluster.Network.Isolate(2, 0, 1)
+	cluster.WaitUntil("node 2 is isolated", func() bool { return !cluster.GetStatus(2).Serving })
+	objects := putObjects(t, cluster, "late/", 10)
+	for index := range 3 {
+		cluster.StopNode(index)
+	}
+	cluster.Network.Heal()
+	cluster.Disks[0] = oldDisk
+	return cluster, objects
+}
+
+func TestOldDiskDoesNotVote(t *testing.T) {
+	t.Parallel()
+	cluster, objects := hideWritesOnOneNode(t)
+	cluster.StartNode(0)
+	cluster.StartNode(2)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := objstore.NewReliable(cluster.OpenClient()).Head(ctx, "late/1")
+	require.ErrorIs(t, err, context.DeadlineExceeded, "nodes 0 and 2 must not answer without node 1")
+
+	cluster.StartNode(1)
+	requireObjects(t, cluster.OpenClient(), objects)
+}
+
+// This shows both that TrustDisk restores service, and that the scenario above loses data without recovery.
+func TestTrustDiskServesFromAnOldDisk(t *testing.T) {
+	t.Parallel()
+	cluster, _ := hideWritesOnOneNode(t)
+	for _, index := range []int{0, 2} {
+		cluster.Configs[index].TrustDisk = true
+		cluster.StartNode(index)
+	}
+	_, err := objstore.NewReliable(cluster.OpenClient()).Head(newTimeoutContext(t), "late/1")
+	require.ErrorIs(t, err, objstore.ErrNotFound)
+}
+
+func TestCorruptBodiesAreDetectedAndRepaired(t *testing.T) {
+	t.Parallel()
+	cluster := s3servertest.NewCluster(t, 3, nil)
+	objects := putObjects(t, cluster, "object/", 50)
+	corruptBodies := func(index int) {
+		for path, size := range cluster.Disks[index].ListFiles("/data") {
+			for offset := int64(100); offset < size && !strings.HasSuffix(path, "checkpoint"); offset += 30_000 {
+				require.NoError(t, cluster.Disks[index].FlipByte(path, offset))
+			}
+		}
+	}
+	cluster.WaitUntil("node 0 has applied every PUT", func() bool {
+		status, objectCount := cluster.GetStatus(0), 0
+		for _, shard := range status.Shards {
+			objectCount += shard.ObjectCount
+		}
+		return objectCount == len(objects) && status.IsRebuilt()
+	})
+	corruptBodies(0)
+	requireObjects(t, cluster.OpenClient(0), objects)
+	cluster.WaitUntil("every corrupt body is repaired", func() bool {
+		status := cluster.GetStatus(0)
+		return status.IsRebuilt() && status.CorruptBodies > 0 && status.RepairedBodies >= status.CorruptBodies
+	})
+
+	corruptBodies(1)
+	corruptBodies(2)
+	requireObjects(t, cluster.OpenClient(1), objects)
+}
+
+func TestBodyCorruptOnEveryReplicaIsAnError(t *testing.T) {
+	t.Parallel()
+	cluster := s3servertest.NewCluster(t, 3, nil)
+	putObjects(t, cluster, "object/", 1)
+	for _, disk := range cluster.Disks {
+		cluster.WaitUntil("the replica has the body", func() bool {
+			for path := range disk.ListFiles("/data/bodies") {
+				return !strings.HasSuffix(path, ".tmp")
+			}
+			return false
+		})
+	}
+	for _, disk := range cluster.Disks {
+		for path := range disk.ListFiles("/data/bodies") {
+			require.NoError(t, disk.FlipByte(path, 5000))
+		}
+	}
+	_, err := cluster.OpenClient().GetRange(t.Context(), "object/0", 4500, 1000)
+	require.True(t, objstore.IsTransient(err), "expected a transient error, got %v", err)
+}
+
+func TestFullDiskRefusesPutsOnly(t *testing.T) {
+	t.Parallel()
+	cluster := s3servertest.NewCluster(t, 3, nil)
+	objects := putObjects(t, cluster, "object/", 20)
+	ctx, client := newTimeoutContext(t), cluster.OpenClient()
+	cluster.Disks[1].FreeBytes.Store(1 << 20)
+	isRefused := func(name string, size int) bool {
+		_, err := client.Put(ctx, name, make([]byte, size), objstore.Condition{})
+		return hasStatusCode(err, http.StatusInsufficientStorage)
+	}
+	cluster.WaitUntil("every shard refuses PUTs", func() bool {
+		for i := range 20 {
+			if !isRefused(fmt.Sprint("early/", i), 1) {
+				return false
+			}
+		}
+		return true
+	})
+	cluster.WaitUntil("a large PUT is refused", func() bool { return isRefused("refused", 1<<20) })
+	store := objstore.NewReliable(client)
+	_, err := store.Head(ctx, "refused")
+	require.ErrorIs(t, err, objstore.ErrNotFound)
+	requireObjects(t, client, objects)
+	require.NoError(t, store.Delete(ctx, []string{"object/0", "object/1"}))
+
+	cluster.Disks[1].FreeBytes.Store(1 << 40)
+	requireObjects(t, client, putObjects(t, cluster, "later/", 20))
+}
+
+// One object in 25 outlives its segment, as seals do, so reclaiming the rest needs compaction.
+func TestDiskUsageLevelsOff(t *testing.T) {
+	t.Parallel()
+	const segmentBytes = 128 << 10
+	cluster := s3servertest.NewCluster(t, 3, func(config *s3server.Config) { config.SegmentBytes = segmentBytes })
+	ctx, store := newTimeoutContext(t), objstore.NewReliable(cluster.OpenClient())
+	kept, keptBytes, writtenBytes := map[string][]byte{}, int64(0), int64(0)
+	for round := range 10 {
+		var names []string
+		for name, data := range putObjects(t, cluster, fmt.Sprintf("round%d/", round), 100) {
+			writtenBytes += int64(len(data))
+			if strings.HasSuffix(name, "/7") || strings.HasSuffix(name, "/33") || strings.HasSuffix(name, "/58") || strings.HasSuffix(name, "/81") {
+				kept[name] = data
+				keptBytes += int64(len(data))
+			} else {
+				names = append(names, name)
+			}
+		}
+		require.NoError(t, store.Delete(ctx, names))
+	}
+	limit := 2*keptBytes + 10*segmentBytes
+	require.Greater(t, writtenBytes, 10*limit)
+	for _, disk := range cluster.Disks {
+		// Files of duplicate uploads remain for two epochs, so only the journal is bounded this soon.
+		cluster.WaitUntil("the journal shrinks", func() bool {
+			journalBytes := int64(0)
+			for _, size := range disk.ListFiles("/data/journal") {
+				journalBytes += size
+			}
+			return journalBytes <= limit && getDiskUsage(disk) < writtenBytes/4
+		})
+	}
+	cluster.CutPower(nil, 0, 1, 2)
+	for index := range 3 {
+		cluster.StartNode(index)
+	}
+	requireObjects(t, store, kept)
+}

@@ -1,0 +1,220 @@
+package replica
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"spate/internal/base/ctxtime"
+	"spate/internal/base/placement"
+	"spate/internal/s3server/disk"
+)
+
+const (
+	// operationTimeout bounds the wait for a leader and for its answer.
+	operationTimeout = 5 * time.Second
+	// leaderlessTimeout bounds the wait for a leader.
+	leaderlessTimeout  = time.Second
+	leaderPollInterval = 4 * time.Millisecond
+
+	// MaxReadSize is the longest range that ReadBody accepts.
+	MaxReadSize = transferChunkSize
+)
+
+// getShardIndex uses the hash by which objstore chooses an endpoint, so a request usually arrives at its leader.
+func (n *Node) getShardIndex(name string) int {
+	return int(placement.Hash(name) % uint32(len(n.shards)))
+}
+
+// NewBodyBuffer returns a buffer of size bytes that Put can encode without copying.
+func NewBodyBuffer(size int64) []byte {
+	return make([]byte, size, disk.GetEncodedSize(size))
+}
+
+// Put stores data under name once a majority of the shard's replicas has synced it. It takes ownership
+// of data, and calls release when it no longer uses data, which may be after it returns.
+func (n *Node) Put(ctx context.Context, delay *Delay, name string, data []byte, etag ETag, condition Condition, release func()) error {
+	op := &operation{
+		kind: opPut, condition: condition,
+		object: Object{Name: name, Size: int64(len(data)), ETag: etag, ModifiedUnix: time.Now().Unix()},
+	}
+	_, _ = rand.Read(op.object.id[:])
+	encoded, shardIndex := disk.EncodeBody(op.object.id, data), n.getShardIndex(name)
+	if op.object.isInline() {
+		defer release()
+		op.body = encoded
+	} else {
+		delay.Wait()
+		var err error
+		if op.uploadEpoch, err = n.uploadToMajority(ctx, shardIndex, op.object, encoded, release); err != nil {
+			return err
+		}
+	}
+	return n.executeOnLeader(ctx, shardIndex, op, delay).err
+}
+
+// uploadToMajority returns when two replicas have synced the body. The third upload continues.
+func (n *Node) uploadToMajority(ctx context.Context, shardIndex int, object Object, encoded []byte, release func()) (uint64, error) {
+	type outcome struct {
+		uploadEpoch uint64
+		err         error
+	}
+	n.mu.Lock()
+	isFull := n.hasFullReplica(shardIndex)
+	n.mu.Unlock()
+	if isFull { // The leader would refuse the entry, and each retry would leave a file on the other replicas.
+		release()
+		return 0, ErrDiskFull
+	}
+	outcomes := make(chan outcome, replicaCount)
+	uploadCtx, cancel := context.WithTimeout(n.ctx, bulkTransferTimeout)
+	cancelWithRequest := context.AfterFunc(ctx, cancel)
+	defer cancelWithRequest()
+	var uploads sync.WaitGroup
+	for _, nodeIndex := range n.getReplicas(shardIndex) {
+		uploads.Go(func() {
+			uploadEpoch, err := n.uploadToReplica(uploadCtx, nodeIndex, shardIndex, object, encoded)
+			outcomes <- outcome{uploadEpoch, err}
+		})
+	}
+	go func() {
+		uploads.Wait()
+		cancel()
+		release()
+	}()
+	var epochs []uint64
+	failure := ErrUnavailable
+	for range replicaCount {
+		switch next := <-outcomes; {
+		case errors.Is(next.err, ErrDiskFull):
+			failure = ErrDiskFull
+		case next.err == nil:
+			if epochs = append(epochs, next.uploadEpoch); len(epochs) > replicaCount/2 {
+				return slices.Min(epochs), nil
+			}
+		}
+	}
+	return 0, failure
+}
+
+// Lookup returns the current metadata of an object.
+func (n *Node) Lookup(ctx context.Context, delay *Delay, name string) (Object, error) {
+	answer := n.executeOnLeader(ctx, n.getShardIndex(name), &operation{kind: opLookup, names: []string{name}}, delay)
+	if answer.err != nil {
+		return Object{}, answer.err
+	}
+	if len(answer.objects) != 1 {
+		return Object{}, errMalformed
+	}
+	return answer.objects[0], nil
+}
+
+// ReadBody returns a range, of at most MaxReadSize bytes, of the body that Lookup found. A body never
+// changes, so any replica can supply it.
+func (n *Node) ReadBody(ctx context.Context, object Object, offset, length int64) (encoded []byte, err error) {
+	if length == 0 {
+		return nil, nil
+	}
+	shardIndex := n.getShardIndex(object.Name)
+	encodedOffset, encodedLength := disk.GetEncodedRange(object.Size, offset, length)
+	s := n.shards[shardIndex]
+	if s != nil {
+		encoded, err = s.readLocalBlocks(object, encodedOffset, encodedLength)
+	}
+	if s == nil || err != nil {
+		if encoded, err = n.readRemoteBlocks(ctx, shardIndex, object, encodedOffset, encodedLength); err != nil {
+			return nil, err
+		}
+	}
+	return disk.DecodeRange(encoded, offset, length), nil
+}
+
+// Delete removes objects, atomically within each shard.
+func (n *Node) Delete(ctx context.Context, names []string) error {
+	namesByShard := map[int][]string{}
+	for _, name := range names {
+		shardIndex := n.getShardIndex(name)
+		namesByShard[shardIndex] = append(namesByShard[shardIndex], name)
+	}
+	var group errgroup.Group
+	for shardIndex, names := range namesByShard {
+		group.Go(func() error {
+			return n.executeOnLeader(ctx, shardIndex, &operation{kind: opDelete, names: names}, nil).err
+		})
+	}
+	return group.Wait()
+}
+
+// List returns, in order, up to MaxListSize objects that start with prefix and are not before firstName.
+func (n *Node) List(ctx context.Context, prefix, firstName string) ([]Object, error) {
+	pages := make([][]Object, len(n.shards))
+	var group errgroup.Group
+	for shardIndex := range pages {
+		group.Go(func() error {
+			answer := n.executeOnLeader(ctx, shardIndex, &operation{kind: opList, names: []string{prefix, firstName}}, nil)
+			pages[shardIndex] = answer.objects
+			return answer.err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	objects := slices.Concat(pages...)
+	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
+	return objects[:min(len(objects), MaxListSize)], nil
+}
+
+// executeOnLeader repeats op only while it is certain that op has had no effect.
+func (n *Node) executeOnLeader(ctx context.Context, shardIndex int, op *operation, delay *Delay) result {
+	start := time.Now()
+	if delay.isPending() && delay.Deadline.After(start) {
+		start = delay.Deadline
+	} else {
+		delay.Wait()
+	}
+	ctx, cancel := context.WithDeadline(ctx, start.Add(operationTimeout))
+	defer cancel()
+	for attempt := 1; ; attempt++ {
+		var answer result
+		if s := n.shards[shardIndex]; s != nil {
+			answer = s.executeOrForward(ctx, op, delay)
+		} else {
+			delay.Wait()
+			hint := &n.leaderHints[shardIndex]
+			rank := hint.Load()
+			answer = n.forwardOperation(ctx, n.getReplicas(shardIndex)[rank], shardIndex, op)
+			if errors.Is(answer.err, errNotLeader) {
+				hint.CompareAndSwap(rank, (rank+1)%replicaCount)
+			}
+		}
+		if !errors.Is(answer.err, errNotLeader) {
+			return answer
+		}
+		if time.Since(start) > leaderlessTimeout || (attempt >= replicaCount && !ctxtime.Sleep(ctx, leaderPollInterval)) {
+			return result{err: ErrUnavailable}
+		}
+	}
+}
+
+func (s *shard) executeOrForward(ctx context.Context, op *operation, delay *Delay) result {
+	s.node.mu.Lock()
+	leader, isAvailable := s.leader, s.raft != nil && s.hasQuorum()
+	s.node.mu.Unlock()
+	switch {
+	case !isAvailable:
+		return result{err: ErrUnavailable} // At once, so that the client tries another node.
+	case leader == noLeader:
+		return result{err: errNotLeader}
+	case leader == s.node.options.NodeIndex:
+		return s.execute(ctx, op, delay)
+	default:
+		delay.Wait()
+		return s.node.forwardOperation(ctx, leader, s.index, op)
+	}
+}

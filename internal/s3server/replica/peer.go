@@ -1,0 +1,328 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"spate/internal/base/ctxtime"
+	"spate/internal/base/wakeup"
+	"spate/internal/s3server/disk"
+)
+
+const (
+	// distantPingTicks slows pings, and failure detection, between nodes that share no shard.
+	distantPingTicks = 4
+	// disconnectTicks is the silence after which a stream is replaced. After a network cut, TCP's
+	// retransmission back-off would keep the old one idle for long.
+	disconnectTicks = 50
+	redialInterval  = 50 * time.Millisecond
+
+	maxFrameSize = 8 << 20
+	// maxQueuedBytes bounds a stream's send queue. Raft resends what is dropped.
+	maxQueuedBytes   = 64 << 20
+	streamBufferSize = 256 << 10
+)
+
+// A frame is a disk record that starts with its kind.
+const (
+	framePing         = iota + 1 // Hears the recipient, disk full, healthy, then (term, last term, last index) per shared shard.
+	frameRaft                    // Shard index, Raft message.
+	frameDeferredRaft            // As frameRaft. The sender does not wait for the response.
+)
+
+// peer is another node. Pings and Raft messages of all shards share one stream to it; everything large
+// uses separate HTTP requests. The node's lock guards the fields below sharedShards.
+type peer struct {
+	node         *Node
+	index        int
+	sharedShards []*shard
+
+	stream *stream // nil while disconnected.
+	// needsProbe holds, by shard, whether the peer has asked for an append, so that an empty one matters.
+	needsProbe []bool
+
+	tickCount, silentTicks int
+	// A peer is alive while it is heard and reports that it hears this node, so a one-way cut is a failure.
+	isAlive, hearsThisNode bool
+	isFull                 bool
+	isHealthy              bool
+	healthyTicks           int
+	// aliveCtx ends when the peer is declared dead, which cancels the requests that wait for it.
+	aliveCtx    context.Context
+	cancelAlive context.CancelFunc
+}
+
+// stream is one connection to a peer.
+type stream struct {
+	ctx   context.Context // Ends with the connection.
+	close context.CancelFunc
+	wake  chan struct{}
+
+	// The node's lock guards the rest. A frame that is not urgent waits for one that is, at most a tick.
+	queue    []byte
+	isUrgent bool
+}
+
+func newPeer(node *Node, index int) *peer {
+	p := &peer{node: node, index: index, needsProbe: make([]bool, len(node.shards))}
+	for _, s := range node.localShards {
+		if s.hasReplica(index) {
+			p.sharedShards = append(p.sharedShards, s)
+		}
+	}
+	return p
+}
+
+func (p *peer) setAlive(isAlive bool) {
+	if isAlive == p.isAlive {
+		return
+	}
+	p.isAlive, p.healthyTicks = isAlive, 0
+	if isAlive {
+		p.aliveCtx, p.cancelAlive = context.WithCancel(p.node.ctx)
+	} else {
+		p.cancelAlive()
+	}
+	p.node.logger.Info("peer changed state", "peer", p.index, "alive", isAlive)
+}
+
+func (p *peer) getPingTicks() int {
+	if len(p.sharedShards) == 0 {
+		return distantPingTicks
+	}
+	return 1
+}
+
+func (p *peer) isHeard() bool { return p.silentTicks <= failureTicks*p.getPingTicks() }
+
+func (p *peer) tick() {
+	if p.silentTicks++; !p.isHeard() {
+		p.setAlive(false)
+	}
+	if p.healthyTicks++; !p.isAlive || !p.isHealthy {
+		p.healthyTicks = 0
+	}
+	if p.stream != nil && p.silentTicks > disconnectTicks {
+		p.stream.close()
+	}
+	if p.tickCount++; p.tickCount%p.getPingTicks() == 0 {
+		p.sendPing()
+	}
+}
+
+func (p *peer) sendFrame(isUrgent bool, appendPayload func([]byte) []byte) {
+	if p.stream != nil && len(p.stream.queue) < maxQueuedBytes {
+		p.stream.queue = disk.AppendRecord(p.stream.queue, 0, appendPayload)
+		p.stream.isUrgent = p.stream.isUrgent || isUrgent
+	}
+}
+
+func (p *peer) sendPing() {
+	p.sendFrame(true, func(buffer []byte) []byte {
+		isHealthy := p.node.stalledTicks < stalledDiskTicks/2
+		for _, s := range p.sharedShards {
+			// A leader that lacks many bodies would fetch one for most reads.
+			isHealthy = isHealthy && len(s.missing) < repairBatchSize
+		}
+		buffer = appendBool(appendBool(appendBool(append(buffer, framePing), p.isHeard()), p.node.isFull), isHealthy)
+		for _, s := range p.sharedShards {
+			report := s.getReport()
+			buffer = appendUvarints(buffer, report.term, report.last.term, report.last.index)
+		}
+		return buffer
+	})
+	if len(p.sharedShards) == 0 {
+		p.flush() // Node.update flushes only the peers that share a shard.
+	}
+}
+
+func (p *peer) sendRaftMessage(shardIndex int, message *raftpb.Message, isDeferred bool) {
+	kind := uint64(frameRaft)
+	if isDeferred {
+		kind = frameDeferredRaft
+	}
+	p.sendFrame(!isDeferred, func(buffer []byte) []byte {
+		return appendRaftMessage(appendUvarints(buffer, kind, uint64(shardIndex)), message)
+	})
+}
+
+func appendRaftMessage(buffer []byte, message *raftpb.Message) []byte {
+	buffer, err := proto.MarshalOptions{AllowPartial: true}.MarshalAppend(buffer, message)
+	if err != nil {
+		panic(err) // raftpb has no field that can fail to encode.
+	}
+	return buffer
+}
+
+func (p *peer) flush() {
+	if p.stream != nil && p.stream.isUrgent {
+		p.stream.isUrgent = false
+		wakeup.Send(p.stream.wake)
+	}
+}
+
+// runDialer keeps a stream open to a peer with a higher index.
+func (p *peer) runDialer() {
+	var lastError string
+	for {
+		connection, err := p.node.dialStream(p.index)
+		if err == nil {
+			lastError = ""
+			p.serveStream(connection, connection)
+		} else if err.Error() != lastError && p.node.ctx.Err() == nil {
+			lastError = err.Error()
+			p.node.logger.Warn("cannot connect to a peer", "peer", p.index, "error", err)
+		}
+		if !ctxtime.Sleep(p.node.ctx, redialInterval) {
+			return
+		}
+	}
+}
+
+// serveStream makes connection the peer's stream, and returns when it fails or is replaced.
+func (p *peer) serveStream(reader io.Reader, connection io.WriteCloser) {
+	n := p.node
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	current := &stream{ctx: ctx, close: cancel, wake: make(chan struct{}, 1)}
+	// The peer may have restarted with less than it had. From here on nothing from its old stream is
+	// read, so the reports in our pings cover everything that it did before.
+	n.update(func() {
+		if p.stream != nil {
+			p.stream.close()
+		}
+		p.stream, p.silentTicks = current, 0
+		p.sendPing()
+		for _, s := range p.sharedShards {
+			s.forgetProgress(p.index)
+		}
+		n.spawn(func() { p.runWriter(current, connection) })
+	})
+	err := p.runReader(current, bufio.NewReaderSize(reader, streamBufferSize))
+	n.update(func() {
+		if p.stream == current {
+			n.logger.Info("peer disconnected", "peer", p.index, "error", err)
+			p.stream = nil
+			p.setAlive(false)
+		}
+	})
+}
+
+func (p *peer) runWriter(current *stream, connection io.Writer) {
+	defer current.close()
+	var batch []byte
+	for {
+		select {
+		case <-current.ctx.Done():
+			return
+		case <-current.wake:
+		}
+		if cap(batch) > maxFrameSize {
+			batch = nil
+		}
+		p.node.mu.Lock()
+		batch, current.queue = current.queue, batch[:0]
+		p.node.mu.Unlock()
+		if len(batch) == 0 {
+			continue
+		}
+		if _, err := connection.Write(batch); err != nil {
+			return
+		}
+	}
+}
+
+// runReader delivers frames, all that have arrived under one acquisition of the lock.
+func (p *peer) runReader(current *stream, reader *bufio.Reader) (err error) {
+	var payload []byte
+	var deliveries []func()
+	for {
+		if payload, err = disk.ReadRecord(reader, 0, maxFrameSize, payload); err != nil {
+			return err
+		}
+		delivery, err := p.decodeFrame(payload)
+		if err != nil {
+			return err
+		}
+		const maxBatchSize = 256
+		if deliveries = append(deliveries, delivery); reader.Buffered() > 0 && len(deliveries) < maxBatchSize {
+			continue
+		}
+		p.node.update(func() {
+			if p.stream == current {
+				p.silentTicks = 0
+				for _, deliver := range deliveries {
+					deliver()
+				}
+				p.setAlive(p.hearsThisNode)
+			}
+		})
+		clear(deliveries)
+		deliveries = deliveries[:0]
+	}
+}
+
+// decodeFrame returns the function that applies a frame under the lock.
+func (p *peer) decodeFrame(payload []byte) (deliver func(), err error) {
+	d := decoder{rest: payload}
+	switch kind := d.readUvarint(); kind {
+	case framePing:
+		hearsThisNode, isFull, isHealthy := d.readBool(), d.readBool(), d.readBool()
+		var reports [replicaCount]replicaReport
+		for i := range p.sharedShards {
+			reports[i] = replicaReport{term: d.readUvarint(), last: logPosition{d.readUvarint(), d.readUvarint()}}
+		}
+		return func() {
+			p.hearsThisNode, p.isFull, p.isHealthy = hearsThisNode, isFull, isHealthy
+			for i, s := range p.sharedShards {
+				s.receiveReport(p.index, reports[i])
+			}
+		}, d.err
+	case frameRaft, frameDeferredRaft:
+		s := p.node.shards[d.readInt(len(p.node.shards)-1)]
+		message, err := decodeRaftMessage(s, d.rest)
+		if err != nil || getNodeIndex(message.GetFrom()) != p.index || message.GetType() == raftpb.MsgSnap {
+			return nil, fmt.Errorf("raft frame from node %d: %w", p.index, errMalformed)
+		}
+		return func() {
+			if message.GetType() == raftpb.MsgHeartbeatResp || message.GetReject() {
+				p.needsProbe[s.index] = true
+			}
+			if message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat {
+				s.isStandby = kind == frameDeferredRaft
+			}
+			// The heartbeats of a leader that cannot hear would keep its followers from replacing it.
+			if p.hearsThisNode || message.GetType() != raftpb.MsgHeartbeat {
+				s.step(message)
+			}
+		}, nil
+	default:
+		return nil, fmt.Errorf("frame of kind %d from node %d: %w", kind, p.index, errMalformed)
+	}
+}
+
+// decodeRaftMessage accepts only what another replica of s can send.
+func decodeRaftMessage(s *shard, data []byte) (*raftpb.Message, error) {
+	message := &raftpb.Message{}
+	if err := (proto.UnmarshalOptions{AllowPartial: true}).Unmarshal(data, message); err != nil {
+		return nil, err
+	}
+	if s == nil || message.GetTo() != getRaftID(s.node.options.NodeIndex) || message.GetFrom() == message.GetTo() ||
+		!s.hasReplica(getNodeIndex(message.GetFrom())) || message.GetTerm() == 0 || raft.IsLocalMsg(message.GetType()) {
+		return nil, errMalformed
+	}
+	for i, entry := range message.GetEntries() {
+		if entry.GetIndex() != message.GetIndex()+1+uint64(i) || entry.GetType() != raftpb.EntryNormal {
+			return nil, errMalformed
+		}
+	}
+	return message, nil
+}

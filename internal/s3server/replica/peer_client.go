@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"spate/internal/base/ctxtime"
+	"spate/internal/base/socket"
+	"spate/internal/s3server/disk"
+)
+
+const (
+	connectTimeout     = time.Second
+	peerRequestTimeout = 10 * time.Second
+	// bulkTransferTimeout bounds an upload or a snapshot.
+	bulkTransferTimeout = 5 * time.Minute
+	snapshotRetryDelay  = 100 * time.Millisecond
+	streamProtocol      = "spate-storage/1"
+
+	headerToken     = "Spate-Token"
+	headerSender    = "Spate-Sender"
+	headerRecipient = "Spate-Recipient"
+)
+
+var errPeerDead = errors.New("the peer is not reachable")
+
+func newPeerTransport(config *tls.Config) *http.Transport {
+	if config != nil {
+		config = config.Clone()
+		config.NextProtos = nil // The stream is an HTTP/1.1 upgrade.
+	}
+	return &http.Transport{
+		DialContext:     socket.NewDialer(connectTimeout),
+		TLSClientConfig: config, TLSHandshakeTimeout: 2 * connectTimeout,
+		MaxIdleConnsPerHost: 512, IdleConnTimeout: time.Minute, DisableCompression: true,
+		WriteBufferSize: 16 << 10,
+	}
+}
+
+// describeNode names a node and the size of its cluster, so that a wrong address list is refused.
+func (n *Node) describeNode(nodeIndex int) string {
+	return strconv.Itoa(nodeIndex) + " of " + strconv.Itoa(len(n.peers))
+}
+
+func (n *Node) sendPeerRequest(ctx context.Context, nodeIndex int, path string, header http.Header, body []byte) (*http.Response, error) {
+	scheme := "http://"
+	if n.options.PeerTLS != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+n.options.PeerAddresses[nodeIndex]+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if header != nil {
+		request.Header = header
+	}
+	request.Header.Set(headerToken, n.options.PeerToken)
+	request.Header.Set(headerRecipient, n.describeNode(nodeIndex))
+	response, err := n.transport.RoundTrip(request)
+	if err != nil || response.StatusCode < http.StatusMultipleChoices {
+		return response, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusInsufficientStorage {
+		return nil, ErrDiskFull
+	}
+	message, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
+	return nil, fmt.Errorf("node %d answered %s: %s", nodeIndex, response.Status, bytes.TrimSpace(message))
+}
+
+func (n *Node) dialStream(nodeIndex int) (io.ReadWriteCloser, error) {
+	ctx, cancel := context.WithTimeout(n.ctx, 2*connectTimeout)
+	defer cancel() // The connection outlives ctx once it is upgraded.
+	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {streamProtocol}, headerSender: {strconv.Itoa(n.options.NodeIndex)}}
+	response, err := n.sendPeerRequest(ctx, nodeIndex, "/stream", header, nil)
+	if err != nil {
+		return nil, err
+	}
+	connection, isUpgraded := response.Body.(io.ReadWriteCloser)
+	if !isUpgraded {
+		return nil, errors.Join(fmt.Errorf("node %d did not upgrade the connection", nodeIndex), response.Body.Close())
+	}
+	return connection, nil
+}
+
+// callKind says when a request to a silent peer is abandoned.
+type callKind int
+
+const (
+	// callUrgent ends when the peer is declared dead.
+	callUrgent callKind = iota
+	// callBulk ends when the peer disconnects. On an overloaded machine a peer is often briefly dead,
+	// and a long transfer would never finish.
+	callBulk
+)
+
+// getContext returns the context that bounds a call, or nil if the call cannot start.
+func (p *peer) getContext(kind callKind) context.Context {
+	p.node.mu.Lock()
+	defer p.node.mu.Unlock()
+	switch {
+	case kind == callBulk && p.stream != nil:
+		return p.stream.ctx
+	case p.isAlive:
+		return p.aliveCtx
+	default:
+		return nil
+	}
+}
+
+// callPeer posts body to a shard's path on another node and returns the reply. It returns errPeerDead
+// only if it sent nothing.
+func (n *Node) callPeer(ctx context.Context, kind callKind, nodeIndex, shardIndex int, path string, body []byte) ([]byte, error) {
+	peerCtx := n.peers[nodeIndex].getContext(kind)
+	if peerCtx == nil {
+		return nil, errPeerDead
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(peerCtx, cancel)()
+	response, err := n.sendPeerRequest(ctx, nodeIndex, "/shards/"+strconv.Itoa(shardIndex)+path, nil, body)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return readContent(response.Body, response.ContentLength, maxFrameSize)
+}
+
+func readContent(body io.Reader, length, maxLength int64) ([]byte, error) {
+	if length < 0 || length > maxLength {
+		return nil, fmt.Errorf("%w: Content-Length %d is outside [0, %d]", errMalformed, length, maxLength)
+	}
+	data := make([]byte, length)
+	_, err := io.ReadFull(body, data)
+	return data, err
+}
+
+// forwardOperation asks another node to execute op if it is the leader.
+func (n *Node) forwardOperation(ctx context.Context, nodeIndex, shardIndex int, op *operation) result {
+	n.forwardedRequests.Add(1)
+	request := disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendOperation(buffer, op) })
+	reply, err := n.callPeer(ctx, callUrgent, nodeIndex, shardIndex, "/execute", request)
+	if err == nil {
+		d := decodeRecord(reply)
+		if answer := d.readResult(); d.err == nil {
+			return answer
+		}
+	}
+	if op.isRead() || errors.Is(err, errPeerDead) {
+		return result{err: errNotLeader}
+	}
+	return result{err: ErrUnavailable}
+}
+
+// decodeRecord returns a decoder for the payload of one record, which fails if the record is corrupt.
+func decodeRecord(record []byte) *decoder {
+	payload, err := disk.ReadRecord(bytes.NewReader(record), 0, int64(len(record)), nil)
+	return &decoder{rest: payload, err: err}
+}
+
+// readRemoteBlocks returns verified encoded blocks from the first other replica that has them.
+func (n *Node) readRemoteBlocks(ctx context.Context, shardIndex int, object Object, encodedOffset, encodedLength int64) ([]byte, error) {
+	request := appendUvarints(appendObject(nil, object), uint64(encodedOffset), uint64(encodedLength))
+	for _, nodeIndex := range n.getReplicas(shardIndex) {
+		if nodeIndex == n.options.NodeIndex {
+			continue
+		}
+		encoded, err := n.callPeer(ctx, callUrgent, nodeIndex, shardIndex, "/read", request)
+		if err == nil && int64(len(encoded)) == encodedLength && disk.VerifyBlocks(object.id, encodedOffset, encoded) == nil {
+			return encoded, nil
+		}
+	}
+	return nil, ErrBodyUnavailable
+}
+
+// uploadToReplica durably stores a large encoded body on one replica, and returns its upload epoch.
+func (n *Node) uploadToReplica(ctx context.Context, nodeIndex, shardIndex int, object Object, encoded []byte) (uint64, error) {
+	if nodeIndex == n.options.NodeIndex {
+		return n.shards[shardIndex].storeFile(object, func(offset, length int64) ([]byte, error) {
+			return encoded[offset : offset+length], nil
+		})
+	}
+	reply, err := n.callPeer(ctx, callBulk, nodeIndex, shardIndex, fmt.Sprintf("/bodies/%x/%d", object.id, object.Size), encoded)
+	if err != nil {
+		return 0, err
+	}
+	d := decodeRecord(reply)
+	uploadEpoch := d.readUvarint()
+	return uploadEpoch, d.err
+}
+
+// sendSnapshot sends the current state in place of the metadata in message, which may be slightly older.
+func (s *shard) sendSnapshot(p *peer, message *raftpb.Message) {
+	if s.isSendingSnapshot[p.index] {
+		return
+	}
+	s.isSendingSnapshot[p.index] = true
+	n, saved := s.node, s.clone()
+	outgoing := &raftpb.Message{
+		Type: message.Type, To: message.To, From: message.From, Term: message.Term,
+		Snapshot: raftStorage{s}.newSnapshot(saved.applied),
+	}
+	n.spawn(func() {
+		ctx, cancel := context.WithTimeout(n.ctx, bulkTransferTimeout)
+		defer cancel()
+		outgoing.Snapshot.Data = appendState(nil, saved, false)
+		request := disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendRaftMessage(buffer, outgoing) })
+		status := raft.SnapshotFinish
+		if _, err := n.callPeer(ctx, callBulk, p.index, s.index, "/snapshot", request); err != nil {
+			n.logger.Warn("cannot send a snapshot", "shard", s.index, "peer", p.index, "error", err)
+			status = raft.SnapshotFailure
+			ctxtime.Sleep(ctx, snapshotRetryDelay)
+		}
+		n.update(func() {
+			delete(s.isSendingSnapshot, p.index)
+			s.raft.ReportSnapshot(getRaftID(p.index), status)
+		})
+	})
+}

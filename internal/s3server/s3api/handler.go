@@ -1,0 +1,231 @@
+// Package s3api serves a replica.Node over the S3 HTTP protocol, with injected latency and faults.
+// It supports path addressing only. An object's name in the node is "bucket/key".
+package s3api
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/sync/semaphore"
+
+	"spate/internal/s3server/replica"
+)
+
+const (
+	maxKeyLength    = 1024
+	maxBucketLength = 63
+	// maxDocumentSize bounds the body of any request other than a PUT of an object.
+	maxDocumentSize = 2 << 20
+	// maxConcurrentRequests and largeBodyBudget bound the node's memory.
+	maxConcurrentRequests = 8192
+	largeBodyBudget       = 2 * replica.MaxObjectSize
+	bodyReadTimeout       = 5 * time.Minute
+	// maxPercentBeforeEffect bounds the part of a request's injected latency that precedes its effect.
+	maxPercentBeforeEffect = 95
+)
+
+// Faults gives the share of requests that suffer each injected fault. s3server.Faults documents the fields.
+type Faults struct {
+	TailProbability      float64
+	TailLatency          time.Duration
+	SlowDownProbability  float64
+	ConflictProbability  float64
+	LostReplyProbability float64
+}
+
+// Options configures a Handler.
+type Options struct {
+	AccessKeyID, SecretAccessKey string
+	MinLatency, MaxLatency       time.Duration
+	Faults                       Faults
+	// GetNode returns the running node, or nil while it restarts.
+	GetNode func() *replica.Node
+}
+
+// Handler is the S3 API.
+type Handler struct {
+	options      Options
+	verifier     verifier
+	requestCount atomic.Int64
+	largeBodies  *semaphore.Weighted
+}
+
+// NewHandler returns a Handler.
+func NewHandler(options Options) *Handler {
+	return &Handler{
+		options:     options,
+		verifier:    verifier{accessKeyID: options.AccessKeyID, secretAccessKey: options.SecretAccessKey},
+		largeBodies: semaphore.NewWeighted(largeBodyBudget),
+	}
+}
+
+// request is an authenticated request whose body has been read and verified.
+type request struct {
+	*http.Request
+	w           http.ResponseWriter
+	node        *replica.Node
+	bucket, key string
+	// delay is the injected latency that precedes the effect.
+	delay      replica.Delay
+	body       []byte
+	bodyDigest [sha256.Size]byte
+	// releaseBody returns the body's share of largeBodyBudget. Whoever calls it sets it to nil.
+	releaseBody func()
+}
+
+func (r *request) getName(key string) string { return r.bucket + "/" + key }
+
+// response is a result that has not been sent. Its headers are already in the ResponseWriter.
+type response struct {
+	status int
+	body   []byte
+	// writeRest, if set, sends what follows body.
+	writeRest func(io.Writer) error
+}
+
+func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
+	defer h.requestCount.Add(-1)
+	r := &request{Request: httpRequest, w: w}
+	var err error = errSlowDown
+	if h.requestCount.Add(1) <= maxConcurrentRequests {
+		err = h.readRequest(r)
+	}
+	defer func() {
+		if r.releaseBody != nil {
+			r.releaseBody()
+		}
+	}()
+
+	start := time.Now()
+	latency := h.drawLatency()
+	r.delay.Deadline = start.Add(latency * maxPercentBeforeEffect / 100)
+	var reply response
+	if err == nil {
+		reply, err = h.executeRequest(r)
+	}
+	if err != nil {
+		reply = newErrorResponse(w, err)
+	}
+	r.delay.Wait()
+	time.Sleep(latency - r.delay.EndTime.Sub(start))
+
+	if drawFault(h.options.Faults.LostReplyProbability) {
+		panic(http.ErrAbortHandler)
+	}
+	w.WriteHeader(reply.status)
+	writeBody(r.Context(), w, reply.body)
+	if reply.writeRest != nil && reply.writeRest(w) != nil {
+		panic(http.ErrAbortHandler) // The client must not take a partial body for the whole.
+	}
+}
+
+func drawFault(probability float64) bool { return probability > 0 && rand.Float64() < probability }
+
+func (h *Handler) drawLatency() time.Duration {
+	latency := h.options.MinLatency + rand.N(h.options.MaxLatency-h.options.MinLatency+1)
+	if drawFault(h.options.Faults.TailProbability) {
+		latency += rand.N(h.options.Faults.TailLatency + 1)
+	}
+	return latency
+}
+
+func (h *Handler) readRequest(r *request) error {
+	if err := h.verifier.verifyRequest(r.Request, time.Now()); err != nil {
+		return err
+	}
+	r.bucket, r.key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	if len(r.bucket) > maxBucketLength {
+		return &apiError{http.StatusBadRequest, "InvalidBucketName", fmt.Sprintf("A bucket name has at most %d bytes.", maxBucketLength)}
+	}
+	if err := validateKey(r.key); err != nil {
+		return err
+	}
+	declaredDigest := r.Header.Get("X-Amz-Content-Sha256")
+	if strings.HasPrefix(declaredDigest, "STREAMING-") {
+		return newNotImplemented("aws-chunked bodies")
+	}
+	if err := h.readBody(r); err != nil {
+		return err
+	}
+	r.bodyDigest = sha256.Sum256(r.body)
+	if declaredDigest != unsignedPayload && declaredDigest != hex.EncodeToString(r.bodyDigest[:]) {
+		return &apiError{http.StatusBadRequest, "XAmzContentSHA256Mismatch", "The body does not match X-Amz-Content-Sha256."}
+	}
+	return nil
+}
+
+func validateKey(key string) error {
+	if len(key) > maxKeyLength {
+		return &apiError{http.StatusBadRequest, "KeyTooLongError", fmt.Sprintf("A key has at most %d bytes.", maxKeyLength)}
+	}
+	if !utf8.ValidString(key) {
+		return newInvalidArgument("A key must be valid UTF-8.")
+	}
+	return nil
+}
+
+func (h *Handler) readBody(r *request) error {
+	size, maxSize := r.ContentLength, int64(maxDocumentSize)
+	if r.Method == http.MethodPut && r.key != "" {
+		maxSize = replica.MaxObjectSize
+	}
+	switch {
+	case size < 0:
+		return &apiError{http.StatusLengthRequired, "MissingContentLength", "The request needs a Content-Length."}
+	case size > maxSize:
+		return &apiError{http.StatusBadRequest, "EntityTooLarge", fmt.Sprintf("The body exceeds %d bytes.", maxSize)}
+	case size > replica.MaxInlineSize:
+		if h.largeBodies.Acquire(r.Context(), size) != nil {
+			return errSlowDown
+		}
+		r.releaseBody = func() { h.largeBodies.Release(size) }
+		// A client that stalls must not hold the budget forever.
+		controller := http.NewResponseController(r.w)
+		_ = controller.SetReadDeadline(time.Now().Add(bodyReadTimeout))
+		defer controller.SetReadDeadline(time.Time{}) //nolint:errcheck // It fails only on a closed connection.
+	}
+	r.body = replica.NewBodyBuffer(size)
+	var err error
+	if node := h.options.GetNode(); node != nil && size > replica.MaxInlineSize {
+		err = node.ReceiveLargeBody(r.Context(), time.Now(), r.Body, r.body)
+	} else {
+		_, err = io.ReadFull(r.Body, r.body)
+	}
+	if err != nil {
+		return &apiError{http.StatusBadRequest, "IncompleteBody", "The body is shorter than its Content-Length."}
+	}
+	return nil
+}
+
+func (h *Handler) executeRequest(r *request) (response, error) {
+	if r.node = h.options.GetNode(); r.node == nil {
+		return response{}, errNotServing
+	}
+	isConditionalPut := r.Method == http.MethodPut && (r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil)
+	switch {
+	case drawFault(h.options.Faults.SlowDownProbability):
+		return response{}, errSlowDown
+	case isConditionalPut && drawFault(h.options.Faults.ConflictProbability):
+		return response{}, errConflict
+	case r.bucket == "" && r.Method == http.MethodGet && r.URL.Query().Has("status"):
+		r.w.Header().Set("Content-Type", "application/json")
+		body, err := json.Marshal(r.node.GetStatus())
+		return response{status: http.StatusOK, body: body}, err
+	case r.bucket == "":
+		return response{}, newNotImplemented("requests without a bucket in the path")
+	case r.key == "":
+		r.delay.Wait()
+		return executeBucketRequest(r)
+	default:
+		return executeObjectRequest(r)
+	}
+}

@@ -1,0 +1,110 @@
+package s3servertest
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// Client stands for all S3 clients in Network.Cut.
+const Client = -1
+
+// Network carries every connection of a Cluster through relays. A cut link holds its bytes and resets
+// nothing, as TCP does across a network partition.
+type Network struct {
+	mu       sync.Mutex
+	cutLinks map[[2]int]chan struct{} // Closed by Heal.
+}
+
+func newNetwork() *Network { return &Network{cutLinks: map[[2]int]chan struct{}{}} }
+
+// Cut stops the bytes that sender sends to recipient.
+func (n *Network) Cut(sender, recipient int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if link := [2]int{sender, recipient}; n.cutLinks[link] == nil {
+		n.cutLinks[link] = make(chan struct{})
+	}
+}
+
+// Isolate cuts both directions between node and each of others.
+func (n *Network) Isolate(node int, others ...int) {
+	for _, other := range others {
+		n.Cut(node, other)
+		n.Cut(other, node)
+	}
+}
+
+// Heal ends every cut.
+func (n *Network) Heal() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, healed := range n.cutLinks {
+		close(healed)
+	}
+	clear(n.cutLinks)
+}
+
+// copyBytes returns when either connection fails.
+func (n *Network) copyBytes(ctx context.Context, link [2]int, source, destination net.Conn) {
+	defer destination.Close()
+	buffer := make([]byte, 32<<10)
+	for {
+		count, readErr := source.Read(buffer)
+		n.mu.Lock()
+		healed := n.cutLinks[link]
+		n.mu.Unlock()
+		if healed != nil {
+			select {
+			case <-healed:
+			case <-ctx.Done():
+				return
+			}
+		}
+		if _, err := destination.Write(buffer[:count]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+// relay gives a node an address that survives its restarts.
+type relay struct {
+	listener net.Listener
+	target   atomic.Value // The node's address, or "" while it is stopped.
+}
+
+func (n *Network) newRelay(t testing.TB, dialer, acceptor int) *relay {
+	r := &relay{listener: listen(t)}
+	r.setTarget("")
+	ctx := t.Context()
+	context.AfterFunc(ctx, func() { _ = r.listener.Close() })
+	go func() {
+		for {
+			incoming, err := r.listener.Accept()
+			if err != nil {
+				return
+			}
+			outgoing, err := r.dialTarget()
+			if err != nil {
+				_ = incoming.Close()
+				continue
+			}
+			go n.copyBytes(ctx, [2]int{dialer, acceptor}, incoming, outgoing)
+			go n.copyBytes(ctx, [2]int{acceptor, dialer}, outgoing, incoming)
+		}
+	}()
+	return r
+}
+
+func (r *relay) dialTarget() (net.Conn, error) {
+	if address := r.target.Load().(string); address != "" {
+		return net.Dial("tcp", address)
+	}
+	return nil, net.ErrClosed
+}
+
+func (r *relay) getAddress() string { return r.listener.Addr().String() }
+
+func (r *relay) setTarget(address string) { r.target.Store(address) }
