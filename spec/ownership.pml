@@ -126,7 +126,7 @@ active [EPOCH_COUNT] proctype Range() {
      }
   :: d_step { R.acquisition == REMEMBERED && status[R.owner] == LIVE && EPOCH_AT(_pid) > _pid -> R.acquisition = PRUNED }
 
-  // ForgetReleases
+  // PruneReleases
 #if defined(NO_RELEASE_RETENTION)
 #define CAN_FORGET (EPOCH_AT(_pid) >= _pid)
 #elif defined(NO_RETENTION_ACROSS_REGRANT)

@@ -52,7 +52,7 @@ func (f *scalingFlags) getArguments() []string {
 func (f *nodeFlags) getComputeArguments(capacity *capacityFlags) ([]string, error) {
 	directory, err := filepath.Abs(string(f.directory))
 	arguments := slices.Concat(capacity.getArguments(), []string{
-		"--data-dir", directory, "--store", f.store.URL, "--stand-in=" + strconv.FormatBool(f.store.IsStandIn), "--supervised=" + strconv.FormatBool(f.isSupervised),
+		"--data-dir", directory, "--store", f.store.URL, "--stand-in=" + strconv.FormatBool(f.store.IsBuiltInStore), "--supervised=" + strconv.FormatBool(f.isSupervised),
 	})
 	if len(f.store.Endpoints) > 0 {
 		arguments = append(arguments, "--store-endpoint", strings.Join(f.store.Endpoints, ","))

@@ -25,8 +25,8 @@ import (
 
 const (
 	demoPause = 15 * time.Second
-	// demoSettleTime lets the load of the loading phase leave the autoscaler's history.
-	demoSettleTime = 3 * time.Second
+	// demoCooldown lets the load of the loading phase leave the autoscaler's history.
+	demoCooldown = 3 * time.Second
 	// demoShrinkTimeout bounds the wait for the cluster to return to its minimum.
 	demoShrinkTimeout = 30 * time.Second
 )
@@ -108,7 +108,7 @@ func (d *demo) runOnSale(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("load: %w", err)
 	}
-	ctxtime.Sleep(ctx, demoSettleTime)
+	ctxtime.Sleep(ctx, demoCooldown)
 	if err := d.cluster.Admin.Controller.Scale(ctx, 0); err != nil {
 		return err
 	}

@@ -78,6 +78,6 @@ directory, it has the same data and credentials.`,
 	flags.StringArrayVar(&f.config.StorageArguments, "storage-flag", nil, "flag for each 'spate storage', such as --storage-flag=--tail-probability=0.01")
 	flags.StringArrayVar(&f.config.ControllerArguments, "controller-flag", nil, "flag for each 'spate controller', such as --controller-flag=--witness=false")
 	f.scaling.register(command, "by machine size", "by machine size", "by machine size")
-	f.store.register(command, "s3://bucket/prefix to use in place of the stand-in, with the AWS credential chain")
+	f.store.register(command, "s3://bucket/prefix to use in place of the built-in store, with the AWS credential chain")
 	return command
 }

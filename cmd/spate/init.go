@@ -21,7 +21,7 @@ func newInitCommand() *cobra.Command {
 		Long: `Create a cluster's certificates and credentials in the data directory, and with --store its state in
 object storage. Copy the directory to every machine of the cluster. Existing credentials and state are kept.
 
-The stand-in needs the credentials before it can hold the state: run init without --store, start
+The built-in store needs the credentials before it can hold the state: run init without --store, start
 the storage nodes, then run it again with --store, --store-endpoint and --stand-in.
 
 A cluster runs only at the location and with the credentials that it was created with. --adopt makes a

@@ -27,7 +27,7 @@ func (f *storeFlags) register(command *cobra.Command, urlUsage string) {
 	flags := command.Flags()
 	flags.StringVar(&f.URL, "store", "", urlUsage)
 	flags.StringSliceVar(&f.Endpoints, "store-endpoint", nil, "URLs of the store's servers (default: Amazon S3)")
-	flags.BoolVar(&f.IsStandIn, "stand-in", false, "the servers run 'spate storage': use the data directory's key, not the AWS credential chain")
+	flags.BoolVar(&f.IsBuiltInStore, "stand-in", false, "the servers run 'spate storage': use the data directory's key, not the AWS credential chain")
 }
 
 // resolve returns the recorded store with the flags applied.

@@ -34,7 +34,7 @@ func (f timeFlag) Set(text string) error {
 func newScaleCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "scale {N | auto | --min N [--from TIME] --until TIME}",
-		Short: "Pin the number of compute nodes, hand it back to the autoscaler, or raise its minimum for a period",
+		Short: "Pin the number of compute nodes, return it to the autoscaler, or raise its minimum for a period",
 		Example: `  spate scale 12
   spate scale auto
   spate scale --min 100 --from "2027-03-05 09:55" --until "2027-03-05 12:00"`,

@@ -19,7 +19,7 @@ func newStorageCommand() *cobra.Command {
 	var latency latencyRange
 	command := &cobra.Command{
 		Use:     "storage",
-		Short:   "Run one node of the replicated stand-in for object storage",
+		Short:   "Run one node of the built-in replicated object store",
 		Example: "  spate storage --index 0 --peers s1:7000,s2:7000,s3:7000 --peer-listen :7000 --listen :9000",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

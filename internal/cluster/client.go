@@ -100,12 +100,12 @@ func (c *Client) Locate(route []byte) *Range {
 	return result
 }
 
-// Learn records assignments that the view may not show yet. They must not be modified afterwards.
-func (c *Client) Learn(ranges ...*Range) {
+// UpdateRouteCache records assignments that the view may not show yet. They must not be modified afterwards.
+func (c *Client) UpdateRouteCache(ranges ...*Range) {
 	if len(ranges) == 1 && ranges[0] != nil {
 		known := c.Locate(ranges[0].Start)
 		if known.Epoch == ranges[0].Epoch && bytes.Equal(known.End, ranges[0].End) {
-			return // every request that is handed back repeats the hint
+			return // every request that is redirected repeats the hint
 		}
 	}
 	c.mu.Lock()

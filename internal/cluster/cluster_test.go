@@ -131,7 +131,7 @@ func TestLocateReturnsHighestEpoch(t *testing.T) {
 				client.publishView(&View{State: state})
 			} else {
 				end, epoch := rapid.IntRange(first+1, routeCount).Draw(t, "end"), rapid.Uint64Range(1, 15).Draw(t, "epoch")
-				client.Learn(&Range{Start: getRoute(first), End: getRoute(end), Epoch: epoch})
+				client.UpdateRouteCache(&Range{Start: getRoute(first), End: getRoute(end), Epoch: epoch})
 				for index := first; index < end; index++ {
 					expected[index] = max(expected[index], epoch)
 				}

@@ -2056,7 +2056,7 @@ func (x *DemandHistory_Observation) GetCompletionRate() float32 {
 type LookupResponse_Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status LookupResponse_Status  `protobuf:"varint,1,opt,name=status,proto3,enum=spate.cluster.LookupResponse_Status" json:"status,omitempty"`
-	// kv.Receipt.Result
+	// kv.RequestRecord.Result
 	Result        []byte `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -42,13 +42,13 @@ type reporter struct {
 
 func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.Heartbeat {
 	n := r.node
-	n.Engine.ForgetDecisions(nodestate.Watermark{
+	n.Engine.PruneDecisions(nodestate.Watermark{
 		NextNode: previous.GetNextNodeId(), All: previous.GetResolvedBefore(),
 		Others: previous.GetOthersResolvedBefore(), LaggingNodes: previous.GetLaggingNodes(),
 	})
 	if r.needsAllSizes.Load() {
 		r.needsAllSizes.Store(false)
-		n.Engine.ForgetReportedSizes()
+		n.Engine.ResetReportedSizes()
 	}
 	includesSizes := time.Since(r.sizeAt) >= sizeInterval
 	report := &cluster.Heartbeat{

@@ -128,7 +128,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.Handlers = handlers
 	pool := rpc.NewPool(n.ctx, config.Network, handlers)
 	n.cluster = cluster.NewClient(n.Store, pool)
-	if err := n.register(); err != nil {
+	if err := n.registerWithController(); err != nil {
 		n.stop(err)
 		_ = config.Listener.Close()
 		return nil, fmt.Errorf("register with the controller: %w", err)
@@ -155,7 +155,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		DB: n.Engine, Node: n, Scheduler: scheduler, SlowLog: &reporter.SlowLog,
 		Engine: sql.NewEngine(n.Engine, sql.Options{
 			StatementMemoryBytes: config.MemoryBytes / statementDivisor, PlanCacheBytes: min(config.MemoryBytes/planCacheDivisor, maxPlanCacheBytes),
-			Split: n.split, Activity: reporter, Context: n.ctx,
+			Split: n.splitAtRoutes, Activity: reporter, Context: n.ctx,
 		}),
 	})
 	n.Engine.Files.IsOverloaded = n.isQueueing
@@ -193,7 +193,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) register() error {
+func (n *Node) registerWithController() error {
 	response := &cluster.RegisterResponse{}
 	err := n.cluster.CallController(n.ctx, cluster.MethodRegister, &cluster.RegisterRequest{
 		Address: cmp.Or(n.config.Address, n.config.Listener.Addr().String()), Instance: n.config.Instance, HostName: n.config.HostName,
@@ -217,7 +217,7 @@ func (n *Node) loadCatalog() {
 	}
 }
 
-func (n *Node) split(ctx context.Context, routes [][]byte) error {
+func (n *Node) splitAtRoutes(ctx context.Context, routes [][]byte) error {
 	return n.cluster.CallController(ctx, cluster.MethodSplit, &cluster.Boundaries{Routes: routes}, nil)
 }
 

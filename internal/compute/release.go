@@ -348,6 +348,6 @@ func (n *Node) publishOutputs(intents []*cluster.Intent) {
 		inputs = append(inputs, intent.Inputs...)
 		outputs = append(outputs, intent.Outputs...)
 	}
-	n.cluster.Learn(outputs...)
+	n.cluster.UpdateRouteCache(outputs...)
 	n.sessions.PublishRanges(inputs, outputs)
 }

@@ -130,7 +130,7 @@ func (n *Node) acquireOnce(handoffs []*cluster.Handoff) (stamp hlc.Timestamp, er
 	for _, target := range targets {
 		t.acquired[target.Epoch] = acquisition{target, stamp}
 	}
-	n.cluster.Learn(targets...)
+	n.cluster.UpdateRouteCache(targets...)
 	isCold := func(target *cluster.Range) bool { return !view.GetNode(target.Source).IsLive() } // a live source has warmed it
 	if slices.ContainsFunc(targets, isCold) {
 		wakeup.Send(n.tailsNeeded)

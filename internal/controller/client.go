@@ -62,7 +62,7 @@ func (c *Client) MergePartition(ctx context.Context, rangeID uint64) error {
 	return c.cluster.CallController(ctx, methodMerge, &MergeRequest{RangeId: rangeID}, nil)
 }
 
-// Scale pins the number of compute nodes, or hands it back to the autoscaler if nodeCount is 0. It
+// Scale pins the number of compute nodes, or returns it to the autoscaler if nodeCount is 0. It
 // returns once the choice is durable.
 func (c *Client) Scale(ctx context.Context, nodeCount uint32) error {
 	return c.cluster.CallController(ctx, methodScale, &ScaleRequest{NodeCount: nodeCount}, nil)

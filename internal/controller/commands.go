@@ -20,7 +20,7 @@ const maxBoundaryBytes = 4096
 // intent. So a command survives declined intents and failovers, and its reply follows its effect.
 func (l *leader) updateUntilDone(ctx context.Context, step func(*draft.Draft) error) error {
 	for {
-		if err := l.update(ctx, step); !errors.Is(err, draft.ErrBusy) {
+		if err := l.updateState(ctx, step); !errors.Is(err, draft.ErrBusy) {
 			return err
 		}
 		l.waitForChange(ctx, l.client.Changed())
@@ -108,8 +108,8 @@ func (l *leader) splitEvenly(ctx context.Context, request *SplitRequest) error {
 	return l.splitAt(ctx, &cluster.Boundaries{Routes: routes})
 }
 
-// move checks the whole request before it starts any move. A range that has arrived is done, even if it moves on.
-func (l *leader) move(ctx context.Context, request *MoveRequest) error {
+// moveRange checks the whole request before it starts any move. A range that has arrived is done, even if it moves on.
+func (l *leader) moveRange(ctx context.Context, request *MoveRequest) error {
 	remainingIDs := request.RangeIds
 	return l.updateUntilDone(ctx, func(d *draft.Draft) error {
 		var unmoved []*cluster.Range
@@ -140,8 +140,8 @@ func (l *leader) move(ctx context.Context, request *MoveRequest) error {
 	})
 }
 
-// merge removes the boundary at the end of a range, after moving the next range to the same owner.
-func (l *leader) merge(ctx context.Context, request *MergeRequest) error {
+// mergeRanges removes the boundary at the end of a range, after moving the next range to the same owner.
+func (l *leader) mergeRanges(ctx context.Context, request *MergeRequest) error {
 	view := l.client.GetView()
 	index, err := findRangeByID(view.State, request.RangeId)
 	if err != nil {

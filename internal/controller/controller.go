@@ -59,8 +59,8 @@ type Config struct {
 	WitnessListener net.Listener
 	WitnessAddress  string
 	// WitnessTimeout, if not 0, is the time after which silent witnesses count as exited. That restores failover
-	// after both controllers and a compute node have vanished together. It is off because it trusts the clocks: a
-	// read can be stale if those three only stood still. Set it for one start, when they are known to be gone. See
+	// after both controllers and a compute node have become unreachable together. It is off because it trusts the clocks: a
+	// read can be stale if those three were only paused. Set it for one start, when they are known to be gone. See
 	// journal/witness-reads.md.
 	WitnessTimeout time.Duration
 	// HostName names the machine, and AgentAddresses those of the agents. Both serve to confirm that a process has exited.
@@ -137,7 +137,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		if wasAnswered {
 			timeout = takeoverTimeout
 		}
-		if err := p.lead(ctx, term); ctx.Err() == nil {
+		if err := p.runAsLeader(ctx, term); ctx.Err() == nil {
 			p.Logger.Info("controller is a standby", "cause", err)
 			timeout = min(2*timeout, maxTakeoverTimeout)
 			ctxtime.Sleep(ctx, retryDelay)

@@ -334,7 +334,7 @@ func (c *testCluster) runTransaction(index int, body func(context.Context, kv.Tx
 			return false
 		}
 		defer transaction.Rollback()
-		return body(ctx, transaction, owner) == nil && transaction.Commit(ctx, kv.Receipt{}) == nil
+		return body(ctx, transaction, owner) == nil && transaction.Commit(ctx, kv.RequestRecord{}) == nil
 	})
 }
 

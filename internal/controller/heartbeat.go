@@ -88,7 +88,7 @@ func (l *leader) detectFailures() {
 		if failure.CanDrain {
 			l.background.Go(func() { l.recordDecision(fmt.Sprintf("replace node %d", failure.Node), failure.Reason) })
 		} else {
-			l.background.Go(func() { l.fence(failure.Node, failure.Reason) })
+			l.background.Go(func() { l.fenceNode(failure.Node, failure.Reason) })
 		}
 	}
 	for _, probe := range found.probes {
@@ -99,8 +99,8 @@ func (l *leader) detectFailures() {
 	}
 }
 
-// fence marks a live node SEALING. The reconciler does the rest.
-func (l *leader) fence(node uint64, reason string) {
+// fenceNode marks a live node SEALING. The reconciler does the rest.
+func (l *leader) fenceNode(node uint64, reason string) {
 	l.recordFailure(node, reason)
 	l.background.Go(func() { _ = l.checkAtomicity() }) // seal reuses the result, so the check overlaps the update
 	l.mustUpdate(func(d *draft.Draft) { d.SetLiveState(node, cluster.NodeState_SEALING) })

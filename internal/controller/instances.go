@@ -170,7 +170,7 @@ func (s *instanceSet) delayStarts(cause error) {
 	s.recordDecision(fmt.Sprintf("start no node for %s", s.startBackoff), cause.Error())
 }
 
-func (s *instanceSet) start(count int, reason string) {
+func (s *instanceSet) startInstances(count int, reason string) {
 	if count <= 0 || time.Now().Before(s.nextStartAt) {
 		return
 	}

@@ -54,8 +54,8 @@ type leader struct {
 	tracker   *allocator.Tracker
 }
 
-// lead replaces the controller of failedTerm, and returns why it is not or no longer active.
-func (p *process) lead(ctx context.Context, failedTerm uint64) error {
+// runAsLeader replaces the controller of failedTerm, and returns why it is not or no longer active.
+func (p *process) runAsLeader(ctx context.Context, failedTerm uint64) error {
 	writer, view, err := p.client.NewWriter(ctx, p.random.Uint64())
 	if err != nil {
 		return err
@@ -90,7 +90,7 @@ func (p *process) lead(ctx context.Context, failedTerm uint64) error {
 		func() { rpc.Serve(ctx, listener, writer.GetControllerID(), handlers) },
 		func() { stepDown(l.runCommits(view)) },
 		func() { stepDown(l.runTermChecks()) },
-		func() { runPeriodically(ctx, scaleInterval, scaler.scale) },
+		func() { runPeriodically(ctx, scaleInterval, scaler.updateNodeCount) },
 		func() { runPeriodically(ctx, tickInterval, l.detectFailures) },
 		func() { runPeriodically(ctx, time.Second, l.recordLoadPoint) },
 		func() { gc.Run(ctx, l.newCollectorConfig()) },
@@ -111,13 +111,13 @@ func (l *leader) newHandlers() *rpc.Handlers {
 	rpc.HandleInline(handlers, cluster.MethodHeartbeat, l.handleHeartbeat)
 	rpc.HandleInline(handlers, cluster.MethodProxyHeartbeat, l.handleProxyHeartbeat)
 	rpc.HandleInline(handlers, methodStandbyHeartbeat, l.handleStandbyHeartbeat)
-	rpc.Handle(handlers, cluster.MethodRegister, l.register)
+	rpc.Handle(handlers, cluster.MethodRegister, l.registerNode)
 	rpc.Handle(handlers, methodGetStatus, l.getStatus)
 	rpc.Handle(handlers, methodListPartitions, l.listPartitions)
 	handleCommand(handlers, cluster.MethodSplit, l.splitAt)
 	handleCommand(handlers, methodSplitEvenly, l.splitEvenly)
-	handleCommand(handlers, methodMove, l.move)
-	handleCommand(handlers, methodMerge, l.merge)
+	handleCommand(handlers, methodMove, l.moveRange)
+	handleCommand(handlers, methodMerge, l.mergeRanges)
 	handleCommand(handlers, methodScale, l.pinNodeCount)
 	handleCommand(handlers, methodAddNodeFloor, l.addNodeFloor)
 	return handlers
@@ -133,10 +133,10 @@ func handleCommand[M any, P interface {
 	})
 }
 
-// update runs apply on the next draft and returns its result once that version is durable. Whatever apply
+// updateState runs apply on the next draft and returns its result once that version is durable. Whatever apply
 // changes is kept, even if it fails. When the term ends, update waits for ctx, which must end with the
 // term: the caller of a handler then sees a closed connection instead of an error, and asks the successor.
-func (l *leader) update(ctx context.Context, apply func(*draft.Draft) error) error {
+func (l *leader) updateState(ctx context.Context, apply func(*draft.Draft) error) error {
 	edit := pendingEdit{apply, make(chan error, 1)}
 	select {
 	case l.edits <- edit:
@@ -152,7 +152,7 @@ func (l *leader) update(ctx context.Context, apply func(*draft.Draft) error) err
 
 // mustUpdate is update for a transition that cannot fail. It returns early only when the term ends.
 func (l *leader) mustUpdate(apply func(*draft.Draft)) {
-	_ = l.update(l.ctx, func(d *draft.Draft) error { apply(d); return nil })
+	_ = l.updateState(l.ctx, func(d *draft.Draft) error { apply(d); return nil })
 }
 
 // runCommits stores all waiting edits in one update, repeatedly.
@@ -214,12 +214,12 @@ func (l *leader) isTermConfirmed() bool {
 	return time.Since(*l.confirmedAt.Load()) < 3*termCheckInterval
 }
 
-func (l *leader) register(ctx context.Context, request *cluster.RegisterRequest) (*cluster.RegisterResponse, error) {
+func (l *leader) registerNode(ctx context.Context, request *cluster.RegisterRequest) (*cluster.RegisterResponse, error) {
 	if len(request.Token) == 0 || request.Address == "" || !(request.Cores >= 0 && request.Cores < 1<<20) {
 		return nil, errors.New("a registration needs a token, an address and a valid core count")
 	}
 	response := &cluster.RegisterResponse{}
-	err := l.update(ctx, func(d *draft.Draft) error { response.Node = d.Register(request); return nil })
+	err := l.updateState(ctx, func(d *draft.Draft) error { response.Node = d.Register(request); return nil })
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ func (l *leader) pinNodeCount(ctx context.Context, request *ScaleRequest) error 
 	if err := l.checkNodeCount(request.NodeCount); err != nil {
 		return err
 	}
-	return l.update(ctx, func(d *draft.Draft) error {
+	return l.updateState(ctx, func(d *draft.Draft) error {
 		d.PinnedNodeCount = request.NodeCount
 		d.IsChanged = true
 		return nil
@@ -37,7 +37,7 @@ func (l *leader) pinNodeCount(ctx context.Context, request *ScaleRequest) error 
 
 func (l *leader) addNodeFloor(ctx context.Context, floor *cluster.NodeFloor) error {
 	if floor.NodeCount == 0 {
-		return l.update(ctx, func(d *draft.Draft) error {
+		return l.updateState(ctx, func(d *draft.Draft) error {
 			d.NodeFloors = nil
 			d.IsChanged = true
 			return nil
@@ -50,7 +50,7 @@ func (l *leader) addNodeFloor(ctx context.Context, floor *cluster.NodeFloor) err
 		return fmt.Errorf("the floor lasts from %s until %s, but must end in the future and after its start",
 			time.Unix(floor.From, 0).UTC(), time.Unix(floor.Until, 0).UTC())
 	}
-	return l.update(ctx, func(d *draft.Draft) error {
+	return l.updateState(ctx, func(d *draft.Draft) error {
 		if d.PinnedNodeCount != 0 {
 			return fmt.Errorf("the node count is pinned at %d, which overrides a floor; run `spate scale auto` first", d.PinnedNodeCount)
 		}

@@ -101,7 +101,7 @@ func (l *leader) runReconciler() {
 		for _, node := range view.Nodes {
 			switch node.State {
 			case cluster.NodeState_SEALING:
-				l.startTask(taskKey{kind: sealTask, id: node.Id}, l.seal)
+				l.startTask(taskKey{kind: sealTask, id: node.Id}, l.sealNode)
 			case cluster.NodeState_SEALED:
 				l.startTask(taskKey{kind: recoverTask, id: node.Id}, l.recoverNode)
 			case cluster.NodeState_RECOVERED:
@@ -115,7 +115,7 @@ func (l *leader) runReconciler() {
 			case isRecovered[current.Owner]:
 				l.startTask(taskKey{kind: regrantTask, id: current.Owner}, l.regrantOrphans)
 			case current.IsPending() && canDeliver(view, current.Owner, current.Source):
-				l.startTask(taskKey{deliverTask, current.Owner, current.Source}, l.deliver)
+				l.startTask(taskKey{deliverTask, current.Owner, current.Source}, l.deliverRanges)
 			}
 			previous = current
 		}
@@ -133,8 +133,8 @@ func canDeliver(view *cluster.View, owner, source uint64) bool {
 	return view.GetNode(owner).IsLive() && (source == 0 || sourceNode.IsLive() || sourceNode.GetState() == cluster.NodeState_RECOVERED)
 }
 
-// deliver hands the contents of pending ranges from one source to one owner.
-func (l *leader) deliver(view *cluster.View, key taskKey) error {
+// deliverRanges hands the contents of pending ranges from one source to one owner.
+func (l *leader) deliverRanges(view *cluster.View, key taskKey) error {
 	if !canDeliver(view, key.id, key.source) {
 		return nil
 	}
@@ -194,8 +194,8 @@ func (l *leader) getHandoffs(source *cluster.Node, ranges []*cluster.Range) (*cl
 	return request, nil
 }
 
-// seal fences a SEALING node (I2).
-func (l *leader) seal(view *cluster.View, key taskKey) error {
+// sealNode fences a SEALING node (I2).
+func (l *leader) sealNode(view *cluster.View, key taskKey) error {
 	node := view.GetNode(key.id)
 	if node.GetState() != cluster.NodeState_SEALING {
 		return nil
@@ -239,7 +239,7 @@ func (l *leader) recoverNode(view *cluster.View, key taskKey) error {
 	}
 	l.mustUpdate(func(d *draft.Draft) {
 		d.MarkRecovered(key.id, checkpoint, final)
-		_ = l.regrant(d, key.id, final) // regrantOrphans repeats it and reports the error
+		_ = l.regrantRanges(d, key.id, final) // regrantOrphans repeats it and reports the error
 	})
 	l.Logger.Info("node is recovered", "node", key.id)
 	return nil
@@ -259,7 +259,7 @@ func (l *leader) regrantOrphans(view *cluster.View, key taskKey) (err error) {
 		l.waitForSuccessors()
 		return nil // the reconciler starts the task again
 	}
-	return l.update(l.ctx, func(d *draft.Draft) error { return l.regrant(d, key.id, final) })
+	return l.updateState(l.ctx, func(d *draft.Draft) error { return l.regrantRanges(d, key.id, final) })
 }
 
 func (l *leader) hasHealthyNode(view *cluster.View) bool {
@@ -282,7 +282,7 @@ func (l *leader) waitForSuccessors() {
 	}
 }
 
-func (l *leader) regrant(d *draft.Draft, node uint64, final draft.Final) error {
+func (l *leader) regrantRanges(d *draft.Draft, node uint64, final draft.Final) error {
 	return d.Regrant(node, final, func(orphans []*cluster.Range) []uint64 {
 		return l.takeSnapshot(d.State).ChooseSuccessors(orphans)
 	})

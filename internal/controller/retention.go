@@ -29,10 +29,10 @@ type retention struct {
 
 func (l *leader) runRetention() {
 	r := &retention{leader: l, points: map[uint64][]replayPoint{}, recoveredAt: map[uint64]time.Time{}}
-	runPeriodically(l.ctx, retentionInterval, func() { l.mustUpdate(r.advance) })
+	runPeriodically(l.ctx, retentionInterval, func() { l.mustUpdate(r.advanceTruncation) })
 }
 
-func (r *retention) advance(d *draft.Draft) {
+func (r *retention) advanceTruncation(d *draft.Draft) {
 	now := time.Now()
 	var expired []*cluster.Node
 	for _, node := range d.Nodes {
@@ -51,7 +51,7 @@ func (r *retention) advance(d *draft.Draft) {
 		}
 	}
 	if len(expired) > 0 {
-		r.retire(d, expired)
+		r.retireNodes(d, expired)
 	}
 	maps.DeleteFunc(r.points, func(id uint64, _ []replayPoint) bool { return d.IsFenced(id) })
 	maps.DeleteFunc(r.recoveredAt, func(id uint64, _ time.Time) bool { return d.GetNode(id) == nil })
@@ -95,9 +95,9 @@ func resumeDelay(now time.Time, startUnixNanos int64) time.Time {
 	return now.Add(-max(0, now.Sub(time.Unix(0, startUnixNanos))))
 }
 
-// retire truncates the whole log of each node that nothing names, and removes the node once the collector
+// retireNodes truncates the whole log of each node that nothing names, and removes the node once the collector
 // has deleted that log. So the end of a log is known for as long as there is something to delete.
-func (r *retention) retire(d *draft.Draft, nodes []*cluster.Node) {
+func (r *retention) retireNodes(d *draft.Draft, nodes []*cluster.Node) {
 	isReferenced := draft.GetReferencedNodes(d.State)
 	for _, node := range nodes {
 		switch {

@@ -46,7 +46,7 @@ func newScaler(l *leader, random *rand.Rand) *scaler {
 	}
 }
 
-func (s *scaler) scale() {
+func (s *scaler) updateNodeCount() {
 	for _, node := range s.client.GetView().Nodes {
 		if node.State == cluster.NodeState_SERVING && s.monitor.getHealth(node.Id).isLeaving {
 			s.setState([]uint64{node.Id}, cluster.NodeState_DRAINING, "drain", "it received SIGTERM, or is slow")
@@ -66,7 +66,7 @@ func (s *scaler) scale() {
 		}
 	}
 	if s.isListed && s.isTermConfirmed() {
-		s.resize(s.client.GetView())
+		s.resizeCluster(s.client.GetView())
 	}
 	s.sealDrained()
 }
@@ -82,7 +82,7 @@ func (s *scaler) setState(nodes []uint64, state cluster.NodeState, verb, reason 
 	}
 }
 
-func (s *scaler) resize(view *cluster.View) {
+func (s *scaler) resizeCluster(view *cluster.View) {
 	starting := s.classifyStarting(view)
 	startingCount := starting.count
 	s.reports.startingNodeCount.Store(uint32(startingCount))
@@ -122,7 +122,7 @@ func (s *scaler) resize(view *cluster.View) {
 	if missingCount := bounds.Floor - demand.NodeCount; missingCount > 0 {
 		resumable = resumable[:min(missingCount, len(resumable))]
 		s.setState(resumable, cluster.NodeState_SERVING, "resume", bounds.FloorReason)
-		s.start(min(missingCount, max(s.Policy.MaxNodes, bounds.Floor)-servingCount-startingCount)-len(resumable), bounds.FloorReason)
+		s.startInstances(min(missingCount, max(s.Policy.MaxNodes, bounds.Floor)-servingCount-startingCount)-len(resumable), bounds.FloorReason)
 	} else if servingCount > bounds.Ceiling {
 		canStop := func(id uint64) bool { return s.instances[view.GetNode(id).Instance] != nil }
 		s.setState(s.takeSnapshot(view.State).ChooseNodesToDrain(bounds.Ceiling, canStop), cluster.NodeState_DRAINING, "drain", bounds.CeilingReason)

@@ -31,18 +31,18 @@ var errWitnessesNotRevoked = errors.New("the previous controllers' witness set i
 
 // standbyWitness is the standby that joins the active controller in the witness set.
 type standbyWitness struct {
-	mu       sync.Mutex
-	identity *cluster.Witness
-	heardAt  time.Time
+	mu            sync.Mutex
+	identity      *cluster.Witness
+	lastContactAt time.Time
 }
 
 // observe keeps the current standby for as long as it reports.
 func (s *standbyWitness) observe(identity *cluster.Witness) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if identity != nil && (identity.Id == s.identity.GetId() || time.Since(s.heardAt) > standbyWitnessTimeout) {
+	if identity != nil && (identity.Id == s.identity.GetId() || time.Since(s.lastContactAt) > standbyWitnessTimeout) {
 		s.identity = identity
-		s.heardAt = time.Now()
+		s.lastContactAt = time.Now()
 	}
 }
 
@@ -50,7 +50,7 @@ func (s *standbyWitness) observe(identity *cluster.Witness) {
 func (s *standbyWitness) getIdentity() *cluster.Witness {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.heardAt) > standbyWitnessTimeout {
+	if time.Since(s.lastContactAt) > standbyWitnessTimeout {
 		return nil
 	}
 	return s.identity

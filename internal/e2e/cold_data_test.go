@@ -77,7 +77,7 @@ func TestMeasureHotShift(t *testing.T) {
 		*measureShiftRate, rampTime, *measureShiftRate/7)
 	repeatOnColdData(t, clusterFlags, saleFlags, func(t *testing.T, s *sale) {
 		time.Sleep(observationTime)
-		waitUntilSettled(s.cluster, *measureShiftNodes)
+		waitUntilConverged(s.cluster, *measureShiftNodes)
 		result, err := s.run(func() {})
 		var recoveries []string
 		for _, shift := range result.HotShifts {

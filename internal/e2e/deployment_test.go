@@ -78,7 +78,7 @@ func (d *deployment) startStorage(index int) server {
 		"--listen", strings.TrimPrefix(d.endpoints[index], "http://"), "--replica-dir", d.t.TempDir())
 }
 
-// newDeployment starts the stand-in and creates a cluster in it.
+// newDeployment starts the built-in store and creates a cluster in it.
 func newDeployment(t *testing.T) (d *deployment, storage []server) {
 	addresses := pickAddresses(t, 2*machineCount)
 	d = &deployment{Cluster: NewCluster(t), peers: addresses[machineCount:]}

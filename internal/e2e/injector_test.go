@@ -252,7 +252,7 @@ func (i *injector) merge(ctx context.Context, random *rand.Rand) error {
 	return i.admin.Run(ctx, "merge", admin.Command{Partition: partitions[random.IntN(len(partitions))].ID})
 }
 
-// scale pins a node count, or hands it back to the autoscaler.
+// scale pins a node count, or returns it to the autoscaler.
 func (i *injector) scale(ctx context.Context, random *rand.Rand) error {
 	count := uint32(minFaultNodes + random.IntN(maxFaultNodes-minFaultNodes+1))
 	if random.IntN(4) == 0 {

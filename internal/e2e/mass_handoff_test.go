@@ -34,7 +34,7 @@ func measureMassHandoff(t *testing.T, s *sale) {
 	c := s.cluster
 	c.Run("scale", strconv.Itoa(measuredNodeCount))
 	time.Sleep(observationTime)
-	waitUntilSettled(c, measuredNodeCount)
+	waitUntilConverged(c, measuredNodeCount)
 	_, err := c.Connect().Exec(t.Context(), "DROP TABLE IF EXISTS probes")
 	require.NoError(t, err)
 	client, store, shows := c.NewAdminClient(), c.openStore(), selectShows(measuredProbeCount, measuredShowCount)

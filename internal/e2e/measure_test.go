@@ -79,7 +79,7 @@ func measureOutages(t *testing.T) {
 			observe(fmt.Sprintf("owner of %d partitions %s", owner.PartitionCount, []string{"killed", "paused"}[index]), func() { c.Signal(signal, owner) })
 			c.Signal(syscall.SIGKILL, owner)
 		}
-		waitUntilSettled(c, measuredNodeCount)
+		waitUntilConverged(c, measuredNodeCount)
 	})
 
 	probes.stop()
@@ -98,8 +98,8 @@ func describeGaps(gaps []time.Duration) string {
 	return fmt.Sprintf("longest gap per partition: median %v, p99 %v, maximum %v", gaps[len(gaps)/2], gaps[len(gaps)*99/100], gaps[len(gaps)-1])
 }
 
-// waitUntilSettled returns the compute nodes once nodeCount serve and no partition changes.
-func waitUntilSettled(c *Cluster, nodeCount int) (nodes []admin.Node) {
+// waitUntilConverged returns the compute nodes once nodeCount serve and no partition changes.
+func waitUntilConverged(c *Cluster, nodeCount int) (nodes []admin.Node) {
 	WaitUntil(c.t, time.Minute, "the cluster has settled", func() bool {
 		status := c.GetStatus()
 		nodes = status.ListNodes(admin.RoleCompute, admin.StateServing)
@@ -110,9 +110,9 @@ func waitUntilSettled(c *Cluster, nodeCount int) (nodes []admin.Node) {
 
 // prepareLargeOwner returns the smallest node that has its share of the partitions, once it has run undisturbed.
 func prepareLargeOwner(c *Cluster) admin.Node {
-	waitUntilSettled(c, measuredNodeCount)
+	waitUntilConverged(c, measuredNodeCount)
 	time.Sleep(observationTime)
-	nodes := slices.DeleteFunc(waitUntilSettled(c, measuredNodeCount), func(node admin.Node) bool {
+	nodes := slices.DeleteFunc(waitUntilConverged(c, measuredNodeCount), func(node admin.Node) bool {
 		return node.PartitionCount < measuredPartitionCount/measuredNodeCount
 	})
 	return slices.MinFunc(nodes, func(a, b admin.Node) int { return cmp.Compare(a.PartitionCount, b.PartitionCount) })

@@ -34,7 +34,7 @@ func TestMeasureMemory(t *testing.T) {
 func measureMemory(t *testing.T) {
 	const rowCount, connectionCount = 4_000_000, 64
 	c := StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--node-cores", "2", "--memory-limit", *measureMemoryLimit)
-	pid := waitUntilSettled(c, 1)[0].PID
+	pid := waitUntilConverged(c, 1)[0].PID
 	observe := func(name string, load func() error) {
 		require.NoError(t, os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", pid), []byte("5"), 0), "reset the peak")
 		start := time.Now()

@@ -23,7 +23,7 @@ func TestCPUBoundStatementsStarveNeitherHeartbeatsNorShortStatements(t *testing.
 		"DO $$ BEGIN FOR n IN 1..10000000 LOOP PERFORM n; END LOOP; END $$",
 	}
 	c := StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--node-cores", "1")
-	node, observer := waitUntilSettled(c, 1)[0], c.Connect()
+	node, observer := waitUntilConverged(c, 1)[0], c.Connect()
 	var conns []*pgx.Conn
 	for range 200 {
 		conns = append(conns, c.Connect())

@@ -64,7 +64,7 @@ func TestUnavailablePartitionIsRefusedInTime(t *testing.T) {
 				time.Sleep(longOutage)
 				resumedAt = time.Now()
 				c.Signal(syscall.SIGCONT, controllers...)
-				waitUntilSettled(c, 4)
+				waitUntilConverged(c, 4)
 				c.Signal(syscall.SIGCONT, owner)
 			})
 			probes.stop()
@@ -102,7 +102,7 @@ func TestScalingAndNodeFailuresKeepConnections(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		for _, count := range []int{8, 1, 4} {
 			c.Run("scale", strconv.Itoa(count))
-			waitUntilSettled(c, count)
+			waitUntilConverged(c, count)
 		}
 		for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL, syscall.SIGSTOP} {
 			owner := findShowOwner(t, c)
@@ -111,7 +111,7 @@ func TestScalingAndNodeFailuresKeepConnections(t *testing.T) {
 				return !slices.ContainsFunc(listPartitions(t, c), func(p admin.Partition) bool { return p.Owner == owner.ID })
 			})
 			c.Signal(syscall.SIGCONT, owner)
-			waitUntilSettled(c, 4)
+			waitUntilConverged(c, 4)
 		}
 	})
 	probes.stop()
@@ -155,7 +155,7 @@ func TestNothingIsAcknowledgedWithoutStorage(t *testing.T) {
 		resumedAt = time.Now()
 		c.Signal(syscall.SIGCONT, replicas...)
 		<-readDone
-		waitUntilSettled(c, 4)
+		waitUntilConverged(c, 4)
 		probes.stop()
 	})
 	t.Logf("\n%s", probes.formatResults())

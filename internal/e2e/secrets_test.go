@@ -17,7 +17,7 @@ import (
 	"spate/internal/ops/datadir"
 )
 
-func TestStandInOnAllInterfacesServesOnlyTLS(t *testing.T) {
+func TestBuiltInStoreOnAllInterfacesServesOnlyTLS(t *testing.T) {
 	addresses := pickAddresses(t, 2*machineCount)
 	d := &deployment{Cluster: NewCluster(t), peers: addresses[machineCount:]}
 	d.Run("init")

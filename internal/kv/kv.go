@@ -157,19 +157,19 @@ type Txn interface {
 	SetLockTimeout(timeout time.Duration)
 	// GetPriority returns the value for Options.Priority of a retry.
 	GetPriority() uint64
-	// GetHomeRoute returns the route of the first key locked or written, else of the first key read,
+	// GetAnchorRoute returns the route of the first key locked or written, else of the first key read,
 	// else nil. Its owner is the best coordinator for transactions like this one.
-	GetHomeRoute() []byte
+	GetAnchorRoute() []byte
 	// GetStatistics returns the counts so far.
 	GetStatistics() Statistics
 
 	// Confirm waits until everything read so far is durable and proved fresh. No row, row count or
 	// data-dependent error may reach a client before Confirm or Commit has succeeded.
 	Confirm(ctx context.Context) error
-	// Commit returns nil once the transaction is durable and confirmed. receipt is stored in the commit
+	// Commit returns nil once the transaction is durable and confirmed. requestRecord is stored in the commit
 	// record of a transaction that wrote. Only ErrInDoubt leaves the outcome unknown; after any other
 	// error the transaction did not and will not commit. Cancelling ctx has no effect once a record is submitted.
-	Commit(ctx context.Context, receipt Receipt) error
+	Commit(ctx context.Context, requestRecord RequestRecord) error
 	// SetRollbackOnly says that only one Confirm and Rollback follow, so that Confirm releases the locks before it waits.
 	SetRollbackOnly()
 	// Rollback ends the transaction. It does nothing after Commit or Rollback.
@@ -312,8 +312,8 @@ type Catalog struct {
 	Uncommitted bool
 }
 
-// Receipt lets a proxy that lost its coordinator find the outcome and the result of a request.
-type Receipt struct {
+// RequestRecord lets a proxy that lost its coordinator find the outcome and the result of a request.
+type RequestRecord struct {
 	RequestID []byte
 	Result    []byte
 }

@@ -28,7 +28,7 @@ func TestContractOnMemstore(t *testing.T) {
 	runContract(t, memstore.New(memstore.Options{}))
 }
 
-func TestContractOnStandIn(t *testing.T) {
+func TestContractOnBuiltInStore(t *testing.T) {
 	cluster := s3servertest.NewCluster(t, 3, func(config *s3server.Config) {
 		config.FileSystem, config.DataDirectory, config.MinFreeBytes = vfs.Default, t.TempDir(), 1
 	})
@@ -38,7 +38,7 @@ func TestContractOnStandIn(t *testing.T) {
 }
 
 // With five nodes and one endpoint, most requests are forwarded, some by a node without a replica.
-func TestContractOnStandInThroughOneOfFiveNodes(t *testing.T) {
+func TestContractOnBuiltInStoreThroughOneOfFiveNodes(t *testing.T) {
 	runContract(t, s3servertest.NewCluster(t, 5, nil).OpenClient(0))
 }
 

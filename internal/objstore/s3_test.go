@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// These tests imitate responses that Amazon S3 documents and the stand-in never sends.
+// These tests imitate responses that Amazon S3 documents and the built-in store never sends.
 
 func openTestClient(t *testing.T, handlers ...http.HandlerFunc) *S3 {
 	config := Config{URL: "s3://bucket/prefix", AccessKeyID: "key", SecretAccessKey: "secret"}

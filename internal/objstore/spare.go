@@ -20,7 +20,7 @@ const (
 )
 
 // GetSpareName returns the second name of an object of CreateWithSpare. It has another prefix on Amazon S3, and
-// another shard on the stand-in.
+// another shard on the built-in store.
 func GetSpareName(name string) string { return placement.SpareDirectory + name }
 
 // CreateWithSpare is Create for an object that counts as stored under name or under its spare name. Hedges and

@@ -53,7 +53,7 @@ const (
 // ErrOverloaded is the error of a request that admission has refused.
 var ErrOverloaded = &kv.RetryError{Cause: kv.Overload, Detail: "too many requests are waiting for the partition"}
 
-// AppendRequestID appends the kv.Receipt.RequestID of a transaction's last request.
+// AppendRequestID appends the kv.RequestRecord.RequestID of a transaction's last request.
 func AppendRequestID(buffer []byte, link, transaction uint64) []byte {
 	return binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, link), transaction)
 }

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Placement says when a node hands a first request back instead of running it.
+// Placement says when a node redirects a first request instead of running it.
 type Placement int32
 
 const (
@@ -142,7 +142,7 @@ const (
 	// Like PARTIAL, and the Continuation carries data of COPY FROM STDIN.
 	Reply_NEEDS_INPUT Reply_State = 4
 	// The request had no effect beyond resume_token, and should run at the owner of route, or on any other node.
-	Reply_HANDED_BACK Reply_State = 5
+	Reply_REDIRECTED Reply_State = 5
 	// The node cannot learn the outcome of the commit.
 	Reply_IN_DOUBT Reply_State = 6
 )
@@ -155,7 +155,7 @@ var (
 		2: "OPEN",
 		3: "PARTIAL",
 		4: "NEEDS_INPUT",
-		5: "HANDED_BACK",
+		5: "REDIRECTED",
 		6: "IN_DOUBT",
 	}
 	Reply_State_value = map[string]int32{
@@ -164,7 +164,7 @@ var (
 		"OPEN":        2,
 		"PARTIAL":     3,
 		"NEEDS_INPUT": 4,
-		"HANDED_BACK": 5,
+		"REDIRECTED":  5,
 		"IN_DOUBT":    6,
 	}
 )
@@ -319,7 +319,7 @@ type Request struct {
 	RouteEpoch uint64    `protobuf:"varint,29,opt,name=route_epoch,json=routeEpoch,proto3" json:"route_epoch,omitempty"`
 	Placement  Placement `protobuf:"varint,9,opt,name=placement,proto3,enum=spate.protocol.Placement" json:"placement,omitempty"`
 	// Asks for Reply.route.
-	NeedsHomeRoute bool `protobuf:"varint,10,opt,name=needs_home_route,json=needsHomeRoute,proto3" json:"needs_home_route,omitempty"`
+	NeedsAnchorRoute bool `protobuf:"varint,10,opt,name=needs_anchor_route,json=needsAnchorRoute,proto3" json:"needs_anchor_route,omitempty"`
 	// How long the request has already waited for an available partition.
 	WaitedNanos int64 `protobuf:"varint,11,opt,name=waited_nanos,json=waitedNanos,proto3" json:"waited_nanos,omitempty"`
 	// The transaction is explicit, or has several statements.
@@ -461,9 +461,9 @@ func (x *Request) GetPlacement() Placement {
 	return Placement_BY_ROUTE
 }
 
-func (x *Request) GetNeedsHomeRoute() bool {
+func (x *Request) GetNeedsAnchorRoute() bool {
 	if x != nil {
-		return x.NeedsHomeRoute
+		return x.NeedsAnchorRoute
 	}
 	return false
 }
@@ -1089,10 +1089,10 @@ type Reply struct {
 	Sequences *Sequences `protobuf:"bytes,5,opt,name=sequences,proto3" json:"sequences,omitempty"`
 	// Set if they changed. The proxy watches the new ones on this link, and unlocks those that are missing.
 	Locks *AdvisoryLocks `protobuf:"bytes,30,opt,name=locks,proto3" json:"locks,omitempty"`
-	// With HANDED_BACK, the route that another node owns, if any. Otherwise the transaction's home route
+	// With REDIRECTED, the route that another node owns, if any. Otherwise the transaction's anchor route
 	// after its first statement.
 	Route []byte `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
-	// With HANDED_BACK, the cluster.Range that contains route, if the node knows it.
+	// With REDIRECTED, the cluster.Range that contains route, if the node knows it.
 	Range []byte `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`
 	// As in Status.
 	DurableSlot  uint64 `protobuf:"varint,8,opt,name=durable_slot,json=durableSlot,proto3" json:"durable_slot,omitempty"`
@@ -1374,7 +1374,7 @@ func (x *SettingChange) GetIsLocal() bool {
 }
 
 // Continuation asks for the next Reply of a running request. The node commits only after it has received
-// the Continuation that follows its last partial reply, so the receipt never omits undelivered output.
+// the Continuation that follows its last partial reply, so the request record never omits undelivered output.
 type Continuation struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Transaction     uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
@@ -1506,7 +1506,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xab\a\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xaf\a\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
@@ -1521,9 +1521,9 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x05route\x18\b \x01(\fR\x05route\x12\x1f\n" +
 	"\vroute_epoch\x18\x1d \x01(\x04R\n" +
 	"routeEpoch\x127\n" +
-	"\tplacement\x18\t \x01(\x0e2\x19.spate.protocol.PlacementR\tplacement\x12(\n" +
-	"\x10needs_home_route\x18\n" +
-	" \x01(\bR\x0eneedsHomeRoute\x12!\n" +
+	"\tplacement\x18\t \x01(\x0e2\x19.spate.protocol.PlacementR\tplacement\x12,\n" +
+	"\x12needs_anchor_route\x18\n" +
+	" \x01(\bR\x10needsAnchorRoute\x12!\n" +
 	"\fwaited_nanos\x18\v \x01(\x03R\vwaitedNanos\x12\x19\n" +
 	"\bis_block\x18\f \x01(\bR\aisBlock\x12'\n" +
 	"\x0fkept_savepoints\x18\r \x01(\rR\x0ekeptSavepoints\x12'\n" +
@@ -1579,7 +1579,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x06R\x05token\"C\n" +
 	"\rAdvisoryLocks\x122\n" +
-	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\xe5\x04\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\xe4\x04\n" +
 	"\x05Reply\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.spate.protocol.Reply.StateR\x05state\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.spate.protocol.ResultR\aresults\x12\x14\n" +
@@ -1595,14 +1595,15 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\fdurable_slot\x18\b \x01(\x04R\vdurableSlot\x12#\n" +
 	"\ris_restricted\x18\t \x01(\bR\fisRestricted\x12&\n" +
 	"\fresume_token\x18\n" +
-	" \x01(\fH\x00R\vresumeToken\x88\x01\x01\"j\n" +
+	" \x01(\fH\x00R\vresumeToken\x88\x01\x01\"i\n" +
 	"\x05State\x12\v\n" +
 	"\aABORTED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\b\n" +
 	"\x04OPEN\x10\x02\x12\v\n" +
 	"\aPARTIAL\x10\x03\x12\x0f\n" +
-	"\vNEEDS_INPUT\x10\x04\x12\x0f\n" +
-	"\vHANDED_BACK\x10\x05\x12\f\n" +
+	"\vNEEDS_INPUT\x10\x04\x12\x0e\n" +
+	"\n" +
+	"REDIRECTED\x10\x05\x12\f\n" +
 	"\bIN_DOUBT\x10\x06B\x0f\n" +
 	"\r_resume_token\"\xcc\x02\n" +
 	"\x06Result\x12\x16\n" +

@@ -71,7 +71,7 @@ func (m *Request) CloneVT() *Request {
 	r.ProcessId = m.ProcessId
 	r.RouteEpoch = m.RouteEpoch
 	r.Placement = m.Placement
-	r.NeedsHomeRoute = m.NeedsHomeRoute
+	r.NeedsAnchorRoute = m.NeedsAnchorRoute
 	r.WaitedNanos = m.WaitedNanos
 	r.IsBlock = m.IsBlock
 	r.KeptSavepoints = m.KeptSavepoints
@@ -720,9 +720,9 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.NeedsHomeRoute {
+	if m.NeedsAnchorRoute {
 		i--
-		if m.NeedsHomeRoute {
+		if m.NeedsAnchorRoute {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1827,7 +1827,7 @@ func (m *Request) SizeVT() (n int) {
 	if m.Placement != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Placement))
 	}
-	if m.NeedsHomeRoute {
+	if m.NeedsAnchorRoute {
 		n += 2
 	}
 	if m.WaitedNanos != 0 {
@@ -2655,7 +2655,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeedsHomeRoute", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsAnchorRoute", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2672,7 +2672,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.NeedsHomeRoute = bool(v != 0)
+			m.NeedsAnchorRoute = bool(v != 0)
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaitedNanos", wireType)
@@ -5811,7 +5811,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeedsHomeRoute", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsAnchorRoute", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5828,7 +5828,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.NeedsHomeRoute = bool(v != 0)
+			m.NeedsAnchorRoute = bool(v != 0)
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaitedNanos", wireType)

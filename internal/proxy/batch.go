@@ -64,7 +64,7 @@ type batch struct {
 
 func (b *batch) isEmpty() bool { return len(b.steps) == 0 }
 
-func (c *client) queue(s step) error {
+func (c *client) queueStep(s step) error {
 	s.outputOffset = len(c.output)
 	c.batch.steps = append(c.batch.steps, s)
 	return c.runBatchIfFull()
@@ -102,7 +102,7 @@ func (c *client) queueParse(statement *preparedStatement) error {
 		if c.batch.isEmpty() {
 			return nil
 		}
-		return c.queue(step{kind: registerStep, statement: statement})
+		return c.queueStep(step{kind: registerStep, statement: statement})
 	}
 	held := statement.query.description.Load()
 	message := c.batch.addMessage(statement)
@@ -110,12 +110,12 @@ func (c *client) queueParse(statement *preparedStatement) error {
 	message.ParameterTypes = held.GetParameterTypes()
 	message.ColumnsHash = held.GetColumnsHash()
 	statement.parseStep = len(c.batch.messages)
-	return c.queue(step{kind: parseStep, statement: statement, heldDescription: held})
+	return c.queueStep(step{kind: parseStep, statement: statement, heldDescription: held})
 }
 
 func (c *client) queueValidation(statement *preparedStatement) error {
 	c.batch.addMessage(statement).IsDescribeOnly = true
-	return c.queue(step{kind: validateStep, statement: statement})
+	return c.queueStep(step{kind: validateStep, statement: statement})
 }
 
 // queueExecute queues statement with the binding of p, or with the arguments of an EXECUTE command.
@@ -124,7 +124,7 @@ func (c *client) queueExecute(p *portal, statement *preparedStatement, arguments
 		return err
 	}
 	c.addExecution(p, statement).Arguments = arguments
-	return c.queue(step{kind: executeStep, statement: statement, portal: p})
+	return c.queueStep(step{kind: executeStep, statement: statement, portal: p})
 }
 
 // addExecution is addMessage for the next step, which runs statement with the binding of p.

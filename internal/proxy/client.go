@@ -246,7 +246,7 @@ func (c *client) finishRequest(err error) {
 		if c.transaction.isExplicit {
 			err = c.flushBatch()
 		} else {
-			err = c.commit()
+			err = c.commitTransaction()
 		}
 	}
 	if err != nil {

@@ -53,7 +53,7 @@ type Counters struct {
 	RefusedConnections atomic.Int64
 	// Requests counts the requests sent to compute nodes, resent ones included.
 	Requests atomic.Int64
-	// Redirects counts the requests that a node handed back because another node owns their route.
+	// Redirects counts the requests that a node redirected because another node owns their route.
 	Redirects atomic.Int64
 	// RetryableErrors counts the errors with SQLSTATE 40001 sent to clients.
 	RetryableErrors atomic.Int64

@@ -26,7 +26,7 @@ var requestHashSeed = maphash.MakeSeed()
 func (r *router) registerHandlers(handlers *rpc.Handlers) {
 	r.senders.Register(handlers)
 	rpc.HandleInline(handlers, protocol.MethodUpdateRoutes, func(_ rpc.Request, intent *cluster.Intent) {
-		r.cluster.Learn(intent.Outputs...)
+		r.cluster.UpdateRouteCache(intent.Outputs...)
 	})
 }
 

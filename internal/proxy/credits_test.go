@@ -46,7 +46,7 @@ func TestHeldRequestsRunOnce(t *testing.T) {
 		"move": func(t *testing.T, p *testProxy, _ func()) {
 			redirectCount := p.counters.Redirects.Load()
 			require.NoError(t, p.cluster.Admin.MovePartition(t.Context(), p.cluster.State.Locate(getRoute(1)).Id, findOwner(t, p, 99).ID))
-			assert.Less(t, p.counters.Redirects.Load()-redirectCount, int64(5), "held requests are not handed back")
+			assert.Less(t, p.counters.Redirects.Load()-redirectCount, int64(5), "held requests are not redirected")
 		},
 		"lost connection": func(t *testing.T, p *testProxy, resume func()) {
 			p.process.ResetConnections(findOwner(t, p, 1).Process)

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// maxHandBacks is how often nodes may hand a request back before the next one must run it.
-	maxHandBacks = 3
+	// maxRedirects is how often nodes may redirect a request before the next one must run it.
+	maxRedirects = 3
 	// maxReruns bounds how often a request runs again after its node was lost.
 	maxReruns = 3
 	// latencySamplePeriod keeps the shared histogram off the path of most requests.
@@ -187,7 +187,7 @@ func (c *client) sendRequest(isLast bool) (*protocol.Reply, error) {
 		c.loseTransaction()
 		return nil, sqlerr.Convert(kv.ErrInDoubt).WithDetail("The statement was interrupted after it had committed some of its transactions.")
 	}
-	if err == nil && e.request.NeedsHomeRoute && (len(reply.Error) == 0 || len(reply.Route) > 0) {
+	if err == nil && e.request.NeedsAnchorRoute && (len(reply.Error) == 0 || len(reply.Route) > 0) {
 		c.learnRoute(reply)
 	}
 	return reply, err
@@ -249,7 +249,7 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	}
 	c.setCancelTarget(nil, 0)
 	if err == nil && e.reply.State != protocol.Reply_IN_DOUBT {
-		l.noteReply(e.reply.DurableSlot, e.reply.IsRestricted)
+		l.recordReply(e.reply.DurableSlot, e.reply.IsRestricted)
 		c.applyLocks(l, e.reply.Locks)
 		return e.reply.Reply, nil
 	}
@@ -268,7 +268,7 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 		return nil, errNodeLost
 	case cluster.LookupResponse_COMMITTED:
 		err := e.reply.UnmarshalVT(outcome.Result)
-		if err != nil || e.reply.State != protocol.Reply_COMMITTED && e.reply.State != protocol.Reply_HANDED_BACK {
+		if err != nil || e.reply.State != protocol.Reply_COMMITTED && e.reply.State != protocol.Reply_REDIRECTED {
 			return nil, sqlerr.Convert(kv.ErrInDoubt).WithDetail("The transaction committed, but its result was too large to be kept.")
 		}
 		c.applyLocks(l, e.reply.Locks)

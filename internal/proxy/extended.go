@@ -186,7 +186,7 @@ func (c *client) handleDescribe(body []byte) error {
 		}
 	}
 	if statement.parseStep > 0 {
-		return c.queue(target)
+		return c.queueStep(target)
 	}
 	return c.sendDescription(&target)
 }

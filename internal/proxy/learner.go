@@ -24,15 +24,15 @@ const (
 	maxHintParameters = 64
 )
 
-// routeLearner finds out how the parameters of a statement determine the home route of its transactions,
+// routeLearner finds out how the parameters of a statement determine the anchor route of its transactions,
 // by comparing both over several executions. It needs no SQL analysis, so it also works for functions.
 //
 // A function can take different paths, so each part of the hint is decided by a majority. A wrong hint
 // only makes a node run the transaction on keys of other nodes.
 type routeLearner struct {
 	hint atomic.Pointer[routeHint]
-	// settledCount is the number of observations, less those that a wrong hint asks to repeat.
-	settledCount atomic.Int32
+	// confidenceCount is the number of observations, less those that a wrong hint asks to repeat.
+	confidenceCount atomic.Int32
 
 	mu     sync.Mutex
 	window []observation
@@ -60,7 +60,7 @@ type observation struct {
 }
 
 func (l *routeLearner) needsSample() bool {
-	return l.settledCount.Load() < windowSize || rand.Uint32N(sampleInterval) == 0
+	return l.confidenceCount.Load() < windowSize || rand.Uint32N(sampleInterval) == 0
 }
 
 // appendRoute appends nothing if there is no hint, or if binding does not fit it.
@@ -101,7 +101,7 @@ func appendParameter(buffer []byte, binding *pgwire.Binding, index int, paramete
 
 func isDescending(element []byte) bool { return element[0] >= 0x80 }
 
-// observe records the home route of one execution, for which the hint had predicted a route or none.
+// observe records the anchor route of one execution, for which the hint had predicted a route or none.
 // parameterTypes holds nil for a type that is not built in.
 func (l *routeLearner) observe(route, predicted []byte, binding *pgwire.Binding, parameterTypes []*types.Type) {
 	observed := newObservation(route, binding, parameterTypes[:min(len(parameterTypes), maxHintParameters)])
@@ -111,10 +111,10 @@ func (l *routeLearner) observe(route, predicted []byte, binding *pgwire.Binding,
 		l.window = slices.Delete(l.window, 0, 1)
 	}
 	l.window = append(l.window, observed)
-	if count := l.settledCount.Load(); bytes.HasPrefix(route, predicted) {
-		l.settledCount.Store(min(count+1, windowSize))
+	if count := l.confidenceCount.Load(); bytes.HasPrefix(route, predicted) {
+		l.confidenceCount.Store(min(count+1, windowSize))
 	} else {
-		l.settledCount.Store(max(count-1, 0))
+		l.confidenceCount.Store(max(count-1, 0))
 	}
 	if len(l.window) >= minObservations {
 		l.hint.Store(deriveHint(l.window, parameterTypes))

@@ -21,7 +21,7 @@ func newRoute(group keys.GroupID, elements ...int64) []byte {
 }
 
 func TestRouteLearner(t *testing.T) {
-	// Each case maps the execution number and three parameters to the home route and the expected hint.
+	// Each case maps the execution number and three parameters to the anchor route and the expected hint.
 	cases := map[string]func(execution int, a, b, c int64) (route, expected []byte){
 		"parameters in another order": func(_ int, a, _, c int64) ([]byte, []byte) { return newRoute(20, c, a), newRoute(20, c, a) },
 		"element chosen by the server": func(execution int, _, b, _ int64) ([]byte, []byte) {

@@ -72,7 +72,7 @@ func openLink(ctx context.Context, pool *rpc.Pool, peer rpc.Peer) (*link, error)
 		conn.Close()
 		return nil, err
 	}
-	l.noteStatus(status.DurableSlot, status.IsRestricted)
+	l.recordStatus(status.DurableSlot, status.IsRestricted)
 	return l, nil
 }
 
@@ -85,7 +85,7 @@ func (l *link) isUsable() bool {
 	return l != nil && !l.isClosing.Load() && l.conn.Context().Err() == nil
 }
 
-func (l *link) noteStatus(durableSlot uint64, isRestricted bool) {
+func (l *link) recordStatus(durableSlot uint64, isRestricted bool) {
 	// A race can only lower the slot to an earlier value, which is safe.
 	if durableSlot > l.durableSlot.Load() {
 		l.durableSlot.Store(durableSlot)
@@ -95,9 +95,9 @@ func (l *link) noteStatus(durableSlot uint64, isRestricted bool) {
 	}
 }
 
-func (l *link) noteReply(durableSlot uint64, isRestricted bool) {
+func (l *link) recordReply(durableSlot uint64, isRestricted bool) {
 	l.replyCount.Add(1)
-	l.noteStatus(durableSlot, isRestricted)
+	l.recordStatus(durableSlot, isRestricted)
 }
 
 // sendRequest completes request with the statements and settings that the node lacks, and sends it.
@@ -190,7 +190,7 @@ func (l *link) watch(setSuspected func(bool), hasSuspects *atomic.Bool) {
 			status := &protocol.Status{}
 			l.conn.Go(protocol.MethodPing, &cluster.Empty{}, status, func(err error) {
 				if err == nil {
-					l.noteStatus(status.DurableSlot, status.IsRestricted)
+					l.recordStatus(status.DurableSlot, status.IsRestricted)
 					isPinging.Store(false)
 				}
 			})

@@ -26,13 +26,13 @@ func (c *client) predictRoute(first *step) {
 		shape, e.literalTypes = extractLiterals(first.portal.statement.query.definition.Text, &c.binding)
 		e.learner = c.proxy.queries.getShapeLearner(shape)
 	}
-	e.request.NeedsHomeRoute = e.learner.needsSample()
+	e.request.NeedsAnchorRoute = e.learner.needsSample()
 	if e.route = e.learner.appendRoute(e.route[:0], &c.binding); len(e.route) > 0 {
 		e.request.Route, e.request.Placement = e.route, protocol.Placement_BY_ROUTE
 	}
 }
 
-// learnRoute compares the prediction with the home route in reply.
+// learnRoute compares the prediction with the anchor route in reply.
 func (c *client) learnRoute(reply *protocol.Reply) {
 	e, q := &c.exchange, c.batch.steps[c.batch.firstExecute-1].statement.query
 	parameterTypes := e.literalTypes
@@ -47,7 +47,7 @@ func (c *client) learnRoute(reply *protocol.Reply) {
 // sendFirstRequest finds a node that runs the first request of a transaction.
 func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 	request, t, start := &c.exchange.request, &c.transaction, c.exchange.start
-	for handBackCount, rerunCount := 0, 0; ; {
+	for redirectCount, rerunCount := 0, 0; ; {
 		if !c.exchange.isSentAhead {
 			l, err := c.waitForLink(start)
 			if err != nil {
@@ -73,7 +73,7 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 		if reply.GetResumeToken() != nil && !bytes.Equal(reply.ResumeToken, request.ResumeToken) {
 			// The statement has made progress, so its limits start again.
 			request.ResumeToken, start = reply.ResumeToken, time.Now()
-			handBackCount, rerunCount = 0, 0
+			redirectCount, rerunCount = 0, 0
 		}
 		switch {
 		case errors.Is(err, errNodeLost) && rerunCount < maxReruns:
@@ -83,18 +83,18 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 			waited := min(time.Since(start), time.Duration(l.silenceNanos.Load()))
 			start, request.WaitedNanos = time.Now().Add(-waited), int64(waited)
 			continue
-		case err != nil || reply.State != protocol.Reply_HANDED_BACK:
+		case err != nil || reply.State != protocol.Reply_REDIRECTED:
 			return reply, err
 		}
 		t.link = nil
 		c.proxy.Counters.Redirects.Add(1)
 		if located := (&cluster.Range{}); len(reply.Range) > 0 && located.UnmarshalVT(reply.Range) == nil {
-			c.proxy.router.cluster.Learn(located)
+			c.proxy.router.cluster.UpdateRouteCache(located)
 		}
 		if len(reply.Route) > 0 {
 			request.Route, request.Placement = reply.Route, protocol.Placement_BY_ROUTE
 		}
-		if handBackCount++; handBackCount >= maxHandBacks {
+		if redirectCount++; redirectCount >= maxRedirects {
 			request.Placement = protocol.Placement_THIS_NODE
 		}
 		request.WaitedNanos = int64(time.Since(start))

@@ -32,7 +32,7 @@ func (c *client) queueOpen(p *portal) error {
 	p.isOpened = true
 	message := c.addExecution(p, p.statement)
 	message.Cursor, message.HasRowLimit = p.sequence, true
-	return c.queue(step{kind: cursorStep, statement: p.statement, portal: p})
+	return c.queueStep(step{kind: cursorStep, statement: p.statement, portal: p})
 }
 
 // fetchFromNode starts to buffer up to rowCount further rows of p, which is suspended on the node.
@@ -40,7 +40,7 @@ func (c *client) fetchFromNode(p *portal, rowCount int) error {
 	message := c.batch.addMessage(p.statement)
 	message.Cursor = p.sequence
 	message.FetchCount = uint64(rowCount)
-	if err := c.queue(step{kind: cursorStep, statement: p.statement, portal: p}); err != nil {
+	if err := c.queueStep(step{kind: cursorStep, statement: p.statement, portal: p}); err != nil {
 		return err
 	}
 	return c.runBatch(false)

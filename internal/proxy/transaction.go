@@ -70,8 +70,8 @@ func endsFailure(kind ast.TransactionStmtKind) bool {
 		kind == ast.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO
 }
 
-// commit runs the queued steps and commits. If one of them fails, an explicit transaction stays open.
-func (c *client) commit() error {
+// commitTransaction runs the queued steps and commits. If one of them fails, an explicit transaction stays open.
+func (c *client) commitTransaction() error {
 	c.transaction.hasSkippedSteps = false
 	err := c.transaction.getLossError()
 	if !c.transaction.isLost {
@@ -120,9 +120,9 @@ func (c *client) runTransactionCommand(statement *ast.TransactionStmt) (tag stri
 	}
 	switch statement.Kind {
 	case ast.TransactionStmtKind_TRANS_STMT_BEGIN:
-		return "BEGIN", c.begin(statement.Options)
+		return "BEGIN", c.beginBlock(statement.Options)
 	case ast.TransactionStmtKind_TRANS_STMT_START:
-		return "START TRANSACTION", c.begin(statement.Options)
+		return "START TRANSACTION", c.beginBlock(statement.Options)
 	case ast.TransactionStmtKind_TRANS_STMT_COMMIT, ast.TransactionStmtKind_TRANS_STMT_ROLLBACK:
 		return c.finishBlock(statement.Kind == ast.TransactionStmtKind_TRANS_STMT_COMMIT && !t.isFailed, statement.Chain)
 	case ast.TransactionStmtKind_TRANS_STMT_SAVEPOINT:
@@ -136,7 +136,7 @@ func (c *client) runTransactionCommand(statement *ast.TransactionStmt) (tag stri
 	}
 }
 
-func (c *client) begin(modes []*ast.Node) error {
+func (c *client) beginBlock(modes []*ast.Node) error {
 	if c.transaction.isExplicit {
 		c.sendWarning(sqlerr.ActiveSQLTransaction, "there is already a transaction in progress")
 	}
@@ -158,7 +158,7 @@ func (c *client) finishBlock(isCommit, isChained bool) (tag string, err error) {
 	previous := c.settings.Current
 	if !isCommit {
 		c.endTransaction()
-	} else if err := c.commit(); err != nil {
+	} else if err := c.commitTransaction(); err != nil {
 		return "", err
 	}
 	if isChained {

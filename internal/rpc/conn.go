@@ -155,7 +155,7 @@ func (c *Conn) WaitForBacklog(ctx context.Context) {
 // Send sends a request that has no reply.
 func (c *Conn) Send(method Method, request Message) {
 	c.mu.Lock()
-	c.enqueue(requestFrame, method, 0, request)
+	c.enqueueFrame(requestFrame, method, 0, request)
 	c.mu.Unlock()
 }
 
@@ -172,7 +172,7 @@ func (c *Conn) Go(method Method, request, response Message, done func(error)) (c
 	c.lastCallID++
 	callID = c.lastCallID
 	c.pending.Add(callID, pendingCall{response, done})
-	c.enqueue(requestFrame, method, callID, request)
+	c.enqueueFrame(requestFrame, method, callID, request)
 	c.mu.Unlock()
 	return callID
 }
@@ -199,8 +199,8 @@ func (c *Conn) takeCall(callID uint64) (pendingCall, bool) {
 	return c.pending.Take(callID)
 }
 
-// enqueue requires c.mu.
-func (c *Conn) enqueue(kind frameKind, method Method, callID uint64, message Message) {
+// enqueueFrame requires c.mu.
+func (c *Conn) enqueueFrame(kind frameKind, method Method, callID uint64, message Message) {
 	size := 0
 	if message != nil {
 		size = message.SizeVT()
@@ -219,7 +219,7 @@ func (c *Conn) enqueue(kind frameKind, method Method, callID uint64, message Mes
 	if size > 0 {
 		_, _ = message.MarshalToSizedBufferVT(frame[headerLength:]) // proto3 marshalling cannot fail
 	}
-	if offset == 0 && !c.cork.hold(c) {
+	if offset == 0 && !c.cork.deferWakeup(c) {
 		c.wakeWriter()
 	}
 }

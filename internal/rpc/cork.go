@@ -9,8 +9,8 @@ type cork struct {
 	held  []*Conn
 }
 
-// hold reports whether the writer of conn will be woken by Uncork. c may be nil.
-func (c *cork) hold(conn *Conn) bool {
+// deferWakeup reports whether the writer of conn will be woken by Uncork. c may be nil.
+func (c *cork) deferWakeup(conn *Conn) bool {
 	if c == nil {
 		return false
 	}

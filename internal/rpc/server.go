@@ -19,15 +19,15 @@ type Request struct {
 }
 
 // Reply answers the request with response, which may be nil.
-func (r Request) Reply(response Message) { r.answer(replyFrame, response) }
+func (r Request) Reply(response Message) { r.sendFrame(replyFrame, response) }
 
 // Fail answers the request with a RemoteError.
-func (r Request) Fail(err error) { r.answer(errorFrame, errorText(err.Error())) }
+func (r Request) Fail(err error) { r.sendFrame(errorFrame, errorText(err.Error())) }
 
-func (r Request) answer(kind frameKind, message Message) {
+func (r Request) sendFrame(kind frameKind, message Message) {
 	if r.callID != 0 {
 		r.Conn.mu.Lock()
-		r.Conn.enqueue(kind, r.method, r.callID, message)
+		r.Conn.enqueueFrame(kind, r.method, r.callID, message)
 		r.Conn.mu.Unlock()
 	}
 }

@@ -167,7 +167,7 @@ func (b *bank) audit(ctx context.Context, random *rand.Rand) {
 func (b *bank) runClient(_ int, random *rand.Rand, isRunning func() bool) {
 	for isRunning() {
 		ctx, cancel := context.WithTimeout(b.t.Context(), 20*time.Second)
-		pick(random, []func(context.Context, *rand.Rand){b.transfer, b.transfer, b.purchase, b.audit})(ctx, random)
+		pickRandom(random, []func(context.Context, *rand.Rand){b.transfer, b.transfer, b.purchase, b.audit})(ctx, random)
 		cancel()
 	}
 }

@@ -16,7 +16,7 @@ import (
 // writeForDuration overwrites account until duration has passed, which causes flushes, compactions and
 // collections. It returns the last amount.
 func (s *scenario) writeForDuration(account int64, duration time.Duration) (amount int64) {
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(settleDelay) {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(convergenceDelay) {
 		amount++
 		s.write(account, amount)
 	}

@@ -136,10 +136,10 @@ func TestLearnedLockOfIdleTransactionBlocksNobodyForLong(t *testing.T) {
 		s.runContendingClients(8, 0, func(client *sqlClient, _ int64) error { return incrementInClient(client, 0) })
 		idle := newSQLClient(t, s.Cluster, rand.New(rand.NewPCG(2, 2)))
 		increment := startCall(func() error { return incrementInClient(idle, time.Minute) })
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		start := time.Now()
 		s.client.mustRunScript("UPDATE counters SET total = -1 WHERE id = 0")
-		require.Greater(t, time.Since(start), 2*settleDelay, "the read must have taken a lock")
+		require.Greater(t, time.Since(start), 2*convergenceDelay, "the read must have taken a lock")
 		require.Less(t, time.Since(start), 2*time.Second)
 		require.ErrorContains(t, increment.wait(t), "40001")
 		require.EqualValues(t, -1, s.readFirstCounter())
@@ -155,7 +155,7 @@ func TestLearnedLockDoesNotWaitLongForIdleTransaction(t *testing.T) {
 		result, err := s.client.query("SELECT total FROM counters WHERE id = 0")
 		require.NoError(t, err)
 		require.Positive(t, parseInteger(result.Rows[0][0]))
-		require.Greater(t, time.Since(start), 2*settleDelay, "the read must have asked for a lock")
+		require.Greater(t, time.Since(start), 2*convergenceDelay, "the read must have asked for a lock")
 		require.Less(t, time.Since(start), 2*time.Second)
 	})
 }
@@ -163,7 +163,7 @@ func TestLearnedLockDoesNotWaitLongForIdleTransaction(t *testing.T) {
 func TestSlowClientThatRetriesDoesNotStarve(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		slowIncrement := startCall(func() (err error) {
-			time.Sleep(settleDelay)
+			time.Sleep(convergenceDelay)
 			for range 3 {
 				if err = incrementInClient(s.client, 100*time.Millisecond); err == nil {
 					break

@@ -86,15 +86,15 @@ type contendedStep func(context.Context, kv.Txn, *rand.Rand) (anomaly string, er
 func (w *contendedWorkload) transfer(ctx context.Context, txn kv.Txn, random *rand.Rand) (string, error) {
 	adders := []func(context.Context, kv.Txn, []byte, int64) (bool, error){addAmount, addAmountWithLock, addAmountOptimistically}
 	amount := 1 + random.Int64N(4)
-	isApplied, err := pick(random, adders)(ctx, txn, getAccountKey(random.Int64N(hotAccountCount)), -amount)
+	isApplied, err := pickRandom(random, adders)(ctx, txn, getAccountKey(random.Int64N(hotAccountCount)), -amount)
 	if err == nil && isApplied {
-		_, err = pick(random, adders)(ctx, txn, getAccountKey(random.Int64N(hotAccountCount)), amount)
+		_, err = pickRandom(random, adders)(ctx, txn, getAccountKey(random.Int64N(hotAccountCount)), amount)
 	}
 	return "", err
 }
 
 func (w *contendedWorkload) lockAccount(ctx context.Context, txn kv.Txn, random *rand.Rand) (string, error) {
-	options := kv.ReadOptions{Mode: pick(random, []kv.ReadMode{kv.Shared, kv.Exclusive})}
+	options := kv.ReadOptions{Mode: pickRandom(random, []kv.ReadMode{kv.Shared, kv.Exclusive})}
 	_, err := txn.Get(ctx, getAccountKey(random.Int64N(hotAccountCount)), options)
 	return "", err
 }
@@ -131,11 +131,11 @@ func (w *contendedWorkload) toggleToken(ctx context.Context, txn kv.Txn, random 
 	case len(tokens) <= minTokenCount:
 		err = w.insertToken(ctx, txn, random, 0, 1)
 	case choice == 0:
-		err = txn.Write(ctx, []kv.Mutation{{Key: pick(random, tokens).Key}})
+		err = txn.Write(ctx, []kv.Mutation{{Key: pickRandom(random, tokens).Key}})
 	case choice == 1:
-		err = putAmount(ctx, txn, pick(random, tokens).Key, 0)
+		err = putAmount(ctx, txn, pickRandom(random, tokens).Key, 0)
 	default:
-		_, err = addAmount(ctx, txn, pick(random, tokens).Key, -1)
+		_, err = addAmount(ctx, txn, pickRandom(random, tokens).Key, -1)
 	}
 	return describeTokenAnomaly(tokens), err
 }
@@ -157,7 +157,7 @@ func (w *contendedWorkload) runTransaction(seed uint64) {
 			txn.Speculate(random.IntN(2) == 0)
 			for remainingCount := 1 + random.IntN(2); remainingCount > 0 && err == nil; remainingCount-- {
 				var anomaly string
-				anomaly, err = pick(random, steps)(ctx, txn, random)
+				anomaly, err = pickRandom(random, steps)(ctx, txn, random)
 				anomalies += anomaly
 			}
 			options.Priority = txn.GetPriority()

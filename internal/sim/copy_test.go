@@ -11,8 +11,8 @@ import (
 	"spate/internal/objstore/memstore"
 )
 
-// borrow makes holder keep a copy of account, which another node owns.
-func (s *scenario) borrow(holder *Node, account int64) {
+// leaseCopy makes holder keep a copy of account, which another node owns.
+func (s *scenario) leaseCopy(holder *Node, account int64) {
 	readCount := holder.Engine.Statistics.CopyReads.Load()
 	WaitUntil(s.t, "a read uses a copy", func() bool {
 		reader := s.begin(holder)
@@ -26,7 +26,7 @@ func (s *scenario) borrow(holder *Node, account int64) {
 
 // beginWithCopy returns a transaction on node 1 that has read account 0 from a copy.
 func (s *scenario) beginWithCopy() *scriptedTxn {
-	s.borrow(s.nodes[1], 0)
+	s.leaseCopy(s.nodes[1], 0)
 	user := s.begin(s.nodes[1])
 	require.Zero(s.t, user.read(0, kv.Snapshot))
 	require.Equal(s.t, 1, user.GetStatistics().NodeCount)
@@ -133,8 +133,8 @@ func TestSealedHolderWithStoppedClockDoesNotServeItsCopy(t *testing.T) {
 
 func TestNodesThatHoldEachOthersCopiesAreRecovered(t *testing.T) {
 	runScenario(t, func(_ *testing.T, s *scenario) {
-		s.borrow(s.nodes[1], 0)
-		s.borrow(s.nodes[0], 1)
+		s.leaseCopy(s.nodes[1], 0)
+		s.leaseCopy(s.nodes[0], 1)
 		s.requireDurableAmounts(0, 0)
 	})
 }
@@ -168,7 +168,7 @@ func TestPreparedReadersDoNotStarveWriter(t *testing.T) {
 				return err
 			})
 		})
-		time.Sleep(settleDelay / 4)
+		time.Sleep(convergenceDelay / 4)
 		requireRetryable(t, kv.Conflict, startCall(second.commit).wait(t))
 		var value []byte
 		lockingRead := startCall(func() error {
@@ -177,7 +177,7 @@ func TestPreparedReadersDoNotStarveWriter(t *testing.T) {
 				return err
 			})
 		})
-		time.Sleep(settleDelay / 4)
+		time.Sleep(convergenceDelay / 4)
 		prepare.release()
 		for _, call := range []pendingCall{commit, write, lockingRead} {
 			require.NoError(t, call.wait(t))

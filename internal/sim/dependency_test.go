@@ -39,7 +39,7 @@ func (s *scenario) startChain(secondCoordinator *Node) *chain {
 	c.prepare.waitForHit(nil)
 	c.commits = append(c.commits, startCall(s.beginOneShot(secondCoordinator).increment(1).put(2, 1).commit))
 	c.commits = append(c.commits, startCall(s.beginOneShot(s.nodes[0]).increment(2).commit))
-	time.Sleep(settleDelay)
+	time.Sleep(convergenceDelay)
 	for _, commit := range c.commits {
 		require.Empty(s.t, commit, "a transaction was decided before the first")
 	}
@@ -96,7 +96,7 @@ func TestChainIsRecoveredFromSealedLog(t *testing.T) {
 func TestSnapshotWithDependentContainsItsDependency(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		require.NoError(t, s.begin(s.nodes[0]).put(1, 0).commit()) // opens the connection
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		s.nodes[1].Engine.Clock.Observe(s.nodes[1].Engine.Clock.Now() + uint64(time.Hour))
 		s.nodes[0].Process.SetCut(s.nodes[1].Process, true)
 		first := startCall(s.beginOneShot(s.nodes[0]).increment(0).put(1, 1).commit)
@@ -205,7 +205,7 @@ func TestPrepareThatFollowsItsRefusalIsRefused(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		coordinator, participant := s.nodes[0], s.nodes[1]
 		require.NoError(t, s.begin(coordinator).put(1, 0).commit()) // opens the connection
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		coordinator.Process.SetCut(participant.Process, true)
 		prepares := s.recordRequests(matchRecords(nil, memstore.AfterEffect, isPrepare))
 		commit := startCall(s.beginOneShot(coordinator).put(0, 1).put(1, 1).commit)
@@ -213,7 +213,7 @@ func TestPrepareThatFollowsItsRefusalIsRefused(t *testing.T) {
 		coordinator.Process.Pause(false)
 		s.waitForState(coordinator, cluster.NodeState_RECOVERED)
 		coordinator.Process.SetCut(participant.Process, false)
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		require.Len(t, prepares.listHits(), 1, "the participant prepared a transaction that it had refused")
 		coordinator.Process.Resume()
 		require.Error(t, commit.wait(t))

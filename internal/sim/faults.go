@@ -18,9 +18,9 @@ type faultInjector struct {
 	background sync.WaitGroup
 }
 
-func pick[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
+func pickRandom[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
 
-func (f *faultInjector) pickProcess() *Process { return pick(f.random, f.listProcesses()) }
+func (f *faultInjector) pickProcess() *Process { return pickRandom(f.random, f.listProcesses()) }
 
 // listProcesses returns the running controllers and proxies, and each running compute node twice.
 func (f *faultInjector) listProcesses() []*Process {
@@ -88,7 +88,7 @@ func (f *faultInjector) wakeIsolated() func() { return f.wakeIsolatedWith(nil) }
 func (f *faultInjector) wakeIsolatedWithWitnesses() func() {
 	controllers := f.ListControllers()
 	if len(controllers) > 2 || f.random.IntN(2) == 0 {
-		return f.wakeIsolatedWith([]*Process{pick(f.random, controllers)})
+		return f.wakeIsolatedWith([]*Process{pickRandom(f.random, controllers)})
 	}
 	f.StartController()
 	return f.wakeIsolatedWith(controllers)
@@ -99,7 +99,7 @@ func (f *faultInjector) wakeIsolatedWith(controllers []*Process) func() {
 	if len(nodes) == 0 {
 		return nil
 	}
-	group := append([]*Process{pick(f.random, nodes).Process}, controllers...)
+	group := append([]*Process{pickRandom(f.random, nodes).Process}, controllers...)
 	others := slices.DeleteFunc(f.listProcesses(), func(p *Process) bool { return slices.Contains(group, p) })
 	for _, p := range group {
 		p.Pause(true)
@@ -124,7 +124,7 @@ func (f *faultInjector) cutFromStorage() func() {
 
 func (f *faultInjector) degradeLink() func() {
 	p := f.pickProcess()
-	p.DegradeLink(pick(f.random, []time.Duration{0, 80 * time.Millisecond}), pick(f.random, []float64{0.02, 0.2}))
+	p.DegradeLink(pickRandom(f.random, []time.Duration{0, 80 * time.Millisecond}), pickRandom(f.random, []float64{0.02, 0.2}))
 	return func() { p.DegradeLink(0, 0) }
 }
 
@@ -158,7 +158,7 @@ func (f *faultInjector) scale() func() {
 
 func (f *faultInjector) leave() func() {
 	if nodes := f.ListNodes(); len(nodes) > 0 {
-		pick(f.random, nodes).Leave()
+		pickRandom(f.random, nodes).Leave()
 	}
 	return nil
 }
@@ -166,9 +166,9 @@ func (f *faultInjector) leave() func() {
 // reshape asks for a move, a split or a merge.
 func (f *faultInjector) reshape() {
 	view, route := f.State.GetView(), f.drawRoute(f.random)
-	target, node, choice := view.FindRange(route).Id, pick(f.random, f.ListAllNodes()).ID, f.random.IntN(4)
+	target, node, choice := view.FindRange(route).Id, pickRandom(f.random, f.ListAllNodes()).ID, f.random.IntN(4)
 	if len(view.Nodes) > 0 {
-		node = pick(f.random, view.Nodes).Id
+		node = pickRandom(f.random, view.Nodes).Id
 	}
 	f.runCommand(func(ctx context.Context) error {
 		switch choice {
@@ -190,13 +190,13 @@ func (c *Cluster) InjectFaults(seed uint64, duration time.Duration, drawRoute fu
 		f.kill, f.killAllNodes, f.pause, f.pause, f.jumpClock, f.cutLink, f.cutFromControllers, f.cutFromStorage,
 		f.degradeLink, f.resetConnections, f.degradeStorage, f.wakeIsolated, f.wakeIsolatedWithWitnesses, f.scale, f.leave,
 	}
-	stepsPerFault := pick(f.random, []int{3, 8, 20})
+	stepsPerFault := pickRandom(f.random, []int{3, 8, 20})
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
 		time.Sleep(time.Duration(f.random.Int64N(int64(200 * time.Millisecond))))
 		if f.random.IntN(stepsPerFault) > 0 {
 			f.reshape()
-		} else if end := pick(f.random, faults)(); end != nil {
-			length := time.Duration(f.random.Int64N(int64(pick(f.random, []time.Duration{time.Second, 3 * time.Second, 15 * time.Second}))))
+		} else if end := pickRandom(f.random, faults)(); end != nil {
+			length := time.Duration(f.random.Int64N(int64(pickRandom(f.random, []time.Duration{time.Second, 3 * time.Second, 15 * time.Second}))))
 			f.background.Go(func() {
 				time.Sleep(length)
 				end()

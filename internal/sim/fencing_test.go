@@ -43,7 +43,7 @@ func TestPausedControllerWakes(t *testing.T) {
 		update := s.holdRequests(func(p *Process, request memstore.Request) bool {
 			return p == old && request.Operation == objstore.OpPut && request.Name == cluster.RootName && request.Phase == memstore.BeforeEffect
 		})
-		ctx, cancel := context.WithTimeout(s.ctx, settleDelay)
+		ctx, cancel := context.WithTimeout(s.ctx, convergenceDelay)
 		defer cancel()
 		require.Error(t, s.Admin.MovePartition(ctx, s.getView().FindRange(encodeRoute(0)).Id, s.nodes[1].ID))
 		update.waitForHit(old)
@@ -129,7 +129,7 @@ func TestSealedNodeAnswersLockingReadInTransactionThatItServed(t *testing.T) {
 		// Node 1 soon ends a transaction of a sealed coordinator, so its read must find the row in memory.
 		s.holdRequests(matchObjects(s.nodes[1].Process, objstore.OpPut, layout.File, memstore.BeforeEffect))
 		require.NoError(t, s.begin(successor).put(0, 1).put(1, 1).commit())
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 
 		// The reader has a valid freshness proof, and sees half of that commit. Only the lease stops it.
 		require.EqualValues(t, 0, reader.read(0, kv.Shared))

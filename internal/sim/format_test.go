@@ -217,7 +217,7 @@ func TestWriteStoreArchive(t *testing.T) {
 		client.mustRunScript("SELECT hold(1, 1, 'ADA'), hold(3, 1, 'Alan'); DELETE FROM seats WHERE show_id = 4 AND seat > 250")
 		client.mustRunScript("UPDATE shows SET remaining = remaining - 50 WHERE show_id = 4")
 		client.mustRunScript("INSERT INTO sales.documents (body) SELECT repeat(n::text, 200000) FROM generate_series(10, 21) n")
-		for range 3 { // the owner of show 1 borrows a read copy of show 3
+		for range 3 { // the owner of show 1 leases a read copy of show 3
 			client.mustRunScript("SELECT title FROM shows WHERE show_id = 1;" + strings.Repeat("SELECT title FROM shows WHERE show_id = 3;", 20))
 		}
 		for _, query := range archiveQueries {

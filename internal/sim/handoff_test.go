@@ -102,7 +102,7 @@ func TestHandoffArrivesTwiceLate(t *testing.T) {
 		s.write(0, 3)
 		sendDuplicate() // after the range has left
 		s.move(encodeRoute(0), target)
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		sendDuplicate() // after it has returned at a later epoch
 		s.requireDurableAmounts(3)
 	})

@@ -109,7 +109,7 @@ func TestPhantomAcrossNodesIsRefused(t *testing.T) {
 			require.NoError(t, insertLedgerRow(s.ctx, transaction, encodeKey(ledgerIndex, int64(index+1), 7), 0, 0))
 		}
 		require.NoError(t, transactions[0].commit())
-		time.Sleep(settleDelay) // its locks are gone everywhere, so only validation can refuse the other
+		time.Sleep(convergenceDelay) // its locks are gone everywhere, so only validation can refuse the other
 		requireRetryable(t, kv.Conflict, transactions[1].commit())
 	})
 }

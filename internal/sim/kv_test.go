@@ -96,7 +96,7 @@ func runOnce(ctx context.Context, db kv.DB, options kv.Options, body func(kv.Txn
 	if err := body(txn); err != nil {
 		return err
 	}
-	return txn.Commit(ctx, kv.Receipt{})
+	return txn.Commit(ctx, kv.RequestRecord{})
 }
 
 func isRetryable(err error) bool {

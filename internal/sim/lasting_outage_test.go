@@ -57,13 +57,13 @@ func TestUnreachableNodeDoesNotOccupyConnectionPool(t *testing.T) {
 				requests.Go(func() {
 					start := time.Now()
 					_, err := pool.Exec(context.Background(), statement)
-					if !isAffected && err == nil && time.Since(start) < settleDelay {
+					if !isAffected && err == nil && time.Since(start) < convergenceDelay {
 						promptCount.Add(1)
 					}
 				})
 				time.Sleep(arrivalInterval)
 			}
-			time.Sleep(settleDelay)
+			time.Sleep(convergenceDelay)
 			return unaffectedCount
 		}
 		sendRequests(time.Second)

@@ -33,7 +33,7 @@ func runSQLScenario(t *testing.T, test func(*testing.T, *sqlScenario)) {
 		for id, node := range s.nodes {
 			s.move(keys.AppendInteger(s.group, int64(id)), node)
 		}
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		test(t, s)
 	})
 }

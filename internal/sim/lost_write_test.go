@@ -21,7 +21,7 @@ func TestTransactionDoesNotMissItsWriteAfterAMove(t *testing.T) {
 					s.client.mustRunScript("BEGIN;" + incrementFirstCounter + "INSERT INTO counters VALUES (200, 0)")
 					s.client.mustRunScript(incrementFirstCounter) // the coordinator forgets the range of the insert
 					s.move(keys.AppendInteger(s.group, 200), s.nodes[target])
-					time.Sleep(settleDelay)
+					time.Sleep(convergenceDelay)
 					results, err := s.client.conn.Exec(s.ctx, statement).ReadAll()
 					if err == nil {
 						require.Equal(t, []string{"[1]"}, formatRows(results[0]))

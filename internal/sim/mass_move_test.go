@@ -53,7 +53,7 @@ func TestThousandsOfRangesMoveUnderLoadInFewSlots(t *testing.T) {
 			clients.Go(func() {
 				for random := rand.New(rand.NewPCG(client, 0)); ctx.Err() == nil; {
 					first, second := random.Int64N(accountCount), random.Int64N(accountCount)
-					err := runOnce(s.ctx, pick(random, s.nodes).Engine, kv.Options{IsRerunnable: true}, func(txn kv.Txn) error {
+					err := runOnce(s.ctx, pickRandom(random, s.nodes).Engine, kv.Options{IsRerunnable: true}, func(txn kv.Txn) error {
 						if err := putAmount(s.ctx, txn, encodeKey(ledgerIndex, first), 1); err != nil {
 							return err
 						}
@@ -65,7 +65,7 @@ func TestThousandsOfRangesMoveUnderLoadInFewSlots(t *testing.T) {
 				}
 			})
 		}
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		releaseSlots := s.recordRequests(matchRecords(s.nodes[0].Process, memstore.BeforeEffect, isReshape))
 		view, start := s.State.GetView(), time.Now()
 		s.moveAccounts(accountCount, func(account int64) *Node {
@@ -110,7 +110,7 @@ func checkReleaseWithSlowOutcome(t *testing.T, holder kv.Options) {
 		})
 		var intents []*cluster.Intent
 		WaitUntil(t, "the intent is recorded", func() bool { intents = s.getView().Intents; return len(intents) > 0 })
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 
 		if !holder.IsRerunnable {
 			require.NoError(t, runOnce(s.ctx, source.Engine, kv.Options{}, func(txn kv.Txn) error {
@@ -184,7 +184,7 @@ func TestOneCommandMovesSeveralRanges(t *testing.T) {
 		findRange := func(account int64) *cluster.Range { return s.getView().FindRange(encodeRoute(account)) }
 		target := s.nodes[2].ID
 		require.ErrorContains(t, s.Admin.MovePartitions(s.ctx, []uint64{findRange(0).Id, 1 << 40}, target), "does not exist")
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		require.Equal(t, s.nodes[0].ID, findRange(0).Owner)
 		require.NoError(t, s.Admin.MovePartitions(s.ctx, []uint64{findRange(0).Id, findRange(1).Id, findRange(1).Id, findRange(2).Id}, target))
 		require.Equal(t, []uint64{target, target}, []uint64{findRange(0).Owner, findRange(1).Owner})

@@ -40,7 +40,7 @@ func runMovingTable(t *testing.T, rangeCount int, startClients func(*movingTable
 		startClients(m)
 		time.Sleep(500 * time.Millisecond)
 		m.moveAllRanges()
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 	})
 }
 

@@ -55,7 +55,7 @@ func TestWriterDoesNotVoteBeforeAbortOfReaderIsDurable(t *testing.T) {
 		}))
 		s.nodes[1].Process.Kill(false)
 		abort.waitForHit(nil)
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		s.nodes[0].Process.Kill(false)
 		requireRetryable(t, kv.Move, writer.wait(t))
 		s.requireDurableAmounts(0, 0, 0)
@@ -67,7 +67,7 @@ func TestCrossingPreparesFormNoCycle(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		require.NoError(t, s.begin(s.nodes[0]).put(1, 0).commit()) // opens the connections
 		require.NoError(t, s.begin(s.nodes[1]).put(0, 0).commit())
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		left, right := s.beginOneShot(s.nodes[0]).put(0, 1).put(1, 1), s.beginOneShot(s.nodes[1]).put(1, 2).put(0, 2)
 		leftCommit, rightCommit := startCall(left.commit), startCall(right.commit)
 		leftErr, rightErr := leftCommit.wait(t), rightCommit.wait(t)

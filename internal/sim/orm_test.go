@@ -51,7 +51,7 @@ func TestRowAndItsGrowingIndexesCommitOnOneNode(t *testing.T) {
 		for index, node := range []*Node{s.nodes[2], s.nodes[0], s.nodes[2]} {
 			s.move(ranges[len(ranges)-3+index].Start, node)
 		}
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		statistics := &s.nodes[0].Engine.Statistics
 		previousCount := statistics.SingleNodeCommits.Load()
 		s.client.mustRunScript("INSERT INTO jobs VALUES (66100, 'new', now(), NULL)")
@@ -150,11 +150,11 @@ func TestBufferedWriteFailsIfItsPartitionWasElsewhere(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		writer := s.beginSpeculation().put(1, 6)
 		s.move(encodeRoute(1), s.nodes[2])
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		writer.read(0, kv.Unlocked) // replaces the cached route
 		require.Zero(t, writer.read(1, kv.Unlocked), "the read must have missed the write")
 		s.move(encodeRoute(1), s.nodes[1])
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		requireRetryable(t, kv.Conflict, writer.commit())
 	})
 }

@@ -93,7 +93,7 @@ func (w *parallelWorkload) loadBranches() {
 		}
 	}
 	mustRun(w.t, w.Cluster, func(txn kv.Txn) error { return txn.Write(w.ctx, mutations) })
-	time.Sleep(settleDelay)
+	time.Sleep(convergenceDelay)
 }
 
 // splitAndMerge moves the locks of a partition to other shards twice, and leaves its range as the controller knows it.
@@ -139,10 +139,10 @@ func (w *parallelWorkload) runTransaction(random *rand.Rand) {
 		return
 	}
 	txn.Speculate(random.IntN(2) == 0)
-	onCommit, err := pick(random, []parallelBody{w.transferAmount, w.transferAmount, w.transferClaimed, w.auditBranch, w.replaceTicket})(txn, random, branch)
+	onCommit, err := pickRandom(random, []parallelBody{w.transferAmount, w.transferAmount, w.transferClaimed, w.auditBranch, w.replaceTicket})(txn, random, branch)
 	if err == nil {
 		txn.AllowDeferral(true)
-		err = txn.Commit(w.ctx, kv.Receipt{})
+		err = txn.Commit(w.ctx, kv.RequestRecord{})
 	} else {
 		txn.Rollback()
 	}
@@ -167,7 +167,7 @@ func (w *parallelWorkload) runTransaction(random *rand.Rand) {
 func (w *parallelWorkload) transferAmount(txn kv.Txn, random *rand.Rand, branch int64) (func(), error) {
 	source, target, amount := random.Int64N(accountsPerBranch), random.Int64N(accountsPerBranch), 1+random.Int64N(5)
 	for _, step := range [][2]int64{{source, -amount}, {target, amount}} {
-		add := pick(random, []func(context.Context, kv.Txn, []byte, int64) (bool, error){addAmount, addAmountWithLock, addAmountOptimistically})
+		add := pickRandom(random, []func(context.Context, kv.Txn, []byte, int64) (bool, error){addAmount, addAmountWithLock, addAmountOptimistically})
 		isApplied, err := add(w.ctx, txn, encodeKey(accountIndex, branch, step[0]), step[1])
 		if err != nil {
 			return nil, err

@@ -81,10 +81,10 @@ func TestRandomFaultsReachRareBranches(t *testing.T) {
 func runRandomFaults(t *testing.T, seed uint64, counters Counters) (fingerprint uint64) {
 	random := rand.New(rand.NewPCG(seed, 4))
 	options := Options{
-		Seed: seed, NodeCount: pick(random, []int{2, 3, 3, 5}), IgnoresStop: random.IntN(2) == 0,
-		LogRetention: pick(random, []time.Duration{5 * time.Second, controller.DefaultLogRetention}),
+		Seed: seed, NodeCount: pickRandom(random, []int{2, 3, 3, 5}), IgnoresStop: random.IntN(2) == 0,
+		LogRetention: pickRandom(random, []time.Duration{5 * time.Second, controller.DefaultLogRetention}),
 		// A network that is slower than storage lets a log write overtake a message.
-		MaxNetworkLatency: pick(random, []time.Duration{time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond, 40 * time.Millisecond}),
+		MaxNetworkLatency: pickRandom(random, []time.Duration{time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond, 40 * time.Millisecond}),
 	}
 	t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 		defer func() {

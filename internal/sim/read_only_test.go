@@ -51,7 +51,7 @@ func TestReadOnlyTransactionHasNoConflict(t *testing.T) {
 		"a node that was read leaves": func(s *sqlScenario) {
 			s.nodes[1].Leave()
 			WaitUntil(s.t, "the node is replaced", func() bool { return s.nodes[1].Process.IsDead() && len(s.ListNodes()) == len(s.nodes) })
-			time.Sleep(settleDelay)
+			time.Sleep(convergenceDelay)
 			s.move(keys.AppendInteger(s.group, 2), s.ListNodes()[2])
 			time.Sleep(3 * time.Second)
 		},
@@ -59,7 +59,7 @@ func TestReadOnlyTransactionHasNoConflict(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 				defer s.startTransfers()()
-				time.Sleep(settleDelay)
+				time.Sleep(convergenceDelay)
 				readTotal := func(id int64) int64 {
 					result, err := s.client.query("SELECT total FROM counters WHERE id = $1", id)
 					require.NoError(t, err)

@@ -27,7 +27,7 @@ func (s *scenario) scaleOut(nodeCount int) []*Node {
 	previous := s.ListNodes()
 	require.NoError(s.t, s.Admin.Scale(s.ctx, uint32(nodeCount)))
 	WaitUntil(s.t, "the new nodes are ready", func() bool { return len(s.ListNodes()) == nodeCount })
-	time.Sleep(settleDelay)
+	time.Sleep(convergenceDelay)
 	return slices.DeleteFunc(s.ListNodes(), func(node *Node) bool { return slices.Contains(previous, node) })
 }
 
@@ -37,7 +37,7 @@ func TestScaleInWaitsForTransactionsOfCoordinator(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 				coordinator, route := s.scaleOut(4)[0], keys.AppendInteger(s.group, 0)
 				s.move(route, coordinator)
-				time.Sleep(settleDelay)
+				time.Sleep(convergenceDelay)
 				s.client.mustRunScript("BEGIN READ ONLY")
 				s.readTotal(0)
 				s.move(route, s.nodes[0])
@@ -208,7 +208,7 @@ func TestReaderTakesNoLocksAfterFailedWriter(t *testing.T) {
 		s.readTotal(0)
 		start := time.Now()
 		other.mustRunScript(increment)
-		require.Less(t, time.Since(start), settleDelay)
+		require.Less(t, time.Since(start), convergenceDelay)
 	})
 }
 

@@ -98,7 +98,7 @@ func TestFetchEndsWithItsTransaction(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.NotZero(t, owner.Engine.Files.GetFetchingBytes())
 		reader.Rollback()
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		require.Zero(t, owner.Engine.Files.GetFetchingBytes())
 	})
 }

@@ -17,8 +17,8 @@ import (
 	"spate/internal/objstore/memstore"
 )
 
-// settleDelay is long enough for an operation that nothing blocks, and too short for a failover.
-const settleDelay = 200 * time.Millisecond
+// convergenceDelay is long enough for an operation that nothing blocks, and too short for a failover.
+const convergenceDelay = 200 * time.Millisecond
 
 // scenario is a scripted test on three nodes. Node i starts as the owner of account i, whose amount is 0. The
 // last node also owns the catalog.
@@ -52,7 +52,7 @@ func runScenarioWithOptions(t *testing.T, options Options, test func(*testing.T,
 			s.move(encodeRoute(int64(account)), node)
 			s.write(int64(account), 0)
 		}
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		test(t, s)
 	})
 }
@@ -107,7 +107,7 @@ func (s *scenario) waitForTruncation(node *Node) {
 		require.NoError(s.t, runOnce(s.ctx, node.Engine, kv.Options{}, func(txn kv.Txn) error {
 			return putAmount(s.ctx, txn, encodeKey(ledgerIndex, int64(slices.Index(s.nodes, node))), 0)
 		}))
-		time.Sleep(settleDelay)
+		time.Sleep(convergenceDelay)
 		return s.getView().GetNode(node.ID).GetCollectedSlot() >= end
 	})
 }
@@ -198,7 +198,7 @@ func (x *scriptedTxn) put(account, amount int64) *scriptedTxn {
 	return x
 }
 
-func (x *scriptedTxn) commit() error  { return x.Commit(x.ctx, kv.Receipt{}) }
+func (x *scriptedTxn) commit() error  { return x.Commit(x.ctx, kv.RequestRecord{}) }
 func (x *scriptedTxn) confirm() error { return x.Confirm(x.ctx) }
 
 // pendingCall is an operation that runs in the background.
@@ -212,7 +212,7 @@ func startCall(operation func() error) pendingCall {
 
 func (c pendingCall) requireBlocked(t *testing.T) {
 	t.Helper()
-	time.Sleep(settleDelay)
+	time.Sleep(convergenceDelay)
 	require.Empty(t, c, "the operation must still be waiting")
 }
 

@@ -40,7 +40,7 @@ func runListStatements(client *sqlClient, operations []listappend.Operation) err
 		if operation.IsAppend {
 			statement, arguments = appendElement, append(arguments, operation.Element)
 		} else if client.random.IntN(4) == 0 {
-			statement = pick(client.random, []string{readList + " FOR UPDATE", readList + " FOR SHARE", scanList})
+			statement = pickRandom(client.random, []string{readList + " FOR UPDATE", readList + " FOR SHARE", scanList})
 		}
 		result, err := client.query(statement, arguments...)
 		if err != nil {
@@ -93,7 +93,7 @@ func (w *sqlWorkload) runLists(client *sqlClient) {
 	transaction := listappend.Transaction{Start: time.Now().UnixNano(), Operations: make([]listappend.Operation, 1+random.IntN(4))}
 	for index := range transaction.Operations {
 		// Half of the operations use four keys, in different partitions, so that transactions conflict.
-		key := pick(random, []int64{random.Int64N(keyCount), random.Int64N(4) * (keyCount / 4)})
+		key := pickRandom(random, []int64{random.Int64N(keyCount), random.Int64N(4) * (keyCount / 4)})
 		if transaction.Operations[index] = listappend.Read(key); random.IntN(2) == 0 {
 			transaction.Operations[index] = listappend.Append(key, w.allocateID())
 		}

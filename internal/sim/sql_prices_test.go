@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Every order reads one price, often enough for its node to borrow a copy. raise_price counts the orders at the
+// Every order reads one price, often enough for its node to lease a copy. raise_price counts the orders at the
 // price that it replaces, so an order that used that price afterwards shows.
 var priceSchema = fmt.Sprintf(`
 	CREATE TABLE prices (id int PRIMARY KEY, price bigint NOT NULL);

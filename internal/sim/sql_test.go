@@ -88,7 +88,7 @@ func splitTable(client *sqlClient, table string, step, end int) []byte {
 
 func (w *sqlWorkload) drawRoute(random *rand.Rand) []byte {
 	if ranges := w.cluster.State.GetView().Ranges; random.IntN(8) == 0 {
-		return pick(random, ranges).Start // includes the partitions of the catalog and of secondary indexes
+		return pickRandom(random, ranges).Start // includes the partitions of the catalog and of secondary indexes
 	}
 	return keys.AppendInteger(w.group, random.Int64N(keyCount))
 }
@@ -101,7 +101,7 @@ func (w *sqlWorkload) runClient(index int, random *rand.Rand, isRunning func() b
 		operations = []func(*sqlClient){w.runLists, w.writeItem, w.changeSchema}
 	}
 	for isRunning() {
-		pick(random, operations)(client)
+		pickRandom(random, operations)(client)
 	}
 }
 

@@ -74,7 +74,7 @@ func (c *sqlClient) send(description string, request func(context.Context) error
 		if len(proxies) == 0 {
 			return errNotConnected
 		}
-		c.proxy = pick(c.random, proxies)
+		c.proxy = pickRandom(c.random, proxies)
 	}
 	ctx, cancel := context.WithTimeout(c.proxy.Context(), statementTimeout)
 	defer cancel()

@@ -92,7 +92,7 @@ func TestMovesDoNotAbortLargeTransaction(t *testing.T) {
 			_ = cluster.Admin.MovePartition(ctx, partition.Id, target.ID) // declined if the transaction uses the partition
 			cancel()
 		}
-		require.NoError(t, txn.Commit(t.Context(), kv.Receipt{}))
+		require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))
 		assert.Equal(t, []string{"20000"}, c.mustRun(t, "SELECT count(*) FROM entries"))
 	})
 }

@@ -63,7 +63,7 @@ func TestRejectedRowsCauseNoConflict(t *testing.T) {
 			}
 		}
 		for _, txn := range transactions {
-			require.NoError(t, txn.Commit(t.Context(), kv.Receipt{}))
+			require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))
 		}
 
 		c.mustRun(t, "CREATE UNIQUE INDEX ON dose (patient)")
@@ -89,7 +89,7 @@ func TestJoinedCounterUpdatesDoNotWaitForEachOther(t *testing.T) {
 			assert.Equal(t, "UPDATE 2", result.tag)
 		}
 		for _, txn := range transactions {
-			require.NoError(t, txn.Commit(t.Context(), kv.Receipt{}))
+			require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))
 		}
 		assert.Equal(t, []string{"12"}, c.mustRun(t, `WITH added AS (UPDATE sections SET available = available + 1 WHERE id = 1 RETURNING id)
 			SELECT (SELECT available FROM sections WHERE id = added.id) FROM added`), "a statement does not see its own addition")

@@ -105,7 +105,7 @@ func (c *client) runOnce(text string, parameters []string) outcome {
 	}
 	err := c.engine.PrepareCommit(c.ctx, txn, &c.session)
 	if err == nil {
-		err = txn.Commit(c.ctx, kv.Receipt{})
+		err = txn.Commit(c.ctx, kv.RequestRecord{})
 	}
 	result.err = sqlerr.Convert(err)
 	return result

@@ -28,7 +28,7 @@ func TestNumericCounterUpdatesDoNotWaitForEachOther(t *testing.T) {
 			transactions = append(transactions, txn)
 		}
 		for _, txn := range transactions {
-			require.NoError(t, txn.Commit(t.Context(), kv.Receipt{}))
+			require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))
 		}
 		assert.Equal(t, []string{"0.00|3.0000"}, c.mustRun(t, "SELECT balance, turnover FROM account"))
 	})
@@ -39,7 +39,7 @@ func TestNumericCounterThatIsStoredAsText(t *testing.T) {
 		c.mustRun(t, "CREATE TABLE account (id int PRIMARY KEY, balance numeric(12, 2))")
 		txn := c.begin()
 		require.Nil(t, c.runIn(&replacingTxn{txn, row.AppendBytes(nil, 2, []byte("10.25"))}, "INSERT INTO account VALUES (1, 0)").err)
-		require.NoError(t, txn.Commit(t.Context(), kv.Receipt{}))
+		require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))
 		for _, expected := range []string{"10.25", "11.25", "12.25"} {
 			assert.Equal(t, []string{expected}, c.mustRun(t, "SELECT balance FROM account"))
 			c.mustRun(t, "UPDATE account SET balance = balance + 1 WHERE id = 1")

@@ -35,7 +35,7 @@ func (r *groupRecorder) Write(ctx context.Context, mutations []kv.Mutation) erro
 func countWritesByGroup(t *testing.T, c *client, statement string) map[keys.IndexID]map[string]int {
 	recorder := &groupRecorder{c.begin(), map[keys.IndexID]map[string]int{}}
 	require.Nil(t, c.runIn(recorder, statement).err)
-	require.NoError(t, recorder.Commit(t.Context(), kv.Receipt{}))
+	require.NoError(t, recorder.Commit(t.Context(), kv.RequestRecord{}))
 	return recorder.counts
 }
 

@@ -9,8 +9,8 @@ import (
 	"spate/internal/txn/locktable"
 )
 
-// add decides a conditional change by escrow, or waits until a pending transaction has ended.
-func (p *participant) add(op *request, result *Result) blocker {
+// addDelta decides a conditional change by escrow, or waits until a pending transaction has ended.
+func (p *participant) addDelta(op *request, result *Result) blocker {
 	key := op.Keys[0]
 	owned, next := p.findOwned(key, result)
 	if owned == nil {
@@ -77,7 +77,7 @@ func (p *participant) encodeDeltas(deltas []kv.Delta, previous *locktable.Write)
 	if previous != nil {
 		encoded = row.AppendSum(nil, previous.Value, encoded)
 	}
-	return p.retain(encoded)
+	return p.retainBytes(encoded)
 }
 
 func (r *Result) finishAdd(outcome kv.AddResult) blocker {

@@ -52,7 +52,7 @@ func (t *Txn) groupReads(ctx context.Context, indexes []int, getRoute func(index
 	}
 	hasBuffered := func(group ownerGroup) bool { return t.speculation.findNode(group.node) >= 0 }
 	if first := slices.IndexFunc(groups, hasBuffered); slices.ContainsFunc(groups[first+1:], hasBuffered) {
-		return groups, t.settle(ctx)
+		return groups, t.flushBufferedOperations(ctx)
 	}
 	return slices.DeleteFunc(groups, hasBuffered), nil
 }
@@ -99,7 +99,7 @@ func (t *Txn) getInParallel(ctx context.Context, batch [][]byte, options kv.Read
 	for index := range unread {
 		unread[index] = index
 	}
-	t.noteHome(keys.GetRoute(batch[0]), options.Mode == kv.Exclusive)
+	t.recordAnchor(keys.GetRoute(batch[0]), options.Mode == kv.Exclusive)
 	groups, err := t.groupReads(ctx, unread, func(index int) []byte { return keys.GetRoute(batch[index]) })
 	if err != nil {
 		return nil, err
@@ -118,7 +118,7 @@ func (t *Txn) getInParallel(ctx context.Context, batch [][]byte, options kv.Read
 		calls = append(calls, call)
 	}
 	t.hasOperated = true
-	t.noteOperation()
+	t.recordOperation()
 	if err := t.runReadRound(ctx, uncached); err != nil {
 		if options.Mode == kv.Exclusive { // it may have locked a version above the snapshot
 			t.conflict = cmp.Or(t.conflict, error(errConflict))
@@ -209,7 +209,7 @@ func (t *Txn) scanWithImplicitLocks(
 func (t *Txn) scanInParallel(
 	ctx context.Context, scan *kv.ScanRequest, reduction []byte, spans []keys.Span, indexes []int, batches [][]kv.Entry, takesLocks bool,
 ) (unread []int, err error) {
-	t.noteHome(keys.GetRoute(spans[indexes[0]].Start), false)
+	t.recordAnchor(keys.GetRoute(spans[indexes[0]].Start), false)
 	groups, err := t.groupReads(ctx, indexes, func(index int) []byte {
 		if scan.Reverse {
 			return getRouteBefore(keys.GetRoute(spans[index].End))
@@ -262,7 +262,7 @@ func areValidFurtherSpans(bounds [][]byte) bool {
 // scanSpans is scan for the span of op, and then for its further spans until the reply has the size of one batch.
 func (p *participant) scanSpans(op *request, result *Result) (next blocker) {
 	if !op.hasScannedFirstSpan {
-		next = p.scan(op, result)
+		next = p.scanBatch(op, result)
 		op.hasScannedFirstSpan = next.isZero() && len(op.FurtherBounds) > 0
 	}
 	bounds := op.FurtherBounds[2*len(result.Further):]
@@ -270,7 +270,7 @@ func (p *participant) scanSpans(op *request, result *Result) (next blocker) {
 		further := &Result{}
 		op.SpanStart = bounds[0]
 		op.SpanEnd = bounds[1]
-		next = p.scan(op, further)
+		next = p.scanBatch(op, further)
 		if !next.isZero() {
 			break
 		}
@@ -283,7 +283,7 @@ func (p *participant) scanSpans(op *request, result *Result) (next blocker) {
 	}
 	if next.isMiss { // One fetch then loads the first blocks of all spans.
 		for pair := range slices.Chunk(bounds, 2) {
-			if owned := p.locate(keys.GetRoute(pair[0])); owned != nil {
+			if owned := p.findPartition(keys.GetRoute(pair[0])); owned != nil {
 				owned.Scan(&p.read, owned.ClipSpan(keys.Span{Start: pair[0], End: pair[1]}), op.IsReverse, func(_, _ []byte) bool { return false })
 			}
 		}

@@ -46,7 +46,7 @@ func (t *Txn) newWriteRequest(mutations []kv.Mutation, indexes []int) *request {
 	for _, index := range indexes {
 		write := convertMutation(&mutations[index])
 		t.recordWrite(write.Key, write.Columns)
-		t.notePredictedWrite(write)
+		t.recordPredictedWrite(write)
 		t.lockedRows.lockedIndexes.Add(keys.GetIndex(write.Key))
 		t.hasDeletes = t.hasDeletes || write.Kind == lsm.Delete
 		size += write.GetEncodedSize()
@@ -87,7 +87,7 @@ func (t *Txn) isScatteredWrite(mutations []kv.Mutation) bool {
 // writeInParallel sends mutations to all their owners at once. Each stops at its first lock conflict or existing key. It returns the
 // indexes that are left, which then wait, or fail, in their order.
 func (t *Txn) writeInParallel(ctx context.Context, mutations []kv.Mutation) (pending []int, err error) {
-	t.noteHome(keys.GetRoute(mutations[0].Key), true)
+	t.recordAnchor(keys.GetRoute(mutations[0].Key), true)
 	t.sampleBatch(len(mutations), true, func(index int) []byte { return mutations[index].Key })
 	// Equal keys must stay in one group, in their order, even if the routing changes meanwhile.
 	ownerByKey, indexesByOwner := make(map[string]uint64, len(mutations)), map[uint64][]int{}
@@ -108,7 +108,7 @@ func (t *Txn) writeInParallel(ctx context.Context, mutations []kv.Mutation) (pen
 		}
 		op := &Operation{Kind: Operation_WRITE, Wait: uint32(kv.NoWait), Writes: t.newWriteRequest(mutations, indexesByOwner[owner]).Writes}
 		call := &nodeCall{node: owner, op: request{Operation: op}}
-		t.noteNodeAccess(owner, &call.op)
+		t.recordNodeAccess(owner, &call.op)
 		calls = append(calls, call)
 	}
 	t.hasOperated = true

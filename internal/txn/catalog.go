@@ -46,8 +46,8 @@ func newCatalogState() catalogState {
 	return catalogState{current: &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}, changedAt: map[uint64]hlc.Timestamp{}, replacedAt: map[uint64]hlc.Timestamp{}}
 }
 
-// isSettled reports whether current holds every schema change that can have been acknowledged.
-func (c *catalogState) isSettled() bool {
+// isCurrent reports whether current holds every schema change that can have been acknowledged.
+func (c *catalogState) isCurrent() bool {
 	return c.isLoaded && (c.writer == nil || c.writer.proposal == 0)
 }
 
@@ -101,13 +101,13 @@ type catalogUse struct {
 	changed   *kv.Catalog
 }
 
-func (u *catalogUse) rollBackTo(savepoint uint32, forgetsUse bool) {
+func (u *catalogUse) rollBackTo(savepoint uint32, discardsUse bool) {
 	if count, _ := slices.BinarySearch(u.positions, savepoint); count < len(u.changes) {
 		u.changes = u.changes[:count]
 		u.positions = u.positions[:count]
 		u.changed = nil
 	}
-	for forgetsUse && len(u.used) > 0 && u.used[len(u.used)-1].position >= savepoint {
+	for discardsUse && len(u.used) > 0 && u.used[len(u.used)-1].position >= savepoint {
 		u.used = u.used[:len(u.used)-1]
 	}
 	u.confirmedCount = min(u.confirmedCount, len(u.used))
@@ -211,7 +211,7 @@ func (p *participant) readCatalog(result *Result) blocker {
 	catalog, now := &p.engine.catalog, p.engine.Clock.Now()
 	if !catalog.isLoaded {
 		return blocker{isStall: true}
-	} else if !catalog.isSettled() {
+	} else if !catalog.isCurrent() {
 		return blocker{other: catalog.writer}
 	}
 	p.validateCatalog(now, result)
@@ -231,7 +231,7 @@ func (t *Txn) refreshCatalog(ctx context.Context) error {
 	if _, err := t.runAt(ctx, t.engine.Node, t.newRequest(Operation_READ_CATALOG)); err != nil {
 		return err
 	}
-	return t.advance(ctx, t.catalog.stamp)
+	return t.advanceSnapshot(ctx, t.catalog.stamp)
 }
 
 // GetCatalog implements kv.Txn.
@@ -348,7 +348,7 @@ func (t *Txn) announceCatalogChanges(ctx context.Context) error {
 
 // LoadCatalog reads the stored catalog. The node must have registered. Transactions wait until it succeeds.
 func (e *Engine) LoadCatalog(ctx context.Context) error {
-	t, err := e.begin(ctx, kv.Options{}, false)
+	t, err := e.beginTransaction(ctx, kv.Options{}, false)
 	if err != nil {
 		return err
 	}
@@ -365,7 +365,7 @@ func (e *Engine) LoadCatalog(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := t.Commit(ctx, kv.Receipt{}); err != nil {
+	if err := t.Commit(ctx, kv.RequestRecord{}); err != nil {
 		return err
 	}
 	e.mu.Lock()

@@ -21,7 +21,7 @@ func (t *Txn) Claim(ctx context.Context, scan *kv.ScanRequest, candidates [][]by
 	for examinedCount < len(candidates) && limit > 0 {
 		batch := candidates[examinedCount:]
 		route := keys.GetRoute(batch[0])
-		t.noteHome(route, false)
+		t.recordAnchor(route, false)
 		owner := t.locateOwner(route)
 		if end := slices.IndexFunc(batch, func(key []byte) bool { return t.locateOwner(keys.GetRoute(key)) != owner }); end > 0 {
 			batch = batch[:end]
@@ -29,7 +29,7 @@ func (t *Txn) Claim(ctx context.Context, scan *kv.ScanRequest, candidates [][]by
 		op := t.newReadRequest(Operation_CLAIM, &kv.ReadOptions{Mode: kv.Unlocked, Before: scan.Before}, keys.Span{Start: batch[0]}, scan.Conditions)
 		op.Keys = batch
 		op.Limit = uint32(min(limit, len(batch)))
-		result, _, err := t.attempt(ctx, owner, route, op, &deadline)
+		result, _, err := t.attemptAtOwner(ctx, owner, route, op, &deadline)
 		if err != nil {
 			return entries, examinedCount, err
 		}
@@ -44,7 +44,7 @@ func (t *Txn) Claim(ctx context.Context, scan *kv.ScanRequest, candidates [][]by
 	return entries, examinedCount, nil
 }
 
-func (p *participant) claim(op *request, result *Result) blocker {
+func (p *participant) claimKeys(op *request, result *Result) blocker {
 	for ; int(result.DoneCount) < len(op.Keys) && result.Count < int64(op.Limit); result.DoneCount++ {
 		key := op.Keys[result.DoneCount]
 		if p.mustYieldToRelease(key) {
@@ -76,8 +76,8 @@ func (t *Txn) Unlock(ctx context.Context, batch [][]byte) error {
 		func([]int, *Result) {})
 }
 
-// unlock releases the locks that a claiming scan took on the keys of op.
-func (p *participant) unlock(op *request, result *Result) {
+// unlockKeys releases the locks that a claiming scan took on the keys of op.
+func (p *participant) unlockKeys(op *request, result *Result) {
 	isReleased := map[*locktable.Entry]bool{}
 	for _, key := range op.Keys {
 		isReleased[p.engine.findEntry(key)] = true

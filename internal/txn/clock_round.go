@@ -52,8 +52,8 @@ type clockRounds struct {
 	isRunning bool
 }
 
-// getReading returns a timestamp above the clock of node at some time during the round, or 0. r may be nil.
-func (r *clockRound) getReading(node uint64) hlc.Timestamp {
+// getObservedTimestamp returns a timestamp above the clock of node at some time during the round, or 0. r may be nil.
+func (r *clockRound) getObservedTimestamp(node uint64) hlc.Timestamp {
 	if r == nil {
 		return 0
 	}
@@ -168,7 +168,7 @@ func (r *clockRound) excludesNewNodes(later *cluster.View) bool {
 	if later.NextNodeId == r.view.NextNodeId {
 		return true
 	}
-	hasSilentOwner := func(owned *cluster.Range) bool { return r.getReading(owned.Owner) == 0 }
+	hasSilentOwner := func(owned *cluster.Range) bool { return r.getObservedTimestamp(owned.Owner) == 0 }
 	hasSilentTarget := func(intent *cluster.Intent) bool { return slices.ContainsFunc(intent.Outputs, hasSilentOwner) }
 	hasSuccessor := func(id uint64) bool {
 		node := later.GetNode(id)

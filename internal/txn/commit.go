@@ -14,17 +14,17 @@ import (
 )
 
 // Confirm implements kv.Txn.
-func (t *Txn) Confirm(ctx context.Context) error { return t.confirm(ctx, t.isRollbackOnly) }
+func (t *Txn) Confirm(ctx context.Context) error { return t.confirmResults(ctx, t.isRollbackOnly) }
 
 // SetRollbackOnly implements kv.Txn.
 func (t *Txn) SetRollbackOnly() { t.isRollbackOnly = true }
 
-// confirm waits for the barrier of every participant. isLast releases their locks first (I13).
-func (t *Txn) confirm(ctx context.Context, isLast bool) error {
+// confirmResults waits for the barrier of every participant. isLast releases their locks first (I13).
+func (t *Txn) confirmResults(ctx context.Context, isLast bool) error {
 	e, mayDefer := t.engine, t.takeDeferralPermission()
 	t.speculation.isAllowed = false
 	t.lockedRows.entries = nil
-	if err := t.settle(ctx); err != nil {
+	if err := t.flushBufferedOperations(ctx); err != nil {
 		return err
 	}
 	isProvisional := t.options.ReadsProvisionally && !isLast
@@ -43,7 +43,7 @@ func (t *Txn) confirm(ctx context.Context, isLast bool) error {
 	if _, err := t.runAt(ctx, e.Node, op); err != nil {
 		return err
 	}
-	op.Reading = 0 // it was that of this node
+	op.ObservedTimestamp = 0 // it was that of this node
 	var confirmations chan confirmation
 	expected := 0
 	for _, r := range t.remotes {
@@ -114,8 +114,8 @@ func (t *Txn) endLocal() {
 	})
 }
 
-// finish tells the remote participants the outcome.
-func (t *Txn) finish(commit hlc.Timestamp) {
+// sendOutcome tells the remote participants the outcome.
+func (t *Txn) sendOutcome(commit hlc.Timestamp) {
 	if len(t.remotes) > 0 {
 		outcome := &Outcome{Coordinator: t.local.id.Coordinator, Start: t.local.id.Start, CommitTimestamp: commit}
 		for _, r := range t.remotes {
@@ -134,19 +134,19 @@ func (t *Txn) Rollback() {
 	if !t.isFinished {
 		t.isFinished = true
 		t.endLocal()
-		t.finish(0)
+		t.sendOutcome(0)
 	}
 	t.releaseScratch()
 }
 
 // Commit implements kv.Txn.
-func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
+func (t *Txn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error {
 	defer t.Rollback()
 	defer exitOnPanic()
 	e := t.engine
 	t.scoreSiteLocks()
 	if !t.statistics.HasWrites {
-		return t.confirm(ctx, true)
+		return t.confirmResults(ctx, true)
 	} else if t.hasLostReads {
 		return errNodeLost
 	}
@@ -160,7 +160,7 @@ func (t *Txn) Commit(ctx context.Context, receipt kv.Receipt) error {
 		return err
 	}
 	op := t.newRequest(Operation_COMMIT)
-	op.receipt = receipt
+	op.requestRecord = requestRecord
 	if len(t.remotes) > 0 {
 		op.Kind = Operation_PREPARE
 		op.Participants = t.listNodes(func(*remote) bool { return true })
@@ -196,7 +196,7 @@ func (c *voteCounter) addVote(timestamp hlc.Timestamp) {
 	c.commit = max(c.commit, timestamp)
 	c.missingCount--
 	if c.missingCount == 0 {
-		c.participant.decide(c.commit, nil)
+		c.participant.applyOutcome(c.commit, nil)
 	}
 }
 
@@ -205,7 +205,7 @@ func (c *voteCounter) addVote(timestamp hlc.Timestamp) {
 func (c *voteCounter) addReply(result *Result, err error) {
 	e, p := c.participant.engine, c.participant
 	if err == nil && result.GetHint() != nil {
-		e.Cluster.Learn(result.Hint)
+		e.Cluster.UpdateRouteCache(result.Hint)
 	}
 	e.mu.LockCentral()
 	defer e.mu.Unlock()
@@ -214,7 +214,7 @@ func (c *voteCounter) addReply(result *Result, err error) {
 		p.startResolving()
 	case result.GetStatus() != Result_OK:
 		e.scoreConflict(result)
-		p.decide(0, result.getRetryError())
+		p.applyOutcome(0, result.getRetryError())
 	default:
 		c.addVote(result.GetTimestamp())
 	}
@@ -233,7 +233,7 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 	mustPassLocks := t.mustSendPreparesFirst()
 	op.Rank = proposal
 	op.ChainId = p.chainID
-	op.Reading = 0
+	op.ObservedTimestamp = 0
 	for _, r := range t.remotes {
 		result := &Result{}
 		op.Preceding = t.speculation.takeBuffered(r.node)
@@ -259,7 +259,7 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 // completeCommit sends the outcome of a transaction that has been decided, and calls done with the result of Commit.
 func (t *Txn) completeCommit(done func(error)) {
 	e, p := t.engine, &t.local
-	t.finish(p.commit)
+	t.sendOutcome(p.commit)
 	switch {
 	case p.commit == 0:
 		done(p.failure)

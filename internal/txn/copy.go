@@ -17,27 +17,27 @@ import (
 	"spate/internal/rpc"
 )
 
-// A node whose transactions keep reading one row of another node, such as the parent of a foreign key, borrows
+// A node whose transactions keep reading one row of another node, such as the parent of a foreign key, leases
 // a copy of the columns that they read. The owner then does not become their participant. It holds a read lock
-// for the copy, which a writer must revoke (loan.go). See spec/copy.pml and journal/read-copies.md.
+// for the copy, which a writer must revoke (read_lease.go). See spec/copy.pml and journal/read-copies.md.
 
 const (
-	// A row is borrowed at its borrowThreshold-th remote read within borrowWindow. A read counts stableReadWeight times
+	// A row is leased at its copyThreshold-th remote read within copyWindow. A read counts stableReadWeight times
 	// if no copy of its index was revoked within stableIndexAge.
-	borrowThreshold  = 16
+	copyThreshold    = 16
 	stableReadWeight = 4
 	stableIndexAge   = 10 * time.Second
-	borrowWindow     = time.Second
-	// borrowInterval is the least time between two requests for one row.
-	borrowInterval  = 100 * time.Millisecond
-	readCounterSize = 2048
-	maxCopyCount    = 2048
-	maxCopyBytes    = 8 << 10
+	copyWindow       = time.Second
+	// copyRequestInterval is the least time between two requests for one row.
+	copyRequestInterval = 100 * time.Millisecond
+	readCounterSize     = 2048
+	maxCopyCount        = 2048
+	maxCopyBytes        = 8 << 10
 	// maxCopyKeys is the largest batch that counts towards a copy.
 	maxCopyKeys = 4
 )
 
-// rowCopy is a borrowed row. The central mutex guards it.
+// rowCopy is a leased row. The central mutex guards it.
 type rowCopy struct {
 	owner   uint64
 	key     []byte
@@ -67,7 +67,7 @@ type readCounter struct {
 	columns            row.Mask
 }
 
-// copyTable holds the copies that a node has borrowed or asked for.
+// copyTable holds the copies that a node has leased or asked for.
 type copyTable struct {
 	// byID is keyed by a timestamp of this node. byKey holds the latest granted copy of each key.
 	byID     map[uint64]*rowCopy
@@ -81,8 +81,8 @@ func (c *copyTable) getRevocationTime(key []byte) *time.Time {
 	return &c.revokedAt[int(keys.GetIndex(key))%len(c.revokedAt)]
 }
 
-// noteNodeAccess records that op gives node a part in the transaction that no copy can replace.
-func (t *Txn) noteNodeAccess(node uint64, op *request) {
+// recordNodeAccess records that op gives node a part in the transaction that no copy can replace.
+func (t *Txn) recordNodeAccess(node uint64, op *request) {
 	if op.Kind != Operation_GET || kv.ReadMode(op.Mode) != kv.Snapshot || op.ImplicitLock != Operation_NO_LOCK {
 		t.requiredNodes |= 1 << (node % 64)
 	}
@@ -93,7 +93,7 @@ func (t *Txn) isNodeRequired(node uint64) bool { return t.requiredNodes&(1<<(nod
 // readCopies fills in the result of op, which is for another node, or returns false. The transaction's own writes
 // are on required nodes, so a copy never hides one.
 func (t *Txn) readCopies(node uint64, op *request, result *Result) bool {
-	t.noteNodeAccess(node, op)
+	t.recordNodeAccess(node, op)
 	if t.isNodeRequired(node) || op.IsTrackingOnly || t.isFinished || t.failure != nil || t.conflict != nil {
 		return false
 	}
@@ -138,7 +138,7 @@ func (e *Engine) countRemoteRead(owner uint64, key []byte, columns row.Mask) {
 	if now.Sub(*e.copies.getRevocationTime(key)) > stableIndexAge {
 		weight = stableReadWeight
 	}
-	if now.Sub(counter.start) > borrowWindow || counter.hash != hash && counter.count <= weight {
+	if now.Sub(counter.start) > copyWindow || counter.hash != hash && counter.count <= weight {
 		*counter = readCounter{hash: hash, start: now}
 	} else if counter.hash != hash {
 		counter.count -= weight // the key with most reads keeps the counter
@@ -146,28 +146,28 @@ func (e *Engine) countRemoteRead(owner uint64, key []byte, columns row.Mask) {
 	}
 	counter.columns |= columns
 	counter.count += weight
-	if counter.count < borrowThreshold || now.Sub(counter.requestedAt) < borrowInterval || len(e.copies.byID) >= maxCopyCount {
+	if counter.count < copyThreshold || now.Sub(counter.requestedAt) < copyRequestInterval || len(e.copies.byID) >= maxCopyCount {
 		return
 	}
 	counter.start = now
 	counter.requestedAt = now
-	counter.count = borrowThreshold / 2
+	counter.count = copyThreshold / 2
 	// It is registered first, because its revocation can overtake the grant.
 	id, pending := e.Clock.Now(), &rowCopy{owner: owner, key: bytes.Clone(key), columns: counter.columns}
 	if held := e.copies.byKey[string(key)]; held != nil {
 		pending.columns |= held.columns
 	}
 	e.copies.byID[id] = pending
-	go e.borrowCopy(id, pending)
+	go e.requestCopy(id, pending)
 }
 
-func (e *Engine) borrowCopy(id uint64, pending *rowCopy) {
+func (e *Engine) requestCopy(id uint64, pending *rowCopy) {
 	ctx, cancel := context.WithTimeout(e.ctx, unavailableTimeout)
 	defer cancel()
 	grant := &Grant{}
-	conn, err := e.connect(ctx, pending.owner)
+	conn, err := e.connectToNode(ctx, pending.owner)
 	if err == nil {
-		err = conn.Call(ctx, methodBorrow, &Borrow{Holder: e.Node, CopyId: id, Key: pending.key, Columns: pending.columns}, grant)
+		err = conn.Call(ctx, methodReadLease, &ReadLeaseRequest{Holder: e.Node, CopyId: id, Key: pending.key, Columns: pending.columns}, grant)
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -261,10 +261,10 @@ func (t *Txn) replaceRevokedCopies(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		t.forgetCopyUses(func(other copyUse) bool { return other == use })
+		t.removeCopyUses(func(other copyUse) bool { return other == use })
 	}
 }
 
-func (t *Txn) forgetCopyUses(matches func(copyUse) bool) {
+func (t *Txn) removeCopyUses(matches func(copyUse) bool) {
 	t.engine.runLocked(func() { t.copyUses = slices.DeleteFunc(t.copyUses, matches) })
 }

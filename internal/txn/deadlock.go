@@ -84,7 +84,7 @@ func (e *Engine) forwardProbe(probe *Probe, target vote.TransactionID, node uint
 		forwarded.Coordinator = target.Coordinator
 		forwarded.Start = target.Start
 		forwarded.HopCount = probe.HopCount + 1
-		e.send(node, methodProbe, forwarded)
+		e.sendMessage(node, methodProbe, forwarded)
 	}
 }
 

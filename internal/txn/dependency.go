@@ -169,7 +169,7 @@ func (p *participant) abortDependents() {
 	for _, edge := range p.dependents {
 		if !edge.isOrderOnly && !edge.participant.hasEnded() {
 			p.engine.Statistics.CascadingAborts.Add(1)
-			edge.participant.decide(0, errDependencyAborted)
+			edge.participant.applyOutcome(0, errDependencyAborted)
 		}
 	}
 }
@@ -204,7 +204,7 @@ func (p *participant) releaseDependents() {
 		switch {
 		case other.pendingCount > 0:
 		case other.postponedCommit != 0:
-			other.decide(other.postponedCommit, nil)
+			other.applyOutcome(other.postponedCommit, nil)
 		default:
 			other.runVoteCallbacks()
 		}
@@ -239,7 +239,7 @@ func (t *Txn) resolveDependencies(ctx context.Context, releasesLocks bool) error
 			t.requiredSnapshot = max(t.requiredSnapshot, call.result.AdvanceTo)
 		}
 	}
-	if err := t.advance(ctx, t.requiredSnapshot); err != nil {
+	if err := t.advanceSnapshot(ctx, t.requiredSnapshot); err != nil {
 		return err
 	}
 	t.hasDependencies = false

@@ -108,8 +108,8 @@ func (e *Engine) pruneHolders(c *closingRoutes) error {
 			p.end(errMoved)
 		default:
 			isBlocked = true
-			if p.loan != nil {
-				p.loan.revoke()
+			if p.readLease != nil {
+				p.readLease.revoke()
 			}
 		}
 	}

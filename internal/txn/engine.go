@@ -32,7 +32,7 @@ const (
 	methodOutcome                                                 // Outcome
 	methodProbe                                                   // Probe
 	methodDeclareWaiters                                          // WaitDeclaration
-	methodBorrow                                                  // Borrow, Grant
+	methodReadLease                                               // ReadLeaseRequest, Grant
 	methodPrefetch                                                // Prefetch
 	methodReadClock                                               // ClockReading, ClockReading
 	methodRetainVersions                                          // Retention
@@ -143,9 +143,9 @@ type Engine struct {
 	// refusedThrough is at or above the start of every transaction for which a vote query got a refusal.
 	refusedThrough hlc.Timestamp
 
-	catalog catalogState
-	copies  copyTable
-	loans   loanTable
+	catalog    catalogState
+	copies     copyTable
+	readLeases readLeaseTable
 	// stalled holds the participants that wait for a release, a flush or the catalog.
 	stalled []*participant
 	// releaseWaiterCount counts the transactions in waitForOwner that this node itself has refused.
@@ -161,7 +161,7 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 		state:       nodestate.NewState(config.Node, config.Files),
 		retention:   retentionState{startedAt: time.Now(), byCoordinator: map[uint64]receivedRetention{}},
 		distributed: map[vote.TransactionID]*participant{}, catalog: newCatalogState(),
-		copies: copyTable{byID: map[uint64]*rowCopy{}, byKey: map[string]*rowCopy{}}, loans: loanTable{countByHolder: map[uint64]int{}},
+		copies: copyTable{byID: map[uint64]*rowCopy{}, byKey: map[string]*rowCopy{}}, readLeases: readLeaseTable{countByHolder: map[uint64]int{}},
 		lastOrderedStarts: map[uint64]hlc.Timestamp{},
 		participantConns:  map[uint64]*rpc.Conn{}, children: map[uint64][]*participant{},
 	}
@@ -202,10 +202,10 @@ func (e *Engine) appendRecord(record *nodestate.Record) (stamp hlc.Timestamp) {
 	return stamp
 }
 
-// send delivers a message that has no reply, if node can be reached.
-func (e *Engine) send(node uint64, method rpc.Method, message rpc.Message) {
+// sendMessage delivers a message that has no reply, if node can be reached.
+func (e *Engine) sendMessage(node uint64, method rpc.Method, message rpc.Message) {
 	go func() {
-		if conn, err := e.connect(e.ctx, node); err == nil {
+		if conn, err := e.connectToNode(e.ctx, node); err == nil {
 			conn.Send(method, message)
 		}
 	}()
@@ -214,7 +214,7 @@ func (e *Engine) send(node uint64, method rpc.Method, message rpc.Message) {
 // connectTimeout keeps a dial to a paused node from adding to unavailableTimeout. Callers try again.
 const connectTimeout = 40 * time.Millisecond
 
-func (e *Engine) connect(ctx context.Context, id uint64) (*rpc.Conn, error) {
+func (e *Engine) connectToNode(ctx context.Context, id uint64) (*rpc.Conn, error) {
 	peer, err := e.Cluster.GetView().FindLivePeer(id)
 	if err != nil {
 		return nil, err

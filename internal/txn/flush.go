@@ -117,7 +117,7 @@ func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.Che
 		checkpoint.Partitions[index].Image = &lsm.Image{Layout: descriptor}
 	}
 	e.mu.Lock()
-	e.install(rewrite)
+	e.installRewrite(rewrite)
 	e.isFlushOverdue.Store(false)
 	e.wakeStalled()
 	select {
@@ -129,7 +129,7 @@ func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.Che
 	return checkpoint, reference, e.Log.Wait(ctx, wal.Barrier{Stamp: reference.Timestamp})
 }
 
-func (e *Engine) install(rewrite *lsm.Rewrite) {
+func (e *Engine) installRewrite(rewrite *lsm.Rewrite) {
 	e.mu.assertExclusive()
 	for _, owned := range e.state.Partitions {
 		owned.Install(rewrite)
@@ -160,7 +160,7 @@ func (e *Engine) Compact(ctx context.Context) (bool, error) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.install(rewrite)
+	e.installRewrite(rewrite)
 	return true, nil
 }
 

@@ -29,7 +29,7 @@ func getConditionColumns(op *request) row.Mask {
 func (p *participant) startRead(columns row.Mask) *lsm.Read {
 	read := &p.read
 	read.Snapshot = hlc.Max
-	read.Reading = 0
+	read.ObservedTimestamp = 0
 	read.Columns = columns
 	read.Filter = nil
 	read.Uncertain = 0
@@ -38,13 +38,13 @@ func (p *participant) startRead(columns row.Mask) *lsm.Read {
 	return read
 }
 
-// startSnapshotRead is startRead for the transaction's snapshot. The reading covers a partition that
+// startSnapshotRead is startRead for the transaction's snapshot. The observed timestamp covers a partition that
 // arrived after first contact, whose commits may have been acknowledged by its previous owner (I10).
 func (p *participant) startSnapshotRead(op *request, owned *nodestate.Owned, columns row.Mask) {
 	read := p.startRead(columns)
 	read.Snapshot = p.snapshot
 	if !op.IsDeferrable {
-		read.Reading = max(p.reading, owned.AcquiredAt)
+		read.ObservedTimestamp = max(p.observedTimestamp, owned.AcquiredAt)
 	}
 }
 
@@ -74,7 +74,7 @@ func (p *participant) newTrackedRead(op *request, read locktable.Read, isLatest 
 	return tracked
 }
 
-func (p *participant) get(op *request, result *Result) blocker {
+func (p *participant) getRows(op *request, result *Result) blocker {
 	for int(result.DoneCount) < len(op.Keys) {
 		value, next := p.getKey(op, op.Keys[result.DoneCount], result)
 		if next.isMiss {
@@ -96,7 +96,7 @@ func (p *participant) get(op *request, result *Result) blocker {
 
 // collectMisses adds the blocks that key lacks to p.read, so that one fetch loads those of a whole batch.
 func (p *participant) collectMisses(key []byte) {
-	if owned := p.locate(keys.GetRoute(key)); owned != nil {
+	if owned := p.findPartition(keys.GetRoute(key)); owned != nil {
 		owned.Get(&p.read, key)
 	}
 }
@@ -141,7 +141,7 @@ type keyRead struct {
 func (p *participant) readSnapshot(op *request, target *keyRead, result *Result) ([]byte, blocker) {
 	p.startSnapshotRead(op, target.owned, target.Columns)
 	read := &p.read
-	if writer := p.findPreparedWriter(&target.Read, max(read.Snapshot, read.Reading)); writer != nil {
+	if writer := p.findPreparedWriter(&target.Read, max(read.Snapshot, read.ObservedTimestamp)); writer != nil {
 		if p.mustNotWaitForOutcomes() {
 			p.readsLatest = true
 			return p.readLatest(op, target, result)

@@ -60,7 +60,7 @@ func (e *Engine) DeclareWaiters(priority uint64, lockedKeys [][]byte) (stop func
 				keysByOwner[owner] = append(keysByOwner[owner], key)
 			}
 			for owner, owned := range keysByOwner {
-				e.send(owner, methodDeclareWaiters, &WaitDeclaration{Keys: owned, Coordinator: e.Node, Start: awaited.id.Start, Priority: priority})
+				e.sendMessage(owner, methodDeclareWaiters, &WaitDeclaration{Keys: owned, Coordinator: e.Node, Start: awaited.id.Start, Priority: priority})
 			}
 		}
 	}()

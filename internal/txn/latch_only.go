@@ -27,8 +27,8 @@ type partitionCursor struct {
 	owned     *nodestate.Owned
 }
 
-// locate returns the partition that contains route, or nil. It needs no lock, but only under one is the result current.
-func (p *participant) locate(route []byte) *nodestate.Owned {
+// findPartition returns the partition that contains route, or nil. It needs no lock, but only under one is the result current.
+func (p *participant) findPartition(route []byte) *nodestate.Owned {
 	cursor, directory := &p.cursor, p.engine.directory.Load()
 	if cursor.directory != directory || cursor.owned == nil || !cursor.owned.Range.Span().Contains(route) {
 		*cursor = partitionCursor{directory, directory.Find(route)}
@@ -60,7 +60,7 @@ func (p *participant) findLatchOnlyShard(op *request, result *Result) *shard {
 	case !p.mayRunLatchOnly || op.IsLarge:
 		return nil
 	case len(key) >= keys.PrefixLength:
-		return p.engine.getShard(p.locate(keys.GetRoute(key)))
+		return p.engine.getShard(p.findPartition(keys.GetRoute(key)))
 	case p.isSelfContained(op):
 		return p.shard
 	}
@@ -70,14 +70,14 @@ func (p *participant) findLatchOnlyShard(op *request, result *Result) *shard {
 // isSelfContained reports whether op concerns the whole transaction, which only this node knows. It needs no lock.
 func (p *participant) isSelfContained(op *request) bool {
 	return (op.Kind == Operation_COMMIT || op.Kind == Operation_CONFIRM || op.Kind == Operation_VALIDATE) &&
-		p.homeShard != nil && len(p.txn.remotes) == 0 && len(p.txn.copyUses) == 0
+		p.anchorShard != nil && len(p.txn.remotes) == 0 && len(p.txn.copyUses) == 0
 }
 
 // latchWholeTransaction adds the latches that a latch-only op needs if isSelfContained. It returns false if one is busy, or if
 // another transaction is concerned.
 func (p *participant) latchWholeTransaction(op *request) bool {
 	e := p.engine
-	shards := p.homeShard.locks.GetShardSet() | p.owner.ListShards()
+	shards := p.anchorShard.locks.GetShardSet() | p.owner.ListShards()
 	if op.Kind != Operation_CONFIRM {
 		shards |= p.listReadShards()
 	}

@@ -125,8 +125,8 @@ func (e *Engine) TakeLoad(includesSizes bool) (loads []*cluster.PartitionLoad) {
 	return loads
 }
 
-// ForgetReportedSizes makes TakeLoad report the size of every partition again.
-func (e *Engine) ForgetReportedSizes() {
+// ResetReportedSizes makes TakeLoad report the size of every partition again.
+func (e *Engine) ResetReportedSizes() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, owned := range e.state.Partitions {

@@ -12,7 +12,7 @@ func (e *Engine) ListLockWaits() (waits []*activity.LockWait) {
 	defer e.mu.Unlock()
 	for _, p := range e.listActive() {
 		for _, other := range p.listBlockers() {
-			wait := &activity.LockWait{Node: e.Node, Waiter: p.identify(), Blocker: other.identify()}
+			wait := &activity.LockWait{Node: e.Node, Waiter: p.getIdentity(), Blocker: other.getIdentity()}
 			if p.blocker.entry != nil {
 				wait.Key = bytes.Clone(p.blocker.entry.GetKey())
 			}
@@ -25,7 +25,7 @@ func (e *Engine) ListLockWaits() (waits []*activity.LockWait) {
 	return waits
 }
 
-func (p *participant) identify() *activity.Transaction {
+func (p *participant) getIdentity() *activity.Transaction {
 	if p.awaited != nil {
 		return &activity.Transaction{Coordinator: p.awaited.Coordinator, Priority: p.awaited.Priority}
 	}

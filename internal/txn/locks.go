@@ -67,7 +67,7 @@ func (p *participant) needsCentralToLock(entry *locktable.Entry, lockRequest loc
 // grantLock takes a lock in p.shard that is not blocked, and makes p depend on its predecessors. entry is that of key, or nil.
 func (p *participant) grantLock(entry *locktable.Entry, key []byte, lockRequest locktable.Request) *locktable.Lock {
 	if entry == nil {
-		key = p.retain(key)
+		key = p.retainBytes(key)
 	}
 	return p.grantRetainedLock(entry, key, lockRequest)
 }
@@ -107,7 +107,7 @@ func (p *participant) findBlockingReader(entry *locktable.Entry, key []byte, wri
 		return reader == nil
 	})
 	if reader != nil {
-		reader.revokeLoans(write.Columns)
+		reader.revokeReadLeases(write.Columns)
 		p.enqueueWrite(key, write)
 	} else if hasPreparedReader && needsPriority && len(e.priorityWrites) < maxPriorityWrites {
 		e.priorityWrites = append(e.priorityWrites, priorityWrite{p, bytes.Clone(key), *write, time.Now().Add(writerPriorityDuration)})

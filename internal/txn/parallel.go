@@ -44,7 +44,7 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 			continue
 		}
 		t.fillHeader(&call.op)
-		call.op.Reading = t.round.getReading(call.node)
+		call.op.ObservedTimestamp = t.round.getObservedTimestamp(call.node)
 		call.op.encode()
 		remotes[index].send(&call.op, &call.result, func(err error) {
 			call.err = err
@@ -54,7 +54,7 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 	}
 	var localErr error
 	if index := slices.IndexFunc(calls, func(call *nodeCall) bool { return call.node == t.engine.Node }); index >= 0 {
-		localErr = t.call(ctx, t.engine.Node, &calls[index].op, &calls[index].result)
+		localErr = t.callParticipant(ctx, t.engine.Node, &calls[index].op, &calls[index].result)
 	}
 	for range pendingCount {
 		select {
@@ -122,7 +122,7 @@ func (t *Txn) runOnNodes(ctx context.Context, nodes []uint64, op *Operation) ([]
 
 // joinNodes makes each of nodes that can be reached a participant.
 func (t *Txn) joinNodes(ctx context.Context, nodes []uint64) error {
-	if err := t.settle(ctx); err != nil {
+	if err := t.flushBufferedOperations(ctx); err != nil {
 		return err
 	}
 	return t.callAll(ctx, newNodeCalls(nodes, &Operation{Kind: Operation_JOIN}))
@@ -172,9 +172,9 @@ func (t *Txn) isWideScan(scan *kv.ScanRequest) bool {
 	return !isRedirected && bytes.Compare(keys.GetRoute(scan.Span.End), t.located.End) > 0
 }
 
-// joinOwners takes the reading (I10) of every node that a long scan will reach. A node first contacted in its middle
+// joinOwners takes the observed timestamp (I10) of every node that a long scan will reach. A node first contacted in its middle
 // would find every version since the start uncertain, so on a busy table the scan would never complete. If nothing
-// has been read yet, the snapshot moves above these readings, and no version is uncertain at all.
+// has been read yet, the snapshot moves above these observed timestamps, and no version is uncertain at all.
 func (t *Txn) joinOwners(ctx context.Context, span keys.Span) error {
 	if t.round != nil && len(t.round.missingNodes) == 0 || t.joinedIndex == keys.GetIndex(span.Start) {
 		return nil
@@ -192,7 +192,7 @@ func (t *Txn) joinOwners(ctx context.Context, span keys.Span) error {
 	if err := t.joinNodes(ctx, nodes); err != nil || t.hasOperated {
 		return err
 	}
-	return t.advance(ctx, t.engine.Clock.Now())
+	return t.advanceSnapshot(ctx, t.engine.Clock.Now())
 }
 
 // ScanParallel implements kv.Txn. It reads in rounds of one batch per node, so that visit runs while no
@@ -216,7 +216,7 @@ func (t *Txn) ScanParallel(ctx context.Context, scan *kv.ScanRequest, reduction 
 		}
 		return err
 	}
-	t.noteHome(keys.GetRoute(scan.Span.Start), false)
+	t.recordAnchor(keys.GetRoute(scan.Span.Start), false)
 	if err := t.joinOwners(ctx, scan.Span); err != nil {
 		return err
 	}
@@ -263,7 +263,7 @@ func (t *Txn) ScanParallel(ctx context.Context, scan *kv.ScanRequest, reduction 
 
 // scanRound reads one batch from each of owners. A result that is not OK has read nothing and can be tried again.
 func (t *Txn) scanRound(ctx context.Context, scan *kv.ScanRequest, reduction []byte, owners []ownerSpans) ([]*nodeCall, error) {
-	if err := t.settle(ctx); err != nil {
+	if err := t.flushBufferedOperations(ctx); err != nil {
 		return nil, err
 	}
 	calls := make([]*nodeCall, len(owners))

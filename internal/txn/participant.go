@@ -39,7 +39,7 @@ type request struct {
 	conditions    []row.Condition
 	keyConditions []kv.KeyCondition
 	deltas        []kv.Delta
-	receipt       kv.Receipt
+	requestRecord kv.RequestRecord
 	// expectedCount is the number of keys or writes of an operation that may be sent speculatively.
 	expectedCount int
 	// preceding holds the buffered operations that have yet to run before this one.
@@ -61,8 +61,8 @@ type participant struct {
 	conn *rpc.Conn
 
 	snapshot hlc.Timestamp
-	// reading is this node's clock at first contact (I10).
-	reading hlc.Timestamp
+	// observedTimestamp is this node's clock at first contact (I10).
+	observedTimestamp hlc.Timestamp
 	// proofStart is the time after which the node must prove that it was unfenced (I5).
 	proofStart hlc.Timestamp
 	// observedStamp is at or above the stamp of every record that the transaction has observed.
@@ -90,9 +90,9 @@ type participant struct {
 	commit      hlc.Timestamp
 	// failure says why the participant ended without committing.
 	failure *kv.RetryError
-	// activeIndex is the position in the activeList of homeShard, or else of the engine.
+	// activeIndex is the position in the activeList of anchorShard, or else of the engine.
 	activeIndex int
-	homeShard   *shard
+	anchorShard *shard
 	buffers     *participantBuffers
 	// mayBeReferenced is set once code under the central mutex may have kept a pointer to p. isUnreferenced is set if p has ended
 	// before that.
@@ -103,8 +103,8 @@ type participant struct {
 	outcomeCallbacks []func()
 	// pendingQueries holds the vote queries that wait for the running operation.
 	pendingQueries []rpc.Request
-	// loan is set if the participant stands for a read copy on another node.
-	loan *loan
+	// readLease is set if the participant stands for a read copy on another node.
+	readLease *readLease
 
 	isRunning, isRerunnable, hasFixedSnapshot bool
 	// Only the participant's own operations change mayRunLatchOnly, under the central mutex.
@@ -161,12 +161,12 @@ func (p *participant) start() {
 	p.owner.Transaction = p
 	p.acquireBuffers()
 	e.recordPeer(p.id.Coordinator)
-	p.reading = e.Log.StartRead()
-	p.proofStart = p.reading
+	p.observedTimestamp = e.Log.StartRead()
+	p.proofStart = p.observedTimestamp
 	p.observedStamp = e.catalog.lastChange
 	if p.isLatchOnly {
-		p.homeShard = p.shard
-		p.homeShard.active.add(p)
+		p.anchorShard = p.shard
+		p.anchorShard.active.add(p)
 	} else {
 		e.centralActive.add(p)
 	}
@@ -195,9 +195,9 @@ func (p *participant) release(failure *kv.RetryError) {
 	if p.cancelFetch != nil {
 		p.cancelFetch()
 	}
-	if p.homeShard != nil {
-		p.latchShards(p.homeShard.locks.GetShardSet())
-		p.homeShard.active.remove(p)
+	if p.anchorShard != nil {
+		p.latchShards(p.anchorShard.locks.GetShardSet())
+		p.anchorShard.active.remove(p)
 	} else {
 		e.centralActive.remove(p)
 	}
@@ -233,8 +233,8 @@ func (p *participant) getBarrier() wal.Barrier {
 	return barrier
 }
 
-// retain returns a copy of data that never changes.
-func (p *participant) retain(data []byte) []byte {
+// retainBytes returns a copy of data that never changes.
+func (p *participant) retainBytes(data []byte) []byte {
 	if len(data) > cap(p.arena)-len(p.arena) {
 		p.arena = make([]byte, 0, max(len(data), min(2*cap(p.arena), 64<<10), 128))
 	}
@@ -258,8 +258,8 @@ func (p *participant) beginOperation(op *request) {
 	p.hasLocksElsewhere = op.HasLocks
 	p.readsLatest = op.ReadsLatest
 	p.isProvisional = op.IsProvisional
-	if op.Reading != 0 {
-		p.reading = min(p.reading, op.Reading)
+	if op.ObservedTimestamp != 0 {
+		p.observedTimestamp = min(p.observedTimestamp, op.ObservedTimestamp)
 		p.hasFixedSnapshot = true
 	}
 	if op.Kind == Operation_PREPARE && p.txn == nil {
@@ -312,8 +312,8 @@ func (p *participant) runOperation(ctx context.Context, op *request, result *Res
 	return err
 }
 
-// step makes as much progress as it can without waiting, and returns what it must wait for.
-func (p *participant) step(op *request, result *Result) blocker {
+// runStep makes as much progress as it can without waiting, and returns what it must wait for.
+func (p *participant) runStep(op *request, result *Result) blocker {
 	switch {
 	case result.Status != Result_OK:
 		return blocker{}
@@ -323,7 +323,7 @@ func (p *participant) step(op *request, result *Result) blocker {
 		return blocker{needsCentral: true}
 	case op.IsLarge && p.spill == nil:
 		p.ensureSpill()
-		return p.step(op, result)
+		return p.runStep(op, result)
 	case p.memoryBytes > p.engine.MaxTransactionBytes && isAccess(op.Kind):
 		result.Status = Result_TOO_LARGE
 		result.Count = p.engine.MaxTransactionBytes
@@ -337,24 +337,24 @@ func (p *participant) step(op *request, result *Result) blocker {
 	}
 	switch op.Kind {
 	case Operation_GET:
-		return p.get(op, result)
+		return p.getRows(op, result)
 	case Operation_SCAN:
 		return p.scanSpans(op, result)
 	case Operation_WRITE:
-		return p.write(op, result)
+		return p.applyWrites(op, result)
 	case Operation_ADD:
-		return p.add(op, result)
+		return p.addDelta(op, result)
 	case Operation_VALIDATE:
 		p.engine.Clock.Observe(op.Target)
-		return p.validate(op.Target, result)
+		return p.validateReads(op.Target, result)
 	case Operation_ROLLBACK_TO:
-		p.rollBackTo(op.Before, op.ForgetsReads)
+		p.rollBackTo(op.Before, op.DiscardsReads)
 	case Operation_CONFIRM:
-		return p.confirm(op, result)
+		return p.confirmResults(op, result)
 	case Operation_CLAIM:
-		return p.claim(op, result)
+		return p.claimKeys(op, result)
 	case Operation_UNLOCK:
-		p.unlock(op, result)
+		p.unlockKeys(op, result)
 	case Operation_WAIT_FOR_DEPENDENCIES:
 		return p.waitForDependencies(op, result)
 	case Operation_JOIN:
@@ -368,8 +368,8 @@ func (p *participant) step(op *request, result *Result) blocker {
 	return blocker{}
 }
 
-// confirm leaves the wait for getBarrier to its caller.
-func (p *participant) confirm(op *request, result *Result) blocker {
+// confirmResults leaves the wait for getBarrier to its caller.
+func (p *participant) confirmResults(op *request, result *Result) blocker {
 	if next := p.confirmCatalog(result); !next.isZero() {
 		return next
 	}
@@ -425,7 +425,7 @@ var (
 // is complete with NOT_OWNER, or the step must start again. It may run latch-only.
 func (p *participant) findOwned(key []byte, result *Result) (owned *nodestate.Owned, next blocker) {
 	route := keys.GetRoute(key)
-	return p.useOwned(p.locate(route), route, result)
+	return p.useOwned(p.findPartition(route), route, result)
 }
 
 func (p *participant) useOwned(owned *nodestate.Owned, route []byte, result *Result) (*nodestate.Owned, blocker) {

@@ -20,7 +20,7 @@ func (p *participant) isInteractiveWriter() bool {
 
 // isAwaitedByMoves reports whether p postpones the moves of what it has read or locked.
 func (p *participant) isAwaitedByMoves() bool {
-	return p.isInteractiveWriter() && p.loan == nil && p.spill == nil && len(p.pinnedKeys) == 0 && len(p.reads) <= maxAwaitedReadCount
+	return p.isInteractiveWriter() && p.readLease == nil && p.spill == nil && len(p.pinnedKeys) == 0 && len(p.reads) <= maxAwaitedReadCount
 }
 
 func isPostponed(c *closingRoutes) bool { return c.isPostponed }

@@ -138,7 +138,7 @@ func (t *Txn) yieldLocks(ctx context.Context, key []byte, op *request, isIndexCa
 
 // loadRows reads the latest versions of the rows of op, with all columns. ok is false if they cannot predict op.
 func (e *Engine) loadRows(ctx context.Context, op *Operation) (entries []kv.Entry, complete keys.Span, ok bool) {
-	reader, err := e.begin(ctx, kv.Options{MayTakeOverLocks: true, IsRerunnable: true, OwnerDeadline: time.Now().Add(connectTimeout)}, false)
+	reader, err := e.beginTransaction(ctx, kv.Options{MayTakeOverLocks: true, IsRerunnable: true, OwnerDeadline: time.Now().Add(connectTimeout)}, false)
 	if err != nil {
 		return nil, complete, false
 	}
@@ -180,8 +180,8 @@ func encodeReadResult(op *request, result *Result) []byte {
 	return encoded
 }
 
-// notePredictedWrite keeps write for publishWrites if its index is cached.
-func (t *Txn) notePredictedWrite(write nodestate.Write) {
+// recordPredictedWrite keeps write for publishWrites if its index is cached.
+func (t *Txn) recordPredictedWrite(write nodestate.Write) {
 	if t.engine.predictions.isActive(write.Key) && len(t.predictions.writes) < maxPredictedRows && len(write.Value) <= maxPredictedBytes {
 		write.Key = bytes.Clone(write.Key)
 		write.Value = bytes.Clone(write.Value)

@@ -31,7 +31,7 @@ func (t *Txn) Prefetch(batch [][]byte) {
 		return
 	}
 	for _, owner := range slices.Sorted(maps.Keys(remoteKeys)) {
-		e.send(owner, methodPrefetch, &Prefetch{Keys: remoteKeys[owner]})
+		e.sendMessage(owner, methodPrefetch, &Prefetch{Keys: remoteKeys[owner]})
 	}
 }
 

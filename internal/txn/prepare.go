@@ -20,7 +20,7 @@ func (p *participant) logWrites(op *request, result *Result) blocker {
 	if p.isLatchOnly && p.mayHaveReaders() {
 		return blocker{needsCentral: true}
 	}
-	next := p.validate(hlc.Max, result)
+	next := p.validateReads(hlc.Max, result)
 	var preparedReaders []*participant
 	if next.isZero() && result.Status == Result_OK && !p.isLatchOnly {
 		preparedReaders, next.other = p.findReaders()
@@ -71,7 +71,7 @@ func (p *participant) appendWrites(op *request, size int) hlc.Timestamp {
 	}
 	if op.Kind == Operation_COMMIT {
 		record := &p.txn.commitRecord
-		*record = nodestate.Record{Writes: writes, Ingests: p.spill.listIngests(), RequestId: op.receipt.RequestID, Result: op.receipt.Result}
+		*record = nodestate.Record{Writes: writes, Ingests: p.spill.listIngests(), RequestId: op.requestRecord.RequestID, Result: op.requestRecord.Result}
 		commit := p.appendCommit(record)
 		// Locks are released before the record is durable: whatever depends on it is later in the same log.
 		p.endCommitted(commit)
@@ -79,7 +79,7 @@ func (p *participant) appendWrites(op *request, size int) hlc.Timestamp {
 	}
 	p.markPrepared(e.appendRecord(&nodestate.Record{
 		Kind: nodestate.Record_PREPARE, Writes: writes, Ingests: p.spill.listIngests(),
-		RequestId: bytes.Clone(op.receipt.RequestID), Result: bytes.Clone(op.receipt.Result),
+		RequestId: bytes.Clone(op.requestRecord.RequestID), Result: bytes.Clone(op.requestRecord.Result),
 		Coordinator: p.id.Coordinator, Start: p.id.Start, Participants: op.Participants, Dependencies: p.listDependencies(),
 	}))
 	return p.proposal
@@ -134,7 +134,7 @@ func (p *participant) findReaders() (preparedReaders []*participant, blockingRea
 		if write := lock.GetWrite(); write != nil {
 			p.engine.locks.VisitReaders(&p.owner, lock.GetEntry(), lock.GetKey(), write, true, visit)
 			if blockingReader != nil {
-				blockingReader.revokeLoans(write.Columns)
+				blockingReader.revokeReadLeases(write.Columns)
 				p.enqueueWrite(lock.GetKey(), write)
 				return nil, blockingReader
 			}
@@ -148,7 +148,7 @@ func (p *participant) findReaders() (preparedReaders []*participant, blockingRea
 		return p.findReaders()
 	}
 	blockingReader = p.findSpillReader()
-	blockingReader.revokeLoans(row.AllColumns)
+	blockingReader.revokeReadLeases(row.AllColumns)
 	return preparedReaders, blockingReader
 }
 
@@ -174,7 +174,7 @@ func (p *participant) markPrepared(proposal hlc.Timestamp) {
 	locks.ReleaseRanges(&p.owner, isImplicitRange)
 	for _, tracked := range p.reads {
 		if key := tracked.Span.Start; tracked.Span.End == nil {
-			p.enterShard(p.locate(keys.GetRoute(key)))
+			p.enterShard(p.findPartition(keys.GetRoute(key)))
 			p.shard.locks.Grant(&p.owner, p.shard.locks.Find(key), key, locktable.Request{Mode: locktable.Shared, Columns: tracked.Columns})
 		} else {
 			locks.GrantRange(&p.owner, locktable.Range{Read: tracked.Read})

@@ -23,7 +23,7 @@ func (e *Engine) CallOwner(ctx context.Context, key []byte, arguments []int64) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, unavailableTimeout)
 	defer cancel()
-	conn, err := e.connect(ctx, owner)
+	conn, err := e.connectToNode(ctx, owner)
 	if err != nil {
 		return nil, err
 	}

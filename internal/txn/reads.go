@@ -108,9 +108,9 @@ func (p *participant) dropReadsSince(savepoint uint32) {
 }
 
 func (p *participant) retainSpan(span keys.Span) keys.Span {
-	span.Start = p.retain(span.Start)
+	span.Start = p.retainBytes(span.Start)
 	if span.End != nil {
-		span.End = p.retain(span.End)
+		span.End = p.retainBytes(span.End)
 	}
 	return span
 }

@@ -73,12 +73,12 @@ func (e *Engine) retainFixedSnapshots(view *cluster.View) {
 	state.byCoordinator[e.Node] = receivedRetention{snapshots, now}
 	for _, node := range view.Nodes {
 		if node.Id != e.Node && node.IsLive() {
-			e.send(node.Id, methodRetainVersions, &Retention{Coordinator: e.Node, Snapshots: snapshots})
+			e.sendMessage(node.Id, methodRetainVersions, &Retention{Coordinator: e.Node, Snapshots: snapshots})
 		}
 	}
 }
 
-func (t *Txn) noteOperation() {
+func (t *Txn) recordOperation() {
 	if t.round != nil {
 		t.hasNewOperation.Store(true)
 	}

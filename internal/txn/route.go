@@ -58,7 +58,7 @@ func (t *Txn) listNodes(matches func(*remote) bool) []uint64 {
 }
 
 func (t *Txn) fillHeader(op *request) {
-	t.noteOperation()
+	t.recordOperation()
 	op.HasLocks = t.hasLocks
 	op.ReadsLatest = t.readsLatest()
 	op.IsInteractive = t.options.ReadsProvisionally
@@ -77,15 +77,15 @@ func (t *Txn) fillHeader(op *request) {
 	op.MayTakeOver = t.options.MayTakeOverLocks && t.lockTimeout == 0
 }
 
-// call runs op at the participant on node. An unreachable node that is not a participant yet answers NOT_OWNER.
-func (t *Txn) call(ctx context.Context, node uint64, op *request, result *Result) error {
+// callParticipant runs op at the participant on node. An unreachable node that is not a participant yet answers NOT_OWNER.
+func (t *Txn) callParticipant(ctx context.Context, node uint64, op *request, result *Result) error {
 	if t.isFinished {
 		return errFinished
 	} else if err := cmp.Or(t.failure, t.conflict); err != nil {
 		return err
 	}
 	t.fillHeader(op)
-	op.Reading = t.round.getReading(node)
+	op.ObservedTimestamp = t.round.getObservedTimestamp(node)
 	var err error
 	if node == t.engine.Node {
 		err = t.local.runLocalOperation(ctx, op, result)
@@ -116,7 +116,7 @@ func (t *Txn) findRemote(ctx context.Context, node uint64) *remote {
 	if index := slices.IndexFunc(t.remotes, func(r *remote) bool { return r.node == node }); index >= 0 {
 		return t.remotes[index]
 	}
-	conn, err := e.connect(ctx, node)
+	conn, err := e.connectToNode(ctx, node)
 	if err != nil || conn.Context().Err() != nil {
 		return nil
 	}
@@ -187,7 +187,7 @@ func (t *Txn) recordReply(r *remote, isAccess bool, result *Result) {
 	r.hasReads = result.HasReads
 	r.needsConfirm = r.hasServed && !result.IsConfirmed
 	if result.Status == Result_RETRY && result.Hint != nil { // a buffered operation found its partition gone
-		t.engine.Cluster.Learn(result.Hint)
+		t.engine.Cluster.UpdateRouteCache(result.Hint)
 		t.located = nil
 	}
 }
@@ -237,15 +237,15 @@ func (t *Txn) newResult() *Result {
 // runAt runs an operation that concerns no particular key.
 func (t *Txn) runAt(ctx context.Context, node uint64, op *request) (*Result, error) {
 	result := t.newResult()
-	if err := t.call(ctx, node, op, result); err != nil {
+	if err := t.callParticipant(ctx, node, op, result); err != nil {
 		return nil, err
 	}
 	return result, t.convertStatus(result)
 }
 
-// attempt sends op to owner, the presumed owner of route, and deals with a snapshot that must advance or
+// attemptAtOwner sends op to owner, the presumed owner of route, and deals with a snapshot that must advance or
 // a partition that is elsewhere. isComplete is false if the remaining keys must be sent again.
-func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *request, deadline *time.Time) (result *Result, isComplete bool, err error) {
+func (t *Txn) attemptAtOwner(ctx context.Context, owner uint64, route []byte, op *request, deadline *time.Time) (result *Result, isComplete bool, err error) {
 	e := t.engine
 	if owner != e.Node && t.options.Redirect && !t.hasOperated {
 		return nil, false, &kv.RedirectError{Route: bytes.Clone(route)}
@@ -253,7 +253,7 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 	result = t.newResult()
 	if owner != e.Node && (t.readCachedRows(owner, op, result) || t.bufferOperation(owner, op, result)) {
 		t.hasOperated = true
-		t.noteOperation()
+		t.recordOperation()
 		return result, true, nil
 	}
 	if owner != e.Node {
@@ -264,7 +264,7 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 			return result, true, nil
 		}
 	}
-	if err := t.call(ctx, owner, op, result); err != nil {
+	if err := t.callParticipant(ctx, owner, op, result); err != nil {
 		return nil, false, err
 	}
 	t.hasOperated = t.hasOperated || result.Status != Result_NOT_OWNER || result.DoneCount > 0
@@ -282,7 +282,7 @@ func (t *Txn) attempt(ctx context.Context, owner uint64, route []byte, op *reque
 	case Result_NOT_OWNER:
 		t.located = nil
 		if result.Hint != nil && owner != e.Node {
-			e.Cluster.Learn(result.Hint)
+			e.Cluster.UpdateRouteCache(result.Hint)
 		}
 		if result.DoneCount == 0 {
 			err = t.waitForOwner(ctx, owner, route, deadline)
@@ -345,7 +345,7 @@ func (t *Txn) locateOwner(route []byte) uint64 {
 func (t *Txn) runAtOwner(ctx context.Context, route []byte, op *request) (*Result, error) {
 	var deadline time.Time
 	for {
-		result, isComplete, err := t.attempt(ctx, t.locateOwner(route), route, op, &deadline)
+		result, isComplete, err := t.attemptAtOwner(ctx, t.locateOwner(route), route, op, &deadline)
 		if isComplete || err != nil {
 			return result, err
 		}
@@ -360,7 +360,7 @@ func (t *Txn) runBatch(ctx context.Context, count int, isLock bool, getKey func(
 	if count == 0 {
 		return nil
 	}
-	t.noteHome(keys.GetRoute(getKey(0)), isLock)
+	t.recordAnchor(keys.GetRoute(getKey(0)), isLock)
 	t.sampleBatch(count, isLock, getKey)
 	t.acquireScratch()
 	pending := slices.Grow(t.indexBuffer[:0], count)
@@ -377,7 +377,7 @@ func (t *Txn) runInSeries(ctx context.Context, pending []int, getKey func(int) [
 	var deadline time.Time
 	for len(pending) > 0 {
 		owner, group := t.groupByOwner(pending, getKey)
-		result, _, err := t.attempt(ctx, owner, keys.GetRoute(getKey(group[0])), build(group), &deadline)
+		result, _, err := t.attemptAtOwner(ctx, owner, keys.GetRoute(getKey(group[0])), build(group), &deadline)
 		if result != nil {
 			collect(group, result)
 		}

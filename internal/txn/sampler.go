@@ -27,9 +27,9 @@ type transactionSampler struct {
 	credit int
 }
 
-// sampleUse must precede the first assignment of t.homeRoute.
+// sampleUse must precede the first assignment of t.anchorRoute.
 func (t *Txn) sampleUse(route []byte, isLock bool) {
-	if remainingCount := &t.engine.sampler.remainingCount; t.homeRoute == nil && remainingCount.Load() > 0 {
+	if remainingCount := &t.engine.sampler.remainingCount; t.anchorRoute == nil && remainingCount.Load() > 0 {
 		remainingCount.Add(-1)
 		t.sample = &cluster.TransactionSample{}
 	}

@@ -11,11 +11,11 @@ func TestSampleIsReportedOnlyWithAllItsRoutes(t *testing.T) {
 	e := newTestEngine(t)
 	e.sampler.takeEnded(4)
 	txn := beginTestTxn(t, e)
-	txn.noteHome([]byte("first"), true)
+	txn.recordAnchor([]byte("first"), true)
 	for range 100 {
 		require.Empty(t, e.sampler.takeEnded(4))
 	}
-	txn.noteHome([]byte("second"), true)
+	txn.recordAnchor([]byte("second"), true)
 	txn.Rollback()
 	samples := e.sampler.takeEnded(4)
 	require.Len(t, samples, 1)

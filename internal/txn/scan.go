@@ -101,8 +101,8 @@ func (s *scanner) isBefore(a, b []byte) bool {
 	return bytes.Compare(a, b) < 0
 }
 
-// emit returns false once the batch is full.
-func (s *scanner) emit(key, value []byte) bool {
+// emitRow returns false once the batch is full.
+func (s *scanner) emitRow(key, value []byte) bool {
 	if !s.op.matchesRow(key, value) {
 		return true
 	}
@@ -168,10 +168,10 @@ func (p *participant) readAhead(op *request, owned *nodestate.Owned) {
 func (s *scanner) emitPending(stored []byte) bool {
 	next := s.pending[0]
 	s.pending = s.pending[1:]
-	return s.emit(next.key, next.write.ApplyTo(next.entry.ApplyPrepared(stored, s.read.Columns)))
+	return s.emitRow(next.key, next.write.ApplyTo(next.entry.ApplyPrepared(stored, s.read.Columns)))
 }
 
-func (s *scanner) visit(key, value []byte) bool {
+func (s *scanner) visitRow(key, value []byte) bool {
 	for len(s.pending) > 0 && s.isBefore(s.pending[0].key, key) {
 		if !s.emitPending(nil) {
 			return false
@@ -180,11 +180,11 @@ func (s *scanner) visit(key, value []byte) bool {
 	if len(s.pending) > 0 && bytes.Equal(s.pending[0].key, key) {
 		return s.emitPending(value)
 	}
-	return s.emit(key, value)
+	return s.emitRow(key, value)
 }
 
-// truncate returns the part of span up to and including key, in scan order.
-func (s *scanner) truncate(span keys.Span, key []byte) keys.Span {
+// truncateSpan returns the part of span up to and including key, in scan order.
+func (s *scanner) truncateSpan(span keys.Span, key []byte) keys.Span {
 	if s.op.IsReverse {
 		return keys.Span{Start: key, End: span.End}
 	}
@@ -212,7 +212,7 @@ func (s *scanner) collectOwn(span keys.Span) keys.Span {
 		if write := own.GetWriteBefore(s.op.Before); write != nil {
 			s.pending = append(s.pending, pendingRow{key: own.GetKey(), write: write})
 			if len(s.pending) > s.limit+16 {
-				covered = s.truncate(span, own.GetKey())
+				covered = s.truncateSpan(span, own.GetKey())
 				return false
 			}
 		}
@@ -226,8 +226,8 @@ func (s *scanner) collectOwn(span keys.Span) keys.Span {
 	return covered
 }
 
-// subtract returns the part of span that precedes unread, in scan order.
-func (s *scanner) subtract(span, unread keys.Span) keys.Span {
+// subtractSpan returns the part of span that precedes unread, in scan order.
+func (s *scanner) subtractSpan(span, unread keys.Span) keys.Span {
 	switch {
 	case unread.IsEmpty():
 	case s.op.IsReverse:
@@ -253,7 +253,7 @@ func (s *scanner) collectSpilled(span keys.Span) (covered keys.Span, ok bool) {
 		return len(s.pending) <= s.limit
 	})
 	s.pending = append(s.pending, inMemory...)
-	return s.subtract(span, unread), ok
+	return s.subtractSpan(span, unread), ok
 }
 
 func (s *scanner) includesPreparedWrites() bool {
@@ -285,13 +285,13 @@ func (s *scanner) collectPrepared(span keys.Span) keys.Span {
 	}
 	s.pending = append(s.pending, own...)
 	if len(s.preparedRows) == maxPreparedRows {
-		return s.truncate(span, s.preparedRows[maxPreparedRows-1].key)
+		return s.truncateSpan(span, s.preparedRows[maxPreparedRows-1].key)
 	}
 	return span
 }
 
-// scan reads one batch from the partition at the leading end of the span.
-func (p *participant) scan(op *request, result *Result) blocker {
+// scanBatch reads one batch from the partition at the leading end of the span.
+func (p *participant) scanBatch(op *request, result *Result) blocker {
 	mode, columns := p.getScanMode(op), getReadColumns(op)
 	if mode == lockingScan && p.isLatchOnly {
 		return blocker{needsCentral: true}
@@ -340,22 +340,22 @@ func (p *participant) scan(op *request, result *Result) blocker {
 		read.Filter = keyFilter{s.read.Predicate}
 	}
 	s.openGap(covered)
-	unread, ok := owned.Scan(read, covered, op.IsReverse, s.visit)
+	unread, ok := owned.Scan(read, covered, op.IsReverse, s.visitRow)
 	for callCount := 1; ok && s.lastKey == nil && !unread.IsEmpty() && op.Limit == 0 && callCount < p.scaleBatchBound(op, maxScanCalls); callCount++ {
-		unread, ok = owned.Scan(read, unread, op.IsReverse, s.visit)
+		unread, ok = owned.Scan(read, unread, op.IsReverse, s.visitRow)
 	}
 	s.closeGap()
 	if s.gap.isInvalid {
 		return blocker{hasChangedLatch: true}
 	}
 	if s.lastKey == nil {
-		covered = s.subtract(covered, unread)
+		covered = s.subtractSpan(covered, unread)
 	}
 	for s.lastKey == nil && len(s.pending) > 0 && covered.Contains(s.pending[0].key) {
 		s.emitPending(nil)
 	}
 	if s.lastKey != nil {
-		covered = s.truncate(covered, s.lastKey)
+		covered = s.truncateSpan(covered, s.lastKey)
 	} else if !ok && len(result.Keys) == 0 && (op.Limit > 0 && !op.IsCountOnly || covered.IsEmpty()) {
 		p.readAhead(op, owned)
 		return blocker{isMiss: true}

@@ -41,11 +41,11 @@ func (s *scanner) protectBatch(owned *nodestate.Owned) blocker {
 
 func (s *scanner) acceptSnapshotBatch(owned *nodestate.Owned) blocker {
 	p := s.p
-	writer := p.findPreparedWriter(&s.read, max(p.read.Snapshot, p.read.Reading))
+	writer := p.findPreparedWriter(&s.read, max(p.read.Snapshot, p.read.ObservedTimestamp))
 	switch {
 	case writer != nil && p.mustNotWaitForOutcomes():
 		p.readsLatest = true
-		return p.scan(s.op, s.result)
+		return p.scanBatch(s.op, s.result)
 	case writer != nil:
 		return blocker{other: writer}
 	case p.acceptSnapshotRead(owned, s.result):

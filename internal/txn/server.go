@@ -19,7 +19,7 @@ func (e *Engine) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, methodReadClock, e.handleClockRequest)
 	rpc.HandleInline(handlers, methodRetainVersions, e.handleRetention)
 	rpc.Handle(handlers, methodCallProcedure, e.runProcedure)
-	rpc.HandleInline(handlers, methodBorrow, e.handleBorrow)
+	rpc.HandleInline(handlers, methodReadLease, e.handleReadLeaseRequest)
 	rpc.HandleInline(handlers, vote.MethodRevoke, e.handleRevocation)
 }
 
@@ -169,6 +169,6 @@ func (e *Engine) handleOutcome(call rpc.Request, outcome *Outcome) {
 	e.mu.LockCentral()
 	defer e.mu.Unlock()
 	if p := e.distributed[vote.TransactionID{Coordinator: outcome.Coordinator, Start: outcome.Start}]; p != nil && p.conn == call.Conn {
-		p.decide(outcome.CommitTimestamp, errEnded)
+		p.applyOutcome(outcome.CommitTimestamp, errEnded)
 	}
 }

@@ -87,7 +87,7 @@ func (t *Txn) getShared(ctx context.Context, op *request) ([]byte, error) {
 
 // adoptSharedRead leaves t as if it had run op itself at the snapshot of read.
 func (t *Txn) adoptSharedRead(ctx context.Context, op *request, read *sharedRead) error {
-	if err := t.advance(ctx, read.snapshot); err != nil {
+	if err := t.advanceSnapshot(ctx, read.snapshot); err != nil {
 		return err
 	}
 	t.local.observedStamp = max(t.local.observedStamp, read.observedStamp)
@@ -115,7 +115,7 @@ func (e *Engine) runSharedRead(shared *sharedRow) {
 	shared.startedAt = time.Now()
 	shared.mu.Unlock()
 	defer close(read.done)
-	reader, err := e.begin(e.ctx, kv.Options{Redirect: true, IsRerunnable: true}, false)
+	reader, err := e.beginTransaction(e.ctx, kv.Options{Redirect: true, IsRerunnable: true}, false)
 	if err != nil {
 		read.err = err
 		return

@@ -11,8 +11,8 @@ import (
 	"spate/internal/kv"
 )
 
-// advance moves the snapshot to target, if every read so far still holds there.
-func (t *Txn) advance(ctx context.Context, target hlc.Timestamp) error {
+// advanceSnapshot moves the snapshot to target, if every read so far still holds there.
+func (t *Txn) advanceSnapshot(ctx context.Context, target hlc.Timestamp) error {
 	if target <= t.snapshot {
 		return nil
 	}
@@ -65,7 +65,7 @@ func (t *Txn) requireSnapshot(ctx context.Context, target hlc.Timestamp) error {
 		t.requiredSnapshot = max(t.requiredSnapshot, target)
 		return nil
 	}
-	return t.advance(ctx, target)
+	return t.advanceSnapshot(ctx, target)
 }
 
 // FixSnapshot implements kv.Txn.
@@ -80,7 +80,7 @@ func (t *Txn) FixSnapshot(ctx context.Context) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if err := t.advance(ctx, round.clock); err != nil {
+	if err := t.advanceSnapshot(ctx, round.clock); err != nil {
 		return err
 	}
 	e.runLocked(func() {
@@ -144,5 +144,5 @@ func (t *Txn) resolveUncertainty(ctx context.Context, node uint64, target hlc.Ti
 			return nil
 		}
 	}
-	return t.advance(ctx, target)
+	return t.advanceSnapshot(ctx, target)
 }

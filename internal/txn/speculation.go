@@ -149,9 +149,9 @@ func (t *Txn) addBufferedRemotes(ctx context.Context) error {
 	return nil
 }
 
-// settle runs the buffered operations, on all their nodes at once, and dooms the transaction unless each has
+// flushBufferedOperations runs the buffered operations, on all their nodes at once, and dooms the transaction unless each has
 // its expected result.
-func (t *Txn) settle(ctx context.Context) error {
+func (t *Txn) flushBufferedOperations(ctx context.Context) error {
 	if len(t.speculation.buffered) == 0 {
 		return nil
 	} else if t.isFinished {
@@ -197,7 +197,7 @@ func (t *Txn) settle(ctx context.Context) error {
 			t.engine.predictions.recordOutcome(t.predictions.indexes, false)
 		}
 	}
-	return cmp.Or(t.conflict, t.advance(ctx, advanceTo))
+	return cmp.Or(t.conflict, t.advanceSnapshot(ctx, advanceTo))
 }
 
 // stepPreceding runs the buffered operations that op carries. With a prepare they wait for no transaction and no
@@ -208,7 +208,7 @@ func (p *participant) stepPreceding(op *request, result *Result) blocker {
 	}
 	for ; len(op.preceding) > 0 && result.Status == Result_OK; op.preceding = op.preceding[1:] {
 		current := &op.preceding[0]
-		next := p.step(&current.request, &current.result)
+		next := p.runStep(&current.request, &current.result)
 		if !next.isZero() && (op.Kind != Operation_PREPARE || p.isLatchOnly || next.isMiss || next.isSpill) {
 			return next
 		}
@@ -225,7 +225,7 @@ func (p *participant) stepPreceding(op *request, result *Result) blocker {
 			return result.fail(errSpeculation)
 		}
 	}
-	return p.step(op, result)
+	return p.runStep(op, result)
 }
 
 func (o *precedingOperation) hasExpectedResult() bool {

@@ -79,15 +79,15 @@ type Txn struct {
 	// located is the range of the last route, which the next one usually shares.
 	located *cluster.Range
 
-	catalog    catalogUse
-	homeRoute  []byte
-	isHomeLock bool
-	statistics kv.Statistics
+	catalog      catalogUse
+	anchorRoute  []byte
+	isAnchorLock bool
+	statistics   kv.Statistics
 
 	// sample is nil unless the transaction is in the load report.
 	sample *cluster.TransactionSample
 
-	homeBuffer [24]byte
+	anchorBuffer [24]byte
 	// scratch is set by newRequest.
 	*scratch
 
@@ -135,7 +135,7 @@ var errFinished = errors.New("transaction has already ended")
 
 // Begin implements kv.DB.
 func (e *Engine) Begin(ctx context.Context, options kv.Options) (kv.Txn, error) {
-	t, err := e.begin(ctx, options, true)
+	t, err := e.beginTransaction(ctx, options, true)
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +148,7 @@ func (e *Engine) Begin(ctx context.Context, options kv.Options) (kv.Txn, error) 
 	return &handle{Txn: t}, nil
 }
 
-func (e *Engine) begin(ctx context.Context, options kv.Options, needsCatalog bool) (*Txn, error) {
+func (e *Engine) beginTransaction(ctx context.Context, options kv.Options, needsCatalog bool) (*Txn, error) {
 	defer exitOnPanic()
 	t := txnPool.Get().(*Txn)
 	t.engine = e
@@ -161,15 +161,15 @@ func (e *Engine) begin(ctx context.Context, options kv.Options, needsCatalog boo
 	p.lockForStart(t.lastShardIndex)
 	p.start()
 	p.allowLatchOnlySteps()
-	t.snapshot = p.reading
-	p.snapshot = p.reading
-	p.id = vote.TransactionID{Coordinator: e.Node, Start: p.reading}
-	p.owner.Priority = cmp.Or(options.Priority, p.reading)
-	isCatalogSettled := e.catalog.isSettled()
+	t.snapshot = p.observedTimestamp
+	p.snapshot = p.observedTimestamp
+	p.id = vote.TransactionID{Coordinator: e.Node, Start: p.observedTimestamp}
+	p.owner.Priority = cmp.Or(options.Priority, p.observedTimestamp)
+	isCatalogCurrent := e.catalog.isCurrent()
 	t.catalog.committed = e.catalog.current
-	t.catalog.stamp = p.reading
+	t.catalog.stamp = p.observedTimestamp
 	p.unlockAfterStart()
-	if needsCatalog && !isCatalogSettled {
+	if needsCatalog && !isCatalogCurrent {
 		waitCtx, cancel := context.WithTimeoutCause(ctx, unavailableTimeout, errUnavailable)
 		defer cancel()
 		if err := t.refreshCatalog(waitCtx); err != nil {
@@ -225,17 +225,17 @@ func (t *Txn) newGetRequest(batch [][]byte, options *kv.ReadOptions) *request {
 	return op
 }
 
-func (t *Txn) noteHome(route []byte, isLock bool) {
+func (t *Txn) recordAnchor(route []byte, isLock bool) {
 	t.sampleUse(route, isLock)
-	if t.homeRoute == nil || isLock && !t.isHomeLock {
-		t.homeRoute = append(t.homeBuffer[:0], route...)
-		t.isHomeLock = isLock
+	if t.anchorRoute == nil || isLock && !t.isAnchorLock {
+		t.anchorRoute = append(t.anchorBuffer[:0], route...)
+		t.isAnchorLock = isLock
 	}
 }
 
 // Get implements kv.Txn.
 func (t *Txn) Get(ctx context.Context, key []byte, options kv.ReadOptions) ([]byte, error) {
-	t.noteHome(keys.GetRoute(key), options.Mode == kv.Exclusive)
+	t.recordAnchor(keys.GetRoute(key), options.Mode == kv.Exclusive)
 	t.acquireScratch()
 	op := t.newGetRequest(append(t.keyBuffer[:0], key), &options)
 	if t.mayShareRead(op) {
@@ -287,7 +287,7 @@ func (t *Txn) scanBatch(ctx context.Context, scan *kv.ScanRequest, reduction []b
 		return entries, fmt.Errorf("scan span [%x, %x) is not within one index", span.Start, span.End)
 	}
 	route := keys.GetRoute(span.Start)
-	t.noteHome(route, scan.Mode == kv.Unlocked) // it finds rows to lock
+	t.recordAnchor(route, scan.Mode == kv.Unlocked) // it finds rows to lock
 	if scan.Reverse {
 		route = getRouteBefore(keys.GetRoute(span.End))
 	}
@@ -334,7 +334,7 @@ func collectEntries(scan *kv.ScanRequest, result *Result, entries []kv.Entry) []
 
 // Add implements kv.Txn.
 func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta) (kv.AddResult, error) {
-	t.noteHome(keys.GetRoute(key), true)
+	t.recordAnchor(keys.GetRoute(key), true)
 	t.sampleEscrow()
 	for _, delta := range deltas {
 		t.recordWrite(key, row.GetMask(delta.Column))
@@ -369,16 +369,16 @@ func (t *Txn) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {
 	return t.rollBackTo(ctx, savepoint, false)
 }
 
-func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, forgetsReads bool) error {
-	if err := t.settle(ctx); err != nil {
+func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, discardsReads bool) error {
+	if err := t.flushBufferedOperations(ctx); err != nil {
 		return err
 	}
-	t.catalog.rollBackTo(uint32(savepoint), forgetsReads)
+	t.catalog.rollBackTo(uint32(savepoint), discardsReads)
 	t.dropLostReaders()
-	for _, node := range t.listNodes(func(*remote) bool { return forgetsReads || !t.isFixedReader() }) {
+	for _, node := range t.listNodes(func(*remote) bool { return discardsReads || !t.isFixedReader() }) {
 		op := t.newRequest(Operation_ROLLBACK_TO)
 		op.Before = uint32(savepoint)
-		op.ForgetsReads = forgetsReads
+		op.DiscardsReads = discardsReads
 		if _, err := t.runAt(ctx, node, op); err != nil {
 			t.failure = cmp.Or(t.failure, t.conflict, err)
 			return err
@@ -390,7 +390,7 @@ func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, forgetsRea
 // RestartFrom implements kv.Txn.
 func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
 	t.speculation.dropSince(uint32(savepoint))
-	t.forgetCopyUses(func(use copyUse) bool { return use.position >= uint32(savepoint) })
+	t.removeCopyUses(func(use copyUse) bool { return use.position >= uint32(savepoint) })
 	t.conflict = nil
 	t.speculation.isDisabled = true
 	err := t.rollBackTo(ctx, savepoint, true)
@@ -407,8 +407,8 @@ func (t *Txn) SetLockTimeout(timeout time.Duration) { t.lockTimeout = timeout }
 // GetPriority implements kv.Txn.
 func (t *Txn) GetPriority() uint64 { return t.local.owner.Priority }
 
-// GetHomeRoute implements kv.Txn.
-func (t *Txn) GetHomeRoute() []byte { return bytes.Clone(t.homeRoute) }
+// GetAnchorRoute implements kv.Txn.
+func (t *Txn) GetAnchorRoute() []byte { return bytes.Clone(t.anchorRoute) }
 
 // GetStatistics implements kv.Txn.
 func (t *Txn) GetStatistics() kv.Statistics {

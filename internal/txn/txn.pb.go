@@ -34,7 +34,7 @@ const (
 	Operation_ROLLBACK_TO Operation_Kind = 5
 	// Replies once what the participant has served is durable and proved fresh.
 	Operation_CONFIRM Operation_Kind = 6
-	// Only takes the participant's reading.
+	// Only takes the participant's observed timestamp.
 	Operation_JOIN Operation_Kind = 7
 	// Announces catalog_changes and waits for the prepared transactions that depend on them.
 	Operation_CHANGE_CATALOG Operation_Kind = 8
@@ -243,7 +243,7 @@ type Operation struct {
 	Priority    uint64                 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Creates the participant. Without it, an unknown transaction has been aborted.
 	IsFirst bool `protobuf:"varint,5,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
-	// The snapshot is above the reading of every node, so no version is uncertain.
+	// The snapshot is above the observed timestamp of every node, so no version is uncertain.
 	IsDeferrable     bool   `protobuf:"varint,6,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	Snapshot         uint64 `protobuf:"varint,7,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	LockTimeoutNanos int64  `protobuf:"varint,8,opt,name=lock_timeout_nanos,json=lockTimeoutNanos,proto3" json:"lock_timeout_nanos,omitempty"`
@@ -270,7 +270,7 @@ type Operation struct {
 	// VALIDATE
 	Target uint64 `protobuf:"varint,23,opt,name=target,proto3" json:"target,omitempty"`
 	// ROLLBACK_TO
-	ForgetsReads bool `protobuf:"varint,24,opt,name=forgets_reads,json=forgetsReads,proto3" json:"forgets_reads,omitempty"`
+	DiscardsReads bool `protobuf:"varint,24,opt,name=discards_reads,json=discardsReads,proto3" json:"discards_reads,omitempty"`
 	// CHANGE_CATALOG
 	CatalogChanges []*CatalogChange `protobuf:"bytes,25,rep,name=catalog_changes,json=catalogChanges,proto3" json:"catalog_changes,omitempty"`
 	// PREPARE
@@ -304,7 +304,7 @@ type Operation struct {
 	// Snapshot reads return the latest versions, prepared ones included.
 	ReadsLatest bool `protobuf:"varint,39,opt,name=reads_latest,json=readsLatest,proto3" json:"reads_latest,omitempty"`
 	// If not 0, it is above this node's clock at some time after the transaction began.
-	Reading uint64 `protobuf:"varint,40,opt,name=reading,proto3" json:"reading,omitempty"`
+	ObservedTimestamp uint64 `protobuf:"varint,40,opt,name=observed_timestamp,json=observedTimestamp,proto3" json:"observed_timestamp,omitempty"`
 	// PREPARE: the coordinator's proposal, and the chain of dependencies that its participant belongs to.
 	Rank    uint64 `protobuf:"varint,41,opt,name=rank,proto3" json:"rank,omitempty"`
 	ChainId uint64 `protobuf:"varint,42,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
@@ -528,9 +528,9 @@ func (x *Operation) GetTarget() uint64 {
 	return 0
 }
 
-func (x *Operation) GetForgetsReads() bool {
+func (x *Operation) GetDiscardsReads() bool {
 	if x != nil {
-		return x.ForgetsReads
+		return x.DiscardsReads
 	}
 	return false
 }
@@ -647,9 +647,9 @@ func (x *Operation) GetReadsLatest() bool {
 	return false
 }
 
-func (x *Operation) GetReading() uint64 {
+func (x *Operation) GetObservedTimestamp() uint64 {
 	if x != nil {
-		return x.Reading
+		return x.ObservedTimestamp
 	}
 	return 0
 }
@@ -1604,8 +1604,8 @@ func (x *RetainedSnapshot) GetIdleSeconds() uint64 {
 	return 0
 }
 
-// Borrow asks the owner of key for a read copy of some columns.
-type Borrow struct {
+// ReadLeaseRequest asks the owner of key for a read copy of some columns.
+type ReadLeaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        uint64                 `protobuf:"varint,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	CopyId        uint64                 `protobuf:"varint,2,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
@@ -1615,20 +1615,20 @@ type Borrow struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Borrow) Reset() {
-	*x = Borrow{}
+func (x *ReadLeaseRequest) Reset() {
+	*x = ReadLeaseRequest{}
 	mi := &file_internal_txn_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Borrow) String() string {
+func (x *ReadLeaseRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Borrow) ProtoMessage() {}
+func (*ReadLeaseRequest) ProtoMessage() {}
 
-func (x *Borrow) ProtoReflect() protoreflect.Message {
+func (x *ReadLeaseRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_txn_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1640,33 +1640,33 @@ func (x *Borrow) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Borrow.ProtoReflect.Descriptor instead.
-func (*Borrow) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadLeaseRequest.ProtoReflect.Descriptor instead.
+func (*ReadLeaseRequest) Descriptor() ([]byte, []int) {
 	return file_internal_txn_txn_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Borrow) GetHolder() uint64 {
+func (x *ReadLeaseRequest) GetHolder() uint64 {
 	if x != nil {
 		return x.Holder
 	}
 	return 0
 }
 
-func (x *Borrow) GetCopyId() uint64 {
+func (x *ReadLeaseRequest) GetCopyId() uint64 {
 	if x != nil {
 		return x.CopyId
 	}
 	return 0
 }
 
-func (x *Borrow) GetKey() []byte {
+func (x *ReadLeaseRequest) GetKey() []byte {
 	if x != nil {
 		return x.Key
 	}
 	return nil
 }
 
-func (x *Borrow) GetColumns() uint64 {
+func (x *ReadLeaseRequest) GetColumns() uint64 {
 	if x != nil {
 		return x.Columns
 	}
@@ -1791,7 +1791,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xaf\x11\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xc6\x11\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1820,8 +1820,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"conditions\x18\x15 \x03(\v2\x14.spate.txn.ConditionR\n" +
 	"conditions\x12(\n" +
 	"\x06deltas\x18\x16 \x03(\v2\x10.spate.txn.DeltaR\x06deltas\x12\x16\n" +
-	"\x06target\x18\x17 \x01(\x04R\x06target\x12#\n" +
-	"\rforgets_reads\x18\x18 \x01(\bR\fforgetsReads\x12A\n" +
+	"\x06target\x18\x17 \x01(\x04R\x06target\x12%\n" +
+	"\x0ediscards_reads\x18\x18 \x01(\bR\rdiscardsReads\x12A\n" +
 	"\x0fcatalog_changes\x18\x19 \x03(\v2\x18.spate.txn.CatalogChangeR\x0ecatalogChanges\x12\"\n" +
 	"\fparticipants\x18\x1a \x03(\x04R\fparticipants\x122\n" +
 	"\tpreceding\x18\x1b \x03(\v2\x14.spate.txn.OperationR\tpreceding\x12\"\n" +
@@ -1837,8 +1837,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\rimplicit_lock\x18$ \x01(\x0e2!.spate.txn.Operation.ImplicitLockR\fimplicitLock\x12\x12\n" +
 	"\x04site\x18% \x01(\rR\x04site\x12\x1b\n" +
 	"\thas_locks\x18& \x01(\bR\bhasLocks\x12!\n" +
-	"\freads_latest\x18' \x01(\bR\vreadsLatest\x12\x18\n" +
-	"\areading\x18( \x01(\x04R\areading\x12\x12\n" +
+	"\freads_latest\x18' \x01(\bR\vreadsLatest\x12-\n" +
+	"\x12observed_timestamp\x18( \x01(\x04R\x11observedTimestamp\x12\x12\n" +
 	"\x04rank\x18) \x01(\x04R\x04rank\x12\x19\n" +
 	"\bchain_id\x18* \x01(\x04R\achainId\x12%\n" +
 	"\x0ereleases_locks\x18+ \x01(\bR\rreleasesLocks\x12%\n" +
@@ -1966,8 +1966,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\tsnapshots\x18\x02 \x03(\v2\x1b.spate.txn.RetainedSnapshotR\tsnapshots\"Q\n" +
 	"\x10RetainedSnapshot\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12!\n" +
-	"\fidle_seconds\x18\x02 \x01(\x04R\vidleSeconds\"e\n" +
-	"\x06Borrow\x12\x16\n" +
+	"\fidle_seconds\x18\x02 \x01(\x04R\vidleSeconds\"o\n" +
+	"\x10ReadLeaseRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x18\n" +
@@ -2011,7 +2011,7 @@ var file_internal_txn_txn_proto_goTypes = []any{
 	(*ClockReading)(nil),        // 11: spate.txn.ClockReading
 	(*Retention)(nil),           // 12: spate.txn.Retention
 	(*RetainedSnapshot)(nil),    // 13: spate.txn.RetainedSnapshot
-	(*Borrow)(nil),              // 14: spate.txn.Borrow
+	(*ReadLeaseRequest)(nil),    // 14: spate.txn.ReadLeaseRequest
 	(*Grant)(nil),               // 15: spate.txn.Grant
 	(*ProcedureCall)(nil),       // 16: spate.txn.ProcedureCall
 	(*cluster.Range)(nil),       // 17: spate.cluster.Range

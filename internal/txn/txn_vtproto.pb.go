@@ -43,7 +43,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.Limit = m.Limit
 	r.IsCountOnly = m.IsCountOnly
 	r.Target = m.Target
-	r.ForgetsReads = m.ForgetsReads
+	r.DiscardsReads = m.DiscardsReads
 	r.MayTakeOver = m.MayTakeOver
 	r.IsTrackingOnly = m.IsTrackingOnly
 	r.IsLarge = m.IsLarge
@@ -53,7 +53,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.Site = m.Site
 	r.HasLocks = m.HasLocks
 	r.ReadsLatest = m.ReadsLatest
-	r.Reading = m.Reading
+	r.ObservedTimestamp = m.ObservedTimestamp
 	r.Rank = m.Rank
 	r.ChainId = m.ChainId
 	r.ReleasesLocks = m.ReleasesLocks
@@ -440,11 +440,11 @@ func (m *RetainedSnapshot) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Borrow) CloneVT() *Borrow {
+func (m *ReadLeaseRequest) CloneVT() *ReadLeaseRequest {
 	if m == nil {
-		return (*Borrow)(nil)
+		return (*ReadLeaseRequest)(nil)
 	}
-	r := new(Borrow)
+	r := new(ReadLeaseRequest)
 	r.Holder = m.Holder
 	r.CopyId = m.CopyId
 	r.Columns = m.Columns
@@ -460,7 +460,7 @@ func (m *Borrow) CloneVT() *Borrow {
 	return r
 }
 
-func (m *Borrow) CloneMessageVT() proto.Message {
+func (m *ReadLeaseRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -702,8 +702,8 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
-	if m.Reading != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reading))
+	if m.ObservedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedTimestamp))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -889,9 +889,9 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xca
 		}
 	}
-	if m.ForgetsReads {
+	if m.DiscardsReads {
 		i--
-		if m.ForgetsReads {
+		if m.DiscardsReads {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1813,7 +1813,7 @@ func (m *RetainedSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Borrow) MarshalVT() (dAtA []byte, err error) {
+func (m *ReadLeaseRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1826,12 +1826,12 @@ func (m *Borrow) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Borrow) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReadLeaseRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Borrow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReadLeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2069,7 +2069,7 @@ func (m *Operation) SizeVT() (n int) {
 	if m.Target != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Target))
 	}
-	if m.ForgetsReads {
+	if m.DiscardsReads {
 		n += 3
 	}
 	if len(m.CatalogChanges) > 0 {
@@ -2132,8 +2132,8 @@ func (m *Operation) SizeVT() (n int) {
 	if m.ReadsLatest {
 		n += 3
 	}
-	if m.Reading != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reading))
+	if m.ObservedTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ObservedTimestamp))
 	}
 	if m.Rank != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rank))
@@ -2487,7 +2487,7 @@ func (m *RetainedSnapshot) SizeVT() (n int) {
 	return n
 }
 
-func (m *Borrow) SizeVT() (n int) {
+func (m *ReadLeaseRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3110,7 +3110,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			}
 		case 24:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForgetsReads", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardsReads", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3127,7 +3127,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.ForgetsReads = bool(v != 0)
+			m.DiscardsReads = bool(v != 0)
 		case 25:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CatalogChanges", wireType)
@@ -3554,9 +3554,9 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			m.ReadsLatest = bool(v != 0)
 		case 40:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reading", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedTimestamp", wireType)
 			}
-			m.Reading = 0
+			m.ObservedTimestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3566,7 +3566,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Reading |= uint64(b&0x7F) << shift
+				m.ObservedTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5764,7 +5764,7 @@ func (m *RetainedSnapshot) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Borrow) UnmarshalVT(dAtA []byte) error {
+func (m *ReadLeaseRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5787,10 +5787,10 @@ func (m *Borrow) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Borrow: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReadLeaseRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Borrow: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReadLeaseRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6728,7 +6728,7 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 24:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForgetsReads", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardsReads", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6745,7 +6745,7 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.ForgetsReads = bool(v != 0)
+			m.DiscardsReads = bool(v != 0)
 		case 25:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CatalogChanges", wireType)
@@ -7166,9 +7166,9 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.ReadsLatest = bool(v != 0)
 		case 40:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reading", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedTimestamp", wireType)
 			}
-			m.Reading = 0
+			m.ObservedTimestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7178,7 +7178,7 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Reading |= uint64(b&0x7F) << shift
+				m.ObservedTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9361,7 +9361,7 @@ func (m *RetainedSnapshot) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Borrow) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ReadLeaseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9384,10 +9384,10 @@ func (m *Borrow) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Borrow: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReadLeaseRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Borrow: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReadLeaseRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

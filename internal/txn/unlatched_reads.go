@@ -124,7 +124,7 @@ func (s *scanner) openGap(span keys.Span) {
 	}
 	// Only the outcome of such a writer could add a version that is visible at the snapshot, or uncertain.
 	whole := locktable.Read{Span: span, Columns: s.read.Columns}
-	if s.mode == snapshotScan && p.findPreparedWriter(&whole, max(p.read.Snapshot, p.read.Reading)) != nil {
+	if s.mode == snapshotScan && p.findPreparedWriter(&whole, max(p.read.Snapshot, p.read.ObservedTimestamp)) != nil {
 		return
 	}
 	s.gap = latchGap{isOpen: true, changeCount: p.shard.changeCount.Load(), directory: p.engine.directory.Load()}

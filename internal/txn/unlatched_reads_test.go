@@ -32,7 +32,7 @@ func newTestEngine(t *testing.T) *Engine {
 }
 
 func beginTestTxn(t *testing.T, e *Engine) *Txn {
-	txn, err := e.begin(t.Context(), kv.Options{}, false)
+	txn, err := e.beginTransaction(t.Context(), kv.Options{}, false)
 	require.NoError(t, err)
 	return txn
 }
@@ -50,7 +50,7 @@ func writeTestKey(t *testing.T, e *Engine, lastKind Operation_Kind) {
 func startContendedScan(t *testing.T, e *Engine, mode scanMode) *scanner {
 	txn := beginTestTxn(t, e)
 	p, op := &txn.local, txn.newRequest(Operation_SCAN)
-	owned := p.locate(keys.GetRoute(testKey))
+	owned := p.findPartition(keys.GetRoute(testKey))
 	p.acquireLatch(e.getShard(owned))
 	p.shard.contention.Store(contentionMemory)
 	p.startSnapshotRead(op, owned, row.AllColumns)

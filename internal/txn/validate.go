@@ -32,9 +32,9 @@ func (f *versionFilter) MatchesVersion(key []byte, version *lsm.Version) bool {
 	return true
 }
 
-// validate checks that the tracked reads and the catalog objects in use are the same at through as when they were
+// validateReads checks that the tracked reads and the catalog objects in use are the same at through as when they were
 // read. With hlc.Max it checks them against everything committed or prepared so far. It may run latch-only.
-func (p *participant) validate(through hlc.Timestamp, result *Result) blocker {
+func (p *participant) validateReads(through hlc.Timestamp, result *Result) blocker {
 	e := p.engine
 	if next := p.validateCatalog(through, result); !next.isZero() || result.Status != Result_OK {
 		return next
@@ -66,7 +66,7 @@ func (p *participant) validate(through hlc.Timestamp, result *Result) blocker {
 
 // findShards returns the shards of a span that p has read, whose partition may have been split or released since.
 func (p *participant) findShards(span keys.Span) locktable.ShardSet {
-	e, first := p.engine, p.locate(keys.GetRoute(span.Start))
+	e, first := p.engine, p.findPartition(keys.GetRoute(span.Start))
 	if span.End != nil && (first == nil || bytes.Compare(keys.GetRoute(span.End), first.Range.End) > 0) {
 		return locktable.AllShards
 	}
@@ -94,7 +94,7 @@ func (p *participant) findPreparedChange(tracked *trackedRead, through hlc.Times
 func (p *participant) validateRead(tracked *trackedRead, through hlc.Timestamp, result *Result) bool {
 	after := max(p.snapshot, tracked.lastRecord)
 	for span := tracked.Span; ; {
-		owned := p.locate(keys.GetRoute(span.Start))
+		owned := p.findPartition(keys.GetRoute(span.Start))
 		if owned == nil {
 			result.fail(errMoved)
 			return true

@@ -37,8 +37,8 @@ func (p *participant) endCommitted(commit hlc.Timestamp) {
 	p.release(nil)
 }
 
-// decide ends p, with a commit if it is prepared and commit is not 0. It does nothing if p has ended.
-func (p *participant) decide(commit hlc.Timestamp, failure *kv.RetryError) {
+// applyOutcome ends p, with a commit if it is prepared and commit is not 0. It does nothing if p has ended.
+func (p *participant) applyOutcome(commit hlc.Timestamp, failure *kv.RetryError) {
 	p.engine.mu.assertCentral()
 	e := p.engine
 	if !p.isPrepared() {
@@ -100,9 +100,9 @@ func (p *participant) startResolving() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		if commit == 0 {
-			p.decide(0, errNodeLost)
+			p.applyOutcome(0, errNodeLost)
 		} else {
-			p.notifyVote(func(ownVote hlc.Timestamp) { p.decide(max(commit, ownVote), nil) })
+			p.notifyVote(func(ownVote hlc.Timestamp) { p.applyOutcome(max(commit, ownVote), nil) })
 		}
 	}()
 }
@@ -131,7 +131,7 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 		}
 		e.markInDoubt()
 		e.retainFixedSnapshots(view)
-		e.state.ForgetReleases(view)
+		e.state.PruneReleases(view)
 		// A participant that is paused or cut off is not always sealed in time, or at all (I12).
 		maps.DeleteFunc(e.participantConns, func(_ uint64, conn *rpc.Conn) bool { return conn.Context().Err() != nil })
 		conns := slices.Collect(maps.Values(e.participantConns))
@@ -212,7 +212,7 @@ func (e *Engine) GetResolvedBefore() hlc.Timestamp {
 	}
 	resolvedBefore := e.Clock.Now()
 	e.resolvedAt = resolvedBefore
-	resolvedBefore = min(resolvedBefore, e.getLoanWatermark())
+	resolvedBefore = min(resolvedBefore, e.getReadLeaseWatermark())
 	for _, outcome := range e.undurableOutcomes {
 		resolvedBefore = min(resolvedBefore, outcome.proposal)
 	}
@@ -222,9 +222,9 @@ func (e *Engine) GetResolvedBefore() hlc.Timestamp {
 	return resolvedBefore
 }
 
-// ForgetDecisions drops the votes that nobody can ask for, given every node's GetResolvedBefore.
-func (e *Engine) ForgetDecisions(watermark nodestate.Watermark) {
+// PruneDecisions drops the votes that nobody can ask for, given every node's GetResolvedBefore.
+func (e *Engine) PruneDecisions(watermark nodestate.Watermark) {
 	e.mu.LockCentral()
 	defer e.mu.Unlock()
-	e.state.ForgetDecisions(watermark)
+	e.state.PruneDecisions(watermark)
 }

@@ -8,8 +8,8 @@ import (
 	"spate/internal/txn/locktable"
 )
 
-// write consumes op.Writes, which it retains.
-func (p *participant) write(op *request, result *Result) blocker {
+// applyWrites consumes op.Writes, which it retains.
+func (p *participant) applyWrites(op *request, result *Result) blocker {
 	if p.engine.isFlushOverdue.Load() && len(p.undo) == 0 && p.spill == nil {
 		return blocker{isStall: true}
 	}
@@ -114,7 +114,7 @@ func (p *participant) pushWrite(target *locktable.Lock, write locktable.Write) {
 }
 
 // rollBackTo undoes the writes made since savepoint. Locks and escrow guards stay.
-func (p *participant) rollBackTo(savepoint uint32, forgetsReads bool) {
+func (p *participant) rollBackTo(savepoint uint32, discardsReads bool) {
 	for len(p.undo) > 0 {
 		target := p.undo[len(p.undo)-1]
 		if target.GetWrite().Position < savepoint {
@@ -132,7 +132,7 @@ func (p *participant) rollBackTo(savepoint uint32, forgetsReads bool) {
 			p.reads = append(p.reads, trackedRead{Read: locktable.Read{Span: p.retainSpan(bound), Columns: row.AllColumns}})
 		}
 	}
-	if forgetsReads {
+	if discardsReads {
 		p.dropReadsSince(savepoint)
 	}
 }

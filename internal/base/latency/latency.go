@@ -21,9 +21,9 @@ type Histogram struct {
 }
 
 // GetUpperBound returns the greatest duration of a bucket.
-func GetUpperBound(bucket int) time.Duration { return interpolate(float64(bucket)) }
+func GetUpperBound(bucket int) time.Duration { return interpolateBucket(float64(bucket)) }
 
-func interpolate(bucket float64) time.Duration {
+func interpolateBucket(bucket float64) time.Duration {
 	return time.Duration(float64(firstUpperBound) * math.Exp2(bucket/bucketsPerOctave))
 }
 
@@ -55,5 +55,5 @@ func EstimateQuantile(counts []uint64, quantile float64) time.Duration {
 	if bucket < 0 {
 		return 0
 	}
-	return interpolate(float64(bucket-1) + fraction)
+	return interpolateBucket(float64(bucket-1) + fraction)
 }

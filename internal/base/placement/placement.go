@@ -1,4 +1,4 @@
-// Package placement holds the hash by which the stand-in assigns a key to a shard, and a client to an endpoint.
+// Package placement holds the hash by which the built-in store assigns a key to a shard, and a client to an endpoint.
 package placement
 
 import (

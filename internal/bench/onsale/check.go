@@ -31,7 +31,7 @@ func Check(ctx context.Context, config Config) (*check.Report, error) {
 		return nil, err
 	}
 	if !config.BackupTime.IsZero() {
-		forgetRepliesAfter(requests, config.BackupTime.Add(-config.ClockSkew).UnixNano())
+		discardRepliesAfter(requests, config.BackupTime.Add(-config.ClockSkew).UnixNano())
 	}
 	dataset := manifests[0].Dataset
 	checker, err := sales.NewChecker(dataset, requests, config.ClockSkew)
@@ -82,8 +82,8 @@ func checkShows(conn *pgclient.Conn, dataset *Dataset, checker *sales.Checker) e
 	return nil
 }
 
-// forgetRepliesAfter gives an unknown outcome to the requests that a backup need not contain.
-func forgetRepliesAfter(requests []sales.Request, unixNanos int64) {
+// discardRepliesAfter gives an unknown outcome to the requests that a backup need not contain.
+func discardRepliesAfter(requests []sales.Request, unixNanos int64) {
 	for i := range requests {
 		if r := &requests[i]; r.Outcome == check.Committed && r.DoneAt >= unixNanos {
 			r.Outcome, r.Reply, r.Value, r.Seats = check.Unknown, sales.OK, 0, [sales.MaxSeatsPerHold]uint16{}

@@ -66,7 +66,7 @@ func (e *Endpoints) Connect(ctx context.Context, index int, statements ...*State
 	var failures []error
 	for offset := range e.configs {
 		config := e.configs[(index+offset)%len(e.configs)]
-		conn, err := connect(ctx, config, statements)
+		conn, err := openConnection(ctx, config, statements)
 		if err == nil {
 			return conn, nil
 		}
@@ -75,7 +75,7 @@ func (e *Endpoints) Connect(ctx context.Context, index int, statements ...*State
 	return nil, errors.Join(failures...)
 }
 
-func connect(ctx context.Context, config *pgconn.Config, statements []*Statement) (*Conn, error) {
+func openConnection(ctx context.Context, config *pgconn.Config, statements []*Statement) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	pgConn, err := pgconn.ConnectConfig(ctx, config)

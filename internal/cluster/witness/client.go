@@ -41,10 +41,10 @@ type Client struct {
 	// utilization is a moving average.
 	utilization float64
 
-	// The rest belongs to the one goroutine that calls WaitForTurn and Confirm.
-	nextTurnAt time.Time
-	timer      *time.Timer
-	set        *cluster.WitnessSet
+	// The rest belongs to the one goroutine that calls WaitForRateLimit and Confirm.
+	nextCheckAt time.Time
+	timer       *time.Timer
+	set         *cluster.WitnessSet
 	// replies receives the results of the outstandingCount requests to the members of set.
 	replies          chan bool
 	outstandingCount int
@@ -66,17 +66,17 @@ func (c *Client) ObserveLoad(utilization, transactionRate float64, nodeCount int
 	c.gap.Store(int64(max(0, byUtilization, time.Duration(nodeCount-smallNodeCount)*gapPerNode)))
 }
 
-// WaitForTurn implements wal.Witnesses.
-func (c *Client) WaitForTurn() {
+// WaitForRateLimit implements wal.Witnesses.
+func (c *Client) WaitForRateLimit() {
 	gap, now := time.Duration(c.gap.Load()), time.Now()
 	if gap >= maxGap {
 		return
 	}
-	if earliest := now.Add(-burstCount * gap); c.nextTurnAt.Before(earliest) {
-		c.nextTurnAt = earliest
+	if earliest := now.Add(-burstCount * gap); c.nextCheckAt.Before(earliest) {
+		c.nextCheckAt = earliest
 	}
-	time.Sleep(c.nextTurnAt.Sub(now))
-	c.nextTurnAt = c.nextTurnAt.Add(gap)
+	time.Sleep(c.nextCheckAt.Sub(now))
+	c.nextCheckAt = c.nextCheckAt.Add(gap)
 }
 
 // Confirm implements wal.Witnesses.

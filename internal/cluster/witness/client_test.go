@@ -22,7 +22,7 @@ func TestGapBetweenChecksFollowsLoadAndClusterSize(t *testing.T) {
 			}
 			start := time.Now()
 			for range 1 + burstCount + checkCount {
-				client.WaitForTurn()
+				client.WaitForRateLimit()
 			}
 			require.Equal(t, checkCount*c.expected, time.Since(start))
 		})

@@ -55,7 +55,7 @@ func (s *server) runStep(ctx context.Context, changesCatalog bool, step func(tra
 	if err != nil {
 		return nil, err
 	}
-	return &Response{}, transaction.Commit(ctx, kv.Receipt{})
+	return &Response{}, transaction.Commit(ctx, kv.RequestRecord{})
 }
 
 // getReservation returns the part of a backup's catalog that keeps new tables off its IDs.

@@ -42,7 +42,7 @@ func (w *worker) publishProgress() {
 	w.progress.mu.Unlock()
 }
 
-func (w *worker) noteOutcome(reply *protocol.Reply) {
+func (w *worker) recordOutcome(reply *protocol.Reply) {
 	w.outcome = (requestOutcome{errorCode: reply.ErrorCode})
 	if w.txn != nil {
 		statistics := w.txn.GetStatistics()

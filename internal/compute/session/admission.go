@@ -13,23 +13,23 @@ import (
 )
 
 const (
-	// A request that has waited for relocateDelay is handed back if its route has moved meanwhile.
+	// A request that has waited for relocateDelay is redirected if its route has moved meanwhile.
 	relocateDelay = time.Millisecond
 	// maxPauseDuration ends the wait for a release or an acquisition that does not follow.
 	maxPauseDuration = 250 * time.Millisecond
 )
 
-// findQueue returns the queue of a first request, or a reply that hands it back.
-func (s *Server) findQueue(request *protocol.Request) (key admission.Key, handBack *protocol.Reply) {
+// findQueue returns the queue of a first request, or a reply that redirects it.
+func (s *Server) findQueue(request *protocol.Request) (key admission.Key, redirectReply *protocol.Reply) {
 	if len(request.Route) > 0 {
 		located, isLocal := s.config.Node.Locate(request.Route)
 		if !isLocal && request.Placement == protocol.Placement_BY_ROUTE {
-			return 0, newHandBack(request.Route, located)
+			return 0, newRedirect(request.Route, located)
 		}
 		return located.GetId(), nil
 	}
 	if request.Placement != protocol.Placement_THIS_NODE && s.isRestricted() {
-		return 0, newHandBack(nil, nil)
+		return 0, newRedirect(nil, nil)
 	}
 	if !slices.ContainsFunc(request.Steps, func(step *protocol.Step) bool { return !step.IsDescribeOnly }) {
 		return admission.DescribeKey, nil
@@ -37,7 +37,7 @@ func (s *Server) findQueue(request *protocol.Request) (key admission.Key, handBa
 	return 0, nil
 }
 
-// submitRequest queues the current request or hands it back. With mayWait, it first waits for a range that is on its way
+// submitRequest queues the current request or redirects it. With mayWait, it first waits for a range that is on its way
 // to this node: the source tells the proxies at the same time, and their held requests often arrive first.
 func (t *transaction) submitRequest(mayWait bool) {
 	server, request := t.link.server, t.request
@@ -48,12 +48,12 @@ func (t *transaction) submitRequest(mayWait bool) {
 	if !mayWait {
 		ticket.Arrival = time.Now() // the wait does not show overload
 	}
-	var handBack *protocol.Reply
+	var redirectReply *protocol.Reply
 	if request.IsFirst {
-		ticket.Key, handBack = server.findQueue(request)
+		ticket.Key, redirectReply = server.findQueue(request)
 	}
 	switch {
-	case handBack == nil:
+	case redirectReply == nil:
 		if len(request.Route) > 0 && !request.IsReported {
 			server.config.Node.CountArrival(ticket.Key, request.Route)
 		}
@@ -65,7 +65,7 @@ func (t *transaction) submitRequest(mayWait bool) {
 			server.config.Scheduler.CountUnsubmitted(ticket.Key, 1, 0)
 		}
 		t.end()
-		server.sendReply(t.call, handBack)
+		server.sendReply(t.call, redirectReply)
 	}
 }
 
@@ -100,9 +100,9 @@ func (s *Server) countHeldArrival(route []byte) {
 func (t *transaction) Run() {
 	server := t.link.server
 	if t.request.IsFirst && time.Since(t.arrival) >= relocateDelay {
-		if _, handBack := server.findQueue(t.request); handBack != nil {
+		if _, redirectReply := server.findQueue(t.request); redirectReply != nil {
 			t.endRequest(false, false)
-			server.sendReply(t.call, handBack)
+			server.sendReply(t.call, redirectReply)
 			return
 		}
 	}

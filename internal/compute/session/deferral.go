@@ -53,8 +53,8 @@ func (w *worker) allowDeferral() {
 	}
 }
 
-// noteDeferral returns err, or nil if that only says that the wait is deferred.
-func (w *worker) noteDeferral(err error) error {
+// recordDeferral returns err, or nil if that only says that the wait is deferred.
+func (w *worker) recordDeferral(err error) error {
 	w.isDeferred = errors.Is(err, kv.ErrDeferred)
 	if w.isDeferred {
 		return nil

@@ -34,12 +34,12 @@ func encodeChangedLocks(set *advisory.Set) *protocol.AdvisoryLocks {
 	return encoded
 }
 
-// settleLocks must precede the sending of reply. It keeps the new locks that reply reports, and releases the others.
-func (w *worker) settleLocks(reply *protocol.Reply) {
+// syncAdvisoryLocks must precede the sending of reply. It keeps the new locks that reply reports, and releases the others.
+func (w *worker) syncAdvisoryLocks(reply *protocol.Reply) {
 	if reply.Locks == nil {
 		w.session.Locks.Revert()
 	}
-	for _, holder := range w.session.Locks.Settle(w.link.conn.Context()) {
+	for _, holder := range w.session.Locks.CommitChanges(w.link.conn.Context()) {
 		w.link.holdLock(holder)
 	}
 }

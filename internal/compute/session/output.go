@@ -191,7 +191,7 @@ func (o *output) sendPartial(state protocol.Reply_State) error {
 	}
 	isComplete := o.getCurrentResult().IsComplete
 	reply := o.buildReply(state)
-	w.settleLocks(reply)
+	w.syncAdvisoryLocks(reply)
 	w.server.sendReply(o.call, reply)
 	o.hasCall = false
 	o.hasSent = true

@@ -45,7 +45,7 @@ func TestRequestWaitsForARangeThatIsOnItsWay(t *testing.T) {
 			return f.run(request).State, time.Since(start)
 		}
 		state, elapsed := run()
-		assert.Equal(f, protocol.Reply_HANDED_BACK, state)
+		assert.Equal(f, protocol.Reply_REDIRECTED, state)
 		assert.Equal(f, maxPauseDuration, elapsed)
 		time.AfterFunc(time.Millisecond, func() {
 			f.hasMovedAll.Store(false)

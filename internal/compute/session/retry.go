@@ -54,7 +54,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 	case w.deferred.retry != nil:
 		err, w.deferred.retry = w.deferred.retry, nil
 	case w.request.IsFirst:
-		err = w.begin(options)
+		err = w.beginTransaction(options)
 	default:
 		w.txn.CompleteStatements()
 		err = w.updateSavepoints()
@@ -68,13 +68,13 @@ func (w *worker) runWithRetries() *protocol.Reply {
 				return reply
 			}
 		}
-		if redirect, ok := errors.AsType[*kv.RedirectError](err); ok && w.canHandBack() {
+		if redirect, ok := errors.AsType[*kv.RedirectError](err); ok && w.canRedirect() {
 			located, _ := w.server.config.Node.Locate(redirect.Route)
-			return newHandBack(redirect.Route, located)
+			return newRedirect(redirect.Route, located)
 		} else if ok && w.restart.isValid {
 			options.Redirect = false
 			w.txn.DisableRedirect()
-			w.rewind()
+			w.rewindRequest()
 			err = nil
 			continue
 		}
@@ -94,7 +94,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 			return w.newRetryableReply(err, retry)
 		}
 		if retry.Cause == kv.Move {
-			if reply := w.handBackIfMoved(); reply != nil {
+			if reply := w.redirectIfMoved(); reply != nil {
 				return reply
 			}
 		}
@@ -107,14 +107,14 @@ func (w *worker) runWithRetries() *protocol.Reply {
 			options.MayYieldLocks = attemptCount < yieldingAttemptCount
 			options.MayTakeOverLocks = options.MayTakeOverLocks && attemptCount < waitForOutcomesAfter
 			w.restart = restartPoint{isValid: true, state: settings.State{Current: w.settings, Session: w.settings}, locks: decodeLocks(w.request.Locks)}
-			w.rewind()
-			err = w.begin(options)
+			w.rewindRequest()
+			err = w.beginTransaction(options)
 			continue
 		}
 		if w.txn.RestartFrom(w.ctx, w.restart.savepoint) != nil {
 			return w.newRetryableReply(err, retry)
 		}
-		w.rewind()
+		w.rewindRequest()
 		err = nil
 	}
 }
@@ -174,9 +174,9 @@ func (w *worker) confirmPartialOutput(state protocol.Reply_State) error {
 // canRerun reports whether the client has seen nothing of the transaction.
 func (w *worker) canRerun() bool { return w.request.IsFirst && !w.output.hasSent }
 
-// canHandBack reports whether the request may still go to another node. The proxy counts the time that it has
+// canRedirect reports whether the request may still go to another node. The proxy counts the time that it has
 // run here as a wait for a partition.
-func (w *worker) canHandBack() bool { return w.canRerun() && time.Since(w.arrival) < moveRetryWindow }
+func (w *worker) canRedirect() bool { return w.canRerun() && time.Since(w.arrival) < moveRetryWindow }
 
 func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int, moveWaitStart time.Time) bool {
 	switch {
@@ -190,17 +190,17 @@ func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int, moveWait
 	return retry.Cause != kv.Move || time.Since(moveWaitStart) < moveRetryWindow
 }
 
-// handBackIfMoved returns a reply if the transaction's route now belongs to another node.
-func (w *worker) handBackIfMoved() *protocol.Reply {
+// redirectIfMoved returns a reply if the transaction's route now belongs to another node.
+func (w *worker) redirectIfMoved() *protocol.Reply {
 	route := w.request.Route
 	if len(route) == 0 && w.txn != nil {
-		route = w.txn.GetHomeRoute()
+		route = w.txn.GetAnchorRoute()
 	}
-	if !w.canHandBack() || len(route) == 0 {
+	if !w.canRedirect() || len(route) == 0 {
 		return nil
 	}
 	if located, isLocal := w.server.config.Node.Locate(route); !isLocal {
-		return newHandBack(route, located)
+		return newRedirect(route, located)
 	}
 	return nil
 }
@@ -216,7 +216,7 @@ func (w *worker) pauseBeforeRetry(attemptCount int) {
 	}
 }
 
-func (w *worker) rewind() {
+func (w *worker) rewindRequest() {
 	w.nextStep, w.state, w.session.Locks.Held = w.restart.step, w.restart.state, w.restart.locks
 	w.session.RollBackTo(w.restart.savepoint)
 	w.output.truncate(w.restart.resultCount)

@@ -26,7 +26,7 @@ type Node interface {
 	Locate(route []byte) (r *cluster.Range, isLocal bool)
 	// GetRoutesChanged returns a channel that is closed when a result of Locate may have changed.
 	GetRoutesChanged() <-chan struct{}
-	// CountArrival is called once for each first request that has a route and is not handed back at once, also if its
+	// CountArrival is called once for each first request that has a route and is not redirected at once, also if its
 	// proxy holds or refuses it.
 	CountArrival(rangeID uint64, route []byte)
 	// GetDurableSlot returns a slot below which every slot of the node's log is durable.
@@ -129,10 +129,10 @@ func (s *Server) addStatus(reply *protocol.Reply) *protocol.Reply {
 
 func (s *Server) sendReply(call rpc.Request, reply *protocol.Reply) { call.Reply(s.addStatus(reply)) }
 
-// newHandBack returns the reply to a request that should run elsewhere. located may be nil.
-func newHandBack(route []byte, located *cluster.Range) *protocol.Reply {
+// newRedirect returns the reply to a request that should run elsewhere. located may be nil.
+func newRedirect(route []byte, located *cluster.Range) *protocol.Reply {
 	encoded, _ := located.MarshalVT() // proto3 marshalling cannot fail
-	return &protocol.Reply{State: protocol.Reply_HANDED_BACK, Route: route, Range: encoded}
+	return &protocol.Reply{State: protocol.Reply_REDIRECTED, Route: route, Range: encoded}
 }
 
 func (s *Server) openLink(call rpc.Request, id *protocol.LinkID) {

@@ -110,12 +110,12 @@ func (t *interceptedTxn) RestartFrom(ctx context.Context, savepoint kv.Savepoint
 	return t.RollbackTo(ctx, savepoint) // kvtest refuses to restart a transaction that has read
 }
 
-func (t *interceptedTxn) Commit(ctx context.Context, receipt kv.Receipt) error {
+func (t *interceptedTxn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error {
 	if err := t.call("Commit"); err != nil {
 		t.Rollback()
 		return err
 	}
-	return t.Txn.Commit(ctx, receipt)
+	return t.Txn.Commit(ctx, requestRecord)
 }
 
 func runWithServer(t *testing.T, test func(*fixture)) {
@@ -273,10 +273,10 @@ func TestPlacement(t *testing.T) {
 			request.Placement, request.Route = placement, route
 			return f.run(request).State
 		}
-		assert.Equal(f, protocol.Reply_HANDED_BACK, getState(protocol.Placement_BY_ROUTE, 0xff))
+		assert.Equal(f, protocol.Reply_REDIRECTED, getState(protocol.Placement_BY_ROUTE, 0xff))
 		assert.Equal(f, protocol.Reply_COMMITTED, getState(protocol.Placement_THIS_NODE, 0xff))
 		f.isDraining.Store(true)
-		assert.Equal(f, protocol.Reply_HANDED_BACK, getState(protocol.Placement_BY_FIRST_KEY))
+		assert.Equal(f, protocol.Reply_REDIRECTED, getState(protocol.Placement_BY_FIRST_KEY))
 		assert.Equal(f, protocol.Reply_COMMITTED, getState(protocol.Placement_BY_ROUTE, 1))
 	})
 }
@@ -400,14 +400,14 @@ func TestImmediateRetriesAreRefusedAtABoundedRate(t *testing.T) {
 	})
 }
 
-func TestQueuedRequestIsHandedBackAfterAMove(t *testing.T) {
+func TestQueuedRequestIsRedirectedAfterAMove(t *testing.T) {
 	runWithServer(t, func(f *fixture) {
 		resume := f.stallPartition()
 		queued := f.queueRequest()
 		time.Sleep(relocateDelay)
 		f.hasMovedAll.Store(true)
 		resume()
-		assert.Equal(f, protocol.Reply_HANDED_BACK, (<-queued).State)
+		assert.Equal(f, protocol.Reply_REDIRECTED, (<-queued).State)
 		assert.Zero(f, f.server.TakeLoad().RefusedCount)
 	})
 }

@@ -64,12 +64,12 @@ func (w *worker) runStep(step *protocol.Step) (err error) {
 		}
 		return w.output.completeResult()
 	}
-	prepared, err := w.prepare(step)
+	prepared, err := w.prepareStatement(step)
 	switch {
 	case err != nil:
 		return err
 	case !step.IsDescribeOnly:
-		if err := w.execute(step, prepared); err != nil {
+		if err := w.executeStatement(step, prepared); err != nil {
 			return err
 		}
 	case !isHeldByProxy(step, w.descriptions[w.nextStep]):
@@ -85,12 +85,12 @@ func (w *worker) stopTimer() {
 	}
 }
 
-// prepare returns the statement of step and records its description. A statement that the client has
+// prepareStatement returns the statement of step and records its description. A statement that the client has
 // prepared keeps its parameter types, and must keep its columns.
-func (w *worker) prepare(step *protocol.Step) (*sql.Statement, error) {
+func (w *worker) prepareStatement(step *protocol.Step) (*sql.Statement, error) {
 	entry := w.statements[w.nextStep]
 	w.session.LiteralTimeZone = step.LiteralTimeZone
-	described, err := w.describe(entry, entry.definition.ParameterTypes)
+	described, err := w.describeStatement(entry, entry.definition.ParameterTypes)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,7 @@ func (w *worker) prepare(step *protocol.Step) (*sql.Statement, error) {
 		columnsHash = pinned.ColumnsHash
 	}
 	if isPinned && !bytes.Equal(parameterTypes, described.description.ParameterTypes) {
-		described, err = w.describe(entry, protocol.DecodeTypes(parameterTypes))
+		described, err = w.describeStatement(entry, protocol.DecodeTypes(parameterTypes))
 		if err != nil {
 			return nil, err
 		}
@@ -116,7 +116,7 @@ func (w *worker) prepare(step *protocol.Step) (*sql.Statement, error) {
 	return described.prepared, nil
 }
 
-func (w *worker) describe(entry *statement, parameterTypes []types.OID) (*describedStatement, error) {
+func (w *worker) describeStatement(entry *statement, parameterTypes []types.OID) (*describedStatement, error) {
 	described := entry.latest.Load()
 	if described != nil && described.prepared.IsCurrent(w.txn, &w.session, entry.definition.Text, parameterTypes) {
 		return described, nil
@@ -132,7 +132,7 @@ func (w *worker) describe(entry *statement, parameterTypes []types.OID) (*descri
 	return described, nil
 }
 
-func (w *worker) execute(step *protocol.Step, prepared *sql.Statement) error {
+func (w *worker) executeStatement(step *protocol.Step, prepared *sql.Statement) error {
 	out := &w.output
 	if prepared.IsEmpty {
 		out.buffer = pgwire.BeginMessage(out.buffer, pgwire.EmptyQueryResponse)
@@ -141,7 +141,7 @@ func (w *worker) execute(step *protocol.Step, prepared *sql.Statement) error {
 	if prepared.IsStandalone && step.Cursor == 0 && !w.isAlone() {
 		return sqlerr.New(sqlerr.ActiveSQLTransaction, "this statement cannot run inside a transaction block")
 	}
-	prepared, err := w.bind(step, prepared)
+	prepared, err := w.bindParameters(step, prepared)
 	if err != nil {
 		return err
 	}
@@ -196,8 +196,8 @@ func (w *worker) isAlone() bool {
 		!slices.ContainsFunc(w.request.Steps, func(step *protocol.Step) bool { return step != current && !step.IsDescribeOnly })
 }
 
-// bind sets w.parameters, and returns the statement to execute with them.
-func (w *worker) bind(step *protocol.Step, prepared *sql.Statement) (*sql.Statement, error) {
+// bindParameters sets w.parameters, and returns the statement to execute with them.
+func (w *worker) bindParameters(step *protocol.Step, prepared *sql.Statement) (*sql.Statement, error) {
 	w.parameters = w.parameters[:0]
 	admission.ChargeBytes(w.ctx, len(step.Binding))
 	if err := w.binding.Decode(step.Binding); err != nil {
@@ -207,7 +207,7 @@ func (w *worker) bind(step *protocol.Step, prepared *sql.Statement) (*sql.Statem
 		if err := w.evaluateArguments(step.Arguments, prepared.ParameterTypes); err != nil {
 			return nil, err
 		}
-		return w.prepare(step)
+		return w.prepareStatement(step)
 	}
 	if len(step.Binding) == 0 && len(prepared.ParameterTypes) > 0 {
 		return nil, sqlerr.New(sqlerr.UndefinedParameter, "there is no parameter $%d", len(prepared.ParameterTypes))

@@ -16,8 +16,8 @@ import (
 	"spate/internal/sql/types"
 )
 
-// maxReceiptBytes bounds the result that is stored in the log with a commit.
-const maxReceiptBytes = 8 << 10
+// maxRequestRecordBytes bounds the result that is stored in the log with a commit.
+const maxRequestRecordBytes = 8 << 10
 
 // worker runs one request at a time, and reuses its buffers.
 type worker struct {
@@ -34,16 +34,16 @@ type worker struct {
 	// nextStep is the index of the step that is running.
 	nextStep int
 	// restart is the earliest point whose output the client has not seen.
-	restart   restartPoint
-	homeRoute []byte
+	restart     restartPoint
+	anchorRoute []byte
 	// timer enforces statement_timeout. It is nil if there is none.
 	timer *time.Timer
 	// isDeferred is set if the last reply must wait for kv.Txn.NotifyDeferred.
 	isDeferred bool
 
-	binding    pgwire.Binding
-	parameters []types.Value
-	receipt    []byte
+	binding       pgwire.Binding
+	parameters    []types.Value
+	requestRecord []byte
 }
 
 // restartPoint is a position between two steps from which a request can run again.
@@ -74,15 +74,15 @@ func (w *worker) serveRequest(t *transaction) {
 	if reply.State != protocol.Reply_COMMITTED {
 		reply.ResumeToken = w.request.ResumeToken
 	}
-	w.noteOutcome(reply)
-	w.settleLocks(reply)
+	w.recordOutcome(reply)
+	w.syncAdvisoryLocks(reply)
 	if w.isDeferred {
 		w.deferReply(reply)
 	} else {
 		if reply.State == protocol.Reply_OPEN {
 			t.saveSession(&w.session)
 		}
-		t.endRequest(reply.State == protocol.Reply_OPEN, reply.State != protocol.Reply_HANDED_BACK)
+		t.endRequest(reply.State == protocol.Reply_OPEN, reply.State != protocol.Reply_REDIRECTED)
 		w.server.sendReply(w.output.call, reply)
 	}
 	w.transaction = nil
@@ -105,14 +105,14 @@ func (w *worker) loadSession() {
 	w.state = settings.State{Current: w.settings, Session: w.settings}
 	w.restart = restartPoint{isValid: true, state: w.state}
 	w.nextStep = 0
-	w.homeRoute = nil
+	w.anchorRoute = nil
 	w.descriptions = append(w.descriptions[:0], make([]*protocol.Description, len(w.request.Steps))...)
 	loadSequences(&w.session.Sequences, w.request.Sequences)
 	w.restart.locks = decodeLocks(w.request.Locks)
 	w.session.Locks.Load(w.restart.locks)
 }
 
-func (w *worker) begin(options kv.Options) (err error) {
+func (w *worker) beginTransaction(options kv.Options) (err error) {
 	if w.txn != nil {
 		options.Priority = w.txn.GetPriority()
 		w.closeAllCursors()
@@ -165,14 +165,14 @@ func (w *worker) runAttempt() (*protocol.Reply, error) {
 		return nil, err
 	}
 	if stepErr == nil && w.request.IsLast && !w.isDescriptionKnown() {
-		return w.commit()
+		return w.commitTransaction()
 	}
 	if stepErr != nil || len(w.request.Steps) > 0 && !w.isDescriptionKnown() {
 		if stepErr != nil && len(w.savepoints) == 0 {
 			w.txn.SetRollbackOnly()
 		}
 		w.allowDeferral()
-		if err := w.noteDeferral(w.txn.Confirm(w.ctx)); err != nil {
+		if err := w.recordDeferral(w.txn.Confirm(w.ctx)); err != nil {
 			return nil, err
 		}
 	}
@@ -208,22 +208,22 @@ func (w *worker) runSteps() error {
 		if err := w.runStep(w.request.Steps[w.nextStep]); err != nil {
 			return err
 		}
-		if w.request.NeedsHomeRoute && w.homeRoute == nil {
-			w.homeRoute = w.txn.GetHomeRoute()
+		if w.request.NeedsAnchorRoute && w.anchorRoute == nil {
+			w.anchorRoute = w.txn.GetAnchorRoute()
 		}
 	}
 	return nil
 }
 
-func (w *worker) commit() (*protocol.Reply, error) {
+func (w *worker) commitTransaction() (*protocol.Reply, error) {
 	reply := w.buildReply(protocol.Reply_COMMITTED)
-	w.receipt = protocol.AppendRequestID(w.receipt[:0], w.link.id, w.id)
-	idLength := len(w.receipt)
-	if reply.SizeVT() <= maxReceiptBytes {
-		w.receipt = appendReply(w.receipt, reply)
+	w.requestRecord = protocol.AppendRequestID(w.requestRecord[:0], w.link.id, w.id)
+	idLength := len(w.requestRecord)
+	if reply.SizeVT() <= maxRequestRecordBytes {
+		w.requestRecord = appendReply(w.requestRecord, reply)
 	}
 	w.allowDeferral()
-	err := w.noteDeferral(w.txn.Commit(w.ctx, kv.Receipt{RequestID: w.receipt[:idLength:idLength], Result: w.receipt[idLength:]}))
+	err := w.recordDeferral(w.txn.Commit(w.ctx, kv.RequestRecord{RequestID: w.requestRecord[:idLength:idLength], Result: w.requestRecord[idLength:]}))
 	if errors.Is(err, kv.ErrVoteTimeout) {
 		return newErrorReply(err), nil
 	} else if errors.Is(err, kv.ErrInDoubt) {
@@ -234,7 +234,7 @@ func (w *worker) commit() (*protocol.Reply, error) {
 
 func (w *worker) buildReply(state protocol.Reply_State) *protocol.Reply {
 	reply := w.output.buildReply(state)
-	reply.Route = w.homeRoute
+	reply.Route = w.anchorRoute
 	reply.Sequences = saveSequences(&w.session.Sequences)
 	return reply
 }

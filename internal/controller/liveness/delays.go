@@ -53,16 +53,16 @@ func (n *node) observeDelays(gap, roundTrip time.Duration) {
 // diagnoseDelays returns the nodes whose network is much slower, or loses more packets, than that of most others.
 func diagnoseDelays(elapsed time.Duration, nodes []*node) (failures []Failure) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.delays.sampledTime < delayWindow && !n.peers.isOnProbation })
-	var usualRoundTrip, usualLogDelay time.Duration
+	var medianRoundTrip, medianLogDelay time.Duration
 	if slices.ContainsFunc(nodes, func(n *node) bool { return n.delays.isOutlier(0, 0) }) {
-		usualRoundTrip = getMedian(nodes, func(n *node) time.Duration { return n.delays.roundTrip })
-		usualLogDelay = getMedian(nodes, func(n *node) time.Duration { return max(n.delays.logDelay, n.log.stall) })
+		medianRoundTrip = getMedian(nodes, func(n *node) time.Duration { return n.delays.roundTrip })
+		medianLogDelay = getMedian(nodes, func(n *node) time.Duration { return max(n.delays.logDelay, n.log.stall) })
 	}
 	for _, n := range nodes {
 		e := &n.delays
 		// An overloaded node needs fewer ranges, not a replacement. Its means then take a while to fall.
 		wasOverloaded := n.heartbeatAt.Sub(n.overloadedAt) < overloadMemory+delayWindow
-		if !n.isSlow && (wasOverloaded || !e.isOutlier(usualRoundTrip, usualLogDelay)) {
+		if !n.isSlow && (wasOverloaded || !e.isOutlier(medianRoundTrip, medianLogDelay)) {
 			e.outlierTime = max(e.outlierTime-elapsed, 0)
 			continue
 		}
@@ -72,15 +72,15 @@ func diagnoseDelays(elapsed time.Duration, nodes []*node) (failures []Failure) {
 		}
 		if e.outlierTime >= slowTimeout && !n.isSlow || e.outlierTime >= slowTimeout+drainTimeout {
 			reason := fmt.Sprintf("its round trips take %d ms and its log writes wait %d ms, against medians of %d and %d ms",
-				e.roundTrip.Milliseconds(), e.logDelay.Milliseconds(), usualRoundTrip.Milliseconds(), usualLogDelay.Milliseconds())
+				e.roundTrip.Milliseconds(), e.logDelay.Milliseconds(), medianRoundTrip.Milliseconds(), medianLogDelay.Milliseconds())
 			failures = append(failures, Failure{Node: n.id, Reason: reason, CanDrain: !n.isSlow})
 		}
 	}
 	return failures
 }
 
-func (e *delayEvidence) isOutlier(usualRoundTrip, usualLogDelay time.Duration) bool {
-	return e.roundTrip > outlierRatio*usualRoundTrip+roundTripMargin || e.logDelay > outlierRatio*usualLogDelay+logDelayMargin
+func (e *delayEvidence) isOutlier(medianRoundTrip, medianLogDelay time.Duration) bool {
+	return e.roundTrip > outlierRatio*medianRoundTrip+roundTripMargin || e.logDelay > outlierRatio*medianLogDelay+logDelayMargin
 }
 
 // getMedian returns the lower median of the delays that are not 0, or 0.

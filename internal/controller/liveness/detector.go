@@ -127,7 +127,7 @@ func (d *Detector) ObserveHeartbeat(now time.Time, heartbeat *cluster.Heartbeat)
 func (d *Detector) IsHealthy(now time.Time, id uint64) bool {
 	n := d.nodes[id]
 	return n != nil && n.hasReported && !n.isFailed && !n.silence.isRefused && !n.isLate(now) &&
-		n.log.stall < stallTimeout/2 && n.engineStall < engineStallThreshold && !n.peers.isOnProbation && !n.peers.isBlamed
+		n.log.stall < stallTimeout/2 && n.engineStall < engineStallThreshold && !n.peers.isOnProbation && !n.peers.isSuspected
 }
 
 // Check returns the nodes of view to replace, each once, and the probes whose results it needs. Call it several times per

@@ -148,9 +148,9 @@ func (d *Detector) diagnoseStall(now time.Time, n *node, counts logCounts) strin
 		return ""
 	}
 	worksForOthers := 2*counts.stalledCount <= counts.nodeCount && counts.advancingCount >= min(counts.stalledCount, cluster.MaxSentinelCount/2)
-	isCutOff := l.isStorageFast && now.Sub(l.probedAt) < lateThreshold && now.Sub(l.foundAt) >= stallTimeout/2 &&
+	isPartitioned := l.isStorageFast && now.Sub(l.probedAt) < lateThreshold && now.Sub(l.foundAt) >= stallTimeout/2 &&
 		worksForOthers && !n.isLate(now)
-	if isCutOff && l.stall >= d.endedStalls.extendTimeout(now, stallTimeout) ||
+	if isPartitioned && l.stall >= d.endedStalls.extendTimeout(now, stallTimeout) ||
 		min(l.stall, now.Sub(d.startedAt)) >= d.endedStalls.extendTimeout(now, maxStallTimeout) {
 		return fmt.Sprintf("its log has stalled for %s", l.stall.Round(time.Millisecond))
 	}

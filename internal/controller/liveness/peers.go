@@ -28,8 +28,8 @@ type peerEvidence struct {
 	unreachable []uint64
 	// suspectSince and proxySuspectSince are zero unless a path to a node, or to a proxy, is broken.
 	suspectSince, proxySuspectSince time.Time
-	// isBlamed means that the node is the faulty end of its broken paths.
-	isBlamed bool
+	// isSuspected means that the node is the faulty end of its broken paths.
+	isSuspected bool
 	// isOnProbation is set for a node that may have started on a faulty machine, until the others have pinged it.
 	isOnProbation bool
 }
@@ -98,7 +98,7 @@ func (d *Detector) diagnosePeers(now time.Time, nodes []*node) (failures []Failu
 		if !isComplete {
 			break
 		}
-		worst.peers.isBlamed = true
+		worst.peers.isSuspected = true
 		failures = append(failures, Failure{Node: worst.id, Reason: fmt.Sprintf("it is cut off from %d of %d other nodes", len(paths[worst]), len(nodes)-1)})
 		paths.removeNode(worst)
 	}
@@ -110,7 +110,7 @@ func (d *Detector) updateSuspects(now time.Time, nodes []*node, paths brokenPath
 	var suspects []*node
 	for _, n := range nodes {
 		evidence := &n.peers
-		evidence.isBlamed = false
+		evidence.isSuspected = false
 		if paths[n] == nil && !evidence.isOnProbation {
 			evidence.suspectSince = time.Time{}
 			continue

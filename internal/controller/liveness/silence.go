@@ -57,8 +57,8 @@ type silenceCounts struct {
 	lateCount int
 	// isCorrelated means that more nodes are silent than one failure explains.
 	isCorrelated bool
-	// isControllerCutOff means that most nodes are silent, and that most of the sentinels among them still serve.
-	isControllerCutOff bool
+	// isControllerPartitioned means that most nodes are silent, and that most of the sentinels among them still serve.
+	isControllerPartitioned bool
 }
 
 func (d *Detector) countSilences(now time.Time, nodes []*node) (counts silenceCounts) {
@@ -76,7 +76,7 @@ func (d *Detector) countSilences(now time.Time, nodes []*node) (counts silenceCo
 		}
 	}
 	counts.isCorrelated = counts.lateCount > max(1, len(nodes)/correlationDivisor)
-	counts.isControllerCutOff = 2*counts.lateCount > len(nodes) && 2*servingCount > sentinelCount
+	counts.isControllerPartitioned = 2*counts.lateCount > len(nodes) && 2*servingCount > sentinelCount
 	return counts
 }
 
@@ -93,7 +93,7 @@ func (d *Detector) diagnoseSilence(now time.Time, n *node, counts silenceCounts)
 	if !n.isLate(now) {
 		return ""
 	}
-	if counts.isControllerCutOff {
+	if counts.isControllerPartitioned {
 		n.silence.countsFrom = now.Add(longSilenceTimeout) // after the cut, the nodes return one by one
 	}
 	if n.silence.countsFrom.IsZero() || now.Before(n.silence.countsFrom) {

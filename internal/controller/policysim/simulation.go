@@ -76,9 +76,9 @@ type simulation struct {
 	spans    map[uint64]*cachedSpan
 	isPaused map[uint64]bool
 	// rateGrowth is the rate of this tick relative to the usual one, or 1.
-	rateGrowth, usualRate float64
-	departures            map[departure]time.Time
-	planTimes             []time.Duration
+	rateGrowth, meanRate float64
+	departures           map[departure]time.Time
+	planTimes            []time.Duration
 }
 
 func newSimulation(base setup, source trace, config controller.Policy) *simulation {
@@ -174,8 +174,8 @@ func (s *simulation) runTick(index int, rate float64) (offeredCount, delayedCoun
 		s.pendingStarts = s.pendingStarts[1:]
 		s.registerNode()
 	}
-	s.rateGrowth = max(1, rate/max(s.usualRate, 1))
-	s.usualRate += (rate - s.usualRate) / 8
+	s.rateGrowth = max(1, rate/max(s.meanRate, 1))
+	s.meanRate += (rate - s.meanRate) / 8
 	offeredCount, delayedCount = s.serveRequests(rate * tick.Seconds())
 	for _, live := range s.state.Nodes {
 		if n := s.nodes[live.Id]; !n.hasShare {

@@ -24,7 +24,7 @@ const (
 
 type cachedSpan struct {
 	cellSpan
-	usualCount float64
+	meanCount float64
 }
 
 func (s *simulation) getSpan(index int) *cachedSpan {
@@ -77,14 +77,14 @@ func (s *simulation) offerShowRequests(meanCount float64) (delayedCount float64)
 	for index, current := range s.state.Ranges[:len(s.state.Ranges)-w.applicationCount*tablesPerApplication] {
 		span, owner := s.getSpan(index), s.nodes[current.Owner]
 		count, remoteCount := w.drawPoisson(meanCount*w.getShare(span.cellSpan)), w.drawPoisson(remotePerCell*float64(span.end-span.first))
-		if count > burstRatio*s.rateGrowth*span.usualCount+minBurstCount {
+		if count > burstRatio*s.rateGrowth*span.meanCount+minBurstCount {
 			burst := &cluster.Burst{RangeId: current.Id, RequestRate: count / tick.Seconds()}
 			for range min(int(count), burstRouteCount) {
 				burst.Routes = append(burst.Routes, w.drawAccess(span.cellSpan).Low)
 			}
 			owner.heartbeat.Bursts = append(owner.heartbeat.Bursts, burst)
 		}
-		span.usualCount += (count - span.usualCount) / 8
+		span.meanCount += (count - span.meanCount) / 8
 		if count+remoteCount == 0 {
 			continue
 		}

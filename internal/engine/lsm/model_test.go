@@ -29,7 +29,7 @@ func (r modelRow) resolve(read *Read) (value []byte) {
 	for _, version := range r {
 		switch {
 		case version.Commit > read.Snapshot:
-			if version.Proposal <= read.Reading && version.Columns&read.Columns != 0 {
+			if version.Proposal <= read.ObservedTimestamp && version.Columns&read.Columns != 0 {
 				read.Uncertain = max(read.Uncertain, version.Commit)
 			}
 			continue
@@ -313,7 +313,7 @@ func (m *machine) checkReads(t *rapid.T, p *Partition, rows map[string]modelRow)
 	oldest := p.OldestSnapshot()
 	require.LessOrEqual(t, oldest, m.horizon)
 	snapshot := m.clock - rapid.Uint64Range(0, m.clock-oldest).Draw(t, "snapshotAge")
-	parameters := Read{Snapshot: snapshot, Reading: snapshot + rapid.Uint64Range(0, 40).Draw(t, "readingLead"), Columns: drawColumns(t)}
+	parameters := Read{Snapshot: snapshot, ObservedTimestamp: snapshot + rapid.Uint64Range(0, 40).Draw(t, "readingLead"), Columns: drawColumns(t)}
 	through := snapshot + rapid.Uint64Range(0, 60).Draw(t, "interval")
 	isChange := func(version Version) bool {
 		return version.Commit > snapshot && version.Commit <= through && version.Columns&parameters.Columns != 0

@@ -15,14 +15,14 @@ const slabBytes = 8 << 10
 // may use it for any number of calls on the partitions of one Store.
 type Read struct {
 	// Snapshot must be at least the partition's OldestSnapshot.
-	Snapshot, Reading hlc.Timestamp
+	Snapshot, ObservedTimestamp hlc.Timestamp
 	// Columns lists the columns that the reader uses; 0 means all.
 	Columns row.Mask
 	// Filter, if not nil, excludes what the reader does not depend on.
 	Filter Filter
 
 	// Uncertain is raised to the Commit of each version met that changes one of Columns, with
-	// Commit > Snapshot and Proposal <= Reading.
+	// Commit > Snapshot and Proposal <= ObservedTimestamp.
 	Uncertain hlc.Timestamp
 	// NewestCommit and NewestProposal are raised to at least the timestamps of the visible versions
 	// that determined a result, tombstones included. NewestCommit is never raised above Snapshot.
@@ -99,11 +99,11 @@ func (w *workspace) addHistory(read *Read) bool {
 			}
 		} else if !h.isSummary {
 			w.hasInvisible = true
-			if h.Proposal <= read.Reading && h.Columns&normalizeColumns(read.Columns) != 0 {
+			if h.Proposal <= read.ObservedTimestamp && h.Columns&normalizeColumns(read.Columns) != 0 {
 				read.Uncertain = max(read.Uncertain, h.Commit)
 			}
 		}
-		if h.skipProposedAfter(max(read.Snapshot, read.Reading)) {
+		if h.skipProposedAfter(max(read.Snapshot, read.ObservedTimestamp)) {
 			w.hasInvisible = true
 		}
 	}

@@ -87,7 +87,7 @@ func (s *State) Reshape(intent *cluster.Intent) ([]*Release, error) {
 	return releases, nil
 }
 
-// RetainReleases keeps releases, whose record has the given stamp, until ForgetReleases drops them.
+// RetainReleases keeps releases, whose record has the given stamp, until PruneReleases drops them.
 // sentFiles are protected from collection for as long.
 func (s *State) RetainReleases(releases []*Release, stamp hlc.Timestamp, sentFiles []*File) {
 	for _, release := range releases {
@@ -97,8 +97,8 @@ func (s *State) RetainReleases(releases []*Release, stamp hlc.Timestamp, sentFil
 	}
 }
 
-// ForgetReleases drops the releases that view shows to be acquired (I3).
-func (s *State) ForgetReleases(view *cluster.View) {
+// PruneReleases drops the releases that view shows to be acquired (I3).
+func (s *State) PruneReleases(view *cluster.View) {
 	for epoch, release := range s.Releases {
 		current := view.FindRange(release.Handoff.Range.Start)
 		if current.Epoch >= epoch && (current.Source != s.node || current.SourceEpoch != epoch) {

@@ -91,7 +91,7 @@ type Record struct {
 	Kind  Record_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=spate.nodestate.Record_Kind" json:"kind,omitempty"`
 	// COMMIT and PREPARE: see AppendWrite.
 	Writes []byte `protobuf:"bytes,2,opt,name=writes,proto3" json:"writes,omitempty"`
-	// COMMIT, and PREPARE at the coordinator: the kv.Receipt.
+	// COMMIT, and PREPARE at the coordinator: the kv.RequestRecord.
 	RequestId []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Result    []byte `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	// PREPARE and OUTCOME: the transaction ID.

@@ -28,8 +28,8 @@ func (w *Watermark) isAbove(decided queuedDecision) bool {
 	})
 }
 
-// ForgetDecisions drops the commits that none of their participants can ask about any more (I9).
-func (s *State) ForgetDecisions(watermark Watermark) {
+// PruneDecisions drops the commits that none of their participants can ask about any more (I9).
+func (s *State) PruneDecisions(watermark Watermark) {
 	watermark.Others = max(watermark.Others, watermark.All)
 	// The watermark ignores this node once it has been recovered, but its votes must stay what they were.
 	isDependency := map[vote.TransactionID]bool{}
@@ -40,18 +40,18 @@ func (s *State) ForgetDecisions(watermark Watermark) {
 			}
 		}
 	}
-	tryForget := func(decided queuedDecision) bool {
+	tryPrune := func(decided queuedDecision) bool {
 		isUnused := watermark.isAbove(decided) && !isDependency[decided.id]
 		if isUnused {
 			delete(s.decisions, decided.id)
 		}
 		return isUnused
 	}
-	s.delayedDecisions = slices.DeleteFunc(s.delayedDecisions, tryForget)
+	s.delayedDecisions = slices.DeleteFunc(s.delayedDecisions, tryPrune)
 	for s.recentDecisions.Len() > 0 && s.recentDecisions.Peek().commit < watermark.Others {
 		decided := s.recentDecisions.Pop()
-		isForgotten := tryForget(decided)
-		if !isForgotten {
+		isPruned := tryPrune(decided)
+		if !isPruned {
 			s.delayedDecisions = append(s.delayedDecisions, decided)
 		}
 	}

@@ -22,7 +22,7 @@ func TestDecisionIsKeptOnlyForItsParticipantsAndDependents(t *testing.T) {
 		require.NoError(t, state.ApplyOutcome(id, 20))
 	}
 	listKept := func(watermark Watermark) (kept []vote.TransactionID) {
-		state.ForgetDecisions(watermark)
+		state.PruneDecisions(watermark)
 		for _, id := range committed {
 			if state.GetVote(id).Status == vote.Vote_COMMITTED {
 				kept = append(kept, id)

@@ -11,7 +11,7 @@ import (
 	"spate/internal/engine/vote"
 )
 
-// revokeCopies takes back the read copies that node lent, and raises the floor of its log above their uses. Its
+// revokeCopies takes back the read copies that node leased, and raises the floor of its log above their uses. Its
 // successors know nothing of them.
 func (s *Service) revokeCopies(ctx context.Context, node uint64, log *sealedLog) error {
 	group, groupCtx := errgroup.WithContext(ctx)

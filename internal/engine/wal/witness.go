@@ -18,8 +18,8 @@ const (
 
 // Witnesses prove without a slot that the node is not fenced. One goroutine calls both methods.
 type Witnesses interface {
-	// WaitForTurn may delay a check, so that it serves more reads.
-	WaitForTurn()
+	// WaitForRateLimit may delay a check, so that it serves more reads.
+	WaitForRateLimit()
 	// Confirm reports, within a few milliseconds, whether no successor had committed when the call began.
 	// It may always answer false.
 	Confirm(ctx context.Context) bool
@@ -72,7 +72,7 @@ func (l *Log) RunWitnessChecks(ctx context.Context, witnesses Witnesses) {
 	for {
 		select {
 		case <-w.wake:
-			witnesses.WaitForTurn()
+			witnesses.WaitForRateLimit()
 			l.runCheck(func() bool { return witnesses.Confirm(ctx) })
 		case <-ticker.C:
 			if w.hasReaders.Swap(false) && !w.isUsable.Load() {

@@ -94,7 +94,7 @@ type transaction struct {
 	// firstRead is the savepoint at which the first read happened, or 0.
 	firstRead   kv.Savepoint
 	lockTimeout time.Duration
-	homeRoute   []byte
+	anchorRoute []byte
 	isFinished  bool
 }
 
@@ -186,8 +186,8 @@ func (t *transaction) openForRead(ctx context.Context, key []byte, options kv.Re
 	if t.firstRead == 0 {
 		t.firstRead = t.CreateSavepoint()
 	}
-	if t.homeRoute == nil {
-		t.homeRoute = bytes.Clone(keys.GetRoute(key))
+	if t.anchorRoute == nil {
+		t.anchorRoute = bytes.Clone(keys.GetRoute(key))
 	}
 	return t.openView(ctx, getDomain(key), options.Mode != kv.Snapshot || t.options.LockReads, options.Wait)
 }
@@ -483,7 +483,7 @@ func (t *transaction) SetLockTimeout(timeout time.Duration) { t.lockTimeout = ti
 
 func (t *transaction) GetPriority() uint64 { return max(t.options.Priority, 1) }
 
-func (t *transaction) GetHomeRoute() []byte { return t.homeRoute }
+func (t *transaction) GetAnchorRoute() []byte { return t.anchorRoute }
 
 func (t *transaction) GetStatistics() kv.Statistics {
 	return kv.Statistics{NodeCount: 1, PartitionCount: 1, HasWrites: len(t.undo) > 0}
@@ -500,7 +500,7 @@ func (*transaction) FixSnapshot(context.Context) error { return nil }
 // AllowLearnedLocks does nothing, because rows have no locks.
 func (*transaction) AllowLearnedLocks(bool) {}
 
-func (t *transaction) Commit(context.Context, kv.Receipt) error {
+func (t *transaction) Commit(context.Context, kv.RequestRecord) error {
 	if t.isFinished {
 		return errFinished
 	}

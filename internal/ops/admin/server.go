@@ -78,22 +78,22 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		}
 	}()
 	mux := http.NewServeMux()
-	handle(mux, "GET /v1/status", func(ctx context.Context, _ Command) (any, error) { return s.GetStatus(ctx) })
-	handle(mux, "GET /v1/partitions", func(ctx context.Context, _ Command) (any, error) {
+	registerCommand(mux, "GET /v1/status", func(ctx context.Context, _ Command) (any, error) { return s.GetStatus(ctx) })
+	registerCommand(mux, "GET /v1/partitions", func(ctx context.Context, _ Command) (any, error) {
 		partitions, _, err := s.listPartitions(ctx)
 		return partitions, err
 	})
-	handle(mux, "GET /v1/overview", s.getOverview)
-	handle(mux, "GET /v1/activity", s.getActivity)
-	handle(mux, "POST /v1/floor", s.addNodeFloor)
-	handle(mux, "POST /v1/scale", func(ctx context.Context, c Command) (any, error) { return nil, s.Controller.Scale(ctx, c.NodeCount) })
-	handle(mux, "POST /v1/move", func(ctx context.Context, c Command) (any, error) {
+	registerCommand(mux, "GET /v1/overview", s.getOverview)
+	registerCommand(mux, "GET /v1/activity", s.getActivity)
+	registerCommand(mux, "POST /v1/floor", s.addNodeFloor)
+	registerCommand(mux, "POST /v1/scale", func(ctx context.Context, c Command) (any, error) { return nil, s.Controller.Scale(ctx, c.NodeCount) })
+	registerCommand(mux, "POST /v1/move", func(ctx context.Context, c Command) (any, error) {
 		return nil, s.Controller.MovePartitions(ctx, c.listPartitions(), c.Node)
 	})
-	handle(mux, "POST /v1/merge", func(ctx context.Context, c Command) (any, error) {
+	registerCommand(mux, "POST /v1/merge", func(ctx context.Context, c Command) (any, error) {
 		return nil, s.Controller.MergePartition(ctx, c.Partition)
 	})
-	handle(mux, "POST /v1/split", s.split)
+	registerCommand(mux, "POST /v1/split", s.split)
 	s.registerMonitoring(mux)
 	registerDashboard(mux)
 	return metrics.Serve(ctx, listener, metrics.RequireToken(s.token, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -108,7 +108,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	})))
 }
 
-func handle(mux *http.ServeMux, pattern string, run func(context.Context, Command) (any, error)) {
+func registerCommand(mux *http.ServeMux, pattern string, run func(context.Context, Command) (any, error)) {
 	mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		var command Command
 		if request.Method == http.MethodPost {

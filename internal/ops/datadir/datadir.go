@@ -39,8 +39,8 @@ type StoreKey struct {
 type Store struct {
 	URL       string   `json:"url"`
 	Endpoints []string `json:"endpoints,omitempty"`
-	// IsStandIn selects the generated StoreKey in place of the AWS credential chain.
-	IsStandIn bool `json:"is_stand_in,omitempty"`
+	// IsBuiltInStore selects the generated StoreKey in place of the AWS credential chain.
+	IsBuiltInStore bool `json:"is_stand_in,omitempty"`
 }
 
 // Files within a data directory.
@@ -86,7 +86,7 @@ func (d Directory) ReadSecrets() (secrets Secrets, err error) {
 	return secrets, err
 }
 
-// ReadStoreKey returns the credential of the storage stand-in.
+// ReadStoreKey returns the credential of the built-in store.
 func (d Directory) ReadStoreKey() (key StoreKey, err error) {
 	err = readJSON(d.Join(credentialsDirectory, storeKeyFile), &key)
 	return key, err

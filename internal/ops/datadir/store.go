@@ -14,8 +14,8 @@ const storeTimeout = time.Minute
 // OpenStore returns a client of store without contacting it.
 func (d Directory) OpenStore(ctx context.Context, store Store) (*objstore.S3, error) {
 	config := objstore.Config{URL: store.URL, Endpoints: store.Endpoints}
-	if store.IsStandIn {
-		if err := d.configureStandIn(&config); err != nil {
+	if store.IsBuiltInStore {
+		if err := d.configureBuiltInStore(&config); err != nil {
 			return nil, err
 		}
 	}

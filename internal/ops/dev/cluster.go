@@ -35,7 +35,7 @@ const (
 const (
 	storageNodeCount = 3
 	controllerCount  = 2
-	standInURL       = "s3://spate"
+	builtInStoreURL  = "s3://spate"
 	startTimeout     = 2 * time.Minute
 	stopTimeout      = 5 * time.Second
 	readyPollDelay   = 50 * time.Millisecond
@@ -48,7 +48,7 @@ type Config struct {
 	Directory  datadir.Directory
 	// Port and AdminPort are on loopback. 0 picks a free port.
 	Port, AdminPort int
-	// Store, if it has a URL, replaces the storage stand-in.
+	// Store, if it has a URL, replaces the built-in store.
 	Store datadir.Store
 	// IsAdopting gives the stored cluster a new identity before it starts.
 	IsAdopting bool
@@ -202,7 +202,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	)
 }
 
-// startStorage starts the stand-in on addresses unless the cluster has another store, and creates the
+// startStorage starts the built-in store on addresses unless the cluster has another store, and creates the
 // cluster state on first use.
 func (c *Cluster) startStorage(ctx context.Context, addresses []string) (datadir.Store, error) {
 	directory, store := c.config.Directory, c.config.Store
@@ -216,8 +216,8 @@ func (c *Cluster) startStorage(ctx context.Context, addresses []string) (datadir
 	case !isNew && store.URL != recorded.URL:
 		return store, fmt.Errorf("%s belongs to the cluster in %s; use another --data-dir for %s", directory, recorded.URL, store.URL)
 	}
-	if store.URL == "" || store.IsStandIn && store.URL == standInURL {
-		store = datadir.Store{URL: standInURL, IsStandIn: true}
+	if store.URL == "" || store.IsBuiltInStore && store.URL == builtInStoreURL {
+		store = datadir.Store{URL: builtInStoreURL, IsBuiltInStore: true}
 		for index, address := range addresses[:storageNodeCount] {
 			replicaDirectory := directory.Join("storage", strconv.Itoa(index))
 			p := c.startProcess(fmt.Sprintf("storage-%d", index), admin.RoleStorage, slices.Concat(c.config.StorageArguments, []string{

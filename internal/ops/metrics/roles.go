@@ -87,7 +87,7 @@ func (p *Process) WatchProxy(counters *proxy.Counters) {
 		sink.AddGauge("proxy_linked_nodes", "Compute nodes that answer.", float64(counters.LinkedNodes.Load()))
 		sink.AddCounter("proxy_refused_connections", "Failed logins and connections past the limit.", counters.RefusedConnections.Load())
 		sink.AddCounter("proxy_requests", "Requests sent to compute nodes.", counters.Requests.Load())
-		sink.AddCounter("proxy_redirects", "Requests that a node handed back.", counters.Redirects.Load())
+		sink.AddCounter("proxy_redirects", "Requests that a node redirected.", counters.Redirects.Load())
 		sink.AddCounter("proxy_retryable_errors", "Errors with SQLSTATE 40001.", counters.RetryableErrors.Load())
 		sink.AddCounter("proxy_unavailable_errors", "Errors with SQLSTATE 40001 because no node was available.", counters.UnavailableErrors.Load())
 		sink.AddCounter("proxy_lookups", "Requests whose outcome was looked up.", counters.Lookups.Load())
@@ -97,7 +97,7 @@ func (p *Process) WatchProxy(counters *proxy.Counters) {
 	})
 }
 
-// WatchStorage adds the readiness and the metrics of a node of the stand-in.
+// WatchStorage adds the readiness and the metrics of a node of the built-in store.
 func (p *Process) WatchStorage(server *s3server.Server) {
 	p.SetReadinessCheck(func() error {
 		if !server.GetStatus().IsRebuilt() {

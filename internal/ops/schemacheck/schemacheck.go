@@ -120,7 +120,7 @@ func (c *checker) runTransaction(run func(txn kv.Txn) error) error {
 	if err := run(txn); err != nil {
 		return err
 	}
-	return txn.Commit(c.ctx, kv.Receipt{})
+	return txn.Commit(c.ctx, kv.RequestRecord{})
 }
 
 var missingRole = regexp.MustCompile(`^role "(.*)" does not exist$`)

@@ -41,7 +41,7 @@ func (l Location) Advance(count int) Location {
 }
 
 // Journal is an append-only sequence of records in numbered segment files. It is both the Raft log
-// of every shard on the node and the permanent home of small bodies. An empty record ends a segment.
+// of every shard on the node and the permanent location of small bodies. An empty record ends a segment.
 type Journal struct {
 	directory   *Directory
 	segmentSize int

@@ -1,4 +1,4 @@
-// Package disk holds the stand-in's checksummed files: the journal, atomically replaced files and
+// Package disk holds the built-in store's checksummed files: the journal, atomically replaced files and
 // the encoding of object bodies.
 package disk
 

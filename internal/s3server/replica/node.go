@@ -1,4 +1,4 @@
-// Package replica is one node of the stand-in: its replicas of three Raft groups, their storage and
+// Package replica is one node of the built-in store: its replicas of three Raft groups, their storage and
 // repair, and the routing of any request to the leader of its shard.
 //
 // There are as many shards as nodes. Shard i has its replicas on nodes i, i+1 and i+2, and prefers them

@@ -100,10 +100,10 @@ func (p *peer) getPingTicks() int {
 	return 1
 }
 
-func (p *peer) isHeard() bool { return p.silentTicks <= failureTicks*p.getPingTicks() }
+func (p *peer) hasContact() bool { return p.silentTicks <= failureTicks*p.getPingTicks() }
 
 func (p *peer) tick() {
-	if p.silentTicks++; !p.isHeard() {
+	if p.silentTicks++; !p.hasContact() {
 		p.setAlive(false)
 	}
 	if p.healthyTicks++; !p.isAlive || !p.isHealthy {
@@ -131,7 +131,7 @@ func (p *peer) sendPing() {
 			// A leader that lacks many bodies would fetch one for most reads.
 			isHealthy = isHealthy && len(s.missing) < repairBatchSize
 		}
-		buffer = appendBool(appendBool(appendBool(append(buffer, framePing), p.isHeard()), p.node.isFull), isHealthy)
+		buffer = appendBool(appendBool(appendBool(append(buffer, framePing), p.hasContact()), p.node.isFull), isHealthy)
 		for _, s := range p.sharedShards {
 			report := s.getReport()
 			buffer = appendUvarints(buffer, report.term, report.last.term, report.last.index)
@@ -202,7 +202,7 @@ func (p *peer) serveStream(reader io.Reader, connection io.WriteCloser) {
 		p.stream, p.silentTicks = current, 0
 		p.sendPing()
 		for _, s := range p.sharedShards {
-			s.forgetProgress(p.index)
+			s.resetProgress(p.index)
 		}
 		n.spawn(func() { p.runWriter(current, connection) })
 	})

@@ -132,12 +132,12 @@ func (n *Node) loadFromDisk() (err error) {
 	if err := n.journal.Replay(firstSegment, n.replayRecord); err != nil {
 		return err
 	}
-	n.forgetAbsentSegments()
+	n.pruneAbsentSegments()
 	return nil
 }
 
-// forgetAbsentSegments marks as missing the bodies in segments that are no longer on disk.
-func (n *Node) forgetAbsentSegments() {
+// pruneAbsentSegments marks as missing the bodies in segments that are no longer on disk.
+func (n *Node) pruneAbsentSegments() {
 	sizes := n.journal.GetSegmentSizes()
 	for _, s := range n.localShards {
 		s.objects.Copy().Scan(func(object Object) bool {

@@ -71,10 +71,10 @@ func (s *shard) isAllowedByRecovery(message *raftpb.Message) bool {
 	return true
 }
 
-// forgetProgress makes a leader discard what a reconnected follower has acknowledged, since that
+// resetProgress makes a leader discard what a reconnected follower has acknowledged, since that
 // follower may have lost it. Raft offers this only as removing and adding the voter. In between, the
 // quorum is both remaining replicas, which is a majority of the three as well.
-func (s *shard) forgetProgress(nodeIndex int) {
+func (s *shard) resetProgress(nodeIndex int) {
 	if !s.isLeader() {
 		return
 	}

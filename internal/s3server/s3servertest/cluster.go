@@ -1,4 +1,4 @@
-// Package s3servertest runs a stand-in cluster on loopback inside a test.
+// Package s3servertest runs a built-in store on loopback inside a test.
 package s3servertest
 
 import (

@@ -115,7 +115,7 @@ func runTransaction(ctx context.Context, db kv.DB, parent kv.Txn, run func(txn k
 		txn, err := beginChild(ctx, db, parent)
 		if err == nil {
 			if err = run(txn); err == nil {
-				err = txn.Commit(ctx, kv.Receipt{})
+				err = txn.Commit(ctx, kv.RequestRecord{})
 			}
 			txn.Rollback()
 		}

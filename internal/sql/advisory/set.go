@@ -23,16 +23,16 @@ type Lock struct {
 }
 
 // Set holds the session-level locks of a session during a request. The request's statements may run again,
-// so a change stays provisional, and no lock is released, until Settle. The zero value is empty.
+// so a change stays provisional, and no lock is released, until CommitChanges. The zero value is empty.
 type Set struct {
 	// Held is never modified in place. The caller undoes changes by restoring an earlier value, from no
-	// earlier than the last Load or Settle.
+	// earlier than the last Load or CommitChanges.
 	Held []Lock
 	// Timeout is the setting lock_timeout.
 	Timeout time.Duration
 
-	settled  []Lock
-	acquired []*Holder
+	committed []Lock
+	acquired  []*Holder
 	// declared describes the last call of kv.DB.DeclareWaiters, which stopDeclaring ends.
 	declared      declaration
 	stopDeclaring func()
@@ -44,22 +44,22 @@ type declaration struct {
 }
 
 // Load starts a request of a session that has held.
-func (s *Set) Load(held []Lock) { s.Held, s.settled = held, held }
+func (s *Set) Load(held []Lock) { s.Held, s.committed = held, held }
 
-// IsChanged reports whether Held differs from its value at the last Load or Settle.
-func (s *Set) IsChanged() bool { return !slices.Equal(s.Held, s.settled) }
+// IsChanged reports whether Held differs from its value at the last Load or CommitChanges.
+func (s *Set) IsChanged() bool { return !slices.Equal(s.Held, s.committed) }
 
-// Revert undoes the changes since the last Load or Settle.
-func (s *Set) Revert() { s.Held = s.settled }
+// Revert undoes the changes since the last Load or CommitChanges.
+func (s *Set) Revert() { s.Held = s.committed }
 
-// Settle makes the changes final, and returns the holders of the new locks. The caller stops each of them
+// CommitChanges makes the changes final, and returns the holders of the new locks. The caller stops each of them
 // eventually, and releases the earlier locks that are no longer in Held.
-func (s *Set) Settle(ctx context.Context) (holders []*Holder) {
+func (s *Set) CommitChanges(ctx context.Context) (holders []*Holder) {
 	s.endDeclaration()
 	if len(s.acquired) > 0 {
 		holders = s.releaseUnheld(ctx)
 	}
-	s.settled, s.acquired = s.Held, nil
+	s.committed, s.acquired = s.Held, nil
 	return holders
 }
 
@@ -88,7 +88,7 @@ func (s *Set) findHeld(target Target) int {
 
 // listGranted returns the locks that have a holder, each with a Count of 0.
 func (s *Set) listGranted() (granted []Lock) {
-	for _, lock := range s.settled {
+	for _, lock := range s.committed {
 		granted = append(granted, Lock{Target: lock.Target, Token: lock.Token})
 	}
 	for _, holder := range s.acquired {
@@ -107,9 +107,9 @@ func NewMixedUseError() error {
 	return sqlerr.NewUnsupported("a session-level advisory lock together with another mode or level of the same lock")
 }
 
-// DeclareWaiters tells deadlock detection that the session's holders wait for txn, until Settle.
+// DeclareWaiters tells deadlock detection that the session's holders wait for txn, until CommitChanges.
 func (s *Set) DeclareWaiters(db kv.DB, txn kv.Txn) {
-	lockCount := len(s.settled) + len(s.acquired)
+	lockCount := len(s.committed) + len(s.acquired)
 	if lockCount == 0 {
 		return
 	}

@@ -29,7 +29,7 @@ func TestFenceOrdersCommitsBeforeTheNextGrant(t *testing.T) {
 		var first, second advisory.Set
 		_, err := first.Acquire(t.Context(), advisory.Request{Target: target, DB: db, Txn: fenced})
 		require.NoError(t, err)
-		holder := first.Settle(t.Context())[0]
+		holder := first.CommitChanges(t.Context())[0]
 		time.Sleep(time.Second)
 		require.NoError(t, first.Fence(t.Context(), fenced))
 
@@ -42,12 +42,12 @@ func TestFenceOrdersCommitsBeforeTheNextGrant(t *testing.T) {
 		}()
 		time.Sleep(10 * time.Second)
 		require.Empty(t, granted)
-		require.NoError(t, fenced.Commit(t.Context(), kv.Receipt{}))
+		require.NoError(t, fenced.Commit(t.Context(), kv.RequestRecord{}))
 		require.NoError(t, <-granted)
 		require.Equal(t, sqlerr.AdminShutdown, sqlerr.GetCode(first.Fence(t.Context(), late)))
 		late.Rollback() // Fence has locked the grants
 		require.True(t, advisory.StartHolder(db, holder.Lock).Wait(), "a new holder finds the lock lost")
 		second.Revert()
-		second.Settle(t.Context())
+		second.CommitChanges(t.Context())
 	})
 }

@@ -28,8 +28,8 @@ func init() {
 	})
 }
 
-// compose returns the function that applies first and then second.
-func compose(first, second Unary) Unary {
+// composeFunctions returns the function that applies first and then second.
+func composeFunctions(first, second Unary) Unary {
 	return func(session Session, argument value) (value, error) {
 		intermediate, err := first(session, argument)
 		if err != nil {
@@ -52,13 +52,13 @@ func convertLeft(convert Unary, operator Binary) Binary {
 
 func defineDateTimeCasts() {
 	defineCast("date", "timestamp", Implicit, Immutable, convertDateToTimestamp)
-	defineCast("date", "timestamptz", Implicit, Stable, compose(convertDateToTimestamp, convertFromLocal))
+	defineCast("date", "timestamptz", Implicit, Stable, composeFunctions(convertDateToTimestamp, convertFromLocal))
 	defineCast("timestamp", "timestamptz", Implicit, Stable, convertFromLocal)
 	defineCast("timestamptz", "timestamp", Assignment, Stable, convertToLocal)
 	defineCast("timestamp", "date", Assignment, Immutable, convertTimestampToDate)
-	defineCast("timestamptz", "date", Assignment, Stable, compose(convertToLocal, convertTimestampToDate))
+	defineCast("timestamptz", "date", Assignment, Stable, composeFunctions(convertToLocal, convertTimestampToDate))
 	defineCast("timestamp", "time", Assignment, Immutable, convertTimestampToTime)
-	defineCast("timestamptz", "time", Assignment, Stable, compose(convertToLocal, convertTimestampToTime))
+	defineCast("timestamptz", "time", Assignment, Stable, composeFunctions(convertToLocal, convertTimestampToTime))
 	defineCast("time", "interval", Implicit, Immutable, func(_ Session, clock value) (value, error) { return types.MakeInterval(0, 0, clock.Int()) })
 	defineCast("interval", "time", Assignment, Immutable, func(_ Session, interval value) (value, error) {
 		return addTimeInterval(nil, types.NewInt(0), interval)
@@ -234,14 +234,14 @@ func getTransactionTimestamp(session Session, _ value) (value, error) {
 }
 
 func defineClockFunctions() {
-	getLocalTimestamp := compose(getTransactionTimestamp, convertToLocal)
+	getLocalTimestamp := composeFunctions(getTransactionTimestamp, convertToLocal)
 	for signature, get := range map[string]Unary{
 		"now() timestamptz":                   getTransactionTimestamp,
 		"transaction_timestamp() timestamptz": getTransactionTimestamp,
 		"current_timestamp() timestamptz":     getTransactionTimestamp,
 		"localtimestamp() timestamp":          getLocalTimestamp,
-		"current_date() date":                 compose(getLocalTimestamp, convertTimestampToDate),
-		"localtime() time":                    compose(getLocalTimestamp, convertTimestampToTime),
+		"current_date() date":                 composeFunctions(getLocalTimestamp, convertTimestampToDate),
+		"localtime() time":                    composeFunctions(getLocalTimestamp, convertTimestampToTime),
 	} {
 		define(signature+" stable", func(session Session, _ []value) (value, error) { return get(session, null) })
 	}

@@ -4,7 +4,7 @@ import "spate/internal/sql/types"
 
 var (
 	dateAsTimestamp   = newSaturatingDateCast(types.Timestamp, Immutable, convertDateToTimestamp)
-	dateAsTimestampTZ = newSaturatingDateCast(types.TimestampTZ, Stable, compose(convertDateToTimestamp, convertFromLocal))
+	dateAsTimestampTZ = newSaturatingDateCast(types.TimestampTZ, Stable, composeFunctions(convertDateToTimestamp, convertFromLocal))
 )
 
 // FindComparisonCast returns the function that replaces the cast from source to target in the operand of a comparison,

@@ -38,14 +38,14 @@ func init() {
 		}))
 
 	computeZonedAge := convertLeft(convertToLocal, swapOperands(convertLeft(convertToLocal, swapOperands(computeAge))))
-	getMidnight := compose(compose(getTransactionTimestamp, convertToLocal), compose(convertTimestampToDate, convertDateToTimestamp))
+	getMidnight := composeFunctions(composeFunctions(getTransactionTimestamp, convertToLocal), composeFunctions(convertTimestampToDate, convertDateToTimestamp))
 	computeCurrentAge := func(session Session, birth value) (value, error) {
 		return convertLeft(getMidnight, computeAge)(session, null, birth)
 	}
 	define("age(timestamp, timestamp) interval", computeAge)
 	define("age(timestamptz, timestamptz) interval stable", computeZonedAge)
 	define("age(timestamp) interval stable", computeCurrentAge)
-	define("age(timestamptz) interval stable", compose(convertToLocal, computeCurrentAge))
+	define("age(timestamptz) interval stable", composeFunctions(convertToLocal, computeCurrentAge))
 }
 
 // newZonedFunction adapts a function whose third argument, a zone name, defaults to the session's zone.

@@ -21,7 +21,7 @@ func init() {
 	})
 	bindQuotation := func(resolved *Function) any {
 		cast, _ := findCast(resolved.Arguments[0], types.Text, Explicit)
-		return compose(cast.Apply, quoteNullable)
+		return composeFunctions(cast.Apply, quoteNullable)
 	}
 	define("quote_literal(anyelement) text stable", bindQuotation)
 	define("quote_nullable(anyelement) text stable nonstrict", bindQuotation)

@@ -173,6 +173,6 @@ func newJSONScalarCast(target *sqlType) Unary {
 			return null, sqlerr.New(sqlerr.InvalidParameterValue, "cannot cast jsonb %s to type %s", root.Kind, target)
 		}
 		cast, _ := findCast(source, target, Explicit)
-		return compose(newParseCast(source).Convert, cast.Apply)(nil, types.NewText(root.Text))
+		return composeFunctions(newParseCast(source).Convert, cast.Apply)(nil, types.NewText(root.Text))
 	}
 }

@@ -232,7 +232,7 @@ func (e *editor) alterIdentity(column *catalog.Column, command *ast.AlterTableCm
 		column.Identity = catalog.Identity(generated.Arg.GetInteger().GetIval())
 		delete(options, "generated")
 	}
-	return update(e.change, column.Sequence, func(sequence *catalog.Sequence) error { return e.applySequenceOptions(sequence, options) })
+	return updateObject(e.change, column.Sequence, func(sequence *catalog.Sequence) error { return e.applySequenceOptions(sequence, options) })
 }
 
 func (e *editor) dropIdentity(column *catalog.Column, command *ast.AlterTableCmd) error {

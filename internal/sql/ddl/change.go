@@ -122,8 +122,8 @@ func (c *change) writeUnchecked(object catalog.Object, data []byte, isAdditive b
 	return err
 }
 
-// update stores the object with oid after modify has changed a copy. It does nothing if the object is gone.
-func update[T catalog.Object](c *change, oid types.OID, modify func(object T) error) error {
+// updateObject stores the object with oid after modify has changed a copy. It does nothing if the object is gone.
+func updateObject[T catalog.Object](c *change, oid types.OID, modify func(object T) error) error {
 	current, exists := c.schema.GetObject(oid).(T)
 	if !exists {
 		return nil
@@ -142,12 +142,12 @@ func update[T catalog.Object](c *change, oid types.OID, modify func(object T) er
 func (c *change) updateHeader(object catalog.Object, modify func(header *catalog.Header)) error {
 	oid := object.GetHeader().OID
 	if index, ok := object.(*catalog.Index); ok {
-		return update(c, index.Table.OID, func(table *catalog.Table) error {
+		return updateObject(c, index.Table.OID, func(table *catalog.Table) error {
 			modify(&findIndex(table, oid).Header)
 			return nil
 		})
 	}
-	return update(c, oid, func(object catalog.Object) error {
+	return updateObject(c, oid, func(object catalog.Object) error {
 		modify(object.GetHeader())
 		return nil
 	})

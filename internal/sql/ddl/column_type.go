@@ -106,7 +106,7 @@ func (e *editor) retypeDefault(column *catalog.Column, oldType *types.Type) erro
 	case column.Identity != catalog.NoIdentity && !column.Type.IsInteger():
 		return newIdentityTypeError()
 	case column.Identity != catalog.NoIdentity:
-		return update(e.change, column.Sequence, func(sequence *catalog.Sequence) error {
+		return updateObject(e.change, column.Sequence, func(sequence *catalog.Sequence) error {
 			setSequenceType(sequence, column.Type)
 			return checkSequence(sequence)
 		})

@@ -25,7 +25,7 @@ type editor struct {
 
 // editTable runs modify on the table with oid, unless it is gone, and stores the result.
 func (c *change) editTable(oid types.OID, modify func(e *editor) error) error {
-	return update(c, oid, func(table *catalog.Table) error {
+	return updateObject(c, oid, func(table *catalog.Table) error {
 		c.host.GetProgress().EditedTable = table
 		return modify(&editor{change: c, table: table})
 	})

@@ -84,7 +84,7 @@ func (c *change) alterDomain(statement *ast.AlterDomainStmt) error {
 		return err
 	}
 	oid := target.GetHeader().OID
-	if err := update(c, oid, func(domain *catalog.Domain) error { return c.runDomainCommand(domain, statement) }); err != nil {
+	if err := updateObject(c, oid, func(domain *catalog.Domain) error { return c.runDomainCommand(domain, statement) }); err != nil {
 		return err
 	}
 	isStricter := statement.Subtype == setDomainNotNull || statement.Subtype == validateDomainConstraint ||

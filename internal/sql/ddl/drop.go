@@ -252,7 +252,7 @@ func (d *dropper) listDependentParts(owner *catalog.Table, oid types.OID) []depe
 			dependents = append(dependents, d.newColumnDependent(owner, column))
 		} else if column.Sequence == oid || dependsOn(column.Default, oid) {
 			dependents = append(dependents, dependent{"default value for " + d.describeColumn(owner, column), owner.OID, func() error {
-				return update(d.change, owner.OID, func(current *catalog.Table) error {
+				return updateObject(d.change, owner.OID, func(current *catalog.Table) error {
 					if column := current.GetColumn(column.ID); column != nil {
 						column.Default, column.Sequence = nil, 0
 					}
@@ -321,7 +321,7 @@ func (d *dropper) dropColumn(oid types.OID, id row.ColumnID) error {
 	if err := d.hideDroppedColumn(d.schema.GetTable(oid), column); err != nil {
 		return err
 	}
-	err = update(d.change, oid, func(current *catalog.Table) error {
+	err = updateObject(d.change, oid, func(current *catalog.Table) error {
 		current.Columns = slices.DeleteFunc(current.Columns, func(other *catalog.Column) bool { return other.ID == id })
 		return nil
 	})

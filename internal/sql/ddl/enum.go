@@ -86,7 +86,7 @@ func (c *change) alterEnum(statement *ast.AlterEnumStmt) error {
 		err := sqlerr.New(sqlerr.DuplicateObject, `enum label "%s" already exists`, statement.NewVal)
 		return c.skipIf(statement.SkipIfNewValExists, err, sqlerr.DuplicateObject)
 	}
-	err = update(c, target.OID, func(enum *catalog.Enum) error {
+	err = updateObject(c, target.OID, func(enum *catalog.Enum) error {
 		switch {
 		case statement.OldVal != "":
 			enum.Members[position].Label = statement.NewVal

@@ -80,7 +80,7 @@ func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 	if err != nil || statement.SqlBody == nil {
 		return err
 	}
-	return update(c, function.OID, func(stored *catalog.Function) error {
+	return updateObject(c, function.OID, func(stored *catalog.Function) error {
 		stored.Dependencies = slices.DeleteFunc(dependencies, func(oid types.OID) bool { return oid == stored.OID })
 		return nil
 	})
@@ -156,7 +156,7 @@ func (c *change) alterFunction(statement *ast.AlterFunctionStmt) error {
 	if err != nil {
 		return err
 	}
-	return update(c, target.GetHeader().OID, func(function *catalog.Function) error {
+	return updateObject(c, target.GetHeader().OID, func(function *catalog.Function) error {
 		for _, action := range statement.Actions {
 			if err := c.setFunctionAttribute(function, action.GetDefElem()); err != nil {
 				return err

@@ -177,7 +177,7 @@ func (c *change) alterDefaultPrivileges(statement *ast.AlterDefaultPrivilegesStm
 		if !c.access.Inherits(creator.OID) {
 			return newDenial("permission denied to change default privileges")
 		}
-		return update(c, creator.OID, func(creator *catalog.Role) error {
+		return updateObject(c, creator.OID, func(creator *catalog.Role) error {
 			for _, schema := range schemas {
 				grants, err := p.apply(c.getDefaultGrants(creator, schema, p.kind), p.kind)
 				if err != nil {

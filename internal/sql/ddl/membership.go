@@ -73,7 +73,7 @@ func (c *change) addMember(group, member *catalog.Role, options map[string]bool)
 	if c.schema.IsMember(group.OID, member.OID) {
 		return sqlerr.New(sqlerr.InvalidGrantOperation, `role "%s" is a member of role "%s"`, group.Name, member.Name)
 	}
-	return update(c, member.OID, func(member *catalog.Role) error {
+	return updateObject(c, member.OID, func(member *catalog.Role) error {
 		if findMembership(member, group) < 0 {
 			member.Memberships = append(member.Memberships, catalog.Membership{Role: group.OID, Inherits: member.Inherits, CanSet: true})
 		} else if len(options) == 0 {
@@ -91,7 +91,7 @@ func (c *change) removeMember(group, member *catalog.Role, options map[string]bo
 		c.sendWarning(sqlerr.Warning, `role "%s" has not been granted membership in role "%s"`, member.Name, group.Name)
 		return nil
 	}
-	return update(c, member.OID, func(member *catalog.Role) error {
+	return updateObject(c, member.OID, func(member *catalog.Role) error {
 		if applyMembershipOptions(&member.Memberships[index], options); len(options) == 0 {
 			member.Memberships = slices.Delete(member.Memberships, index, index+1)
 		}

@@ -139,7 +139,7 @@ func (c *change) revokeEverything(role *catalog.Role) (err error) {
 	const all = ^catalog.Privileges(0)
 	for _, object := range catalog.List[catalog.Object](c.schema) {
 		if other, isRole := object.(*catalog.Role); isRole && len(other.DefaultPrivileges) > 0 {
-			err = update(c, other.OID, func(creator *catalog.Role) error {
+			err = updateObject(c, other.OID, func(creator *catalog.Role) error {
 				for _, defaults := range other.DefaultPrivileges {
 					if !c.schema.IsSelected(defaults.Database) {
 						continue

@@ -114,7 +114,7 @@ func (c *change) moveObject(object catalog.Object, schema types.OID, name string
 	names := &binder{source: before, target: c.schema, path: catalog.StoredSearchPath}
 	for _, user := range catalog.List[catalog.Object](c.schema) {
 		if slices.ContainsFunc(listExpressions(user), isAffected) {
-			if err := update(c, user.GetHeader().OID, names.rebindObject); err != nil {
+			if err := updateObject(c, user.GetHeader().OID, names.rebindObject); err != nil {
 				return err
 			}
 		}
@@ -197,7 +197,7 @@ func (c *change) renameColumn(relation catalog.Object, oldName, newName string) 
 			return nil
 		})
 	}
-	return update(c, relation.GetHeader().OID, func(relation catalog.Object) error {
+	return updateObject(c, relation.GetHeader().OID, func(relation catalog.Object) error {
 		findRelationColumn(relation, oldName).Name = newName
 		if owner, ok := relation.(*catalog.Table); ok {
 			for _, expression := range owner.ListExpressions() {

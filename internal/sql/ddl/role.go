@@ -194,7 +194,7 @@ func (c *change) alterRole(statement *ast.AlterRoleStmt) error {
 	if role.OID == catalog.BootstrapRoleOID {
 		return newBootstrapError()
 	}
-	return update(c, role.OID, func(role *catalog.Role) error { return c.setRoleAttributes(role, options) })
+	return updateObject(c, role.OID, func(role *catalog.Role) error { return c.setRoleAttributes(role, options) })
 }
 
 func (c *change) alterRoleSetting(statement *ast.AlterRoleSetStmt) error {
@@ -210,7 +210,7 @@ func (c *change) alterRoleSetting(statement *ast.AlterRoleSetStmt) error {
 	} else if role.OID == catalog.BootstrapRoleOID {
 		return newBootstrapError()
 	}
-	return update(c, role.OID, func(role *catalog.Role) (err error) {
+	return updateObject(c, role.OID, func(role *catalog.Role) (err error) {
 		name := strings.ToLower(statement.Setstmt.Name)
 		switch kind := statement.Setstmt.Kind; {
 		case kind == ast.VariableSetKind_VAR_RESET_ALL:

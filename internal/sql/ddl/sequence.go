@@ -70,7 +70,7 @@ func (c *change) alterSequence(statement *ast.AlterSeqStmt) error {
 	if err != nil {
 		return err
 	}
-	return update(c, sequence.GetHeader().OID, func(sequence *catalog.Sequence) error { return c.applySequenceOptions(sequence, options) })
+	return updateObject(c, sequence.GetHeader().OID, func(sequence *catalog.Sequence) error { return c.applySequenceOptions(sequence, options) })
 }
 
 func (c *change) applySequenceOptions(sequence *catalog.Sequence, options map[string]*ast.DefElem) error {
@@ -248,7 +248,7 @@ func (c *change) listOwnedSequences(owner types.OID, column row.ColumnID) []*cat
 
 func (c *change) updateOwnedSequences(owner types.OID, modify func(sequence *catalog.Sequence) error) error {
 	for _, sequence := range c.listOwnedSequences(owner, 0) {
-		if err := update(c, sequence.OID, modify); err != nil {
+		if err := updateObject(c, sequence.OID, modify); err != nil {
 			return err
 		}
 	}

@@ -97,7 +97,7 @@ func (s *spateSession) execute(ctx context.Context, text string, request sql.Req
 	}
 	if err == nil && (text == "COMMIT" || !isInBlock) {
 		if err = s.engine.PrepareCommit(ctx, s.transaction, &s.session); err == nil {
-			err = s.transaction.Commit(ctx, kv.Receipt{})
+			err = s.transaction.Commit(ctx, kv.RequestRecord{})
 		}
 	} else if err == nil && text != "ROLLBACK" {
 		return tag, nil

@@ -50,7 +50,7 @@ func (c *change) createTrigger(statement *ast.CreateTrigStmt) error {
 			return err
 		}
 	}
-	return update(c, owner.OID, func(owner *catalog.Table) error {
+	return updateObject(c, owner.OID, func(owner *catalog.Table) error {
 		removeTrigger(owner, trigger.Name)
 		owner.Triggers = append(owner.Triggers, trigger)
 		slices.SortFunc(owner.Triggers, func(a, b *catalog.RowTrigger) int { return cmp.Compare(a.Name, b.Name) })
@@ -143,7 +143,7 @@ func (c *change) dropTrigger(names []string) error {
 
 func (c *change) newTriggerDependent(owner *catalog.Table, name string) dependent {
 	return dependent{"trigger " + name + " on " + c.describeObject(owner), owner.OID, func() error {
-		return update(c, owner.OID, func(current *catalog.Table) error {
+		return updateObject(c, owner.OID, func(current *catalog.Table) error {
 			removeTrigger(current, name)
 			return nil
 		})

@@ -101,7 +101,7 @@ func (c *change) setComment(statement *ast.CommentStmt) error {
 	if catalog.GetDefinedType(relation) == nil {
 		return checkKind(relation, "table")
 	}
-	return update(c, relation.GetHeader().OID, func(relation catalog.Object) error {
+	return updateObject(c, relation.GetHeader().OID, func(relation catalog.Object) error {
 		comment, err := findPartComment(relation, statement.Objtype, names[len(names)-1])
 		if err == nil {
 			*comment = statement.Comment

@@ -222,7 +222,7 @@ func (c *change) projectInView(view *catalog.View, query *ast.Node, relation cat
 }
 
 func (c *change) storeViewQuery(oid types.OID, query *ast.Node) error {
-	return update(c, oid, func(view *catalog.View) (err error) {
+	return updateObject(c, oid, func(view *catalog.View) (err error) {
 		view.Query.Text, err = catalog.DeparseStatement(query)
 		return err
 	})

@@ -29,10 +29,10 @@ func (c *compiler) parseTarget() *target {
 		if outer, _ := c.names.resolve(names[:max(1, len(names)-1)]); outer != nil && len(names) > 2 {
 			failUnsupported("assignment to a nested field")
 		}
-		fail(sqlerr.SyntaxError, `"%s" is not a known variable`, strings.Join(names, "."))
+		raiseError(sqlerr.SyntaxError, `"%s" is not a known variable`, strings.Join(names, "."))
 	}
 	if found.isConstant {
-		fail(sqlerr.ErrorInAssignment, `variable "%s" is declared CONSTANT`, found.name)
+		raiseError(sqlerr.ErrorInAssignment, `variable "%s" is declared CONSTANT`, found.name)
 	}
 	return newTarget(found, field)
 }
@@ -45,7 +45,7 @@ func (c *compiler) parseTargetList() (targets targetList) {
 		targets = append(targets, c.parseTarget())
 	}
 	if len(targets) > 1 && targets[0].isRecord() {
-		fail(sqlerr.SyntaxError, "record variable cannot be part of multiple-item INTO list")
+		raiseError(sqlerr.SyntaxError, "record variable cannot be part of multiple-item INTO list")
 	}
 	return targets
 }

@@ -76,7 +76,7 @@ func (c *compiler) parseCondition() string {
 	}
 	code := c.parseString()
 	if !isSQLState(code) {
-		fail(sqlerr.SyntaxError, `invalid SQLSTATE code "%s"`, code)
+		raiseError(sqlerr.SyntaxError, `invalid SQLSTATE code "%s"`, code)
 	}
 	return code
 }

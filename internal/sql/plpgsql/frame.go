@@ -94,18 +94,18 @@ func (f *frame) getOutputValue() types.Value {
 type rowBuffer struct {
 	values []types.Value
 	size   int
-	// room is the number of rows that are still kept.
-	room int64
+	// remainingCount is the number of rows that are still kept.
+	remainingCount int64
 }
 
 const unlimitedRows = math.MaxInt64
 
-func (b *rowBuffer) AddRow(row []types.Value) (hasRoom bool, err error) {
-	if b.room == 0 {
+func (b *rowBuffer) AddRow(row []types.Value) (hasCapacity bool, err error) {
+	if b.remainingCount == 0 {
 		return false, nil
 	}
-	b.room--
-	return b.room > 0, b.appendValues(row)
+	b.remainingCount--
+	return b.remainingCount > 0, b.appendValues(row)
 }
 
 func (b *rowBuffer) appendValues(values []types.Value) error {
@@ -129,4 +129,4 @@ func (b *rowBuffer) truncate(mark bufferMark) { b.values, b.size = b.values[:mar
 // discardingSink is the RowSink of a statement whose rows are only counted.
 type discardingSink struct{}
 
-func (discardingSink) AddRow([]types.Value) (hasRoom bool, err error) { return true, nil }
+func (discardingSink) AddRow([]types.Value) (hasCapacity bool, err error) { return true, nil }

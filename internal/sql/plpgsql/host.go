@@ -88,9 +88,9 @@ type Statement interface {
 
 // RowSink receives result rows. It never runs SQL.
 type RowSink interface {
-	// AddRow must copy row to retain it. If hasRoom is false, a SELECT may stop; a statement that writes
+	// AddRow must copy row to retain it. If hasCapacity is false, a SELECT may stop; a statement that writes
 	// must still complete, and need not deliver more rows.
-	AddRow(row []types.Value) (hasRoom bool, err error)
+	AddRow(row []types.Value) (hasCapacity bool, err error)
 }
 
 // CallStack bounds recursion and holds reusable frames. The zero value is ready, and it may be reused by

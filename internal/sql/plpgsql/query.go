@@ -37,13 +37,13 @@ func (f *frame) fetchRows(source rowSource, limit int64) (resultSet, error) {
 		return resultSet{}, err
 	}
 	start := len(f.rows.values)
-	f.rows.room = limit
+	f.rows.remainingCount = limit
 	var sink RowSink = &f.rows
 	if limit == 0 {
 		sink = discardingSink{}
 	}
 	affectedCount, err := prepared.statement.Run(f.host, f.parameters, sink)
-	return resultSet{prepared.resultType, f.rows.values[start:], limit - f.rows.room, affectedCount}, err
+	return resultSet{prepared.resultType, f.rows.values[start:], limit - f.rows.remainingCount, affectedCount}, err
 }
 
 func newNoRowsError() error {
@@ -88,7 +88,7 @@ func (c *compiler) parsePerform() action {
 
 func (c *compiler) parseInto(into *command) {
 	if into.targets != nil {
-		fail(sqlerr.SyntaxError, "INTO specified more than once")
+		raiseError(sqlerr.SyntaxError, "INTO specified more than once")
 	}
 	into.isStrict = c.accept("strict")
 	into.targets = c.parseTargetList()

@@ -46,7 +46,7 @@ func (c *compiler) parseRaise() action {
 			raise.arguments = c.parseExpressionList("using", ";")
 		}
 		if len(raise.arguments) != len(raise.literals)-1 {
-			fail(sqlerr.SyntaxError, "RAISE has %d parameters, but its format has %d placeholders", len(raise.arguments), len(raise.literals)-1)
+			raiseError(sqlerr.SyntaxError, "RAISE has %d parameters, but its format has %d placeholders", len(raise.arguments), len(raise.literals)-1)
 		}
 	case !c.isAt("using"):
 		raise.condition = c.parseCondition()

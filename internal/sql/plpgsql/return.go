@@ -9,7 +9,7 @@ func (c *compiler) parseReturn() (description string, run action) {
 	r := c.routine
 	if c.isAt("next", "query") && !r.definition.ReturnsSet {
 		if shadowing, _ := c.names.resolve([]string{c.peek().word}); shadowing == nil {
-			fail(sqlerr.DatatypeMismatch, "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function")
+			raiseError(sqlerr.DatatypeMismatch, "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function")
 		}
 	}
 	switch {
@@ -22,9 +22,9 @@ func (c *compiler) parseReturn() (description string, run action) {
 			return "RETURN", func(*frame) error { return returnJump }
 		}
 		if r.definition.IsProcedure && r.outputSlots == nil {
-			fail(sqlerr.SyntaxError, "RETURN cannot have a parameter in a procedure")
+			raiseError(sqlerr.SyntaxError, "RETURN cannot have a parameter in a procedure")
 		}
-		fail(sqlerr.DatatypeMismatch, "RETURN cannot have a parameter in a function that returns void or a set, or has OUT parameters")
+		raiseError(sqlerr.DatatypeMismatch, "RETURN cannot have a parameter in a function that returns void or a set, or has OUT parameters")
 	}
 	result := c.parseExpression(";")
 	return "RETURN", func(f *frame) (err error) {
@@ -74,7 +74,7 @@ func (c *compiler) parseReturnNext() action {
 	r := c.routine
 	if r.outputSlots != nil {
 		if !c.isAt(";") {
-			fail(sqlerr.DatatypeMismatch, "RETURN NEXT cannot have a parameter in function with OUT parameters")
+			raiseError(sqlerr.DatatypeMismatch, "RETURN NEXT cannot have a parameter in function with OUT parameters")
 		}
 		return func(f *frame) error { return f.output.appendValues(r.expandResult(f.getOutputValue())) }
 	}
@@ -101,7 +101,7 @@ func (c *compiler) parseReturnQuery() action {
 		if err := checkColumns(prepared.resultType.Fields, columns, "structure of query does not match function result type"); err != nil {
 			return err
 		}
-		f.output.room = unlimitedRows
+		f.output.remainingCount = unlimitedRows
 		if f.rowCount, err = prepared.statement.Run(f.host, f.parameters, &f.output); err == nil {
 			f.setFound(f.rowCount > 0)
 		}

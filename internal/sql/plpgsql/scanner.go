@@ -38,7 +38,7 @@ type compiler struct {
 
 type compileFailure struct{ err error }
 
-func fail(code sqlerr.Code, format string, arguments ...any) {
+func raiseError(code sqlerr.Code, format string, arguments ...any) {
 	panic(compileFailure{sqlerr.New(code, format, arguments...)})
 }
 
@@ -55,19 +55,19 @@ func must[T any](result T, err error) T {
 
 func (c *compiler) failAtToken() {
 	if c.peek().isEnd() {
-		fail(sqlerr.SyntaxError, "syntax error at end of input")
+		raiseError(sqlerr.SyntaxError, "syntax error at end of input")
 	}
-	fail(sqlerr.SyntaxError, `syntax error at or near "%s"`, c.getText(c.peek()))
+	raiseError(sqlerr.SyntaxError, `syntax error at or near "%s"`, c.getText(c.peek()))
 }
 
 func (c *compiler) scanBody(body string) {
 	if len(body) > MaxBodyBytes {
-		fail(sqlerr.ProgramLimitExceeded, "function body of %d bytes exceeds the limit of %d bytes", len(body), MaxBodyBytes)
+		raiseError(sqlerr.ProgramLimitExceeded, "function body of %d bytes exceeds the limit of %d bytes", len(body), MaxBodyBytes)
 	}
 	c.body = body
 	scanned, err := oliphant.Scan(must(body, types.ValidateEncoding(body)))
 	if err != nil {
-		fail(sqlerr.SyntaxError, "%s", err)
+		raiseError(sqlerr.SyntaxError, "%s", err)
 	}
 	line, previousStart := 1, 0
 	for _, t := range scanned.Tokens {

@@ -86,7 +86,7 @@ func (d *database) execute(ctx context.Context, text string) error {
 	if _, err := d.engine.Execute(ctx, txn, &d.session, statement, sql.Request{Rows: d}); err != nil {
 		return err
 	}
-	return txn.Commit(ctx, kv.Receipt{})
+	return txn.Commit(ctx, kv.RequestRecord{})
 }
 
 func (d *database) getOutcome(t *testing.T, text string) string {

@@ -44,7 +44,7 @@ func (c *compiler) openScope(targets jumpTargets) (closeScope func()) {
 		c.names, c.enclosing = outerNames, c.enclosing[:len(c.enclosing)-1]
 		if c.isAtName() {
 			if endLabel := c.parseName(); endLabel != targets.label {
-				fail(sqlerr.SyntaxError, `end label "%s" differs from block's label "%s"`, endLabel, targets.label)
+				raiseError(sqlerr.SyntaxError, `end label "%s" differs from block's label "%s"`, endLabel, targets.label)
 			}
 		}
 	}
@@ -110,7 +110,7 @@ func withLocation(where *location, run action) action {
 // parseStatements reads statements up to a word that ends a list of them.
 func (c *compiler) parseStatements() action {
 	if c.depth++; c.depth > MaxNesting {
-		fail(sqlerr.StatementTooComplex, "PL/pgSQL nesting exceeds the limit of %d levels", MaxNesting)
+		raiseError(sqlerr.StatementTooComplex, "PL/pgSQL nesting exceeds the limit of %d levels", MaxNesting)
 	}
 	var steps []action
 	for !c.isAt("end", "else", "elsif", "elseif", "when", "exception") || c.isAtAssignment() {
@@ -257,14 +257,14 @@ func (c *compiler) findJump(label string, isContinue bool) *jump {
 		case !isContinue:
 			return targets.exit
 		case targets.next == nil:
-			fail(sqlerr.SyntaxError, `block label "%s" cannot be used in CONTINUE`, label)
+			raiseError(sqlerr.SyntaxError, `block label "%s" cannot be used in CONTINUE`, label)
 		default:
 			return targets.next
 		}
 	}
 	if label == "" {
-		fail(sqlerr.SyntaxError, "EXIT and CONTINUE without a label cannot be used outside a loop")
+		raiseError(sqlerr.SyntaxError, "EXIT and CONTINUE without a label cannot be used outside a loop")
 	}
-	fail(sqlerr.SyntaxError, `there is no label "%s" attached to any block or loop enclosing this statement`, label)
+	raiseError(sqlerr.SyntaxError, `there is no label "%s" attached to any block or loop enclosing this statement`, label)
 	return nil
 }

@@ -98,7 +98,7 @@ func (c *compiler) declareAlias(name string, v *variable) {
 func (c *compiler) declareVariable(name string, valueType *types.Type) *variable {
 	const maxVariables = 10000
 	if c.routine.slotCount == maxVariables {
-		fail(sqlerr.ProgramLimitExceeded, "function exceeds the limit of %d variables", maxVariables)
+		raiseError(sqlerr.ProgramLimitExceeded, "function exceeds the limit of %d variables", maxVariables)
 	}
 	v := &variable{name: name, slot: c.routine.slotCount, valueType: valueType}
 	c.routine.slotCount++
@@ -110,14 +110,14 @@ func (c *compiler) declareVariable(name string, valueType *types.Type) *variable
 func (c *compiler) parseDeclaration() action {
 	line, name := c.peek().line, c.parseName()
 	if duplicate, _ := c.names.findInBlock(name); duplicate != nil {
-		fail(sqlerr.SyntaxError, `duplicate declaration at or near "%s"`, name)
+		raiseError(sqlerr.SyntaxError, `duplicate declaration at or near "%s"`, name)
 	}
 	if c.accept("alias") {
 		c.expect("for")
 		names := c.parseQualifiedName()
 		aliased, field := c.names.resolve(names)
 		if aliased == nil || field != "" {
-			fail(sqlerr.UndefinedObject, `variable "%s" does not exist`, strings.Join(names, "."))
+			raiseError(sqlerr.UndefinedObject, `variable "%s" does not exist`, strings.Join(names, "."))
 		}
 		c.declareAlias(name, aliased)
 		c.expect(";")
@@ -133,7 +133,7 @@ func (c *compiler) parseDeclaration() action {
 	if c.accept(":=", "=", "default") {
 		initializer = c.parseExpression(";")
 	} else if isNotNull {
-		fail(sqlerr.NullValueNotAllowed, `variable "%s" must have a default value, since it's declared NOT NULL`, name)
+		raiseError(sqlerr.NullValueNotAllowed, `variable "%s" must have a default value, since it's declared NOT NULL`, name)
 	}
 	c.expect(";")
 	declared := c.declareVariable(name, valueType)
@@ -157,7 +157,7 @@ func (c *compiler) parseType() *types.Type {
 	if !c.isAt("%") {
 		resolved := must(c.resolver.ResolveType(text))
 		if resolved.Category == types.CategoryPseudo && resolved.Kind != types.KindRecord {
-			fail(sqlerr.FeatureNotSupported, "variable has pseudo-type %s", resolved)
+			raiseError(sqlerr.FeatureNotSupported, "variable has pseudo-type %s", resolved)
 		}
 		return resolved
 	}
@@ -178,7 +178,7 @@ func (c *compiler) parseType() *types.Type {
 	}
 	if isArray && referenced.Element == nil {
 		if referenced.GetArrayType() == nil {
-			fail(sqlerr.UndefinedObject, "could not find array type for data type %s", referenced)
+			raiseError(sqlerr.UndefinedObject, "could not find array type for data type %s", referenced)
 		}
 		return referenced.GetArrayType()
 	}
@@ -192,7 +192,7 @@ func (c *compiler) resolveRowType(names []string) *types.Type {
 	}
 	rowType, err := c.resolver.ResolveType(strings.Join(quoted, "."))
 	if sqlerr.GetCode(err) == sqlerr.UndefinedObject || err == nil && rowType.Category != types.CategoryComposite {
-		fail(sqlerr.UndefinedTable, `relation "%s" does not exist`, strings.Join(names, "."))
+		raiseError(sqlerr.UndefinedTable, `relation "%s" does not exist`, strings.Join(names, "."))
 	}
 	return must(rowType, err)
 }
@@ -208,13 +208,13 @@ func (c *compiler) resolveReferencedType(names []string) *types.Type {
 	case found != nil:
 		rowType = found.valueType
 	case last == 0:
-		fail(sqlerr.UndefinedObject, `variable "%s" does not exist`, names[0])
+		raiseError(sqlerr.UndefinedObject, `variable "%s" does not exist`, names[0])
 	default:
 		rowType = c.resolveRowType(names[:last])
 	}
 	index := rowType.FindField(names[last])
 	if index < 0 {
-		fail(sqlerr.UndefinedColumn, `column "%s" of relation "%s" does not exist`, names[last], names[last-1])
+		raiseError(sqlerr.UndefinedColumn, `column "%s" of relation "%s" does not exist`, names[last], names[last-1])
 	}
 	return rowType.Fields[index].Type
 }

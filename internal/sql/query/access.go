@@ -128,7 +128,7 @@ func findRestriction(conjunct *expression, slots slotSet) (_ restriction, found 
 	}
 	result := restriction{conjunct, conjunct.arguments[0], conjunct.arguments[1], conjunct.accepted}
 	if result.value.inputs.overlaps(slots) {
-		result = restriction{conjunct, result.value, result.operand, commute(result.accepted)}
+		result = restriction{conjunct, result.value, result.operand, commuteOrdering(result.accepted)}
 	}
 	return result, result.operand.inputs.overlaps(slots) && !result.value.inputs.overlaps(slots)
 }

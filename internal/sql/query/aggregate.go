@@ -111,7 +111,7 @@ func (g *groupState) reset(f *frame) {
 	}
 	g.keys.reset(f)
 	g.firstRows.reset(f)
-	g.accumulators = recycle(g.accumulators)
+	g.accumulators = recycleBuffer(g.accumulators)
 }
 
 // aggregateRunner is the compiled form of an aggregateCall.

@@ -95,7 +95,7 @@ func bindConstant(constant *ast.A_Const) *expression {
 		return newConstant(types.NewInt(int64(value.Ival.GetIval())), types.Int4)
 	case *ast.A_Const_Fval:
 		number, numberType, err := types.ParseNumberLiteral(value.Fval.GetFval())
-		check(err)
+		raiseIfError(err)
 		return newConstant(number, numberType)
 	case *ast.A_Const_Boolval:
 		return newConstant(types.NewBool(value.Boolval.GetBoolval()), types.Bool)

@@ -112,14 +112,14 @@ func catchFailure(compile func()) (err error) {
 	return nil
 }
 
-func check(err error) {
+func raiseIfError(err error) {
 	if err != nil {
 		panic(compileFailure{err})
 	}
 }
 
 func must[T any](value T, err error) T {
-	check(err)
+	raiseIfError(err)
 	return value
 }
 
@@ -192,8 +192,8 @@ func (c *compiler) addDependency(object catalog.Object) {
 	}
 }
 
-// noteWrite records an operation that writes or locks rows.
-func (c *compiler) noteWrite(command string) {
+// recordWrite records an operation that writes or locks rows.
+func (c *compiler) recordWrite(command string) {
 	c.volatileCount++
 	if c.writeCommand == "" {
 		c.writeCommand = command

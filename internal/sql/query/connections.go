@@ -78,5 +78,5 @@ func (e *Engine) DropTemporarySchema(ctx context.Context, database types.OID, na
 	case err != nil:
 		return err
 	}
-	return txn.Commit(ctx, kv.Receipt{})
+	return txn.Commit(ctx, kv.RequestRecord{})
 }

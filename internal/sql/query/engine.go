@@ -194,7 +194,7 @@ func namesObjects(t *types.Type) bool { return strings.HasPrefix(cmp.Or(t.Elemen
 // clientSink passes rows to the sink of the client's request.
 type clientSink Runtime
 
-func (s *clientSink) AddRow(row []types.Value) (hasRoom bool, err error) {
+func (s *clientSink) AddRow(row []types.Value) (hasCapacity bool, err error) {
 	if s.request.Rows == nil {
 		return true, nil
 	}

@@ -9,8 +9,8 @@ import (
 	"spate/internal/sql/types"
 )
 
-// noteSchemaChange must precede a schema change. addedLabel is the label that ALTER TYPE adds, or "".
-func (r *Runtime) noteSchemaChange(addedLabel string) error {
+// recordSchemaChange must precede a schema change. addedLabel is the label that ALTER TYPE adds, or "".
+func (r *Runtime) recordSchemaChange(addedLabel string) error {
 	version, err := r.LoadCatalog()
 	if err != nil {
 		return err

@@ -86,7 +86,7 @@ func (c *compiler) compileExplain(p *Program, statement *ast.ExplainStmt) {
 			if f.rowCount++; sink == nil {
 				continue
 			}
-			if hasRoom, err := sink.AddRow([]types.Value{types.NewText(line)}); err != nil || !hasRoom {
+			if hasCapacity, err := sink.AddRow([]types.Value{types.NewText(line)}); err != nil || !hasCapacity {
 				return err
 			}
 		}

@@ -343,8 +343,8 @@ var comparisonNames = [...]string{
 	builtin.Less | builtin.Equal: "<=", builtin.Greater | builtin.Equal: ">=", builtin.Less | builtin.Greater: "<>",
 }
 
-// commute returns the ordering of a comparison whose operands are swapped.
-func commute(accepted builtin.Ordering) builtin.Ordering {
+// commuteOrdering returns the ordering of a comparison whose operands are swapped.
+func commuteOrdering(accepted builtin.Ordering) builtin.Ordering {
 	return accepted&builtin.Equal | accepted&builtin.Less<<2 | accepted&builtin.Greater>>2
 }
 

@@ -112,8 +112,8 @@ func (f *frame) clearSlots(slots slotSet) {
 // maxRetainedLength bounds the buffers that a pooled frame keeps.
 const maxRetainedLength = 1024
 
-// recycle empties a buffer for reuse, or drops it if it is large.
-func recycle[T any](buffer []T) []T {
+// recycleBuffer empties a buffer for reuse, or drops it if it is large.
+func recycleBuffer[T any](buffer []T) []T {
 	if cap(buffer) > maxRetainedLength {
 		return nil
 	}
@@ -130,7 +130,7 @@ type rowBuffer struct {
 }
 
 func (b *rowBuffer) reset(f *frame) {
-	b.values = recycle(b.values)
+	b.values = recycleBuffer(b.values)
 	b.removeRows(f)
 }
 

@@ -148,7 +148,7 @@ func (r *Runtime) RunQuery(node *ast.Node, emit func(row []types.Value) error) e
 // functionSink is a plpgsql.RowSink that takes every row.
 type functionSink func(row []types.Value) error
 
-func (s functionSink) AddRow(row []types.Value) (hasRoom bool, err error) { return true, s(row) }
+func (s functionSink) AddRow(row []types.Value) (hasCapacity bool, err error) { return true, s(row) }
 
 // newParameterRelation returns a row of owner whose columns are the parameters of the program.
 func (c *compiler) newParameterRelation(owner *catalog.Table) *relation {

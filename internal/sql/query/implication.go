@@ -48,9 +48,9 @@ func normalizeComparison(e *expression, isNegated bool) *expression {
 		accepted ^= builtin.Less | builtin.Equal | builtin.Greater
 	}
 	if left.kind == constantKind {
-		accepted, left, right = commute(accepted), right, left
+		accepted, left, right = commuteOrdering(accepted), right, left
 	}
-	if right.kind == constantKind && right.value.Kind() == types.KindBool && accepted == commute(accepted) {
+	if right.kind == constantKind && right.value.Kind() == types.KindBool && accepted == commuteOrdering(accepted) {
 		return normalizeCondition(left, right.value.Bool() != (accepted == builtin.Equal))
 	}
 	return newComparison(accepted, left, right)
@@ -89,7 +89,7 @@ func impliesComparison(known, required *expression) bool {
 	possible := premise.accepted
 	if order := types.Compare(premise.value.value, conclusion.value.value); order != 0 {
 		side := builtin.Less << (1 + order)
-		if possible&commute(side) != 0 {
+		if possible&commuteOrdering(side) != 0 {
 			return false
 		}
 		possible = side

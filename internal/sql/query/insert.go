@@ -112,7 +112,7 @@ func (n *insertion) completeRow(targets []*catalog.Column, values []*expression)
 
 func (n *insertion) bindConflictClause(s *scope, clause *ast.OnConflictClause) {
 	if clause.GetInfer() != nil {
-		n.target.noteRead()
+		n.target.recordRead()
 		n.arbiters = n.findArbiters(s.withRelations(n.target).inClause("ON CONFLICT", 0), clause.Infer)
 	}
 	if clause.GetAction() != ast.OnConflictAction_ONCONFLICT_UPDATE {

@@ -285,7 +285,7 @@ type hashState struct {
 func (h *hashState) reset(f *frame) {
 	h.keys.reset(f)
 	h.rows.reset(f)
-	h.buckets, h.isMatched, h.isBuilt = recycle(h.buckets), recycle(h.isMatched), false
+	h.buckets, h.isMatched, h.isBuilt = recycleBuffer(h.buckets), recycleBuffer(h.isMatched), false
 }
 
 func (h *hashState) addRow(f *frame, keys []evaluator, saved slotSet) error {

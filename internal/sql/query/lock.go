@@ -98,7 +98,7 @@ func (c *compiler) addLocks(q *query, node *fromNode, clause *ast.LockingClause,
 	case isNullable:
 		panic(newFailure(sqlerr.FeatureNotSupported, "%s cannot be applied to the nullable side of an outer join", name))
 	default:
-		c.noteWrite("SELECT " + name)
+		c.recordWrite("SELECT " + name)
 		c.requirePrivilege(c.relationAccess, node.table.table, catalog.Update)
 		index := slices.IndexFunc(q.locks, func(lock *rowLock) bool { return lock.source == node.table })
 		if index < 0 {

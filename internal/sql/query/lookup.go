@@ -54,7 +54,7 @@ func (s *lookupState) reset(f *frame) {
 	s.rows.reset(f)
 	s.filter.reset(f)
 	s.extraRowCount = 0
-	s.buffer, s.keys, s.rowIndexes, s.current = recycle(s.buffer), recycle(s.keys), recycle(s.rowIndexes), kv.Entry{}
+	s.buffer, s.keys, s.rowIndexes, s.current = recycleBuffer(s.buffer), recycleBuffer(s.keys), recycleBuffer(s.rowIndexes), kv.Entry{}
 }
 
 // link returns the step that runs input and calls next for each of its rows, found or not.

@@ -45,7 +45,7 @@ func (s *scope) newModification(command string, name *ast.RangeVar) *modificatio
 		panic(newFailure(sqlerr.WrongObjectType, `cannot change %s "%s"`, object.GetKind(), name.Relname))
 	}
 	s.requirePrivilege(s.relationAccess, definition, cmp.Or(catalog.ParsePrivilege(command), catalog.Select))
-	s.noteWrite(command)
+	s.recordWrite(command)
 	s.modificationCount++
 	s.targetTables = append(s.targetTables, definition)
 	m := &modification{
@@ -63,7 +63,7 @@ func (s *scope) newModification(command string, name *ast.RangeVar) *modificatio
 // newTargetRelation returns a row of the target, whose columns only a role with SELECT may name.
 func (m *modification) newTargetRelation(source *tableSource) *relation {
 	target := m.newTableRelation(source)
-	target.noteRead = func() { m.requirePrivilege(m.relationAccess, source.table, catalog.Select) }
+	target.recordRead = func() { m.requirePrivilege(m.relationAccess, source.table, catalog.Select) }
 	return target
 }
 

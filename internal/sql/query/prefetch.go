@@ -11,8 +11,8 @@ import (
 // prefetchedExecutions is the number of executions that prefetch before one tests whether the rows are still cold.
 const prefetchedExecutions = 8
 
-// notePrefetchable records s if it reads one key that the parameters give.
-func (s *tableScan) notePrefetchable() {
+// recordPrefetchable records s if it reads one key that the parameters give.
+func (s *tableScan) recordPrefetchable() {
 	if s.path.isSingleKey() && allItems(s.path.prefix, func(element prefixElement) bool { return element.value.isKnownAtStart() }) {
 		s.knownKeyScans = append(s.knownKeyScans, s)
 	}

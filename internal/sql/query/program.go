@@ -118,8 +118,8 @@ func (c *compiler) compileQuery(p *Program, q *query, demand demand) *plan {
 		if err := f.evaluateAll(evaluators, row); err != nil || f.sink == nil || !returnsRows {
 			return err
 		}
-		hasRoom, err := f.sink.AddRow(row)
-		if err != nil || hasRoom {
+		hasCapacity, err := f.sink.AddRow(row)
+		if err != nil || hasCapacity {
 			return err
 		}
 		if f.sink = nil; canStop {

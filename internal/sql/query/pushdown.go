@@ -72,7 +72,7 @@ func (s *scanState) evaluateConditions(f *frame, conditions []pushedCondition) (
 func (s *scanState) addKeyConditions(pushed pushedCondition, value types.Value) {
 	add := func(operand types.Value, accepted builtin.Ordering) {
 		if pushed.isDescending {
-			accepted = commute(accepted)
+			accepted = commuteOrdering(accepted)
 		}
 		start := len(s.operandBuffer)
 		s.operandBuffer = types.AppendKey(s.operandBuffer, operand, pushed.isDescending)

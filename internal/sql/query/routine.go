@@ -125,7 +125,7 @@ func (t *routine) call(session builtin.Session, arguments []types.Value) (result
 // firstRowSink keeps the result of a function that returns no set.
 type firstRowSink struct{ value types.Value }
 
-func (s *firstRowSink) AddRow(row []types.Value) (hasRoom bool, err error) {
+func (s *firstRowSink) AddRow(row []types.Value) (hasCapacity bool, err error) {
 	s.value = row[0]
 	return false, nil
 }
@@ -236,7 +236,7 @@ func (t *routine) getProgram(r *Runtime, statement routineStatement, isResult bo
 			return
 		}
 		if ddl.IsSchemaStatement(statement.node) {
-			check(t.newResultError("Function's final statement must be SELECT or INSERT/UPDATE/DELETE RETURNING."))
+			raiseIfError(t.newResultError("Function's final statement must be SELECT or INSERT/UPDATE/DELETE RETURNING."))
 		}
 		q := c.newRootScope().bindStatement(statement.node)
 		t.coerceResult(c, q)
@@ -271,7 +271,7 @@ func (t *routine) coerceResult(c *compiler, q *query) {
 		}
 		if !value.isUnknown() && !builtin.CanCast(value.valueType, target, builtin.Assignment) ||
 			value.valueType.Is(target) && target.Fields != nil && !haveSameFields(value.valueType, target) {
-			check(t.newResultError("Final statement returns %s instead of %s.", value.valueType.GetSQLName(), target.GetSQLName()))
+			raiseIfError(t.newResultError("Final statement returns %s instead of %s.", value.valueType.GetSQLName(), target.GetSQLName()))
 		}
 		return c.coerce(value, target, builtin.Assignment)
 	}
@@ -283,7 +283,7 @@ func (t *routine) coerceResult(c *compiler, q *query) {
 	case result.Kind == types.KindRecord && result.Fields == nil:
 		value = c.newRow(types.NewRecordType(getFields(q.columns)), values)
 	case result.Kind != types.KindRecord || len(values) != len(result.Fields):
-		check(t.newResultError("Final statement returns %d columns.", len(values)))
+		raiseIfError(t.newResultError("Final statement returns %d columns.", len(values)))
 	default:
 		for index, field := range result.Fields {
 			q.columns[index].value = convert(values[index], field.Type)

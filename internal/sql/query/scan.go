@@ -75,10 +75,10 @@ type scanState struct {
 }
 
 func (s *scanState) reset(*frame) {
-	s.prefixBuffer, s.fetchBuffer = recycle(s.prefixBuffer), recycle(s.fetchBuffer)
-	s.prefixes, s.fetchKeys, s.entries = recycle(s.prefixes), recycle(s.fetchKeys), recycle(s.entries)
-	s.request = kv.ScanRequest{Conditions: recycle(s.request.Conditions), KeyConditions: recycle(s.request.KeyConditions)}
-	s.partials, s.operandBuffer = recycle(s.partials), recycle(s.operandBuffer)
+	s.prefixBuffer, s.fetchBuffer = recycleBuffer(s.prefixBuffer), recycleBuffer(s.fetchBuffer)
+	s.prefixes, s.fetchKeys, s.entries = recycleBuffer(s.prefixes), recycleBuffer(s.fetchKeys), recycleBuffer(s.entries)
+	s.request = kv.ScanRequest{Conditions: recycleBuffer(s.request.Conditions), KeyConditions: recycleBuffer(s.request.KeyConditions)}
+	s.partials, s.operandBuffer = recycleBuffer(s.partials), recycleBuffer(s.operandBuffer)
 }
 
 func (c *compiler) newTableScan(source *tableSource, request planRequest) *tableScan {
@@ -138,7 +138,7 @@ func (s *tableScan) plan() *plan {
 	s.reduced = s.planReduction(s.source.reduction)
 	result := s.describe(func(next step) step {
 		consume := newFilter(s.filter, next)
-		s.notePrefetchable()
+		s.recordPrefetchable()
 		switch {
 		case s.path.isSingleKey() && s.fetchDecoder == nil:
 			return func(f *frame) error { return s.readSingleKey(f, consume) }

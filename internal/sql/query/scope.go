@@ -38,8 +38,8 @@ type relation struct {
 	// presence is NULL if an outer join has replaced the row. It is nil if none can.
 	presence *expression
 	node     *fromNode
-	// noteRead is called for each reference to a column of the target of a data change. It is nil otherwise.
-	noteRead func()
+	// recordRead is called for each reference to a column of the target of a data change. It is nil otherwise.
+	recordRead func()
 }
 
 // queryLevel collects what the expressions of one SELECT, INSERT, UPDATE or DELETE refer to.
@@ -114,8 +114,8 @@ func (s *scope) withRelations(relations ...*relation) *scope {
 	return &inner
 }
 
-// noteInputs records that s reads slots that are available at the level owner.
-func (s *scope) noteInputs(owner *queryLevel, inputs slotSet) {
+// recordInputs records that s reads slots that are available at the level owner.
+func (s *scope) recordInputs(owner *queryLevel, inputs slotSet) {
 	for level := s.level; level != nil && level != owner; level = level.parent {
 		level.outerInputs = level.outerInputs.union(inputs)
 		level.references.outer++
@@ -123,9 +123,9 @@ func (s *scope) noteInputs(owner *queryLevel, inputs slotSet) {
 }
 
 func (s *scope) useColumn(owner *scope, source *relation, found column) *expression {
-	s.noteInputs(owner.level, found.value.inputs)
-	if owner.level.references.own++; source.noteRead != nil {
-		source.noteRead()
+	s.recordInputs(owner.level, found.value.inputs)
+	if owner.level.references.own++; source.recordRead != nil {
+		source.recordRead()
 	}
 	reference := *found.value
 	if reference.columnName == "" || source.name != "" {
@@ -214,7 +214,7 @@ func (s *scope) newWholeRow(owner *scope, source *relation) *expression {
 	if source.presence == nil {
 		return row
 	}
-	s.noteInputs(owner.level, source.presence.inputs)
+	s.recordInputs(owner.level, source.presence.inputs)
 	source.node.isPresenceUsed = true
 	return s.newCall("whole row", rowType, func(_ *frame, values []types.Value) (types.Value, error) {
 		if values[1].IsNull() {
@@ -279,7 +279,7 @@ func (s *scope) findVariable(names []string, conflicting *expression) *expressio
 	parameter, found, err := s.variables.ResolveName(names)
 	switch {
 	case conflicting == nil:
-		check(err)
+		raiseIfError(err)
 	case found && err == nil && s.variables.GetConflictPolicy() == plpgsql.RaiseConflict:
 		panic(compileFailure{sqlerr.New(sqlerr.AmbiguousColumn, `column reference "%s" is ambiguous`, strings.Join(names, ".")).
 			WithDetail("It could refer to either a PL/pgSQL variable or a table column.")})

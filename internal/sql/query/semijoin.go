@@ -33,8 +33,8 @@ func splitCorrelation(conjuncts []*expression, own slotSet) (equalities []restri
 	return equalities, local, others
 }
 
-// decorrelate returns EXISTS (q) as a semi-join, or nil unless q reads the outer row only in equalities.
-func decorrelate(q *query) *semiJoin {
+// decorrelateQuery returns EXISTS (q) as a semi-join, or nil unless q reads the outer row only in equalities.
+func decorrelateQuery(q *query) *semiJoin {
 	if !q.isSimple() || q.from.kind != innerJoin {
 		return nil
 	}

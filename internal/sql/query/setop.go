@@ -90,7 +90,7 @@ type keyCounts struct {
 
 func (k *keyCounts) reset(f *frame) {
 	k.keyTable.reset(f)
-	k.counts = recycle(k.counts)
+	k.counts = recycleBuffer(k.counts)
 }
 
 // planSetDifference runs INTERSECT or EXCEPT. It leaves duplicates for the caller to remove.

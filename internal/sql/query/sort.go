@@ -71,7 +71,7 @@ type sortBuffer struct {
 
 func (b *sortBuffer) reset(f *frame) {
 	b.rowBuffer.reset(f)
-	b.order = recycle(b.order)
+	b.order = recycleBuffer(b.order)
 }
 
 // sort orders the rows, stably, by the values of keys, which start at index offset of each row.

@@ -19,7 +19,7 @@ func (s *scope) bindSubquery(link *ast.SubLink) *expression {
 	switch link.SubLinkType {
 	case ast.SubLinkType_EXISTS_SUBLINK:
 		test := s.newExistenceTest(q)
-		test.semiJoin = decorrelate(q)
+		test.semiJoin = decorrelateQuery(q)
 		return test
 	case ast.SubLinkType_EXPR_SUBLINK:
 		return s.newSingleRowSubquery(q, getOnlyColumn(q))

@@ -41,11 +41,11 @@ func (c *compiler) compileUtility(p *Program, node *ast.Node) bool {
 
 func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 	if !ddl.IsReadOnly(node) {
-		c.noteWrite("a schema change")
+		c.recordWrite("a schema change")
 	}
 	p.IsStandalone = ddl.IsStandalone(node)
 	p.run = func(f *frame) (err error) {
-		if err := f.runtime.noteSchemaChange(node.GetAlterEnumStmt().GetNewVal()); err != nil {
+		if err := f.runtime.recordSchemaChange(node.GetAlterEnumStmt().GetNewVal()); err != nil {
 			return err
 		}
 		var result ddl.Result
@@ -95,14 +95,14 @@ func (r *Runtime) commitStep(txn kv.Txn, step func(host ddl.Host) (resumeToken [
 	if r.request.CommitProgress != nil {
 		return r.request.CommitProgress(txn, resumeToken)
 	}
-	return txn.Commit(r.ctx, kv.Receipt{})
+	return txn.Commit(r.ctx, kv.RequestRecord{})
 }
 
 func (c *compiler) compileCopy(p *Program, statement *ast.CopyStmt) {
 	privilege := catalog.Select
 	if statement.IsFrom {
 		privilege = catalog.Insert
-		c.noteWrite("COPY FROM")
+		c.recordWrite("COPY FROM")
 	}
 	if statement.Relation != nil {
 		c.requirePrivilege(c.relationAccess, c.resolveRelation(statement.Relation), privilege)

@@ -135,7 +135,7 @@ func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *rel
 	case q.command != "" && !q.hasReturning:
 		panic(newFailure(sqlerr.FeatureNotSupported, `WITH query "%s" does not have a RETURNING clause`, name))
 	}
-	s.noteInputs(cte.owner.level, q.level.outerInputs)
+	s.recordInputs(cte.owner.level, q.level.outerInputs)
 	isForced := q.isVolatile || cte.syntax.Ctematerialized == ast.CTEMaterialize_CTEMaterializeAlways
 	if statement := cte.syntax.Ctequery.GetSelectStmt(); !isForced && q.isSimple() && statement.Larg == nil && len(q.level.outerInputs) == 0 {
 		result := s.newSubqueryRelation(cte.owner.bindSelect(statement), isNullable)
@@ -186,7 +186,7 @@ func (s *scope) bindWorkTableReference(cte *commonTable, isNullable bool) *relat
 			`recursive reference to query "%s" must not appear more than once or within an outer join`, cte.syntax.Ctename))
 	}
 	work.isUsed = true
-	s.noteInputs(work.level, work.marker)
+	s.recordInputs(work.level, work.marker)
 	columns, slots := s.newSlotColumns(cte.fields)
 	node := newLeaf("WorkTable Scan on "+cte.syntax.Ctename, slots, work.marker, 10, func(next step) step {
 		return func(f *frame) error { return work.key.get(f).previous.emitRows(f, slots, next) }

@@ -83,7 +83,7 @@ func (t *Table) updateRecord(ctx context.Context, modify func(stored *record) bo
 		if err := txn.Write(ctx, []kv.Mutation{{Key: t.getRecordKey(), Value: row.AppendBytes(nil, recordColumn, encoded)}}); err != nil {
 			return err
 		}
-		return txn.Commit(ctx, kv.Receipt{})
+		return txn.Commit(ctx, kv.RequestRecord{})
 	})
 }
 

@@ -278,7 +278,7 @@ func (b *Batch) addPut(w *Writer, index *indexEncoder, keyStart int, values []ty
 }
 
 func (b *Batch) addMutation(w *Writer, index *indexEncoder, mutation kv.Mutation) {
-	b.conflicts.noteMutation(&mutation)
+	b.conflicts.recordMutation(&mutation)
 	b.mutations = append(b.mutations, mutation)
 	b.sources = append(b.sources, mutationSource{w, index, b.rowCount})
 }

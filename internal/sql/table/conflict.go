@@ -86,7 +86,7 @@ func (b *Batch) lockKeys(w *Writer, indexes []*indexEncoder, rowKeys [][]byte) e
 	return b.lockKeys(w, slices.Repeat(w.indexes[:1], len(primaryKeys)), primaryKeys)
 }
 
-func (c *conflictState) noteMutation(mutation *kv.Mutation) {
+func (c *conflictState) recordMutation(mutation *kv.Mutation) {
 	if _, isLocked := c.locked[string(mutation.Key)]; isLocked {
 		c.locked[string(mutation.Key)] = bytes.Clone(mutation.Value)
 	}

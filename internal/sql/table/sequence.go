@@ -93,7 +93,7 @@ func (s *Sequences) Advance(host Host, oid types.OID, previous catalog.SequenceS
 		return value, nil
 	}
 	if previous.Value < keys.FirstSpreadInteger {
-		if err := settleCoordinator(host, schema.GetTable(sequence.OwnerTable), sequence); err != nil {
+		if err := chooseCoordinator(host, schema.GetTable(sequence.OwnerTable), sequence); err != nil {
 			return 0, err
 		}
 	}
@@ -162,12 +162,12 @@ func (s *Sequences) waitForDefinition(host Host, sequence *catalog.Sequence) err
 	return nil
 }
 
-// settleCoordinator reads a key, if the transaction has touched none yet, so that it is redirected to another node
+// chooseCoordinator reads a key, if the transaction has touched none yet, so that it is redirected to another node
 // before it wastes a value and not afterwards. For a table whose rows are appended, that key is the end of its
 // first shard.
-func settleCoordinator(host Host, owner *catalog.Table, sequence *catalog.Sequence) (err error) {
+func chooseCoordinator(host Host, owner *catalog.Table, sequence *catalog.Sequence) (err error) {
 	switch transaction := host.GetTransaction(); {
-	case owner == nil || transaction.GetHomeRoute() != nil:
+	case owner == nil || transaction.GetAnchorRoute() != nil:
 	case owner.HasPrimaryKey() && owner.Primary.Keys[0].Column != sequence.OwnerColumn:
 		_, err = transaction.Get(host.GetContext(), getSequenceKey(definitionIndex, sequence), kv.ReadOptions{})
 	default:

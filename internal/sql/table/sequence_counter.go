@@ -20,7 +20,7 @@ func (s *Sequences) runTransaction(ctx context.Context, run func(context.Context
 		if err == nil {
 			transaction.Speculate(attempt == 1)
 			if err = run(ctx, transaction); err == nil {
-				err = transaction.Commit(ctx, kv.Receipt{})
+				err = transaction.Commit(ctx, kv.RequestRecord{})
 			}
 			transaction.Rollback()
 		}

@@ -34,7 +34,7 @@ type TriggerCall struct {
 // HasTriggers reports whether the callers of a Batch must use RunBeforeTriggers and QueueAfterTriggers.
 func (w *Writer) HasTriggers() bool { return len(w.triggers) > 0 }
 
-func (c *RowChange) fires(trigger *catalog.RowTrigger, isBefore bool) bool {
+func (c *RowChange) firesTrigger(trigger *catalog.RowTrigger, isBefore bool) bool {
 	if trigger.IsBefore != isBefore || trigger.Events&c.Event == 0 {
 		return false
 	}
@@ -61,7 +61,7 @@ func (b *Batch) RunBeforeTriggers(change RowChange) (isKept bool, err error) {
 	w, hasFired := change.Writer, false
 	b.useWriter(w)
 	for _, trigger := range w.triggers {
-		if !change.fires(trigger, true) {
+		if !change.firesTrigger(trigger, true) {
 			continue
 		}
 		if err := b.Flush(); err != nil {
@@ -108,7 +108,7 @@ func (b *Batch) CheckUnchanged(w *Writer, locked []types.Value) error {
 // QueueAfterTriggers records a change that has been made. Finish runs its triggers.
 func (b *Batch) QueueAfterTriggers(change RowChange) error {
 	for _, trigger := range change.Writer.triggers {
-		if !change.fires(trigger, false) {
+		if !change.firesTrigger(trigger, false) {
 			continue
 		}
 		call := change.newCall(trigger)

@@ -96,7 +96,7 @@ func (r *Row) Include(holder *Holder) {
 		reservation := &holder.reservations[index]
 		total := r.getTotal(reservation.column)
 		total.change = addIntervals(total.change, reservation.change)
-		total.limit = intersect(total.limit, reservation.getLimit())
+		total.limit = intersectIntervals(total.limit, reservation.getLimit())
 	}
 }
 
@@ -113,7 +113,7 @@ func (r *Row) Reserve(holder *Holder, reservations []Reservation) {
 	r.Exclude(holder)
 	for _, added := range reservations {
 		if existing := holder.findReservation(added.column); existing != nil {
-			existing.guard = intersect(existing.guard, added.guard)
+			existing.guard = intersectIntervals(existing.guard, added.guard)
 			existing.change = kv.Interval{Min: min(existing.change.Min, added.change.Min), Max: max(existing.change.Max, added.change.Max)}
 		} else {
 			holder.reservations = append(holder.reservations, added)
@@ -146,14 +146,14 @@ func (r *Row) Decide(request Request, holders iter.Seq[*Holder], buffer []Reserv
 		ownAmount := row.FindField(request.OwnDeltas, delta.Column).Integer
 		netAmount := ownAmount + delta.Amount
 		condition, bounds := shiftInterval(delta.Condition, -ownAmount), shiftInterval(delta.Bounds, -netAmount)
-		guard := intersect(condition, bounds)
+		guard := intersectIntervals(condition, bounds)
 		switch {
-		case isEmpty(intersect(condition, possible)):
+		case isEmpty(intersectIntervals(condition, possible)):
 			return NotMatched, append(buffer[:0], Reservation{column: delta.Column, guard: getMismatchGuard(condition, possible)})
-		case isEmpty(intersect(bounds, possible)):
+		case isEmpty(intersectIntervals(bounds, possible)):
 			decision = Unsupported
 		case decision != Applied:
-		case !contains(guard, possible):
+		case !containsInterval(guard, possible):
 			decision = Undecided
 		case !r.keepsGuards(delta.Column, shiftInterval(possible, netAmount), request.Holder, holders):
 			decision = Undecided
@@ -192,7 +192,7 @@ func getMismatchGuard(condition, possible kv.Interval) kv.Interval {
 
 // keepsGuards reports whether the guard of every holder other than own holds for values.
 func (r *Row) keepsGuards(column row.ColumnID, values kv.Interval, own *Holder, holders iter.Seq[*Holder]) bool {
-	return r == nil || contains(r.getTotal(column).limit, values) || contains(r.recomputeLimit(column, own, holders), values)
+	return r == nil || containsInterval(r.getTotal(column).limit, values) || containsInterval(r.recomputeLimit(column, own, holders), values)
 }
 
 // recomputeLimit makes the limit of column exact, and returns that of the holders other than own.
@@ -200,12 +200,12 @@ func (r *Row) recomputeLimit(column row.ColumnID, own *Holder, holders iter.Seq[
 	limit, total := newUnboundedInterval(), r.getTotal(column)
 	for other := range holders {
 		if reservation := other.findReservation(column); reservation != nil && other != own {
-			limit = intersect(limit, reservation.getLimit())
+			limit = intersectIntervals(limit, reservation.getLimit())
 		}
 	}
 	total.limit = limit
 	if reservation := own.findReservation(column); reservation != nil {
-		total.limit = intersect(limit, reservation.getLimit())
+		total.limit = intersectIntervals(limit, reservation.getLimit())
 	}
 	return limit
 }

@@ -13,13 +13,15 @@ func subtractIntervals(a, b kv.Interval) kv.Interval {
 	return kv.Interval{Min: a.Min - b.Min, Max: a.Max - b.Max}
 }
 
-func intersect(a, b kv.Interval) kv.Interval {
+func intersectIntervals(a, b kv.Interval) kv.Interval {
 	return kv.Interval{Min: max(a.Min, b.Min), Max: min(a.Max, b.Max)}
 }
 
 func isEmpty(interval kv.Interval) bool { return interval.Min > interval.Max }
 
-func contains(outer, inner kv.Interval) bool { return outer.Min <= inner.Min && inner.Max <= outer.Max }
+func containsInterval(outer, inner kv.Interval) bool {
+	return outer.Min <= inner.Min && inner.Max <= outer.Max
+}
 
 // shiftInterval returns interval, clamped to the unbounded magnitude, plus amount.
 func shiftInterval(interval kv.Interval, amount int64) kv.Interval {

@@ -8,11 +8,11 @@ import (
 	"spate/internal/objstore"
 )
 
-func TestStandInEndpointsOffLoopbackUseTLS(t *testing.T) {
+func TestBuiltInStoreEndpointsOffLoopbackUseTLS(t *testing.T) {
 	directory := Directory(t.TempDir())
 	_, err := directory.CreateCredentials()
 	require.NoError(t, err)
 	config := objstore.Config{Endpoints: []string{"http://m1:9000", "http://192.0.2.1:9000", "http://127.0.0.1:9000", "http://[::1]:9000", "https://localhost:9000"}}
-	require.NoError(t, directory.configureStandIn(&config))
+	require.NoError(t, directory.configureBuiltInStore(&config))
 	require.Equal(t, []string{"https://m1:9000", "https://192.0.2.1:9000", "http://127.0.0.1:9000", "http://[::1]:9000", "https://localhost:9000"}, config.Endpoints)
 }

@@ -9,16 +9,16 @@ import (
 	"spate/internal/objstore"
 )
 
-// configureStandIn adds the key and the certificate authority of the stand-in to config. The stand-in serves
+// configureBuiltInStore adds the key and the certificate authority of the built-in store to config. The built-in store serves
 // plain HTTP only on loopback, so every other endpoint uses TLS, whatever its scheme says.
-func (d Directory) configureStandIn(config *objstore.Config) error {
+func (d Directory) configureBuiltInStore(config *objstore.Config) error {
 	key, keyErr := d.ReadStoreKey()
 	clientTLS, tlsErr := d.ReadClientTLS()
 	if err := errors.Join(keyErr, tlsErr); err != nil {
 		return err
 	}
 	if len(config.Endpoints) == 0 {
-		return errors.New("the stand-in needs --store-endpoint")
+		return errors.New("the built-in store needs --store-endpoint")
 	}
 	config.AccessKeyID, config.SecretAccessKey = key.AccessKeyID, key.SecretAccessKey
 	config.RootCAs, config.ServerName = clientTLS.RootCAs, clientTLS.ServerName

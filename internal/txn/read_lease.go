@@ -19,80 +19,80 @@ import (
 )
 
 const (
-	// minStableAge is how long the columns must have been unchanged to be lent. It keeps copies from delaying the
+	// minStableAge is how long the columns must have been unchanged to be leased. It keeps copies from delaying the
 	// writers of a row that changes all the time.
 	minStableAge = hlc.Timestamp(200 * time.Millisecond)
-	// loanCheckInterval is how often the owner asks whether a copy is still in use.
-	loanCheckInterval = 5 * time.Second
-	maxLoanCount      = 4096
+	// readLeaseCheckInterval is how often the owner asks whether a copy is still in use.
+	readLeaseCheckInterval = 5 * time.Second
+	maxReadLeaseCount      = 4096
 )
 
-// loan is the owner's record of a copy. Its participant, whose ID names the holder and the copy, has a read lock
+// readLease is the owner's record of a copy. Its participant, whose ID names the holder and the copy, has a read lock
 // and is in state Leased: nothing but the holder's consent or recovery ends it.
-type loan struct {
+type readLease struct {
 	// revoke ends the wait between two checks.
 	revoke context.CancelFunc
 }
 
-// loanTable counts the loans of a node by holder. The log lists the holders, so that recovery can revoke their copies.
-type loanTable struct {
+// readLeaseTable counts the read leases of a node by holder. The log lists the holders, so that recovery can revoke their copies.
+type readLeaseTable struct {
 	countByHolder map[uint64]int
 	count         int
 	lastRecord    hlc.Timestamp
 }
 
 func (e *Engine) logCopyHolders() hlc.Timestamp {
-	holders := slices.Sorted(maps.Keys(e.loans.countByHolder))
-	e.loans.lastRecord = e.appendRecord(&nodestate.Record{Kind: nodestate.Record_COPY_HOLDERS, CopyHolders: holders})
-	return e.loans.lastRecord
+	holders := slices.Sorted(maps.Keys(e.readLeases.countByHolder))
+	e.readLeases.lastRecord = e.appendRecord(&nodestate.Record{Kind: nodestate.Record_COPY_HOLDERS, CopyHolders: holders})
+	return e.readLeases.lastRecord
 }
 
-// getLoanWatermark keeps a failed holder in the cluster state until this node's recovery could do without its floor.
-func (e *Engine) getLoanWatermark() hlc.Timestamp {
-	if durable := e.Log.GetDurableClock(); e.loans.count > 0 || e.loans.lastRecord > durable {
+// getReadLeaseWatermark keeps a failed holder in the cluster state until this node's recovery could do without its floor.
+func (e *Engine) getReadLeaseWatermark() hlc.Timestamp {
+	if durable := e.Log.GetDurableClock(); e.readLeases.count > 0 || e.readLeases.lastRecord > durable {
 		return durable + wal.LeaseDuration
 	}
 	return hlc.Max
 }
 
-func (e *Engine) handleBorrow(call rpc.Request, borrow *Borrow) {
-	if len(borrow.Key) < keys.PrefixLength || borrow.CopyId == 0 {
+func (e *Engine) handleReadLeaseRequest(call rpc.Request, leaseRequest *ReadLeaseRequest) {
+	if len(leaseRequest.Key) < keys.PrefixLength || leaseRequest.CopyId == 0 {
 		call.Fail(errInvalidOperation)
 		return
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	p := &participant{engine: e, id: vote.TransactionID{Coordinator: borrow.Holder, Start: borrow.CopyId}, snapshot: hlc.Max}
-	grant := p.readForLoan(borrow.Key, borrow.Columns|row.Existence)
+	p := &participant{engine: e, id: vote.TransactionID{Coordinator: leaseRequest.Holder, Start: leaseRequest.CopyId}, snapshot: hlc.Max}
+	grant := p.readForReadLease(leaseRequest.Key, leaseRequest.Columns|row.Existence)
 	if !grant.IsGranted {
 		call.Reply(grant)
 		return
 	}
 	ctx, revoke := context.WithCancel(e.ctx)
-	p.loan = &loan{revoke}
+	p.readLease = &readLease{revoke}
 	e.centralActive.add(p)
 	p.owner.Transaction = p
-	p.grantLock(p.shard.locks.Find(borrow.Key), borrow.Key, newLoanRequest(borrow.Columns|row.Existence))
+	p.grantLock(p.shard.locks.Find(leaseRequest.Key), leaseRequest.Key, newReadLeaseRequest(leaseRequest.Columns|row.Existence))
 	e.locks.Lease(&p.owner)
-	e.loans.countByHolder[borrow.Holder]++
-	e.loans.count++
+	e.readLeases.countByHolder[leaseRequest.Holder]++
+	e.readLeases.count++
 	e.replyWhenDurable(call, wal.Barrier{Stamp: e.logCopyHolders()}, grant)
-	go p.runLoan(ctx)
+	go p.runReadLease(ctx)
 }
 
-func newLoanRequest(columns row.Mask) locktable.Request {
+func newReadLeaseRequest(columns row.Mask) locktable.Request {
 	return locktable.Request{Mode: locktable.Shared, Columns: columns, Origin: locktable.Explicit}
 }
 
-// readForLoan never waits. It refuses a row that is cold, absent, large, leaving, locked or recently changed.
-func (p *participant) readForLoan(key []byte, columns row.Mask) *Grant {
+// readForReadLease never waits. It refuses a row that is cold, absent, large, leaving, locked or recently changed.
+func (p *participant) readForReadLease(key []byte, columns row.Mask) *Grant {
 	e := p.engine
 	defer p.finishOperation(&Result{})
-	owned := p.locate(keys.GetRoute(key))
+	owned := p.findPartition(keys.GetRoute(key))
 	p.enterShard(owned)
 	entry := p.shard.locks.Find(key)
-	if owned == nil || e.loans.count >= maxLoanCount || p.mustYieldToRelease(key) || !p.findSpilledLock(key).isZero() ||
-		entry.GetExclusiveOwner() != nil || entry.IsBlocked(&p.owner, newLoanRequest(columns)) {
+	if owned == nil || e.readLeases.count >= maxReadLeaseCount || p.mustYieldToRelease(key) || !p.findSpilledLock(key).isZero() ||
+		entry.GetExclusiveOwner() != nil || entry.IsBlocked(&p.owner, newReadLeaseRequest(columns)) {
 		return &Grant{}
 	}
 	stableSince := max(e.Clock.Now(), minStableAge) - minStableAge
@@ -107,35 +107,35 @@ func (p *participant) readForLoan(key []byte, columns row.Mask) *Grant {
 	return &Grant{IsGranted: true, Value: value, ValidFrom: max(p.read.NewestCommit, owned.OldestSnapshot())}
 }
 
-// revokeLoans starts to revoke every loan of the key that p has locked, if p, which may be nil, is a loan.
-func (p *participant) revokeLoans(columns row.Mask) {
-	if p == nil || p.loan == nil || p.hasEnded() {
+// revokeReadLeases starts to revoke every read lease of the key that p has locked, if p, which may be nil, is a read lease.
+func (p *participant) revokeReadLeases(columns row.Mask) {
+	if p == nil || p.readLease == nil || p.hasEnded() {
 		return
 	}
 	lock := p.owner.ListLocks()[0]
 	p.engine.locks.VisitReaders(nil, lock.GetEntry(), lock.GetKey(), &locktable.Write{Columns: columns}, false, func(reader *locktable.Owner) bool {
 		if reader.GetState() == locktable.Leased {
-			getParticipant(reader).loan.revoke()
+			getParticipant(reader).readLease.revoke()
 		}
 		return true
 	})
 }
 
-// runLoan ends the loan once it is revoked, which cancels ctx, or unused.
-func (p *participant) runLoan(ctx context.Context) {
+// runReadLease ends the read lease once it is revoked, which cancels ctx, or unused.
+func (p *participant) runReadLease(ctx context.Context) {
 	e, holder := p.engine, p.id.Coordinator
-	defer p.loan.revoke()
+	defer p.readLease.revoke()
 	for e.ctx.Err() == nil {
-		revocation := &vote.Revocation{Owner: e.Node, CopyId: p.id.Start, IsIfUnused: ctxtime.Sleep(ctx, loanCheckInterval)}
+		revocation := &vote.Revocation{Owner: e.Node, CopyId: p.id.Start, IsIfUnused: ctxtime.Sleep(ctx, readLeaseCheckInterval)}
 		timestamp, err := e.revokeCopy(holder, revocation)
 		e.mu.Lock()
 		if timestamp != 0 {
 			e.Clock.Observe(timestamp)
 			e.Statistics.CopyRevocations.Add(1)
-			e.loans.count--
-			e.loans.countByHolder[holder]--
-			if e.loans.countByHolder[holder] == 0 {
-				delete(e.loans.countByHolder, holder)
+			e.readLeases.count--
+			e.readLeases.countByHolder[holder]--
+			if e.readLeases.countByHolder[holder] == 0 {
+				delete(e.readLeases.countByHolder, holder)
 				e.logCopyHolders()
 			}
 			p.end(nil)
@@ -143,7 +143,7 @@ func (p *participant) runLoan(ctx context.Context) {
 			return
 		}
 		if revocation.IsIfUnused && e.Log.GetDurableClock()+wal.LeaseDuration < e.Clock.Now() {
-			e.logCopyHolders() // an idle node would hold back getLoanWatermark
+			e.logCopyHolders() // an idle node would hold back getReadLeaseWatermark
 		}
 		e.mu.Unlock()
 		if err != nil {
