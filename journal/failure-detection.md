@@ -70,3 +70,17 @@ Decoding and the balancer's own work are not in that figure, and no run had 1,00
 ## Limits
 
 A firewall that resets connections looks like an exit, so a controller behind one does seal. A replacement may start on the faulty machine again; it then gets no ranges and is sealed too.
+
+## Too few samples of loss
+
+With 20% loss, about one simulated run in 200 missed the bound of 10 s. Heartbeats give ten round trips a second, and by chance their mean stayed near the threshold for 4 s.
+After a round trip of 150 ms, a node now pings the controller 40 times, 25 ms apart, and reports a slow ping in place of a fast heartbeat. The interval grows with the cluster, so the
+controller gets at most 4,000 pings a second.
+
+| Simulator | Before | After |
+|---|---|---|
+| 20% loss on two of six nodes: end of the last slow request, median and maximum | 6.5 s, 9.6 s (64 runs) | 6.2 s, 7.5 s (120 runs) |
+| 10% loss on an idle node: mean time until its drain, 20 seeds | 6.1 s | 3.6 to 4.1 s |
+| Nodes replaced within 30 s at 0.5%, 1% and 3% loss, of 8 | 1, 1, 1 | 0, 3, 8 |
+
+So a node that loses a few percent of its packets is now replaced too. This has not run on separate machines.

@@ -123,7 +123,7 @@ func (n *Node) runHeartbeats() {
 		heartbeat.RoundTripNanos = int64(roundTrip)
 		start := time.Now()
 		response := n.sendHeartbeat(heartbeat)
-		roundTrip = time.Since(start)
+		roundTrip = n.lossProbes.takeSample(time.Since(start))
 		previous = heartbeat
 		n.evidence.requests.Store(response)
 		if response.NeedsAllSizes {

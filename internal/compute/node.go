@@ -106,6 +106,7 @@ type Node struct {
 	tailsNeeded chan struct{}
 
 	evidence    evidence
+	lossProbes  lossProbes
 	checkpoints checkpointer
 	transfers   transfers
 	bursts      burstDetector
@@ -123,6 +124,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n := &Node{config: config, Store: objstore.NewReliable(config.Store), heartbeatNeeded: make(chan struct{}, 1), tailsNeeded: make(chan struct{}, 1)}
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	n.overloadedAt.Store(&time.Time{})
+	n.lossProbes.needed = make(chan struct{}, 1)
 	n.evidence.unreachable.Store(new([]uint64))
 	handlers := &rpc.Handlers{}
 	n.Handlers = handlers
@@ -182,6 +184,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.tasks.Go(func() { n.cluster.Run(n.ctx) })
 	n.tasks.Go(func() { n.Engine.RunSweeper(n.ctx) })
 	n.tasks.Go(n.runHeartbeats)
+	n.tasks.Go(n.runLossProbes)
 	if !config.OmitsPeerReports {
 		n.tasks.Go(n.runPeerPings)
 	}
