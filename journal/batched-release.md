@@ -75,3 +75,5 @@ We first blamed the window for the gaps. But nearly all probes have their longes
 first release, and the balancer's 4,021 moves in 0.9 s were no probe's longest gap. The proxy serves the admin API, so the test's 2,000 connections delayed all SQL.
 The test now sends one command per target. On the 20 shared cores with 4 MiB, three runs took 0.70, 0.87 and 0.95 s, with worst windows of 74, 69 and 69 ms and a gap p99 of 112, 94 and 104 ms.
 That corrects the measurement; the moves themselves are no faster.
+
+With 2 MiB, the simulated target took 461 ms instead of under 400, and 125 of 384 ranges were cold 100 ms after a failover.

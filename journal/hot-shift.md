@@ -133,3 +133,9 @@ with 80% on the hot show; p99 of the first second after each shift, in ms:
 
 Hashing has no pause: a shift does not show in the latencies. Ranges delay the requests of the first 60 to 120 ms by up to 100 ms. No table option was built. Sixteen shards are few
 for 120,000 requests/s, a scan of one show visits all of them, and primary keys that are sharded by a later column have no tests.
+
+## A show that is already split
+
+In the third of three ramps on one load, neither hot shift led to a burst plan, and recovery took 2.6 and 3.4 s. We infer that the earlier runs had split those shows. A node reported only the range that
+first reached 48 requests, and reset the counts of the others, so the controller saw a fraction of the burst. It now reports every range with a measurable burst once they have 48 requests together
+(`TestBurstOverManyRangesIsReportedWhole`).

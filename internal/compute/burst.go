@@ -14,7 +14,7 @@ const (
 	burstRatio      = 4
 	burstSlack      = 8
 	meanCountWeight = 0.125
-	// A burst is reported once it has minBurstRouteCount requests and has lasted minBurstDuration.
+	// A burst is signaled once it has minBurstRouteCount requests and has lasted minBurstDuration.
 	minBurstRouteCount = 48
 	maxBurstRouteCount = 768
 	minBurstDuration   = 8 * time.Millisecond
@@ -69,13 +69,24 @@ func (d *burstDetector) countArrival(rangeID uint64, route []byte) bool {
 	return true
 }
 
+func (a *arrivals) hasMeasurableBurst() bool {
+	return a.burstCount >= burstSlack && time.Since(a.startedAt) >= minBurstDuration
+}
+
 // takeBursts returns the bursts since the previous call.
 func (d *burstDetector) takeBursts() (bursts []*cluster.Burst) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.count, d.meanCount = 0, 0
+	// The ranges of a show that was split earlier become hot together, and the first to signal ends the count of all.
+	totalCount := 0
+	for _, a := range d.ranges {
+		if a.hasMeasurableBurst() {
+			totalCount += a.burstCount
+		}
+	}
 	for id, a := range d.ranges {
-		if a.isSignaled {
+		if totalCount >= minBurstRouteCount && a.hasMeasurableBurst() {
 			bursts = append(bursts, &cluster.Burst{RangeId: id, RequestRate: float64(a.burstCount) / time.Since(a.startedAt).Seconds(), Routes: a.routes})
 		}
 		*a = arrivals{meanCount: a.meanCount + (a.count-a.meanCount)*meanCountWeight}
