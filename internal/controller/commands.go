@@ -36,7 +36,8 @@ func (l *leader) startReshape(d *draft.Draft, inputs []*cluster.Range, pieces ..
 }
 
 func findRangeByID(state *cluster.State, id uint64) (index int, err error) {
-	if index = slices.IndexFunc(state.Ranges, func(current *cluster.Range) bool { return current.Id == id }); index < 0 {
+	index = slices.IndexFunc(state.Ranges, func(current *cluster.Range) bool { return current.Id == id })
+	if index < 0 {
 		return 0, fmt.Errorf("partition %d does not exist; a split or merge gives partitions new IDs", id)
 	}
 	return index, nil

@@ -181,7 +181,8 @@ func (s *instanceSet) startInstances(count int, reason string) {
 		s.instances[names[index]] = &instance{startedAt: time.Now(), isStarting: true}
 	}
 	// The next list lacks the instance and delays further starts.
-	if s.startErr = s.callForEach(names, s.Provisioner.Start); s.startErr != nil {
+	s.startErr = s.callForEach(names, s.Provisioner.Start)
+	if s.startErr != nil {
 		s.Logger.Warn("an instance could not be started", "error", s.startErr)
 	}
 }

@@ -16,7 +16,8 @@ import (
 // predictRoute places a first request by the route that its first statement is expected to use.
 func (c *client) predictRoute(first *step) {
 	e, q := &c.exchange, first.statement.query
-	if e.request.Placement = protocol.Placement_BY_FIRST_KEY; q.isCopy {
+	e.request.Placement = protocol.Placement_BY_FIRST_KEY
+	if q.isCopy {
 		e.request.Placement = protocol.Placement_ANY_NODE
 		return
 	}
@@ -27,7 +28,8 @@ func (c *client) predictRoute(first *step) {
 		e.learner = c.proxy.queries.getShapeLearner(shape)
 	}
 	e.request.NeedsAnchorRoute = e.learner.needsSample()
-	if e.route = e.learner.appendRoute(e.route[:0], &c.binding); len(e.route) > 0 {
+	e.route = e.learner.appendRoute(e.route[:0], &c.binding)
+	if len(e.route) > 0 {
 		e.request.Route, e.request.Placement = e.route, protocol.Placement_BY_ROUTE
 	}
 }
@@ -94,7 +96,8 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 		if len(reply.Route) > 0 {
 			request.Route, request.Placement = reply.Route, protocol.Placement_BY_ROUTE
 		}
-		if redirectCount++; redirectCount >= maxRedirects {
+		redirectCount++
+		if redirectCount >= maxRedirects {
 			request.Placement = protocol.Placement_THIS_NODE
 		}
 		request.WaitedNanos = int64(time.Since(start))

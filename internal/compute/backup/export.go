@@ -157,7 +157,8 @@ func (e *export) readChunk(ctx context.Context, spans []keys.Span) (response *Re
 			chunk.Keys, chunk.Values = append(chunk.Keys, entry.Key), append(chunk.Values, entry.Value)
 			response.EntryBytes += uint64(len(entry.Key) + len(entry.Value))
 		}
-		if spans[0] = scan.Span; scan.Span.IsEmpty() {
+		spans[0] = scan.Span
+		if scan.Span.IsEmpty() {
 			spans = spans[1:]
 		}
 	}

@@ -107,7 +107,8 @@ func (s *server) writeChunk(ctx context.Context, request *Request) (*Response, e
 		if len(key) < keys.PrefixLength {
 			return nil, fmt.Errorf("%w: chunk has the key %x", layout.ErrCorrupt, key)
 		}
-		if mutations[index] = (kv.Mutation{Key: key, Value: chunk.Values[index]}); mutations[index].Value == nil {
+		mutations[index] = kv.Mutation{Key: key, Value: chunk.Values[index]}
+		if mutations[index].Value == nil {
 			mutations[index].Value = []byte{} // nil would delete the key
 		}
 	}
