@@ -30,3 +30,17 @@ requests waiting for shared fetches, with about 30 GETs in flight and others wai
 ## Left
 
 There is no margin: the first nodes saturate in the second in which help arrives. A late request, or the loss of one of the four (3.4 s), goes straight into the worst window.
+
+## With the multi-core engine
+
+| Code | Worst window | Four pinned nodes: last rate before a second above 250 ms | What the run showed |
+|---|---|---|---|
+| `1b3e16a`: [latches](engine-latches.md), [reads without a lock](concurrent-reads.md), the new autoscaler | 1,073 ms | 54,000/s | The ramp itself stayed below 200 ms. One hot shift took 3.2 s. |
+| `d04af4d`: [huge pages](huge-pages.md), wider splits, pipelined warming | 227 ms | 64,000/s | Saturation at 92,000/s. Profiles were taken during both pinned runs. |
+| `0e48784`; pinned runs `3503c77` | 493, 250, 492 ms | 81,000 and 50,000/s | Single slow seconds remain without profiles, which we had suspected. In run 3 no burst was reported, probably because earlier runs had split the hot show. |
+| `22aa3e8`: a burst over many ranges is reported | 849, 902, 1,328 ms | | The 9th to 11th runs on one load, with 298, 19,408 and 175,155 holds that found their section sold out |
+
+The last row is not explained. Its median windows were 233, 311 and 501 ms, and the last two runs had a p99 of 140 ms even at 3,000/s. A control run with the nodes of `0e48784` on
+the same data also had 150 ms at 3,000/s, a median window of 186 ms and seconds of 700 ms, so the burst change is not the only cause. That run is void, because too many sections had sold out,
+and it wrote less, so it does not clear that change either. The storage disks were 61% full. The candidates are nearly empty sections, aged files and the hosts, which withheld up to 9% of the CPU time.
+Three runs on a fresh load would separate them from the code.
