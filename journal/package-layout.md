@@ -31,9 +31,11 @@ Read copies stay in `txn`: a lease is a participant. The flag `--stand-in`, the 
 
 Renaming by text failed for prose and for one-word methods: "a proxy's receipt of a request" became a request record. Methods were renamed with type information, and the changed prose was read in the rehearsal.
 
+The stress mix at 40,000/s cost 106, 106 and 105 µs a request before the two commits, and 104, 103 and 124 after, in alternating runs.
+
 ## CI
 
-It took 23 minutes, 17 of them in fault tests that ran one at a time and mostly waited. Four at a time take 5.5 minutes, and the whole run 15.5, with two added steps: the deterministic simulator, and real
+It took 23 minutes, 17 of them in fault tests that ran one at a time and mostly waited. Four at a time take 5.5 minutes, and the whole run 16, with two added steps: the deterministic simulator, and real
 processes under the race detector. A counter without synchronization in `epoll` makes the latter fail.
 
 Running side by side exposed two faults of tests. A background upload used a context that ends before the cleanup that waits for it, and drizzle-kit's output was compared in an order that depends on timing.
