@@ -97,3 +97,8 @@ On the row's node, allocation per transaction is about unchanged, and the added 
 A node used to keep every commit decision until all nodes had resolved their older prepares, and scanned all decisions at each heartbeat. The controller now names up to 16
 nodes that lag by 2 s, with the watermark of the others, and decisions leave a queue in order. A watermark for each node in every heartbeat would be 16 KB at 1,000 nodes.
 The gain was not measured: in the simulator, the failure detector seals a node before a cut keeps its prepare unresolved for long.
+
+## A conflict that counted as a move
+
+`TestConcurrentIncrementsNeverFail` got 40001 in 13 of 1,600 runs. A participant that is aborted between two calls is removed, so its node cannot say why, and answers as after a move.
+Moves are retried for only 400 ms, which these requests had used up in 11 to 16 attempts. That answer is now limited by the attempt count, like a conflict.

@@ -47,6 +47,8 @@ type RetryError struct {
 	Columns row.Mask
 	// HasNewOwner is set if a completed handoff caused the error, rather than the wait for an owner.
 	HasNewOwner bool
+	// MayBeConflict is set if a node no longer knows why it ended the transaction. Cause is then Move.
+	MayBeConflict bool
 	// IsOutage is set if a node has been unreachable for so long that an immediate retry would fail too.
 	IsOutage bool
 	// WaitStart, unless zero, is when a wait for a partition began that a retry continues.

@@ -394,7 +394,8 @@ func (r *Result) getRetryError() *kv.RetryError {
 	cause := kv.Cause(min(r.Cause, uint32(kv.SchemaChange)))
 	return &kv.RetryError{
 		Cause: cause, Detail: r.Detail, Key: r.ConflictKey, Columns: r.ConflictColumns, IsOutage: r.Detail == errOutage.Detail,
-		HasNewOwner: r.Detail == errMoved.Detail || r.Detail == errEnded.Detail || r.Detail == errMisroutedSpeculation.Detail,
+		HasNewOwner:   r.Detail == errMoved.Detail || r.Detail == errEnded.Detail || r.Detail == errMisroutedSpeculation.Detail,
+		MayBeConflict: r.Detail == errEnded.Detail,
 	}
 }
 

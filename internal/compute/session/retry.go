@@ -187,7 +187,7 @@ func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int, moveWait
 	case !w.canRerun() && !w.restart.isValid:
 		return false
 	}
-	return retry.Cause != kv.Move || time.Since(moveWaitStart) < moveRetryWindow
+	return retry.Cause != kv.Move || retry.MayBeConflict || time.Since(moveWaitStart) < moveRetryWindow
 }
 
 // redirectIfMoved returns a reply if the transaction's route now belongs to another node.
