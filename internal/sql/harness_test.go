@@ -14,6 +14,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/kvtest"
 	"spate/internal/sql"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/pgtest"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -74,7 +75,7 @@ func newClient(t testing.TB, options sql.Options, schema ...string) *client {
 
 func (c *client) newSession() *client {
 	return &client{c.ctx, c.db, c.engine, sql.Session{
-		User: "postgres", Database: "spate", Settings: pgtest.Settings{"search_path": "public"}, TransactionTime: time.Now(),
+		UserOID: catalog.BootstrapRoleOID, User: "postgres", Database: "spate", Settings: pgtest.Settings{"search_path": "public"}, TransactionTime: time.Now(),
 	}}
 }
 

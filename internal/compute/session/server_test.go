@@ -21,6 +21,7 @@ import (
 	"spate/internal/rpc"
 	"spate/internal/rpc/memnet"
 	"spate/internal/sql"
+	"spate/internal/sql/catalog"
 )
 
 var errConflict = &kv.RetryError{Cause: kv.Conflict, Detail: "injected"}
@@ -147,7 +148,7 @@ func runWithServer(t *testing.T, test func(*fixture)) {
 func (f *fixture) newRequest(statements ...string) *protocol.Request {
 	request := &protocol.Request{
 		Transaction: f.lastTransaction.Add(1), IsFirst: true, IsLast: true,
-		Settings: settings.New("user", "database").Encoded.Value(), Placement: protocol.Placement_ANY_NODE,
+		Settings: settings.New("user", "database").WithLogin(catalog.BootstrapRoleOID, true).Encoded.Value(), Placement: protocol.Placement_ANY_NODE,
 	}
 	for _, text := range statements {
 		request.Steps = append(request.Steps, &protocol.Step{Statement: &protocol.Statement{Text: text}})

@@ -60,7 +60,7 @@ func Check(ctx context.Context, dump io.Reader) ([]Problem, error) {
 	}
 	db, initial := kvtest.New(), settings.New(catalog.BootstrapRoleName, catalog.DefaultDatabaseName)
 	c := &checker{ctx: ctx, db: db, engine: sql.NewEngine(db, sql.Options{}), routines: map[types.OID]Problem{}, session: sql.Session{
-		User: initial.User, Database: initial.Database, Settings: &sessionSettings{Current: initial, Session: initial}, TransactionTime: time.Now(),
+		User: initial.User, UserOID: catalog.BootstrapRoleOID, Database: initial.Database, Settings: &sessionSettings{Current: initial, Session: initial}, TransactionTime: time.Now(),
 	}}
 	for ctx.Err() == nil {
 		statements, line, err := reader.readStatements()

@@ -61,3 +61,23 @@ func TestParseSearchPath(t *testing.T) {
 	assert.Equal(t, SearchPath{"ada", "public", "A,b"}, ParseSearchPath(`"$user", PUBLIC,"A,b"`, "ada"))
 	assert.Empty(t, ParseSearchPath("", "ada"))
 }
+
+func TestSequenceOfYoungerDomainDecodes(t *testing.T) {
+	domain := &Domain{Header: Header{OID: 20010, Schema: PublicSchemaOID, Name: "order_id"}, Base: Typed{Type: types.Int8}}
+	sequence := &Sequence{Header: Header{OID: 20000, Schema: PublicSchemaOID, Name: "numbers"}, Typed: Typed{Type: types.NewDomainType(domain.OID, types.Int8)}}
+	decoded, err := Decode(addObjects(t, &kv.Catalog{}, domain, sequence), nil)
+	require.NoError(t, err)
+	assert.Equal(t, types.Int8.OID, decoded.GetObject(sequence.OID).(*Sequence).Type.GetDeclaredOID())
+}
+
+func TestDecodeFailsAlikeWithPreviousVersion(t *testing.T) {
+	base := &Domain{Header: Header{OID: 20010, Schema: PublicSchemaOID, Name: "younger"}, Base: Typed{Type: types.Int8}}
+	first := addObjects(t, &kv.Catalog{}, base)
+	previous, err := Decode(first, nil)
+	require.NoError(t, err)
+	second := addObjects(t, first, &Domain{Header: Header{OID: 20000, Name: "older"}, Base: Typed{Type: types.NewDomainType(base.OID, types.Int8)}})
+	for _, version := range []*Catalog{nil, previous} {
+		_, err = Decode(second, version)
+		assert.Equal(t, sqlerr.DataCorrupted, sqlerr.GetCode(err))
+	}
+}

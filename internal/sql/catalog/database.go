@@ -77,3 +77,14 @@ func (c *Catalog) SelectDatabase(oid types.OID) (*Catalog, error) {
 		return selected, nil
 	})
 }
+
+// GetPublicSchemaOID returns the OID of the schema public with which d was created, or 0.
+func (d *Database) GetPublicSchemaOID() types.OID {
+	switch d.OID {
+	case MaintenanceDatabaseOID:
+		return 0
+	case DatabaseOID:
+		return PublicSchemaOID
+	}
+	return d.OID + 1
+}

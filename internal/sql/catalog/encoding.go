@@ -157,13 +157,14 @@ func decodeEnvelope(id kv.ObjectID, data []byte) (*envelope, error) {
 	return &stored, nil
 }
 
-// Decode decodes source. It shares the unchanged objects of previous, which may be nil.
+// Decode decodes source. It shares the unchanged objects of previous, which may be nil. Objects are added in the same
+// order with any previous, so a catalog that a schema change has decoded also decodes after a restart.
 func Decode(source *kv.Catalog, previous *Catalog) (*Catalog, error) {
 	c := newCatalog(source)
-	var decoded []Object
+	decoded := make([]Object, 0, len(source.Objects))
 	for id, data := range source.Objects {
 		if object := previous.findUnchanged(id, data); object != nil {
-			c.addObject(object)
+			decoded = append(decoded, object)
 			continue
 		}
 		stored, err := decodeEnvelope(id, data)
@@ -180,8 +181,10 @@ func Decode(source *kv.Catalog, previous *Catalog) (*Catalog, error) {
 		return cmp.Or(cmp.Compare(getLinkOrder(a), getLinkOrder(b)), cmp.Compare(a.GetHeader().OID, b.GetHeader().OID))
 	})
 	for _, object := range decoded {
-		if err := c.linkObject(object); err != nil {
-			return nil, err
+		if isShared := previous != nil && previous.objects[object.GetHeader().OID] == object; !isShared {
+			if err := c.linkObject(object); err != nil {
+				return nil, err
+			}
 		}
 		c.addObject(object)
 	}
@@ -209,7 +212,7 @@ func (c *Catalog) findUnchanged(id kv.ObjectID, data []byte) Object {
 // getLinkOrder ranks the kinds so that an object uses only types of a lower rank, or older ones of its own.
 func getLinkOrder(object Object) int {
 	switch object.(type) {
-	case *Table:
+	case *Table, *Sequence:
 		return 1
 	case *View:
 		return 2
@@ -240,6 +243,8 @@ func (c *Catalog) linkObject(object Object) error {
 		object.Type = types.NewEnumType(object.OID, object.OID+1, object.Name, object.Members)
 	case *Domain:
 		object.Type = types.NewDomainType(object.OID, object.Base.Type)
+	case *Sequence:
+		object.Type = object.Type.WithoutDomain() // Formats up to 3 can store a domain.
 	case *Table:
 		object.Link()
 	case *View:

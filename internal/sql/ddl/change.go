@@ -52,7 +52,7 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 	}
 	before := c.schema
 	c.path, c.access = host.GetSearchPath(), host.GetAccess()
-	if c.access == catalog.NoAccess {
+	if c.access == catalog.NoAccess && host.GetSessionRole() != 0 {
 		return newDenial("permission denied: the current role no longer exists or may not be set")
 	}
 	c.allocations = c.schema.GetAllocations()

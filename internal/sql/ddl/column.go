@@ -181,12 +181,14 @@ func readsColumn(expression *catalog.Expression, column *catalog.Column) bool {
 }
 
 func (e *editor) setIdentity(column *catalog.Column, constraint *ast.Constraint) error {
-	if !column.Type.IsInteger() {
+	if !isSequenceType(column.Type) {
 		return newIdentityTypeError()
 	}
 	column.Identity = catalog.Identity(constraint.GeneratedWhen)
 	return e.createColumnSequence(column, constraint.Options)
 }
+
+func isSequenceType(t *types.Type) bool { return t.IsInteger() && !t.HasDomain() }
 
 func newIdentityTypeError() error {
 	return sqlerr.New(sqlerr.InvalidParameterValue, "identity column type must be smallint, integer, or bigint")

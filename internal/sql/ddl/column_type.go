@@ -103,7 +103,7 @@ func isWidening(oldType, newType *types.Type) bool {
 
 func (e *editor) retypeDefault(column *catalog.Column, oldType *types.Type) error {
 	switch {
-	case column.Identity != catalog.NoIdentity && !column.Type.IsInteger():
+	case column.Identity != catalog.NoIdentity && !isSequenceType(column.Type):
 		return newIdentityTypeError()
 	case column.Identity != catalog.NoIdentity:
 		return updateObject(e.change, column.Sequence, func(sequence *catalog.Sequence) error {

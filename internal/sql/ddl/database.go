@@ -37,11 +37,11 @@ func (c *change) createDatabase(statement *ast.CreatedbStmt) error {
 			return err
 		}
 	}
-	database := &catalog.Database{Header: catalog.Header{OID: c.allocateOIDs(1), Name: statement.Dbname, Owner: owner.OID}}
+	database := &catalog.Database{Header: catalog.Header{OID: c.allocateOIDs(2), Name: statement.Dbname, Owner: owner.OID}}
 	if err := c.store(database); err != nil {
 		return err
 	}
-	public := catalog.NewPublicSchema(c.allocateOIDs(1), owner.OID)
+	public := catalog.NewPublicSchema(database.GetPublicSchemaOID(), owner.OID)
 	public.Database = database.OID
 	data, err := catalog.Encode(public)
 	if err != nil {
@@ -50,23 +50,44 @@ func (c *change) createDatabase(statement *ast.CreatedbStmt) error {
 	return c.writeObject(public, data)
 }
 
+// dropDatabase waits for the sessions before it locks the catalog, because one that ends locks it to drop its temporary schema.
 func (c *change) dropDatabase(statement *ast.DropdbStmt) error {
+	if c.schema.FindDatabase(statement.Dbname) != nil {
+		if _, err := c.vacateDatabase(statement); err != nil {
+			return err
+		}
+	}
+	return runChange(c.host, true, func(locked *change) error {
+		database, err := locked.vacateDatabase(statement)
+		if database == nil {
+			return err
+		}
+		return locked.removeDatabase(database)
+	})
+}
+
+// vacateDatabase returns the database of statement once no session uses it, or nil if IF EXISTS skips it.
+func (c *change) vacateDatabase(statement *ast.DropdbStmt) (*catalog.Database, error) {
 	database, err := c.schema.ResolveDatabase(statement.Dbname)
 	switch {
 	case err != nil:
-		return c.skipIf(statement.MissingOk, err, sqlerr.InvalidCatalogName)
+		return nil, c.skipIf(statement.MissingOk, err, sqlerr.InvalidCatalogName)
 	case database == c.schema.GetDatabase():
-		return sqlerr.New(sqlerr.ObjectInUse, "cannot drop the currently open database")
+		return nil, sqlerr.New(sqlerr.ObjectInUse, "cannot drop the currently open database")
 	case database.OID < catalog.FirstUserOID:
-		return sqlerr.NewUnsupported(`dropping the predefined database "%s"`, database.Name)
+		return nil, sqlerr.NewUnsupported(`dropping the predefined database "%s"`, database.Name)
 	}
 	if err := c.access.CheckOwner(database); err != nil {
-		return err
+		return nil, err
 	}
 	isForced := slices.ContainsFunc(statement.Options, func(option *ast.Node) bool { return option.GetDefElem().Defname == "force" })
 	if err := c.host.VacateDatabase(database, isForced); err != nil {
-		return err
+		return nil, err
 	}
+	return database, nil
+}
+
+func (c *change) removeDatabase(database *catalog.Database) error {
 	members, err := c.schema.SelectDatabase(database.OID)
 	if err != nil {
 		return err

@@ -90,7 +90,7 @@ func Execute(host Host, statement *ast.Node) (result Result, err error) {
 type handler struct {
 	command string
 	run     func(c *change) error
-	// isUnlocked is set if the statement leaves the catalog alone.
+	// isUnlocked is set if the statement leaves the catalog alone, or locks it itself.
 	isUnlocked bool
 }
 
@@ -179,7 +179,7 @@ func findClusterHandler(statement *ast.Node) *handler {
 	case *ast.Node_CreatedbStmt:
 		return newHandler("CREATE DATABASE", node.CreatedbStmt, (*change).createDatabase)
 	case *ast.Node_DropdbStmt:
-		return newHandler("DROP DATABASE", node.DropdbStmt, (*change).dropDatabase)
+		return newHandler("DROP DATABASE", node.DropdbStmt, (*change).dropDatabase).withoutLock()
 	case *ast.Node_CreateRoleStmt:
 		return newHandler("CREATE ROLE", node.CreateRoleStmt, (*change).createRole)
 	case *ast.Node_AlterRoleStmt:

@@ -87,26 +87,87 @@ func (c *change) alterDomain(statement *ast.AlterDomainStmt) error {
 	if err := updateObject(c, oid, func(domain *catalog.Domain) error { return c.runDomainCommand(domain, statement) }); err != nil {
 		return err
 	}
-	isStricter := statement.Subtype == setDomainNotNull || statement.Subtype == validateDomainConstraint ||
-		statement.Subtype == addDomainConstraint && !statement.Def.GetConstraint().SkipValidation
+	added := getAddedConstraints(target.(*catalog.Domain), c.schema.GetObject(oid).(*catalog.Domain))
 	for _, user := range catalog.List[*catalog.Table](c.schema) {
 		for _, column := range user.Columns {
 			if !c.isBasedOn(column.Type, oid) {
 				continue
 			}
 			// Storing the table makes its concurrent writers retry with the new definition.
-			err := c.editTable(user.OID, func(e *editor) error {
-				if !isStricter {
-					return nil
-				}
-				return e.validateDomainColumn(column)
-			})
-			if err != nil {
+			if err := c.editTable(user.OID, func(e *editor) error { return e.validateDomainConstraints(column, added) }); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// getAddedConstraints returns a copy of changed with only the constraints that hold for all values, but did not in old.
+func getAddedConstraints(old, changed *catalog.Domain) *catalog.Domain {
+	added := *changed
+	if old.NotNullName != "" {
+		added.NotNullName = ""
+	}
+	added.Checks = slices.DeleteFunc(slices.Clone(changed.Checks), func(check *catalog.Check) bool {
+		index := findDomainCheck(old, check.Name)
+		return check.NotValid || index >= 0 && !old.Checks[index].NotValid
+	})
+	return &added
+}
+
+// validateDomainConstraints checks the stored values of column against the constraints of domain alone. They run as the owner of
+// domain, who would otherwise gain the privileges of the table's owner.
+func (e *editor) validateDomainConstraints(column *catalog.Column, domain *catalog.Domain) error {
+	validate := func(check func(value types.Value) error) error {
+		return e.scanRows(func(values []types.Value) error {
+			return e.host.RunAsOwner(domain, func() error { return e.visitDomainValues(column.Type, values[column.Position], domain.OID, check) })
+		})
+	}
+	for _, check := range domain.Checks {
+		compiled, err := e.compileExpression(&check.Expression, checkExpression, domain.GetValueTable(), types.Bool)
+		if err != nil {
+			return err
+		}
+		if err := validate(func(value types.Value) error {
+			result, err := compiled.Evaluate(e.host, []types.Value{value})
+			if err == nil && !result.IsNull() && !result.Bool() {
+				return e.newDomainCheckError(column)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	if domain.NotNullName == "" {
+		return nil
+	}
+	return validate(func(value types.Value) error {
+		if value.IsNull() {
+			return e.newDomainNullError(column)
+		}
+		return nil
+	})
+}
+
+// visitDomainValues calls visit for value, which has type t, or else for its elements, whichever belong to the domain with oid.
+func (c *change) visitDomainValues(t *types.Type, value types.Value, oid types.OID, visit func(value types.Value) error) error {
+	if slices.ContainsFunc(c.schema.ListDomains(t), func(domain *catalog.Domain) bool { return domain.OID == oid }) {
+		return visit(value)
+	}
+	for _, element := range value.Elements() {
+		if err := c.visitDomainValues(t.Element, element, oid, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *editor) newDomainNullError(column *catalog.Column) error {
+	return sqlerr.New(sqlerr.NotNullViolation, `column "%s" of table "%s" contains null values`, column.Name, e.table.Name)
+}
+
+func (e *editor) newDomainCheckError(column *catalog.Column) error {
+	return sqlerr.New(sqlerr.CheckViolation, `column "%s" of table "%s" contains values that violate the new constraint`, column.Name, e.table.Name)
 }
 
 // isBasedOn reports whether the constraints of the domain with oid apply to values of t, or to their elements.
@@ -146,9 +207,9 @@ func (e *editor) validateDomainColumn(column *catalog.Column) error {
 		err := builtin.CheckDomain(e.host, column.Type, values[column.Position])
 		switch sqlerr.GetCode(err) {
 		case sqlerr.NotNullViolation:
-			return sqlerr.New(sqlerr.NotNullViolation, `column "%s" of table "%s" contains null values`, column.Name, e.table.Name)
+			return e.newDomainNullError(column)
 		case sqlerr.CheckViolation:
-			return sqlerr.New(sqlerr.CheckViolation, `column "%s" of table "%s" contains values that violate the new constraint`, column.Name, e.table.Name)
+			return e.newDomainCheckError(column)
 		}
 		return err
 	})

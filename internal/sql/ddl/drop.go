@@ -140,7 +140,7 @@ func (d *dropper) dropObject(oid types.OID) error {
 	case nil:
 		return nil
 	case *catalog.Index:
-		return d.editTable(object.Table.OID, func(e *editor) error { return e.removeIndex(oid) })
+		return d.dropIndex(object)
 	case *catalog.Table:
 		if err := d.dropStorage(object.ListIndexes()...); err != nil {
 			return err
@@ -151,6 +151,16 @@ func (d *dropper) dropObject(oid types.OID) error {
 				continue
 			}
 			if err := d.dropObject(function.OID); err != nil {
+				return err
+			}
+		}
+	case *catalog.Domain:
+		// A sequence of formats up to 3 can name a domain. Storing it again names the base type.
+		for _, sequence := range catalog.List[*catalog.Sequence](d.schema) {
+			if sequence.TypeOID != oid {
+				continue
+			}
+			if err := d.updateHeader(sequence, func(*catalog.Header) {}); err != nil {
 				return err
 			}
 		}
@@ -170,6 +180,32 @@ func (d *dropper) dropOwnedSequences(owner types.OID, column row.ColumnID) error
 		}
 	}
 	return nil
+}
+
+// dropIndex rewrites the table of a primary index, which evaluates the expressions of its other indexes.
+func (d *dropper) dropIndex(index *catalog.Index) error {
+	switch owner := index.Table; {
+	case !index.IsPrimary():
+	case d.targets[owner.OID] || d.targets[owner.Schema]:
+		// The table is about to be dropped too, so it needs no rows.
+		if err := d.editTable(owner.OID, func(e *editor) error { return e.truncateTable(false) }); err != nil {
+			return err
+		}
+	case d.isSilent && slices.ContainsFunc(owner.Indexes, d.callsRoutine):
+		// No client could cancel a routine that the cleanup of a temporary schema calls.
+		return sqlerr.New(sqlerr.DependentObjectsStillExist, "cannot drop temporary objects because %s depends on them", d.describeConstraint(owner, index.Name)).
+			WithHint("Drop the constraint first.")
+	}
+	return d.editTable(index.Table.OID, func(e *editor) error { return e.removeIndex(index.OID) })
+}
+
+func (c *change) callsRoutine(index *catalog.Index) bool {
+	return slices.ContainsFunc(index.ListExpressions(), func(expression *catalog.Expression) bool {
+		return slices.ContainsFunc(expression.Dependencies, func(oid types.OID) bool {
+			_, isRoutine := c.schema.GetObject(oid).(*catalog.Function)
+			return isRoutine
+		})
+	})
 }
 
 func (e *editor) removeIndex(oid types.OID) error {

@@ -24,7 +24,14 @@ func (c *change) createExtension(statement *ast.CreateExtensionStmt) error {
 	if err != nil {
 		return err
 	}
-	schema, err := c.resolveCreationSchema(options["schema"].GetArg().GetString_().GetSval())
+	if !c.access.HasAny(c.schema.GetDatabase(), catalog.Create) {
+		return newDenial(`permission denied to create extension "%s"`, name).WithHint("The role needs the CREATE privilege on the current database.")
+	}
+	schemaName := options["schema"].GetArg().GetString_().GetSval()
+	if strings.HasPrefix(schemaName, catalog.TemporarySchemaAlias) {
+		return sqlerr.NewUnsupported("an extension in a temporary schema")
+	}
+	schema, err := c.resolveCreationSchema(schemaName)
 	if err != nil {
 		return err
 	}
@@ -59,12 +66,13 @@ func (c *change) createExtensionFunction(extension *catalog.Extension, member ca
 		parameters = append(parameters, "$"+strconv.Itoa(index+1))
 	}
 	function.Extension, function.Body = extension.OID, "SELECT pg_catalog."+member.Builtin+"("+strings.Join(parameters, ", ")+")"
+	function.Owner = catalog.BootstrapRoleOID // The role that installs an extension must not replace its functions.
 	overloads := c.schema.FindFunctions(nil, c.schema.GetSchemaName(extension.Schema), function.Name)
 	if existing := catalog.FindOverload(overloads, function.GetInputTypes()); existing != nil {
 		if existing.Body != function.Body {
 			return newDuplicateFunctionError(function.Name)
 		}
-		function.Header = existing.Header // Catalog version 1 stores the function of uuid-ossp without its extension.
+		function.OID = existing.OID // Catalog version 1 stores the function of uuid-ossp without its extension.
 	}
 	return c.store(function)
 }

@@ -66,7 +66,7 @@ func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 		if err := cmp.Or(c.access.CheckOwner(existing), checkReplacement(existing, function)); err != nil {
 			return err
 		}
-		function.Header = existing.Header
+		function.Header, function.Extension = existing.Header, existing.Extension
 	} else if err := c.checkNewOverload(function, schema.OID, name); err != nil {
 		return err
 	}
@@ -144,7 +144,11 @@ func (c *change) setFunctionAttribute(function *catalog.Function, option *ast.De
 		function.Volatility = builtin.Volatility(slices.Index([]string{"immutable", "stable", "volatile"}, getOptionText(option)))
 	case "set":
 		return c.setFunctionSetting(function, option.Arg.GetVariableSetStmt())
-	case "cost", "rows", "parallel", "leakproof": // None affects a result.
+	case "leakproof":
+		if getOptionText(option) == "true" && !c.access.IsSuperuser() {
+			return newDenial("only superuser can define a leakproof function")
+		}
+	case "cost", "rows", "parallel": // None affects a result.
 	default:
 		return sqlerr.NewUnsupported("function option %s", strings.ToUpper(option.Defname))
 	}

@@ -120,8 +120,10 @@ func (s *buildState) backfillRows(host Host) error {
 	if err != nil {
 		return err
 	}
-	s.Remaining, err = table.BackfillIndex(host, writer, s.OID, s.Remaining, backfillRowCount)
-	return err
+	return runMaintenance(host, index.Table, func() (err error) {
+		s.Remaining, err = table.BackfillIndex(host, writer, s.OID, s.Remaining, backfillRowCount)
+		return err
+	})
 }
 
 func (s *buildState) markValid(c *change) error {

@@ -60,8 +60,10 @@ func (c *change) changeOwner(object catalog.Object, name *ast.RoleSpec) error {
 	if !c.access.IsSuperuser() {
 		if schema := c.schema.GetObject(object.GetHeader().Schema); schema != nil {
 			err = c.schema.GetAccess(owner.OID).Check(schema, catalog.Create)
-		} else {
+		} else if object.GetKind() != "database" {
 			err = c.access.Check(c.schema.GetDatabase(), catalog.Create)
+		} else if !c.access.Role.CanCreateDatabase {
+			err = newDenial("permission denied to change owner of database")
 		}
 	}
 	for _, sequence := range c.listOwnedSequences(object.GetHeader().OID, 0) {
@@ -75,9 +77,18 @@ func (c *change) changeOwner(object catalog.Object, name *ast.RoleSpec) error {
 	return c.setOwner(object, owner.OID)
 }
 
-// setOwner also moves the privileges of the previous owner.
+// setOwner also moves the privileges of the previous owner, and its ownership of the schema public of a database.
 func (c *change) setOwner(object catalog.Object, owner types.OID) error {
 	previous := catalog.GetOwner(object)
+	if database, isDatabase := object.(*catalog.Database); isDatabase {
+		cluster := c.schema.GetCluster()
+		if public := cluster.GetObject(database.GetPublicSchemaOID()); public != nil && catalog.GetOwner(public) == previous {
+			c.schema = cluster // The schema may be in another database. Storing it selects the current one again.
+			if err := c.setOwner(public, owner); err != nil {
+				return err
+			}
+		}
+	}
 	return c.updateHeader(object, func(header *catalog.Header) {
 		if header.Owner = owner; header.Grants == nil {
 			return

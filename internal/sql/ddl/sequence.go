@@ -155,7 +155,7 @@ func (c *change) resolveSequenceType(sequence *catalog.Sequence, name *ast.TypeN
 	if err != nil {
 		return err
 	}
-	if !t.IsInteger() {
+	if !isSequenceType(t) {
 		return sqlerr.New(sqlerr.InvalidParameterValue, "sequence type must be smallint, integer, or bigint")
 	}
 	setSequenceType(sequence, t)

@@ -14,6 +14,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/pgtest"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -61,7 +62,7 @@ type spateSession struct {
 
 func newSpateSession(db kv.DB, engine *sql.Engine) *spateSession {
 	return &spateSession{db: db, engine: engine, session: sql.Session{
-		User: "postgres", Database: "spate", Settings: pgtest.Settings{"search_path": "public"}, TransactionTime: time.Now(),
+		User: "postgres", UserOID: catalog.BootstrapRoleOID, Database: "spate", Settings: pgtest.Settings{"search_path": "public"}, TransactionTime: time.Now(),
 	}}
 }
 

@@ -77,7 +77,7 @@ func (c *change) dropStorage(indexes ...*catalog.Index) error {
 }
 
 // rewriteRows copies the rows of the stored version of the table into new indexes, and stores the
-// table. convert, which may be nil, sets the columns that are new or different.
+// table. convert, which may be nil, sets the columns that are new or different, as the current role.
 func (e *editor) rewriteRows(convert func(oldValues, newValues []types.Value) error) error {
 	if e.isNew {
 		return nil
@@ -115,7 +115,7 @@ func (e *editor) rewriteRows(convert func(oldValues, newValues []types.Value) er
 				return e.newContainsNullsError(column)
 			}
 		}
-		return batch.Rewrite(writer, 0, newValues)
+		return runMaintenance(e.host, e.table, func() error { return batch.Rewrite(writer, 0, newValues) })
 	})
 	if err == nil {
 		err = batch.Flush()
@@ -129,14 +129,24 @@ func (e *editor) rewriteRows(convert func(oldValues, newValues []types.Value) er
 	return e.store(e.table)
 }
 
-// scanRows visits the rows of the table as edited so far, and keeps writers out until the transaction ends.
+// scanRows visits, as its owner, the rows of the table as edited so far, and keeps writers out until the transaction ends.
 func (e *editor) scanRows(visit func(values []types.Value) error) error {
 	if e.isNew {
 		return nil
 	}
 	e.table.Link()
 	e.isAdditive = false // The scan misses the rows of open transactions.
-	return table.Scan(e.host, e.table, kv.Shared, visit)
+	return runMaintenance(e.host, e.table, func() error { return table.Scan(e.host, e.table, kv.Shared, visit) })
+}
+
+// runMaintenance calls run, which evaluates the stored expressions of object, as the owner of object. The routines that they
+// call can change neither the schema nor the settings of the session.
+func runMaintenance(host Host, object catalog.Object, run func() error) error {
+	progress := host.GetProgress()
+	defer func(wasRunning bool) { progress.isRunning = wasRunning }(progress.isRunning)
+	progress.isRunning = true
+	defer host.SaveSettings()()
+	return host.RunAsOwner(object, run)
 }
 
 func (c *change) truncate(statement *ast.TruncateStmt) error {

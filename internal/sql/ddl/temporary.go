@@ -8,6 +8,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
 )
 
 // Temporary objects are ordinary ones in a schema that only one session has in its search path. The session's
@@ -54,13 +55,28 @@ func (c *change) dropAbandonedSchemas() error {
 		return nil
 	}
 	processIDs, isComplete := c.host.ListProcessIDs()
-	var abandoned []catalog.Object
 	for _, schema := range old {
 		if isComplete && !slices.Contains(processIDs, schema.Session.ProcessID) {
-			abandoned = append(abandoned, schema)
+			if err := c.dropUnlessRequired(schema); err != nil {
+				return err
+			}
 		}
 	}
-	return c.dropSilently(abandoned...)
+	return nil
+}
+
+// dropUnlessRequired keeps a temporary schema that dropSilently refuses, so that it fails no statement of another session.
+func (c *change) dropUnlessRequired(schema *catalog.Schema) error {
+	savepoint := c.host.GetTransaction().CreateSavepoint()
+	err := c.dropSilently(schema)
+	if sqlerr.GetCode(err) != sqlerr.DependentObjectsStillExist {
+		return err
+	}
+	if err := c.host.GetTransaction().RollbackTo(c.host.GetContext(), savepoint); err != nil {
+		return err
+	}
+	c.schema, err = c.host.LoadCatalog()
+	return err
 }
 
 func (c *change) dropSilently(objects ...catalog.Object) error {

@@ -17,6 +17,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/kvtest"
 	"spate/internal/sql"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/pgtest"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -56,6 +57,7 @@ type database struct {
 func newDatabase() *database {
 	d := &database{store: kvtest.New()}
 	d.engine = sql.NewEngine(d.store, sql.Options{})
+	d.session.UserOID = catalog.BootstrapRoleOID
 	d.session.SendNotice = func(notice *sqlerr.Error) {
 		d.outcome.addMessage(notice.Severity, notice.Code, notice.Routine, notice.Message, notice.Detail, notice.Hint)
 	}

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -86,8 +85,14 @@ func (r *Runtime) GetAccess() *catalog.Access {
 }
 
 // GetSessionRole implements ddl.Host and pgcatalog.Host.
-func (r *Runtime) GetSessionRole() types.OID {
-	return cmp.Or(r.session.UserOID, catalog.BootstrapRoleOID)
+func (r *Runtime) GetSessionRole() types.OID { return r.session.UserOID }
+
+// RunAsOwner implements table.Host.
+func (r *Runtime) RunAsOwner(object catalog.Object, run func() error) error {
+	definer := r.definer
+	r.definer, r.namespace = catalog.GetOwner(object), nil
+	defer func() { r.definer, r.namespace = definer, nil }()
+	return run()
 }
 
 // checkSequence fails if oid is a sequence on which the current role has none of privileges.

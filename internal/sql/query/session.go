@@ -35,7 +35,8 @@ type SequenceState struct {
 // Session is the client state that a statement can reach. One statement uses it at a time.
 // It implements types.Environment.
 type Session struct {
-	// User is the name under which the role with UserOID has logged in. 0 stands for the bootstrap superuser.
+	// User is the name under which the role with UserOID has logged in. A session whose UserOID is 0 has no role:
+	// it runs no statement, and stored code only through RunAsOwner.
 	User     string
 	UserOID  types.OID
 	Database string

@@ -42,6 +42,8 @@ type Host interface {
 	GetSearchPath() catalog.SearchPath
 	// GetAccess returns that of the current role.
 	GetAccess() *catalog.Access
+	// RunAsOwner makes the owner of object the current role during run, which cannot set another.
+	RunAsOwner(object catalog.Object, run func() error) error
 	// AdvanceIdentity is AdvanceSequence without a check of privileges.
 	AdvanceIdentity(sequence types.OID) (int64, error)
 	// RunTrigger returns the row that the trigger returns, or the unchanged one if its condition does not hold.

@@ -215,7 +215,7 @@ func (b *Batch) enforceReferences() error {
 		changes := queue.changes
 		queue.changes = nil
 		for _, group := range groupIndexes(changes, func(change parentChange) *reference { return change.reference }) {
-			if err := b.runActions(changes, group); err != nil {
+			if err := b.runAsOwner(changes[group[0]].reference.Table, func() error { return b.runActions(changes, group) }); err != nil {
 				return err
 			}
 		}

@@ -29,6 +29,8 @@ type TriggerCall struct {
 	Trigger  *catalog.RowTrigger
 	Event    catalog.TriggerEvents
 	Old, New types.Value
+	// runsAsOwner is set if a referential action has queued the call.
+	runsAsOwner bool
 }
 
 // HasTriggers reports whether the callers of a Batch must use RunBeforeTriggers and QueueAfterTriggers.
@@ -53,7 +55,7 @@ func (c *RowChange) newCall(trigger *catalog.RowTrigger) TriggerCall {
 		}
 		return types.NewRecord(rowType, slices.Clone(values[:len(rowType.Fields)]))
 	}
-	return TriggerCall{c.Writer.Table, trigger, c.Event, newRecord(c.Old), newRecord(c.New)}
+	return TriggerCall{Table: c.Writer.Table, Trigger: trigger, Event: c.Event, Old: newRecord(c.Old), New: newRecord(c.New)}
 }
 
 // RunBeforeTriggers lets the triggers modify change.New, and reports whether the change is to be made.
@@ -125,11 +127,32 @@ func (b *Batch) runAfterTriggers() error {
 	calls := b.afterCalls
 	b.afterCalls = nil
 	for _, call := range calls {
-		if _, err := b.host.RunTrigger(call); err != nil {
+		if err := b.runAfterTrigger(call); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (b *Batch) runAfterTrigger(call TriggerCall) error {
+	run := func() error {
+		_, err := b.host.RunTrigger(call)
+		return err
+	}
+	if call.runsAsOwner {
+		return b.host.RunAsOwner(call.Table, run)
+	}
+	return run()
+}
+
+// runAsOwner is Host.RunAsOwner for changes of the rows of target. It also covers the AFTER triggers that run queues.
+func (b *Batch) runAsOwner(target *catalog.Table, run func() error) error {
+	first := len(b.afterCalls)
+	err := b.host.RunAsOwner(target, run)
+	for index := first; index < len(b.afterCalls); index++ {
+		b.afterCalls[index].runsAsOwner = true
+	}
+	return err
 }
 
 // Apply makes a change, with its triggers. It reports false if a trigger has suppressed it.

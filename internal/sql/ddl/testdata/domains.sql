@@ -123,3 +123,40 @@ DROP DOMAIN cents CASCADE
 SELECT * FROM payments ORDER BY id
     1|null|NOK
     2|EUR|NOK
+
+-- A sequence cannot have a domain as its type.
+CREATE TABLE numbered (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, other int NOT NULL)
+    CREATE TABLE
+CREATE DOMAIN number_type AS bigint
+    CREATE DOMAIN
+ALTER TABLE numbered ALTER id TYPE number_type
+    error 22023
+ALTER SEQUENCE numbered_id_seq AS number_type
+    error 22023
+CREATE SEQUENCE typed_numbers AS number_type
+    error 22023
+ALTER TABLE numbered ADD third number_type GENERATED ALWAYS AS IDENTITY
+    error 22023
+
+-- A change validates only the constraint that it adds.
+ALTER TABLE numbered ALTER other TYPE number_type, ALTER other DROP NOT NULL
+    ALTER TABLE
+INSERT INTO numbered (other) VALUES (5), (NULL)
+    INSERT 0 2
+ALTER DOMAIN number_type ADD CONSTRAINT large CHECK (VALUE > 10) NOT VALID
+    ALTER DOMAIN
+ALTER DOMAIN number_type ADD CHECK (VALUE > 0)
+    ALTER DOMAIN
+ALTER DOMAIN number_type ADD CHECK (VALUE > 7)
+    error 23514
+    column "other" of table "numbered" contains values that violate the new constraint / 
+ALTER DOMAIN number_type SET NOT NULL
+    error 23502
+    column "other" of table "numbered" contains null values / 
+DELETE FROM numbered WHERE other IS NULL
+    DELETE 1
+ALTER DOMAIN number_type SET NOT NULL
+    ALTER DOMAIN
+ALTER DOMAIN number_type VALIDATE CONSTRAINT large
+    error 23514
+    column "other" of table "numbered" contains values that violate the new constraint / 
