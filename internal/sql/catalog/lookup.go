@@ -19,6 +19,9 @@ type SearchPath []string
 // StoredSearchPath resolves the names in every Expression.
 var StoredSearchPath = SearchPath{"public"}
 
+// userAlias stands for the name of the current role.
+const userAlias = "$user"
+
 // ParseSearchPath parses the search_path setting, replacing $user with user.
 func ParseSearchPath(setting, user string) SearchPath {
 	var path SearchPath
@@ -32,12 +35,28 @@ func ParseSearchPath(setting, user string) SearchPath {
 		if parts, err := types.SplitQualifiedName(item); err == nil && len(parts) == 1 {
 			name = parts[0]
 		}
-		if name == "$user" {
+		if name == userAlias {
 			name = user
 		}
 		path = append(path, name)
 	}
 	return path
+}
+
+// ParseRoutinePath parses the search_path setting for the SET clause of a routine. The result keeps $user, and is not empty.
+func ParseRoutinePath(setting string) SearchPath {
+	if path := ParseSearchPath(setting, userAlias); path != nil {
+		return path
+	}
+	return SearchPath{""}
+}
+
+// WithUser returns p with user in place of $user.
+func (p SearchPath) WithUser(user string) SearchPath {
+	if index := slices.Index(p, userAlias); index >= 0 {
+		return slices.Replace(slices.Clone(p), index, index+1, user)
+	}
+	return p
 }
 
 // String returns p as the value of the search_path setting.

@@ -106,7 +106,7 @@ func (l *loader) insertRecord(fields []rawField) (err error) {
 		}
 	}
 	for _, position := range l.defaults {
-		if l.values[position], err = l.writer.EvaluateDefault(l.host, position); err != nil {
+		if l.values[position], err = l.batch.EvaluateDefault(l.writer, position); err != nil {
 			return err
 		}
 	}
@@ -132,7 +132,7 @@ func (l *loader) insertRecord(fields []rawField) (err error) {
 func (l *loader) convertField(index int, field rawField) (types.Value, error) {
 	switch {
 	case field.isDefault:
-		return l.writer.EvaluateDefault(l.host, l.positions[index])
+		return l.batch.EvaluateDefault(l.writer, l.positions[index])
 	case field.isNull && !l.forceNotNull[index], !field.isNull && l.forceNull[index] && field.text == l.null:
 		return types.Null, nil
 	case l.format == binaryFormat:

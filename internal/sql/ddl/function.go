@@ -175,7 +175,8 @@ func (c *change) setFunctionSetting(function *catalog.Function, setting *ast.Var
 	case setting.Name != "search_path":
 		return sqlerr.NewUnsupported("a function with SET %s", setting.Name)
 	case setting.Kind == ast.VariableSetKind_VAR_SET_CURRENT:
-		function.SearchPath = slices.Concat([]string{"pg_catalog"}, c.path.WithoutTemporarySchema())
+		current, _ := c.host.GetSetting("search_path")
+		function.SearchPath = catalog.ParseRoutinePath(current)
 	case setting.Kind == ast.VariableSetKind_VAR_SET_VALUE:
 		function.SearchPath = nil
 		for _, argument := range setting.Args {

@@ -67,7 +67,7 @@ func (c *compiler) declareArguments() {
 	var inputTypes []string
 	var outputs []types.Field
 	for slot, argument := range r.definition.Arguments {
-		declared := c.declareVariable("$"+strconv.Itoa(slot+1), argument.Type.WithModifier(types.NoModifier))
+		declared := c.declareVariable("$"+strconv.Itoa(slot+1), argument.Type.WithoutOwnModifier())
 		if argument.Name != "" {
 			declared.name = argument.Name
 			c.declareAlias(argument.Name, declared)
@@ -97,7 +97,7 @@ func (c *compiler) declareArguments() {
 	case r.result == nil:
 		r.result = types.Void
 	default:
-		r.result = r.result.WithModifier(types.NoModifier)
+		r.result = r.result.WithoutOwnModifier()
 	}
 }
 

@@ -387,7 +387,8 @@ func (p *accessPath) matchPrefix(restrictions []restriction, list *keyList) {
 	if p.list != nil && list.isExact && len(usedFields) == len(list.operands) {
 		p.enforce(list.conjunct)
 	}
-	p.isPoint = len(p.prefix) == len(p.index.elements) && !hasNull
+	// The elements of a colocated entry do not give its shard.
+	p.isPoint = len(p.prefix) == len(p.index.elements) && !hasNull && p.index.Colocation != catalog.AllEntries
 }
 
 func (p *accessPath) matchBounds(source *tableSource, restrictions []restriction) {

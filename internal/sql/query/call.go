@@ -24,7 +24,7 @@ func (c call) isEqual(other call) bool {
 }
 
 func (c call) hasEqualSyntax(other call) bool {
-	return c.function.Name == other.function.Name && slices.EqualFunc(c.arguments, other.arguments, (*expression).isEqual)
+	return c.function.Name == other.function.Name && slices.EqualFunc(c.arguments, other.arguments, (*expression).isEqualArgument)
 }
 
 func (s *scope) bindCall(syntax *ast.FuncCall) *expression {
@@ -269,7 +269,7 @@ func (c *compiler) bindRoutineCall(mapping *argumentMapping, resolved call) call
 	}
 	c.addDependency(definition)
 	c.requirePrivilege(c.namespace.access, definition, catalog.Execute)
-	if definition.Volatility == builtin.Volatile {
+	if definition.Volatility == builtin.Volatile || c.namespace.catalog.HasVolatileAccess(definition) {
 		c.callsVolatileRoutine = true
 	}
 	var arguments []*expression
@@ -283,9 +283,9 @@ func (c *compiler) bindRoutineCall(mapping *argumentMapping, resolved call) call
 				arguments = append(arguments, c.coerce(value, declared.Type, builtin.Assignment))
 			})
 		case declared.Mode == catalog.Variadic && mapping.isPacked:
-			arguments = append(arguments, c.newArray(declared.Type, resolved.arguments[index:]))
-		default:
-			arguments = append(arguments, resolved.arguments[index])
+			arguments = append(arguments, c.newArray(declared.Type, c.coerceAll(resolved.arguments[index:], declared.Type.Element.WithoutOwnModifier(), builtin.Implicit)))
+		default: // A domain has the modifier of its base type.
+			arguments = append(arguments, c.coerce(resolved.arguments[index], declared.Type.WithoutOwnModifier(), builtin.Implicit))
 		}
 	}
 	return call{c.namespace.getRoutine(definition).function, arguments}

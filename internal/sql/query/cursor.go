@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"spate/internal/kv"
+	"spate/internal/kv/row"
 )
 
 // IsQuery reports whether p is a SELECT without data-modifying CTEs.
@@ -56,7 +57,7 @@ func (f *frame) lockCursorRows(keys [][]byte, options kv.ReadOptions, consume fu
 			current, err := r.txn.Get(r.ctx, key, currentOptions)
 			if err != nil {
 				return err
-			} else if current == nil || !bytes.Equal(current, value) {
+			} else if current == nil || !haveEqualFields(current, value, options.Columns) {
 				value = nil
 			}
 		}
@@ -65,4 +66,19 @@ func (f *frame) lockCursorRows(keys [][]byte, options kv.ReadOptions, consume fu
 		}
 	}
 	return nil
+}
+
+// haveEqualFields compares two results of a read with kv.ReadOptions.Columns, which leaves the other fields unspecified.
+func haveEqualFields(left, right []byte, columns row.Mask) bool {
+	selectFields := func(encoded []byte) (selected []byte) {
+		for len(encoded) > 0 {
+			field, rest := row.DecodeField(encoded)
+			if row.GetMask(field.Column)&columns != 0 {
+				selected = append(selected, encoded[:len(encoded)-len(rest)]...)
+			}
+			encoded = rest
+		}
+		return selected
+	}
+	return bytes.Equal(left, right) || columns != 0 && bytes.Equal(selectFields(left), selectFields(right))
 }

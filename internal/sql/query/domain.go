@@ -20,6 +20,7 @@ func (c *compiler) withDomainCheck(e *expression, target *types.Type) *expressio
 		return withoutDomain(e)
 	}
 	evaluate := e.evaluate
+	c.callsVolatileRoutine = c.callsVolatileRoutine || c.namespace.catalog.TypeHasVolatileAccess(target)
 	return c.addVolatility(newExpression(callKind, "domain "+strconv.Itoa(int(target.GetDeclaredOID())), target, func(f *frame) (types.Value, error) {
 		value, err := evaluate(f)
 		if err != nil {

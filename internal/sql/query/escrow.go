@@ -8,6 +8,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
@@ -115,7 +116,7 @@ func (m *modification) findCounter(a assignment) *counter {
 		return nil
 	}
 	column, sum := m.writer.Table.Columns[a.slot-m.after.slots[0]], a.value
-	if sum.kind == castKind { // The bounds of the delta do the range check of a narrowing cast.
+	if sum.kind == castKind && sum.name == column.Type.String() { // The bounds of the delta do the range check of this cast.
 		sum = sum.arguments[0]
 	}
 	if !m.writer.AllowsDelta(column) || sum.kind != callKind || sum.name != "+" && sum.name != "-" || len(sum.arguments) != 2 ||
@@ -167,14 +168,14 @@ func (e *escrow) addRestrictions(conjuncts []*expression, counterSlots slotSet, 
 	return true
 }
 
-// narrowInterval intersects interval with restrictions. isValid is false if a value is NULL, fails or is no
-// multiple of the column's unit, or if the result is empty.
-func (c *counter) narrowInterval(f *frame, interval kv.Interval, restrictions []restriction) (_ kv.Interval, isValid bool) {
+// narrowInterval intersects interval with restrictions. isValid is false if a value is NULL or is no multiple of the
+// column's unit, or if the result is empty.
+func (c *counter) narrowInterval(f *frame, interval kv.Interval, restrictions []restriction) (_ kv.Interval, isValid bool, _ error) {
 	for _, r := range restrictions {
 		value, err := r.value.evaluate(f)
 		bound, isExact := c.column.Type.CountUnits(value)
 		if err != nil || !isExact || bound == math.MinInt64 || bound == math.MaxInt64 {
-			return interval, false
+			return interval, false, err
 		}
 		margin := int64(1)
 		if r.accepted&builtin.Equal != 0 {
@@ -187,26 +188,26 @@ func (c *counter) narrowInterval(f *frame, interval kv.Interval, restrictions []
 			interval.Max = min(interval.Max, bound-margin)
 		}
 	}
-	return interval, interval.Min <= interval.Max
+	return interval, interval.Min <= interval.Max, nil
 }
 
-// evaluateDelta leaves every unusual case, errors included, to the locked update by returning false.
-func (c *counter) evaluateDelta(f *frame) (delta kv.Delta, isValid bool) {
+// evaluateDelta leaves every unusual case to the locked update by returning false.
+func (c *counter) evaluateDelta(f *frame) (delta kv.Delta, isValid bool, _ error) {
 	amount, err := c.amount.evaluate(f)
 	unitCount, isExact := c.column.Type.CountUnits(amount)
 	if err != nil || !isExact || unitCount == math.MinInt64 {
-		return delta, false
+		return delta, false, err
 	}
 	delta.Column, delta.Amount = c.column.ID, unitCount
 	if c.isSubtraction {
 		delta.Amount = -delta.Amount
 	}
-	if delta.Condition, isValid = c.narrowInterval(f, kv.Interval{Min: math.MinInt64, Max: math.MaxInt64}, c.conditions); !isValid {
-		return delta, false
+	if delta.Condition, isValid, err = c.narrowInterval(f, kv.Interval{Min: math.MinInt64, Max: math.MaxInt64}, c.conditions); !isValid {
+		return delta, false, err
 	}
 	delta.Bounds.Min, delta.Bounds.Max = c.column.Type.GetUnitRange()
-	delta.Bounds, isValid = c.narrowInterval(f, delta.Bounds, c.checks)
-	return delta, isValid
+	delta.Bounds, isValid, err = c.narrowInterval(f, delta.Bounds, c.checks)
+	return delta, isValid, err
 }
 
 // plan returns the escrow update. locked is the ordinary update, which runs if Add cannot decide.
@@ -282,7 +283,11 @@ func (e *escrow) addOnce(f *frame) (result kv.AddResult, err error) {
 func (e *escrow) add(f *frame, state *escrowState) (kv.AddResult, error) {
 	state.deltas = state.deltas[:0]
 	for _, c := range e.counters {
-		delta, isValid := c.evaluateDelta(f)
+		delta, isValid, err := c.evaluateDelta(f)
+		// The locked update meets an error of the values again if a row matches. Subqueries and WITH queries keep theirs.
+		if err != nil && !sqlerr.IsCausedByValues(err) {
+			return kv.NotMatched, err
+		}
 		if !isValid {
 			return kv.NeedsLock, nil
 		}

@@ -166,10 +166,26 @@ func (e *expression) isEqual(other *expression) bool {
 	case e.kind == callKind && deriveCollation(e.arguments...).IsASCII() != deriveCollation(other.arguments...).IsASCII():
 		return false
 	case e.kind == constantKind:
-		return e.valueType.Is(other.valueType) && e.value.IsNull() == other.value.IsNull() &&
+		return isSameType(e.valueType, other.valueType) && e.value.IsNull() == other.value.IsNull() &&
 			e.valueType.FormatText(e.value, nil) == other.valueType.FormatText(other.value, nil)
+	case e.name == "ROW" && !isSameType(e.valueType, other.valueType):
+		return false
+	case e.kind == callKind || e.kind == castKind:
+		return slices.EqualFunc(e.arguments, other.arguments, (*expression).isEqualArgument)
 	}
 	return slices.EqualFunc(e.arguments, other.arguments, (*expression).isEqual)
+}
+
+// isEqualArgument is isEqual for the arguments of calls. A cast that converts nothing keeps the value, but can select
+// another overload.
+func (e *expression) isEqualArgument(other *expression) bool {
+	return e.isEqual(other) && isSameType(e.valueType, other.valueType)
+}
+
+// isSameType ignores modifiers, collations and domains, but not the names of fields.
+func isSameType(left, right *types.Type) bool {
+	return left == right || left.Is(right) && (left.Element == nil || isSameType(left.Element, right.Element)) &&
+		slices.EqualFunc(left.Fields, right.Fields, func(a, b types.Field) bool { return a.Name == b.Name && isSameType(a.Type, b.Type) })
 }
 
 // contains reports whether part equals e or one of its subexpressions.
@@ -215,24 +231,22 @@ func (c *compiler) foldStrict(e *expression) *expression {
 
 type cachedValue struct {
 	value   types.Value
+	err     error
 	isValid bool
 }
 
 func (v *cachedValue) reset(*frame) { *v = cachedValue{} }
 
-// cacheValue makes the new expression e evaluate once per execution. It must read no slot.
+// cacheValue makes the new expression e evaluate once per execution, even if it fails. It must read no slot.
 func (c *compiler) cacheValue(e *expression) *expression {
 	key, evaluate := newState[cachedValue](c), e.evaluate
 	e.evaluate = func(f *frame) (types.Value, error) {
 		cache := key.get(f)
 		if !cache.isValid {
 			value, err := evaluate(f)
-			if err != nil {
-				return types.Null, err
-			}
-			*cache = cachedValue{value, true}
+			*cache = cachedValue{value, err, true}
 		}
-		return cache.value, nil
+		return cache.value, cache.err
 	}
 	return e
 }

@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
 
@@ -211,8 +212,12 @@ func (n *insertion) buildStaged(input *plan, upsert step) step {
 func (n *insertion) newInserter(next step) step {
 	writer, after := n.writer, n.after.slots
 	next = n.withAfterTriggers(catalog.OnInsert, n.newFlusher(next))
+	insert := (*table.Batch).Insert
+	if n.statement.GetOnConflictClause() != nil {
+		insert = (*table.Batch).InsertCompleted
+	}
 	return func(f *frame) error {
-		if err := f.batch.Insert(writer, f.getRange(after)); err != nil {
+		if err := insert(f.batch, writer, f.getRange(after)); err != nil {
 			return err
 		}
 		return next(f)

@@ -10,6 +10,7 @@ import (
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
+	"spate/internal/sql/types"
 )
 
 // rowLock is the lock that a statement takes on the rows of one table that it returns or changes.
@@ -132,6 +133,15 @@ func (n *fromNode) listRechecks() (conditions []*expression) {
 	return nil
 }
 
+// getJoinInputs returns the slots that n reads, other than in those of rechecks that read no relation of n but source.
+func (n *fromNode) getJoinInputs(source *tableSource, rechecks []*expression) slotSet {
+	others := n.provides.subtract(source.slots)
+	conditions := filterItems(n.conditions, func(e *expression) bool { return e.inputs.overlaps(others) || !slices.Contains(rechecks, e) })
+	return n.requires.union(getInputs(conditions...)).union(mapItems(n.children, func(child *fromNode) slotSet {
+		return child.getJoinInputs(source, rechecks).union(child.getRequires())
+	})...)
+}
+
 // planLockedRows plans the FROM clause, the order and the locks of q. sortInputs holds the slots that
 // the order reads.
 //
@@ -154,12 +164,20 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 	if locking != nil && !c.mayChangeEarlier(q.locks[0]) {
 		return sort(locking.plan(), request.needed)
 	}
+	// SKIP LOCKED finds its rows by reads that are not validated, so the locking read may return a newer version.
+	var compared slotSet
+	for _, lock := range q.locks {
+		if lock.source.isUnlocked {
+			compared = compared.union(q.from.getJoinInputs(lock.source, rechecks).union(sortInputs).intersect(lock.source.slots))
+		}
+	}
+	needed = needed.union(compared)
 	scanRequest := request
 	scanRequest.needed = needed
 	for _, lock := range q.locks {
 		scanRequest.needed = scanRequest.needed.subtract(lock.source.slots).union(lock.source.getKeySlots())
 	}
-	scanRequest.needed = scanRequest.needed.union(sortInputs)
+	scanRequest.needed = scanRequest.needed.union(sortInputs, compared)
 	var result *plan
 	if locking != nil && locking.path.isSingleKey() {
 		result = locking.plan()
@@ -173,7 +191,7 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 	}
 	saved := scanRequest.needed
 	for _, lock := range q.locks {
-		result = c.planLock(result, lock, rechecks, saved, needed, batchSize)
+		result = c.planLock(result, lock, rechecks, saved, needed, compared.intersect(lock.source.slots), batchSize)
 		saved = saved.union(needed.intersect(lock.source.slots))
 	}
 	return c.planFilter(result, rechecks)
@@ -241,7 +259,8 @@ func (c *compiler) newClaimingScan(q *query, request planRequest, needed slotSet
 
 func (s *tableScan) isClaiming() bool { return s.options.Mode == kv.Exclusive && !s.path.isPoint }
 
-func (c *compiler) planLock(input *plan, lock *rowLock, rechecks []*expression, saved, needed slotSet, batchSize demand) *plan {
+// planLock locks and reads the rows of input. It omits those in which a column among compared has changed.
+func (c *compiler) planLock(input *plan, lock *rowLock, rechecks []*expression, saved, needed, compared slotSet, batchSize demand) *plan {
 	source := lock.source
 	decoder := source.newValueDecoder(needed)
 	return input.wrap("LockRows on "+source.table.Name, func(next step) step {
@@ -252,6 +271,23 @@ func (c *compiler) planLock(input *plan, lock *rowLock, rechecks []*expression, 
 				return table.AppendPrimaryKey(buffer, source.table, f.getRange(source.slots)), nil
 			},
 		}
-		return lookup.link(c, input, lookup.newDecoder(source, decoder, false, next))
+		if len(compared) == 0 {
+			return lookup.link(c, input, lookup.newDecoder(source, decoder, false, next))
+		}
+		earlier := c.allocateSlots(len(compared))
+		decode := lookup.newDecoder(source, decoder, false, func(f *frame) error {
+			for index, slot := range compared {
+				if types.Compare(f.slots[earlier+index], f.slots[slot]) != 0 {
+					return nil
+				}
+			}
+			return next(f)
+		})
+		return lookup.link(c, input, func(f *frame) error {
+			for index, slot := range compared {
+				f.slots[earlier+index] = f.slots[slot]
+			}
+			return decode(f)
+		})
 	})
 }

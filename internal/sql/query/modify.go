@@ -52,7 +52,7 @@ func (s *scope) newModification(command string, name *ast.RangeVar) *modificatio
 		compiler: s.compiler, command: command, writer: must(table.GetWriter(s.runtime, s.namespace.catalog, definition)),
 		before: s.newTableSource(definition), after: s.newTableSource(definition),
 	}
-	s.callsVolatileRoutine = s.callsVolatileRoutine || m.writer.HasTriggers()
+	s.callsVolatileRoutine = s.callsVolatileRoutine || m.writer.HasTriggers() || m.writer.HasVolatileAccess
 	m.target = m.newTargetRelation(m.before)
 	if name.Alias != nil {
 		m.target.name, m.target.schema = name.Alias.Aliasname, ""
@@ -110,6 +110,7 @@ func (m *modification) newDefault(target *catalog.Column) *expression {
 		return newConstant(types.Null, target.Type)
 	}
 	writer := m.writer
+	m.callsVolatileRoutine = m.callsVolatileRoutine || writer.DefaultHasVolatileAccess(target.Position)
 	return m.addVolatility(newExpression(callKind, "DEFAULT", target.Type, func(f *frame) (types.Value, error) {
 		return writer.EvaluateDefault(f.runtime, target.Position)
 	}), builtin.Volatile)
@@ -348,10 +349,14 @@ func (m *modification) newConflictCheck(next step) step {
 func (m *modification) newDeleter(next step) step {
 	writer, before := m.writer, m.before.slots
 	next = m.withAfterTriggers(catalog.OnDelete, m.newFlusher(next))
-	return m.withBeforeTriggers(catalog.OnDelete, nil, func(f *frame) error {
+	write := func(f *frame) error {
 		if err := f.batch.Delete(writer, f.getRange(before)); err != nil {
 			return err
 		}
 		return next(f)
-	})
+	}
+	if m.callsVolatileRoutine {
+		write = m.newConflictCheck(write)
+	}
+	return m.withBeforeTriggers(catalog.OnDelete, nil, write)
 }

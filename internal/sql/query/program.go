@@ -267,5 +267,13 @@ func (p *Program) evaluate(r *Runtime, parameters []types.Value) (types.Value, e
 type rowExpression struct{ *Program }
 
 func (e rowExpression) Evaluate(session builtin.Session, row []types.Value) (types.Value, error) {
-	return e.evaluate(session.(*Runtime), row)
+	r := session.(*Runtime)
+	// The expression is part of the statement that writes the row, so its STABLE routines do not see that statement's writes.
+	wasPinned := r.isPinned
+	if last := len(r.running) - 1; last >= 0 && (r.running[last].hasBatch || r.running[last].Copy != nil) {
+		r.isPinned = true
+	}
+	value, err := e.evaluate(r, row)
+	r.isPinned = wasPinned
+	return value, err
 }

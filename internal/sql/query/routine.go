@@ -27,8 +27,15 @@ type routine struct {
 	// function calls the routine with its input arguments.
 	function   *builtin.Function
 	isTrigger  bool
-	procedural atomic.Pointer[plpgsql.Routine]
+	procedural atomic.Pointer[proceduralBody]
 	statements atomic.Pointer[[]routineStatement]
+}
+
+// proceduralBody is a PL/pgSQL body whose declarations were resolved in names. Stored text shares a routine among all roles
+// and search paths.
+type proceduralBody struct {
+	*plpgsql.Routine
+	names *namespace
 }
 
 // routineStatement is one statement of a routine in the language SQL.
@@ -66,14 +73,14 @@ func newRoutine(definition *catalog.Function) *routine {
 
 // callerState is the part of a Runtime that a routine changes for its duration.
 type callerState struct {
-	path     catalog.SearchPath
+	path     pathState
 	definer  types.OID
 	before   kv.Savepoint
 	isPinned bool
 }
 
 func (t *routine) enter(r *Runtime) (callerState, error) {
-	caller := callerState{r.routinePath, r.definer, r.before, r.isPinned}
+	caller := callerState{r.pathState, r.definer, r.before, r.isPinned}
 	if r.callDepth++; r.callDepth > maxCallDepth {
 		return caller, sqlerr.New(sqlerr.StatementTooComplex, "function calls exceed the nesting limit of %d levels", maxCallDepth)
 	}
@@ -98,8 +105,14 @@ func (t *routine) enter(r *Runtime) (callerState, error) {
 func (t *routine) leave(r *Runtime, caller callerState) {
 	r.callDepth--
 	r.before, r.isPinned = caller.before, caller.isPinned
-	if t.definition.SearchPath != nil || t.definition.IsSecurityDefiner {
-		r.routinePath, r.definer, r.namespace = caller.path, caller.definer, nil
+	if t.definition.IsSecurityDefiner {
+		r.definer, r.namespace = caller.definer, nil
+	}
+	if t.definition.SearchPath != nil {
+		// As in PostgreSQL, a set_config that is not local outlasts the SET clauses around it.
+		if r.routinePath, r.namespace = caller.path.routinePath, nil; r.pathChangeCount != caller.path.pathChangeCount && r.routinePath != nil {
+			r.routinePath = catalog.ParseRoutinePath(r.session.GetSearchPath())
+		}
 	}
 }
 
@@ -159,8 +172,12 @@ func (t *routine) collectRows(r *Runtime, arguments []types.Value, addRow func(r
 }
 
 func (t *routine) getProcedural(r *Runtime) (*plpgsql.Routine, error) {
-	if body := t.procedural.Load(); body != nil {
-		return body, nil
+	names, err := r.getNamespace()
+	if err != nil {
+		return nil, err
+	}
+	if body := t.procedural.Load(); body != nil && body.names == names {
+		return body.Routine, nil
 	}
 	definition := plpgsql.Definition{
 		Name: t.definition.Name, Result: t.function.Result, ReturnsSet: t.definition.ReturnsSet,
@@ -176,7 +193,9 @@ func (t *routine) getProcedural(r *Runtime) (*plpgsql.Routine, error) {
 		definition.Arguments = append(definition.Arguments, argument)
 	}
 	body, err := plpgsql.Compile(definition, r)
-	t.procedural.Store(body)
+	if err == nil {
+		t.procedural.Store(&proceduralBody{body, names})
+	}
 	return body, err
 }
 

@@ -46,9 +46,9 @@ type statementState struct {
 	// namespace belongs to catalogSource and the search path. It is nil until it is needed.
 	namespace     *namespace
 	catalogSource *kv.Catalog
-	// routinePath is the SET clause of the running routine, and definer its owner if it is SECURITY DEFINER.
-	routinePath catalog.SearchPath
-	definer     types.OID
+	pathState
+	// definer is the owner of the running routine if that is SECURITY DEFINER.
+	definer types.OID
 
 	// before is frame.before of the running statement. isPinned makes nested statements share it, as
 	// those of a STABLE or IMMUTABLE routine do.
@@ -64,6 +64,13 @@ type statementState struct {
 	// declared holds recent programs whose dependencies txn already has.
 	declared     [8]*Program
 	nextDeclared uint8
+}
+
+type pathState struct {
+	// routinePath replaces the session's search_path while a routine with a SET clause runs. Otherwise it is nil.
+	routinePath catalog.SearchPath
+	// pathChangeCount counts the calls of set_config for search_path that were not local.
+	pathChangeCount int
 }
 
 // cancellationInterval is the number of rows between two checks of the context.
@@ -108,7 +115,7 @@ func (r *Runtime) getNamespace() (*namespace, error) {
 		if err != nil {
 			return nil, err
 		}
-		path := r.routinePath
+		path := r.routinePath.WithUser(access.Role.Name)
 		if path == nil {
 			path = catalog.ParseSearchPath(r.session.GetSearchPath(), access.Role.Name)
 		}
@@ -172,7 +179,17 @@ func (r *Runtime) SetSetting(name, value string, isLocal bool) error {
 		}
 	}
 	r.namespace = nil
-	return r.session.Settings.SetSetting(name, value, isLocal)
+	if name != "search_path" || r.routinePath == nil {
+		return r.session.Settings.SetSetting(name, value, isLocal)
+	}
+	if !isLocal {
+		if err := r.session.Settings.SetSetting(name, value, false); err != nil {
+			return err
+		}
+		r.pathChangeCount++
+	}
+	r.routinePath = catalog.ParseRoutinePath(value)
+	return nil
 }
 
 // SaveSettings implements plpgsql.Host.
@@ -180,7 +197,11 @@ func (r *Runtime) SaveSettings() (restore func()) {
 	if r.session.Settings == nil {
 		return func() {}
 	}
-	return r.session.Settings.SaveSettings()
+	path, restoreSession := r.pathState, r.session.Settings.SaveSettings()
+	return func() {
+		r.pathState = path
+		restoreSession()
+	}
 }
 
 // SendNotice implements plpgsql.Host and ddl.Host.

@@ -29,11 +29,13 @@ type commonTable struct {
 type materializedRows struct {
 	rowBuffer
 	isFilled bool
+	// err is that with which the query ended. Every later reader gets it.
+	err error
 }
 
 func (m *materializedRows) reset(f *frame) {
 	m.rowBuffer.reset(f)
-	m.isFilled = false
+	m.isFilled, m.err = false, nil
 }
 
 // workTable holds the rows of the previous iteration of a recursive query.
@@ -114,11 +116,12 @@ func (c *compiler) getFiller(cte *commonTable) step {
 			return cte.key.get(f).addSlots(f, nil, evaluators...)
 		})
 		cte.fill = func(f *frame) error {
-			if rows := cte.key.get(f); !rows.isFilled {
+			rows := cte.key.get(f)
+			if !rows.isFilled {
 				rows.isFilled = true
-				return run(f)
+				rows.err = run(f)
 			}
-			return nil
+			return rows.err
 		}
 	}
 	return cte.fill

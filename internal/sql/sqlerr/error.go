@@ -129,6 +129,16 @@ func newRetryError(detail string) *Error {
 		WithDetail("%s", detail).WithHint("The transaction might succeed if retried.")
 }
 
+// IsCausedByValues reports whether err stems from the values of an expression or from RAISE, and not from the transaction
+// layer, a limit or a cancellation. The transaction is then intact, so the statement may go on to find an earlier error.
+func IsCausedByValues(err error) bool {
+	switch GetCode(err)[:2] {
+	case SerializationFailure[:2], OutOfMemory[:2], ProgramLimitExceeded[:2], LockNotAvailable[:2], QueryCanceled[:2], InternalError[:2]:
+		return false
+	}
+	return true
+}
+
 // GetCode returns the SQLSTATE of err, or "" for nil.
 func GetCode(err error) Code {
 	if err == nil {

@@ -87,8 +87,8 @@ func ValidateForeignKey(host Host, schema *catalog.Catalog, foreignKey *catalog.
 	var queue referenceQueue
 	r := newReference(schema, foreignKey)
 	err := Scan(host, foreignKey.Table, kv.Shared, func(values []types.Value) error {
-		if err := queue.addChildRow(r, values); err != nil || len(queue.checks) < lookupBatchSize {
-			return err
+		if queue.addChildRow(r, values); len(queue.checks) < lookupBatchSize {
+			return nil
 		}
 		defer queue.reset()
 		return queue.runChecks(host, false)

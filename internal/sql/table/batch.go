@@ -77,13 +77,43 @@ func (b *Batch) useWriter(w *Writer) {
 // Insert adds a row whose defaults the caller has evaluated. It sets the generated columns and the row ID
 // in values. A unique violation may be reported by a later call.
 func (b *Batch) Insert(w *Writer, values []types.Value) error {
-	b.useWriter(w)
+	if err := b.completeRow(w, nil, values); err != nil {
+		return err
+	}
+	return b.InsertCompleted(w, values)
+}
+
+// completeRow is Writer.completeRow, whose routines see the earlier rows and must not change the row oldValues.
+func (b *Batch) completeRow(w *Writer, oldValues, values []types.Value) error {
+	if b.useWriter(w); w.HasVolatileAccess {
+		if err := b.Flush(); err != nil {
+			return err
+		}
+	}
+	if err := w.completeRow(b.host, oldValues, values); err != nil {
+		return b.PreferEarlierError(err)
+	}
+	if w.HasVolatileAccess && oldValues != nil {
+		return b.CheckUnchanged(w, oldValues)
+	}
+	return nil
+}
+
+// EvaluateDefault is Writer.EvaluateDefault, whose routines see the earlier rows.
+func (b *Batch) EvaluateDefault(w *Writer, position int) (types.Value, error) {
+	if w.DefaultHasVolatileAccess(position) {
+		if err := b.Flush(); err != nil {
+			return types.Null, err
+		}
+	}
+	return w.EvaluateDefault(b.host, position)
+}
+
+// InsertCompleted is Insert for a row that FindConflict has checked.
+func (b *Batch) InsertCompleted(w *Writer, values []types.Value) error {
 	b.rowCount++
 	if w.hasRowID {
 		values[len(w.Table.Columns)-1] = newRowID()
-	}
-	if err := w.completeRow(b.host, nil, values); err != nil {
-		return b.PreferEarlierError(err)
 	}
 	if err := b.rejectNewDuplicates(w, nil, values); err != nil {
 		return err
@@ -94,9 +124,7 @@ func (b *Batch) Insert(w *Writer, values []types.Value) error {
 		}
 	}
 	for _, parent := range w.parents {
-		if err := b.references.addChildRow(parent, values); err != nil {
-			return b.PreferEarlierError(err)
-		}
+		b.references.addChildRow(parent, values)
 	}
 	return b.flushIfFull()
 }
@@ -104,10 +132,9 @@ func (b *Batch) Insert(w *Writer, values []types.Value) error {
 // Update replaces the row oldValues, of which the caller has read every column with a lock. It sets the
 // generated columns in newValues. Only the index entries that change are written.
 func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value) error {
-	b.useWriter(w)
 	b.rowCount++
-	if err := w.completeRow(b.host, oldValues, newValues); err != nil {
-		return b.PreferEarlierError(err)
+	if err := b.completeRow(w, oldValues, newValues); err != nil {
+		return err
 	}
 	if err := b.rejectNewDuplicates(w, oldValues, newValues); err != nil {
 		return err
@@ -134,9 +161,7 @@ func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value) error {
 	}
 	for _, parent := range w.parents {
 		if changed&parent.childMask != 0 {
-			if err := b.references.addChildRow(parent, newValues); err != nil {
-				return b.PreferEarlierError(err)
-			}
+			b.references.addChildRow(parent, newValues)
 		}
 	}
 	return b.flushIfFull()
@@ -335,12 +360,8 @@ func (b *Batch) Finish() error {
 		}
 		b.host.GetTransaction().Prefetch(parentKeys)
 	}
-	err := b.Flush()
-	if err == nil && !b.references.isEmpty() {
-		err = b.enforceReferences()
-	}
-	if err != nil || b.afterCalls == nil {
+	if err := b.Flush(); err != nil {
 		return err
 	}
-	return b.runAfterTriggers()
+	return b.runQueuedEvents()
 }

@@ -6,6 +6,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
@@ -39,16 +40,26 @@ func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, process func
 	b.useWriter(w)
 	var indexes []*indexEncoder
 	var rowKeys [][]byte
-	for _, values := range rows {
-		// process reports the error of an invalid row, after those of the earlier rows.
-		if w.completeRow(b.host, nil, values) != nil {
+	// The error of an invalid row follows those of the earlier rows.
+	var rowError error
+	for number, values := range rows {
+		if rowError = w.completeRow(b.host, nil, values); rowError != nil {
+			if !sqlerr.IsCausedByValues(rowError) {
+				return rowError
+			}
+			rows = rows[:number]
 			break
 		}
 		for _, index := range w.indexes {
 			if !w.isArbiter(index, arbiters) {
 				continue
 			}
-			if key, canCollide, err := index.appendKey(b.host, nil, values); err == nil && canCollide && len(key) <= MaxKeySize {
+			// FindConflict evaluates the immutable key again, unless an earlier arbiter has a conflict.
+			key, canCollide, err := index.appendKey(b.host, nil, values)
+			if err != nil && !sqlerr.IsCausedByValues(err) {
+				return err
+			}
+			if canCollide && len(key) <= MaxKeySize {
 				indexes, rowKeys = append(indexes, index), append(rowKeys, key)
 			}
 		}
@@ -60,6 +71,9 @@ func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, process func
 		if err := process(values); err != nil {
 			return err
 		}
+	}
+	if rowError != nil {
+		return b.PreferEarlierError(rowError)
 	}
 	return nil
 }
@@ -98,11 +112,10 @@ func (w *Writer) isArbiter(index *indexEncoder, arbiters []*catalog.Index) bool 
 
 // FindConflict implements ON CONFLICT. It returns the existing row, locked, with which values collides in
 // one of arbiters (in any unique index if arbiters is nil). Otherwise it returns nil, and the keys stay
-// locked, so that Insert cannot fail on them. Like Insert, it checks values and sets generated columns.
+// locked, so that InsertCompleted cannot fail on them. Like Insert, it checks values and sets generated columns.
 func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalog.Index) ([]types.Value, error) {
-	b.useWriter(w)
-	if err := w.completeRow(b.host, nil, values); err != nil {
-		return nil, b.PreferEarlierError(err)
+	if err := b.completeRow(w, nil, values); err != nil {
+		return nil, err
 	}
 	for _, index := range w.indexes {
 		if !w.isArbiter(index, arbiters) {

@@ -127,7 +127,7 @@ func runDeferred(host Host, checks []referenceCheck) error {
 			current[check.reference] = r
 		}
 		if r != nil {
-			queue.checks = append(queue.checks, referenceCheck{r, check.tuple, r.appendParentKey(nil, check.tuple), check.isParentChange})
+			queue.checks = append(queue.checks, referenceCheck{r, check.tuple, r.appendParentKey(nil, check.tuple), check.isParentChange, 0})
 		}
 	}
 	return queue.runChecks(host, true)

@@ -85,9 +85,9 @@ func appendTuple(buffer, values []types.Value, positions []int) (_ []types.Value
 	return buffer, nullCount
 }
 
-// findChildren calls visit for each row that references one of tuples, with the index of that tuple.
+// findChildren calls visit for each row that references one of tuples at the savepoint before, with the index of that tuple.
 // Only the primary key and the referencing columns are set in values.
-func (r *reference) findChildren(host Host, tuples [][]types.Value, visit func(match int, values []types.Value) error) error {
+func (r *reference) findChildren(host Host, tuples [][]types.Value, before kv.Savepoint, visit func(match int, values []types.Value) error) error {
 	child, transaction := r.Table, host.GetTransaction()
 	transaction.UseCatalog(r.childObjects)
 	matches := make(map[string]int, len(tuples))
@@ -105,7 +105,7 @@ func (r *reference) findChildren(host Host, tuples [][]types.Value, visit func(m
 	visitEntry := func(values []types.Value) error {
 		if !isCovering {
 			key := AppendPrimaryKey(nil, child, values)
-			value, err := transaction.Get(host.GetContext(), key, kv.ReadOptions{Columns: rowDecoder.GetMask()})
+			value, err := transaction.Get(host.GetContext(), key, kv.ReadOptions{Columns: rowDecoder.GetMask(), Before: before})
 			if value == nil || err != nil {
 				return err
 			}
@@ -121,8 +121,11 @@ func (r *reference) findChildren(host Host, tuples [][]types.Value, visit func(m
 		return nil
 	}
 	for _, prefix := range slices.Compact(prefixes) {
-		span := keys.Span{Start: []byte(prefix), End: keys.PrefixEnd([]byte(prefix))}
-		if err := scanSpan(host, r.childIndex, indexDecoder, span, kv.Snapshot, visitEntry); err != nil {
+		span := GetSpan(r.childIndex)
+		if len(r.childOrder) > 0 {
+			span = keys.Span{Start: []byte(prefix), End: keys.PrefixEnd([]byte(prefix))}
+		}
+		if err := scanSpan(host, r.childIndex, indexDecoder, span, kv.ReadOptions{Before: before}, visitEntry); err != nil {
 			return err
 		}
 	}
@@ -144,6 +147,9 @@ func (r *reference) newChildError() *sqlerr.Error {
 }
 
 func (r *reference) newMissingParentError(host Host, tuple []types.Value) error {
+	if slices.ContainsFunc(tuple, types.Value.IsNull) {
+		return r.newChildError().WithDetail("MATCH FULL does not allow mixing of null and nonnull key values.")
+	}
 	return r.newChildError().WithDetail(`Key %s is not present in table "%s".`, formatTuple(host, r.Table, r.childPositions, tuple), r.parent.Name)
 }
 

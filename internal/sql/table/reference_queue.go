@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"spate/internal/kv"
 	"spate/internal/kv/row"
@@ -17,13 +18,16 @@ const (
 	lookupBatchSize = 4096
 )
 
-// referenceCheck demands that the parent row of tuple exists, or that no child references it.
+// referenceCheck demands that the parent row of tuple exists, or that no child references it. A tuple with a NULL, which
+// only MATCH FULL checks, has no parent.
 type referenceCheck struct {
 	reference *reference
 	tuple     []types.Value
 	parentKey []byte
 	// isParentChange is set if a change to the parent, not to a child, caused the check.
 	isParentChange bool
+	// triggerCount is the number of AFTER trigger calls that precede the check.
+	triggerCount int
 }
 
 // parentChange is a deleted or changed key whose referential action has yet to run.
@@ -32,6 +36,8 @@ type parentChange struct {
 	action    catalog.Action
 	// newTuple is nil for a deletion.
 	oldTuple, newTuple []types.Value
+	// triggerCount is the number of AFTER trigger calls that precede the action.
+	triggerCount int
 }
 
 type checkIdentity struct {
@@ -47,6 +53,12 @@ type referenceQueue struct {
 	queued map[checkIdentity]struct{}
 	// unsatisfiedCount is the number of checks that discardSatisfied left.
 	unsatisfiedCount int
+	// triggerCount counts the AFTER trigger calls that the statement has queued.
+	triggerCount int
+	// postponed holds the checks whose parent was missing before their turn.
+	postponed []referenceCheck
+	// childrenMayHaveChanged is set once an action or an AFTER trigger has run.
+	childrenMayHaveChanged bool
 	// tuples, keyBuffer and lookups are reused storage.
 	tuples    []types.Value
 	keyBuffer []byte
@@ -57,25 +69,21 @@ func (q *referenceQueue) reset() {
 	*q = referenceQueue{checks: q.checks[:0], tuples: q.tuples[:0], keyBuffer: q.keyBuffer[:0], lookups: q.lookups}
 }
 
-func (q *referenceQueue) isEmpty() bool { return len(q.checks) == 0 && len(q.changes) == 0 }
+func (q *referenceQueue) isEmpty() bool { return len(q.checks)+len(q.changes)+len(q.postponed) == 0 }
 
-func (q *referenceQueue) addChildRow(r *reference, values []types.Value) error {
+func (q *referenceQueue) addChildRow(r *reference, values []types.Value) {
 	tupleStart, keyStart := len(q.tuples), len(q.keyBuffer)
 	tuples, nullCount := appendTuple(q.tuples, values, r.childPositions)
-	if r.MatchFull && nullCount > 0 && nullCount < len(r.Columns) {
-		return r.newChildError().WithDetail("MATCH FULL does not allow mixing of null and nonnull key values.")
-	}
-	if nullCount > 0 {
-		return nil
+	if nullCount > 0 && (!r.MatchFull || nullCount == len(r.Columns)) {
+		return
 	}
 	keyBuffer := r.appendParentKey(q.keyBuffer, tuples[tupleStart:])
-	check := referenceCheck{reference: r, tuple: tuples[tupleStart:], parentKey: slices.Clip(keyBuffer[keyStart:])}
+	check := referenceCheck{reference: r, tuple: tuples[tupleStart:], parentKey: slices.Clip(keyBuffer[keyStart:]), triggerCount: q.triggerCount}
 	if q.markQueued(&check) {
 		q.tuples, q.keyBuffer, q.checks = tuples, keyBuffer, append(q.checks, check)
 	} else {
 		q.tuples, q.keyBuffer = tuples[:tupleStart], keyBuffer[:keyStart]
 	}
-	return nil
 }
 
 // markQueued reports whether check is new. It may take a duplicate for new.
@@ -98,7 +106,7 @@ func (q *referenceQueue) markQueued(check *referenceCheck) bool {
 
 // addParentRow queues the consequences of deleting a referenced row, or of updating it if newValues is not nil.
 func (q *referenceQueue) addParentRow(r *reference, oldValues, newValues []types.Value) {
-	change := parentChange{reference: r, action: r.OnDelete}
+	change := parentChange{reference: r, action: r.OnDelete, triggerCount: q.triggerCount}
 	var nullCount int
 	if change.oldTuple, nullCount = appendTuple(nil, oldValues, r.parentPositions); nullCount > 0 {
 		return
@@ -115,7 +123,7 @@ func (q *referenceQueue) addParentRow(r *reference, oldValues, newValues []types
 		q.changes = append(q.changes, change)
 	}
 	if change.action == catalog.NoAction || change.action == catalog.SetDefault {
-		q.checks = append(q.checks, referenceCheck{r, change.oldTuple, r.appendParentKey(nil, change.oldTuple), true})
+		q.checks = append(q.checks, referenceCheck{r, change.oldTuple, r.appendParentKey(nil, change.oldTuple), true, q.triggerCount})
 	}
 }
 
@@ -148,7 +156,7 @@ func (q *referenceQueue) keepOrphans(host Host) error {
 			return err
 		}
 		for index, parent := range parents {
-			if parent == nil {
+			if parent == nil || slices.ContainsFunc(chunk[index].tuple, types.Value.IsNull) {
 				orphans = append(orphans, chunk[index])
 			}
 		}
@@ -174,7 +182,7 @@ func (q *referenceQueue) runChecks(host Host, childrenMayHaveChanged bool) error
 		for member, index := range group {
 			tuples[member] = q.checks[index].tuple
 		}
-		err := q.checks[group[0]].reference.findChildren(host, tuples, func(match int, _ []types.Value) error {
+		err := q.checks[group[0]].reference.findChildren(host, tuples, host.GetTransaction().CreateSavepoint(), func(match int, _ []types.Value) error {
 			first = min(first, group[match])
 			return nil
 		})
@@ -207,100 +215,37 @@ func groupIndexes[T any, K comparable](items []T, getKey func(T) K) [][]int {
 	return groups
 }
 
-// enforceReferences runs referential actions until they cause no more, and then the checks.
-func (b *Batch) enforceReferences() error {
+// enforceReferences runs the referential actions that follow callCount AFTER trigger calls, until they cause no more, and
+// then the checks.
+func (b *Batch) enforceReferences(callCount int) error {
 	queue := &b.references
-	hasActions := len(queue.changes) > 0
-	for len(queue.changes) > 0 {
-		changes := queue.changes
-		queue.changes = nil
+	for {
+		dueCount := sort.Search(len(queue.changes), func(index int) bool { return queue.changes[index].triggerCount > callCount })
+		if dueCount == 0 {
+			break
+		}
+		changes := queue.changes[:dueCount]
+		queue.changes, queue.childrenMayHaveChanged = queue.changes[dueCount:], true
 		for _, group := range groupIndexes(changes, func(change parentChange) *reference { return change.reference }) {
 			if err := b.runAsOwner(changes[group[0]].reference.Table, func() error { return b.runActions(changes, group) }); err != nil {
 				return err
 			}
 		}
 	}
-	immediate := queue.checks[:0]
-	for _, check := range queue.checks {
-		if !check.reference.Deferrable || !b.host.GetDeferredChecks().add(check) {
-			immediate = append(immediate, check)
-		}
-	}
-	queue.checks = immediate
-	err := queue.runChecks(b.host, hasActions)
-	queue.reset()
-	return err
-}
-
-// runActions applies the changes at the indexes in group, which share a foreign key, to the children.
-func (b *Batch) runActions(changes []parentChange, group []int) error {
-	r := changes[group[0]].reference
-	w, err := GetWriter(b.host, r.schema, r.Table)
-	if err != nil {
-		return err
-	}
-	tuples := make([][]types.Value, len(group))
-	for member, index := range group {
-		tuples[member] = changes[index].oldTuple
-	}
-	err = r.findChildren(b.host, tuples, func(match int, values []types.Value) error {
-		change := changes[group[match]]
-		if change.action == catalog.Restrict {
-			return r.newRestrictError(b.host, change.oldTuple)
-		}
-		// The scan is validated, so the locked row still references the tuple if the transaction commits.
-		key := AppendPrimaryKey(nil, r.Table, values)
-		stored, err := b.host.GetTransaction().Get(b.host.GetContext(), key, kv.ReadOptions{Mode: kv.Exclusive})
-		if stored == nil || err != nil {
-			return err
-		}
-		oldValues, err := w.decodeEntry(w.indexes[0], key, stored)
-		if err != nil {
-			return err
-		}
-		return b.runAction(w, change, oldValues)
+	queue.checks = slices.DeleteFunc(queue.checks, func(check referenceCheck) bool {
+		return check.reference.Deferrable && b.host.GetDeferredChecks().add(check)
 	})
-	if err != nil {
-		return err
-	}
-	return b.Flush()
-}
-
-func (b *Batch) runAction(w *Writer, change parentChange, oldValues []types.Value) (err error) {
-	if change.action == catalog.Cascade && change.newTuple == nil {
-		_, err = b.Apply(RowChange{Writer: w, Event: catalog.OnDelete, Old: oldValues})
-		return err
-	}
-	newValues := slices.Clone(oldValues)
-	for index, position := range change.reference.childPositions {
-		switch change.action {
-		case catalog.Cascade:
-			newValues[position], err = fitValue(w.Table.Columns[position].Type, change.newTuple[index])
-		case catalog.SetDefault:
-			newValues[position], err = w.EvaluateDefault(b.host, position)
-		default:
-			newValues[position] = types.Null
-		}
-		if err != nil {
+	if queue.triggerCount > 0 {
+		// Most checks end here, in one read. A later change to their parent queues its own check.
+		if err := queue.keepOrphans(b.host); err != nil {
 			return err
 		}
+		queue.postponed = append(queue.postponed, queue.checks...)
+		pending := queue.postponed
+		dueCount := sort.Search(len(pending), func(index int) bool { return pending[index].triggerCount > callCount })
+		queue.checks, queue.postponed = append(queue.checks[:0], pending[:dueCount]...), pending[dueCount:]
 	}
-	_, err = b.Apply(RowChange{Writer: w, Event: catalog.OnUpdate, Old: oldValues, New: newValues, Assigned: change.reference.Columns})
+	err := queue.runChecks(b.host, queue.childrenMayHaveChanged)
+	queue.checks, queue.queued, queue.unsatisfiedCount = queue.checks[:0], nil, 0
 	return err
-}
-
-// fitValue assigns value to a type of the same kind.
-func fitValue(t *types.Type, value types.Value) (types.Value, error) {
-	if value.IsNull() {
-		return value, nil
-	}
-	if t.IsInteger() {
-		if minimum, maximum := t.GetIntegerRange(); value.Int() < minimum || value.Int() > maximum {
-			return value, newRangeError(t)
-		}
-	}
-	if t.Modifier == types.NoModifier {
-		return value, nil
-	}
-	return t.ApplyModifier(value, false)
 }

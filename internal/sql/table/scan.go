@@ -12,15 +12,14 @@ import (
 // write; the scan does not see those writes.
 func Scan(host Host, table *catalog.Table, mode kv.ReadMode, visit func(values []types.Value) error) error {
 	host.GetTransaction().UseCatalog([]kv.ObjectID{table.GetObjectID()})
-	return scanSpan(host, table.Primary, NewFullDecoder(table.Primary), GetSpan(table.Primary), mode, visit)
+	options := kv.ReadOptions{Mode: mode, Before: host.GetTransaction().CreateSavepoint()}
+	return scanSpan(host, table.Primary, NewFullDecoder(table.Primary), GetSpan(table.Primary), options, visit)
 }
 
-func scanSpan(host Host, index *catalog.Index, decoder *Decoder, span keys.Span, mode kv.ReadMode, visit func(values []types.Value) error) (err error) {
+func scanSpan(host Host, index *catalog.Index, decoder *Decoder, span keys.Span, options kv.ReadOptions, visit func(values []types.Value) error) (err error) {
 	transaction := host.GetTransaction()
-	request := kv.ScanRequest{
-		ReadOptions: kv.ReadOptions{Mode: mode, Columns: decoder.GetMask(), Before: transaction.CreateSavepoint()},
-		Span:        span,
-	}
+	options.Columns = decoder.GetMask()
+	request := kv.ScanRequest{ReadOptions: options, Span: span}
 	values := make([]types.Value, len(index.Table.Columns))
 	var entries []kv.Entry
 	var scanner Scanner

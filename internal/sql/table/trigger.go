@@ -100,7 +100,7 @@ func (b *Batch) CheckUnchanged(w *Writer, locked []types.Value) error {
 	if err == nil && stored != nil {
 		latest, err = w.decodeEntry(w.indexes[0], key, stored)
 	}
-	if err == nil && slices.CompareFunc(locked, latest, types.Compare) != 0 {
+	if err == nil && (latest == nil || b.findChanges(w.Table, locked, latest) != 0) {
 		return sqlerr.New(sqlerr.TriggeredDataChangeViolation,
 			"tuple to be updated was already modified by an operation triggered by the current command")
 	}
@@ -115,6 +115,7 @@ func (b *Batch) QueueAfterTriggers(change RowChange) error {
 		}
 		call := change.newCall(trigger)
 		b.afterCalls = append(b.afterCalls, call)
+		b.references.triggerCount++
 		if b.afterBytes += int64(call.Old.GetSize() + call.New.GetSize()); b.afterBytes > maxAfterTriggerBytes {
 			return sqlerr.New(sqlerr.ProgramLimitExceeded, "the rows for the AFTER triggers of a statement exceed the limit of %d bytes", maxAfterTriggerBytes).
 				WithHint("Change fewer rows per statement, or disable the trigger.")
@@ -123,15 +124,26 @@ func (b *Batch) QueueAfterTriggers(change RowChange) error {
 	return nil
 }
 
-func (b *Batch) runAfterTriggers() error {
-	calls := b.afterCalls
-	b.afterCalls = nil
-	for _, call := range calls {
-		if err := b.runAfterTrigger(call); err != nil {
+// runQueuedEvents runs referential actions, foreign-key checks and AFTER triggers. As in PostgreSQL, a trigger follows the
+// actions and checks of its row and of the earlier ones, and precedes those of the later rows.
+func (b *Batch) runQueuedEvents() error {
+	queue := &b.references
+	for callCount := 0; ; callCount++ {
+		if !queue.isEmpty() {
+			if err := b.enforceReferences(callCount); err != nil {
+				return err
+			}
+		}
+		if callCount == len(b.afterCalls) {
+			b.afterCalls = nil
+			queue.reset()
+			return nil
+		}
+		queue.childrenMayHaveChanged = true
+		if err := b.runAfterTrigger(b.afterCalls[callCount]); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 func (b *Batch) runAfterTrigger(call TriggerCall) error {

@@ -33,6 +33,10 @@ type Writer struct {
 	triggers   []*catalog.RowTrigger
 	keyColumns row.Mask
 	hasRowID   bool
+	// HasVolatileAccess is set if a constraint, generated column or index can run a routine that sees or changes the rows
+	// of the statement. volatileDefaults lists the positions of the columns whose default can.
+	HasVolatileAccess bool
+	volatileDefaults  []int
 }
 
 type generatedColumn struct {
@@ -91,6 +95,7 @@ func CompileRowWriter(compiler Compiler, schema *catalog.Catalog, table *catalog
 			return nil, err
 		}
 		w.checks = append(w.checks, compiledCheck{check.Name, expression})
+		w.recordAccess(&check.Expression)
 	}
 	slices.SortFunc(w.checks, func(a, b compiledCheck) int { return cmp.Compare(a.name, b.name) })
 	for _, index := range table.ListIndexes() {
@@ -99,6 +104,7 @@ func CompileRowWriter(compiler Compiler, schema *catalog.Catalog, table *catalog
 			return nil, err
 		}
 		w.indexes = append(w.indexes, encoder)
+		w.recordAccess(index.ListExpressions()...)
 	}
 	for _, key := range table.Primary.Keys {
 		w.keyColumns |= row.GetMask(key.Column)
@@ -112,8 +118,13 @@ func (w *Writer) compileColumn(compiler Compiler, column *catalog.Column) (err e
 	}
 	if column.Type.HasDomain() {
 		w.domains = append(w.domains, column)
+		w.HasVolatileAccess = w.HasVolatileAccess || w.schema.TypeHasVolatileAccess(column.Type)
 	}
+	w.recordAccess(column.Generated)
 	if expression := w.schema.GetDefault(column); expression != nil {
+		if w.schema.ExpressionHasVolatileAccess(expression) {
+			w.volatileDefaults = append(w.volatileDefaults, column.Position)
+		}
 		w.defaults[column.Position], err = compiler.CompileStoredExpression(w.schema, nil, expression.Text, column.Type)
 	} else if column.Generated != nil {
 		generated := generatedColumn{position: column.Position}
@@ -121,6 +132,15 @@ func (w *Writer) compileColumn(compiler Compiler, column *catalog.Column) (err e
 		w.generated = append(w.generated, generated)
 	}
 	return err
+}
+
+func (w *Writer) recordAccess(expressions ...*catalog.Expression) {
+	w.HasVolatileAccess = w.HasVolatileAccess || slices.ContainsFunc(expressions, w.schema.ExpressionHasVolatileAccess)
+}
+
+// DefaultHasVolatileAccess reports whether the caller must flush its Batch before EvaluateDefault for position.
+func (w *Writer) DefaultHasVolatileAccess(position int) bool {
+	return slices.Contains(w.volatileDefaults, position)
 }
 
 func (w *Writer) addDependencies(oids ...types.OID) {
@@ -157,7 +177,10 @@ func (w *Writer) EvaluateDefault(host Host, position int) (types.Value, error) {
 // AllowsDelta reports whether kv.Txn.Add may change column: no index, generated column or foreign key
 // depends on it. The caller must still turn the CHECK constraints on column into bounds.
 func (w *Writer) AllowsDelta(column *catalog.Column) bool {
-	used := w.keyColumns &^ row.GetMask(catalog.RowIDColumn)
+	var used row.Mask
+	if !w.hasRowID {
+		used = w.keyColumns
+	}
 	for _, index := range w.indexes[1:] {
 		used |= index.inputs
 	}

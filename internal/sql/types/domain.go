@@ -36,3 +36,11 @@ func (t *Type) WithoutDomain() *Type {
 	}
 	return NewDomainType(0, t)
 }
+
+// WithoutOwnModifier returns t without its modifier, unless that is part of a domain.
+func (t *Type) WithoutOwnModifier() *Type {
+	if t.HasDomain() {
+		return t
+	}
+	return t.WithModifier(NoModifier)
+}

@@ -1,0 +1,134 @@
+package catalog
+
+import (
+	"cmp"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/types"
+)
+
+// A volatile routine sees the earlier rows of the statement that calls it, and can change them. The statement must know
+// that when it is planned, also if it reaches the routine through a STABLE one, a view, a constraint or a default. A body
+// resolves its names only when it runs, so the search takes each identifier for every object of that name.
+
+// HasVolatileAccess reports whether a call of function can run a volatile routine that reads or writes a table.
+func (c *Catalog) HasVolatileAccess(function *Function) bool { return c.findVolatileAccess(function) }
+
+// ExpressionHasVolatileAccess is HasVolatileAccess for the evaluation of expression, which may be nil.
+func (c *Catalog) ExpressionHasVolatileAccess(expression *Expression) bool {
+	return expression != nil && c.findVolatileAccess(expression.Text)
+}
+
+// TypeHasVolatileAccess is HasVolatileAccess for the domain constraints of t.
+func (c *Catalog) TypeHasVolatileAccess(t *types.Type) bool {
+	for _, domain := range c.appendNestedDomains(nil, t) {
+		if c.findVolatileAccess(domain) {
+			return true
+		}
+	}
+	return false
+}
+
+// appendNestedDomains appends the domains of t, of its elements and of its fields. A row type is represented by its relation.
+func (c *Catalog) appendNestedDomains(sources []any, t *types.Type) []any {
+	if t.Domain != 0 {
+		return append(sources, c.objects[t.Domain])
+	}
+	if t.Element != nil {
+		return c.appendNestedDomains(sources, t.Element)
+	}
+	if t.Category == types.CategoryComposite {
+		return append(sources, c.GetTypeOwner(t))
+	}
+	for _, field := range t.Fields {
+		sources = c.appendNestedDomains(sources, field.Type)
+	}
+	return sources
+}
+
+// accessStep is a state of the search.
+type accessStep struct {
+	// source is an Object, or SQL or PL/pgSQL text.
+	source any
+	// isVolatile is set below a volatile routine.
+	isVolatile bool
+}
+
+func (c *Catalog) findVolatileAccess(source any) bool {
+	first := accessStep{source: source}
+	isFound, _ := Memoize(c, first, func() (bool, error) {
+		isVisited := map[accessStep]bool{first: true}
+		for pending := []accessStep{first}; len(pending) > 0; pending = pending[1:] {
+			step := pending[0]
+			if function, isFunction := step.source.(*Function); isFunction && function.Volatility == builtin.Volatile {
+				step.isVolatile = true
+			}
+			reached, isComplete := c.listReached(step.source)
+			if _, isTable := step.source.(*Table); !isComplete || isTable && step.isVolatile {
+				return true, nil
+			}
+			for _, source := range reached {
+				if next := (accessStep{source, step.isVolatile}); !isVisited[next] {
+					isVisited[next], pending = true, append(pending, next)
+				}
+			}
+		}
+		return false, nil
+	})
+	return isFound
+}
+
+// listReached returns the objects and texts that source can use directly. isComplete is false if they are unknown.
+func (c *Catalog) listReached(source any) (reached []any, isComplete bool) {
+	switch source := source.(type) {
+	case string:
+		return c.listNamedObjects(source)
+	case *Function:
+		reached = c.appendNestedDomains([]any{source.Body}, cmp.Or(source.Result.Type, types.Void))
+		for _, argument := range source.Arguments {
+			if reached = c.appendNestedDomains(reached, argument.Type); argument.Default != nil {
+				reached = append(reached, argument.Default.Text)
+			}
+		}
+	case *Domain:
+		reached = c.appendNestedDomains(nil, source.Base.Type)
+		for _, check := range source.Checks {
+			reached = append(reached, check.Expression.Text)
+		}
+	case *View:
+		reached = []any{source.Query.Text}
+	case *Table:
+		for _, column := range source.Columns {
+			reached = c.appendNestedDomains(reached, column.Type)
+		}
+	}
+	return reached, true
+}
+
+type objectsByNameKey struct{}
+
+func (c *Catalog) listNamedObjects(text string) (named []any, isComplete bool) {
+	objects, _ := Memoize(c, objectsByNameKey{}, func() (map[string][]Object, error) {
+		byName := map[string][]Object{}
+		for _, object := range c.sorted {
+			name := object.GetHeader().Name
+			if byName[name] = append(byName[name], object); GetDefinedType(object) != nil {
+				byName["_"+name] = append(byName["_"+name], object) // its array type
+			}
+		}
+		return byName, nil
+	})
+	identifiers, isComplete := parser.ListIdentifiers(text)
+	for _, identifier := range identifiers {
+		if identifier.Name == "execute" || identifier.Name == "do" { // They run text that is not scanned.
+			return nil, false
+		}
+		for _, object := range objects[identifier.Name] {
+			if _, isFunction := object.(*Function); identifier.IsCall || !isFunction {
+				named = append(named, object)
+			}
+		}
+	}
+	return named, isComplete
+}

@@ -1,0 +1,42 @@
+package parser
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant"
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/types"
+)
+
+// Identifier is a name or a keyword, as the catalog would spell it.
+type Identifier struct {
+	Name string
+	// IsCall is set if a parenthesis follows, so that Name may be that of a routine.
+	IsCall bool
+}
+
+// ListIdentifiers returns the identifiers of SQL or PL/pgSQL text. isComplete is false if text may have others.
+func ListIdentifiers(text string) (identifiers []Identifier, isComplete bool) {
+	scanned, err := oliphant.Scan(text)
+	if err != nil {
+		return nil, false
+	}
+	tokens := slices.DeleteFunc(scanned.Tokens, func(token *ast.ScanToken) bool {
+		return token.Token == ast.Token_C_COMMENT || token.Token == ast.Token_SQL_COMMENT
+	})
+	for index, token := range tokens {
+		if token.Token == ast.Token_UIDENT {
+			return nil, false
+		}
+		if token.Token != ast.Token_IDENT && token.KeywordKind == ast.KeywordKind_NO_KEYWORD {
+			continue
+		}
+		names, err := types.SplitQualifiedName(text[token.Start:token.End])
+		if err != nil || len(names) != 1 {
+			return nil, false
+		}
+		identifiers = append(identifiers, Identifier{names[0], index+1 < len(tokens) && tokens[index+1].Token == ast.Token_ASCII_40})
+	}
+	return identifiers, true
+}

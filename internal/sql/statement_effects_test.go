@@ -1,0 +1,126 @@
+package sql_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/kv"
+	"spate/internal/sim"
+	"spate/internal/sql"
+)
+
+func TestSessionsDoNotShareDeclaredTypes(t *testing.T) {
+	first := newClient(t, sql.Options{},
+		"CREATE DOMAIN amount AS numeric(10, 2)",
+		"CREATE FUNCTION round_amount() RETURNS text LANGUAGE plpgsql AS 'DECLARE rounded amount := 1.234; BEGIN RETURN rounded; END'",
+		"CREATE VIEW rounded AS SELECT round_amount()",
+		"CREATE TEMPORARY TABLE scratch ()",
+		"CREATE DOMAIN pg_temp.amount AS int")
+	assert.Equal(t, []string{"1"}, first.mustRun(t, "TABLE rounded"))
+	assert.Equal(t, []string{"1.23"}, first.newSession().mustRun(t, "TABLE rounded"))
+}
+
+func (c *client) copyIn(txn kv.Txn, text, input string) error {
+	statement, err := c.engine.Prepare(txn, &c.session, text, nil)
+	if err == nil {
+		_, err = c.engine.Execute(c.ctx, txn, &c.session, statement, sql.Request{CopyInput: strings.NewReader(input)})
+	}
+	return err
+}
+
+func TestRoutinesOfCopySeeEarlierRows(t *testing.T) {
+	c := newClient(t, sql.Options{},
+		"CREATE TABLE invoices (id int PRIMARY KEY, number int)",
+		"CREATE FUNCTION count_invoices() RETURNS int LANGUAGE sql AS 'SELECT count(*) FROM invoices'",
+		"ALTER TABLE invoices ALTER number SET DEFAULT count_invoices()")
+	txn := c.begin()
+	defer txn.Rollback()
+	require.NoError(t, c.copyIn(txn, "COPY invoices (id) FROM STDIN", "1\n2\n3\n"))
+	assert.Equal(t, []string{"1|0", "2|1", "3|2"}, c.runIn(txn, "TABLE invoices").rows)
+	require.Nil(t, c.runIn(txn, "ALTER TABLE invoices ADD CHECK (count_invoices() < 4)").err)
+	assert.ErrorContains(t, c.copyIn(txn, "COPY invoices FROM STDIN", "4\t0\n5\t0\n"), "violates check constraint")
+}
+
+// interceptingTxn calls beforeLock before each locking read of whole keys.
+type interceptingTxn struct {
+	kv.Txn
+	beforeLock func()
+}
+
+func (t *interceptingTxn) intercept(options kv.ReadOptions) {
+	if options.Mode == kv.Shared || options.Mode == kv.Exclusive {
+		t.beforeLock()
+	}
+}
+
+func (t *interceptingTxn) Get(ctx context.Context, key []byte, options kv.ReadOptions) ([]byte, error) {
+	t.intercept(options)
+	return t.Txn.Get(ctx, key, options)
+}
+
+func (t *interceptingTxn) GetBatch(ctx context.Context, keys [][]byte, options kv.ReadOptions) ([][]byte, error) {
+	t.intercept(options)
+	return t.Txn.GetBatch(ctx, keys, options)
+}
+
+func TestSkipLockedOmitsRowThatChangedAfterItsJoin(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
+		c.mustRun(t, "CREATE TABLE customers (id int PRIMARY KEY)")
+		c.mustRun(t, "CREATE TABLE jobs (id int PRIMARY KEY, customer int)")
+		c.mustRun(t, "WITH c AS (INSERT INTO customers VALUES (1), (2), (3)) INSERT INTO jobs VALUES (1, 1), (2, 2)")
+		for _, text := range []string{
+			"SELECT customer, c.id FROM jobs LEFT JOIN customers c ON c.id = customer",
+			"SELECT customer, c.id FROM jobs, LATERAL (SELECT max(id) AS id FROM customers WHERE id = customer) c",
+			"SELECT customer, g FROM jobs, generate_series(customer, customer) g",
+			"SELECT customer, id FROM jobs WHERE customer < 2.5 + random() / 10",
+			"SELECT customer, id FROM jobs ORDER BY customer",
+		} {
+			c.mustRun(t, "UPDATE jobs SET customer = id")
+			txn := &interceptingTxn{Txn: c.begin()}
+			txn.beforeLock = func() {
+				txn.beforeLock = func() {}
+				c.newSession().mustRun(t, "UPDATE jobs SET customer = 3 WHERE id = 1")
+				c.newSession().mustRun(t, "TABLE jobs")
+			}
+			result := c.runIn(txn, text+" FOR UPDATE OF jobs SKIP LOCKED")
+			txn.Rollback()
+			require.Nil(t, result.err, text)
+			assert.Equal(t, []string{"2|2"}, result.rows, text)
+		}
+	})
+}
+
+func TestKeyShareCursorKeepsRowsWhoseOtherColumnsChange(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
+		c.mustRun(t, "CREATE TABLE shows (id int PRIMARY KEY, name text, sold int)")
+		c.mustRun(t, "INSERT INTO shows VALUES (1, 'a', 0), (2, 'b', 0)")
+		txn := &interceptingTxn{Txn: c.begin(), beforeLock: func() { c.newSession().mustRun(t, "UPDATE shows SET sold = sold + 1 WHERE id = 1") }}
+		defer txn.Rollback()
+		statement, err := c.engine.Prepare(txn, &c.session, "SELECT name FROM shows FOR KEY SHARE", nil)
+		require.NoError(t, err)
+		sink := &textSink{columns: statement.Columns}
+		_, err = c.engine.Execute(c.ctx, txn, &c.session, statement, sql.Request{
+			Rows: sink, WaitForFetch: func() (kv.Savepoint, error) { return txn.CreateSavepoint(), nil },
+		})
+		require.NoError(t, err)
+		assert.Equal(t, []string{"a", "b"}, sink.rows)
+	})
+}
+
+func TestForeignKeyCheckScansChildOfAnyGroup(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
+		c.mustRun(t, "CREATE TABLE parents (id int PRIMARY KEY)")
+		c.mustRun(t, "INSERT INTO parents VALUES (1)")
+		var children strings.Builder
+		for number := range 256 { // One of their groups has an ID that ends in 0xff.
+			fmt.Fprintf(&children, "CREATE TABLE child%d (key%[1]d text PRIMARY KEY, parent int REFERENCES parents);", number)
+		}
+		c.mustRun(t, "DO 'BEGIN "+children.String()+" END'")
+		c.mustRun(t, "DELETE FROM parents")
+	})
+}
