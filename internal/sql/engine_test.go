@@ -73,7 +73,7 @@ func TestMemoryLimit(t *testing.T) {
 		"SELECT DISTINCT g" + rows,
 		"SELECT count(*)" + rows + " GROUP BY g",
 		"SELECT array_agg(g)" + rows,
-		"SELECT rank() OVER ()" + rows,
+		"SELECT g, rank() OVER ()" + rows,
 		"SELECT count(*)" + rows + " JOIN generate_series(1, 100000) h ON g = h",
 		"SELECT 0 IN (SELECT g" + rows + ")",
 		"WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r) SELECT count(*) FROM r",
@@ -113,13 +113,13 @@ func TestComplexityLimits(t *testing.T) {
 	for _, text := range []string{
 		"SELECT " + strings.Repeat("1+", 1500) + "1",
 		"SELECT 1" + strings.Repeat(" UNION SELECT 1", 1500),
-		"SELECT " + strings.Repeat("a + a AS a FROM (SELECT ", 40) + "a FROM t" + strings.Repeat(") s", 40),
 		"SELECT " + strings.Repeat("(", 40) + "a IS NULL" + strings.Repeat(" BETWEEN false AND true)", 40) + " FROM t",
 		doubling + " TABLE w40",
 		"SELECT FROM t WHERE true" + strings.Repeat(" AND a IN (1, 2)", 20000),
 	} {
 		requireCode(t, sqlerr.StatementTooComplex, c.run(text), text)
 	}
+	assert.Equal(t, []string{"1099511627776"}, c.mustRun(t, "SELECT "+strings.Repeat("a + a AS a FROM (SELECT ", 40)+"a FROM (VALUES (1::bigint)) v (a)"+strings.Repeat(") s", 40)))
 	assert.Equal(t, "INSERT 0 20000", c.run("INSERT INTO t VALUES (0)"+strings.Repeat(", (1)", 19999)).tag)
 	assert.Equal(t, []string{"1"}, c.mustRun(t, "SELECT count(*) FROM t WHERE a IN (0"+strings.Repeat(", 2", 20000)+")"))
 }

@@ -3,6 +3,7 @@ package sql_test
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -12,6 +13,8 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sim"
 	"spate/internal/sql"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
 func TestSessionsDoNotShareDeclaredTypes(t *testing.T) {
@@ -123,4 +126,30 @@ func TestForeignKeyCheckScansChildOfAnyGroup(t *testing.T) {
 		c.mustRun(t, "DO 'BEGIN "+children.String()+" END'")
 		c.mustRun(t, "DELETE FROM parents")
 	})
+}
+
+func TestWithQueryLocksOnlyFetchedRows(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
+		c.mustRun(t, "CREATE TABLE jobs (id int PRIMARY KEY)")
+		c.mustRun(t, "INSERT INTO jobs SELECT generate_series(1, 20)")
+		for _, expected := range [][]string{{"1", "2"}, {"3", "4"}} {
+			txn := c.begin()
+			defer txn.Rollback()
+			assert.Equal(t, expected, c.runIn(txn, "WITH free AS (SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED) TABLE free LIMIT 2").rows)
+		}
+	})
+}
+
+func TestDeclaredParameterChecksItsDomain(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE DOMAIN positive_count AS int CHECK (VALUE > 0)")
+	oid, err := strconv.Atoi(c.mustRun(t, "SELECT oid FROM pg_type WHERE typname = 'positive_count'")[0])
+	require.NoError(t, err)
+	txn := c.begin()
+	defer txn.Rollback()
+	statement, err := c.engine.Prepare(txn, &c.session, "SELECT $1", []types.OID{types.OID(oid)})
+	require.NoError(t, err)
+	for value, expected := range []sqlerr.Code{sqlerr.CheckViolation, ""} {
+		_, err = c.engine.Execute(c.ctx, txn, &c.session, statement, sql.Request{Parameters: []types.Value{types.NewInt(int64(value))}})
+		assert.Equal(t, expected, sqlerr.GetCode(err))
+	}
 }

@@ -153,6 +153,26 @@ type DomainChecker interface {
 	CheckDomain(t *types.Type, value types.Value) error
 }
 
+// CheckDomainFields is CheckDomain for the fields of the rows in a value that has been converted to t.
+func CheckDomainFields(session Session, t *types.Type, value types.Value) error {
+	if !t.HasDomainField() {
+		return nil
+	}
+	for index, part := range value.Elements() {
+		partType := t.Element
+		if partType == nil {
+			partType = t.Fields[index].Type
+		}
+		if err := CheckDomain(session, partType, part); err != nil {
+			return err
+		}
+		if err := CheckDomainFields(session, partType, part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // CheckDomain fails if t has a domain whose constraints value, which may be NULL, violates.
 func CheckDomain(session Session, t *types.Type, value types.Value) error {
 	if !t.HasDomain() {

@@ -74,7 +74,8 @@ func populateRecord(session Session, rowType *sqlType, base value, node *jsonNod
 			}
 		}
 	}
-	return types.NewRecord(rowType, fields), nil
+	result = types.NewRecord(rowType, fields)
+	return result, CheckDomainFields(session, rowType, result)
 }
 
 func convertJSONField(session Session, target *sqlType, node *jsonNode) (value, error) {

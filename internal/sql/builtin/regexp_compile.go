@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"regexp/syntax"
 	"slices"
@@ -68,13 +69,17 @@ func compilePattern(key patternKey) (*pattern, error) {
 	}
 	// PostgreSQL takes the longest match, or the shortest if the first quantifier is lazy. Go's rule for
 	// lazy quantifiers gives the shortest only if every choice in the pattern is lazy.
-	hasLazy := containsNode(tree, func(node *syntax.Regexp) bool { return isRepetition(node) && node.Flags&syntax.NonGreedy != 0 })
-	hasGreedy := containsNode(tree, func(node *syntax.Regexp) bool {
-		return node.Op == syntax.OpAlternate || isRepetition(node) && node.Flags&syntax.NonGreedy == 0
-	})
+	choices := listChoices(tree, translated)
+	hasLazy, hasGreedy := slices.ContainsFunc(choices, isLazy), slices.ContainsFunc(choices, func(node *syntax.Regexp) bool { return !isLazy(node) })
 	compiled := new(pattern)
 	compiled.hasDefinedExtent = !hasLazy || !hasGreedy
 	compiled.hasDefinedGroups = tree.MaxCap() == 0 || !containsNode(tree, isAmbiguousGroup) && !containsNode(tree, isAmbiguousChoice)
+	if hasGreedy && isLazy(choices[0]) && !slices.ContainsFunc(choices, func(node *syntax.Regexp) bool { return !repeatsOneCharacter(node) }) {
+		for _, node := range choices {
+			node.Flags |= syntax.NonGreedy
+		}
+		translated, compiled.hasDefinedExtent, compiled.hasDefinedGroups = tree.String(), true, tree.MaxCap() == 0
+	}
 	if !key.isTextASCII && containsNode(tree, isWordBoundary) {
 		compiled.alphabet, err = replaceAlphabet(tree, key.locale.classes["word"])
 		if err != nil {
@@ -157,6 +162,33 @@ func (r *cancellableReader) ReadRune() (character rune, size int, err error) {
 
 func isRepetition(node *syntax.Regexp) bool {
 	return node.Op >= syntax.OpStar && node.Op <= syntax.OpQuest || node.Op == syntax.OpRepeat && node.Min != node.Max
+}
+
+// listChoices returns the nodes that are greedy or lazy in PostgreSQL, outermost and leftmost first. That includes {n,n} but
+// not {n}, which only the text of the pattern distinguishes.
+func listChoices(tree *syntax.Regexp, text string) (choices []*syntax.Regexp) {
+	isRange := map[string]bool{}
+	for _, bounds := range boundRange.FindAllString(text, -1) {
+		isRange[bounds] = true
+	}
+	containsNode(tree, func(node *syntax.Regexp) bool {
+		if node.Op == syntax.OpAlternate || isRepetition(node) || node.Op == syntax.OpRepeat && isRange[fmt.Sprintf("{%d,%d}", node.Min, node.Max)] {
+			choices = append(choices, node)
+		}
+		return false
+	})
+	return choices
+}
+
+var boundRange = regexp.MustCompile(`\{\d+,\d+\}`)
+
+func isLazy(node *syntax.Regexp) bool {
+	return node.Op != syntax.OpAlternate && node.Flags&syntax.NonGreedy != 0
+}
+
+func repeatsOneCharacter(node *syntax.Regexp) bool {
+	atom := node.Sub[0]
+	return node.Op != syntax.OpAlternate && (atom.Op >= syntax.OpCharClass && atom.Op <= syntax.OpAnyChar || atom.Op == syntax.OpLiteral && len(atom.Rune) == 1)
 }
 
 // isAmbiguousGroup reports whether node repeats a group that has choices of its own. PostgreSQL divides

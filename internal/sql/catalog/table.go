@@ -294,7 +294,7 @@ func (t *Table) Link() {
 func newRowType(header *Header, columns []*Column) *types.Type {
 	fields := make([]types.Field, len(columns))
 	for index, column := range columns {
-		fields[index] = types.Field{Name: column.Name, Type: column.Type}
+		fields[index] = types.Field{Name: column.Name, Type: column.Type, OriginTable: header.OID, OriginColumn: uint16(column.ID)}
 	}
 	return types.NewCompositeType(header.OID+1, header.OID+2, header.Name, fields)
 }

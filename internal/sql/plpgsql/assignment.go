@@ -14,12 +14,12 @@ type target struct {
 	field      string
 	subscripts []*expression
 	casts      castCache
-	// fieldCasts has an entry per field if the variable is of a composite type.
+	// fieldCasts has an entry per declared field of the variable, and one for the fields that are added later.
 	fieldCasts []castCache
 }
 
 func newTarget(v *variable, field string) *target {
-	return &target{variable: v, field: field, fieldCasts: make([]castCache, len(v.valueType.Fields))}
+	return &target{variable: v, field: field, fieldCasts: make([]castCache, len(v.valueType.Fields)+1)}
 }
 
 func (c *compiler) parseTarget() *target {
@@ -82,10 +82,10 @@ func (t *target) assign(f *frame, value types.Value, source *types.Type) (err er
 	switch record := value.Record(); {
 	case t.field != "":
 		value, err = t.replaceField(f, value, source)
-	case record != nil && t.isRecord() && !v.isDynamic() && record.Type != v.valueType:
+	case record != nil && t.isRecord() && !v.isDynamic() && record.Type != v.getDeclaredType(f):
 		value, err = t.convertRow(f, record.Fields, record.Type)
 	default:
-		value, err = t.replaceValue(f, f.variables[v.slot], v.valueType, value, source)
+		value, err = t.replaceValue(f, f.variables[v.slot], v.getDeclaredType(f), value, source)
 	}
 	if err != nil {
 		return err
@@ -147,15 +147,23 @@ func (t *target) replaceValue(f *frame, old types.Value, oldType *types.Type, va
 // convertRow returns a copy of row as a value of the record variable. Missing columns are NULL, and
 // extra columns are ignored.
 func (t *target) convertRow(f *frame, row []types.Value, rowType *types.Type) (types.Value, error) {
-	recordType := t.variable.valueType
-	if t.variable.isDynamic() {
+	recordType, isDynamic := t.variable.getDeclaredType(f), t.variable.isDynamic()
+	if isDynamic {
 		recordType = rowType
 	}
 	fields := make([]types.Value, len(recordType.Fields))
 	count := copy(fields, row)
-	for index := range min(count, len(t.fieldCasts)) {
+	for index := 0; !isDynamic && count > 0 && index < len(fields); index++ {
+		source, target := types.Unknown, recordType.Fields[index].Type
+		if index < count {
+			source = rowType.Fields[index].Type
+		}
 		var err error
-		if fields[index], err = t.fieldCasts[index].convert(f, row[index], rowType.Fields[index].Type, recordType.Fields[index].Type); err != nil {
+		fields[index], err = t.fieldCasts[min(index, len(t.fieldCasts)-1)].convert(f, fields[index], source, target)
+		if err == nil && source.GetDeclaredOID() != target.GetDeclaredOID() {
+			err = builtin.CheckDomain(f.host, target, fields[index])
+		}
+		if err != nil {
 			return types.Null, err
 		}
 	}

@@ -34,7 +34,7 @@ type reference struct {
 	variable *variable
 	// field is an index into the fields of the variable, or wholeVariable.
 	field int
-	// recordType is the type that a dynamic variable had at compilation, otherwise nil.
+	// recordType is the type that a record or row variable had at compilation, otherwise nil.
 	recordType *types.Type
 }
 
@@ -43,6 +43,12 @@ const wholeVariable = -1
 // prepare returns the compiled form for the current state, and loads f.parameters for it.
 func (e *embeddedSQL) prepare(f *frame) (*preparedSQL, error) {
 	version := f.host.GetCatalogVersion()
+	if version != f.catalogVersion {
+		if err := f.refreshRowTypes(); err != nil {
+			return nil, err
+		}
+		f.catalogVersion = version
+	}
 	if prepared := e.prepared.Load(); prepared != nil && prepared.catalogVersion == version && f.loadParameters(prepared.references) {
 		return prepared, nil
 	}
@@ -88,7 +94,7 @@ func (f *frame) loadParameters(references []reference) bool {
 }
 
 func haveEqualFields(a, b *types.Type) bool {
-	return a == b || a.Is(b) && slices.EqualFunc(a.Fields, b.Fields, func(a, b types.Field) bool {
+	return a == b || a.Is(b) && (a.Element == nil || haveEqualFields(a.Element, b.Element)) && slices.EqualFunc(a.Fields, b.Fields, func(a, b types.Field) bool {
 		return a.Name == b.Name && a.Type.Modifier == b.Type.Modifier && haveEqualFields(a.Type, b.Type)
 	})
 }
@@ -117,7 +123,9 @@ func (s *variableScope) ResolveName(names []string) (Parameter, bool, error) {
 		return Parameter{}, false, nil
 	}
 	source, valueType := reference{variable: found, field: wholeVariable}, found.getType(s.frame)
-	if found.isDynamic() {
+	if found.hasRowType() {
+		source.recordType = valueType
+	} else if found.isDynamic() {
 		if source.recordType = valueType; countFields(valueType) > MaxRecordFields {
 			return Parameter{}, false, sqlerr.New(sqlerr.StatementTooComplex,
 				`record "%s" exceeds the limit of %d fields, nested ones included`, found.name, MaxRecordFields)
@@ -167,7 +175,11 @@ func (c *castCache) convert(f *frame, value types.Value, source, target *types.T
 		latest = &cachedCast{source, target, cast}
 		c.latest.Store(latest)
 	}
-	return latest.cast.Apply(f.host, value)
+	converted, err := latest.cast.Apply(f.host, value)
+	if err == nil && !source.Is(target) {
+		err = builtin.CheckDomainFields(f.host, target, converted)
+	}
+	return converted, err
 }
 
 // memoizeLiteral returns a form of parse that has converted literal in advance.

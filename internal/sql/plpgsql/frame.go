@@ -31,6 +31,9 @@ type frame struct {
 	routine   *Routine
 	host      Host
 	variables []types.Value
+	// alteredTypes holds the row types that differ, in catalogVersion, from those with which their variables were declared.
+	alteredTypes   map[*variable]*types.Type
+	catalogVersion any
 	// iterationCount wraps around when a loop should yield.
 	iterationCount uint8
 	// parameters holds the variables that the running SQL statement or expression reads.
@@ -78,16 +81,18 @@ func recycleValues(values []types.Value) []types.Value {
 func (f *frame) setFound(isFound bool) { f.variables[f.routine.foundSlot] = types.NewBool(isFound) }
 
 // getOutputValue returns the current value of the output arguments.
-func (f *frame) getOutputValue() types.Value {
+func (f *frame) getOutputValue() (_ types.Value, err error) {
 	r := f.routine
 	if !r.hasOutputRecord() {
-		return f.variables[r.outputSlots[0]]
+		return f.getOutputArgument(r.outputSlots[0])
 	}
 	fields := make([]types.Value, len(r.outputSlots))
 	for index, slot := range r.outputSlots {
-		fields[index] = f.variables[slot]
+		if fields[index], err = f.getOutputArgument(slot); err != nil {
+			return types.Null, err
+		}
 	}
-	return types.NewRecord(r.result, fields)
+	return types.NewRecord(r.result, fields), nil
 }
 
 // rowBuffer is a RowSink that concatenates rows.

@@ -24,6 +24,8 @@ type Host interface {
 	// ResolveType resolves SQL type syntax, such as "numeric(10,2)" or "public.status[]". The name of a
 	// table gives its composite type, with Fields.
 	ResolveType(text string) (*types.Type, error)
+	// GetCurrentType returns the present form of a type from the catalog, or t if it has been dropped.
+	GetCurrentType(t *types.Type) (*types.Type, error)
 	// CompileExpression compiles what follows SELECT in a query of one column and at most one row.
 	// Its type may be types.Unknown for a quoted literal.
 	CompileExpression(text string, scope Scope) (Expression, error)

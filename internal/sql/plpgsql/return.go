@@ -71,16 +71,17 @@ func checkColumns(actual, expected []types.Field, message string) error {
 }
 
 func (c *compiler) parseReturnNext() action {
-	r := c.routine
+	r, evaluate := c.routine, (*frame).getOutputValue
 	if r.outputSlots != nil {
 		if !c.isAt(";") {
 			raiseError(sqlerr.DatatypeMismatch, "RETURN NEXT cannot have a parameter in function with OUT parameters")
 		}
-		return func(f *frame) error { return f.output.appendValues(r.expandResult(f.getOutputValue())) }
+	} else {
+		source := c.parseExpression(";")
+		evaluate = func(f *frame) (types.Value, error) { return f.evaluateResult(source) }
 	}
-	source := c.parseExpression(";")
 	return func(f *frame) error {
-		value, err := f.evaluateResult(source)
+		value, err := evaluate(f)
 		if err != nil {
 			return err
 		}

@@ -32,6 +32,8 @@ type Routine struct {
 	conflictPolicy          ConflictPolicy
 	body                    action
 	embedded                []*embeddedSQL
+	// rowVariables lists the variables for which hasRowType holds.
+	rowVariables []*variable
 }
 
 // TypeResolver is the part of Host that Compile needs.
@@ -178,7 +180,8 @@ func (r *Routine) run(host Host, arguments []types.Value) (result types.Value, o
 	case r.definition.ReturnsSet:
 		return types.Null, f.output.values, nil
 	case r.outputSlots != nil:
-		return f.getOutputValue(), nil, nil
+		result, err = f.getOutputValue()
+		return result, nil, err
 	case r.result.Is(types.Void):
 		return types.NewText(""), nil, nil
 	case isReturn:

@@ -3,6 +3,7 @@ package plpgsql
 import (
 	"strings"
 
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -25,7 +26,7 @@ func (v *variable) getType(f *frame) *types.Type {
 	if record := f.variables[v.slot].Record(); record != nil && v.isDynamic() {
 		return record.Type
 	}
-	return v.valueType
+	return v.getDeclaredType(f)
 }
 
 // findField returns the index and the type of a field in the current value of v.
@@ -101,7 +102,9 @@ func (c *compiler) declareVariable(name string, valueType *types.Type) *variable
 		raiseError(sqlerr.ProgramLimitExceeded, "function exceeds the limit of %d variables", maxVariables)
 	}
 	v := &variable{name: name, slot: c.routine.slotCount, valueType: valueType}
-	c.routine.slotCount++
+	if c.routine.slotCount++; v.hasRowType() {
+		c.routine.rowVariables = append(c.routine.rowVariables, v)
+	}
 	c.declareAlias(name, v)
 	return v
 }
@@ -141,7 +144,7 @@ func (c *compiler) parseDeclaration() action {
 	if initializer == nil {
 		return func(f *frame) error {
 			f.variables[declared.slot] = types.Null
-			return nil
+			return builtin.CheckDomain(f.host, valueType, types.Null)
 		}
 	}
 	return withLocation(&location{line, "during statement block local variable initialization"},

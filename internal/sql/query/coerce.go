@@ -12,6 +12,14 @@ import (
 
 // coerce converts e to target, the modifier of target included.
 func (c *compiler) coerce(e *expression, target *types.Type, context builtin.CastContext) *expression {
+	converted := c.convertValue(e, target, context)
+	if !e.valueType.Is(target) && target.HasDomainField() {
+		return c.newDomainCheck(converted, target, builtin.CheckDomainFields)
+	}
+	return converted
+}
+
+func (c *compiler) convertValue(e *expression, target *types.Type, context builtin.CastContext) *expression {
 	target = inheritCollation(target, e)
 	switch {
 	case target.Kind == types.KindNull: // A pseudo-type accepts the value as it is.
@@ -172,6 +180,9 @@ func (c *compiler) coerceToCommonType(construct string, branches []*expression) 
 	}
 	if common.Is(types.AnyRecord) && slices.ContainsFunc(branches, func(e *expression) bool { return !e.isUnknown() && !haveSameFields(e.valueType, common) }) {
 		common = types.AnyRecord
+	}
+	if slices.ContainsFunc(branches, func(e *expression) bool { return e.valueType.GetDeclaredOID() != common.GetDeclaredOID() }) {
+		common = common.WithoutDomain()
 	}
 	common = inheritCollation(common, branches...)
 	return c.coerceAll(branches, common, builtin.Implicit), common

@@ -79,8 +79,11 @@ type compiler struct {
 	subplans   []*plan
 	// changedRows holds the keys of the rows that the statement has changed, if it must not change one twice.
 	changedRows *stateKey[keyTable]
-	// mergeActionName is set while the RETURNING list of a MERGE is bound.
+	// mergeActionName is set while the RETURNING list of the MERGE at mergeLevel is bound.
 	mergeActionName *expression
+	mergeLevel      *queryLevel
+	// upsertTables holds the targets of ON CONFLICT DO UPDATE.
+	upsertTables []*catalog.Table
 	// planningFrame holds the parameters for which a variant is planned. Without it, estimates use no statistics.
 	planningFrame *frame
 	assumptions   []assumption

@@ -38,6 +38,11 @@ func hasConstantCall(e *expression) bool {
 	return e.kind == callKind && e.name != "ARRAY" && e.isInvariant() || slices.ContainsFunc(e.arguments, hasConstantCall)
 }
 
+// hasParameter reports whether e reads a parameter. Outside a client's statement, that is a variable or a column.
+func hasParameter(e *expression) bool {
+	return e.kind == parameterKind || slices.ContainsFunc(e.arguments, hasParameter)
+}
+
 // reduceConstants evaluates the invariant parts of e that no other invariant part excludes. isKnown is set if they
 // decide the value of e.
 func (f *frame) reduceConstants(e *expression) (value types.Value, isKnown bool, err error) {

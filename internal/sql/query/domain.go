@@ -19,6 +19,10 @@ func (c *compiler) withDomainCheck(e *expression, target *types.Type) *expressio
 	if !target.HasDomain() {
 		return withoutDomain(e)
 	}
+	return c.newDomainCheck(e, target, builtin.CheckDomain)
+}
+
+func (c *compiler) newDomainCheck(e *expression, target *types.Type, check func(builtin.Session, *types.Type, types.Value) error) *expression {
 	evaluate := e.evaluate
 	c.callsVolatileRoutine = c.callsVolatileRoutine || c.namespace.catalog.TypeHasVolatileAccess(target)
 	return c.addVolatility(newExpression(callKind, "domain "+strconv.Itoa(int(target.GetDeclaredOID())), target, func(f *frame) (types.Value, error) {
@@ -26,7 +30,7 @@ func (c *compiler) withDomainCheck(e *expression, target *types.Type) *expressio
 		if err != nil {
 			return types.Null, err
 		}
-		return value, f.runtime.CheckDomain(target, value)
+		return value, check(f.runtime, target, value)
 	}, e), builtin.Stable)
 }
 
@@ -35,6 +39,25 @@ func withoutDomain(e *expression) *expression {
 		return e
 	}
 	return e.withType(e.valueType.WithoutDomain())
+}
+
+// withParameterChecks returns run, preceded by the domain constraints of the parameter types that the client has declared.
+// declared holds nil for a type that is inferred.
+func withParameterChecks(declared []*types.Type, run step) step {
+	for index, parameterType := range slices.Backward(declared) {
+		if next := run; parameterType != nil && (parameterType.HasDomain() || parameterType.HasDomainField()) {
+			run = func(f *frame) error {
+				if err := builtin.CheckDomain(f.runtime, parameterType, f.parameters[index]); err != nil {
+					return err
+				}
+				if err := builtin.CheckDomainFields(f.runtime, parameterType, f.parameters[index]); err != nil {
+					return err
+				}
+				return next(f)
+			}
+		}
+	}
+	return run
 }
 
 type domainCheckKey types.OID

@@ -121,7 +121,9 @@ func (e *Engine) Compile(txn kv.Txn, session *Session, statement *ast.Node, text
 			}
 			return declared
 		})
+		declaredTypes := slices.Clone(c.parameterTypes)
 		c.compileStatement(p, statement)
+		p.run = withParameterChecks(declaredTypes, p.run)
 	})
 }
 

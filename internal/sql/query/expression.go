@@ -57,6 +57,8 @@ type expression struct {
 	// membership is set if the expression is true exactly when some operands are in a list.
 	membership *membership
 	semiJoin   *semiJoin
+	// outerColumns holds the columns of enclosing queries that a subquery names.
+	outerColumns []*expression
 	// literal is the syntax of a quoted constant.
 	literal *ast.String
 	// columnName is set if the expression was written as a column reference.
@@ -150,6 +152,16 @@ func (e *expression) withType(valueType *types.Type) *expression {
 	return &duplicate
 }
 
+// asComposite returns e in a form that compares as one value, in which NULL fields are equal.
+func (e *expression) asComposite() *expression {
+	if e.kind != rowKind {
+		return e
+	}
+	composite := *e
+	composite.kind = callKind
+	return &composite
+}
+
 func (e *expression) isVolatile() bool { return e.volatility == builtin.Volatile }
 
 func (e *expression) isUnknown() bool { return e.valueType.Is(types.Unknown) }
@@ -221,10 +233,18 @@ func (c *compiler) fold(e *expression) *expression {
 }
 
 // foldStrict is fold for a new expression that is NULL if an argument is. As in PostgreSQL, the other
-// arguments are then not evaluated.
+// arguments are then not evaluated, except for their constant parts.
 func (c *compiler) foldStrict(e *expression) *expression {
 	if slices.ContainsFunc(e.arguments, func(argument *expression) bool { return argument.isAlwaysNull || argument.isNullConstant() }) {
-		e.isAlwaysNull, e.evaluate = true, func(*frame) (types.Value, error) { return types.Null, nil }
+		checked := filterItems(e.arguments, func(argument *expression) bool {
+			return hasConstantCall(argument) && (c.text != "" || !hasParameter(argument))
+		})
+		e.isAlwaysNull, e.evaluate = true, func(f *frame) (_ types.Value, err error) {
+			for index := 0; err == nil && index < len(checked); index++ {
+				_, _, err = f.reduceConstants(checked[index])
+			}
+			return types.Null, err
+		}
 	}
 	return c.fold(e)
 }

@@ -134,6 +134,9 @@ func (s *scope) bindFromItem(node *ast.Node, isNullable bool) (*fromNode, []*rel
 	if alias != nil {
 		result.name, result.schema = alias.Aliasname, ""
 		result.columns = renameColumns(result.columns, alias.Colnames, "table", alias.Aliasname)
+		if result.rowType != nil && result.rowType.Is(types.AnyRecord) { // Only a named type keeps the names of its fields.
+			result.rowType = nil
+		}
 	}
 	if isNullable {
 		result.node, result.presence = s.addPresence(result.node)
@@ -272,6 +275,9 @@ func (c *compiler) bindView(view *catalog.View, isNullable bool) (result *relati
 	return result
 }
 
+// maxMergedNodes bounds a merged column. Each use repeats it, so nested queries could grow exponentially.
+const maxMergedNodes = 4096
+
 // newSubqueryRelation merges a simple query into the enclosing one, so that its tables take part in the
 // join and the outer conditions reach their indexes. Any other query runs on its own.
 func (c *compiler) newSubqueryRelation(q *query, isNullable bool) *relation {
@@ -280,12 +286,10 @@ func (c *compiler) newSubqueryRelation(q *query, isNullable bool) *relation {
 	isComputed := func(output column) bool {
 		return output.value.kind != slotKind || !q.from.provides.contains(output.value.index)
 	}
-	if q.isSimple() && (!isNullable || !slices.ContainsFunc(q.columns, isComputed)) {
+	isLarge := func(output column) bool { return output.value.nodeCount > maxMergedNodes }
+	if q.isSimple() && (!isNullable || !slices.ContainsFunc(q.columns, isComputed)) && !slices.ContainsFunc(q.columns, isLarge) {
 		columns := mapItems(q.columns, func(output column) column {
-			if output.value.kind == rowKind {
-				output.value = output.value.withType(output.value.valueType)
-				output.value.kind = callKind
-			}
+			output.value = output.value.asComposite()
 			return output
 		})
 		return &relation{columns: columns, node: newJoin(innerJoin, nil, q.from)}

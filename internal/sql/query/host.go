@@ -27,6 +27,18 @@ func (r *Runtime) ResolveType(text string) (*types.Type, error) {
 	return names.catalog.ResolveType(names.path, syntax)
 }
 
+// GetCurrentType implements plpgsql.Host.
+func (r *Runtime) GetCurrentType(t *types.Type) (*types.Type, error) {
+	names, err := r.getNamespace()
+	if err != nil {
+		return nil, err
+	}
+	if current := names.catalog.GetType(t.GetDeclaredOID()); current != nil {
+		return current, nil
+	}
+	return t, nil
+}
+
 // CompileExpression implements plpgsql.Host.
 func (r *Runtime) CompileExpression(text string, variables plpgsql.Scope) (plpgsql.Expression, error) {
 	p, err := r.compileWithVariables(variables, func(c *compiler, p *Program) {

@@ -21,6 +21,8 @@ type insertion struct {
 	// rows has an expression for every column of the table. With source it has one row, which reads source.
 	rows   [][]*expression
 	source *query
+	// evaluationOrder lists the positions of rows if their order matters and is not that of the table.
+	evaluationOrder []int
 
 	arbiters  []*catalog.Index
 	condition *expression
@@ -33,14 +35,44 @@ func (s *scope) bindInsert(statement *ast.InsertStmt) *query {
 		n := &insertion{modification: s.newModification("INSERT", statement.Relation), statement: statement}
 		n.candidate = n.after
 		targets := n.bindTargets()
+		isVolatile := false
 		for _, values := range n.bindSource(s, targets) {
 			n.rows = append(n.rows, n.completeRow(targets, values))
+			isVolatile = isVolatile || slices.ContainsFunc(values, func(e *expression) bool { return e != nil && e.isVolatile() })
+		}
+		if isVolatile && (n.source != nil || len(n.rows) > 1) {
+			n.setEvaluationOrder(targets)
 		}
 		volatileCount := s.volatileCount
 		n.bindConflictClause(s, statement.OnConflictClause)
 		n.finish(s, q, statement.ReturningClause, n.after, nil, n.plan)
 		n.isVolatileAfterSource = s.volatileCount > volatileCount
 	})
+}
+
+// setEvaluationOrder puts the listed values first, from left to right, and then the defaults. Like PostgreSQL, a single
+// row of VALUES keeps the order of the table.
+func (n *insertion) setEvaluationOrder(targets []*catalog.Column) {
+	omitted := filterItems(n.writer.Table.Columns, func(column *catalog.Column) bool { return !slices.Contains(targets, column) })
+	if order := mapItems(slices.Concat(targets, omitted), func(column *catalog.Column) int { return column.Position }); !slices.IsSorted(order) {
+		n.evaluationOrder = order
+	}
+}
+
+// planValues evaluates each of n.rows into n.candidate.
+func (n *insertion) planValues() *plan {
+	if n.evaluationOrder == nil {
+		return newValuesLeaf(n.rows, n.candidate.slots).planLeaf(planRequest{})
+	}
+	slots := newSlotRange(n.allocateSlots(len(n.evaluationOrder)), len(n.evaluationOrder))
+	rows := mapItems(n.rows, func(row []*expression) []*expression {
+		return mapItems(n.evaluationOrder, func(position int) *expression { return row[position] })
+	})
+	assignments := make([]assignment, len(slots))
+	for index, position := range n.evaluationOrder {
+		assignments[index] = assignment{n.candidate.slots[position], newSlot(slots[index], n.writer.Table.Columns[position].Type)}
+	}
+	return n.planAssignments(newValuesLeaf(rows, slots).planLeaf(planRequest{}), assignments)
 }
 
 func (n *insertion) bindTargets() (targets []*catalog.Column) {
@@ -123,7 +155,7 @@ func (n *insertion) bindConflictClause(s *scope, clause *ast.OnConflictClause) {
 		panic(newFailure(sqlerr.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name"))
 	}
 	n.requirePrivilege(n.relationAccess, n.writer.Table, catalog.Update)
-	n.candidate = s.newTableSource(n.writer.Table)
+	n.candidate, n.upsertTables = s.newTableSource(n.writer.Table), append(n.upsertTables, n.writer.Table)
 	excluded := n.newTargetRelation(n.candidate)
 	excluded.name, excluded.schema = "excluded", ""
 	s = s.withRelations(n.target, excluded)
@@ -167,7 +199,7 @@ func containsAll(set, members []*expression) bool {
 }
 
 func (n *insertion) plan(slotSet) *plan {
-	input := newValuesLeaf(n.rows, n.candidate.slots).planLeaf(planRequest{})
+	input := n.planValues()
 	if n.source != nil {
 		values := input
 		source := n.planQuery(n.source, getInputs(n.rows[0]...), nil)
@@ -211,7 +243,7 @@ func (n *insertion) buildStaged(input *plan, upsert step) step {
 
 func (n *insertion) newInserter(next step) step {
 	writer, after := n.writer, n.after.slots
-	next = n.withAfterTriggers(catalog.OnInsert, n.newFlusher(next))
+	next = n.withAfterTriggers(catalog.OnInsert, n.newFlusher(n.withNewRowRecorder(next)))
 	insert := (*table.Batch).Insert
 	if n.statement.GetOnConflictClause() != nil {
 		insert = (*table.Batch).InsertCompleted

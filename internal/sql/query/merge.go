@@ -38,7 +38,7 @@ func (s *scope) bindMerge(statement *ast.MergeStmt) *query {
 		for _, node := range statement.MergeWhenClauses {
 			m.bindAction(s, node.GetMergeWhenClause(), sources)
 		}
-		s.mergeActionName = m.actionName
+		s.mergeActionName, s.mergeLevel = m.actionName, s.level
 		m.finish(s, q, statement.ReturningClause, m.after, sources, m.plan)
 		s.mergeActionName = nil
 	})
@@ -167,9 +167,9 @@ func (a *mergeAction) link(nameSlot int, next step) step {
 	}
 }
 
-func (c *compiler) bindMergeAction() *expression {
-	if c.mergeActionName == nil {
+func (s *scope) bindMergeAction() *expression {
+	if s.mergeActionName == nil {
 		panic(newFailure(sqlerr.SyntaxError, "MERGE_ACTION() can only be used in the RETURNING list of a MERGE command"))
 	}
-	return c.mergeActionName
+	return s.recordColumn(s.mergeLevel, s.mergeActionName)
 }

@@ -283,6 +283,15 @@ func (c *compiler) newChangeRecorder(source *tableSource, next step) step {
 	}
 }
 
+// withNewRowRecorder returns next, preceded by recording the row in m.after if an upsert elsewhere in the statement can find it.
+func (m *modification) withNewRowRecorder(next step) step {
+	isTarget := func(target *catalog.Table) bool { return target == m.writer.Table }
+	if len(filterItems(m.targetTables, isTarget)) > 1 && slices.ContainsFunc(m.upsertTables, isTarget) {
+		return m.newChangeRecorder(m.after, next)
+	}
+	return next
+}
+
 // newChangeSet returns a function that returns the rows that the statement has changed, with the key
 // of the row in source as the operand.
 func (c *compiler) newChangeSet(source *tableSource) func(f *frame) *keyTable {
@@ -313,7 +322,7 @@ func (c *compiler) newFlusher(next step) step {
 // newUpdater returns the step that replaces the locked row in m.before and calls next.
 func (m *modification) newUpdater(next step) step {
 	writer, before, after := m.writer, m.before.slots, m.after.slots
-	next = m.withAfterTriggers(catalog.OnUpdate, m.newFlusher(next))
+	next = m.withAfterTriggers(catalog.OnUpdate, m.newFlusher(m.withNewRowRecorder(next)))
 	write := func(f *frame) error {
 		if err := f.batch.Update(writer, f.getRange(before), f.getRange(after)); err != nil {
 			return err

@@ -31,6 +31,10 @@ func (s *scope) bindOperation(syntax *ast.A_Expr) *expression {
 	left := s.bind(syntax.Lexpr)
 	switch syntax.Kind {
 	case ast.A_Expr_Kind_AEXPR_OP, ast.A_Expr_Kind_AEXPR_LIKE, ast.A_Expr_Kind_AEXPR_ILIKE, ast.A_Expr_Kind_AEXPR_SIMILAR:
+		// Only two row constructors compare field by field.
+		if syntax.Lexpr.GetRowExpr() == nil || syntax.Rexpr.GetTypeCast() != nil {
+			left = left.asComposite()
+		}
 		if link := syntax.Rexpr.GetSubLink(); left.kind == rowKind && link.GetSubLinkType() == ast.SubLinkType_EXPR_SUBLINK {
 			return s.bindRowSubqueryComparison(name, left, link)
 		}
@@ -111,7 +115,7 @@ func (c *compiler) compareRows(name string, left, right []*expression, location 
 	if name == "=" || name == "<>" || len(left) == 1 {
 		tests := make([]*expression, len(left))
 		for index := range left {
-			tests[index] = c.coerceArgument(c.applyOperator(name, left[index], right[index], location), types.Bool, "a row comparison")
+			tests[index] = c.coerceArgument(c.applyOperator(name, left[index].asComposite(), right[index], location), types.Bool, "a row comparison")
 		}
 		if name == "<>" {
 			return newJunction(orKind, tests)
@@ -394,11 +398,22 @@ func (c *compiler) newDistinctTest(left, right *expression, location int32) *exp
 }
 
 func (c *compiler) newNullIf(left, right *expression, location int32) *expression {
-	equality, left, right := c.resolveOperator("=", left, right, location)
-	return c.fold(c.addVolatility(c.newCall("NULLIF", left.valueType, func(f *frame, values []types.Value) (types.Value, error) {
+	equality, converted, right := c.resolveOperator("=", left, right, location)
+	// PostgreSQL compares such types directly, so the result is the operand as it was.
+	if left = c.refreshParameter(left); builtin.FindComparisonCast(left.valueType, equality.Arguments[0]) != nil {
+		return c.evaluateOnce(left, func(left *expression) *expression {
+			return c.newCall("NULLIF", left.valueType, func(_ *frame, values []types.Value) (types.Value, error) {
+				if values[1].Bool() {
+					return types.Null, nil
+				}
+				return values[0], nil
+			}, left, c.applyOperator("=", left, right, location))
+		})
+	}
+	return c.fold(c.addVolatility(c.newCall("NULLIF", converted.valueType.WithoutDomain(), func(f *frame, values []types.Value) (types.Value, error) {
 		if isEqual, err := callOperator(f, equality, values[0], values[1]); err != nil || isEqual.Bool() {
 			return types.Null, err
 		}
 		return values[0], nil
-	}, left, right), equality.Volatility))
+	}, converted, right), equality.Volatility))
 }

@@ -49,7 +49,11 @@ type queryLevel struct {
 	firstSlot int
 	// outerInputs holds the slots of enclosing queries that this one reads.
 	outerInputs slotSet
-	references  referenceCounts
+	// outerColumns holds the column references through which it reads them.
+	outerColumns []*expression
+	references   referenceCounts
+	// subqueries holds those that can be, or be part of, a key of GROUP BY, ORDER BY or DISTINCT.
+	subqueries map[subqueryKey]*query
 
 	aggregates   []*aggregateCall
 	windows      []*window
@@ -122,8 +126,17 @@ func (s *scope) recordInputs(owner *queryLevel, inputs slotSet) {
 	}
 }
 
+// recordColumn is recordInputs for the value of a column reference, which it returns.
+func (s *scope) recordColumn(owner *queryLevel, value *expression) *expression {
+	s.recordInputs(owner, value.inputs)
+	for level := s.level; level != nil && level != owner; level = level.parent {
+		level.outerColumns = append(level.outerColumns, value)
+	}
+	return value
+}
+
 func (s *scope) useColumn(owner *scope, source *relation, found column) *expression {
-	s.recordInputs(owner.level, found.value.inputs)
+	s.recordColumn(owner.level, found.value)
 	if owner.level.references.own++; source.recordRead != nil {
 		source.recordRead()
 	}
@@ -197,11 +210,15 @@ func (s *scope) expandRelation(owner *scope, source *relation) []column {
 }
 
 func (s *scope) newWholeRow(owner *scope, source *relation) *expression {
+	return s.recordColumn(owner.level, owner.newOwnWholeRow(source))
+}
+
+func (s *scope) newOwnWholeRow(source *relation) *expression {
 	whole := *source
 	if source.rowColumns != nil {
 		whole.columns = source.rowColumns
 	}
-	columns := s.expandRelation(owner, &whole)
+	columns := s.expandRelation(s, &whole)
 	if source.isScalar {
 		return columns[0].value
 	}
@@ -214,7 +231,6 @@ func (s *scope) newWholeRow(owner *scope, source *relation) *expression {
 	if source.presence == nil {
 		return row
 	}
-	s.recordInputs(owner.level, source.presence.inputs)
 	source.node.isPresenceUsed = true
 	return s.newCall("whole row", rowType, func(_ *frame, values []types.Value) (types.Value, error) {
 		if values[1].IsNull() {

@@ -42,6 +42,8 @@ type query struct {
 	// command is INSERT, UPDATE or DELETE, or empty for SELECT.
 	command      string
 	hasReturning bool
+	// identity is the expression.index of a subquery, which equal subqueries share, or nil.
+	identity *int
 	// estimate is set by estimateQuery.
 	estimate *estimate
 }
@@ -198,14 +200,12 @@ func findOutputColumn(q *query, node *ast.Node, clause string) int {
 func (s *scope) bindKey(q *query, node *ast.Node, clause, operation string) *expression {
 	if index := findOutputColumn(q, node, clause); index >= 0 {
 		q.columns[index].value = s.requireOrdered(q.columns[index].value, operation)
+		s.fixLiteralsOfKey(q.columns[index].value, false)
 		return q.columns[index].value
 	}
 	volatileCount := s.volatileCount
 	key := s.requireOrdered(s.inClause(s.clause, s.features|reusesSetCalls).bind(node), operation)
-	if s.volatileCount > volatileCount || slices.ContainsFunc(s.level.setCalls, func(call *setCall) bool { return key.inputs.contains(call.result.index) }) {
-		// The rows depend on whether key equals an output column, and so on the values of their literals.
-		s.template.fixAllLiterals()
-	}
+	s.fixLiteralsOfKey(key, s.volatileCount > volatileCount)
 	if key.isVolatile() {
 		candidates := slices.Concat(getValues(q.columns), getSortValues(q.order))
 		if index := slices.IndexFunc(candidates, key.isEqual); index >= 0 {
@@ -213,6 +213,14 @@ func (s *scope) bindKey(q *query, node *ast.Node, clause, operation string) *exp
 		}
 	}
 	return key
+}
+
+// fixLiteralsOfKey keeps the literals constant if key is volatile or set-returning. The rows then depend on whether other
+// expressions equal key, and so on the values of their literals.
+func (s *scope) fixLiteralsOfKey(key *expression, hasVolatilePart bool) {
+	if hasVolatilePart || key.isVolatile() || slices.ContainsFunc(s.level.setCalls, func(call *setCall) bool { return key.inputs.contains(call.result.index) }) {
+		s.template.fixAllLiterals()
+	}
 }
 
 // reuseGroupValues binds the output columns and HAVING again if they contain a volatile key of GROUP BY, so that they
@@ -342,7 +350,7 @@ func (s *scope) bindDistinct(q *query, nodes []*ast.Node) {
 func (s *scope) checkGrouping(q *query) {
 	var grouped slotSet
 	for _, key := range q.groupKeys {
-		if key.kind == slotKind || key.columnName != "" {
+		if key.kind == slotKind {
 			grouped = grouped.union(key.inputs)
 		}
 	}
@@ -352,6 +360,10 @@ func (s *scope) checkGrouping(q *query) {
 			ungrouped = ungrouped.subtract(leaf.provides)
 		}
 	})
+	// A column of a merged query can be any expression.
+	isUngroupedColumn := func(e *expression) bool {
+		return e.inputs.subtract(grouped).overlaps(ungrouped) && !slices.ContainsFunc(q.groupKeys, e.isEqual)
+	}
 	var checkExpression func(e *expression, columnName string)
 	checkExpression = func(e *expression, columnName string) {
 		if e == nil || slices.ContainsFunc(q.groupKeys, e.isEqual) {
@@ -363,7 +375,7 @@ func (s *scope) checkGrouping(q *query) {
 		switch {
 		case e.kind == slotKind && ungrouped.contains(e.index) && columnName != "":
 			panic(newFailure(sqlerr.GroupingError, `column "%s" must appear in the GROUP BY clause or be used in an aggregate function`, columnName))
-		case e.kind == subqueryKind && e.inputs.subtract(grouped).overlaps(ungrouped):
+		case e.kind == subqueryKind && slices.ContainsFunc(e.outerColumns, isUngroupedColumn):
 			panic(newFailure(sqlerr.GroupingError, "subquery uses ungrouped column from outer query"))
 		case e.kind == slotKind:
 			for _, argument := range s.level.derived[e.index] {

@@ -6,6 +6,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -44,7 +45,30 @@ func (s *scope) bindInnerQuery(link *ast.SubLink) *query {
 	}
 	q := s.bindSelect(link.Subselect.GetSelectStmt())
 	s.resolveColumnTypes(q)
+	if (s.features != 0 || s.clause == "aggregate function calls") && (!q.isVolatile || len(q.level.outerInputs) > 0) {
+		s.identifySubquery(link, q)
+	}
 	return q
+}
+
+type subqueryKey struct {
+	form ast.SubLinkType
+	text string
+}
+
+// identifySubquery gives q the identity of an earlier subquery of this level that has the same syntax.
+func (s *scope) identifySubquery(link *ast.SubLink, q *query) {
+	key := subqueryKey{link.SubLinkType, must(catalog.DeparseStatement(link.Subselect))}
+	s.addWork(len(key.text))
+	if earlier := s.level.subqueries[key]; earlier != nil && slices.Equal(earlier.level.outerInputs, q.level.outerInputs) {
+		q.identity = earlier.identity
+		s.template.fixLiteralsLike(key.text)
+		return
+	}
+	if s.level.subqueries == nil {
+		s.level.subqueries = map[subqueryKey]*query{}
+	}
+	q.identity, s.level.subqueries[key] = new(s.allocateSlots(1)), q
 }
 
 func getOnlyColumn(q *query) *expression {
@@ -69,6 +93,9 @@ func (c *compiler) addSubplan(q *query, needed slotSet, demand demand, consume s
 func (c *compiler) newSubquery(q *query, valueType *types.Type, evaluate evaluator) *expression {
 	e := newExpression(subqueryKind, "", valueType, evaluate)
 	e.index, e.inputs, e.isCostly, e.volatility = c.allocateSlots(1), q.level.outerInputs, true, builtin.Stable
+	if e.outerColumns = q.level.outerColumns; q.identity != nil {
+		e.index = *q.identity
+	}
 	if len(e.inputs) == 0 {
 		return c.cacheValue(e)
 	}

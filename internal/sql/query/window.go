@@ -72,16 +72,17 @@ func newFractionFunction(compute func(w *windowCursor) (numerator, denominator i
 func newShiftFunction(direction int) *windowFunction {
 	value := types.AnyCompatible
 	return newWindowFunction(value, func(w *windowCursor) (types.Value, error) {
-		arguments, offset := w.getArguments(w.current), types.NewInt(1)
-		if len(arguments) > 1 {
-			offset = arguments[1]
+		offset, err := types.NewInt(1), error(nil)
+		if len(w.arguments) > 1 {
+			offset, err = w.evaluateAt(w.current, w.arguments[1])
 		}
 		switch target := w.current + direction*int(offset.Int()); {
-		case offset.IsNull():
+		case err != nil || offset.IsNull():
+			return types.Null, err
 		case target >= w.start && target < w.end:
-			return w.getArguments(target)[0], nil
-		case len(arguments) > 2:
-			return arguments[2], nil
+			return w.evaluateAt(target, w.arguments[0])
+		case len(w.arguments) > 2:
+			return w.evaluateAt(w.current, w.arguments[2])
 		}
 		return types.Null, nil
 	}, []*types.Type{value}, []*types.Type{value, types.Int4}, []*types.Type{value, types.Int4, value})
@@ -97,10 +98,10 @@ var windowFunctions = map[string]*windowFunction{
 	"lag":          newShiftFunction(-1),
 	"lead":         newShiftFunction(1),
 	"first_value": newWindowFunction(types.AnyElement, func(w *windowCursor) (types.Value, error) {
-		return w.getFrameValue(w.frameStart), nil
+		return w.getFrameValue(w.frameStart)
 	}, []*types.Type{types.AnyElement}),
 	"last_value": newWindowFunction(types.AnyElement, func(w *windowCursor) (types.Value, error) {
-		return w.getFrameValue(w.frameEnd - 1), nil
+		return w.getFrameValue(w.frameEnd - 1)
 	}, []*types.Type{types.AnyElement}),
 	"nth_value": newWindowFunction(types.AnyElement, (*windowCursor).computeNthValue, []*types.Type{types.AnyElement, types.Int4}),
 }
@@ -194,8 +195,12 @@ type windowCursor struct {
 	*window
 	frame *frame
 	rows  *sortBuffer
-	// keyOffset is the index in a row of the keys, which the filter and the arguments follow.
+	// A row holds the values of saved, and from keyOffset those of the keys.
+	saved     slotSet
 	keyOffset int
+	// inputs holds the results of getAggregateInput, which it computes in scratch.
+	inputs  *rowBuffer
+	scratch slotSet
 	// shifts holds the signed offsets of a ROWS frame.
 	shifts [2]int
 
@@ -203,21 +208,43 @@ type windowCursor struct {
 	peerStart, peerEnd, peerGroupCount int
 	frameStart, frameEnd               int
 
-	// aggregator holds the rows from aggregatedStart to aggregatedEnd, and value is its result.
+	// aggregator holds the rows from aggregatedStart to aggregatedEnd, and value is its result, or the argument of ntile.
 	aggregator                     builtin.Aggregator
 	aggregatedStart, aggregatedEnd int
 	value                          types.Value
 }
 
-func (w *windowCursor) getArguments(index int) []types.Value {
-	return w.rows.getSorted(index)[w.keyOffset+len(w.keys)+1:]
+// evaluateAt evaluates e for the row at index. As in PostgreSQL, an argument is evaluated only where a result needs it.
+func (w *windowCursor) evaluateAt(index int, e *expression) (types.Value, error) {
+	w.frame.restoreSlots(w.saved, w.rows.getSorted(index))
+	return e.evaluate(w.frame)
 }
 
-func (w *windowCursor) getFrameValue(index int) types.Value {
+func (w *windowCursor) getFrameValue(index int) (types.Value, error) {
 	if index < w.frameStart || index >= w.frameEnd {
-		return types.Null
+		return types.Null, nil
 	}
-	return w.getArguments(index)[0]
+	return w.evaluateAt(index, w.arguments[0])
+}
+
+// getAggregateInput returns the filter and the arguments of the row at index, which it evaluates once. Frames only
+// advance, so a row that they have passed over is never needed.
+func (w *windowCursor) getAggregateInput(index int) (_ []types.Value, err error) {
+	for input := w.frame.getRange(w.scratch); err == nil && w.inputs.rowCount <= index; {
+		if clear(input); w.inputs.rowCount == index {
+			input[0], err = w.evaluateAt(index, w.filter)
+		}
+		for position := 0; err == nil && input[0].Bool() && position < len(w.arguments); position++ {
+			input[1+position], err = w.arguments[position].evaluate(w.frame)
+		}
+		if err == nil {
+			err = w.inputs.addRow(w.frame, input)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return w.inputs.getRow(index), nil
 }
 
 // findEnd returns the index of the first later row that differs from the current one in keys.
@@ -250,8 +277,13 @@ func (w *windowCursor) locate() {
 	}
 }
 
-func (w *windowCursor) computeTile() (types.Value, error) {
-	count := w.getArguments(w.start)[0]
+func (w *windowCursor) computeTile() (_ types.Value, err error) {
+	if w.current == w.start {
+		if w.value, err = w.evaluateAt(w.start, w.arguments[0]); err != nil {
+			return types.Null, err
+		}
+	}
+	count := w.value
 	if count.IsNull() {
 		return count, nil
 	}
@@ -268,14 +300,14 @@ func (w *windowCursor) computeTile() (types.Value, error) {
 }
 
 func (w *windowCursor) computeNthValue() (types.Value, error) {
-	position := w.getArguments(w.current)[1]
-	if position.IsNull() {
-		return position, nil
+	position, err := w.evaluateAt(w.current, w.arguments[1])
+	if err != nil || position.IsNull() {
+		return types.Null, err
 	}
 	if position.Int() <= 0 {
 		return types.Null, sqlerr.New(sqlerr.InvalidArgumentForNthValueFunction, "argument of nth_value must be greater than zero")
 	}
-	return w.getFrameValue(w.frameStart + int(position.Int()) - 1), nil
+	return w.getFrameValue(w.frameStart + int(position.Int()) - 1)
 }
 
 func (w *windowCursor) computeAggregate() (_ types.Value, err error) {
@@ -285,10 +317,14 @@ func (w *windowCursor) computeAggregate() (_ types.Value, err error) {
 		return w.value, nil
 	}
 	for ; w.aggregatedEnd < w.frameEnd; w.aggregatedEnd++ {
-		if isIncluded := w.rows.getSorted(w.aggregatedEnd)[w.keyOffset+len(w.keys)]; !isIncluded.Bool() {
+		input, err := w.getAggregateInput(w.aggregatedEnd)
+		if err != nil {
+			return types.Null, err
+		}
+		if isIncluded := input[0].Bool(); !isIncluded {
 			continue
 		}
-		if err := cmp.Or(w.accumulate(w.frame, w.aggregator, w.getArguments(w.aggregatedEnd)), w.frame.runtime.checkCancellation()); err != nil {
+		if err := cmp.Or(w.accumulate(w.frame, w.aggregator, input[1:]), w.frame.runtime.checkCancellation()); err != nil {
 			return types.Null, err
 		}
 	}
@@ -317,21 +353,23 @@ func (w *windowCursor) evaluateShifts() error {
 }
 
 func (c *compiler) planWindow(input *plan, w *window, needed slotSet) *plan {
-	saved, evaluators := input.provides.intersect(needed), getEvaluators(w.listExpressions())
+	saved, evaluators := input.provides.intersect(needed), getEvaluators(getSortValues(w.keys))
 	return newPlan("WindowAgg", input.provides.union(w.result.inputs), func(next step) step {
-		key := newState[sortBuffer](c)
+		key, inputs := newState[sortBuffer](c), newState[rowBuffer](c)
+		scratch := newSlotRange(c.allocateSlots(1+len(w.arguments)), 1+len(w.arguments))
 		run := c.build(input, func(f *frame) error { return key.get(f).addSlots(f, saved, evaluators...) })
 		return func(f *frame) (err error) {
-			cursor := &windowCursor{window: w, frame: f, rows: key.get(f), keyOffset: len(saved)}
+			cursor := &windowCursor{window: w, frame: f, rows: key.get(f), saved: saved, keyOffset: len(saved), inputs: inputs.get(f), scratch: scratch}
 			cursor.rows.reset(f)
+			cursor.inputs.reset(f)
 			if err = run(f); err == nil {
 				err = cursor.evaluateShifts()
 			}
 			cursor.rows.sort(f, w.keys, len(saved))
 			for ; err == nil && cursor.current < cursor.rows.rowCount; cursor.current++ {
 				cursor.locate()
-				f.restoreSlots(saved, cursor.rows.getSorted(cursor.current))
 				if f.slots[w.result.index], err = w.compute(cursor); err == nil {
+					f.restoreSlots(saved, cursor.rows.getSorted(cursor.current))
 					err = f.emit(next)
 				}
 			}

@@ -18,24 +18,14 @@ type commonTable struct {
 	query          *query
 	fields         []types.Field
 	referenceCount int
+	// isInlined is set once a reference has merged query. Any further one binds it again.
+	isInlined bool
 	// work is set while the recursive term is being bound.
 	work *workTable
 
-	// key and fill materialize the rows.
-	key  stateKey[materializedRows]
-	fill step
-}
-
-type materializedRows struct {
-	rowBuffer
-	isFilled bool
-	// err is that with which the query ended. Every later reader gets it.
-	err error
-}
-
-func (m *materializedRows) reset(f *frame) {
-	m.rowBuffer.reset(f)
-	m.isFilled, m.err = false, nil
+	// run adds the rows of query to those at key.
+	key stateKey[materializedRows]
+	run step
 }
 
 // workTable holds the rows of the previous iteration of a recursive query.
@@ -81,7 +71,7 @@ func (s *scope) bindWith(clause *ast.WithClause, q *query) {
 		s.resolveColumnTypes(cte.query)
 		cte.setFields(cte.query)
 		if cte.query.command != "" {
-			s.finalizers = append(s.finalizers, s.getFiller(cte))
+			s.finalizers = append(s.finalizers, s.planMaterialization(cte, false).fill)
 		}
 		if len(cte.query.level.outerInputs) > 0 {
 			q.ctes = append(q.ctes, cte)
@@ -104,29 +94,6 @@ func (s *scope) findCommonTable(name string) *commonTable {
 	return nil
 }
 
-// getFiller returns the step that materializes cte unless it is already.
-func (c *compiler) getFiller(cte *commonTable) step {
-	if cte.fill == nil {
-		values := getValues(cte.query.columns)
-		evaluators := getEvaluators(values)
-		run := c.addSubplan(cte.query, getInputs(values...), nil, func(f *frame) error {
-			if len(evaluators) == 0 && cte.query.command != "" {
-				return nil
-			}
-			return cte.key.get(f).addSlots(f, nil, evaluators...)
-		})
-		cte.fill = func(f *frame) error {
-			rows := cte.key.get(f)
-			if !rows.isFilled {
-				rows.isFilled = true
-				rows.err = run(f)
-			}
-			return rows.err
-		}
-	}
-	return cte.fill
-}
-
 // bindCommonTableReference inlines a simple query, streams one that is read once, and materializes any other.
 func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *relation {
 	name, q := cte.syntax.Ctename, cte.query
@@ -141,7 +108,11 @@ func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *rel
 	s.recordInputs(cte.owner.level, q.level.outerInputs)
 	isForced := q.isVolatile || cte.syntax.Ctematerialized == ast.CTEMaterialize_CTEMaterializeAlways
 	if statement := cte.syntax.Ctequery.GetSelectStmt(); !isForced && q.isSimple() && statement.Larg == nil && len(q.level.outerInputs) == 0 {
-		result := s.newSubqueryRelation(cte.owner.bindSelect(statement), isNullable)
+		if cte.isInlined {
+			q = cte.owner.bindSelect(statement)
+		}
+		cte.isInlined = true
+		result := s.newSubqueryRelation(q, isNullable)
 		result.columns = renameColumns(result.columns, cte.syntax.Aliascolnames, "WITH query", name)
 		result.node.isUnlockable = true
 		return result
@@ -153,14 +124,13 @@ func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *rel
 		if cte.referenceCount == 1 && !isForced {
 			return s.planSubqueryScan(q, columns, request)
 		}
-		fill := s.getFiller(cte)
+		demand := request.getUnorderedDemand()
+		if q.command != "" {
+			demand = nil
+		}
+		s.planMaterialization(cte, demand != nil)
 		return newPlan("CTE Scan on "+name, slots, func(next step) step {
-			return func(f *frame) error {
-				if err := fill(f); err != nil {
-					return err
-				}
-				return cte.key.get(f).emitRows(f, slots, next)
-			}
+			return func(f *frame) error { return cte.emitRows(f, slots, demand, next) }
 		})
 	}
 	return &relation{columns: columns, node: node}

@@ -95,6 +95,8 @@ func (h *Histogram) EstimateRows(spans []keys.Span, prefixLength int, isBounded 
 func (b *Bucket) estimateRows(span keys.Span, prefixLength int, isBounded bool) float64 {
 	rowCount := b.Counts.GetRowCount()
 	switch {
+	case span.IsEmpty() || bytes.Compare(b.Last, span.Start) < 0: // Formats up to 3 can store truncated bounds out of order.
+		return 0
 	case span.Contains(b.First) && span.Contains(b.Last):
 		return rowCount
 	case !isBounded:

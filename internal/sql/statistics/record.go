@@ -183,10 +183,16 @@ func (t *Table) analyze(ctx context.Context, txn kv.Txn) error {
 		return err
 	}
 	t.publish(sampled)
-	return t.updateRecord(ctx, func(stored *record) bool {
+	err = t.updateRecord(ctx, func(stored *record) bool {
 		*stored = sampled
 		return true
 	})
+	// A transaction that has dropped the table's storage holds the record, even after a rollback to a savepoint. That can
+	// be txn itself. Other nodes then keep the stored sample until it expires.
+	if errors.Is(err, kv.ErrLockUnavailable) {
+		return nil
+	}
+	return err
 }
 
 // sample reads the table in txn or, if that is nil, each run in a transaction of its own.

@@ -55,7 +55,7 @@ func sampleIndex(read readRun, span keys.Span) (*Histogram, error) {
 	addBucket := func(first, last []byte, counts Counts) {
 		histogram.Total.add(counts, 1)
 		if counts[0] > 0 {
-			histogram.Buckets = append(histogram.Buckets, Bucket{truncateKey(first), truncateKey(last), counts})
+			histogram.Buckets = append(histogram.Buckets, Bucket{first, last, counts})
 			if !startsWithNull(first) && !startsWithNull(last) {
 				histogram.NotNullCount += counts.GetRowCount()
 			}
@@ -82,6 +82,9 @@ func sampleIndex(read readRun, span keys.Span) (*Histogram, error) {
 	}
 	histogram.MeanEntryBytes = s.byteCount / s.entryCount
 	slices.SortStableFunc(histogram.Buckets, func(a, b Bucket) int { return bytes.Compare(a.First, b.First) })
+	for index, bucket := range histogram.Buckets {
+		histogram.Buckets[index] = Bucket{truncateKey(bucket.First), truncateKey(bucket.Last), bucket.Counts}
+	}
 	return histogram, s.err
 }
 
@@ -119,6 +122,9 @@ func (s *sampler) splitGap(g gap) (buckets []Bucket, remaining []gap) {
 	offset := getCommonLength(g.before, g.after)
 	// One byte decides, so that a tag or a digit is never divided among ranges of very different densities.
 	midpoint := append(slices.Clip(g.before[:offset]), byte((readWord(g.before, offset)>>56+uint64(g.after[offset])+1)/2))
+	for len(midpoint) < keys.PrefixLength { // The keys are in different groups, and a bound needs a whole one.
+		midpoint = append(midpoint, 0)
+	}
 	inside := keys.Span{Start: keys.Next(g.before), End: g.after}
 	lower, hasLower := s.readKeys(inside.Intersect(keys.Span{End: midpoint}), true, s.runLength)
 	upper, hasUpper := s.readKeys(inside.Intersect(keys.Span{Start: midpoint, End: g.after}), false, s.runLength)

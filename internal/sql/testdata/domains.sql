@@ -34,3 +34,48 @@ SELECT get_currency('DOLLAR')::text
     error 22001
 SELECT format_currency('DOLLAR')
     error 22001
+
+-- Domains in the fields of rows
+CREATE DOMAIN positive_count AS int NOT NULL CHECK (VALUE > 0)
+    CREATE DOMAIN
+CREATE TABLE lines (section int, quantity positive_count)
+    CREATE TABLE
+INSERT INTO lines VALUES (1, 1)
+    INSERT 0 1
+SELECT quantity::int FROM jsonb_to_recordset('[{"quantity": -500}]') AS line (quantity positive_count)
+    error 23514
+SELECT quantity::int FROM jsonb_to_recordset('[{"quantity": 5}]') AS line (quantity positive_count)
+    SELECT 1: quantity integer
+    5
+SELECT quantity::int FROM jsonb_to_record('{}') AS line (quantity positive_count)
+    error 23502
+SELECT line::text FROM jsonb_to_record('{"line": "(1,0)"}') AS cart (line lines)
+    error 23514
+SELECT jsonb_populate_record(NULL::lines, '{"quantity": -1}')
+    error 23514
+SELECT ROW(1, -1)::lines
+    error 23514
+SELECT ROW(1, 2)::lines, '(1,2)'::lines, NULL::lines, ARRAY[NULL, ROW(1, 2)]::lines[]
+    SELECT 1: row user-defined, lines user-defined, lines user-defined, array user-defined
+    (1,2)|(1,2)|null|{NULL,"(1,2)"}
+SELECT '(1,-1)'::lines
+    error 23514
+SELECT '{"(1,1)","(1,)"}'::lines[]
+    error 23502
+SELECT $1::lines <<< (1,-1)
+    error 23514
+DO 'DECLARE line lines; BEGIN SELECT 1, -1 INTO line; END'
+    error 23514
+DO 'DECLARE line lines; BEGIN SELECT 1 INTO line; END'
+    error 23502
+DO 'DECLARE line lines; BEGIN SELECT * FROM lines WHERE false INTO line; END'
+    DO
+DO 'DECLARE line lines; BEGIN line := ROW(1, -1); END'
+    error 23514
+DO $$DECLARE line lines; BEGIN line := text '(1,-1)'; END$$
+    error 23514
+DO 'DECLARE quantity positive_count; BEGIN END'
+    error 23502
+SELECT pg_typeof(coalesce(quantity, section))::text, pg_typeof(coalesce(quantity, quantity))::text, pg_typeof(nullif(quantity, 1))::text FROM lines
+    SELECT 1: pg_typeof text, pg_typeof text, pg_typeof text
+    integer|positive_count|integer

@@ -41,3 +41,155 @@ UPDATE orders SET status = 'new' WHERE (status, id) IN (('new', 100000), ('new',
     UPDATE 2
 DELETE FROM orders WHERE (status, id) IN (SELECT status, id FROM requests)
     DELETE 6
+
+-- WITH queries run as far as their readers need.
+CREATE SEQUENCE calls
+    CREATE SEQUENCE
+WITH c AS (SELECT nextval('calls') FROM generate_series(1, 20)) SELECT * FROM c LIMIT 2
+    SELECT 2: nextval bigint
+    1
+    2
+WITH c AS (SELECT nextval('calls') AS n FROM generate_series(1, 20)) SELECT (SELECT n FROM c LIMIT 1), EXISTS (SELECT FROM c WHERE n = 5), (SELECT n FROM c LIMIT 1)
+    SELECT 1: n bigint, exists boolean, n bigint
+    3|t|3
+WITH c AS (SELECT nextval('calls') AS n FROM generate_series(1, 3)) SELECT n, (SELECT sum(n) FROM c) FROM c LIMIT 2
+    SELECT 2: n bigint, sum numeric
+    6|21
+    7|21
+SELECT (WITH c AS (SELECT nextval('calls') + id AS n FROM generate_series(1, 20)) SELECT n FROM c LIMIT 1) FROM sales
+    SELECT 3: n bigint
+    10
+    12
+    14
+WITH RECURSIVE c (n) AS (SELECT nextval('calls') UNION ALL SELECT nextval('calls') FROM c) SELECT n FROM c WHERE n % 7 = 0 LIMIT 1
+    SELECT 1: n bigint
+    14
+WITH RECURSIVE c (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM c) (SELECT n FROM c LIMIT 2) UNION ALL (SELECT n FROM c LIMIT 3)
+    SELECT 5: n integer
+    1
+    1
+    2
+    2
+    3
+WITH c AS MATERIALIZED (SELECT 6 / (3 - g) FROM generate_series(1, 3) g) TABLE c LIMIT 2
+    SELECT 2: ?column? integer
+    3
+    6
+WITH c AS MATERIALIZED (SELECT 6 / (3 - g) FROM generate_series(1, 3) g) TABLE c LIMIT 3
+    error 22012
+SELECT currval('calls')
+    SELECT 1: currval bigint
+    14
+
+-- Long chains of merged queries
+CREATE FUNCTION run_query(text) RETURNS bigint LANGUAGE plpgsql AS 'DECLARE result bigint; BEGIN EXECUTE $1 INTO result; RETURN result; END'
+    CREATE FUNCTION
+SELECT run_query('WITH c0 AS (SELECT id FROM sales)' || string_agg(format(', c%s AS (SELECT id FROM c%s JOIN sales USING (id))', g, g - 1), '') || ' SELECT sum(id) FROM c60') FROM generate_series(1, 60) g
+    SELECT 1: run_query bigint
+    6
+SELECT run_query(repeat('WITH c AS (', 15) || 'SELECT 1' || repeat(') TABLE c', 15))
+    SELECT 1: run_query bigint
+    1
+
+-- Keys of GROUP BY, ORDER BY and DISTINCT
+CREATE TABLE shows (id int PRIMARY KEY, tags text)
+    CREATE TABLE
+INSERT INTO shows VALUES (1, 'a,b'), (2, 'c,d')
+    INSERT 0 2
+SELECT unnest(string_to_array(tags, ',')), upper(unnest(string_to_array(tags, ','))) FROM shows GROUP BY id, 1
+    SELECT 4: unnest text, upper text
+    a|A
+    b|B
+    c|C
+    d|D
+SELECT bool_and(low + 1 = high) FROM (SELECT floor(random() * 1000) AS low, floor(random() * 1000) + 1 AS high FROM generate_series(1, 9) GROUP BY low) s
+    SELECT 1: bool_and boolean
+    t
+SELECT half, quantity FROM (SELECT id / 2 AS half, quantity FROM sales) s GROUP BY half
+    error 42803
+SELECT (SELECT s.id) FROM (SELECT id / 2 AS half, id FROM sales) s GROUP BY half
+    error 42803
+SELECT (SELECT half + 1), count(*) FROM (SELECT id / 2 AS half FROM sales) s GROUP BY half
+    SELECT 2: ?column? integer, count bigint
+    1|1
+    2|2
+SELECT (SELECT shows::text) FROM shows GROUP BY shows
+    SELECT 2: shows text
+    (1,"a,b")
+    (2,"c,d")
+SELECT (SELECT tags FROM shows WHERE id = sales.id % 2 + 1), count(*) FROM sales GROUP BY (SELECT tags FROM shows WHERE id = sales.id % 2 + 1) HAVING (SELECT tags FROM shows WHERE id = sales.id % 2 + 1) > ''
+    SELECT 2: tags text, count bigint
+    a,b|1
+    c,d|2
+SELECT (SELECT tags FROM shows WHERE id = sales.id % 3 + 1), count(*) FROM sales GROUP BY (SELECT tags FROM shows WHERE id = sales.id % 2 + 1) HAVING (SELECT tags FROM shows WHERE id = sales.id % 2 + 1) > ''
+    error 42803
+SELECT DISTINCT id IN (SELECT id FROM shows) FROM sales ORDER BY id IN (SELECT id FROM shows)
+    SELECT 2: ?column? boolean
+    f
+    t
+SELECT array_agg(DISTINCT (SELECT quantity % 2) ORDER BY (SELECT quantity % 2)), sum((SELECT quantity + 1)), sum((SELECT quantity + 1)) FROM sales
+    SELECT 1: array_agg integer[], sum bigint, sum bigint
+    {-1,0,1}|13|13
+SELECT array_agg(DISTINCT (SELECT quantity % 2) ORDER BY (SELECT quantity % 2)), sum((SELECT quantity + 1)), sum((SELECT quantity + 2)) FROM sales
+    SELECT 1: array_agg integer[], sum bigint, sum bigint
+    {-1,0,1}|13|16
+
+-- Data changes
+MERGE INTO shows USING (VALUES (1), (3)) v (id) ON shows.id = v.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (v.id) RETURNING (SELECT lower(merge_action()))
+    MERGE 2: lower text
+    delete
+    insert
+CREATE TABLE tickets (serial bigint DEFAULT currval('calls'), code text, id bigint PRIMARY KEY)
+    CREATE TABLE
+INSERT INTO tickets (id, code) SELECT nextval('calls'), 'T-' || currval('calls') FROM shows RETURNING *
+    INSERT 0 2: serial bigint, code text, id bigint
+    15|T-15|15
+    16|T-16|16
+INSERT INTO tickets (id, code) VALUES (nextval('calls'), 'T-' || currval('calls')), (nextval('calls'), 'T-' || currval('calls')) RETURNING *
+    INSERT 0 2: serial bigint, code text, id bigint
+    17|T-17|17
+    18|T-18|18
+INSERT INTO tickets (id, code) VALUES (nextval('calls'), 'T-' || currval('calls')) RETURNING *
+    INSERT 0 1: serial bigint, code text, id bigint
+    18|T-18|19
+WITH added AS (INSERT INTO shows VALUES (7, 'a') RETURNING id) INSERT INTO shows SELECT id FROM added ON CONFLICT (id) DO UPDATE SET tags = 'b'
+    error 21000
+WITH moved AS (UPDATE shows SET id = 8 WHERE id = 2 RETURNING id) INSERT INTO shows SELECT id FROM moved ON CONFLICT (id) DO UPDATE SET tags = 'b'
+    error 21000
+
+-- Window functions evaluate only the arguments that they need.
+SELECT id, sum(60 / (id - 2)) FILTER (WHERE id <> 2) OVER (ORDER BY id), lead(6 / (id - 1)) OVER (ORDER BY id), lag(6 / (3 - id), 1, 6 / (id - 2)) OVER (ORDER BY id), first_value(6 / (id - 2)) OVER (ORDER BY id) FROM sales
+    SELECT 3: id integer, sum bigint, lead integer, lag integer, first_value integer
+    1|-60|6|-6|-6
+    2|-60|3|3|-6
+    3|0|null|6|-6
+SELECT id, sum(6 / (id - 1)) OVER (ORDER BY id ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING), max(nextval('calls')) FILTER (WHERE id = 2) OVER () FROM sales
+    SELECT 3: id integer, sum bigint, max bigint
+    1|9|20
+    2|3|20
+    3|null|20
+
+-- Rows
+SELECT json_agg(fee), min((fee).amount::text) FROM jsonb_each('{"service": 3}') AS fee (kind, amount)
+    SELECT 1: json_agg json, min text
+    [{"kind":"service","amount":3}]|3
+SELECT ROW(1, NULL)::shows = ROW(1, NULL)::shows, ROW(1, NULL::text) = ROW(1, NULL)::shows, ROW(1, ROW(2, NULL::int)) = ROW(1, ROW(2, NULL::int)), ROW(1, NULL::int) = ROW(1, NULL::int)
+    SELECT 1: ?column? boolean, ?column? boolean, ?column? boolean, ?column? boolean
+    t|t|t|null
+
+-- Rare expressions
+SELECT NULL + 1 / 0
+    error 22012
+SELECT NULL + 1 / (id - id) FROM shows
+    SELECT 2: ?column? integer
+    null
+    null
+SELECT nullif(date '2027-01-01', timestamptz '2027-01-02'), nullif(date '2027-01-01', timestamp '2027-01-01'), nullif(1::int2, 2::int8), nullif(1::real, 2::float8)
+    SELECT 1: nullif date, nullif date, nullif smallint, nullif real
+    2027-01-01|null|1|1
+SELECT interval 'P1.2M', interval '1.2 months'
+    SELECT 1: interval interval, interval interval
+    1 mon 5 days 24:00:00|1 mon 6 days
+SELECT regexp_replace('1A', '[^a]{1,1}?[[:alpha:]]*', '_', 'g'), regexp_replace('1A', '[^a]{1}?[[:alpha:]]*', '_', 'g'), regexp_replace('abbcc', 'ab+?c+', '_')
+    SELECT 1: regexp_replace text, regexp_replace text, regexp_replace text
+    __|_|_c

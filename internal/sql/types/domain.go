@@ -1,5 +1,7 @@
 package types
 
+import "slices"
+
 // NewDomainType returns base marked as the domain with oid.
 func NewDomainType(oid OID, base *Type) *Type {
 	domain := *base
@@ -14,6 +16,14 @@ func NewDomainType(oid OID, base *Type) *Type {
 
 // HasDomain reports whether t is a domain or an array of one.
 func (t *Type) HasDomain() bool { return t.Domain != 0 || t.Element != nil && t.Element.Domain != 0 }
+
+// HasDomainField reports whether t is a row, or an array of rows, with a domain in a field at any depth.
+func (t *Type) HasDomainField() bool {
+	if t.Element != nil {
+		t = t.Element
+	}
+	return slices.ContainsFunc(t.Fields, func(field Field) bool { return field.Type.HasDomain() || field.Type.HasDomainField() })
+}
 
 // GetDeclaredOID returns the OID that t has in the catalog, which differs from t.OID if HasDomain.
 func (t *Type) GetDeclaredOID() OID {

@@ -68,6 +68,7 @@ func (u TimeUnit) GetSize() Duration { return timeUnits[u].size }
 
 // intervalParser sums the fields of an interval.
 type intervalParser struct {
+	isISO8601                  bool
 	fields                     timeFields
 	months, days, microseconds int64
 }
@@ -188,6 +189,10 @@ func (p *intervalParser) addAmount(text string, unit TimeUnit) error {
 		return errFieldOverflow
 	}
 	fraction, _ := strconv.ParseFloat("0."+fractionText, 64)
+	if p.isISO8601 { // PostgreSQL reads the whole number as a float there, which rounds differently.
+		number, _ := strconv.ParseFloat(unsigned, 64)
+		fraction = number - float64(whole)
+	}
 	if isNegative {
 		whole, fraction = -whole, -fraction
 	}
@@ -223,6 +228,7 @@ var (
 
 // parseISO8601 reads P1Y2M3DT4H5M6S or P0001-02-03T04:05:06.
 func (p *intervalParser) parseISO8601(text string) error {
+	p.isISO8601 = true
 	text = iso8601AlternativeDate.ReplaceAllString(text, "P0${1}${4}Y0${2}${5}M0${3}${6}D${7}")
 	text = iso8601AlternativeTime.ReplaceAllString(text, "T0${1}${4}H0${2}${5}M0${3}${6}S")[1:]
 	if text == "" {

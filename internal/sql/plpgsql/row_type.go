@@ -1,0 +1,85 @@
+package plpgsql
+
+import (
+	"cmp"
+	"slices"
+
+	"spate/internal/sql/types"
+)
+
+// A body can alter the table whose row type a variable has. The variable then follows the table.
+
+// hasRowType reports whether v holds a row of a table or view, or an array of them.
+func (v *variable) hasRowType() bool {
+	return cmp.Or(v.valueType.Element, v.valueType).Category == types.CategoryComposite
+}
+
+// getDeclaredType returns the present form of the type with which v was declared.
+func (v *variable) getDeclaredType(f *frame) *types.Type {
+	if f.alteredTypes == nil {
+		return v.valueType
+	}
+	return cmp.Or(f.alteredTypes[v], v.valueType)
+}
+
+// refreshRowTypes converts the variables whose row types have changed.
+func (f *frame) refreshRowTypes() error {
+	for _, v := range f.routine.rowVariables {
+		earlier := v.getDeclaredType(f)
+		current, err := f.host.GetCurrentType(earlier)
+		if err != nil {
+			return err
+		}
+		if haveEqualFields(earlier, current) && haveEqualColumns(earlier, current) {
+			continue
+		}
+		converted, err := f.convertAlteredRows(f.variables[v.slot], current)
+		if err != nil {
+			return err
+		}
+		if f.alteredTypes == nil {
+			f.alteredTypes = map[*variable]*types.Type{}
+		}
+		f.variables[v.slot], f.alteredTypes[v] = converted, current
+	}
+	return nil
+}
+
+func haveEqualColumns(a, b *types.Type) bool {
+	return a == b || slices.EqualFunc(cmp.Or(a.Element, a).Fields, cmp.Or(b.Element, b).Fields, isSameColumn)
+}
+
+func isSameColumn(a, b types.Field) bool {
+	return a.OriginColumn == b.OriginColumn && (a.OriginColumn != 0 || a.Name == b.Name)
+}
+
+// convertAlteredRows converts a row, or an array of rows, to another version of its type. An added column is NULL.
+func (f *frame) convertAlteredRows(value types.Value, target *types.Type) (_ types.Value, err error) {
+	if value.IsNull() {
+		return value, nil
+	}
+	if target.Element != nil {
+		return value.Array().MapElements(func(element types.Value) (types.Value, error) { return f.convertAlteredRows(element, target.Element) })
+	}
+	record, fields := value.Record(), make([]types.Value, len(target.Fields))
+	for index, field := range target.Fields {
+		source := slices.IndexFunc(record.Type.Fields, func(earlier types.Field) bool { return isSameColumn(earlier, field) })
+		if source < 0 {
+			continue
+		}
+		if fields[index], err = new(castCache).convert(f, record.Fields[source], record.Type.Fields[source].Type, field.Type); err != nil {
+			return types.Null, err
+		}
+	}
+	return types.NewRecord(target, fields), nil
+}
+
+// getOutputArgument returns the variable at slot in the type that the caller expects.
+func (f *frame) getOutputArgument(slot int) (types.Value, error) {
+	for v := range f.alteredTypes {
+		if v.slot == slot {
+			return f.convertAlteredRows(f.variables[slot], v.valueType)
+		}
+	}
+	return f.variables[slot], nil
+}
