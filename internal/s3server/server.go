@@ -216,7 +216,9 @@ func (s *Server) superviseNode(ctx context.Context) error {
 			err = node.Err()
 			options.TrustDisk = false
 		}
-		if ctx.Err() == nil {
+		if errors.Is(err, replica.ErrSuperseded) {
+			options.Logger.Warn("repeating recovery", "cause", err)
+		} else if ctx.Err() == nil {
 			options.Logger.Error("the storage node failed; recovering from its disk", "error", err)
 		}
 		if !ctxtime.Sleep(ctx, reopenDelay) {

@@ -84,6 +84,9 @@ func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
 		return nil, err
 	}
 	config.Directory = datadir.Directory(directory)
+	if err := checkStoreIsLocal(config.Directory); err != nil {
+		return nil, err
+	}
 	c := &Cluster{config: config, logger: slog.Default()}
 	if err := c.lockDirectory(); err != nil {
 		return nil, err
@@ -216,10 +219,10 @@ func (c *Cluster) startStorage(ctx context.Context, addresses []string) (datadir
 	case !isNew && store.URL != recorded.URL:
 		return store, fmt.Errorf("%s belongs to the cluster in %s; use another --data-dir for %s", directory, recorded.URL, store.URL)
 	}
-	if store.URL == "" || store.IsBuiltInStore && store.URL == builtInStoreURL {
+	if isOwnStore(store) {
 		store = datadir.Store{URL: builtInStoreURL, IsBuiltInStore: true}
 		for index, address := range addresses[:storageNodeCount] {
-			replicaDirectory := directory.Join("storage", strconv.Itoa(index))
+			replicaDirectory := directory.Join(storageDirectory, strconv.Itoa(index))
 			p := c.startProcess(fmt.Sprintf("storage-%d", index), admin.RoleStorage, slices.Concat(c.config.StorageArguments, []string{
 				"--index", strconv.Itoa(index), "--listen", address, "--peers", strings.Join(addresses[storageNodeCount:], ","), "--replica-dir", replicaDirectory,
 			})...)

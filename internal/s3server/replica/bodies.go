@@ -15,6 +15,9 @@ import (
 // transferChunkSize is the number of body bytes that one read or copy handles. It is a multiple of disk.BlockSize.
 const transferChunkSize = 1 << 20
 
+// maxDiskReadCount bounds the threads that a hung disk can block.
+const maxDiskReadCount = 1024
+
 func isUploadExpired(uploadEpoch, epoch uint64) bool { return epoch > uploadEpoch+1 }
 
 // getFileName ends in a random suffix, because an upload and a repair may store one body at once.
@@ -73,9 +76,9 @@ func (s *shard) removeExpiredUploads() {
 // It returns the epoch under which this replica keeps the file while no object refers to it.
 func (s *shard) storeFile(object Object, readChunk func(encodedOffset, encodedLength int64) ([]byte, error)) (uploadEpoch uint64, err error) {
 	n := s.node
-	var isFull bool
+	var isFull, isHung bool
 	isRunning := n.update(func() {
-		uploadEpoch, isFull = s.epoch, n.isFull
+		uploadEpoch, isFull, isHung = s.epoch, n.isFull, n.isDiskHung()
 		s.transfers[object.id]++
 		n.goroutines.Add(1) // Close must not release the directory during the write.
 	})
@@ -90,6 +93,9 @@ func (s *shard) storeFile(object Object, readChunk func(encodedOffset, encodedLe
 	})
 	if isFull {
 		return 0, ErrDiskFull
+	}
+	if isHung {
+		return 0, ErrUnavailable
 	}
 	name := getFileName(s.index, uploadEpoch, object.id)
 	err = n.bodyDirectory.WriteFile(name, func(file io.Writer) error {
@@ -150,6 +156,10 @@ func (s *shard) readLocalBlocks(object Object, encodedOffset, encodedLength int6
 	// A snapshot can make a body live before the journal has written it. Reading it then would look like damage.
 	if address == (bodyAddress{}) || n.journal.IsQueued(address.location) {
 		return nil, ErrBodyUnavailable
+	}
+	defer n.diskReadCount.Add(-1)
+	if n.diskReadCount.Add(1) > maxDiskReadCount {
+		return nil, ErrUnavailable
 	}
 	encoded := make([]byte, encodedLength)
 	var err error

@@ -72,6 +72,9 @@ func (s *shard) tick() {
 		s.failProposals(ErrUnavailable, math.MaxUint64)
 		s.failReads()
 	}
+	if !s.hasQuorum() {
+		s.lag = lag{}
+	}
 	neededIndex := s.applied.index
 	if s.isLeader() {
 		neededIndex = min(neededIndex, s.tickLeader())

@@ -22,6 +22,11 @@ const (
 	// leaderlessTimeout bounds the wait for a leader.
 	leaderlessTimeout  = time.Second
 	leaderPollInterval = 4 * time.Millisecond
+	// relayTicks is the silence of a replica after which it may be the leader behind a cut link: a dead one has been replaced by then.
+	relayTicks     = raftElectionTicks
+	readHedgeDelay = 200 * time.Millisecond
+	// minThirdUploadTimeout is the least time that the slowest replica gets after the majority has a body.
+	minThirdUploadTimeout = time.Second
 
 	// MaxReadSize is the longest range that ReadBody accepts.
 	MaxReadSize = transferChunkSize
@@ -59,7 +64,8 @@ func (n *Node) Put(ctx context.Context, delay *Delay, name string, data []byte, 
 	return n.executeOnLeader(ctx, shardIndex, op, delay).err
 }
 
-// uploadToMajority returns when two replicas have synced the body. The third upload continues.
+// uploadToMajority returns when two replicas have synced the body. The third upload gets as long again,
+// so that one slow disk cannot hold the memory for bodies. If that is not enough, its replica fetches the body later.
 func (n *Node) uploadToMajority(ctx context.Context, shardIndex int, object Object, encoded []byte, release func()) (uint64, error) {
 	type outcome struct {
 		uploadEpoch uint64
@@ -72,7 +78,7 @@ func (n *Node) uploadToMajority(ctx context.Context, shardIndex int, object Obje
 		release()
 		return 0, ErrDiskFull
 	}
-	outcomes := make(chan outcome, replicaCount)
+	start, outcomes := time.Now(), make(chan outcome, replicaCount)
 	uploadCtx, cancel := context.WithTimeout(n.ctx, bulkTransferTimeout)
 	cancelWithRequest := context.AfterFunc(ctx, cancel)
 	defer cancelWithRequest()
@@ -96,6 +102,7 @@ func (n *Node) uploadToMajority(ctx context.Context, shardIndex int, object Obje
 			failure = ErrDiskFull
 		case next.err == nil:
 			if epochs = append(epochs, next.uploadEpoch); len(epochs) > replicaCount/2 {
+				time.AfterFunc(max(time.Since(start), minThirdUploadTimeout), cancel)
 				return slices.Min(epochs), nil
 			}
 		}
@@ -121,18 +128,49 @@ func (n *Node) ReadBody(ctx context.Context, object Object, offset, length int64
 	if length == 0 {
 		return nil, nil
 	}
-	shardIndex := n.getShardIndex(object.Name)
 	encodedOffset, encodedLength := disk.GetEncodedRange(object.Size, offset, length)
-	s := n.shards[shardIndex]
-	if s != nil {
-		encoded, err = s.readLocalBlocks(object, encodedOffset, encodedLength)
-	}
-	if s == nil || err != nil {
-		if encoded, err = n.readRemoteBlocks(ctx, shardIndex, object, encodedOffset, encodedLength); err != nil {
-			return nil, err
-		}
+	if encoded, err = n.readBlocks(ctx, n.getShardIndex(object.Name), object, encodedOffset, encodedLength); err != nil {
+		return nil, err
 	}
 	return disk.DecodeRange(encoded, offset, length), nil
+}
+
+// readBlocks returns verified encoded blocks from the first replica that supplies them. It begins with this node, and
+// adds a replica after each failure and each readHedgeDelay, because a read from a hung disk cannot be cancelled.
+func (n *Node) readBlocks(ctx context.Context, shardIndex int, object Object, encodedOffset, encodedLength int64) ([]byte, error) {
+	type outcome struct {
+		encoded []byte
+		err     error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replicas, outcomes := n.getReplicas(shardIndex), make(chan outcome, replicaCount)
+	firstRank := max(slices.Index(replicas[:], n.options.NodeIndex), 0)
+	for startedCount, failedCount := 0, 0; failedCount < replicaCount; {
+		if startedCount < replicaCount {
+			go func(nodeIndex int) {
+				var read outcome
+				if nodeIndex == n.options.NodeIndex {
+					read.encoded, read.err = n.shards[shardIndex].readLocalBlocks(object, encodedOffset, encodedLength)
+				} else {
+					read.encoded, read.err = n.readRemoteBlocks(ctx, nodeIndex, shardIndex, object, encodedOffset, encodedLength)
+				}
+				outcomes <- read
+			}(replicas[(firstRank+startedCount)%replicaCount])
+			startedCount++
+		}
+		select {
+		case read := <-outcomes:
+			if read.err == nil {
+				return read.encoded, nil
+			}
+			failedCount++
+		case <-time.After(readHedgeDelay):
+		case <-ctx.Done():
+			return nil, ErrUnavailable
+		}
+	}
+	return nil, ErrBodyUnavailable
 }
 
 // Delete removes objects, atomically within each shard.
@@ -188,9 +226,15 @@ func (n *Node) executeOnLeader(ctx context.Context, shardIndex int, op *operatio
 			delay.Wait()
 			hint := &n.leaderHints[shardIndex]
 			rank := hint.Load()
-			answer = n.forwardOperation(ctx, n.getReplicas(shardIndex)[rank], shardIndex, op)
+			answer = n.forwardOperation(ctx, n.getReplicas(shardIndex)[rank], shardIndex, pathExecute, op)
 			if errors.Is(answer.err, errNotLeader) {
 				hint.CompareAndSwap(rank, (rank+1)%replicaCount)
+			}
+		}
+		if errors.Is(answer.err, errNotLeader) && attempt >= replicaCount {
+			if relays := n.listRelays(shardIndex); len(relays) > 0 {
+				delay.Wait()
+				answer = n.forwardOperation(ctx, relays[attempt%len(relays)], shardIndex, pathRelay, op)
 			}
 		}
 		if !errors.Is(answer.err, errNotLeader) {
@@ -200,6 +244,24 @@ func (n *Node) executeOnLeader(ctx context.Context, shardIndex int, op *operatio
 			return result{err: ErrUnavailable}
 		}
 	}
+}
+
+// listRelays returns the live other replicas of a shard if this node is cut off from one, and otherwise none.
+func (n *Node) listRelays(shardIndex int) (nodeIndexes []int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	isCutOff := false
+	for _, nodeIndex := range n.getReplicas(shardIndex) {
+		if p := n.peers[nodeIndex]; p != nil && p.isAlive {
+			nodeIndexes = append(nodeIndexes, nodeIndex)
+		} else if p != nil && p.silentTicks > relayTicks {
+			isCutOff = true
+		}
+	}
+	if !isCutOff {
+		return nil
+	}
+	return nodeIndexes
 }
 
 func (s *shard) executeOrForward(ctx context.Context, op *operation, delay *Delay) result {
@@ -215,6 +277,6 @@ func (s *shard) executeOrForward(ctx context.Context, op *operation, delay *Dela
 		return s.execute(ctx, op, delay)
 	default:
 		delay.Wait()
-		return s.node.forwardOperation(ctx, leader, s.index, op)
+		return s.node.forwardOperation(ctx, leader, s.index, pathExecute, op)
 	}
 }

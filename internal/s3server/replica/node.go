@@ -48,6 +48,14 @@ type Node struct {
 	logger    *slog.Logger
 	transport *http.Transport
 	handler   http.Handler
+	// handshakeTransport reuses no connection, which could lead to a machine that has lost its name.
+	handshakeTransport *http.Transport
+
+	runID, directoryID uint64
+	// checkpointMu is held while a checkpoint or a copy of a body is written. It precedes mu.
+	checkpointMu sync.Mutex
+	// storeID changes under both checkpointMu and mu.
+	storeID storeID
 
 	rootDirectory, journalDirectory, bodyDirectory *disk.Directory
 	journal                                        *disk.Journal
@@ -59,6 +67,7 @@ type Node struct {
 	leaderHints                                      []atomic.Int32 // By shard: the rank of the replica to try first.
 	forwardedRequests, corruptBodies, repairedBodies atomic.Int64
 
+	diskReadCount         atomic.Int32 // Reads of bodies in progress.
 	throttle              throttle
 	writeLimit, readLimit *rate.Limiter
 
@@ -94,11 +103,13 @@ func Open(options Options) (*Node, error) {
 	n := &Node{
 		options: options, logger: options.Logger, transport: newPeerTransport(options.PeerTLS),
 		shards: make([]*shard, nodeCount), peers: make([]*peer, nodeCount), leaderHints: make([]atomic.Int32, nodeCount),
+		runID: generateID(), directoryID: generateID(), handshakeTransport: newPeerTransport(options.PeerTLS),
 		lastRequestID: rand.Uint64(), liveBytes: map[uint32]int64{},
 		throttle:   throttle{limit: 4 * minBytesPerTick},
 		writeLimit: newRateLimit(options.MaxWriteRate / float64(nodeCount)), readLimit: newRateLimit(options.MaxReadRate / float64(nodeCount)),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.handshakeTransport.DisableKeepAlives = true
 	n.handler = n.newPeerHandler()
 	for i := range nodeCount {
 		if s := newShard(n, i); s.hasReplica(options.NodeIndex) {
@@ -137,8 +148,10 @@ func (n *Node) start() error {
 		}
 	})
 	n.checkFreeSpace()
-	for _, p := range n.peers[n.options.NodeIndex+1:] {
-		n.spawn(p.runDialer)
+	for _, p := range n.peers {
+		if p != nil {
+			n.spawn(p.runDialer)
+		}
 	}
 	n.spawn(func() { n.runPeriodically(tickInterval, func() { n.update(n.tick) }) })
 	reclaimer := &reclaimer{node: n, checkpoint: checkpoint}

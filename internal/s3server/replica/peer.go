@@ -5,13 +5,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"spate/internal/base/ctxtime"
 	"spate/internal/base/wakeup"
 	"spate/internal/s3server/disk"
 )
@@ -22,7 +21,6 @@ const (
 	// disconnectTicks is the silence after which a stream is replaced. After a network cut, TCP's
 	// retransmission back-off would keep the old one idle for long.
 	disconnectTicks = 50
-	redialInterval  = 50 * time.Millisecond
 
 	maxFrameSize = 8 << 20
 	// maxQueuedBytes bounds a stream's send queue. Raft resends what is dropped.
@@ -32,7 +30,7 @@ const (
 
 // A frame is a disk record that starts with its kind.
 const (
-	framePing         = iota + 1 // Hears the recipient, disk full, healthy, then (term, last term, last index) per shared shard.
+	framePing         = iota + 1 // Hears the recipient, disk full, healthy, then a replicaReport per shared shard.
 	frameRaft                    // Shard index, Raft message.
 	frameDeferredRaft            // As frameRaft. The sender does not wait for the response.
 )
@@ -40,9 +38,15 @@ const (
 // peer is another node. Pings and Raft messages of all shards share one stream to it; everything large
 // uses separate HTTP requests. The node's lock guards the fields below sharedShards.
 type peer struct {
-	node         *Node
-	index        int
-	sharedShards []*shard
+	node           *Node
+	index          int
+	handshakeCount atomic.Uint64
+	sharedShards   []*shard
+
+	// identity is the last answer from the peer's address, or the zero value if the last request failed.
+	identity identity
+	// acceptedRunID is the run of the current or last stream, or 0.
+	acceptedRunID, latestHandshake uint64
 
 	stream *stream // nil while disconnected.
 	// needsProbe holds, by shard, whether the peer has asked for an append, so that an empty one matters.
@@ -68,6 +72,9 @@ type stream struct {
 	// The node's lock guards the rest. A frame that is not urgent waits for one that is, at most a tick.
 	queue    []byte
 	isUrgent bool
+	hasPing  bool
+	// reportRounds holds, in the order of sharedShards, the peer's rounds in its last ping.
+	reportRounds [replicaCount]uint64
 }
 
 func newPeer(node *Node, index int) *peer {
@@ -132,9 +139,8 @@ func (p *peer) sendPing() {
 			isHealthy = isHealthy && len(s.missing) < repairBatchSize
 		}
 		buffer = appendBool(appendBool(appendBool(append(buffer, framePing), p.hasContact()), p.node.isFull), isHealthy)
-		for _, s := range p.sharedShards {
-			report := s.getReport()
-			buffer = appendUvarints(buffer, report.term, report.last.term, report.last.index)
+		for i, s := range p.sharedShards {
+			buffer = appendReport(buffer, s.getReport(p.index, p.stream.reportRounds[i]))
 		}
 		return buffer
 	})
@@ -168,38 +174,25 @@ func (p *peer) flush() {
 	}
 }
 
-// runDialer keeps a stream open to a peer with a higher index.
-func (p *peer) runDialer() {
-	var lastError string
-	for {
-		connection, err := p.node.dialStream(p.index)
-		if err == nil {
-			lastError = ""
-			p.serveStream(connection, connection)
-		} else if err.Error() != lastError && p.node.ctx.Err() == nil {
-			lastError = err.Error()
-			p.node.logger.Warn("cannot connect to a peer", "peer", p.index, "error", err)
-		}
-		if !ctxtime.Sleep(p.node.ctx, redialInterval) {
-			return
-		}
-	}
-}
-
-// serveStream makes connection the peer's stream, and returns when it fails or is replaced.
-func (p *peer) serveStream(reader io.Reader, connection io.WriteCloser) {
+// serveStream makes connection, which leads to runID, the peer's stream, and returns when it fails or is replaced.
+// It returns an error only for a failed handshake.
+func (p *peer) serveStream(handshakeNumber, runID uint64, reader io.Reader, connection io.WriteCloser) error {
 	n := p.node
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	if err := p.exchangeHellos(handshakeNumber, runID, reader, connection); err != nil {
+		return err
+	}
 	current := &stream{ctx: ctx, close: cancel, wake: make(chan struct{}, 1)}
-	// The peer may have restarted with less than it had. From here on nothing from its old stream is
+	// The peer may have restarted with less than it had. Nothing more from its old stream is
 	// read, so the reports in our pings cover everything that it did before.
 	n.update(func() {
-		if p.stream != nil {
-			p.stream.close()
+		if p.latestHandshake != handshakeNumber {
+			cancel()
+			return
 		}
-		p.stream, p.silentTicks = current, 0
+		p.stream, p.acceptedRunID, p.silentTicks = current, runID, 0
 		p.sendPing()
 		for _, s := range p.sharedShards {
 			s.resetProgress(p.index)
@@ -210,10 +203,22 @@ func (p *peer) serveStream(reader io.Reader, connection io.WriteCloser) {
 	n.update(func() {
 		if p.stream == current {
 			n.logger.Info("peer disconnected", "peer", p.index, "error", err)
-			p.stream = nil
-			p.setAlive(false)
+			p.dropStream()
 		}
 	})
+	return nil
+}
+
+func (p *peer) dropStream() {
+	if p.stream == nil {
+		return
+	}
+	p.stream.close()
+	p.stream = nil
+	p.setAlive(false)
+	for _, s := range p.sharedShards {
+		s.startReportRound()
+	}
 }
 
 func (p *peer) runWriter(current *stream, connection io.Writer) {
@@ -278,13 +283,19 @@ func (p *peer) decodeFrame(payload []byte) (deliver func(), err error) {
 		hearsThisNode, isFull, isHealthy := d.readBool(), d.readBool(), d.readBool()
 		var reports [replicaCount]replicaReport
 		for i := range p.sharedShards {
-			reports[i] = replicaReport{term: d.readUvarint(), last: logPosition{d.readUvarint(), d.readUvarint()}}
+			reports[i] = d.readReport()
 		}
 		return func() {
 			p.hearsThisNode, p.isFull, p.isHealthy = hearsThisNode, isFull, isHealthy
 			for i, s := range p.sharedShards {
+				if !p.stream.hasPing {
+					s.startReportRound()
+				}
+				p.stream.reportRounds[i] = reports[i].senderRound
 				s.receiveReport(p.index, reports[i])
+				s.measureLag(p.index, reports[i].commit)
 			}
+			p.stream.hasPing = true
 		}, d.err
 	case frameRaft, frameDeferredRaft:
 		s := p.node.shards[d.readInt(len(p.node.shards)-1)]

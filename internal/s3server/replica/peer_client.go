@@ -25,11 +25,15 @@ const (
 	// bulkTransferTimeout bounds an upload or a snapshot.
 	bulkTransferTimeout = 5 * time.Minute
 	snapshotRetryDelay  = 100 * time.Millisecond
-	streamProtocol      = "spate-storage/1"
+	// peerProtocol changes with any message between nodes.
+	peerProtocol = "spate-storage/2"
 
-	headerToken     = "Spate-Token"
-	headerSender    = "Spate-Sender"
-	headerRecipient = "Spate-Recipient"
+	headerToken        = "Spate-Token"
+	headerSender       = "Spate-Sender"
+	headerRecipient    = "Spate-Recipient"
+	headerProtocol     = "Spate-Protocol"
+	headerSenderRun    = "Spate-Sender-Run"
+	headerRecipientRun = "Spate-Recipient-Run"
 )
 
 var errPeerDead = errors.New("the peer is not reachable")
@@ -52,8 +56,8 @@ func (n *Node) describeNode(nodeIndex int) string {
 	return strconv.Itoa(nodeIndex) + " of " + strconv.Itoa(len(n.peers))
 }
 
-func (n *Node) sendPeerRequest(ctx context.Context, nodeIndex int, path string, header http.Header, body []byte) (*http.Response, error) {
-	scheme := "http://"
+func (p *peer) sendRequest(ctx context.Context, transport *http.Transport, path string, header http.Header, body []byte) (*http.Response, error) {
+	n, nodeIndex, scheme := p.node, p.index, "http://"
 	if n.options.PeerTLS != nil {
 		scheme = "https://"
 	}
@@ -61,12 +65,13 @@ func (n *Node) sendPeerRequest(ctx context.Context, nodeIndex int, path string, 
 	if err != nil {
 		return nil, err
 	}
-	if header != nil {
-		request.Header = header
-	}
+	request.Header = header
+	request.Header.Set(headerProtocol, peerProtocol)
+	request.Header.Set(headerSender, strconv.Itoa(n.options.NodeIndex))
+	request.Header.Set(headerSenderRun, formatRunID(n.runID))
 	request.Header.Set(headerToken, n.options.PeerToken)
 	request.Header.Set(headerRecipient, n.describeNode(nodeIndex))
-	response, err := n.transport.RoundTrip(request)
+	response, err := transport.RoundTrip(request)
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return response, err
 	}
@@ -74,23 +79,11 @@ func (n *Node) sendPeerRequest(ctx context.Context, nodeIndex int, path string, 
 	if response.StatusCode == http.StatusInsufficientStorage {
 		return nil, ErrDiskFull
 	}
+	if response.StatusCode == http.StatusNotFound && response.Header.Get(headerProtocol) == "" {
+		return nil, newProtocolError("")
+	}
 	message, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
 	return nil, fmt.Errorf("node %d answered %s: %s", nodeIndex, response.Status, bytes.TrimSpace(message))
-}
-
-func (n *Node) dialStream(nodeIndex int) (io.ReadWriteCloser, error) {
-	ctx, cancel := context.WithTimeout(n.ctx, 2*connectTimeout)
-	defer cancel() // The connection outlives ctx once it is upgraded.
-	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {streamProtocol}, headerSender: {strconv.Itoa(n.options.NodeIndex)}}
-	response, err := n.sendPeerRequest(ctx, nodeIndex, "/stream", header, nil)
-	if err != nil {
-		return nil, err
-	}
-	connection, isUpgraded := response.Body.(io.ReadWriteCloser)
-	if !isUpgraded {
-		return nil, errors.Join(fmt.Errorf("node %d did not upgrade the connection", nodeIndex), response.Body.Close())
-	}
-	return connection, nil
 }
 
 // callKind says when a request to a silent peer is abandoned.
@@ -104,31 +97,32 @@ const (
 	callBulk
 )
 
-// getContext returns the context that bounds a call, or nil if the call cannot start.
-func (p *peer) getContext(kind callKind) context.Context {
+// getContext returns the context that bounds a call, or nil if the call cannot start, and the run that must receive it.
+func (p *peer) getContext(kind callKind) (_ context.Context, runID uint64) {
 	p.node.mu.Lock()
 	defer p.node.mu.Unlock()
 	switch {
 	case kind == callBulk && p.stream != nil:
-		return p.stream.ctx
+		return p.stream.ctx, p.acceptedRunID
 	case p.isAlive:
-		return p.aliveCtx
+		return p.aliveCtx, p.acceptedRunID
 	default:
-		return nil
+		return nil, 0
 	}
 }
 
 // callPeer posts body to a shard's path on another node and returns the reply. It returns errPeerDead
 // only if it sent nothing.
 func (n *Node) callPeer(ctx context.Context, kind callKind, nodeIndex, shardIndex int, path string, body []byte) ([]byte, error) {
-	peerCtx := n.peers[nodeIndex].getContext(kind)
+	peerCtx, runID := n.peers[nodeIndex].getContext(kind)
 	if peerCtx == nil {
 		return nil, errPeerDead
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(peerCtx, cancel)()
-	response, err := n.sendPeerRequest(ctx, nodeIndex, "/shards/"+strconv.Itoa(shardIndex)+path, nil, body)
+	header := http.Header{headerRecipientRun: {formatRunID(runID)}}
+	response, err := n.peers[nodeIndex].sendRequest(ctx, n.transport, "/shards/"+strconv.Itoa(shardIndex)+path, header, body)
 	if err != nil {
 		return nil, err
 	}
@@ -145,11 +139,11 @@ func readContent(body io.Reader, length, maxLength int64) ([]byte, error) {
 	return data, err
 }
 
-// forwardOperation asks another node to execute op if it is the leader.
-func (n *Node) forwardOperation(ctx context.Context, nodeIndex, shardIndex int, op *operation) result {
+// forwardOperation sends op to pathExecute or pathRelay of another node.
+func (n *Node) forwardOperation(ctx context.Context, nodeIndex, shardIndex int, path string, op *operation) result {
 	n.forwardedRequests.Add(1)
 	request := disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendOperation(buffer, op) })
-	reply, err := n.callPeer(ctx, callUrgent, nodeIndex, shardIndex, "/execute", request)
+	reply, err := n.callPeer(ctx, callUrgent, nodeIndex, shardIndex, path, request)
 	if err == nil {
 		d := decodeRecord(reply)
 		if answer := d.readResult(); d.err == nil {
@@ -168,19 +162,17 @@ func decodeRecord(record []byte) *decoder {
 	return &decoder{rest: payload, err: err}
 }
 
-// readRemoteBlocks returns verified encoded blocks from the first other replica that has them.
-func (n *Node) readRemoteBlocks(ctx context.Context, shardIndex int, object Object, encodedOffset, encodedLength int64) ([]byte, error) {
+// readRemoteBlocks returns verified encoded blocks from another replica.
+func (n *Node) readRemoteBlocks(ctx context.Context, nodeIndex, shardIndex int, object Object, encodedOffset, encodedLength int64) ([]byte, error) {
 	request := appendUvarints(appendObject(nil, object), uint64(encodedOffset), uint64(encodedLength))
-	for _, nodeIndex := range n.getReplicas(shardIndex) {
-		if nodeIndex == n.options.NodeIndex {
-			continue
-		}
-		encoded, err := n.callPeer(ctx, callUrgent, nodeIndex, shardIndex, "/read", request)
-		if err == nil && int64(len(encoded)) == encodedLength && disk.VerifyBlocks(object.id, encodedOffset, encoded) == nil {
-			return encoded, nil
-		}
+	encoded, err := n.callPeer(ctx, callUrgent, nodeIndex, shardIndex, "/read", request)
+	if err != nil {
+		return nil, err
 	}
-	return nil, ErrBodyUnavailable
+	if int64(len(encoded)) != encodedLength {
+		return nil, errMalformed
+	}
+	return encoded, disk.VerifyBlocks(object.id, encodedOffset, encoded)
 }
 
 // uploadToReplica durably stores a large encoded body on one replica, and returns its upload epoch.

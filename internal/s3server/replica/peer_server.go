@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -19,10 +18,21 @@ import (
 // maxSnapshotSize is the limit of a Protocol Buffers message: about 25 million objects in a shard.
 const maxSnapshotSize = 1<<31 - 1
 
+const (
+	// pathExecute runs an operation if the recipient is the leader. pathRelay also lets it forward the operation to the leader.
+	pathExecute = "/execute"
+	pathRelay   = "/relay"
+)
+
 // ServeHTTP serves the other nodes.
 func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set(headerProtocol, peerProtocol)
 	if subtle.ConstantTimeCompare([]byte(r.Header.Get(headerToken)), []byte(n.options.PeerToken)) != 1 {
 		http.Error(w, "wrong peer token; all storage nodes need the same credentials", http.StatusForbidden)
+		return
+	}
+	if protocol := r.Header.Get(headerProtocol); protocol != peerProtocol {
+		refuseRequest(w, newProtocolError(protocol))
 		return
 	}
 	if self := n.describeNode(n.options.NodeIndex); r.Header.Get(headerRecipient) != self {
@@ -34,9 +44,11 @@ func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (n *Node) newPeerHandler() http.Handler {
 	mux := http.NewServeMux()
+	mux.HandleFunc("POST /identity", n.writeIdentity)
 	mux.HandleFunc("POST /stream", n.acceptStream)
 	for path, handle := range map[string]func(*shard, http.ResponseWriter, *http.Request) ([]byte, error){
-		"/execute":            (*shard).handleExecute,
+		pathExecute:           (*shard).handleExecute,
+		pathRelay:             (*shard).handleRelay,
 		"/read":               (*shard).handleRead,
 		"/bodies/{id}/{size}": (*shard).handleUpload,
 		"/snapshot":           (*shard).handleSnapshot,
@@ -45,6 +57,13 @@ func (n *Node) newPeerHandler() http.Handler {
 			shardIndex, err := strconv.Atoi(r.PathValue("shard"))
 			if err != nil || shardIndex < 0 || shardIndex >= len(n.shards) || n.shards[shardIndex] == nil {
 				http.Error(w, "this node has no replica of that shard", http.StatusNotFound)
+				return
+			}
+			n.mu.Lock()
+			err = n.checkSender(r)
+			n.mu.Unlock()
+			if err != nil {
+				refuseRequest(w, err)
 				return
 			}
 			reply, err := handle(n.shards[shardIndex], w, r)
@@ -65,22 +84,19 @@ func (n *Node) newPeerHandler() http.Handler {
 	return mux
 }
 
-func (n *Node) acceptStream(w http.ResponseWriter, r *http.Request) {
-	sender, err := strconv.Atoi(r.Header.Get(headerSender))
-	if err != nil || sender < 0 || sender >= n.options.NodeIndex || r.Header.Get("Upgrade") != streamProtocol {
-		http.Error(w, "a stream needs protocol "+streamProtocol+" and a sender with a lower index", http.StatusBadRequest)
-		return
+// refuseRequest also closes the connection, so that the sender's next request resolves the address again.
+func refuseRequest(w http.ResponseWriter, cause error) {
+	w.Header().Set("Connection", "close")
+	http.Error(w, cause.Error(), http.StatusConflict)
+}
+
+// checkSender returns an error unless r is from the run of a current stream. It requires the lock.
+func (n *Node) checkSender(r *http.Request) error {
+	p, runID, err := n.identifySender(r)
+	if err == nil && (p.stream == nil || p.acceptedRunID != runID) {
+		return fmt.Errorf("the sender is not the connected process of node %d", p.index)
 	}
-	connection, buffered, err := http.NewResponseController(w).Hijack()
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	defer connection.Close()
-	const reply = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + streamProtocol + "\r\n\r\n"
-	if _, err := io.WriteString(connection, reply); err == nil {
-		n.peers[sender].serveStream(io.MultiReader(io.LimitReader(buffered, int64(buffered.Reader.Buffered())), connection), connection)
-	}
+	return err
 }
 
 // readRecordBody returns a decoder for a request body that is one record.
@@ -93,6 +109,14 @@ func readRecordBody(r *http.Request, maxLength int64) *decoder {
 }
 
 func (s *shard) handleExecute(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+	return serveOperation(r, s.execute)
+}
+
+func (s *shard) handleRelay(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+	return serveOperation(r, s.executeOrForward)
+}
+
+func serveOperation(r *http.Request, execute func(context.Context, *operation, *Delay) result) ([]byte, error) {
 	d := readRecordBody(r, maxFrameSize/2)
 	op := d.readOperation()
 	if d.err != nil {
@@ -100,7 +124,7 @@ func (s *shard) handleExecute(_ http.ResponseWriter, r *http.Request) ([]byte, e
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), operationTimeout)
 	defer cancel()
-	answer := s.execute(ctx, &op, nil)
+	answer := execute(ctx, &op, nil)
 	return disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendResult(buffer, answer) }), nil
 }
 
@@ -144,8 +168,11 @@ func (s *shard) handleSnapshot(_ http.ResponseWriter, r *http.Request) ([]byte, 
 		return nil, fmt.Errorf("snapshot of shard %d: %w", s.index, errMalformed)
 	}
 	// Replying only once the snapshot is durable keeps the leader from probing, and sending another, meanwhile.
-	return nil, s.node.updateDurably(func() {
-		s.step(message)
-		s.processReady()
+	syncErr := s.node.updateDurably(func() {
+		if err = s.node.checkSender(r); err == nil { // The sender may have been replaced during the transfer.
+			s.step(message)
+			s.processReady()
+		}
 	})
+	return nil, errors.Join(err, syncErr)
 }

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	formatVersion  = 1
-	checkpointName = "checkpoint"
+	// A directory has formatVersion once it has a store ID, which a program that reads only version 1 would drop.
+	formatVersion               = 2
+	formatVersionWithoutStoreID = 1
+	checkpointName              = "checkpoint"
 )
 
 // ErrWrongDirectory reports a data directory that this node must not use.
@@ -159,10 +161,15 @@ type checkpointInfo struct {
 
 // writeCheckpoint saves the applied state of every shard. The rest of each shard's Raft state is copied
 // to the start of a new segment.
-func (n *Node) writeCheckpoint() (info checkpointInfo, err error) {
+func (n *Node) writeCheckpoint() (checkpointInfo, error) {
+	n.checkpointMu.Lock()
+	defer n.checkpointMu.Unlock()
+	return n.writeCheckpointOfStore(n.storeID)
+}
+
+// writeCheckpointOfStore requires checkpointMu.
+func (n *Node) writeCheckpointOfStore(id storeID) (info checkpointInfo, err error) {
 	var states []state
-	// A body record just before the new segment is lost if its object does not point to it yet. That
-	// only repeats a repair: compaction, which also writes such records, runs on the caller's goroutine.
 	err = n.updateDurably(func() {
 		info.firstSegment = n.journal.Rotate()
 		for _, s := range n.localShards {
@@ -182,7 +189,12 @@ func (n *Node) writeCheckpoint() (info checkpointInfo, err error) {
 		return info, err
 	}
 	contents := disk.AppendRecord(nil, 0, func(buffer []byte) []byte {
-		return appendUvarints(buffer, formatVersion, uint64(n.options.NodeIndex), uint64(len(n.shards)), uint64(info.firstSegment))
+		version := uint64(formatVersion)
+		if len(id) == 0 {
+			version = formatVersionWithoutStoreID
+		}
+		buffer = appendUvarints(buffer, version, uint64(n.options.NodeIndex), uint64(len(n.shards)), uint64(info.firstSegment), n.directoryID)
+		return appendUvarints(buffer, id...)
 	})
 	for _, saved := range states {
 		contents = disk.AppendRecord(contents, 0, func(buffer []byte) []byte { return appendState(buffer, saved, true) })
@@ -205,6 +217,7 @@ func (s *shard) relocateEntry(entry *raftpb.Entry, end disk.Location) {
 	}
 }
 
+// readCheckpoint also sets the IDs that the header has.
 func (n *Node) readCheckpoint() (firstSegment uint32, states []state, err error) {
 	file, err := n.rootDirectory.Open(checkpointName)
 	if err != nil {
@@ -232,13 +245,20 @@ func (n *Node) readCheckpoint() (firstSegment uint32, states []state, err error)
 	if header.err != nil {
 		return 0, nil, fmt.Errorf("%w: the checkpoint's header is empty", disk.ErrCorrupt)
 	}
-	if version != formatVersion {
+	if version != formatVersion && version != formatVersionWithoutStoreID {
 		return 0, nil, fmt.Errorf("%w: %s has format version %d and this program reads version %d; upgrade it",
 			ErrWrongDirectory, n.options.DataDirectory, version, formatVersion)
 	}
 	if index, count := header.readUvarint(), header.readUvarint(); int(index) != n.options.NodeIndex || int(count) != len(n.shards) {
 		return 0, nil, fmt.Errorf("%w: %s belongs to node %d of %d, and this is node %d of %d",
 			ErrWrongDirectory, n.options.DataDirectory, index, count, n.options.NodeIndex, len(n.shards))
+	}
+	firstSegment = uint32(header.readUvarint())
+	if len(header.rest) > 0 {
+		n.directoryID = header.readUvarint()
+	}
+	for len(header.rest) > 0 {
+		n.storeID = append(n.storeID, header.readUvarint())
 	}
 	for range n.localShards {
 		d, err := readNext()
@@ -249,5 +269,5 @@ func (n *Node) readCheckpoint() (firstSegment uint32, states []state, err error)
 			return 0, nil, errors.Join(disk.ErrCorrupt, d.err)
 		}
 	}
-	return uint32(header.readUvarint()), states, nil
+	return firstSegment, states, nil
 }

@@ -128,7 +128,11 @@ type inlineBody struct {
 	encoded []byte
 }
 
+// storeInlineBodies excludes checkpoints. One that began between a record and its fsync would save the object without
+// its new location, and start replay after the record.
 func (s *shard) storeInlineBodies(bodies []inlineBody) error {
+	s.node.checkpointMu.Lock()
+	defer s.node.checkpointMu.Unlock()
 	return s.node.updateDurably(func() {
 		for _, body := range bodies {
 			s.journalBody(body.object, body.encoded)

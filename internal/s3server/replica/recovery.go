@@ -11,27 +11,86 @@ import (
 // therefore stays silent until both have reported their term and last entry. It then takes the highest
 // term as one in which it has voted, and the highest last entry as a floor: until its own log reaches
 // the floor it does not campaign, and votes only for a candidate whose log does.
+//
+// Several machines may claim one node index, so the reports must also show that this run has displaced every other, and
+// that neither reporter has been displaced. spec/replica_run.pml models the rules.
 type recovery struct {
 	reports map[int]replicaReport // By node index; nil once the state has reached the floor.
 	floor   logPosition
+	// reportRound rises when a stream begins or ends. Two reports that name it prove that both other replicas had
+	// their stream to this run at one instant, and were written after that instant.
+	reportRound uint64
+	// loggedRound is the last round in which a disagreement was logged.
+	loggedRound uint64
 }
 
 // replicaReport describes a replica's log, including entries that are not yet durable.
 type replicaReport struct {
-	term uint64
-	last logPosition
+	term, commit uint64
+	last         logPosition
+	// senderRound is the sender's reportRound, and recipientRound the last that it has received.
+	senderRound, recipientRound uint64
+	// thirdRunID is the run that the sender has accepted as the remaining replica.
+	thirdRunID uint64
+	isVoter    bool
 }
 
-func (s *shard) getReport() replicaReport {
-	return replicaReport{term: s.hardState.term, last: s.log.getLast()}
+func appendReport(buffer []byte, r replicaReport) []byte {
+	return appendBool(appendUvarints(buffer, r.term, r.commit, r.last.term, r.last.index, r.senderRound, r.recipientRound, r.thirdRunID), r.isVoter)
+}
+
+func (d *decoder) readReport() replicaReport {
+	return replicaReport{
+		term: d.readUvarint(), commit: d.readUvarint(), last: logPosition{d.readUvarint(), d.readUvarint()},
+		senderRound: d.readUvarint(), recipientRound: d.readUvarint(), thirdRunID: d.readUvarint(), isVoter: d.readBool(),
+	}
+}
+
+func (s *shard) getReport(recipientIndex int, recipientRound uint64) replicaReport {
+	return replicaReport{
+		term: s.hardState.term, commit: s.hardState.commit, last: s.log.getLast(), senderRound: s.reportRound, recipientRound: recipientRound,
+		thirdRunID: s.getThirdReplica(recipientIndex).acceptedRunID, isVoter: s.raft != nil,
+	}
+}
+
+// getThirdReplica returns the replica that is neither this node nor nodeIndex.
+func (s *shard) getThirdReplica(nodeIndex int) *peer {
+	peers := s.getPeers()
+	if peers[0].index == nodeIndex {
+		return peers[1]
+	}
+	return peers[0]
+}
+
+func (s *shard) startReportRound() {
+	if s.raft == nil {
+		s.reportRound++
+		clear(s.reports)
+	}
+}
+
+// checkReportersAgree returns false if one reporter votes although the other has accepted another run in its place.
+func (s *shard) checkReportersAgree() bool {
+	for _, p := range s.getPeers() {
+		third := s.getThirdReplica(p.index)
+		if runID := s.reports[third.index].thirdRunID; s.reports[p.index].isVoter && runID != 0 && runID != p.acceptedRunID {
+			if s.loggedRound != s.reportRound {
+				s.loggedRound = s.reportRound
+				s.node.logger.Warn("two processes have one node index; all storage nodes need the same --peers",
+					"shard", s.index, "index", p.index, "disagreeing_peer", third.index)
+			}
+			return false
+		}
+	}
+	return true
 }
 
 func (s *shard) receiveReport(nodeIndex int, report replicaReport) {
-	if s.reports == nil {
+	if s.reports == nil || s.raft == nil && report.recipientRound != s.reportRound {
 		return
 	}
 	s.reports[nodeIndex] = report
-	if len(s.reports) < replicaCount-1 {
+	if len(s.reports) < replicaCount-1 || s.raft == nil && !s.checkReportersAgree() {
 		return
 	}
 	var highest replicaReport

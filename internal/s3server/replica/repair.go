@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"spate/internal/base/ctxtime"
-
 	"golang.org/x/sync/errgroup"
 )
 
@@ -17,11 +15,6 @@ const (
 	repairRetryDelay  = time.Second
 	repairBatchSize   = 256
 	repairConcurrency = 8
-
-	scrubInterval       = 6 * time.Hour
-	scrubBytesPerSecond = 16 << 20
-	// minScrubCost charges each small read as this many bytes.
-	minScrubCost = 8 << 10
 )
 
 // repairBodies fetches missing bodies from the other replicas until none is due.
@@ -70,7 +63,7 @@ func (s *shard) repairObjects(objects []Object) (repairedCount int) {
 			fetchChunk := func(encodedOffset, encodedLength int64) ([]byte, error) {
 				ctx, cancel := context.WithTimeout(n.ctx, peerRequestTimeout)
 				defer cancel()
-				return n.readRemoteBlocks(ctx, s.index, object, encodedOffset, encodedLength)
+				return n.readBlocks(ctx, s.index, object, encodedOffset, encodedLength)
 			}
 			var encoded []byte
 			var err error
@@ -98,33 +91,4 @@ func (s *shard) repairObjects(objects []Object) (repairedCount int) {
 	}
 	n.repairedBodies.Add(int64(repairedCount))
 	return repairedCount
-}
-
-// runScrubber reads every body at a limited rate, at start and then periodically, so that damage is
-// repaired while the other copies are still good.
-func (n *Node) runScrubber() {
-	const pausesPerSecond = 10
-	for cost := int64(0); ; {
-		for _, s := range n.localShards {
-			for object := range s.getObjects() {
-				// readLocalBlocks schedules the repair of a damaged body.
-				_ = forEachChunk(object, func(encodedOffset, encodedLength int64) error {
-					if cost += max(encodedLength, minScrubCost); cost >= scrubBytesPerSecond/pausesPerSecond {
-						cost = 0
-						if !ctxtime.Sleep(n.ctx, time.Second/pausesPerSecond) {
-							return errClosed
-						}
-					}
-					_, err := s.readLocalBlocks(object, encodedOffset, encodedLength)
-					return err
-				})
-				if n.ctx.Err() != nil {
-					return
-				}
-			}
-		}
-		if !ctxtime.Sleep(n.ctx, scrubInterval) {
-			return
-		}
-	}
 }

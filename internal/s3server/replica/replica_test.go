@@ -14,14 +14,18 @@ import (
 	"spate/internal/s3server/disk"
 )
 
-// openLastNode opens node 2 of 3, which dials no peer and so stays idle.
+// openLastNode opens node 2 of 3, which has no address for any peer and so stays idle.
 func openLastNode(t *testing.T, fileSystem vfs.FS) (*Node, error) {
 	n, err := Open(Options{
 		NodeIndex: 2, PeerAddresses: make([]string, 3), FileSystem: fileSystem, DataDirectory: "/data",
 		SegmentBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err == nil {
-		t.Cleanup(n.Close)
+		t.Cleanup(func() {
+			if n.Err() == nil {
+				n.Close()
+			}
+		})
 	}
 	return n, err
 }

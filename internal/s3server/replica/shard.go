@@ -51,12 +51,15 @@ type shard struct {
 	missing map[disk.BodyID]missingBody
 	// transfers counts the copies of each large body that are being received.
 	transfers map[disk.BodyID]int
+	// isScrubbed is set once this run has read every body.
+	isScrubbed bool
 
 	// raft is nil until recovery has heard from both other replicas.
 	raft *raft.RawNode
 	recovery
 	election
 	standby
+	lag
 
 	proposals map[uint64]proposal // By request ID.
 	// A read is queued, then confirming (one ReadIndex round at a time), then confirmed until applied.

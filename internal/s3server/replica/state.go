@@ -28,10 +28,12 @@ type state struct {
 	objects *btree.BTreeG[Object]
 }
 
-// newState starts at position (1, 1), because Raft cannot send a snapshot at index 0.
+// initialPosition is that of an empty log. Raft cannot send a snapshot at index 0.
+var initialPosition = logPosition{1, 1}
+
 func newState() state {
 	less := func(a, b Object) bool { return a.Name < b.Name }
-	return state{applied: logPosition{1, 1}, objects: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
+	return state{applied: initialPosition, objects: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
 }
 
 // clone takes constant time. The copy can be read without the node's lock.

@@ -28,7 +28,8 @@ const (
 	// maxConcurrentRequests and largeBodyBudget bound the node's memory.
 	maxConcurrentRequests = 8192
 	largeBodyBudget       = 2 * replica.MaxObjectSize
-	bodyReadTimeout       = 5 * time.Minute
+	// bodyReadTimeout bounds the wait for the next bytes of a large body.
+	bodyReadTimeout = 10 * time.Second
 	// maxPercentBeforeEffect bounds the part of a request's injected latency that precedes its effect.
 	maxPercentBeforeEffect = 95
 )
@@ -178,6 +179,7 @@ func (h *Handler) readBody(r *request) error {
 	if r.Method == http.MethodPut && r.key != "" {
 		maxSize = replica.MaxObjectSize
 	}
+	var body io.Reader = r.Body
 	switch {
 	case size < 0:
 		return &apiError{http.StatusLengthRequired, "MissingContentLength", "The request needs a Content-Length."}
@@ -190,20 +192,31 @@ func (h *Handler) readBody(r *request) error {
 		r.releaseBody = func() { h.largeBodies.Release(size) }
 		// A client that stalls must not hold the budget forever.
 		controller := http.NewResponseController(r.w)
-		_ = controller.SetReadDeadline(time.Now().Add(bodyReadTimeout))
+		body = deadlineReader{r.Body, controller}
 		defer controller.SetReadDeadline(time.Time{}) //nolint:errcheck // It fails only on a closed connection.
 	}
 	r.body = replica.NewBodyBuffer(size)
 	var err error
 	if node := h.options.GetNode(); node != nil && size > replica.MaxInlineSize {
-		err = node.ReceiveLargeBody(r.Context(), time.Now(), r.Body, r.body)
+		err = node.ReceiveLargeBody(r.Context(), time.Now(), body, r.body)
 	} else {
-		_, err = io.ReadFull(r.Body, r.body)
+		_, err = io.ReadFull(body, r.body)
 	}
 	if err != nil {
 		return &apiError{http.StatusBadRequest, "IncompleteBody", "The body is shorter than its Content-Length."}
 	}
 	return nil
+}
+
+// deadlineReader gives each read bodyReadTimeout.
+type deadlineReader struct {
+	body       io.Reader
+	controller *http.ResponseController
+}
+
+func (r deadlineReader) Read(buffer []byte) (int, error) {
+	_ = r.controller.SetReadDeadline(time.Now().Add(bodyReadTimeout)) // It fails only on a closed connection.
+	return r.body.Read(buffer)
 }
 
 func (h *Handler) executeRequest(r *request) (response, error) {

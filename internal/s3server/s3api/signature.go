@@ -73,7 +73,7 @@ func (v *verifier) verifyRequest(r *http.Request, now time.Time) *apiError {
 	timestamp := r.Header.Get("X-Amz-Date")
 	signedAt, err := time.Parse("20060102T150405Z", timestamp)
 	if err != nil || !strings.HasPrefix(scope, timestamp[:8]+"/") || !strings.HasSuffix(scope, "/s3/aws4_request") ||
-		strings.Count(scope, "/") != 3 || !strings.Contains(";"+signedHeaders+";", ";host;") {
+		strings.Count(scope, "/") != 3 || !isValidHeaderList(signedHeaders) {
 		return &apiError{http.StatusBadRequest, "AuthorizationHeaderMalformed", "X-Amz-Date, the credential scope or SignedHeaders is invalid."}
 	}
 	digest := sha256.Sum256(buildCanonicalRequest(r, signedHeaders))
@@ -85,6 +85,19 @@ func (v *verifier) verifyRequest(r *http.Request, now time.Time) *apiError {
 		return &apiError{http.StatusForbidden, "RequestTimeTooSkewed", "X-Amz-Date differs from the server's clock by more than 15 minutes."}
 	}
 	return nil
+}
+
+// isValidHeaderList reports whether signedHeaders includes host and has lowercase names in strictly ascending order.
+// A repeated name would multiply the size of the canonical request before the signature is checked.
+func isValidHeaderList(signedHeaders string) bool {
+	previous, hasHost := "", false
+	for name := range strings.SplitSeq(signedHeaders, ";") {
+		if name <= previous || name != strings.ToLower(name) {
+			return false
+		}
+		previous, hasHost = name, hasHost || name == "host"
+	}
+	return hasHost
 }
 
 func buildCanonicalRequest(r *http.Request, signedHeaders string) []byte {

@@ -42,8 +42,9 @@ type Cluster struct {
 }
 
 type node struct {
-	server *s3server.Server
-	stop   func()
+	server      *s3server.Server
+	stop        func()
+	peerAddress string
 }
 
 // NewCluster starts nodeCount nodes and waits until they serve. configure may be nil. Setting
@@ -120,7 +121,7 @@ func (c *Cluster) StartNode(index int) {
 			c.t.Errorf("storage node %d: %v", index, err)
 		}
 	})
-	c.nodes[index] = &node{server, func() { cancel(); running.Wait() }}
+	c.nodes[index] = &node{server, func() { cancel(); running.Wait() }, config.PeerListener.Addr().String()}
 	c.setTargets(index, config.S3Listener.Addr().String(), config.PeerListener.Addr().String())
 }
 
@@ -138,6 +139,15 @@ func (c *Cluster) StopNode(index int) {
 		c.nodes[index].stop()
 		c.nodes[index] = nil
 	}
+}
+
+// DetachNode leaves the process of a node running, and lets StartNode start a second one. The first then has no address,
+// until the returned function makes the peer list of a sender lead to it.
+func (c *Cluster) DetachNode(index int) (_ *s3server.Server, routeFrom func(sender int)) {
+	detached := c.nodes[index]
+	c.nodes[index] = nil
+	c.t.Cleanup(detached.stop)
+	return detached.server, func(sender int) { c.peerRelays[sender*len(c.nodes)+index].setTarget(detached.peerAddress) }
 }
 
 // CutPower stops nodes at one instant, and drops all or some of their unsynced writes.

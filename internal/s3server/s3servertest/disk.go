@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,6 +23,8 @@ type Disk struct {
 	// SkipsSync makes the fsync of a file do nothing, which tests of durability must notice.
 	SkipsSync atomic.Bool
 	FreeBytes atomic.Uint64
+
+	syncGate, readGate sync.RWMutex
 }
 
 // NewDisk returns an empty disk.
@@ -78,6 +82,30 @@ func (d *Disk) FlipByte(path string, offset int64) error {
 	return file.Sync()
 }
 
+// BlockSyncs makes every fsync of a file wait until resume is called.
+func (d *Disk) BlockSyncs() (resume func()) { return closeGate(&d.syncGate) }
+
+// BlockBodyReads makes every read of an object's body wait until resume is called.
+func (d *Disk) BlockBodyReads() (resume func()) { return closeGate(&d.readGate) }
+
+func closeGate(gate *sync.RWMutex) (open func()) {
+	gate.Lock()
+	return sync.OnceFunc(gate.Unlock)
+}
+
+func waitForGate(gate *sync.RWMutex) {
+	gate.RLock()
+	defer gate.RUnlock()
+}
+
+// Open implements vfs.FS.
+func (d *Disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if !strings.HasSuffix(name, "checkpoint") {
+		waitForGate(&d.readGate)
+	}
+	return d.MemFS.Open(name, options...)
+}
+
 // GetDiskUsage implements vfs.FS.
 func (d *Disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: d.FreeBytes.Load()}, nil
@@ -127,6 +155,7 @@ func (f diskFile) Write(data []byte) (int, error) {
 func (f diskFile) SyncData() error { return f.Sync() }
 
 func (f diskFile) Sync() error {
+	waitForGate(&f.disk.syncGate)
 	time.Sleep(time.Duration(f.disk.SyncDelay.Load()))
 	switch {
 	case f.disk.FailsWrites.Load():

@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// storeID identifies a store by the IDs of the directories that founded it, in the order of their node indexes. It is
+// empty until a directory has joined a store, and never changes afterwards. spec/store_id.pml models the rules.
+type storeID []uint64
+
+func (id storeID) String() string {
+	var digest uint64
+	for _, directoryID := range id {
+		digest ^= directoryID
+	}
+	return fmt.Sprintf("%016x", digest)
+}
+
+// generateID returns a random ID for a directory or a run. It is never 0.
+func generateID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
+
+// identity is what a node tells any peer about itself.
+type identity struct {
+	RunID       uint64  `json:"run_id"`
+	DirectoryID uint64  `json:"directory_id"`
+	StoreID     storeID `json:"store_id"`
+	// IsEmpty is true if no shard has a log entry.
+	IsEmpty   bool `json:"is_empty"`
+	TrustDisk bool `json:"trust_disk"`
+}
+
+// getIdentity requires the lock.
+func (n *Node) getIdentity() identity {
+	return identity{
+		RunID: n.runID, DirectoryID: n.directoryID, StoreID: n.storeID, TrustDisk: n.options.TrustDisk,
+		IsEmpty: !slices.ContainsFunc(n.localShards, func(s *shard) bool { return s.log.getLast() != initialPosition }),
+	}
+}
+
+// checkSameStore returns an error unless this node may exchange Raft messages with remote.
+func (p *peer) checkSameStore(remote identity) error {
+	p.node.mu.Lock()
+	local := p.node.getIdentity()
+	p.node.mu.Unlock()
+	switch {
+	case slices.Equal(local.StoreID, remote.StoreID) && (len(local.StoreID) > 0 || local.TrustDisk && remote.TrustDisk):
+		return nil
+	case len(local.StoreID) == 0 && len(remote.StoreID) == 0:
+		return fmt.Errorf("the store has no ID until all %d nodes have started", len(p.node.peers))
+	case len(local.StoreID) == 0 && local.IsEmpty, len(remote.StoreID) == 0 && remote.IsEmpty:
+		return fmt.Errorf("this node has %s and node %d has %s; an empty directory joins once both other replicas of a shard report one store; "+
+			"if two replicas are lost, start the third with --trust-disk", local.describeDirectory(), p.index, remote.describeDirectory())
+	default:
+		return fmt.Errorf("this node has %s and node %d has %s; start the node whose directory is not of this store with an empty one",
+			local.describeDirectory(), p.index, remote.describeDirectory())
+	}
+}
+
+func (i identity) describeDirectory() string {
+	switch {
+	case len(i.StoreID) > 0:
+		return "a directory of store " + i.StoreID.String()
+	case i.IsEmpty:
+		return "an empty directory"
+	default:
+		return "a directory with data and no store ID"
+	}
+}
+
+// chooseStoreID returns the store that the identities of the peers let this directory join, or nil. It requires the lock.
+func (n *Node) chooseStoreID() storeID {
+	local := n.getIdentity()
+	founders := make(storeID, len(n.peers))
+	for index, p := range n.peers {
+		switch {
+		case p == nil:
+			founders[index] = local.DirectoryID
+		case len(p.identity.StoreID) == 0:
+			founders[index] = p.identity.DirectoryID
+		case slices.Contains(p.identity.StoreID, local.DirectoryID):
+			return p.identity.StoreID
+		}
+	}
+	if !slices.Contains(founders, 0) {
+		return founders
+	}
+	if !local.IsEmpty {
+		return nil
+	}
+	// One replica is not enough: with two empty directories it would start a second history under the same ID.
+	for _, s := range n.localShards {
+		peers := s.getPeers()
+		for rank, p := range peers {
+			id := p.identity.StoreID
+			if len(id) > 0 && (slices.Equal(id, peers[1-rank].identity.StoreID) ||
+				(local.TrustDisk || p.identity.TrustDisk) && len(peers[1-rank].identity.StoreID) == 0) {
+				return id
+			}
+		}
+	}
+	return nil
+}
+
+// joinStore gives the directory a store ID if it has none and chooseStoreID finds one. No peer sees the ID before it is durable.
+func (n *Node) joinStore() error {
+	chooseNewID := func() (id storeID) {
+		n.update(func() {
+			if len(n.storeID) == 0 {
+				id = n.chooseStoreID()
+			}
+		})
+		return id
+	}
+	if chooseNewID() == nil {
+		return nil // without waiting for checkpointMu, which a stalled disk holds
+	}
+	n.checkpointMu.Lock()
+	defer n.checkpointMu.Unlock()
+	id := chooseNewID()
+	if id == nil {
+		return nil
+	}
+	if _, err := n.writeCheckpointOfStore(id); err != nil {
+		return err
+	}
+	n.update(func() { n.storeID = id })
+	n.logger.Info("the directory has joined a store", "store", id.String())
+	return nil
+}
