@@ -116,6 +116,9 @@ func (l *leader) probeListener(view *cluster.View, key taskKey) error {
 }
 
 func (l *leader) probeLog(probe liveness.Probe) {
+	if probe.NeedsWrite {
+		l.background.Go(l.probeWrite)
+	}
 	ctx, cancel := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
 	defer cancel()
 	result := liveness.NoAnswer

@@ -1,9 +1,12 @@
 package controller
 
 import (
+	"context"
+	"crypto/rand"
 	"time"
 
 	"spate/internal/base/ctxtime"
+	"spate/internal/controller/liveness"
 	"spate/internal/objstore"
 )
 
@@ -34,4 +37,16 @@ func (l *leader) runStoreChecks() {
 // checkAtomicity fails if a seal could replace a slot that its writer creates at the same time.
 func (l *leader) checkAtomicity() error {
 	return objstore.NewReliable(l.Store).CheckAtomicity(l.ctx)
+}
+
+// probeWrite tells the failure detector whether storage accepts a write.
+func (l *leader) probeWrite() {
+	ctx, cancel := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
+	defer cancel()
+	name := objstore.ProbePrefix + rand.Text()
+	_, err := l.Store.Put(ctx, name, []byte(name), objstore.Condition{})
+	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveWrite(time.Now(), err == nil) })
+	if err == nil {
+		_ = l.Store.Delete(l.ctx, []string{name}) // A failure leaves only a few bytes.
+	}
 }

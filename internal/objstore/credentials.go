@@ -34,9 +34,8 @@ type credentialCache struct {
 func (c *credentialCache) getCredentials(ctx context.Context) (aws.Credentials, error) {
 	c.mu.Lock()
 	isDue := c.refreshedAt.IsZero() || (!c.refreshAt.IsZero() && !time.Now().Before(c.refreshAt))
-	if isDue && c.refreshDone == nil {
-		c.refreshDone = make(chan struct{})
-		go c.refreshCredentials()
+	if isDue {
+		c.startRefresh()
 	}
 	if done := c.refreshDone; done != nil && !c.credentials.HasKeys() {
 		c.mu.Unlock()
@@ -59,6 +58,37 @@ func (c *credentialCache) scheduleRefresh() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.refreshAt = c.refreshedAt.Add(minRefreshInterval)
+}
+
+// replaceRefused refreshes the credentials unless they differ from those of refused, and reports whether they then do.
+// It also reports true if ctx ends during the refresh.
+func (c *credentialCache) replaceRefused(ctx context.Context, refused *signingKey) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isReplaced := func() bool {
+		return c.credentials.AccessKeyID != refused.accessKeyID || c.credentials.SecretAccessKey != refused.secretAccessKey ||
+			c.credentials.SessionToken != refused.sessionToken
+	}
+	if isReplaced() || time.Since(c.refreshedAt) < minRefreshInterval {
+		return isReplaced()
+	}
+	c.startRefresh()
+	done := c.refreshDone
+	c.mu.Unlock()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+	c.mu.Lock()
+	return ctx.Err() != nil || isReplaced()
+}
+
+// startRefresh requires c.mu.
+func (c *credentialCache) startRefresh() {
+	if c.refreshDone == nil {
+		c.refreshDone = make(chan struct{})
+		go c.refreshCredentials()
+	}
 }
 
 func (c *credentialCache) refreshCredentials() {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -40,7 +41,8 @@ type endpoint struct {
 	scheme, host string
 	tlsSessions  tls.ClientSessionCache
 	maxDialCount int
-	bucketPath   string // "/bucket" with path addressing, else empty.
+	clockOffset  atomic.Int64 // The server's clock minus the local one, in nanoseconds.
+	bucketPath   string       // "/bucket" with path addressing, else empty.
 
 	calls       map[*call]struct{}
 	silentTicks int // Ticks since the last response during which a call or probe was waiting.
@@ -78,13 +80,28 @@ func newEndpointSet(endpoints []*endpoint, probe func(context.Context, *endpoint
 	return &endpointSet{endpoints: endpoints, probe: probe}
 }
 
+type endpointOffsetKey struct{}
+
+// withEndpointOffset moves an attempt that many endpoints on. An endpoint may answer probes and still fail one key.
+func withEndpointOffset(ctx context.Context, offset int) context.Context {
+	if offset == getEndpointOffset(ctx) {
+		return ctx
+	}
+	return context.WithValue(ctx, endpointOffsetKey{}, offset)
+}
+
+func getEndpointOffset(ctx context.Context) int {
+	offset, _ := ctx.Value(endpointOffsetKey{}).(int)
+	return offset
+}
+
 // beginCall picks the endpoint of keyHash, which lets a server that partitions by that hash answer without
 // forwarding. The keys of one that is down are spread over all others: its neighbour alone would be overloaded next.
 func (s *endpointSet) beginCall(ctx context.Context, keyHash uint32, isLarge bool) (context.Context, *call) {
 	if len(s.endpoints) == 1 {
 		return ctx, &call{endpoint: s.endpoints[0]}
 	}
-	first := int(keyHash % uint32(len(s.endpoints)))
+	first := (int(keyHash%uint32(len(s.endpoints))) + getEndpointOffset(ctx)) % len(s.endpoints)
 	c := &call{endpoint: s.endpoints[first], isLarge: isLarge, start: time.Now()}
 	ctx, c.cancel = context.WithCancelCause(ctx)
 	s.mu.Lock()

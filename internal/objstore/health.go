@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,7 +30,7 @@ var (
 // CheckHealth reports what this client's recent requests show, and sends none. The error includes the store's
 // last response, and wraps one of these:
 //
-//   - ErrFull, while a request whose last attempt got HTTP 507 is being retried.
+//   - ErrFull, while a request whose last attempt got HTTP 507 or a quota error is being retried.
 //   - ErrUnavailable, while a request that began at least 2 s ago is being retried.
 //   - ErrUnsupportedStore, if objects have an expiry date or CheckAtomicity has failed. Requests still work then.
 //
@@ -77,7 +76,7 @@ type failingRequest struct {
 
 func (f *failingRequest) isRefusedAsFull() bool {
 	failure, ok := errors.AsType[*ResponseError](f.lastErr)
-	return ok && failure.StatusCode == http.StatusInsufficientStorage
+	return ok && failure.isFull()
 }
 
 func (f *failingRequest) isReportable() bool {

@@ -2,8 +2,10 @@ package objstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -181,6 +183,23 @@ func (r *Reliable) Delete(ctx context.Context, names []string) error {
 	})
 }
 
+type retriedRejectionsKey struct{}
+
+// WithRetriedRejections makes a Reliable also retry the responses that mean ErrRejected, for a caller that could only
+// exit otherwise. An operator can repair a key, a policy or a proxy. An oversized body is still an error.
+func WithRetriedRejections(ctx context.Context) context.Context {
+	return context.WithValue(ctx, retriedRejectionsKey{}, true)
+}
+
+func shouldRetry(ctx context.Context, err error) bool {
+	if !errors.Is(err, ErrRejected) {
+		return IsTransient(err)
+	}
+	failure, isResponse := errors.AsType[*ResponseError](err)
+	return isResponse && failure.Code != "EntityTooLarge" && failure.StatusCode != http.StatusRequestEntityTooLarge &&
+		ctx.Value(retriedRejectionsKey{}) != nil
+}
+
 func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size int64,
 	attempt func(context.Context) (T, error),
 ) (T, error) {
@@ -193,11 +212,15 @@ func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size 
 	}
 	window := &state.windows[getSizeClass(size)]
 	var failing *failingRequest
+	firstTimeout, endpointOffset := timeout, 0
 	for backoff := initialBackoff; ; {
-		start := time.Now()
-		result, err := runWithHedge(ctx, r, op, time.Duration(window.hedgeDelay.Load()), timeout, attempt)
+		start, next := time.Now(), attempt
+		if timeout > 2*firstTimeout {
+			next = func(ctx context.Context) (T, error) { return runWithShortAttempts(ctx, state, firstTimeout, attempt) }
+		}
+		result, err := runWithHedge(withEndpointOffset(ctx, endpointOffset), r, op, time.Duration(window.hedgeDelay.Load()), timeout, next)
 		elapsed := time.Since(start)
-		if !IsTransient(err) {
+		if !shouldRetry(ctx, err) {
 			window.addSample(elapsed)
 			r.failures.recordAnswer(op, failing)
 			return result, err
@@ -205,6 +228,8 @@ func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size 
 		failing = r.failures.recordFailure(failing, start, err)
 		if isThrottled(err) {
 			state.throttledAt.Store(new(time.Now()))
+		} else if !errors.Is(err, errStaleConnection) && !errors.Is(err, errEndpointSilent) {
+			endpointOffset++
 		}
 		if elapsed >= timeout {
 			timeout = min(2*timeout, maxAttemptTimeout)
@@ -267,6 +292,37 @@ func runWithHedge[T any](ctx context.Context, r *Reliable, op Operation, hedgeDe
 	result, err := attempt(ctx)
 	if hedge := hedgeOutcome.Load(); hedge != nil && IsTransient(err) {
 		return hedge.result, hedge.err
+	}
+	return result, err
+}
+
+// runWithShortAttempts makes one attempt that may last as long as ctx, which a slow store needs. That attempt may also
+// be lost, so after each timeout a further one replaces the previous further one. The first definite result ends all.
+func runWithShortAttempts[T any](ctx context.Context, state *operationState, timeout time.Duration, attempt func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var shortAttempts sync.WaitGroup
+	var shortResult T
+	shortErr := context.Canceled
+	shortAttempts.Go(func() {
+		defer cancel()
+		ticker := time.NewTicker(timeout)
+		defer ticker.Stop()
+		for offset := getEndpointOffset(ctx) + 1; IsTransient(shortErr) && ctx.Err() == nil; offset++ {
+			select {
+			case <-ticker.C:
+				state.hedges.Add(1)
+				shortCtx, cancelShort := context.WithTimeout(withEndpointOffset(ctx, offset), timeout)
+				shortResult, shortErr = attempt(shortCtx)
+				cancelShort()
+			case <-ctx.Done():
+			}
+		}
+	})
+	result, err := attempt(ctx)
+	cancel()
+	shortAttempts.Wait()
+	if IsTransient(err) && !IsTransient(shortErr) {
+		return shortResult, shortErr
 	}
 	return result, err
 }

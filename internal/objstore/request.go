@@ -26,6 +26,8 @@ type request struct {
 	isLarge   bool
 	// hasContentMD5 adds that header, which DeleteObjects always requires.
 	hasContentMD5 bool
+	// signingKey is set by signRequest.
+	signingKey *signingKey
 }
 
 type response struct {
@@ -44,15 +46,15 @@ func (s *S3) send(ctx context.Context, r request) (response, error) {
 		keyHash = s.hashKey(r.key)
 	}
 	location := s.location.Load()
-	ctx, call := location.endpoints.beginCall(ctx, keyHash, r.isLarge)
-	reply, err := s.sendTo(ctx, location.region, call.endpoint, &r)
+	callCtx, call := location.endpoints.beginCall(ctx, keyHash, r.isLarge)
+	reply, err := s.sendTo(callCtx, location.region, call.endpoint, &r)
 	switch {
 	case err == nil && reply.status >= http.StatusInternalServerError:
 		location.endpoints.endCall(call, callUnavailable)
 	case err == nil:
 		location.endpoints.endCall(call, callAnswered)
-	case ctx.Err() != nil:
-		err = context.Cause(ctx)
+	case callCtx.Err() != nil:
+		err = context.Cause(callCtx)
 		location.endpoints.endCall(call, callCancelled)
 	case errors.Is(err, errStaleConnection):
 		location.endpoints.endCall(call, callCancelled)
@@ -61,7 +63,7 @@ func (s *S3) send(ctx context.Context, r request) (response, error) {
 	}
 	if err == nil && reply.status >= http.StatusMultipleChoices {
 		failure := parseResponseError(r, reply)
-		failure.isCorrected = s.correctClient(location, r, reply, failure)
+		failure.isCorrected = s.correctClient(ctx, location, call.endpoint, r, reply, failure)
 		err = failure
 	}
 	if err != nil {
@@ -88,8 +90,9 @@ func (s *S3) signRequest(ctx context.Context, encoder *requestEncoder, region st
 	if err != nil {
 		return err
 	}
-	storeTime := time.Now().Add(time.Duration(s.clockOffset.Load()))
-	return encoder.encodeRequest(r, e, s.getSigningKey(credentials, region, storeTime))
+	storeTime := time.Now().Add(time.Duration(e.clockOffset.Load()))
+	r.signingKey = s.getSigningKey(credentials, region, storeTime)
+	return encoder.encodeRequest(r, e, r.signingKey)
 }
 
 // probeEndpoint reports whether e answers. A 403 counts, since HEAD on a bucket needs a permission of its own.

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"cmp"
+	"context"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -9,6 +10,9 @@ import (
 	"strings"
 	"time"
 )
+
+// statusClientClosedRequest is what MinIO answers to the requests that its own shutdown cancels.
+const statusClientClosedRequest = 499
 
 // ResponseError is an error response from the store.
 type ResponseError struct {
@@ -33,13 +37,13 @@ func (e *ResponseError) Error() string {
 func (e *ResponseError) Unwrap() error {
 	if e.Code == "NoSuchKey" {
 		return ErrNotFound
-	} else if e.isCorrected || isTransientCode(e.Code) {
+	} else if e.isCorrected || e.isFull() || isTransientCode(e.Code) {
 		return nil
 	}
 	switch e.StatusCode {
 	case http.StatusPreconditionFailed:
 		return ErrPreconditionFailed
-	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests,
+	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests, statusClientClosedRequest,
 		http.StatusTemporaryRedirect: // S3 redirects until a new bucket's DNS record has propagated.
 		return nil
 	case http.StatusNotImplemented:
@@ -49,6 +53,11 @@ func (e *ResponseError) Unwrap() error {
 		return nil
 	}
 	return ErrRejected
+}
+
+// isFull reports whether the store refuses writes for lack of space or quota.
+func (e *ResponseError) isFull() bool {
+	return e.StatusCode == http.StatusInsufficientStorage || e.Code == "XMinioAdminBucketQuotaExceeded" || e.Code == "QuotaExceeded"
 }
 
 // isTransientCode reports whether an error code is transient under any HTTP status.
@@ -89,19 +98,24 @@ func parseResponseError(r request, reply response) *ResponseError {
 
 // correctClient applies what failure says about the credentials, the clock, the bucket's checksum requirement or
 // its region to later requests. It reports whether that removes the cause of a rejection of r.
-func (s *S3) correctClient(location *bucketLocation, r request, reply response, failure *ResponseError) bool {
+func (s *S3) correctClient(ctx context.Context, location *bucketLocation, e *endpoint, r request, reply response, failure *ResponseError) bool {
 	switch failure.Code {
 	case "ExpiredToken", "TokenRefreshRequired":
 		s.credentials.scheduleRefresh()
 	case "RequestTimeTooSkewed":
 		if storeTime, err := http.ParseTime(reply.header.Get("Date")); err == nil {
-			s.clockOffset.Store(int64(time.Until(storeTime)))
+			e.clockOffset.Store(int64(time.Until(storeTime)))
 		}
 	case "InvalidRequest", "MissingContentMD5":
 		// A bucket with Object Lock retention requires a checksum header. Other buckets are spared a second hash.
 		if r.method == http.MethodPut && r.key != "" && !r.hasContentMD5 && strings.Contains(strings.ToLower(failure.Message), "content-md5") {
 			s.needsContentMD5.Store(true)
 			return true
+		}
+	default:
+		// Stores differ in their code for a key that has expired or been replaced.
+		if failure.StatusCode == http.StatusForbidden || failure.Code == "InvalidToken" || failure.Code == "InvalidTokenId" {
+			return s.credentials.replaceRefused(ctx, r.signingKey)
 		}
 	}
 	return s.followRegion(location, failure)

@@ -33,7 +33,6 @@ type S3 struct {
 
 	// Error responses correct the fields below; see correctClient.
 	location        atomic.Pointer[bucketLocation]
-	clockOffset     atomic.Int64 // The store's clock minus the local one, in nanoseconds.
 	needsContentMD5 atomic.Bool
 
 	lastExpiry atomic.Pointer[expiryNotice]

@@ -37,7 +37,8 @@ func (r *Reliable) CreateWithSpare(ctx context.Context, name string, data []byte
 		return r.runPut(ctx, data, func(ctx context.Context) (string, error) {
 			attemptIndex := attemptCount.Add(1) - 1
 			name, start := names[attemptIndex%2], time.Now()
-			_, err := r.store.Put(ctx, name, data, Condition{IfAbsent: true})
+			// The other name has another endpoint, so only every second retry needs to move on.
+			_, err := r.store.Put(withEndpointOffset(ctx, getEndpointOffset(ctx)/2), name, data, Condition{IfAbsent: true})
 			switch {
 			case errors.Is(err, errStaleConnection):
 				attemptCount.Add(1) // It says nothing about the server, so the retry keeps the name.

@@ -80,6 +80,7 @@ type Detector struct {
 	proxies              map[string]proxyReport
 	startedAt, checkedAt time.Time
 	requests             Requests
+	writes               writeEvidence
 	// endedSilences and endedStalls hold the delays of heartbeats and of log slots.
 	endedSilences, endedStalls decayingPeak
 	// partialFailureTimes holds when nodes that still served were replaced, within partialFailureMemory.
@@ -142,12 +143,14 @@ func (d *Detector) Check(now time.Time, view *cluster.View) (failures []Failure,
 	}
 	silences, logs := d.countSilences(now, nodes), countLogs(now, nodes)
 	d.requests.NeedsSlot = logs.stalledCount > 0
+	d.writes.observeLogs(now, nodes)
 	for _, n := range nodes {
 		reason := cmp.Or(d.diagnoseSilence(now, n, silences), d.diagnoseStall(now, n, logs))
 		if reason != "" {
 			n.isFailed = true
 			failures = append(failures, Failure{Node: n.id, Reason: reason})
 		} else if probe, isDue := n.startProbe(now, silences.lateCount+logs.stalledCount); isDue {
+			probe.NeedsWrite = d.writes.requestWrite(now, logs)
 			probes = append(probes, probe)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 const (
 	// A log stalled for stallTimeout is the node's fault if storage works for the controller and for most other nodes.
-	// After maxStallTimeout it is in any case, because the controller would have stepped down in a storage outage.
+	// It is in any case after maxStallTimeout in which another log or the controller could write.
 	stallTimeout    = 1200 * time.Millisecond
 	maxStallTimeout = 10 * time.Second
 	// A silent node is alive if it has written growthProbeTime's worth of slots, and minGrowthProbeDistance
@@ -62,6 +62,8 @@ func (l *logEvidence) observe(now time.Time, gap time.Duration, heartbeat *clust
 type Probe struct {
 	Node  uint64
 	Slots []uint64
+	// NeedsWrite also asks for a write of any object, and then a call of ObserveWrite.
+	NeedsWrite bool
 
 	startedAt time.Time
 	isSilent  bool
@@ -123,6 +125,46 @@ func (d *Detector) ObserveProbe(now time.Time, probe Probe, result ProbeResult) 
 	}
 }
 
+// writeEvidence shows whether storage accepts writes. A full store still answers the reads that keep the controller active.
+type writeEvidence struct {
+	// advancedAt is when any log last advanced, and writtenAt when a write of the controller last succeeded.
+	advancedAt, writtenAt time.Time
+	requestedAt           time.Time
+	// outageAt is the last time at which a stall could be blamed on storage.
+	outageAt time.Time
+}
+
+// requestWrite reports whether the controller should test storage with a write, because no log does.
+func (w *writeEvidence) requestWrite(now time.Time, counts logCounts) bool {
+	if counts.stalledCount == 0 || now.Sub(w.advancedAt) < stallTimeout/2 || now.Sub(w.requestedAt) < lateThreshold {
+		return false
+	}
+	w.requestedAt = now
+	return true
+}
+
+func (w *writeEvidence) observeLogs(now time.Time, nodes []*node) {
+	hasStall := false
+	for _, n := range nodes {
+		hasStall = hasStall || n.log.stall >= stallTimeout
+		if n.log.advancedAt.After(w.advancedAt) {
+			w.advancedAt = n.log.advancedAt
+		}
+	}
+	if hasStall && min(now.Sub(w.advancedAt), now.Sub(w.writtenAt)) >= stallTimeout {
+		w.outageAt = now
+	}
+}
+
+// ObserveWrite records the result of the write that a Probe has asked for.
+func (d *Detector) ObserveWrite(now time.Time, hasSucceeded bool) {
+	if hasSucceeded {
+		d.writes.writtenAt = now
+	} else {
+		d.writes.outageAt = now
+	}
+}
+
 // logCounts counts the logs of the nodes that send heartbeats.
 type logCounts struct{ stalledCount, advancingCount, nodeCount int }
 
@@ -150,8 +192,9 @@ func (d *Detector) diagnoseStall(now time.Time, n *node, counts logCounts) strin
 	worksForOthers := 2*counts.stalledCount <= counts.nodeCount && counts.advancingCount >= min(counts.stalledCount, cluster.MaxSentinelCount/2)
 	isPartitioned := l.isStorageFast && now.Sub(l.probedAt) < lateThreshold && now.Sub(l.foundAt) >= stallTimeout/2 &&
 		worksForOthers && !n.isLate(now)
-	if isPartitioned && l.stall >= d.endedStalls.extendTimeout(now, stallTimeout) ||
-		min(l.stall, now.Sub(d.startedAt)) >= d.endedStalls.extendTimeout(now, maxStallTimeout) {
+	ownStall := min(l.stall, now.Sub(d.writes.outageAt))
+	if isPartitioned && ownStall >= d.endedStalls.extendTimeout(now, stallTimeout) ||
+		min(ownStall, now.Sub(d.startedAt)) >= d.endedStalls.extendTimeout(now, maxStallTimeout) {
 		return fmt.Sprintf("its log has stalled for %s", l.stall.Round(time.Millisecond))
 	}
 	return ""

@@ -126,6 +126,9 @@ func (p *Partition) Apply(key []byte, version Version) {
 	}
 	active.apply(key, &version)
 	active.appliedBytes += int64(len(key) + len(version.Value))
+	if active.getMemoryBytes() >= p.store.limits.flushRunBytes {
+		p.freezeLocked()
+	}
 }
 
 // checkWritable requires p.mutex.

@@ -55,7 +55,7 @@ func (s *Store) Flush(ctx context.Context, views []*View, retention Retention) (
 	for index, view := range views {
 		if view.memoryBytes > 0 {
 			var viewJobs []*job
-			viewJobs, replacements[index] = view.planFlush()
+			viewJobs, replacements[index] = view.planFlush(s.limits.flushRunBytes)
 			jobs = append(jobs, viewJobs...)
 		}
 	}
@@ -76,14 +76,16 @@ func (s *Store) Flush(ctx context.Context, views []*View, retention Retention) (
 }
 
 // planFlush returns a job for the newest consecutive memtables of all segments, and further jobs for
-// memtables below ingested runs. It also returns the replacements of all jobs in route order.
-func (v *View) planFlush() (jobs []*job, replacements []*replacement) {
+// memtables below ingested runs or beyond runBytes. It also returns the replacements of all jobs in route order.
+func (v *View) planFlush(runBytes int64) (jobs []*job, replacements []*replacement) {
 	for _, current := range v.segments {
 		jobIndex := 0
 		for first := 0; first < len(current.layers); first++ {
 			end := first
-			for end < len(current.layers) && current.layers[end].memory != nil {
-				end++
+			for totalBytes := int64(0); end < len(current.layers) && current.layers[end].memory != nil; end++ {
+				if totalBytes += current.layers[end].getWholeBytes(); totalBytes > runBytes && end > first {
+					break
+				}
 			}
 			if end == first {
 				continue
@@ -92,7 +94,7 @@ func (v *View) planFlush() (jobs []*job, replacements []*replacement) {
 				jobs = append(jobs, &job{})
 			}
 			replacements = append(replacements, jobs[jobIndex].addReplacement(current.routes, current.layers[first:end], current.layers[end:]))
-			first, jobIndex = end, jobIndex+1
+			first, jobIndex = end-1, jobIndex+1
 		}
 	}
 	return jobs, replacements

@@ -58,12 +58,15 @@ type Store struct {
 
 // limits holds the sizes that shape files and reads. Tests shrink them.
 type limits struct {
-	blockBytes       int // before compression
-	minBlockEntries  int
-	pageBytes        int // less than 64 KiB: block offsets have 16 bits
-	inlineBytes      int // a table's only page, and its filter, up to this size are stored in its tail
-	historyBytes     int // older versions of a key beyond this size get a block of their own
-	summaryBytes     int // least distance between two summary records
+	blockBytes      int // before compression
+	minBlockEntries int
+	pageBytes       int // less than 64 KiB: block offsets have 16 bits
+	inlineBytes     int // a table's only page, and its filter, up to this size are stored in its tail
+	historyBytes    int // older versions of a key beyond this size get a block of their own
+	summaryBytes    int // least distance between two summary records
+	// flushRunBytes bounds the memtables that one run of a flush holds. The versions of a key in a run are one entry, which
+	// cannot span files.
+	flushRunBytes    int64
 	flushFileBytes   int
 	fileBytes        int // of compaction and bulk ingest
 	tier             tierRule
@@ -82,6 +85,7 @@ var defaultLimits = limits{
 	inlineBytes:      4 << 10,
 	historyBytes:     4 << 10,
 	summaryBytes:     512,
+	flushRunBytes:    64 << 20,
 	flushFileBytes:   64 << 20,
 	fileBytes:        32 << 20,
 	tier:             tierRule{minRunCount: 4, maxPercent: 40},

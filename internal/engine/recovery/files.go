@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -47,16 +48,19 @@ func ListFiles(ctx context.Context, store objstore.Store, node *cluster.Node, he
 	if node.State == cluster.NodeState_RECOVERED || !lacksRange {
 		return files, nil
 	}
-	first := node.Checkpoint.GetReplaySlot()
-	_, err = readRecords(ctx, store, node.Id, first, wal.UnknownEnd, func(_ hlc.Timestamp, record *nodestate.Record) error {
+	first, end := node.Checkpoint.GetReplaySlot(), uint64(wal.UnknownEnd)
+	if node.State == cluster.NodeState_SEALED {
+		end = node.EndSlot
+	}
+	_, readErr := readRecords(ctx, store, node.Id, first, end, func(_ hlc.Timestamp, record *nodestate.Record) error {
 		referenced, err := record.ListFiles()
 		files = append(files, referenced...)
 		return err
 	})
-	if err != nil {
-		return nil, err
+	if readErr != nil && !errors.Is(readErr, wal.ErrLostSlot) {
+		return nil, readErr
 	}
-	// An absent slot ended the read. It is the end of the log only if no collector can have deleted it.
+	// An absent slot is the end of the log, or lost, only if no collector can have deleted it.
 	view, err := cluster.NewClient(store, nil).Refresh(ctx)
 	if err != nil {
 		return nil, err
@@ -64,5 +68,5 @@ func ListFiles(ctx context.Context, store objstore.Store, node *cluster.Node, he
 	if current := view.GetNode(node.Id); current == nil || current.TruncatedSlot > first {
 		return nil, fmt.Errorf("log of node %d was truncated past slot %d while it was read", node.Id, first)
 	}
-	return files, nil
+	return files, readErr
 }

@@ -30,6 +30,8 @@ const (
 	LeaseDuration = hlc.Timestamp(300 * time.Millisecond)
 	// window is the most slots in flight. Seal relies on it.
 	window = 24
+	// maxSlotBytes bounds a slot with more than one record, far below the size limit of any store.
+	maxSlotBytes = 8 << 20
 	// historyCheckGap is the time between two slots from which the second needs Log.CheckHistory.
 	historyCheckGap = hlc.Timestamp(5 * time.Second)
 )
@@ -79,11 +81,12 @@ type Log struct {
 	witness      witnessState
 
 	mu spinlock.Mutex
-	// pending holds the slots in flight, then the open slot.
-	pending     []*pendingSlot
-	isRequested bool // the open slot must be written
-	pacer       pacer
-	err         error
+	// pending holds startedCount slots in flight, then any that are full and wait for Run, then the open slot.
+	pending      []*pendingSlot
+	startedCount int
+	isRequested  bool // the open slot must be written
+	pacer        pacer
+	err          error
 }
 
 // NewLog returns the log of node, which must be a new node ID.
@@ -130,6 +133,10 @@ func (l *Log) appendRecord(payload Payload, requestsSlot bool) hlc.Timestamp {
 	size := payload.SizeVT()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if length := len(l.getOpenSlot().data); length > slotHeaderLength && length+size > maxSlotBytes && l.err == nil {
+		l.closeSlot(newOpenSlot(nil))
+		l.signalWriter()
+	}
 	stamp, slot := l.clock.Now(), l.getOpenSlot()
 	slot.data = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(slot.data, stamp), uint32(size))
 	offset := len(slot.data)
@@ -240,15 +247,16 @@ func (l *Log) GetDurableClock() hlc.Timestamp { return l.durableClock.Load() }
 func (l *Log) GetStall() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.pending) == 1 {
+	if l.startedCount == 0 {
 		return 0
 	}
 	return time.Since(l.pending[0].startedAt)
 }
 
-// Run writes slots until ctx ends or storage rejects one, then fails every waiter and returns the cause.
+// Run writes slots until ctx ends, a seal occupies one or CheckHistory fails, then fails every waiter and returns the cause.
+// Any other answer of storage only stalls the log. The controller seals the node if storage works for others.
 func (l *Log) Run(ctx context.Context) error {
-	ctx, fail := context.WithCancelCause(ctx)
+	ctx, fail := context.WithCancelCause(objstore.WithRetriedRejections(ctx))
 	defer fail(nil)
 	previousClock, next := l.clock.Now(), newOpenSlot(nil)
 	var encoder slotEncoder
@@ -258,7 +266,7 @@ func (l *Log) Run(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 		for ctx.Err() == nil {
-			slot, interval := l.closeSlot(next)
+			slot, interval := l.startSlot(next)
 			if slot == nil {
 				break
 			}
@@ -283,18 +291,32 @@ func (l *Log) Run(ctx context.Context) error {
 	return l.err
 }
 
-// closeSlot replaces the open slot by next. It returns nil if no slot is requested or the window is full.
-func (l *Log) closeSlot(next *pendingSlot) (*pendingSlot, time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.isRequested || len(l.pending) > window {
-		return nil, 0
-	}
+// closeSlot replaces the open slot by next. It requires l.mu.
+func (l *Log) closeSlot(next *pendingSlot) {
 	slot := l.getOpenSlot()
-	slot.clock, slot.startedAt, l.isRequested = l.clock.Now(), time.Now(), false
-	encodeHeader(slot.data, slot.clock, l.durableSlot.Load())
+	slot.clock, l.isRequested = l.clock.Now(), false
 	next.index = slot.index + 1
 	l.pending = append(l.pending, next)
+}
+
+// hasSlotToStart requires l.mu.
+func (l *Log) hasSlotToStart() bool { return l.isRequested || l.startedCount < len(l.pending)-1 }
+
+// startSlot returns the next slot to write, or nil if there is none or the window is full. If that is the open slot,
+// next replaces it.
+func (l *Log) startSlot(next *pendingSlot) (*pendingSlot, time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.hasSlotToStart() || l.startedCount >= window {
+		return nil, 0
+	}
+	slot := l.pending[l.startedCount]
+	if slot == l.getOpenSlot() {
+		l.closeSlot(next)
+	}
+	l.startedCount++
+	slot.startedAt = time.Now()
+	encodeHeader(slot.data, slot.clock, l.durableSlot.Load())
 	interval := l.pacer.closeSlot(slot.startedAt, l.store.WasThrottledSince(objstore.OpPut, l.pacer.closedAt))
 	return slot, interval
 }
@@ -347,8 +369,8 @@ func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot, create func(cont
 		count++
 	}
 	durable := l.pending[:count]
-	l.pending = l.pending[count:]
-	if l.isRequested && count > 0 {
+	l.pending, l.startedCount = l.pending[count:], l.startedCount-count
+	if l.hasSlotToStart() && count > 0 {
 		l.signalWriter()
 	}
 	l.mu.Unlock()

@@ -7,10 +7,10 @@ import (
 	"math"
 
 	"spate/internal/objstore"
-	"spate/internal/objstore/layout"
 )
 
-// UnknownEnd makes Read stop at the first slot that is absent or a seal.
+// UnknownEnd makes Read stop at the first slot that is absent or a seal. It returns ErrLostSlot if any later slot shows
+// that this one was durable.
 const UnknownEnd = math.MaxUint64
 
 // readAhead is the number of slots that Read fetches in parallel.
@@ -18,14 +18,6 @@ const readAhead = 256
 
 // ErrMissingSlot reports a slot below the recorded end that is absent or a seal (I3).
 var ErrMissingSlot = errors.New("log slot below the recorded end holds no data")
-
-// ErrLostSlot reports that storage no longer has a slot that a later one shows to have been durable.
-var ErrLostSlot = errors.New("object storage has lost a log slot with acknowledged commits")
-
-func newLostSlotError(node, index uint64, later *Slot) error {
-	return fmt.Errorf("%w: %s is gone, although %s shows that it was durable; restore that object, or restore a backup",
-		ErrLostSlot, layout.Slot.Name(node, index), layout.Slot.Name(node, later.Index))
-}
 
 type readResult struct {
 	slot *Slot
@@ -56,29 +48,13 @@ func Read(ctx context.Context, store objstore.Store, node, first, end uint64, vi
 		case head.err != nil:
 			return head.err
 		case head.slot == nil && end == UnknownEnd:
-			return checkEnd(ctx, store, node, index, queue)
+			return checkEnd(ctx, store, node, index)
 		case head.slot == nil:
-			return fmt.Errorf("%w: node %d, slot %d, end %d", ErrMissingSlot, node, index, end)
+			return fmt.Errorf("%w: %w", ErrMissingSlot, newLostSlotError(node, index, fmt.Sprint("the end at slot ", end)))
 		}
 		if err := visit(head.slot); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// checkEnd returns ErrLostSlot if one of the later slots shows that the log does not end at index.
-func checkEnd(ctx context.Context, store objstore.Store, node, index uint64, later []chan readResult) error {
-	for _, fetched := range later {
-		result := <-fetched
-		if result.slot == nil || result.slot.DurableCount <= index {
-			continue
-		}
-		slot, err := readSlot(ctx, store, node, index) // A live writer may have created it after the first read.
-		if slot == nil && err == nil {
-			return newLostSlotError(node, index, result.slot)
-		}
-		return err
 	}
 	return nil
 }

@@ -19,6 +19,15 @@ const probeCount = 2 * window
 // A live writer can fill consecutive slots as fast as Seal finds them occupied. So after a round without a seal,
 // the probes spread out until one lands ahead of the writer, and then close in again. See journal/sealing.md.
 func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end uint64, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// A seal in the place of a lost slot looks like the end. Only a listing finds the slots beyond a gap of any length.
+	var listing errgroup.Group
+	var last uint64
+	listing.Go(func() (err error) {
+		last, err = findLastDataSlot(ctx, store, node)
+		return err
+	})
 	for stride := uint64(1); ; {
 		slots, err := createSeals(ctx, store, node, first, stride)
 		if err != nil {
@@ -35,6 +44,12 @@ func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end ui
 			return 0, err
 		}
 		if stride == 1 || sealOffset == 0 {
+			if err = listing.Wait(); err == nil {
+				err = checkLastSlot(ctx, store, node, end, last)
+			}
+			if err != nil {
+				return 0, err
+			}
 			return end, nil
 		}
 		first = max(first, slots[sealOffset-1].DurableCount)
@@ -67,14 +82,4 @@ func createSeals(ctx context.Context, store objstore.Store, node, first, stride 
 		slots = append(slots, cmp.Or(pair[:]...))
 	}
 	return slots, nil
-}
-
-// checkNotDurable returns ErrLostSlot if one of slots shows that the slot at end, which now holds a seal, was durable.
-func checkNotDurable(node, end uint64, slots []*Slot) error {
-	for _, slot := range slots {
-		if slot != nil && slot.DurableCount > end {
-			return newLostSlotError(node, end, slot)
-		}
-	}
-	return nil
 }

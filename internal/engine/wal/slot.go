@@ -24,6 +24,7 @@ const (
 	version1HeaderLength = 17
 	slotHeaderLength     = 25
 	recordHeaderLength   = 12
+	sealObjectLength     = 1 + layout.TrailerLength
 	// version1Window is the most slots that a writer of version1DataSlot had in flight.
 	version1Window = 24
 	// minCompressedLength is the length from which a slot has enough similar records to compress.

@@ -42,6 +42,15 @@ func (k Kind) ListPrefixes() []string {
 	return prefixes
 }
 
+// ListNodePrefixes returns the prefixes that together cover the first names of the objects of one node.
+func (k Kind) ListNodePrefixes(node uint64) []string {
+	prefixes := k.ListPrefixes()[:prefixCount]
+	for index := range prefixes {
+		prefixes[index] += strconv.FormatUint(node, 10) + "/"
+	}
+	return prefixes
+}
+
 // ParseName is the inverse of Name. It also accepts the spare name of a slot.
 func (k Kind) ParseName(name string) (node, sequence uint64, ok bool) {
 	name = strings.TrimPrefix(name, placement.SpareDirectory)

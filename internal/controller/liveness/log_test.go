@@ -1,0 +1,45 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/cluster"
+)
+
+func (s *script) setWriteResult(hasSucceeded bool) {
+	s.answerProbe = func(probe Probe) ProbeResult {
+		if probe.NeedsWrite {
+			s.ObserveWrite(s.now, hasSucceeded)
+		}
+		return SlotAbsent
+	}
+}
+
+func TestStallCountsOnlyWhileStorageAcceptsWrites(t *testing.T) {
+	s := startScript(t)
+	s.stallLogs(10)
+	s.setWriteResult(false)
+	require.Empty(t, s.advanceTime(time.Minute))
+
+	s.setWriteResult(true)
+	require.Empty(t, s.advanceTime(2*time.Second), "the nodes are in their back-off")
+	stallLog := s.editHeartbeat
+	s.editHeartbeat = func(heartbeat *cluster.Heartbeat) {
+		if heartbeat.Node == 1 {
+			stallLog(heartbeat)
+		}
+	}
+	require.Equal(t, []uint64{1}, s.advanceTime(time.Minute))
+}
+
+func TestOnlyNodeIsSealedIfTheControllerCanWrite(t *testing.T) {
+	s := newScript(1)
+	s.advanceTime(time.Second)
+	s.stallLogs(1)
+	s.setWriteResult(true)
+	require.Empty(t, s.advanceTime(maxStallTimeout))
+	require.Len(t, s.advanceTime(tickInterval), 1)
+}

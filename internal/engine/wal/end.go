@@ -1,0 +1,83 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+)
+
+// ErrLostSlot reports that storage no longer has a slot that was durable.
+var ErrLostSlot = errors.New("object storage has lost a log slot with acknowledged commits")
+
+func newLostSlotError(node, index uint64, evidence string) error {
+	return fmt.Errorf("%w: %s is gone, although %s shows that it was durable; restore that object, or restore a backup",
+		ErrLostSlot, layout.Slot.Name(node, index), evidence)
+}
+
+// findLastDataSlot returns the highest index at which a listing shows data in the log of node, or 0.
+func findLastDataSlot(ctx context.Context, store objstore.Store, node uint64) (last uint64, err error) {
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for _, firstPrefix := range layout.Slot.ListNodePrefixes(node) {
+		for _, prefix := range []string{firstPrefix, objstore.GetSpareName(firstPrefix)} {
+			group.Go(func() error {
+				objects, err := store.List(ctx, prefix)
+				mu.Lock()
+				defer mu.Unlock()
+				for _, object := range objects {
+					if _, index, ok := layout.Slot.ParseName(object.Name); ok && object.Size != sealObjectLength {
+						last = max(last, index)
+					}
+				}
+				return err
+			})
+		}
+	}
+	err = group.Wait()
+	return last, err
+}
+
+// checkLastSlot is checkNotDurable for the result of findLastDataSlot. No earlier slot has a higher DurableCount.
+func checkLastSlot(ctx context.Context, store objstore.Store, node, end, last uint64) error {
+	if last <= end {
+		return nil
+	}
+	slot, err := readSlot(ctx, store, node, last)
+	if err != nil {
+		return err
+	}
+	return checkNotDurable(node, end, []*Slot{slot})
+}
+
+// checkNotDurable returns ErrLostSlot if one of slots shows that the slot at end, which holds no data, was durable.
+func checkNotDurable(node, end uint64, slots []*Slot) error {
+	for _, slot := range slots {
+		if slot != nil && slot.DurableCount > end {
+			return newLostSlotError(node, end, layout.Slot.Name(node, slot.Index))
+		}
+	}
+	return nil
+}
+
+// checkEnd returns ErrLostSlot if a stored slot shows that the log does not end at index, which held no data when it was read.
+func checkEnd(ctx context.Context, store objstore.Store, node, index uint64) error {
+	last, err := findLastDataSlot(ctx, store, node)
+	if err != nil {
+		return err
+	}
+	lostErr := checkLastSlot(ctx, store, node, index, last)
+	if !errors.Is(lostErr, ErrLostSlot) {
+		return lostErr
+	}
+	slot, err := readSlot(ctx, store, node, index) // A live writer may have created it after the first read.
+	if slot == nil && err == nil {
+		return lostErr
+	}
+	return err
+}

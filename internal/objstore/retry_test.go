@@ -1,0 +1,77 @@
+package objstore
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/base/ctxtime"
+)
+
+func TestRetriesAvoidAnEndpointThatFailsOneKey(t *testing.T) {
+	healthy := httptest.NewServer(http.HandlerFunc(writeETag))
+	defer healthy.Close()
+	failing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodHead {
+			writeError(w, http.StatusServiceUnavailable, "ServiceUnavailable")
+		}
+	}))
+	defer failing.Close()
+	for _, endpoints := range [][]string{{healthy.URL, failing.URL}, {failing.URL, healthy.URL}} {
+		client, err := Open(t.Context(), Config{URL: "s3://bucket", Endpoints: endpoints, AccessKeyID: "key", SecretAccessKey: "secret"})
+		require.NoError(t, err)
+		putReliably(t, client)
+		client.Close()
+	}
+}
+
+func TestRequestEndsSoonAfterAnOutageThatLosesAttempts(t *testing.T) {
+	for _, test := range []struct{ outage, latency, expectedDelay time.Duration }{
+		{35 * time.Second, 0, baseAttemptTimeout}, {20 * time.Minute, 0, baseAttemptTimeout + maxBackoff}, {0, 10 * time.Second, 30 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			repairTime := time.Now().Add(test.outage)
+			result, err := runWithRetries(t.Context(), NewReliable(nil), OpPut, 0, func(ctx context.Context) (string, error) {
+				if time.Now().Before(repairTime) || !ctxtime.Sleep(ctx, test.latency) {
+					<-ctx.Done()
+					return "", ctx.Err()
+				}
+				return "etag", nil
+			})
+			require.NoError(t, err)
+			require.Equal(t, "etag", result)
+			require.LessOrEqual(t, time.Since(repairTime), test.expectedDelay, "in virtual time")
+		})
+	}
+}
+
+func TestRefusedKeyIsReplacedIfTheChainHasAnother(t *testing.T) {
+	client := openTestClient(t, func(w http.ResponseWriter, r *http.Request) {
+		if !strings.Contains(r.Header.Get("Authorization"), "Credential=current/") {
+			writeError(w, http.StatusForbidden, "InvalidAccessKeyId")
+			return
+		}
+		writeETag(w, r)
+		fmt.Fprint(w, "x")
+	})
+	getWithStoredKey := func(accessKeyID string) error {
+		client.credentials = &credentialCache{
+			credentials: aws.Credentials{AccessKeyID: "expired", SecretAccessKey: "secret"}, refreshedAt: time.Now().Add(-time.Hour),
+			retrieve: func(context.Context) (aws.Credentials, error) {
+				return aws.Credentials{AccessKeyID: accessKeyID, SecretAccessKey: "secret"}, nil
+			},
+		}
+		_, _, err := NewReliable(client).Get(t.Context(), "name")
+		return err
+	}
+	require.ErrorIs(t, getWithStoredKey("expired"), ErrRejected)
+	require.NoError(t, getWithStoredKey("current"))
+}
