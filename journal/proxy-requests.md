@@ -44,6 +44,7 @@ settings at once, and a pipeline becomes an implicit block with its second `Exec
 
 ## Known differences from PostgreSQL
 
-- An invalid parameter value or a changed result type is reported after `BindComplete`, not in its place.
-- After a cancellation or `40001`, the error replaces the results of all statements of the request.
-- `Close`, or the replacement of the unnamed statement, takes effect even if an earlier message fails.
+- An invalid parameter value or a changed result type replaces `BindComplete` only if `Execute` follows in the same
+  request. Otherwise `Execute` reports it.
+- After `40001`, the error replaces the results of all statements of the request, because they may be speculated. After a
+  cancellation it replaces them only if they cannot be confirmed within 500 ms.

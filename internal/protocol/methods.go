@@ -16,7 +16,8 @@ const (
 	MethodPing                            // cluster.Empty, Status
 	MethodRun                             // Request, Reply
 	MethodContinue                        // Continuation, Reply
-	// MethodCancel fails the running request of a transaction with 57014, unless it is already committing.
+	// MethodCancel fails the running request of a transaction with 57014, unless it is already committing. For a
+	// suspended query without side effects, it only makes the node answer the pending Continuation without output.
 	MethodCancel // TransactionID, no reply
 	// MethodRollback ends a transaction whose last request was not sent.
 	MethodRollback // TransactionID, cluster.Empty

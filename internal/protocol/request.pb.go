@@ -78,6 +78,58 @@ func (Placement) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_request_proto_rawDescGZIP(), []int{0}
 }
 
+type SideEffects int32
+
+const (
+	// A query that calls volatile functions or locks rows.
+	SideEffects_POSSIBLE SideEffects = 0
+	// Any other query. Once its portal is suspended, it fails only a fetch, and neither a cancellation nor a timeout ends it.
+	SideEffects_NONE SideEffects = 1
+	// Any other statement.
+	SideEffects_WRITES SideEffects = 2
+)
+
+// Enum value maps for SideEffects.
+var (
+	SideEffects_name = map[int32]string{
+		0: "POSSIBLE",
+		1: "NONE",
+		2: "WRITES",
+	}
+	SideEffects_value = map[string]int32{
+		"POSSIBLE": 0,
+		"NONE":     1,
+		"WRITES":   2,
+	}
+)
+
+func (x SideEffects) Enum() *SideEffects {
+	p := new(SideEffects)
+	*p = x
+	return p
+}
+
+func (x SideEffects) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SideEffects) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_request_proto_enumTypes[1].Descriptor()
+}
+
+func (SideEffects) Type() protoreflect.EnumType {
+	return &file_internal_protocol_request_proto_enumTypes[1]
+}
+
+func (x SideEffects) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SideEffects.Descriptor instead.
+func (SideEffects) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{1}
+}
+
 type CursorState int32
 
 const (
@@ -113,11 +165,11 @@ func (x CursorState) String() string {
 }
 
 func (CursorState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_request_proto_enumTypes[1].Descriptor()
+	return file_internal_protocol_request_proto_enumTypes[2].Descriptor()
 }
 
 func (CursorState) Type() protoreflect.EnumType {
-	return &file_internal_protocol_request_proto_enumTypes[1]
+	return &file_internal_protocol_request_proto_enumTypes[2]
 }
 
 func (x CursorState) Number() protoreflect.EnumNumber {
@@ -126,7 +178,7 @@ func (x CursorState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CursorState.Descriptor instead.
 func (CursorState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{2}
 }
 
 type Reply_State int32
@@ -180,11 +232,11 @@ func (x Reply_State) String() string {
 }
 
 func (Reply_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_request_proto_enumTypes[2].Descriptor()
+	return file_internal_protocol_request_proto_enumTypes[3].Descriptor()
 }
 
 func (Reply_State) Type() protoreflect.EnumType {
-	return &file_internal_protocol_request_proto_enumTypes[2]
+	return &file_internal_protocol_request_proto_enumTypes[3]
 }
 
 func (x Reply_State) Number() protoreflect.EnumNumber {
@@ -193,7 +245,7 @@ func (x Reply_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_State.Descriptor instead.
 func (Reply_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // LinkID names one connection of a proxy to a node. It is random.
@@ -311,6 +363,9 @@ type Request struct {
 	Settings     string          `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	Sequences    *Sequences      `protobuf:"bytes,7,opt,name=sequences,proto3" json:"sequences,omitempty"`
 	Locks        []*AdvisoryLock `protobuf:"bytes,16,rep,name=locks,proto3" json:"locks,omitempty"`
+	// As in advisory.Owner.
+	LockOwner      uint64 `protobuf:"fixed64,26,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	LockGeneration uint32 `protobuf:"varint,27,opt,name=lock_generation,json=lockGeneration,proto3" json:"lock_generation,omitempty"`
 	// The result of pg_backend_pid.
 	ProcessId uint32 `protobuf:"fixed32,25,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// With is_first: the route by which the node was chosen, if any.
@@ -322,6 +377,9 @@ type Request struct {
 	NeedsAnchorRoute bool `protobuf:"varint,10,opt,name=needs_anchor_route,json=needsAnchorRoute,proto3" json:"needs_anchor_route,omitempty"`
 	// How long the request has already waited for an available partition.
 	WaitedNanos int64 `protobuf:"varint,11,opt,name=waited_nanos,json=waitedNanos,proto3" json:"waited_nanos,omitempty"`
+	// With is_first and is_last: the node commits no write before it has sent a reply, so the proxy needs no lookup if it
+	// loses the node. Otherwise the node answers REDIRECTED with may_write.
+	ForbidsWrites bool `protobuf:"varint,23,opt,name=forbids_writes,json=forbidsWrites,proto3" json:"forbids_writes,omitempty"`
 	// The transaction is explicit, or has several statements.
 	IsBlock bool `protobuf:"varint,12,opt,name=is_block,json=isBlock,proto3" json:"is_block,omitempty"`
 	// Before the steps run, the stack of savepoints is cut to kept_savepoints entries and then filled to
@@ -433,6 +491,20 @@ func (x *Request) GetLocks() []*AdvisoryLock {
 	return nil
 }
 
+func (x *Request) GetLockOwner() uint64 {
+	if x != nil {
+		return x.LockOwner
+	}
+	return 0
+}
+
+func (x *Request) GetLockGeneration() uint32 {
+	if x != nil {
+		return x.LockGeneration
+	}
+	return 0
+}
+
 func (x *Request) GetProcessId() uint32 {
 	if x != nil {
 		return x.ProcessId
@@ -473,6 +545,13 @@ func (x *Request) GetWaitedNanos() int64 {
 		return x.WaitedNanos
 	}
 	return 0
+}
+
+func (x *Request) GetForbidsWrites() bool {
+	if x != nil {
+		return x.ForbidsWrites
+	}
+	return false
 }
 
 func (x *Request) GetIsBlock() bool {
@@ -557,9 +636,11 @@ type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The entry of the link's statement table. If statement is set, it replaces the entry; slot 0 is for
 	// statements that are used once.
-	StatementSlot  uint32     `protobuf:"varint,1,opt,name=statement_slot,json=statementSlot,proto3" json:"statement_slot,omitempty"`
-	Statement      *Statement `protobuf:"bytes,2,opt,name=statement,proto3" json:"statement,omitempty"`
-	IsDescribeOnly bool       `protobuf:"varint,3,opt,name=is_describe_only,json=isDescribeOnly,proto3" json:"is_describe_only,omitempty"`
+	StatementSlot uint32     `protobuf:"varint,1,opt,name=statement_slot,json=statementSlot,proto3" json:"statement_slot,omitempty"`
+	Statement     *Statement `protobuf:"bytes,2,opt,name=statement,proto3" json:"statement,omitempty"`
+	// In place of both, the statement is that of an earlier step of the request: that step's index plus 1.
+	StatementStep  uint32 `protobuf:"varint,16,opt,name=statement_step,json=statementStep,proto3" json:"statement_step,omitempty"`
+	IsDescribeOnly bool   `protobuf:"varint,3,opt,name=is_describe_only,json=isDescribeOnly,proto3" json:"is_describe_only,omitempty"`
 	// The Description that the proxy holds. If the step is describe-only and not pinned, Result.description
 	// is set when it differs. If it is pinned, the client relies on it: the statement is prepared with these
 	// parameter types, and fails if its columns differ.
@@ -576,15 +657,17 @@ type Step struct {
 	SendsRowDescription bool `protobuf:"varint,10,opt,name=sends_row_description,json=sendsRowDescription,proto3" json:"sends_row_description,omitempty"`
 	// Added to the position of an error.
 	PositionOffset uint32 `protobuf:"varint,11,opt,name=position_offset,json=positionOffset,proto3" json:"position_offset,omitempty"`
-	// The client fetches the rows in portions, so waiting for it does not count towards statement_timeout.
-	HasRowLimit bool `protobuf:"varint,12,opt,name=has_row_limit,json=hasRowLimit,proto3" json:"has_row_limit,omitempty"`
+	// The number of rows after which the proxy suspends the portal, or 0.
+	RowLimit uint32 `protobuf:"varint,12,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
 	// The ID of the cursor that the step opens or, with fetch_count, fetches from.
 	Cursor     uint64 `protobuf:"varint,13,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	FetchCount uint64 `protobuf:"varint,14,opt,name=fetch_count,json=fetchCount,proto3" json:"fetch_count,omitempty"`
 	// The TimeZone setting under which the statement was prepared, if the settings have changed since.
 	LiteralTimeZone string `protobuf:"bytes,20,opt,name=literal_time_zone,json=literalTimeZone,proto3" json:"literal_time_zone,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if the settings have changed since Bind.
+	BindSettings  *BindSettings `protobuf:"bytes,21,opt,name=bind_settings,json=bindSettings,proto3" json:"bind_settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -629,6 +712,13 @@ func (x *Step) GetStatement() *Statement {
 		return x.Statement
 	}
 	return nil
+}
+
+func (x *Step) GetStatementStep() uint32 {
+	if x != nil {
+		return x.StatementStep
+	}
+	return 0
 }
 
 func (x *Step) GetIsDescribeOnly() bool {
@@ -694,11 +784,11 @@ func (x *Step) GetPositionOffset() uint32 {
 	return 0
 }
 
-func (x *Step) GetHasRowLimit() bool {
+func (x *Step) GetRowLimit() uint32 {
 	if x != nil {
-		return x.HasRowLimit
+		return x.RowLimit
 	}
-	return false
+	return 0
 }
 
 func (x *Step) GetCursor() uint64 {
@@ -722,6 +812,66 @@ func (x *Step) GetLiteralTimeZone() string {
 	return ""
 }
 
+func (x *Step) GetBindSettings() *BindSettings {
+	if x != nil {
+		return x.BindSettings
+	}
+	return nil
+}
+
+// BindSettings holds the settings with which the names and parameters of a portal are resolved.
+type BindSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SearchPath    string                 `protobuf:"bytes,1,opt,name=search_path,json=searchPath,proto3" json:"search_path,omitempty"`
+	TimeZone      string                 `protobuf:"bytes,2,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BindSettings) Reset() {
+	*x = BindSettings{}
+	mi := &file_internal_protocol_request_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BindSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BindSettings) ProtoMessage() {}
+
+func (x *BindSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_request_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BindSettings.ProtoReflect.Descriptor instead.
+func (*BindSettings) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BindSettings) GetSearchPath() string {
+	if x != nil {
+		return x.SearchPath
+	}
+	return ""
+}
+
+func (x *BindSettings) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
+}
+
 // RetryState is what the next attempt of a transaction inherits from those that had a conflict.
 type RetryState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -735,7 +885,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_protocol_request_proto_msgTypes[4]
+	mi := &file_internal_protocol_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +897,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[4]
+	mi := &file_internal_protocol_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +910,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RetryState) GetPriority() uint64 {
@@ -795,7 +945,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_protocol_request_proto_msgTypes[5]
+	mi := &file_internal_protocol_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +957,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[5]
+	mi := &file_internal_protocol_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +970,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Statement) GetText() string {
@@ -851,7 +1001,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_protocol_request_proto_msgTypes[6]
+	mi := &file_internal_protocol_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1013,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[6]
+	mi := &file_internal_protocol_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1026,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Description) GetParameterTypes() []byte {
@@ -912,7 +1062,7 @@ type Sequences struct {
 
 func (x *Sequences) Reset() {
 	*x = Sequences{}
-	mi := &file_internal_protocol_request_proto_msgTypes[7]
+	mi := &file_internal_protocol_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1074,7 @@ func (x *Sequences) String() string {
 func (*Sequences) ProtoMessage() {}
 
 func (x *Sequences) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[7]
+	mi := &file_internal_protocol_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1087,7 @@ func (x *Sequences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequences.ProtoReflect.Descriptor instead.
 func (*Sequences) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sequences) GetIds() []uint32 {
@@ -974,7 +1124,7 @@ type AdvisoryLock struct {
 
 func (x *AdvisoryLock) Reset() {
 	*x = AdvisoryLock{}
-	mi := &file_internal_protocol_request_proto_msgTypes[8]
+	mi := &file_internal_protocol_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1136,7 @@ func (x *AdvisoryLock) String() string {
 func (*AdvisoryLock) ProtoMessage() {}
 
 func (x *AdvisoryLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[8]
+	mi := &file_internal_protocol_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1149,7 @@ func (x *AdvisoryLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvisoryLock.ProtoReflect.Descriptor instead.
 func (*AdvisoryLock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AdvisoryLock) GetTuple() []byte {
@@ -1039,7 +1189,7 @@ type AdvisoryLocks struct {
 
 func (x *AdvisoryLocks) Reset() {
 	*x = AdvisoryLocks{}
-	mi := &file_internal_protocol_request_proto_msgTypes[9]
+	mi := &file_internal_protocol_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1201,7 @@ func (x *AdvisoryLocks) String() string {
 func (*AdvisoryLocks) ProtoMessage() {}
 
 func (x *AdvisoryLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[9]
+	mi := &file_internal_protocol_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1214,7 @@ func (x *AdvisoryLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvisoryLocks.ProtoReflect.Descriptor instead.
 func (*AdvisoryLocks) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdvisoryLocks) GetLocks() []*AdvisoryLock {
@@ -1098,14 +1248,20 @@ type Reply struct {
 	DurableSlot  uint64 `protobuf:"varint,8,opt,name=durable_slot,json=durableSlot,proto3" json:"durable_slot,omitempty"`
 	IsRestricted bool   `protobuf:"varint,9,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
 	// The progress that a statement with several transactions has committed, if it is incomplete. Absent means unchanged.
-	ResumeToken   []byte `protobuf:"bytes,10,opt,name=resume_token,json=resumeToken,proto3,oneof" json:"resume_token,omitempty"`
+	ResumeToken []byte `protobuf:"bytes,10,opt,name=resume_token,json=resumeToken,proto3,oneof" json:"resume_token,omitempty"`
+	// With PARTIAL, those of the running statement.
+	SideEffects SideEffects `protobuf:"varint,11,opt,name=side_effects,json=sideEffects,proto3,enum=spate.protocol.SideEffects" json:"side_effects,omitempty"`
+	// With OPEN, the transaction has written. With REDIRECTED, the request must be sent without forbids_writes.
+	MayWrite bool `protobuf:"varint,12,opt,name=may_write,json=mayWrite,proto3" json:"may_write,omitempty"`
+	// The error arose before the statement started, where PostgreSQL reports it in place of BindComplete.
+	IsBindError   bool `protobuf:"varint,13,opt,name=is_bind_error,json=isBindError,proto3" json:"is_bind_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_protocol_request_proto_msgTypes[10]
+	mi := &file_internal_protocol_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1273,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[10]
+	mi := &file_internal_protocol_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1286,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reply) GetState() Reply_State {
@@ -1217,6 +1373,27 @@ func (x *Reply) GetResumeToken() []byte {
 	return nil
 }
 
+func (x *Reply) GetSideEffects() SideEffects {
+	if x != nil {
+		return x.SideEffects
+	}
+	return SideEffects_POSSIBLE
+}
+
+func (x *Reply) GetMayWrite() bool {
+	if x != nil {
+		return x.MayWrite
+	}
+	return false
+}
+
+func (x *Reply) GetIsBindError() bool {
+	if x != nil {
+		return x.IsBindError
+	}
+	return false
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whole messages of the PostgreSQL protocol.
@@ -1235,7 +1412,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_protocol_request_proto_msgTypes[11]
+	mi := &file_internal_protocol_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1424,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[11]
+	mi := &file_internal_protocol_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1437,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetOutput() []byte {
@@ -1324,7 +1501,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_internal_protocol_request_proto_msgTypes[12]
+	mi := &file_internal_protocol_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1513,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[12]
+	mi := &file_internal_protocol_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1526,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SettingChange) GetName() string {
@@ -1382,7 +1559,7 @@ type Continuation struct {
 	IsInputComplete bool                   `protobuf:"varint,3,opt,name=is_input_complete,json=isInputComplete,proto3" json:"is_input_complete,omitempty"`
 	// The client sent CopyFail with this message.
 	InputError *string `protobuf:"bytes,4,opt,name=input_error,json=inputError,proto3,oneof" json:"input_error,omitempty"`
-	// The client has closed the portal, so the remaining rows of the statement are not sent.
+	// The client has closed the portal, so the remaining rows are not sent, and a query without side effects stops.
 	DiscardsRows  bool `protobuf:"varint,5,opt,name=discards_rows,json=discardsRows,proto3" json:"discards_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1390,7 +1567,7 @@ type Continuation struct {
 
 func (x *Continuation) Reset() {
 	*x = Continuation{}
-	mi := &file_internal_protocol_request_proto_msgTypes[13]
+	mi := &file_internal_protocol_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1579,7 @@ func (x *Continuation) String() string {
 func (*Continuation) ProtoMessage() {}
 
 func (x *Continuation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[13]
+	mi := &file_internal_protocol_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1592,7 @@ func (x *Continuation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Continuation.ProtoReflect.Descriptor instead.
 func (*Continuation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Continuation) GetTransaction() uint64 {
@@ -1462,7 +1639,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_protocol_request_proto_msgTypes[14]
+	mi := &file_internal_protocol_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1651,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[14]
+	mi := &file_internal_protocol_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1664,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransactionID) GetTransaction() uint64 {
@@ -1506,7 +1683,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xaf\a\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\x9e\b\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
@@ -1517,6 +1694,9 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\tsequences\x18\a \x01(\v2\x19.spate.protocol.SequencesR\tsequences\x122\n" +
 	"\x05locks\x18\x10 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\x12\x1d\n" +
 	"\n" +
+	"lock_owner\x18\x1a \x01(\x06R\tlockOwner\x12'\n" +
+	"\x0flock_generation\x18\x1b \x01(\rR\x0elockGeneration\x12\x1d\n" +
+	"\n" +
 	"process_id\x18\x19 \x01(\aR\tprocessId\x12\x14\n" +
 	"\x05route\x18\b \x01(\fR\x05route\x12\x1f\n" +
 	"\vroute_epoch\x18\x1d \x01(\x04R\n" +
@@ -1524,7 +1704,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\tplacement\x18\t \x01(\x0e2\x19.spate.protocol.PlacementR\tplacement\x12,\n" +
 	"\x12needs_anchor_route\x18\n" +
 	" \x01(\bR\x10needsAnchorRoute\x12!\n" +
-	"\fwaited_nanos\x18\v \x01(\x03R\vwaitedNanos\x12\x19\n" +
+	"\fwaited_nanos\x18\v \x01(\x03R\vwaitedNanos\x12%\n" +
+	"\x0eforbids_writes\x18\x17 \x01(\bR\rforbidsWrites\x12\x19\n" +
 	"\bis_block\x18\f \x01(\bR\aisBlock\x12'\n" +
 	"\x0fkept_savepoints\x18\r \x01(\rR\x0ekeptSavepoints\x12'\n" +
 	"\x0fsavepoint_count\x18\x0e \x01(\rR\x0esavepointCount\x12-\n" +
@@ -1538,10 +1719,11 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"held_nanos\x18\x14 \x01(\x03R\theldNanos\x12\x1f\n" +
 	"\vis_reported\x18\x15 \x01(\bR\n" +
 	"isReported\x12\x19\n" +
-	"\bis_retry\x18\x16 \x01(\bR\aisRetry\"\xbd\x04\n" +
+	"\bis_retry\x18\x16 \x01(\bR\aisRetry\"\xa0\x05\n" +
 	"\x04Step\x12%\n" +
 	"\x0estatement_slot\x18\x01 \x01(\rR\rstatementSlot\x127\n" +
-	"\tstatement\x18\x02 \x01(\v2\x19.spate.protocol.StatementR\tstatement\x12(\n" +
+	"\tstatement\x18\x02 \x01(\v2\x19.spate.protocol.StatementR\tstatement\x12%\n" +
+	"\x0estatement_step\x18\x10 \x01(\rR\rstatementStep\x12(\n" +
 	"\x10is_describe_only\x18\x03 \x01(\bR\x0eisDescribeOnly\x12'\n" +
 	"\x0fparameter_types\x18\x04 \x01(\fR\x0eparameterTypes\x12!\n" +
 	"\fcolumns_hash\x18\x05 \x01(\x06R\vcolumnsHash\x12\x1b\n" +
@@ -1551,12 +1733,17 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\targuments\x18\t \x03(\tR\targuments\x122\n" +
 	"\x15sends_row_description\x18\n" +
 	" \x01(\bR\x13sendsRowDescription\x12'\n" +
-	"\x0fposition_offset\x18\v \x01(\rR\x0epositionOffset\x12\"\n" +
-	"\rhas_row_limit\x18\f \x01(\bR\vhasRowLimit\x12\x16\n" +
+	"\x0fposition_offset\x18\v \x01(\rR\x0epositionOffset\x12\x1b\n" +
+	"\trow_limit\x18\f \x01(\rR\browLimit\x12\x16\n" +
 	"\x06cursor\x18\r \x01(\x04R\x06cursor\x12\x1f\n" +
 	"\vfetch_count\x18\x0e \x01(\x04R\n" +
 	"fetchCount\x12*\n" +
-	"\x11literal_time_zone\x18\x14 \x01(\tR\x0fliteralTimeZone\"x\n" +
+	"\x11literal_time_zone\x18\x14 \x01(\tR\x0fliteralTimeZone\x12A\n" +
+	"\rbind_settings\x18\x15 \x01(\v2\x1c.spate.protocol.BindSettingsR\fbindSettings\"L\n" +
+	"\fBindSettings\x12\x1f\n" +
+	"\vsearch_path\x18\x01 \x01(\tR\n" +
+	"searchPath\x12\x1b\n" +
+	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\"x\n" +
 	"\n" +
 	"RetryState\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x04R\bpriority\x12%\n" +
@@ -1579,7 +1766,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x06R\x05token\"C\n" +
 	"\rAdvisoryLocks\x122\n" +
-	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\xe4\x04\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\xe5\x05\n" +
 	"\x05Reply\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.spate.protocol.Reply.StateR\x05state\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.spate.protocol.ResultR\aresults\x12\x14\n" +
@@ -1595,7 +1782,10 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\fdurable_slot\x18\b \x01(\x04R\vdurableSlot\x12#\n" +
 	"\ris_restricted\x18\t \x01(\bR\fisRestricted\x12&\n" +
 	"\fresume_token\x18\n" +
-	" \x01(\fH\x00R\vresumeToken\x88\x01\x01\"i\n" +
+	" \x01(\fH\x00R\vresumeToken\x88\x01\x01\x12>\n" +
+	"\fside_effects\x18\v \x01(\x0e2\x1b.spate.protocol.SideEffectsR\vsideEffects\x12\x1b\n" +
+	"\tmay_write\x18\f \x01(\bR\bmayWrite\x12\"\n" +
+	"\ris_bind_error\x18\r \x01(\bR\visBindError\"i\n" +
 	"\x05State\x12\v\n" +
 	"\aABORTED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\b\n" +
@@ -1633,7 +1823,12 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\bBY_ROUTE\x10\x00\x12\x10\n" +
 	"\fBY_FIRST_KEY\x10\x01\x12\f\n" +
 	"\bANY_NODE\x10\x02\x12\r\n" +
-	"\tTHIS_NODE\x10\x03*<\n" +
+	"\tTHIS_NODE\x10\x03*1\n" +
+	"\vSideEffects\x12\f\n" +
+	"\bPOSSIBLE\x10\x00\x12\b\n" +
+	"\x04NONE\x10\x01\x12\n" +
+	"\n" +
+	"\x06WRITES\x10\x02*<\n" +
 	"\vCursorState\x12\r\n" +
 	"\tEXHAUSTED\x10\x00\x12\r\n" +
 	"\tSUSPENDED\x10\x01\x12\x0f\n" +
@@ -1651,49 +1846,53 @@ func file_internal_protocol_request_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_request_proto_rawDescData
 }
 
-var file_internal_protocol_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_protocol_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_request_proto_goTypes = []any{
 	(Placement)(0),        // 0: spate.protocol.Placement
-	(CursorState)(0),      // 1: spate.protocol.CursorState
-	(Reply_State)(0),      // 2: spate.protocol.Reply.State
-	(*LinkID)(nil),        // 3: spate.protocol.LinkID
-	(*Status)(nil),        // 4: spate.protocol.Status
-	(*Request)(nil),       // 5: spate.protocol.Request
-	(*Step)(nil),          // 6: spate.protocol.Step
-	(*RetryState)(nil),    // 7: spate.protocol.RetryState
-	(*Statement)(nil),     // 8: spate.protocol.Statement
-	(*Description)(nil),   // 9: spate.protocol.Description
-	(*Sequences)(nil),     // 10: spate.protocol.Sequences
-	(*AdvisoryLock)(nil),  // 11: spate.protocol.AdvisoryLock
-	(*AdvisoryLocks)(nil), // 12: spate.protocol.AdvisoryLocks
-	(*Reply)(nil),         // 13: spate.protocol.Reply
-	(*Result)(nil),        // 14: spate.protocol.Result
-	(*SettingChange)(nil), // 15: spate.protocol.SettingChange
-	(*Continuation)(nil),  // 16: spate.protocol.Continuation
-	(*TransactionID)(nil), // 17: spate.protocol.TransactionID
+	(SideEffects)(0),      // 1: spate.protocol.SideEffects
+	(CursorState)(0),      // 2: spate.protocol.CursorState
+	(Reply_State)(0),      // 3: spate.protocol.Reply.State
+	(*LinkID)(nil),        // 4: spate.protocol.LinkID
+	(*Status)(nil),        // 5: spate.protocol.Status
+	(*Request)(nil),       // 6: spate.protocol.Request
+	(*Step)(nil),          // 7: spate.protocol.Step
+	(*BindSettings)(nil),  // 8: spate.protocol.BindSettings
+	(*RetryState)(nil),    // 9: spate.protocol.RetryState
+	(*Statement)(nil),     // 10: spate.protocol.Statement
+	(*Description)(nil),   // 11: spate.protocol.Description
+	(*Sequences)(nil),     // 12: spate.protocol.Sequences
+	(*AdvisoryLock)(nil),  // 13: spate.protocol.AdvisoryLock
+	(*AdvisoryLocks)(nil), // 14: spate.protocol.AdvisoryLocks
+	(*Reply)(nil),         // 15: spate.protocol.Reply
+	(*Result)(nil),        // 16: spate.protocol.Result
+	(*SettingChange)(nil), // 17: spate.protocol.SettingChange
+	(*Continuation)(nil),  // 18: spate.protocol.Continuation
+	(*TransactionID)(nil), // 19: spate.protocol.TransactionID
 }
 var file_internal_protocol_request_proto_depIdxs = []int32{
-	6,  // 0: spate.protocol.Request.steps:type_name -> spate.protocol.Step
-	10, // 1: spate.protocol.Request.sequences:type_name -> spate.protocol.Sequences
-	11, // 2: spate.protocol.Request.locks:type_name -> spate.protocol.AdvisoryLock
+	7,  // 0: spate.protocol.Request.steps:type_name -> spate.protocol.Step
+	12, // 1: spate.protocol.Request.sequences:type_name -> spate.protocol.Sequences
+	13, // 2: spate.protocol.Request.locks:type_name -> spate.protocol.AdvisoryLock
 	0,  // 3: spate.protocol.Request.placement:type_name -> spate.protocol.Placement
-	7,  // 4: spate.protocol.Request.retry_state:type_name -> spate.protocol.RetryState
-	8,  // 5: spate.protocol.Step.statement:type_name -> spate.protocol.Statement
-	11, // 6: spate.protocol.AdvisoryLocks.locks:type_name -> spate.protocol.AdvisoryLock
-	2,  // 7: spate.protocol.Reply.state:type_name -> spate.protocol.Reply.State
-	14, // 8: spate.protocol.Reply.results:type_name -> spate.protocol.Result
-	7,  // 9: spate.protocol.Reply.retry_state:type_name -> spate.protocol.RetryState
-	10, // 10: spate.protocol.Reply.sequences:type_name -> spate.protocol.Sequences
-	12, // 11: spate.protocol.Reply.locks:type_name -> spate.protocol.AdvisoryLocks
-	9,  // 12: spate.protocol.Result.description:type_name -> spate.protocol.Description
-	15, // 13: spate.protocol.Result.setting_changes:type_name -> spate.protocol.SettingChange
-	1,  // 14: spate.protocol.Result.cursor:type_name -> spate.protocol.CursorState
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 4: spate.protocol.Request.retry_state:type_name -> spate.protocol.RetryState
+	10, // 5: spate.protocol.Step.statement:type_name -> spate.protocol.Statement
+	8,  // 6: spate.protocol.Step.bind_settings:type_name -> spate.protocol.BindSettings
+	13, // 7: spate.protocol.AdvisoryLocks.locks:type_name -> spate.protocol.AdvisoryLock
+	3,  // 8: spate.protocol.Reply.state:type_name -> spate.protocol.Reply.State
+	16, // 9: spate.protocol.Reply.results:type_name -> spate.protocol.Result
+	9,  // 10: spate.protocol.Reply.retry_state:type_name -> spate.protocol.RetryState
+	12, // 11: spate.protocol.Reply.sequences:type_name -> spate.protocol.Sequences
+	14, // 12: spate.protocol.Reply.locks:type_name -> spate.protocol.AdvisoryLocks
+	1,  // 13: spate.protocol.Reply.side_effects:type_name -> spate.protocol.SideEffects
+	11, // 14: spate.protocol.Result.description:type_name -> spate.protocol.Description
+	17, // 15: spate.protocol.Result.setting_changes:type_name -> spate.protocol.SettingChange
+	2,  // 16: spate.protocol.Result.cursor:type_name -> spate.protocol.CursorState
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_request_proto_init() }
@@ -1701,15 +1900,15 @@ func file_internal_protocol_request_proto_init() {
 	if File_internal_protocol_request_proto != nil {
 		return
 	}
-	file_internal_protocol_request_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_protocol_request_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_protocol_request_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_protocol_request_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_request_proto_rawDesc), len(file_internal_protocol_request_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   15,
+			NumEnums:      4,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -39,6 +41,8 @@ type step struct {
 	outputOffset int
 	statement    *preparedStatement
 	portal       *portal
+	// portalSequence is the sequence of the last portal that was created before the step was queued.
+	portalSequence uint64
 	// heldDescription is the description that a parseStep asks the node to check.
 	heldDescription *protocol.Description
 }
@@ -55,6 +59,9 @@ type batch struct {
 	size     int
 	// firstExecute is the index plus 1 in steps of the first executeStep, or 0.
 	firstExecute int
+	// executeSequence is portalSequence of the last executeStep.
+	executeSequence uint64
+	closed          []closedStatement
 
 	// While the batch runs, deferred holds the output from the first step's offset on, and next is the
 	// index of the step whose output is awaited.
@@ -62,10 +69,16 @@ type batch struct {
 	next     int
 }
 
+// closedStatement is a statement that the client has closed or replaced after stepCount steps. An error in one of those undoes that.
+type closedStatement struct {
+	statement *preparedStatement
+	stepCount int
+}
+
 func (b *batch) isEmpty() bool { return len(b.steps) == 0 }
 
 func (c *client) queueStep(s step) error {
-	s.outputOffset = len(c.output)
+	s.outputOffset, s.portalSequence = len(c.output), c.portals.lastSequence
 	c.batch.steps = append(c.batch.steps, s)
 	return c.runBatchIfFull()
 }
@@ -84,16 +97,21 @@ func (b *batch) addMessage(statement *preparedStatement) *protocol.Step {
 	if *message == nil {
 		*message = &protocol.Step{}
 	}
-	b.queries = append(b.queries, statement.query)
+	q := statement.query
 	if description := statement.description; description != nil {
+		if q.id == 0 {
+			(*message).StatementStep = uint32(slices.Index(b.queries, q) + 1)
+		}
 		(*message).IsPinned = true
 		(*message).ParameterTypes = description.ParameterTypes
 		(*message).ColumnsHash = description.ColumnsHash
-	} else if statement.parseStep > 0 {
-		(*message).PinnedByStep = uint32(statement.parseStep)
 	} else {
-		b.size += len(statement.query.definition.Text)
+		(*message).PinnedByStep, (*message).StatementStep = uint32(statement.parseStep), uint32(statement.parseStep)
 	}
+	if (*message).StatementStep == 0 && (q.id == 0 || statement.description == nil) {
+		b.size += len(q.definition.Text)
+	}
+	b.queries = append(b.queries, q)
 	return *message
 }
 
@@ -124,6 +142,10 @@ func (c *client) queueExecute(p *portal, statement *preparedStatement, arguments
 		return err
 	}
 	c.addExecution(p, statement).Arguments = arguments
+	for _, argument := range arguments {
+		c.batch.size += len(argument)
+	}
+	c.batch.executeSequence = c.portals.lastSequence
 	return c.queueStep(step{kind: executeStep, statement: statement, portal: p})
 }
 
@@ -131,11 +153,17 @@ func (c *client) queueExecute(p *portal, statement *preparedStatement, arguments
 func (c *client) addExecution(p *portal, statement *preparedStatement) *protocol.Step {
 	b := &c.batch
 	message := b.addMessage(statement)
-	message.Binding, message.HasRowLimit = p.binding, p.rowLimit != 0
+	message.Binding, message.RowLimit = p.binding, uint32(p.rowLimit)
 	message.SendsRowDescription = p.isSimple
 	message.PositionOffset = uint32(p.positionOffset)
 	if statement.settings != nil && statement.settings != c.settings.Current {
 		message.LiteralTimeZone, _ = statement.settings.Get("timezone")
+	}
+	if p.settings != nil && p.settings != c.settings.Current && statement == p.statement {
+		message.BindSettings = &protocol.BindSettings{}
+		message.BindSettings.SearchPath, _ = p.settings.Get("search_path")
+		message.BindSettings.TimeZone, _ = p.settings.Get("timezone")
+		b.size += len(message.BindSettings.SearchPath)
 	}
 	b.size += len(p.binding)
 	if b.firstExecute == 0 {
@@ -163,6 +191,9 @@ func (c *client) runSteps(isLast, mayDeferLoss bool) error {
 		c.output = c.output[:start]
 	}
 	err := c.finishStreaming(isLast)
+	if err == nil && !c.exchange.isSentAhead && !t.restoresSavepoint {
+		err = c.checkInterrupt()
+	}
 	if err == nil {
 		err = c.exchangeBatch(isLast)
 	}
@@ -190,6 +221,14 @@ func (c *client) discardBatch() {
 				c.removeStatement(name)
 			}
 			c.portals.removeFunc(func(p *portal) bool { return p.statement == s.statement })
+			b.closed = slices.DeleteFunc(b.closed, func(closed closedStatement) bool { return closed.statement == s.statement })
+		} else if s.isRemote() && s.portal != nil && s.portal.isStarted {
+			c.portals.close(s.portal)
+		}
+	}
+	for _, closed := range b.closed {
+		if closed.stepCount > b.next {
+			c.registerStatement(closed.statement)
 		}
 	}
 	for _, message := range b.messages {
@@ -217,17 +256,20 @@ func (c *client) exchangeBatch(isLast bool) error {
 			}
 		}
 		if reply.State != protocol.Reply_PARTIAL && reply.State != protocol.Reply_NEEDS_INPUT {
+			c.retractFailedStep(reply)
 			return c.applyLastReply(reply)
 		}
 		continuation := &protocol.Continuation{}
-		if p := b.findLastSuspended(); p != nil && reply.State == protocol.Reply_PARTIAL {
-			if !isLast {
-				c.portals.streaming = p
-				return c.completeStep()
-			}
-			continuation.DiscardsRows = !p.isHeld
+		switch p, isLastStep := b.findSuspended(); {
+		case p == nil:
+			c.flushOutput()
+		// A write completes before it is reported as suspended, unless its rows would fill the buffer.
+		case isLastStep && !isLast && (reply.SideEffects != protocol.SideEffects_WRITES || c.portals.usedBytes > maxPortalBytes/2):
+			c.portals.streaming, p.hasSideEffects = p, reply.SideEffects != protocol.SideEffects_NONE
+			return c.completeStep()
+		default:
+			continuation.DiscardsRows = p.isClosed || isLast && (isLastStep || !c.precedesSavepoint(p))
 		}
-		c.flushOutput()
 		if reply.State == protocol.Reply_NEEDS_INPUT {
 			c.readCopyData(continuation, copiedBytes)
 			copiedBytes += len(continuation.Input)
@@ -240,15 +282,28 @@ func (c *client) exchangeBatch(isLast bool) error {
 	return err
 }
 
-// findLastSuspended returns the portal of the running step, if it is suspended and no remote step follows.
-func (b *batch) findLastSuspended() *portal {
-	if b.next >= len(b.steps) || slices.ContainsFunc(b.steps[b.next+1:], func(s step) bool { return s.isRemote() }) {
-		return nil
+// findSuspended returns the portal of the running step if it is suspended, and whether no remote step follows.
+func (b *batch) findSuspended() (_ *portal, isLastStep bool) {
+	if b.next >= len(b.steps) || b.steps[b.next].portal == nil || !b.steps[b.next].portal.isSuspended {
+		return nil, false
 	}
-	if p := b.steps[b.next].portal; p != nil && p.isSuspended {
-		return p
+	return b.steps[b.next].portal, !slices.ContainsFunc(b.steps[b.next+1:], func(s step) bool { return s.isRemote() })
+}
+
+// retractFailedStep removes the output that reports success for the message to which the error of reply belongs.
+func (c *client) retractFailedStep(reply *protocol.Reply) {
+	b, offset := &c.batch, -1
+	if len(reply.Error) == 0 || b.next >= len(b.steps) || b.steps[b.next].kind != executeStep {
+		return
 	}
-	return nil
+	if s := &b.steps[b.next]; s.portal.isSuspended {
+		offset = pgwire.FindTrailing(c.output, pgwire.DataRow, pgwire.DataRow, pgwire.PortalSuspended)
+	} else if reply.IsBindError && s.portal.sequence == s.portalSequence {
+		offset = pgwire.FindTrailing(c.output, pgwire.BindComplete, pgwire.RowDescription, pgwire.NoData)
+	}
+	if offset >= 0 {
+		c.output = c.output[:offset]
+	}
 }
 
 func (c *client) mergeResult(result *protocol.Result) error {
@@ -257,7 +312,7 @@ func (c *client) mergeResult(result *protocol.Result) error {
 		return sqlerr.New(sqlerr.InternalError, "node sent more results than the request has steps")
 	}
 	s := &b.steps[b.next]
-	if err := c.applySettingChanges(result); err != nil {
+	if err := c.applySettingChanges(result, s.portalSequence); err != nil {
 		return err
 	}
 	if p := s.portal; s.kind == cursorStep {
@@ -266,8 +321,8 @@ func (c *client) mergeResult(result *protocol.Result) error {
 		}
 	} else if p == nil || p.rowLimit == 0 {
 		c.output = append(c.output, result.Output...)
-	} else if rest := c.deliverRows(p, result.Output, false); !c.exchange.request.IsLast || p.isHeld {
-		if err := c.portals.bufferOutput(p, rest); err != nil {
+	} else if rest := c.deliverRows(p, result.Output, false); !c.exchange.request.IsLast || c.precedesSavepoint(p) {
+		if err := c.portals.bufferResult(p, result, rest); err != nil {
 			return err
 		}
 	}
@@ -306,11 +361,22 @@ func (c *client) completeStep() error {
 	}
 }
 
-// applySettingChanges repeats the calls of set_config.
-func (c *client) applySettingChanges(result *protocol.Result) error {
+// applySettingChanges repeats the changes that the node has validated and made. They precede the Bind of each portal
+// after portalSequence.
+func (c *client) applySettingChanges(result *protocol.Result, portalSequence uint64) error {
+	if len(result.SettingChanges) == 0 {
+		return nil
+	}
 	for _, change := range result.SettingChanges {
-		if err := c.settings.Set(change.Name, change.Value, change.IsLocal); err != nil {
+		if change.Name == catalog.TemporarySchemaSetting {
+			c.settings.SetTemporarySchema(change.Value)
+		} else if err := c.settings.Set(change.Name, change.Value, change.IsLocal); err != nil {
 			return err
+		}
+	}
+	for _, p := range c.portals.list() {
+		if p.sequence > portalSequence && p.settings != nil {
+			p.settings = c.settings.Current
 		}
 	}
 	return nil

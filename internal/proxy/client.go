@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,8 @@ type client struct {
 	socket, stream net.Conn
 	input          reader
 	output         []byte
+	// unsent is the rest of a write that failed. It may start within a message, so it precedes any other output.
+	unsent []byte
 	// fatalErr ends the connection.
 	fatalErr         error
 	terminationCause atomic.Pointer[sqlerr.Error]
@@ -113,9 +116,16 @@ func (c *client) handleMessages() {
 			}
 			c.proxy.pacer.awaitingCount.Add(-1)
 			c.finishRequest(nil)
-		} else if !c.canRead() {
+			continue
+		}
+		hasRunEverything := c.batch.isEmpty() && !c.input.hasBuffered()
+		if !c.canRead() {
 			return
-		} else if messageType, body, err := c.readMessage(); err == nil {
+		}
+		if messageType, body, err := c.readMessage(); err == nil {
+			if hasRunEverything {
+				c.clearCancellation()
+			}
 			c.handleMessage(messageType, body)
 		}
 	}
@@ -141,8 +151,10 @@ func (c *client) close(value any) {
 	_ = c.socket.SetDeadline(time.Now().Add(fatalWriteTimeout))
 	if report != nil {
 		report.Severity = "FATAL"
-		c.discardBatch()
-		_, _ = c.stream.Write(pgwire.AppendError(c.output, report))
+		if b := &c.batch; !b.isEmpty() {
+			c.output = c.output[:min(len(c.output), b.steps[0].outputOffset)] // the rest follows steps that have not run
+		}
+		_ = c.write(pgwire.AppendError(c.output, report))
 	}
 	_ = c.stream.Close()
 	c.proxy.removeClient(c)
@@ -220,14 +232,22 @@ func (c *client) handleMessage(messageType byte, body []byte) {
 		if messageType == 'F' {
 			c.finishRequest(sqlerr.NewUnsupported("the function call protocol"))
 		} else {
-			c.endSeries(c.handleQuery(body))
+			queryErr := c.handleQuery(body)
+			c.transaction.endsWithQuery = !c.transaction.isExplicit
+			c.endSeries(queryErr)
 		}
 	}
 	if err != nil {
 		c.reportError(err)
 		c.isSkipping = true
 		c.flushOutput()
-	} else if len(c.output) >= flushBytes && c.batch.isEmpty() {
+	} else {
+		c.flushOutputIfFull()
+	}
+}
+
+func (c *client) flushOutputIfFull() {
+	if len(c.output) >= flushBytes && c.batch.isEmpty() {
 		c.flushOutput()
 	}
 }
@@ -265,6 +285,7 @@ func (c *client) reportError(err error) {
 	if earlier := c.runBatch(false); earlier != nil {
 		err = earlier
 	}
+	c.clearCancellation()
 	c.failTransaction()
 	if encoded, ok := errors.AsType[*nodeError](err); ok {
 		c.output = append(c.output, encoded.message...)
@@ -333,10 +354,22 @@ func (c *client) reportSettings() {
 	c.reportedSettings = current
 }
 
-// flushOutput writes the output, which must not be waiting for the results of a batch.
+// flushOutput writes the output, which must not be waiting for the results of a batch. After fatalErr, close writes it.
 func (c *client) flushOutput() {
 	if len(c.output) > 0 && c.fatalErr == nil {
-		_, c.fatalErr = c.stream.Write(c.output)
+		c.fatalErr = c.write(c.output)
+		c.output = c.output[:0]
 	}
-	c.output = c.output[:0]
+}
+
+// write is the only writer of the stream, so the client receives a prefix of all messages whichever writes fail.
+func (c *client) write(messages []byte) error {
+	if c.unsent != nil {
+		messages, c.unsent = append(c.unsent, messages...), nil
+	}
+	writtenCount, err := c.stream.Write(messages)
+	if err != nil {
+		c.unsent = slices.Clone(messages[writtenCount:])
+	}
+	return err
 }

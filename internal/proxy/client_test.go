@@ -199,3 +199,11 @@ func TestLargeTransfers(t *testing.T) {
 		assert.EqualValues(t, 3<<20, queryInteger(t, conn, "SELECT length($1::text)", strings.Repeat("x", 3<<20)))
 	})
 }
+
+func TestLastStartupOptionWins(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connectWith(t, "app.name=parameter options='-c lock_timeout=1s -c lock_timeout=2s -c app.name=option'")
+		assert.Equal(t, "2s", queryText(t, conn, "SHOW lock_timeout"))
+		assert.Equal(t, "parameter", queryText(t, conn, "SHOW app.name"))
+	})
+}

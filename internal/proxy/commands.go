@@ -11,7 +11,6 @@ import (
 
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
-	"spate/internal/protocol/settings"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
@@ -25,7 +24,7 @@ func isCommand(node *ast.Node) bool {
 		return !parser.IsSetRole(node.GetVariableSetStmt())
 	case *ast.Node_DiscardStmt:
 		return node.GetDiscardStmt().Target != ast.DiscardMode_DISCARD_TEMP
-	case *ast.Node_TransactionStmt, *ast.Node_VariableShowStmt,
+	case *ast.Node_TransactionStmt, *ast.Node_VariableShowStmt, *ast.Node_UnlistenStmt,
 		*ast.Node_PrepareStmt, *ast.Node_ExecuteStmt, *ast.Node_DeallocateStmt,
 		*ast.Node_DeclareCursorStmt, *ast.Node_FetchStmt, *ast.Node_ClosePortalStmt:
 		return true
@@ -53,6 +52,8 @@ func (c *client) runCommand(p *portal) error {
 	case *ast.Node_VariableShowStmt:
 		tag = "SHOW"
 		err = c.runShow(p, command.VariableShowStmt)
+	case *ast.Node_UnlistenStmt:
+		tag = "UNLISTEN" // without LISTEN, a session has no channels
 	case *ast.Node_PrepareStmt:
 		tag = "PREPARE"
 		err = c.runPrepare(command.PrepareStmt)
@@ -70,14 +71,22 @@ func (c *client) runCommand(p *portal) error {
 	case *ast.Node_ClosePortalStmt:
 		tag, err = c.runCloseCursor(command.ClosePortalStmt.Portalname)
 	}
-	if err == nil {
-		c.output = pgwire.AppendCommandComplete(c.output, tag)
+	if err != nil {
+		return err
+	} else if p.isSuspended {
+		return c.sendCommandOutput(p, pgwire.AppendCommandComplete(nil, tag))
 	}
-	return err
+	c.output = pgwire.AppendCommandComplete(c.output, tag)
+	return nil
+}
+
+// sendCommandOutput delivers messages of the command of p, and buffers those past the row limit of its Execute.
+func (c *client) sendCommandOutput(p *portal, messages []byte) error {
+	return c.portals.bufferOutput(p, c.deliverRows(p, messages, false))
 }
 
 // describeCommand returns the description of a query that is not remote.
-func (c *client) describeCommand(q *query) (*protocol.Description, error) {
+func (c *client) describeCommand(q *query, needsParameters bool) (_ *protocol.Description, err error) {
 	description := &protocol.Description{ParameterTypes: encodeTypes(q.definition.ParameterTypes)}
 	switch command := q.command.GetNode().(type) {
 	case *ast.Node_VariableShowStmt:
@@ -89,12 +98,16 @@ func (c *client) describeCommand(q *query) (*protocol.Description, error) {
 		if target := c.statements[command.ExecuteStmt.Name]; target != nil {
 			description.Columns = target.description.GetColumns()
 		}
+	case *ast.Node_DeclareCursorStmt:
+		if needsParameters {
+			description.ParameterTypes, err = c.describeCursorParameters(q)
+		}
 	case *ast.Node_FetchStmt:
 		if cursor := c.portals.named[command.FetchStmt.Portalname]; cursor != nil && !command.FetchStmt.Ismove {
 			description.Columns = cursor.statement.description.GetColumns()
 		}
 	}
-	return description, nil
+	return description, err
 }
 
 func encodeTypes(oids []types.OID) (encoded []byte) {
@@ -203,11 +216,16 @@ func (c *client) runDiscard(target ast.DiscardMode) (tag string, err error) {
 		if t := &c.transaction; t.isExplicit || t.isImplicitBlock {
 			return "", sqlerr.New(sqlerr.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
 		}
+		// No rollback undoes it, and the next statement of a pipeline starts a new transaction.
+		if err := c.commitTransaction(); err != nil {
+			return "", err
+		}
 		c.removeNamedStatements()
 		c.releaseLocks()
 		c.dropTemporarySchema()
 		c.portals.removeFunc(func(*portal) bool { return true })
-		c.settings, c.sequences = settings.State{Current: c.initialSettings, Session: c.initialSettings}, nil
+		c.restoreSessionSettings(c.initialSettings)
+		c.sequences = nil
 	case ast.DiscardMode_DISCARD_SEQUENCES:
 		c.sequences = nil
 	default: // a connection has no plans of its own

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -17,9 +18,6 @@ const (
 	cursorScroll = 0x02
 	cursorHold   = 0x20
 )
-
-// noRows is the row limit of a portal that is suspended before its first row.
-const noRows = -1
 
 // runDeclare starts the query of a cursor, which is a named portal that only moves forward.
 func (c *client) runDeclare(p *portal, statement *ast.DeclareCursorStmt) error {
@@ -45,20 +43,51 @@ func (c *client) runDeclare(p *portal, statement *ast.DeclareCursorStmt) error {
 	if err := c.queueParse(cursor.statement); err != nil {
 		return err
 	}
-	if isHeld {
-		// Its rows must outlive the transaction, so the statement runs to its end.
-		cursor.isHeld = true
-		cursor.isStarted = true
-		cursor.isSuspended = true
-		cursor.rowLimit = noRows
-		err = c.queueExecute(cursor, cursor.statement, nil)
-	} else {
-		err = c.queueOpen(cursor)
-	}
-	if err != nil {
+	cursor.isHeld = isHeld
+	c.transaction.hasHeldCursors = c.transaction.hasHeldCursors || isHeld
+	if err := c.queueOpen(cursor); err != nil {
 		return err
 	}
 	return c.runBatch(false)
+}
+
+// describeCursorParameters returns the parameter types of the query of a DECLARE, which has declared those of q.
+func (c *client) describeCursorParameters(q *query) ([]byte, error) {
+	if err := c.checkRunnable(q); err != nil {
+		return nil, err
+	}
+	nested, err := c.getNestedQuery(q.command.GetDeclareCursorStmt().Query, q.definition.ParameterTypes)
+	if err != nil {
+		return nil, err
+	}
+	statement := &preparedStatement{query: nested}
+	if err := c.queueParse(statement); err != nil {
+		return nil, err
+	}
+	err = c.runBatch(false)
+	return statement.description.GetParameterTypes(), err
+}
+
+// materializeHeldCursors must precede a commit. It buffers the remaining rows of the transaction's cursors WITH HOLD.
+func (c *client) materializeHeldCursors() error {
+	if !c.transaction.hasHeldCursors {
+		return nil
+	}
+	if err := c.runBatch(false); err != nil {
+		return err
+	}
+	err := c.finishStreaming(true)
+	for _, p := range c.portals.list() {
+		if err != nil || !p.isHeld || p.isClosed {
+			continue
+		}
+		if p.hasRowsOnNode {
+			err = cmp.Or(c.fetchFromNode(p, math.MaxInt), c.finishStreaming(true))
+		}
+		err = cmp.Or(err, p.deferredErr)
+	}
+	c.transaction.hasSkippedSteps = false // err is an error of the commit
+	return err
 }
 
 func (c *client) findCursor(name string) (*portal, error) {
@@ -88,20 +117,20 @@ func (c *client) runFetch(p *portal, statement *ast.FetchStmt) (tag string, err 
 	}
 	rowCount, rowLimit := 0, int(min(statement.HowMany, math.MaxInt))
 	cursor.isSuspended = false
-	err = c.fetchRows(cursor, rowLimit, func(messages []byte) []byte {
-		for len(messages) > 0 && rowCount < rowLimit {
+	err = c.fetchRows(cursor, rowLimit, func(messages []byte) (_ []byte, err error) {
+		for err == nil && len(messages) > 0 && rowCount < rowLimit {
 			var message []byte
 			message, messages = pgwire.SplitMessage(messages)
 			if message[0] == pgwire.DataRow {
 				rowCount++
 			}
 			if message[0] != pgwire.CommandComplete && !statement.Ismove {
-				c.output = append(append(c.output, description...), message...)
-				description = nil
+				c.output, description = append(c.output, description...), nil
+				err = c.sendCommandOutput(p, message)
 			}
 		}
 		cursor.isSuspended = rowCount == rowLimit
-		return messages
+		return messages, err
 	})
 	if err == nil {
 		c.output = append(c.output, description...)

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"spate/internal/admission"
-	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
 	"spate/internal/kv"
 	"spate/internal/protocol"
@@ -63,6 +61,9 @@ type exchange struct {
 	// Other goroutines set isCancelled, and then send to cancelled, which wakes a request that waits for a node.
 	isCancelled atomic.Bool
 	cancelled   chan struct{}
+	// timeout is set within runWithTimeout, and isTimedOut once it has cancelled the request.
+	timeout    <-chan time.Time
+	isTimedOut bool
 	// mu guards the call that a CancelRequest interrupts.
 	mu          sync.Mutex
 	link        *link
@@ -86,37 +87,10 @@ func (c *client) initializeExchange() {
 	}
 }
 
-// cancelRequest interrupts the current request, if there is one. Any goroutine may call it.
-func (c *client) cancelRequest() {
-	e := &c.exchange
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.isCancelled.Store(true)
-	wakeup.Send(e.cancelled)
-	if e.waiter != nil {
-		e.link.sender.Cancel(e.waiter, context.Canceled)
-	} else if e.link != nil {
-		e.link.conn.Send(protocol.MethodCancel, &protocol.TransactionID{Transaction: e.transaction})
-	}
-}
-
-// setCancelTarget directs later cancellations to a request that has been sent, and repeats an earlier one.
-func (c *client) setCancelTarget(l *link, transaction uint64) {
-	e := &c.exchange
-	e.mu.Lock()
-	e.link = l
-	e.transaction = transaction
-	e.waiter = nil
-	e.mu.Unlock()
-	if l != nil && e.isCancelled.Load() {
-		c.cancelRequest()
-	}
-}
-
 // sendAhead sends the batch that finishRequest would send, if that needs no wait, and sets isSentAhead.
 func (c *client) sendAhead() bool {
 	e, t := &c.exchange, &c.transaction
-	if c.fatalErr != nil || c.batch.isEmpty() || t.isLost || t.restoresSavepoint || c.portals.streaming != nil {
+	if c.checkInterrupt() != nil || c.batch.isEmpty() || t.isLost || t.restoresSavepoint || c.portals.streaming != nil || t.hasHeldCursors {
 		return false
 	}
 	c.buildRequest(!t.isExplicit)
@@ -139,9 +113,6 @@ func (c *client) sendAhead() bool {
 // buildRequest makes the batch the current request.
 func (c *client) buildRequest(isLast bool) {
 	e, t := &c.exchange, &c.transaction
-	if e.isCancelled.Load() {
-		e.isCancelled.Store(false) // it came while nothing was running
-	}
 	e.hasDelivered = false
 	e.learner = nil
 	e.start = time.Now()
@@ -250,7 +221,7 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	c.setCancelTarget(nil, 0)
 	if err == nil && e.reply.State != protocol.Reply_IN_DOUBT {
 		l.recordReply(e.reply.DurableSlot, e.reply.IsRestricted)
-		c.applyLocks(l, e.reply.Locks)
+		c.applySessionState(l, e.reply.Reply)
 		return e.reply.Reply, nil
 	}
 	if unsent, ok := errors.AsType[unsentError](err); ok {
@@ -259,7 +230,7 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	}
 	l.close()
 	c.loseTransaction()
-	if errors.Is(err, errNodeLost) || !e.request.IsLast || e.request.IsFirst && c.batch.firstExecute == 0 {
+	if errors.Is(err, errNodeLost) || !c.mayCommitWrites() {
 		return nil, errNodeLost
 	}
 	c.proxy.Counters.Lookups.Add(1)
@@ -271,24 +242,41 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 		if err != nil || e.reply.State != protocol.Reply_COMMITTED && e.reply.State != protocol.Reply_REDIRECTED {
 			return nil, sqlerr.Convert(kv.ErrInDoubt).WithDetail("The transaction committed, but its result was too large to be kept.")
 		}
-		c.applyLocks(l, e.reply.Locks)
+		c.applySessionState(l, e.reply.Reply)
 		return e.reply.Reply, nil
 	case cluster.LookupResponse_UNKNOWN:
 	}
 	return nil, kv.ErrInDoubt
 }
 
-// applyLastReply records how a request has ended, and returns its error.
-func (c *client) applyLastReply(reply *protocol.Reply) error {
-	t := &c.transaction
+// mayCommitWrites reports whether the current call can leave a commit record.
+func (c *client) mayCommitWrites() bool {
+	switch e := &c.exchange; {
+	case !e.request.IsLast || e.request.ForbidsWrites && !e.hasDelivered:
+		return false
+	case e.request.IsFirst:
+		return c.batch.firstExecute > 0
+	}
+	return c.batch.firstExecute > 0 || c.transaction.hasWrites
+}
+
+// applySessionState records the changes in a reply on l that no rollback undoes.
+func (c *client) applySessionState(l *link, reply *protocol.Reply) {
+	c.applyLocks(l, reply.Locks)
 	if reply.Sequences != nil {
 		c.sequences = reply.Sequences
 	}
+}
+
+// applyLastReply records how a request has ended, and returns its error.
+func (c *client) applyLastReply(reply *protocol.Reply) error {
+	t := &c.transaction
 	if c.exchange.request.RetryState != nil || reply.RetryState != nil {
 		c.exchange.retryState = reply.RetryState
 	}
 	switch reply.State {
 	case protocol.Reply_OPEN:
+		t.hasWrites = reply.MayWrite
 	case protocol.Reply_COMMITTED:
 		t.link = nil
 	default:

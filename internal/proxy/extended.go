@@ -70,9 +70,21 @@ func (c *client) addStatement(name string, q *query) error {
 	case c.statementBytes+statement.getSize() > maxStatementBytes:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "prepared statements exceed the limit of %d bytes per connection", maxStatementBytes)
 	}
+	c.registerStatement(statement)
+	return c.queueParse(statement)
+}
+
+func (c *client) registerStatement(statement *preparedStatement) {
 	c.statements[statement.name] = statement
 	c.statementBytes += statement.getSize()
-	return c.queueParse(statement)
+}
+
+// closeStatement is removeStatement for a message that the server must ignore if a queued step fails.
+func (c *client) closeStatement(name string) {
+	if b, statement := &c.batch, c.statements[name]; statement != nil && !b.isEmpty() {
+		b.closed = append(b.closed, closedStatement{statement, len(b.steps)})
+	}
+	c.removeStatement(name)
 }
 
 func (c *client) removeStatement(name string) {
@@ -93,7 +105,7 @@ func (c *client) handleParse(body []byte) error {
 		return pgwire.NewFormatError()
 	}
 	if len(name) == 0 {
-		c.removeStatement("")
+		c.closeStatement("")
 	}
 	q, err := c.proxy.queries.getQuery(text, body[2:])
 	if err == nil {
@@ -142,6 +154,7 @@ func (c *client) handleBind(body []byte) error {
 	if len(portalName) > 0 {
 		c.portals.bound = append(c.portals.bound, p)
 	}
+	p.settings = c.settings.Current
 	p.resultFormats = p.binding[len(p.binding)-len(c.binding.ResultFormats):]
 	c.output = pgwire.BeginMessage(c.output, pgwire.BindComplete)
 	return nil
@@ -196,7 +209,7 @@ func (c *client) sendDescription(target *step) error {
 	description := target.statement.description
 	if description == nil {
 		var err error
-		description, err = c.describeCommand(target.statement.query)
+		description, err = c.describeCommand(target.statement.query, target.portal == nil)
 		if err != nil {
 			return err
 		}
@@ -227,7 +240,8 @@ func (c *client) handleExecute(body []byte) error {
 	if err := c.checkRunnable(p.statement.query); err != nil {
 		return err
 	}
-	if p.isOpened && !p.isStarted {
+	// A step that was queued since the Bind may open p, or change the settings.
+	if !p.isStarted && (p.isOpened || p.sequence <= c.batch.executeSequence) {
 		if err := c.runBatch(false); err != nil {
 			return err
 		}
@@ -239,11 +253,15 @@ func (c *client) handleExecute(body []byte) error {
 	p.rowLimit = rowLimit
 	t.isImplicitBlock = t.hasExecuted
 	t.hasExecuted = true
-	if err := c.startPortal(p); err != nil || !p.statement.query.isCopy {
+	switch q, err := p.statement.query, c.startPortal(p); {
+	case err != nil:
 		return err
+	case q.isCopy: // a Sync that follows is ignored during COPY FROM STDIN, so it must not commit
+		return c.runBatch(false)
+	case q.isStandalone && !t.isExplicit:
+		return c.commitTransaction()
 	}
-	// A Sync that follows is ignored during COPY FROM STDIN, so it must not commit.
-	return c.runBatch(false)
+	return nil
 }
 
 func (c *client) handleClose(body []byte) error {
@@ -251,10 +269,16 @@ func (c *client) handleClose(body []byte) error {
 	if err != nil {
 		return err
 	}
-	if isPortal {
-		c.portals.remove(string(name))
+	if !isPortal {
+		c.closeStatement(string(name))
 	} else {
-		c.removeStatement(string(name))
+		// If the portal outlives an error in a queued step, that error must skip this message.
+		if p := c.portals.named[string(name)]; p != nil && (p.isCommitted || c.precedesSavepoint(p)) {
+			if err := c.runBatch(false); err != nil {
+				return err
+			}
+		}
+		c.portals.remove(string(name))
 	}
 	c.output = pgwire.BeginMessage(c.output, pgwire.CloseComplete)
 	return nil

@@ -30,7 +30,9 @@ const (
 // A function can take different paths, so each part of the hint is decided by a majority. A wrong hint
 // only makes a node run the transaction on keys of other nodes.
 type routeLearner struct {
-	hint atomic.Pointer[routeHint]
+	// mayWrite is set once a node has refused protocol.Request.ForbidsWrites for a request that starts with the statement.
+	mayWrite atomic.Bool
+	hint     atomic.Pointer[routeHint]
 	// confidenceCount is the number of observations, less those that a wrong hint asks to repeat.
 	confidenceCount atomic.Int32
 

@@ -113,7 +113,7 @@ func (l *link) sendRequest(request *protocol.Request, queries []*query, current 
 	}
 	for index, step := range request.Steps {
 		switch q := queries[index]; {
-		case step.PinnedByStep > 0:
+		case step.StatementStep > 0:
 		case q.id == 0:
 			step.Statement = q.definition
 		default:

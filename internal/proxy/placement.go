@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"spate/internal/admission"
@@ -27,6 +28,8 @@ func (c *client) predictRoute(first *step) {
 		shape, e.literalTypes = extractLiterals(first.portal.statement.query.definition.Text, &c.binding)
 		e.learner = c.proxy.queries.getShapeLearner(shape)
 	}
+	e.request.ForbidsWrites = e.request.IsLast && !e.learner.mayWrite.Load() &&
+		!slices.ContainsFunc(c.batch.queries, func(q *query) bool { return !q.startsLikeQuery })
 	e.request.NeedsAnchorRoute = e.learner.needsSample()
 	e.route = e.learner.appendRoute(e.route[:0], &c.binding)
 	if len(e.route) > 0 {
@@ -89,6 +92,11 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 			return reply, err
 		}
 		t.link = nil
+		if reply.MayWrite {
+			c.exchange.learner.mayWrite.Store(true)
+			request.ForbidsWrites = false
+			continue
+		}
 		c.proxy.Counters.Redirects.Add(1)
 		if located := (&cluster.Range{}); len(reply.Range) > 0 && located.UnmarshalVT(reply.Range) == nil {
 			c.proxy.router.cluster.UpdateRouteCache(located)

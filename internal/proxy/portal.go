@@ -3,12 +3,13 @@ package proxy
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
 
-	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
+	"spate/internal/protocol/settings"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -25,6 +26,8 @@ type portal struct {
 	// binding is as in protocol.Step, and ends with resultFormats.
 	binding       []byte
 	resultFormats pgwire.Formats
+	// settings are those of the Bind message, or nil.
+	settings *settings.Settings
 	// sequence orders the creation of portals and savepoints.
 	sequence uint64
 	// isSimple marks a statement of a Query message, which starts at positionOffset.
@@ -34,7 +37,10 @@ type portal struct {
 	isHeld, isCommitted bool
 
 	isStarted bool
-	isClosed  bool
+	// isClosed is set once rows may be missing, because the portal was removed or has failed. No fetch succeeds afterwards.
+	isClosed bool
+	// hasSideEffects is valid while the portal is streaming.
+	hasSideEffects bool
 	// isOpened is set by queueOpen. isOnNode is set if the node keeps the statement as a cursor.
 	isOpened, isOnNode, hasRowsOnNode bool
 	// deferredErr follows the last row.
@@ -119,8 +125,7 @@ func (s *portalSet) remove(name string) {
 	}
 	if p != nil {
 		s.usedBytes -= portalOverheadBytes + len(name) + len(p.binding)
-		s.dropRows(p)
-		p.isClosed = true
+		s.close(p)
 		if p.isOnNode {
 			s.closedCursors = append(s.closedCursors, p.sequence)
 		}
@@ -130,9 +135,19 @@ func (s *portalSet) remove(name string) {
 	}
 }
 
-func (s *portalSet) dropRows(p *portal) {
+func (s *portalSet) close(p *portal) {
 	s.usedBytes -= len(p.buffered)
-	p.buffered = nil
+	p.buffered, p.isClosed = nil, true
+}
+
+// list returns the portals in the order of their creation.
+func (s *portalSet) list() []*portal {
+	portals := slices.Collect(maps.Values(s.named))
+	if s.unnamed != nil {
+		portals = append(portals, s.unnamed)
+	}
+	slices.SortFunc(portals, func(a, b *portal) int { return cmp.Compare(a.sequence, b.sequence) })
+	return portals
 }
 
 // removeFunc removes the portals for which matches returns true.
@@ -164,6 +179,10 @@ func (s *portalSet) bufferOutput(p *portal, messages []byte) error {
 
 // startPortal runs a command, or queues a statement.
 func (c *client) startPortal(p *portal) error {
+	// A transaction command is interrupted only where it needs a node, so that a failed COMMIT ends its transaction.
+	if err := c.checkInterrupt(); err != nil && (p.statement.query.command.GetTransactionStmt() == nil || c.fatalErr != nil) {
+		return err
+	}
 	p.isStarted = true
 	c.publishStatement(p.statement.query.definition.Text)
 	switch q := p.statement.query; {
@@ -213,8 +232,8 @@ func (c *client) resumePortal(p *portal, rowLimit int) error {
 		return err
 	}
 	if !p.isSuspended {
-		if pgwire.CountColumns(p.statement.description.GetColumns()) == 0 {
-			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal cannot be run")
+		if p.isClosed || pgwire.CountColumns(p.statement.description.GetColumns()) == 0 {
+			return newPortalStateError()
 		}
 		c.output = pgwire.AppendCommandComplete(c.output, "SELECT 0")
 		return nil
@@ -222,72 +241,5 @@ func (c *client) resumePortal(p *portal, rowLimit int) error {
 	p.rowLimit = rowLimit
 	p.rowCount = 0
 	p.isSuspended = false
-	return c.fetchRows(p, cmp.Or(rowLimit, math.MaxInt), func(messages []byte) []byte { return c.deliverRows(p, messages, true) })
-}
-
-// fetchRows passes the remaining output of p to consume, until that suspends p at rowLimit rows. consume returns what it
-// has not used.
-func (c *client) fetchRows(p *portal, rowLimit int, consume func(messages []byte) []byte) error {
-	for {
-		rest := consume(p.buffered)
-		c.portals.usedBytes -= len(p.buffered) - len(rest)
-		p.buffered = rest
-		switch {
-		case p.isSuspended:
-			return nil
-		case p != c.portals.streaming && !p.hasRowsOnNode:
-			return p.deferredErr
-		case p != c.portals.streaming:
-			if err := c.fetchFromNode(p, rowLimit); err != nil {
-				return err
-			}
-			p.isSuspended = false
-			continue
-		}
-		c.flushOutput()
-		if c.fatalErr != nil {
-			return c.fatalErr
-		}
-		if err := c.receiveChunk(); err != nil {
-			return err
-		}
-	}
-}
-
-// receiveChunk buffers the next output of the streaming portal.
-func (c *client) receiveChunk() error {
-	p := c.portals.streaming
-	c.portals.streaming = nil
-	reply, err := c.continueRequest(&protocol.Continuation{DiscardsRows: p.isClosed})
-	if err != nil {
-		return err
-	}
-	for _, result := range reply.Results {
-		if err := c.applySettingChanges(result); err != nil {
-			return c.abandonRequest(err)
-		}
-		if err := c.portals.bufferResult(p, result); err != nil {
-			return c.abandonRequest(err)
-		}
-	}
-	if reply.State == protocol.Reply_PARTIAL {
-		c.portals.streaming = p
-		return nil
-	}
-	return c.applyLastReply(reply)
-}
-
-// finishStreaming lets the statement of a suspended portal run to its end, because a transaction runs
-// one statement at a time.
-func (c *client) finishStreaming(isCommitting bool) error {
-	for p := c.portals.streaming; c.portals.streaming != nil; {
-		if isCommitting && !p.isHeld {
-			c.portals.dropRows(p)
-			p.isClosed = true
-		}
-		if err := c.receiveChunk(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.fetchRows(p, cmp.Or(rowLimit, math.MaxInt), func(messages []byte) ([]byte, error) { return c.deliverRows(p, messages, true), nil })
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/protocol"
+	"spate/internal/sql/ddl"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -30,6 +31,10 @@ type query struct {
 	command *ast.Node
 	isEmpty bool
 	isCopy  bool
+	// isStandalone is set if the statement cannot run in a transaction block, and so commits at its Execute.
+	isStandalone bool
+	// startsLikeQuery is a hint that the statement does not write, which only a node can verify.
+	startsLikeQuery bool
 	// description is the last one that a node has confirmed. Every Parse message checks it at a node.
 	description atomic.Pointer[protocol.Description]
 	learner     routeLearner
@@ -76,7 +81,7 @@ func (cache *queryCache) getQuery(text, parameterTypes []byte) (*query, error) {
 	return q, nil
 }
 
-// newQuery classifies text. It parses only the statements that start like a command.
+// newQuery classifies text. It parses only the statements that start like a command or a standalone statement.
 func newQuery(text string) (*query, error) {
 	if len(text) > parser.MaxTextBytes {
 		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded,
@@ -88,6 +93,11 @@ func newQuery(text string) (*query, error) {
 	q := &query{definition: &protocol.Statement{Text: text}}
 	if keyword := findFirstKeyword(text); !mayBeCommand(keyword) {
 		q.isCopy = strings.EqualFold(keyword, "copy")
+		q.startsLikeQuery = keyword[0] == '(' || isOneOf(keyword, "select", "with", "values", "table")
+		if isOneOf(keyword, "create", "drop", "vacuum") {
+			node, _ := parser.ParseOne(text) // a node reports the error
+			q.isStandalone = ddl.IsStandalone(node)
+		}
 		return q, nil
 	}
 	node, err := parser.ParseOne(text)
@@ -99,7 +109,8 @@ func newQuery(text string) (*query, error) {
 }
 
 func (q *query) classify(node *ast.Node) {
-	q.isEmpty, q.isCopy = node == nil, node.GetCopyStmt() != nil
+	q.isEmpty, q.isCopy, q.isStandalone = node == nil, node.GetCopyStmt() != nil, ddl.IsStandalone(node)
+	q.startsLikeQuery = node.GetSelectStmt() != nil
 	if isCommand(node) {
 		q.command = node
 	}
@@ -133,11 +144,13 @@ func skipComments(text string) string {
 
 var commandKeywords = []string{
 	"", "abort", "begin", "close", "commit", "deallocate", "declare", "discard", "end", "execute", "fetch",
-	"move", "prepare", "release", "reset", "rollback", "savepoint", "set", "show", "start",
+	"move", "prepare", "release", "reset", "rollback", "savepoint", "set", "show", "start", "unlisten",
 }
 
-func mayBeCommand(keyword string) bool {
-	for _, candidate := range commandKeywords {
+func mayBeCommand(keyword string) bool { return isOneOf(keyword, commandKeywords...) }
+
+func isOneOf(keyword string, candidates ...string) bool {
+	for _, candidate := range candidates {
 		if len(candidate) == len(keyword) && strings.EqualFold(candidate, keyword) {
 			return true
 		}

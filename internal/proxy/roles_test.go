@@ -203,3 +203,49 @@ func TestUnsupportedAccessControlIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestResetsOfRole(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		execute(t, p.connect(t), `CREATE ROLE tenant; CREATE FUNCTION reset_role() RETURNS text SECURITY DEFINER LANGUAGE sql
+			AS $$ SELECT set_config('session_authorization', 'spate', false) $$`)
+		// The roles within the transaction and after it.
+		for commands, expected := range map[string][2]string{
+			"SET LOCAL ROLE tenant; RESET ALL":                                            {"tenant", "spate"},
+			"SET ROLE tenant; RESET ALL":                                                  {"tenant", "tenant"},
+			"SET ROLE tenant; SET LOCAL ROLE NONE; RESET ALL":                             {"spate", "tenant"},
+			"SET ROLE tenant; RESET SESSION AUTHORIZATION":                                {"spate", "spate"},
+			"SET ROLE tenant; SET SESSION AUTHORIZATION DEFAULT":                          {"spate", "spate"},
+			"SET ROLE tenant; SET SESSION AUTHORIZATION spate":                            {"spate", "spate"},
+			"SET ROLE tenant; SET LOCAL SESSION AUTHORIZATION DEFAULT":                    {"spate", "tenant"},
+			"SET ROLE tenant; SELECT set_config('session_authorization', 'spate', false)": {"spate", "spate"},
+		} {
+			conn := p.connect(t)
+			for index, statement := range []string{"BEGIN; " + commands, "COMMIT"} {
+				execute(t, conn, statement)
+				assert.Equal(t, expected[index], queryText(t, conn, "SELECT current_user"), commands)
+			}
+		}
+		requireFailure(t, "42501", p.connect(t), "SET ROLE tenant; SELECT reset_role()")
+	})
+}
+
+func TestOpenTransactionLosesRevokedRole(t *testing.T) {
+	for _, test := range []struct{ options, revocation string }{
+		{"IN ROLE finance", "REVOKE finance FROM clerk"},
+		{"IN ROLE finance", "DROP ROLE clerk"},
+		{"NOINHERIT IN ROLE team", "REVOKE finance FROM team"},
+		{"SUPERUSER", "ALTER ROLE clerk NOSUPERUSER"},
+	} {
+		runWithProxy(t, 2, func(t *testing.T, p *testProxy) {
+			administrator := p.connect(t)
+			execute(t, administrator, `CREATE ROLE finance; CREATE ROLE team IN ROLE finance; CREATE TABLE ledger (id int PRIMARY KEY);
+				GRANT ALL ON ledger TO finance; CREATE USER clerk PASSWORD 'clerk' `+test.options)
+			clerk := p.connectWith(t, "user=clerk password=clerk")
+			execute(t, clerk, "SET ROLE finance")
+			execute(t, clerk, "BEGIN; SELECT 1")
+			execute(t, administrator, test.revocation+"; INSERT INTO ledger VALUES (1)")
+			requireFailure(t, "40001", clerk, "DELETE FROM ledger WHERE id = 1; COMMIT")
+			assert.EqualValues(t, 1, queryInteger(t, administrator, "SELECT count(*) FROM ledger"))
+		})
+	}
+}

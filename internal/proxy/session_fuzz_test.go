@@ -48,7 +48,7 @@ func FuzzSession(f *testing.F) {
 			c := newClient(p, replayConn{input: bytes.NewReader(input)})
 			c.initialSettings = settings.New("user", "database")
 			c.committedSettings = c.initialSettings
-			c.endTransaction()
+			c.settings = settings.State{Current: c.initialSettings, Session: c.initialSettings}
 			c.handleMessages()
 		})
 	})

@@ -106,7 +106,7 @@ func TestTemporaryTablesBelongToTheirSession(t *testing.T) {
 		requireFailure(t, "42P01", second, "TABLE picks")
 		schema := queryText(t, first, "SELECT pg_my_temp_schema()::regnamespace::text")
 		requireFailure(t, "0A000", second, "TABLE "+schema+".picks")
-		requireFailure(t, "3F000", second, "SET spate.temporary_schema = "+schema+"; TABLE picks")
+		requireFailure(t, "55P02", second, "SET spate.temporary_schema = "+schema+"; TABLE picks")
 		execute(t, second, "CREATE TEMP TABLE picks AS SELECT 2")
 		assert.EqualValues(t, 1, queryInteger(t, first, "TABLE picks"))
 		assert.EqualValues(t, 2, queryInteger(t, second, "TABLE picks"))
@@ -126,5 +126,28 @@ func TestTableSizesAreEstimated(t *testing.T) {
 		assert.InEpsilon(t, 5000*1000, queryInteger(t, conn, "SELECT pg_table_size('tickets')"), 0.3)
 		assert.InEpsilon(t, 5000*48, queryInteger(t, conn, "SELECT pg_relation_size('tickets_code_key')"), 0.3)
 		assert.Zero(t, queryInteger(t, conn, "SELECT pg_total_relation_size('tickets') - pg_table_size('tickets') - pg_indexes_size('tickets')"))
+	})
+}
+
+func TestTemporarySchemaOfOtherSessionIsInaccessible(t *testing.T) {
+	runWithProxy(t, 2, func(t *testing.T, p *testProxy) {
+		owner, guest := p.connect(t), p.createUser(t, "guest")
+		execute(t, owner, `CREATE TABLE accounts AS SELECT 1; CREATE TEMP TABLE cart AS SELECT 2;
+			CREATE FUNCTION pg_temp.get_role() RETURNS text SECURITY DEFINER LANGUAGE sql AS 'SELECT current_user'`)
+		schema := queryText(t, owner, "SELECT pg_my_temp_schema()::regnamespace::text")
+		requireFailure(t, "55P02", guest, "SET spate.temporary_schema = "+schema)
+		requireFailure(t, "55P02", guest, "SELECT set_config('Spate.Temporary_Schema', $1, false)", schema)
+		requireFailure(t, "55P02", guest, "ALTER ROLE guest SET spate.temporary_schema = "+schema)
+		_, err := pgx.ConnectConfig(t.Context(), p.newConfig(t, "spate.temporary_schema="+schema))
+		requireCode(t, "55P02", err)
+
+		execute(t, guest, "SET search_path = "+schema)
+		requireFailure(t, "42501", guest, "SELECT "+schema+".get_role()")
+		requireFailure(t, "42501", guest, "CREATE VIEW "+schema+".accounts AS SELECT 3")
+		execute(t, guest, "DISCARD TEMP; CREATE TEMP VIEW accounts AS SELECT 3")
+		assert.EqualValues(t, 3, queryInteger(t, guest, "TABLE accounts"))
+		assert.EqualValues(t, 1, queryInteger(t, owner, "TABLE accounts"))
+		execute(t, guest, "DISCARD ALL")
+		assert.EqualValues(t, 2, queryInteger(t, owner, "TABLE cart"))
 	})
 }

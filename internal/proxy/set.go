@@ -7,7 +7,6 @@ import (
 
 	"spate/internal/protocol/pgwire"
 	"spate/internal/protocol/settings"
-	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -38,18 +37,10 @@ func (c *client) runSet(statement *ast.VariableSetStmt) (tag string, err error) 
 		if statement.Kind == ast.VariableSetKind_VAR_RESET {
 			tag = "RESET"
 		}
-		value, _ := c.initialSettings.Get(name)
-		return tag, c.setParameter(name, value, statement.IsLocal)
+		return tag, c.resetParameter(name, statement.IsLocal)
 	case ast.VariableSetKind_VAR_RESET_ALL:
-		target := c.initialSettings
-		for _, kept := range []string{"role", catalog.TemporarySchemaSetting} {
-			value, _ := c.settings.Session.Get(kept)
-			target, err = target.With(kept, value)
-			if err != nil {
-				return "", err
-			}
-		}
-		return "RESET", c.resetSettings(target)
+		c.settings.ResetAll(c.initialSettings)
+		return "RESET", nil
 	default:
 	}
 	switch name {
@@ -66,6 +57,15 @@ func (c *client) setParameter(name, value string, isLocal bool) error {
 		return c.settings.SetAfterQuery(name, value, isLocal)
 	}
 	return c.settings.Set(name, value, isLocal)
+}
+
+// resetParameter returns name to its value at login. The role is reset with session_authorization.
+func (c *client) resetParameter(name string, isLocal bool) error {
+	value, _ := c.initialSettings.Get(name)
+	if err := c.setParameter(name, value, isLocal); err != nil || name != "session_authorization" {
+		return err
+	}
+	return c.resetParameter("role", isLocal)
 }
 
 // setTransactionModes applies the options of BEGIN or SET TRANSACTION to the parameters with prefix.
@@ -86,7 +86,7 @@ func (c *client) setTransactionModes(prefix string, modes []*ast.Node) error {
 // resetSettings replaces all settings but the modes of the transaction.
 func (c *client) resetSettings(target *settings.Settings) error {
 	previous := c.settings.Current
-	c.settings = settings.State{Current: target, Session: target}
+	c.settings.Restore(settings.State{Current: target, Session: target})
 	return c.copyTransactionModes(previous)
 }
 
@@ -123,8 +123,9 @@ func (c *client) runShow(p *portal, statement *ast.VariableShowStmt) error {
 	if p.isSimple {
 		c.output = pgwire.AppendRowDescription(c.output, pgwire.EncodeColumns(columns), nil)
 	}
+	var messages []byte
 	for _, row := range rows {
-		c.output = pgwire.AppendDataRow(c.output, row, columns, p.resultFormats, nil)
+		messages = pgwire.AppendDataRow(messages, row, columns, p.resultFormats, nil)
 	}
-	return nil
+	return c.sendCommandOutput(p, messages)
 }

@@ -39,6 +39,7 @@ func (c *client) handleQuery(body []byte) error {
 		positionOffset += utf8.RuneCountInString(source[byteOffset:statement.Offset])
 		byteOffset = statement.Offset
 		c.transaction.isImplicitBlock = len(statements) > 1
+		c.flushOutputIfFull()
 		if err := c.executeSimple(q, positionOffset); err != nil {
 			return err
 		}

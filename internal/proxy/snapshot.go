@@ -30,8 +30,7 @@ func (p *portal) needsOpening() bool {
 // queueOpen queues a step that starts p, if it is a query, without delivering a row.
 func (c *client) queueOpen(p *portal) error {
 	p.isOpened = true
-	message := c.addExecution(p, p.statement)
-	message.Cursor, message.HasRowLimit = p.sequence, true
+	c.addExecution(p, p.statement).Cursor = p.sequence
 	return c.queueStep(step{kind: cursorStep, statement: p.statement, portal: p})
 }
 
@@ -52,11 +51,11 @@ func (s *portalSet) mergeCursorResult(p *portal, result *protocol.Result) error 
 		return nil
 	}
 	p.isStarted, p.isSuspended = true, true
-	return s.bufferResult(p, result)
+	return s.bufferResult(p, result, result.Output)
 }
 
-// bufferResult keeps result for a later fetch from p.
-func (s *portalSet) bufferResult(p *portal, result *protocol.Result) error {
+// bufferResult keeps result, of whose output messages is not yet delivered, for a later fetch from p.
+func (s *portalSet) bufferResult(p *portal, result *protocol.Result, messages []byte) error {
 	if result.IsComplete {
 		p.hasRowsOnNode = result.Cursor == protocol.CursorState_SUSPENDED
 		p.isOnNode = p.isOnNode || p.hasRowsOnNode
@@ -67,5 +66,5 @@ func (s *portalSet) bufferResult(p *portal, result *protocol.Result) error {
 	if len(result.CursorError) > 0 {
 		p.deferredErr = &nodeError{code: result.CursorErrorCode, message: result.CursorError}
 	}
-	return s.bufferOutput(p, result.Output)
+	return s.bufferOutput(p, messages)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"io"
+	"maps"
 	"strings"
 	"time"
 
@@ -128,6 +129,7 @@ func (c *client) decodeStartup(version uint32, body []byte) (map[string]string, 
 }
 
 func applyStartupParameters(result *settings.Settings, parameters map[string]string) (_ *settings.Settings, err error) {
+	values := map[string]string{}
 	for options := splitOptions(parameters["options"]); len(options) > 0; options = options[1:] {
 		option := options[0]
 		if option == "-c" && len(options) > 1 {
@@ -138,12 +140,10 @@ func applyStartupParameters(result *settings.Settings, parameters map[string]str
 		if !found || !strings.HasPrefix(name, "-c") && !strings.HasPrefix(name, "--") {
 			return nil, sqlerr.New(sqlerr.SyntaxError, "invalid command-line argument for server process: %s", option)
 		}
-		name = strings.ToLower(strings.ReplaceAll(name[2:], "-", "_"))
-		if _, isSet := parameters[name]; !isSet {
-			parameters[name] = value
-		}
+		values[strings.ToLower(strings.ReplaceAll(name[2:], "-", "_"))] = value
 	}
-	for name, value := range parameters {
+	maps.Copy(values, parameters)
+	for name, value := range values {
 		switch {
 		case name == "user" || name == "database" || name == "options" || settings.IsTransactionMode(name):
 		case name == "replication":

@@ -55,6 +55,9 @@ func (c *client) waitForReply() error {
 		case err := <-c.exchange.done:
 			return err
 		case <-c.storageFailed:
+		case <-c.exchange.timeout:
+			c.exchange.isTimedOut = true
+			c.cancelRequest()
 		}
 	}
 }
@@ -68,5 +71,5 @@ func (c *client) warnOfStorageFailure() {
 	c.warnedRequestStart = c.exchange.start
 	// The notice overtakes c.output, which must stay as it is: the steps of the batch hold offsets into it.
 	notice := pgwire.AppendError(nil, sqlerr.NewWarning(sqlerr.IOError, "the request is waiting: %s", health.Message))
-	_, _ = c.stream.Write(notice) // the write of the reply meets the same error, once the request has ended
+	_ = c.write(notice) // the write of the reply meets the same error, once the request has ended
 }

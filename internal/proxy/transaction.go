@@ -7,6 +7,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/protocol/settings"
 	"spate/internal/sql/sqlerr"
 )
@@ -26,6 +27,11 @@ type transaction struct {
 	unreportedErr error
 	// hasSkippedSteps tells the error of a step from that of the commit which follows it.
 	hasSkippedSteps bool
+	// endsWithQuery is set if the end of a Query message commits the transaction.
+	endsWithQuery bool
+	// hasWrites is protocol.Reply.MayWrite of the last request.
+	hasWrites      bool
+	hasHeldCursors bool
 
 	// link is nil unless the transaction is open on a node, under id.
 	link *link
@@ -75,11 +81,17 @@ func (c *client) commitTransaction() error {
 	c.transaction.hasSkippedSteps = false
 	err := c.transaction.getLossError()
 	if !c.transaction.isLost {
+		err = c.materializeHeldCursors()
+	}
+	if err == nil {
 		err = c.runBatch(true)
+	}
+	if err != nil && c.transaction.endsWithQuery && !c.transaction.hasSkippedSteps {
+		c.retractCommandTag()
 	}
 	if err == nil {
 		c.committedSettings = c.settings.Session
-		c.portals.removeFunc(func(p *portal) bool { p.isCommitted = true; return !p.isHeld })
+		c.portals.removeFunc(func(p *portal) bool { p.isCommitted = true; return !p.isHeld || p.isClosed })
 	}
 	if err == nil || !c.transaction.hasSkippedSteps || getErrorCode(err) == sqlerr.StatementCompletionUnknown {
 		c.endTransaction()
@@ -87,12 +99,26 @@ func (c *client) commitTransaction() error {
 	return err
 }
 
+// retractCommandTag removes the tag of the last statement of a Query message, which succeeds only with its commit.
+func (c *client) retractCommandTag() {
+	if offset := pgwire.FindTrailing(c.output, pgwire.CommandComplete, pgwire.NoticeResponse); offset >= 0 {
+		_, notices := pgwire.SplitMessage(c.output[offset:])
+		c.output = append(c.output[:offset], notices...)
+	}
+}
+
 // endTransaction rolls back whatever has not been committed.
 func (c *client) endTransaction() {
 	c.rollBackOnNode()
 	c.portals.removeFunc(func(p *portal) bool { return !p.isCommitted })
-	c.settings = settings.State{Current: c.committedSettings, Session: c.committedSettings}
+	c.restoreSessionSettings(c.committedSettings)
 	c.transaction = transaction{}
+}
+
+// restoreSessionSettings makes target the settings between two transactions.
+func (c *client) restoreSessionSettings(target *settings.Settings) {
+	c.settings.Restore(settings.State{Current: target, Session: target})
+	c.committedSettings = c.settings.Session
 }
 
 // failTransaction follows an error. Locks are released at once unless a savepoint can still use them.
@@ -107,7 +133,7 @@ func (c *client) failTransaction() {
 		c.rollBackOnNode()
 		_ = c.resetSettings(c.committedSettings) // the modes, which only AND CHAIN needs, were valid before
 	} else {
-		c.settings = t.savepoints[len(t.savepoints)-1].settings
+		c.settings.Restore(t.savepoints[len(t.savepoints)-1].settings)
 	}
 }
 
@@ -181,6 +207,9 @@ func (c *client) createSavepoint(name string) error {
 	case len(t.savepoints) >= protocol.MaxSavepoints:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "transaction exceeds the limit of %d savepoints", protocol.MaxSavepoints)
 	}
+	if err := c.finishSideEffects(); err != nil {
+		return err
+	}
 	t.savepoints = append(t.savepoints, savepoint{name, c.settings, c.portals.lastSequence})
 	return nil
 }
@@ -201,6 +230,9 @@ func (c *client) findSavepoint(command, name string) (index int, err error) {
 func (c *client) releaseSavepoint(name string) error {
 	t := &c.transaction
 	index, err := c.findSavepoint("RELEASE SAVEPOINT", name)
+	if err == nil {
+		err = c.finishSideEffects()
+	}
 	if err != nil {
 		return err
 	}
@@ -218,12 +250,13 @@ func (c *client) rollBackTo(name string) error {
 	}
 	target := t.savepoints[index]
 	c.portals.removeFunc(func(p *portal) bool { return p.sequence > target.portalSequence })
-	if err := c.finishStreaming(false); err != nil {
+	// That statement follows every savepoint, so its error is rolled back with it.
+	if err := c.finishSideEffects(); err != nil && t.link == nil {
 		return err
 	}
 	t.savepoints = t.savepoints[:index+1]
 	t.isFailed = false
-	c.settings = target.settings
+	c.settings.Restore(target.settings)
 	// If the node lacks the savepoint, nothing has run since its creation.
 	if index < t.keptSavepoints {
 		t.keptSavepoints, t.restoresSavepoint = index+1, true

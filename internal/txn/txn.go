@@ -389,6 +389,9 @@ func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, discardsRe
 
 // RestartFrom implements kv.Txn.
 func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
+	if t.isRollbackOnly { // its writes may be discarded
+		return errEnded
+	}
 	t.speculation.dropSince(uint32(savepoint))
 	t.removeCopyUses(func(use copyUse) bool { return use.position >= uint32(savepoint) })
 	t.conflict = nil

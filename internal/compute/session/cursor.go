@@ -46,7 +46,7 @@ func (w *worker) openCursor(step *protocol.Step, prepared *sql.Statement) error 
 		w.output.getCurrentResult().Cursor = protocol.CursorState_NOT_STARTED
 		return nil
 	case !prepared.IsVolatile():
-		return w.deferCursorError(w.executeBound(step, prepared))
+		return w.executeBound(step, prepared)
 	case len(w.cursors) >= maxCursorCount:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "transaction exceeds the limit of %d cursors that lock rows or call volatile functions", maxCursorCount)
 	case w.cursors == nil:
@@ -60,7 +60,10 @@ func (w *worker) openCursor(step *protocol.Step, prepared *sql.Statement) error 
 
 // deferCursorError leaves an error in a row of a query without side effects to the fetch that reaches that row.
 func (w *worker) deferCursorError(err error) error {
-	if err == nil || w.ctx.Err() != nil || isTransactionError(err) || sqlerr.GetCode(err) == sqlerr.InsufficientPrivilege {
+	switch o := &w.output; {
+	case o.sideEffects != protocol.SideEffects_NONE || !o.isSuspended() || w.ctx.Err() != nil || isTransactionError(err):
+		return err
+	case o.rowCount == 0 && sqlerr.GetCode(err) == sqlerr.InsufficientPrivilege:
 		return err
 	}
 	failure, result := newErrorReply(err), w.output.getCurrentResult()

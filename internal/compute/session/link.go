@@ -28,6 +28,9 @@ const maxSilentIntervals = 4
 // abandonedTransactionTimeout is the idle time after which an open transaction no longer postpones a scale-in.
 const abandonedTransactionTimeout = 5 * time.Minute
 
+// stopQueryDelay lets the query of a closed portal stop between two rows, before it is cancelled within an operation.
+const stopQueryDelay = 250 * time.Millisecond
+
 var errRolledBack = &kv.RetryError{Cause: kv.Move, Detail: "the transaction was rolled back on its node"}
 
 // link is the state of one proxy's connection.
@@ -56,18 +59,23 @@ type transaction struct {
 	id   uint64
 
 	// The fields of this group are guarded by link.mu. While isRunning, only endRequest ends the transaction.
-	isRunning    bool
-	isAborted    bool
+	isRunning bool
+	isAborted bool
+	// idleSince is when the transaction began to wait for its client. It is zero while a request makes progress.
 	idleSince    time.Time
 	cancel       context.CancelCauseFunc
 	rollbackCall rpc.Request
 	// continuations is made before the first partial reply.
 	continuations chan continuation
 	deferred      deferredReply
+	// stopQuery is set once all that remains of the request is a suspended query without side effects.
+	stopQuery context.CancelFunc
 
 	txn        kv.Txn
 	savepoints []kv.Savepoint
-	conflicts  conflictHistory
+	// isFailed is set from an error until a rollback to a savepoint, which alone undoes the writes of the failed statement.
+	isFailed  bool
+	conflicts conflictHistory
 	// pausedSession holds the engine's state between two requests.
 	pausedSession *sql.Session
 	cursors       map[uint64]*cursor
@@ -82,6 +90,7 @@ type transaction struct {
 	statements     []*statement // one per step
 	arrival        time.Time
 	task           admission.Task
+	timeout        statementTimer
 
 	firstStatements [2]*statement
 	progress        progress
@@ -133,7 +142,7 @@ func (l *link) countTransactions() int {
 	defer l.mu.Unlock()
 	count, idleCutoff := 0, time.Now().Add(-abandonedTransactionTimeout)
 	for t := range l.transactions.Values {
-		if t.isRunning || t.idleSince.After(idleCutoff) {
+		if t.idleSince.IsZero() || t.idleSince.After(idleCutoff) {
 			count++
 		}
 	}
@@ -193,6 +202,8 @@ func (t *transaction) endRequest(isOpen, isCompleted bool) {
 		t.logIfSlow()
 		t.link.server.Counters.Requests.Add(1)
 	}
+	t.timeout.stop()
+	t.timeout = statementTimer{}
 	t.task.Finish(isCompleted)
 	if isOpen {
 		t.link.mu.Lock()
@@ -255,9 +266,9 @@ func (l *link) resolveStatements(request *protocol.Request, statements []*statem
 	for index, step := range request.Steps {
 		var resolved *statement
 		switch slot := step.StatementSlot; {
-		case slot >= protocol.StatementSlotCount || int(step.PinnedByStep) > index:
-		case step.PinnedByStep > 0:
-			resolved = statements[step.PinnedByStep-1]
+		case slot >= protocol.StatementSlotCount || int(max(step.PinnedByStep, step.StatementStep)) > index:
+		case step.StatementStep > 0:
+			resolved = statements[step.StatementStep-1]
 		case step.Statement == nil:
 			resolved = l.statements[slot]
 		default:
@@ -290,7 +301,7 @@ func (l *link) startRequest(request *protocol.Request) *transaction {
 	case t.isRunning || t.isAborted:
 		return nil
 	}
-	t.isRunning = true
+	t.isRunning, t.idleSince, t.stopQuery = true, time.Time{}, nil
 	t.ctx, t.cancel = context.WithCancelCause(&t.task)
 	return t
 }
@@ -301,6 +312,10 @@ func (l *link) receiveContinuation(call rpc.Request, message *protocol.Continuat
 	if t, _ := l.transactions.Get(message.Transaction); t != nil && t.isRunning {
 		select {
 		case t.continuations <- continuation{call, message}:
+			t.idleSince = time.Time{}
+			if message.DiscardsRows && t.stopQuery != nil {
+				time.AfterFunc(stopQueryDelay, t.stopQuery)
+			}
 			return
 		default:
 		}
@@ -311,9 +326,8 @@ func (l *link) receiveContinuation(call rpc.Request, message *protocol.Continuat
 func (l *link) receiveCancel(_ rpc.Request, id *protocol.TransactionID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if t, _ := l.transactions.Get(id.Transaction); t != nil && t.isRunning {
-		t.cancel(context.Canceled)
-		t.interruptDeferred()
+	if t, _ := l.transactions.Get(id.Transaction); t != nil {
+		t.interrupt(context.Canceled)
 	}
 }
 

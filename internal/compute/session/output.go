@@ -1,8 +1,10 @@
 package session
 
 import (
+	"context"
 	"encoding/binary"
 	"io"
+	"time"
 
 	"spate/internal/admission"
 	"spate/internal/protocol"
@@ -47,13 +49,25 @@ type output struct {
 	resultCount int
 
 	// The current statement.
-	columns      []types.Field
-	formats      pgwire.Formats
-	isPortal     bool
-	discardsRows bool
-	input        []byte
-	inputErr     error
+	columns []types.Field
+	formats pgwire.Formats
+	portalState
+	input    []byte
+	inputErr error
 }
+
+// portalState says how the client consumes the rows of the current statement.
+type portalState struct {
+	// With isLimited, the proxy suspends the portal after rowLimit rows.
+	isLimited          bool
+	rowLimit, rowCount uint64
+	discardsRows       bool
+	sideEffects        protocol.SideEffects
+	// stop cancels a limited query without side effects, and is nil for any other statement.
+	stop context.CancelFunc
+}
+
+func (p *portalState) isSuspended() bool { return p.isLimited && p.rowCount >= p.rowLimit }
 
 func (o *output) reset(call rpc.Request) {
 	o.call = call
@@ -79,7 +93,7 @@ func (o *output) truncate(resultCount int) {
 }
 
 func (o *output) beginResult() *protocol.Result {
-	o.discardsRows, o.input, o.inputErr = false, nil, nil
+	o.portalState, o.input, o.inputErr = portalState{}, nil, nil
 	return o.addResult()
 }
 
@@ -132,7 +146,10 @@ func (o *output) buildReply(state protocol.Reply_State) *protocol.Reply {
 	for index := o.resultCount - 1; index >= 0; index-- {
 		o.results[index].Output, end = o.buffer[o.starts[index]:end], o.starts[index]
 	}
-	o.reply = protocol.Reply{State: state, Results: o.results[:o.resultCount], Locks: encodeChangedLocks(&o.worker.session.Locks)}
+	session := &o.worker.session
+	o.reply = protocol.Reply{
+		State: state, Results: o.results[:o.resultCount], Locks: encodeChangedLocks(&session.Locks), Sequences: saveSequences(&session.Sequences),
+	}
 	return &o.reply
 }
 
@@ -143,11 +160,8 @@ func (o *output) waitForCall() error {
 		return nil
 	}
 	w := o.worker
-	if o.isPortal && w.timer != nil {
-		wasRunning := w.timer.Stop()
-		if wasRunning {
-			defer w.timer.Reset(w.state.Current.StatementTimeout)
-		}
+	if o.isSuspended() && w.timeout.stop() {
+		defer w.resumeTimer()
 	}
 	next := <-w.continuations
 	o.call, o.hasCall = next.call, true
@@ -180,18 +194,14 @@ func (o *output) sendPartial(state protocol.Reply_State) error {
 		}
 	}
 	w.link.conn.WaitForBacklog(w.ctx)
-	w.link.mu.Lock()
-	if w.continuations == nil {
-		w.continuations = make(chan continuation, 1)
-	}
-	isAborted := w.isAborted
-	w.link.mu.Unlock()
-	if isAborted {
-		return errRolledBack
+	if err := o.expectContinuation(); err != nil {
+		return err
 	}
 	isComplete := o.getCurrentResult().IsComplete
 	reply := o.buildReply(state)
+	reply.SideEffects = o.sideEffects
 	w.syncAdvisoryLocks(reply)
+	w.statementLocks = w.session.Locks.Held
 	w.server.sendReply(o.call, reply)
 	o.hasCall = false
 	o.hasSent = true
@@ -199,6 +209,26 @@ func (o *output) sendPartial(state protocol.Reply_State) error {
 	o.truncate(0)
 	if !isComplete {
 		o.addResult()
+	}
+	return nil
+}
+
+// expectContinuation must directly precede a partial reply. If that suspends a query at the end of the request, the client's
+// statement is complete, and the proxy applies statement_timeout to each further fetch.
+func (o *output) expectContinuation() error {
+	w := o.worker
+	w.link.mu.Lock()
+	defer w.link.mu.Unlock()
+	if err := context.Cause(w.ctx); err != nil {
+		return err
+	}
+	if w.continuations == nil {
+		w.continuations = make(chan continuation, 1)
+	}
+	w.idleSince = time.Now()
+	if o.isSuspended() && o.sideEffects != protocol.SideEffects_WRITES && !w.request.IsLast && w.nextStep+1 == len(w.request.Steps) {
+		w.timeout.stop()
+		w.stopQuery = o.stop
 	}
 	return nil
 }
@@ -216,9 +246,12 @@ func (o *output) sendIfFull() error {
 
 // AddRow implements sql.RowSink.
 func (o *output) AddRow(row []types.Value, environment types.Environment) error {
-	if o.discardsRows {
+	if o.discardsRows && o.sideEffects == protocol.SideEffects_NONE {
+		return context.Canceled
+	} else if o.discardsRows {
 		return nil
 	}
+	o.rowCount++
 	o.buffer = pgwire.AppendDataRow(o.buffer, row, o.columns, o.formats, environment)
 	return o.sendIfFull()
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -49,6 +50,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 	if waited := time.Duration(w.request.WaitedNanos); waited > 0 {
 		options.OwnerDeadline = w.arrival.Add(max(protocol.MaxPartitionWait-waited-replyMargin, replyMargin))
 	}
+	w.startStatement(0)
 	var err error
 	switch {
 	case w.deferred.retry != nil:
@@ -219,5 +221,8 @@ func (w *worker) pauseBeforeRetry(attemptCount int) {
 func (w *worker) rewindRequest() {
 	w.nextStep, w.state, w.session.Locks.Held = w.restart.step, w.restart.state, w.restart.locks
 	w.session.RollBackTo(w.restart.savepoint)
+	loadSequences(&w.session.Sequences, cmp.Or(w.restart.sequences, w.request.Sequences))
+	w.session.Sequences.IsChanged = w.restart.sequences != nil
 	w.output.truncate(w.restart.resultCount)
+	w.startStatement(w.nextStep)
 }

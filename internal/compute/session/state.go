@@ -3,6 +3,7 @@ package session
 import (
 	"spate/internal/protocol"
 	"spate/internal/sql"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )
 
@@ -15,6 +16,12 @@ func (w *worker) SetSetting(name, value string, isLocal bool) error {
 		return err
 	}
 	return w.output.addSettingChange(&protocol.SettingChange{Name: name, Value: value, IsLocal: isLocal})
+}
+
+// SetTemporarySchema implements sql.Settings.
+func (w *worker) SetTemporarySchema(name string) error {
+	w.state.SetTemporarySchema(name)
+	return w.output.addSettingChange(&protocol.SettingChange{Name: catalog.TemporarySchemaSetting, Value: name})
 }
 
 // SaveSettings implements sql.Settings.

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -9,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"spate/internal/admission"
 	"spate/internal/protocol"
@@ -43,8 +43,8 @@ func (w *worker) recoverPanic(err *error) {
 }
 
 func (w *worker) runStep(step *protocol.Step) (err error) {
-	defer w.stopTimer()
 	defer w.recoverPanic(&err)
+	w.startStatement(w.nextStep)
 	if err := w.ctx.Err(); err != nil {
 		return err
 	}
@@ -53,10 +53,6 @@ func (w *worker) runStep(step *protocol.Step) (err error) {
 	w.session.ReadOnly = current.IsReadOnly
 	w.txn.SetLockTimeout(current.LockTimeout)
 	w.session.Locks.Timeout = current.LockTimeout
-	if current.StatementTimeout > 0 {
-		cancel := w.cancel
-		w.timer = time.AfterFunc(current.StatementTimeout, func() { cancel(context.DeadlineExceeded) })
-	}
 	result := w.output.beginResult()
 	if step.FetchCount > 0 {
 		if err := w.fetchFromCursor(step); err != nil {
@@ -64,11 +60,13 @@ func (w *worker) runStep(step *protocol.Step) (err error) {
 		}
 		return w.output.completeResult()
 	}
-	prepared, err := w.prepareStatement(step)
+	w.isBinding = len(step.Binding) > 0 && len(step.Arguments) == 0
+	prepared, err := w.bindStatement(step)
 	switch {
 	case err != nil:
 		return err
 	case !step.IsDescribeOnly:
+		w.isBinding = false
 		if err := w.executeStatement(step, prepared); err != nil {
 			return err
 		}
@@ -78,11 +76,22 @@ func (w *worker) runStep(step *protocol.Step) (err error) {
 	return w.output.completeResult()
 }
 
-func (w *worker) stopTimer() {
-	if w.timer != nil {
-		w.timer.Stop()
-		w.timer = nil
+// bindStatement returns the statement of step, and sets w.parameters if step executes it.
+func (w *worker) bindStatement(step *protocol.Step) (*sql.Statement, error) {
+	if bound := step.BindSettings; bound != nil {
+		defer w.SaveSettings()()
+		if err := cmp.Or(w.state.Set("search_path", bound.SearchPath, true), w.state.Set("timezone", bound.TimeZone, true)); err != nil {
+			return nil, err
+		}
 	}
+	prepared, err := w.prepareStatement(step)
+	if err != nil || step.IsDescribeOnly || prepared.IsEmpty {
+		return prepared, err
+	}
+	if w.isWriteForbidden() && prepared.MayWrite() {
+		return nil, errWriteForbidden
+	}
+	return w.bindParameters(step, prepared)
 }
 
 // prepareStatement returns the statement of step and records its description. A statement that the client has
@@ -141,10 +150,6 @@ func (w *worker) executeStatement(step *protocol.Step, prepared *sql.Statement) 
 	if prepared.IsStandalone && step.Cursor == 0 && !w.isAlone() {
 		return sqlerr.New(sqlerr.ActiveSQLTransaction, "this statement cannot run inside a transaction block")
 	}
-	prepared, err := w.bindParameters(step, prepared)
-	if err != nil {
-		return err
-	}
 	if step.Cursor != 0 {
 		return w.openCursor(step, prepared)
 	}
@@ -160,7 +165,12 @@ func (w *worker) executeBound(step *protocol.Step, prepared *sql.Statement) erro
 	}
 	out.columns = prepared.Columns
 	out.formats = w.binding.ResultFormats
-	out.isPortal = step.HasRowLimit
+	out.portalState = portalState{isLimited: step.RowLimit > 0 || step.Cursor != 0, rowLimit: uint64(step.RowLimit), sideEffects: getSideEffects(prepared)}
+	ctx := w.ctx
+	if out.isLimited && out.sideEffects == protocol.SideEffects_NONE {
+		ctx, out.stop = context.WithCancel(ctx)
+		defer out.stop()
+	}
 	if step.SendsRowDescription && prepared.Columns != nil {
 		out.buffer = pgwire.AppendRowDescription(out.buffer, w.descriptions[w.nextStep].Columns, nil)
 	}
@@ -178,15 +188,25 @@ func (w *worker) executeBound(step *protocol.Step, prepared *sql.Statement) erro
 		request.CopyInput = (*copyInput)(out)
 		request.CopyOutput = (*copyOutput)(out)
 	}
-	result, err := w.server.config.Engine.Execute(w.ctx, w.txn, &w.session, prepared, request)
+	result, err := w.server.config.Engine.Execute(ctx, w.txn, &w.session, prepared, request)
 	if err == nil && prepared.Copy != nil {
 		err = out.endCopy(prepared.Copy)
 	}
 	if err != nil {
-		return err
+		return w.deferCursorError(err)
 	}
 	out.addCommandTag(result)
 	return nil
+}
+
+func getSideEffects(prepared *sql.Statement) protocol.SideEffects {
+	switch {
+	case !prepared.IsQuery():
+		return protocol.SideEffects_WRITES
+	case prepared.IsVolatile():
+		return protocol.SideEffects_POSSIBLE
+	}
+	return protocol.SideEffects_NONE
 }
 
 // isAlone reports whether the current step is the only one that its transaction executes.

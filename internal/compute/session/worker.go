@@ -1,10 +1,7 @@
 package session
 
 import (
-	"cmp"
-	"context"
 	"errors"
-	"time"
 
 	"spate/internal/kv"
 	"spate/internal/protocol"
@@ -36,8 +33,10 @@ type worker struct {
 	// restart is the earliest point whose output the client has not seen.
 	restart     restartPoint
 	anchorRoute []byte
-	// timer enforces statement_timeout. It is nil if there is none.
-	timer *time.Timer
+	// statementLocks holds the advisory locks that remain if the current statement fails without a confirmed error.
+	statementLocks []advisory.Lock
+	// isBinding is protocol.Reply.IsBindError for an error of the current statement.
+	isBinding bool
 	// isDeferred is set if the last reply must wait for kv.Txn.NotifyDeferred.
 	isDeferred bool
 
@@ -55,6 +54,8 @@ type restartPoint struct {
 	// resultCount is the number of results that precede step and have not been sent.
 	resultCount int
 	locks       []advisory.Lock
+	// sequences is nil if they are those of the request.
+	sequences *protocol.Sequences
 }
 
 func newWorker(server *Server) *worker {
@@ -136,10 +137,16 @@ func (w *worker) updateSavepoints() error {
 	w.savepoints = w.savepoints[:min(int(w.request.KeptSavepoints), len(w.savepoints))]
 	if last := len(w.savepoints) - 1; last >= 0 && w.request.RestoresSavepoint {
 		w.session.RollBackTo(w.savepoints[last])
-		if err := w.txn.RollbackTo(w.ctx, w.savepoints[last]); err != nil {
+		// A cancellation, which would end the whole transaction, does not reach the task.
+		if err := w.txn.RollbackTo(&w.task, w.savepoints[last]); err != nil {
 			w.restart.isValid, w.savepoints = false, nil
 			return err
 		}
+		w.isFailed = false
+	}
+	if w.isFailed {
+		w.restart.isValid = false
+		return errRolledBack
 	}
 	for len(w.savepoints) < int(w.request.SavepointCount) {
 		w.savepoints = append(w.savepoints, w.txn.CreateSavepoint())
@@ -155,6 +162,9 @@ func (w *worker) runAttempt() (*protocol.Reply, error) {
 		w.restart.isValid, w.savepoints = false, w.savepoints[:0]
 		stepErr = w.server.config.Engine.PrepareCommit(w.ctx, w.txn, &w.session)
 	}
+	if w.isWriteForbidden() && (errors.Is(stepErr, errWriteForbidden) || w.txn.GetStatistics().HasWrites) {
+		return &protocol.Reply{State: protocol.Reply_REDIRECTED, MayWrite: true}, nil
+	}
 	if errors.Is(stepErr, kv.ErrInDoubt) && w.canRerun() {
 		return &protocol.Reply{State: protocol.Reply_IN_DOUBT}, nil // only the log has the last resume token
 	}
@@ -169,7 +179,9 @@ func (w *worker) runAttempt() (*protocol.Reply, error) {
 	}
 	if stepErr != nil || len(w.request.Steps) > 0 && !w.isDescriptionKnown() {
 		if stepErr != nil && len(w.savepoints) == 0 {
-			w.txn.SetRollbackOnly()
+			if err := w.setRollbackOnly(); err != nil {
+				return nil, err
+			}
 		}
 		w.allowDeferral()
 		if err := w.recordDeferral(w.txn.Confirm(w.ctx)); err != nil {
@@ -184,6 +196,24 @@ func (w *worker) runAttempt() (*protocol.Reply, error) {
 		return w.buildReply(protocol.Reply_COMMITTED), nil
 	}
 	return w.buildReply(protocol.Reply_OPEN), nil
+}
+
+// errWriteForbidden ends the steps of a request that is sent again without protocol.Request.ForbidsWrites.
+var errWriteForbidden = errors.New("the request forbids writes")
+
+func (w *worker) isWriteForbidden() bool { return w.request.ForbidsWrites && w.canRerun() }
+
+// setRollbackOnly lets the next Confirm discard all writes, so no statement can restart afterwards. If one still could, a
+// Confirm first shows that the error of the request is not the result of a speculation.
+func (w *worker) setRollbackOnly() error {
+	if w.restart.isValid && !w.canRerun() {
+		if err := w.txn.Confirm(w.ctx); err != nil {
+			return err
+		}
+	}
+	w.restart.isValid = false
+	w.txn.SetRollbackOnly()
+	return nil
 }
 
 // isDescriptionKnown reports whether the whole transaction only found descriptions that the proxy already
@@ -203,7 +233,10 @@ func (w *worker) isDescriptionKnown() bool {
 func (w *worker) runSteps() error {
 	for ; w.nextStep < len(w.request.Steps); w.nextStep++ {
 		if !w.canRerun() && (!w.restart.isValid || w.restart.savepoint == 0) {
-			w.restart = restartPoint{true, w.nextStep, w.txn.CreateSavepoint(), w.state, w.output.resultCount, w.session.Locks.Held}
+			w.restart = restartPoint{
+				isValid: true, step: w.nextStep, savepoint: w.txn.CreateSavepoint(), state: w.state, resultCount: w.output.resultCount,
+				locks: w.session.Locks.Held, sequences: saveSequences(&w.session.Sequences),
+			}
 		}
 		if err := w.runStep(w.request.Steps[w.nextStep]); err != nil {
 			return err
@@ -222,8 +255,13 @@ func (w *worker) commitTransaction() (*protocol.Reply, error) {
 	if reply.SizeVT() <= maxRequestRecordBytes {
 		w.requestRecord = appendReply(w.requestRecord, reply)
 	}
-	w.allowDeferral()
-	err := w.recordDeferral(w.txn.Commit(w.ctx, kv.RequestRecord{RequestID: w.requestRecord[:idLength:idLength], Result: w.requestRecord[idLength:]}))
+	ctx := w.ctx
+	if w.request.ResumeToken == nil {
+		w.allowDeferral()
+	} else {
+		ctx = &w.task // the statement has committed its own transactions, so it is too late to cancel it
+	}
+	err := w.recordDeferral(w.txn.Commit(ctx, kv.RequestRecord{RequestID: w.requestRecord[:idLength:idLength], Result: w.requestRecord[idLength:]}))
 	if errors.Is(err, kv.ErrVoteTimeout) {
 		return newErrorReply(err), nil
 	} else if errors.Is(err, kv.ErrInDoubt) {
@@ -235,43 +273,6 @@ func (w *worker) commitTransaction() (*protocol.Reply, error) {
 func (w *worker) buildReply(state protocol.Reply_State) *protocol.Reply {
 	reply := w.output.buildReply(state)
 	reply.Route = w.anchorRoute
-	reply.Sequences = saveSequences(&w.session.Sequences)
+	reply.MayWrite = state == protocol.Reply_OPEN && w.txn != nil && w.txn.GetStatistics().HasWrites
 	return reply
-}
-
-// newFailureReply reports err in place of all buffered output.
-func (w *worker) newFailureReply(err error) *protocol.Reply {
-	w.output.truncate(0)
-	w.session.Locks.Revert()
-	_ = w.output.waitForCall() // an aborted transaction's reply is not awaited
-	if isTransactionError(err) {
-		w.savepoints = w.savepoints[:0]
-	}
-	if cause := context.Cause(w.ctx); cause != nil {
-		err = cause
-	}
-	return w.setError(w.buildReply(protocol.Reply_OPEN), err)
-}
-
-// setError adds err to reply. The transaction stays open only if the client can return to a savepoint.
-func (w *worker) setError(reply *protocol.Reply, err error) *protocol.Reply {
-	report := w.server.config.Engine.ConvertError(w.txn, &w.session, err)
-	if report.Position > 0 && w.nextStep < len(w.request.Steps) {
-		report.Position += int(w.request.Steps[w.nextStep].PositionOffset)
-	}
-	report.Severity = ""
-	reply.Error, reply.ErrorCode = pgwire.AppendError(nil, report), cmp.Or(report.Code, sqlerr.InternalError)
-	if len(w.savepoints) == 0 {
-		reply.State = protocol.Reply_ABORTED
-	}
-	return reply
-}
-
-// isTransactionError reports whether err ends the transaction, whatever its savepoints, and says nothing
-// about data. An internal error, such as a panic, leaves the transaction in an unknown state.
-func isTransactionError(err error) bool {
-	_, isRetry := errors.AsType[*kv.RetryError](err)
-	_, isRedirect := errors.AsType[*kv.RedirectError](err)
-	_, isUnconfirmed := errors.AsType[outputError](err)
-	return isRetry || isRedirect || isUnconfirmed || sqlerr.GetCode(err) == sqlerr.InternalError
 }

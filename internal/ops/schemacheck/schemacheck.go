@@ -97,6 +97,11 @@ func (s *sessionSettings) SetSetting(name, value string, _ bool) error {
 	return (*settings.State)(s).Set(name, value, false)
 }
 
+func (s *sessionSettings) SetTemporarySchema(name string) error {
+	(*settings.State)(s).SetTemporarySchema(name)
+	return nil
+}
+
 func (s *sessionSettings) SaveSettings() (restore func()) {
 	saved := *s
 	return func() { *s = saved }

@@ -5,6 +5,7 @@ package pgwire
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -26,6 +27,7 @@ const (
 	CopyInResponse       = 'G'
 	CopyOutResponse      = 'H'
 	EmptyQueryResponse   = 'I'
+	NoticeResponse       = 'N'
 	RowDescription       = 'T'
 	ReadyForQuery        = 'Z'
 	CopyDone             = 'c'
@@ -156,4 +158,19 @@ func AppendDataRow(buffer []byte, row []types.Value, columns []types.Field, form
 		binary.BigEndian.PutUint32(buffer[valueStart-4:], uint32(len(buffer)-valueStart))
 	}
 	return EndMessage(buffer, start)
+}
+
+// FindTrailing returns the offset in messages of the first message of messageType that only messages of followingTypes
+// follow, or -1.
+func FindTrailing(messages []byte, messageType byte, followingTypes ...byte) int {
+	offset := -1
+	for rest := messages; len(rest) > 0; _, rest = SplitMessage(rest) {
+		if !slices.Contains(followingTypes, rest[0]) {
+			offset = -1
+		}
+		if offset < 0 && rest[0] == messageType {
+			offset = len(messages) - len(rest)
+		}
+	}
+	return offset
 }

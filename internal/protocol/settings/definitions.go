@@ -51,7 +51,6 @@ var definitions = map[string]definition{
 	provisionalReads:                      {"off", normalizeBool},
 	"statement_timeout":                   {"0", normalizeDuration},
 	"timezone":                            {"UTC", normalizeTimeZone},
-	catalog.TemporarySchemaSetting:        {"", acceptAny}, // a node checks that the schema is that of the session
 	TransactionDeferrable:                 {"off", normalizeBool},
 	TransactionIsolation:                  {"serializable", normalizeIsolation},
 	TransactionReadOnly:                   {"off", normalizeBool},
@@ -161,6 +160,8 @@ var definitions = map[string]definition{
 	databaseIDName:              {"", nil},
 	userIDName:                  {"", nil},
 	userName:                    {"", nil},
+
+	catalog.TemporarySchemaSetting: {"", nil}, // see State.SetTemporarySchema
 }
 
 // postgreSQLNames has the name of each parameter of PostgreSQL 18, in lower case.

@@ -26,6 +26,7 @@ const (
 )
 
 const (
+	roleName       = "role"
 	userName       = "session_authorization"
 	databaseName   = "spate.database"
 	databaseIDName = "spate.database_id"
@@ -73,9 +74,7 @@ func (s *Settings) WithLogin(id types.OID, isSuperuser bool) *Settings {
 
 // WithDatabaseID returns s for the database with id, which is called s.Database.
 func (s *Settings) WithDatabaseID(id types.OID) *Settings {
-	values := maps.Clone(s.values)
-	values[databaseIDName] = strconv.FormatUint(uint64(id), 10)
-	return newSettings(values)
+	return s.withValue(databaseIDName, strconv.FormatUint(uint64(id), 10))
 }
 
 // Decode is the inverse of Settings.Encoded.
@@ -160,9 +159,13 @@ func (s *Settings) With(name, value string) (*Settings, error) {
 	if len(s.Encoded.Value())+len(name)+len(value)-len(s.values[name]) > MaxEncodedBytes {
 		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "session parameters exceed the limit of %d bytes", MaxEncodedBytes)
 	}
+	return s.withValue(name, value), nil
+}
+
+func (s *Settings) withValue(name, value string) *Settings {
 	values := maps.Clone(s.values)
 	values[name] = value
-	return newSettings(values), nil
+	return newSettings(values)
 }
 
 func (s *Settings) normalize(name, value string) (string, error) {
@@ -199,52 +202,4 @@ func NewUnknownError(name string) error {
 		return sqlerr.NewUnsupported(`parameter "%s"`, name)
 	}
 	return sqlerr.New(sqlerr.UndefinedObject, `unrecognized configuration parameter "%s"`, name)
-}
-
-// State holds the settings of a session within a transaction.
-type State struct {
-	// Current applies now. Session applies after a commit: it lacks the changes of SET LOCAL.
-	Current, Session *Settings
-}
-
-// Set applies SET, SET LOCAL or set_config.
-func (s *State) Set(name, value string, isLocal bool) error {
-	current, err := s.Current.With(name, value)
-	if err != nil {
-		return err
-	}
-	session := s.Session
-	switch {
-	case isLocal || IsTransactionMode(name):
-	case session == s.Current:
-		session = current
-	default:
-		session, err = session.With(name, value)
-		if err != nil {
-			return err
-		}
-	}
-	// The modes of the transaction in progress do not follow a change of their defaults.
-	if mode, found := strings.CutPrefix(name, "default_"); found && IsTransactionMode(mode) {
-		previous, _ := s.Current.Get(mode)
-		current, err = current.With(mode, previous)
-		if err != nil {
-			return err
-		}
-	}
-	s.Current, s.Session = current, session
-	return nil
-}
-
-// SetAfterQuery is Set in a transaction that has run a statement, and so can only become more restricted.
-func (s *State) SetAfterQuery(name, value string, isLocal bool) error {
-	next := *s
-	if err := next.Set(name, value, isLocal); err != nil {
-		return err
-	}
-	if s.Current.IsReadOnly && !next.Current.IsReadOnly || s.Current.IsDeferrable != next.Current.IsDeferrable {
-		return sqlerr.New(sqlerr.ActiveSQLTransaction, `parameter "%s" must be set before any query`, name)
-	}
-	*s = next
-	return nil
 }

@@ -14,10 +14,14 @@ type Access struct {
 	Role *Role
 	// Dependencies lists the roles whose change can withdraw a privilege.
 	Dependencies []kv.ObjectID
+	// SetRoleDependencies lists the roles whose change can withdraw the permission for SET ROLE.
+	SetRoleDependencies []kv.ObjectID
 
 	catalog *Catalog
 	// inherited lists the roles whose privileges Role has, itself included.
 	inherited []types.OID
+	// settable lists the roles as which Role may act, itself included.
+	settable []types.OID
 }
 
 type accessKey types.OID
@@ -33,14 +37,20 @@ func (c *Catalog) GetAccess(oid types.OID) *Access {
 	}
 	access, _ := Memoize(c, accessKey(oid), func() (*Access, error) {
 		access := &Access{Role: role, catalog: c, inherited: c.ListReachableRoles(oid, func(m Membership) bool { return m.Inherits })}
-		for _, inherited := range access.inherited {
-			if inherited != BootstrapRoleOID {
-				access.Dependencies = append(access.Dependencies, kv.ObjectID(inherited))
-			}
-		}
+		access.settable = c.ListReachableRoles(oid, func(m Membership) bool { return m.CanSet })
+		access.Dependencies, access.SetRoleDependencies = listRoleDependencies(access.inherited), listRoleDependencies(access.settable)
 		return access, nil
 	})
 	return access
+}
+
+func listRoleDependencies(roles []types.OID) (dependencies []kv.ObjectID) {
+	for _, role := range roles {
+		if role != BootstrapRoleOID {
+			dependencies = append(dependencies, kv.ObjectID(role))
+		}
+	}
+	return dependencies
 }
 
 // IsSuperuser reports whether a passes every check.
@@ -53,8 +63,7 @@ func (a *Access) Inherits(role types.OID) bool {
 
 // CanSetRole reports whether a may act as role.
 func (a *Access) CanSetRole(role types.OID) bool {
-	return a.IsSuperuser() ||
-		a != NoAccess && slices.Contains(a.catalog.ListReachableRoles(a.Role.OID, func(m Membership) bool { return m.CanSet }), role)
+	return a.IsSuperuser() || slices.Contains(a.settable, role)
 }
 
 // IsAdmin reports whether a may change the members of role.
@@ -86,6 +95,10 @@ func (a *Access) Check(object Object, privileges Privileges) error {
 	if a.HasAny(object, privileges) {
 		return nil
 	}
+	return newDenial(object)
+}
+
+func newDenial(object Object) error {
 	return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for %s %s", object.GetKind(), object.GetHeader().Name)
 }
 
@@ -97,10 +110,15 @@ func (a *Access) CheckOwner(object Object) error {
 	return sqlerr.New(sqlerr.InsufficientPrivilege, "must be owner of %s %s", object.GetKind(), object.GetHeader().Name)
 }
 
-// CheckSchemaName fails if name, which qualifies another name and may be empty, is a schema that a may not use.
-func (a *Access) CheckSchemaName(c *Catalog, name string) error {
-	if schema := c.FindSchema(name); schema != nil {
+// CheckSchemaName fails if name, which qualifies another name and may be empty, is a schema that a may not use. Only a
+// superuser may use a temporary schema other than that of path.
+func (a *Access) CheckSchemaName(c *Catalog, path SearchPath, name string) error {
+	switch schema := c.FindSchema(name); {
+	case schema == nil:
+		return nil
+	case schema.Session != nil && schema != c.FindTemporarySchema(path) && !a.IsSuperuser():
+		return newDenial(schema)
+	default:
 		return a.Check(schema, Usage)
 	}
-	return nil
 }

@@ -30,17 +30,21 @@ const (
 	DropOnCommit       CommitAction = "drop"
 )
 
-// WithTemporarySchema returns p with name, which may be empty, in place of the alias or else first.
+// WithTemporarySchema returns p with name, which may be empty, as its only temporary schema: where p names it or the alias,
+// or else first. A path that a client has set must pass through it before it resolves a name.
 func (p SearchPath) WithTemporarySchema(name string) SearchPath {
-	if name == "" {
-		return p
+	path := slices.DeleteFunc(slices.Clone(p), func(other string) bool { return other != name && isTemporaryName(other) })
+	if name == "" || slices.Contains(path, name) {
+		return path
 	}
-	return slices.Insert(slices.Clone(p), max(slices.Index(p, TemporarySchemaAlias), 0), name)
+	return slices.Insert(path, max(slices.Index(path, TemporarySchemaAlias), 0), name)
 }
+
+func isTemporaryName(name string) bool { return strings.HasPrefix(name, TemporarySchemaAlias+"_") }
 
 // WithoutTemporarySchema reverses WithTemporarySchema.
 func (p SearchPath) WithoutTemporarySchema() SearchPath {
-	return slices.DeleteFunc(slices.Clone(p), func(name string) bool { return strings.HasPrefix(name, TemporarySchemaAlias+"_") })
+	return slices.DeleteFunc(slices.Clone(p), isTemporaryName)
 }
 
 // FindTemporarySchema returns the temporary schema in path, or nil.

@@ -28,7 +28,7 @@ func (c *change) resolveRelation(name *ast.RangeVar) (catalog.Object, error) {
 			return nil, err
 		}
 	}
-	if err := c.access.CheckSchemaName(c.schema, name.Schemaname); err != nil {
+	if err := c.access.CheckSchemaName(c.schema, c.path, name.Schemaname); err != nil {
 		return nil, err
 	}
 	return c.schema.ResolveRelation(c.path, name.Schemaname, name.Relname)

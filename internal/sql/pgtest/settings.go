@@ -17,6 +17,11 @@ func (s Settings) SetSetting(name, value string, _ bool) error {
 	return nil
 }
 
+// SetTemporarySchema sets catalog.TemporarySchemaSetting.
+func (s Settings) SetTemporarySchema(name string) error {
+	return s.SetSetting("spate.temporary_schema", name, false)
+}
+
 // SaveSettings returns a function that undoes the later calls of SetSetting.
 func (s Settings) SaveSettings() (restore func()) {
 	saved := maps.Clone(s)

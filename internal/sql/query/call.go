@@ -102,7 +102,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 	if name == "make_interval" && isSystemSchema(schema) && hasNamedArguments(names) {
 		arguments, names = arrangeIntervalArguments(arguments, names), nil
 	}
-	s.checkAt(syntax.Location, s.namespace.access.CheckSchemaName(s.namespace.catalog, schema))
+	s.checkAt(syntax.Location, s.namespace.access.CheckSchemaName(s.namespace.catalog, s.namespace.path, schema))
 	var candidates []*builtin.Function
 	for _, definition := range s.namespace.findFunctions(schema, name) {
 		if candidate := newCandidate(definition, names, syntax.FuncVariadic); candidate != nil {

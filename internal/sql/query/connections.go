@@ -60,7 +60,7 @@ func (r *Runtime) VacateDatabase(database *catalog.Database, isForced bool) erro
 // SetTemporarySchema implements ddl.Host.
 func (r *Runtime) SetTemporarySchema(name string) error {
 	r.namespace = nil
-	return r.session.Settings.SetSetting(catalog.TemporarySchemaSetting, name, false)
+	return r.session.Settings.SetTemporarySchema(name)
 }
 
 // DropTemporarySchema drops the temporary schema of a session that has ended.

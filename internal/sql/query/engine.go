@@ -148,6 +148,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 		}
 	}()
 	r.request, r.namespace, r.catalogSource = request, p.namespace, txn.GetCatalog()
+	r.declareRoleSetting(p.namespace.catalog, session.GetRoleSetting())
 	rowCount, err = p.runRequest(r)
 	if err == nil {
 		err = r.splitRoutes.Flush(ctx, e.split)

@@ -181,7 +181,7 @@ func (c *compiler) resolveRelation(name *ast.RangeVar) catalog.Object {
 	if name.Catalogname != "" {
 		panic(newUnsupported("a cross-database reference"))
 	}
-	c.checkAt(name.Location, c.namespace.access.CheckSchemaName(c.namespace.catalog, name.Schemaname))
+	c.checkAt(name.Location, c.namespace.access.CheckSchemaName(c.namespace.catalog, c.namespace.path, name.Schemaname))
 	object, err := c.namespace.catalog.ResolveRelation(c.namespace.path, name.Schemaname, name.Relname)
 	c.checkAt(name.Location, err)
 	if version, schema := c.namespace.catalog, object.GetHeader().Schema; version.IsTemporary(schema) && version.GetSchemaName(schema) != c.runtime.session.GetTemporarySchema() {

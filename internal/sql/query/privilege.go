@@ -65,9 +65,17 @@ func (r *Runtime) checkRoleSetting(name string) error {
 	}
 	version, err := r.LoadCatalog()
 	if err == nil {
+		r.declareRoleSetting(version, name)
 		_, err = r.resolveRoleSetting(version, name)
 	}
 	return err
+}
+
+// declareRoleSetting makes the transaction depend on the memberships that permit SET ROLE to name.
+func (r *Runtime) declareRoleSetting(version *catalog.Catalog, name string) {
+	if name != "" && name != "none" {
+		r.txn.UseCatalog(version.GetAccess(r.GetSessionRole()).SetRoleDependencies)
+	}
 }
 
 // compileSetRole compiles SET ROLE, the only SET that needs the catalog.

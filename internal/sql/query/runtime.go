@@ -119,12 +119,13 @@ func (r *Runtime) getNamespace() (*namespace, error) {
 		if path == nil {
 			path = catalog.ParseSearchPath(r.session.GetSearchPath(), access.Role.Name)
 		}
-		if name := r.session.GetTemporarySchema(); name != "" {
+		name := r.session.GetTemporarySchema()
+		path = path.WithTemporarySchema(name)
+		if name != "" {
 			// Without the error, a name could resolve to a permanent table in place of a temporary one.
 			if own := version.FindTemporarySchema(catalog.SearchPath{name}); own == nil || own.Session.ProcessID != r.session.ProcessID {
 				return nil, sqlerr.New(sqlerr.InvalidSchemaName, `this session has no temporary schema "%s"`, name).WithHint("Run DISCARD ALL.")
 			}
-			path = path.WithTemporarySchema(name)
 		}
 		r.namespace, r.catalogSource = getNamespace(version, path, access), source
 	}
@@ -175,6 +176,10 @@ func (r *Runtime) SetSetting(name, value string, isLocal bool) error {
 	}
 	if name = strings.ToLower(name); name == roleSetting {
 		if err := r.checkRoleSetting(value); err != nil {
+			return err
+		}
+	} else if name == "session_authorization" { // it resets the role
+		if err := r.checkRoleSetting("none"); err != nil {
 			return err
 		}
 	}

@@ -18,6 +18,8 @@ type Settings interface {
 	GetSetting(name string) (value string, found bool)
 	// SetSetting validates and applies set_config. The caller undoes the change on rollback.
 	SetSetting(name, value string, isLocal bool) error
+	// SetTemporarySchema changes catalog.TemporarySchemaSetting, which SetSetting must refuse.
+	SetTemporarySchema(name string) error
 	// SaveSettings returns a function that undoes the later calls of SetSetting in the running statement.
 	SaveSettings() (restore func())
 }

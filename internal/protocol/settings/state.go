@@ -1,0 +1,126 @@
+package settings
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+)
+
+// maxPlaceholderBytes is the size of settings from which they get no further placeholders, so that those cannot use up
+// MaxEncodedBytes.
+const maxPlaceholderBytes = MaxEncodedBytes / 4
+
+// State holds the settings of a session within a transaction.
+type State struct {
+	// Current applies now. Session applies after a commit: it lacks the changes of SET LOCAL.
+	Current, Session *Settings
+}
+
+// Set applies SET, SET LOCAL or set_config.
+func (s *State) Set(name, value string, isLocal bool) error {
+	current, err := s.Current.With(name, value)
+	if err != nil {
+		return err
+	}
+	session := s.Session
+	switch {
+	case isLocal || IsTransactionMode(name):
+	case session == s.Current:
+		session = current
+	default:
+		session, err = session.With(name, value)
+		if err != nil {
+			return err
+		}
+	}
+	// The modes of the transaction in progress do not follow a change of their defaults.
+	if mode, found := strings.CutPrefix(name, "default_"); found && IsTransactionMode(mode) {
+		previous, _ := s.Current.Get(mode)
+		current, err = current.With(mode, previous)
+		if err != nil {
+			return err
+		}
+	}
+	s.Current, s.Session = current, session
+	if name == userName {
+		return s.Set(roleName, "none", isLocal)
+	}
+	return nil
+}
+
+// SetAfterQuery is Set in a transaction that has run a statement, and so can only become more restricted.
+func (s *State) SetAfterQuery(name, value string, isLocal bool) error {
+	next := *s
+	if err := next.Set(name, value, isLocal); err != nil {
+		return err
+	}
+	if s.Current.IsReadOnly && !next.Current.IsReadOnly || s.Current.IsDeferrable != next.Current.IsDeferrable {
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, `parameter "%s" must be set before any query`, name)
+	}
+	*s = next
+	return nil
+}
+
+// SetTemporarySchema records the schema that the engine has created or dropped for the session. The name proves
+// ownership, so Set refuses the parameter.
+func (s *State) SetTemporarySchema(name string) {
+	s.Current = s.Current.withValue(catalog.TemporarySchemaSetting, name)
+	s.Session = s.Session.withValue(catalog.TemporarySchemaSetting, name)
+}
+
+// Restore replaces s by earlier. As in PostgreSQL, an application's parameter that earlier lacks stays defined, and is empty.
+func (s *State) Restore(earlier State) {
+	previous := s.Current
+	s.Current = earlier.Current.withPlaceholders(previous)
+	s.Session = s.Current
+	if earlier.Session != earlier.Current {
+		s.Session = earlier.Session.withPlaceholders(previous)
+	}
+}
+
+// withPlaceholders returns s with an empty value for each parameter of source that it does not define.
+func (s *Settings) withPlaceholders(source *Settings) *Settings {
+	size := len(s.Encoded.Value())
+	if s == source || size >= maxPlaceholderBytes {
+		return s
+	}
+	var missing []string
+	for name := range source.values {
+		if _, found := s.lookUp(name); !found {
+			missing = append(missing, name)
+		}
+	}
+	if missing == nil {
+		return s
+	}
+	slices.Sort(missing)
+	values := maps.Clone(s.values)
+	for _, name := range missing {
+		size += len(name) + len("\x00\x00")
+		if size <= maxPlaceholderBytes {
+			values[name] = ""
+		}
+	}
+	return newSettings(values)
+}
+
+// ResetAll applies RESET ALL, which returns to initial but keeps the role, the temporary schema and the modes of the transaction.
+func (s *State) ResetAll(initial *Settings) {
+	s.Restore(State{
+		Current: initial.withValuesOf(s.Current, roleName, catalog.TemporarySchemaSetting, TransactionReadOnly, TransactionDeferrable),
+		Session: initial.withValuesOf(s.Session, roleName, catalog.TemporarySchemaSetting),
+	})
+}
+
+func (s *Settings) withValuesOf(source *Settings, names ...string) *Settings {
+	for _, name := range names {
+		value, _ := source.lookUp(name)
+		if current, _ := s.lookUp(name); current != value {
+			s = s.withValue(name, value)
+		}
+	}
+	return s
+}

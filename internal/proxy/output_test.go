@@ -1,0 +1,95 @@
+package proxy_test
+
+import (
+	"net"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/proxy"
+)
+
+type writeFunction func(conn net.Conn, data []byte) (int, error)
+
+// interceptingListener passes each write to a client through write.
+type interceptingListener struct {
+	net.Listener
+	write writeFunction
+}
+
+type interceptedConn struct {
+	net.Conn
+	write writeFunction
+}
+
+func (l interceptingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return interceptedConn{conn, l.write}, err
+}
+
+func (c interceptedConn) Write(data []byte) (int, error) { return c.write(c.Conn, data) }
+
+func startInterceptedProxy(t *testing.T, p *testProxy, write writeFunction) *testProxy {
+	listener, err := p.process.Listen("intercepted")
+	require.NoError(t, err)
+	return startProxy(t, p.cluster, "intercepted", proxy.Config{Listener: interceptingListener{listener, write}})
+}
+
+func TestShutdownCompletesInterruptedRow(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		var stopping *testProxy
+		var isInterrupted atomic.Bool
+		// The first write of rows stalls within a row until the shutdown sets its deadline.
+		stopping = startInterceptedProxy(t, p, func(conn net.Conn, data []byte) (int, error) {
+			if len(data) < 100_000 || isInterrupted.Swap(true) {
+				return conn.Write(data)
+			}
+			count, _ := conn.Write(data[:len(data)-10])
+			go stopping.stop()
+			time.Sleep(3 * time.Second)
+			return count, os.ErrDeadlineExceeded
+		})
+		defer time.Sleep(time.Minute)
+		rows, err := stopping.connect(t).Query(t.Context(), "SELECT repeat('x', 80) FROM generate_series(1, 10000)")
+		require.NoError(t, err)
+		for rows.Next() {
+			assert.Equal(t, strings.Repeat("x", 80), string(rows.RawValues()[0]))
+		}
+		requireCode(t, "57P01", rows.Err())
+	})
+}
+
+func TestOutputOfQueryStringIsWrittenInParts(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		var maxWriteBytes atomic.Int64
+		intercepted := startInterceptedProxy(t, p, func(conn net.Conn, data []byte) (int, error) {
+			maxWriteBytes.Store(max(maxWriteBytes.Load(), int64(len(data))))
+			return conn.Write(data)
+		})
+		defer intercepted.stop()
+		execute(t, intercepted.connect(t), strings.Repeat("BEGIN; SELECT repeat('x', 100000); COMMIT;", 20)+strings.Repeat("SHOW ALL;", 300))
+		assert.Less(t, maxWriteBytes.Load(), int64(256<<10))
+	})
+}
+
+// The error of a streaming statement with side effects must not be undone by a rollback to a later savepoint.
+func TestLateFailureOfStreamingQueryCommitsNothing(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		createSpreadTable(t, p, conn)
+		execute(t, conn, "CREATE FUNCTION add_event(int) RETURNS text LANGUAGE sql AS $$ INSERT INTO events VALUES ($1, 0) RETURNING repeat('x', 20000) $$")
+		transcript := runScript(t, p.connect(t).PgConn(), `> Q begin; savepoint a
+> P - select add_event(n) from generate_series(1, 100) n | B p - | E p 1 | S
+> Q savepoint b; select 1
+> Q rollback to b
+> Q commit
+`, time.Second)
+		assert.Contains(t, transcript, "ERROR[23503]")
+		assert.Zero(t, queryInteger(t, conn, "SELECT count(*) FROM events"))
+	})
+}
