@@ -1,13 +1,17 @@
 # AFTER triggers ran after the referential actions of all rows
 
-Found by an independent tester (a model). An `AFTER DELETE` trigger that moved the children of a later row came too
-late: the cascade had deleted them.
+Found by an independent tester (a model). An `AFTER DELETE` trigger that moves children to another parent came too late:
+the cascade had deleted them.
 
-**Cause.** `Batch.Finish` ran all actions, then all checks, then all triggers. PostgreSQL has one queue of them, by row.
+**Cause.** `Batch.Finish` ran all actions, then all checks, then all triggers. PostgreSQL has one queue of them, by row
+and then by name.
 
-**Fix.** Each action and check records how many trigger calls precede it, and runs at that point. Checks whose parent
-exists still end together, in one read. The actions of one row always precede its triggers; PostgreSQL runs a trigger
-first if its name sorts before `RI_ConstraintTrigger`, which needs a quoted name.
+**Fix.** Actions, checks and trigger calls carry the number of their row, and run in that order. A trigger whose name
+sorts before `RI_ConstraintTrigger` precedes the actions of its row. Checks whose parent exists still end together, in
+one read.
+
+**Rejected.** Running a `NO ACTION` check while a cascade is still queued, as PostgreSQL does. It would refuse deletions
+that leave no orphan, and that applications may rely on.
 
 **Cost.** With an `AFTER` trigger on the parent, actions scan the children once per parent row.
 

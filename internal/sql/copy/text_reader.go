@@ -155,7 +155,7 @@ func (r *textReader) acceptLine(length int, terminator string) error {
 		return err
 	}
 	if r.format == textFormat && strings.HasPrefix(r.line, `\.`) {
-		if len(r.line) > 2 {
+		if len(r.line) > 2 || terminator == "" {
 			return newFormatError("end-of-copy marker is not alone on its line")
 		}
 		return io.EOF

@@ -170,7 +170,9 @@ func (c *compiler) planJoin(left *plan, right *fromNode, request planRequest, ca
 
 // prefersProbes reports whether right should be read once per outer row with conjuncts, and not once with local.
 func (c *compiler) prefersProbes(right *fromNode, conjuncts, local []*expression, hasHashKeys bool) bool {
-	if c.isSingleKey(right, local) {
+	isVolatile := false // Such a subquery would yield other rows for each outer row.
+	right.visitLeaves(func(leaf *fromNode) { isVolatile = isVolatile || leaf.refusesLock && leaf.inner.isVolatile })
+	if isVolatile || c.isSingleKey(right, local) {
 		return false
 	}
 	if source, conditions := right.getOnlyTable(); source != nil && c.choosePath(source, planRequest{conjuncts: slices.Concat(conditions, conjuncts)}).isCorrelated() {

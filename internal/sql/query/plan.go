@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
 // plan is a physical operator.
@@ -82,6 +83,7 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 	for _, arguments := range level.derived {
 		needed = needed.union(getInputs(arguments...))
 	}
+	needed = needed.union(getInputs(q.listSkippedValues()...))
 	limit := c.newLimiter(q)
 	request := planRequest{needed: needed, order: q.order, demand: limit.getDemand(outerDemand), limited: q}
 	switch {
@@ -224,18 +226,28 @@ func evaluateCount(f *frame, count *expression, absent int64, code sqlerr.Code, 
 	return value.Int(), nil
 }
 
+// listSkippedValues returns the output columns that are also evaluated for the rows that OFFSET skips, as in PostgreSQL.
+func (q *query) listSkippedValues() []*expression {
+	if q.offset == nil {
+		return nil
+	}
+	return filterItems(getValues(q.columns), (*expression).isVolatile)
+}
+
 func (l *limiter) plan(input *plan) *plan {
 	if l == nil {
 		return input
 	}
 	key, limit, offset, withTies := l.key, l.query.limit, l.query.offset, l.query.withTies
 	tieKeys, isFull := getEvaluators(getSortValues(l.query.order)), newStopSignal()
+	skipped := getEvaluators(l.query.listSkippedValues())
+	scratch := newSlotRange(l.allocateSlots(len(skipped)), len(skipped))
 	return input.wrap("Limit", func(next step) step {
 		run := l.build(input, func(f *frame) (err error) {
 			state := key.get(f)
 			if state.toSkip > 0 {
 				state.toSkip--
-				return nil
+				return f.evaluateAll(skipped, f.getRange(scratch))
 			}
 			if withTies && state.toReturn <= 1 {
 				return state.passTie(f, tieKeys, isFull, next)
@@ -282,23 +294,46 @@ func planResult() *plan {
 	return result
 }
 
+// acceptsOuterConditions reports whether removing input rows of q only removes output rows.
+func (q *query) acceptsOuterConditions() bool {
+	return !q.isDistinctOn && q.limit == nil && q.offset == nil && len(q.level.windows)+len(q.level.setCalls) == 0
+}
+
 // planAssignedQuery plans q for a consumer that performs assignments to slots, and then applies
-// the conjuncts of request. Where it is valid, those that an index can use also apply inside q.
+// the conjuncts of request. Where it is valid, those that an index can use also apply inside q. So do all others if q is
+// volatile, so that it locks no row and calls no function for a row that they reject.
 func (c *compiler) planAssignedQuery(q *query, assignments []assignment, slots slotSet, request planRequest) *plan {
+	computed := getAssignedSlots(slices.Concat(q.groupValues, q.sortValues))
+	substitutes := filterItems(assignments, func(a assignment) bool {
+		return q.acceptsOuterConditions() && !a.value.isVolatile() && !a.value.inputs.overlaps(computed) &&
+			(!q.isGrouped || slices.ContainsFunc(q.groupKeys, a.value.isEqual))
+	})
 	var pushed []*expression
-	if !q.isVolatile && !q.isDistinctOn && q.limit == nil && q.offset == nil && len(q.level.windows)+len(q.level.setCalls) == 0 {
-		for _, r := range listRestrictions(request.conjuncts, slots) {
-			index := slices.IndexFunc(assignments, func(a assignment) bool { return r.operand.kind == slotKind && a.slot == r.operand.index })
-			if index < 0 {
-				continue
-			}
-			if output := assignments[index].value; !output.inputs.overlaps(getAssignedSlots(q.sortValues)) &&
-				(!q.isGrouped || slices.ContainsFunc(q.groupKeys, output.isEqual)) {
-				pushed = append(pushed, newComparison(r.accepted, output, r.value))
-			}
+	for _, conjunct := range request.conjuncts {
+		used := filterItems(substitutes, func(a assignment) bool { return conjunct.inputs.contains(a.slot) })
+		if len(used) == 0 || len(used) < len(conjunct.inputs.intersect(slots)) || conjunct.isVolatile() {
+			continue
+		}
+		if found := listRestrictions([]*expression{conjunct}, slots); found != nil && found[0].operand.kind == slotKind {
+			pushed = append(pushed, newComparison(found[0].accepted, used[0].value, found[0].value))
+		} else if q.isVolatile {
+			pushed = append(pushed, c.newSubstitution(conjunct, used))
 		}
 	}
 	restricted := *q
 	restricted.from = newJoin(innerJoin, pushed, q.from)
 	return c.planQuery(&restricted, getAssignmentInputs(assignments), request.getUnorderedDemand())
+}
+
+// newSubstitution returns e with the values of assignments in place of their slots. It equals no other expression.
+func (c *compiler) newSubstitution(e *expression, assignments []assignment) *expression {
+	assign := newAssigner(assignments, func(*frame) error { return nil })
+	result := newExpression(callKind, "substitution", e.valueType, func(f *frame) (types.Value, error) {
+		if err := assign(f); err != nil {
+			return types.Null, err
+		}
+		return e.evaluate(f)
+	}, append(mapItems(assignments, func(a assignment) *expression { return a.value }), e)...)
+	result.index, result.inputs = c.allocateSlots(1), result.inputs.subtract(getAssignedSlots(assignments))
+	return result
 }

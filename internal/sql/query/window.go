@@ -133,7 +133,8 @@ func (s *scope) bindWindowCall(syntax *ast.FuncCall, name string) *expression {
 	for _, earlier := range s.level.windows {
 		if earlier.name == name && earlier.options == added.options && earlier.partitionCount == added.partitionCount &&
 			slices.EqualFunc(earlier.keys, added.keys, sortKey.isEqual) && slices.EqualFunc(earlier.offsets[:], added.offsets[:], (*expression).isEqual) &&
-			slices.EqualFunc(earlier.listExpressions(), added.listExpressions(), (*expression).isEqualArgument) {
+			slices.EqualFunc(earlier.listExpressions(), added.listExpressions(), (*expression).isEqualArgument) &&
+			!slices.ContainsFunc(added.arguments, (*expression).isVolatile) {
 			return earlier.result
 		}
 	}

@@ -87,7 +87,7 @@ func ValidateForeignKey(host Host, schema *catalog.Catalog, foreignKey *catalog.
 	var queue referenceQueue
 	r := newReference(schema, foreignKey)
 	err := Scan(host, foreignKey.Table, kv.Shared, func(values []types.Value) error {
-		if queue.addChildRow(r, values); len(queue.checks) < lookupBatchSize {
+		if queue.addChildRow(r, values, 0); len(queue.checks) < lookupBatchSize {
 			return nil
 		}
 		defer queue.reset()

@@ -124,7 +124,7 @@ func (b *Batch) InsertCompleted(w *Writer, values []types.Value) error {
 		}
 	}
 	for _, parent := range w.parents {
-		b.references.addChildRow(parent, values)
+		b.references.addChildRow(parent, values, b.rowCount)
 	}
 	return b.flushIfFull()
 }
@@ -156,12 +156,12 @@ func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value) error {
 	}
 	for _, child := range w.children {
 		if changed&child.parentMask != 0 {
-			b.references.addParentRow(child, oldValues, newValues)
+			b.references.addParentRow(child, oldValues, newValues, b.rowCount)
 		}
 	}
 	for _, parent := range w.parents {
 		if changed&parent.childMask != 0 {
-			b.references.addChildRow(parent, newValues)
+			b.references.addChildRow(parent, newValues, b.rowCount)
 		}
 	}
 	return b.flushIfFull()
@@ -177,7 +177,7 @@ func (b *Batch) Delete(w *Writer, values []types.Value) error {
 		}
 	}
 	for _, child := range w.children {
-		b.references.addParentRow(child, values, nil)
+		b.references.addParentRow(child, values, nil, b.rowCount)
 	}
 	return b.flushIfFull()
 }

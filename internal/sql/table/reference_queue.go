@@ -26,8 +26,8 @@ type referenceCheck struct {
 	parentKey []byte
 	// isParentChange is set if a change to the parent, not to a child, caused the check.
 	isParentChange bool
-	// triggerCount is the number of AFTER trigger calls that precede the check.
-	triggerCount int
+	// rowNumber is Batch.rowCount of the change that caused the check.
+	rowNumber int64
 }
 
 // parentChange is a deleted or changed key whose referential action has yet to run.
@@ -36,8 +36,8 @@ type parentChange struct {
 	action    catalog.Action
 	// newTuple is nil for a deletion.
 	oldTuple, newTuple []types.Value
-	// triggerCount is the number of AFTER trigger calls that precede the action.
-	triggerCount int
+	// rowNumber is Batch.rowCount of the change.
+	rowNumber int64
 }
 
 type checkIdentity struct {
@@ -53,8 +53,6 @@ type referenceQueue struct {
 	queued map[checkIdentity]struct{}
 	// unsatisfiedCount is the number of checks that discardSatisfied left.
 	unsatisfiedCount int
-	// triggerCount counts the AFTER trigger calls that the statement has queued.
-	triggerCount int
 	// postponed holds the checks whose parent was missing before their turn.
 	postponed []referenceCheck
 	// childrenMayHaveChanged is set once an action or an AFTER trigger has run.
@@ -71,14 +69,14 @@ func (q *referenceQueue) reset() {
 
 func (q *referenceQueue) isEmpty() bool { return len(q.checks)+len(q.changes)+len(q.postponed) == 0 }
 
-func (q *referenceQueue) addChildRow(r *reference, values []types.Value) {
+func (q *referenceQueue) addChildRow(r *reference, values []types.Value, rowNumber int64) {
 	tupleStart, keyStart := len(q.tuples), len(q.keyBuffer)
 	tuples, nullCount := appendTuple(q.tuples, values, r.childPositions)
 	if nullCount > 0 && (!r.MatchFull || nullCount == len(r.Columns)) {
 		return
 	}
 	keyBuffer := r.appendParentKey(q.keyBuffer, tuples[tupleStart:])
-	check := referenceCheck{reference: r, tuple: tuples[tupleStart:], parentKey: slices.Clip(keyBuffer[keyStart:]), triggerCount: q.triggerCount}
+	check := referenceCheck{reference: r, tuple: tuples[tupleStart:], parentKey: slices.Clip(keyBuffer[keyStart:]), rowNumber: rowNumber}
 	if q.markQueued(&check) {
 		q.tuples, q.keyBuffer, q.checks = tuples, keyBuffer, append(q.checks, check)
 	} else {
@@ -105,8 +103,8 @@ func (q *referenceQueue) markQueued(check *referenceCheck) bool {
 }
 
 // addParentRow queues the consequences of deleting a referenced row, or of updating it if newValues is not nil.
-func (q *referenceQueue) addParentRow(r *reference, oldValues, newValues []types.Value) {
-	change := parentChange{reference: r, action: r.OnDelete, triggerCount: q.triggerCount}
+func (q *referenceQueue) addParentRow(r *reference, oldValues, newValues []types.Value, rowNumber int64) {
+	change := parentChange{reference: r, action: r.OnDelete, rowNumber: rowNumber}
 	var nullCount int
 	if change.oldTuple, nullCount = appendTuple(nil, oldValues, r.parentPositions); nullCount > 0 {
 		return
@@ -123,7 +121,7 @@ func (q *referenceQueue) addParentRow(r *reference, oldValues, newValues []types
 		q.changes = append(q.changes, change)
 	}
 	if change.action == catalog.NoAction || change.action == catalog.SetDefault {
-		q.checks = append(q.checks, referenceCheck{r, change.oldTuple, r.appendParentKey(nil, change.oldTuple), true, q.triggerCount})
+		q.checks = append(q.checks, referenceCheck{r, change.oldTuple, r.appendParentKey(nil, change.oldTuple), true, rowNumber})
 	}
 }
 
@@ -215,34 +213,33 @@ func groupIndexes[T any, K comparable](items []T, getKey func(T) K) [][]int {
 	return groups
 }
 
-// enforceReferences runs the referential actions that follow callCount AFTER trigger calls, until they cause no more, and
-// then the checks.
-func (b *Batch) enforceReferences(callCount int) error {
+// enforceReferences runs the referential actions of the rows up to lastRow. Their checks follow once no action is left, which
+// could still remove a child.
+func (b *Batch) enforceReferences(lastRow int64) error {
 	queue := &b.references
-	for {
-		dueCount := sort.Search(len(queue.changes), func(index int) bool { return queue.changes[index].triggerCount > callCount })
-		if dueCount == 0 {
-			break
-		}
-		changes := queue.changes[:dueCount]
-		queue.changes, queue.childrenMayHaveChanged = queue.changes[dueCount:], true
+	changes := queue.changes[:sort.Search(len(queue.changes), func(index int) bool { return queue.changes[index].rowNumber > lastRow })]
+	if len(changes) > 0 {
+		queue.changes, queue.childrenMayHaveChanged = queue.changes[len(changes):], true
 		for _, group := range groupIndexes(changes, func(change parentChange) *reference { return change.reference }) {
 			if err := b.runAsOwner(changes[group[0]].reference.Table, func() error { return b.runActions(changes, group) }); err != nil {
 				return err
 			}
 		}
 	}
+	if len(queue.changes) > 0 {
+		return nil
+	}
 	queue.checks = slices.DeleteFunc(queue.checks, func(check referenceCheck) bool {
 		return check.reference.Deferrable && b.host.GetDeferredChecks().add(check)
 	})
-	if queue.triggerCount > 0 {
+	if b.afterCalls != nil {
 		// Most checks end here, in one read. A later change to their parent queues its own check.
 		if err := queue.keepOrphans(b.host); err != nil {
 			return err
 		}
 		queue.postponed = append(queue.postponed, queue.checks...)
 		pending := queue.postponed
-		dueCount := sort.Search(len(pending), func(index int) bool { return pending[index].triggerCount > callCount })
+		dueCount := sort.Search(len(pending), func(index int) bool { return pending[index].rowNumber > lastRow })
 		queue.checks, queue.postponed = append(queue.checks[:0], pending[:dueCount]...), pending[dueCount:]
 	}
 	err := queue.runChecks(b.host, queue.childrenMayHaveChanged)

@@ -13,6 +13,10 @@ import (
 // maxAfterTriggerBytes bounds the rows that wait for the AFTER triggers of one statement.
 const maxAfterTriggerBytes = 32 << 20
 
+// referentialTriggerName places the actions and checks of a row among its AFTER triggers, which run in the order of their
+// names. PostgreSQL implements them as triggers whose names start so.
+const referentialTriggerName = "RI_ConstraintTrigger"
+
 // RowChange describes the change of one row to its triggers.
 type RowChange struct {
 	Writer *Writer
@@ -31,6 +35,8 @@ type TriggerCall struct {
 	Old, New types.Value
 	// runsAsOwner is set if a referential action has queued the call.
 	runsAsOwner bool
+	// lastEnforcedRow is the number of the last row whose referential actions and checks precede an AFTER trigger.
+	lastEnforcedRow int64
 }
 
 // HasTriggers reports whether the callers of a Batch must use RunBeforeTriggers and QueueAfterTriggers.
@@ -114,8 +120,10 @@ func (b *Batch) QueueAfterTriggers(change RowChange) error {
 			continue
 		}
 		call := change.newCall(trigger)
+		if call.lastEnforcedRow = b.rowCount; trigger.Name < referentialTriggerName {
+			call.lastEnforcedRow--
+		}
 		b.afterCalls = append(b.afterCalls, call)
-		b.references.triggerCount++
 		if b.afterBytes += int64(call.Old.GetSize() + call.New.GetSize()); b.afterBytes > maxAfterTriggerBytes {
 			return sqlerr.New(sqlerr.ProgramLimitExceeded, "the rows for the AFTER triggers of a statement exceed the limit of %d bytes", maxAfterTriggerBytes).
 				WithHint("Change fewer rows per statement, or disable the trigger.")
@@ -124,26 +132,28 @@ func (b *Batch) QueueAfterTriggers(change RowChange) error {
 	return nil
 }
 
-// runQueuedEvents runs referential actions, foreign-key checks and AFTER triggers. As in PostgreSQL, a trigger follows the
-// actions and checks of its row and of the earlier ones, and precedes those of the later rows.
+// runQueuedEvents runs referential actions, foreign-key checks and AFTER triggers, row by row as far as a trigger can tell.
 func (b *Batch) runQueuedEvents() error {
 	queue := &b.references
-	for callCount := 0; ; callCount++ {
-		if !queue.isEmpty() {
-			if err := b.enforceReferences(callCount); err != nil {
-				return err
-			}
+	for callCount := 0; callCount < len(b.afterCalls) || !queue.isEmpty(); {
+		hasCall, lastRow := callCount < len(b.afterCalls), b.rowCount
+		if hasCall {
+			lastRow = b.afterCalls[callCount].lastEnforcedRow
 		}
-		if callCount == len(b.afterCalls) {
-			b.afterCalls = nil
-			queue.reset()
-			return nil
-		}
-		queue.childrenMayHaveChanged = true
-		if err := b.runAfterTrigger(b.afterCalls[callCount]); err != nil {
+		if err := b.enforceReferences(lastRow); err != nil {
 			return err
 		}
+		if hasCall {
+			queue.childrenMayHaveChanged = true
+			if err := b.runAfterTrigger(b.afterCalls[callCount]); err != nil {
+				return err
+			}
+			callCount++
+		}
 	}
+	b.afterCalls = nil
+	queue.reset()
+	return nil
 }
 
 func (b *Batch) runAfterTrigger(call TriggerCall) error {

@@ -130,6 +130,28 @@ INSERT INTO items VALUES (10, 3), (11, 10), (12, 11)
     INSERT 0 3
 INSERT INTO items VALUES (20, 3), (21, 21)
     error 23503
+CREATE FUNCTION reassign_items() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE items SET owner = 3 WHERE owner = old.id; RETURN NULL; END'
+    CREATE FUNCTION
+CREATE TRIGGER "Owner_reassign" AFTER DELETE ON owners FOR EACH ROW EXECUTE FUNCTION reassign_items()
+    CREATE TRIGGER
+DROP TRIGGER run_command ON owners
+    DROP TRIGGER
+DELETE FROM owners WHERE id > 3
+    DELETE 3
+DROP TRIGGER add_next_owner ON items
+    DROP TRIGGER
+CREATE TRIGGER "Item_owner" AFTER INSERT ON items FOR EACH ROW EXECUTE FUNCTION add_next_owner()
+    CREATE TRIGGER
+INSERT INTO items VALUES (20, 20), (21, 21)
+    INSERT 0 2
+TABLE items
+    SELECT 6: id integer, owner integer
+    10|3
+    11|3
+    12|3
+    20|20
+    21|21
+    2|3
 
 -- A deferred MATCH FULL
 CREATE TABLE seats (show int, seat int, UNIQUE NULLS NOT DISTINCT (show, seat))
@@ -256,6 +278,13 @@ TABLE accounts
     SELECT 2: id integer, credit integer, receipt integer
     1|201|0
     2|0|0
+CREATE INDEX ON accounts (credit)
+    CREATE INDEX
+DO 'DECLARE result record; BEGIN FOR result IN DELETE FROM accounts RETURNING wrap_call(id + 1) LOOP END LOOP; EXCEPTION WHEN triggered_data_change_violation THEN END'
+    DO
+SELECT (SELECT count(*) FROM accounts WHERE credit >= 0) - (SELECT count(receipt) FROM accounts)
+    SELECT 1: ?column? bigint
+    0
 
 -- A counter in a primary key whose column shares its mask bit
 DO $$BEGIN EXECUTE (SELECT 'CREATE TABLE wide (' || string_agg('c' || g || ' int', ', ') || ', id numeric(10, 0) PRIMARY KEY)' FROM generate_series(1, 70) g); END$$

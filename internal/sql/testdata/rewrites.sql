@@ -193,3 +193,50 @@ SELECT interval 'P1.2M', interval '1.2 months'
 SELECT regexp_replace('1A', '[^a]{1,1}?[[:alpha:]]*', '_', 'g'), regexp_replace('1A', '[^a]{1}?[[:alpha:]]*', '_', 'g'), regexp_replace('abbcc', 'ab+?c+', '_')
     SELECT 1: regexp_replace text, regexp_replace text, regexp_replace text
     __|_|_c
+
+-- The rows for which volatile functions run
+CREATE TABLE refunds (id int)
+    CREATE TABLE
+CREATE FUNCTION refund(int) RETURNS int LANGUAGE sql AS 'INSERT INTO refunds VALUES ($1) RETURNING id'
+    CREATE FUNCTION
+SELECT * FROM (SELECT id, refund(id) FROM sales) s WHERE id = 2
+    SELECT 1: id integer, refund integer
+    2|2
+SELECT * FROM (SELECT id, refund(id + 10) FROM sales UNION ALL SELECT id, refund(id + 20) FROM sales) s WHERE id % 2 = 0
+    SELECT 2: id integer, refund integer
+    2|12
+    2|22
+SELECT * FROM (SELECT id, refund(id + 30) FROM sales LIMIT 5) s WHERE id = 2
+    SELECT 1: id integer, refund integer
+    2|32
+SELECT * FROM (SELECT refund(id + 40) AS refunded FROM sales GROUP BY 1) s WHERE refunded = 42
+    SELECT 1: refunded integer
+    42
+SELECT refund(id + 50) FROM sales ORDER BY id OFFSET 2
+    SELECT 1: refund integer
+    53
+DELETE FROM refunds RETURNING id
+    DELETE 12: id integer
+    12
+    2
+    22
+    31
+    32
+    33
+    41
+    42
+    43
+    51
+    52
+    53
+CREATE TABLE entries (id int PRIMARY KEY)
+    CREATE TABLE
+INSERT INTO entries SELECT generate_series(1, 200)
+    INSERT 0 200
+ANALYZE entries
+    ANALYZE
+SELECT count(*) FROM entries customers LEFT JOIN (entries LEFT JOIN (SELECT refund(1) AS id) winners USING (id)) USING (id)
+    SELECT 1: count bigint
+    200
+DELETE FROM refunds
+    DELETE 1

@@ -5,9 +5,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
-	_ "time/tzdata" // Nodes need no zone files.
 
 	"spate/internal/sql/sqlerr"
 )
@@ -93,17 +91,8 @@ func LookupTimeZone(name string) (*time.Location, error) {
 const maxZoneHours = 168
 
 var (
-	// namedZones caches IANA zones by lower-case name, which bounds its size.
-	namedZones        sync.Map
-	ianaName          = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_/+-]{0,63}$`)
 	posixZone         = regexp.MustCompile(`^(?:[A-Za-z]*|<[A-Za-z0-9+:-]*>)([+-]?)(\d{1,3})(?::([0-5]?\d))?(?::([0-5]?\d))?$`)
 	posixDaylightZone = regexp.MustCompile(`^(?:[A-Za-z]*|<[^>]*>)[+-]?\d[\d:]*[A-Za-z<]`)
-	zoneNameWord      = regexp.MustCompile(`[a-z]+`)
-	// irregularZoneWords lists the words of IANA names that are not simply capitalized.
-	irregularZoneWords = map[string]string{
-		"us": "US", "gmt": "GMT", "utc": "UTC", "uct": "UCT", "of": "of", "au": "au", "es": "es", "mcmurdo": "McMurdo",
-		"dumontdurville": "DumontDUrville",
-	}
 )
 
 func findNamedZone(name string) *time.Location {
@@ -111,23 +100,8 @@ func findNamedZone(name string) *time.Location {
 	if folded == "utc" {
 		return time.UTC
 	}
-	if cached, ok := namedZones.Load(folded); ok {
-		return cached.(*time.Location)
-	}
-	// Local and localtime depend on the machine.
-	if ianaName.MatchString(name) && !strings.HasPrefix(folded, "local") && !strings.Contains(name, "//") {
-		capitalized := zoneNameWord.ReplaceAllStringFunc(folded, func(word string) string {
-			if irregular, ok := irregularZoneWords[word]; ok {
-				return irregular
-			}
-			return strings.ToUpper(word[:1]) + word[1:]
-		})
-		for _, spelling := range []string{capitalized, strings.ToUpper(name), name} {
-			if zone, err := time.LoadLocation(strings.Clone(spelling)); err == nil {
-				namedZones.Store(strings.Clone(folded), zone)
-				return zone
-			}
-		}
+	if loadZone := getZoneLoaders()[folded]; loadZone != nil {
+		return loadZone()
 	}
 	match := posixZone.FindStringSubmatch(name)
 	if match == nil {

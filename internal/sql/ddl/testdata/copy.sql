@@ -50,6 +50,9 @@ COPY t FROM STDIN <<< "10\ta\t1\r\n11\tb\t1\n"
 COPY t FROM STDIN <<< "10\ta\t1\n\n"
     error 22P02
     COPY t, line 2, column id
+COPY t FROM STDIN <<< "10\ta\t1\n\\."
+    error 22P04
+    COPY t, line 2
 COPY t FROM STDIN <<< "10\ta\\.\t1\n"
     error 22P04
     COPY t, line 1
