@@ -31,7 +31,7 @@ func (b *Batch) Stage(values []types.Value) (isFull bool) {
 	return len(c.staged) >= maxStagedRows || c.stagedBytes >= flushSize
 }
 
-// ProcessStaged locks and reads what FindConflict needs for the staged rows, and then calls process for each.
+// ProcessStaged checks the staged rows, locks and reads what FindConflict needs, and then calls process for each.
 // Meanwhile nothing but b may write to the table.
 func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, process func(values []types.Value) error) error {
 	rows := b.conflicts.staged
@@ -114,8 +114,10 @@ func (w *Writer) isArbiter(index *indexEncoder, arbiters []*catalog.Index) bool 
 // one of arbiters (in any unique index if arbiters is nil). Otherwise it returns nil, and the keys stay
 // locked, so that InsertCompleted cannot fail on them. Like Insert, it checks values and sets generated columns.
 func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalog.Index) ([]types.Value, error) {
-	if err := b.completeRow(w, nil, values); err != nil {
-		return nil, err
+	if isStaged := b.conflicts.locked != nil; !isStaged {
+		if err := b.completeRow(w, nil, values); err != nil {
+			return nil, err
+		}
 	}
 	for _, index := range w.indexes {
 		if !w.isArbiter(index, arbiters) {

@@ -229,6 +229,13 @@ TABLE calls
     3
 UPDATE bookings SET show = 9
     error 23514
+CREATE TABLE counted (id int PRIMARY KEY CHECK (nextval('attempts') > 0))
+    CREATE TABLE
+INSERT INTO counted VALUES (1), (2) ON CONFLICT DO NOTHING
+    INSERT 0 2
+SELECT currval('attempts')
+    SELECT 1: currval bigint
+    3
 CREATE DOMAIN open_show AS int CHECK (has_capacity(VALUE))
     CREATE DOMAIN
 ALTER TABLE bookings DROP CONSTRAINT capacity, ADD checked open_show
