@@ -245,7 +245,7 @@ func (x Reply_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_State.Descriptor instead.
 func (Reply_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // LinkID names one connection of a proxy to a node. It is random.
@@ -651,8 +651,8 @@ type Step struct {
 	PinnedByStep uint32 `protobuf:"varint,7,opt,name=pinned_by_step,json=pinnedByStep,proto3" json:"pinned_by_step,omitempty"`
 	// The parameters and formats, as in a Bind message after the two names. Empty for none.
 	Binding []byte `protobuf:"bytes,8,opt,name=binding,proto3" json:"binding,omitempty"`
-	// SQL expressions that supply the parameters instead, for EXECUTE.
-	Arguments []string `protobuf:"bytes,9,rep,name=arguments,proto3" json:"arguments,omitempty"`
+	// These supply the parameters instead, for EXECUTE.
+	Arguments []*Argument `protobuf:"bytes,9,rep,name=arguments,proto3" json:"arguments,omitempty"`
 	// The output starts with RowDescription, as in the simple query protocol.
 	SendsRowDescription bool `protobuf:"varint,10,opt,name=sends_row_description,json=sendsRowDescription,proto3" json:"sends_row_description,omitempty"`
 	// Added to the position of an error.
@@ -763,7 +763,7 @@ func (x *Step) GetBinding() []byte {
 	return nil
 }
 
-func (x *Step) GetArguments() []string {
+func (x *Step) GetArguments() []*Argument {
 	if x != nil {
 		return x.Arguments
 	}
@@ -819,6 +819,59 @@ func (x *Step) GetBindSettings() *BindSettings {
 	return nil
 }
 
+// Argument is a sql.Argument.
+type Argument struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Expression    string                 `protobuf:"bytes,1,opt,name=expression,proto3" json:"expression,omitempty"`
+	TypeName      string                 `protobuf:"bytes,2,opt,name=type_name,json=typeName,proto3" json:"type_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Argument) Reset() {
+	*x = Argument{}
+	mi := &file_internal_protocol_request_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Argument) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Argument) ProtoMessage() {}
+
+func (x *Argument) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_request_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Argument.ProtoReflect.Descriptor instead.
+func (*Argument) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Argument) GetExpression() string {
+	if x != nil {
+		return x.Expression
+	}
+	return ""
+}
+
+func (x *Argument) GetTypeName() string {
+	if x != nil {
+		return x.TypeName
+	}
+	return ""
+}
+
 // BindSettings holds the settings with which the names and parameters of a portal are resolved.
 type BindSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -830,7 +883,7 @@ type BindSettings struct {
 
 func (x *BindSettings) Reset() {
 	*x = BindSettings{}
-	mi := &file_internal_protocol_request_proto_msgTypes[4]
+	mi := &file_internal_protocol_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +895,7 @@ func (x *BindSettings) String() string {
 func (*BindSettings) ProtoMessage() {}
 
 func (x *BindSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[4]
+	mi := &file_internal_protocol_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +908,7 @@ func (x *BindSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindSettings.ProtoReflect.Descriptor instead.
 func (*BindSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BindSettings) GetSearchPath() string {
@@ -885,7 +938,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_protocol_request_proto_msgTypes[5]
+	mi := &file_internal_protocol_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +950,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[5]
+	mi := &file_internal_protocol_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +963,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RetryState) GetPriority() uint64 {
@@ -945,7 +998,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_protocol_request_proto_msgTypes[6]
+	mi := &file_internal_protocol_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1010,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[6]
+	mi := &file_internal_protocol_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1023,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Statement) GetText() string {
@@ -1001,7 +1054,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_protocol_request_proto_msgTypes[7]
+	mi := &file_internal_protocol_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1066,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[7]
+	mi := &file_internal_protocol_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1079,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Description) GetParameterTypes() []byte {
@@ -1062,7 +1115,7 @@ type Sequences struct {
 
 func (x *Sequences) Reset() {
 	*x = Sequences{}
-	mi := &file_internal_protocol_request_proto_msgTypes[8]
+	mi := &file_internal_protocol_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1127,7 @@ func (x *Sequences) String() string {
 func (*Sequences) ProtoMessage() {}
 
 func (x *Sequences) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[8]
+	mi := &file_internal_protocol_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1140,7 @@ func (x *Sequences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequences.ProtoReflect.Descriptor instead.
 func (*Sequences) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sequences) GetIds() []uint32 {
@@ -1124,7 +1177,7 @@ type AdvisoryLock struct {
 
 func (x *AdvisoryLock) Reset() {
 	*x = AdvisoryLock{}
-	mi := &file_internal_protocol_request_proto_msgTypes[9]
+	mi := &file_internal_protocol_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1189,7 @@ func (x *AdvisoryLock) String() string {
 func (*AdvisoryLock) ProtoMessage() {}
 
 func (x *AdvisoryLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[9]
+	mi := &file_internal_protocol_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1202,7 @@ func (x *AdvisoryLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvisoryLock.ProtoReflect.Descriptor instead.
 func (*AdvisoryLock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdvisoryLock) GetTuple() []byte {
@@ -1189,7 +1242,7 @@ type AdvisoryLocks struct {
 
 func (x *AdvisoryLocks) Reset() {
 	*x = AdvisoryLocks{}
-	mi := &file_internal_protocol_request_proto_msgTypes[10]
+	mi := &file_internal_protocol_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1254,7 @@ func (x *AdvisoryLocks) String() string {
 func (*AdvisoryLocks) ProtoMessage() {}
 
 func (x *AdvisoryLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[10]
+	mi := &file_internal_protocol_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1267,7 @@ func (x *AdvisoryLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvisoryLocks.ProtoReflect.Descriptor instead.
 func (*AdvisoryLocks) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdvisoryLocks) GetLocks() []*AdvisoryLock {
@@ -1261,7 +1314,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_protocol_request_proto_msgTypes[11]
+	mi := &file_internal_protocol_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1326,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[11]
+	mi := &file_internal_protocol_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1339,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reply) GetState() Reply_State {
@@ -1412,7 +1465,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_protocol_request_proto_msgTypes[12]
+	mi := &file_internal_protocol_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1477,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[12]
+	mi := &file_internal_protocol_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1490,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Result) GetOutput() []byte {
@@ -1501,7 +1554,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_internal_protocol_request_proto_msgTypes[13]
+	mi := &file_internal_protocol_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1566,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[13]
+	mi := &file_internal_protocol_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1579,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SettingChange) GetName() string {
@@ -1567,7 +1620,7 @@ type Continuation struct {
 
 func (x *Continuation) Reset() {
 	*x = Continuation{}
-	mi := &file_internal_protocol_request_proto_msgTypes[14]
+	mi := &file_internal_protocol_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1632,7 @@ func (x *Continuation) String() string {
 func (*Continuation) ProtoMessage() {}
 
 func (x *Continuation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[14]
+	mi := &file_internal_protocol_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1645,7 @@ func (x *Continuation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Continuation.ProtoReflect.Descriptor instead.
 func (*Continuation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Continuation) GetTransaction() uint64 {
@@ -1639,7 +1692,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_protocol_request_proto_msgTypes[15]
+	mi := &file_internal_protocol_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1704,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[15]
+	mi := &file_internal_protocol_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1717,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TransactionID) GetTransaction() uint64 {
@@ -1719,7 +1772,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"held_nanos\x18\x14 \x01(\x03R\theldNanos\x12\x1f\n" +
 	"\vis_reported\x18\x15 \x01(\bR\n" +
 	"isReported\x12\x19\n" +
-	"\bis_retry\x18\x16 \x01(\bR\aisRetry\"\xa0\x05\n" +
+	"\bis_retry\x18\x16 \x01(\bR\aisRetry\"\xba\x05\n" +
 	"\x04Step\x12%\n" +
 	"\x0estatement_slot\x18\x01 \x01(\rR\rstatementSlot\x127\n" +
 	"\tstatement\x18\x02 \x01(\v2\x19.spate.protocol.StatementR\tstatement\x12%\n" +
@@ -1729,8 +1782,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\fcolumns_hash\x18\x05 \x01(\x06R\vcolumnsHash\x12\x1b\n" +
 	"\tis_pinned\x18\x06 \x01(\bR\bisPinned\x12$\n" +
 	"\x0epinned_by_step\x18\a \x01(\rR\fpinnedByStep\x12\x18\n" +
-	"\abinding\x18\b \x01(\fR\abinding\x12\x1c\n" +
-	"\targuments\x18\t \x03(\tR\targuments\x122\n" +
+	"\abinding\x18\b \x01(\fR\abinding\x126\n" +
+	"\targuments\x18\t \x03(\v2\x18.spate.protocol.ArgumentR\targuments\x122\n" +
 	"\x15sends_row_description\x18\n" +
 	" \x01(\bR\x13sendsRowDescription\x12'\n" +
 	"\x0fposition_offset\x18\v \x01(\rR\x0epositionOffset\x12\x1b\n" +
@@ -1739,7 +1792,12 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\vfetch_count\x18\x0e \x01(\x04R\n" +
 	"fetchCount\x12*\n" +
 	"\x11literal_time_zone\x18\x14 \x01(\tR\x0fliteralTimeZone\x12A\n" +
-	"\rbind_settings\x18\x15 \x01(\v2\x1c.spate.protocol.BindSettingsR\fbindSettings\"L\n" +
+	"\rbind_settings\x18\x15 \x01(\v2\x1c.spate.protocol.BindSettingsR\fbindSettings\"G\n" +
+	"\bArgument\x12\x1e\n" +
+	"\n" +
+	"expression\x18\x01 \x01(\tR\n" +
+	"expression\x12\x1b\n" +
+	"\ttype_name\x18\x02 \x01(\tR\btypeName\"L\n" +
 	"\fBindSettings\x12\x1f\n" +
 	"\vsearch_path\x18\x01 \x01(\tR\n" +
 	"searchPath\x12\x1b\n" +
@@ -1847,7 +1905,7 @@ func file_internal_protocol_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_protocol_request_proto_goTypes = []any{
 	(Placement)(0),        // 0: spate.protocol.Placement
 	(SideEffects)(0),      // 1: spate.protocol.SideEffects
@@ -1857,42 +1915,44 @@ var file_internal_protocol_request_proto_goTypes = []any{
 	(*Status)(nil),        // 5: spate.protocol.Status
 	(*Request)(nil),       // 6: spate.protocol.Request
 	(*Step)(nil),          // 7: spate.protocol.Step
-	(*BindSettings)(nil),  // 8: spate.protocol.BindSettings
-	(*RetryState)(nil),    // 9: spate.protocol.RetryState
-	(*Statement)(nil),     // 10: spate.protocol.Statement
-	(*Description)(nil),   // 11: spate.protocol.Description
-	(*Sequences)(nil),     // 12: spate.protocol.Sequences
-	(*AdvisoryLock)(nil),  // 13: spate.protocol.AdvisoryLock
-	(*AdvisoryLocks)(nil), // 14: spate.protocol.AdvisoryLocks
-	(*Reply)(nil),         // 15: spate.protocol.Reply
-	(*Result)(nil),        // 16: spate.protocol.Result
-	(*SettingChange)(nil), // 17: spate.protocol.SettingChange
-	(*Continuation)(nil),  // 18: spate.protocol.Continuation
-	(*TransactionID)(nil), // 19: spate.protocol.TransactionID
+	(*Argument)(nil),      // 8: spate.protocol.Argument
+	(*BindSettings)(nil),  // 9: spate.protocol.BindSettings
+	(*RetryState)(nil),    // 10: spate.protocol.RetryState
+	(*Statement)(nil),     // 11: spate.protocol.Statement
+	(*Description)(nil),   // 12: spate.protocol.Description
+	(*Sequences)(nil),     // 13: spate.protocol.Sequences
+	(*AdvisoryLock)(nil),  // 14: spate.protocol.AdvisoryLock
+	(*AdvisoryLocks)(nil), // 15: spate.protocol.AdvisoryLocks
+	(*Reply)(nil),         // 16: spate.protocol.Reply
+	(*Result)(nil),        // 17: spate.protocol.Result
+	(*SettingChange)(nil), // 18: spate.protocol.SettingChange
+	(*Continuation)(nil),  // 19: spate.protocol.Continuation
+	(*TransactionID)(nil), // 20: spate.protocol.TransactionID
 }
 var file_internal_protocol_request_proto_depIdxs = []int32{
 	7,  // 0: spate.protocol.Request.steps:type_name -> spate.protocol.Step
-	12, // 1: spate.protocol.Request.sequences:type_name -> spate.protocol.Sequences
-	13, // 2: spate.protocol.Request.locks:type_name -> spate.protocol.AdvisoryLock
+	13, // 1: spate.protocol.Request.sequences:type_name -> spate.protocol.Sequences
+	14, // 2: spate.protocol.Request.locks:type_name -> spate.protocol.AdvisoryLock
 	0,  // 3: spate.protocol.Request.placement:type_name -> spate.protocol.Placement
-	9,  // 4: spate.protocol.Request.retry_state:type_name -> spate.protocol.RetryState
-	10, // 5: spate.protocol.Step.statement:type_name -> spate.protocol.Statement
-	8,  // 6: spate.protocol.Step.bind_settings:type_name -> spate.protocol.BindSettings
-	13, // 7: spate.protocol.AdvisoryLocks.locks:type_name -> spate.protocol.AdvisoryLock
-	3,  // 8: spate.protocol.Reply.state:type_name -> spate.protocol.Reply.State
-	16, // 9: spate.protocol.Reply.results:type_name -> spate.protocol.Result
-	9,  // 10: spate.protocol.Reply.retry_state:type_name -> spate.protocol.RetryState
-	12, // 11: spate.protocol.Reply.sequences:type_name -> spate.protocol.Sequences
-	14, // 12: spate.protocol.Reply.locks:type_name -> spate.protocol.AdvisoryLocks
-	1,  // 13: spate.protocol.Reply.side_effects:type_name -> spate.protocol.SideEffects
-	11, // 14: spate.protocol.Result.description:type_name -> spate.protocol.Description
-	17, // 15: spate.protocol.Result.setting_changes:type_name -> spate.protocol.SettingChange
-	2,  // 16: spate.protocol.Result.cursor:type_name -> spate.protocol.CursorState
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 4: spate.protocol.Request.retry_state:type_name -> spate.protocol.RetryState
+	11, // 5: spate.protocol.Step.statement:type_name -> spate.protocol.Statement
+	8,  // 6: spate.protocol.Step.arguments:type_name -> spate.protocol.Argument
+	9,  // 7: spate.protocol.Step.bind_settings:type_name -> spate.protocol.BindSettings
+	14, // 8: spate.protocol.AdvisoryLocks.locks:type_name -> spate.protocol.AdvisoryLock
+	3,  // 9: spate.protocol.Reply.state:type_name -> spate.protocol.Reply.State
+	17, // 10: spate.protocol.Reply.results:type_name -> spate.protocol.Result
+	10, // 11: spate.protocol.Reply.retry_state:type_name -> spate.protocol.RetryState
+	13, // 12: spate.protocol.Reply.sequences:type_name -> spate.protocol.Sequences
+	15, // 13: spate.protocol.Reply.locks:type_name -> spate.protocol.AdvisoryLocks
+	1,  // 14: spate.protocol.Reply.side_effects:type_name -> spate.protocol.SideEffects
+	12, // 15: spate.protocol.Result.description:type_name -> spate.protocol.Description
+	18, // 16: spate.protocol.Result.setting_changes:type_name -> spate.protocol.SettingChange
+	2,  // 17: spate.protocol.Result.cursor:type_name -> spate.protocol.CursorState
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_request_proto_init() }
@@ -1900,15 +1960,15 @@ func file_internal_protocol_request_proto_init() {
 	if File_internal_protocol_request_proto != nil {
 		return
 	}
-	file_internal_protocol_request_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_protocol_request_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_protocol_request_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_protocol_request_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_request_proto_rawDesc), len(file_internal_protocol_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

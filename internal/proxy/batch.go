@@ -137,13 +137,13 @@ func (c *client) queueValidation(statement *preparedStatement) error {
 }
 
 // queueExecute queues statement with the binding of p, or with the arguments of an EXECUTE command.
-func (c *client) queueExecute(p *portal, statement *preparedStatement, arguments []string) error {
+func (c *client) queueExecute(p *portal, statement *preparedStatement, arguments []*protocol.Argument) error {
 	if err := c.openBoundPortals(); err != nil {
 		return err
 	}
 	c.addExecution(p, statement).Arguments = arguments
 	for _, argument := range arguments {
-		c.batch.size += len(argument)
+		c.batch.size += argument.SizeVT()
 	}
 	c.batch.executeSequence = c.portals.lastSequence
 	return c.queueStep(step{kind: executeStep, statement: statement, portal: p})

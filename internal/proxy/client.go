@@ -3,6 +3,7 @@ package proxy
 import (
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"os"
 	"runtime/debug"
@@ -42,7 +43,8 @@ type client struct {
 	input          reader
 	output         []byte
 	// unsent is the rest of a write that failed. It may start within a message, so it precedes any other output.
-	unsent []byte
+	unsent     []byte
+	flushCount uint64
 	// fatalErr ends the connection.
 	fatalErr         error
 	terminationCause atomic.Pointer[sqlerr.Error]
@@ -77,8 +79,9 @@ type client struct {
 
 // nodeError is an error that a node has already encoded.
 type nodeError struct {
-	code    sqlerr.Code
-	message []byte
+	code       sqlerr.Code
+	message    []byte
+	isConflict bool
 }
 
 func (e *nodeError) Error() string { return "node reported SQLSTATE " + e.code }
@@ -93,6 +96,7 @@ func getErrorCode(err error) sqlerr.Code {
 func newClient(p *proxy, socket net.Conn) *client {
 	c := &client{proxy: p, socket: socket, stream: socket, input: reader{source: socket}, statements: map[string]*preparedStatement{}}
 	c.initializeInlineStorage()
+	c.locks.owner.ID = rand.Uint64()
 	c.storageFailed = make(chan struct{}, 1)
 	c.state.Store(clientRunning)
 	c.initializeExchange()
@@ -263,17 +267,21 @@ func (c *client) endSeries(err error) {
 // transaction, or reports err.
 func (c *client) finishRequest(err error) {
 	if err == nil && !c.isSkipping {
-		if c.transaction.isExplicit {
-			err = c.flushBatch()
-		} else {
-			err = c.commitTransaction()
-		}
+		err = c.completeSeries()
 	}
 	if err != nil {
 		c.reportError(err)
 	}
 	c.isSkipping, c.transaction.isImplicitBlock = false, false
 	c.sendReady()
+}
+
+// completeSeries runs the queued steps, and commits an implicit transaction.
+func (c *client) completeSeries() error {
+	if c.transaction.isExplicit {
+		return c.flushBatch()
+	}
+	return c.commitTransaction()
 }
 
 // reportError sends err after the output of the steps that precede it, or the error of one of those
@@ -359,6 +367,7 @@ func (c *client) flushOutput() {
 	if len(c.output) > 0 && c.fatalErr == nil {
 		c.fatalErr = c.write(c.output)
 		c.output = c.output[:0]
+		c.flushCount++
 	}
 }
 

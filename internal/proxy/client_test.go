@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -205,5 +206,22 @@ func TestLastStartupOptionWins(t *testing.T) {
 		conn := p.connectWith(t, "app.name=parameter options='-c lock_timeout=1s -c lock_timeout=2s -c app.name=option'")
 		assert.Equal(t, "2s", queryText(t, conn, "SHOW lock_timeout"))
 		assert.Equal(t, "parameter", queryText(t, conn, "SHOW app.name"))
+	})
+}
+
+func TestLongStatementIsSentOncePerRequest(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		const executionCount, textBytes = 1000, 200_000
+		conn, batch := p.connect(t), &pgx.Batch{}
+		_, err := conn.Prepare(t.Context(), "long", "SELECT $1::int -- "+strings.Repeat("x", textBytes))
+		require.NoError(t, err)
+		for index := range executionCount {
+			batch.Queue("long", index)
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		require.NoError(t, conn.SendBatch(t.Context(), batch).Close())
+		runtime.ReadMemStats(&after)
+		assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(executionCount*textBytes/2))
 	})
 }

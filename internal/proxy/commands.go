@@ -128,7 +128,7 @@ func (c *client) getNestedQuery(statement *ast.Node, parameterTypes []types.OID)
 
 func (c *client) runPrepare(statement *ast.PrepareStmt) error {
 	// A type that is not built in is inferred from a cast, because only nodes have the catalog.
-	parameterTypes := make([]types.OID, len(statement.Argtypes))
+	parameterTypes, typeNames := make([]types.OID, len(statement.Argtypes)), map[int]string{}
 	for index, argument := range statement.Argtypes {
 		names := parser.GetNames(argument.GetTypeName().GetNames())
 		parameterType := types.LookupName(names[len(names)-1])
@@ -137,15 +137,28 @@ func (c *client) runPrepare(statement *ast.PrepareStmt) error {
 		}
 		if parameterType != nil {
 			parameterTypes[index] = parameterType.OID
-		} else if err := castParameter(statement.Query, index+1, argument.GetTypeName()); err != nil {
+			continue
+		}
+		if err := castParameter(statement.Query, index+1, argument.GetTypeName()); err != nil {
 			return err
 		}
+		typeName, err := deparseTypeName(argument.GetTypeName())
+		if err != nil {
+			return err
+		}
+		typeNames[index] = typeName
 	}
 	q, err := c.getNestedQuery(statement.Query, parameterTypes)
 	if err != nil {
 		return err
 	}
-	return c.addStatement(statement.Name, q)
+	return c.addStatement(statement.Name, q, typeNames)
+}
+
+func deparseTypeName(typeName *ast.TypeName) (string, error) {
+	null := &ast.Node{Node: &ast.Node_AConst{AConst: &ast.A_Const{Isnull: true}}}
+	cast, err := catalog.DeparseExpression(&ast.Node{Node: &ast.Node_TypeCast{TypeCast: &ast.TypeCast{Arg: null, TypeName: typeName}}})
+	return strings.TrimPrefix(cast, "NULL::"), err
 }
 
 // castParameter wraps each reference to parameter number in statement in a cast to typeName.
@@ -180,9 +193,10 @@ func (c *client) runExecute(p *portal, statement *ast.ExecuteStmt) error {
 		return sqlerr.New(sqlerr.SyntaxError, `wrong number of parameters for prepared statement "%s"`, statement.Name).
 			WithDetail("Expected %d parameters but got %d.", expected, len(statement.Params))
 	}
-	arguments := make([]string, len(statement.Params))
+	arguments := make([]*protocol.Argument, len(statement.Params))
 	for index, expression := range statement.Params {
-		arguments[index], err = catalog.DeparseExpression(expression)
+		arguments[index] = &protocol.Argument{TypeName: target.typeNames[index]}
+		arguments[index].Expression, err = catalog.DeparseExpression(expression)
 		if err != nil {
 			return err
 		}

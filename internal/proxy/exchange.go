@@ -120,6 +120,7 @@ func (c *client) buildRequest(isLast bool) {
 		Transaction: t.id, IsFirst: t.link == nil, IsLast: isLast, Steps: c.batch.messages, Sequences: c.sequences, Locks: c.locks.held,
 		IsBlock: t.isExplicit || t.isImplicitBlock, Placement: protocol.Placement_THIS_NODE, ProcessId: c.processID,
 		KeptSavepoints: uint32(t.keptSavepoints), SavepointCount: uint32(len(t.savepoints)), RestoresSavepoint: t.restoresSavepoint,
+		LockOwner: c.locks.owner.ID, LockGeneration: uint32(c.locks.owner.Generation),
 	}
 	e.request.ClosedCursors = c.portals.closedCursors
 	c.portals.closedCursors, t.restoresSavepoint = nil, false
@@ -230,6 +231,8 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	}
 	l.close()
 	c.loseTransaction()
+	c.locks.owner.Generation++
+	e.request.LockGeneration = uint32(c.locks.owner.Generation)
 	if errors.Is(err, errNodeLost) || !c.mayCommitWrites() {
 		return nil, errNodeLost
 	}
@@ -283,7 +286,7 @@ func (c *client) applyLastReply(reply *protocol.Reply) error {
 		c.loseTransaction()
 	}
 	if len(reply.Error) > 0 {
-		return &nodeError{code: reply.ErrorCode, message: reply.Error}
+		return &nodeError{code: reply.ErrorCode, message: reply.Error, isConflict: reply.RetryState != nil && reply.ErrorCode == sqlerr.SerializationFailure}
 	}
 	return nil
 }

@@ -36,6 +36,8 @@ type preparedStatement struct {
 	parseStep int
 	// settings are those under which the statement was prepared. They are nil in the simple protocol.
 	settings *settings.Settings
+	// typeNames holds, by index, the parameter types of a PREPARE command that are not built in.
+	typeNames map[int]string
 }
 
 func (s *preparedStatement) getSize() int {
@@ -61,9 +63,9 @@ func (c *client) findStatement(name []byte) (*preparedStatement, error) {
 }
 
 // addStatement registers q under name, until a queued step fails before q has been described.
-func (c *client) addStatement(name string, q *query) error {
+func (c *client) addStatement(name string, q *query, typeNames map[int]string) error {
 	nameHandle := unique.Make(name)
-	statement := &preparedStatement{name: nameHandle.Value(), nameHandle: nameHandle, query: q, settings: c.settings.Current}
+	statement := &preparedStatement{name: nameHandle.Value(), nameHandle: nameHandle, query: q, settings: c.settings.Current, typeNames: typeNames}
 	switch {
 	case c.statements[name] != nil:
 		return sqlerr.New(sqlerr.DuplicatePreparedStatement, `prepared statement "%s" already exists`, name)
@@ -112,7 +114,7 @@ func (c *client) handleParse(body []byte) error {
 		err = c.checkRunnable(q)
 	}
 	if err == nil {
-		err = c.addStatement(string(name), q)
+		err = c.addStatement(string(name), q, nil)
 	}
 	if err == nil {
 		c.output = pgwire.BeginMessage(c.output, pgwire.ParseComplete)

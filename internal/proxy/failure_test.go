@@ -260,3 +260,37 @@ func TestLocksOfAbsentClientsAreReleased(t *testing.T) {
 		waitForLock()
 	})
 }
+
+func TestReaderNeedsNoOutcomeOfPausedNode(t *testing.T) {
+	const query = "SELECT total FROM counters WHERE id = 1"
+	for first, second := range map[string]string{query: query, "BEGIN; " + query: "COMMIT"} {
+		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+			conn := p.connect(t)
+			createSpreadTable(t, p, conn)
+			execute(t, conn, first)
+			for _, process := range append(p.cluster.ListControllers(), p.cluster.PickNode().Process) {
+				process.Kill(true)
+			}
+			start := time.Now()
+			requireFailure(t, "40001", conn, second)
+			assert.LessOrEqual(t, time.Since(start), protocol.MaxPartitionWait+10*time.Millisecond)
+		})
+	}
+}
+
+// Each query is new to the proxy, which expects it not to write.
+func TestQueryThatWritesCommitsOnceAfterLostReply(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn, node := p.connect(t), p.cluster.PickNode().Process
+		createSpreadTable(t, p, conn)
+		execute(t, conn, `CREATE FUNCTION add() RETURNS int LANGUAGE sql AS 'UPDATE counters SET total = total + 1 WHERE id = 1 RETURNING id';
+			CREATE FUNCTION add_indirectly() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN add(); END'`)
+		for _, query := range []string{"SELECT add()", "SELECT add_indirectly()"} {
+			time.AfterFunc(10*time.Millisecond, func() { p.process.ResetConnections(node) })
+			execute(t, conn, query)
+			time.Sleep(time.Second)
+		}
+		assert.EqualValues(t, 2, p.counters.Lookups.Load())
+		assert.EqualValues(t, 2, queryInteger(t, conn, "SELECT total FROM counters WHERE id = 1"))
+	})
+}

@@ -31,7 +31,7 @@ func TestRemovedStatementsLeaveTheCache(t *testing.T) {
 	require.NoError(t, err)
 	for index := range 4 * len(c.recentStatements) {
 		name := strconv.Itoa(index)
-		require.NoError(t, c.addStatement(name, q))
+		require.NoError(t, c.addStatement(name, q, nil))
 		statement, err := c.findStatement([]byte(name))
 		require.NoError(t, err)
 		require.Equal(t, name, statement.name)

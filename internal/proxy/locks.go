@@ -19,6 +19,7 @@ const unlockTimeout = 10 * time.Second
 type advisoryLocks struct {
 	// held goes with every request.
 	held    []*protocol.AdvisoryLock
+	owner   advisory.Owner
 	watches map[uint64]*lockWatch
 }
 
@@ -35,6 +36,7 @@ func (c *client) applyLocks(l *link, changed *protocol.AdvisoryLocks) {
 	}
 	locks := &c.locks
 	locks.held = changed.Locks
+	locks.owner.Generation++
 	for _, lock := range locks.held {
 		if locks.watches[lock.Token] == nil {
 			c.startLockWatch(l, lock.CloneVT())
@@ -48,8 +50,14 @@ func (c *client) applyLocks(l *link, changed *protocol.AdvisoryLocks) {
 			delete(locks.watches, token)
 		}
 	}
+	// A release that finds its partition unavailable goes on in the background (I12).
+	timeout := time.After(protocol.MaxPartitionWait)
 	for _, watch := range released {
-		<-watch.ended
+		select {
+		case <-watch.ended:
+		case <-timeout:
+			return
+		}
 	}
 }
 

@@ -1,7 +1,10 @@
 package proxy_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -33,10 +36,11 @@ func TestErrorOfSpeculationIsRetried(t *testing.T) {
 		execute(t, conn, `CREATE FUNCTION add_counter(code text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
 			BEGIN INSERT INTO counters VALUES (99, 0); EXCEPTION WHEN unique_violation THEN RETURN 'exists'; END;
 			RAISE USING ERRCODE = code; END $$`)
-		for _, code := range []string{"P0001"} {
+		for _, code := range []string{"P0001", "XX000"} {
 			execute(t, conn, "BEGIN; UPDATE counters SET total = 1 WHERE id = 1")
 			assert.Equal(t, "exists", queryText(t, conn, "SELECT add_counter('"+code+"')"))
-			execute(t, conn, "COMMIT")
+			requireFailure(t, code, conn, "SAVEPOINT a; DO $$ BEGIN RAISE SQLSTATE '"+code+"'; END $$")
+			execute(t, conn, "ROLLBACK TO a; COMMIT")
 			assert.EqualValues(t, 1, queryInteger(t, conn, "UPDATE counters SET total = 0 WHERE id = 1 RETURNING old.total"))
 		}
 	})
@@ -58,6 +62,66 @@ func TestRetryRestoresSequenceState(t *testing.T) {
 				assert.EqualValues(t, 1, queryInteger(t, conn, "SELECT token FROM events WHERE id = 7"))
 				assert.GreaterOrEqual(t, queryInteger(t, conn, "SELECT lastval()"), int64(500))
 			})
+		})
+	}
+}
+
+func TestStatementAfterFailedSpeculationHasNoEffect(t *testing.T) {
+	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+		conn, other := p.connect(t), p.connect(t)
+		createSpreadTable(t, p, conn)
+		partitionID := p.cluster.State.Locate(getRoute(10)).Id
+		for _, call := range []string{"spate_split('counters', '10')", fmt.Sprintf("pg_terminate_backend(%d)", other.PgConn().PID())} {
+			requireFailure(t, "23505", conn, "INSERT INTO events VALUES (1, 1); INSERT INTO counters VALUES (99, 0); SELECT "+call)
+		}
+		assert.Equal(t, partitionID, p.cluster.State.Locate(getRoute(10)).Id)
+		execute(t, other, "SELECT 1")
+	})
+}
+
+func TestAdditiveSchemaChangeDoesNotAbortStatementWithCommit(t *testing.T) {
+	runWithProxy(t, 2, func(t *testing.T, p *testProxy) {
+		conn, migrator := p.connect(t), p.connect(t)
+		createSpreadTable(t, p, conn)
+		execute(t, conn, "CREATE TABLE children (id int REFERENCES counters DEFERRABLE INITIALLY DEFERRED)")
+		for _, change := range []string{"GRANT SELECT ON counters TO PUBLIC", "COMMENT ON TABLE counters IS 'x'", "ALTER TABLE counters ADD note text"} {
+			execute(t, conn, "BEGIN; UPDATE counters SET total = total + 1 WHERE id = 1")
+			execute(t, migrator, change)
+			execute(t, conn, "UPDATE counters SET total = total + 1 WHERE id = 99; COMMIT")
+		}
+		execute(t, conn, "BEGIN; INSERT INTO children VALUES (-1)")
+		execute(t, migrator, "COMMENT ON TABLE counters IS 'y'")
+		requireFailure(t, "23503", conn, "UPDATE counters SET total = total + 1 WHERE id = 99; COMMIT")
+		assert.EqualValues(t, 6, queryInteger(t, conn, "SELECT sum(total)::bigint FROM counters"))
+	})
+}
+
+func TestQueryStringWithCommandIsRetried(t *testing.T) {
+	const (
+		earlier = "INSERT INTO events VALUES (0, 0); COMMIT; "
+		read    = "INSERT INTO events SELECT id, total FROM counters WHERE id = 1; "
+		write   = "; SELECT pg_sleep(2); UPDATE counters SET total = total + 1 WHERE id = 1"
+	)
+	for text, expectedCode := range map[string]string{
+		earlier + "BEGIN; " + read + "SET LOCAL app.step = 2" + write + "; COMMIT": "",
+		earlier + "BEGIN; SAVEPOINT a; " + read + "RELEASE a; SAVEPOINT b" + write: "",
+		earlier + read + "SHOW timezone" + write:                                   "",
+		earlier + read + "PREPARE q AS SELECT" + write:                             "40001",
+		earlier + read + "SELECT pg_advisory_lock(7); SHOW timezone" + write:       "40001",
+	} {
+		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+			conn, other := p.connect(t), p.connect(t)
+			createSpreadTable(t, p, conn)
+			time.AfterFunc(time.Second, func() { execute(t, other, "UPDATE counters SET total = 7 WHERE id = 1") })
+			results, err := conn.PgConn().Exec(t.Context(), text).ReadAll()
+			if expectedCode != "" {
+				requireCode(t, expectedCode, err)
+				return
+			}
+			require.NoError(t, err, text)
+			assert.Len(t, results, strings.Count(text, ";")+1)
+			assert.Equal(t, "0,7", queryText(t, conn, "SELECT string_agg(token::text, ',' ORDER BY token) FROM events"))
+			assert.EqualValues(t, 8, queryInteger(t, conn, "SELECT total FROM counters WHERE id = 1"))
 		})
 	}
 }

@@ -32,15 +32,26 @@ func (c *client) handleQuery(body []byte) error {
 	if len(statements) == 0 {
 		c.output = pgwire.BeginMessage(c.output, pgwire.EmptyQueryResponse)
 	}
-	byteOffset, positionOffset := 0, 0
-	for _, statement := range statements {
-		q := &query{definition: &protocol.Statement{Text: statement.Text}}
-		q.classify(statement.Node)
-		positionOffset += utf8.RuneCountInString(source[byteOffset:statement.Offset])
-		byteOffset = statement.Offset
+	positionOffsets := make([]int, len(statements))
+	for index, byteOffset, positionOffset := 0, 0, 0; index < len(statements); index++ {
+		positionOffset += utf8.RuneCountInString(source[byteOffset:statements[index].Offset])
+		byteOffset, positionOffsets[index] = statements[index].Offset, positionOffset
+	}
+	var point *replayPoint
+	for index := 0; index < len(statements); index++ {
+		q := &query{definition: &protocol.Statement{Text: statements[index].Text}}
+		q.classify(statements[index].Node)
 		c.transaction.isImplicitBlock = len(statements) > 1
 		c.flushOutputIfFull()
-		if err := c.executeSimple(q, positionOffset); err != nil {
+		point = c.updateReplayPoint(point, q, index)
+		err := c.executeSimple(q, positionOffsets[index])
+		if err == nil && index+1 == len(statements) && point != nil && c.transaction.link != nil {
+			c.transaction.endsWithQuery = !c.transaction.isExplicit
+			err = c.completeSeries()
+		}
+		if c.rewindTo(point, err) {
+			index = point.statementIndex - 1
+		} else if err != nil {
 			return err
 		}
 	}

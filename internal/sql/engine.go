@@ -34,6 +34,8 @@ type (
 	SequenceState = query.SequenceState
 	// Request holds the inputs and outputs of one execution. See GetEnvironment for its parameters.
 	Request = query.Request
+	// Argument is an argument of an EXECUTE statement.
+	Argument = query.Argument
 	// RowSink receives result rows. An error stops the statement, and Execute returns it.
 	RowSink = query.RowSink
 )
@@ -205,6 +207,13 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, stat
 	request.Literals = statement.literals
 	result.Command, result.RowCount, err = e.queries.Execute(ctx, txn, session, statement.program, request)
 	return result, err
+}
+
+// EvaluateArguments returns the parameters of statement for the expressions of an EXECUTE. Prepare it again afterwards, because
+// they may change the catalog.
+func (e *Engine) EvaluateArguments(ctx context.Context, txn kv.Txn, session *Session, statement *Statement, arguments []Argument) (_ []types.Value, err error) {
+	defer recoverPanic(&err)
+	return e.queries.EvaluateArguments(ctx, txn, session, arguments, statement.ParameterTypes)
 }
 
 // GetEnvironment returns the environment in which to parse the parameters of statement. It is session,

@@ -31,7 +31,7 @@ func (s *Server) findQueue(request *protocol.Request) (key admission.Key, redire
 	if request.Placement != protocol.Placement_THIS_NODE && s.isRestricted() {
 		return 0, newRedirect(nil, nil)
 	}
-	if !slices.ContainsFunc(request.Steps, func(step *protocol.Step) bool { return !step.IsDescribeOnly }) {
+	if !hasExecution(request) {
 		return admission.DescribeKey, nil
 	}
 	return 0, nil

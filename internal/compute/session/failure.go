@@ -68,10 +68,11 @@ func (w *worker) setError(reply *protocol.Reply, err error) *protocol.Reply {
 }
 
 // isTransactionError reports whether err ends the transaction, whatever its savepoints, and says nothing
-// about data. An internal error, such as a panic, leaves the transaction in an unknown state.
+// about data. An internal error, such as a panic, leaves the transaction in an unknown state, unless a routine has raised it.
 func isTransactionError(err error) bool {
 	_, isRetry := errors.AsType[*kv.RetryError](err)
 	_, isRedirect := errors.AsType[*kv.RedirectError](err)
 	_, isUnconfirmed := errors.AsType[outputError](err)
-	return isRetry || isRedirect || isUnconfirmed || sqlerr.GetCode(err) == sqlerr.InternalError
+	report := sqlerr.Convert(err)
+	return isRetry || isRedirect || isUnconfirmed || report.Code == sqlerr.InternalError && report.Routine != sqlerr.RaiseRoutine
 }

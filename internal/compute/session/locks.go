@@ -34,6 +34,18 @@ func encodeChangedLocks(set *advisory.Set) *protocol.AdvisoryLocks {
 	return encoded
 }
 
+// prepareAdvisoryLocks must precede the steps of each attempt.
+func (w *worker) prepareAdvisoryLocks() error {
+	db := w.server.config.DB
+	w.session.Locks.DeclareWaiters(db, w.txn)
+	// PrepareCommit verifies the locks for a transaction that has written.
+	isReadOnlyCommit := w.request.IsLast && !w.request.IsFirst && !w.txn.GetStatistics().HasWrites
+	if !hasExecution(w.request) && !isReadOnlyCommit {
+		return nil
+	}
+	return w.session.Locks.Verify(w.ctx, db, w.txn)
+}
+
 // syncAdvisoryLocks must precede the sending of reply. It keeps the new locks that reply reports, and releases the others.
 func (w *worker) syncAdvisoryLocks(reply *protocol.Reply) {
 	if reply.Locks == nil {

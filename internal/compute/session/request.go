@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"sync"
 
 	"spate/internal/protocol"
@@ -29,4 +30,8 @@ func releaseRequest(request *protocol.Request) {
 	}
 	*request = protocol.Request{Steps: request.Steps[:0]}
 	requestPool.Put(request)
+}
+
+func hasExecution(request *protocol.Request) bool {
+	return slices.ContainsFunc(request.Steps, func(step *protocol.Step) bool { return !step.IsDescribeOnly })
 }

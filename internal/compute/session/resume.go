@@ -11,6 +11,9 @@ func (w *worker) commitProgress(txn kv.Txn, resumeToken []byte) error {
 	if resumeToken == nil {
 		resumeToken = []byte{} // an absent token would keep the previous one
 	}
+	if err := w.session.Locks.Fence(w.ctx, txn); err != nil {
+		return err
+	}
 	err := txn.Commit(w.ctx, kv.RequestRecord{
 		RequestID: protocol.AppendRequestID(nil, w.link.id, w.id),
 		Result:    appendReply(nil, &protocol.Reply{State: protocol.Reply_REDIRECTED, ResumeToken: resumeToken}),

@@ -435,3 +435,37 @@ func TestWritesOfLargeValuesStartFewAtATime(t *testing.T) {
 		clients.Wait()
 	})
 }
+
+func TestSessionWithLostLockRunsNothing(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		for _, request := range []*protocol.Request{f.newRequest("SELECT 1"), f.open("SELECT 1", "SELECT 2"), f.open("SELECT 1")} {
+			request.Locks = []*protocol.AdvisoryLock{{Tuple: []byte("lost"), Count: 1, Token: 1}}
+			reply := f.run(request)
+			assert.Equal(f, "57P01", reply.ErrorCode)
+			assert.Empty(f, reply.Results)
+		}
+	})
+}
+
+func TestFailedTransactionCommitsOnlyAfterRollback(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		failing := f.open("SELECT 1", "INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (1)")
+		failing.IsLast, failing.SavepointCount = false, 1
+		require.Equal(f, protocol.Reply_OPEN, f.run(failing).State)
+		commit := &protocol.Request{Transaction: failing.Transaction, IsLast: true, KeptSavepoints: 1, SavepointCount: 1}
+		assert.Equal(f, protocol.Reply_ABORTED, f.run(commit).State)
+	})
+}
+
+func TestSuspendedPortalBecomesAbandoned(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		request := f.newRequest("SELECT repeat('x', 1000) FROM generate_series(1, 3000)")
+		request.IsLast, request.Steps[0].Cursor = false, 1
+		require.Equal(f, protocol.Reply_PARTIAL, f.run(request).State)
+		assert.Equal(f, 1, f.server.GetTransactionCount())
+		for start := time.Now(); time.Since(start) <= abandonedTransactionTimeout; time.Sleep(protocol.MaxPingInterval) {
+			require.NoError(f, f.conn.Call(f.Context(), protocol.MethodPing, &cluster.Empty{}, nil))
+		}
+		assert.Zero(f, f.server.GetTransactionCount())
+	})
+}

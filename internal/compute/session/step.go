@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"spate/internal/admission"
@@ -88,7 +86,7 @@ func (w *worker) bindStatement(step *protocol.Step) (*sql.Statement, error) {
 	if err != nil || step.IsDescribeOnly || prepared.IsEmpty {
 		return prepared, err
 	}
-	if w.isWriteForbidden() && prepared.MayWrite() {
+	if w.isWriteForbidden() && (prepared.MayWrite() || len(step.Arguments) > 0) {
 		return nil, errWriteForbidden
 	}
 	return w.bindParameters(step, prepared)
@@ -224,7 +222,7 @@ func (w *worker) bindParameters(step *protocol.Step, prepared *sql.Statement) (*
 		return nil, err
 	}
 	if len(step.Arguments) > 0 {
-		if err := w.evaluateArguments(step.Arguments, prepared.ParameterTypes); err != nil {
+		if err := w.evaluateArguments(step.Arguments, prepared); err != nil {
 			return nil, err
 		}
 		return w.prepareStatement(step)
@@ -247,38 +245,18 @@ func (w *worker) bindParameters(step *protocol.Step, prepared *sql.Statement) (*
 }
 
 // evaluateArguments sets w.parameters to the values of the expressions of an EXECUTE statement.
-func (w *worker) evaluateArguments(arguments []string, parameterTypes []*types.Type) error {
-	if len(arguments) != len(parameterTypes) {
-		return sqlerr.New(sqlerr.SyntaxError, "wrong number of parameters for prepared statement")
+func (w *worker) evaluateArguments(messages []*protocol.Argument, prepared *sql.Statement) error {
+	arguments := make([]sql.Argument, len(messages))
+	for index, message := range messages {
+		arguments[index] = sql.Argument{Expression: message.Expression, TypeName: message.TypeName}
 	}
-	casts := make([]string, len(arguments))
-	for index, argument := range arguments {
-		casts[index] = fmt.Sprintf("CAST(%s AS %s)", argument, parameterTypes[index].WithModifier(types.NoModifier))
-	}
-	engine := w.server.config.Engine
 	w.session.LiteralTimeZone = ""
-	prepared, err := engine.Prepare(w.txn, &w.session, "SELECT "+strings.Join(casts, ", "), nil)
-	if err == nil && len(prepared.ParameterTypes) > 0 {
-		return sqlerr.NewUnsupported("a parameter in the arguments of EXECUTE")
-	} else if err == nil {
-		_, err = engine.Execute(w.ctx, w.txn, &w.session, prepared, sql.Request{Rows: (*parameterSink)(w)})
-	}
+	values, err := w.server.config.Engine.EvaluateArguments(w.ctx, w.txn, &w.session, prepared, arguments)
 	if err != nil {
 		report := sqlerr.Convert(err)
 		report.Position = 0
 		return report
 	}
-	if len(w.parameters) != len(parameterTypes) {
-		return sqlerr.NewUnsupported("a set-returning function in the arguments of EXECUTE")
-	}
-	return nil
-}
-
-type parameterSink worker
-
-func (s *parameterSink) AddRow(row []types.Value, _ types.Environment) error {
-	if len(s.parameters) <= len(row) {
-		s.parameters = append(s.parameters, row...)
-	}
+	w.parameters = append(w.parameters, values...)
 	return nil
 }

@@ -76,6 +76,7 @@ func (w *worker) serveRequest(t *transaction) {
 		reply.ResumeToken = w.request.ResumeToken
 	}
 	w.recordOutcome(reply)
+	w.session.Locks.EndDeclaration()
 	w.syncAdvisoryLocks(reply)
 	if w.isDeferred {
 		w.deferReply(reply)
@@ -110,7 +111,7 @@ func (w *worker) loadSession() {
 	w.descriptions = append(w.descriptions[:0], make([]*protocol.Description, len(w.request.Steps))...)
 	loadSequences(&w.session.Sequences, w.request.Sequences)
 	w.restart.locks = decodeLocks(w.request.Locks)
-	w.session.Locks.Load(w.restart.locks)
+	w.session.Locks.Load(advisory.Owner{ID: w.request.LockOwner, Generation: uint16(w.request.LockGeneration)}, w.restart.locks)
 }
 
 func (w *worker) beginTransaction(options kv.Options) (err error) {
@@ -157,10 +158,12 @@ func (w *worker) updateSavepoints() error {
 // runAttempt runs the remaining steps and the commit. It returns a reply whose contents are confirmed, or
 // an error after which nothing that is still buffered may be sent.
 func (w *worker) runAttempt() (*protocol.Reply, error) {
+	if err := w.prepareAdvisoryLocks(); err != nil {
+		return nil, err
+	}
 	stepErr := w.runSteps()
 	if stepErr == nil && w.request.IsLast {
-		w.restart.isValid, w.savepoints = false, w.savepoints[:0]
-		stepErr = w.server.config.Engine.PrepareCommit(w.ctx, w.txn, &w.session)
+		stepErr = w.prepareCommit()
 	}
 	if w.isWriteForbidden() && (errors.Is(stepErr, errWriteForbidden) || w.txn.GetStatistics().HasWrites) {
 		return &protocol.Reply{State: protocol.Reply_REDIRECTED, MayWrite: true}, nil
@@ -246,6 +249,34 @@ func (w *worker) runSteps() error {
 		}
 	}
 	return nil
+}
+
+// prepareCommit ends the time in which statements can restart, because the engine forgets the deferred checks that it has run.
+func (w *worker) prepareCommit() error {
+	if w.request.IsBlock {
+		w.startStatement(len(w.request.Steps))
+	}
+	// The steps have used the catalog of an earlier request. After an additive change, only they must run again.
+	if w.restart.isValid && !w.canRerun() && len(w.request.Steps) > 0 {
+		if err := w.confirmIfCatalogChanged(); err != nil {
+			return err
+		}
+	}
+	w.restart.isValid, w.savepoints = false, w.savepoints[:0]
+	return w.server.config.Engine.PrepareCommit(w.ctx, w.txn, &w.session)
+}
+
+func (w *worker) confirmIfCatalogChanged() error {
+	latest, err := w.server.config.DB.Begin(w.ctx, kv.Options{})
+	if err != nil {
+		return err
+	}
+	isChanged := latest.GetCatalog() != w.txn.GetCatalog()
+	latest.Rollback()
+	if !isChanged {
+		return nil
+	}
+	return w.txn.Confirm(w.ctx)
 }
 
 func (w *worker) commitTransaction() (*protocol.Reply, error) {

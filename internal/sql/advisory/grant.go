@@ -4,7 +4,8 @@
 // stored row, so it survives moves and failures. Its Holder keeps a liveness key locked, on which others wait.
 // Whoever finds that key free marks the grant as abandoned, and deletes it if no holder clears the mark within
 // expiryDelay. A session commits a write only under a shared lock on the row that contains its grant. So every
-// write of a session is committed before the next session has the lock, or never, whatever the clocks say.
+// write of a session is committed before the next session has the lock, or never, whatever the clocks say. Each
+// request also starts with a check of the grants, so no statement runs for a session that is known to have lost a lock.
 package advisory
 
 import (
@@ -36,6 +37,9 @@ const (
 const (
 	// expiryDelay is how long a grant lasts without a holder.
 	expiryDelay = 5 * time.Second
+	// Its last part consists of finalCheckCount checks, with finalCheckInterval after each.
+	finalCheckCount    = 4
+	finalCheckInterval = 250 * time.Millisecond
 	// retryDelay separates two attempts after a move, and two checks of an abandoned grant.
 	retryDelay = 25 * time.Millisecond
 )
@@ -81,8 +85,15 @@ func findGrant(grants []grant, token uint64) int {
 
 func (t Target) readGrants(ctx context.Context, txn kv.Txn, mode kv.ReadMode) ([]grant, error) {
 	stored, err := txn.Get(ctx, t.getKey(grantIndex), kv.ReadOptions{Mode: mode})
-	if stored == nil {
+	if err != nil {
 		return nil, err
+	}
+	return decodeGrants(stored)
+}
+
+func decodeGrants(stored []byte) ([]grant, error) {
+	if stored == nil {
+		return nil, nil
 	}
 	encoded := row.FindField(stored, grantsColumn).Bytes
 	grants := make([]grant, len(encoded)/binary.Size(grant{}))
@@ -98,11 +109,16 @@ func (t Target) updateGrants(ctx context.Context, txn kv.Txn, modify func(grants
 	if err != nil {
 		return err
 	}
-	after, mutation := modify(slices.Clone(before)), kv.Mutation{Key: t.getKey(grantIndex)}
-	if slices.Equal(before, after) {
-		return nil
-	} else if len(after) > 0 {
-		encoded, _ := binary.Append(nil, binary.BigEndian, after) // grant has a fixed size
+	if after := modify(slices.Clone(before)); !slices.Equal(before, after) {
+		return t.writeGrants(ctx, txn, after)
+	}
+	return nil
+}
+
+func (t Target) writeGrants(ctx context.Context, txn kv.Txn, grants []grant) error {
+	mutation := kv.Mutation{Key: t.getKey(grantIndex)}
+	if len(grants) > 0 {
+		encoded, _ := binary.Append(nil, binary.BigEndian, grants) // grant has a fixed size
 		mutation.Value = row.AppendBytes(nil, grantsColumn, encoded)
 	}
 	return txn.Write(ctx, []kv.Mutation{mutation})

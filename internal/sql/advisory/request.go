@@ -3,7 +3,6 @@ package advisory
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,7 +13,9 @@ import (
 // Request is one call of a lock function.
 type Request struct {
 	Target
-	DB kv.DB
+	// Owner must not have the lock at session level.
+	Owner Owner
+	DB    kv.DB
 	// Txn is the client's transaction.
 	Txn kv.Txn
 	// Wait is kv.Block or kv.NoWait.
@@ -33,29 +34,20 @@ func (r Request) convertOutcome(err error) (bool, error) {
 
 // LockForTransaction takes the lock in r.Txn. It reports false if r.Wait is kv.NoWait and another session has it.
 func (r Request) LockForTransaction(ctx context.Context) (bool, error) {
-	if r.Wait == kv.NoWait {
-		// A transaction cannot unlock a key, so a request that will fail must not lock one.
-		if err := r.waitForGrants(ctx, 0); err != nil {
-			return r.convertOutcome(err)
-		}
-	}
-	return r.convertOutcome(r.lock(ctx, r.Txn, 0))
+	return r.convertOutcome(r.lock(ctx, r.Txn))
 }
 
 // lockForSession returns the holder of a new grant, or nil.
 func (r Request) lockForSession(ctx context.Context) (*Holder, error) {
-	token := rand.Uint64()
+	token := r.Owner.getToken(r.Tuple)
 	isGranted, err := r.convertOutcome(runTransaction(ctx, r.DB, r.Txn, func(txn kv.Txn) error {
 		txn.SetLockTimeout(r.Timeout)
-		if err := r.lock(ctx, txn, token); err != nil {
+		if err := r.lock(ctx, txn); err != nil {
 			return err
 		}
 		txn.SetLockTimeout(0)
 		return r.updateGrants(ctx, txn, func(grants []grant) []grant {
-			if findGrant(grants, token) >= 0 {
-				return grants
-			}
-			return append(grants, grant{Token: token, IsShared: r.IsShared})
+			return append(slices.DeleteFunc(grants, r.isOwn), grant{Token: token, IsShared: r.IsShared})
 		})
 	}))
 	if !isGranted {
@@ -64,8 +56,16 @@ func (r Request) lockForSession(ctx context.Context) (*Holder, error) {
 	return StartHolder(r.DB, Lock{Target: r.Target, Token: token}), nil
 }
 
+func (r Request) isOwn(g grant) bool { return r.Owner.isOwnToken(r.Tuple, g.Token) }
+
 // lock locks the key in txn, which excludes new conflicting grants, and waits for the existing ones.
-func (r Request) lock(ctx context.Context, txn kv.Txn, ownToken uint64) error {
+func (r Request) lock(ctx context.Context, txn kv.Txn) error {
+	if r.Wait == kv.NoWait {
+		// A request that will fail must not lock the key, because that makes compatible requests fail too.
+		if err := r.waitForGrants(ctx); err != nil {
+			return err
+		}
+	}
 	options := kv.ReadOptions{Mode: kv.Exclusive, Wait: r.Wait, IsPinned: txn == r.Txn}
 	if r.IsShared {
 		options.Mode = kv.Shared
@@ -73,13 +73,13 @@ func (r Request) lock(ctx context.Context, txn kv.Txn, ownToken uint64) error {
 	if _, err := txn.Get(ctx, r.getKey(lockIndex), options); err != nil {
 		return err
 	}
-	return r.waitForGrants(ctx, ownToken)
+	return r.waitForGrants(ctx)
 }
 
 // waitForGrants returns when no other grant conflicts with r.
-func (r Request) waitForGrants(ctx context.Context, ownToken uint64) error {
+func (r Request) waitForGrants(ctx context.Context) error {
 	for startedAt := time.Now(); ; {
-		conflict, err := r.findConflict(ctx, ownToken)
+		conflict, err := r.findConflict(ctx)
 		if conflict == nil {
 			return err
 		}
@@ -97,38 +97,54 @@ func (r Request) waitForGrants(ctx context.Context, ownToken uint64) error {
 }
 
 // findConflict needs no Confirm: the row has the owner at which the caller's transaction locks the key.
-func (r Request) findConflict(ctx context.Context, ownToken uint64) (*grant, error) {
+func (r Request) findConflict(ctx context.Context) (*grant, error) {
 	txn, err := beginChild(ctx, r.DB, r.Txn)
 	if err != nil {
 		return nil, err
 	}
 	defer txn.Rollback()
 	grants, err := r.readGrants(ctx, txn, kv.Shared)
-	if index := slices.IndexFunc(grants, func(g grant) bool { return g.Token != ownToken && (!g.IsShared || !r.IsShared) }); index >= 0 {
+	if index := slices.IndexFunc(grants, func(g grant) bool { return !r.isOwn(g) && (!g.IsShared || !r.IsShared) }); index >= 0 {
 		return &grants[index], nil
 	}
 	return nil, err
 }
 
-// waitForHolder waits until the grant with token has no holder, and then marks or deletes it.
+// waitForHolder waits until the grant with token has no holder, and then marks or deletes it. The age of a mark alone
+// proves nothing, because storage may have stalled meanwhile and clocks differ. So a deletion follows finalCheckCount
+// further checks, each of which needs storage and leaves a holder time to return.
 func (r Request) waitForHolder(ctx context.Context, token uint64) (isDeleted bool, err error) {
-	err = runTransaction(ctx, r.DB, r.Txn, func(txn kv.Txn) error {
-		txn.SetLockTimeout(r.Timeout)
-		if _, err := txn.Get(ctx, r.getLivenessKey(token), kv.ReadOptions{Mode: kv.Shared, Wait: r.Wait}); err != nil {
-			return err
-		}
-		return r.updateGrants(ctx, txn, func(grants []grant) []grant {
-			index, now := findGrant(grants, token), time.Now().UnixNano()
-			switch {
-			case index < 0:
-			case grants[index].AbandonedAt == 0 || grants[index].AbandonedAt-now > int64(expiryDelay):
-				grants[index].AbandonedAt = now
-			case now-grants[index].AbandonedAt >= int64(expiryDelay):
-				grants = slices.Delete(grants, index, index+1)
+	var markedAt int64
+	for checkCount := 0; ; checkCount++ {
+		isExpiring := false
+		err = runTransaction(ctx, r.DB, r.Txn, func(txn kv.Txn) error {
+			txn.SetLockTimeout(r.Timeout)
+			if _, err := txn.Get(ctx, r.getLivenessKey(token), kv.ReadOptions{Mode: kv.Shared, Wait: r.Wait}); err != nil {
+				return err
 			}
-			isDeleted = findGrant(grants, token) < 0
-			return grants
+			grants, err := r.readGrants(ctx, txn, kv.Exclusive)
+			index, now := findGrant(grants, token), time.Now().UnixNano()
+			isDeleted, isExpiring = index < 0, false
+			if isDeleted {
+				return err
+			}
+			switch abandonedAt := grants[index].AbandonedAt; {
+			case abandonedAt == 0 || abandonedAt-now > int64(expiryDelay):
+				grants[index].AbandonedAt = now
+			case now-abandonedAt < int64(expiryDelay-finalCheckCount*finalCheckInterval) || checkCount > 0 && abandonedAt != markedAt:
+				return nil
+			case checkCount < finalCheckCount:
+				markedAt, isExpiring = abandonedAt, true
+			default:
+				grants, isDeleted = slices.Delete(grants, index, index+1), true
+			}
+			return r.writeGrants(ctx, txn, grants)
 		})
-	})
-	return isDeleted, err
+		if err != nil || !isExpiring {
+			return isDeleted && err == nil, err
+		}
+		if !ctxtime.Sleep(ctx, finalCheckInterval) {
+			return false, context.Cause(ctx)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package advisory
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +19,7 @@ type Lock struct {
 	Target
 	// Count is the number of unlock calls that release it.
 	Count int64
-	// Token is random, and identifies the grant.
+	// Token identifies the grant. See Owner.
 	Token uint64
 }
 
@@ -31,6 +32,7 @@ type Set struct {
 	// Timeout is the setting lock_timeout.
 	Timeout time.Duration
 
+	owner     Owner
 	committed []Lock
 	acquired  []*Holder
 	// declared describes the last call of kv.DB.DeclareWaiters, which stopDeclaring ends.
@@ -44,7 +46,15 @@ type declaration struct {
 }
 
 // Load starts a request of a session that has held.
-func (s *Set) Load(held []Lock) { s.Held, s.committed = held, held }
+func (s *Set) Load(owner Owner, held []Lock) { s.owner, s.Held, s.committed = owner, held, held }
+
+// GetOwner returns the owner of the session's next grant. A set that was never loaded has a new one.
+func (s *Set) GetOwner() Owner {
+	if s.owner.ID == 0 {
+		s.owner.ID = rand.Uint64()
+	}
+	return s.owner
+}
 
 // IsChanged reports whether Held differs from its value at the last Load or CommitChanges.
 func (s *Set) IsChanged() bool { return !slices.Equal(s.Held, s.committed) }
@@ -55,7 +65,9 @@ func (s *Set) Revert() { s.Held = s.committed }
 // CommitChanges makes the changes final, and returns the holders of the new locks. The caller stops each of them
 // eventually, and releases the earlier locks that are no longer in Held.
 func (s *Set) CommitChanges(ctx context.Context) (holders []*Holder) {
-	s.endDeclaration()
+	if s.IsChanged() {
+		s.owner.Generation++
+	}
 	if len(s.acquired) > 0 {
 		holders = s.releaseUnheld(ctx)
 	}
@@ -107,7 +119,7 @@ func NewMixedUseError() error {
 	return sqlerr.NewUnsupported("a session-level advisory lock together with another mode or level of the same lock")
 }
 
-// DeclareWaiters tells deadlock detection that the session's holders wait for txn, until CommitChanges.
+// DeclareWaiters tells deadlock detection that the session's holders wait for txn, until EndDeclaration.
 func (s *Set) DeclareWaiters(db kv.DB, txn kv.Txn) {
 	lockCount := len(s.committed) + len(s.acquired)
 	if lockCount == 0 {
@@ -119,12 +131,13 @@ func (s *Set) DeclareWaiters(db kv.DB, txn kv.Txn) {
 		for _, lock := range s.listGranted() {
 			livenessKeys = append(livenessKeys, lock.getLivenessKey(lock.Token))
 		}
-		s.endDeclaration()
+		s.EndDeclaration()
 		s.declared, s.stopDeclaring = current, db.DeclareWaiters(current.priority, livenessKeys)
 	}
 }
 
-func (s *Set) endDeclaration() {
+// EndDeclaration must follow each request.
+func (s *Set) EndDeclaration() {
 	if s.stopDeclaring != nil {
 		s.stopDeclaring()
 		s.declared, s.stopDeclaring = declaration{}, nil
@@ -148,6 +161,7 @@ func (s *Set) Acquire(ctx context.Context, request Request) (bool, error) {
 	case len(granted) >= MaxLocks:
 		return false, sqlerr.New(sqlerr.ProgramLimitExceeded, "session exceeds the limit of %d session-level advisory locks", MaxLocks)
 	default:
+		request.Owner = s.GetOwner()
 		holder, err := request.lockForSession(ctx)
 		if holder == nil {
 			return false, err
@@ -170,6 +184,32 @@ func (s *Set) Release(target Target) bool {
 		s.Held = slices.Delete(s.Held, index, index+1)
 	}
 	return true
+}
+
+// Verify fails if a lock that the session had at Load is lost. It reads in a transaction of its own, for which parent waits.
+func (s *Set) Verify(ctx context.Context, db kv.DB, parent kv.Txn) error {
+	if len(s.committed) == 0 {
+		return nil
+	}
+	grantKeys := make([][]byte, len(s.committed))
+	for index, lock := range s.committed {
+		grantKeys[index] = lock.getKey(grantIndex)
+	}
+	isLost := false
+	err := runTransaction(ctx, db, parent, func(txn kv.Txn) error {
+		rows, err := txn.GetBatch(ctx, grantKeys, kv.ReadOptions{})
+		isLost = false
+		for index := 0; err == nil && index < len(rows) && !isLost; index++ {
+			var grants []grant
+			grants, err = decodeGrants(rows[index])
+			isLost = findGrant(grants, s.committed[index].Token) < 0
+		}
+		return err
+	})
+	if err == nil && isLost {
+		return NewLostError()
+	}
+	return err
 }
 
 // Fence must precede the commit of txn. It fails if txn has written and a lock is lost.

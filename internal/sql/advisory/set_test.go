@@ -27,9 +27,11 @@ func TestFenceOrdersCommitsBeforeTheNextGrant(t *testing.T) {
 		defer late.Rollback()
 		defer waiting.Rollback()
 		var first, second advisory.Set
+		defer second.EndDeclaration()
 		_, err := first.Acquire(t.Context(), advisory.Request{Target: target, DB: db, Txn: fenced})
 		require.NoError(t, err)
 		holder := first.CommitChanges(t.Context())[0]
+		first.EndDeclaration()
 		time.Sleep(time.Second)
 		require.NoError(t, first.Fence(t.Context(), fenced))
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spate/internal/cluster/activity"
+	"spate/internal/kv"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -70,8 +71,14 @@ func mapBlockers(host Host) map[uint32][]uint32 {
 	return blockers
 }
 
+// SignalHost is a Host that can signal sessions.
+type SignalHost interface {
+	Host
+	GetTransaction() kv.Txn
+}
+
 // SignalSession cancels the statement of target or ends it, if the current role may.
-func SignalSession(host Host, target *activity.Session, signal activity.Signal) error {
+func SignalSession(host SignalHost, target *activity.Session, signal activity.Signal) error {
 	schema, err := host.LoadCatalog()
 	if err != nil {
 		return err
@@ -79,6 +86,10 @@ func SignalSession(host Host, target *activity.Session, signal activity.Signal) 
 	access, role := host.GetAccess(), target.Statement.RoleId
 	if !access.Inherits(role) || !access.IsSuperuser() && schema.GetAccess(role).IsSuperuser() {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied to signal a session of role "%s"`, target.Statement.RoleName)
+	}
+	// No rollback undoes a signal, so the operations that the transaction has speculated must succeed first.
+	if err := host.GetTransaction().Confirm(host.GetContext()); err != nil {
+		return err
 	}
 	host.GetActivity().QueryProxies(host.GetContext(), &activity.SessionCommand{Signal: signal, ProcessId: target.ProcessId, ConnectedAt: target.ConnectedAt})
 	return nil
@@ -94,7 +105,7 @@ func (c call) signalProcess(signal activity.Signal) any {
 	case len(targets) > 1:
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "sessions of %d proxies have PID %d", len(targets), processID)
 	}
-	if err := SignalSession(c.host, targets[0], signal); err != nil {
+	if err := SignalSession(c.host.(SignalHost), targets[0], signal); err != nil {
 		return err
 	}
 	return true

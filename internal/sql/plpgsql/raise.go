@@ -74,7 +74,7 @@ func splitFormat(format string) (literals []string) {
 }
 
 func (r *raiseStatement) run(f *frame) error {
-	raised := &sqlerr.Error{Severity: r.severity, Code: r.condition, Routine: "exec_stmt_raise"}
+	raised := &sqlerr.Error{Severity: r.severity, Code: r.condition, Routine: sqlerr.RaiseRoutine}
 	for index, literal := range r.literals {
 		if raised.Message += literal; index < len(r.arguments) {
 			text, err := r.arguments[index].evaluateText(f)

@@ -61,7 +61,7 @@ func newAdvisoryFunctions(name string, wait kv.WaitPolicy, operation func(*Runti
 }
 
 func (r *Runtime) newLockRequest(target advisory.Target, wait kv.WaitPolicy) advisory.Request {
-	return advisory.Request{Target: target, DB: r.engine.db, Txn: r.txn, Wait: wait, Timeout: r.session.Locks.Timeout}
+	return advisory.Request{Target: target, Owner: r.session.Locks.GetOwner(), DB: r.engine.db, Txn: r.txn, Wait: wait, Timeout: r.session.Locks.Timeout}
 }
 
 func (r *Runtime) lockForTransaction(target advisory.Target, wait kv.WaitPolicy) (bool, error) {

@@ -139,7 +139,6 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 	if request.Literals != nil {
 		request.Parameters = request.Literals
 	}
-	session.Locks.DeclareWaiters(e.db, txn)
 	r, hasReturned := e.acquireRuntime(ctx, txn, session), false
 	defer func() {
 		// After a panic the runtime may be inconsistent, so only its memory is returned.
@@ -151,7 +150,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 	r.declareRoleSetting(p.namespace.catalog, session.GetRoleSetting())
 	rowCount, err = p.runRequest(r)
 	if err == nil {
-		err = r.splitRoutes.Flush(ctx, e.split)
+		err = r.splitRoutes.Flush(ctx, txn, e.split)
 	}
 	e.sequences.ReleaseSurplus(ctx, &r.sequenceUsage)
 	if command = p.command; command == "" {
@@ -164,7 +163,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 
 // RunDeferredChecks checks the constraints that txn has deferred until its commit, and runs ON COMMIT actions.
 func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Session) error {
-	if session.Locks.DeclareWaiters(e.db, txn); session.transaction == nil && session.GetTemporarySchema() == "" {
+	if session.transaction == nil && session.GetTemporarySchema() == "" {
 		return nil
 	}
 	r := e.acquireRuntime(ctx, txn, session)

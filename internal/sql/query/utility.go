@@ -67,15 +67,22 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 // again before the waiting writer had run would repeat the deadlock without end.
 func (r *Runtime) runTransaction(step func(host ddl.Host) (resumeToken []byte, err error)) error {
 	const maxRetryDelay = 64 * time.Millisecond
-	var options kv.Options
+	// A deadlock through a session-level lock recurs in every attempt.
+	const maxDeadlockCount = 8
+	options, deadlockCount := kv.Options{Priority: r.txn.GetPriority()}, 0
 	for delay := time.Millisecond; ; delay = min(2*delay, maxRetryDelay) {
 		txn, err := r.engine.db.Begin(r.ctx, options)
 		if err != nil {
 			return err
 		}
-		options.Priority, options.LockReads = txn.GetPriority(), options.Priority != 0
+		r.engine.db.DeclareChild(txn)
+		options.LockReads = true
 		err = r.commitStep(txn, step)
-		if _, isRetryable := errors.AsType[*kv.RetryError](err); !isRetryable {
+		retry, isRetryable := errors.AsType[*kv.RetryError](err)
+		if isRetryable && retry.Cause == kv.Deadlock && len(r.session.Locks.Held) > 0 {
+			deadlockCount++
+		}
+		if !isRetryable || deadlockCount == maxDeadlockCount {
 			return err
 		}
 		if !ctxtime.Sleep(r.ctx, delay+rand.N(delay)) {

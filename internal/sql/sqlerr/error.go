@@ -31,6 +31,9 @@ type Error struct {
 	cause error
 }
 
+// RaiseRoutine is the Routine of exactly the errors of RAISE, whose codes say nothing about the state of the server.
+const RaiseRoutine = "exec_stmt_raise"
+
 // New returns an error with a formatted message.
 func New(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}

@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 
+	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
@@ -25,11 +26,15 @@ type SplitHost interface {
 	GetSplitRoutes() *SplitRoutes
 }
 
-// Flush passes the routes, if there are any, to split. split is nil where there are no partitions.
-func (s *SplitRoutes) Flush(ctx context.Context, split Splitter) error {
+// Flush passes the routes, if there are any, to split. split is nil where there are no partitions. No rollback
+// undoes a split, so the operations that txn has speculated must succeed first.
+func (s *SplitRoutes) Flush(ctx context.Context, txn kv.Txn, split Splitter) error {
 	routes := s.routes
 	if s.routes = nil; routes == nil || split == nil {
 		return nil
+	}
+	if err := txn.Confirm(ctx); err != nil {
+		return err
 	}
 	return split(ctx, routes)
 }
