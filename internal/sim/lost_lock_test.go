@@ -40,6 +40,30 @@ func TestCommitWithoutWritesFailsAfterLosingLock(t *testing.T) {
 	}
 }
 
+func TestSingleRequestFailsAfterLosingLock(t *testing.T) {
+	for name, test := range map[string]struct {
+		options kv.ReadOptions
+		finish  func(*scriptedTxn) error
+	}{
+		"commit with a row lock":          {kv.ReadOptions{Mode: kv.Exclusive}, (*scriptedTxn).commit},
+		"commit with an advisory lock":    {kv.ReadOptions{Mode: kv.Exclusive, IsPinned: true}, (*scriptedTxn).commit},
+		"statement with an advisory lock": {kv.ReadOptions{Mode: kv.Shared, IsPinned: true}, (*scriptedTxn).confirm},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, s *scenario) {
+				holder := s.begin(s.nodes[1])
+				_, err := holder.Get(s.ctx, getAccountKey(0), test.options)
+				require.NoError(t, err)
+				s.runAtOwner(0, func(txn kv.Txn) error { return putAmount(s.ctx, txn, encodeKey(ledgerIndex, 0), 0) })
+				holder.read(0, kv.Snapshot) // its reply is confirmed already
+				s.nodes[0].Process.Kill(false)
+				s.write(0, 1)
+				requireRetryable(t, kv.Move, test.finish(holder))
+			})
+		})
+	}
+}
+
 func TestMoveKeepsTransactionLevelAdvisoryLock(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		tryLock := func(client *sqlClient) string {

@@ -1,6 +1,9 @@
 package txn
 
 import (
+	"slices"
+	"time"
+
 	"spate/internal/engine/lsm"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
@@ -8,6 +11,9 @@ import (
 	"spate/internal/txn/escrow"
 	"spate/internal/txn/locktable"
 )
+
+// maxOvertakingDuration is how long other deltas may overtake one that cannot be decided.
+const maxOvertakingDuration = 100 * time.Millisecond
 
 // addDelta decides a conditional change by escrow, or waits until a pending transaction has ended.
 func (p *participant) addDelta(op *request, result *Result) blocker {
@@ -65,6 +71,19 @@ func (p *participant) addDelta(op *request, result *Result) blocker {
 	write.Value = p.encodeDeltas(op.deltas, lock.GetWrite())
 	p.pushWrite(lock, write)
 	return result.finishAdd(kv.Applied)
+}
+
+// limitOvertaking makes later deltas queue behind that of p once it has been undecided for waitDuration, because each adds a
+// reservation that can keep it undecided. They continue while an older holder is idle, which would otherwise block them all.
+// Older transactions are finite in number, so p does not starve.
+func (p *participant) limitOvertaking(waitDuration time.Duration) {
+	isOlderAndIdle := func(other *participant) bool {
+		other.excludeLatchOnlySteps()
+		return other.owner.Priority < p.owner.Priority && other.isIdle()
+	}
+	if waitDuration >= maxOvertakingDuration && !p.blocker.entry.IsBlocked(&p.owner, p.blocker.request) {
+		p.engine.locks.SetOvertakingRefused(&p.owner, !slices.ContainsFunc(p.listBlockers(), isOlderAndIdle))
+	}
 }
 
 // encodeDeltas returns the sum of deltas and previous, which may be nil.

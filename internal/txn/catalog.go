@@ -16,10 +16,13 @@ import (
 // its coordinator's copy; a schema change has every live node as a participant and writes all copies. So
 // schema changes serialize with other transactions by the ordinary rules.
 //
-// An entry is an object ID, a dropped index, or the lock that orders schema changes and joining nodes.
+// An entry is an object ID, a dropped index, or one of two locks.
 const (
 	droppedIndexBase = 1 << 32
-	lockEntryID      = 1 << 33
+	// lockEntryID orders schema changes. Each holds it from its first change.
+	lockEntryID = 1 << 33
+	// joinLockEntryID orders schema changes and joining nodes. A schema change holds it only while it commits.
+	joinLockEntryID = lockEntryID + 1
 )
 
 var errCatalogNotLocked = errors.New("a catalog change requires LockCatalog")
@@ -338,10 +341,13 @@ func (t *Txn) writeCatalogEntry(ctx context.Context, entry uint64, data []byte) 
 }
 
 // announceCatalogChanges makes every node a participant if the transaction changed the catalog. The list
-// is read while the catalog lock is held, so a node that registers later loads the result instead.
+// is read while joinLockEntryID is locked, so a node that registers later loads the result instead.
 func (t *Txn) announceCatalogChanges(ctx context.Context) error {
 	if len(t.catalog.changes) == 0 {
 		return nil
+	}
+	if _, err := t.Get(ctx, encodeCatalogKey(joinLockEntryID), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
+		return err
 	}
 	return t.runOnAllNodes(ctx, &Operation{Kind: Operation_CHANGE_CATALOG, CatalogChanges: t.catalog.changes})
 }
@@ -353,7 +359,7 @@ func (e *Engine) LoadCatalog(ctx context.Context) error {
 		return err
 	}
 	defer t.Rollback()
-	if _, err := t.Get(ctx, encodeCatalogKey(lockEntryID), kv.ReadOptions{Mode: kv.Shared}); err != nil {
+	if _, err := t.Get(ctx, encodeCatalogKey(joinLockEntryID), kv.ReadOptions{Mode: kv.Shared}); err != nil {
 		return err
 	}
 	var entries []kv.Entry

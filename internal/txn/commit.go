@@ -28,15 +28,15 @@ func (t *Txn) confirmResults(ctx context.Context, isLast bool) error {
 		return err
 	}
 	isProvisional := t.options.ReadsProvisionally && !isLast
-	provesLocks := t.mayHaveLostLocks || isLast && t.hasConfirmed && !t.isRollbackOnly
 	if !isProvisional {
 		// Without its locks a read can conflict again, which a transaction with LockReads must not risk.
-		if err := t.resolveDependencies(ctx, isLast && !provesLocks && !t.options.LockReads); err != nil {
+		keepsLocks := t.options.LockReads || t.mayHaveLostLocks || (t.hasConfirmed || t.hasPinnedLocks) && !t.isRollbackOnly
+		if err := t.resolveDependencies(ctx, isLast && !keepsLocks); err != nil {
 			return err
 		}
 	}
 	op := t.newRequest(Operation_CONFIRM)
-	op.ProvesLocks = provesLocks
+	op.ProvesLocks = t.mayHaveLostLocks || (isLast || t.hasPinnedLocks) && !t.isRollbackOnly
 	op.ReleasesLocks = isLast
 	op.IsProvisional = isProvisional
 	t.hasConfirmed = true

@@ -2,17 +2,53 @@ package txn
 
 import (
 	"cmp"
+	"time"
 
 	"spate/internal/engine/vote"
 	"spate/internal/rpc"
 )
 
-// maxProbeHops ends a probe that circles in a cycle which does not contain its initiator.
-const maxProbeHops = 32
+// probeHistoryLifetime is the least time for which a node remembers that it has forwarded a probe.
+const probeHistoryLifetime = 5 * time.Second
 
 // Deadlocks are found by edge chasing. A waiter follows waits-for edges through older transactions only,
 // across nodes where needed. If it reaches itself it is the youngest of a cycle, and aborts. So exactly one
-// transaction of a cycle aborts, and none aborts merely for holding a lock that an older one wants.
+// transaction of a cycle aborts, and none aborts merely for holding a lock that an older one wants. A node forwards
+// a probe over each edge once, so its messages are bounded by the edges, not by the paths.
+
+// probeEdge is a Probe message without its number, and its destination.
+type probeEdge struct {
+	initiator, target   vote.TransactionID
+	origin, destination uint64
+}
+
+// probeHistory holds the number of the latest probe that this node has sent over each edge. The central mutex guards it.
+type probeHistory struct {
+	current, previous map[probeEdge]uint64
+	rotatedAt         time.Time
+	// startedCount is the Probe.Number of the latest probe that this node has started.
+	startedCount uint64
+}
+
+// addProbe returns false if the probe with number, or a later one, has been sent over edge.
+func (h *probeHistory) addProbe(edge probeEdge, number uint64) bool {
+	if max(h.current[edge], h.previous[edge]) >= number {
+		return false
+	}
+	if h.current == nil {
+		h.current = map[probeEdge]uint64{}
+	}
+	h.current[edge] = number
+	return true
+}
+
+func (h *probeHistory) dropExpiredEdges() {
+	if time.Since(h.rotatedAt) >= probeHistoryLifetime {
+		h.previous = h.current
+		h.current = nil
+		h.rotatedAt = time.Now()
+	}
+}
 
 func (p *participant) startProbe() {
 	mayHaveDeclaredWaiters := p.txn == nil || p.isChild || p.engine.declarationCount.Load() > 0
@@ -20,9 +56,10 @@ func (p *participant) startProbe() {
 		return // only younger transactions can wait for p
 	}
 	p.engine.mu.latchAllShards() // the probe inspects other participants
+	p.engine.probes.startedCount++
 	probe := &Probe{
 		InitiatorCoordinator: p.id.Coordinator, InitiatorStart: p.id.Start, InitiatorPriority: p.owner.Priority,
-		Origin: p.engine.Node, WaitNumber: p.waitNumber,
+		Origin: p.engine.Node, WaitNumber: p.waitNumber, Number: p.engine.probes.startedCount,
 	}
 	if p.followWaits(probe, map[*participant]bool{}) {
 		p.abortDeadlock(probe)
@@ -72,18 +109,28 @@ func (p *participant) followWaits(probe *Probe, visited map[*participant]bool) b
 			p.engine.forwardProbe(probe, next.id, next.id.Coordinator)
 		default:
 			visited[next] = true
-			p.engine.forwardProbe(probe, next.id, next.txn.calledNode.Load())
+			next.txn.forwardProbeToCalledNodes(probe)
 		}
 	}
 	return false
 }
 
+func (t *Txn) forwardProbeToCalledNodes(probe *Probe) {
+	for _, r := range t.remotes {
+		if r.isCalled.Load() {
+			t.engine.forwardProbe(probe, t.local.id, r.node)
+		}
+	}
+}
+
 func (e *Engine) forwardProbe(probe *Probe, target vote.TransactionID, node uint64) {
-	if node != 0 && probe.HopCount < maxProbeHops {
+	initiator := vote.TransactionID{Coordinator: probe.InitiatorCoordinator, Start: probe.InitiatorStart}
+	isNew := e.probes.addProbe(probeEdge{initiator, target, probe.Origin, node}, probe.Number)
+	if isNew {
 		forwarded := probe.CloneVT()
 		forwarded.Coordinator = target.Coordinator
 		forwarded.Start = target.Start
-		forwarded.HopCount = probe.HopCount + 1
+		e.Statistics.ProbeMessages.Add(1)
 		e.sendMessage(node, methodProbe, forwarded)
 	}
 }
@@ -108,7 +155,7 @@ func (e *Engine) handleProbe(_ rpc.Request, probe *Probe) {
 	case p.id == initiator:
 		e.forwardProbe(probe, initiator, probe.Origin)
 	case !p.isRunning && p.txn != nil:
-		e.forwardProbe(probe, p.id, p.txn.calledNode.Load())
+		p.txn.forwardProbeToCalledNodes(probe)
 	case !p.followWaits(probe, map[*participant]bool{}):
 	case probe.Origin != e.Node:
 		e.forwardProbe(probe, initiator, probe.Origin)

@@ -214,6 +214,7 @@ func (p *participant) releaseDependents() {
 
 func (p *participant) waitForDependencies(op *request, result *Result) blocker {
 	if op.ReleasesLocks {
+		p.startLockProof()
 		p.replaceLocksByReads()
 	}
 	for index := len(p.dependencies) - 1; index >= 0; index-- {

@@ -66,6 +66,8 @@ type Statistics struct {
 	LockTakeovers, CascadingAborts, CopyReads, CopyRevocations, PredictedReads              atomic.Uint64
 	// WaitPolls counts the timers that have woken a waiting transaction.
 	WaitPolls atomic.Uint64
+	// ProbeMessages counts the messages that deadlock detection has sent.
+	ProbeMessages atomic.Uint64
 }
 
 // Engine is the transaction layer of one compute node. It implements kv.DB.
@@ -120,6 +122,7 @@ type Engine struct {
 
 	priorityWrites []priorityWrite
 	retention      retentionState
+	probes         probeHistory
 
 	centralActive activeList
 	// distributed holds the participants that other nodes know.

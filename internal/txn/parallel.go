@@ -20,17 +20,13 @@ type nodeCall struct {
 	err error
 }
 
-// callAll runs operations, each on another node, at the same time. Only a single one may wait for an open transaction. An
-// unreachable node that is not a participant yet answers NOT_OWNER.
+// callAll runs operations, each on another node, at the same time. An unreachable node that is not a participant yet
+// answers NOT_OWNER.
 func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 	if t.isFinished {
 		return errFinished
 	} else if err := cmp.Or(t.failure, t.conflict); err != nil {
 		return err
-	}
-	if len(calls) == 1 && calls[0].node != t.engine.Node {
-		t.calledNode.Store(calls[0].node)
-		defer t.calledNode.Store(0)
 	}
 	remotes, done, pendingCount := make([]*remote, len(calls)), make(chan struct{}, len(calls)), 0
 	sentAt := time.Now()

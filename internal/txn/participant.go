@@ -373,13 +373,20 @@ func (p *participant) confirmResults(op *request, result *Result) blocker {
 	if next := p.confirmCatalog(result); !next.isZero() {
 		return next
 	}
-	if op.ProvesLocks && p.hasLocks() {
-		p.proofStart = p.engine.Log.StartRead()
+	if op.ProvesLocks {
+		p.startLockProof()
 	}
 	if op.ReleasesLocks {
 		p.release(nil)
 	}
 	return blocker{}
+}
+
+// startLockProof makes getBarrier prove that the node is unfenced, so that no successor can have granted a lock that p holds.
+func (p *participant) startLockProof() {
+	if p.hasLocks() {
+		p.proofStart = p.engine.Log.StartRead()
+	}
 }
 
 // failOnKey is fail for a conflict on columns of key.

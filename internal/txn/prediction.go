@@ -57,7 +57,8 @@ func (t *Txn) predictRead(ctx context.Context, node uint64, op *request, result 
 		return false, nil
 	}
 	key := op.getNextKey(result)
-	if t.lockedRows.writtenIndexes.Contains(keys.GetIndex(key)) {
+	// A lock in a system index guards more than its row, so an equal result would not verify it.
+	if index := keys.GetIndex(key); index < keys.FirstUserID || t.lockedRows.writtenIndexes.Contains(index) {
 		return false, nil
 	}
 	cached, predicted := t.lookUpPrediction(key, op)

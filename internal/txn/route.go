@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"spate/internal/admission"
@@ -32,6 +33,8 @@ type remote struct {
 	runTime time.Duration
 	// isContacted is set once a request has been sent, which creates the participant.
 	isContacted bool
+	// isCalled is set from a request until recordReply. Deadlock probes follow it.
+	isCalled atomic.Bool
 	// hasServed is set once an operation there has had an effect.
 	hasServed    bool
 	hasReads     bool
@@ -146,10 +149,8 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 	}
 	op.encode()
 	r.markContacted(op)
-	t.calledNode.Store(node)
 	sentAt := time.Now()
 	err := r.conn.Call(ctx, methodOperate, op.Operation, result.asReplyTo(op))
-	t.calledNode.Store(0)
 	if err != nil {
 		r.needsConfirm = r.needsConfirm || op.Preceding != nil
 		if err := t.handleLostCall(ctx, r, sentAt); err != nil {
@@ -182,6 +183,7 @@ func (r *Result) restoreAbsentRows() {
 
 func (t *Txn) recordReply(r *remote, isAccess bool, result *Result) {
 	t.engine.Clock.Observe(result.Timestamp)
+	r.isCalled.Store(false)
 	r.hasServed = r.hasServed || isAccess
 	r.hasLocks = result.HasLocks
 	r.hasReads = result.HasReads

@@ -175,10 +175,8 @@ func (t *Txn) flushBufferedOperations(ctx context.Context) error {
 			calls = append(calls, call)
 		}
 	}
-	defer t.calledNode.Store(0)
 	advanceTo := t.snapshot
 	for _, call := range calls {
-		t.calledNode.Store(call.remote.node)
 		var err error
 		select {
 		case err = <-call.done:

@@ -27,8 +27,6 @@ type Txn struct {
 	local   participant
 	// remotes changes under the central mutex.
 	remotes []*remote
-	// calledNode is the remote node that is running an operation, or 0. Deadlock probes follow it.
-	calledNode atomic.Uint64
 
 	snapshot hlc.Timestamp
 	// requiredSnapshot is what the snapshot must reach before a result is confirmed.
@@ -47,6 +45,8 @@ type Txn struct {
 	isFinished  bool
 	// hasLocks and isContended are set once a participant has reported them.
 	hasLocks, isContended bool
+	// hasPinnedLocks is set once a read has had kv.ReadOptions.IsPinned.
+	hasPinnedLocks bool
 	// hasUpdateLock is set once a Snapshot read has asked for an update lock.
 	hasUpdateLock      bool
 	allowsLearnedLocks bool
@@ -196,6 +196,7 @@ func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span 
 	op.Columns = options.Columns
 	op.Before = uint32(options.Before)
 	op.IsPinned = options.IsPinned
+	t.hasPinnedLocks = t.hasPinnedLocks || options.IsPinned
 	op.Site = uint32(options.Site)
 	op.conditions = conditions
 	op.ImplicitLock = t.chooseImplicitLock(options, span)

@@ -1307,9 +1307,10 @@ type Probe struct {
 	Origin     uint64 `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`
 	WaitNumber uint64 `protobuf:"varint,5,opt,name=wait_number,json=waitNumber,proto3" json:"wait_number,omitempty"`
 	// The transaction whose wait is to be followed; the initiator itself once the cycle has closed.
-	Coordinator   uint64 `protobuf:"varint,6,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
-	Start         uint64 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`
-	HopCount      uint32 `protobuf:"varint,8,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
+	Coordinator uint64 `protobuf:"varint,6,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Start       uint64 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`
+	// Ascends with each probe that origin starts.
+	Number        uint64 `protobuf:"varint,8,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,9 +1394,9 @@ func (x *Probe) GetStart() uint64 {
 	return 0
 }
 
-func (x *Probe) GetHopCount() uint32 {
+func (x *Probe) GetNumber() uint64 {
 	if x != nil {
-		return x.HopCount
+		return x.Number
 	}
 	return 0
 }
@@ -1945,7 +1946,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\aOutcome\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12)\n" +
-	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"\xa2\x02\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"\x9d\x02\n" +
 	"\x05Probe\x123\n" +
 	"\x15initiator_coordinator\x18\x01 \x01(\x04R\x14initiatorCoordinator\x12'\n" +
 	"\x0finitiator_start\x18\x02 \x01(\x04R\x0einitiatorStart\x12-\n" +
@@ -1954,8 +1955,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\vwait_number\x18\x05 \x01(\x04R\n" +
 	"waitNumber\x12 \n" +
 	"\vcoordinator\x18\x06 \x01(\x04R\vcoordinator\x12\x14\n" +
-	"\x05start\x18\a \x01(\x04R\x05start\x12\x1b\n" +
-	"\thop_count\x18\b \x01(\rR\bhopCount\"\x1e\n" +
+	"\x05start\x18\a \x01(\x04R\x05start\x12\x16\n" +
+	"\x06number\x18\b \x01(\x04R\x06number\"\x1e\n" +
 	"\bPrefetch\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"O\n" +
 	"\fClockReading\x12\x1c\n" +

@@ -130,6 +130,7 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 			p.countIdleTime()
 		}
 		e.markInDoubt()
+		e.probes.dropExpiredEdges()
 		e.retainFixedSnapshots(view)
 		e.state.PruneReleases(view)
 		// A participant that is paused or cut off is not always sealed in time, or at all (I12).

@@ -16,7 +16,9 @@ const (
 	// A waiter looks for a deadlock after firstProbeDelay, then at doubling intervals up to maxProbeDelay.
 	firstProbeDelay = 4 * time.Millisecond
 	maxProbeDelay   = 64 * time.Millisecond
-	// queuedProbeDelay replaces them for a transaction that has nothing locked, and awaits an outcome or is not first in its queue.
+	// maxProbeInterval bounds the delay that isProbeDue adds.
+	maxProbeInterval = time.Second
+	// queuedProbeDelay replaces the first two for a transaction that has nothing locked, and awaits an outcome or is not first in its queue.
 	// Shorter timers would take most of the CPU time of a node with thousands of waiters for one row.
 	// The wait must still be reported before the requests that are queued behind it expire.
 	queuedProbeDelay = admission.MaxDelay / 2
@@ -48,10 +50,10 @@ func (b blocker) isZero() bool { return b == blocker{} }
 
 // waitState belongs to one operation.
 type waitState struct {
-	timer            *time.Timer
-	probeDelay       time.Duration
-	startedAt        time.Time
-	missingFileCount int
+	timer               *time.Timer
+	probeDelay          time.Duration
+	startedAt, probedAt time.Time
+	missingFileCount    int
 }
 
 // Wake implements locktable.Transaction.
@@ -141,6 +143,9 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		op.ImplicitLock = Operation_NO_LOCK
 		return nil
 	}
+	if next.request.Mode == locktable.Escrow {
+		p.limitOvertaking(time.Since(wait.startedAt))
+	}
 	if p.wake == nil {
 		p.wake = make(chan struct{}, 1)
 	}
@@ -181,9 +186,17 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		if op.LockTimeoutNanos == 0 && op.ImplicitLock == Operation_NO_LOCK && p.isQueuedWithoutLocks() {
 			wait.probeDelay = max(queuedProbeDelay, e.Scheduler.GetLockPollInterval())
 		}
-		p.startProbe()
+		if wait.isProbeDue() {
+			wait.probedAt = time.Now()
+			p.startProbe()
+		}
 	}
 	return nil
+}
+
+// isProbeDue spaces out the probes of a long wait, which behind an idle transaction would otherwise keep every node busy.
+func (w *waitState) isProbeDue() bool {
+	return time.Since(w.probedAt) >= min(time.Since(w.startedAt)/4, maxProbeInterval)
 }
 
 // waitForStorage fetches or spills. Storage requests are retried until their context ends, so it ends with the engine.

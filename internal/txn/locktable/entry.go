@@ -163,7 +163,7 @@ func (e *Entry) IsBlocked(owner *Owner, request Request) (isBlocked bool) {
 }
 
 // isBehindWaiter reports whether granting request could starve the first waiter. Requests of the waiter's own kind may
-// overtake it, because what admits them also wakes it.
+// overtake it, because what admits them also wakes it, unless it has used Table.SetOvertakingRefused.
 func (e *Entry) isBehindWaiter(owner *Owner, request Request) bool {
 	if len(e.waiters) == 0 || request.isForExistence() || owner.FindLock(e) != nil {
 		return false
@@ -175,7 +175,7 @@ func (e *Entry) isBehindWaiter(owner *Owner, request Request) bool {
 			return false
 		case request.Mode == Exclusive:
 			return ahead.Mode != Exclusive || ahead.RankLimit == 0 && request.RankLimit != 0
-		case ahead.Mode == Exclusive, ahead.Mode != request.Mode && ahead.Columns&request.Columns != 0:
+		case ahead.Mode == Exclusive, (ahead.Mode != request.Mode || waiter.refusesOvertaking) && ahead.Columns&request.Columns != 0:
 			return true
 		}
 	}
@@ -228,6 +228,7 @@ func (t *Table) Enqueue(owner *Owner, entry *Entry, request Request) {
 	t.latchShards(previous.GetShardSet() | entry.GetShardSet())
 	owner.waitingAt = entry
 	owner.request = request
+	owner.refusesOvertaking = false
 	if previous != nil {
 		if index := slices.Index(previous.waiters, owner); index == 0 {
 			previous.waiters[0] = nil
@@ -243,6 +244,19 @@ func (t *Table) Enqueue(owner *Owner, entry *Entry, request Request) {
 	}
 	if previous != nil {
 		previous.wakeOrDelete()
+	}
+}
+
+// SetOvertakingRefused says whether later requests for the same mode and columns must wait behind owner, which is in
+// the queue of an entry.
+func (t *Table) SetOvertakingRefused(owner *Owner, isRefused bool) {
+	if owner.refusesOvertaking == isRefused {
+		return
+	}
+	t.latchShards(owner.waitingAt.shardSet)
+	owner.refusesOvertaking = isRefused
+	if !isRefused {
+		owner.waitingAt.wakeOrDelete()
 	}
 }
 

@@ -63,8 +63,9 @@ type Owner struct {
 	locks       []*Lock
 	rangeLocks  []*rangeLock
 	// waitingAt is the entry in whose queue request is, or nil.
-	waitingAt *Entry
-	request   Request
+	waitingAt         *Entry
+	request           Request
+	refusesOvertaking bool
 	// rangeRequest is the owner's element of a queue of range requests, or nil.
 	rangeRequest *queuedRange
 }

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/kv"
+)
+
+const joinedObject kv.ObjectID = 20000
+
+func (s *scenario) beginSchemaChange() *scriptedTxn {
+	change := s.begin(s.nodes[0])
+	require.NoError(s.t, change.LockCatalog(s.ctx))
+	require.NoError(s.t, change.WriteCatalog(s.ctx, joinedObject, []byte("changed")))
+	return change
+}
+
+func (s *scenario) requireChangeOnNodes(nodeCount int) {
+	WaitUntil(s.t, "every node is ready", func() bool { return len(s.ListNodes()) == nodeCount })
+	for _, node := range s.ListNodes() {
+		require.Equal(s.t, "changed", string(s.begin(node).GetCatalog().Objects[joinedObject]))
+	}
+}
+
+func TestNodeJoinsDuringOpenSchemaChange(t *testing.T) {
+	options := getScenarioOptions()
+	options.IsPlacementManual = true
+	runScenarioWithOptions(t, options, func(t *testing.T, s *scenario) {
+		change := s.beginSchemaChange()
+		require.NoError(t, s.Admin.Scale(s.ctx, 4))
+		WaitUntil(t, "the new node is ready", func() bool { return len(s.ListNodes()) == 4 })
+		joined := s.ListNodes()[3]
+		require.NotContains(t, s.begin(joined).GetCatalog().Objects, joinedObject)
+		s.move(encodeRoute(1), joined)
+		s.write(1, 1)
+		require.NoError(t, change.commit())
+		s.requireChangeOnNodes(4)
+	})
+}
+
+func TestNodeThatJoinsDuringCommitOfSchemaChangeLoadsIt(t *testing.T) {
+	options := getScenarioOptions()
+	options.IsPlacementManual = true
+	runScenarioWithOptions(t, options, func(t *testing.T, s *scenario) {
+		// The range lock stops the commit after it has listed the nodes.
+		change, reader := s.beginSchemaChange().put(0, 1), s.begin(s.nodes[0])
+		_, err := scanAll(s.ctx, reader, kv.ScanRequest{Span: getIndexSpan(accountIndex), ReadOptions: kv.ReadOptions{Mode: kv.Shared}})
+		require.NoError(t, err)
+		commit := startCall(change.commit)
+		commit.requireBlocked(t)
+		require.NoError(t, s.Admin.Scale(s.ctx, 4))
+		WaitUntil(t, "the new node has registered", func() bool { return len(s.ListAllNodes()) == 4 })
+		time.Sleep(time.Second)
+		reader.Rollback()
+		require.NoError(t, commit.wait(t))
+		s.requireChangeOnNodes(4)
+	})
+}
