@@ -165,7 +165,7 @@ func (c *cache) setCapacity(capacity int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.capacity = capacity
-	c.evictDownTo(capacity)
+	c.evictDownTo(capacity, true)
 }
 
 func (c *cache) setLiveFiles(files map[FileID]bool) {
@@ -199,8 +199,7 @@ func (c *cache) find(address blockAddress, cachedPointer *atomic.Pointer[block])
 func (c *cache) insert(b *block) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if b.getMemoryBytes() <= c.capacity && c.getLocked(b.address) == nil {
-		c.addLocked(b)
+	if b.getMemoryBytes() <= c.capacity && c.getLocked(b.address) == nil && c.addLocked(b) {
 		c.indexes[b.address] = b.entry
 		if b.kind == typeFilter {
 			c.filterCount.Add(1)
@@ -214,15 +213,17 @@ func (c *cache) insertUnpacked(data dataBlock, cachedPointer *atomic.Pointer[blo
 	b := &block{payload: data, kind: typeData, cachedPointer: cachedPointer}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if b.getMemoryBytes() <= c.capacity && cachedPointer.Load() == nil {
-		c.addLocked(b)
+	if b.getMemoryBytes() <= c.capacity && cachedPointer.Load() == nil && c.addLocked(b) {
 		cachedPointer.Store(b)
 	}
 }
 
-func (c *cache) addLocked(b *block) {
+// addLocked returns false for a page or an unpacked block that does not fit beside the metadata in use.
+func (c *cache) addLocked(b *block) bool {
 	size := b.getMemoryBytes()
-	c.evictDownTo(c.capacity - size)
+	if !c.evictDownTo(c.capacity-size, b.getClass() == classMetadata) {
+		return false
+	}
 	b.entry = int32(len(c.entries))
 	if last := len(c.freeIndexes) - 1; last >= 0 {
 		b.entry, c.freeIndexes = c.freeIndexes[last], c.freeIndexes[:last]
@@ -232,16 +233,22 @@ func (c *cache) addLocked(b *block) {
 	c.entries[b.entry] = cacheEntry{block: b, generation: c.generation}
 	c.classBytes[b.getClass()] += size
 	c.link(b)
+	return true
 }
 
 // getCandidate returns the block at the eviction hand of class, or nil. It requires c.mutex, as do the methods below.
 func (c *cache) getCandidate(class blockClass) *block { return c.entries[c.entries[class].next].block }
 
-func (c *cache) evictDownTo(byteCount int64) {
+// evictDownTo reports whether at most byteCount bytes remain.
+func (c *cache) evictDownTo(byteCount int64, mayEvictUsedMetadata bool) bool {
 	// Concurrent readers raise uses, so the number of second chances is bounded.
 	for chances := (maxUses + 1) * len(c.entries); c.getUsedBytesLocked() > byteCount; chances-- {
 		class := c.chooseVictimClass()
 		candidate := c.getCandidate(class)
+		if class == classMetadata && !mayEvictUsedMetadata && candidate.uses.Load() > 0 && !c.hasExcessUsedMetadata() {
+			c.sweepMetadata()
+			return false
+		}
 		if uses := candidate.uses.Load(); chances > 0 && uses > 0 {
 			candidate.uses.Store(uses - 1)
 			c.unlink(candidate)
@@ -253,12 +260,13 @@ func (c *cache) evictDownTo(byteCount int64) {
 			c.sweepMetadata()
 		}
 	}
+	return true
 }
 
 func (c *cache) chooseVictimClass() blockClass {
 	stored, unpacked, metadata := c.classBytes[classStored], c.classBytes[classUnpacked], c.classBytes[classMetadata]
 	switch {
-	case metadata > c.capacity*usedMetadataPercent/100 || stored+unpacked == 0,
+	case c.hasExcessUsedMetadata() || stored+unpacked == 0,
 		c.hasExcessMetadata() && c.getCandidate(classMetadata).uses.Load() == 0:
 		return classMetadata
 	case unpacked > (c.capacity-metadata)*unpackedPercent/100 || stored == 0:
@@ -269,6 +277,10 @@ func (c *cache) chooseVictimClass() blockClass {
 
 func (c *cache) hasExcessMetadata() bool {
 	return c.classBytes[classMetadata] > c.capacity*metadataPercent/100
+}
+
+func (c *cache) hasExcessUsedMetadata() bool {
+	return c.classBytes[classMetadata] > c.capacity*usedMetadataPercent/100
 }
 
 // sweepMetadata moves the eviction hand past one tail or filter, and removes it if no partition of the node uses its file any more.

@@ -289,3 +289,25 @@ func TestNoRegionIsReadWhileManyBytesAreInFlight(t *testing.T) {
 		})
 	}
 }
+
+// Fetch loads a filter and a page in parallel, so either may reach the cache first.
+func TestPageDoesNotEvictMetadataInUse(t *testing.T) {
+	for _, isFilterFirst := range []bool{true, false} {
+		c := newCache(60_000)
+		insertBlock := func(offset uint32, kind blockType, length uint32) *block {
+			b := newBlock(blockAddress{offset: offset, length: length}, kind, make([]byte, length))
+			c.insert(b)
+			b.recordUse()
+			return b
+		}
+		if !isFilterFirst {
+			insertBlock(1, typeData, 16_000)
+		}
+		filter := insertBlock(2, typeFilter, 48_000)
+		if isFilterFirst {
+			insertBlock(1, typeData, 16_000)
+		}
+		require.NotNil(t, c.find(filter.address, nil), "isFilterFirst=%v", isFilterFirst)
+		require.LessOrEqual(t, c.getUsedBytes(), int64(60_000))
+	}
+}
