@@ -24,3 +24,5 @@ Compute nodes that a provisioner starts skip the nonce, which saves three storag
 A copy with the same name, taken from a running cluster, is not detected if the original's controller is unreachable when a process starts and
 returns in the same term. `--adopt` cannot see a running cluster that has other credentials; its controllers stop updating the state at their
 next read.
+
+The nonce was later replaced by a check of each connection: [bug-k4-copy-reaches-original-cluster.md](bug-k4-copy-reaches-original-cluster.md).

@@ -15,7 +15,6 @@ import (
 	"spate/internal/compute"
 	"spate/internal/objstore"
 	"spate/internal/ops/admin"
-	"spate/internal/ops/datadir"
 	"spate/internal/sql/types"
 )
 
@@ -93,9 +92,6 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 	ctx, cancel := context.WithCancel(lifetime)
 	defer cancel()
 	stopAtOnce := context.AfterFunc(signalled, cancel)
-	if config.Instance != "" {
-		flags.joinMode = datadir.JoinAsInstance
-	}
 	if config.Store, config.Network, err = flags.connect(ctx); err != nil {
 		return err
 	}

@@ -123,7 +123,7 @@ func (f *witnessFlags) configure(config *controller.Config) (err error) {
 }
 
 func newControllerCommand() *cobra.Command {
-	node := nodeFlags{joinMode: datadir.JoinAsController}
+	var node nodeFlags
 	var scaling scalingFlags
 	var provisioner string
 	var isBalancing bool
@@ -143,6 +143,7 @@ func newControllerCommand() *cobra.Command {
 				config.Policy.IsPlacementManual = !isBalancing
 				// A start that takes longer than assumed would get a substitute.
 				config.Policy.NodeStartTime = max(controller.DefaultNodeStartTime, scaling.startDelay)
+				node.joinOptions = datadir.JoinOptions{IsController: true, AgentAddresses: agents}
 				if config.Store, config.Network, err = node.connect(ctx); err != nil {
 					return err
 				}

@@ -46,7 +46,7 @@ func (f *storeFlags) resolve(directory datadir.Directory) (datadir.Store, error)
 
 // nodeFlags holds what every role takes.
 type nodeFlags struct {
-	joinMode datadir.JoinMode
+	joinOptions datadir.JoinOptions
 
 	directory         datadir.Directory
 	store             storeFlags
@@ -119,7 +119,7 @@ func (f *nodeFlags) connect(ctx context.Context) (*objstore.Reliable, rpc.Networ
 	}
 	reliable := objstore.NewReliable(store)
 	f.monitor.WatchStore(reliable)
-	network, err := f.directory.JoinCluster(ctx, reliable, location.URL, f.joinMode)
+	network, err := f.directory.JoinCluster(ctx, reliable, location.URL, f.joinOptions)
 	return reliable, network, err
 }
 

@@ -120,7 +120,7 @@ func (x StorageHealth_Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StorageHealth_Condition.Descriptor instead.
 func (StorageHealth_Condition) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type Empty struct {
@@ -1708,51 +1708,6 @@ func (x *LookupResponse) GetOutcomes() []*LookupResponse_Outcome {
 	return nil
 }
 
-// A starting process to the controller: create an object with this name in the controller's store.
-type NonceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NonceRequest) Reset() {
-	*x = NonceRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NonceRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NonceRequest) ProtoMessage() {}
-
-func (x *NonceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NonceRequest.ProtoReflect.Descriptor instead.
-func (*NonceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *NonceRequest) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
 // Client to controller. The reply comes when a later version is durable, or after WatchInterval.
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1763,7 +1718,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1730,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1743,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchRequest) GetVersion() uint64 {
@@ -1810,7 +1765,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1777,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1790,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchResponse) GetDeltas() []*Delta {
@@ -1868,7 +1823,7 @@ type ProxyHeartbeat struct {
 
 func (x *ProxyHeartbeat) Reset() {
 	*x = ProxyHeartbeat{}
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1835,7 @@ func (x *ProxyHeartbeat) String() string {
 func (*ProxyHeartbeat) ProtoMessage() {}
 
 func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1848,7 @@ func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyHeartbeat.ProtoReflect.Descriptor instead.
 func (*ProxyHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProxyHeartbeat) GetAddress() string {
@@ -1943,7 +1898,7 @@ type StorageHealth struct {
 
 func (x *StorageHealth) Reset() {
 	*x = StorageHealth{}
-	mi := &file_internal_cluster_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +1910,7 @@ func (x *StorageHealth) String() string {
 func (*StorageHealth) ProtoMessage() {}
 
 func (x *StorageHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +1923,7 @@ func (x *StorageHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageHealth.ProtoReflect.Descriptor instead.
 func (*StorageHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StorageHealth) GetCondition() StorageHealth_Condition {
@@ -1997,7 +1952,7 @@ type DemandHistory_Observation struct {
 
 func (x *DemandHistory_Observation) Reset() {
 	*x = DemandHistory_Observation{}
-	mi := &file_internal_cluster_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +1964,7 @@ func (x *DemandHistory_Observation) String() string {
 func (*DemandHistory_Observation) ProtoMessage() {}
 
 func (x *DemandHistory_Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2019,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2031,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,9 +2200,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x06Status\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\x11\n" +
 	"\rNOT_COMMITTED\x10\x01\x12\r\n" +
-	"\tCOMMITTED\x10\x02\"$\n" +
-	"\fNonceRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"(\n" +
+	"\tCOMMITTED\x10\x02\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"Z\n" +
 	"\rWatchResponse\x12,\n" +
@@ -2282,7 +2235,7 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),        // 0: spate.cluster.LookupResponse.Status
 	(StorageHealth_Condition)(0),      // 1: spate.cluster.StorageHealth.Condition
@@ -2310,36 +2263,35 @@ var file_internal_cluster_control_proto_goTypes = []any{
 	(*Boundaries)(nil),                // 23: spate.cluster.Boundaries
 	(*LookupRequest)(nil),             // 24: spate.cluster.LookupRequest
 	(*LookupResponse)(nil),            // 25: spate.cluster.LookupResponse
-	(*NonceRequest)(nil),              // 26: spate.cluster.NonceRequest
-	(*WatchRequest)(nil),              // 27: spate.cluster.WatchRequest
-	(*WatchResponse)(nil),             // 28: spate.cluster.WatchResponse
-	(*ProxyHeartbeat)(nil),            // 29: spate.cluster.ProxyHeartbeat
-	(*StorageHealth)(nil),             // 30: spate.cluster.StorageHealth
-	(*DemandHistory_Observation)(nil), // 31: spate.cluster.DemandHistory.Observation
-	(*LookupResponse_Outcome)(nil),    // 32: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),       // 33: spate.cluster.CheckpointReference
-	(*Intent)(nil),                    // 34: spate.cluster.Intent
-	(*Range)(nil),                     // 35: spate.cluster.Range
-	(*Delta)(nil),                     // 36: spate.cluster.Delta
+	(*WatchRequest)(nil),              // 26: spate.cluster.WatchRequest
+	(*WatchResponse)(nil),             // 27: spate.cluster.WatchResponse
+	(*ProxyHeartbeat)(nil),            // 28: spate.cluster.ProxyHeartbeat
+	(*StorageHealth)(nil),             // 29: spate.cluster.StorageHealth
+	(*DemandHistory_Observation)(nil), // 30: spate.cluster.DemandHistory.Observation
+	(*LookupResponse_Outcome)(nil),    // 31: spate.cluster.LookupResponse.Outcome
+	(*CheckpointReference)(nil),       // 32: spate.cluster.CheckpointReference
+	(*Intent)(nil),                    // 33: spate.cluster.Intent
+	(*Range)(nil),                     // 34: spate.cluster.Range
+	(*Delta)(nil),                     // 35: spate.cluster.Delta
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	33, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	32, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
 	7,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
 	8,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
 	6,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
 	10, // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
 	11, // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
 	13, // 6: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	31, // 7: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
+	30, // 7: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
 	12, // 8: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
-	34, // 9: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	34, // 10: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
+	33, // 9: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	33, // 10: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
 	18, // 11: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
-	35, // 12: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	34, // 12: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
 	19, // 13: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	35, // 14: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	32, // 15: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	36, // 16: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	34, // 14: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	31, // 15: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	35, // 16: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
 	6,  // 17: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
 	1,  // 18: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
 	0,  // 19: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
@@ -2362,7 +2314,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

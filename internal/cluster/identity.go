@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -9,21 +10,18 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"time"
 
 	"spate/internal/objstore"
+	"spate/internal/rpc"
 )
-
-// nonceTimeout bounds the wait for a recorded controller, which may be paused or unreachable.
-const nonceTimeout = 2 * time.Second
 
 const adoptRemedy = "stop every process that uses this store, then run `spate init` or `spate dev` once with --adopt"
 
 var (
 	// ErrForeignState reports a cluster state that belongs to another location or to other credentials.
 	ErrForeignState = errors.New("the cluster state belongs to another cluster")
-	// ErrNoIdentity reports a cluster state of format version 1 that no controller has upgraded yet.
-	ErrNoIdentity = errors.New("the cluster has no identity until a controller of this version has started")
+	// ErrNotUpgraded reports a cluster state that only an earlier protocol version has written.
+	ErrNotUpgraded = errors.New("the cluster has an earlier version until a controller of this version has started")
 )
 
 // NewIdentity returns an identity with a random ID.
@@ -46,7 +44,7 @@ func (c *Client) readOwnState(ctx context.Context) (storedState, error) {
 }
 
 // ReadID returns the ID of the cluster, which must have the location and the authority of expected. It returns
-// ErrNotInitialized only for an empty store.
+// ErrNotInitialized only for an empty store. With ErrNotUpgraded it returns the ID too, which is empty in format version 1.
 func (c *Client) ReadID(ctx context.Context, expected *Identity) (string, error) {
 	root, _, err := readRoot(ctx, c.store)
 	if errors.Is(err, ErrNotInitialized) {
@@ -56,7 +54,7 @@ func (c *Client) ReadID(ctx context.Context, expected *Identity) (string, error)
 	}
 	switch stored := root.Identity; {
 	case stored == nil:
-		return "", ErrNoIdentity
+		return "", ErrNotUpgraded
 	case stored.Location != expected.Location:
 		return "", fmt.Errorf("%w: %s holds a copy of %s; to make it a separate cluster, %s",
 			ErrForeignState, expected.Location, stored.Location, adoptRemedy)
@@ -64,6 +62,10 @@ func (c *Client) ReadID(ctx context.Context, expected *Identity) (string, error)
 		return "", fmt.Errorf("%w: %s was created with certificate authority %.8x, and the data directory has %.8x; "+
 			"pass the original --data-dir, or to replace the credentials, %s",
 			ErrForeignState, expected.Location, stored.Authority, expected.Authority, adoptRemedy)
+	case root.ProtocolVersion < rpc.ProtocolVersion:
+		return stored.Id, ErrNotUpgraded
+	case root.ProtocolVersion > rpc.ProtocolVersion:
+		return "", fmt.Errorf("the cluster has protocol version %d, but this build has %d: upgrade Spate", root.ProtocolVersion, rpc.ProtocolVersion)
 	default:
 		return stored.Id, nil
 	}
@@ -85,15 +87,22 @@ func (c *Client) explainAbsentState(ctx context.Context, location string) error 
 		ErrStateMissing, location, len(objects), objects[0].Name)
 }
 
-// AssignIdentity records identity unless the cluster has one.
-func (c *Client) AssignIdentity(ctx context.Context, identity *Identity) error {
+// Upgrade records this build's versions, which earlier builds refuse, and identity unless the cluster has one. Every process of
+// an earlier version must have stopped, so its witnesses need no revocation.
+func (c *Client) Upgrade(ctx context.Context, identity *Identity) error {
 	for {
 		writer, view, err := c.NewWriter(ctx, rand.Uint64())
-		if err != nil || writer.stored.root.Identity != nil {
+		if err != nil {
 			return err
 		}
-		writer.stored.root.Identity = identity
-		if _, err := writer.Commit(ctx, view.Copy()); !errors.Is(err, ErrDeposed) {
+		root := writer.stored.root
+		if root.Identity != nil && root.ProtocolVersion >= rpc.ProtocolVersion {
+			return nil
+		}
+		root.Identity = cmp.Or(root.Identity, identity)
+		next := view.Copy()
+		next.Witnesses = nil
+		if _, err := writer.Commit(ctx, next); !errors.Is(err, ErrDeposed) {
 			return err
 		}
 	}
@@ -115,40 +124,4 @@ func (c *Client) Adopt(ctx context.Context, identity *Identity) error {
 	writer.stored.root.Identity = identity
 	_, err = writer.Commit(ctx, next)
 	return err
-}
-
-func getNonceName(nonce uint64) string {
-	return fmt.Sprintf("%snonce-%016x", objstore.ProbePrefix, nonce)
-}
-
-// ServeWriteNonce is the handler of MethodWriteNonce.
-func (c *Client) ServeWriteNonce(ctx context.Context, request *NonceRequest) (*Empty, error) {
-	_, err := c.store.Put(ctx, getNonceName(request.Nonce), []byte{0}, objstore.Condition{})
-	return &Empty{}, err
-}
-
-// VerifyController reports whether the recorded controller answers. It returns ErrForeignState if that controller uses
-// another store. This detects a copy on other servers with the same bucket and prefix.
-func (c *Client) VerifyController(ctx context.Context) (isRunning bool, err error) {
-	root, _, err := readRoot(ctx, c.store)
-	if err != nil {
-		return false, err
-	}
-	peer := root.Deltas[len(root.Deltas)-1].GetChanges().GetControllerPeer()
-	request := &NonceRequest{Nonce: rand.Uint64()}
-	callCtx, cancel := context.WithTimeout(ctx, nonceTimeout)
-	defer cancel()
-	isRunning = peer.Address != "" && c.pool.Call(callCtx, peer, MethodWriteNonce, request, nil) == nil
-	if !isRunning {
-		return false, nil
-	}
-	name := getNonceName(request.Nonce)
-	_, err = c.store.Head(ctx, name)
-	if errors.Is(err, objstore.ErrNotFound) {
-		return true, fmt.Errorf("%w: the controller at %s uses another store, so this one is a copy; to make it a separate cluster, %s",
-			ErrForeignState, peer.Address, adoptRemedy)
-	} else if err != nil {
-		return true, err
-	}
-	return true, c.store.Delete(ctx, []string{name})
 }

@@ -22,7 +22,6 @@ const (
 	MethodSplit                                // Boundaries, Empty
 	MethodWatch                                // WatchRequest, WatchResponse
 	MethodProxyHeartbeat                       // ProxyHeartbeat, Empty
-	MethodWriteNonce                           // NonceRequest, Empty
 )
 
 // Methods that a compute node serves.

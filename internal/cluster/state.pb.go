@@ -996,9 +996,11 @@ type Root struct {
 	// Distinguishes writers, so that one can recognise its own update after a lost reply.
 	WriterToken uint64 `protobuf:"varint,3,opt,name=writer_token,json=writerToken,proto3" json:"writer_token,omitempty"`
 	// Absent in format version 1, until a controller or `spate init` assigns it.
-	Identity      *Identity `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Identity *Identity `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The rpc.ProtocolVersion of the writer. Absent before format version 4.
+	ProtocolVersion uint32 `protobuf:"varint,5,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Root) Reset() {
@@ -1057,6 +1059,13 @@ func (x *Root) GetIdentity() *Identity {
 		return x.Identity
 	}
 	return nil
+}
+
+func (x *Root) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 // Identity distinguishes a cluster from its copies.
@@ -1211,12 +1220,13 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x05Delta\x12.\n" +
 	"\achanges\x18\x01 \x01(\v2\x14.spate.cluster.StateR\achanges\x12#\n" +
 	"\rremoved_nodes\x18\x02 \x03(\x04R\fremovedNodes\x12'\n" +
-	"\x0fremoved_intents\x18\x03 \x03(\x04R\x0eremovedIntents\"\xb7\x01\n" +
+	"\x0fremoved_intents\x18\x03 \x03(\x04R\x0eremovedIntents\"\xe2\x01\n" +
 	"\x04Root\x12)\n" +
 	"\x10snapshot_version\x18\x01 \x01(\x04R\x0fsnapshotVersion\x12,\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12!\n" +
 	"\fwriter_token\x18\x03 \x01(\x04R\vwriterToken\x123\n" +
-	"\bidentity\x18\x04 \x01(\v2\x17.spate.cluster.IdentityR\bidentity\"T\n" +
+	"\bidentity\x18\x04 \x01(\v2\x17.spate.cluster.IdentityR\bidentity\x12)\n" +
+	"\x10protocol_version\x18\x05 \x01(\rR\x0fprotocolVersion\"T\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x12\x1c\n" +

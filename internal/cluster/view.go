@@ -45,6 +45,22 @@ func (s *State) GetControllerPeer() rpc.Peer {
 	return rpc.Peer{Address: s.ControllerAddress, Node: s.ControllerId}
 }
 
+// ListAddresses returns the addresses of the controller, the witnesses and the live nodes.
+func (s *State) ListAddresses() (addresses []string) {
+	if s.ControllerAddress != "" {
+		addresses = append(addresses, s.ControllerAddress)
+	}
+	for _, member := range s.Witnesses.GetMembers() {
+		addresses = append(addresses, member.Address)
+	}
+	for _, node := range s.Nodes {
+		if node.IsLive() {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
 // GetNode returns nil if the node has been removed or is not known yet.
 func (s *State) GetNode(id uint64) *Node {
 	if index, ok := SearchByID(s.Nodes, id); ok {

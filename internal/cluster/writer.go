@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"spate/internal/objstore"
+	"spate/internal/rpc"
 )
 
 const (
@@ -67,7 +68,10 @@ func (w *Writer) Commit(ctx context.Context, next *State) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	root := &Root{SnapshotVersion: max(previous.root.SnapshotVersion, w.snapshotVersion.Load()), WriterToken: w.token, Identity: previous.root.Identity}
+	root := &Root{
+		SnapshotVersion: max(previous.root.SnapshotVersion, w.snapshotVersion.Load()), WriterToken: w.token,
+		Identity: previous.root.Identity, ProtocolVersion: rpc.ProtocolVersion,
+	}
 	root.Deltas = slices.DeleteFunc(slices.Concat(previous.root.Deltas, []*Delta{delta}), func(delta *Delta) bool {
 		return delta.Changes.Version <= root.SnapshotVersion
 	})

@@ -107,7 +107,6 @@ func (l *leader) newHandlers() *rpc.Handlers {
 	handlers := &rpc.Handlers{}
 	l.recovery.Register(handlers)
 	rpc.Handle(handlers, cluster.MethodWatch, l.writer.ServeWatch)
-	rpc.Handle(handlers, cluster.MethodWriteNonce, l.client.ServeWriteNonce)
 	rpc.HandleInline(handlers, cluster.MethodHeartbeat, l.handleHeartbeat)
 	rpc.HandleInline(handlers, cluster.MethodProxyHeartbeat, l.handleProxyHeartbeat)
 	rpc.HandleInline(handlers, methodStandbyHeartbeat, l.handleStandbyHeartbeat)

@@ -17,5 +17,5 @@ func IsReplaced(ctx context.Context, network Network, peer Peer) bool {
 	defer context.AfterFunc(ctx, func() { _ = stream.SetDeadline(pastDeadline) })()
 	greeting := encodeGreeting(0)
 	_, err = io.ReadFull(stream, greeting)
-	return err == nil && greeting[0] == protocolVersion && binary.LittleEndian.Uint64(greeting[1:]) != peer.Node
+	return err == nil && greeting[0] == ProtocolVersion && binary.LittleEndian.Uint64(greeting[1:]) != peer.Node
 }

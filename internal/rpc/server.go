@@ -92,8 +92,11 @@ func (h *Handlers) dispatch(request Request, payload []byte) {
 	request.Fail(fmt.Errorf("method %d has no handler", request.method))
 }
 
+// ProtocolVersion rises whenever a build sends or stores something that the previous release would misread or ignore.
+// Processes with different versions refuse each other.
+const ProtocolVersion = 2
+
 const (
-	protocolVersion  = 1
 	handshakeTimeout = 5 * time.Second
 	acceptBackoff    = 20 * time.Millisecond
 )
@@ -102,7 +105,7 @@ var pastDeadline = time.Unix(1, 0)
 
 // encodeGreeting returns what a server sends first: the protocol version and its node ID.
 func encodeGreeting(node uint64) []byte {
-	return binary.LittleEndian.AppendUint64([]byte{protocolVersion}, node)
+	return binary.LittleEndian.AppendUint64([]byte{ProtocolVersion}, node)
 }
 
 // Serve accepts connections until ctx ends, then closes them and the listener. node is the ID that
@@ -140,7 +143,7 @@ func verifyGreeting(stream net.Conn, peer Peer) error {
 	}
 	if string(greeting) != string(expected) {
 		return fmt.Errorf("peer is node %d with protocol version %d, expected node %d with version %d",
-			binary.LittleEndian.Uint64(greeting[1:]), greeting[0], peer.Node, protocolVersion)
+			binary.LittleEndian.Uint64(greeting[1:]), greeting[0], peer.Node, ProtocolVersion)
 	}
 	return nil
 }

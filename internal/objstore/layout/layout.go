@@ -67,7 +67,7 @@ func (k Kind) ParseName(name string) (node, sequence uint64, ok bool) {
 func FileName(node, sequence uint64) string { return File.Name(node, sequence) }
 
 // FormatVersion is the newest envelope version that this build reads, and the one that it writes.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // TrailerLength is the number of bytes that Wrap appends.
 const TrailerLength = 8

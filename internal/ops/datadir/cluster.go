@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"spate/internal/base/ctxtime"
@@ -16,20 +17,18 @@ import (
 	"spate/internal/rpc"
 )
 
-const identityPollInterval = time.Second
-
-// JoinMode selects what JoinCluster does besides checking the cluster's identity.
-type JoinMode int
-
-// The modes of JoinCluster.
 const (
-	// JoinAsMember verifies that the active controller uses the same store.
-	JoinAsMember JoinMode = iota
-	// JoinAsController also gives a cluster of format version 1 its identity.
-	JoinAsController
-	// JoinAsInstance saves the storage rounds of the verification, which the process that started this one has passed.
-	JoinAsInstance
+	upgradePollInterval = time.Second
+	// dialTimeout bounds the wait for a recorded process, which may be paused or unreachable.
+	dialTimeout = 2 * time.Second
 )
+
+// JoinOptions describes the process that calls JoinCluster.
+type JoinOptions struct {
+	// IsController lets the process upgrade the state of an earlier version. Other roles wait for that.
+	IsController   bool
+	AgentAddresses []string
+}
 
 // membership holds a data directory's claim to the cluster in a store.
 type membership struct {
@@ -53,37 +52,77 @@ func (d Directory) newMembership(store objstore.Store, storeURL string) (*member
 	return &membership{store, cluster.NewClient(store, nil), nodeTLS, cluster.NewIdentity(storeURL, fingerprint[:])}, nil
 }
 
-func (m *membership) verifyController(ctx context.Context, clusterID string) (isRunning bool, err error) {
-	ctx, cancel := context.WithCancel(ctx)
+// dialProcesses dials addresses in parallel, and returns each result.
+func dialProcesses(ctx context.Context, network rpc.Network, addresses []string) []error {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	pool := rpc.NewPool(ctx, rpc.NewClusterNetwork(m.nodeTLS, clusterID), nil)
-	return cluster.NewClient(m.store, pool).VerifyController(ctx)
+	results := make([]error, len(addresses))
+	var dials sync.WaitGroup
+	for index, address := range addresses {
+		dials.Go(func() {
+			if stream, err := network.Dial(ctx, address); err != nil {
+				results[index] = fmt.Errorf("connect to %s: %w", address, err)
+			} else {
+				_ = stream.Close()
+			}
+		})
+	}
+	dials.Wait()
+	return results
+}
+
+// openNetwork returns the network of the cluster's processes, and the state that it was made for.
+func (m *membership) openNetwork(ctx context.Context, clusterID string, agentAddresses []string) (rpc.Network, *cluster.View, error) {
+	view, err := m.client.Refresh(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	return cluster.NewStoreNetwork(rpc.NewClusterNetwork(m.nodeTLS, clusterID), m.store, append(view.ListAddresses(), agentAddresses...)), view, nil
+}
+
+// joinCluster returns cluster.ErrNotUpgraded if the state has an earlier version and none of its processes answers.
+func (m *membership) joinCluster(ctx context.Context, agentAddresses []string) (rpc.Network, error) {
+	id, versionErr := m.client.ReadID(ctx, m.expected)
+	if versionErr != nil && !errors.Is(versionErr, cluster.ErrNotUpgraded) {
+		return nil, versionErr
+	}
+	network, view, err := m.openNetwork(ctx, id, agentAddresses)
+	if err != nil {
+		return nil, err
+	}
+	var addresses []string
+	if versionErr != nil {
+		addresses = view.ListAddresses()
+	} else if view.ControllerAddress != "" {
+		addresses = []string{view.ControllerAddress}
+	}
+	for _, err := range dialProcesses(ctx, network, addresses) {
+		if errors.Is(err, cluster.ErrForeignState) || versionErr != nil && errors.Is(err, rpc.ErrOtherVersion) {
+			return nil, err
+		}
+	}
+	return network, versionErr
 }
 
 // JoinCluster checks that the cluster in store was created at storeURL with the credentials of d, and returns the
-// network of its processes.
-func (d Directory) JoinCluster(ctx context.Context, store objstore.Store, storeURL string, mode JoinMode) (rpc.Network, error) {
+// network of its processes. It fails if the recorded controller uses another store, or an earlier version still runs.
+func (d Directory) JoinCluster(ctx context.Context, store objstore.Store, storeURL string, options JoinOptions) (rpc.Network, error) {
 	m, err := d.newMembership(store, storeURL)
 	if err != nil {
 		return nil, err
 	}
-	id, err := m.client.ReadID(ctx, m.expected)
-	for errors.Is(err, cluster.ErrNoIdentity) && ctx.Err() == nil {
-		if mode != JoinAsController {
+	for {
+		network, err := m.joinCluster(ctx, options.AgentAddresses)
+		if !errors.Is(err, cluster.ErrNotUpgraded) || ctx.Err() != nil {
+			return network, err
+		}
+		if !options.IsController {
 			slog.Warn("waiting for a controller", "cause", err)
-			ctxtime.Sleep(ctx, identityPollInterval)
-		} else if err := m.client.AssignIdentity(ctx, m.expected); err != nil {
+			ctxtime.Sleep(ctx, upgradePollInterval)
+		} else if err := m.client.Upgrade(ctx, m.expected); err != nil {
 			return nil, err
 		}
-		id, err = m.client.ReadID(ctx, m.expected)
 	}
-	if err == nil && mode != JoinAsInstance {
-		_, err = m.verifyController(ctx, id)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return rpc.NewClusterNetwork(m.nodeTLS, id), nil
 }
 
 // createCluster creates a cluster in an empty store. It returns cluster.ErrAlreadyInitialized if the store holds the
@@ -94,7 +133,7 @@ func (d Directory) createCluster(ctx context.Context, store objstore.Store, stor
 		return err
 	}
 	_, err = m.client.ReadID(ctx, m.expected)
-	if err == nil || errors.Is(err, cluster.ErrNoIdentity) {
+	if err == nil || errors.Is(err, cluster.ErrNotUpgraded) {
 		return cluster.ErrAlreadyInitialized
 	} else if !errors.Is(err, cluster.ErrNotInitialized) {
 		return err
@@ -102,7 +141,7 @@ func (d Directory) createCluster(ctx context.Context, store objstore.Store, stor
 	if err := cluster.Initialize(ctx, store); err != nil && !errors.Is(err, cluster.ErrAlreadyInitialized) {
 		return err
 	}
-	if err := m.client.AssignIdentity(ctx, m.expected); err != nil {
+	if err := m.client.Upgrade(ctx, m.expected); err != nil {
 		return err
 	}
 	_, err = m.client.ReadID(ctx, m.expected) // a concurrent command may have assigned its own
@@ -117,12 +156,17 @@ func (d Directory) AdoptCluster(ctx context.Context, store objstore.Store, store
 	if err != nil {
 		return err
 	}
-	if id, err := m.client.ReadID(ctx, m.expected); err == nil {
-		isRunning, err := m.verifyController(ctx, id)
-		if err == nil && isRunning {
-			return fmt.Errorf("a controller is running on %s; stop the cluster before adopting it", storeURL)
-		} else if err != nil && !errors.Is(err, cluster.ErrForeignState) {
+	// Without an ID, the recorded processes have another location or other credentials. Adopt reports any other error.
+	if id, _ := m.client.ReadID(ctx, m.expected); id != "" {
+		network, view, err := m.openNetwork(ctx, id, nil)
+		if err != nil {
 			return err
+		}
+		addresses := view.ListAddresses()
+		for index, err := range dialProcesses(ctx, network, addresses) {
+			if err == nil || errors.Is(err, rpc.ErrOtherVersion) {
+				return fmt.Errorf("the process at %s is running on %s; stop the cluster before adopting it", addresses[index], storeURL)
+			}
 		}
 	}
 	return m.client.Adopt(ctx, m.expected)

@@ -7,11 +7,14 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
 	"spate/internal/rpc"
 )
 
 const productionURL, stagingURL = "s3://bucket/production", "s3://bucket/staging"
+
+var asMember, asController = JoinOptions{}, JoinOptions{IsController: true}
 
 func newDirectory(t *testing.T) Directory {
 	directory := Directory(t.TempDir())
@@ -41,9 +44,9 @@ func copyStore(t *testing.T, source objstore.Store) objstore.Store {
 	return target
 }
 
-// startController records a new term, and serves MethodWriteNonce.
+// startController records a new term, and accepts connections.
 func startController(t *testing.T, directory Directory, store objstore.Store) rpc.Peer {
-	network, err := directory.JoinCluster(t.Context(), store, productionURL, JoinAsController)
+	network, err := directory.JoinCluster(t.Context(), store, productionURL, asController)
 	require.NoError(t, err)
 	listener, err := network.Listen("127.0.0.1:0")
 	require.NoError(t, err)
@@ -54,7 +57,6 @@ func startController(t *testing.T, directory Directory, store objstore.Store) rp
 	next.ControllerAddress, next.ControllerId = listener.Addr().String(), writer.GetControllerID()
 	view, err = writer.Commit(t.Context(), next)
 	require.NoError(t, err)
-	rpc.Handle(handlers, cluster.MethodWriteNonce, client.ServeWriteNonce)
 	go rpc.Serve(t.Context(), listener, view.ControllerId, handlers)
 	return view.GetControllerPeer()
 }
@@ -65,13 +67,13 @@ func TestCopyIsRefusedUntilAdoptedAndThenCannotReachOriginal(t *testing.T) {
 			directory, production := createProduction(t)
 			controller := startController(t, directory, production)
 			staging := copyStore(t, production)
-			for _, mode := range []JoinMode{JoinAsMember, JoinAsController} {
+			for _, mode := range []JoinOptions{asMember, asController} {
 				_, err := directory.JoinCluster(t.Context(), staging, copyURL, mode)
 				require.ErrorIs(t, err, cluster.ErrForeignState)
 			}
 			require.NoError(t, directory.AdoptCluster(t.Context(), staging, copyURL))
 			connectToProduction := func(store objstore.Store, url string) error {
-				network, err := directory.JoinCluster(t.Context(), store, url, JoinAsMember)
+				network, err := directory.JoinCluster(t.Context(), store, url, asMember)
 				require.NoError(t, err)
 				_, err = rpc.NewPool(t.Context(), network, nil).Connect(t.Context(), controller)
 				return err
@@ -85,7 +87,7 @@ func TestCopyIsRefusedUntilAdoptedAndThenCannotReachOriginal(t *testing.T) {
 func TestRunningClusterIsNotAdopted(t *testing.T) {
 	directory, store := createProduction(t)
 	startController(t, directory, store)
-	require.ErrorContains(t, directory.AdoptCluster(t.Context(), store, productionURL), "a controller is running")
+	require.ErrorContains(t, directory.AdoptCluster(t.Context(), store, productionURL), "is running on")
 }
 
 func TestOtherCredentialsAreRefusedUntilAdopted(t *testing.T) {
@@ -98,9 +100,9 @@ func TestOtherCredentialsAreRefusedUntilAdopted(t *testing.T) {
 	require.ErrorIs(t, other.createCluster(t.Context(), store, productionURL), cluster.ErrForeignState)
 
 	require.NoError(t, other.AdoptCluster(t.Context(), store, productionURL))
-	_, err = other.JoinCluster(t.Context(), store, productionURL, JoinAsMember)
+	_, err = other.JoinCluster(t.Context(), store, productionURL, asMember)
 	require.NoError(t, err)
-	_, err = original.JoinCluster(t.Context(), store, productionURL, JoinAsInstance)
+	_, err = original.JoinCluster(t.Context(), store, productionURL, asMember)
 	require.ErrorIs(t, err, cluster.ErrForeignState)
 	_, err = follower.Refresh(t.Context())
 	require.ErrorIs(t, err, cluster.ErrForeignState)
@@ -111,9 +113,9 @@ func TestControllerAssignsIdentityOnUpgrade(t *testing.T) {
 	require.NoError(t, cluster.Initialize(t.Context(), store))
 	require.ErrorIs(t, directory.createCluster(t.Context(), store, productionURL), cluster.ErrAlreadyInitialized)
 	startController(t, directory, store)
-	_, err := directory.JoinCluster(t.Context(), store, productionURL, JoinAsMember)
+	_, err := directory.JoinCluster(t.Context(), store, productionURL, asMember)
 	require.NoError(t, err)
-	_, err = directory.JoinCluster(t.Context(), copyStore(t, store), stagingURL, JoinAsController)
+	_, err = directory.JoinCluster(t.Context(), copyStore(t, store), stagingURL, asController)
 	require.ErrorIs(t, err, cluster.ErrForeignState)
 }
 
@@ -127,8 +129,94 @@ func TestStoreWithObjectsAndNoStateIsRefused(t *testing.T) {
 	require.NoError(t, store.Delete(t.Context(), []string{cluster.RootName}))
 
 	require.ErrorIs(t, directory.createCluster(t.Context(), store, productionURL), cluster.ErrStateMissing)
-	_, err = directory.JoinCluster(t.Context(), store, productionURL, JoinAsController)
+	_, err = directory.JoinCluster(t.Context(), store, productionURL, asController)
 	require.ErrorIs(t, err, cluster.ErrStateMissing)
 	_, err = follower.Refresh(t.Context())
 	require.ErrorIs(t, err, cluster.ErrStateMissing)
+}
+
+func startServer(t *testing.T, network rpc.Network, nodeID uint64) (peer rpc.Peer, stop func()) {
+	listener, err := network.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	go rpc.Serve(t.Context(), listener, nodeID, nil)
+	return rpc.Peer{Address: listener.Addr().String(), Node: nodeID}, func() { require.NoError(t, listener.Close()) }
+}
+
+func editState(t *testing.T, store objstore.Store, edit func(*cluster.State)) {
+	writer, view, err := cluster.NewClient(store, nil).NewWriter(t.Context(), 1)
+	require.NoError(t, err)
+	next := view.Copy()
+	edit(next)
+	_, err = writer.Commit(t.Context(), next)
+	require.NoError(t, err)
+}
+
+func recordNode(t *testing.T, store objstore.Store, node rpc.Peer) {
+	editState(t, store, func(state *cluster.State) {
+		state.Nodes, state.NextNodeId = []*cluster.Node{{Id: node.Node, Address: node.Address}}, node.Node+1
+	})
+}
+
+func TestCopyCannotReachOriginalWhoseControllerIsDown(t *testing.T) {
+	directory, production := createProduction(t)
+	network, err := directory.JoinCluster(t.Context(), production, productionURL, asMember)
+	require.NoError(t, err)
+	node, _ := startServer(t, network, 1)
+	agent, _ := startServer(t, network, 0)
+	recordNode(t, production, node)
+	pingFrom := func(store objstore.Store, peer rpc.Peer) error {
+		network, err := directory.JoinCluster(t.Context(), store, productionURL, JoinOptions{IsController: true, AgentAddresses: []string{agent.Address}})
+		require.NoError(t, err)
+		return rpc.NewPool(t.Context(), network, nil).Ping(t.Context(), peer)
+	}
+	for _, peer := range []rpc.Peer{node, agent} {
+		require.NoError(t, pingFrom(production, peer))
+		require.ErrorContains(t, pingFrom(copyStore(t, production), peer), "uses another store")
+	}
+	require.ErrorContains(t, directory.AdoptCluster(t.Context(), production, productionURL), node.Address+" is running")
+	require.NoError(t, directory.AdoptCluster(t.Context(), copyStore(t, production), productionURL))
+}
+
+// setProtocolVersion rewrites the root as another build would have written it, and returns the cluster's ID.
+func setProtocolVersion(t *testing.T, store objstore.Store, version uint32) string {
+	data, _, err := store.Get(t.Context(), cluster.RootName)
+	require.NoError(t, err)
+	root := &cluster.Root{}
+	require.NoError(t, root.UnmarshalVT(data[:len(data)-layout.TrailerLength]))
+	root.ProtocolVersion = version
+	data, err = root.MarshalVT()
+	require.NoError(t, err)
+	_, err = store.Put(t.Context(), cluster.RootName, layout.Wrap(cluster.RootName, data), objstore.Condition{})
+	require.NoError(t, err)
+	return root.Identity.Id
+}
+
+func TestUpgradeNeedsEveryEarlierProcessStopped(t *testing.T) {
+	directory, store := createProduction(t)
+	earlierTLS, err := directory.ReadNodeTLS()
+	require.NoError(t, err)
+	earlierTLS.NextProtos = []string{"spate/" + setProtocolVersion(t, store, 0)}
+	earlierNetwork := rpc.TLSNetwork{Config: earlierTLS}
+	node, stopNode := startServer(t, earlierNetwork, 1)
+	recordNode(t, store, node)
+	editState(t, store, func(state *cluster.State) { state.Witnesses = &cluster.WitnessSet{Id: 1} })
+	setProtocolVersion(t, store, 0)
+	for _, options := range []JoinOptions{asMember, asController, asMember} {
+		_, err = directory.JoinCluster(t.Context(), store, productionURL, options)
+		require.ErrorIs(t, err, rpc.ErrOtherVersion)
+		require.ErrorContains(t, err, node.Address)
+	}
+
+	stopNode()
+	network, err := directory.JoinCluster(t.Context(), store, productionURL, asController)
+	require.NoError(t, err)
+	view, err := cluster.NewClient(store, nil).Refresh(t.Context())
+	require.NoError(t, err)
+	require.Nil(t, view.Witnesses)
+	upgraded, _ := startServer(t, network, 2)
+	require.ErrorIs(t, rpc.NewPool(t.Context(), earlierNetwork, nil).Ping(t.Context(), upgraded), rpc.ErrUnreachable)
+
+	setProtocolVersion(t, store, rpc.ProtocolVersion+1)
+	_, err = directory.JoinCluster(t.Context(), store, productionURL, asController)
+	require.ErrorContains(t, err, "upgrade Spate")
 }

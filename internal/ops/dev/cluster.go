@@ -174,7 +174,7 @@ func (c *Cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
-	network, err := directory.JoinCluster(ctx, client, store.URL, datadir.JoinAsController)
+	network, err := directory.JoinCluster(ctx, client, store.URL, datadir.JoinOptions{IsController: true})
 	if err != nil {
 		return err
 	}
