@@ -13,6 +13,8 @@ import (
 const (
 	storageSampleCount   = 3
 	storageSampleTimeout = 500 * time.Millisecond
+	// healthyAnswerTimeout bounds the wait for other answers after a healthy one.
+	healthyAnswerTimeout = 20 * time.Millisecond
 )
 
 // NewStorageHealth describes the recent requests of store.
@@ -35,8 +37,9 @@ func (h *StorageHealth) IsBlocking() bool {
 	return h.GetCondition() == StorageHealth_FULL || h.GetCondition() == StorageHealth_UNAVAILABLE
 }
 
-// FetchStorageHealth returns the best condition that a sample of the sentinels reports, or the client's own if none
-// answers. It needs no controller. While one node's log stalls or no controller answers, they all write, so all notice.
+// FetchStorageHealth asks a sample of the sentinels. It returns UNSAFE if one reports it, since only some may have seen
+// the cause, and otherwise the best condition, or the client's own if none answers.
+// It needs no controller. While one node's log stalls or no controller answers, they all write, so all notice.
 func (c *Client) FetchStorageHealth(ctx context.Context) *StorageHealth {
 	ctx, cancel := context.WithTimeout(ctx, storageSampleTimeout)
 	defer cancel()
@@ -52,19 +55,22 @@ func (c *Client) FetchStorageHealth(ctx context.Context) *StorageHealth {
 			answers <- answer
 		}()
 	}
-	var blocking *StorageHealth
+	var chosen *StorageHealth
 	for range sample {
-		answer := <-answers
-		if answer.IsBlocking() {
-			blocking = answer
-		} else if answer != nil {
+		switch answer := <-answers; {
+		case answer.GetCondition() == StorageHealth_UNSAFE:
 			return answer
+		case answer != nil && !answer.IsBlocking():
+			chosen = answer
+			time.AfterFunc(healthyAnswerTimeout, cancel)
+		case chosen == nil:
+			chosen = answer
 		}
 	}
-	if blocking == nil {
+	if chosen == nil {
 		return NewStorageHealth(c.store)
 	}
-	return blocking
+	return chosen
 }
 
 // MaxSentinelCount bounds the nodes that write slots only as evidence, so that a slow store gets little extra load.

@@ -11,6 +11,7 @@ import (
 	"spate/internal/base/hlc"
 	"spate/internal/cluster"
 	"spate/internal/engine/nodestate"
+	"spate/internal/objstore"
 )
 
 const (
@@ -51,6 +52,10 @@ func (n *Node) runCheckpoints() {
 			n.GetDurableSlot() > latest.GetReplaySlot()+maxEmptyReplaySlots {
 			if err := n.writeCheckpoint(n.ctx, n.Engine.Clock.Now(), func() {}); err != nil && n.ctx.Err() == nil {
 				n.logger.Error("checkpoint failed", "error", err)
+			}
+			// An expiry rule may match only objects that the controller never sees.
+			if err := objstore.NewReliable(n.Store).CheckSafety(); err != nil {
+				n.logger.Error("object storage is unsafe", "error", err)
 			}
 		}
 	}

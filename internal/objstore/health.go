@@ -31,7 +31,7 @@ var (
 // last response, and wraps one of these:
 //
 //   - ErrFull, while a request whose last attempt got HTTP 507 or a quota error is being retried.
-//   - ErrUnavailable, while a request that began at least 2 s ago is being retried.
+//   - ErrUnavailable, while a request that began at least 2 s ago is being retried, and none of its operation has been answered for 2 s.
 //   - ErrUnsupportedStore, if objects have an expiry date or CheckAtomicity has failed. Requests still work then.
 //
 // If the caller of such a request gives up, its error remains for 6 s, or until a request of that operation is answered.
@@ -70,6 +70,7 @@ func (r *Reliable) getExpiryError() error {
 
 // failingRequest is a request whose attempts have all failed. failureSet.mu guards its fields.
 type failingRequest struct {
+	op                     Operation
 	startedAt, abandonedAt time.Time
 	lastErr                error
 }
@@ -89,15 +90,17 @@ type failureSet struct {
 	retrying map[*failingRequest]struct{}
 	// abandoned holds, by operation, the last reportable request whose context ended.
 	abandoned [OperationCount]atomic.Pointer[failingRequest]
+	// answeredAt holds, by operation, the time of the last answer.
+	answeredAt [OperationCount]atomic.Pointer[time.Time]
 }
 
 // recordFailure records an attempt that began at start. request is nil for a first attempt, and otherwise the
 // previous result.
-func (s *failureSet) recordFailure(request *failingRequest, start time.Time, err error) *failingRequest {
+func (s *failureSet) recordFailure(op Operation, request *failingRequest, start time.Time, err error) *failingRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if request == nil {
-		request = &failingRequest{startedAt: start}
+		request = &failingRequest{op: op, startedAt: start}
 		s.retrying[request] = struct{}{}
 	}
 	request.lastErr = err
@@ -106,6 +109,7 @@ func (s *failureSet) recordFailure(request *failingRequest, start time.Time, err
 
 // recordAnswer ends a request. request is nil if no attempt failed.
 func (s *failureSet) recordAnswer(op Operation, request *failingRequest) {
+	s.answeredAt[op].Store(new(time.Now()))
 	if s.abandoned[op].Load() != nil {
 		s.abandoned[op].Store(nil)
 	}
@@ -139,6 +143,11 @@ func (s *failureSet) getError() error {
 	if index := slices.IndexFunc(requests, (*failingRequest).isRefusedAsFull); index >= 0 {
 		return fmt.Errorf("%w: %s", ErrFull, requests[index].lastErr.Error())
 	}
+	// One slow upload or unreadable object must not make the proxies refuse every transaction.
+	requests = slices.DeleteFunc(requests, func(request *failingRequest) bool {
+		answeredAt := s.answeredAt[request.op].Load()
+		return answeredAt != nil && time.Since(*answeredAt) < unavailableAge
+	})
 	if len(requests) > 0 && requests[0].isReportable() {
 		return fmt.Errorf("%w: %s", ErrUnavailable, requests[0].lastErr.Error())
 	}

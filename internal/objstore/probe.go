@@ -18,7 +18,7 @@ import (
 const (
 	racerCount     = 4
 	racedNameCount = 16
-	// probeRaceCount is the number of races in Probe.
+	// probeRaceCount is the number of races in Probe and in CheckAtomicity.
 	probeRaceCount = 3
 	// raceValidity is how long CheckAtomicity reuses a race that found no violation.
 	raceValidity = 2 * time.Second
@@ -40,10 +40,13 @@ func Probe(ctx context.Context, store Store) error {
 	var raceErr error
 	for race := 0; race < probeRaceCount && raceErr == nil; race++ {
 		var racedNames []string
-		racedNames, raceErr = raceCreates(ctx, r)
+		racedNames, raceErr = raceCreates(ctx, r, 1)
 		names = append(names, racedNames...)
 	}
 	err := cmp.Or(raceErr, <-conditionErr, r.getExpiryError())
+	if client, isS3 := r.store.(*S3); isS3 && err == nil {
+		err = client.checkLifecycle(ctx)
+	}
 	if err != nil && !errors.Is(err, ErrUnsupportedStore) {
 		return fmt.Errorf("probe object %q: %w", name, err)
 	}
@@ -75,7 +78,7 @@ func (r *Reliable) CheckAtomicity(ctx context.Context) error {
 	if time.Since(check.passedAt) < raceValidity {
 		return nil
 	}
-	names, err := raceCreates(ctx, r)
+	names, err := raceCreates(ctx, r, probeRaceCount)
 	go func() { _ = r.Delete(ctx, names) }() // A failure leaves only a few bytes.
 	if err == nil {
 		check.passedAt = time.Now()
@@ -85,10 +88,10 @@ func (r *Reliable) CheckAtomicity(ctx context.Context) error {
 	return err
 }
 
-// raceCreates runs one race and returns the names that the caller must delete.
-func raceCreates(ctx context.Context, store Store) (names []string, err error) {
+// raceCreates runs raceCount races at once and returns the names that the caller must delete.
+func raceCreates(ctx context.Context, store Store, raceCount int) (names []string, err error) {
 	var racers errgroup.Group
-	for range racedNameCount {
+	for range raceCount * racedNameCount {
 		name := ProbePrefix + rand.Text()
 		names = append(names, name)
 		var winnerCount atomic.Int32

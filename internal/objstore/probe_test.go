@@ -80,6 +80,9 @@ func TestExpiryRuleOnMinIOIsRefusedAndReported(t *testing.T) {
 	setExpiryRule("other prefix/")
 	require.NoError(t, objstore.Probe(t.Context(), store))
 
+	setExpiryRule("some prefix/2")
+	require.ErrorIs(t, objstore.Probe(t.Context(), store), objstore.ErrUnsupportedStore)
+
 	setExpiryRule("some prefix/")
 	_, _, err := store.Get(t.Context(), "state")
 	require.NoError(t, err, "backups may expire, so requests must work")

@@ -46,6 +46,29 @@ func (s *S3) followRegion(previous *bucketLocation, failure *ResponseError) bool
 	return true
 }
 
+// findRedirectTarget returns the host of Amazon S3 to which reply sends its request, or nil. S3 redirects until a
+// new bucket's DNS record has propagated. That holds only for one request.
+func (s *S3) findRedirectTarget(reply response) *endpoint {
+	if reply.status != http.StatusTemporaryRedirect || s.hasExplicitEndpoints {
+		return nil
+	}
+	target, err := url.Parse(reply.header.Get("Location"))
+	if err != nil {
+		return nil
+	}
+	host, hasBucket := strings.CutPrefix(target.Host, s.bucket+".")
+	addressing := AddressingPath
+	if hasBucket {
+		addressing = AddressingVirtualHost
+	}
+	endpoints, err := parseEndpoints([]string{"https://" + host}, addressing, s.bucket, "")
+	if err != nil || !amazonHostPattern.MatchString(host) {
+		return nil
+	}
+	stored, _ := s.redirectTargets.LoadOrStore(target.Host, endpoints[0])
+	return stored.(*endpoint)
+}
+
 func getAmazonEndpoint(region string) string {
 	domain := "amazonaws.com"
 	switch {

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -175,12 +178,49 @@ func (r *Reliable) List(ctx context.Context, prefix string) ([]Object, error) {
 
 // Delete implements Store.
 func (r *Reliable) Delete(ctx context.Context, names []string) error {
-	return forEachDeleteBatch(names, func(batch []string) error {
-		_, err := runWithRetries(ctx, r, OpDelete, 0, func(ctx context.Context) (struct{}, error) {
-			return struct{}{}, r.store.Delete(ctx, batch)
-		})
-		return err
+	return forEachDeleteBatch(names, func(batch []string) error { return r.deleteBatch(ctx, batch) })
+}
+
+// deleteBatch divides names among parallel streams if the store throttles it. Every name counts against the store's write
+// rate limit, so the concurrent PUTs of the logs would starve one large request, and outpace one stream of small ones.
+func (r *Reliable) deleteBatch(ctx context.Context, names []string) error {
+	wasThrottled, err := runWithRetries(ctx, r, OpDelete, 0, func(ctx context.Context) (bool, error) {
+		err := r.store.Delete(ctx, names)
+		if isThrottled(err) {
+			return true, nil
+		}
+		return false, err
 	})
+	if !wasThrottled {
+		return err
+	}
+	var streams errgroup.Group
+	for part := range slices.Chunk(names, 1+len(names)/maxParallelDeletes) {
+		streams.Go(func() error { return r.deleteThrottled(ctx, part) })
+	}
+	return streams.Wait()
+}
+
+// deleteThrottled sends fewer names after each throttled request, and more after each other.
+func (r *Reliable) deleteThrottled(ctx context.Context, names []string) error {
+	var maxCount atomic.Int64
+	maxCount.Store(int64(len(names)))
+	for len(names) > 0 {
+		deletedCount, err := runWithRetries(ctx, r, OpDelete, 0, func(ctx context.Context) (int64, error) {
+			count := min(maxCount.Load(), int64(len(names)))
+			err := r.store.Delete(ctx, names[:count])
+			if isThrottled(err) {
+				maxCount.Store(max(count/throttledBackoffFactor, 1))
+			}
+			return count, err
+		})
+		if err != nil {
+			return err
+		}
+		names = names[deletedCount:]
+		maxCount.Store(2 * deletedCount)
+	}
+	return nil
 }
 
 type retriedRejectionsKey struct{}
@@ -225,7 +265,7 @@ func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size 
 			r.failures.recordAnswer(op, failing)
 			return result, err
 		}
-		failing = r.failures.recordFailure(failing, start, err)
+		failing = r.failures.recordFailure(op, failing, start, err)
 		if isThrottled(err) {
 			state.throttledAt.Store(new(time.Now()))
 		} else if !errors.Is(err, errStaleConnection) && !errors.Is(err, errEndpointSilent) {

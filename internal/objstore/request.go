@@ -48,6 +48,9 @@ func (s *S3) send(ctx context.Context, r request) (response, error) {
 	location := s.location.Load()
 	callCtx, call := location.endpoints.beginCall(ctx, keyHash, r.isLarge)
 	reply, err := s.sendTo(callCtx, location.region, call.endpoint, &r)
+	if target := s.findRedirectTarget(reply); target != nil {
+		reply, err = s.sendTo(callCtx, location.region, target, &r)
+	}
 	switch {
 	case err == nil && reply.status >= http.StatusInternalServerError:
 		location.endpoints.endCall(call, callUnavailable)

@@ -75,3 +75,62 @@ func TestRefusedKeyIsReplacedIfTheChainHasAnother(t *testing.T) {
 	require.ErrorIs(t, getWithStoredKey("expired"), ErrRejected)
 	require.NoError(t, getWithStoredKey("current"))
 }
+
+// limitedStore throttles every Delete of more than three names.
+type limitedStore struct {
+	Store
+	deletedNames []string
+}
+
+func (s *limitedStore) Delete(_ context.Context, names []string) error {
+	if len(names) > 3 {
+		return &ResponseError{StatusCode: http.StatusServiceUnavailable, Code: "SlowDown"}
+	}
+	s.deletedNames = append(s.deletedNames, names...)
+	return nil
+}
+
+func TestThrottledDeleteSendsFewerNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		store, names := &limitedStore{}, strings.Split("abcdefghijklmnopqrstuvwxyz", "")
+		require.NoError(t, NewReliable(store).Delete(ctx, names))
+		require.Equal(t, names, store.deletedNames)
+	})
+}
+
+func TestOneFailingRequestAmongOthersIsNoOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewReliable(nil)
+		go func() {
+			_, _ = r.runPut(t.Context(), nil, func(context.Context) (string, error) { return "", context.DeadlineExceeded })
+		}()
+		time.Sleep(time.Minute)
+		_, err := r.runPut(t.Context(), nil, func(context.Context) (string, error) { return "etag", nil })
+		require.NoError(t, err)
+		require.NoError(t, r.CheckHealth())
+		time.Sleep(unavailableAge)
+		require.ErrorIs(t, r.CheckHealth(), ErrUnavailable)
+	})
+}
+
+func TestTemporaryRedirectIsFollowedOnlyWithinAmazonS3(t *testing.T) {
+	const location = "https://bucket.s3-eu-west-1.amazonaws.com/name"
+	newRedirect := func(location string) response {
+		return response{status: http.StatusTemporaryRedirect, header: http.Header{"Location": {location}}}
+	}
+	client := openTestClient(t, http.RedirectHandler(location, http.StatusTemporaryRedirect).ServeHTTP)
+	require.Nil(t, client.findRedirectTarget(newRedirect(location)), "the endpoint is explicit")
+	client.hasExplicitEndpoints = false
+	require.Nil(t, client.findRedirectTarget(newRedirect("https://bucket.s3.other.test/name")))
+	target := client.findRedirectTarget(newRedirect(location))
+	require.Equal(t, location, target.scheme+"://"+target.host+target.bucketPath+"/name")
+
+	// A local server takes the place of that host, so no request leaves the machine.
+	server := httptest.NewServer(http.HandlerFunc(writeETag))
+	defer server.Close()
+	target.scheme, target.host = "http", server.Listener.Addr().String()
+	require.Same(t, target, client.findRedirectTarget(newRedirect(location)))
+	putReliably(t, client)
+}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,9 @@ type S3 struct {
 	// Error responses correct the fields below; see correctClient.
 	location        atomic.Pointer[bucketLocation]
 	needsContentMD5 atomic.Bool
+
+	// redirectTargets holds, by host, the endpoints that a 307 has named.
+	redirectTargets sync.Map
 
 	lastExpiry atomic.Pointer[expiryNotice]
 }

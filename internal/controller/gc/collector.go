@@ -32,6 +32,8 @@ const (
 	nodesPerMarker = 16
 	// sweepPeriod is the number of cycles between listings of all log slots, which are costly.
 	sweepPeriod = 40
+	// listedObjectsPerCycle makes the listing of spare names rarer as the seals of ended nodes accumulate.
+	listedObjectsPerCycle = 100_000
 	// deletionsPerCycle spreads the deletion of slots, which shares the store's write rate limit with the logs.
 	deletionsPerCycle = 15
 )
@@ -55,6 +57,9 @@ type Collector struct {
 	garbageFiles []string
 	// collectedVersion is the version of the last complete cycle.
 	collectedVersion uint64
+	// spareVersion is the version at the last listing of spare names, and spareListingDelay the cycles until the next.
+	spareVersion      uint64
+	spareListingDelay int
 	// sealCounts holds, for removed nodes, the number of slots that are known to be seals.
 	sealCounts map[uint64]int
 }
@@ -65,8 +70,9 @@ func New(config Config) *Collector { return &Collector{config: config, sealCount
 // Run collects every Config.Interval until ctx ends.
 func Run(ctx context.Context, config Config) {
 	collector := New(config)
-	for cycle := 1; ; cycle++ {
-		for range deletionsPerCycle {
+	// Counting from the clock lets short terms reach a sweep too.
+	for cycle := time.Now().UnixNano()/int64(config.Interval) + 1; ; cycle++ {
+		for start := time.Now(); time.Since(start) < config.Interval; {
 			if !ctxtime.Sleep(ctx, config.Interval/deletionsPerCycle) {
 				return
 			}
@@ -78,7 +84,7 @@ func Run(ctx context.Context, config Config) {
 	}
 }
 
-// Collect runs one cycle. isSweep also finds the slots under spare names, and objects that a fenced node or a late duplicate of a PUT
+// Collect runs one cycle. isSweep also finds the objects that a fenced node or a late duplicate of a PUT
 // created after they were collected.
 func (c *Collector) Collect(ctx context.Context, isSweep bool) error {
 	if err := c.deleteObjects(ctx, c.garbageFiles); err != nil {
@@ -87,10 +93,15 @@ func (c *Collector) Collect(ctx context.Context, isSweep bool) error {
 	c.garbageFiles = nil
 	view := c.config.GetView()
 	if view.Version == c.collectedVersion && !isSweep {
-		return nil
+		return c.deleteSpareSlots(ctx, view)
 	}
 	// Files come first: marking reads the checkpoints and slots that later versions allow to be deleted.
-	err := errors.Join(c.findGarbageFiles(ctx, view), c.deleteTruncatedSlots(ctx, view), c.deleteCheckpoints(ctx, view),
+	err := c.findGarbageFiles(ctx, view)
+	if err != nil { // One failed read would otherwise keep every file for another cycle.
+		view = c.config.GetView()
+		err = c.findGarbageFiles(ctx, view)
+	}
+	err = errors.Join(err, c.deleteTruncatedSlots(ctx, view), c.deleteSpareSlots(ctx, view), c.deleteCheckpoints(ctx, view),
 		cluster.DeleteOldSnapshots(ctx, c.config.Store))
 	if err == nil && isSweep {
 		err = c.sweepSlots(ctx, view)
@@ -139,19 +150,47 @@ func (c *Collector) visitObjects(ctx context.Context, kind layout.Kind, visit fu
 	return group.Wait()
 }
 
+// deleteTruncatedSlots deletes the first names of slots. It records its progress after each round, so that a
+// controller with a short term, or a throttled one, still reduces a backlog.
 func (c *Collector) deleteTruncatedSlots(ctx context.Context, view *cluster.View) error {
+	slotsPerNode := uint64(1 + concurrency*deleteBatchSize/max(len(view.Nodes), 1))
+	for offset := uint64(0); ; offset += slotsPerNode {
+		var names []string
+		collected := map[uint64]uint64{}
+		for _, node := range view.Nodes {
+			first := node.CollectedSlot + offset
+			for slot := first; slot < min(first+slotsPerNode, node.TruncatedSlot); slot++ {
+				names, collected[node.Id] = append(names, layout.Slot.Name(node.Id, slot)), slot+1
+			}
+		}
+		if err := c.deleteObjects(ctx, names); err != nil || len(names) == 0 {
+			return err
+		}
+		c.config.RecordCollected(collected)
+	}
+}
+
+// deleteSpareSlots lists the spare names, since few slots use theirs and each deleted name counts as a write.
+func (c *Collector) deleteSpareSlots(ctx context.Context, view *cluster.View) error {
+	if c.spareListingDelay > 0 {
+		c.spareListingDelay--
+		return nil
+	}
+	if view.Version == c.spareVersion {
+		return nil
+	}
+	objects, err := c.config.Store.List(ctx, objstore.GetSpareName(""))
 	var names []string
-	collected := map[uint64]uint64{}
-	for _, node := range view.Nodes {
-		for slot := node.CollectedSlot; slot < node.TruncatedSlot; slot++ {
-			names, collected[node.Id] = append(names, layout.Slot.Name(node.Id, slot)), slot+1
+	for _, object := range objects {
+		node, slot, ok := layout.Slot.ParseName(object.Name)
+		if ok && !wal.IsSeal(object) && (isRemoved(view, node) || slot < view.GetNode(node).GetTruncatedSlot()) {
+			names = append(names, object.Name)
 		}
 	}
-	if err := c.deleteObjects(ctx, names); err != nil || len(names) == 0 {
-		return err
+	if err = errors.Join(err, c.deleteObjects(ctx, names)); err == nil {
+		c.spareVersion, c.spareListingDelay = view.Version, (len(objects)-len(names))/listedObjectsPerCycle
 	}
-	c.config.RecordCollected(collected)
-	return nil
+	return err
 }
 
 func (c *Collector) deleteCheckpoints(ctx context.Context, view *cluster.View) error {

@@ -68,3 +68,24 @@ func TestSweepDeletesDataSlotsOfRemovedNodeButNoSeal(t *testing.T) {
 	require.Equal(t, objectCount-int64(end), store.GetStats().ObjectCount)
 	require.ErrorIs(t, log.Wait(ctx, wal.Barrier{Stamp: clock.Now()}), wal.ErrFenced)
 }
+
+func TestEveryCycleDeletesTruncatedSlotsUnderBothNames(t *testing.T) {
+	store := memstore.New(memstore.Options{})
+	_, err := wal.Seal(t.Context(), store, 1, 3)
+	require.NoError(t, err)
+	sealCount := store.GetStats().ObjectCount
+	for node := uint64(1); node <= 2; node++ {
+		for slot := range uint64(3) {
+			for _, name := range wal.ListNames(node, slot)[2-node:] { // A node is removed once its first names are deleted.
+				_, err := store.Put(t.Context(), name, make([]byte, 100), objstore.Condition{})
+				require.NoError(t, err)
+			}
+		}
+	}
+	state := &cluster.State{Version: 1, NextNodeId: 3, Nodes: []*cluster.Node{{Id: 2, TruncatedSlot: 2}}}
+	require.NoError(t, newCollector(store, state).Collect(t.Context(), false))
+	require.Equal(t, sealCount+2, store.GetStats().ObjectCount)
+	for _, name := range wal.ListNames(2, 2) {
+		require.True(t, exists(t, store, name))
+	}
+}

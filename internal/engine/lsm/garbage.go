@@ -1,8 +1,10 @@
 package lsm
 
 import (
+	"bytes"
 	"slices"
 
+	"spate/internal/base/hlc"
 	"spate/internal/kv/keys"
 )
 
@@ -10,6 +12,8 @@ const (
 	// Runs are rewritten if that frees 1/garbageRatio of them, and at least minGarbageBytes or all of them.
 	garbageRatio    = 4
 	minGarbageBytes = 32 << 10
+	// minWideRowBytes is the size from which a hidden row is counted, and not assumed to have the mean size.
+	minWideRowBytes = 1 << 10
 )
 
 // indexGarbage sums the statistics of one index over the runs [first, end) of a segment.
@@ -25,7 +29,52 @@ func (g *indexGarbage) estimateBytes() int64 {
 	if rowCount <= 0 {
 		return g.obsoleteBytes
 	}
-	return g.obsoleteBytes + scaleBytes(g.bytes-g.obsoleteBytes, min(g.tombstoneCount, rowCount), rowCount)
+	return g.obsoleteBytes + scaleBytes(max(g.bytes-g.obsoleteBytes, 0), min(g.tombstoneCount, rowCount), rowCount)
+}
+
+// countHiddenRow adds to the statistics the wide row in older that the last entry, of key, has replaced. It does no I/O.
+func (r *rewriter) countHiddenRow(older []layer, key []byte, kind Kind) {
+	if kind != Delete && !slices.ContainsFunc(older, func(l layer) bool { return l.maxEntryBytes > 0 }) {
+		return
+	}
+	var hiddenBytes int64
+	w, read := r.merger.workspace, Read{Snapshot: hlc.Max, cache: r.store.cache, isBackground: true}
+	w.startKey()
+	if isCached := w.addLayers(&read, older, key, hashKey(key)); !isCached {
+		hiddenBytes = r.store.measureOwnBlock(older, key)
+	} else if w.sum.isSet {
+		hiddenBytes = int64(len(w.sum.Value))
+	}
+	if statistics := &r.statistics[len(r.statistics)-1]; hiddenBytes >= minWideRowBytes {
+		statistics.obsoleteBytes += hiddenBytes
+		if kind == Delete {
+			statistics.tombstoneCount--
+		}
+	}
+}
+
+// measureOwnBlock returns the size of the newest entry of key that a cached tail shows to fill a block alone, or 0.
+func (s *Store) measureOwnBlock(layers []layer, key []byte) int64 {
+	for index := range layers {
+		run := &layers[index]
+		if run.maxEntryBytes <= maxBlockBytes {
+			continue
+		}
+		t := &run.tables[run.findTable(key)]
+		found := s.cache.find(t.tail, nil)
+		if found == nil || found.tail.getPageCount() == 0 {
+			continue
+		}
+		blockIndex := found.tail.search(key)
+		if suffix, order := found.tail.cutPrefix(key); order != 0 || blockIndex == found.tail.getBlockCount() || !bytes.Equal(suffix, found.tail.getKeySuffix(blockIndex)) {
+			continue
+		}
+		pageIndex, _ := found.tail.findPage(blockIndex)
+		if length := found.tail.getPageAddress(t.tail.file, pageIndex).length; length > maxBlockBytes {
+			return int64(length)
+		}
+	}
+	return 0
 }
 
 // visitStatistics calls visit for each index of each cached tail of run, scaled to the part within routes. It reports

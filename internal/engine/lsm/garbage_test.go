@@ -73,3 +73,39 @@ func TestReverseScanSkipsDeletedTail(t *testing.T) {
 		require.LessOrEqual(t, h.store.Counters.ScannedVersions.Load()-previousCount, 2*expectedCount)
 	}
 }
+
+func TestFewWideRowsAmongNarrowOnesAreReclaimed(t *testing.T) {
+	for name, test := range map[string]struct {
+		wideBytes, changedCount int
+		replacement             Version
+		isCold, isReclaimed     bool
+	}{
+		"deleted":             {50_000, 50, makeVersion(Delete, 20, nil), false, true},
+		"deleted, not cached": {50_000, 50, makeVersion(Delete, 20, nil), true, true},
+		"deleted, 10 kB":      {10_000, 50, makeVersion(Delete, 20, nil), false, true},
+		"emptied":             {50_000, 50, makeVersion(Put, 20, makeRow(0, 0)), false, true},
+		"a tenth deleted":     {50_000, 5, makeVersion(Delete, 20, nil), false, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHarness(t, 1<<26)
+			p := h.openEmpty(0, 5000)
+			putRows(p, 0, 5000, 5)
+			for number := 0; number < 5000; number += 100 {
+				p.Apply(makeKey(1, number), makeVersion(Put, 10, makeRandomRow(number, test.wideBytes)))
+			}
+			h.flush(10, p)
+			if test.isCold {
+				h = h.newPeer(1 << 26)
+				p = h.open(&Image{Layout: p.GetDescriptor()})
+				h.loadTails(p)
+			}
+			sizeBefore := p.SizeBytes()
+			for index := range test.changedCount {
+				p.Apply(makeKey(1, 100*index), test.replacement)
+			}
+			h.flush(20, p)
+			require.Equal(t, test.isReclaimed, h.reclaim(p, Retention{Horizon: 20}) > 0, name)
+			require.Equal(t, test.isReclaimed, p.SizeBytes() < sizeBefore*2/3, name)
+		})
+	}
+}

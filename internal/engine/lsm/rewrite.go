@@ -275,6 +275,9 @@ func (r *rewriter) rewriteSpan(change *replacement, span keys.Span) error {
 				if err := r.addEntry(key, records, newestCommit, wasCached); err != nil {
 					return err
 				}
+				if newestKind := Kind(records[0] & kindMask); !isBottom && newestKind != Delta {
+					r.countHiddenRow(change.older, key, newestKind)
+				}
 			}
 			r.mergedKey = append(r.mergedKey[:0], key...)
 		}

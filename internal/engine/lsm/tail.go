@@ -60,8 +60,10 @@ type tableTail struct {
 
 // indexStatistics describes the keys of one index in a table. Its sizes are those before compression.
 type indexStatistics struct {
+	// tombstoneCount omits the tombstones whose rows obsoleteBytes counts.
 	keyCount, tombstoneCount int64
-	// obsoleteBytes is the part of bytes that tombstones and superseded versions take.
+	// obsoleteBytes is the part of bytes that tombstones and superseded versions take, plus the wide rows that the table
+	// hides in older runs.
 	bytes, obsoleteBytes int64
 }
 

@@ -31,7 +31,7 @@ func findLastDataSlot(ctx context.Context, store objstore.Store, node uint64) (l
 				mu.Lock()
 				defer mu.Unlock()
 				for _, object := range objects {
-					if _, index, ok := layout.Slot.ParseName(object.Name); ok && object.Size != sealObjectLength {
+					if _, index, ok := layout.Slot.ParseName(object.Name); ok && !IsSeal(object) {
 						last = max(last, index)
 					}
 				}

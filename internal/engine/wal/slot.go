@@ -84,6 +84,9 @@ func recycleBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
+// IsSeal reports whether a listed object of a log is a seal.
+func IsSeal(object objstore.Object) bool { return object.Size == sealObjectLength }
+
 func encodeSeal(name string) []byte { return layout.Wrap(name, []byte{sealSlot}) }
 
 // decodeSlot returns nil for a seal.

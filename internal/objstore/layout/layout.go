@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -61,6 +62,14 @@ func (k Kind) ParseName(name string) (node, sequence uint64, ok bool) {
 	node, nodeErr := strconv.ParseUint(parts[2], 10, 64)
 	sequence, sequenceErr := strconv.ParseUint(parts[3], 10, 64)
 	return node, sequence, nodeErr == nil && sequenceErr == nil && k.Name(node, sequence) == name
+}
+
+// MayStartName reports whether the name of an object that a cluster needs can start with prefix.
+func MayStartName(prefix string) bool {
+	directories := slices.Concat(Slot.ListPrefixes(), File.ListPrefixes(), Checkpoint.ListPrefixes(), []string{"cluster/"})
+	return slices.ContainsFunc(directories, func(directory string) bool {
+		return strings.HasPrefix(directory, prefix) || strings.HasPrefix(prefix, directory)
+	})
 }
 
 // FileName returns the name of a sorted file.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"spate/internal/cluster"
 	"spate/internal/controller"
 	"spate/internal/ops/metrics"
 )
@@ -49,6 +50,8 @@ type observation struct {
 	time           time.Time
 	storageLatency time.Duration
 	storageErr     error
+	// storage is what the writes of the compute nodes show.
+	storage *cluster.StorageHealth
 	// source is nil if no controller has answered.
 	source     *controller.Status
 	otherNodes []Node
@@ -64,6 +67,9 @@ func (s *Server) observeCluster(ctx context.Context) observation {
 	probes.Go(func() {
 		_, o.storageErr = s.state.Refresh(ctx)
 		o.storageLatency = time.Since(o.time)
+		if o.storageErr == nil {
+			o.storage = s.state.FetchStorageHealth(ctx)
+		}
 	})
 	if source, err := s.Controller.GetStatus(ctx); err == nil {
 		o.source = source
@@ -81,10 +87,15 @@ func (o observation) getHealth() Health {
 	switch {
 	case o.storageErr != nil:
 		health.addCause(HealthDown, "storage is unreachable, so no transaction commits (%v)", o.storageErr)
+	case o.storage.IsBlocking():
+		health.addCause(HealthDown, "%s", o.storage.Message)
 	case o.source == nil:
 		health.addCause(HealthDegraded, "no controller answers, so nothing fails over or scales, and the state of the nodes is unknown")
 	default:
 		health.addCausesOf(convertStatus(o.source))
+	}
+	if o.storage.GetCondition() == cluster.StorageHealth_UNSAFE {
+		health.addCause(HealthDegraded, "%s", o.storage.Message)
 	}
 	for _, node := range o.otherNodes {
 		if node.State != StateServing {

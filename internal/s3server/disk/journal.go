@@ -93,7 +93,7 @@ func OpenJournal(directory *Directory, segmentSize int) (*Journal, error) {
 }
 
 // Replay visits the records from firstSegment onwards, and stops without an error at the first one
-// that is missing or corrupt. A payload is valid only during its visit. Call it before Append.
+// that is missing, unreadable or corrupt. A payload is valid only during its visit. Call it before Append.
 func (j *Journal) Replay(firstSegment uint32, visit func(payload []byte, location Location) error) error {
 	j.tail.Segment = max(j.tail.Segment, firstSegment)
 	j.written = j.tail
@@ -113,16 +113,17 @@ func (j *Journal) replaySegment(number uint32, visit func([]byte, Location) erro
 	defer file.Close()
 	// A killed process leaves records that are readable and not yet durable. After a failed fsync, Linux even marks
 	// their pages as clean, so that only another write makes them durable. A writer stops at its first error.
+	size := j.sizes[number]
 	if j.sizes[number+1] == 0 {
-		contents := io.NewSectionReader(file, 0, j.sizes[number])
-		if _, err := io.CopyBuffer(io.NewOffsetWriter(file, 0), contents, make([]byte, writeChunkSize)); err != nil {
+		contents := NewPrefixReader(io.NewSectionReader(file, 0, size))
+		if size, err = io.CopyBuffer(io.NewOffsetWriter(file, 0), contents, make([]byte, writeChunkSize)); err != nil {
 			return false, err
 		}
 	}
 	if err := file.SyncData(); err != nil {
 		return false, err
 	}
-	reader := bufio.NewReaderSize(file, 256<<10)
+	reader := bufio.NewReaderSize(NewPrefixReader(io.NewSectionReader(file, 0, size)), 256<<10)
 	var payload []byte
 	for location := (Location{Segment: number}); ; location = location.Advance(len(payload)) {
 		payload, err = ReadRecord(reader, number, j.sizes[number], payload)

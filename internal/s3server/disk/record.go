@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"syscall"
 )
 
 // RecordHeaderSize is the size of the checksum and the length that precede a record's payload.
@@ -55,4 +56,23 @@ func ReadRecord(reader io.Reader, seed uint32, maxLength int64, buffer []byte) (
 		return nil, fmt.Errorf("%w: wrong record checksum", ErrCorrupt)
 	}
 	return payload, nil
+}
+
+// NewPrefixReader returns the contents of file up to its first unreadable sector, which thus looks like a truncation.
+func NewPrefixReader(file io.Reader) io.Reader { return &prefixReader{file: file} }
+
+type prefixReader struct {
+	file     io.Reader
+	hasEnded bool
+}
+
+func (r *prefixReader) Read(buffer []byte) (count int, err error) {
+	if !r.hasEnded {
+		count, err = r.file.Read(buffer)
+		r.hasEnded = errors.Is(err, syscall.EIO)
+	}
+	if r.hasEnded {
+		err = io.EOF
+	}
+	return count, err
 }

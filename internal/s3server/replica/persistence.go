@@ -228,7 +228,7 @@ func (n *Node) readCheckpoint() (firstSegment uint32, states []state, err error)
 	if err != nil {
 		return 0, nil, err
 	}
-	reader := bufio.NewReader(file)
+	reader := bufio.NewReader(disk.NewPrefixReader(file))
 	readNext := func() (*decoder, error) {
 		payload, err := disk.ReadRecord(reader, 0, info.Size(), nil)
 		if errors.Is(err, io.EOF) {

@@ -3,11 +3,14 @@ package replica
 import (
 	"log/slog"
 	"net/http/httptest"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -103,5 +106,24 @@ func TestStalledReplicaDoesNotRetainAnUploadedBody(t *testing.T) {
 	case <-released:
 	case <-time.After(waitTimeout):
 		t.Fatal("the upload to the stalled replica still holds the body")
+	}
+}
+
+func TestNodeStartsOnUnreadableFiles(t *testing.T) {
+	for _, unreadable := range []string{"journal", checkpointName} {
+		fileSystem := vfs.NewMem()
+		n, err := openLastNode(t, &stallingFS{FS: fileSystem})
+		require.NoError(t, err)
+		n.Close()
+		errorCount := 0
+		_, err = openLastNode(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && strings.Contains(op.Path, unreadable) {
+				errorCount++
+				return syscall.EIO
+			}
+			return nil
+		})))
+		require.NoError(t, err)
+		require.Positive(t, errorCount)
 	}
 }

@@ -1,0 +1,30 @@
+package objstore
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLifecycleRulesThatMatchSomeObjectsAreRefused(t *testing.T) {
+	const expires = "<Status>Enabled</Status><Expiration><Days>1</Days></Expiration>"
+	for rule, isRefused := range map[string]bool{
+		expires + "<Filter><ObjectSizeGreaterThan>131072</ObjectSizeGreaterThan></Filter>":                             true,
+		expires + "<Filter><Prefix>main/2</Prefix></Filter>":                                                           true,
+		expires + "<Prefix>main/cluster/state</Prefix>":                                                                true,
+		expires + "<Filter><And><Prefix>main/backups/</Prefix></And></Filter>":                                         false,
+		expires + "<Filter><Prefix>main2/</Prefix></Filter>":                                                           false,
+		expires + "<Filter><Tag><Key>temporary</Key><Value>yes</Value></Tag></Filter>":                                 false,
+		"<Status>Disabled</Status><Expiration><Days>1</Days></Expiration>":                                             false,
+		"<Status>Enabled</Status><Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>": false,
+	} {
+		client := openTestClient(t, func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(w, "<LifecycleConfiguration><Rule>"+rule+"</Rule></LifecycleConfiguration>")
+		})
+		client.prefix = "main/"
+		require.Equal(t, isRefused, errors.Is(client.checkLifecycle(t.Context()), ErrUnsupportedStore), rule)
+	}
+}

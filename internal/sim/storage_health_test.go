@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/engine/recovery"
+	"spate/internal/engine/wal"
+	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+	"spate/internal/objstore/memstore"
+	"spate/internal/ops/admin"
+)
+
+// startAdminServer returns a function that fetches the body of /readyz.
+func (s *scenario) startAdminServer(t *testing.T) (fetchHealth func() string) {
+	operator := s.NewProcess("operator")
+	listener, err := operator.Listen(":0")
+	require.NoError(t, err)
+	go func() {
+		_ = admin.NewServer(s.ctx, objstore.NewReliable(operator.Store), operator, "token").Serve(s.ctx, listener)
+	}()
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return operator.Dial(ctx, listener.Addr().String())
+	}}
+	return func() string {
+		request, err := http.NewRequestWithContext(s.ctx, http.MethodGet, "http://operator/readyz", nil)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer token")
+		response, err := transport.RoundTrip(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return string(body)
+	}
+}
+
+func TestFullStoreIsNamedByHealthAndSealsNoNode(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		fetchHealth := s.startAdminServer(t)
+		time.Sleep(3 * time.Minute) // A controller that has something to write steps down.
+		freedAt := time.Now().Add(12 * time.Second)
+		s.AddStoreHook(func(_ *Process, request memstore.Request) error {
+			if request.Operation == objstore.OpPut && time.Now().Before(freedAt) {
+				return &objstore.ResponseError{StatusCode: http.StatusInsufficientStorage}
+			}
+			return nil
+		})
+		s.nodes[0].Engine.Log.StartProof()
+		time.Sleep(5 * time.Second)
+		require.Contains(t, fetchHealth(), "down: object storage is full")
+		time.Sleep(time.Minute)
+		require.Zero(t, s.getView().Counters.GetSeals())
+		require.NotContains(t, fetchHealth(), "storage")
+	})
+}
+
+func TestHealthNamesAnUnsafeStoreThatOneNodeHasSeen(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		fetchHealth := s.startAdminServer(t)
+		s.Store.SetOptions(memstore.Options{MaxLatency: 30 * time.Millisecond, ChecksAbsenceEarly: true})
+		require.Error(t, objstore.NewReliable(s.nodes[0].Store).CheckAtomicity(s.ctx))
+		for range 20 {
+			require.Contains(t, fetchHealth(), objstore.ErrUnsupportedStore.Error())
+		}
+	})
+}
+
+func TestCollectorDoesNotMarkFromALogWithAGap(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		target := s.nodes[1]
+		isCheckpoint := matchObjects(target.Process, objstore.OpPut, layout.Checkpoint, memstore.BeforeEffect)
+		s.AddStoreHook(func(p *Process, request memstore.Request) error {
+			if isCheckpoint(p, request) {
+				return errors.New("checkpoints are blocked")
+			}
+			return nil
+		})
+		s.move(encodeRoute(0), target)
+		s.writeForDuration(0, 2*time.Second)
+		view := s.getView()
+		node := view.GetNode(target.ID)
+		for slot, last := node.Checkpoint.GetReplaySlot(), target.GetDurableSlot()-1; slot < last; slot++ {
+			require.NoError(t, s.Store.Delete(s.ctx, wal.ListNames(node.Id, slot)))
+		}
+		_, err := recovery.ListFiles(s.ctx, s.Store, node, recovery.ListHeldEpochs(view)[node.Id])
+		require.ErrorIs(t, err, wal.ErrLostSlot)
+	})
+}
