@@ -12,4 +12,4 @@ leaves the liveness key free for 250 ms.
 
 **Cost.** A lock expires after 5 s and five storage rounds. The try-lock call that expires one takes about a second.
 
-**Test.** `TestLockSurvivesStorageStallWhileItsLinkIsReset` in `internal/proxy`.
+**Test.** `TestStorageStallDoesNotExpireGrant` in `internal/sql/advisory`.

@@ -49,6 +49,8 @@ type RetryError struct {
 	HasNewOwner bool
 	// MayBeConflict is set if a node no longer knows why it ended the transaction. Cause is then Move.
 	MayBeConflict bool
+	// HasTimedOut is set if the wait for a partition's owner has ended without one.
+	HasTimedOut bool
 	// IsOutage is set if a node has been unreachable for so long that an immediate retry would fail too.
 	IsOutage bool
 	// WaitStart, unless zero, is when a wait for a partition began that a retry continues.

@@ -15,19 +15,21 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/protocol"
 	"spate/internal/sim"
 )
 
 func TestTryLockSucceedsAfterItsReplyIsLost(t *testing.T) {
-	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
 		conn := p.connect(t)
-		resetLink := func() { p.process.ResetConnections(p.cluster.PickNode().Process) }
-		time.AfterFunc(500*time.Millisecond, resetLink)
-		assert.True(t, queryBoolean(t, conn, "pg_try_advisory_lock(7) AND pg_sleep(1) IS NOT NULL"))
+		createSpreadTable(t, p, conn)
+		killCoordinator := func() { findOwner(t, p, 7).Process.Kill(false) }
+		time.AfterFunc(500*time.Millisecond, killCoordinator)
+		assert.True(t, queryBoolean(t, conn, "SELECT pg_try_advisory_lock(id) AND pg_sleep(1) IS NOT NULL FROM counters WHERE id = 7"))
 		assert.EqualValues(t, 1, p.counters.Reruns.Load())
 
-		execute(t, conn, "BEGIN; SELECT 1")
-		time.AfterFunc(500*time.Millisecond, resetLink)
+		execute(t, conn, "BEGIN; SELECT FROM counters WHERE id = 7")
+		time.AfterFunc(500*time.Millisecond, killCoordinator)
 		requireFailure(t, "40001", conn, "SELECT pg_advisory_lock(8), pg_sleep(1)")
 		execute(t, conn, "ROLLBACK")
 		assert.True(t, queryBoolean(t, conn, "pg_try_advisory_lock(8)"))
@@ -125,31 +127,44 @@ func TestDeadlockThroughSessionLockIsDetectedInEveryWait(t *testing.T) {
 	}
 }
 
-func TestLockSurvivesStorageStallWhileItsLinkIsReset(t *testing.T) {
-	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
-		holding := startProxy(t, p.cluster, "holding", proxyDefaults)
-		defer holding.stop()
-		holder, nodes := holding.connect(t), []*sim.Process{p.cluster.PickNode().Process}
-		execute(t, holder, "SELECT pg_advisory_lock(7)")
-		for _, controller := range p.cluster.ListControllers() {
-			controller.Kill(false)
-		}
-		holding.process.SetTwoWayCuts(nodes, true)
-		holding.process.ResetConnections(nodes[0])
-		time.Sleep(releaseDelay)
-		other := p.connect(t)
-		assert.False(t, queryBoolean(t, other, "pg_try_advisory_lock(7)"))
-		granted := startStatement(t, other, "SELECT pg_advisory_lock(7)")
-
-		// The holder returns after the mark's age has passed the expiry delay, but before storage does.
-		nodes[0].SetCutFromStorage(true)
+func TestStatementFailsAfterTransactionLockIsLost(t *testing.T) {
+	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+		first, second := p.connect(t), p.connect(t)
+		createSpreadTable(t, p, first)
+		lockOwner := moveLocksToOwnerOf(t, p, 99)
+		execute(t, first, "BEGIN; SELECT FROM counters WHERE id = 1; SELECT pg_advisory_xact_lock(7)")
+		lockOwner.Kill(false)
 		time.Sleep(5 * time.Second)
-		holding.process.SetTwoWayCuts(nodes, false)
-		time.Sleep(3 * time.Second)
-		nodes[0].SetCutFromStorage(false)
-		time.Sleep(10 * time.Second)
-		require.Empty(t, granted)
-		assert.True(t, queryBoolean(t, holder, "pg_advisory_unlock(7)"))
-		require.NoError(t, <-granted)
+		execute(t, second, "BEGIN; SELECT pg_advisory_xact_lock(7)")
+		requireFailure(t, "40001", first, "UPDATE counters SET total = 1 WHERE id = 1")
 	})
+}
+
+// moveLocksToOwnerOf gives the advisory locks to the node of the counter with id.
+func moveLocksToOwnerOf(t *testing.T, p *testProxy, id int64) *sim.Process {
+	owner := findOwner(t, p, id)
+	if located := p.cluster.State.Locate(lockRoute); located.Owner != owner.ID {
+		require.NoError(t, p.cluster.Admin.MovePartition(t.Context(), located.Id, owner.ID))
+	}
+	return owner.Process
+}
+
+func TestLockFunctionsWaitBoundedTimeForPartition(t *testing.T) {
+	for _, call := range []string{"pg_try_advisory_lock(1)", "pg_advisory_lock(1)", "pg_advisory_unlock(7)"} {
+		runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+			conn := p.connectWith(t, "statement_timeout=1min")
+			createSpreadTable(t, p, conn)
+			lockOwner := moveLocksToOwnerOf(t, p, 99)
+			if call == "pg_advisory_unlock(7)" {
+				execute(t, conn, "SELECT pg_advisory_lock(7)")
+			}
+			execute(t, conn, "BEGIN; SELECT FROM counters WHERE id = 1")
+			for _, process := range append(p.cluster.ListControllers(), lockOwner) {
+				process.Kill(false)
+			}
+			start := time.Now()
+			requireFailure(t, "40001", conn, "SELECT "+call)
+			assert.LessOrEqual(t, time.Since(start), protocol.MaxPartitionWait)
+		})
+	}
 }

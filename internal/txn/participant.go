@@ -402,7 +402,7 @@ func (r *Result) getRetryError() *kv.RetryError {
 	return &kv.RetryError{
 		Cause: cause, Detail: r.Detail, Key: r.ConflictKey, Columns: r.ConflictColumns, IsOutage: r.Detail == errOutage.Detail,
 		HasNewOwner:   r.Detail == errMoved.Detail || r.Detail == errEnded.Detail || r.Detail == errMisroutedSpeculation.Detail,
-		MayBeConflict: r.Detail == errEnded.Detail,
+		MayBeConflict: r.Detail == errEnded.Detail, HasTimedOut: r.Detail == errUnavailable.Detail,
 	}
 }
 
@@ -425,7 +425,7 @@ var (
 	errDeadlock        = &kv.RetryError{Cause: kv.Deadlock, Detail: "the transaction was the youngest in a cycle of lock waits"}
 	errMoved           = &kv.RetryError{Cause: kv.Move, Detail: "a partition that the transaction used has moved", HasNewOwner: true}
 	errNodeLost        = &kv.RetryError{Cause: kv.Move, Detail: "the connection to a node that the transaction used was lost"}
-	errUnavailable     = &kv.RetryError{Cause: kv.Move, Detail: fmt.Sprintf("a partition had no reachable owner for %v", unavailableTimeout)}
+	errUnavailable     = &kv.RetryError{Cause: kv.Move, Detail: fmt.Sprintf("a partition had no reachable owner for %v", unavailableTimeout), HasTimedOut: true}
 	errSchemaChanged   = &kv.RetryError{Cause: kv.SchemaChange, Detail: "a concurrent transaction changed an object that this one used"}
 )
 

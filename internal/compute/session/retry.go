@@ -24,6 +24,8 @@ const (
 	// moveRetryWindow is how long a request is retried for a moving partition. The last attempt may itself
 	// wait for the rest of MaxPartitionWait.
 	moveRetryWindow = protocol.MaxPartitionWait / 5
+	// maxMoveWindows bounds how often that window starts again.
+	maxMoveWindows = 8
 	// replyMargin is the part of MaxPartitionWait that is left for the last attempt and the reply.
 	replyMargin = 100 * time.Millisecond
 )
@@ -61,8 +63,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		w.txn.CompleteStatements()
 		err = w.updateSavepoints()
 	}
-	// The time before the first handoff may have been spent on locks or work, so it does not count as a wait for a partition.
-	moveWaitStart, hasSeenHandoff := w.arrival.Add(-time.Duration(w.request.WaitedNanos)), false
+	moveWaitStart, hasSeenHandoff, windowCount := w.arrival.Add(-time.Duration(w.request.WaitedNanos)), false, 0
 	for attemptCount := 1; ; attemptCount++ {
 		var reply *protocol.Reply
 		if err == nil {
@@ -88,8 +89,15 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		if !retry.WaitStart.IsZero() {
 			options.LimitOwnerWait(retry.WaitStart.Add(protocol.MaxPartitionWait - 2*replyMargin))
 		}
-		if retry.HasNewOwner && !hasSeenHandoff {
-			hasSeenHandoff = true
+		// The time before a handoff or the loss of a participant may have been spent on locks or work, so the window starts
+		// again. A recent request may also have spent it on the lost node, and so keeps its deadline for an owner.
+		isLate := retry.Cause == kv.Move && !retry.HasTimedOut && time.Since(moveWaitStart) >= moveRetryWindow
+		if retry.HasNewOwner && !hasSeenHandoff || isLate && windowCount < maxMoveWindows {
+			hasSeenHandoff = hasSeenHandoff || retry.HasNewOwner
+			windowCount++
+			if deadline := moveWaitStart.Add(protocol.MaxPartitionWait); !retry.HasNewOwner && time.Now().Before(deadline) {
+				options.LimitOwnerWait(time.Now().Add(max(time.Until(deadline)-2*replyMargin, replyMargin)))
+			}
 			moveWaitStart = time.Now().Add(-time.Duration(w.request.WaitedNanos))
 		}
 		if !w.isRetryAllowed(retry, attemptCount, moveWaitStart) {

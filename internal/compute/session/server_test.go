@@ -469,3 +469,23 @@ func TestSuspendedPortalBecomesAbandoned(t *testing.T) {
 		assert.Zero(f, f.server.GetTransactionCount())
 	})
 }
+
+func TestSlowRequestIsRetriedUnlessItWaitedForAnOwner(t *testing.T) {
+	for failure, expected := range map[*kv.RetryError]protocol.Reply_State{
+		{Cause: kv.Move}:                    protocol.Reply_COMMITTED,
+		{Cause: kv.Move, HasNewOwner: true}: protocol.Reply_COMMITTED,
+		{Cause: kv.Move, HasTimedOut: true}: protocol.Reply_ABORTED,
+	} {
+		runWithServer(t, func(f *fixture) {
+			var commitCount atomic.Int64
+			f.setIntercept(func(operation string, _ kv.Options) error {
+				if operation != "Commit" || commitCount.Add(1) > 3 {
+					return nil
+				}
+				time.Sleep(time.Second)
+				return failure
+			})
+			assert.Equal(f, expected, f.run(f.newRequest("INSERT INTO t VALUES (2)")).State)
+		})
+	}
+}

@@ -125,7 +125,7 @@ func (t Target) writeGrants(ctx context.Context, txn kv.Txn, grants []grant) err
 }
 
 // runTransaction commits run in a transaction of its own, for which parent waits if it is not nil. It repeats
-// run after every retryable error but a deadlock of parent, so run must be idempotent.
+// run after every retryable error that parent need not report, so run must be idempotent.
 func runTransaction(ctx context.Context, db kv.DB, parent kv.Txn, run func(txn kv.Txn) error) error {
 	for {
 		txn, err := beginChild(ctx, db, parent)
@@ -136,13 +136,18 @@ func runTransaction(ctx context.Context, db kv.DB, parent kv.Txn, run func(txn k
 			txn.Rollback()
 		}
 		retry, isRetry := errors.AsType[*kv.RetryError](err)
-		if !isRetry && !errors.Is(err, kv.ErrInDoubt) || isRetry && retry.Cause == kv.Deadlock && parent != nil {
+		if !isRetry && !errors.Is(err, kv.ErrInDoubt) || isRetry && parent != nil && mustReport(retry) {
 			return err
 		}
 		if !ctxtime.Sleep(ctx, retryDelay) {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// mustReport reports whether a client's statement must not wait for a further attempt (I12).
+func mustReport(retry *kv.RetryError) bool {
+	return retry.Cause == kv.Deadlock || retry.Cause == kv.Overload || retry.HasTimedOut || retry.IsOutage
 }
 
 func beginChild(ctx context.Context, db kv.DB, parent kv.Txn) (kv.Txn, error) {

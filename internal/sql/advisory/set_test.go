@@ -1,6 +1,7 @@
 package advisory_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -51,5 +52,47 @@ func TestFenceOrdersCommitsBeforeTheNextGrant(t *testing.T) {
 		require.True(t, advisory.StartHolder(db, holder.Lock).Wait(), "a new holder finds the lock lost")
 		second.Revert()
 		second.CommitChanges(t.Context())
+	})
+}
+
+func TestStorageStallDoesNotExpireGrant(t *testing.T) {
+	sim.Run(t, sim.Options{Seed: 1, NodeCount: 3, IsPlacementManual: true}, func(t *testing.T, cluster *sim.Cluster) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		acquire := func(db kv.DB, isShared bool) []*advisory.Holder {
+			var set advisory.Set
+			defer set.EndDeclaration()
+			txn, err := db.Begin(ctx, kv.Options{})
+			require.NoError(t, err)
+			defer txn.Rollback()
+			_, _ = set.Acquire(ctx, advisory.Request{Target: advisory.Target{Tuple: "lock", IsShared: isShared}, DB: db, Txn: txn})
+			return set.CommitChanges(ctx)
+		}
+		nodes, processes := cluster.ListNodes(), cluster.ListControllers()
+		holder := acquire(nodes[0].Engine, false)[0]
+		ended := make(chan []*advisory.Holder, 2*len(nodes))
+		for _, node := range nodes {
+			processes = append(processes, node.Process)
+			for range 2 {
+				if node.ID != cluster.State.Locate(keys.AppendGroup(nil, keys.SystemGroup)).Owner {
+					go func() { ended <- acquire(node.Engine, true) }()
+				}
+			}
+		}
+		time.Sleep(time.Second)
+
+		// One waiter marks the grant during the stall. The others share the liveness key, for which the next holder waits.
+		for _, process := range processes {
+			process.SetCutFromStorage(true)
+		}
+		holder.Stop()
+		time.Sleep(100 * time.Millisecond)
+		defer advisory.StartHolder(nodes[0].Engine, holder.Lock).Stop()
+		time.Sleep(7 * time.Second)
+		for _, process := range processes {
+			process.SetCutFromStorage(false)
+		}
+		time.Sleep(10 * time.Second)
+		require.Empty(t, ended)
 	})
 }
