@@ -57,7 +57,7 @@ func init() {
 	defineCast("bpchar", "name", Implicit, Immutable, func(_ Session, text value) (value, error) {
 		return types.NewText(types.TrimPadding(types.TruncateName(text.Text()))), nil
 	})
-	for _, name := range []string{"text", "varchar", "bpchar"} {
+	for _, name := range []string{"text", "varchar", "bpchar", "citext"} {
 		target := getTypeByName(name)
 		defineCast("bool", name, Assignment, Immutable, func(_ Session, condition value) (value, error) {
 			if condition.Bool() {
@@ -130,7 +130,7 @@ func getTextVolatility(t *sqlType) Volatility {
 	switch {
 	case t.Element != nil:
 		return getTextVolatility(t.Element)
-	case t.Category == types.CategoryDateTime, t.Kind == types.KindRecord, strings.HasPrefix(t.Name, "reg") && t.Category == types.CategoryNumeric:
+	case t.Category == types.CategoryDateTime, t.Category == types.CategoryEnum, t.Kind == types.KindRecord, strings.HasPrefix(t.Name, "reg") && t.Category == types.CategoryNumeric:
 		return Stable
 	}
 	return Immutable

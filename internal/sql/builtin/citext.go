@@ -10,6 +10,9 @@ import (
 func init() {
 	toText := func(_ Session, text value) (value, error) { return types.NewText(text.Text()), nil }
 	defineCast("citext", "text varchar", Implicit, Immutable, toText)
+	defineCast("bpchar", "citext", Assignment, Immutable, func(_ Session, text value) (value, error) {
+		return types.Citext.ParseText(types.TrimPadding(text.Text()), nil)
+	})
 	define("min(citext) citext aggregate", newExtremum(Less))
 	define("max(citext) citext aggregate", newExtremum(Greater))
 	for _, operator := range strings.Fields("~ ~* !~ !~* ~~ ~~* !~~ !~~*") {

@@ -13,7 +13,7 @@ func init() {
 	})
 	define("masklen(inet) int4", func(_ Session, inet value) (value, error) { return newInt(inet.Inet().Bits()), nil })
 	define("family(inet) int4", func(_ Session, inet value) (value, error) { return newInt(4 + inet.Inet().Addr().BitLen()/64), nil })
-	for _, name := range []string{"text", "varchar", "bpchar"} {
+	for _, name := range []string{"text", "varchar", "bpchar", "citext"} {
 		defineCast("inet", name, Assignment, Immutable, func(_ Session, inet value) (value, error) {
 			return getTypeByName(name).ParseText(types.FormatAddress(inet.Inet().Addr())+"/"+strconv.Itoa(inet.Inet().Bits()), nil)
 		})

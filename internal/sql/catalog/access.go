@@ -3,7 +3,10 @@ package catalog
 import (
 	"slices"
 
+	"github.com/sqlc-dev/oliphant/ast"
+
 	"spate/internal/kv"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -121,4 +124,17 @@ func (a *Access) CheckSchemaName(c *Catalog, path SearchPath, name string) error
 	default:
 		return a.Check(schema, Usage)
 	}
+}
+
+// ResolveType is Catalog.ResolveType for a name whose schema a must be allowed to use.
+func (a *Access) ResolveType(c *Catalog, path SearchPath, syntax *ast.TypeName) (*types.Type, error) {
+	names := parser.GetNames(syntax.Names)
+	if syntax.PctType {
+		names = names[:len(names)-1]
+	}
+	schema, _ := SplitName(names)
+	if err := a.CheckSchemaName(c, path, schema); err != nil {
+		return nil, err
+	}
+	return c.ResolveType(path, syntax)
 }

@@ -253,6 +253,12 @@ func (c *Catalog) linkObject(object Object) error {
 		}
 		object.RowType = newRowType(&object.Header, object.Columns)
 	case *Function:
+		if object.Dependencies != nil {
+			object.StandardBody = &Expression{Text: object.Body, Dependencies: append(object.Dependencies, object.OID), SearchPath: object.SearchPath}
+			object.Dependencies = nil
+		} else if object.StandardBody != nil {
+			object.Body = object.StandardBody.Text
+		}
 		if outputs := object.GetOutputs(); len(outputs) > 0 && object.Result.Type.Is(types.AnyRecord) {
 			object.Result.Type = types.NewRecordType(outputs)
 		}

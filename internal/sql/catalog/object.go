@@ -76,10 +76,23 @@ type Expression struct {
 	Text string
 	// Columns lists the columns of its table that Text reads.
 	Columns []row.ColumnID `json:",omitempty"`
-	// Dependencies lists the functions, sequences, types and relations that Text names.
+	// Dependencies lists the objects that Text uses. Text can call no other user-defined function.
 	Dependencies []types.OID `json:",omitempty"`
+	// HasExactDependencies is false in formats up to 3, which list unused overloads, and omit primary keys and the objects that
+	// most literals name.
+	HasExactDependencies bool `json:",omitempty"`
+	// SearchPath replaces StoredSearchPath in a routine body of formats up to 3.
+	SearchPath SearchPath `json:",omitempty"`
 	// HasASCIIResults is set if stored rows or index entries were computed with the ASCII case mappings of version 1.
 	HasASCIIResults bool `json:",omitempty"`
+}
+
+// GetSearchPath returns the path that resolves the names in e.
+func (e *Expression) GetSearchPath() SearchPath {
+	if e.SearchPath != nil {
+		return e.SearchPath
+	}
+	return StoredSearchPath
 }
 
 // View is a stored query.
@@ -180,7 +193,9 @@ type Function struct {
 	IsSecurityDefiner bool `json:",omitempty"`
 	// Extension is the extension to which the function belongs, or 0.
 	Extension types.OID `json:",omitempty"`
-	// Dependencies lists the objects that a RETURN or BEGIN ATOMIC body names.
+	// StandardBody is set for RETURN and BEGIN ATOMIC. Body then repeats its text, whose names SearchPath does not affect.
+	StandardBody *Expression `json:",omitempty"`
+	// Dependencies holds those of a standard body in formats up to 3. Decoding moves them to StandardBody.
 	Dependencies []types.OID `json:",omitempty"`
 }
 

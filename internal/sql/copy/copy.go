@@ -17,7 +17,7 @@ import (
 // Host is the SQL engine, as seen by one COPY. The query methods are those of ddl.Host.
 type Host interface {
 	table.Host
-	DescribeQuery(query *ast.Node, path catalog.SearchPath) ([]types.Field, error)
+	DescribeQuery(query *ast.Node) ([]types.Field, error)
 	RunQuery(query *ast.Node, emit func(row []types.Value) error) error
 }
 
@@ -71,7 +71,7 @@ func newPlan(host Host, statement *ast.CopyStmt) (p *plan, err error) {
 	}
 	p = &plan{}
 	if statement.Query != nil {
-		if p.fields, err = host.DescribeQuery(statement.Query, host.GetSearchPath()); err == nil && p.fields == nil {
+		if p.fields, err = host.DescribeQuery(statement.Query); err == nil && p.fields == nil {
 			err = sqlerr.New(sqlerr.FeatureNotSupported, "COPY query must have a RETURNING clause")
 		}
 	} else {

@@ -44,9 +44,9 @@ func (c *change) alterTable(statement *ast.AlterTableStmt) error {
 	slices.SortStableFunc(statement.Cmds, func(a, b *ast.Node) int {
 		return getCommandOrder(a.GetAlterTableCmd()) - getCommandOrder(b.GetAlterTableCmd())
 	})
-	if err := checkTransforms(statement.Cmds); err != nil {
-		return err
-	}
+	typeCommands := slices.DeleteFunc(slices.Clone(statement.Cmds), func(node *ast.Node) bool {
+		return node.GetAlterTableCmd().Subtype != ast.AlterTableType_AT_AlterColumnType
+	})
 	for _, node := range statement.Cmds {
 		command := node.GetAlterTableCmd()
 		target := c.schema.GetTable(relation.GetHeader().OID)
@@ -61,6 +61,10 @@ func (c *change) alterTable(statement *ast.AlterTableStmt) error {
 			} else {
 				err = c.skipMissing(command.MissingOk, newUndefinedColumnError(command.Name, target.Name))
 			}
+		case command.Subtype == ast.AlterTableType_AT_AlterColumnType:
+			if node == typeCommands[0] {
+				err = c.editTable(target.OID, func(e *editor) error { return e.setColumnTypes(typeCommands, relation.(*catalog.Table)) })
+			}
 		case command.Subtype == ast.AlterTableType_AT_DropConstraint:
 			err = c.skipMissing(command.MissingOk, c.newDropper(isCascading).dropConstraint(target.OID, command.Name))
 		default:
@@ -69,26 +73,6 @@ func (c *change) alterTable(statement *ast.AlterTableStmt) error {
 		if err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// checkTransforms refuses a USING clause that reads a column whose type an earlier command changes. In
-// PostgreSQL it reads the old value, whereas here each command rewrites the rows by itself.
-func checkTransforms(commands []*ast.Node) error {
-	var changed []string
-	for _, node := range commands {
-		command := node.GetAlterTableCmd()
-		if command.Subtype != ast.AlterTableType_AT_AlterColumnType {
-			continue
-		}
-		if slices.Contains(changed, command.Name) {
-			return sqlerr.New(sqlerr.FeatureNotSupported, `cannot alter type of column "%s" twice`, command.Name)
-		}
-		if slices.ContainsFunc(changed, func(name string) bool { return mayReadColumn(command.Def, name) }) {
-			return sqlerr.NewUnsupported("USING with a column whose type the same statement changes")
-		}
-		changed = append(changed, command.Name)
 	}
 	return nil
 }
@@ -161,12 +145,6 @@ var columnCommands = map[ast.AlterTableType]columnCommand{
 	},
 	ast.AlterTableType_AT_DropNotNull: func(e *editor, column *catalog.Column, _ *ast.AlterTableCmd) error {
 		return e.dropNotNull(column)
-	},
-	ast.AlterTableType_AT_AlterColumnType: func(e *editor, column *catalog.Column, command *ast.AlterTableCmd) error {
-		if err := checkNotInTrigger(e.table, column.Name, "changing the type of"); err != nil {
-			return err
-		}
-		return e.setColumnType(column, command.Def.GetColumnDef())
 	},
 	ast.AlterTableType_AT_SetExpression:  (*editor).setExpression,
 	ast.AlterTableType_AT_DropExpression: (*editor).dropExpression,

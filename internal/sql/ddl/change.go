@@ -32,6 +32,8 @@ type change struct {
 	isAdditive bool
 	// isSilent suppresses notices.
 	isSilent bool
+	// adaptedBodies lists the routines that checkAdaptedBodies compiles at the end of the statement.
+	adaptedBodies []types.OID
 }
 
 func runChange(host Host, needsLock bool, run func(c *change) error) (err error) {
@@ -57,6 +59,9 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 	}
 	c.allocations = c.schema.GetAllocations()
 	if err := run(c); err != nil || c.schema == before {
+		return err
+	}
+	if err := c.checkAdaptedBodies(); err != nil {
 		return err
 	}
 	data, err := catalog.Encode(c.allocations)

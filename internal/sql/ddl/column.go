@@ -3,11 +3,13 @@ package ddl
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -67,7 +69,7 @@ func newDuplicateColumnError(name, relation string) error {
 
 // defineColumn appends a column with its type. The caller adds the constraints, which include its default.
 func (e *editor) defineColumn(definition *ast.ColumnDef) (column *catalog.Column, constraints []declaredConstraint, err error) {
-	columnType := serialTypes[getLastName(definition.TypeName.Names)]
+	columnType := serialTypes[strings.Join(parser.GetNames(definition.TypeName.Names), ".")]
 	isSerial := columnType != nil
 	switch {
 	case definition.TypeName.Setof:
@@ -75,7 +77,7 @@ func (e *editor) defineColumn(definition *ast.ColumnDef) (column *catalog.Column
 	case isSerial && len(definition.TypeName.ArrayBounds) > 0:
 		return nil, nil, sqlerr.New(sqlerr.FeatureNotSupported, "array of serial is not implemented")
 	case !isSerial:
-		if columnType, err = e.schema.ResolveType(e.path, definition.TypeName); err != nil {
+		if columnType, err = e.resolveType(definition.TypeName); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -152,9 +154,11 @@ func (e *editor) setDefault(column *catalog.Column, node *ast.Node) (err error) 
 		return err
 	}
 	if getLastName(node.GetFuncCall().GetFuncname()) == "nextval" && column.Type.IsInteger() && len(column.Default.Dependencies) == 1 {
-		argument := node.GetFuncCall().Args[0]
-		if cmp.Or(argument.GetTypeCast().GetArg(), argument).GetAConst() != nil {
-			column.Default, column.Sequence = nil, column.Default.Dependencies[0]
+		// A user-defined function of that name would be a dependency.
+		if sequence, isSequence := e.schema.GetObject(column.Default.Dependencies[0]).(*catalog.Sequence); isSequence {
+			if argument := node.GetFuncCall().Args[0]; cmp.Or(argument.GetTypeCast().GetArg(), argument).GetAConst() != nil {
+				column.Default, column.Sequence = nil, sequence.OID
+			}
 		}
 	}
 	return nil

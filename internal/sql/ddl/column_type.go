@@ -8,63 +8,181 @@ import (
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
 
-// setColumnType implements ALTER COLUMN TYPE.
-func (e *editor) setColumnType(column *catalog.Column, definition *ast.ColumnDef) error {
-	oldType := column.Type
-	newType, err := e.schema.ResolveType(e.path, definition.TypeName)
+// typeChange is one ALTER COLUMN TYPE command.
+type typeChange struct {
+	column           *catalog.Column
+	oldType, newType *types.Type
+	transform        table.Expression
+	// needsRewrite is set unless every stored value stays as it is.
+	needsRewrite bool
+}
+
+// setColumnTypes runs the ALTER COLUMN TYPE commands of one statement, in one pass over the rows. Every USING clause reads
+// original, the table before the statement, and the constraints see only the final rows.
+func (e *editor) setColumnTypes(commands []*ast.Node, original *catalog.Table) error {
+	source, err := e.restoreDroppedColumns(original)
 	if err != nil {
 		return err
 	}
-	newType, err = applyCollation(newType, definition.CollClause)
-	if err != nil {
-		return err
-	}
-	err = cmp.Or(checkColumnType(column.Name, newType), e.checkTypeChange(column, newType))
-	if err != nil {
-		return err
-	}
-	if definition.RawDefault != nil && column.Generated != nil {
-		return sqlerr.New(sqlerr.InvalidColumnDefinition, "cannot specify USING when altering type of generated column")
-	}
-	if definition.RawDefault == nil && !builtin.CanCast(oldType, newType, builtin.Assignment) {
-		return sqlerr.New(sqlerr.DatatypeMismatch, `column "%s" cannot be cast automatically to type %s`, column.Name, newType.GetSQLName()).
-			WithHint(`You might need to specify "USING %s::%s".`, types.QuoteIdentifier(column.Name), newType)
-	}
-	stored := e.schema.GetTable(e.table.OID)
-	_, transform, err := e.defineExpression(cmp.Or(definition.RawDefault, newColumnNode(column.Name)), transformExpression, stored, newType)
-	if err != nil {
-		return err
-	}
-	column.Type = newType
-	e.table.Link()
-	if err := e.retypeDefault(column, oldType); err != nil {
-		return err
-	}
-	hasIndexedExpression, err := e.retypeIndexes(column, oldType)
-	if err != nil {
-		return err
-	}
-	foreignKeys := e.listForeignKeysOn(column)
-	for _, foreignKey := range foreignKeys {
-		if err := e.checkForeignKeyTypes(foreignKey); err != nil {
+	var changes []typeChange
+	for _, node := range commands {
+		next, err := e.prepareTypeChange(node.GetAlterTableCmd(), source)
+		if err != nil {
 			return err
 		}
+		if slices.ContainsFunc(changes, func(earlier typeChange) bool { return earlier.column == next.column }) {
+			return sqlerr.New(sqlerr.FeatureNotSupported, `cannot alter type of column "%s" twice`, next.column.Name)
+		}
+		changes = append(changes, next)
 	}
-	if definition.RawDefault == nil && isWidening(oldType, newType) && !hasIndexedExpression {
-		return e.revalidateColumn(column, nil)
+	needsRewrite, err := e.applyTypeChanges(changes)
+	if err == nil && needsRewrite {
+		err = e.rewriteRowsFrom(source, func(oldValues, newValues []types.Value) (err error) {
+			for index := 0; err == nil && index < len(changes); index++ {
+				newValues[changes[index].column.Position], err = changes[index].transform.Evaluate(e.host, oldValues)
+			}
+			return err
+		})
 	}
-	err = e.rewriteRows(func(oldValues, newValues []types.Value) (err error) {
-		newValues[column.Position], err = transform.Evaluate(e.host, oldValues)
-		return err
-	})
+	for index := 0; err == nil && index < len(changes); index++ {
+		var foreignKeys []*catalog.ForeignKey
+		if needsRewrite {
+			foreignKeys = e.listForeignKeysOn(changes[index].column)
+		}
+		err = e.revalidateColumn(changes[index].column, foreignKeys)
+	}
+	return err
+}
+
+// restoreDroppedColumns returns a copy of the stored table that also has those columns of original whose values its rows still hold.
+func (e *editor) restoreDroppedColumns(original *catalog.Table) (*catalog.Table, error) {
+	source, err := catalog.Clone(e.schema, e.schema.GetTable(e.table.OID))
+	if err != nil || source.Primary.ID != original.Primary.ID {
+		return source, err
+	}
+	for _, column := range original.Columns {
+		if source.GetColumn(column.ID) == nil {
+			source.Columns = slices.Insert(source.Columns, column.Position, new(*column))
+		}
+	}
+	source.Link()
+	return source, nil
+}
+
+func (e *editor) prepareTypeChange(command *ast.AlterTableCmd, source *catalog.Table) (change typeChange, err error) {
+	definition := command.Def.GetColumnDef()
+	column, err := e.resolveColumn(command.Name)
 	if err != nil {
-		return err
+		return change, err
 	}
-	return e.revalidateColumn(column, foreignKeys)
+	newType, err := e.resolveType(definition.TypeName)
+	if err != nil {
+		return change, err
+	}
+	if newType, err = applyCollation(newType, definition.CollClause); err != nil {
+		return change, err
+	}
+	switch err := cmp.Or(checkNotInTrigger(e.table, column.Name, "changing the type of"), checkColumnType(column.Name, newType), e.checkTypeChange(column, newType)); {
+	case err != nil:
+		return change, err
+	case definition.RawDefault != nil && column.Generated != nil:
+		return change, sqlerr.New(sqlerr.InvalidColumnDefinition, "cannot specify USING when altering type of generated column")
+	case definition.RawDefault == nil && !builtin.CanCast(column.Type, newType, builtin.Assignment):
+		return change, sqlerr.New(sqlerr.DatatypeMismatch, `column "%s" cannot be cast automatically to type %s`, column.Name, newType.GetSQLName()).
+			WithHint(`You might need to specify "USING %s::%s".`, types.QuoteIdentifier(column.Name), newType)
+	}
+	change = typeChange{column: column, oldType: column.Type, newType: newType, needsRewrite: definition.RawDefault != nil || !isWidening(column.Type, newType)}
+	_, change.transform, err = e.defineExpression(cmp.Or(definition.RawDefault, newColumnNode(column.Name)), transformExpression, source, newType)
+	return change, err
+}
+
+// applyTypeChanges changes the definition of the table, and reports whether its rows must be rewritten.
+func (e *editor) applyTypeChanges(changes []typeChange) (needsRewrite bool, err error) {
+	for _, change := range changes {
+		change.column.Type = change.newType
+	}
+	e.table.Link()
+	if err := e.retypeExpressions(changes); err != nil {
+		return false, err
+	}
+	for _, change := range changes {
+		if err := e.retypeDefault(change.column, change.oldType); err != nil {
+			return false, err
+		}
+		hasIndexedExpression, err := e.retypeIndexes(change.column, change.oldType)
+		if err != nil {
+			return false, err
+		}
+		needsRewrite = needsRewrite || change.needsRewrite || hasIndexedExpression
+		for _, foreignKey := range e.listForeignKeysOn(change.column) {
+			if err := e.checkForeignKeyTypes(foreignKey); err != nil {
+				return false, err
+			}
+		}
+	}
+	return needsRewrite, nil
+}
+
+// retypeExpressions keeps the types of the literals in the expressions that changes affect. Those that read a changed column resolve
+// their calls again.
+func (e *editor) retypeExpressions(changes []typeChange) error {
+	oldDefinitions := catalog.ListDefinitions(e.schema.GetTable(e.table.OID))
+	for index, definition := range catalog.ListDefinitions(e.table) {
+		isReader := slices.ContainsFunc(changes, func(change typeChange) bool { return readsColumn(definition.Expression, change.column) })
+		if !isReader && !slices.ContainsFunc(changes, func(change typeChange) bool {
+			return cmp.Or(change.column.Default, change.column.Generated) == definition.Expression
+		}) {
+			continue
+		}
+		root, bindings, err := bindText(e.host, e.schema, oldDefinitions[index])
+		if err != nil {
+			return err
+		}
+		if !isReader && root.GetAConst() == nil {
+			continue // The type of the column does not affect the literals of this default.
+		}
+		if err := cmp.Or((&nameWriter{root: root, bindings: bindings, target: e.schema}).rewriteNames(), e.castLiterals(root, bindings)); err != nil {
+			return err
+		}
+		retyped, _, err := e.defineText(catalog.Definition{Table: definition.Table}, root)
+		if err != nil {
+			return err
+		}
+		definition.Text, definition.Dependencies, definition.HasExactDependencies = retyped.Text, retyped.Dependencies, true
+	}
+	return nil
+}
+
+// castLiterals gives each quoted constant in root an explicit cast to the type that bindings reports.
+func (c *change) castLiterals(root *ast.Node, bindings *catalog.Bindings) error {
+	var exempt []*ast.Node
+	for _, cast := range listNodes[*ast.TypeCast](root) {
+		exempt = append(exempt, cast.Arg)
+	}
+	for _, call := range listNodes[*ast.FuncCall](root) {
+		if call.Funcformat == ast.CoercionForm_COERCE_SQL_SYNTAX { // A constant may stand for a keyword, as in EXTRACT.
+			exempt = append(exempt, call.Args...)
+		}
+	}
+	for _, node := range listNodes[*ast.Node](root) {
+		literal, isLiteral := bindings.Literals[node.GetAConst().GetSval()]
+		if !isLiteral || slices.Contains(exempt, node) {
+			continue
+		}
+		name, err := parser.ParseTypeName(pgcatalog.Resolver{Catalog: c.schema}.FormatLiteralType(literal.Type))
+		if err != nil {
+			return err
+		}
+		node.Node = newCastNode(&ast.Node{Node: node.Node}, name).Node
+	}
+	return nil
 }
 
 func (e *editor) checkTypeChange(column *catalog.Column, newType *types.Type) error {
@@ -80,10 +198,11 @@ func (e *editor) checkTypeChange(column *catalog.Column, newType *types.Type) er
 		return sqlerr.NewUnsupported("changing a string column that a CHECK constraint or index expression reads to type %s", newType.GetSQLName()).
 			WithHint("Drop the constraint or index first.")
 	}
-	views, err := e.listViewsReading(e.table, column)
-	if len(views) > 0 {
-		return sqlerr.New(sqlerr.FeatureNotSupported, "cannot alter type of a column used by a view or rule").
-			WithDetail(`rule _RETURN on view %s depends on column "%s"`, e.schema.FormatName(e.path, views[0]), column.Name)
+	users, err := e.listQueriesUsing(e.table, column)
+	if len(users) > 0 {
+		kind := map[bool]string{true: "view or rule", false: "function or procedure"}[users[0].GetKind() == "view"]
+		return sqlerr.New(sqlerr.FeatureNotSupported, "cannot alter type of a column used by a %s", kind).
+			WithDetail(`%s depends on column "%s"`, e.describeObject(users[0]), column.Name)
 	}
 	return err
 }
@@ -115,7 +234,7 @@ func (e *editor) retypeDefault(column *catalog.Column, oldType *types.Type) erro
 		return err
 	case column.Sequence != 0 && !column.Type.IsInteger():
 		name := e.schema.FormatName(catalog.StoredSearchPath, e.schema.GetObject(column.Sequence))
-		column.Default = &catalog.Expression{Text: "nextval(" + types.QuoteLiteral(name) + "::regclass)", Dependencies: []types.OID{column.Sequence}}
+		column.Default = &catalog.Expression{Text: "nextval(" + types.QuoteLiteral(name) + "::regclass)", Dependencies: []types.OID{column.Sequence}, HasExactDependencies: true}
 		column.Sequence = 0
 	}
 	if column.Default == nil {

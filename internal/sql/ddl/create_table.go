@@ -138,10 +138,11 @@ func (c *change) createTableAs(statement *ast.CreateTableAsStmt) error {
 	if statement.Objtype != ast.ObjectType_OBJECT_TABLE {
 		return sqlerr.NewUnsupported("CREATE %s", GetKeyword(statement.Objtype))
 	}
-	fields, err := c.describeQuery(statement.Query, c.path, into.ColNames)
+	fields, err := c.host.DescribeQuery(statement.Query)
 	if err != nil {
 		return err
 	}
+	fields = deriveColumns(fields, into.ColNames)
 	if len(into.ColNames) > len(fields) {
 		return sqlerr.New(sqlerr.SyntaxError, "too many column names were specified")
 	}
@@ -184,9 +185,8 @@ func (e *editor) insertQueryRows(query *ast.Node) error {
 	return batch.Finish()
 }
 
-// describeQuery returns the columns that a table or view takes from query, the first ones renamed to names.
-func (c *change) describeQuery(query *ast.Node, path catalog.SearchPath, names []*ast.Node) ([]types.Field, error) {
-	fields, err := c.host.DescribeQuery(query, path)
+// deriveColumns returns the columns that a table or view takes from the fields of a query, the first ones renamed to names.
+func deriveColumns(fields []types.Field, names []*ast.Node) []types.Field {
 	fields = slices.Clone(fields)
 	for index := range fields {
 		if index < len(names) {
@@ -199,7 +199,7 @@ func (c *change) describeQuery(query *ast.Node, path catalog.SearchPath, names [
 			fields[index].Type = types.Text
 		}
 	}
-	return fields, err
+	return fields
 }
 
 const partitionGroupOption = "partition_group"

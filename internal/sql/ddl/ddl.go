@@ -33,19 +33,17 @@ type Host interface {
 	// SaveSettings returns a function that undoes the later calls of SetSetting.
 	SaveSettings() (restore func())
 	SendNotice(notice *sqlerr.Error)
-	// PinLiterals compiles a query, and replaces each literal in node whose value depends on the time zone or the time
-	// by one that does not.
-	PinLiterals(node *ast.Node, path catalog.SearchPath) error
-	// DefineStoredExpression is CompileStoredExpression for a syntax tree, whose literals it pins.
-	DefineStoredExpression(schema *catalog.Catalog, owner *catalog.Table, node *ast.Node, target *types.Type) (table.Expression, error)
-	// DescribeQuery returns the result columns of query, whose names resolve with path.
-	DescribeQuery(query *ast.Node, path catalog.SearchPath) ([]types.Field, error)
+	// BindDefinition compiles root, the syntax tree of definition, and reports the meaning of its names in schema. If definition has
+	// no Expression yet, they resolve with the current role and search path, and each literal in root whose value depends on the
+	// time zone or the time is replaced by one that does not.
+	BindDefinition(schema *catalog.Catalog, definition catalog.Definition, root *ast.Node) (*catalog.Bindings, error)
+	// DescribeQuery returns the result columns of query, whose names resolve with GetSearchPath.
+	DescribeQuery(query *ast.Node) ([]types.Field, error)
 	// RunQuery runs query, whose names resolve with GetSearchPath, and calls emit for each row. emit may
 	// write. row is valid only during the call.
 	RunQuery(query *ast.Node, emit func(row []types.Value) error) error
-	// ValidateFunction compiles the body of function, which is already part of the catalog. For the
-	// language SQL, it returns the objects that the body names.
-	ValidateFunction(function *catalog.Function) (dependencies []types.OID, err error)
+	// ValidateFunction compiles the body of function, which is already part of the catalog.
+	ValidateFunction(function *catalog.Function) error
 }
 
 // Progress describes a running schema change to the routines that its expressions call.

@@ -89,9 +89,9 @@ func TestUnsupportedConstructs(t *testing.T) {
 		CREATE EXTENSION hstore
 		ALTER TABLE t ENABLE ROW LEVEL SECURITY
 		ALTER TABLE t SET (partition_group = other)
-		ALTER TABLE t ALTER a TYPE bigint, ALTER b TYPE text USING a
+		ALTER TABLE t ALTER b TYPE varchar, ALTER b TYPE text
 		ALTER TABLE t ALTER b TYPE int USING 1
-		CREATE FUNCTION abs(smallint, int DEFAULT 0) RETURNS int RETURN 1
+		CREATE PROCEDURE p() BEGIN ATOMIC TRUNCATE t; END
 		LOCK TABLE t
 		COPY t FROM '/etc/hostname'
 		COPY t FROM STDIN WHERE a > 0

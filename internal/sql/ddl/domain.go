@@ -17,7 +17,7 @@ func (c *change) createDomain(statement *ast.CreateDomainStmt) error {
 	if err != nil {
 		return err
 	}
-	base, err := c.schema.ResolveType(c.path, statement.TypeName)
+	base, err := c.resolveType(statement.TypeName)
 	if err != nil {
 		return err
 	}

@@ -136,6 +136,13 @@ func (d *dropper) dropObject(oid types.OID) error {
 	if err := d.dropDependents(d.describeObject(object), d.listDependents(object)); err != nil {
 		return err
 	}
+	if owner := d.schema.GetTable(oid); owner != nil {
+		for _, index := range owner.ListDeclaredIndexes() {
+			if err := d.dropDependents(d.describeObject(index), d.listDependents(index)); err != nil {
+				return err
+			}
+		}
+	}
 	switch object := d.schema.GetObject(oid).(type) {
 	case nil:
 		return nil
@@ -252,10 +259,14 @@ func (d *dropper) listDependents(target catalog.Object) []dependent {
 			isInTarget = isInTarget && object.OwnerTable == 0
 		case *catalog.Table:
 			if !isInTarget && object.OID != oid {
-				dependents = append(dependents, d.listDependentParts(object, oid)...)
+				dependents = append(dependents, d.listDependentParts(object, target)...)
+			}
+		case *catalog.Domain:
+			if isInTarget = isInTarget || d.isDefinedBy(object.Base.Type, oid); !isInTarget {
+				dependents = append(dependents, d.listDependentDomainParts(object, target)...)
 			}
 		default:
-			isInTarget = isInTarget || d.usesObject(object, oid)
+			isInTarget = isInTarget || d.usesObject(object, target)
 		}
 		if isInTarget {
 			dependents = append(dependents, d.newObjectDependent(object))
@@ -264,13 +275,34 @@ func (d *dropper) listDependents(target catalog.Object) []dependent {
 	return dependents
 }
 
-// usesObject reports whether a type, an expression or the SQL-standard body of user names the object with oid.
-func (c *change) usesObject(user catalog.Object, oid types.OID) bool {
-	if function, ok := user.(*catalog.Function); ok && slices.Contains(function.Dependencies, oid) {
-		return true
+// usesObject reports whether a type or a definition of user depends on target.
+func (c *change) usesObject(user, target catalog.Object) bool {
+	return slices.ContainsFunc(catalog.ListTyped(user), func(typed *catalog.Typed) bool { return c.isDefinedBy(typed.Type, target.GetHeader().OID) }) ||
+		len(c.listExpressionsUsing(user, target)) > 0
+}
+
+// listDependentDomainParts returns the default and the checks of domain that depend on target.
+func (d *dropper) listDependentDomainParts(domain *catalog.Domain, target catalog.Object) (dependents []dependent) {
+	addPart := func(description string, remove func(current *catalog.Domain)) {
+		dependents = append(dependents, dependent{description + d.describeObject(domain), domain.OID, func() error {
+			return updateObject(d.change, domain.OID, func(current *catalog.Domain) error {
+				remove(current)
+				return nil
+			})
+		}})
 	}
-	return slices.ContainsFunc(catalog.ListTyped(user), func(typed *catalog.Typed) bool { return c.isDefinedBy(typed.Type, oid) }) ||
-		slices.ContainsFunc(listExpressions(user), func(expression *catalog.Expression) bool { return dependsOn(expression, oid) })
+	users := d.listExpressionsUsing(domain, target)
+	if slices.Contains(users, domain.Default) {
+		addPart("default value for ", func(current *catalog.Domain) { current.Default = nil })
+	}
+	for _, check := range domain.Checks {
+		if slices.Contains(users, &check.Expression) {
+			addPart("constraint "+check.Name+" on ", func(current *catalog.Domain) {
+				current.Checks = slices.DeleteFunc(current.Checks, func(other *catalog.Check) bool { return other.OID == check.OID })
+			})
+		}
+	}
+	return dependents
 }
 
 func (c *change) isDefinedBy(t *types.Type, oid types.OID) bool {
@@ -278,15 +310,17 @@ func (c *change) isDefinedBy(t *types.Type, oid types.OID) bool {
 	return owner != nil && owner.GetHeader().OID == oid
 }
 
-// listDependentParts returns the parts of owner that depend on the object with oid.
-func (d *dropper) listDependentParts(owner *catalog.Table, oid types.OID) []dependent {
+// listDependentParts returns the parts of owner that depend on target.
+func (d *dropper) listDependentParts(owner *catalog.Table, target catalog.Object) []dependent {
+	oid, users := target.GetHeader().OID, d.listExpressionsUsing(owner, target)
+	isDependent := func(expression *catalog.Expression) bool { return slices.Contains(users, expression) }
 	dependents := d.listTriggerDependents(owner, func(trigger *catalog.RowTrigger) bool {
-		return trigger.Function == oid || dependsOn(trigger.Condition, oid)
+		return trigger.Function == oid || isDependent(trigger.Condition)
 	})
 	for _, column := range owner.Columns {
-		if d.isDefinedBy(column.Type, oid) || dependsOn(column.Generated, oid) {
+		if d.isDefinedBy(column.Type, oid) || isDependent(column.Generated) {
 			dependents = append(dependents, d.newColumnDependent(owner, column))
-		} else if column.Sequence == oid || dependsOn(column.Default, oid) {
+		} else if column.Sequence == oid || isDependent(column.Default) {
 			dependents = append(dependents, dependent{"default value for " + d.describeColumn(owner, column), owner.OID, func() error {
 				return updateObject(d.change, owner.OID, func(current *catalog.Table) error {
 					if column := current.GetColumn(column.ID); column != nil {
@@ -298,7 +332,7 @@ func (d *dropper) listDependentParts(owner *catalog.Table, oid types.OID) []depe
 		}
 	}
 	for _, check := range owner.Checks {
-		if dependsOn(&check.Expression, oid) {
+		if isDependent(&check.Expression) {
 			dependents = append(dependents, d.newConstraintDependent(owner, check.Name))
 		}
 	}
@@ -308,7 +342,7 @@ func (d *dropper) listDependentParts(owner *catalog.Table, oid types.OID) []depe
 		}
 	}
 	for _, index := range owner.Indexes {
-		if slices.ContainsFunc(index.ListExpressions(), func(expression *catalog.Expression) bool { return dependsOn(expression, oid) }) ||
+		if slices.ContainsFunc(index.ListExpressions(), isDependent) ||
 			slices.ContainsFunc(index.Keys, func(key *catalog.IndexKey) bool { return key.Column == 0 && d.isDefinedBy(key.Type, oid) }) {
 			dependents = append(dependents, d.newObjectDependent(index))
 		}
@@ -381,9 +415,9 @@ func (d *dropper) listColumnDependents(owner *catalog.Table, column *catalog.Col
 			dependents = append(dependents, d.newColumnDependent(owner, other))
 		}
 	}
-	views, err := d.listViewsReading(owner, column)
-	for _, view := range views {
-		dependents = append(dependents, d.newObjectDependent(view))
+	users, err := d.listQueriesUsing(owner, column)
+	for _, user := range users {
+		dependents = append(dependents, d.newObjectDependent(user))
 	}
 	return dependents, err
 }

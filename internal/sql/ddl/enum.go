@@ -3,7 +3,6 @@ package ddl
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
@@ -77,48 +76,80 @@ func (c *change) alterEnum(statement *ast.AlterEnumStmt) error {
 	if err != nil {
 		return err
 	}
-	existing := cmp.Or(statement.OldVal, statement.NewValNeighbor)
-	position := findMember(target, existing)
-	if existing != "" && position < 0 {
-		return sqlerr.New(sqlerr.InvalidParameterValue, `"%s" is not an existing enum label`, existing)
+	isRename, existing := parser.GetEnumChange(statement)
+	position := len(target.Members)
+	if existing != nil {
+		if position = findMember(target, *existing); position < 0 {
+			return sqlerr.New(sqlerr.InvalidParameterValue, `"%s" is not an existing enum label`, *existing)
+		}
 	}
 	if findMember(target, statement.NewVal) >= 0 {
 		err := sqlerr.New(sqlerr.DuplicateObject, `enum label "%s" already exists`, statement.NewVal)
 		return c.skipIf(statement.SkipIfNewValExists, err, sqlerr.DuplicateObject)
 	}
-	err = updateObject(c, target.OID, func(enum *catalog.Enum) error {
-		switch {
-		case statement.OldVal != "":
-			enum.Members[position].Label = statement.NewVal
-			return cmp.Or(checkLabel(statement.NewVal), c.checkLabelUnused(enum, statement.OldVal))
-		case existing == "":
-			position = len(enum.Members)
-		case statement.NewValIsAfter:
+	if isRename {
+		err = c.renameLabel(target, position, statement.NewVal)
+	} else {
+		if existing != nil && statement.NewValIsAfter {
 			position++
 		}
-		return insertMember(enum, position, statement.NewVal)
-	})
+		err = updateObject(c, target.OID, func(enum *catalog.Enum) error { return insertMember(enum, position, statement.NewVal) })
+	}
 	if err != nil {
 		return err
 	}
 	// A transaction that does not know the new member must not read a row that holds it.
-	for _, user := range catalog.List[*catalog.Table](c.schema) {
-		if c.usesObject(user, target.OID) {
-			if err := c.invalidateTable(user.OID); err != nil {
-				return err
-			}
+	for _, user := range c.listTablesUsingEnum(target) {
+		if err := c.invalidateTable(user.OID); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// checkLabelUnused refuses to rename a label that a stored expression may spell out.
-func (c *change) checkLabelUnused(enum *catalog.Enum, label string) error {
-	for _, object := range catalog.List[catalog.Object](c.schema) {
-		_, isView := object.(*catalog.View)
-		for _, expression := range listExpressions(object) {
-			if strings.Contains(expression.Text, strings.ReplaceAll(label, "'", "''")) && (isView || c.usesObject(object, enum.OID)) {
-				return sqlerr.NewUnsupported("renaming an enum label that an expression of %s mentions", c.describeObject(object))
+func (c *change) listTablesUsingEnum(enum *catalog.Enum) []*catalog.Table {
+	// A domain has the OID and the element type of its base type.
+	holdsEnum := func(typed *catalog.Typed) bool { return cmp.Or(typed.Type.Element, typed.Type).OID == enum.OID }
+	return slices.DeleteFunc(catalog.List[*catalog.Table](c.schema), func(user *catalog.Table) bool {
+		return !slices.ContainsFunc(catalog.ListTyped(user), holdsEnum) && !c.usesObject(user, enum)
+	})
+}
+
+func (c *change) renameLabel(enum *catalog.Enum, position int, label string) error {
+	if err := cmp.Or(checkLabel(label), c.checkLabelsNotStored(enum)); err != nil {
+		return err
+	}
+	isAffected := func(definition catalog.Definition) bool {
+		if definition.HasExactDependencies {
+			return c.dependsOn(definition, enum)
+		}
+		_, bindings, err := bindText(c.host, c.schema, definition)
+		return err == nil && slices.Contains(listDependencies(c.schema, bindings), enum.OID)
+	}
+	return c.renameInDefinitions(isAffected, func() error {
+		return updateObject(c, enum.OID, func(enum *catalog.Enum) error {
+			enum.Members[position].Label = label
+			return nil
+		})
+	})
+}
+
+// checkLabelsNotStored fails if an index or a generated column may convert between enum and text, as formats up to 3 allow.
+func (c *change) checkLabelsNotStored(enum *catalog.Enum) error {
+	for _, user := range c.listTablesUsingEnum(enum) {
+		var expressions []*catalog.Expression
+		for _, index := range user.Indexes {
+			expressions = append(expressions, index.ListExpressions()...)
+		}
+		for _, column := range user.Columns {
+			if column.Generated != nil {
+				expressions = append(expressions, column.Generated)
+			}
+		}
+		for _, expression := range expressions {
+			if _, err := c.compileExpression(expression, keyExpression, user, nil); err != nil {
+				return sqlerr.NewUnsupported("renaming an enum label while %s stores the result of %s", c.describeObject(user), expression.Text).
+					WithHint("Drop that index or generated column first.")
 			}
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
-	"google.golang.org/protobuf/proto"
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
@@ -67,39 +66,17 @@ func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 			return err
 		}
 		function.Header, function.Extension = existing.Header, existing.Extension
-	} else if err := c.checkNewOverload(function, schema.OID, name); err != nil {
-		return err
 	}
 	if err := c.store(function); err != nil {
 		return err
 	}
-	if setting, _ := c.host.GetSetting("check_function_bodies"); statement.SqlBody == nil && (setting == "off" || setting == "false") {
+	if statement.SqlBody != nil {
+		return updateObject(c, function.OID, func(stored *catalog.Function) error { return c.setInlineBody(stored, statement.SqlBody) })
+	}
+	if setting, _ := c.host.GetSetting("check_function_bodies"); setting == "off" || setting == "false" {
 		return nil
 	}
-	dependencies, err := c.host.ValidateFunction(c.schema.GetObject(function.OID).(*catalog.Function))
-	if err != nil || statement.SqlBody == nil {
-		return err
-	}
-	return updateObject(c, function.OID, func(stored *catalog.Function) error {
-		stored.Dependencies = slices.DeleteFunc(dependencies, func(oid types.OID) bool { return oid == stored.OID })
-		return nil
-	})
-}
-
-// checkNotNamedInBody refuses to rename an object, or the schema of one, that a RETURN or BEGIN ATOMIC body
-// names, because the body is resolved again at each use.
-func (c *change) checkNotNamedInBody(object catalog.Object) error {
-	oid := object.GetHeader().OID
-	isAffected := func(dependency types.OID) bool {
-		return dependency == oid || c.schema.GetObject(dependency).GetHeader().Schema == oid
-	}
-	for _, function := range catalog.List[*catalog.Function](c.schema) {
-		if slices.ContainsFunc(function.Dependencies, isAffected) {
-			return sqlerr.NewUnsupported("renaming or moving %s, which the body of %s uses,", c.describeObject(object), c.describeObject(function)).
-				WithHint("Drop the routine first, and create it again afterwards.")
-		}
-	}
-	return nil
+	return c.host.ValidateFunction(c.schema.GetObject(function.OID).(*catalog.Function))
 }
 
 func (c *change) setFunctionOptions(function *catalog.Function, statement *ast.CreateFunctionStmt) error {
@@ -125,7 +102,7 @@ func (c *change) setFunctionOptions(function *catalog.Function, statement *ast.C
 	case statement.SqlBody != nil && cmp.Or(function.Language, "sql") != "sql":
 		return newFunctionError("inline SQL function body only valid for language SQL")
 	case statement.SqlBody != nil:
-		return c.setInlineBody(function, statement.SqlBody)
+		function.Language = "sql"
 	case function.Language == "":
 		return newFunctionError("no language specified")
 	case function.Language != "sql" && function.Language != "plpgsql":
@@ -188,32 +165,30 @@ func (c *change) setFunctionSetting(function *catalog.Function, setting *ast.Var
 	return nil
 }
 
-// setInlineBody converts RETURN or BEGIN ATOMIC to text, whose names resolve as they do now.
-func (c *change) setInlineBody(function *catalog.Function, body *ast.Node) error {
-	function.Language = "sql"
-	if function.SearchPath == nil {
-		function.SearchPath = slices.Concat([]string{"pg_catalog"}, c.path.WithoutTemporarySchema())
-	}
+// setInlineBody sets the RETURN or BEGIN ATOMIC body of function, which is already stored, so that it can call itself.
+func (c *change) setInlineBody(function *catalog.Function, body *ast.Node) (err error) {
 	statements := []*ast.Node{body}
 	if blocks := body.GetList().GetItems(); len(blocks) > 0 {
 		statements = blocks[0].GetList().GetItems()
 	}
-	for _, statement := range statements {
-		if result := statement.GetReturnStmt(); result != nil {
-			statement = catalog.NewSelect([]*ast.Node{oliphant.MakeResTargetNodeWithVal(result.Returnval, 0)})
+	for index, statement := range statements {
+		switch node := statement.Node.(type) {
+		case *ast.Node_ReturnStmt:
+			statements[index] = catalog.NewSelect([]*ast.Node{oliphant.MakeResTargetNodeWithVal(node.ReturnStmt.Returnval, 0)})
+		case *ast.Node_InsertStmt, *ast.Node_UpdateStmt, *ast.Node_DeleteStmt, *ast.Node_MergeStmt, *ast.Node_CallStmt:
+		default:
+			if statement.GetSelectStmt() == nil || statement.GetSelectStmt().IntoClause != nil {
+				return sqlerr.NewUnsupported("a utility statement in an unquoted SQL function body")
+			}
 		}
-		text, err := catalog.DeparseStatement(statement)
-		if err != nil {
-			return err
-		}
-		function.Body += text + ";\n"
 	}
-	return nil
+	function.StandardBody, _, err = c.defineText(function.GetStandardBody(), oliphant.MakeListNode(statements))
+	return err
 }
 
 // resolveFunctionType discards the modifier, as PostgreSQL does.
 func (c *change) resolveFunctionType(name *ast.TypeName) (*types.Type, error) {
-	t, err := c.schema.ResolveType(c.path, name)
+	t, err := c.resolveType(name)
 	if err != nil {
 		return nil, err
 	}
@@ -303,48 +278,6 @@ func checkReplacement(old, replacement *catalog.Function) error {
 			return newFunctionError(`cannot change name of input parameter "%s"`, before.Name).WithHint("%s", hint)
 		case before.Default != nil && inputs[index].Default == nil:
 			return newFunctionError("cannot remove parameter defaults from existing function").WithHint("%s", hint)
-		}
-	}
-	return nil
-}
-
-// checkNewOverload refuses to give function a name under which it could take over a call in a stored
-// expression, which is resolved again at each use.
-func (c *change) checkNewOverload(function *catalog.Function, schema types.OID, name string) error {
-	inputs, schemaName := function.GetInputTypes(), c.schema.GetSchemaName(schema)
-	var signatures [][]*types.Type
-	for _, other := range c.schema.FindFunctions(nil, schemaName, name) {
-		signatures = append(signatures, other.GetInputTypes())
-	}
-	for _, other := range builtin.ListFunctions() {
-		if other.Name == name {
-			signatures = append(signatures, other.Arguments)
-		}
-	}
-	isRival := func(signature []*types.Type) bool {
-		length := min(len(signature), len(inputs))
-		return slices.EqualFunc(signature[:length], inputs[:length], func(a, b *types.Type) bool {
-			return a.Category == b.Category || a.Category == types.CategoryPseudo || b.Category == types.CategoryString
-		})
-	}
-	if !slices.ContainsFunc(signatures, isRival) {
-		return nil
-	}
-	findCall := func(message proto.Message) error {
-		if call, ok := message.(*ast.FuncCall); ok && acceptsArgumentCount(function, len(call.Args)) {
-			if callSchema, callName := catalog.SplitName(parser.GetNames(call.Funcname)); callName == name && cmp.Or(callSchema, catalog.StoredSearchPath[0]) == schemaName {
-				return errFound
-			}
-		}
-		return nil
-	}
-	for _, user := range catalog.List[catalog.Object](c.schema) {
-		for _, expression := range listExpressions(user) {
-			// A view's query parses as a subquery.
-			if node, err := parser.ParseExpression(expression.Text); err != nil || visitTree(node, findCall) != nil {
-				return cmp.Or[error](err, sqlerr.NewUnsupported(`a similar overload of "%s", which %s calls,`, name, c.describeObject(user)).
-					WithHint("Create the overload first, or give it another name."))
-			}
 		}
 	}
 	return nil

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"spate/internal/sql/catalog"
-	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -97,49 +96,22 @@ func (c *change) setSchema(statement *ast.AlterObjectSchemaStmt) error {
 	return c.moveObject(object, schema.OID, header.Name)
 }
 
-// moveObject gives object a new schema and name, also in the stored expressions that mention it.
+// moveObject gives object a new schema and name, also in the stored definitions that mention it.
 func (c *change) moveObject(object catalog.Object, schema types.OID, name string) error {
-	if err := cmp.Or(c.checkNewName(object, schema, name), c.checkNotNamedInBody(object)); err != nil {
+	if err := c.checkNewName(object, schema, name); err != nil {
 		return err
 	}
-	before, oid := c.schema, object.GetHeader().OID
-	if err := c.updateHeader(object, func(header *catalog.Header) { header.Schema, header.Name = schema, name }); err != nil {
-		return err
+	oid := object.GetHeader().OID
+	moved := slices.DeleteFunc(catalog.List[catalog.Object](c.schema), func(other catalog.Object) bool {
+		index, isIndex := other.(*catalog.Index)
+		return other.GetHeader().OID != oid && other.GetHeader().Schema != oid && (!isIndex || index.Table.OID != oid)
+	})
+	isAffected := func(definition catalog.Definition) bool {
+		return slices.ContainsFunc(moved, func(target catalog.Object) bool { return c.dependsOn(definition, target) })
 	}
-	isAffected := func(expression *catalog.Expression) bool {
-		return slices.ContainsFunc(expression.Dependencies, func(dependency types.OID) bool {
-			return dependency == oid || before.GetObject(dependency).GetHeader().Schema == oid
-		})
-	}
-	names := &binder{source: before, target: c.schema, path: catalog.StoredSearchPath}
-	for _, user := range catalog.List[catalog.Object](c.schema) {
-		if slices.ContainsFunc(listExpressions(user), isAffected) {
-			if err := updateObject(c, user.GetHeader().OID, names.rebindObject); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (b *binder) rebindObject(object catalog.Object) error {
-	if view, ok := object.(*catalog.View); ok {
-		query, err := parser.ParseOne(view.Query.Text)
-		if err != nil {
-			return err
-		}
-		if err := b.bindNames(query); err != nil {
-			return err
-		}
-		view.Query.Text, err = catalog.DeparseStatement(query)
-		return err
-	}
-	for _, expression := range listExpressions(object) {
-		if err := rewriteExpression(expression, b.bindNames); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.renameInDefinitions(isAffected, func() error {
+		return c.updateHeader(object, func(header *catalog.Header) { header.Schema, header.Name = schema, name })
+	})
 }
 
 func (c *change) checkNewName(object catalog.Object, schema types.OID, name string) error {
@@ -155,7 +127,7 @@ func (c *change) checkNewName(object catalog.Object, schema types.OID, name stri
 			return sqlerr.New(sqlerr.DuplicateFunction, `function %s already exists in schema "%s"`,
 				formatSignature(name, object.GetInputTypes()), c.schema.GetSchemaName(schema))
 		}
-		return c.checkNewOverload(object, schema, name)
+		return nil
 	case *catalog.Index:
 		if err := c.checkRelationName(schema, name); err != nil || object.ConstraintOID == 0 {
 			return err

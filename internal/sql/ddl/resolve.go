@@ -108,9 +108,13 @@ func (c *change) resolveObject(kind ast.ObjectType, name *ast.Node) (catalog.Obj
 	return nil, sqlerr.NewUnsupported("object type %s", GetKeyword(kind))
 }
 
+func (c *change) resolveType(name *ast.TypeName) (*types.Type, error) {
+	return c.access.ResolveType(c.schema, c.path, name)
+}
+
 // resolveDefinedType returns a domain, or else an enum if kind allows it.
 func (c *change) resolveDefinedType(kind ast.ObjectType, name *ast.TypeName) (catalog.Object, error) {
-	t, err := c.schema.ResolveType(c.path, name)
+	t, err := c.resolveType(name)
 	switch {
 	case err != nil:
 		return nil, err
@@ -123,7 +127,7 @@ func (c *change) resolveDefinedType(kind ast.ObjectType, name *ast.TypeName) (ca
 }
 
 func (c *change) resolveEnum(name *ast.TypeName) (*catalog.Enum, error) {
-	t, err := c.schema.ResolveType(c.path, name)
+	t, err := c.resolveType(name)
 	if err != nil {
 		return nil, err
 	}
@@ -136,6 +140,9 @@ func (c *change) resolveEnum(name *ast.TypeName) (*catalog.Enum, error) {
 // resolveFunction returns the routine called name. kind is "function", "procedure" or "routine".
 func (c *change) resolveFunction(kind string, name *ast.ObjectWithArgs) (*catalog.Function, error) {
 	schema, functionName := catalog.SplitName(parser.GetNames(name.Objname))
+	if err := c.access.CheckSchemaName(c.schema, c.path, schema); err != nil {
+		return nil, err
+	}
 	functions := c.schema.FindFunctions(c.path, schema, functionName)
 	if name.ArgsUnspecified {
 		functions = slices.DeleteFunc(functions, func(function *catalog.Function) bool { return kind != "routine" && function.GetKind() != kind })
@@ -151,7 +158,7 @@ func (c *change) resolveFunction(kind string, name *ast.ObjectWithArgs) (*catalo
 	inputs := make([]*types.Type, len(name.Objargs))
 	for index, argument := range name.Objargs {
 		var err error
-		if inputs[index], err = c.schema.ResolveType(c.path, argument.GetTypeName()); err != nil {
+		if inputs[index], err = c.resolveType(argument.GetTypeName()); err != nil {
 			return nil, err
 		}
 	}

@@ -151,7 +151,7 @@ func (c *change) checkLastValue(sequence *catalog.Sequence) error {
 }
 
 func (c *change) resolveSequenceType(sequence *catalog.Sequence, name *ast.TypeName) error {
-	t, err := c.schema.ResolveType(c.path, name)
+	t, err := c.resolveType(name)
 	if err != nil {
 		return err
 	}

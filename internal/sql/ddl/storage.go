@@ -82,8 +82,12 @@ func (e *editor) rewriteRows(convert func(oldValues, newValues []types.Value) er
 	if e.isNew {
 		return nil
 	}
+	return e.rewriteRowsFrom(e.schema.GetTable(e.table.OID), convert)
+}
+
+// rewriteRowsFrom is rewriteRows with the columns of old in oldValues.
+func (e *editor) rewriteRowsFrom(old *catalog.Table, convert func(oldValues, newValues []types.Value) error) error {
 	e.isAdditive = false
-	old := e.schema.GetTable(e.table.OID)
 	for _, column := range e.table.Columns {
 		column.Missing = nil
 	}

@@ -33,14 +33,14 @@ func visitRelations(message proto.Message, tableExpressions []string, visit func
 			}
 			return visit(message)
 		}
-	case *ast.SelectStmt:
+	case interface{ GetWithClause() *ast.WithClause }:
 		outerCount := len(tableExpressions)
-		for _, node := range message.WithClause.GetCtes() {
+		for _, node := range message.GetWithClause().GetCtes() {
 			tableExpressions = append(slices.Clip(tableExpressions), node.GetCommonTableExpr().Ctename)
 		}
-		for index, node := range message.WithClause.GetCtes() {
+		for index, node := range message.GetWithClause().GetCtes() {
 			visible := tableExpressions
-			if !message.WithClause.Recursive {
+			if !message.GetWithClause().Recursive {
 				visible = visible[:outerCount+index]
 			}
 			if err := visitRelations(node, visible, visit); err != nil {
@@ -76,4 +76,19 @@ func applyCollation(columnType *types.Type, clause *ast.CollateClause) (*types.T
 		return columnType, nil
 	}
 	return columnType.ApplyCollateClause(getLastName(clause.Collname), 0)
+}
+
+// listNodes returns root and those of its descendants that have type T, each before its own descendants.
+func listNodes[T proto.Message](root proto.Message) (nodes []T) {
+	_ = visitTree(root, func(message proto.Message) error {
+		if node, ok := message.(T); ok {
+			nodes = append(nodes, node)
+		}
+		return nil
+	})
+	return nodes
+}
+
+func newCastNode(argument *ast.Node, target *ast.TypeName) *ast.Node {
+	return &ast.Node{Node: &ast.Node_TypeCast{TypeCast: &ast.TypeCast{Arg: argument, TypeName: target}}}
 }

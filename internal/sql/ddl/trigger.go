@@ -7,6 +7,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
 
+	"spate/internal/kv/row"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
@@ -72,7 +73,8 @@ func (c *change) resolveTriggerFunction(names []*ast.Node) (*catalog.Function, e
 }
 
 func (c *change) defineTriggerCondition(owner *catalog.Table, trigger *catalog.RowTrigger, condition *ast.Node) (*catalog.Expression, error) {
-	stored, events := &catalog.Expression{}, trigger.Events
+	var columns []row.ColumnID
+	events := trigger.Events
 	if err := visitTree(condition, func(message proto.Message) error {
 		switch message := message.(type) {
 		case *ast.SubLink:
@@ -84,33 +86,26 @@ func (c *change) defineTriggerCondition(owner *catalog.Table, trigger *catalog.R
 			} else if version == "new" && trigger.IsBefore && readsGeneratedColumn(owner, message) {
 				return sqlerr.New(sqlerr.InvalidObjectDefinition, "BEFORE trigger's WHEN condition cannot reference NEW generated columns")
 			} else if column := owner.FindColumn(getLastName(message.Fields)); column != nil {
-				stored.Columns = append(stored.Columns, column.ID)
+				columns = append(columns, column.ID)
 			}
 		}
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	node := catalog.NewSelect(nil)
-	query := node.GetSelectStmt()
-	query.WhereClause = condition
-	for _, alias := range []string{"old", "new"} {
-		relation := &ast.RangeVar{Schemaname: c.schema.GetSchemaName(owner.Schema), Relname: owner.Name, Alias: &ast.Alias{Aliasname: alias}}
-		query.FromClause = append(query.FromClause, &ast.Node{Node: &ast.Node_RangeVar{RangeVar: relation}})
-	}
-	if err := c.host.PinLiterals(node, c.path); err != nil {
+	stored, bindings, err := c.defineText(trigger.GetCondition(owner), condition)
+	if err != nil {
 		return nil, err
 	}
-	names := c.newBinder()
-	if err := names.bindNames(condition); err != nil {
-		return nil, err
-	} else if slices.ContainsFunc(names.dependencies, func(oid types.OID) bool { return c.schema.GetObject(oid).GetKind() != "type" }) {
+	if len(bindings.Calls) > 0 || slices.ContainsFunc(stored.Dependencies, func(oid types.OID) bool { return c.schema.GetObject(oid).GetKind() == "sequence" }) {
 		return nil, sqlerr.NewUnsupported("a user-defined function or a sequence in the WHEN condition of a trigger")
 	}
-	var err error
-	stored.Dependencies = names.dependencies
-	stored.Text, err = catalog.DeparseExpression(condition)
-	return stored, err
+	for _, column := range owner.Columns {
+		if slices.Contains(columns, column.ID) || bindings.Columns[catalog.ColumnUse{Table: owner.OID, Name: column.Name}] {
+			stored.Columns = append(stored.Columns, column.ID)
+		}
+	}
+	return stored, nil
 }
 
 // readsGeneratedColumn reports whether reference, to a row of owner or to one of its columns, includes a generated column.

@@ -45,6 +45,11 @@ func Parse(text string) ([]Statement, error) {
 		if raw.StmtLen > 0 {
 			end = start + int(raw.StmtLen)
 		}
+		if change := raw.Stmt.GetAlterEnumStmt(); change != nil {
+			if err := markEmptyLabel(change, text[start:end]); err != nil {
+				return nil, convertError(err)
+			}
+		}
 		statements[index] = Statement{Node: raw.Stmt, Text: text[start:end], Offset: start}
 	}
 	return statements, nil

@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -101,7 +102,7 @@ func (r Resolver) formatConstraint(c *constraint, isPretty bool) string {
 	case "n":
 		text = "NOT NULL " + types.QuoteIdentifier(c.notNull.Name)
 	case "c":
-		text = "CHECK (" + printer{r, c.table, isPretty}.formatExpression(c.check.Expression.Text, nil) + ")" + includeIf(c.check.NoInherit, " NO INHERIT")
+		text = "CHECK (" + printer{r, c.table, isPretty}.formatExpression(&c.check.Expression, nil) + ")" + includeIf(c.check.NoInherit, " NO INHERIT")
 	case "f":
 		text = "FOREIGN KEY " + formatColumns(c.table, c.columns) + " REFERENCES " + r.formatName(key.Parent) +
 			formatColumns(r.Catalog.GetTable(key.Parent), key.ParentColumns) + includeIf(key.MatchFull, " MATCH FULL") +
@@ -128,9 +129,9 @@ func (r Resolver) formatIndexColumn(index *catalog.Index, position int, isPretty
 	case position >= len(index.Keys) || index.Keys[position].Expression == nil:
 		return types.QuoteIdentifier(fields[position].Name)
 	}
-	stored := index.Keys[position].Expression.Text
+	stored := index.Keys[position].Expression
 	text := printer{r, index.Table, isPretty}.formatExpression(stored, nil)
-	if node, err := parser.ParseExpression(stored); err == nil && (node.GetFuncCall() != nil || node.GetCoalesceExpr() != nil) {
+	if node, err := parser.ParseExpression(stored.Text); err == nil && (node.GetFuncCall() != nil || node.GetCoalesceExpr() != nil) {
 		return text
 	}
 	return "(" + text + ")"
@@ -151,17 +152,20 @@ func (r Resolver) formatIndex(index *catalog.Index, isPretty bool) string {
 	text := "CREATE " + includeIf(index.IsDeclaredUnique(), "UNIQUE ") + "INDEX " + types.QuoteIdentifier(index.Name) + " ON " + tableName +
 		" USING btree (" + strings.Join(elements, ", ") + ")" + formatInclude(index) + includeIf(index.NullsNotDistinct, " NULLS NOT DISTINCT")
 	if index.Predicate != nil {
-		text += " WHERE " + printer{r, index.Table, isPretty}.formatExpression(index.Predicate.Text, nil)
+		text += " WHERE " + printer{r, index.Table, isPretty}.formatExpression(index.Predicate, nil)
 	}
 	return text
 }
 
 // formatView is pg_get_viewdef.
 func (r Resolver) formatView(view *catalog.View) string {
-	text := r.host.QualifyNames(r.Catalog, nil, view.Query.Text)
+	text := r.host.QualifyNames(r.Catalog, view.GetQuery())
 	var fields []types.Field
 	if query, err := parser.ParseOne(view.Query.Text); err == nil {
-		fields, _ = r.host.DescribeQuery(query, catalog.StoredSearchPath) // After an error, the names are spelled out.
+		// After an error, the names are spelled out.
+		if bindings, err := r.host.BindDefinition(r.Catalog, view.GetQuery(), query); err == nil {
+			fields = bindings.Outputs
+		}
 	}
 	if slices.EqualFunc(fields, view.Columns, func(field types.Field, column *catalog.Column) bool { return field.Name == column.Name }) {
 		return " " + text + ";"
@@ -185,7 +189,7 @@ func (r Resolver) formatArguments(function *catalog.Function, isTable, hasDefaul
 		text := includeIf(function.IsProcedure && argument.Mode == catalog.In, "IN ") + modeNames[argument.Mode] +
 			includeIf(argument.Name != "", types.QuoteIdentifier(argument.Name)+" ") + r.formatType(argument.Type)
 		if hasDefaults && argument.Default != nil {
-			text += " DEFAULT " + printer{Resolver: r}.formatExpression(argument.Default.Text, argument.Type)
+			text += " DEFAULT " + printer{Resolver: r}.formatExpression(argument.Default, argument.Type)
 		}
 		texts = append(texts, text)
 	}
@@ -212,8 +216,17 @@ func (r Resolver) formatFunction(function *catalog.Function) string {
 	for strings.Contains(function.Body, quote) {
 		quote += "x"
 	}
+	body := cmp.Or(r.formatStandardBody(function), "AS "+quote+"$"+function.Body+quote+"$")
 	return "CREATE OR REPLACE " + strings.ToUpper(function.GetKind()) + " " + r.formatQualifiedName(&function.Header) +
 		"(" + r.formatArguments(function, false, true) + ")\n" + includeIf(!function.IsProcedure, " RETURNS "+r.formatResult(function)+"\n") +
 		" LANGUAGE " + function.Language + "\n" + includeIf(attributes != "", attributes+"\n") +
-		includeIf(schemas != nil, " SET search_path TO "+strings.Join(schemas, ", ")+"\n") + "AS " + quote + "$" + function.Body + quote + "$\n"
+		includeIf(schemas != nil, " SET search_path TO "+strings.Join(schemas, ", ")+"\n") + body + "\n"
+}
+
+// formatStandardBody is pg_get_function_sqlbody. It returns "" for a quoted body.
+func (r Resolver) formatStandardBody(function *catalog.Function) string {
+	if function.StandardBody == nil {
+		return ""
+	}
+	return "BEGIN ATOMIC\n" + r.host.QualifyNames(r.Catalog, function.GetStandardBody()) + "END"
 }

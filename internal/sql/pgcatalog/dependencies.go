@@ -2,6 +2,7 @@ package pgcatalog
 
 import (
 	"cmp"
+	"slices"
 
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
@@ -37,13 +38,62 @@ func (b *builder) addNormalDependencies(dependent objectAddress, oids ...types.O
 }
 
 func (b *builder) addExpressionDependencies(dependent objectAddress, expression *catalog.Expression) {
-	if expression != nil {
-		b.addNormalDependencies(dependent, expression.Dependencies...)
+	if expression == nil {
+		return
+	}
+	for _, oid := range expression.Dependencies {
+		if constraint := b.getIndexConstraint(oid); constraint != 0 {
+			b.addDependency(dependent, objectAddress{"pg_constraint", constraint}, "n")
+		} else if oid != dependent.oid {
+			b.addNormalDependencies(dependent, oid)
+		}
+	}
+}
+
+// getIndexConstraint returns the constraint of the index with oid, or 0.
+func (b *builder) getIndexConstraint(oid types.OID) types.OID {
+	if index, isIndex := b.Catalog.GetObject(oid).(*catalog.Index); isIndex {
+		return index.ConstraintOID
+	}
+	return 0
+}
+
+// withGroupingKeys returns the expression of definition, whose dependencies then include the primary keys that it groups by.
+func (b *builder) withGroupingKeys(definition catalog.Definition) *catalog.Expression {
+	if definition.Expression == nil || definition.HasExactDependencies {
+		return definition.Expression
+	}
+	completed := &catalog.Expression{Dependencies: slices.Clone(definition.Dependencies)}
+	if root, err := definition.ParseText(); err == nil {
+		if bindings, err := b.host.BindDefinition(b.Catalog, definition, root); err == nil {
+			for _, key := range bindings.GroupingKeys {
+				completed.Dependencies = append(completed.Dependencies, key.OID)
+			}
+		}
+	}
+	return completed
+}
+
+// getRule returns the rule of view and its query. Only a view that depends on an index has a row in pg_rewrite, which lets pg_dump
+// define it after the data.
+func (b *builder) getRule(view *catalog.View) (rule objectAddress, query *catalog.Expression, isListed bool) {
+	query = b.withGroupingKeys(view.GetQuery())
+	return objectAddress{"pg_rewrite", view.OID}, query, slices.ContainsFunc(query.Dependencies, func(oid types.OID) bool {
+		_, isIndex := b.Catalog.GetObject(oid).(*catalog.Index)
+		return isIndex
+	})
+}
+
+func (b *builder) fillRules() {
+	for _, view := range catalog.List[*catalog.View](b.Catalog) {
+		if rule, _, isListed := b.getRule(view); isListed {
+			b.addRow(columns{"oid": rule.oid, "rulename": "_RETURN", "ev_class": view.OID, "ev_type": "1", "ev_enabled": "O", "is_instead": true})
+		}
 	}
 }
 
 // fillDependencies lists what pg_dump needs to order a dump. It omits the dependencies on single columns, except
-// those of sequences, and gives those of a view's rule to the view.
+// those of sequences, and gives those of a view's rule to the view unless pg_rewrite lists it.
 func (b *builder) fillDependencies() {
 	for _, object := range catalog.List[catalog.Object](b.Catalog) {
 		address := getAddress(object)
@@ -73,9 +123,14 @@ func (b *builder) addDependenciesOfKind(object catalog.Object, address objectAdd
 			b.addDependency(address, objectAddress{"pg_class", object.OwnerTable}, kind, columns{"refobjsubid": object.OwnerColumn})
 		}
 	case *catalog.View:
-		b.addExpressionDependencies(address, &object.Query)
+		rule, query, isListed := b.getRule(object)
+		if isListed {
+			b.addDependency(rule, address, "i")
+			address = rule
+		}
+		b.addExpressionDependencies(address, query)
 	case *catalog.Function:
-		b.addNormalDependencies(address, object.Dependencies...)
+		b.addExpressionDependencies(address, b.withGroupingKeys(object.GetStandardBody()))
 		for _, argument := range object.Arguments {
 			b.addExpressionDependencies(address, argument.Default)
 		}

@@ -15,7 +15,7 @@ func (r Resolver) describeDomain(domain *catalog.Domain, isArray bool) columns {
 		"typbasetype": domain.Base.Type.GetDeclaredOID(), "typtypmod": getDeclaredModifier(domain.Base.Type),
 	}
 	if domain.Default != nil {
-		text := printer{Resolver: r}.formatExpression(domain.Default.Text, domain.Base.Type)
+		text := printer{Resolver: r}.formatExpression(domain.Default, domain.Base.Type)
 		details["typdefault"], details["typdefaultbin"] = text, text
 	}
 	return details

@@ -2,6 +2,7 @@ package pgcatalog
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -21,10 +22,14 @@ type printer struct {
 	isPretty bool
 }
 
-// formatExpression returns text if it is no scalar expression. literalType, which may be nil, is the type
+// formatExpression prints stored, which is assigned to target unless that is nil.
+func (p printer) formatExpression(stored *catalog.Expression, target *types.Type) string {
+	return p.formatText(p.host.QualifyNames(p.Catalog, catalog.Definition{Expression: stored, Table: p.table, Type: target}), target)
+}
+
+// formatText returns text if it is no scalar expression. literalType, which may be nil, is the type
 // of text if that is a quoted literal.
-func (p printer) formatExpression(text string, literalType *types.Type) string {
-	text = p.host.QualifyNames(p.Catalog, p.table, text)
+func (p printer) formatText(text string, literalType *types.Type) string {
 	node, err := parser.ParseExpression(text)
 	if err != nil || node.GetRowExpr() != nil {
 		return text
@@ -44,6 +49,9 @@ const (
 )
 
 var precedences = map[string]int{"+": sumPrecedence, "-": sumPrecedence, "*": productPrecedence, "/": productPrecedence, "%": productPrecedence}
+
+// operatorSyntaxFunctions are written AT TIME ZONE, OVERLAPS and IS NORMALIZED.
+var operatorSyntaxFunctions = []string{"timezone", "overlaps", "is_normalized"}
 
 func (p printer) enclose(text string, precedence, parent int) string {
 	if p.isPretty && precedence > parent {
@@ -69,10 +77,12 @@ func (p printer) formatNode(node *ast.Node, literalType *types.Type, parent int)
 			return p.formatLiteral(node.AConst.GetSval().Sval, literalType)
 		case node.AConst.GetIval().GetIval() < 0:
 			return "'" + text + "'::integer"
+		case strings.HasPrefix(text, "-") && parent == maxPrecedence && p.isPretty:
+			return "(" + text + ")"
 		}
 		return text
 	case *ast.Node_TypeCast:
-		target, err := p.Catalog.ResolveType(catalog.StoredSearchPath, node.TypeCast.TypeName)
+		target, err := p.Catalog.ResolveType(p.Path.WithoutTemporarySchema(), node.TypeCast.TypeName)
 		if literal := node.TypeCast.Arg.GetAConst().GetSval(); err == nil && literal != nil && target.Modifier == types.NoModifier {
 			return p.formatLiteral(literal.Sval, target)
 		} else if err == nil {
@@ -98,7 +108,13 @@ func (p printer) formatNode(node *ast.Node, literalType *types.Type, parent int)
 			return "VALUE"
 		}
 		return text
-	case *ast.Node_FuncCall, *ast.Node_CoalesceExpr, *ast.Node_AArrayExpr:
+	case *ast.Node_FuncCall:
+		_, name := catalog.SplitName(parser.GetNames(node.FuncCall.Funcname))
+		if node.FuncCall.Funcformat == ast.CoercionForm_COERCE_SQL_SYNTAX && slices.Contains(operatorSyntaxFunctions, name) {
+			return "(" + text + ")"
+		}
+		return text
+	case *ast.Node_CoalesceExpr, *ast.Node_AArrayExpr:
 		return text
 	}
 	return p.enclose(text, comparisonPrecedence, parent)
@@ -110,11 +126,34 @@ func (p printer) formatLiteral(text string, t *types.Type) string {
 		return strconv.FormatBool(value.Bool())
 	case err == nil && t.Is(types.Int4) && value.Int() >= 0:
 		return strconv.FormatInt(value.Int(), 10)
-	case t.Is(types.Bpchar):
-		return types.QuoteLiteral(text) + "::bpchar"
 	}
-	return types.QuoteLiteral(text) + "::" + p.formatType(p.Catalog.GetType(t.OID))
+	return types.QuoteLiteral(text) + "::" + p.FormatLiteralType(t)
 }
+
+// FormatLiteralType returns the type that parses a quoted constant which is converted to t. It has no domain, and no modifier
+// except that of an interval, whose fields decide what a number means.
+func (r Resolver) FormatLiteralType(t *types.Type) string {
+	switch element := cmp.Or(t.Element, t); {
+	case element.Is(types.Bpchar):
+		return "bpchar" + includeIf(t.Element != nil, "[]")
+	case t.Is(types.Interval):
+		return t.WithoutDomain().String()
+	}
+	return r.formatType(r.Catalog.GetType(t.OID))
+}
+
+// isArrayEquivalent reports whether ARRAY[items] has elements that compare with a value of t as they do in an IN list.
+func (p printer) isArrayEquivalent(items []*ast.Node, t *types.Type) bool {
+	return t != nil && t.Element == nil && !slices.ContainsFunc(items, func(item *ast.Node) bool {
+		if cast := item.GetTypeCast(); cast != nil {
+			target, err := p.Catalog.ResolveType(p.Path.WithoutTemporarySchema(), cast.TypeName)
+			return err != nil || !target.Is(t) && (!isPlainText(target) || !isPlainText(t))
+		}
+		return item.GetAConst() == nil || item.GetAConst().Isnull || item.GetAConst().GetSval() == nil && t.Is(types.Float4)
+	})
+}
+
+func isPlainText(t *types.Type) bool { return t.Is(types.Text) || t.Is(types.Varchar) }
 
 // formatOperation returns "" unless operation is a binary operator, IN or BETWEEN.
 func (p printer) formatOperation(operation *ast.A_Expr) (text string, precedence int) {
@@ -139,7 +178,7 @@ func (p printer) formatOperation(operation *ast.A_Expr) (text string, precedence
 	case ast.A_Expr_Kind_AEXPR_OP, ast.A_Expr_Kind_AEXPR_LIKE, ast.A_Expr_Kind_AEXPR_ILIKE:
 		return left + " " + operator + " " + p.formatNode(operation.Rexpr, literalType, rightParent), precedence
 	case ast.A_Expr_Kind_AEXPR_IN:
-		if literalType != nil {
+		if p.isArrayEquivalent(items, literalType) {
 			quantifier := chooseValue(operator == "=", " ANY", " ALL").(string)
 			return left + " " + operator + quantifier + " (ARRAY[" + p.formatList(items, literalType, 0, ", ") + "])", notPrecedence - 1
 		}
@@ -158,7 +197,7 @@ func (p printer) formatDefault(column *catalog.Column) string {
 		return "nextval(" + types.QuoteLiteral(p.formatName(column.Sequence)) + "::regclass)"
 	}
 	if expression := cmp.Or(column.Default, column.Generated); expression != nil {
-		return p.formatExpression(expression.Text, column.Type)
+		return p.formatExpression(expression, column.Type)
 	}
 	return ""
 }

@@ -107,7 +107,7 @@ func (r registry) defineDefinitions() {
 		if !c.getArgument(2).Bool() {
 			return c.arguments[0].Text()
 		}
-		return printer{c.Resolver, c.Catalog.GetTable(c.getOID(1)), true}.formatExpression(c.arguments[0].Text(), nil)
+		return printer{c.Resolver, c.Catalog.GetTable(c.getOID(1)), true}.formatText(c.arguments[0].Text(), nil)
 	}, "text oid", "text oid bool")
 	r.define("pg_get_indexdef", types.Text, withObject(func(c call, index *catalog.Index) any {
 		if column := c.getArgument(1); !column.IsNull() && column.Int() != 0 {
@@ -125,6 +125,7 @@ func (r registry) defineDefinitions() {
 	r.define("pg_get_viewdef", types.Text, getView, "oid", "oid bool", "oid int4")
 	r.define("pg_get_viewdef", types.Text, withRelationName(getView), "text", "text bool")
 	for name, format := range map[string]func(c call, function *catalog.Function) any{
+		"pg_get_function_sqlbody":            func(c call, function *catalog.Function) any { return getOptional(c.formatStandardBody(function)) },
 		"pg_get_functiondef":                 func(c call, function *catalog.Function) any { return c.formatFunction(function) },
 		"pg_get_function_result":             func(c call, function *catalog.Function) any { return getOptional(c.formatResult(function)) },
 		"pg_get_function_arguments":          func(c call, function *catalog.Function) any { return c.formatArguments(function, false, true) },
@@ -260,7 +261,6 @@ func (r registry) defineFixedAnswers() {
 	for _, name := range strings.Fields("pg_get_ruledef pg_get_partkeydef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns") {
 		r.define(name, types.Text, returnConstant(nil), "oid", "oid bool")
 	}
-	r.define("pg_get_function_sqlbody", types.Text, returnConstant(nil), "oid")
 	r.define("pg_size_pretty", types.Text, formatSize, "int8")
 	r.define("shobj_description", types.Text, withObject(func(_ call, database *catalog.Database) any { return getOptional(database.Comment) }), "oid name")
 	r.define("pg_relation_is_publishable", types.Bool, returnConstant(false), "regclass")

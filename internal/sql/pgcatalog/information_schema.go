@@ -19,8 +19,11 @@ var informationFillers = map[string]func(*builder){
 	},
 	"views": func(b *builder) {
 		for _, view := range catalog.List[*catalog.View](b.Catalog) {
+			if !b.isAccessible(view) {
+				continue
+			}
 			b.addRow(b.getNameColumns("table", view.Schema, view.Name), columns{
-				"view_definition": b.formatView(view), "check_option": "NONE", "is_updatable": "NO", "is_insertable_into": "NO",
+				"view_definition": chooseValue(b.Access.CheckOwner(view) == nil, b.formatView(view), nil), "check_option": "NONE", "is_updatable": "NO", "is_insertable_into": "NO",
 				"is_trigger_updatable": "NO", "is_trigger_deletable": "NO", "is_trigger_insertable_into": "NO",
 			})
 		}
@@ -186,7 +189,7 @@ func (b *builder) fillCheckConstraints() {
 	for _, c := range b.listConstraints() {
 		name := b.getNameColumns("constraint", c.table.Schema, c.name)
 		if c.check != nil {
-			b.addRow(name, columns{"check_clause": printer{b.Resolver, c.table, false}.formatExpression(c.check.Expression.Text, nil)})
+			b.addRow(name, columns{"check_clause": printer{b.Resolver, c.table, false}.formatExpression(&c.check.Expression, nil)})
 		} else if c.notNull != nil {
 			b.addRow(name, columns{"check_clause": c.notNull.Name + " IS NOT NULL"})
 		}

@@ -35,9 +35,10 @@ type Host interface {
 	// GetActivity returns nil if the engine is not part of a cluster.
 	GetActivity() Activity
 	GetSequences() *table.Sequences
-	// QualifyNames returns stored text in a form whose names resolve with the search path. owner may be nil.
-	QualifyNames(schema *catalog.Catalog, owner *catalog.Table, text string) string
-	DescribeQuery(query *ast.Node, path catalog.SearchPath) ([]types.Field, error)
+	// QualifyNames returns the text of definition in a form whose names resolve with the search path.
+	QualifyNames(schema *catalog.Catalog, definition catalog.Definition) string
+	// BindDefinition compiles root, the syntax tree of definition.
+	BindDefinition(schema *catalog.Catalog, definition catalog.Definition, root *ast.Node) (*catalog.Bindings, error)
 	GetProcessID() uint32
 	// EstimateSize returns the bytes of the keys and values of indexes, or NULL if the engine keeps no statistics.
 	EstimateSize(owner *catalog.Table, indexes []*catalog.Index) (types.Value, error)

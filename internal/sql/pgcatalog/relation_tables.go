@@ -154,12 +154,12 @@ func (b *builder) fillIndexes() {
 			collations, classes = append(collations, getCollation(key.Type)), append(classes, getOperatorClass(key))
 			options = append(options, chooseValue(key.Descending, 1, 0).(int)|chooseValue(key.Descending != key.NullsReversed, 2, 0).(int))
 			if key.Expression != nil {
-				expressions = append(expressions, format(key.Expression.Text, nil))
+				expressions = append(expressions, format(key.Expression, nil))
 			}
 		}
 		var predicate any
 		if index.Predicate != nil {
-			predicate = format(index.Predicate.Text, nil)
+			predicate = format(index.Predicate, nil)
 		}
 		b.addRow(columns{
 			"indexrelid": index.OID, "indrelid": index.Table.OID, "indnatts": len(index.Keys) + len(index.Include), "indnkeyatts": len(index.Keys),
@@ -178,7 +178,7 @@ func (b *builder) fillConstraints() {
 		case c.index != nil:
 			details = columns{"conindid": c.index.OID}
 		case c.check != nil:
-			details = columns{"conbin": printer{b.Resolver, c.table, false}.formatExpression(c.check.Expression.Text, nil)}
+			details = columns{"conbin": printer{b.Resolver, c.table, false}.formatExpression(&c.check.Expression, nil)}
 		case key != nil:
 			details = columns{
 				"condeferrable": key.Deferrable, "condeferred": key.InitiallyDeferred, "conindid": key.ParentIndex, "confrelid": key.Parent,

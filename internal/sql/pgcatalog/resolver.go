@@ -43,7 +43,7 @@ func (r Resolver) LookupObjectID(aliasType *types.Type, text string) (types.OID,
 		if err != nil {
 			return 0, err
 		}
-		t, err := r.Catalog.ResolveType(r.Path, syntax)
+		t, err := r.Access.ResolveType(r.Catalog, r.Path, syntax)
 		if err != nil {
 			return 0, err
 		}
@@ -59,6 +59,9 @@ func (r Resolver) LookupObjectID(aliasType *types.Type, text string) (types.OID,
 		return 0, err
 	}
 	schema, name := catalog.SplitName(names)
+	if err := r.Access.CheckSchemaName(r.Catalog, r.Path, schema); err != nil {
+		return 0, err
+	}
 	switch {
 	case aliasType.Is(types.RegClass):
 		return r.lookupRelation(schema, name)
@@ -137,7 +140,11 @@ func (r Resolver) formatSignature(oid types.OID) string {
 }
 
 func (r Resolver) formatName(oid types.OID) string {
-	return r.Catalog.FormatName(r.Path, r.Catalog.GetObject(oid))
+	object := r.Catalog.GetObject(oid)
+	if header := object.GetHeader(); header.Schema != 0 && FindTable(r.Path, "", header.Name) != nil {
+		return r.formatQualifiedName(header)
+	}
+	return r.Catalog.FormatName(r.Path, object)
 }
 
 // formatType is format_type for a known type.

@@ -23,6 +23,14 @@ var catalogFillers = map[string]func(*builder){
 			b.addRow(columns{"oid": schema.OID, "nspname": schema.Name}, b.getAccessColumns("nsp", schema))
 		}
 	},
+	"pg_rewrite": (*builder).fillRules,
+	"pg_init_privs": func(b *builder) {
+		system := b.Catalog.GetObject(catalog.SystemSchemaOID)
+		b.addRow(columns{
+			"objoid": catalog.SystemSchemaOID, "classoid": getTableOID("pg_namespace"), "objsubid": 0, "privtype": "i",
+			"initprivs": b.formatGrants(catalog.GetGrants(system), ownerOID),
+		})
+	},
 	"pg_am": func(b *builder) {
 		b.addRow(columns{"oid": heapOID, "amname": "heap", "amtype": "t"})
 		b.addRow(columns{"oid": btreeOID, "amname": "btree", "amtype": "i"})
@@ -145,6 +153,7 @@ func (b *builder) fillFunctions() {
 			"proretset": function.ReturnsSet, "provolatile": string("isv"[function.Volatility]), "proparallel": "u", "pronargs": len(inputs),
 			"pronargdefaults": defaultCount, "prorettype": function.Result.Type.OID, "proargtypes": inputs, "prosrc": function.Body,
 			"proallargtypes": chooseValue(hasModes, all, nil), "proargmodes": chooseValue(hasModes, modes, nil),
+			"prosqlbody":  chooseValue(function.StandardBody != nil, function.Body, nil),
 			"proconfig":   chooseValue(function.SearchPath != nil, []string{"search_path=" + catalog.SearchPath(function.SearchPath).String()}, nil),
 			"proargnames": chooseValue(strings.Join(names, "") != "", names, nil),
 		})

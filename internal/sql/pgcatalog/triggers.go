@@ -68,7 +68,7 @@ func (r Resolver) formatTrigger(owner *catalog.Table, trigger *catalog.RowTrigge
 		includeIf(columnNames != nil, " OF "+strings.Join(columnNames, ", ")) +
 		" ON " + chooseValue(isPretty, r.formatName(owner.OID), r.formatQualifiedName(&owner.Header)).(string) + " FOR EACH ROW "
 	if trigger.Condition != nil {
-		text += "WHEN (" + r.host.QualifyNames(r.Catalog, owner, trigger.Condition.Text) + ") "
+		text += "WHEN (" + r.host.QualifyNames(r.Catalog, trigger.GetCondition(owner)) + ") "
 	}
 	return text + "EXECUTE FUNCTION " + r.formatName(trigger.Function) + "(" + strings.Join(arguments, ", ") + ")"
 }

@@ -41,6 +41,7 @@ func (c *compiler) newTableSource(definition *catalog.Table) *tableSource {
 	source.columns, source.slots = c.newSlotColumns(mapItems(definition.Columns, func(c *catalog.Column) types.Field {
 		return types.Field{Name: c.Name, Type: c.Type}
 	}))
+	c.declareColumns(definition.RowType, source.slots)
 	c.tableSources = append(c.tableSources, source)
 	return source
 }
@@ -77,7 +78,7 @@ func (s *tableSource) getPositions(slots slotSet) []int {
 
 // bindStored compiles an expression from the catalog over the row of source.
 func (c *compiler) bindStored(source *tableSource, stored *catalog.Expression) (e *expression) {
-	c.withStoredNames(func() {
+	c.withStoredNames(stored, func() {
 		e = c.newRootScope().withRelations(c.newTableRelation(source)).bind(must(parser.ParseExpression(stored.Text)))
 	})
 	return e

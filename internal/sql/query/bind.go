@@ -132,8 +132,11 @@ func (s *scope) bindBooleanTest(test *ast.BooleanTest) *expression {
 }
 
 func (c *compiler) resolveType(name *ast.TypeName) *types.Type {
-	resolved, err := c.namespace.catalog.ResolveType(c.namespace.path, name)
+	resolved, err := c.namespace.access.ResolveType(c.namespace.catalog, c.namespace.path, name)
 	c.checkAt(name.Location, err)
+	if c.bindings != nil {
+		c.bindings.Types[name] = resolved
+	}
 	c.addDependency(c.namespace.catalog.GetTypeOwner(resolved))
 	return resolved
 }
@@ -292,6 +295,7 @@ func (s *scope) applyIndirection(e *expression, steps []*ast.Node) *expression {
 		case count == 0 && steps[0].GetAStar() != nil:
 			panic(newUnsupported(`row expansion via "*" here`))
 		case count == 0:
+			s.recordField(e.valueType, steps[0].GetString_().GetSval())
 			e, steps = selectField(e, steps[0].GetString_().GetSval()), steps[1:]
 		case count < 0:
 			return s.applySubscripts(e, steps)

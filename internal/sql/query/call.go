@@ -28,15 +28,15 @@ func (c call) hasEqualSyntax(other call) bool {
 }
 
 func (s *scope) bindCall(syntax *ast.FuncCall) *expression {
-	schema, name := catalog.SplitName(parser.GetNames(syntax.Funcname))
+	schema, name := s.splitCallName(syntax)
 	switch {
 	case syntax.AggWithinGroup:
 		syntax = convertOrderedSetCall(syntax, name)
-	case isSystemSchema(schema) && builtin.IsOrderedSet(name) && len(s.namespace.findFunctions(schema, name)) == 0:
+	case isSystemSchema(schema) && builtin.IsOrderedSet(name) && len(s.findFunctions(schema, name)) == 0:
 		panic(newFailure(sqlerr.WrongObjectType, "WITHIN GROUP is required for ordered-set aggregate %s", name))
 	case syntax.Over != nil:
 		return s.bindWindowCall(syntax, name)
-	case isSystemSchema(schema) && windowFunctions[name] != nil && len(s.namespace.findFunctions(schema, name)) == 0:
+	case isSystemSchema(schema) && windowFunctions[name] != nil && len(s.findFunctions(schema, name)) == 0:
 		panic(newFailure(sqlerr.WrongObjectType, "window function %s requires an OVER clause", name))
 	}
 	argumentScope, references := s, s.level.references
@@ -97,14 +97,14 @@ func hasNamedArguments(names []string) bool { return len(names) > 0 && names[len
 
 // resolveCall chooses the function that syntax means.
 func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
-	schema, name := catalog.SplitName(parser.GetNames(syntax.Funcname))
+	schema, name := s.splitCallName(syntax)
 	arguments, names := s.bindArguments(syntax)
 	if name == "make_interval" && isSystemSchema(schema) && hasNamedArguments(names) {
 		arguments, names = arrangeIntervalArguments(arguments, names), nil
 	}
 	s.checkAt(syntax.Location, s.namespace.access.CheckSchemaName(s.namespace.catalog, s.namespace.path, schema))
 	var candidates []*builtin.Function
-	for _, definition := range s.namespace.findFunctions(schema, name) {
+	for _, definition := range s.findFunctions(schema, name) {
 		if candidate := newCandidate(definition, names, syntax.FuncVariadic); candidate != nil {
 			candidates = append(candidates, candidate)
 		}
@@ -118,7 +118,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 	}))
 	lookupName := name
 	switch isPositional := !hasNamedArguments(names) && !syntax.FuncVariadic; {
-	case !isPositional && len(s.namespace.findFunctions(schema, name)) == 0:
+	case !isPositional && len(s.findFunctions(schema, name)) == 0:
 		panic(newUnsupported("named or VARIADIC notation for function %s", name))
 	case !isPositional || !isSystemSchema(schema):
 		// A qualified name matches no built-in function.
@@ -134,7 +134,12 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 	case isStored && !isProcedure && mapping.definition.IsProcedure:
 		panic(compileFailure{sqlerr.New(sqlerr.WrongObjectType, "%s is a procedure", name).WithHint("To call a procedure, use CALL.")})
 	case isStored:
+		if s.bindings != nil {
+			s.bindings.Calls[syntax] = mapping.definition
+		}
 		return s.bindRoutineCall(mapping, resolved)
+	case isCitextAggregate(name):
+		s.recordOperand(syntax.Location, function.Result)
 	}
 	return resolved
 }
@@ -278,7 +283,7 @@ func (c *compiler) bindRoutineCall(mapping *argumentMapping, resolved call) call
 		switch {
 		case !declared.IsInput():
 		case index < 0:
-			c.withStoredNames(func() {
+			c.withStoredNames(declared.Default, func() {
 				value := c.newRootScope().inClause("DEFAULT expressions", 0).bind(must(parser.ParseExpression(declared.Default.Text)))
 				arguments = append(arguments, c.coerce(value, declared.Type, builtin.Assignment))
 			})

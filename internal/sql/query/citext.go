@@ -4,7 +4,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/catalog"
-	"spate/internal/sql/ddl"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/types"
 )
 
@@ -19,33 +19,13 @@ func getCitextSchema(version *catalog.Catalog) string {
 	return ""
 }
 
-// QualifyNames implements pgcatalog.Host.
-func (r *Runtime) QualifyNames(version *catalog.Catalog, owner *catalog.Table, text string) string {
-	if path := r.GetSearchPath().WithoutTemporarySchema(); len(path) > 0 && path[0] == catalog.StoredSearchPath[0] {
-		return text
+// splitCallName returns no schema for an aggregate of citext, which is built in.
+func (c *compiler) splitCallName(syntax *ast.FuncCall) (schema, name string) {
+	schema, name = catalog.SplitName(parser.GetNames(syntax.Funcname))
+	if isCitextAggregate(name) && schema == getCitextSchema(c.namespace.catalog) && len(c.findFunctions(schema, name)) == 0 {
+		return "", name
 	}
-	return ddl.QualifyNames(version, text, func(node *ast.Node) (schemas map[int32]string) {
-		if getCitextSchema(version) == "" {
-			return nil
-		}
-		schemas = map[int32]string{}
-		// After an error, the remaining operators stay unqualified.
-		_, _ = r.compile(getNamespace(version, catalog.StoredSearchPath, nil), func(c *compiler, _ *Program) {
-			c.operatorSchemas = schemas
-			if node.GetSelectStmt() != nil {
-				c.newRootScope().bindStatement(node)
-				return
-			}
-			s := c.newRootScope()
-			if owner != nil {
-				for _, name := range []string{owner.Name, "old", "new"} {
-					row := c.newParameterRelation(owner)
-					row.name, row.isQualifiedOnly = name, name != owner.Name
-					s.relations = append(s.relations, row)
-				}
-			}
-			s.bind(node)
-		})
-		return schemas
-	})
+	return schema, name
 }
+
+func isCitextAggregate(name string) bool { return name == "min" || name == "max" }

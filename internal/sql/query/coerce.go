@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -62,6 +63,9 @@ func (c *compiler) convertValue(e *expression, target *types.Type, context built
 	// again in each execution, because sessions share the plan.
 	probe := &environmentProbe{Runtime: c.runtime, namespace: c.namespace}
 	value := must(convert(probe, e.value))
+	if c.bindings != nil && e.literal != nil {
+		c.bindings.Literals[e.literal] = catalog.Literal{Type: target, Value: value}
+	}
 	if probe.isUsed {
 		if c.pinsLiterals && e.literal != nil {
 			e.literal.Sval = target.FormatText(value, nil)

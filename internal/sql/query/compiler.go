@@ -47,6 +47,14 @@ type compiler struct {
 	variables        plpgsql.Scope
 	// pinsLiterals replaces, in the syntax tree, each literal whose value depends on the session by one that does not.
 	pinsLiterals bool
+	// stored is the text from the catalog that is being bound, if any.
+	stored *catalog.Expression
+	// bindings, unless it is nil, receives the meaning of each name.
+	bindings *catalog.Bindings
+	// slotColumns maps the slots of the tables that bindings reports to their columns.
+	slotColumns map[int]catalog.ColumnUse
+	// isInspecting is set if stored text is compiled only for its bindings. It may use the temporary tables of another session.
+	isInspecting bool
 	// template is set if literals become parameters.
 	template *template
 	// literalRows, if not nil, replaces the VALUES list of the statement, which is an INSERT.
@@ -68,7 +76,6 @@ type compiler struct {
 	// callsVolatileRoutine is set if a stored routine may write while the statement runs.
 	callsVolatileRoutine bool
 	dependencies         []kv.ObjectID
-	namedObjects         []types.OID
 	usedRelations        []types.OID
 	activeViews          []*catalog.View
 
@@ -89,8 +96,6 @@ type compiler struct {
 	assumptions   []assumption
 	// estimatedTables holds the statistics that the estimates need.
 	estimatedTables []*statistics.Table
-	// operatorSchemas, unless it is nil, receives the schema of each operator of an extension by its location.
-	operatorSchemas map[int32]string
 	// knownKeyScans holds the scans of one key that is known before the statement runs.
 	knownKeyScans []*tableScan
 	// countsRows is set by EXPLAIN ANALYZE.
@@ -187,9 +192,6 @@ func (c *compiler) addDependency(object catalog.Object) {
 	if object == nil || object.GetHeader().OID < catalog.FirstUserOID {
 		return
 	}
-	if oid := object.GetHeader().OID; c.variables != nil && !slices.Contains(c.namedObjects, oid) {
-		c.namedObjects = append(c.namedObjects, oid)
-	}
 	if id := object.GetHeader().GetObjectID(); !slices.Contains(c.dependencies, id) {
 		c.dependencies = append(c.dependencies, id)
 	}
@@ -201,14 +203,6 @@ func (c *compiler) recordWrite(command string) {
 	if c.writeCommand == "" {
 		c.writeCommand = command
 	}
-}
-
-// withStoredNames runs bind in the context of SQL text from the catalog.
-func (c *compiler) withStoredNames(bind func()) {
-	namespace, text, variables, infersParameters := c.namespace, c.text, c.variables, c.infersParameters
-	c.namespace, c.text, c.variables, c.infersParameters = getNamespace(namespace.catalog, catalog.StoredSearchPath, nil), "", nil, false
-	bind()
-	c.namespace, c.text, c.variables, c.infersParameters = namespace, text, variables, infersParameters
 }
 
 func (c *compiler) runDeferred() {

@@ -82,7 +82,7 @@ func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
 		}
 		for _, check := range domain.Checks {
 			compiled, err := catalog.Memoize(version, domainCheckKey(check.OID), func() (table.Expression, error) {
-				return r.CompileStoredExpression(version, domain.GetValueTable(), check.Expression.Text, types.Bool)
+				return r.CompileStoredExpression(version, domain.GetValueTable(), &check.Expression, types.Bool)
 			})
 			if err != nil {
 				return err

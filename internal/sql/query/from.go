@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/builtin"
@@ -120,6 +121,8 @@ func (s *scope) bindFromItem(node *ast.Node, isNullable bool) (*fromNode, []*rel
 		if alias = item.JoinExpr.Alias; alias == nil {
 			return joined.node, append(relations, joined)
 		}
+		// The alias list names the columns by their positions.
+		s.recordColumnUses(getValues(joined.columns[:min(len(alias.Colnames), len(joined.columns))])...)
 		result = joined
 	case *ast.Node_RangeVar:
 		result, alias = s.bindNamedRelation(item.RangeVar, isNullable), item.RangeVar.Alias
@@ -146,9 +149,11 @@ func (s *scope) bindFromItem(node *ast.Node, isNullable bool) (*fromNode, []*rel
 
 func (s *scope) bindDerivedTable(syntax *ast.RangeSubselect, isNullable bool) *relation {
 	statement := syntax.Subquery.GetSelectStmt()
-	if name := catalog.GetProjectedRelation(statement); name != nil && len(s.activeViews) > 0 {
+	if name := catalog.GetProjectedRelation(statement); name != nil && s.stored != nil {
 		result := s.bindNamedRelation(name, isNullable)
-		projected := s.newLevel().withRelations(result).bindTargets(statement.TargetList)
+		var projected []column
+		// The query uses only those columns of a projection that it names, so these are not recorded.
+		s.withStoredNames(s.stored, func() { projected = s.newLevel().withRelations(result).bindTargets(statement.TargetList) })
 		result.rowColumns, result.columns = result.columns, projected
 		return result
 	}
@@ -184,10 +189,13 @@ func (c *compiler) resolveRelation(name *ast.RangeVar) catalog.Object {
 	c.checkAt(name.Location, c.namespace.access.CheckSchemaName(c.namespace.catalog, c.namespace.path, name.Schemaname))
 	object, err := c.namespace.catalog.ResolveRelation(c.namespace.path, name.Schemaname, name.Relname)
 	c.checkAt(name.Location, err)
-	if version, schema := c.namespace.catalog, object.GetHeader().Schema; version.IsTemporary(schema) && version.GetSchemaName(schema) != c.runtime.session.GetTemporarySchema() {
+	if version, schema := c.namespace.catalog, object.GetHeader().Schema; !c.isInspecting && version.IsTemporary(schema) && version.GetSchemaName(schema) != c.runtime.session.GetTemporarySchema() {
 		panic(newFailure(sqlerr.FeatureNotSupported, "cannot access temporary tables of other sessions"))
 	}
 	c.addDependency(object)
+	if c.bindings != nil {
+		c.bindings.Relations[name] = object
+	}
 	c.usedRelations = append(c.usedRelations, object.GetHeader().OID)
 	return object
 }
@@ -197,6 +205,9 @@ func (s *scope) bindNamedRelation(name *ast.RangeVar, isNullable bool) *relation
 		return s.bindCommonTableReference(cte, isNullable)
 	}
 	if system := pgcatalog.FindTable(s.namespace.path, name.Schemaname, name.Relname); system != nil {
+		if s.bindings != nil {
+			s.bindings.SystemSchemas[name] = system.Schema
+		}
 		return s.newSystemRelation(system)
 	}
 	object := s.resolveRelation(name)
@@ -259,7 +270,7 @@ func (c *compiler) bindView(view *catalog.View, isNullable bool) (result *relati
 	}
 	readerAccess := c.relationAccess
 	c.activeViews, c.relationAccess = append(c.activeViews, view), c.namespace.catalog.GetAccess(catalog.GetOwner(view))
-	c.withStoredNames(func() {
+	c.withStoredNames(&view.Query, func() {
 		q := c.newRootScope().newLevel().bindStatement(must(parser.ParseOne(view.Query.Text)))
 		if len(q.columns) < len(view.Columns) {
 			panic(newFailure(sqlerr.InvalidObjectDefinition, `the query of view "%s" has too few columns`, view.Name))
@@ -358,6 +369,7 @@ func (s *scope) bindUsing(syntax *ast.JoinExpr, left, right []column) (merged, o
 			panic(newFailure(sqlerr.DuplicateColumn, `column name "%s" appears more than once in USING clause`, name))
 		}
 		pair := []*expression{findUsingColumn(left, name, "left"), findUsingColumn(right, name, "right")}
+		s.recordColumnUses(pair...)
 		values, _ := s.coerceToCommonType("JOIN/USING", pair)
 		conditions = append(conditions, s.applyOperator("=", pair[0], pair[1], -1))
 		switch syntax.Jointype {
@@ -406,7 +418,7 @@ func listFunctions(syntax *ast.RangeFunction) (calls []*ast.Node) {
 		}
 		checkPlainCall(function, "unnest")
 		for _, argument := range function.Args {
-			single := &ast.FuncCall{Funcname: function.Funcname, Args: []*ast.Node{argument}, Location: function.Location}
+			single := &ast.FuncCall{Funcname: append([]*ast.Node{oliphant.MakeStrNode("pg_catalog")}, function.Funcname...), Args: []*ast.Node{argument}, Location: function.Location}
 			calls = append(calls, &ast.Node{Node: &ast.Node_FuncCall{FuncCall: single}})
 		}
 	}
@@ -429,12 +441,14 @@ func (s *scope) bindFunctions(syntax *ast.RangeFunction) *relation {
 		}
 		scan := s.inClause("functions in FROM", 0).bindFunction(node, name, syntax.Coldeflist)
 		columns, slots := s.newSlotColumns(scan.fields)
+		s.declareColumns(scan.rowType, slots)
 		result.columns = append(result.columns, columns...)
 		sources, targets, requires = append(sources, scan.source), append(targets, slots), requires.union(scan.inputs)
 		if len(calls) == 1 && !syntax.Ordinality {
 			result.rowType, result.isScalar = scan.rowType, scan.rowType == nil
 		}
 	}
+	s.recordColumnUses(getValues(result.columns[:min(len(syntax.Alias.GetColnames()), len(result.columns))])...)
 	ordinality := s.allocateSlots(1)
 	if syntax.Ordinality {
 		result.columns = append(result.columns, column{"ordinality", newSlot(ordinality, types.Int8)})

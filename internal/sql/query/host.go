@@ -3,12 +3,10 @@ package query
 import (
 	"github.com/sqlc-dev/oliphant/ast"
 
-	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
-	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
 
@@ -24,7 +22,7 @@ func (r *Runtime) ResolveType(text string) (*types.Type, error) {
 	if err != nil {
 		return nil, err
 	}
-	return names.catalog.ResolveType(names.path, syntax)
+	return names.access.ResolveType(names.catalog, names.path, syntax)
 }
 
 // GetCurrentType implements plpgsql.Host.
@@ -88,69 +86,25 @@ func (c *compiler) compileNestedStatement(p *Program, node *ast.Node) {
 	}
 }
 
-// CompileStoredExpression implements table.Compiler.
-func (r *Runtime) CompileStoredExpression(version *catalog.Catalog, owner *catalog.Table, text string, target *types.Type) (table.Expression, error) {
-	node, err := parser.ParseExpression(text)
-	if err != nil {
-		return nil, err
-	}
-	return r.DefineStoredExpression(version, owner, node, target)
-}
-
-// DefineStoredExpression implements ddl.Host.
-func (r *Runtime) DefineStoredExpression(version *catalog.Catalog, owner *catalog.Table, node *ast.Node, target *types.Type) (table.Expression, error) {
-	p, err := r.compile(getNamespace(version, catalog.StoredSearchPath, nil), func(c *compiler, p *Program) {
-		c.pinsLiterals = true
-		s := c.newRootScope().inClause("a column default, constraint or index expression", 0)
-		s.isStored = true
-		if owner != nil {
-			s.relations = []*relation{c.newParameterRelation(owner)}
-		}
-		switch value := s.bind(node); {
-		case target == nil:
-			p.value = c.resolveUnknown(value)
-		case value.isUnknown() || value.kind == rowKind || builtin.CanCast(value.valueType, target, builtin.Assignment):
-			p.value = c.coerce(value, target, builtin.Assignment)
-		default:
-			text := must(catalog.DeparseExpression(node))
-			panic(newFailure(sqlerr.DatatypeMismatch, "expression %s must be of type %s, not type %s", text, target.GetSQLName(), value.valueType.GetSQLName()))
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return rowExpression{p}, nil
-}
-
-func (r *Runtime) compileInnerQuery(node *ast.Node, path catalog.SearchPath, pinsLiterals bool) (*Program, error) {
-	version, err := r.LoadCatalog()
-	if err != nil {
-		return nil, err
-	}
-	return r.compile(getNamespace(version, path, r.GetAccess()), func(c *compiler, p *Program) {
-		p.mayWrite, c.pinsLiterals = true, pinsLiterals
+func (r *Runtime) compileInnerQuery(node *ast.Node) (*Program, error) {
+	return r.compile(nil, func(c *compiler, p *Program) {
+		p.mayWrite = true
 		c.compileQuery(p, c.newRootScope().bindStatement(node), nil)
 	})
 }
 
 // DescribeQuery implements ddl.Host.
-func (r *Runtime) DescribeQuery(node *ast.Node, path catalog.SearchPath) ([]types.Field, error) {
-	p, err := r.compileInnerQuery(node, path, false)
+func (r *Runtime) DescribeQuery(node *ast.Node) ([]types.Field, error) {
+	p, err := r.compileInnerQuery(node)
 	if err != nil {
 		return nil, err
 	}
 	return p.Columns, nil
 }
 
-// PinLiterals implements ddl.Host.
-func (r *Runtime) PinLiterals(node *ast.Node, path catalog.SearchPath) error {
-	_, err := r.compileInnerQuery(node, path, true)
-	return err
-}
-
 // RunQuery implements ddl.Host.
 func (r *Runtime) RunQuery(node *ast.Node, emit func(row []types.Value) error) error {
-	p, err := r.compileInnerQuery(node, r.GetSearchPath(), false)
+	p, err := r.compileInnerQuery(node)
 	if err == nil {
 		_, err = p.Run(r, nil, functionSink(emit))
 	}

@@ -126,6 +126,7 @@ func (n *insertion) completeRow(targets []*catalog.Column, values []*expression)
 			continue
 		}
 		target, override := targets[index], n.statement.Override
+		n.recordColumnUse(n.writer.Table, target.Name)
 		value = n.coerceAssignment(value, target.Type, target.Name)
 		switch {
 		case target.Identity != catalog.NoIdentity && override == ast.OverridingKind_OVERRIDING_USER_VALUE:

@@ -102,6 +102,7 @@ func (m *modification) findColumn(target *ast.ResTarget) *catalog.Column {
 		panic(m.newFailureAt(target.Location, sqlerr.New(sqlerr.UndefinedColumn,
 			`column "%s" of relation "%s" does not exist`, target.Name, m.writer.Table.Name)))
 	}
+	m.recordColumnUse(m.writer.Table, found.Name)
 	return found
 }
 

@@ -15,7 +15,7 @@ type namespace struct {
 	path    catalog.SearchPath
 	// access is nil for stored text.
 	access *catalog.Access
-	// routines maps the OID of a function to its *routine, and a *catalog.RowTrigger to its *compiledTrigger.
+	// routines maps the OID of a function, or a *catalog.RowTrigger, to its *routine.
 	routines sync.Map
 }
 

@@ -62,9 +62,7 @@ func (c *compiler) resolveOperator(name string, left, right *expression, locatio
 	left, right = c.refreshParameter(left), c.refreshParameter(right)
 	function, err := builtin.ResolveOperator(name, left.valueType, right.valueType)
 	c.checkAt(location, err)
-	if c.operatorSchemas != nil && function.Arguments[0].Is(types.Citext) {
-		c.operatorSchemas[location] = getCitextSchema(c.namespace.catalog)
-	}
+	c.recordOperand(location, function.Arguments[0])
 	function = function.WithCollation(deriveCollation(left, right))
 	if left.valueType.Fields != nil && right.valueType.Fields != nil && !haveSameFields(left.valueType, right.valueType) {
 		panic(newFailure(sqlerr.DatatypeMismatch, "cannot compare records with dissimilar column types"))

@@ -51,8 +51,6 @@ type Program struct {
 	hasBatch, mayWrite bool
 	isVolatile         bool
 	frames             sync.Pool
-	// namedObjects holds the dependencies of a routine's statement, without those of views and defaults.
-	namedObjects []types.OID
 	// usedRelations holds the relations that the program reads or writes.
 	usedRelations []types.OID
 }
@@ -82,7 +80,7 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 	}
 	p.ParameterTypes, p.dependencies, p.writeCommand = c.parameterTypes, c.dependencies, c.writeCommand
 	p.slotCount, p.stateCount, p.nodeCount = c.slotCount, c.stateCount, c.nodeCount
-	p.hasBatch, p.namedObjects, p.denial = c.modificationCount > 0, c.namedObjects, c.denial
+	p.hasBatch, p.denial = c.modificationCount > 0, c.denial
 	p.usedRelations, p.assumptions, p.knownKeyScans = c.usedRelations, c.assumptions, c.knownKeyScans
 	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
 	p.isVolatile = p.mayWrite || c.volatileCount > 0

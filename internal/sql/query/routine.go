@@ -249,24 +249,32 @@ func (t *routine) getProgram(r *Runtime, statement routineStatement, isResult bo
 		return p, nil
 	}
 	p, err := r.compileAdaptive(names, func(c *compiler, p *Program) {
-		c.variables = (*argumentScope)(t)
-		if !isResult {
-			c.compileNestedStatement(p, statement.node)
-			return
-		}
-		if ddl.IsSchemaStatement(statement.node) {
-			raiseIfError(t.newResultError("Function's final statement must be SELECT or INSERT/UPDATE/DELETE RETURNING."))
-		}
-		q := c.newRootScope().bindStatement(statement.node)
-		t.coerceResult(c, q)
-		if t.definition.ReturnsSet {
-			c.compileQuery(p, q, nil)
+		if body := t.definition.StandardBody; body != nil {
+			c.withStoredNames(body, func() { t.compileStatement(c, p, statement.node, isResult) })
 		} else {
-			c.compileQuery(p, q, newFixedDemand(1))
+			t.compileStatement(c, p, statement.node, isResult)
 		}
 	})
 	statement.program.Store(p)
 	return p, err
+}
+
+func (t *routine) compileStatement(c *compiler, p *Program, node *ast.Node, isResult bool) {
+	c.variables = (*argumentScope)(t)
+	if !isResult {
+		c.compileNestedStatement(p, node)
+		return
+	}
+	if ddl.IsSchemaStatement(node) {
+		raiseIfError(t.newResultError("Function's final statement must be SELECT or INSERT/UPDATE/DELETE RETURNING."))
+	}
+	q := c.newRootScope().bindStatement(node)
+	t.coerceResult(c, q)
+	if t.definition.ReturnsSet {
+		c.compileQuery(p, q, nil)
+	} else {
+		c.compileQuery(p, q, newFixedDemand(1))
+	}
 }
 
 func (t *routine) newResultError(detail string, arguments ...any) error {
@@ -347,28 +355,26 @@ func (s *argumentScope) ResolveNumber(number int) (_ plpgsql.Parameter, found bo
 func (*argumentScope) GetConflictPolicy() plpgsql.ConflictPolicy { return plpgsql.UseColumn }
 
 // ValidateFunction implements ddl.Host.
-func (r *Runtime) ValidateFunction(definition *catalog.Function) (dependencies []types.OID, err error) {
+func (r *Runtime) ValidateFunction(definition *catalog.Function) error {
 	t := newUnboundRoutine(definition)
 	caller, err := t.enter(r)
 	defer t.leave(r, caller)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if definition.Language == "plpgsql" {
 		_, err := t.getProcedural(r)
-		return nil, err
+		return err
 	}
 	statements, err := t.getStatements()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for index, statement := range statements {
-		p, err := t.getProgram(r, statement, index == len(statements)-1 && !definition.Result.Type.Is(types.Void))
+		_, err := t.getProgram(r, statement, index == len(statements)-1 && !definition.Result.Type.Is(types.Void))
 		if err != nil {
-			return nil, err
+			return err
 		}
-		dependencies = append(dependencies, p.namedObjects...)
 	}
-	slices.Sort(dependencies)
-	return slices.Compact(dependencies), nil
+	return nil
 }

@@ -35,6 +35,8 @@ type relation struct {
 	// isScalar makes a whole-row reference the only column, as for a function of a scalar type.
 	isScalar bool
 	isJoin   bool
+	// isWholeRow is set in the copy from which a whole-row reference takes its columns.
+	isWholeRow bool
 	// presence is NULL if an outer join has replaced the row. It is nil if none can.
 	presence *expression
 	node     *fromNode
@@ -137,6 +139,9 @@ func (s *scope) recordColumn(owner *queryLevel, value *expression) *expression {
 
 func (s *scope) useColumn(owner *scope, source *relation, found column) *expression {
 	s.recordColumn(owner.level, found.value)
+	if !source.isWholeRow {
+		s.recordColumnUses(found.value)
+	}
 	if owner.level.references.own++; source.recordRead != nil {
 		source.recordRead()
 	}
@@ -215,6 +220,7 @@ func (s *scope) newWholeRow(owner *scope, source *relation) *expression {
 
 func (s *scope) newOwnWholeRow(source *relation) *expression {
 	whole := *source
+	whole.isWholeRow = source.rowType != nil
 	if source.rowColumns != nil {
 		whole.columns = source.rowColumns
 	}
@@ -269,6 +275,7 @@ func (s *scope) bindColumnReference(reference *ast.ColumnRef) *expression {
 			panic(newFailure(sqlerr.SyntaxError, `improper use of "*"`))
 		}
 		if source, owner := s.findRelation(names[:len(names)-1]); source != nil {
+			s.recordQualifier(reference, nil)
 			return s.newWholeRow(owner, source)
 		}
 		if variable := s.findVariable(names[:len(names)-1], nil); variable != nil {
@@ -278,11 +285,13 @@ func (s *scope) bindColumnReference(reference *ast.ColumnRef) *expression {
 	}
 	found := s.findColumn(names, reference.Location)
 	if variable := s.findVariable(names, found); variable != nil {
+		s.recordArgument(reference, variable)
 		return variable
 	}
 	if found == nil {
 		panic(s.newUndefinedColumn(names, reference.Location))
 	}
+	s.recordQualifier(reference, found)
 	return found
 }
 
@@ -305,6 +314,7 @@ func (s *scope) findVariable(names []string, conflicting *expression) *expressio
 	}
 	if last := len(names) - 1; last > 0 && conflicting == nil {
 		if record := s.findVariable(names[:last], nil); record != nil && record.valueType.FindField(names[last]) >= 0 {
+			s.recordField(record.valueType, names[last])
 			return selectField(record, names[last])
 		}
 	}
@@ -345,6 +355,7 @@ func (s *scope) expandStar(node *ast.Node) (columns []column, isStar bool) {
 		return columns, true
 	default:
 		if source, owner := s.findRelation(parser.GetNames(reference.Fields[:len(reference.Fields)-1])); source != nil {
+			s.recordQualifier(reference, nil)
 			return s.expandRelation(owner, source), true
 		}
 		record = s.bindColumnReference(reference)
@@ -353,6 +364,7 @@ func (s *scope) expandStar(node *ast.Node) (columns []column, isStar bool) {
 		panic(newFailure(sqlerr.WrongObjectType, "type %s is not composite", record.valueType.GetSQLName()))
 	}
 	for index, field := range record.valueType.Fields {
+		s.recordField(record.valueType, field.Name)
 		columns = append(columns, column{field.Name, newFieldSelection(record, index)})
 	}
 	return columns, true

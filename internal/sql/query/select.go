@@ -161,6 +161,9 @@ func (s *scope) bindTargets(nodes []*ast.Node) (columns []column) {
 		if value.isVolatile() {
 			s.level.targetSyntax[value] = target.Val
 		}
+		if s.bindings != nil {
+			s.bindings.OutputNames[target] = getTargetName(target)
+		}
 		columns = append(columns, column{getTargetName(target), value})
 	}
 	return columns
@@ -355,9 +358,10 @@ func (s *scope) checkGrouping(q *query) {
 		}
 	}
 	ungrouped := q.from.provides
+	var keyed []*tableSource
 	q.from.visitLeaves(func(leaf *fromNode) {
 		if source := leaf.table; source != nil && source.table.HasPrimaryKey() && len(source.getKeySlots().subtract(grouped)) == 0 {
-			ungrouped = ungrouped.subtract(leaf.provides)
+			ungrouped, keyed = ungrouped.subtract(leaf.provides), append(keyed, source)
 		}
 	})
 	// A column of a merged query can be any expression.
@@ -386,8 +390,18 @@ func (s *scope) checkGrouping(q *query) {
 			checkExpression(argument, columnName)
 		}
 	}
-	for _, e := range slices.Concat(getValues(q.columns), getSortValues(q.order), q.distinctKeys, []*expression{q.having}) {
-		checkExpression(e, "")
+	checkOutput := func() {
+		for _, e := range slices.Concat(getValues(q.columns), getSortValues(q.order), q.distinctKeys, []*expression{q.having}) {
+			checkExpression(e, "")
+		}
+	}
+	checkOutput()
+	withoutKey := ungrouped
+	for _, source := range keyed {
+		s.recordGroupingKey(source, func() {
+			ungrouped = withoutKey.union(source.slots)
+			checkOutput()
+		})
 	}
 }
 

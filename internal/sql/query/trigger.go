@@ -1,7 +1,6 @@
 package query
 
 import (
-	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
@@ -26,26 +25,29 @@ func newTriggerRoutine(definition catalog.Function, rowType *types.Type) *routin
 	return created
 }
 
-// compiledTrigger is a trigger in one namespace.
-type compiledTrigger struct {
-	function *routine
-	// condition is nil if the trigger has no WHEN clause.
-	condition *routine
+func (n *namespace) getTrigger(owner *catalog.Table, trigger *catalog.RowTrigger) *routine {
+	existing, found := n.routines.Load(trigger)
+	if !found {
+		existing, _ = n.routines.LoadOrStore(trigger, newTriggerRoutine(*n.catalog.GetObject(trigger.Function).(*catalog.Function), owner.RowType))
+	}
+	return existing.(*routine)
 }
 
-func (n *namespace) getTrigger(owner *catalog.Table, trigger *catalog.RowTrigger) *compiledTrigger {
-	if existing, found := n.routines.Load(trigger); found {
-		return existing.(*compiledTrigger)
+type triggerConditionKey types.OID
+
+// evaluateCondition reports whether the trigger of call has no WHEN clause, or one that holds.
+func (r *Runtime) evaluateCondition(version *catalog.Catalog, call table.TriggerCall) (bool, error) {
+	if call.Trigger.Condition == nil {
+		return true, nil
 	}
-	compiled := &compiledTrigger{function: newTriggerRoutine(*n.catalog.GetObject(trigger.Function).(*catalog.Function), owner.RowType)}
-	if trigger.Condition != nil {
-		compiled.condition = newRoutine(&catalog.Function{
-			Header: catalog.Header{Name: trigger.Name}, Arguments: compiled.function.definition.Arguments[:2], Result: catalog.Typed{Type: types.Bool},
-			Language: "plpgsql", Body: "BEGIN RETURN (" + trigger.Condition.Text + "); END", SearchPath: catalog.StoredSearchPath, Volatility: builtin.Volatile,
-		})
+	condition, err := catalog.Memoize(version, triggerConditionKey(call.Trigger.OID), func() (table.Expression, error) {
+		return r.compileDefinition(version, call.Trigger.GetCondition(call.Table))
+	})
+	if err != nil {
+		return false, err
 	}
-	n.routines.Store(trigger, compiled)
-	return compiled
+	result, err := condition.Evaluate(r, []types.Value{call.New, call.Old})
+	return result.Bool(), err
 }
 
 // RunTrigger implements table.Host.
@@ -58,21 +60,19 @@ func (r *Runtime) RunTrigger(call table.TriggerCall) (types.Value, error) {
 	if current := names.catalog.GetTable(owner.OID); current == nil || current.Revision != owner.Revision {
 		return types.Null, sqlerr.New(sqlerr.ObjectInUse, `table "%s" was altered while its triggers were running`, owner.Name)
 	}
-	compiled := names.getTrigger(owner, trigger)
-	if compiled.condition != nil {
-		if isMet, err := compiled.condition.call(r, []types.Value{call.New, call.Old}); err != nil {
-			return types.Null, err
-		} else if !isMet.Bool() && call.New.IsNull() {
-			return call.Old, nil
-		} else if !isMet.Bool() {
-			return call.New, nil
-		}
+	switch isMet, err := r.evaluateCondition(names.catalog, call); {
+	case err != nil:
+		return types.Null, err
+	case !isMet && call.New.IsNull():
+		return call.Old, nil
+	case !isMet:
+		return call.New, nil
 	}
 	arguments := types.Null
 	if len(trigger.Arguments) > 0 {
 		arguments = types.NewVector(mapItems(trigger.Arguments, types.NewText))
 	}
-	return compiled.function.call(r, []types.Value{
+	return names.getTrigger(owner, trigger).call(r, []types.Value{
 		call.New, call.Old, types.NewText(call.Event.ListNames()[0]), types.NewText(trigger.Name), types.NewText(trigger.GetTiming()), types.NewText("ROW"),
 		types.NewInt(int64(owner.OID)), types.NewText(owner.Name), types.NewText(owner.Name), types.NewText(names.catalog.GetSchemaName(owner.Schema)),
 		types.NewInt(int64(len(trigger.Arguments))), arguments,

@@ -25,11 +25,11 @@ type Expression interface {
 
 // Compiler compiles stored expressions.
 type Compiler interface {
-	// CompileStoredExpression compiles text with catalog.StoredSearchPath. It may read the columns of
+	// CompileStoredExpression compiles stored. It may read the columns of
 	// table, which is nil for a default and need not be part of schema. It contains no subquery,
 	// parameter or window function, and must contain no aggregate or set-returning function. If target
 	// is not nil, the result is converted to it as an assignment does.
-	CompileStoredExpression(schema *catalog.Catalog, table *catalog.Table, text string, target *types.Type) (Expression, error)
+	CompileStoredExpression(schema *catalog.Catalog, table *catalog.Table, stored *catalog.Expression, target *types.Type) (Expression, error)
 }
 
 // Host is the SQL engine, as seen by one running statement.

@@ -90,7 +90,7 @@ func CompileRowWriter(compiler Compiler, schema *catalog.Catalog, table *catalog
 		}
 	}
 	for _, check := range table.Checks {
-		expression, err := compiler.CompileStoredExpression(schema, table, check.Expression.Text, types.Bool)
+		expression, err := compiler.CompileStoredExpression(schema, table, &check.Expression, types.Bool)
 		if err != nil {
 			return nil, err
 		}
@@ -125,10 +125,10 @@ func (w *Writer) compileColumn(compiler Compiler, column *catalog.Column) (err e
 		if w.schema.ExpressionHasVolatileAccess(expression) {
 			w.volatileDefaults = append(w.volatileDefaults, column.Position)
 		}
-		w.defaults[column.Position], err = compiler.CompileStoredExpression(w.schema, nil, expression.Text, column.Type)
+		w.defaults[column.Position], err = compiler.CompileStoredExpression(w.schema, nil, expression, column.Type)
 	} else if column.Generated != nil {
 		generated := generatedColumn{position: column.Position}
-		generated.expression, err = compiler.CompileStoredExpression(w.schema, w.Table, column.Generated.Text, column.Type)
+		generated.expression, err = compiler.CompileStoredExpression(w.schema, w.Table, column.Generated, column.Type)
 		w.generated = append(w.generated, generated)
 	}
 	return err

@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/types"
+)
+
+// Bindings is the compiler's report of what the nodes of one syntax tree mean. It omits the views, argument defaults and
+// indexes that the tree uses indirectly.
+type Bindings struct {
+	// Relations omits WITH queries and system tables. SystemSchemas holds the schema of each system table.
+	Relations     map[*ast.RangeVar]Object
+	SystemSchemas map[*ast.RangeVar]string
+	// Calls omits the functions that are not user-defined.
+	Calls map[*ast.FuncCall]*Function
+	Types map[*ast.TypeName]*types.Type
+	// Literals holds the quoted constants that have been converted to a type.
+	Literals map[*ast.String]Literal
+	// Qualifiers holds the relation that a column or row reference names, if that has no alias.
+	Qualifiers map[*ast.ColumnRef]Object
+	// Arguments holds the number of the routine argument that a reference names.
+	Arguments map[*ast.ColumnRef]int
+	// OutputNames holds the column name of each entry of a select list.
+	OutputNames map[*ast.ResTarget]string
+	// Outputs describes the result columns of a view.
+	Outputs []types.Field
+	// Columns holds the table columns that are read or assigned, other than as part of a whole row.
+	Columns map[ColumnUse]bool
+	// GroupingKeys lists the primary keys that let a query use ungrouped columns.
+	GroupingKeys []*Index
+	// CitextOperators has an entry for each pair of values that the operator at a location compares, and for the argument of
+	// min and max. It is true if the extension citext defines that overload.
+	CitextOperators map[int32][]bool
+}
+
+// Literal is the value of a quoted constant.
+type Literal struct {
+	Type  *types.Type
+	Value types.Value
+}
+
+// ColumnUse identifies a column of a table.
+type ColumnUse struct {
+	Table types.OID
+	Name  string
+}
+
+// NewBindings returns an empty report.
+func NewBindings() *Bindings {
+	return &Bindings{
+		Relations: map[*ast.RangeVar]Object{}, SystemSchemas: map[*ast.RangeVar]string{}, Calls: map[*ast.FuncCall]*Function{},
+		Types: map[*ast.TypeName]*types.Type{}, Literals: map[*ast.String]Literal{}, Qualifiers: map[*ast.ColumnRef]Object{},
+		Arguments: map[*ast.ColumnRef]int{}, OutputNames: map[*ast.ResTarget]string{}, Columns: map[ColumnUse]bool{},
+		CitextOperators: map[int32][]bool{},
+	}
+}

@@ -1,0 +1,163 @@
+package ddl_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/kv"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/types"
+)
+
+func TestStandardBodyFollowsRenames(t *testing.T) {
+	session := newTestSession(t, "CREATE SCHEMA s", "CREATE TABLE s.t (k int)", "CREATE FUNCTION count_rows() RETURNS bigint RETURN (SELECT count(*) FROM s.t)")
+	for _, statement := range []string{"ALTER TABLE s.t RENAME TO u", "ALTER SCHEMA s RENAME TO r", "ALTER TABLE r.u SET SCHEMA public"} {
+		assert.Equal(t, []string{"0"}, session.mustRun(t, statement, "SELECT count_rows()"), statement)
+	}
+}
+
+func TestTemporaryViewOfOtherSessionFollowsRename(t *testing.T) {
+	session := newTestSession(t, "CREATE TABLE shows AS SELECT 1 AS id, 2 AS unread")
+	other := newSpateSession(session.db, session.engine)
+	other.mustRun(t, "CREATE TEMP TABLE picks AS SELECT 1 AS id", "CREATE VIEW picked AS SELECT id FROM shows NATURAL JOIN picks")
+	session.mustRun(t, "ALTER TABLE shows RENAME TO events", "ALTER TABLE events DROP unread")
+	assert.Equal(t, []string{"1"}, other.mustRun(t, "TABLE picked"))
+}
+
+func TestNewEnumLabelInvalidatesTableWithDomainColumn(t *testing.T) {
+	for _, columnType := range []string{"nested", "nested[]", "list"} {
+		session := newTestSession(t, "CREATE TYPE status AS ENUM ('paid')", "CREATE DOMAIN base AS status", "CREATE DOMAIN nested AS base",
+			"CREATE DOMAIN list AS base[]", "CREATE TABLE orders (state "+columnType+")")
+		getRevision := func() int {
+			txn, err := session.db.Begin(t.Context(), kv.Options{})
+			require.NoError(t, err)
+			defer txn.Rollback()
+			schema, err := catalog.Decode(txn.GetCatalog(), nil)
+			require.NoError(t, err)
+			return schema.FindRelation(nil, "public", "orders").(*catalog.Table).Revision
+		}
+		before := getRevision()
+		session.mustRun(t, "ALTER TYPE status ADD VALUE 'refunded'")
+		assert.Greater(t, getRevision(), before, columnType)
+	}
+}
+
+func TestDroppingSequenceOfDomainDefaultKeepsItsColumns(t *testing.T) {
+	session := newTestSession(t, "CREATE SEQUENCE ids", "CREATE DOMAIN numbered AS int DEFAULT nextval('ids')", "CREATE TABLE orders (id numbered)",
+		"INSERT INTO orders DEFAULT VALUES", "DROP SEQUENCE ids CASCADE", "INSERT INTO orders DEFAULT VALUES")
+	assert.Equal(t, []string{"1", "null"}, session.mustRun(t, "TABLE orders ORDER BY id"))
+}
+
+// storeOldFormat lets modify change the object that query selects, and stores it without the marker of exact dependencies.
+func storeOldFormat[T catalog.Object](t *testing.T, session *spateSession, query string, modify func(object T)) {
+	oid := queryOID(t, session, query)
+	txn, err := session.db.Begin(t.Context(), kv.Options{})
+	require.NoError(t, err)
+	defer txn.Rollback()
+	require.NoError(t, txn.LockCatalog(t.Context()))
+	schema, err := catalog.Decode(txn.GetCatalog(), nil)
+	require.NoError(t, err)
+	modify(schema.GetObject(oid).(T))
+	data, err := catalog.Encode(schema.GetObject(oid))
+	require.NoError(t, err)
+	require.NoError(t, txn.WriteCatalog(t.Context(), kv.ObjectID(oid), bytes.ReplaceAll(data, []byte(`,"HasExactDependencies":true`), nil)))
+	require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))
+}
+
+func queryOID(t *testing.T, session *spateSession, expression string) types.OID {
+	oid, err := strconv.Atoi(session.mustRun(t, "SELECT "+expression+"::oid")[0])
+	require.NoError(t, err)
+	return types.OID(oid)
+}
+
+func TestDefinitionsOfOldFormatsKeepTheirMeaning(t *testing.T) {
+	session := newTestSession(t, "CREATE SCHEMA app", "CREATE TABLE app.shows (id int PRIMARY KEY, title varchar)", "INSERT INTO app.shows VALUES (1, 'a')",
+		"CREATE FUNCTION echo(text) RETURNS text RETURN $1", "CREATE FUNCTION echo(int) RETURNS text RETURN 'int'",
+		"CREATE FUNCTION app.nextval(int) RETURNS int RETURN 7", "CREATE FUNCTION count_shows() RETURNS bigint RETURN 0",
+		"CREATE VIEW titles AS SELECT echo(title), upper(title), app.nextval(id) FROM app.shows GROUP BY id")
+	shows := queryOID(t, session, "'app.shows'::regclass")
+	dependencies := []types.OID{shows, queryOID(t, session, "'echo(text)'::regprocedure"), queryOID(t, session, "'echo(int)'::regprocedure")}
+	storeOldFormat(t, session, "'titles'::regclass", func(view *catalog.View) { view.Query.Dependencies = dependencies })
+	storeOldFormat(t, session, "'count_shows'::regproc", func(function *catalog.Function) {
+		function.StandardBody, function.Body = nil, "SELECT count(*) FROM shows;\n"
+		function.SearchPath, function.Dependencies = []string{"pg_catalog", "app"}, []types.OID{shows}
+	})
+	session.mustRun(t, "DROP FUNCTION echo(int)", "CREATE FUNCTION echo(varchar) RETURNS text RETURN 'later'",
+		"CREATE FUNCTION upper(varchar) RETURNS text RETURN 'later'", "CREATE TEMP TABLE shows ()")
+	assert.Equal(t, "error 2BP01", session.run("ALTER TABLE app.shows DROP CONSTRAINT shows_pkey", "")[0])
+	assert.Equal(t, []string{"titles"}, session.mustRun(t, "SELECT ev_class::regclass FROM pg_rewrite"))
+	const query = "SELECT *, count_shows() FROM titles"
+	assert.Equal(t, []string{"a|A|7|1"}, session.mustRun(t, query))
+	assert.Equal(t, []string{"a|A|7|1"}, session.mustRun(t, "COMMENT ON FUNCTION count_shows IS 'stored again'", query))
+	assert.Equal(t, []string{"a|A|7|1"}, session.mustRun(t, "ALTER SCHEMA app RENAME TO moved", query))
+}
+
+func TestLabelThatIndexOfOldFormatStoresCannotBeRenamed(t *testing.T) {
+	session := newTestSession(t, "CREATE TYPE status AS ENUM ('open')", "CREATE TABLE orders (state status)", "CREATE INDEX labels ON orders (((state IS NULL)::text))")
+	storeOldFormat(t, session, "'orders'::regclass", func(table *catalog.Table) { table.Indexes[0].Keys[0].Expression.Text = "state::text" })
+	session.mustRun(t, "INSERT INTO orders VALUES ('open')")
+	const rename = "ALTER TYPE status RENAME VALUE 'open' TO 'new'"
+	assert.Equal(t, "error 0A000", session.run(rename, "")[0])
+	session.mustRun(t, "DROP INDEX labels", rename)
+}
+
+// testPrintedDefinitions creates objects in target from the definitions that Spate prints, with the empty search path of pg_dump.
+func testPrintedDefinitions(t *testing.T, target runner) {
+	setup := []string{
+		"CREATE EXTENSION citext", "CREATE TABLE people (id int, email citext, tax real, tags int[], seen timestamptz)", "CREATE TABLE blocked (id int, email citext)",
+		"INSERT INTO people VALUES (1, 'Bob', 0.07, '{1}', '2020-01-01'), (2, 'al', 0.19, '{2}', '2020-01-02')", "INSERT INTO blocked VALUES (1, 'bob')",
+	}
+	const clearPath = "SELECT set_config('search_path', '', false)"
+	source := newTestSession(t, setup...)
+	source.mustRun(t, "ALTER TABLE people ADD CHECK (tax IN (0.07, 0.19)), ADD CHECK (tags IN ('{1}', '{2}')), ADD CHECK (email BETWEEN 'A' AND 'C' AND id > 0)",
+		"CREATE INDEX ON people ((seen AT TIME ZONE 'UTC'))",
+		"CREATE TABLE defaults (stamp timestamp DEFAULT ('2020-01-01 12:00Z'::timestamptz AT TIME ZONE 'Asia/Tokyo'), days interval day DEFAULT '3')",
+		"CREATE FUNCTION count_blocked(address citext) RETURNS bigint RETURN (SELECT count(*) FROM blocked WHERE email = address)")
+	queries := []string{"INSERT INTO public.defaults DEFAULT VALUES RETURNING *", "SELECT public.count_blocked('BOB')"}
+	for index, expression := range []string{
+		"email IN (SELECT email FROM blocked)", "email NOT IN (SELECT email FROM blocked)", "email <> ALL (SELECT email FROM blocked)",
+		"email BETWEEN 'b' AND 'c' AND true", "email NOT BETWEEN SYMMETRIC 'c' AND 'b'", "email IN ('BOB', 'x')", "min(email)", "max(email) OVER ()",
+		"(email, id) = ('BOB', 1)", "(id, email) IN ((1, 'BOB'), (3, 'x'))", "(email, id) > ('b', 0)", "(id, email) IN (SELECT * FROM blocked)",
+		"(id, email) = (SELECT * FROM blocked)", "email IS DISTINCT FROM 'BOB'", "nullif(email, 'BOB')", "CASE email WHEN 'BOB' THEN 1 END",
+		"email LIKE 'b%'", "email SIMILAR TO 'b%'",
+	} {
+		source.mustRun(t, fmt.Sprintf("CREATE VIEW view%d AS SELECT %s AS result FROM people", index, expression))
+		queries = append(queries, fmt.Sprintf("SELECT array_agg(result::text ORDER BY result::text) FROM public.view%d -- %s", index, expression))
+	}
+	statements := slices.Concat(setup, []string{"CREATE TABLE defaults (stamp timestamp, days interval day)", clearPath}, source.mustRun(t, clearPath, `
+		SELECT 'ALTER TABLE public.people ADD ' || pg_get_constraintdef(oid) FROM pg_constraint
+		UNION ALL SELECT pg_get_indexdef(indexrelid) FROM pg_index
+		UNION ALL SELECT format('ALTER TABLE public.defaults ALTER %I SET DEFAULT %s', column_name, column_default) FROM information_schema.columns WHERE table_name = 'defaults'
+		UNION ALL SELECT format('CREATE TABLE public.inline%s (value text DEFAULT %s)', adnum, pg_get_expr(adbin, adrelid)) FROM pg_attrdef
+		UNION ALL SELECT pg_get_functiondef(oid) FROM pg_proc
+		UNION ALL SELECT format('CREATE VIEW public.%I AS %s', viewname, definition) FROM pg_views`))
+	for _, statement := range statements {
+		outcome := target.run(statement, "")
+		require.NotContains(t, outcome[0], "error", "%s: %v", statement, outcome)
+	}
+	for _, query := range queries {
+		assert.Equal(t, source.mustRun(t, query), target.run(query, ""), query)
+	}
+}
+
+func TestPrintedDefinitionsKeepTheirMeaning(t *testing.T) {
+	testPrintedDefinitions(t, newTestSession(t))
+}
+
+func TestPrintedDefinitionsKeepTheirMeaningOnPostgres(t *testing.T) {
+	testPrintedDefinitions(t, connectPostgres(t))
+}
+
+func TestSystemTablesOrderAndFilterADump(t *testing.T) {
+	session := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, title text)", "CREATE VIEW titles AS SELECT title FROM shows GROUP BY id")
+	assert.Equal(t, []string{"titles|shows_pkey"}, session.mustRun(t, `SELECT ev_class::regclass, conname FROM pg_rewrite r
+		JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid) JOIN pg_constraint c ON (refclassid, refobjid) = (c.tableoid, c.oid)`))
+	assert.Equal(t, []string{"pg_catalog"}, session.mustRun(t, "SELECT nspname FROM pg_namespace JOIN pg_init_privs ON objoid = oid AND initprivs = nspacl"))
+	assert.Equal(t, []string{"0"}, session.mustRun(t, "CREATE ROLE guest", "SET ROLE guest", "SELECT count(*) FROM information_schema.views"))
+}

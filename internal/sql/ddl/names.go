@@ -1,0 +1,235 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/sqlc-dev/oliphant"
+	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/pgcatalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// nameWriter rewrites the names in a syntax tree, so that they resolve with path to the objects that bindings reports. It
+// resolves no name itself.
+type nameWriter struct {
+	root     *ast.Node
+	bindings *catalog.Bindings
+	// target holds the objects under their new names.
+	target *catalog.Catalog
+	// path is catalog.StoredSearchPath, or nil to qualify every name.
+	path catalog.SearchPath
+	// replacedNames lists the former names of functions, types and rows, from which a select list derives column names.
+	replacedNames []string
+}
+
+// IsSystemFunctionName reports whether an unqualified call of name can mean a function that is not user-defined.
+func IsSystemFunctionName(name string) bool {
+	return builtin.IsPostgresFunction(name) || types.LookupName(name) != nil || len(pgcatalog.FindFunctions("", name)) > 0
+}
+
+// getName returns the new name of object. schema is empty if path reaches it and isHidden does not hold for name.
+func (w *nameWriter) getName(object catalog.Object, isHidden func(name string) bool) (schema, name string) {
+	header := w.target.GetObject(object.GetHeader().OID).GetHeader()
+	if header.Name != object.GetHeader().Name {
+		w.replacedNames = append(w.replacedNames, object.GetHeader().Name)
+	}
+	if schema = w.target.GetSchemaName(header.Schema); slices.Contains(w.path, schema) && !isHidden(header.Name) {
+		schema = ""
+	}
+	return schema, header.Name
+}
+
+func (w *nameWriter) rewriteNames() error {
+	if err := w.rewriteQualifiers(); err != nil {
+		return err
+	}
+	w.rewriteRelations()
+	w.rewriteCalls()
+	w.rewriteTypes()
+	w.rewriteLiterals()
+	for _, node := range listNodes[*ast.Node](w.root) {
+		// A column that is added later would hide the name of an argument.
+		if number := w.bindings.Arguments[node.GetColumnRef()]; number != 0 {
+			w.replacedNames = append(w.replacedNames, getLastName(node.GetColumnRef().Fields))
+			node.Node = &ast.Node_ParamRef{ParamRef: &ast.ParamRef{Number: int32(number)}}
+		}
+	}
+	for target, name := range w.bindings.OutputNames {
+		if slices.Contains(w.replacedNames, name) && getLastName(target.Val.GetColumnRef().GetFields()) != name {
+			target.Name = name
+		}
+	}
+	return nil
+}
+
+// rewriteQualifiers removes the schemas from column references, because a renamed or projected relation has only an alias. A
+// relation that only its schema distinguishes from another gets a new alias.
+func (w *nameWriter) rewriteQualifiers() error {
+	isDistinguished := map[catalog.Object]bool{}
+	for _, reference := range listNodes[*ast.ColumnRef](w.root) {
+		relation := w.bindings.Qualifiers[reference]
+		if relation == nil || len(reference.Fields) <= 2 {
+			continue
+		}
+		if !isDistinguished[relation] {
+			if err := w.distinguishRelation(relation); err != nil {
+				return err
+			}
+		}
+		reference.Fields, isDistinguished[relation] = reference.Fields[len(reference.Fields)-2:], true
+	}
+	return nil
+}
+
+func (w *nameWriter) distinguishRelation(relation catalog.Object) error {
+	var otherNames, columnNames []string
+	_ = visitTree(w.root, func(message proto.Message) error {
+		switch message := message.(type) {
+		case *ast.RangeVar:
+			if bound := w.bindings.Relations[message]; message.Alias == nil && bound != relation && (bound != nil || w.bindings.SystemSchemas[message] != "") {
+				otherNames = append(otherNames, message.Relname)
+			}
+		case *ast.CommonTableExpr:
+			otherNames = append(otherNames, message.Ctename)
+		case *ast.Alias:
+			otherNames = append(otherNames, message.Aliasname)
+		case *ast.FuncCall:
+			otherNames = append(otherNames, getLastName(message.Funcname))
+		case *ast.ColumnRef:
+			columnNames = append(columnNames, getLastName(message.Fields))
+		}
+		return nil
+	})
+	name := relation.GetHeader().Name
+	if !slices.Contains(otherNames, name) {
+		return nil
+	}
+	for _, clause := range listNodes[*ast.LockingClause](w.root) {
+		if slices.ContainsFunc(clause.LockedRels, func(locked *ast.Node) bool { return locked.GetRangeVar().Relname == name }) {
+			return sqlerr.NewUnsupported(`storing a query that locks one of several relations named "%s"`, name).WithHint("Give each relation a distinct alias.")
+		}
+	}
+	alias := chooseName(name, nil, "alias", func(alias string) bool {
+		return slices.Contains(otherNames, alias) || slices.Contains(columnNames, alias)
+	})
+	for syntax, bound := range w.bindings.Relations {
+		if bound == relation && syntax.Alias == nil {
+			syntax.Alias = &ast.Alias{Aliasname: alias}
+		}
+	}
+	for reference, bound := range w.bindings.Qualifiers {
+		if bound == relation {
+			reference.Fields[max(len(reference.Fields)-2, 0)] = oliphant.MakeStrNode(alias)
+		}
+	}
+	w.replacedNames = append(w.replacedNames, name)
+	return nil
+}
+
+func (w *nameWriter) rewriteRelations() {
+	queries := listNodes[*ast.CommonTableExpr](w.root)
+	isHidden := func(name string) bool {
+		return pgcatalog.FindTable(nil, "", name) != nil || slices.ContainsFunc(queries, func(query *ast.CommonTableExpr) bool { return query.Ctename == name })
+	}
+	for syntax, relation := range w.bindings.Relations {
+		oldName := syntax.Relname
+		if syntax.Schemaname, syntax.Relname = w.getName(relation, isHidden); syntax.Alias == nil && syntax.Relname != oldName {
+			syntax.Alias = &ast.Alias{Aliasname: oldName}
+		}
+	}
+	for syntax, schema := range w.bindings.SystemSchemas {
+		syntax.Schemaname = schema
+	}
+}
+
+func (w *nameWriter) rewriteCalls() {
+	for _, item := range listNodes[*ast.RangeFunction](w.root) {
+		function := w.bindings.Calls[item.Functions[0].GetList().Items[0].GetFuncCall()]
+		if function != nil && item.Alias == nil && w.target.GetObject(function.OID).GetHeader().Name != function.Name {
+			item.Alias = &ast.Alias{Aliasname: function.Name}
+		}
+	}
+	var definedNames []string
+	for call, function := range w.bindings.Calls {
+		call.Funcname = newNameNodes(w.getName(function, IsSystemFunctionName))
+		definedNames = append(definedNames, getLastName(call.Funcname))
+	}
+	for _, call := range listNodes[*ast.FuncCall](w.root) {
+		if w.bindings.Calls[call] != nil {
+			continue
+		}
+		if call.Funcname = removeExtensionSchema(call.Funcname); slices.Contains(definedNames, getLastName(call.Funcname)) && len(call.Funcname) == 1 {
+			call.Funcname = newNameNodes("pg_catalog", getLastName(call.Funcname))
+		}
+	}
+	for _, operation := range listNodes[*ast.A_Expr](w.root) {
+		operation.Name = removeExtensionSchema(operation.Name)
+	}
+	for _, link := range listNodes[*ast.SubLink](w.root) {
+		link.OperName = removeExtensionSchema(link.OperName)
+	}
+}
+
+// removeExtensionSchema takes the name of a built-in function or operator. The schema of citext can be renamed.
+func removeExtensionSchema(name []*ast.Node) []*ast.Node {
+	if len(name) == 2 && !slices.Contains([]string{"pg_catalog", "information_schema"}, getLastName(name[:1])) {
+		return name[1:]
+	}
+	return name
+}
+
+func (w *nameWriter) rewriteTypes() {
+	for syntax, t := range w.bindings.Types {
+		if owner := w.target.GetTypeOwner(t); owner != nil {
+			syntax.Names = newNameNodes(w.getName(owner, func(name string) bool { return w.target.FindType(nil, "", name) != nil }))
+			if t.Element != nil && t.Domain == 0 {
+				syntax.ArrayBounds = []*ast.Node{oliphant.MakeIntNode(-1)}
+			}
+		}
+	}
+}
+
+// rewriteLiterals rewrites the constants that name an object or an enum label.
+func (w *nameWriter) rewriteLiterals() {
+	environment := resolvingEnvironment{Resolver: pgcatalog.Resolver{Catalog: w.target, Path: w.path}}
+	for syntax, literal := range w.bindings.Literals {
+		if len(listNamedObjects(w.target, literal)) > 0 || literal.Type.Is(types.RegClass) {
+			syntax.Sval = w.target.GetType(literal.Type.GetDeclaredOID()).FormatText(literal.Value, environment)
+		} else if literal.Type.Is(types.Bool) {
+			syntax.Sval = strconv.FormatBool(literal.Value.Bool()) // The deparser does not preserve 't'::boolean.
+		}
+	}
+}
+
+// resolvingEnvironment formats the names of objects, which need neither a time zone nor a clock.
+type resolvingEnvironment struct {
+	types.Environment
+	pgcatalog.Resolver
+}
+
+// listNamedObjects returns the enum of literal, or the objects that it names through a type such as regclass.
+func listNamedObjects(schema *catalog.Catalog, literal catalog.Literal) (objects []catalog.Object) {
+	t, values := cmp.Or(literal.Type.Element, literal.Type), []types.Value{literal.Value}
+	if literal.Type.Element != nil {
+		values = literal.Value.Elements()
+	}
+	for _, value := range values {
+		switch {
+		case value.IsNull():
+		case t.Category == types.CategoryEnum:
+			objects = append(objects, schema.GetObject(t.OID))
+		case t.Is(types.RegClass), t.Is(types.RegProc), t.Is(types.RegProcedure), t.Is(types.RegNamespace):
+			objects = append(objects, schema.GetObject(types.OID(value.Int())))
+		case t.Is(types.RegType) && schema.GetType(types.OID(value.Int())) != nil:
+			objects = append(objects, schema.GetTypeOwner(schema.GetType(types.OID(value.Int()))))
+		}
+	}
+	return slices.DeleteFunc(objects, func(object catalog.Object) bool { return object == nil })
+}

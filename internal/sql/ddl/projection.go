@@ -1,0 +1,267 @@
+package ddl
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/sqlc-dev/oliphant"
+	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// This file keeps the meaning of views and SQL-standard bodies when the columns of a relation change. See catalog.ProjectionAlias.
+
+var errFound = errors.New("found")
+
+// mayReadColumn reports whether a column called name can affect the meaning of node.
+func mayReadColumn(node *ast.Node, name string) bool {
+	names := []string{name, ""} // The empty name is a star.
+	return visitTree(node, func(message proto.Message) error {
+		var isFound bool
+		switch message := message.(type) {
+		case *ast.ColumnRef:
+			isFound = slices.Contains(names, getLastName(message.Fields))
+		case *ast.JoinExpr:
+			isFound = message.IsNatural || len(message.Alias.GetColnames()) > 0 || slices.Contains(parser.GetNames(message.UsingClause), name)
+		case *ast.RangeVar:
+			isFound = len(message.Alias.GetColnames()) > 0
+		case *ast.RangeFunction:
+			isFound = len(message.Alias.GetColnames()) > 0
+		case *ast.ResTarget:
+			isFound = message.Name == name
+		case *ast.InsertStmt, *ast.MergeStmt:
+			isFound = true
+		case *ast.A_Indirection:
+			isFound = slices.ContainsFunc(message.Indirection, func(step *ast.Node) bool {
+				return step.GetAStar() != nil || step.GetString_().GetSval() == name
+			})
+		}
+		if isFound {
+			return errFound
+		}
+		return nil
+	}) != nil
+}
+
+// storedQuery is a view or an SQL-standard body whose syntax tree is being adapted to a change of relation.
+type storedQuery struct {
+	*change
+	user       catalog.Object
+	definition catalog.Definition
+	root       *ast.Node
+	relation   catalog.Object
+}
+
+// findQuery returns the query of a view or the standard body of a routine. Otherwise the result has no Expression.
+func findQuery(object catalog.Object) catalog.Definition {
+	switch object := object.(type) {
+	case *catalog.View:
+		return object.GetQuery()
+	case *catalog.Function:
+		return object.GetStandardBody()
+	}
+	return catalog.Definition{}
+}
+
+// visitQueriesOf calls visit for each stored query that relation's column called name can affect.
+func (c *change) visitQueriesOf(relation catalog.Object, name string, visit func(q *storedQuery) error) error {
+	for _, user := range catalog.List[catalog.Object](c.schema) {
+		q := storedQuery{change: c, user: user, definition: findQuery(user), relation: relation}
+		if q.definition.Expression == nil || !c.usesObject(user, relation) && !q.callsFunctionOfRowType() {
+			continue
+		}
+		var err error
+		if q.root, err = q.definition.ParseText(); err == nil && mayReadColumn(q.root, name) {
+			err = visit(&q)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (q *storedQuery) isRelation(name *ast.RangeVar) bool {
+	found := q.schema.FindRelation(q.definition.GetSearchPath(), name.GetSchemaname(), name.GetRelname())
+	return found != nil && found.GetHeader().OID == q.relation.GetHeader().OID
+}
+
+// projectRelation replaces the relation throughout the query by a projection, where it is not in one already, and returns all of
+// its projections.
+func (q *storedQuery) projectRelation() []*ast.RangeSubselect {
+	_ = visitRelations(q.root, nil, func(node *ast.Node) error {
+		name := node.GetRangeVar()
+		if !q.isRelation(name) || name.Alias.GetAliasname() == catalog.ProjectionAlias {
+			return nil
+		}
+		var targets []*ast.Node
+		for _, field := range catalog.GetDefinedType(q.relation).Fields {
+			targets = append(targets, oliphant.MakeResTargetNodeWithVal(newColumnNode(field.Name), 0))
+		}
+		alias := cmp.Or(name.Alias, &ast.Alias{Aliasname: name.Relname})
+		name.Alias = &ast.Alias{Aliasname: catalog.ProjectionAlias}
+		subquery := catalog.NewSelect(targets, &ast.Node{Node: node.Node})
+		node.Node = &ast.Node_RangeSubselect{RangeSubselect: &ast.RangeSubselect{Subquery: subquery, Alias: alias}}
+		return nil
+	})
+	return q.listProjections()
+}
+
+func (q *storedQuery) listProjections() []*ast.RangeSubselect {
+	return slices.DeleteFunc(listNodes[*ast.RangeSubselect](q.root), func(item *ast.RangeSubselect) bool {
+		return !q.isRelation(catalog.GetProjectedRelation(item.Subquery.GetSelectStmt()))
+	})
+}
+
+// findProjectedColumn returns the select list of projection, and the index of the relation's column called name in it, or -1.
+func findProjectedColumn(projection *ast.RangeSubselect, name string) (targets []*ast.Node, index int) {
+	targets = projection.Subquery.GetSelectStmt().TargetList
+	return targets, slices.IndexFunc(targets, func(node *ast.Node) bool {
+		return getLastName(node.GetResTarget().Val.GetColumnRef().GetFields()) == name
+	})
+}
+
+// callsFunctionOfRowType reports whether the query calls another function whose result contains the row type of the relation.
+func (q *storedQuery) callsFunctionOfRowType() bool {
+	return slices.ContainsFunc(q.definition.Dependencies, func(oid types.OID) bool {
+		function, ok := q.schema.GetObject(oid).(*catalog.Function)
+		return ok && oid != q.user.GetHeader().OID && q.returnsRowType(function)
+	})
+}
+
+func (q *storedQuery) returnsRowType(function *catalog.Function) bool {
+	oid := q.relation.GetHeader().OID
+	return q.isDefinedBy(function.Result.Type, oid) ||
+		slices.ContainsFunc(function.Arguments, func(argument *catalog.Argument) bool { return !argument.IsInput() && q.isDefinedBy(argument.Type, oid) })
+}
+
+// usesRowType reports whether the query has values of the relation's row type that no projection covers: those of a
+// function or of a cast.
+func (q *storedQuery) usesRowType() bool {
+	return q.callsFunctionOfRowType() || slices.ContainsFunc(listNodes[*ast.TypeName](q.root), func(name *ast.TypeName) bool {
+		named, err := q.schema.ResolveType(q.definition.GetSearchPath(), name)
+		return err == nil && q.isDefinedBy(named, q.relation.GetHeader().OID)
+	})
+}
+
+// usesColumn reports whether the query reads or assigns the relation's column called name. One that does not compile may.
+func (q *storedQuery) usesColumn(name string) bool {
+	bindings, err := q.host.BindDefinition(q.schema, q.definition, q.root)
+	return err != nil || bindings.Columns[catalog.ColumnUse{Table: q.relation.GetHeader().OID, Name: name}]
+}
+
+// storeQuery stores the modified syntax tree.
+func (q *storedQuery) storeQuery() error {
+	text, err := q.definition.DeparseTree(q.root)
+	if err != nil || text == q.definition.Text {
+		return err
+	}
+	return updateObject(q.change, q.user.GetHeader().OID, func(user catalog.Object) error {
+		findQuery(user).Text = text
+		return nil
+	})
+}
+
+// checkRowTypeUnused refuses to add or rename a column that a view could reach without a projection.
+func (q *storedQuery) checkRowTypeUnused() error {
+	if q.definition.Kind != catalog.QueryDefinition || !q.usesRowType() {
+		return nil
+	}
+	return sqlerr.NewUnsupported(`adding or renaming a column of "%s" while view "%s" uses its row type`, q.relation.GetHeader().Name, q.user.GetHeader().Name).
+		WithHint("Drop the view first, or list its columns in place of *.")
+}
+
+// hideNewColumn keeps a column that relation is about to gain out of the stored queries.
+func (c *change) hideNewColumn(relation catalog.Object, name string) error {
+	return c.visitQueriesOf(relation, name, func(q *storedQuery) error {
+		if err := q.checkRowTypeUnused(); err != nil {
+			return err
+		}
+		q.requireValidBody()
+		// A routine that returns the rows of the relation needs its * to include the column.
+		if function := q.definition.Function; function == nil || !q.returnsRowType(function) {
+			q.projectRelation()
+		}
+		return q.storeQuery()
+	})
+}
+
+// hideRenamedColumn lets the stored queries keep using oldName, before the column is renamed.
+func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName string) error {
+	if err := c.hideNewColumn(relation, newName); err != nil {
+		return err
+	}
+	return c.visitQueriesOf(relation, oldName, func(q *storedQuery) error {
+		if err := q.checkRowTypeUnused(); err != nil {
+			return err
+		}
+		q.requireValidBody()
+		for _, projection := range q.projectRelation() {
+			if targets, index := findProjectedColumn(projection, oldName); index >= 0 {
+				target := targets[index].GetResTarget()
+				target.Name, target.Val = cmp.Or(target.Name, oldName), newColumnNode(newName)
+			}
+		}
+		return q.storeQuery()
+	})
+}
+
+// requireValidBody makes checkAdaptedBodies compile the query again, if it is a body that compiles at present.
+func (q *storedQuery) requireValidBody() {
+	if function := q.definition.Function; function != nil {
+		if _, err := q.host.BindDefinition(q.schema, q.definition, q.root); err == nil {
+			q.adaptedBodies = append(q.adaptedBodies, function.OID)
+		}
+	}
+}
+
+// checkAdaptedBodies refuses a change of columns that has invalidated a body. No projection covers the target of a data change or
+// an argument of a row type.
+func (c *change) checkAdaptedBodies() error {
+	for _, oid := range c.adaptedBodies {
+		if function, exists := c.schema.GetObject(oid).(*catalog.Function); exists {
+			if _, _, err := bindText(c.host, c.schema, function.GetStandardBody()); err != nil {
+				return sqlerr.NewUnsupported("a change of columns that invalidates the body of %s", c.describeObject(function)).
+					WithDetail("%v", err).WithHint("Drop the routine first, and create it again afterwards.")
+			}
+		}
+	}
+	return nil
+}
+
+// hideDroppedColumn removes a column that no stored query uses from the projections and the alias lists of owner.
+func (c *change) hideDroppedColumn(owner *catalog.Table, column *catalog.Column) error {
+	return c.visitQueriesOf(owner, column.Name, func(q *storedQuery) error {
+		if slices.ContainsFunc(listNodes[*ast.RangeVar](q.root), func(name *ast.RangeVar) bool { return len(name.Alias.GetColnames()) > 0 }) {
+			q.projectRelation()
+		}
+		for _, projection := range q.listProjections() {
+			targets, index := findProjectedColumn(projection, column.Name)
+			if index < 0 {
+				continue
+			}
+			projection.Subquery.GetSelectStmt().TargetList = slices.Delete(targets, index, index+1)
+			if index < len(projection.Alias.GetColnames()) {
+				projection.Alias.Colnames = slices.Delete(projection.Alias.Colnames, index, index+1)
+			}
+		}
+		return q.storeQuery()
+	})
+}
+
+// listQueriesUsing returns the views and the routines whose stored query depends on column.
+func (c *change) listQueriesUsing(owner *catalog.Table, column *catalog.Column) (users []catalog.Object, err error) {
+	err = c.visitQueriesOf(owner, column.Name, func(q *storedQuery) error {
+		if q.usesColumn(column.Name) {
+			users = append(users, q.user)
+		}
+		return nil
+	})
+	return users, err
+}

@@ -1,0 +1,85 @@
+package query
+
+import (
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/types"
+)
+
+// The methods of this file add to compiler.bindings, and do nothing if that is nil.
+
+// declareColumns tells recordColumnUses that slots hold the fields of rowType, which may be nil.
+func (c *compiler) declareColumns(rowType *types.Type, slots slotSet) {
+	if c.bindings == nil || rowType == nil {
+		return
+	}
+	if owner := c.namespace.catalog.GetTypeOwner(rowType); owner != nil {
+		for index, field := range rowType.Fields {
+			c.slotColumns[slots[index]] = catalog.ColumnUse{Table: owner.GetHeader().OID, Name: field.Name}
+		}
+	}
+}
+
+// recordColumnUses records the table columns that values read.
+func (c *compiler) recordColumnUses(values ...*expression) {
+	if c.bindings == nil {
+		return
+	}
+	for _, slot := range getInputs(values...) {
+		if use, isColumn := c.slotColumns[slot]; isColumn {
+			c.bindings.Columns[use] = true
+		}
+	}
+}
+
+func (c *compiler) recordColumnUse(owner catalog.Object, name string) {
+	if c.bindings != nil {
+		c.bindings.Columns[catalog.ColumnUse{Table: owner.GetHeader().OID, Name: name}] = true
+	}
+}
+
+// recordField records the column that a field of rowType stands for, if any.
+func (c *compiler) recordField(rowType *types.Type, name string) {
+	if c.bindings == nil {
+		return
+	}
+	if owner := c.namespace.catalog.GetTypeOwner(rowType); owner != nil {
+		c.recordColumnUse(owner, name)
+	}
+}
+
+// recordQualifier records the relation that reference names. value is its meaning, or nil for a star.
+func (s *scope) recordQualifier(reference *ast.ColumnRef, value *expression) {
+	if s.bindings == nil {
+		return
+	}
+	names := parser.GetNames(reference.Fields)
+	source, _ := s.findRelation(names[:max(len(names)-1, 1)])
+	if source == nil || source.schema == "" || len(names) == 1 && (source.rowType == nil || !value.valueType.Is(source.rowType)) {
+		return
+	}
+	if object := s.namespace.catalog.FindRelation(nil, source.schema, source.name); object != nil {
+		s.bindings.Qualifiers[reference] = object
+	}
+}
+
+func (c *compiler) recordArgument(reference *ast.ColumnRef, variable *expression) {
+	if c.bindings != nil && variable.kind == parameterKind {
+		c.bindings.Arguments[reference] = variable.index + 1
+	}
+}
+
+func (c *compiler) recordOperand(location int32, operandType *types.Type) {
+	if c.bindings != nil {
+		c.bindings.CitextOperators[location] = append(c.bindings.CitextOperators[location], operandType.Is(types.Citext))
+	}
+}
+
+// recordGroupingKey records the primary key of source if check fails. check verifies the grouping without that key.
+func (c *compiler) recordGroupingKey(source *tableSource, check func()) {
+	if c.bindings != nil && catchFailure(check) != nil {
+		c.bindings.GroupingKeys = append(c.bindings.GroupingKeys, source.table.Primary)
+	}
+}
