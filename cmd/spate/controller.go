@@ -95,6 +95,9 @@ func (f *kubernetesFlags) newProvisioner() (*kubernetes.Provisioner, error) {
 
 // witnessFlags configures the controller's part in the freshness proofs of reads.
 type witnessFlags struct {
+	// isEnabled saves a lightly loaded node a storage round per read. It is off because a failover can then wait for
+	// unreachable controllers, and a cloned machine with a stopped clock can cause a stale read. Set it where machines are
+	// never cloned and read latency matters most. See journal/bug-k5-stale-reads-through-witnesses.md.
 	isEnabled bool
 	port      int
 	timeout   time.Duration
@@ -102,7 +105,7 @@ type witnessFlags struct {
 
 func (f *witnessFlags) register(command *cobra.Command) {
 	flags := command.Flags()
-	flags.BoolVar(&f.isEnabled, "witness", true, "let reads prove their freshness by asking two controllers; otherwise each waits for a storage round")
+	flags.BoolVar(&f.isEnabled, "witness", false, "let reads prove their freshness by asking two controllers instead of storage; see docs/reads.md for what that assumes")
 	flags.IntVar(&f.port, "witness-port", 0, "port for those requests, on the host of --listen; 0 picks a free one")
 	flags.DurationVar(&f.timeout, "witness-timeout", 0, "resume failovers after the previous controllers and a compute node have been silent this long; a read can be stale if they still run (default: never)")
 }

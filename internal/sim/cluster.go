@@ -44,6 +44,8 @@ type Options struct {
 	RequestCost time.Duration
 	// OmitsPeerReports is that of every compute node.
 	OmitsPeerReports bool
+	// OmitsWitnesses runs every controller without a witness.
+	OmitsWitnesses bool
 	// WitnessTimeout is that of every controller.
 	WitnessTimeout time.Duration
 	// IsPlacementManual is that of controller.Policy.
@@ -211,12 +213,14 @@ func (c *Cluster) runController(p *Process) {
 	c.controllers = append(c.controllers, p)
 	c.mu.Unlock()
 	listener, _ := p.Listen("rpc-" + p.Name)
-	witnessListener, _ := p.Listen("witness-" + p.Name)
 	config := controller.Config{
-		Store: p.Store, Network: p, Listener: listener, WitnessListener: witnessListener, Provisioner: provisioner{c}, Seed: c.drawSeed(),
+		Store: p.Store, Network: p, Listener: listener, Provisioner: provisioner{c}, Seed: c.drawSeed(),
 		Policy:   controller.Policy{MinNodes: c.options.NodeCount, MaxNodes: 2 * c.options.NodeCount, IsPlacementManual: c.options.IsPlacementManual},
 		HostName: p.Host, ReadClock: p.ReadWallClock,
 		LogRetention: c.options.LogRetention, WitnessTimeout: c.options.WitnessTimeout, Logger: c.logger.With("process", p.Name),
+	}
+	if !c.options.OmitsWitnesses {
+		config.WitnessListener, _ = p.Listen("witness-" + p.Name)
 	}
 	c.tasks.Go(func() {
 		defer p.Kill(false)

@@ -102,3 +102,21 @@ func TestRestartOnOtherHostsAfterShutdownIsAutomatic(t *testing.T) {
 		s.requireAmounts(1)
 	})
 }
+
+func TestControllersWithoutWitnessesRemoveStoredSetAndNeverBlockFailover(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.write(0, 1)
+		s.waitForWitnessReads()
+		for _, p := range s.ListControllers() {
+			p.Kill(false)
+		}
+		s.options.OmitsWitnesses = true
+		controllers := []*Process{s.StartController(), s.StartController()}
+		WaitUntil(t, "the set is removed", func() bool { return s.getView().Witnesses == nil })
+		time.Sleep(2 * time.Second)
+		freeze(append(controllers, s.nodes[0].Process)...)
+		s.StartController()
+		s.waitForOwner(0, s.nodes[0])
+		s.requireAmounts(1)
+	})
+}
