@@ -154,7 +154,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	})
 	reporter := &activity.Service{Pool: pool, Cluster: n.cluster, ListLockWaits: n.Engine.ListLockWaits}
 	n.sessions = session.NewServer(session.Config{
-		DB: n.Engine, Node: n, Scheduler: scheduler, SlowLog: &reporter.SlowLog,
+		DB: n.Engine, Node: n, Scheduler: scheduler, SlowLog: &reporter.SlowLog, Proxies: &reporter.ProxyDirectory,
 		Engine: sql.NewEngine(n.Engine, sql.Options{
 			StatementMemoryBytes: config.MemoryBytes / statementDivisor, PlanCacheBytes: min(config.MemoryBytes/planCacheDivisor, maxPlanCacheBytes),
 			Split: n.splitAtRoutes, Activity: reporter, Context: n.ctx,

@@ -377,6 +377,8 @@ type Request struct {
 	NeedsAnchorRoute bool `protobuf:"varint,10,opt,name=needs_anchor_route,json=needsAnchorRoute,proto3" json:"needs_anchor_route,omitempty"`
 	// How long the request has already waited for an available partition.
 	WaitedNanos int64 `protobuf:"varint,11,opt,name=waited_nanos,json=waitedNanos,proto3" json:"waited_nanos,omitempty"`
+	// With is_first: the time since BEGIN.
+	TransactionAgeNanos int64 `protobuf:"varint,24,opt,name=transaction_age_nanos,json=transactionAgeNanos,proto3" json:"transaction_age_nanos,omitempty"`
 	// With is_first and is_last: the node commits no write before it has sent a reply, so the proxy needs no lookup if it
 	// loses the node. Otherwise the node answers REDIRECTED with may_write.
 	ForbidsWrites bool `protobuf:"varint,23,opt,name=forbids_writes,json=forbidsWrites,proto3" json:"forbids_writes,omitempty"`
@@ -547,6 +549,13 @@ func (x *Request) GetWaitedNanos() int64 {
 	return 0
 }
 
+func (x *Request) GetTransactionAgeNanos() int64 {
+	if x != nil {
+		return x.TransactionAgeNanos
+	}
+	return 0
+}
+
 func (x *Request) GetForbidsWrites() bool {
 	if x != nil {
 		return x.ForbidsWrites
@@ -662,7 +671,7 @@ type Step struct {
 	// The ID of the cursor that the step opens or, with fetch_count, fetches from.
 	Cursor     uint64 `protobuf:"varint,13,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	FetchCount uint64 `protobuf:"varint,14,opt,name=fetch_count,json=fetchCount,proto3" json:"fetch_count,omitempty"`
-	// The TimeZone setting under which the statement was prepared, if the settings have changed since.
+	// The TimeZone setting under which the statement was prepared, if the settings may have changed since.
 	LiteralTimeZone string `protobuf:"bytes,20,opt,name=literal_time_zone,json=literalTimeZone,proto3" json:"literal_time_zone,omitempty"`
 	// Set if the settings have changed since Bind.
 	BindSettings  *BindSettings `protobuf:"bytes,21,opt,name=bind_settings,json=bindSettings,proto3" json:"bind_settings,omitempty"`
@@ -1736,7 +1745,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\x9e\b\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xd2\b\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
@@ -1757,7 +1766,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\tplacement\x18\t \x01(\x0e2\x19.spate.protocol.PlacementR\tplacement\x12,\n" +
 	"\x12needs_anchor_route\x18\n" +
 	" \x01(\bR\x10needsAnchorRoute\x12!\n" +
-	"\fwaited_nanos\x18\v \x01(\x03R\vwaitedNanos\x12%\n" +
+	"\fwaited_nanos\x18\v \x01(\x03R\vwaitedNanos\x122\n" +
+	"\x15transaction_age_nanos\x18\x18 \x01(\x03R\x13transactionAgeNanos\x12%\n" +
 	"\x0eforbids_writes\x18\x17 \x01(\bR\rforbidsWrites\x12\x19\n" +
 	"\bis_block\x18\f \x01(\bR\aisBlock\x12'\n" +
 	"\x0fkept_savepoints\x18\r \x01(\rR\x0ekeptSavepoints\x12'\n" +

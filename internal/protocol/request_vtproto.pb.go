@@ -75,6 +75,7 @@ func (m *Request) CloneVT() *Request {
 	r.Placement = m.Placement
 	r.NeedsAnchorRoute = m.NeedsAnchorRoute
 	r.WaitedNanos = m.WaitedNanos
+	r.TransactionAgeNanos = m.TransactionAgeNanos
 	r.ForbidsWrites = m.ForbidsWrites
 	r.IsBlock = m.IsBlock
 	r.KeptSavepoints = m.KeptSavepoints
@@ -662,6 +663,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xcd
+	}
+	if m.TransactionAgeNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionAgeNanos))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ForbidsWrites {
 		i--
@@ -2086,6 +2094,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.ForbidsWrites {
 		n += 3
 	}
+	if m.TransactionAgeNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransactionAgeNanos))
+	}
 	if m.ProcessId != 0 {
 		n += 6
 	}
@@ -3289,6 +3300,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForbidsWrites = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionAgeNanos", wireType)
+			}
+			m.TransactionAgeNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransactionAgeNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 25:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProcessId", wireType)
@@ -6836,6 +6866,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ForbidsWrites = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionAgeNanos", wireType)
+			}
+			m.TransactionAgeNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransactionAgeNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 25:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProcessId", wireType)

@@ -156,7 +156,8 @@ func (c *client) addExecution(p *portal, statement *preparedStatement) *protocol
 	message.Binding, message.RowLimit = p.binding, uint32(p.rowLimit)
 	message.SendsRowDescription = p.isSimple
 	message.PositionOffset = uint32(p.positionOffset)
-	if statement.settings != nil && statement.settings != c.settings.Current {
+	// A queued statement may call set_config.
+	if statement.settings != nil && statement.parseStep == 0 && (statement.settings != c.settings.Current || b.firstExecute > 0) {
 		message.LiteralTimeZone, _ = statement.settings.Get("timezone")
 	}
 	if p.settings != nil && p.settings != c.settings.Current && statement == p.statement {
@@ -330,7 +331,7 @@ func (c *client) mergeResult(result *protocol.Result) error {
 		return nil
 	}
 	if s.kind == parseStep {
-		s.statement.description, s.statement.parseStep = s.heldDescription, 0
+		s.statement.description, s.statement.parseStep, s.statement.settings = s.heldDescription, 0, c.settings.Current
 		if result.Description != nil {
 			s.statement.description = result.Description
 			s.statement.query.description.Store(result.Description)

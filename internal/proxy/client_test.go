@@ -206,6 +206,8 @@ func TestLastStartupOptionWins(t *testing.T) {
 		conn := p.connectWith(t, "app.name=parameter options='-c lock_timeout=1s -c lock_timeout=2s -c app.name=option'")
 		assert.Equal(t, "2s", queryText(t, conn, "SHOW lock_timeout"))
 		assert.Equal(t, "parameter", queryText(t, conn, "SHOW app.name"))
+		execute(t, conn, "SET lock_timeout = 1; SET app.name = other")
+		assert.Equal(t, "2sparameter", queryText(t, conn, "SELECT set_config('lock_timeout', NULL, false) || set_config('App.Name', NULL, false)"))
 	})
 }
 

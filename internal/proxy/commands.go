@@ -131,7 +131,10 @@ func (c *client) runPrepare(statement *ast.PrepareStmt) error {
 	parameterTypes, typeNames := make([]types.OID, len(statement.Argtypes)), map[int]string{}
 	for index, argument := range statement.Argtypes {
 		names := parser.GetNames(argument.GetTypeName().GetNames())
-		parameterType := types.LookupName(names[len(names)-1])
+		var parameterType *types.Type
+		if schema, name := catalog.SplitName(names); schema == "" || schema == "pg_catalog" {
+			parameterType = types.LookupName(name)
+		}
 		if parameterType != nil && len(argument.GetTypeName().ArrayBounds) > 0 {
 			parameterType = parameterType.GetArrayType()
 		}

@@ -138,6 +138,9 @@ func (c *client) buildRequest(isLast bool) {
 			e.firstStart = time.Time{}
 		}
 		e.request.RetryState = e.retryState
+		if t.isExplicit {
+			e.request.TransactionAgeNanos = int64(e.start.Sub(t.beganAt))
+		}
 		c.predictRoute(&c.batch.steps[c.batch.firstExecute-1])
 	}
 }

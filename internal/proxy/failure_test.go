@@ -294,3 +294,22 @@ func TestQueryThatWritesCommitsOnceAfterLostReply(t *testing.T) {
 		assert.EqualValues(t, 2, queryInteger(t, conn, "SELECT total FROM counters WHERE id = 1"))
 	})
 }
+
+// Drivers ignore the errors of these commands, and the tag ROLLBACK of a COMMIT.
+func TestCleanupCommandsLeaveLossToCommit(t *testing.T) {
+	for _, isReported := range []bool{false, true} {
+		runWithProxy(t, 2, func(t *testing.T, p *testProxy) {
+			conn := p.connect(t)
+			createSpreadTable(t, p, conn)
+			execute(t, conn, "BEGIN; UPDATE counters SET total = 1 WHERE id = 1; DECLARE c CURSOR FOR SELECT 1; SAVEPOINT a; SELECT 1")
+			findOwner(t, p, 1).Process.Kill(false)
+			if isReported {
+				requireFailure(t, "40001", conn, "SELECT 1")
+			}
+			for _, command := range []string{"ROLLBACK TO a", "RELEASE a", "DEALLOCATE ALL", "CLOSE c", "RESET ROLE", "SHOW timezone"} {
+				execute(t, conn, command)
+			}
+			requireFailure(t, "40001", conn, "COMMIT")
+		})
+	}
+}

@@ -126,3 +126,14 @@ func TestIdleSessionWithCursorIgnoresCancellation(t *testing.T) {
 		assert.EqualValues(t, 3000, countAffectedRows(t, conn, "MOVE ALL large"))
 	})
 }
+
+func TestRollbackToSavepointOutlastsTimeout(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		declareSlowCursor(t, conn)
+		execute(t, conn, `ROLLBACK; BEGIN; SET statement_timeout = 100; SAVEPOINT a; SET statement_timeout = 0; CREATE TABLE undone ();
+			DECLARE slow CURSOR FOR SELECT pad_slowly(n) FROM generate_series(1, 10) n`)
+		execute(t, conn, "ROLLBACK TO a; RELEASE a; COMMIT")
+		requireFailure(t, "42P01", conn, "TABLE undone")
+	})
+}

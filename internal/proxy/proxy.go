@@ -27,6 +27,8 @@ const (
 // proxy is the state that client connections share.
 type proxy struct {
 	Config
+	// id is activity.SessionReport.ProxyId.
+	id uint64
 	// stopping ends when the proxy should stop.
 	stopping context.Context
 	queries  *queryCache
@@ -54,6 +56,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Counters = cmp.Or(config.Counters, &Counters{})
 	p := &proxy{Config: config, stopping: ctx, queries: newQueryCache(), tasks: newTaskQueue(), clients: map[uint32]*client{}}
+	p.id = mathrand.Uint64()
 	p.lastProcessID = mathrand.Uint32() // Different proxies should use different IDs.
 
 	routerCtx, stopRouter := context.WithCancel(context.WithoutCancel(ctx))

@@ -249,3 +249,15 @@ func TestOpenTransactionLosesRevokedRole(t *testing.T) {
 		})
 	}
 }
+
+func TestCursorCallsFunctionsAsCurrentRole(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, `CREATE ROLE tenant; CREATE SCHEMA other; GRANT USAGE ON SCHEMA other TO tenant;
+			CREATE FUNCTION get_context() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN current_user || ' ' || current_schema; END $$`)
+		execute(t, conn, "BEGIN; DECLARE c CURSOR FOR SELECT get_context() FROM generate_series(1, 3); SET ROLE tenant")
+		assert.Equal(t, "tenant public", queryText(t, conn, "FETCH c"))
+		execute(t, conn, "RESET ROLE; SET search_path = other")
+		assert.Equal(t, "spate other", queryText(t, conn, "FETCH c"))
+	})
+}

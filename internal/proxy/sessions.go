@@ -81,13 +81,13 @@ func (c *client) describeSession() *activity.Session {
 
 // serveSessionCommands answers the commands of the node of l until the link ends.
 func (p *proxy) serveSessionCommands(ctx context.Context, l *link) {
-	report := &activity.SessionReport{}
+	report := &activity.SessionReport{ProxyId: p.id}
 	for {
 		command := &activity.SessionCommand{}
 		if l.conn.Call(ctx, activity.MethodAwaitCommand, report, command) != nil {
 			return
 		}
-		report = &activity.SessionReport{}
+		report = &activity.SessionReport{ProxyId: p.id}
 		if command.Signal != activity.Signal_NONE {
 			p.signalClient(command)
 			continue

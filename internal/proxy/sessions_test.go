@@ -2,6 +2,7 @@ package proxy_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -149,5 +150,36 @@ func TestTemporarySchemaOfOtherSessionIsInaccessible(t *testing.T) {
 		assert.EqualValues(t, 1, queryInteger(t, owner, "TABLE accounts"))
 		execute(t, guest, "DISCARD ALL")
 		assert.EqualValues(t, 2, queryInteger(t, owner, "TABLE cart"))
+	})
+}
+
+func TestSessionsOfPausedProxyKeepTheirDatabase(t *testing.T) {
+	runWithProxy(t, 2, func(t *testing.T, p *testProxy) {
+		paused, conn := startProxy(t, p.cluster, "paused", proxyDefaults), p.connect(t)
+		defer paused.stop()
+		execute(t, conn, "CREATE DATABASE test")
+		user := paused.connectWith(t, "dbname=test")
+		time.Sleep(time.Second)
+		paused.process.Pause(false)
+		resume := sync.OnceFunc(paused.process.Resume)
+		defer resume()
+		for range 2 {
+			requireFailure(t, "55006", conn, "DROP DATABASE test")
+			time.Sleep(time.Minute)
+		}
+		resume()
+		require.NoError(t, user.Close(t.Context()))
+		execute(t, conn, "DROP DATABASE test")
+	})
+}
+
+func TestTransactionTimeIsThatOfBegin(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		for _, command := range []string{"BEGIN", "COMMIT AND CHAIN"} {
+			execute(t, conn, command)
+			time.Sleep(10 * time.Second)
+			assert.EqualValues(t, 10, queryInteger(t, conn, "SELECT extract(epoch FROM statement_timestamp() - now())::int"))
+		}
 	})
 }

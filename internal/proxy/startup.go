@@ -56,6 +56,7 @@ func (c *client) logIn() error {
 			return err
 		}
 	}
+	c.initialSettings = c.initialSettings.WithResetValues()
 	c.committedSettings = c.initialSettings
 	c.settings = settings.State{Current: c.initialSettings, Session: c.initialSettings}
 	c.isCounted = true

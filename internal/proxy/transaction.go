@@ -1,7 +1,9 @@
 package proxy
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
@@ -32,6 +34,8 @@ type transaction struct {
 	// hasWrites is protocol.Reply.MayWrite of the last request.
 	hasWrites      bool
 	hasHeldCursors bool
+	// beganAt is the time of BEGIN, or zero.
+	beganAt time.Time
 
 	// link is nil unless the transaction is open on a node, under id.
 	link *link
@@ -65,10 +69,21 @@ func (c *client) checkRunnable(q *query) error {
 		return nil
 	case t.isFailed && !endsFailure(q.command.GetTransactionStmt().GetKind()):
 		return sqlerr.New(sqlerr.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
-	case q.command.GetTransactionStmt() == nil:
+	case !isCleanupCommand(q.command):
 		return t.getLossError()
 	}
 	return nil
+}
+
+// isCleanupCommand reports whether drivers may send command after an error, and then ignore its own. It must not report the
+// loss of the transaction: the COMMIT of a failed transaction has no error, so the application would see none.
+func isCleanupCommand(command *ast.Node) bool {
+	switch command.GetNode().(type) {
+	case *ast.Node_TransactionStmt, *ast.Node_DeallocateStmt, *ast.Node_ClosePortalStmt, *ast.Node_VariableSetStmt,
+		*ast.Node_VariableShowStmt, *ast.Node_DiscardStmt, *ast.Node_UnlistenStmt:
+		return true
+	}
+	return false
 }
 
 func endsFailure(kind ast.TransactionStmtKind) bool {
@@ -166,7 +181,7 @@ func (c *client) beginBlock(modes []*ast.Node) error {
 	if c.transaction.isExplicit {
 		c.sendWarning(sqlerr.ActiveSQLTransaction, "there is already a transaction in progress")
 	}
-	c.transaction.isExplicit = true
+	c.transaction.isExplicit, c.transaction.beganAt = true, cmp.Or(c.transaction.beganAt, time.Now())
 	return c.setTransactionModes("", modes)
 }
 
@@ -188,7 +203,7 @@ func (c *client) finishBlock(isCommit, isChained bool) (tag string, err error) {
 		return "", err
 	}
 	if isChained {
-		c.transaction.isExplicit = true
+		c.transaction.isExplicit, c.transaction.beganAt = true, time.Now()
 		return tag, c.copyTransactionModes(previous)
 	}
 	return tag, nil
@@ -242,6 +257,7 @@ func (c *client) releaseSavepoint(name string) error {
 	return c.settings.Set(settings.TransactionReadOnly, accessMode, true)
 }
 
+// rollBackTo succeeds if the savepoint exists; see isCleanupCommand.
 func (c *client) rollBackTo(name string) error {
 	t := &c.transaction
 	index, err := c.findSavepoint("ROLLBACK TO SAVEPOINT", name)
@@ -251,9 +267,7 @@ func (c *client) rollBackTo(name string) error {
 	target := t.savepoints[index]
 	c.portals.removeFunc(func(p *portal) bool { return p.sequence > target.portalSequence })
 	// That statement follows every savepoint, so its error is rolled back with it.
-	if err := c.finishSideEffects(); err != nil && t.link == nil {
-		return err
-	}
+	t.deferLoss(c.finishSideEffects())
 	t.savepoints = t.savepoints[:index+1]
 	t.isFailed = false
 	c.settings.Restore(target.settings)
@@ -261,5 +275,22 @@ func (c *client) rollBackTo(name string) error {
 	if index < t.keptSavepoints {
 		t.keptSavepoints, t.restoresSavepoint = index+1, true
 	}
-	return c.runBatch(false)
+	err = c.runBatch(false)
+	// An interrupt has ended the wait for a streaming query, which must end first.
+	for t.restoresSavepoint && t.link != nil && c.fatalErr == nil {
+		c.clearCancellation()
+		err = c.runBatch(false)
+	}
+	if t.deferLoss(err) {
+		return nil
+	}
+	return err
+}
+
+// deferLoss reports whether the transaction is lost, and then leaves err, which may be nil, to its next statement or commit.
+func (t *transaction) deferLoss(err error) bool {
+	if t.isLost && getErrorCode(err) == sqlerr.SerializationFailure {
+		t.unreportedErr = err
+	}
+	return t.isLost
 }

@@ -668,8 +668,10 @@ func (x *SessionCommand) GetConnectedAt() int64 {
 
 // SessionReport answers the previous SessionCommand, if any, and asks for the next one.
 type SessionReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sessions      []*Session             `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sessions []*Session             `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// Random, and the same on all links of a proxy.
+	ProxyId       uint64 `protobuf:"fixed64,2,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +711,13 @@ func (x *SessionReport) GetSessions() []*Session {
 		return x.Sessions
 	}
 	return nil
+}
+
+func (x *SessionReport) GetProxyId() uint64 {
+	if x != nil {
+		return x.ProxyId
+	}
+	return 0
 }
 
 var File_internal_cluster_activity_activity_proto protoreflect.FileDescriptor
@@ -775,9 +784,10 @@ const file_internal_cluster_activity_activity_proto_rawDesc = "" +
 	"\x06signal\x18\x01 \x01(\x0e2\x16.spate.activity.SignalR\x06signal\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x02 \x01(\rR\tprocessId\x12!\n" +
-	"\fconnected_at\x18\x03 \x01(\x03R\vconnectedAt\"D\n" +
+	"\fconnected_at\x18\x03 \x01(\x03R\vconnectedAt\"_\n" +
 	"\rSessionReport\x123\n" +
-	"\bsessions\x18\x01 \x03(\v2\x17.spate.activity.SessionR\bsessions*-\n" +
+	"\bsessions\x18\x01 \x03(\v2\x17.spate.activity.SessionR\bsessions\x12\x19\n" +
+	"\bproxy_id\x18\x02 \x01(\x06R\aproxyId*-\n" +
 	"\x06Signal\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +

@@ -5,6 +5,7 @@
 package activity
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -215,6 +216,7 @@ func (m *SessionReport) CloneVT() *SessionReport {
 		return (*SessionReport)(nil)
 	}
 	r := new(SessionReport)
+	r.ProxyId = m.ProxyId
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*Session, len(rhs))
 		for k, v := range rhs {
@@ -807,6 +809,12 @@ func (m *SessionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProxyId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProxyId))
+		i--
+		dAtA[i] = 0x11
+	}
 	if len(m.Sessions) > 0 {
 		for iNdEx := len(m.Sessions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Sessions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1057,6 +1065,9 @@ func (m *SessionReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ProxyId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2612,6 +2623,16 @@ func (m *SessionReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProxyId", wireType)
+			}
+			m.ProxyId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProxyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ import (
 	"context"
 	sync "sync"
 	"sync/atomic"
+	"time"
 
 	"spate/internal/rpc"
 )
@@ -18,9 +19,22 @@ const ActiveState = "active"
 type ProxyDirectory struct {
 	// proxies maps the context of each connection to its *proxyEntry.
 	proxies sync.Map
+	// silent maps the ID of each proxy that has stopped sending, and has no link, to the time.Time at which that was noticed.
+	silent sync.Map
+}
+
+// silentProxyTimeout is how long a silent proxy is taken to be paused or cut off, and so to have sessions.
+const silentProxyTimeout = 15 * time.Minute
+
+// MarkSilent must precede the closing of the connection with ctx because its proxy has stopped sending.
+func (d *ProxyDirectory) MarkSilent(ctx context.Context) {
+	if entry, found := d.proxies.LoadAndDelete(ctx); found {
+		d.silent.Store(entry.(*proxyEntry).id, time.Now())
+	}
 }
 
 type proxyEntry struct {
+	id      uint64
 	queries chan proxyQuery
 	// current is the query that the proxy is answering. Only the proxy's one pending call uses it.
 	current atomic.Pointer[proxyQuery]
@@ -33,8 +47,9 @@ type proxyQuery struct {
 }
 
 func (d *ProxyDirectory) awaitCommand(ctx context.Context, report *SessionReport) (*SessionCommand, error) {
-	value, isKnown := d.proxies.LoadOrStore(ctx, &proxyEntry{queries: make(chan proxyQuery)})
+	value, isKnown := d.proxies.LoadOrStore(ctx, &proxyEntry{id: report.ProxyId, queries: make(chan proxyQuery)})
 	if !isKnown {
+		d.silent.Delete(report.ProxyId)
 		context.AfterFunc(ctx, func() { d.proxies.Delete(ctx) })
 	}
 	entry := value.(*proxyEntry)
@@ -69,6 +84,13 @@ func (e *proxyEntry) send(ctx context.Context, command *SessionCommand) *Session
 func (d *ProxyDirectory) QueryProxies(ctx context.Context, command *SessionCommand) (sessions []*Session, silentCount int) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
+	for id, noticedAt := range d.silent.Range {
+		if time.Since(noticedAt.(time.Time)) < silentProxyTimeout {
+			silentCount++
+		} else {
+			d.silent.CompareAndDelete(id, noticedAt)
+		}
+	}
 	reports, proxyCount := make(chan *SessionReport), 0
 	for _, entry := range d.proxies.Range {
 		proxyCount++

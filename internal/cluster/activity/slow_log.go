@@ -34,7 +34,12 @@ func (l *SlowLog) list() []*SlowStatement {
 	return slices.Clone(l.entries[:min(l.count, slowLogLength)])
 }
 
+const cutMarker = "..."
+
 var literalStart = regexp.MustCompile(`'|\$\D`)
+
+// passwordOption precedes the password of a role, even one that is quoted wrongly or not at all.
+var passwordOption = regexp.MustCompile(`(?is)\b(create|alter)\b.*?\b(role|user|group)\b.*?\bpassword\s*`)
 
 // Redact returns a copy of the first MaxTextBytes of a statement. One that may set a password ends before its first string.
 func Redact(text string) string {
@@ -43,8 +48,13 @@ func Redact(text string) string {
 	if start := literalStart.FindStringIndex(visible); start != nil && containsPassword(text) {
 		visible = visible[:start[0]]
 	}
+	if containsPassword(visible) {
+		if option := passwordOption.FindStringIndex(visible); option != nil && !strings.HasPrefix(visible[option[1]:], cutMarker) {
+			visible = visible[:option[1]]
+		}
+	}
 	if len(visible) < len(text) {
-		return strings.ToValidUTF8(visible, "") + "..."
+		return strings.ToValidUTF8(visible, "") + cutMarker
 	}
 	return strings.Clone(text)
 }

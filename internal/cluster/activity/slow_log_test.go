@@ -10,9 +10,11 @@ import (
 func TestRedact(t *testing.T) {
 	padding := strings.Repeat(" ", MaxTextBytes)
 	for text, expected := range map[string]string{
+		`CREATE ROLE app PASSWORD "secret"`:                           "CREATE ROLE app PASSWORD ...",
+		"alter /* */ user app password secret VALID UNTIL 'infinity'": "alter /* */ user app password ...",
 		"SELECT 'text'":                                     "SELECT 'text'",
 		"UPDATE users SET password = $1":                    "UPDATE users SET password = $1",
-		"ALTER ROLE app PassWord E'secret'":                 "ALTER ROLE app PassWord E...",
+		"ALTER ROLE app PassWord E'secret'":                 "ALTER ROLE app PassWord ...",
 		"CREATE USER app PASSWORD $tag$secret$tag$":         "CREATE USER app PASSWORD ...",
 		"DO $$ DECLARE p = 'secret'" + padding + "PASSWORD": "DO ...",
 		padding[1:] + "é":                                   padding[1:] + "...",

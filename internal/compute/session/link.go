@@ -116,6 +116,9 @@ func (l *link) run() {
 		case <-ticker.C:
 			silentCount := l.silentIntervals.Add(1)
 			if silentCount > maxSilentIntervals {
+				if proxies := l.server.config.Proxies; proxies != nil {
+					proxies.MarkSilent(l.conn.Context())
+				}
 				l.conn.Close()
 			}
 		}

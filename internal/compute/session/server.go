@@ -43,8 +43,9 @@ type Config struct {
 	Engine    *sql.Engine
 	Node      Node
 	Scheduler *admission.Scheduler
-	// SlowLog may be nil.
+	// SlowLog and Proxies may be nil.
 	SlowLog *activity.SlowLog
+	Proxies *activity.ProxyDirectory
 }
 
 // Counters holds the metrics of a server. They only rise.

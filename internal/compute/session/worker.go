@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"time"
 
 	"spate/internal/kv"
 	"spate/internal/protocol"
@@ -124,7 +125,8 @@ func (w *worker) beginTransaction(options kv.Options) (err error) {
 	w.session = sql.Session{
 		User: w.settings.User, UserOID: w.settings.UserID, Database: w.settings.Database, Settings: w, SendNotice: w.sendNotice,
 		DatabaseOID: w.settings.DatabaseID, ProcessID: w.request.ProcessId,
-		TransactionTime: w.arrival, StatementTime: w.arrival, Sequences: w.session.Sequences, Locks: w.session.Locks,
+		TransactionTime: w.arrival.Add(-time.Duration(w.request.TransactionAgeNanos)), StatementTime: w.arrival,
+		Sequences: w.session.Sequences, Locks: w.session.Locks,
 	}
 	w.txn, err = w.server.config.DB.Begin(w.ctx, options)
 	if err != nil {

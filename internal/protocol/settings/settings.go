@@ -10,6 +10,7 @@ import (
 	"time"
 	"unique"
 
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -77,6 +78,17 @@ func (s *Settings) WithDatabaseID(id types.OID) *Settings {
 	return s.withValue(databaseIDName, strconv.FormatUint(uint64(id), 10))
 }
 
+// WithResetValues returns s with its values as those that RESET restores.
+func (s *Settings) WithResetValues() *Settings {
+	values := maps.Clone(s.values)
+	for name, value := range s.values {
+		if definition, isPredefined := definitions[name]; !isPredefined || definition.normalize != nil || name == userName {
+			values[builtin.ResetValuePrefix+name] = value
+		}
+	}
+	return newSettings(values)
+}
+
 // Decode is the inverse of Settings.Encoded.
 func Decode(encoded string) *Settings {
 	values := map[string]string{}
@@ -138,6 +150,7 @@ func (s *Settings) lookUp(name string) (value string, found bool) {
 	if IsTransactionMode(name) {
 		return s.lookUp("default_" + name)
 	}
+	name = strings.TrimPrefix(name, builtin.ResetValuePrefix)
 	definition, found := definitions[name]
 	return definition.defaultValue, found
 }
@@ -178,7 +191,7 @@ func (s *Settings) normalize(name, value string) (string, error) {
 		return value, nil
 	case name == userName:
 		return "", sqlerr.NewUnsupported("SET SESSION AUTHORIZATION to another role").WithHint("Use SET ROLE.")
-	case !found && strings.Contains(name, "."):
+	case !found && strings.Contains(name, ".") && !strings.HasPrefix(name, builtin.ResetValuePrefix):
 		return value, nil
 	case !found:
 		return "", NewUnknownError(name)

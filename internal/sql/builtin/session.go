@@ -49,13 +49,20 @@ func defineSequenceFunctions() {
 	})
 }
 
+// ResetValuePrefix, before the name of a parameter, names the value that RESET gives it.
+const ResetValuePrefix = "spate.reset."
+
 func defineSettingFunctions() {
 	defineOptional("current_setting(text [bool]) text stable", getSetting)
 	define("set_config(text, text, bool) text volatile nonstrict", func(session Session, arguments []value) (value, error) {
 		if arguments[0].IsNull() {
 			return null, sqlerr.New(sqlerr.NullValueNotAllowed, "SET requires parameter name")
 		}
-		if err := session.SetSetting(arguments[0].Text(), arguments[1].Text(), arguments[2].Bool()); err != nil {
+		text := arguments[1].Text()
+		if arguments[1].IsNull() {
+			text, _ = session.GetSetting(ResetValuePrefix + arguments[0].Text())
+		}
+		if err := session.SetSetting(arguments[0].Text(), text, arguments[2].Bool()); err != nil {
 			return null, err
 		}
 		return getSetting(session, arguments[:1])

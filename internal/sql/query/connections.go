@@ -37,13 +37,13 @@ func (r *Runtime) ListProcessIDs() (processIDs []uint32, isComplete bool) {
 // VacateDatabase implements ddl.Host.
 func (r *Runtime) VacateDatabase(database *catalog.Database, isForced bool) error {
 	for deadline := time.Now().Add(vacateTimeout); r.engine.Activity != nil; {
-		sessions, _ := r.engine.Activity.QueryProxies(r.ctx, &activity.SessionCommand{})
+		sessions, silentCount := r.engine.Activity.QueryProxies(r.ctx, &activity.SessionCommand{})
 		sessions = filterItems(sessions, func(session *activity.Session) bool { return session.DatabaseId == database.OID })
-		if len(sessions) == 0 {
+		if len(sessions) == 0 && (silentCount == 0 || isForced) {
 			break
 		} else if time.Now().After(deadline) {
 			return sqlerr.New(sqlerr.ObjectInUse, `database "%s" is being accessed by other users`, database.Name).
-				WithDetail("Sessions using the database: %d.", len(sessions))
+				WithDetail("Sessions using the database: %d. Proxies that did not answer, which FORCE ignores: %d.", len(sessions), silentCount)
 		}
 		for index := 0; isForced && index < len(sessions); index++ {
 			if err := pgcatalog.SignalSession(r, sessions[index], activity.Signal_TERMINATE); err != nil {

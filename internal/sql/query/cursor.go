@@ -27,6 +27,7 @@ func (p *Program) runRequest(r *Runtime) (rowCount int64, err error) {
 			return 0, err
 		}
 		f.before, r.before = r.cursorPosition, r.cursorPosition
+		r.resumeCursor()
 	}
 	if p.variants != nil && p.IsQuery() && !p.isVolatile && r.request.WaitForFetch == nil && !p.variants.hasStatistics() {
 		f.awaitedVariants = p.variants
@@ -36,6 +37,13 @@ func (p *Program) runRequest(r *Runtime) (rowCount int64, err error) {
 		return p.runRequest(r)
 	}
 	return rowCount, err
+}
+
+// resumeCursor must follow each call during which other statements may have changed the role or the search path.
+func (r *Runtime) resumeCursor() {
+	if r.request.WaitForFetch != nil {
+		r.namespace = nil
+	}
 }
 
 // isCursorLock reports whether options are those of a locking read of a cursor.

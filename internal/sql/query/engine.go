@@ -200,7 +200,9 @@ func (s *clientSink) AddRow(row []types.Value) (hasCapacity bool, err error) {
 	if s.request.Rows == nil {
 		return true, nil
 	}
-	return true, s.request.Rows.AddRow(row, (*Runtime)(s))
+	err = s.request.Rows.AddRow(row, (*Runtime)(s))
+	(*Runtime)(s).resumeCursor()
+	return true, err
 }
 
 // DescribeConflict calls table.DescribeConflict for the current role of session.
