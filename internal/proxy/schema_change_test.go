@@ -97,3 +97,24 @@ func TestCheckoutsSurviveOnlineIndexBuildAndNewColumn(t *testing.T) {
 		assert.Equal(t, soldCount, queryInteger(t, administrator, "SELECT count(*) FROM orders WHERE seat = ANY (ARRAY(SELECT generate_series(1, 9999)))"))
 	})
 }
+
+func TestWaitingIndexBuildBlocksNoWriter(t *testing.T) {
+	for _, kind := range []string{"INDEX", "UNIQUE INDEX"} {
+		runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+			administrator, earlier, holder, writer := p.connect(t), p.connect(t), p.connect(t), p.connect(t)
+			execute(t, administrator, "CREATE TABLE orders (id int PRIMARY KEY, seat int); INSERT INTO orders SELECT n, n FROM generate_series(1, 5) n")
+			execute(t, earlier, "BEGIN; INSERT INTO orders VALUES (6, 6)")
+			built := startStatement(t, administrator, "CREATE "+kind+" CONCURRENTLY ON orders (seat)")
+			execute(t, holder, "BEGIN; SELECT FROM orders WHERE id = 3 FOR UPDATE; DELETE FROM orders WHERE id = 4")
+			execute(t, earlier, "COMMIT")
+			for queryInteger(t, writer, "SELECT count(*) FROM spate_lock_waits") == 0 {
+				require.Empty(t, built)
+				time.Sleep(10 * time.Millisecond)
+			}
+			execute(t, writer, "SET lock_timeout = '10s'; UPDATE orders SET seat = 10 WHERE id = 1; INSERT INTO orders VALUES (0, 20)")
+			execute(t, holder, "UPDATE orders SET seat = 30 WHERE id = 2; COMMIT")
+			require.NoError(t, <-built, kind)
+			assert.Equal(t, "{3,5,6,10,20,30}", queryText(t, writer, "SELECT array_agg(seat ORDER BY seat)::text FROM orders WHERE seat IN (1, 2, 3, 4, 5, 6, 10, 20, 30)"))
+		})
+	}
+}

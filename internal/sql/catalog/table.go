@@ -122,7 +122,8 @@ type IndexKey struct {
 	Expression *Expression  `json:",omitempty"`
 	Typed
 	Descending bool `json:",omitempty"`
-	// OperatorClass and NullsReversed record the declaration. They have no effect on storage.
+	// OperatorClass and NullsReversed record the declaration. They have no effect on storage: a key whose class has
+	// another equality than its column is a cast.
 	OperatorClass string `json:",omitempty"`
 	NullsReversed bool   `json:",omitempty"`
 	// Position is the index of Column in Table.Columns, or -1 for an expression.

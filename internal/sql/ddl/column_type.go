@@ -269,6 +269,11 @@ func (e *editor) retypeIndexes(column *catalog.Column, oldType *types.Type) (has
 			if err := checkKeyType(key.Type); err != nil {
 				return false, err
 			}
+			if key.Column == column.ID {
+				if err := retypeOperatorClass(index, key, oldType); err != nil {
+					return false, err
+				}
+			}
 		}
 	}
 	return hasExpression, nil

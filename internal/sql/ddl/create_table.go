@@ -2,8 +2,6 @@ package ddl
 
 import (
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
@@ -200,53 +198,4 @@ func deriveColumns(fields []types.Field, names []*ast.Node) []types.Field {
 		}
 	}
 	return fields
-}
-
-const partitionGroupOption = "partition_group"
-
-// ignoredOptions lists PostgreSQL's storage parameters, none of which affects a result. Those of
-// autovacuum are matched by prefix.
-var ignoredOptions = strings.Fields(`fillfactor toast_tuple_target parallel_workers log_autovacuum_min_duration user_catalog_table
-	vacuum_index_cleanup vacuum_truncate vacuum_max_eager_freeze_failure_rate deduplicate_items`)
-
-func checkStorageOption(option *ast.DefElem) error {
-	name, value := option.Defname, getOptionText(option)
-	switch {
-	case name == "fillfactor":
-		if percent, err := strconv.Atoi(value); err != nil || percent < 10 || percent > 100 {
-			return sqlerr.New(sqlerr.InvalidParameterValue, `value %s out of bounds for option "fillfactor"`, value).
-				WithDetail(`Valid values are between "10" and "100".`)
-		}
-	case name == "oids" && value == "false":
-	case !slices.Contains(ignoredOptions, name) && !strings.HasPrefix(name, "autovacuum_"):
-		return sqlerr.New(sqlerr.InvalidParameterValue, `unrecognized parameter "%s"`, name)
-	}
-	return nil
-}
-
-func (e *editor) setOptions(options []*ast.Node) error {
-	if err := e.resetOptions(options); err != nil {
-		return err
-	}
-	for _, node := range options {
-		option := node.GetDefElem()
-		if err := checkStorageOption(option); err != nil && option.Defname != partitionGroupOption {
-			return err
-		}
-		if option.Defnamespace == "" && option.Defname != "oids" {
-			e.table.Options = append(e.table.Options, option.Defname+"="+getOptionText(option))
-		}
-	}
-	return nil
-}
-
-func (e *editor) resetOptions(options []*ast.Node) error {
-	for _, node := range options {
-		name := node.GetDefElem().Defname
-		if name == partitionGroupOption && !e.isNew {
-			return sqlerr.NewUnsupported("changing %s", partitionGroupOption)
-		}
-		e.table.Options = slices.DeleteFunc(e.table.Options, func(option string) bool { return strings.HasPrefix(option, name+"=") })
-	}
-	return nil
 }

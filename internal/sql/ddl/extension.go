@@ -69,7 +69,7 @@ func (c *change) createExtensionFunction(extension *catalog.Extension, member ca
 	function.Owner = catalog.BootstrapRoleOID // The role that installs an extension must not replace its functions.
 	overloads := c.schema.FindFunctions(nil, c.schema.GetSchemaName(extension.Schema), function.Name)
 	if existing := catalog.FindOverload(overloads, function.GetInputTypes()); existing != nil {
-		if existing.Body != function.Body {
+		if extension.Name != "uuid-ossp" || existing.Body != function.Body || catalog.GetOwner(existing) != c.access.Role.OID {
 			return newDuplicateFunctionError(function.Name)
 		}
 		function.OID = existing.OID // Catalog version 1 stores the function of uuid-ossp without its extension.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
@@ -62,7 +61,7 @@ func (e *editor) defineIndex(statement *ast.IndexStmt, label string) (_ *catalog
 		case err != nil:
 			return nil, err
 		case position < len(statement.IndexParams):
-			if err := checkKeyType(key.Type); err != nil {
+			if err := cmp.Or(checkKeyType(key.Type), e.applyOperatorClass(index, key)); err != nil {
 				return nil, err
 			}
 			index.Keys = append(index.Keys, key)
@@ -123,8 +122,7 @@ func (e *editor) defineIndexKey(element *ast.IndexElem) (*catalog.IndexKey, erro
 	}
 	key := &catalog.IndexKey{Descending: element.Ordering == ast.SortByDir_SORTBY_DESC}
 	if key.OperatorClass = getLastName(element.Opclass); key.OperatorClass != "" {
-		typeName := strings.TrimSuffix(strings.TrimSuffix(key.OperatorClass, "_ops"), "_pattern")
-		if typeName == key.OperatorClass || types.LookupName(typeName) == nil || len(element.Opclassopts) > 0 {
+		if getOperatorClassType(key.OperatorClass) == nil || len(element.Opclassopts) > 0 {
 			return nil, sqlerr.NewUnsupported(`operator class "%s"`, key.OperatorClass)
 		}
 	}

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 
@@ -50,7 +51,7 @@ func CreateIndexConcurrently(runTransaction RunTransaction, statement *ast.Index
 	}
 	err = b.commitStep((*buildState).waitForEarlierWriters)
 	for err == nil && !b.committed.Remaining.IsEmpty() {
-		err = b.commitStep((*buildState).backfillRows)
+		err = b.backfillNextRows()
 	}
 	if err == nil {
 		return b.commitChange((*buildState).markValid)
@@ -105,25 +106,66 @@ func (s *buildState) waitForEarlierWriters(host Host) error {
 	return host.GetTransaction().WaitForEarlierWriters(host.GetContext(), index.Table.GetObjectID())
 }
 
-func (s *buildState) backfillRows(host Host) error {
-	schema, err := host.LoadCatalog()
-	if err != nil {
+// errReadOnlyStep ends a transaction without committing a resume token, so that its reads need no validation.
+var errReadOnlyStep = errors.New("the step has nothing to commit")
+
+// backfillNextRows covers the start of the remaining span. The writer of a row that is inserted after the listing adds its entry.
+func (b *indexBuild) backfillNextRows() error {
+	var rowKeys [][]byte
+	var rest keys.Span
+	err := b.runTransaction(func(host Host) ([]byte, error) {
+		rowKeys, rest = nil, keys.Span{}
+		_, index, err := b.committed.findIndex(host)
+		if index != nil {
+			host.GetTransaction().UseCatalog([]kv.ObjectID{index.Table.GetObjectID()})
+			rowKeys, rest, err = table.ListRowKeys(host, b.committed.Remaining, backfillRowCount)
+		}
+		return nil, cmp.Or(err, errReadOnlyStep)
+	})
+	if !errors.Is(err, errReadOnlyStep) {
 		return err
 	}
-	// TRUNCATE and every rewrite of the table give the index a new ID, and leave it complete.
-	index, _ := schema.GetObject(s.OID).(*catalog.Index)
-	if index == nil || index.ID != s.ID {
-		s.Remaining = keys.Span{}
-		return nil
+	for {
+		var skipped [][]byte
+		err := b.commitStep(func(state *buildState, host Host) (err error) {
+			if skipped, err = state.backfillRows(host, rowKeys); len(skipped) == 0 {
+				state.Remaining = rest
+			}
+			return err
+		})
+		if rowKeys = skipped; err != nil || len(rowKeys) == 0 {
+			return err
+		}
+	}
+}
+
+// findIndex returns no index if it needs no backfill any more. TRUNCATE and every rewrite of the table give it a new ID, and leave
+// it complete.
+func (s *buildState) findIndex(host Host) (*catalog.Catalog, *catalog.Index, error) {
+	schema, err := host.LoadCatalog()
+	if err != nil {
+		return nil, nil, err
+	}
+	if index, _ := schema.GetObject(s.OID).(*catalog.Index); index != nil && index.ID == s.ID {
+		return schema, index, nil
+	}
+	return schema, nil, nil
+}
+
+func (s *buildState) backfillRows(host Host, rowKeys [][]byte) (skipped [][]byte, err error) {
+	schema, index, err := s.findIndex(host)
+	if index == nil || len(rowKeys) == 0 {
+		return nil, err
 	}
 	writer, err := table.GetWriter(host, schema, index.Table)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return runMaintenance(host, index.Table, func() (err error) {
-		s.Remaining, err = table.BackfillIndex(host, writer, s.OID, s.Remaining, backfillRowCount)
+	err = runMaintenance(host, index.Table, func() (err error) {
+		skipped, err = table.BackfillIndex(host, writer, s.OID, rowKeys)
 		return err
 	})
+	return skipped, err
 }
 
 func (s *buildState) markValid(c *change) error {

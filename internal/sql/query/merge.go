@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sqlc-dev/oliphant/ast"
@@ -85,8 +86,6 @@ func (m *merge) bindAction(s *scope, clause *ast.MergeWhenClause, sources []*rel
 	action.command = mergeCommands[clause.CommandType]
 	m.actions = append(m.actions, action)
 	switch action.command {
-	case "":
-		return
 	case "UPDATE":
 		action.bindAssignments(s, clause.TargetList)
 	case "INSERT":
@@ -95,7 +94,7 @@ func (m *merge) bindAction(s *scope, clause *ast.MergeWhenClause, sources []*rel
 			action.assignments = append(action.assignments, assignment{m.after.slots[position], value})
 		}
 	}
-	s.requirePrivilege(s.relationAccess, m.writer.Table, catalog.ParsePrivilege(action.command))
+	s.requirePrivilege(s.relationAccess, m.writer.Table, cmp.Or(catalog.ParsePrivilege(action.command), catalog.Select))
 }
 
 func (m *merge) plan(needed slotSet) *plan {

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/sqlc-dev/oliphant/ast"
@@ -44,7 +43,9 @@ func (s *scope) newModification(command string, name *ast.RangeVar) *modificatio
 	} else if !isTable {
 		panic(newFailure(sqlerr.WrongObjectType, `cannot change %s "%s"`, object.GetKind(), name.Relname))
 	}
-	s.requirePrivilege(s.relationAccess, definition, cmp.Or(catalog.ParsePrivilege(command), catalog.Select))
+	if command != "MERGE" { // Each of its actions has its own privilege.
+		s.requirePrivilege(s.relationAccess, definition, catalog.ParsePrivilege(command))
+	}
 	s.recordWrite(command)
 	s.modificationCount++
 	s.targetTables = append(s.targetTables, definition)

@@ -2,11 +2,15 @@ package table
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
+	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -42,26 +46,49 @@ func ConvertBuildError(err error) error {
 	return converted
 }
 
-// BackfillIndex writes the entries of a write-only index for up to limit rows from the start of span,
-// which holds keys of the primary index, and returns the rest of span. Concurrent writers maintain the
-// index, so an entry may exist already.
-func BackfillIndex(host Host, w *Writer, oid types.OID, span keys.Span, limit int) (keys.Span, error) {
+// ListRowKeys returns the keys of up to limit rows from the start of span, which holds keys of a primary index, and the rest of span.
+// It takes no lock.
+func ListRowKeys(host Host, span keys.Span, limit int) (rowKeys [][]byte, rest keys.Span, err error) {
+	request := kv.ScanRequest{ReadOptions: kv.ReadOptions{Columns: row.Existence}, Span: span, Limit: limit}
+	entries, err := host.GetTransaction().Scan(host.GetContext(), &request, nil)
+	if err != nil {
+		return nil, span, err
+	}
+	for _, entry := range entries {
+		rowKeys = append(rowKeys, bytes.Clone(entry.Key))
+	}
+	return rowKeys, keys.Span{Start: bytes.Clone(request.Span.Start), End: bytes.Clone(request.Span.End)}, host.GetTransaction().Confirm(host.GetContext())
+}
+
+// BackfillIndex writes the entries of a write-only index for the rows at rowKeys. Concurrent writers maintain the index, so an entry
+// may exist already. It never waits while it holds a lock, so it is part of no deadlock: it waits only for the first row, and
+// returns the keys of the others that were locked or absent.
+func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte) (skipped [][]byte, err error) {
 	var batch Batch
 	batch.Start(host)
 	batch.useWriter(w)
 	transaction, index := host.GetTransaction(), w.findEncoder(oid)
-	request := kv.ScanRequest{ReadOptions: kv.ReadOptions{Mode: kv.Shared}, Span: span, Limit: limit}
-	entries, err := transaction.Scan(host.GetContext(), &request, nil)
+	first, err := transaction.Get(host.GetContext(), rowKeys[0], kv.ReadOptions{Mode: kv.Shared})
 	if err != nil {
-		return span, err
+		return nil, err
+	}
+	others, err := transaction.GetBatch(host.GetContext(), rowKeys[1:], kv.ReadOptions{Mode: kv.Shared, Wait: kv.Skip})
+	if err != nil {
+		return nil, err
 	}
 	values := make([]types.Value, len(w.Table.Columns))
-	for _, entry := range entries {
-		if err := w.indexes[0].decoder.Decode(entry.Key, entry.Value, values); err != nil {
-			return span, err
+	for position, stored := range slices.Concat([][]byte{first}, others) {
+		if stored == nil {
+			if position > 0 {
+				skipped = append(skipped, rowKeys[position])
+			}
+			continue
+		}
+		if err := w.indexes[0].decoder.Decode(rowKeys[position], stored, values); err != nil {
+			return nil, err
 		}
 		if err := batch.putEntry(w, index, values); err != nil {
-			return span, err
+			return nil, err
 		}
 	}
 	if index.Unique && len(batch.mutations) > 0 {
@@ -69,9 +96,9 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, span keys.Span, limit in
 		for position, mutation := range batch.mutations {
 			lookups[position] = mutation.Key
 		}
-		stored, err := transaction.GetBatch(host.GetContext(), lookups, kv.ReadOptions{Mode: kv.Exclusive})
+		stored, err := pollForLocks(host, lookups)
 		if err != nil {
-			return span, err
+			return nil, err
 		}
 		for position := range batch.mutations {
 			if stored[position] != nil && bytes.Equal(stored[position], batch.mutations[position].Value) {
@@ -79,7 +106,23 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, span keys.Span, limit in
 			}
 		}
 	}
-	return request.Span, ConvertBuildError(batch.Flush())
+	return skipped, ConvertBuildError(batch.Flush())
+}
+
+// pollForLocks reads and locks entryKeys without joining a queue. It allows a committed writer a moment to release them, and then
+// returns a *kv.RetryError.
+func pollForLocks(host Host, entryKeys [][]byte) ([][]byte, error) {
+	const maxPollDelay = 32 * time.Millisecond
+	for delay := time.Millisecond; delay <= maxPollDelay; delay *= 2 {
+		stored, err := host.GetTransaction().GetBatch(host.GetContext(), entryKeys, kv.ReadOptions{Mode: kv.Exclusive, Wait: kv.NoWait})
+		if !errors.Is(err, kv.ErrLockUnavailable) {
+			return stored, err
+		}
+		if !ctxtime.Sleep(host.GetContext(), delay) {
+			return nil, host.GetContext().Err()
+		}
+	}
+	return nil, &kv.RetryError{Cause: kv.Deadlock, Detail: "the index build would wait for a writer while it holds locks"}
 }
 
 // ValidateForeignKey checks every row of the table of foreignKey, which is part of schema.

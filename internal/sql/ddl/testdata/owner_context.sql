@@ -102,6 +102,20 @@ ALTER DOMAIN tenant.amount ADD CHECK (tenant.record_call('domain') < VALUE)
 SELECT tenant.take_calls()
     domain owner
 
+-- MERGE needs SELECT only if it reads the target or does nothing.
+SELECT set_config('role', 'none', false)
+    none
+GRANT INSERT ON amounts TO context_tenant
+    GRANT
+SET ROLE context_tenant
+    SET
+MERGE INTO amounts USING (SELECT) s ON false WHEN NOT MATCHED THEN INSERT VALUES (2)
+    MERGE 1
+MERGE INTO amounts USING (SELECT) s ON id = 3 WHEN NOT MATCHED THEN INSERT VALUES (3)
+    error 42501
+MERGE INTO amounts USING (SELECT) s ON true WHEN MATCHED THEN DO NOTHING
+    error 42501
+
 -- An extension needs CREATE on the database, and its functions belong to the superuser.
 CREATE EXTENSION pgcrypto SCHEMA tenant
     error 42501
