@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -61,16 +62,86 @@ func TestUpgradeCoversStoredFunctionsAndSurvivesAFailingExpression(t *testing.T)
 			CREATE INDEX folded ON words (fold(word));
 			CREATE INDEX failing ON words ((1 / (ascii(lower(word COLLATE "C")) - ascii('é'))));
 			INSERT INTO words VALUES (1, 'É')`)
-		// Version 1 stored the same entries for the expressions without COLLATE.
-		downgrade := strings.NewReplacer(` COLLATE \"C\"`, "", `{"Version":2,`, `{"Version":1,`)
-		mustRun(t, c, func(txn kv.Txn) error {
-			err := txn.LockCatalog(t.Context())
-			for id, data := range txn.GetCatalog().Objects {
-				err = cmp.Or(err, txn.WriteCatalog(t.Context(), id, []byte(downgrade.Replace(string(data)))))
-			}
-			return err
-		})
+		downgradeCatalog(t, c)
 		assert.Equal(t, "1\n", queryText(client, "SELECT id FROM words WHERE fold(word) = 'é'"))
 		assert.Equal(t, "failing\n", queryText(client, "SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid"))
 	})
+}
+
+// downgradeCatalog stores the catalog as version 1, which computed the same values from the expressions without COLLATE.
+func downgradeCatalog(t *testing.T, c *Cluster) {
+	version := regexp.MustCompile(`^{"Version":\d+,`)
+	mustRun(t, c, func(txn kv.Txn) error {
+		err := txn.LockCatalog(t.Context())
+		for id, data := range txn.GetCatalog().Objects {
+			downgraded := version.ReplaceAllString(strings.ReplaceAll(string(data), ` COLLATE \"C\"`, ""), `{"Version":1,`)
+			err = cmp.Or(err, txn.WriteCatalog(t.Context(), id, []byte(downgraded)))
+		}
+		return err
+	})
+}
+
+func TestUpgradeKeepsDataUsable(t *testing.T) {
+	for name, test := range map[string]struct{ setup, query, expected, rejected string }{
+		"deferred foreign key": {
+			setup: `CREATE TABLE customers (id int PRIMARY KEY, name text, login text GENERATED ALWAYS AS (lower(name COLLATE "C")) STORED UNIQUE);
+				CREATE TABLE orders (id int PRIMARY KEY, login text REFERENCES customers (login) DEFERRABLE INITIALLY DEFERRED);
+				INSERT INTO customers VALUES (1, 'Émile'), (2, 'Édith'); INSERT INTO orders VALUES (1, 'Édith')`,
+			query: "SELECT login FROM customers ORDER BY id", expected: "émile\nÉdith\n",
+		},
+		"cascade within the table": {
+			setup: `CREATE TABLE categories (id int PRIMARY KEY, name text, parent text REFERENCES categories (slug) ON UPDATE CASCADE,
+					title text, slug text GENERATED ALWAYS AS (lower(name COLLATE "C")) STORED UNIQUE,
+					search text GENERATED ALWAYS AS (lower(title COLLATE "C")) STORED);
+				INSERT INTO categories VALUES (1, 'É', NULL, 'a'), (2, 'b', 'É', 'Ö')`,
+			query: "SELECT slug, parent FROM categories ORDER BY id", expected: "é|\nb|é\n",
+		},
+		"table above the transaction limit": {
+			setup: `CREATE TABLE notes (id bigserial PRIMARY KEY, body text, folded text GENERATED ALWAYS AS (lower(body COLLATE "C")) STORED);
+				INSERT INTO notes (body) SELECT 'É' || repeat('x', 4000) FROM generate_series(1, 4000)`,
+			query: "SELECT count(*) FROM notes WHERE left(folded, 1) = 'é'", expected: "4000\n",
+		},
+		"function that needs the application's search path": {
+			setup: `CREATE SCHEMA shop; SET search_path = shop;
+				CREATE FUNCTION strip(code text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT btrim(code)';
+				CREATE FUNCTION get_key(code text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN strip(code); END';
+				CREATE TABLE tickets (id int PRIMARY KEY, seat text); INSERT INTO tickets VALUES (1, 'A7');
+				CREATE UNIQUE INDEX ON tickets (get_key(seat))`,
+			query: "SELECT bool_and(indisvalid) FROM pg_index", expected: "t\n", rejected: "INSERT INTO tickets VALUES (2, 'A7')",
+		},
+		"function that needs the application's setting": {
+			setup: `SET app.prefix = 'a';
+				CREATE FUNCTION get_key(code text) RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT current_setting('app.prefix') || code $$;
+				CREATE TABLE tickets (id int PRIMARY KEY, seat text CONSTRAINT has_key CHECK (get_key(seat) <> ''),
+					key text GENERATED ALWAYS AS (get_key(seat)) STORED);
+				INSERT INTO tickets VALUES (1, 'A7'); CREATE UNIQUE INDEX ON tickets (get_key(seat))`,
+			query: "SELECT convalidated, key FROM pg_constraint, tickets WHERE conname = 'has_key'", expected: "t|aA7\n",
+			rejected: "INSERT INTO tickets VALUES (2, 'A7')",
+		},
+		"function of another role": {
+			setup: `CREATE USER tenant; CREATE SCHEMA AUTHORIZATION tenant; SET ROLE tenant;
+				CREATE FUNCTION tenant.get_role(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN current_user; END';
+				CREATE TABLE tenant.items (id int PRIMARY KEY, role_name text GENERATED ALWAYS AS (tenant.get_role(id)) STORED);
+				INSERT INTO tenant.items VALUES (1)`,
+			query: "SELECT role_name FROM tenant.items", expected: "tenant\n",
+		},
+		"rewrite of an index that had duplicates": {
+			setup: `CREATE TABLE customers (id int PRIMARY KEY, email text); CREATE UNIQUE INDEX ON customers (lower(email COLLATE "C"));
+				INSERT INTO customers VALUES (1, 'É'), (2, 'é'), (3, 'a'), (4, ' a')`,
+			query: "DELETE FROM customers WHERE id = 2 RETURNING id", expected: "2\n",
+			rejected: "ALTER TABLE customers ALTER email TYPE varchar(100) USING btrim(email)",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, Options{Seed: 2, NodeCount: 1, MemoryBytes: 64 << 20}, func(t *testing.T, c *Cluster) {
+				client := startSQLClient(t, c)
+				client.mustRunScript(test.setup)
+				downgradeCatalog(t, c)
+				assert.Equal(t, test.expected, queryText(client, test.query))
+				if test.rejected != "" {
+					assert.Equal(t, uniqueViolation, getSQLState(client.conn.Exec(t.Context(), test.rejected).Close()))
+				}
+			})
+		})
+	}
 }

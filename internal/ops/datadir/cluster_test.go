@@ -201,7 +201,7 @@ func TestUpgradeNeedsEveryEarlierProcessStopped(t *testing.T) {
 	recordNode(t, store, node)
 	editState(t, store, func(state *cluster.State) { state.Witnesses = &cluster.WitnessSet{Id: 1} })
 	setProtocolVersion(t, store, 0)
-	for _, options := range []JoinOptions{asMember, asController, asMember} {
+	for _, options := range []JoinOptions{asController, asMember} {
 		_, err = directory.JoinCluster(t.Context(), store, productionURL, options)
 		require.ErrorIs(t, err, rpc.ErrOtherVersion)
 		require.ErrorContains(t, err, node.Address)

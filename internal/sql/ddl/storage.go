@@ -91,6 +91,9 @@ func (e *editor) rewriteRowsFrom(old *catalog.Table, convert func(oldValues, new
 	for _, column := range e.table.Columns {
 		column.Missing = nil
 	}
+	for _, index := range e.table.Indexes {
+		index.Unique, index.RejectsNewDuplicates = index.IsDeclaredUnique(), false
+	}
 	e.allocateStorage()
 	writer, err := table.CompileRowWriter(e.host, e.schema, e.table)
 	if err != nil {

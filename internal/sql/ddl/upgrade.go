@@ -7,6 +7,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
 
+	"spate/internal/kv/keys"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
@@ -18,53 +19,113 @@ import (
 // upgradeTask recomputes one index, one check or the generated columns of a table, whose stored results follow the
 // ASCII case mappings of catalog version 1.
 type upgradeTask struct {
-	table, object types.OID
-	// run receives the number of its earlier attempts that the stored rows made fail.
-	run func(e *editor, failureCount int) error
+	table  *catalog.Table
+	object types.OID
+	run    func(c *change, state *upgradeState) error
+}
+
+// upgradeState is what the earlier transactions of one upgradeTask have found.
+type upgradeState struct {
+	// rowFailureCount counts the attempts that the stored rows made fail.
+	rowFailureCount int
+	// cannotEvaluate is set if an attempt failed for good without the fault of a row, as when a function needs a setting of the
+	// application's sessions. The stored results are then kept.
+	cannotEvaluate bool
+	// remaining holds the primary keys of the rows whose generated columns are not recomputed yet.
+	remaining keys.Span
+	// batchRowCount bounds the rows of one transaction.
+	batchRowCount int
+}
+
+// UpgradeHost is a Host without a session.
+type UpgradeHost interface {
+	Host
+	SetSearchPath(path catalog.SearchPath)
+}
+
+// Upgrader runs the upgrade on one node. The zero value is ready.
+type Upgrader struct {
+	// object identifies the task that state belongs to.
+	object types.OID
+	state  upgradeState
 }
 
 type needsUpgradeKey struct{}
 
-// NeedsUpgrade reports whether Upgrade must run before any statement that uses schema.
+// NeedsUpgrade reports whether an Upgrader must run before any statement that uses schema.
 func NeedsUpgrade(schema *catalog.Catalog) bool {
 	needsUpgrade, _ := catalog.Memoize(schema, needsUpgradeKey{}, func() (bool, error) { return findUpgradeTask(schema) != nil, nil })
 	return needsUpgrade
 }
 
-// Upgrade runs every upgradeTask in a transaction of its own. Several nodes may call it at once. It deletes no row.
-func Upgrade(runTransaction func(step func(Host) error) error) error {
-	const maxFailureCount = 2
-	failureCounts := map[types.OID]int{}
+// Run runs every upgradeTask, in transactions of its own. Several nodes may do so at once. It deletes no row. After an error, which
+// is temporary, another call continues.
+func (u *Upgrader) Run(runTransaction func(step func(UpgradeHost) error) error) error {
 	for {
 		var task *upgradeTask
-		err := runTransaction(func(host Host) error {
+		var next upgradeState
+		err := runTransaction(func(host UpgradeHost) error {
 			return runChange(host, true, func(c *change) error {
-				task = findUpgradeTask(c.schema)
-				if task == nil {
+				if task = findUpgradeTask(c.schema); task == nil {
 					return nil
 				}
-				return c.editTable(task.table, func(e *editor) error { return task.run(e, failureCounts[task.object]) })
+				if u.object != task.object {
+					*u = Upgrader{task.object, upgradeState{remaining: table.GetSpan(task.table.Primary), batchRowCount: backfillRowCount}}
+				}
+				next = u.state
+				host.SetSearchPath(getUpgradePath(c.schema, task.table))
+				return task.run(c, &next)
 			})
 		})
 		switch {
 		case task == nil:
 			return err
-		case isCausedByRow(err) && failureCounts[task.object] < maxFailureCount:
-			logViolation(err)
-			failureCounts[task.object]++
-		case err != nil:
+		case err == nil:
+			u.state = next
+		case !u.state.recordFailure(task.table, err):
 			return err
 		}
 	}
 }
 
-// isCausedByRow reports whether err follows from the stored values, so that a retry would fail too.
-func isCausedByRow(err error) bool {
-	return err != nil && !slices.Contains([]sqlerr.Code{"08", "40", "53", "55", "57", "58", "XX"}, sqlerr.Convert(err).Code[:2])
+// recordFailure reports whether it has changed s so that the next attempt avoids err.
+func (s *upgradeState) recordFailure(owner *catalog.Table, err error) bool {
+	const maxRowFailureCount = 2
+	code := sqlerr.Convert(err).Code
+	switch {
+	case s.cannotEvaluate || code == sqlerr.LockNotAvailable || slices.Contains([]sqlerr.Code{"08", "40", "53", "57", "58", "XX"}, code[:2]):
+		return false
+	case s.rowFailureCount < maxRowFailureCount && reportRowViolation(err):
+		s.rowFailureCount++
+	case code == sqlerr.ProgramLimitExceeded && s.batchRowCount > 1:
+		s.batchRowCount = max(s.batchRowCount/16, 1)
+	default:
+		slog.Error("the upgrade cannot evaluate an expression of a table: its checks and generated values are kept, and an index on it "+
+			"becomes invalid; update the rows, or create the index again, from the application's session", "table", owner.Name, "error", err)
+		s.cannotEvaluate = true
+	}
+	return true
 }
 
-func logViolation(err error) {
-	slog.Warn("a stored row violates its schema under Unicode case mapping, and is kept", "error", sqlerr.Convert(err).Message)
+// reportRowViolation logs err and returns true if it is a data exception, a constraint violation or a RAISE.
+func reportRowViolation(err error) bool {
+	failure := sqlerr.Convert(err)
+	isViolation := slices.Contains([]sqlerr.Code{"22", "23", "P0"}, failure.Code[:2])
+	if isViolation {
+		slog.Warn("a stored row violates its schema under Unicode case mapping, and is kept", "error", failure.Message)
+	}
+	return isViolation
+}
+
+// getUpgradePath stands in for the search path of the application, with which the bodies of its functions resolve names.
+func getUpgradePath(schema *catalog.Catalog, owner *catalog.Table) catalog.SearchPath {
+	path := catalog.SearchPath{schema.GetSchemaName(owner.Schema), "public"}
+	for _, other := range catalog.List[*catalog.Schema](schema) {
+		if other.Session == nil && !isSystemSchema(other.OID) && catalog.GetOwner(other) == catalog.GetOwner(owner) {
+			path = append(path, other.Name)
+		}
+	}
+	return path
 }
 
 // findUpgradeTask returns the next task, or nil. Indexes come first, because an update of a row needs them.
@@ -74,22 +135,19 @@ func findUpgradeTask(schema *catalog.Catalog) *upgradeTask {
 	}
 	for _, index := range catalog.List[*catalog.Index](schema) {
 		if slices.ContainsFunc(index.ListExpressions(), isOutdated) {
-			return &upgradeTask{index.Table.OID, index.OID, func(e *editor, failureCount int) error {
-				return e.upgradeIndex(findIndex(e.table, index.OID), failureCount)
+			return &upgradeTask{index.Table, index.OID, func(c *change, state *upgradeState) error {
+				return c.editTable(index.Table.OID, func(e *editor) error { return e.upgradeIndex(findIndex(e.table, index.OID), state) })
 			}}
 		}
 	}
 	for _, owner := range catalog.List[*catalog.Table](schema) {
 		if slices.ContainsFunc(owner.Columns, func(column *catalog.Column) bool { return isOutdated(column.Generated) }) {
-			return &upgradeTask{owner.OID, owner.OID, func(e *editor, _ int) error { return e.upgradeGeneratedColumns() }}
+			return &upgradeTask{owner, owner.OID, func(c *change, state *upgradeState) error { return c.upgradeGeneratedColumns(owner, state) }}
 		}
 		for position, check := range owner.Checks {
 			if isOutdated(&check.Expression) {
-				return &upgradeTask{owner.OID, check.OID, func(e *editor, failureCount int) error {
-					edited := e.table.Checks[position]
-					edited.Expression.HasASCIIResults = false
-					edited.NotValid = edited.NotValid || failureCount > 0
-					return e.validateCheck(edited)
+				return &upgradeTask{owner, check.OID, func(c *change, state *upgradeState) error {
+					return c.editTable(owner.OID, func(e *editor) error { return e.upgradeCheck(e.table.Checks[position], state) })
 				}}
 			}
 		}
@@ -120,14 +178,18 @@ func dependsOnCollation(schema *catalog.Catalog, expression *catalog.Expression)
 }
 
 // upgradeIndex rebuilds index. After one failure it tolerates duplicates, and after two it leaves the index invalid.
-func (e *editor) upgradeIndex(index *catalog.Index, failureCount int) error {
+func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
 	for _, expression := range index.ListExpressions() {
 		expression.HasASCIIResults = false
 	}
-	if failureCount == 1 && index.Unique {
+	if state.cannotEvaluate {
+		index.WriteOnly = true // Its entries still refuse duplicates, but some may be outdated.
+		return nil
+	}
+	if state.rowFailureCount == 1 && index.Unique {
 		index.Unique, index.RejectsNewDuplicates = false, true
 	}
-	index.WriteOnly = index.WriteOnly || failureCount > 1
+	index.WriteOnly = index.WriteOnly || state.rowFailureCount > 1
 	if err := e.dropStorage(index); err != nil {
 		return err
 	}
@@ -135,30 +197,34 @@ func (e *editor) upgradeIndex(index *catalog.Index, failureCount int) error {
 	return e.addIndex(index)
 }
 
-// upgradeGeneratedColumns updates the rows whose generated values differ, without triggers. A row whose new values
-// violate a constraint keeps its old ones.
-func (e *editor) upgradeGeneratedColumns() error {
-	for _, column := range e.table.Columns {
-		if column.Generated != nil {
-			column.Generated.HasASCIIResults = false
-		}
+func (e *editor) upgradeCheck(check *catalog.Check, state *upgradeState) error {
+	check.Expression.HasASCIIResults = false
+	check.NotValid = check.NotValid || state.rowFailureCount > 0
+	if state.cannotEvaluate {
+		return nil
 	}
-	writer, err := table.GetWriter(e.host, e.schema, e.schema.GetTable(e.table.OID))
+	return e.validateCheck(check)
+}
+
+// upgradeGeneratedColumns recomputes one batch of rows, or ends the task if none remain. A row whose new values violate a
+// constraint keeps its old ones.
+func (c *change) upgradeGeneratedColumns(owner *catalog.Table, state *upgradeState) error {
+	if state.cannotEvaluate || state.remaining.IsEmpty() {
+		return c.editTable(owner.OID, func(e *editor) error {
+			for _, column := range e.table.Columns {
+				if column.Generated != nil {
+					column.Generated.HasASCIIResults = false
+				}
+			}
+			return nil
+		})
+	}
+	writer, err := table.GetWriter(c.host, c.schema, owner)
 	if err != nil {
 		return err
 	}
-	var batch table.Batch
-	return e.scanRows(func(values []types.Value) error {
-		savepoint := e.host.GetTransaction().CreateSavepoint()
-		batch.Start(e.host)
-		err := batch.Update(writer, values, slices.Clone(values))
-		if err == nil {
-			err = batch.Finish()
-		}
-		if !isCausedByRow(err) {
-			return err
-		}
-		logViolation(err)
-		return e.host.GetTransaction().RollbackTo(e.host.GetContext(), savepoint)
+	return runMaintenance(c.host, owner, func() (err error) {
+		state.remaining, err = table.RecomputeRows(c.host, writer, state.remaining, state.batchRowCount, reportRowViolation)
+		return err
 	})
 }

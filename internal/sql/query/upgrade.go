@@ -7,15 +7,20 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"spate/internal/kv"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
 )
 
-// upgradeState lets the statements of a node share one run of ddl.Upgrade.
+// upgradeState lets the statements of a node share one run of ddl.Upgrader.
 type upgradeState struct {
 	// verified is a catalog that needs no upgrade.
 	verified atomic.Pointer[kv.Catalog]
 	runs     singleflight.Group
+	upgrader ddl.Upgrader
 }
+
+// SetSearchPath implements ddl.UpgradeHost.
+func (r *Runtime) SetSearchPath(path catalog.SearchPath) { r.routinePath, r.namespace = path, nil }
 
 // requireUpgraded returns nil if the catalog of txn needs no upgrade. Otherwise it waits for the upgrade and returns a
 // *kv.RetryError. The upgrade outlives ctx, so that statement timeouts cannot keep it from finishing.
@@ -35,12 +40,12 @@ func (e *Engine) requireUpgraded(ctx context.Context, txn kv.Txn) error {
 		r := e.acquireRuntime(context.Background(), nil, &Session{})
 		defer e.releaseRuntime(r)
 		// After a retryable error, the retry of a waiting statement continues the upgrade.
-		return nil, ddl.Upgrade(func(step func(ddl.Host) error) error {
+		return nil, e.upgrade.upgrader.Run(func(step func(ddl.UpgradeHost) error) error {
 			stepTxn, err := e.db.Begin(r.ctx, kv.Options{})
 			if err != nil {
 				return err
 			}
-			return r.commitStep(stepTxn, func(host ddl.Host) ([]byte, error) { return nil, step(host) })
+			return r.commitStep(stepTxn, func(host ddl.Host) ([]byte, error) { return nil, step(host.(*Runtime)) })
 		})
 	})
 	select {

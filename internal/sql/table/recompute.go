@@ -1,0 +1,50 @@
+package table
+
+import (
+	"slices"
+
+	"spate/internal/kv"
+	"spate/internal/kv/keys"
+	"spate/internal/sql/types"
+)
+
+// RecomputeRows updates, without their triggers, the generated columns of up to limit rows from the start of span, which holds
+// keys of the primary index. It returns the rest of span. If skipsRow accepts the error of a row, that row keeps its values.
+func RecomputeRows(host Host, w *Writer, span keys.Span, limit int, skipsRow func(error) bool) (keys.Span, error) {
+	if err := host.GetDeferredChecks().SetMode(host, nil, false); err != nil {
+		return span, err
+	}
+	ctx, transaction, locking := host.GetContext(), host.GetTransaction(), kv.ReadOptions{Mode: kv.Shared}
+	request := kv.ScanRequest{ReadOptions: locking, Span: span, Limit: limit}
+	entries, err := transaction.Scan(ctx, &request, nil)
+	if err != nil {
+		return span, err
+	}
+	var batch Batch
+	values, mayHaveCascaded := make([]types.Value, len(w.Table.Columns)), false
+	for _, entry := range entries {
+		if mayHaveCascaded {
+			if entry.Value, err = transaction.Get(ctx, entry.Key, locking); err != nil {
+				return span, err
+			} else if entry.Value == nil {
+				continue // The cascade that changed its key has recomputed it.
+			}
+		}
+		if err := w.indexes[0].decoder.Decode(entry.Key, entry.Value, values); err != nil {
+			return span, err
+		}
+		savepoint, newValues := transaction.CreateSavepoint(), slices.Clone(values)
+		batch.Start(host)
+		if err = batch.Update(w, values, newValues); err == nil {
+			mayHaveCascaded = mayHaveCascaded || len(w.children) > 0 && batch.findChanges(w.Table, values, newValues) != 0
+			err = batch.Finish()
+		}
+		if err != nil && skipsRow(err) {
+			err = transaction.RollbackTo(ctx, savepoint)
+		}
+		if err != nil {
+			return span, err
+		}
+	}
+	return request.Span, nil
+}
