@@ -61,8 +61,9 @@ type portalState struct {
 	// With isLimited, the proxy suspends the portal after rowLimit rows.
 	isLimited          bool
 	rowLimit, rowCount uint64
-	discardsRows       bool
-	sideEffects        protocol.SideEffects
+	// hasSentRows is set if the last partial reply was that of this statement, so its continuation is too.
+	hasSentRows, discardsRows bool
+	sideEffects               protocol.SideEffects
 	// stop cancels a limited query without side effects, and is nil for any other statement.
 	stop context.CancelFunc
 }
@@ -168,7 +169,7 @@ func (o *output) waitForCall() error {
 	if next.call.Conn == nil {
 		return errRolledBack
 	}
-	o.input, o.discardsRows = next.message.Input, o.discardsRows || next.message.DiscardsRows
+	o.input, o.discardsRows = next.message.Input, o.discardsRows || o.hasSentRows && next.message.DiscardsRows
 	if next.message.InputError != nil {
 		o.inputErr = sqlerr.New(sqlerr.QueryCanceled, "COPY from stdin failed: %s", *next.message.InputError)
 	} else if next.message.IsInputComplete {
@@ -204,7 +205,7 @@ func (o *output) sendPartial(state protocol.Reply_State) error {
 	w.statementLocks = w.session.Locks.Held
 	w.server.sendReply(o.call, reply)
 	o.hasCall = false
-	o.hasSent = true
+	o.hasSent, o.hasSentRows = true, true
 	w.restart.isValid = false
 	o.truncate(0)
 	if !isComplete {
