@@ -31,6 +31,9 @@ copy of its objects a separate cluster, or binds a stopped cluster to new creden
 			if isAdopting && store.URL == "" {
 				return errors.New("--adopt needs the location of the copy as --store")
 			}
+			if err := directory.CheckStoreURL(store.URL); err != nil {
+				return err
+			}
 			isCreated, err := directory.CreateCredentials()
 			if isCreated {
 				fmt.Fprintf(command.OutOrStdout(), "Created certificates and credentials in %s.\n", directory)

@@ -158,18 +158,11 @@ func TestBodyCorruptOnEveryReplicaIsAnError(t *testing.T) {
 	t.Parallel()
 	cluster := s3servertest.NewCluster(t, 3, nil)
 	putObjects(t, cluster, "object/", 1)
-	for _, disk := range cluster.Disks {
-		cluster.WaitUntil("the replica has the body", func() bool {
-			for path := range disk.ListFiles("/data/bodies") {
-				return !strings.HasSuffix(path, ".tmp")
-			}
-			return false
-		})
+	for index := range cluster.Disks {
+		waitForFullCopy(cluster, index, 1)
 	}
 	for _, disk := range cluster.Disks {
-		for path := range disk.ListFiles("/data/bodies") {
-			require.NoError(t, disk.FlipByte(path, 5000))
-		}
+		corruptLargeBodies(t, disk)
 	}
 	_, err := cluster.OpenClient().GetRange(t.Context(), "object/0", 4500, 1000)
 	require.True(t, objstore.IsTransient(err), "expected a transient error, got %v", err)

@@ -1,7 +1,10 @@
 package s3server_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,15 +20,25 @@ func waitForFullCopy(cluster *s3servertest.Cluster, index, objectCount int) {
 	})
 }
 
+// corruptLargeBodies skips the files of a repeated PUT that are still being written, or have been removed.
+func corruptLargeBodies(t *testing.T, disk *s3servertest.Disk) {
+	for path := range disk.ListFiles("/data/bodies") {
+		if strings.HasSuffix(path, ".tmp") {
+			continue
+		}
+		if err := disk.FlipByte(path, 5000); !errors.Is(err, io.EOF) {
+			require.NoError(t, err)
+		}
+	}
+}
+
 func TestNodeIsReadyOnlyAfterReadingItsBodies(t *testing.T) {
 	t.Parallel()
 	cluster := s3servertest.NewCluster(t, 3, nil)
 	waitForFullCopy(cluster, 0, len(putObjects(t, cluster, "object/", 50)))
 	cluster.StopNode(0)
 	disk := cluster.Disks[0]
-	for path, size := range disk.ListFiles("/data/bodies") {
-		require.NoError(t, disk.FlipByte(path, size/2))
-	}
+	corruptLargeBodies(t, disk)
 	resume := disk.BlockBodyReads()
 	defer resume()
 	cluster.StartNode(0)
@@ -82,4 +95,18 @@ func TestRequestsAreRelayedAroundACutLink(t *testing.T) {
 		_, err := store.Put(ctx, fmt.Sprint(index), nil, objstore.Condition{})
 		require.NoError(t, err)
 	}
+}
+
+// Without its checkpoint the node knows no object until the leaders send them.
+func TestFirstScrubCoversBodiesThatRecoveryAdopts(t *testing.T) {
+	t.Parallel()
+	cluster := s3servertest.NewCluster(t, 3, nil)
+	waitForFullCopy(cluster, 0, len(putObjects(t, cluster, "object/", 50)))
+	cluster.StopNode(0)
+	disk := cluster.Disks[0]
+	corruptLargeBodies(t, disk)
+	require.NoError(t, disk.FlipByte("/data/checkpoint", 0))
+	cluster.StartNode(0)
+	cluster.WaitUntilRebuilt()
+	require.EqualValues(t, 5, cluster.GetStatus(0).CorruptBodies)
 }

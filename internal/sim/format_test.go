@@ -256,7 +256,7 @@ func requireFormats(t *testing.T, objects map[string][]byte, formats string) {
 	}
 	for _, node := range view.Nodes {
 		found[node.State.String()] = true
-		files, err := recovery.ListFiles(t.Context(), store, node, recovery.ListHeldEpochs(view)[node.Id])
+		files, err := recovery.ListFiles(t.Context(), store, node, recovery.ListHeldRanges(view)[node.Id])
 		require.NoError(t, err)
 		for _, file := range files {
 			found["file"] = true

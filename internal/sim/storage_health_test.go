@@ -91,7 +91,16 @@ func TestCollectorDoesNotMarkFromALogWithAGap(t *testing.T) {
 		for slot, last := node.Checkpoint.GetReplaySlot(), target.GetDurableSlot()-1; slot < last; slot++ {
 			require.NoError(t, s.Store.Delete(s.ctx, wal.ListNames(node.Id, slot)))
 		}
-		_, err := recovery.ListFiles(s.ctx, s.Store, node, recovery.ListHeldEpochs(view)[node.Id])
+		_, err := recovery.ListFiles(s.ctx, s.Store, node, recovery.ListHeldRanges(view)[node.Id])
 		require.ErrorIs(t, err, wal.ErrLostSlot)
+
+		withoutSlots := s.Store.NewClient(func(_ context.Context, request memstore.Request) error {
+			if _, _, isSlot := layout.Slot.ParseName(request.Name); isSlot {
+				return objstore.ErrNotFound
+			}
+			return nil
+		})
+		_, err = recovery.ListFiles(s.ctx, withoutSlots, node, recovery.ListHeldRanges(view)[node.Id])
+		require.ErrorContains(t, err, "nor the log", "no later slot shows the loss")
 	})
 }

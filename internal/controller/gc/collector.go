@@ -219,11 +219,11 @@ func (c *Collector) findGarbageFiles(ctx context.Context, view *cluster.View) er
 	}
 	var mu sync.Mutex
 	group, ctx := newGroup(ctx)
-	heldEpochs := recovery.ListHeldEpochs(view)
+	heldRanges := recovery.ListHeldRanges(view)
 	group.SetLimit(1 + len(view.Nodes)/nodesPerMarker)
 	for _, node := range view.Nodes {
 		group.Go(func() error {
-			files, err := recovery.ListFiles(ctx, c.config.Store, node, heldEpochs[node.Id])
+			files, err := recovery.ListFiles(ctx, c.config.Store, node, heldRanges[node.Id])
 			if err != nil {
 				return fmt.Errorf("list the files of node %d: %w", node.Id, err)
 			}

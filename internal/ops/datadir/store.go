@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"spate/internal/objstore"
@@ -20,6 +21,20 @@ func (d Directory) OpenStore(ctx context.Context, store Store) (*objstore.S3, er
 		}
 	}
 	return objstore.Open(ctx, config)
+}
+
+// CheckStoreURL returns an error if storeURL is not empty and d records another. The processes that d's cluster starts
+// later would otherwise join the other cluster.
+func (d Directory) CheckStoreURL(storeURL string) error {
+	recorded, err := d.ReadStore()
+	switch {
+	case storeURL == "" || errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err == nil && storeURL != recorded.URL:
+		return fmt.Errorf("%s belongs to the cluster in %s; use another --data-dir for %s, or stop that cluster and delete %s",
+			d, recorded.URL, storeURL, d.Join(storeFile))
+	}
+	return err
 }
 
 // InitializeStore checks that store can fence, and creates a cluster in it. It creates a missing bucket.

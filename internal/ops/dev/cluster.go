@@ -2,6 +2,7 @@
 package dev
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +85,7 @@ func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
 		return nil, err
 	}
 	config.Directory = datadir.Directory(directory)
-	if err := checkStoreIsLocal(config.Directory); err != nil {
+	if err := cmp.Or(config.Directory.CheckStoreURL(config.Store.URL), checkStoreIsLocal(config.Directory)); err != nil {
 		return nil, err
 	}
 	c := &Cluster{config: config, logger: slog.Default()}
@@ -216,8 +217,6 @@ func (c *Cluster) startStorage(ctx context.Context, addresses []string) (datadir
 		return store, err
 	case !isNew && store.URL == "":
 		store = recorded
-	case !isNew && store.URL != recorded.URL:
-		return store, fmt.Errorf("%s belongs to the cluster in %s; use another --data-dir for %s", directory, recorded.URL, store.URL)
 	}
 	if isOwnStore(store) {
 		store = datadir.Store{URL: builtInStoreURL, IsBuiltInStore: true}
