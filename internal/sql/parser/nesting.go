@@ -6,27 +6,37 @@ import (
 	"spate/internal/sql/sqlerr"
 )
 
-// checkNesting bounds the recursion of the grammar before it runs. The library's scanner allocates
+// bracket is an open parenthesis, square bracket or CASE.
+type bracket struct {
+	// depth is that just inside the bracket, to which a separator returns.
+	depth  int
+	isCase bool
+	// passCount bounds how often the grammar reads the content.
+	passCount int
+}
+
+// checkNesting bounds the recursion and the backtracking of the grammar before it runs. The library's scanner allocates
 // about 100 bytes per token before any limit could apply, so this pass tokenizes without allocation.
 // It leaves malformed text for the grammar to report.
 func checkNesting(text string) error {
 	var (
-		// enclosing holds the depth just inside each open bracket, to which a separator returns.
-		enclosing    = []int{0}
+		enclosing    = append(make([]bracket, 0, 16), bracket{passCount: 1})
 		depth        int
 		betweenCount int
+		backtracking backtrackingCounter
 	)
-	for tokenCount := 0; ; tokenCount++ {
+	for tokenCount, length := 0, len(text); ; tokenCount++ {
 		var token string
 		if token, text = splitToken(text); token == "" {
 			return nil
 		}
+		innermost := enclosing[len(enclosing)-1]
 		switch {
 		case token == "(" || token == "[" || strings.EqualFold(token, "case"):
 			depth++
-			enclosing = append(enclosing, depth)
-		case (token == ")" || token == "]" || strings.EqualFold(token, "end")) && len(enclosing) > 1:
-			depth = enclosing[len(enclosing)-1]
+			enclosing = append(enclosing, bracket{depth, len(token) > 1, innermost.passCount})
+		case (token == ")" || token == "]") && len(enclosing) > 1 || innermost.isCase && strings.EqualFold(token, "end"):
+			depth = innermost.depth
 			enclosing = enclosing[:len(enclosing)-1]
 		case strings.EqualFold(token, "between"):
 			betweenCount++
@@ -34,7 +44,7 @@ func checkNesting(text string) error {
 			betweenCount--
 			depth++
 		case isSeparator(token):
-			depth = enclosing[len(enclosing)-1]
+			depth = innermost.depth
 		default:
 			depth++
 		}
@@ -43,6 +53,9 @@ func checkNesting(text string) error {
 		}
 		if tokenCount >= MaxTokens {
 			return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement exceeds the limit of %d tokens", MaxTokens)
+		}
+		if err := backtracking.addToken(token, length-len(text), enclosing); err != nil {
+			return err
 		}
 	}
 }

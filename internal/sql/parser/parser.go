@@ -32,7 +32,7 @@ type Statement struct {
 
 // Parse returns the statements of text. Empty statements are omitted. Errors are *sqlerr.Error.
 func Parse(text string) ([]Statement, error) {
-	if err := checkLimits(text, MaxDepth); err != nil {
+	if err := checkLimits(text, 0); err != nil {
 		return nil, err
 	}
 	tree, err := oliphant.Parse(text)
