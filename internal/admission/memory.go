@@ -14,11 +14,19 @@ const (
 	copyCount = 4
 	// maxChargeDivisor bounds the part of the budget that one task takes.
 	maxChargeDivisor = 8
+	// minSmallTaskCount is the number of tasks without large values that a queue may run while large values exhaust its share.
+	minSmallTaskCount = 4
 )
 
 // hasMemory reports whether q may start another task. It requires s.mu.
+//
+// A task's charge grows after its start, so a few tasks whose clients have stopped reading can exceed any share. Until the process
+// itself is short of memory, they only slow down the other tasks, such as the one that terminates them.
 func (s *Scheduler) hasMemory(q *queue) bool {
-	return q.usedBytes < shareRatio*(s.config.MemoryBytes-s.usedBytes)
+	if q.usedBytes < shareRatio*(s.config.MemoryBytes-s.usedBytes) {
+		return true
+	}
+	return s.largeTaskCount > 0 && q.runningCount-q.largeTaskCount < minSmallTaskCount && s.config.HasFreeMemory != nil && s.config.HasFreeMemory()
 }
 
 // setCharge changes the memory of a task that has started. It requires s.mu.
@@ -26,10 +34,19 @@ func (s *Scheduler) setCharge(t *Task, byteCount int64) {
 	if t.queue == &s.continuing {
 		return // new transactions could not wait for these without waiting for their clients
 	}
-	change := byteCount - t.chargedBytes
+	q, change := t.queue, byteCount-t.chargedBytes
+	if wasLarge, isLarge := t.chargedBytes > taskBytes, byteCount > taskBytes; isLarge && !wasLarge {
+		q.largeTaskCount++
+		s.largeTaskCount++
+	} else if wasLarge && !isLarge {
+		q.largeTaskCount--
+		s.largeTaskCount--
+	}
+	// What one queue holds beyond the largest share is not taken from the others.
+	maxShareBytes := s.config.MemoryBytes*shareRatio/(shareRatio+1) + taskBytes
+	s.usedBytes += min(q.usedBytes+change, maxShareBytes) - min(q.usedBytes, maxShareBytes)
+	q.usedBytes += change
 	t.chargedBytes = byteCount
-	t.queue.usedBytes += change
-	s.usedBytes += change
 	if change < 0 {
 		s.unblockQueues(min(s.blocked.Len(), maxUnblockCount))
 	}

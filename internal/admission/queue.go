@@ -33,6 +33,8 @@ type queue struct {
 	startCount   int
 	probeCount   int
 	isPaused     bool
+	// largeTaskCount is the part of runningCount whose charge ChargeBytes has raised.
+	largeTaskCount int
 	// preemptedCount counts the preempted tasks that have run for less than backlogTaskTime.
 	preemptedCount int
 	backlogSince   time.Duration

@@ -23,6 +23,8 @@ type Config struct {
 	Cores float64
 	// MemoryBytes bounds the tasks in progress, and LockWaiterBytes those that wait for a lock.
 	MemoryBytes, LockWaiterBytes int64
+	// HasFreeMemory, if set, reports whether the live heap of the process is far below its limit.
+	HasFreeMemory func() bool
 	// ReportOverload is called while a queue delay exceeds TargetDelay. It must not block.
 	ReportOverload func()
 	// WaitForIdle returns when a processor has nothing else to run, or after about 10 ms. The default is runtime.Gosched.
@@ -53,6 +55,7 @@ type Scheduler struct {
 
 	queuedCount     int
 	usedBytes       int64
+	largeTaskCount  int
 	lockWaiterCount int64
 	// nodeScopeStartCount is the part of startCount to which credits of NodeKey apply.
 	startCount, nodeScopeStartCount int
@@ -173,9 +176,9 @@ func (t *Task) Finish(isCompleted bool) {
 	if t.isLockWaiter {
 		s.lockWaiterCount--
 	}
+	q.runningCount--
 	s.setCharge(t, 0)
 	t.queue, t.isLockWaiter = nil, false
-	q.runningCount--
 	s.deleteIfUnused(q)
 	s.wakeSpare()
 }

@@ -151,6 +151,31 @@ func TestLargeValuesLimitTheStartsOfTheirRange(t *testing.T) {
 	})
 }
 
+func TestLateChargesDoNotStopOtherTasks(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		hasFreeMemory := false
+		s.config.HasFreeMemory = func() bool { return hasFreeMemory }
+		stallReaders := func(key Key) {
+			s.submit(key, 16)
+			started := s.start(16)
+			require.Len(t, started, 16)
+			for _, task := range started {
+				ChargeBytes(task, 3<<20)
+			}
+		}
+		stallReaders(1)
+		stallReaders(2)
+		s.submit(1, 2*minSmallTaskCount)
+		assert.Empty(t, s.startAll())
+		hasFreeMemory = true
+		time.Sleep(2 * sweepInterval)
+		started := s.start(100)
+		require.Len(t, started, minSmallTaskCount)
+		started[0].Finish(true)
+		assert.Len(t, s.startAll(), 1)
+	})
+}
+
 func TestCongestionThrottlesItsCause(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		getRequired := func(key Key) Scope {

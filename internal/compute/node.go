@@ -28,6 +28,7 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/rpc"
 	"spate/internal/sql"
+	"spate/internal/sql/types"
 	"spate/internal/txn"
 )
 
@@ -142,6 +143,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	log.CheckHistory = n.checkStoredHistory
 	scheduler := admission.NewScheduler(admission.Config{
 		Cores: config.Cores, MemoryBytes: config.MemoryBytes / requestDivisor, LockWaiterBytes: config.MemoryBytes / lockWaiterDivisor,
+		HasFreeMemory:  types.HasFreeMemory,
 		ReportOverload: n.ReportOverload, WaitForIdle: config.WaitForIdle, SimulateWork: config.SimulateWork,
 	})
 	context.AfterFunc(n.ctx, scheduler.Close)
