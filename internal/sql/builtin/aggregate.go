@@ -56,6 +56,12 @@ type Combiner interface {
 	AddPartial(session Session, partial types.Value, count int64) error
 }
 
+// Retainer is an Aggregator whose state has no fixed size.
+type Retainer interface {
+	// GetSize estimates the bytes of the state.
+	GetSize() int
+}
+
 type counter int64
 
 func (c *counter) AddPartial(_ Session, _ value, count int64) error {
@@ -89,12 +95,14 @@ func (f *fold) AddPartial(session Session, input value, count int64) (err error)
 		input = f.convert(input)
 	}
 	if f.count += count; f.count == count {
-		f.state = input
+		f.state = input.Clone()
 		return nil
 	}
 	f.state, err = f.combine(session, f.state, input)
 	return err
 }
+
+func (f *fold) GetSize() int { return f.state.GetSize() }
 
 func (f *fold) GetResult() (value, error) {
 	if f.finish == nil || f.count == 0 {
@@ -137,7 +145,7 @@ func newExtremum(preferred Ordering) binder {
 			if kept.Accepts(types.Compare(best, input)) {
 				return best, nil
 			}
-			return input, nil
+			return input.Clone(), nil
 		})
 	}
 }
@@ -159,6 +167,8 @@ func (c *concatenation) Add(_ Session, arguments []value) error {
 	return types.CheckValueSize(int64(len(c.text)))
 }
 
+func (c *concatenation) GetSize() int { return len(c.text) }
+
 func (c *concatenation) GetResult() (value, error) {
 	if !c.hasInput {
 		return null, nil
@@ -179,12 +189,15 @@ func newCollector(build Nary) func() Aggregator {
 }
 
 func (c *collector) Add(session Session, arguments []value) error {
-	c.session, c.values = session, append(c.values, arguments...)
+	c.session = session
 	for _, argument := range arguments {
+		c.values = append(c.values, argument.Clone())
 		c.size += int64(argument.GetSize())
 	}
 	return types.CheckValueSize(c.size)
 }
+
+func (c *collector) GetSize() int { return int(c.size) }
 
 func (c *collector) GetResult() (value, error) {
 	if c.values == nil {

@@ -114,6 +114,11 @@ func concatenateArrays(_ Session, left, right value) (value, error) {
 	if err := types.CheckArrayLength(int64(len(left.Elements()) + len(right.Elements()))); err != nil {
 		return null, err
 	}
+	if len(left.Elements()) < len(right.Elements()) { // The shorter operand is what a loop adds to the longer one.
+		left = left.Clone()
+	} else {
+		right = right.Clone()
+	}
 	return replaceOuterSlices(template, slices.Concat(left.Elements(), right.Elements())), nil
 }
 
@@ -125,29 +130,33 @@ func extendArray(array value, elements []value) (value, error) {
 }
 
 func appendElement(_ Session, array, element value) (value, error) {
-	return extendArray(array, slices.Concat(array.Elements(), []value{element}))
+	return extendArray(array, slices.Concat(array.Elements(), []value{element.Clone()}))
 }
 
 func prependElement(_ Session, element, array value) (value, error) {
-	return extendArray(array, slices.Concat([]value{element}, array.Elements()))
+	return extendArray(array, slices.Concat([]value{element.Clone()}, array.Elements()))
 }
 
 // newMembershipTest returns a function that reports whether array has an element. NULL is never one.
-func newMembershipTest(array value) func(value) bool {
-	sorted := slices.SortedFunc(slices.Values(array.Elements()), types.Compare)
+func newMembershipTest(steps *stepCounter, array value) func(value) bool {
+	sorted := slices.SortedFunc(slices.Values(array.Elements()), steps.compareValues)
 	return func(element value) bool {
-		_, found := slices.BinarySearchFunc(sorted, element, types.Compare)
+		_, found := slices.BinarySearchFunc(sorted, element, steps.compareValues)
 		return found && !element.IsNull()
 	}
 }
 
-func containsElements(_ Session, container, contained value) (value, error) {
-	isMember := newMembershipTest(container)
-	return types.NewBool(!slices.ContainsFunc(contained.Elements(), func(element value) bool { return !isMember(element) })), nil
+func containsElements(session Session, container, contained value) (value, error) {
+	steps := stepCounter{session: session}
+	isMember := newMembershipTest(&steps, container)
+	isContained := !slices.ContainsFunc(contained.Elements(), func(element value) bool { return !isMember(element) })
+	return types.NewBool(isContained), steps.err
 }
 
-func overlapsElements(_ Session, left, right value) (value, error) {
-	return types.NewBool(slices.ContainsFunc(right.Elements(), newMembershipTest(left))), nil
+func overlapsElements(session Session, left, right value) (value, error) {
+	steps := stepCounter{session: session}
+	overlaps := slices.ContainsFunc(right.Elements(), newMembershipTest(&steps, left))
+	return types.NewBool(overlaps), steps.err
 }
 
 func checkOneDimension(array value, operation string) error {
@@ -157,22 +166,26 @@ func checkOneDimension(array value, operation string) error {
 	return nil
 }
 
-func findPositions(_ Session, array, target value) (value, error) {
+func findPositions(session Session, array, target value) (value, error) {
 	if err := checkOneDimension(array, "searching for elements in"); err != nil || array.IsNull() {
 		return null, err
 	}
 	var positions []value
+	steps := stepCounter{session: session}
 	for index, element := range array.Elements() {
-		if types.Compare(element, target) == 0 {
+		if steps.compareValues(element, target) == 0 {
 			positions = append(positions, newInt(getDimensions(array)[0].LowerBound+index))
 		}
 	}
-	return types.NewArray(positions), nil
+	return types.NewArray(positions), steps.err
 }
 
-func findFirstPosition(_ Session, arguments []value) (value, error) {
-	positions, err := findPositions(nil, arguments[0], arguments[1])
-	if len(arguments) > 2 && arguments[2].IsNull() && err == nil && len(arguments[0].Elements()) > 0 &&
+func findFirstPosition(session Session, arguments []value) (value, error) {
+	positions, err := findPositions(session, arguments[0], arguments[1])
+	if err != nil {
+		return null, err
+	}
+	if len(arguments) > 2 && arguments[2].IsNull() && len(arguments[0].Elements()) > 0 &&
 		(!arguments[1].IsNull() || len(positions.Elements()) > 0) {
 		return null, sqlerr.New(sqlerr.NullValueNotAllowed, "initial position must not be null")
 	}
@@ -181,28 +194,29 @@ func findFirstPosition(_ Session, arguments []value) (value, error) {
 			return position, nil
 		}
 	}
-	return null, err
+	return null, nil
 }
 
-func removeElements(_ Session, array, target value) (value, error) {
+func removeElements(session Session, array, target value) (value, error) {
 	if err := checkOneDimension(array, "removing elements from"); err != nil || array.IsNull() {
 		return null, err
 	}
-	kept := slices.DeleteFunc(slices.Clone(array.Elements()), func(element value) bool { return types.Compare(element, target) == 0 })
-	return replaceOuterSlices(array, kept), nil
+	steps := stepCounter{session: session}
+	kept := slices.DeleteFunc(slices.Clone(array.Elements()), func(element value) bool { return steps.compareValues(element, target) == 0 })
+	return replaceOuterSlices(array, kept), steps.err
 }
 
-func replaceElements(_ Session, arguments []value) (value, error) {
+func replaceElements(session Session, arguments []value) (value, error) {
 	if arguments[0].IsNull() {
 		return null, nil
 	}
-	elements := slices.Clone(arguments[0].Elements())
+	elements, steps := slices.Clone(arguments[0].Elements()), stepCounter{session: session}
 	for index, element := range elements {
-		if types.Compare(element, arguments[1]) == 0 {
+		if steps.compareValues(element, arguments[1]) == 0 {
 			elements[index] = arguments[2]
 		}
 	}
-	return replaceOuterSlices(arguments[0], elements), nil
+	return replaceOuterSlices(arguments[0], elements), steps.err
 }
 
 // rearrangeArray applies rearrange to the slices of array along its first dimension.
@@ -215,11 +229,12 @@ func rearrangeArray(array value, rearrange func(outerSlices [][]value)) value {
 	return replaceOuterSlices(array, slices.Concat(outerSlices...))
 }
 
-func sortArray(_ Session, arguments []value) (value, error) {
+func sortArray(session Session, arguments []value) (value, error) {
 	isDescending := getOptional(arguments, 1, null).Bool()
 	areNullsFirst := getOptional(arguments, 2, types.NewBool(isDescending)).Bool()
 	isFlat := len(getDimensions(arguments[0])) == 1
-	return rearrangeArray(arguments[0], func(outerSlices [][]value) {
+	steps := stepCounter{session: session}
+	sorted := rearrangeArray(arguments[0], func(outerSlices [][]value) {
 		slices.SortStableFunc(outerSlices, func(a, b []value) int {
 			isReversed := isDescending
 			if isFlat && (a[0].IsNull() || b[0].IsNull()) {
@@ -228,9 +243,10 @@ func sortArray(_ Session, arguments []value) (value, error) {
 			if isReversed {
 				a, b = b, a
 			}
-			return slices.CompareFunc(a, b, types.Compare)
+			return slices.CompareFunc(a, b, steps.compareValues)
 		})
-	}), nil
+	})
+	return sorted, steps.err
 }
 
 func trimArray(_ Session, array, count value) (value, error) {

@@ -1,6 +1,9 @@
 package builtin
 
-import "spate/internal/admission"
+import (
+	"spate/internal/admission"
+	"spate/internal/sql/types"
+)
 
 // cancellationInterval is the number of steps between two checks of the statement's context.
 const cancellationInterval = 1 << 16
@@ -19,4 +22,12 @@ func (c *stepCounter) addSteps(count int) bool {
 		c.stepCount, c.err = 0, admission.Yield(c.session.GetContext())
 	}
 	return c.err == nil
+}
+
+// compareValues is types.Compare that counts its steps. After an error all values are equal, which ends a sort quickly.
+func (c *stepCounter) compareValues(left, right value) int {
+	if !c.addSteps(left.GetSize() + right.GetSize()) {
+		return 0
+	}
+	return types.Compare(left, right)
 }

@@ -54,7 +54,11 @@ func (s *templateScanner) skipSpaces() {
 }
 
 func scanTemplate(text, template string) (days, clock int64, err error) {
-	s, items := templateScanner{rest: text, fields: map[string]int{}}, parseTemplate(template)
+	items, err := parseTemplate(template)
+	if err != nil {
+		return 0, 0, err
+	}
+	s := templateScanner{rest: text, fields: map[string]int{}}
 	for _, item := range items {
 		if item.ordinalSuffix != "" || item.keyword != "" && scanWidths[item.keyword] == 0 && !slices.Contains(scannedNames, item.keyword) {
 			return 0, 0, sqlerr.NewUnsupported(`pattern "%s%s" of to_date and to_timestamp`, item.spelling, item.ordinalSuffix)

@@ -45,7 +45,13 @@ func matchKeyword(template string) (keyword, spelling string) {
 	return "", ""
 }
 
-func parseTemplate(template string) (items []templateItem) {
+// maxTemplateBytes bounds a date template, whose parsed form is 56 times as large.
+const maxTemplateBytes = 64 << 10
+
+func parseTemplate(template string) (items []templateItem, _ error) {
+	if len(template) > maxTemplateBytes {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "date template exceeds the limit of %d bytes", maxTemplateBytes)
+	}
 	acceptModifier := func(modifier string) (spelling string) {
 		if strings.HasPrefix(template, modifier) || strings.HasPrefix(template, types.FoldCase(modifier)) {
 			spelling, template = template[:len(modifier)], template[len(modifier):]
@@ -63,7 +69,7 @@ func parseTemplate(template string) (items []templateItem) {
 			template = template[len(item.keyword):]
 			item.ordinalSuffix = acceptModifier("TH")
 		case template == "":
-			return items
+			return items, nil
 		case template[0] == '"':
 			template, isQuoted = template[1:], !isQuoted
 			continue
@@ -76,7 +82,7 @@ func parseTemplate(template string) (items []templateItem) {
 		}
 		items = append(items, item)
 	}
-	return items
+	return items, nil
 }
 
 // templateFields holds the parts of a timestamp or an interval that both can format.
@@ -107,8 +113,12 @@ func (f templateFields) format(template value) (value, error) {
 	if template.Text() == "" {
 		return null, nil
 	}
+	items, err := parseTemplate(template.Text())
+	if err != nil {
+		return null, err
+	}
 	var output strings.Builder
-	for _, item := range parseTemplate(template.Text()) {
+	for _, item := range items {
 		if item.keyword == "" {
 			output.WriteRune(item.literal)
 		} else if number, width := f.getNumber(item.keyword); width > 0 {

@@ -13,13 +13,15 @@ func init() {
 	defineEach("<@ jsonb_contained", "T(jsonb, jsonb) bool", swapOperands(withDocuments(containsDocument)))
 	defineEach("|| jsonb_concat", "T(jsonb, jsonb) jsonb", withDocuments(concatenateDocuments))
 	defineEach("? jsonb_exists", "T(jsonb, text) bool", withDocument(func(root *jsonNode, key []value) (value, error) {
-		return types.NewBool(hasKey(root, key[0])), nil
+		return types.NewBool(collectNames(root)[key[0].Text()]), nil
 	}))
 	defineEach("?| jsonb_exists_any", "T(jsonb, _text) bool", withDocument(func(root *jsonNode, keys []value) (value, error) {
-		return types.NewBool(slices.ContainsFunc(keys[0].Elements(), func(key value) bool { return !key.IsNull() && hasKey(root, key) })), nil
+		names := collectNames(root)
+		return types.NewBool(slices.ContainsFunc(keys[0].Elements(), func(key value) bool { return !key.IsNull() && names[key.Text()] })), nil
 	}))
 	defineEach("?& jsonb_exists_all", "T(jsonb, _text) bool", withDocument(func(root *jsonNode, keys []value) (value, error) {
-		return types.NewBool(!slices.ContainsFunc(keys[0].Elements(), func(key value) bool { return !key.IsNull() && !hasKey(root, key) })), nil
+		names := collectNames(root)
+		return types.NewBool(!slices.ContainsFunc(keys[0].Elements(), func(key value) bool { return !key.IsNull() && !names[key.Text()] })), nil
 	}))
 	define("-(jsonb, text) jsonb", newEdit(deleteKeys))
 	define("-(jsonb, _text) jsonb", newEdit(func(root *jsonNode, keys []value) error { return deleteKeys(root, keys[0].Elements()) }))
@@ -118,25 +120,37 @@ func concatenateDocuments(_ Session, left, right *jsonNode) (value, error) {
 	return types.NewJSONB(jsonNode{Kind: types.JSONArray, Children: slices.Concat(wrapInArray(left), wrapInArray(right))})
 }
 
-// isNamedBy reports whether child is the member key of an object, or the string key in anything else.
-func isNamedBy(parent *jsonNode, child jsonNode, key value) bool {
+// getName returns the key of a member of an object, or the content of a string in anything else.
+func getName(parent *jsonNode, child jsonNode) (name string, hasName bool) {
 	if parent.Kind == types.JSONObject {
-		return child.Key == key.Text()
+		return child.Key, true
 	}
-	return child.Kind == types.JSONString && child.Text == key.Text()
+	return child.Text, child.Kind == types.JSONString
 }
 
-func hasKey(root *jsonNode, key value) bool {
-	children := root.Children
+func collectNames(root *jsonNode) map[string]bool {
+	children, names := root.Children, map[string]bool{}
 	if root.Kind < types.JSONArray {
 		children = wrapInArray(root)
 	}
-	return slices.ContainsFunc(children, func(child jsonNode) bool { return isNamedBy(root, child, key) })
+	for _, child := range children {
+		if name, hasName := getName(root, child); hasName {
+			names[name] = true
+		}
+	}
+	return names
 }
 
 func deleteKeys(root *jsonNode, keys []value) error {
+	isDeleted := map[string]bool{}
+	for _, key := range keys {
+		if !key.IsNull() {
+			isDeleted[key.Text()] = true
+		}
+	}
 	root.Children = slices.DeleteFunc(root.Children, func(child jsonNode) bool {
-		return slices.ContainsFunc(keys, func(key value) bool { return !key.IsNull() && isNamedBy(root, child, key) })
+		name, hasName := getName(root, child)
+		return hasName && isDeleted[name]
 	})
 	return nil
 }

@@ -96,9 +96,10 @@ func hashPassword(session Session, password, setting value) (value, error) {
 	if err != nil {
 		return null, err
 	}
+	steps := stepCounter{session: session}
 	for range int64(1) << cost {
-		if session != nil && session.GetContext().Err() != nil {
-			return null, session.GetContext().Err()
+		if !steps.addSteps(cancellationInterval) {
+			return null, steps.err
 		}
 		blowfish.ExpandKey(key, cipher)
 		blowfish.ExpandKey(salt, cipher)

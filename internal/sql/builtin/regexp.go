@@ -43,7 +43,7 @@ func matchPattern(session Session, text, source value, flags string) (value, err
 	if err != nil {
 		return null, err
 	}
-	if reader := compiled.newReader(session, compiled.Regexp, text.Text()); reader != nil {
+	if reader := compiled.newReader(session, text.Text()); reader != nil {
 		isMatch := compiled.MatchReader(reader)
 		return types.NewBool(isMatch), reader.steps.err
 	}
@@ -98,18 +98,26 @@ func (s search) findMatches() ([][]int, error) {
 	if s.start.Int()-1 > int64(utf8.RuneCountInString(skipped)) {
 		return nil, nil
 	}
-	for offset := len(skipped); len(matches) < min(s.limit, types.GetMaxArrayLength()+1) && offset <= len(s.text); {
+	// Each match holds the offsets of all groups.
+	groupCount, steps := max(1, compiled.NumSubexp()), stepCounter{session: s.session}
+	for offset := len(skipped); len(matches) < min(s.limit, types.GetMaxArrayLength()/groupCount+1) && offset <= len(s.text); {
 		match, err := compiled.findMatch(s.session, s.text, offset)
 		if err != nil {
 			return nil, err
 		} else if match == nil {
 			break
 		}
+		if !steps.addSteps((len(s.text) - offset) * compiled.runeCost) {
+			return nil, steps.err
+		}
 		if matches, offset = append(matches, match), match[1]; match[0] == match[1] {
 			offset += max(1, getCharacterLength(s.text[offset:]))
 		}
 	}
-	return matches, types.CheckArrayLength(int64(len(matches)))
+	if err := types.CheckArrayLength(int64(len(matches) * groupCount)); err != nil {
+		return nil, err
+	}
+	return matches, nil
 }
 
 // getGroup returns the text of a group, where 0 is the whole match, or NULL if it took no part.

@@ -14,6 +14,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
 // pattern is a PostgreSQL regular expression, translated for Go's engine, which runs in linear time.
@@ -27,6 +28,8 @@ type pattern struct {
 	// hasDefinedExtent is false if the engines agree on whether there is a match, but not on where it ends.
 	// hasDefinedGroups is false if they may disagree on the captured groups.
 	hasDefinedExtent, hasDefinedGroups bool
+	// size estimates the bytes of both programs, and runeCost the steps that one character of the text takes.
+	size, runeCost int
 }
 
 type patternKey struct {
@@ -38,8 +41,8 @@ type patternKey struct {
 
 var getPatternCache = sync.OnceValue(func() *otter.Cache[patternKey, *pattern] {
 	return otter.Must(&otter.Options[patternKey, *pattern]{
-		MaximumWeight: 256 * patternWeight,
-		Weigher:       func(_ patternKey, p *pattern) uint32 { return uint32(patternWeight + len(p.String())) },
+		MaximumWeight: uint64(getMaxPatternSize()),
+		Weigher:       func(_ patternKey, p *pattern) uint32 { return uint32(p.size) },
 	})
 })
 
@@ -47,9 +50,50 @@ const (
 	maxPatternBytes = 64 << 10
 	// maxTranslatedBytes bounds a pattern with its character classes expanded.
 	maxTranslatedBytes = 4 << 20
-	// patternWeight is the fixed cost of a cached pattern, in bytes of translated text.
-	patternWeight = 16 << 10
+	// patternOverheadBytes is the fixed size of a pattern, and instructionBytes that of one instruction in both of its programs.
+	patternOverheadBytes = 16 << 10
+	instructionBytes     = 128
+	// maxOnePassInstructions is the length up to which Go may give each instruction a copy of its character class.
+	maxOnePassInstructions = 1000
+	// classBoundBytes is the size of one bound of a range of characters in both programs.
+	classBoundBytes = 16
 )
+
+// getMaxPatternSize bounds the memory of one pattern with a search, and that of the cache.
+func getMaxPatternSize() int { return types.GetMaxValueSize() }
+
+// measureProgram estimates the instructions of node, and the bounds in their character classes, with counted repetitions expanded.
+func measureProgram(node *syntax.Regexp) (instructionCount, boundCount int) {
+	switch node.Op {
+	case syntax.OpLiteral:
+		return len(node.Rune), 0
+	case syntax.OpCharClass:
+		return 1, len(node.Rune)
+	}
+	for _, child := range node.Sub {
+		childInstructionCount, childBoundCount := measureProgram(child)
+		instructionCount, boundCount = instructionCount+childInstructionCount+1, boundCount+childBoundCount
+	}
+	copyCount := 1
+	if node.Op == syntax.OpRepeat {
+		copyCount = max(1, node.Min, node.Max)
+	}
+	return copyCount*instructionCount + 1, copyCount * boundCount
+}
+
+// newPattern returns a pattern that has only its estimates. Compiling tree takes as much memory as they say.
+func newPattern(tree *syntax.Regexp, translated string) (*pattern, error) {
+	instructionCount, boundCount := measureProgram(tree)
+	size := patternOverheadBytes + classBoundBytes*len(translated)/4 + instructionBytes*instructionCount
+	if instructionCount < 2*maxOnePassInstructions {
+		size += classBoundBytes * boundCount
+	}
+	// Each thread of a search, of which an instruction can have one, holds the offsets of all groups.
+	if searchSize := 8 * instructionCount * tree.MaxCap(); size+searchSize > getMaxPatternSize() {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "compiled regular expression exceeds the limit of %d bytes", getMaxPatternSize())
+	}
+	return &pattern{size: size, runeCost: 1 + instructionCount}, types.CheckHeap(int64(size))
+}
 
 // compilePattern accepts the flags of PostgreSQL's functions, except g.
 func compilePattern(key patternKey) (*pattern, error) {
@@ -71,7 +115,10 @@ func compilePattern(key patternKey) (*pattern, error) {
 	// lazy quantifiers gives the shortest only if every choice in the pattern is lazy.
 	choices := listChoices(tree, translated)
 	hasLazy, hasGreedy := slices.ContainsFunc(choices, isLazy), slices.ContainsFunc(choices, func(node *syntax.Regexp) bool { return !isLazy(node) })
-	compiled := new(pattern)
+	compiled, err := newPattern(tree, translated)
+	if err != nil {
+		return nil, err
+	}
 	compiled.hasDefinedExtent = !hasLazy || !hasGreedy
 	compiled.hasDefinedGroups = tree.MaxCap() == 0 || !containsNode(tree, isAmbiguousGroup) && !containsNode(tree, isAmbiguousChoice)
 	if hasGreedy && isLazy(choices[0]) && !slices.ContainsFunc(choices, func(node *syntax.Regexp) bool { return !repeatsOneCharacter(node) }) {
@@ -124,7 +171,7 @@ func (p *pattern) findMatch(session Session, text string, offset int) ([]int, er
 }
 
 func (p *pattern) findSubmatches(session Session, expression *regexp.Regexp, text string) ([]int, error) {
-	if reader := p.newReader(session, expression, text); reader != nil {
+	if reader := p.newReader(session, text); reader != nil {
 		match := expression.FindReaderSubmatchIndex(reader)
 		return match, reader.steps.err
 	}
@@ -141,12 +188,11 @@ type cancellableReader struct {
 }
 
 // newReader returns nil if the search is short and needs no alphabet, because a search in a string is faster.
-func (p *pattern) newReader(session Session, expression *regexp.Regexp, text string) *cancellableReader {
-	runeCost := 1 + len(expression.String())
-	if len(text)*runeCost < 16*cancellationInterval && p.alphabet == nil {
+func (p *pattern) newReader(session Session, text string) *cancellableReader {
+	if len(text)*p.runeCost < 16*cancellationInterval && p.alphabet == nil {
 		return nil
 	}
-	return &cancellableReader{*strings.NewReader(text), stepCounter{session: session}, runeCost, p.alphabet}
+	return &cancellableReader{*strings.NewReader(text), stepCounter{session: session}, p.runeCost, p.alphabet}
 }
 
 func (r *cancellableReader) ReadRune() (character rune, size int, err error) {

@@ -61,6 +61,8 @@ func (d *exactDispersion) Add(_ Session, arguments []value) error {
 	return nil
 }
 
+func (d *exactDispersion) GetSize() int { return (d.sum.BitLen() + d.squareSum.BitLen()) / 8 }
+
 func (d *exactDispersion) GetResult() (value, error) {
 	freedom := d.getDegreesOfFreedom(d.count)
 	if freedom <= 0 {

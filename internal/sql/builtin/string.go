@@ -199,16 +199,27 @@ func (u stringUnit) findSubstring(_ Session, text, target value) (value, error) 
 }
 
 func defineTrimFunctions() {
-	for name, trim := range map[string]func(text, characters string) string{"btrim": strings.Trim, "ltrim": strings.TrimLeft, "rtrim": strings.TrimRight} {
+	for name, trim := range map[string]func(text string, isTrimmed func(rune) bool) string{
+		"btrim": strings.TrimFunc, "ltrim": strings.TrimLeftFunc, "rtrim": strings.TrimRightFunc,
+	} {
 		defineOptional(name+"(text [text]) text", func(_ Session, arguments []value) (value, error) {
-			return types.NewText(trim(arguments[0].Text(), getOptional(arguments, 1, types.NewText(" ")).Text())), nil
+			characters := []rune(getOptional(arguments, 1, types.NewText(" ")).Text())
+			slices.Sort(characters)
+			return types.NewText(trim(arguments[0].Text(), func(character rune) bool {
+				_, found := slices.BinarySearch(characters, character)
+				return found
+			})), nil
 		})
 		define(name+"(bytea, bytea) bytea", func(_ Session, text, set value) (value, error) {
+			var isTrimmed [256]bool
+			for _, character := range set.Bytes() {
+				isTrimmed[character] = true
+			}
 			data := text.Bytes()
-			for name != "rtrim" && len(data) > 0 && slices.Contains(set.Bytes(), data[0]) {
+			for name != "rtrim" && len(data) > 0 && isTrimmed[data[0]] {
 				data = data[1:]
 			}
-			for name != "ltrim" && len(data) > 0 && slices.Contains(set.Bytes(), data[len(data)-1]) {
+			for name != "ltrim" && len(data) > 0 && isTrimmed[data[len(data)-1]] {
 				data = data[:len(data)-1]
 			}
 			return types.NewBytes(data), nil

@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -19,12 +20,15 @@ func (d Dimension) GetUpperBound() int { return d.LowerBound + d.Length - 1 }
 
 // MapElements returns an array of the same shape whose elements other than NULL are converted.
 func (a *Array) MapElements(convert func(Value) (Value, error)) (Value, error) {
-	elements := make([]Value, len(a.Elements))
+	elements, byteCount := make([]Value, len(a.Elements)), 0
 	for index, element := range a.Elements {
 		if !element.IsNull() {
 			var err error
 			if elements[index], err = convert(element); err != nil {
 				return Null, err
+			}
+			if byteCount += elements[index].getExtent().byteCount; byteCount > maxValueSize {
+				return Null, CheckValueSize(int64(byteCount))
 			}
 		}
 	}
@@ -87,6 +91,11 @@ func (a *Array) GetSlice(lower, upper []int64) Value {
 
 // SetElement returns a copy of array (which may be NULL) after array[subscripts...] := element.
 func SetElement(array, element Value, subscripts ...int64) (Value, error) {
+	result, err := setElement(array, element.Clone(), subscripts)
+	return result, cmp.Or(err, CheckValue(result))
+}
+
+func setElement(array, element Value, subscripts []int64) (Value, error) {
 	if len(subscripts) > MaxArrayDimensions {
 		return Null, newDimensionCountError()
 	}

@@ -3,7 +3,6 @@ package types
 import (
 	"runtime"
 	"runtime/metrics"
-	"unsafe"
 
 	"spate/internal/sql/sqlerr"
 )
@@ -13,8 +12,12 @@ const (
 	valueDivisor = 16
 	// heapPercent of the process's memory is the live heap beyond which no large value is built.
 	heapPercent = 75
-	// largeValueSize is the size from which a value is checked against the live heap.
-	largeValueSize = 4 << 20
+	// LargeValueSize is the size from which a value is checked against the live heap.
+	LargeValueSize = 4 << 20
+	// maxValueDepth bounds the recursion of every function that visits the fields of a record.
+	maxValueDepth = 4096
+	// MaxRowSize bounds the encoded form of a row or a key. It keeps a reply below the limit of package rpc.
+	MaxRowSize = 256 << 20
 )
 
 // maxValueSize bounds the bytes of a value that a function or operator builds. maxHeapSize is 0 if the
@@ -41,7 +44,7 @@ func CheckValueSize(size int64) error {
 	if size > int64(maxValueSize) {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "value size exceeds the limit of %d bytes", maxValueSize)
 	}
-	return checkHeap(size)
+	return CheckHeap(size)
 }
 
 // CheckArrayLength returns an error if an array may not have elementCount elements.
@@ -49,12 +52,34 @@ func CheckArrayLength(elementCount int64) error {
 	if elementCount > int64(GetMaxArrayLength()) {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "array size exceeds the maximum allowed (%d)", GetMaxArrayLength())
 	}
-	return checkHeap(elementCount * int64(unsafe.Sizeof(Value{})))
+	return CheckHeap(elementCount * int64(valueBytes))
 }
 
-// checkHeap bounds the sum of the large values of all statements, which no statement counts.
-func checkHeap(size int64) error {
-	if size < largeValueSize || maxHeapSize == 0 || getLiveHeapSize()+size <= maxHeapSize {
+// CheckValue returns an error if value, which has just been built, exceeds a limit.
+func CheckValue(value Value) error {
+	switch measured := value.getExtent(); {
+	case measured.depth > maxValueDepth:
+		return sqlerr.New(sqlerr.StatementTooComplex, "record nesting exceeds the limit of %d levels", maxValueDepth)
+	case int(measured.elementCount) > GetMaxArrayLength():
+		return CheckArrayLength(int64(measured.elementCount))
+	case measured.byteCount > maxValueSize:
+		return CheckValueSize(int64(measured.byteCount))
+	}
+	return nil
+}
+
+// CheckRowSize returns an error if the encoded form of a row or a key may not grow beyond size bytes. Call it after each value.
+func CheckRowSize(size int) error {
+	if size > MaxRowSize {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "row exceeds the limit of %d bytes", MaxRowSize)
+	}
+	return CheckHeap(int64(size))
+}
+
+// CheckHeap returns an error if the process has no memory for size further bytes. It bounds the sum of the values that no
+// statement counts, such as variables and the operands of expressions.
+func CheckHeap(size int64) error {
+	if size < LargeValueSize || maxHeapSize == 0 || getLiveHeapSize()+size <= maxHeapSize {
 		return nil
 	}
 	runtime.GC() // The last collection may have counted the values of a statement that has since ended.

@@ -83,6 +83,9 @@ func NewText(value string) Value { return newString(KindText, value) }
 func NewBytes(value []byte) Value { return NewText(aliasString(value)) }
 
 func newString(kind Kind, value string) Value {
+	if value == "" {
+		return Value{kind: kind} // The pointer of an empty string would keep its source in memory.
+	}
 	return Value{kind: kind, pointer: unsafe.Pointer(unsafe.StringData(value)), number: int64(len(value))}
 }
 
@@ -129,6 +132,7 @@ type Array struct {
 	Elements []Value
 	// dimensions is nil for an empty array, and for one dimension with lower bound 1.
 	dimensions []Dimension
+	extent     extent
 }
 
 // NewArray returns a one-dimensional array. It retains elements.
@@ -139,7 +143,7 @@ func NewShapedArray(elements []Value, dimensions []Dimension) Value {
 	if len(elements) == 0 || len(dimensions) == 1 && dimensions[0].LowerBound == 1 {
 		dimensions = nil
 	}
-	return Value{kind: KindArray, pointer: unsafe.Pointer(&Array{Elements: elements, dimensions: dimensions})}
+	return Value{kind: KindArray, pointer: unsafe.Pointer(&Array{Elements: elements, dimensions: dimensions, extent: measureElements(elements)})}
 }
 
 // Array returns an array, or nil for any other kind.
@@ -163,11 +167,12 @@ type Record struct {
 	// Type names and types the fields, also where the static type is the pseudo-type AnyRecord.
 	Type   *Type
 	Fields []Value
+	extent extent
 }
 
 // NewRecord returns a composite value. It retains fields.
 func NewRecord(recordType *Type, fields []Value) Value {
-	return Value{kind: KindRecord, pointer: unsafe.Pointer(&Record{Type: recordType, Fields: fields})}
+	return Value{kind: KindRecord, pointer: unsafe.Pointer(&Record{Type: recordType, Fields: fields, extent: measureElements(fields)})}
 }
 
 // Record returns a composite value, or nil for any other kind.
@@ -187,15 +192,4 @@ func (v Value) Elements() []Value {
 		return v.Record().Fields
 	}
 	return nil
-}
-
-// GetSize estimates the bytes of memory that v occupies, for enforcing memory limits.
-func (v Value) GetSize() int {
-	size := int(unsafe.Sizeof(v)) + len(v.Bytes())
-	for _, element := range v.Elements() {
-		if size += element.GetSize(); size > 4*maxValueSize { // Shared parts can make the sum exponential.
-			break
-		}
-	}
-	return size
 }
