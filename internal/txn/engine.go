@@ -88,6 +88,8 @@ type Engine struct {
 	catalogUnchangedSince atomic.Uint64
 	sampler               transactionSampler
 	_                     cpu.CacheLinePad
+	// openBytes is the sum of participant.countedBytes.
+	openBytes atomic.Int64
 
 	shards         [locktable.ShardCount]shard
 	unflushedBytes atomic.Int64

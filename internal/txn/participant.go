@@ -82,6 +82,9 @@ type participant struct {
 	catalogChanges []*CatalogChange
 	arena          []byte
 	memoryBytes    int64
+	// countedBytes is the part of memoryBytes that Engine.openBytes includes.
+	countedBytes int64
+	exceedsShare bool
 
 	// proposal is nonzero once the participant is prepared.
 	proposal    hlc.Timestamp
@@ -192,6 +195,7 @@ func (p *participant) release(failure *kv.RetryError) {
 	}
 	p.failure = failure
 	p.releaseSpill()
+	p.setCountedBytes(0)
 	if p.cancelFetch != nil {
 		p.cancelFetch()
 	}
@@ -324,10 +328,11 @@ func (p *participant) runStep(op *request, result *Result) blocker {
 	case op.IsLarge && p.spill == nil:
 		p.ensureSpill()
 		return p.runStep(op, result)
-	case p.memoryBytes > p.engine.MaxTransactionBytes && isAccess(op.Kind):
-		result.Status = Result_TOO_LARGE
-		result.Count = p.engine.MaxTransactionBytes
-		return blocker{}
+	case isAccess(op.Kind):
+		if exceeded := p.checkMemory(); exceeded != nil {
+			result.Status, result.Detail, result.Count = Result_TOO_LARGE, exceeded.Name, exceeded.Limit
+			return blocker{}
+		}
 	}
 	if p.isLatchOnly && !isAccess(op.Kind) {
 		isLatched := p.isSelfContained(op) && p.latchWholeTransaction(op)

@@ -215,7 +215,7 @@ func (t *Txn) convertStatus(result *Result) error {
 	case Result_LOCK_UNAVAILABLE:
 		return kv.ErrLockUnavailable
 	case Result_TOO_LARGE:
-		return &kv.LimitError{Name: "the size of a transaction on one node", Limit: result.Count}
+		return &kv.LimitError{Name: result.Detail, Limit: result.Count}
 	case Result_RETRY:
 		t.conflict = result.getRetryError()
 		if result.Detail == errSpeculation.Detail {
