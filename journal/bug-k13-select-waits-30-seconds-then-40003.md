@@ -6,12 +6,14 @@ Found by an independent tester (a model).
 
 **Cause.** The proxy looked up the outcome of every request that could commit, because it did not know that it only read.
 
-**Fix.** A request of statements that start like queries forbids writes. The node enforces that: for a volatile statement, or a
-transaction that has written, it asks for the request again without the flag, which the proxy remembers for the statement. A lost
-request with the flag needs no lookup, and nor does the bare `COMMIT` of a transaction that has not written.
+**Fix.** The last request of a transaction forbids writes if the earlier ones made none and its statements start like queries.
+Such a request needs no lookup. The node enforces the flag. If it has sent nothing, it asks for the request again without it,
+which the proxy remembers for the statement. Otherwise it sends an empty partial reply, and commits after the continuation.
 
 **Rejected.** Deciding from the text in the proxy: `SELECT buy()` writes.
 
-**Cost.** One more round trip for the first use, on each proxy, of a query that calls volatile functions.
+**Cost.** One more round trip for the first use, on each proxy, of a query that calls volatile functions, and for an open
+transaction whose first write is a query that is sent with its `COMMIT`.
 
-**Test.** `TestReaderNeedsNoOutcomeOfPausedNode`, `TestQueryThatWritesCommitsOnceAfterLostReply` in `internal/proxy`.
+**Test.** `TestReaderNeedsNoOutcomeOfPausedNode`, `TestStreamingReaderNeedsNoOutcomeOfLostNode`,
+`TestQueryThatWritesCommitsOnceAfterLostReply` in `internal/proxy`.

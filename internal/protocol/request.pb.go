@@ -379,8 +379,8 @@ type Request struct {
 	WaitedNanos int64 `protobuf:"varint,11,opt,name=waited_nanos,json=waitedNanos,proto3" json:"waited_nanos,omitempty"`
 	// With is_first: the time since BEGIN.
 	TransactionAgeNanos int64 `protobuf:"varint,24,opt,name=transaction_age_nanos,json=transactionAgeNanos,proto3" json:"transaction_age_nanos,omitempty"`
-	// With is_first and is_last: the node commits no write before it has sent a reply, so the proxy needs no lookup if it
-	// loses the node. Otherwise the node answers REDIRECTED with may_write.
+	// With is_last: the node commits no write until the proxy has answered a reply with may_write, so the proxy needs no lookup
+	// if it loses the node.
 	ForbidsWrites bool `protobuf:"varint,23,opt,name=forbids_writes,json=forbidsWrites,proto3" json:"forbids_writes,omitempty"`
 	// The transaction is explicit, or has several statements.
 	IsBlock bool `protobuf:"varint,12,opt,name=is_block,json=isBlock,proto3" json:"is_block,omitempty"`
@@ -1313,7 +1313,8 @@ type Reply struct {
 	ResumeToken []byte `protobuf:"bytes,10,opt,name=resume_token,json=resumeToken,proto3,oneof" json:"resume_token,omitempty"`
 	// With PARTIAL, those of the running statement.
 	SideEffects SideEffects `protobuf:"varint,11,opt,name=side_effects,json=sideEffects,proto3,enum=spate.protocol.SideEffects" json:"side_effects,omitempty"`
-	// With OPEN, the transaction has written. With REDIRECTED, the request must be sent without forbids_writes.
+	// With OPEN, the transaction has written. With REDIRECTED, the request must be sent without forbids_writes. With PARTIAL,
+	// the Continuation lifts that.
 	MayWrite bool `protobuf:"varint,12,opt,name=may_write,json=mayWrite,proto3" json:"may_write,omitempty"`
 	// The error arose before the statement started, where PostgreSQL reports it in place of BindComplete.
 	IsBindError   bool `protobuf:"varint,13,opt,name=is_bind_error,json=isBindError,proto3" json:"is_bind_error,omitempty"`

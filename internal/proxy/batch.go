@@ -77,6 +77,10 @@ type closedStatement struct {
 
 func (b *batch) isEmpty() bool { return len(b.steps) == 0 }
 
+func (b *batch) looksReadOnly() bool {
+	return !slices.ContainsFunc(b.queries, func(q *query) bool { return !q.startsLikeQuery })
+}
+
 func (c *client) queueStep(s step) error {
 	s.outputOffset, s.portalSequence = len(c.output), c.portals.lastSequence
 	c.batch.steps = append(c.batch.steps, s)
@@ -293,16 +297,24 @@ func (b *batch) findSuspended() (_ *portal, isLastStep bool) {
 
 // retractFailedStep removes the output that reports success for the message to which the error of reply belongs.
 func (c *client) retractFailedStep(reply *protocol.Reply) {
-	b, offset := &c.batch, -1
+	b := &c.batch
 	if len(reply.Error) == 0 || b.next >= len(b.steps) || b.steps[b.next].kind != executeStep {
 		return
 	}
 	if s := &b.steps[b.next]; s.portal.isSuspended {
-		offset = pgwire.FindTrailing(c.output, pgwire.DataRow, pgwire.DataRow, pgwire.PortalSuspended)
+		c.retractSuspension()
 	} else if reply.IsBindError && s.portal.sequence == s.portalSequence {
-		offset = pgwire.FindTrailing(c.output, pgwire.BindComplete, pgwire.RowDescription, pgwire.NoData)
+		c.retractTrailing(pgwire.BindComplete, pgwire.RowDescription, pgwire.NoData)
 	}
-	if offset >= 0 {
+}
+
+func (c *client) retractSuspension() {
+	c.retractTrailing(pgwire.DataRow, pgwire.DataRow, pgwire.PortalSuspended)
+}
+
+// retractTrailing removes the output that pgwire.FindTrailing finds.
+func (c *client) retractTrailing(messageType byte, followingTypes ...byte) {
+	if offset := pgwire.FindTrailing(c.output, messageType, followingTypes...); offset >= 0 {
 		c.output = c.output[:offset]
 	}
 }

@@ -71,13 +71,15 @@ func (c *client) runCommand(p *portal) error {
 	case *ast.Node_ClosePortalStmt:
 		tag, err = c.runCloseCursor(command.ClosePortalStmt.Portalname)
 	}
-	if err != nil {
-		return err
-	} else if p.isSuspended {
-		return c.sendCommandOutput(p, pgwire.AppendCommandComplete(nil, tag))
+	switch {
+	case err == nil && !p.isSuspended:
+		c.output = pgwire.AppendCommandComplete(c.output, tag)
+	case err == nil:
+		err = c.sendCommandOutput(p, pgwire.AppendCommandComplete(nil, tag))
+	case p.isSuspended:
+		c.retractSuspension()
 	}
-	c.output = pgwire.AppendCommandComplete(c.output, tag)
-	return nil
+	return err
 }
 
 // sendCommandOutput delivers messages of the command of p, and buffers those past the row limit of its Execute.

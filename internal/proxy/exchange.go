@@ -126,6 +126,7 @@ func (c *client) buildRequest(isLast bool) {
 	c.portals.closedCursors, t.restoresSavepoint = nil, false
 	switch {
 	case t.link != nil:
+		e.request.ForbidsWrites = isLast && !t.hasWrites && c.batch.looksReadOnly()
 	case c.batch.firstExecute == 0:
 		// Descriptions alone must not tie the transaction to a node that does not own its keys.
 		e.request.IsLast = true
@@ -177,7 +178,9 @@ func (c *client) beginTransaction(l *link) {
 
 // continueRequest returns the reply that follows a partial one.
 func (c *client) continueRequest(continuation *protocol.Continuation) (*protocol.Reply, error) {
-	c.exchange.hasDelivered = true
+	e := &c.exchange
+	e.hasDelivered = true
+	e.request.ForbidsWrites = e.request.ForbidsWrites && !e.reply.GetMayWrite()
 	continuation.Transaction = c.transaction.id
 	return c.callNode(continuation)
 }
@@ -236,7 +239,7 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	c.loseTransaction()
 	c.locks.owner.Generation++
 	e.request.LockGeneration = uint32(c.locks.owner.Generation)
-	if errors.Is(err, errNodeLost) || !c.mayCommitWrites() {
+	if errors.Is(err, errNodeLost) || !e.request.IsLast || e.request.ForbidsWrites || e.request.IsFirst && c.batch.firstExecute == 0 {
 		return nil, errNodeLost
 	}
 	c.proxy.Counters.Lookups.Add(1)
@@ -253,17 +256,6 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	case cluster.LookupResponse_UNKNOWN:
 	}
 	return nil, kv.ErrInDoubt
-}
-
-// mayCommitWrites reports whether the current call can leave a commit record.
-func (c *client) mayCommitWrites() bool {
-	switch e := &c.exchange; {
-	case !e.request.IsLast || e.request.ForbidsWrites && !e.hasDelivered:
-		return false
-	case e.request.IsFirst:
-		return c.batch.firstExecute > 0
-	}
-	return c.batch.firstExecute > 0 || c.transaction.hasWrites
 }
 
 // applySessionState records the changes in a reply on l that no rollback undoes.

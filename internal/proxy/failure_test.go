@@ -263,7 +263,7 @@ func TestLocksOfAbsentClientsAreReleased(t *testing.T) {
 
 func TestReaderNeedsNoOutcomeOfPausedNode(t *testing.T) {
 	const query = "SELECT total FROM counters WHERE id = 1"
-	for first, second := range map[string]string{query: query, "BEGIN; " + query: "COMMIT"} {
+	for first, second := range map[string]string{query: query, "BEGIN; " + query: "COMMIT", "BEGIN; SELECT 1": query + "; COMMIT"} {
 		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 			conn := p.connect(t)
 			createSpreadTable(t, p, conn)
@@ -278,6 +278,19 @@ func TestReaderNeedsNoOutcomeOfPausedNode(t *testing.T) {
 	}
 }
 
+func TestStreamingReaderNeedsNoOutcomeOfLostNode(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		declareSlowCursor(t, conn)
+		failed := startStatement(t, conn, "ROLLBACK; SELECT pad_slowly(n) FROM generate_series(1, 10) n")
+		time.Sleep(2 * time.Second)
+		for _, process := range append(p.cluster.ListControllers(), p.cluster.PickNode().Process) {
+			process.Kill(true)
+		}
+		requireCode(t, "40001", <-failed)
+	})
+}
+
 // Each query is new to the proxy, which expects it not to write.
 func TestQueryThatWritesCommitsOnceAfterLostReply(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
@@ -285,13 +298,16 @@ func TestQueryThatWritesCommitsOnceAfterLostReply(t *testing.T) {
 		createSpreadTable(t, p, conn)
 		execute(t, conn, `CREATE FUNCTION add() RETURNS int LANGUAGE sql AS 'UPDATE counters SET total = total + 1 WHERE id = 1 RETURNING id';
 			CREATE FUNCTION add_indirectly() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN add(); END'`)
-		for _, query := range []string{"SELECT add()", "SELECT add_indirectly()"} {
+		for _, query := range []string{"SELECT add()", "SELECT add_indirectly()", "SELECT add(); COMMIT"} {
+			if query == "SELECT add(); COMMIT" {
+				execute(t, conn, "BEGIN; SELECT 1")
+			}
 			time.AfterFunc(10*time.Millisecond, func() { p.process.ResetConnections(node) })
 			execute(t, conn, query)
 			time.Sleep(time.Second)
 		}
-		assert.EqualValues(t, 2, p.counters.Lookups.Load())
-		assert.EqualValues(t, 2, queryInteger(t, conn, "SELECT total FROM counters WHERE id = 1"))
+		assert.EqualValues(t, 3, p.counters.Lookups.Load())
+		assert.EqualValues(t, 3, queryInteger(t, conn, "SELECT total FROM counters WHERE id = 1"))
 	})
 }
 

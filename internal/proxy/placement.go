@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"spate/internal/admission"
@@ -28,8 +27,7 @@ func (c *client) predictRoute(first *step) {
 		shape, e.literalTypes = extractLiterals(first.portal.statement.query.definition.Text, &c.binding)
 		e.learner = c.proxy.queries.getShapeLearner(shape)
 	}
-	e.request.ForbidsWrites = e.request.IsLast && !e.learner.mayWrite.Load() &&
-		!slices.ContainsFunc(c.batch.queries, func(q *query) bool { return !q.startsLikeQuery })
+	e.request.ForbidsWrites = e.request.IsLast && !e.learner.mayWrite.Load() && c.batch.looksReadOnly()
 	e.request.NeedsAnchorRoute = e.learner.needsSample()
 	e.route = e.learner.appendRoute(e.route[:0], &c.binding)
 	if len(e.route) > 0 {

@@ -145,7 +145,7 @@ func TestTemporarySchemaOfOtherSessionIsInaccessible(t *testing.T) {
 		execute(t, guest, "SET search_path = "+schema)
 		requireFailure(t, "42501", guest, "SELECT "+schema+".get_role()")
 		requireFailure(t, "42501", guest, "CREATE VIEW "+schema+".accounts AS SELECT 3")
-		execute(t, guest, "DISCARD TEMP; CREATE TEMP VIEW accounts AS SELECT 3")
+		execute(t, guest, "DISCARD TEMP; CREATE TEMP TABLE own AS SELECT 3; CREATE TEMP VIEW accounts AS TABLE own")
 		assert.EqualValues(t, 3, queryInteger(t, guest, "TABLE accounts"))
 		assert.EqualValues(t, 1, queryInteger(t, owner, "TABLE accounts"))
 		execute(t, guest, "DISCARD ALL")

@@ -234,6 +234,20 @@ func (o *output) expectContinuation() error {
 	return nil
 }
 
+// requestWritePermission must precede a commit, and follow waitForCall. See protocol.Request.ForbidsWrites.
+func (o *output) requestWritePermission() error {
+	w := o.worker
+	if !w.request.ForbidsWrites || !w.txn.GetStatistics().HasWrites {
+		return nil
+	}
+	if err := o.expectContinuation(); err != nil {
+		return err
+	}
+	w.server.sendReply(o.call, &protocol.Reply{State: protocol.Reply_PARTIAL, MayWrite: true})
+	o.hasCall = false
+	return o.waitForCall()
+}
+
 func (o *output) sendIfFull() error {
 	switch {
 	case len(o.buffer) < chunkBytes:

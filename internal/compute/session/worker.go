@@ -180,6 +180,9 @@ func (w *worker) runAttempt() (*protocol.Reply, error) {
 		return nil, err
 	}
 	if stepErr == nil && w.request.IsLast && !w.isDescriptionKnown() {
+		if err := w.output.requestWritePermission(); err != nil {
+			return nil, err
+		}
 		return w.commitTransaction()
 	}
 	if stepErr != nil || len(w.request.Steps) > 0 && !w.isDescriptionKnown() {
