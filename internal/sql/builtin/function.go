@@ -100,6 +100,8 @@ type Function struct {
 	Accepted Ordering
 	// Definition is free for the owner of a candidate passed to ResolveFunction.
 	Definition any
+	// HidesBuiltin is set for a user-defined function whose schema precedes pg_catalog in the search path.
+	HidesBuiltin bool
 
 	// bind is set if the implementation depends on the concrete types.
 	bind               binder

@@ -96,7 +96,7 @@ func ResolveOperator(name string, left, right *types.Type) (*Function, error) {
 }
 
 // expandOverloads returns the overloads that accept argumentCount arguments. Among overloads with equal
-// types, a built-in one hides the others, and a fixed one hides a variadic one.
+// types, a built-in one hides the others unless they have HidesBuiltin, and a fixed one hides a variadic one.
 func expandOverloads(builtins, additional []*Function, argumentCount int) []candidate {
 	var candidates []candidate
 	for index, function := range slices.Concat(builtins, additional) {
@@ -113,9 +113,12 @@ func expandOverloads(builtins, additional []*Function, argumentCount int) []cand
 			duplicate = slices.IndexFunc(candidates, func(other candidate) bool { return other.hasTypes(current.declared) })
 		}
 		if duplicate >= 0 {
-			if other := candidates[duplicate].function; slices.Contains(builtins, other) || function.Variadic && !other.Variadic {
+			other := candidates[duplicate].function
+			isBuiltin := slices.Contains(builtins, other) || other.Definition == nil && function.Definition != nil
+			switch {
+			case isBuiltin && !function.HidesBuiltin, !isBuiltin && function.Variadic && !other.Variadic:
 				continue
-			} else if other.Variadic && !function.Variadic {
+			case isBuiltin, other.Variadic && !function.Variadic:
 				candidates = slices.Delete(candidates, duplicate, duplicate+1)
 			}
 		}

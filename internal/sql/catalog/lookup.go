@@ -59,6 +59,11 @@ func (p SearchPath) WithUser(user string) SearchPath {
 	return p
 }
 
+// BeforeSystemSchema returns the schemas whose objects hide built-in ones. There are none unless p lists pg_catalog.
+func (p SearchPath) BeforeSystemSchema() SearchPath {
+	return p[:max(slices.Index(p, "pg_catalog"), 0)].WithoutTemporarySchema()
+}
+
 // String returns p as the value of the search_path setting.
 func (p SearchPath) String() string {
 	names := make([]string, len(p))
@@ -164,7 +169,8 @@ func FindOverload(functions []*Function, inputs []*types.Type) *Function {
 // FindType returns the built-in or user-defined type whose pg_type.typname is name, or nil.
 func (c *Catalog) FindType(path SearchPath, schema, name string) *types.Type {
 	if schema == "" || schema == "pg_catalog" {
-		if builtinType := types.LookupName(name); builtinType != nil && !IsExtensionType(builtinType) {
+		if builtinType := types.LookupName(name); builtinType != nil && !IsExtensionType(builtinType) &&
+			(schema != "" || c.findObject(c.typeOwners, path.BeforeSystemSchema(), "", name) == nil) {
 			return builtinType
 		}
 	}

@@ -96,7 +96,7 @@ func (c *change) grantPrivileges(statement *ast.GrantStmt) error {
 
 func (c *change) namesSystemObject(name *ast.Node) bool {
 	if relation := name.GetRangeVar(); relation != nil {
-		return pgcatalog.FindTable(c.path, relation.Schemaname, relation.Relname) != nil
+		return pgcatalog.FindVisibleTable(c.schema, c.path, relation.Schemaname, relation.Relname) != nil
 	} else if function := name.GetObjectWithArgs(); function != nil {
 		schema, functionName := catalog.SplitName(parser.GetNames(function.Objname))
 		return len(c.schema.FindFunctions(c.path, schema, functionName)) == 0 && builtin.IsPostgresFunction(functionName)

@@ -20,7 +20,7 @@ func newRangeVar(names []string) *ast.RangeVar {
 }
 
 func (c *change) resolveRelation(name *ast.RangeVar) (catalog.Object, error) {
-	if pgcatalog.FindTable(c.path, name.Schemaname, name.Relname) != nil {
+	if pgcatalog.FindVisibleTable(c.schema, c.path, name.Schemaname, name.Relname) != nil {
 		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied: "%s" is a system catalog`, name.Relname)
 	}
 	if name.Schemaname != "" {

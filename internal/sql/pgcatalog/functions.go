@@ -185,7 +185,7 @@ func (r registry) defineNames() {
 	r.define("pg_function_is_visible", types.Bool, isVisible, "oid")
 	r.define("pg_table_is_visible", types.Bool, func(c call) any {
 		if table := findTableByOID(c.getOID(0)); table != nil {
-			return FindTable(c.Path, "", table.Name) == table
+			return FindVisibleTable(c.Catalog, c.Path, "", table.Name) == table
 		}
 		return isVisible(c)
 	}, "oid")

@@ -83,6 +83,14 @@ func FindTable(path catalog.SearchPath, schema, name string) *Table {
 	return nil
 }
 
+// FindVisibleTable is FindTable, unless a relation of version hides the result.
+func FindVisibleTable(version *catalog.Catalog, path catalog.SearchPath, schema, name string) *Table {
+	if schema == "" && version.FindRelation(path.BeforeSystemSchema(), "", name) != nil {
+		return nil
+	}
+	return FindTable(path, schema, name)
+}
+
 func findTableByOID(oid types.OID) *Table {
 	if index := slices.IndexFunc(listTables(), func(table *Table) bool { return table.OID == oid }); index >= 0 {
 		return listTables()[index]

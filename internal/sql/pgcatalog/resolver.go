@@ -81,7 +81,7 @@ func (r Resolver) LookupObjectID(aliasType *types.Type, text string) (types.OID,
 }
 
 func (r Resolver) lookupRelation(schema, name string) (types.OID, error) {
-	if table := FindTable(r.Path, schema, name); table != nil {
+	if table := FindVisibleTable(r.Catalog, r.Path, schema, name); table != nil {
 		return table.OID, nil
 	}
 	object, err := r.Catalog.ResolveRelation(r.Path, schema, name)
@@ -141,7 +141,7 @@ func (r Resolver) formatSignature(oid types.OID) string {
 
 func (r Resolver) formatName(oid types.OID) string {
 	object := r.Catalog.GetObject(oid)
-	if header := object.GetHeader(); header.Schema != 0 && FindTable(r.Path, "", header.Name) != nil {
+	if header := object.GetHeader(); header.Schema != 0 && FindVisibleTable(r.Catalog, r.Path, "", header.Name) != nil {
 		return r.formatQualifiedName(header)
 	}
 	return r.Catalog.FormatName(r.Path, object)

@@ -106,6 +106,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 	var candidates []*builtin.Function
 	for _, definition := range s.findFunctions(schema, name) {
 		if candidate := newCandidate(definition, names, syntax.FuncVariadic); candidate != nil {
+			candidate.HidesBuiltin = slices.Contains(s.namespace.path.BeforeSystemSchema(), s.namespace.catalog.GetSchemaName(definition.Schema))
 			candidates = append(candidates, candidate)
 		}
 	}
@@ -124,7 +125,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 		// A qualified name matches no built-in function.
 		lookupName = cmp.Or(schema, "public") + "." + name
 	}
-	function, err := builtin.ResolveFunction(lookupName, getTypes(arguments), append(candidates, findSystemFunctions(schema, name)...)...)
+	function, err := builtin.ResolveFunction(lookupName, getTypes(arguments), slices.Concat(findSystemFunctions(schema, name), candidates)...)
 	s.checkAt(syntax.Location, err)
 	resolved := s.newResolvedCall(function, arguments)
 	mapping, isStored := function.Definition.(*argumentMapping)

@@ -204,7 +204,7 @@ func (s *scope) bindNamedRelation(name *ast.RangeVar, isNullable bool) *relation
 	if cte := s.findCommonTable(name.Relname); cte != nil && name.Schemaname == "" {
 		return s.bindCommonTableReference(cte, isNullable)
 	}
-	if system := pgcatalog.FindTable(s.namespace.path, name.Schemaname, name.Relname); system != nil {
+	if system := pgcatalog.FindVisibleTable(s.namespace.catalog, s.namespace.path, name.Schemaname, name.Relname); system != nil {
 		if s.bindings != nil {
 			s.bindings.SystemSchemas[name] = system.Schema
 		}
@@ -487,7 +487,7 @@ func (s *scope) newFunctionScan(resolved call, name string) functionScan {
 		}
 		return s.newValueScan(s.newFunctionCall(resolved), name)
 	}
-	scan := functionScan{source: s.newRowSource(resolved), inputs: getInputs(resolved.arguments...), fields: resolved.function.Columns}
+	scan := functionScan{source: s.newRepeatableSource(resolved), inputs: getInputs(resolved.arguments...), fields: resolved.function.Columns}
 	if result := resolved.function.Result; scan.fields == nil {
 		return s.expandResult(scan, result, name)
 	} else if result.Kind == types.KindRecord {
@@ -496,8 +496,39 @@ func (s *scope) newFunctionScan(resolved call, name string) functionScan {
 	return scan
 }
 
+// newRepeatableSource is newRowSource that yields the same rows in each scan, unless the call reads other relations.
+func (c *compiler) newRepeatableSource(resolved call) rowSource {
+	if len(getInputs(resolved.arguments...)) > 0 {
+		return c.newRowSource(resolved)
+	}
+	source := c.newRowSource(call{resolved.function, mapItems(resolved.arguments, c.cacheIfVolatile)})
+	if resolved.function.Volatility != builtin.Volatile {
+		return source
+	}
+	key := newState[materializedRows](c)
+	return func(f *frame, emit func(row []types.Value) error) error {
+		rows := key.get(f)
+		if !rows.isComplete {
+			rows.err, rows.isComplete = source(f, func(row []types.Value) error { return rows.addRow(f, row) }), true
+		}
+		err := rows.err
+		for index := 0; err == nil && index < rows.rowCount; index++ {
+			err = emit(rows.getRow(index))
+		}
+		return err
+	}
+}
+
+// cacheIfVolatile returns e, evaluated once per execution if it is volatile and reads no slot.
+func (c *compiler) cacheIfVolatile(e *expression) *expression {
+	if !e.isVolatile() || len(e.inputs) > 0 {
+		return e
+	}
+	return c.cacheValue(new(*e))
+}
+
 func (s *scope) newValueScan(value *expression, name string) functionScan {
-	slot := slotSet{s.allocateSlots(1)}
+	slot, value := slotSet{s.allocateSlots(1)}, s.cacheIfVolatile(value)
 	return s.expandResult(functionScan{inputs: value.inputs, source: func(f *frame, emit func(row []types.Value) error) (err error) {
 		if f.slots[slot[0]], err = value.evaluate(f); err != nil {
 			return err

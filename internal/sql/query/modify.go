@@ -33,7 +33,7 @@ type modification struct {
 }
 
 func (s *scope) newModification(command string, name *ast.RangeVar) *modification {
-	if pgcatalog.FindTable(s.namespace.path, name.Schemaname, name.Relname) != nil {
+	if pgcatalog.FindVisibleTable(s.namespace.catalog, s.namespace.path, name.Schemaname, name.Relname) != nil {
 		panic(newUnsupported("%s on system table %s", command, name.Relname))
 	}
 	object := s.resolveRelation(name)

@@ -26,7 +26,7 @@ type namespaceKey struct {
 
 func getNamespace(version *catalog.Catalog, path catalog.SearchPath, access *catalog.Access) *namespace {
 	path = filterItems(path, func(name string) bool {
-		return version.FindSchema(name) != nil && access.HasAny(version.FindSchema(name), catalog.Usage)
+		return name == "pg_catalog" || version.FindSchema(name) != nil && access.HasAny(version.FindSchema(name), catalog.Usage)
 	})
 	result, _ := catalog.Memoize(version, namespaceKey{strings.Join(path, "\x00"), access}, func() (*namespace, error) {
 		return &namespace{catalog: version, path: path, access: access}, nil

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
@@ -35,11 +36,28 @@ func (n *namespace) getTrigger(owner *catalog.Table, trigger *catalog.RowTrigger
 
 type triggerConditionKey types.OID
 
-// evaluateCondition reports whether the trigger of call has no WHEN clause, or one that holds.
-func (r *Runtime) evaluateCondition(version *catalog.Catalog, call table.TriggerCall) (bool, error) {
+// getTriggerNamespace returns the current namespace, in which the table of call must be unchanged.
+func (r *Runtime) getTriggerNamespace(call table.TriggerCall) (*namespace, error) {
+	names, err := r.getNamespace()
+	if err != nil {
+		return nil, err
+	}
+	if current := names.catalog.GetTable(call.Table.OID); current == nil || current.Revision != call.Table.Revision {
+		return nil, sqlerr.New(sqlerr.ObjectInUse, `table "%s" was altered while its triggers were running`, call.Table.Name)
+	}
+	return names, nil
+}
+
+// EvaluateTriggerCondition implements table.Host.
+func (r *Runtime) EvaluateTriggerCondition(call table.TriggerCall) (bool, error) {
 	if call.Trigger.Condition == nil {
 		return true, nil
 	}
+	names, err := r.getTriggerNamespace(call)
+	if err != nil {
+		return false, err
+	}
+	version := names.catalog
 	condition, err := catalog.Memoize(version, triggerConditionKey(call.Trigger.OID), func() (table.Expression, error) {
 		return r.compileDefinition(version, call.Trigger.GetCondition(call.Table))
 	})
@@ -52,22 +70,11 @@ func (r *Runtime) evaluateCondition(version *catalog.Catalog, call table.Trigger
 
 // RunTrigger implements table.Host.
 func (r *Runtime) RunTrigger(call table.TriggerCall) (types.Value, error) {
-	names, err := r.getNamespace()
+	names, err := r.getTriggerNamespace(call)
 	if err != nil {
 		return types.Null, err
 	}
 	trigger, owner := call.Trigger, call.Table
-	if current := names.catalog.GetTable(owner.OID); current == nil || current.Revision != owner.Revision {
-		return types.Null, sqlerr.New(sqlerr.ObjectInUse, `table "%s" was altered while its triggers were running`, owner.Name)
-	}
-	switch isMet, err := r.evaluateCondition(names.catalog, call); {
-	case err != nil:
-		return types.Null, err
-	case !isMet && call.New.IsNull():
-		return call.Old, nil
-	case !isMet:
-		return call.New, nil
-	}
 	arguments := types.Null
 	if len(trigger.Arguments) > 0 {
 		arguments = types.NewVector(mapItems(trigger.Arguments, types.NewText))
@@ -77,6 +84,12 @@ func (r *Runtime) RunTrigger(call table.TriggerCall) (types.Value, error) {
 		types.NewInt(int64(owner.OID)), types.NewText(owner.Name), types.NewText(owner.Name), types.NewText(names.catalog.GetSchemaName(owner.Schema)),
 		types.NewInt(int64(len(trigger.Arguments))), arguments,
 	})
+}
+
+// StartNestedStatement implements table.Host.
+func (r *Runtime) StartNestedStatement() kv.Savepoint {
+	r.before = r.txn.CreateSavepoint()
+	return r.before
 }
 
 // newRowChange returns a function that describes the change of the current row.

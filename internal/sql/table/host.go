@@ -46,7 +46,11 @@ type Host interface {
 	RunAsOwner(object catalog.Object, run func() error) error
 	// AdvanceIdentity is AdvanceSequence without a check of privileges.
 	AdvanceIdentity(sequence types.OID) (int64, error)
-	// RunTrigger returns the row that the trigger returns, or the unchanged one if its condition does not hold.
+	// StartNestedStatement creates a savepoint, and lets the STABLE routines of stored expressions see the writes before it.
+	StartNestedStatement() kv.Savepoint
+	// EvaluateTriggerCondition reports whether the trigger has no WHEN clause, or one that holds.
+	EvaluateTriggerCondition(call TriggerCall) (bool, error)
+	// RunTrigger returns the row that the trigger's function returns.
 	RunTrigger(call TriggerCall) (types.Value, error)
 	// GetDeferredChecks returns the same value for the whole transaction.
 	GetDeferredChecks() *DeferredChecks

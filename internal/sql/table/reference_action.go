@@ -66,7 +66,7 @@ func (b *Batch) runIndependentActions(w *Writer, changes []parentChange, group [
 	for member, index := range group {
 		tuples[member] = changes[index].oldTuple
 	}
-	before, runsRoutines := transaction.CreateSavepoint(), w.runsRoutines(changes[group[0]])
+	before, runsRoutines := b.host.StartNestedStatement(), w.runsRoutines(changes[group[0]])
 	err := r.findChildren(b.host, tuples, before, func(match int, values []types.Value) error {
 		change := changes[group[match]]
 		if change.action == catalog.Restrict {

@@ -81,7 +81,13 @@ func (b *Batch) RunBeforeTriggers(change RowChange) (isKept bool, err error) {
 				change.New[generated.position] = types.Null
 			}
 		}
-		result, err := b.host.RunTrigger(change.newCall(trigger))
+		call := change.newCall(trigger)
+		if isMet, err := b.host.EvaluateTriggerCondition(call); err != nil {
+			return false, err
+		} else if !isMet {
+			continue
+		}
+		result, err := b.host.RunTrigger(call)
 		if err != nil || result.IsNull() {
 			return false, err
 		}
@@ -120,6 +126,11 @@ func (b *Batch) QueueAfterTriggers(change RowChange) error {
 			continue
 		}
 		call := change.newCall(trigger)
+		if isMet, err := b.host.EvaluateTriggerCondition(call); err != nil {
+			return b.PreferEarlierError(err)
+		} else if !isMet {
+			continue
+		}
 		if call.lastEnforcedRow = b.rowCount; trigger.Name < referentialTriggerName {
 			call.lastEnforcedRow--
 		}

@@ -305,3 +305,29 @@ UPDATE wide SET id = id + 100 WHERE id = 6
 SELECT id FROM wide WHERE id = 106
     SELECT 1: id numeric(10,0)
     106
+
+-- The condition of an AFTER trigger is evaluated when its row changes.
+CREATE TABLE guarded (id int)
+    CREATE TABLE
+CREATE FUNCTION set_guard() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM set_config('app.guard', 'on', true); INSERT INTO guarded VALUES (-new.id); RETURN NULL; END$$
+    CREATE FUNCTION
+CREATE TRIGGER set_guard AFTER INSERT ON guarded FOR EACH ROW WHEN (current_setting('app.guard', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION set_guard()
+    CREATE TRIGGER
+INSERT INTO guarded VALUES (1), (2)
+    INSERT 0 2
+TABLE guarded
+    SELECT 4: id integer
+    -1
+    -2
+    1
+    2
+
+-- A referential action is a statement of its own.
+CREATE FUNCTION has_station(int) RETURNS bool LANGUAGE sql STABLE AS 'SELECT EXISTS (SELECT FROM stations WHERE id = $1)'
+    CREATE FUNCTION
+CREATE TABLE stops (station int REFERENCES stations ON UPDATE CASCADE CHECK (has_station(station)))
+    CREATE TABLE
+INSERT INTO stops VALUES (2)
+    INSERT 0 1
+UPDATE stations SET id = 3
+    UPDATE 1

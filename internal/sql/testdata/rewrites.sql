@@ -240,3 +240,15 @@ SELECT count(*) FROM entries customers LEFT JOIN (entries LEFT JOIN (SELECT refu
     200
 DELETE FROM refunds
     DELETE 1
+CREATE FUNCTION refund_all() RETURNS SETOF int LANGUAGE sql AS 'INSERT INTO refunds VALUES (1), (2) RETURNING id'
+    CREATE FUNCTION
+SELECT count(*) FROM entries customers LEFT JOIN (entries CROSS JOIN refund(1)) USING (id)
+    SELECT 1: count bigint
+    200
+SELECT (SELECT sum(id + r) FROM refund_all() r), (SELECT sum(id + g) FROM generate_series(1, refund(3)) g) FROM sales
+    SELECT 3: sum bigint, sum bigint
+    5|9
+    7|12
+    9|15
+DELETE FROM refunds
+    DELETE 4

@@ -59,3 +59,30 @@ SELECT call_outer(false)
 TABLE notes
     SELECT 1: owner text
     tenant
+
+-- Schemas before pg_catalog
+CREATE FUNCTION public.round(numeric, int) RETURNS numeric LANGUAGE sql IMMUTABLE AS 'SELECT trunc($1, $2)'
+    CREATE FUNCTION
+CREATE FUNCTION public.pg_get_userbyid(oid) RETURNS text LANGUAGE sql AS $$SELECT 'own'$$
+    CREATE FUNCTION
+CREATE TABLE public.pg_am AS SELECT text 'own' AS amname
+    SELECT 1
+CREATE DOMAIN public.date AS text
+    CREATE DOMAIN
+SELECT set_config('search_path', 'public, pg_catalog', false)
+    SELECT 1: set_config text
+    public, pg_catalog
+SELECT round(1.005, 2), pg_get_userbyid(10) = 'own', (SELECT bool_and(amname = 'own') FROM pg_am), '2027-1-1'::date::text, current_schema
+    SELECT 1: round numeric, ?column? boolean, bool_and boolean, text text, current_schema name
+    1.00|t|t|2027-1-1|public
+CREATE VIEW hidden AS SELECT round(1.005, 2) AS own, pg_catalog.round(1.005, 2), '2027-1-1'::date::text, amname FROM pg_am
+    CREATE VIEW
+SELECT set_config('search_path', 'public', false)
+    SELECT 1: set_config text
+    public
+SELECT round(1.005, 2), pg_get_userbyid(10) = 'own', (SELECT bool_and(amname = 'own') FROM pg_am), '2027-1-1'::date::text, current_schema
+    SELECT 1: round numeric, ?column? boolean, bool_and boolean, text text, current_schema name
+    1.01|f|f|2027-01-01|public
+TABLE hidden
+    SELECT 1: own numeric, round numeric, text text, amname text
+    1.00|1.01|2027-1-1|own
