@@ -77,7 +77,8 @@ func Encode(object any) ([]byte, error) {
 	for _, typed := range ListTyped(stored.getObject()) {
 		typed.TypeOID, typed.TypeModifier = typed.Type.GetDeclaredOID(), typed.Type.Modifier
 		typed.Collation = ""
-		if typed.Type.Collation != types.DefaultCollation {
+		// Without a name, a domain has its own collation.
+		if typed.Type.Collation != types.DefaultCollation || typed.Type.HasDomain() && typed.Type.IsCollatable() {
 			typed.Collation = typed.Type.Collation.GetDefinition().Name
 		}
 	}

@@ -59,6 +59,9 @@ func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 		return err
 	}
 	if existing := catalog.FindOverload(c.schema.FindFunctions(nil, schema.Name, name), function.GetInputTypes()); existing != nil {
+		if !haveSameDomains(existing.GetInputTypes(), function.GetInputTypes()) {
+			return sqlerr.NewUnsupported("an overload that differs from %s only in a domain and its base type", c.describeObject(existing))
+		}
 		if !statement.Replace {
 			return newDuplicateFunctionError(name)
 		}
@@ -77,6 +80,10 @@ func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 		return nil
 	}
 	return c.host.ValidateFunction(c.schema.GetObject(function.OID).(*catalog.Function))
+}
+
+func haveSameDomains(left, right []*types.Type) bool {
+	return slices.EqualFunc(left, right, func(a, b *types.Type) bool { return a.GetDeclaredOID() == b.GetDeclaredOID() })
 }
 
 func (c *change) setFunctionOptions(function *catalog.Function, statement *ast.CreateFunctionStmt) error {

@@ -37,13 +37,18 @@ func IsSystemFunctionName(name string) bool {
 // getName returns the new name of object. schema is empty if path reaches it and isHidden does not hold for name.
 func (w *nameWriter) getName(object catalog.Object, isHidden func(name string) bool) (schema, name string) {
 	header := w.target.GetObject(object.GetHeader().OID).GetHeader()
-	if header.Name != object.GetHeader().Name {
-		w.replacedNames = append(w.replacedNames, object.GetHeader().Name)
-	}
 	if schema = w.target.GetSchemaName(header.Schema); slices.Contains(w.path, schema) && !isHidden(header.Name) {
 		schema = ""
 	}
 	return schema, header.Name
+}
+
+// replaceName sets a dotted name to the result of getName.
+func (w *nameWriter) replaceName(names *[]*ast.Node, object catalog.Object, isHidden func(name string) bool) {
+	oldName := getLastName(*names)
+	if *names = newNameNodes(w.getName(object, isHidden)); getLastName(*names) != oldName {
+		w.replacedNames = append(w.replacedNames, oldName)
+	}
 }
 
 func (w *nameWriter) rewriteNames() error {
@@ -158,14 +163,17 @@ func (w *nameWriter) rewriteCalls() {
 	}
 	var definedNames []string
 	for call, function := range w.bindings.Calls {
-		call.Funcname = newNameNodes(w.getName(function, IsSystemFunctionName))
+		w.replaceName(&call.Funcname, function, IsSystemFunctionName)
 		definedNames = append(definedNames, getLastName(call.Funcname))
 	}
 	for _, call := range listNodes[*ast.FuncCall](w.root) {
 		if w.bindings.Calls[call] != nil {
 			continue
 		}
-		if call.Funcname = removeExtensionSchema(call.Funcname); slices.Contains(definedNames, getLastName(call.Funcname)) && len(call.Funcname) == 1 {
+		if w.bindings.CitextOperators[call.Location] != nil {
+			call.Funcname = removeExtensionSchema(call.Funcname)
+		}
+		if slices.Contains(definedNames, getLastName(call.Funcname)) && len(call.Funcname) == 1 {
 			call.Funcname = newNameNodes("pg_catalog", getLastName(call.Funcname))
 		}
 	}
@@ -188,7 +196,7 @@ func removeExtensionSchema(name []*ast.Node) []*ast.Node {
 func (w *nameWriter) rewriteTypes() {
 	for syntax, t := range w.bindings.Types {
 		if owner := w.target.GetTypeOwner(t); owner != nil {
-			syntax.Names = newNameNodes(w.getName(owner, func(name string) bool { return w.target.FindType(nil, "", name) != nil }))
+			w.replaceName(&syntax.Names, owner, func(name string) bool { return w.target.FindType(nil, "", name) != nil })
 			if t.Element != nil && t.Domain == 0 {
 				syntax.ArrayBounds = []*ast.Node{oliphant.MakeIntNode(-1)}
 			}

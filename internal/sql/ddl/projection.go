@@ -183,11 +183,14 @@ func (c *change) hideNewColumn(relation catalog.Object, name string) error {
 		if err := q.checkRowTypeUnused(); err != nil {
 			return err
 		}
-		q.requireValidBody()
-		// A routine that returns the rows of the relation needs its * to include the column.
-		if function := q.definition.Function; function == nil || !q.returnsRowType(function) {
-			q.projectRelation()
+		isNamed := slices.ContainsFunc(listNodes[*ast.ColumnRef](q.root), func(reference *ast.ColumnRef) bool {
+			return len(reference.Fields) == 1 && getLastName(reference.Fields) == name
+		})
+		if function := q.definition.Function; function != nil && q.returnsRowType(function) && !isNamed {
+			return nil // A routine that returns the rows of the relation needs its * to include the column.
 		}
+		q.requireValidBody()
+		q.projectRelation()
 		return q.storeQuery()
 	})
 }

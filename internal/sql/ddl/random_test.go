@@ -56,9 +56,9 @@ var randomGrammar = map[string][]string{
 
 var placeholder = regexp.MustCompile(`\{\w+\}`)
 
-func expandRandomly(random *rand.Rand, name string) string {
-	choices := randomGrammar[strings.Trim(name, "{}")]
-	return placeholder.ReplaceAllStringFunc(choices[random.IntN(len(choices))], func(name string) string { return expandRandomly(random, name) })
+func expandRandomly(grammar map[string][]string, random *rand.Rand, name string) string {
+	choices := grammar[strings.Trim(name, "{}")]
+	return placeholder.ReplaceAllStringFunc(choices[random.IntN(len(choices))], func(name string) string { return expandRandomly(grammar, random, name) })
 }
 
 var stateQueries = []string{
@@ -69,8 +69,8 @@ var stateQueries = []string{
 	"SELECT table_name, column_name, data_type, is_nullable FROM information_schema.columns WHERE table_schema = 'public'",
 }
 
-func readState(session runner) (state [][]string) {
-	for _, query := range stateQueries {
+func readState(session runner, queries []string) (state [][]string) {
+	for _, query := range queries {
 		if outcome := session.run(query, ""); strings.HasPrefix(outcome[0], "error") {
 			state = append(state, outcome[:1])
 		} else {
@@ -83,7 +83,37 @@ func readState(session runner) (state [][]string) {
 // TestRandomSchemaChanges looks for internal errors. With SPATE_TEST_POSTGRES_DSN it also requires that
 // the same statements succeed on PostgreSQL, and leave the same rows and schema. A statement can be invalid
 // in several ways, so the errors need not be the same.
-func TestRandomSchemaChanges(t *testing.T) {
+func TestRandomSchemaChanges(t *testing.T) { runRandomStatements(t, randomGrammar, stateQueries) }
+
+// definitionGrammar creates views and routines whose names can collide, and changes the objects that they use.
+var definitionGrammar = map[string][]string{
+	"table": {"t", "u", "w"}, "column": {"a", "b", "c", "f"}, "view": {"v1", "v2", "v3", "v4"}, "function": {"f", "g", "sign"}, "routine": {"r1", "r2"},
+	"type": {"int", "bigint", "smallint"}, "value": {"1", "2", "3"}, "cascade": {"", "", "CASCADE"},
+	"query": {
+		"SELECT {function}({column}) FROM {table}", "SELECT f FROM (SELECT public.f({value})) s", "SELECT (SELECT f FROM f({value})) FROM {table}",
+		"SELECT x.{column} FROM {table} x WHERE EXISTS (SELECT FROM {table} y WHERE {column} = {value})",
+		"SELECT count(*) FROM (SELECT DISTINCT 1, * FROM {table}) s", "SELECT {column} FROM {table} GROUP BY a",
+		"SELECT count(*) FROM {table} x NATURAL JOIN {table} y", "SELECT q FROM {table} x (p, q)",
+		"WITH t AS (SELECT 9 AS a) SELECT x.{column} + t.a FROM public.{table} x, t", "SELECT public.t.{column} FROM t",
+	},
+	"statement": {
+		"CREATE TABLE {table} (a {type} PRIMARY KEY, b {type}, c {type})", "INSERT INTO {table} VALUES ({value}, {value})",
+		"CREATE FUNCTION {function}({type}) RETURNS bigint IMMUTABLE RETURN $1 + {value} * 10",
+		"CREATE VIEW {view} AS {query}", "CREATE VIEW {view} AS {query}", "CREATE VIEW {view} AS {query}", "DROP VIEW {view}",
+		"CREATE OR REPLACE FUNCTION {routine}(f int) RETURNS numeric RETURN (SELECT sum(n) FROM ({query}) s (n))",
+		"ALTER FUNCTION public.{function}({type}) RENAME TO {function}", "DROP FUNCTION public.{function}({type}) {cascade}",
+		"ALTER TABLE {table} ADD {column} {type} DEFAULT {value}", "ALTER TABLE {table} ADD {column} bigint GENERATED ALWAYS AS ({function}({column})) STORED",
+		"ALTER TABLE {table} DROP {column} {cascade}", "ALTER TABLE {table} RENAME {column} TO {column}", "ALTER TABLE {table} RENAME TO {table}",
+		"ALTER TABLE {table} DROP CONSTRAINT {table}_pkey {cascade}", "CREATE INDEX ON {table} ({function}({column}))",
+	},
+}
+
+// TestRandomStoredDefinitions is TestRandomSchemaChanges for definitionGrammar.
+func TestRandomStoredDefinitions(t *testing.T) {
+	runRandomStatements(t, definitionGrammar, append([]string{"TABLE v3", "TABLE v4", "SELECT r1(1)", "SELECT r2(2)"}, stateQueries...))
+}
+
+func runRandomStatements(t *testing.T, grammar map[string][]string, queries []string) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -94,7 +124,7 @@ func TestRandomSchemaChanges(t *testing.T) {
 			}
 			var history []string
 			for range 400 {
-				statement := expandRandomly(random, "statement")
+				statement := expandRandomly(grammar, random, "statement")
 				outcome := session.run(statement, "")
 				require.NotContains(t, outcome[0], "error XX", "%s: %q", statement, outcome)
 				hasFailed := strings.HasPrefix(outcome[0], "error")
@@ -109,10 +139,10 @@ func TestRandomSchemaChanges(t *testing.T) {
 					continue
 				}
 				history = append(history, statement)
-				state := readState(session)
+				state := readState(session, queries)
 				require.NotContains(t, fmt.Sprint(state), "error XX", statement)
 				if reference != nil {
-					require.Equal(t, readState(reference), state, strings.Join(history, ";\n"))
+					require.Equal(t, readState(reference, queries), state, strings.Join(history, ";\n"))
 				}
 			}
 		})

@@ -164,7 +164,7 @@ func (c *change) resolveFunction(kind string, name *ast.ObjectWithArgs) (*catalo
 	}
 	function := catalog.FindOverload(functions, inputs)
 	switch {
-	case function == nil:
+	case function == nil || !haveSameDomains(function.GetInputTypes(), inputs):
 		return nil, sqlerr.New(sqlerr.UndefinedFunction, "%s %s does not exist", kind, formatSignature(functionName, inputs))
 	case kind != "routine" && function.GetKind() != kind:
 		return nil, sqlerr.New(sqlerr.WrongObjectType, "%s is not a %s", formatSignature(functionName, inputs), kind)

@@ -24,9 +24,10 @@ func TestRareConstructsReportFeatureNotSupported(t *testing.T) {
 	session := newTestSession(t,
 		"CREATE FUNCTION run(command text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE command; RETURN 1; END $$",
 		"CREATE TABLE venue (id int PRIMARY KEY)", "CREATE TABLE hall (venue int REFERENCES venue ON DELETE CASCADE, note int)",
-		"INSERT INTO venue VALUES (1)", "INSERT INTO hall VALUES (1)")
+		"INSERT INTO venue VALUES (1)", "INSERT INTO hall VALUES (1)", "CREATE DOMAIN command AS text")
 	for _, statement := range []string{
 		"SELECT 'a'::information_schema.sql_identifier",
+		"CREATE OR REPLACE FUNCTION run(command command) RETURNS int RETURN 1",
 		"SELECT tsquery('rock')",
 		"SELECT NULL::pg_snapshot",
 		"CREATE TABLE gate (id int CHECK (tableoid <> 0))",

@@ -160,3 +160,17 @@ ALTER DOMAIN number_type SET NOT NULL
 ALTER DOMAIN number_type VALIDATE CONSTRAINT large
     error 23514
     column "other" of table "numbered" contains values that violate the new constraint / 
+
+-- A column overrides the collation of its domain, also with the default.
+CREATE DOMAIN ascii_label AS text COLLATE "C"
+    CREATE DOMAIN
+CREATE TABLE guests (name ascii_label COLLATE "default", code ascii_label)
+    CREATE TABLE
+INSERT INTO guests VALUES ('rené', 'rené') RETURNING upper(name), upper(code)
+    RENÉ|RENé
+
+-- A signature with a domain does not name the function of its base type.
+CREATE FUNCTION format_label(text) RETURNS text RETURN $1
+    CREATE FUNCTION
+DROP FUNCTION format_label(ascii_label)
+    error 42883

@@ -229,6 +229,10 @@ CALL set_note(2)
     CALL
 SELECT get_quantity(2), note FROM archive.inventory WHERE id = 2
     7|set
+CREATE FUNCTION list_inventory() RETURNS SETOF archive.inventory BEGIN ATOMIC SELECT id, amount, note, item FROM (SELECT * FROM archive.inventory) s; END
+    CREATE FUNCTION
+ALTER TABLE archive.inventory ADD later int
+    ALTER TABLE
 
 -- Dropping a table drops what names its indexes.
 CREATE TABLE events (id int PRIMARY KEY)
@@ -302,6 +306,12 @@ ALTER TYPE tier ADD VALUE ''
     ALTER TYPE
 SELECT enum_range(NULL::tier)
     {first,before,basic,after,gold,""}
+CREATE VIEW best_tier AS SELECT s.tier FROM (SELECT 'gold'::tier) s
+    CREATE VIEW
+ALTER TYPE tier RENAME TO rank
+    ALTER TYPE
+TABLE best_tier
+    gold
 
 -- A type change keeps the types of literals, and converts all columns at once.
 CREATE EXTENSION citext
