@@ -227,3 +227,11 @@ func TestLongStatementIsSentOncePerRequest(t *testing.T) {
 		assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(executionCount*textBytes/2))
 	})
 }
+
+func TestSettingsOfSavepointsAreBounded(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, "BEGIN; SET app.large = '"+strings.Repeat("x", 60_000)+"';"+strings.Repeat("SAVEPOINT a;", 1000))
+		requireFailure(t, "54000", conn, strings.Repeat("SET app.step = 1; SAVEPOINT a; SET app.step = 2; SAVEPOINT a;", 200))
+	})
+}

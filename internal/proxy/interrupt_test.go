@@ -137,3 +137,15 @@ func TestRollbackToSavepointOutlastsTimeout(t *testing.T) {
 		requireFailure(t, "42P01", conn, "TABLE undone")
 	})
 }
+
+func TestTimeoutIgnoresIdleTimeAfterFetch(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connectWith(t, "statement_timeout=1s")
+		for _, column := range []string{"1", "random()"} {
+			execute(t, conn, "BEGIN; DECLARE c CURSOR FOR SELECT repeat('x', 300000), "+column+" FROM generate_series(1, 3); MOVE c")
+			time.Sleep(time.Minute)
+			assert.EqualValues(t, 2, countAffectedRows(t, conn, "MOVE ALL c"))
+			execute(t, conn, "COMMIT")
+		}
+	})
+}

@@ -125,3 +125,16 @@ func TestQueryStringWithCommandIsRetried(t *testing.T) {
 		})
 	}
 }
+
+// Expected to fail: see journal/bug-server-retry-leaves-gaps-in-gapless-sequence.md. The test passes while the bug shows.
+func TestKnownBugRetryLeavesGapInSequence(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn, other := p.connect(t), p.connect(t)
+		createSpreadTable(t, p, conn)
+		execute(t, conn, "CREATE TABLE invoices (number smallserial PRIMARY KEY, total int)")
+		completed := startStatement(t, conn, "INSERT INTO invoices (total) SELECT total FROM counters WHERE id = 1; SELECT pg_sleep(2)")
+		execute(t, other, "UPDATE counters SET total = 7 WHERE id = 1")
+		require.NoError(t, <-completed)
+		assert.EqualValues(t, 2, queryInteger(t, conn, "SELECT number FROM invoices"), "1 means that the bug is fixed")
+	})
+}

@@ -14,6 +14,9 @@ import (
 	"spate/internal/sql/sqlerr"
 )
 
+// maxSavepointSettingsBytes bounds savepoint.settingsBytes.
+const maxSavepointSettingsBytes = 16 << 20
+
 var errTransactionLost = &kv.RetryError{Cause: kv.Conflict, Detail: "an earlier error rolled the whole transaction back"}
 
 // transaction is the client's current transaction. It reaches a node with its first statement.
@@ -52,6 +55,8 @@ type savepoint struct {
 	name           string
 	settings       settings.State
 	portalSequence uint64
+	// settingsBytes is the size of the distinct settings of this savepoint and the earlier ones.
+	settingsBytes int
 }
 
 func (t *transaction) getLossError() error {
@@ -225,7 +230,18 @@ func (c *client) createSavepoint(name string) error {
 	if err := c.finishSideEffects(); err != nil {
 		return err
 	}
-	t.savepoints = append(t.savepoints, savepoint{name, c.settings, c.portals.lastSequence})
+	var previous savepoint
+	if len(t.savepoints) > 0 {
+		previous = t.savepoints[len(t.savepoints)-1]
+	}
+	settingsBytes := previous.settingsBytes
+	if c.settings != previous.settings {
+		settingsBytes += len(c.settings.Current.Encoded.Value())
+	}
+	if settingsBytes > maxSavepointSettingsBytes {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "session parameters of savepoints exceed the limit of %d bytes", maxSavepointSettingsBytes)
+	}
+	t.savepoints = append(t.savepoints, savepoint{name, c.settings, c.portals.lastSequence, settingsBytes})
 	return nil
 }
 

@@ -237,8 +237,9 @@ func (e *Engine) PrepareCommit(ctx context.Context, txn kv.Txn, session *Session
 }
 
 // ConvertError is sqlerr.Convert that also names the table, key and columns of a conflict. txn may be nil or have ended.
-func (e *Engine) ConvertError(txn kv.Txn, session *Session, err error) *sqlerr.Error {
-	report := sqlerr.Convert(err)
+func (e *Engine) ConvertError(txn kv.Txn, session *Session, err error) (report *sqlerr.Error) {
+	defer recoverPanic(new(error)) // the report is valid without the description
+	report = sqlerr.Convert(err)
 	if conflict, ok := errors.AsType[*kv.RetryError](err); ok && conflict.Key != nil && txn != nil {
 		e.queries.DescribeConflict(txn, session, conflict, report)
 	}

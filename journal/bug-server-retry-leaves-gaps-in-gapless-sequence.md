@@ -1,0 +1,21 @@
+# Server-side retries leave gaps in a gapless sequence
+
+Found by an independent tester (a model). Not fixed.
+
+**Symptom.** Four sessions made 100 successful calls that each inserted one row with a `smallserial` key. The last
+number was 109.
+
+**Cause.** A retry or a redirect discards an attempt that the client never saw, and the next one calls `nextval` again.
+
+**Rejected.** These were analyzed, not built.
+
+- Reusing the values of the discarded attempt breaks the order of the sequence. A draws 5 and loses a conflict to B, which
+  commits 6. A's retry reads B's row, or takes the lock after B, and then gets 5. That is a wrong answer, and a gap is
+  what the same conflict leaves in PostgreSQL when the client retries.
+- Returning the values works only while nobody has drawn a later one. That would cover a redirect, but not a conflict
+  between callers, which is the reported case.
+- Keeping the sequence locked until the commit would make every user of a small sequence wait for the slowest transaction.
+
+**Avoiding it.** Numbers without gaps need a counter row that the transaction updates, as in PostgreSQL.
+
+**Test.** `TestKnownBugRetryLeavesGapInSequence` in `internal/proxy` is expected to show the gap.
