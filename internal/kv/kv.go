@@ -7,6 +7,7 @@ package kv
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"spate/internal/kv/keys"
@@ -29,6 +30,8 @@ type DB interface {
 	// CallOwner runs the Procedure of the index of key on the presumed owner of key, where it can change a contended row
 	// without a round trip under its lock. After an error the procedure may or may not have run.
 	CallOwner(ctx context.Context, key []byte, arguments []int64) ([]int64, error)
+	// CallAllNodes runs the Procedure of index at least once on every live node, and discards the results.
+	CallAllNodes(ctx context.Context, index keys.IndexID, arguments []int64) error
 }
 
 // Procedure runs transactions of its own.
@@ -121,9 +124,14 @@ type Txn interface {
 
 	// GetCatalog returns the catalog as this transaction sees it, its own changes included.
 	GetCatalog() *Catalog
+	// GetCatalogBefore is GetCatalog without the changes made since savepoint.
+	GetCatalogBefore(savepoint Savepoint) *Catalog
 	// UseCatalog declares that the transaction depends on objects; it fails with *RetryError later if
 	// one of them changes first. The slice is retained and must not be modified.
 	UseCatalog(objects []ObjectID)
+	// RequireLatestCatalog makes the next Confirm treat the transaction as a writer, whose objects must be unchanged also
+	// after its snapshot.
+	RequireLatestCatalog()
 	// LockCatalog excludes other schema changes until the transaction ends, and makes GetCatalog return
 	// the latest catalog. It must precede WriteCatalog and DropIndex.
 	LockCatalog(ctx context.Context) error
@@ -135,7 +143,8 @@ type Txn interface {
 	// WaitForEarlierWriters waits for the transactions that have written with a version of object from before a
 	// committed ExtendCatalog. A locking scan does not: it precedes open writers.
 	WaitForEarlierWriters(ctx context.Context, object ObjectID) error
-	// CompleteStatements declares that the statements before the last Confirm write nothing more.
+	// CompleteStatements declares that the statements before the last Confirm write nothing more, except for new rows,
+	// without another UseCatalog.
 	CompleteStatements()
 	// DropIndex lets compaction discard every key of index once the transaction has committed.
 	DropIndex(ctx context.Context, index keys.IndexID) error
@@ -303,6 +312,10 @@ type Savepoint uint32
 
 // ObjectID identifies a catalog object. The SQL layer allocates the IDs and defines the contents.
 type ObjectID uint32
+
+// WholeCatalog is an object without data. A read that depends on which objects exist uses it, and a schema change writes it.
+// In a transaction that calls LockCatalog, ExtendCatalog fails that dependency also after CompleteStatements.
+const WholeCatalog ObjectID = math.MaxUint32
 
 // Catalog is an immutable version of the catalog, which every node holds in memory.
 type Catalog struct {

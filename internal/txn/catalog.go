@@ -38,15 +38,23 @@ type catalogState struct {
 	// changedAt holds the commit timestamp of each entry that changed while this node was live, and an upper
 	// bound for the indexes dropped before.
 	changedAt map[uint64]hlc.Timestamp
-	// replacedAt is changedAt without additive changes.
-	replacedAt map[uint64]hlc.Timestamp
+	// lastCommit produced current, at timestamp lastChange.
+	lastCommit *catalogCommit
 	lastChange hlc.Timestamp
 	// writer has announced changes and not yet ended.
 	writer *participant
 }
 
+// catalogCommit is a schema change that this node has applied. Only transactions that began before it refer to it.
+type catalogCommit struct {
+	timestamp hlc.Timestamp
+	// changes have no data.
+	changes []*CatalogChange
+	next    *catalogCommit
+}
+
 func newCatalogState() catalogState {
-	return catalogState{current: &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}, changedAt: map[uint64]hlc.Timestamp{}, replacedAt: map[uint64]hlc.Timestamp{}}
+	return catalogState{current: &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}, changedAt: map[uint64]hlc.Timestamp{}, lastCommit: &catalogCommit{}}
 }
 
 // isCurrent reports whether current holds every schema change that can have been acknowledged.
@@ -71,12 +79,13 @@ func applyCatalogChanges(base *kv.Catalog, changes []*CatalogChange) *kv.Catalog
 func (c *catalogState) apply(changes []*CatalogChange, commit hlc.Timestamp) {
 	c.current = applyCatalogChanges(c.current, changes)
 	c.lastChange = max(c.lastChange, commit)
+	applied := &catalogCommit{timestamp: commit}
 	for _, change := range changes {
 		c.changedAt[change.Entry] = commit
-		if !change.IsAdditive {
-			c.replacedAt[change.Entry] = commit
-		}
+		applied.changes = append(applied.changes, &CatalogChange{Entry: change.Entry, IsAdditive: change.IsAdditive})
 	}
+	c.lastCommit.next = applied
+	c.lastCommit = applied
 }
 
 type usedObjects struct {
@@ -89,6 +98,8 @@ type usedObjects struct {
 // catalogUse is a transaction's view of the catalog.
 type catalogUse struct {
 	committed *kv.Catalog
+	// lastCommit produced committed.
+	lastCommit *catalogCommit
 	// stamp is a timestamp at which committed was current.
 	stamp      hlc.Timestamp
 	used       []usedObjects
@@ -97,8 +108,9 @@ type catalogUse struct {
 	confirmedCount, completedCount int
 	// confirmedWrites is used as of the last Confirm after a write. The engine's mutex guards it.
 	confirmedWrites []usedObjects
-	isLocked        bool
-	changes         []*CatalogChange
+	// isLocking is set before isLocked, and needsLatest from RequireLatestCatalog until the next Confirm.
+	isLocking, isLocked, needsLatest bool
+	changes                          []*CatalogChange
 	// positions holds the savepoint position of each change; changed caches committed plus changes.
 	positions []uint32
 	changed   *kv.Catalog
@@ -121,9 +133,26 @@ func usesAny(uses []usedObjects, matches func(kv.ObjectID) bool) bool {
 	return slices.ContainsFunc(uses, func(used usedObjects) bool { return slices.ContainsFunc(used.ids, matches) })
 }
 
-func (u *catalogUse) isOutdated(catalog *catalogState) bool {
-	return usesAny(u.used[:u.completedCount], func(id kv.ObjectID) bool { return catalog.replacedAt[uint64(id)] > u.stamp }) ||
-		usesAny(u.used[u.completedCount:], func(id kv.ObjectID) bool { return catalog.changedAt[uint64(id)] > u.stamp })
+func isWholeCatalog(id kv.ObjectID) bool { return id == kv.WholeCatalog }
+
+// isOutdated reports whether a schema change that committed at or below through affects u.
+func (u *catalogUse) isOutdated(catalog *catalogState, through hlc.Timestamp) bool {
+	if !usesAny(u.used, func(id kv.ObjectID) bool { return catalog.changedAt[uint64(id)] > u.stamp }) {
+		return false
+	}
+	for applied := u.lastCommit.next; applied != nil; applied = applied.next {
+		if applied.timestamp <= through && u.isAffectedBy(applied.changes) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasUsedEarlierVersion reports whether one of uses has a version of object that is not the latest.
+func (c *catalogState) hasUsedEarlierVersion(uses []usedObjects, object kv.ObjectID) bool {
+	return slices.ContainsFunc(uses, func(used usedObjects) bool {
+		return used.stamp < c.changedAt[uint64(object)] && slices.Contains(used.ids, object)
+	})
 }
 
 func (u *catalogUse) isAffectedBy(changes []*CatalogChange) bool {
@@ -143,7 +172,7 @@ func (p *participant) validateCatalog(through hlc.Timestamp, result *Result) blo
 		return blocker{}
 	}
 	use := &p.txn.catalog
-	if catalog.lastChange > use.stamp && use.isOutdated(catalog) {
+	if catalog.lastChange > use.stamp && use.isOutdated(catalog, through) {
 		return result.fail(errSchemaChanged)
 	}
 	writer := catalog.writer
@@ -159,15 +188,19 @@ func (p *participant) confirmCatalog(result *Result) blocker {
 	if p.txn == nil {
 		return blocker{}
 	}
+	t, use := p.txn, &p.txn.catalog
+	isWriter := t.statistics.HasWrites || use.needsLatest
+	// The previous holder of a lock may have changed the schema without changing a row that would advance the snapshot.
+	hasReadUnderLock := t.hasLocks && t.round == nil && usesAny(use.used[use.confirmedCount:], isWholeCatalog)
 	through := p.snapshot
-	if p.txn.statistics.HasWrites {
+	if isWriter || hasReadUnderLock {
 		through = hlc.Max - 1
 	}
 	next := p.validateCatalog(through, result)
 	if next.isZero() && result.Status == Result_OK {
-		use := &p.txn.catalog
 		use.confirmedCount = len(use.used)
-		if p.txn.statistics.HasWrites {
+		use.needsLatest = false
+		if isWriter {
 			use.confirmedWrites = append(use.confirmedWrites[:0], use.used...)
 		}
 	}
@@ -176,11 +209,8 @@ func (p *participant) confirmCatalog(result *Result) blocker {
 
 // findEarlierWriter returns an open transaction that has written with an earlier version of object, or nil.
 func (e *Engine) findEarlierWriter(object kv.ObjectID) *participant {
-	isEarlier := func(used usedObjects) bool {
-		return used.stamp < e.catalog.changedAt[uint64(object)] && slices.Contains(used.ids, object)
-	}
 	for _, other := range e.listActive() {
-		if other.txn != nil && slices.ContainsFunc(other.txn.catalog.confirmedWrites, isEarlier) {
+		if other.txn != nil && e.catalog.hasUsedEarlierVersion(other.txn.catalog.confirmedWrites, object) {
 			return other
 		}
 	}
@@ -192,6 +222,9 @@ func (e *Engine) findEarlierWriter(object kv.ObjectID) *participant {
 func (p *participant) announceCatalogChanges(changes []*CatalogChange) blocker {
 	e := p.engine
 	if len(changes) == 1 && changes[0].IsWait {
+		if writer := e.catalog.writer; writer != nil && writer.isPrepared() {
+			return blocker{other: writer} // it may be the change that the caller has committed
+		}
 		return blocker{other: e.findEarlierWriter(kv.ObjectID(changes[0].Entry))}
 	}
 	if writer := e.catalog.writer; writer != nil && writer != p {
@@ -217,9 +250,15 @@ func (p *participant) readCatalog(result *Result) blocker {
 	} else if !catalog.isCurrent() {
 		return blocker{other: catalog.writer}
 	}
-	p.validateCatalog(now, result)
+	use := &p.txn.catalog
+	if use.isLocking && catalog.hasUsedEarlierVersion(use.used, kv.WholeCatalog) {
+		return result.fail(errSchemaChanged)
+	}
+	if next := p.validateCatalog(now, result); !next.isZero() {
+		return next
+	}
 	if result.Status == Result_OK {
-		use := &p.txn.catalog
+		use.lastCommit = catalog.lastCommit
 		p.observedStamp = max(p.observedStamp, catalog.lastChange)
 		use.stamp = now
 		if use.committed != catalog.current {
@@ -249,6 +288,24 @@ func (t *Txn) GetCatalog() *kv.Catalog {
 	}
 	return use.changed
 }
+
+// GetCatalogBefore implements kv.Txn.
+func (t *Txn) GetCatalogBefore(savepoint kv.Savepoint) *kv.Catalog {
+	use := &t.catalog
+	count, _ := slices.BinarySearch(use.positions, uint32(savepoint))
+	switch count {
+	case len(use.changes):
+		return t.GetCatalog()
+	case 0:
+		return use.committed
+	}
+	earlier := applyCatalogChanges(use.committed, use.changes[:count])
+	earlier.Uncommitted = true
+	return earlier
+}
+
+// RequireLatestCatalog implements kv.Txn.
+func (t *Txn) RequireLatestCatalog() { t.catalog.needsLatest = true }
 
 // UseCatalog implements kv.Txn.
 func (t *Txn) UseCatalog(objects []kv.ObjectID) {
@@ -297,6 +354,7 @@ func (t *Txn) LockCatalog(ctx context.Context) error {
 	if _, err := t.Get(ctx, encodeCatalogKey(lockEntryID), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
 		return err
 	}
+	t.catalog.isLocking = true
 	err := t.refreshCatalog(ctx)
 	t.catalog.isLocked = err == nil
 	return err

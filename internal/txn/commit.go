@@ -278,42 +278,51 @@ func (t *Txn) completeCommit(done func(error)) {
 	}
 }
 
-// runOnAllNodes runs op on every node that is live in a current cluster state, and raises
-// the clock above those of the other nodes. It starts again while a node is unreachable, or failed and not
-// yet recovered: such a node's prepared transactions could still commit.
+// runOnAllNodes runs op on every node that is live in a current cluster state, and raises the clock above those of the other nodes.
 func (t *Txn) runOnAllNodes(ctx context.Context, op *Operation) error {
+	if err := cmp.Or(t.failure, t.conflict); err != nil {
+		return err
+	}
+	return t.engine.runWithLiveNodes(ctx, func(nodes []uint64) error {
+		t.conflict = nil // it is the errUnavailable of the previous call
+		_, err := t.runOnNodes(ctx, nodes, op)
+		return err
+	})
+}
+
+// runWithLiveNodes passes the live nodes of a current cluster state to run. It starts again while run returns errUnavailable, or a
+// node has failed and is not yet recovered: such a node's prepared transactions could still commit.
+func (e *Engine) runWithLiveNodes(ctx context.Context, run func(nodes []uint64) error) error {
 	for deadline := time.Now().Add(unavailableTimeout); ; {
-		view, err := t.engine.Cluster.Refresh(ctx)
+		nodes, err := e.listLiveNodes(ctx)
 		if err == nil {
-			err = t.runOnLiveNodes(ctx, view, op)
+			err = run(nodes)
 		}
-		if !errors.Is(err, errUnavailable) || t.failure != nil || time.Now().After(deadline) {
+		if !errors.Is(err, errUnavailable) || time.Now().After(deadline) {
 			return err
 		}
-		t.conflict = nil
 		if !ctxtime.Sleep(ctx, 5*rerouteDelay) {
 			return context.Cause(ctx)
 		}
 	}
 }
 
-func (t *Txn) runOnLiveNodes(ctx context.Context, view *cluster.View, op *Operation) error {
-	if view.IsFenced(t.engine.Node) {
-		return errNodeLost
+func (e *Engine) listLiveNodes(ctx context.Context) (liveNodes []uint64, err error) {
+	view, err := e.Cluster.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	} else if view.IsFenced(e.Node) {
+		return nil, errNodeLost
 	}
 	for _, node := range view.Nodes {
-		if node.State == cluster.NodeState_RECOVERED {
-			t.engine.Clock.Observe(node.Checkpoint.GetTimestamp())
-		} else if !node.IsLive() {
-			return errUnavailable
-		}
-	}
-	var liveNodes []uint64
-	for _, node := range view.Nodes {
-		if node.IsLive() {
+		switch {
+		case node.State == cluster.NodeState_RECOVERED:
+			e.Clock.Observe(node.Checkpoint.GetTimestamp())
+		case node.IsLive():
 			liveNodes = append(liveNodes, node.Id)
+		default:
+			return nil, errUnavailable
 		}
 	}
-	_, err := t.runOnNodes(ctx, liveNodes, op)
-	return err
+	return liveNodes, nil
 }

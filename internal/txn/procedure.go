@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 )
@@ -15,15 +17,34 @@ func (e *Engine) RegisterProcedure(index keys.IndexID, procedure kv.Procedure) {
 
 // CallOwner implements kv.DB.
 func (e *Engine) CallOwner(ctx context.Context, key []byte, arguments []int64) ([]int64, error) {
-	call := &ProcedureCall{Index: uint32(keys.GetIndex(key)), Values: arguments}
-	owner := e.Cluster.Locate(keys.GetRoute(key)).Owner
-	if owner == e.Node {
+	return e.callProcedure(ctx, e.Cluster.Locate(keys.GetRoute(key)).Owner, &ProcedureCall{Index: uint32(keys.GetIndex(key)), Values: arguments})
+}
+
+// CallAllNodes implements kv.DB.
+func (e *Engine) CallAllNodes(ctx context.Context, index keys.IndexID, arguments []int64) error {
+	return e.runWithLiveNodes(ctx, func(nodes []uint64) error {
+		var calls errgroup.Group
+		for _, node := range nodes {
+			calls.Go(func() error {
+				_, err := e.callProcedure(ctx, node, &ProcedureCall{Index: uint32(index), Values: arguments})
+				return err
+			})
+		}
+		if err := calls.Wait(); err != nil {
+			return fmt.Errorf("%w: %s", errUnavailable, err.Error())
+		}
+		return nil
+	})
+}
+
+func (e *Engine) callProcedure(ctx context.Context, node uint64, call *ProcedureCall) ([]int64, error) {
+	if node == e.Node {
 		reply, err := e.runProcedure(ctx, call)
 		return reply.GetValues(), err
 	}
 	ctx, cancel := context.WithTimeout(ctx, unavailableTimeout)
 	defer cancel()
-	conn, err := e.connectToNode(ctx, owner)
+	conn, err := e.connectToNode(ctx, node)
 	if err != nil {
 		return nil, err
 	}

@@ -167,6 +167,7 @@ func (e *Engine) beginTransaction(ctx context.Context, options kv.Options, needs
 	p.owner.Priority = cmp.Or(options.Priority, p.observedTimestamp)
 	isCatalogCurrent := e.catalog.isCurrent()
 	t.catalog.committed = e.catalog.current
+	t.catalog.lastCommit = e.catalog.lastCommit
 	t.catalog.stamp = p.observedTimestamp
 	p.unlockAfterStart()
 	if needsCatalog && !isCatalogCurrent {

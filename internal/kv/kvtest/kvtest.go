@@ -81,6 +81,12 @@ func (db *DB) CallOwner(ctx context.Context, key []byte, arguments []int64) ([]i
 	return procedure.(kv.Procedure)(ctx, arguments)
 }
 
+// CallAllNodes implements kv.DB.
+func (db *DB) CallAllNodes(ctx context.Context, index keys.IndexID, arguments []int64) error {
+	_, err := db.CallOwner(ctx, keys.AppendPrefix(nil, index, keys.SystemGroup), arguments)
+	return err
+}
+
 type transaction struct {
 	db                   *DB
 	options              kv.Options
@@ -420,6 +426,17 @@ func (t *transaction) RestartFrom(ctx context.Context, savepoint kv.Savepoint) e
 }
 
 func (t *transaction) GetCatalog() *kv.Catalog { return t.catalog }
+
+func (t *transaction) GetCatalogBefore(savepoint kv.Savepoint) *kv.Catalog {
+	for _, record := range t.undo[min(int(savepoint)-1, len(t.undo)):] {
+		if record.catalog != nil {
+			return record.catalog
+		}
+	}
+	return t.catalog
+}
+
+func (*transaction) RequireLatestCatalog() {}
 
 func (t *transaction) UseCatalog(objects []kv.ObjectID) {
 	for _, id := range objects {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"spate/internal/admission"
+	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
@@ -36,6 +37,17 @@ type loader struct {
 	lineNumbers []int64
 }
 
+// completingReader keeps additive schema changes from failing a load, which writes only new rows and cannot read its input again.
+type completingReader struct {
+	source io.Reader
+	txn    kv.Txn
+}
+
+func (r completingReader) Read(buffer []byte) (int, error) {
+	defer r.txn.CompleteStatements()
+	return r.source.Read(buffer)
+}
+
 func (p *plan) loadRows(host Host, source io.Reader) (rowCount int64, err error) {
 	l := &loader{plan: p, host: host, values: make([]types.Value, len(p.table.Columns))}
 	if l.writer, err = table.GetWriter(host, p.schema, p.table); err != nil {
@@ -46,13 +58,14 @@ func (p *plan) loadRows(host Host, source io.Reader) (rowCount int64, err error)
 			l.defaults = append(l.defaults, position)
 		}
 	}
+	source = completingReader{source, host.GetTransaction()}
 	input := &inputBuffer{source: source}
 	if p.format == binaryFormat {
 		l.reader = &binaryReader{input: input, fieldCount: len(p.fields)}
 	} else {
 		l.reader = newTextReader(&p.options, input)
 	}
-	l.batch.Start(host)
+	l.batch.StartLoad(host, l.writer)
 	if err := l.insertRecords(); err != nil {
 		return 0, l.addContext(l.batch.PreferEarlierError(err))
 	}

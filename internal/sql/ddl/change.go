@@ -9,9 +9,11 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
 
@@ -30,6 +32,8 @@ type change struct {
 	// isAdditive is set if the statement only adds privileges, comments, columns or indexes, and has read no row.
 	// See kv.Txn.ExtendCatalog.
 	isAdditive bool
+	// hasPermanentChange is set once an object that is not temporary has changed, and hasReplacement if that was not additive.
+	hasPermanentChange, hasReplacement bool
 	// isSilent suppresses notices.
 	isSilent bool
 	// adaptedBodies lists the routines that checkAdaptedBodies compiles at the end of the statement.
@@ -64,6 +68,11 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 	if err := c.checkAdaptedBodies(); err != nil {
 		return err
 	}
+	if c.hasPermanentChange {
+		if err := c.writeEntry(kv.WholeCatalog, nil, !c.hasReplacement); err != nil {
+			return err
+		}
+	}
 	data, err := catalog.Encode(c.allocations)
 	if err != nil {
 		return err
@@ -85,6 +94,11 @@ func (c *change) store(object catalog.Object) error {
 	if table, ok := object.(*catalog.Table); ok {
 		table.Revision++
 		table.Link()
+	}
+	if current, ok := c.schema.GetObject(object.GetHeader().OID).(*catalog.Sequence); ok {
+		if err := table.ReplaceCounter(c.host, c.host.GetSequences(), current, object.(*catalog.Sequence)); err != nil {
+			return err
+		}
 	}
 	data, err := catalog.Encode(object)
 	if err != nil {
@@ -116,15 +130,24 @@ func (c *change) checkTableUnused(target *catalog.Table) error {
 }
 
 func (c *change) writeUnchecked(object catalog.Object, data []byte, isAdditive bool) (err error) {
-	write := c.host.GetTransaction().WriteCatalog
-	if isAdditive {
-		write = c.host.GetTransaction().ExtendCatalog
-	}
-	if err := write(c.host.GetContext(), object.GetHeader().GetObjectID(), data); err != nil {
+	header, before := object.GetHeader(), c.schema
+	if err := c.writeEntry(header.GetObjectID(), data, isAdditive); err != nil {
 		return err
 	}
-	c.schema, err = c.host.LoadCatalog()
-	return err
+	if c.schema, err = c.host.LoadCatalog(); err != nil {
+		return err
+	}
+	if schema := cmp.Or(header.Schema, header.OID); !before.IsTemporary(schema) && !c.schema.IsTemporary(schema) {
+		c.hasPermanentChange, c.hasReplacement = true, c.hasReplacement || !isAdditive
+	}
+	return nil
+}
+
+func (c *change) writeEntry(id kv.ObjectID, data []byte, isAdditive bool) error {
+	if isAdditive {
+		return c.host.GetTransaction().ExtendCatalog(c.host.GetContext(), id, data)
+	}
+	return c.host.GetTransaction().WriteCatalog(c.host.GetContext(), id, data)
 }
 
 // updateObject stores the object with oid after modify has changed a copy. It does nothing if the object is gone.

@@ -28,6 +28,8 @@ import (
 type Host interface {
 	builtin.Session
 	LoadCatalog() (*catalog.Catalog, error)
+	// UseWholeCatalog declares a dependency on kv.WholeCatalog.
+	UseWholeCatalog()
 	GetSearchPath() catalog.SearchPath
 	// GetAccess returns that of the current role, and GetSessionRole the role that has logged in.
 	GetAccess() *catalog.Access

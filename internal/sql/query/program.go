@@ -166,7 +166,8 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
 			return nil, err
 		}
 	}
-	if r.declareDependencies(p); p.denial != nil {
+	r.txn.UseCatalog(p.dependencies)
+	if p.denial != nil {
 		return nil, new(*p.denial) // callers add context
 	}
 	f := p.acquireFrame(r, parameters)

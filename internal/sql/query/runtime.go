@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 	"time"
 
@@ -52,8 +51,9 @@ type statementState struct {
 
 	// before is frame.before of the running statement. isPinned makes nested statements share it, as
 	// those of a STABLE or IMMUTABLE routine do.
-	before   kv.Savepoint
-	isPinned bool
+	before        kv.Savepoint
+	isPinned      bool
+	pinnedCatalog pinnedCatalog
 	// cursorPosition is the result of Request.WaitForFetch, or 0.
 	cursorPosition kv.Savepoint
 
@@ -61,9 +61,6 @@ type statementState struct {
 	memoryBytes int64
 	account     quota.Account
 	rowCounter  uint32
-	// declared holds recent programs whose dependencies txn already has.
-	declared     [8]*Program
-	nextDeclared uint8
 }
 
 type pathState struct {
@@ -83,14 +80,6 @@ func (r *Runtime) checkCancellation() error {
 	return admission.Yield(r.ctx)
 }
 
-func (r *Runtime) declareDependencies(p *Program) {
-	if len(p.dependencies) > 0 && !slices.Contains(r.declared[:], p) {
-		r.txn.UseCatalog(p.dependencies)
-		r.declared[int(r.nextDeclared)%len(r.declared)] = p
-		r.nextDeclared++
-	}
-}
-
 func (r *Runtime) checkWritable(command string) error {
 	if r.isPinned {
 		return sqlerr.New(sqlerr.FeatureNotSupported, "%s is not allowed in a non-volatile function", command)
@@ -106,8 +95,12 @@ func (r *Runtime) checkReadOnly(command string) error {
 }
 
 func (r *Runtime) getNamespace() (*namespace, error) {
-	if source := r.txn.GetCatalog(); r.namespace == nil || source != r.catalogSource {
-		version, err := r.LoadCatalog()
+	source, err := r.getPlanCatalog()
+	if err != nil {
+		return nil, err
+	}
+	if r.namespace == nil || source != r.catalogSource {
+		version, err := r.decodeCatalog(source)
 		if err != nil {
 			return nil, err
 		}
@@ -140,7 +133,11 @@ func (r *Runtime) compile(names *namespace, bind func(c *compiler, p *Program)) 
 		}
 	}
 	c := &compiler{runtime: r, namespace: names, relationAccess: names.access}
-	return c.compile(func(p *Program) { bind(c, p) })
+	p, err := c.compile(func(p *Program) { bind(c, p) })
+	if err != nil {
+		r.UseWholeCatalog()
+	}
+	return p, err
 }
 
 // GetContext implements builtin.Session.
@@ -269,7 +266,8 @@ func (r *Runtime) SetSequenceValue(sequence types.OID, value int64, isCalled boo
 	if err := cmp.Or(r.checkSequence(sequence, catalog.Update), r.checkReadOnly("setval()")); err != nil {
 		return err
 	}
-	err := table.SetSequenceValue(r, sequence, value, isCalled)
+	r.declareRunningWriters()
+	err := table.SetSequenceValue(r, r.engine.sequences, sequence, value, isCalled)
 	if err == nil && isCalled {
 		r.session.Sequences.setValue(sequence, value)
 	}
@@ -285,7 +283,11 @@ func (r *Runtime) LookupObjectID(aliasType *types.Type, name string) (types.OID,
 	if err != nil {
 		return 0, err
 	}
-	return names.getResolver().LookupObjectID(aliasType, name)
+	oid, err := names.getResolver().LookupObjectID(aliasType, name)
+	if err != nil {
+		r.UseWholeCatalog()
+	}
+	return oid, err
 }
 
 // LookupObjectName implements types.ObjectResolver.
@@ -301,8 +303,10 @@ func (r *Runtime) LookupObjectName(aliasType *types.Type, oid types.OID) string 
 func (r *Runtime) GetTransaction() kv.Txn { return r.txn }
 
 // LoadCatalog implements table.Host.
-func (r *Runtime) LoadCatalog() (*catalog.Catalog, error) {
-	version, err := r.engine.LoadCatalog(r.txn)
+func (r *Runtime) LoadCatalog() (*catalog.Catalog, error) { return r.decodeCatalog(r.txn.GetCatalog()) }
+
+func (r *Runtime) decodeCatalog(source *kv.Catalog) (*catalog.Catalog, error) {
+	version, err := r.engine.catalogs.Load(source)
 	if err != nil {
 		return nil, err
 	}

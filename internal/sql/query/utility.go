@@ -48,6 +48,7 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 		if err := f.runtime.recordSchemaChange(node.GetAlterEnumStmt().GetNewVal()); err != nil {
 			return err
 		}
+		f.runtime.declareRunningWriters()
 		var result ddl.Result
 		if r := f.runtime; node.GetIndexStmt().GetConcurrent() {
 			result.Command = "CREATE INDEX"

@@ -63,6 +63,13 @@ func (b *Batch) Start(host Host) {
 	b.conflicts, b.afterCalls, b.afterBytes = conflictState{}, nil, 0
 }
 
+// StartLoad is Start for a statement that counts as a writer of the table of w while it waits for its first row.
+func (b *Batch) StartLoad(host Host, w *Writer) {
+	b.Start(host)
+	b.useWriter(w)
+	host.GetTransaction().RequireLatestCatalog()
+}
+
 func (b *Batch) clearMutations() {
 	b.mutations, b.sources, b.buffer = b.mutations[:0], b.sources[:0], b.buffer[:0]
 }

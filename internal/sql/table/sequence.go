@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -50,6 +49,10 @@ type counterRules struct {
 	cycles                                 bool
 }
 
+func getCounterRules(sequence *catalog.Sequence) counterRules {
+	return counterRules{sequence.OID, sequence.CounterID, sequence.Increment, sequence.Minimum, sequence.Maximum, sequence.Cycles}
+}
+
 // SequenceUsage is the state of one statement. The zero value is ready.
 type SequenceUsage struct {
 	waitCount int
@@ -61,6 +64,7 @@ type SequenceUsage struct {
 func NewSequences(db kv.DB) *Sequences {
 	s := &Sequences{db: db, caches: map[counterRules]*sequenceCache{}}
 	db.RegisterProcedure(counterIndex, s.serveAllocation)
+	db.RegisterProcedure(definitionIndex, s.serveRevocation)
 	return s
 }
 
@@ -88,6 +92,7 @@ func (s *Sequences) Advance(host Host, oid types.OID, previous catalog.SequenceS
 	}
 	cache := s.getCache(sequence)
 	host.GetTransaction().UseCatalog(cache.dependencies)
+	host.GetTransaction().RequireLatestCatalog() // a replaced counter repeats the values of its successor
 	previous.IsCalled = previous.IsCalled && !sequence.Cycles
 	if value, ok := cache.tryAdvance(sequence, previous); ok {
 		return value, nil
@@ -177,7 +182,7 @@ func chooseCoordinator(host Host, owner *catalog.Table, sequence *catalog.Sequen
 }
 
 func (s *Sequences) getCache(sequence *catalog.Sequence) *sequenceCache {
-	rules := counterRules{sequence.OID, sequence.CounterID, sequence.Increment, sequence.Minimum, sequence.Maximum, sequence.Cycles}
+	rules := getCounterRules(sequence)
 	s.mutex.RLock()
 	cache := s.caches[rules]
 	s.mutex.RUnlock()
@@ -237,34 +242,4 @@ func (s *Sequences) findCache(sequence *catalog.Sequence) *sequenceCache {
 		}
 	}
 	return nil
-}
-
-// RestartSequence gives sequence, which the caller owns, a new counter with the given state.
-func RestartSequence(sequence *catalog.Sequence, state catalog.SequenceState) {
-	sequence.CounterID, sequence.Initial = rand.Int64(), state
-}
-
-// SetSequenceValue is setval. It is a schema change, because every node must discard its block.
-func SetSequenceValue(host Host, oid types.OID, value int64, isCalled bool) error {
-	transaction := host.GetTransaction()
-	if err := transaction.LockCatalog(host.GetContext()); err != nil {
-		return err
-	}
-	schema, sequence, err := findSequence(host, oid)
-	if err != nil {
-		return err
-	}
-	if value < sequence.Minimum || value > sequence.Maximum {
-		return sqlerr.New(sqlerr.NumericValueOutOfRange, `setval: value %d is out of bounds for sequence "%s" (%d..%d)`,
-			value, sequence.Name, sequence.Minimum, sequence.Maximum)
-	}
-	if sequence, err = catalog.Clone(schema, sequence); err != nil {
-		return err
-	}
-	RestartSequence(sequence, catalog.SequenceState{Value: value, IsCalled: isCalled})
-	data, err := catalog.Encode(sequence)
-	if err != nil {
-		return err
-	}
-	return transaction.WriteCatalog(host.GetContext(), sequence.GetObjectID(), data)
 }

@@ -20,6 +20,8 @@ type allocation struct {
 	// before, of which only the state is returned by another node, and allocated are the results.
 	before    counter
 	allocated block
+	// isDefinitionLocked replaces errDefinitionLocked in a reply, which could not be told from a lost call.
+	isDefinitionLocked bool
 }
 
 func (b *block) listFields() []*int64 {
@@ -42,7 +44,7 @@ func (a *allocation) listArguments(nowNanos *int64) fieldList {
 }
 
 func (a *allocation) listResults(lifetime *time.Duration) fieldList {
-	return fieldList{append(a.allocated.listFields(), (*int64)(lifetime), &a.before.state.Value), []*bool{&a.before.state.IsCalled}}
+	return fieldList{append(a.allocated.listFields(), (*int64)(lifetime), &a.before.state.Value), []*bool{&a.before.state.IsCalled, &a.isDefinitionLocked}}
 }
 
 func (l fieldList) encodeValues() []int64 {
@@ -81,11 +83,16 @@ func (s *Sequences) allocateAtOwner(a *allocation) error {
 	if _, isUnavailable := errors.AsType[*kv.RetryError](err); isUnavailable { // this node has run it
 		return err
 	} else if err != nil {
+		// The call may have returned the unused values to the counter, and another node may have them by now.
+		a.request.latest.usedCount = a.request.latest.count
 		return s.commitAllocation(ctx, a)
 	}
 	var lifetime time.Duration
 	_, err = a.listResults(&lifetime).decodeValues(results)
 	a.allocated.expiresAt = a.request.now.Add(lifetime)
+	if a.isDefinitionLocked {
+		return errDefinitionLocked
+	}
 	return err
 }
 
@@ -98,7 +105,9 @@ func (s *Sequences) serveAllocation(ctx context.Context, arguments []int64) ([]i
 		return nil, err
 	}
 	a.request.previousValues, a.request.now = previousValues, time.Unix(0, nowNanos)
-	if err := s.commitAllocation(ctx, &a); err != nil {
+	err = s.commitAllocation(ctx, &a)
+	a.isDefinitionLocked = errors.Is(err, errDefinitionLocked)
+	if err != nil && !a.isDefinitionLocked {
 		return nil, err
 	}
 	return a.listResults(new(a.allocated.expiresAt.Sub(a.request.now))).encodeValues(), nil

@@ -134,7 +134,7 @@ func (c *sequenceCache) runAllocation(sequence *catalog.Sequence, request blockR
 	close(c.pending)
 	c.pending = nil
 	if err != nil {
-		c.failWaiters(err, request.latest)
+		c.failWaiters(err, completed.request.latest)
 		return
 	}
 	c.size, c.usedCount, c.allocatedAt = max(request.size, request.neededCount), 0, request.now

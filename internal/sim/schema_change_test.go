@@ -7,21 +7,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
+	"spate/internal/objstore/memstore"
 )
 
-const joinedObject kv.ObjectID = 20000
+const changedObject kv.ObjectID = 20000
 
 func (s *scenario) beginSchemaChange() *scriptedTxn {
 	change := s.begin(s.nodes[0])
 	require.NoError(s.t, change.LockCatalog(s.ctx))
-	require.NoError(s.t, change.WriteCatalog(s.ctx, joinedObject, []byte("changed")))
+	require.NoError(s.t, change.WriteCatalog(s.ctx, changedObject, []byte("changed")))
 	return change
 }
 
 func (s *scenario) requireChangeOnNodes(nodeCount int) {
 	WaitUntil(s.t, "every node is ready", func() bool { return len(s.ListNodes()) == nodeCount })
 	for _, node := range s.ListNodes() {
-		require.Equal(s.t, "changed", string(s.begin(node).GetCatalog().Objects[joinedObject]))
+		require.Equal(s.t, "changed", string(s.begin(node).GetCatalog().Objects[changedObject]))
 	}
 }
 
@@ -33,7 +34,7 @@ func TestNodeJoinsDuringOpenSchemaChange(t *testing.T) {
 		require.NoError(t, s.Admin.Scale(s.ctx, 4))
 		WaitUntil(t, "the new node is ready", func() bool { return len(s.ListNodes()) == 4 })
 		joined := s.ListNodes()[3]
-		require.NotContains(t, s.begin(joined).GetCatalog().Objects, joinedObject)
+		require.NotContains(t, s.begin(joined).GetCatalog().Objects, changedObject)
 		s.move(encodeRoute(1), joined)
 		s.write(1, 1)
 		require.NoError(t, change.commit())
@@ -57,5 +58,28 @@ func TestNodeThatJoinsDuringCommitOfSchemaChangeLoadsIt(t *testing.T) {
 		reader.Rollback()
 		require.NoError(t, commit.wait(t))
 		s.requireChangeOnNodes(4)
+	})
+}
+
+func TestWaitForEarlierWritersFollowsLostOutcome(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		writer := s.begin(s.nodes[1]).put(1, 1)
+		writer.UseCatalog([]kv.ObjectID{changedObject})
+		require.NoError(t, writer.confirm())
+		writer.CompleteStatements()
+		change := s.begin(s.nodes[0])
+		require.NoError(t, change.LockCatalog(s.ctx))
+		require.NoError(t, change.ExtendCatalog(s.ctx, changedObject, []byte("changed")))
+		prepare := s.holdRequests(matchRecords(s.nodes[1].Process, memstore.AfterEffect, isPrepare))
+		commit := startCall(change.commit)
+		prepare.waitForHit(nil)
+		s.nodes[0].Process.SetCut(s.nodes[1].Process, true)
+		prepare.release()
+		require.NoError(t, commit.wait(t))
+		wait := startCall(func() error { return s.begin(s.nodes[2]).WaitForEarlierWriters(s.ctx, changedObject) })
+		wait.requireBlocked(t)
+		s.nodes[0].Process.SetCut(s.nodes[1].Process, false)
+		require.NoError(t, writer.commit())
+		require.NoError(t, wait.wait(t))
 	})
 }

@@ -1,0 +1,170 @@
+package sim
+
+import (
+	"io"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/require"
+)
+
+// sqlSession is a connection whose statements are never retried.
+type sqlSession struct{ *sqlClient }
+
+// openSession runs each of statements as one request.
+func (s *sqlScenario) openSession(statements ...string) sqlSession {
+	session := sqlSession{newSQLClient(s.t, s.Cluster, rand.New(rand.NewPCG(2, 2)))}
+	session.mustRunScript("SELECT")
+	for _, statement := range statements {
+		session.requireRows(statement)
+	}
+	return session
+}
+
+// fetchRows returns the rows of the last statement of script.
+func (s sqlSession) fetchRows(script string) (string, error) {
+	results, err := s.conn.Exec(s.proxy.Context(), script).ReadAll()
+	if err != nil {
+		return "", err
+	}
+	return strings.Join(formatRows(results[len(results)-1]), ""), nil
+}
+
+func (s sqlSession) requireRows(script string) string {
+	s.t.Helper()
+	rows, err := s.fetchRows(script)
+	require.NoError(s.t, err, script)
+	return rows
+}
+
+func (s sqlSession) requireSQLState(expected, script string) {
+	s.t.Helper()
+	_, err := s.fetchRows(script)
+	require.Equal(s.t, expected, getSQLState(err), "%s: %v", script, err)
+}
+
+func (s sqlSession) startScript(script string) pendingCall {
+	return startCall(func() error {
+		_, err := s.fetchRows(script)
+		return err
+	})
+}
+
+func TestCascadeFollowsRewriteThatCommitsDuringItsStatement(t *testing.T) {
+	for _, statement := range []string{"CREATE TEMPORARY TABLE scratch (id int)", "PERFORM setval('numbers', 5)"} {
+		t.Run(statement, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				deleter := s.openSession(`CREATE SEQUENCE numbers;
+					CREATE TABLE children (id int PRIMARY KEY, parent int REFERENCES counters ON DELETE CASCADE, amount int);
+					INSERT INTO children VALUES (1, 1, 1);
+					CREATE FUNCTION lock_catalog() RETURNS bool LANGUAGE plpgsql AS $$BEGIN ` + statement + `; RETURN true; END$$`)
+				migration := s.openSession("BEGIN", "ALTER TABLE children ALTER amount TYPE text")
+				deletion := deleter.startScript("DELETE FROM counters WHERE id = 1 AND lock_catalog()")
+				deletion.requireBlocked(t)
+				migration.requireRows("COMMIT")
+				require.NoError(t, deletion.wait(t))
+				require.Equal(t, "[0]", deleter.requireRows("SELECT count(*) FROM children"))
+			})
+		})
+	}
+}
+
+func TestReadOfSystemCatalogIsValidated(t *testing.T) {
+	const (
+		readColumns = "SELECT data_type FROM information_schema.columns WHERE table_name = 'prices'"
+		write       = "UPDATE counters SET total = total + 1 WHERE id = 0"
+	)
+	for name, test := range map[string]struct{ read, change, action, expectedState string }{
+		"type change":               {readColumns, "ALTER TABLE prices ALTER amount TYPE text", write, "40001"},
+		"new table":                 {"SELECT to_regclass('markers')", "CREATE TABLE markers ()", write, "40001"},
+		"added column before DDL":   {readColumns, "ALTER TABLE prices ADD note text", "CREATE TABLE markers ()", "40001"},
+		"added column before write": {readColumns, "ALTER TABLE prices ADD note text", "INSERT INTO prices VALUES (1)", ""},
+		"temporary table":           {readColumns, "CREATE TEMPORARY TABLE scratch (id serial)", "CREATE TABLE markers ()", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+				reader := s.openSession("CREATE TABLE prices (amount numeric)", "BEGIN", test.read)
+				s.openSession(test.change)
+				reader.requireSQLState(test.expectedState, test.action)
+				reader.requireRows("COMMIT")
+			})
+		})
+	}
+}
+
+func TestCatalogIsAsRecentAsRowsAndLocks(t *testing.T) {
+	for name, statements := range map[string][2]string{
+		"new table":    {"SELECT total FROM counters WHERE id = 1 FOR SHARE", "SELECT count(*) FROM markers"},
+		"system table": {"SELECT pg_advisory_xact_lock(1)", "SELECT count(*) FROM pg_class WHERE relname = 'markers'"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				reader := s.openSession("BEGIN", "SELECT total FROM counters WHERE id = 0")
+				s.openSession("CREATE TABLE markers AS SELECT 1 AS id; UPDATE counters SET total = 1 WHERE id = 1")
+				reader.requireRows(statements[0])
+				require.Equal(t, "[1]", reader.requireRows(statements[1]))
+			})
+		})
+	}
+}
+
+func TestCounterUpdateFromCursorMaintainsConcurrentIndex(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		writer := s.openSession(`CREATE FUNCTION add_one(key int) RETURNS int LANGUAGE plpgsql AS
+			$$BEGIN UPDATE counters SET total = total + 1 WHERE id = key; RETURN key; END$$`,
+			"BEGIN", "DECLARE additions CURSOR FOR SELECT add_one(g) FROM generate_series(-1, 0) g", "FETCH additions")
+		s.openSession("CREATE INDEX CONCURRENTLY ON counters (total)")
+		writer.requireSQLState("40001", "FETCH additions")
+	})
+}
+
+func TestStableFunctionInCursorReadsRowsFromBeforeIndexBuild(t *testing.T) {
+	for _, change := range []string{"CREATE INDEX ON counters (total)", "ALTER TABLE counters ALTER total TYPE numeric"} {
+		t.Run(change, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				s.openSession("CREATE TABLE unused (a int UNIQUE, b int UNIQUE)") // takes the index IDs of the scenario's rows
+				session := s.openSession(`CREATE FUNCTION count_rows(key int) RETURNS bigint STABLE LANGUAGE plpgsql AS
+					$$BEGIN RETURN (SELECT count(*) FROM counters WHERE total = key); END$$`,
+					"BEGIN", "DECLARE counts CURSOR FOR SELECT count_rows(g), random() < 2 FROM generate_series(0, 1) g", change)
+				require.Equal(t, "[3 t][0 t]", session.requireRows("FETCH ALL FROM counts"))
+			})
+		})
+	}
+}
+
+func TestAdditiveSchemaChangeAbortsNoCopy(t *testing.T) {
+	for _, change := range []string{"ALTER TABLE counters ADD note text", "CREATE INDEX CONCURRENTLY ON counters (total)"} {
+		t.Run("load: "+change, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				loader := s.openSession()
+				frontend := loader.conn.Frontend() // CopyFrom blocks on a mutex, which stops virtual time
+				results := loader.conn.Exec(s.ctx, "COPY counters (id, total) FROM STDIN")
+				time.Sleep(convergenceDelay)
+				migration := s.openSession().startScript(change)
+				time.Sleep(2 * time.Second)
+				frontend.Send(&pgproto3.CopyData{Data: []byte("10\t7\n11\t7\n")})
+				frontend.Send(&pgproto3.CopyDone{})
+				require.NoError(t, frontend.Flush())
+				require.NoError(t, results.Close())
+				require.NoError(t, migration.wait(t))
+				require.Equal(t, "[2]", loader.requireRows("SELECT count(*) FROM counters WHERE total = 7"))
+			})
+		})
+		t.Run("export: "+change, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				const export = "COPY (SELECT repeat('x', 1000000), pg_sleep(1) FROM counters) TO STDOUT"
+				exporter := s.openSession()
+				call := startCall(func() error {
+					_, err := exporter.conn.CopyTo(s.ctx, io.Discard, export)
+					return err
+				})
+				time.Sleep(1500 * time.Millisecond)
+				s.openSession(change)
+				require.NoError(t, call.wait(t))
+			})
+		})
+	}
+}

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOpenTransactionUsesCounterOfCommittedSetval(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		allocator := s.openSession("CREATE SEQUENCE numbers", "BEGIN", "SELECT total FROM counters WHERE id = 0")
+		s.openSession("SELECT setval('numbers', 10)")
+		require.Equal(t, "[11]", allocator.requireRows("SELECT nextval('numbers')"))
+	})
+}
+
+func TestUncommittedRestartRevokesBlocksOfAllNodes(t *testing.T) {
+	for _, restart := range []string{"SELECT setval('numbers', 10)", "ALTER SEQUENCE numbers RESTART 11", "TRUNCATE tickets RESTART IDENTITY"} {
+		t.Run(restart, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				const takeValue = "SELECT nextval('numbers') FROM counters WHERE id = 1"
+				allocator := s.openSession("CREATE TABLE tickets (id int); CREATE SEQUENCE numbers START 11 CACHE 100 OWNED BY tickets.id",
+					"ALTER SEQUENCE numbers RESTART 1", takeValue)
+				change := s.openSession("BEGIN", "SELECT total FROM counters WHERE id = 0", restart)
+				allocation := allocator.startScript(takeValue)
+				allocation.requireBlocked(t)
+				change.requireRows("COMMIT")
+				require.NoError(t, allocation.wait(t))
+				require.Equal(t, "[11]", allocator.requireRows("SELECT currval('numbers')"))
+			})
+		})
+	}
+}
+
+func TestRolledBackSequenceRulesLeaveCounterUnchanged(t *testing.T) {
+	for _, rules := range []string{"MAXVALUE 5 CYCLE", "INCREMENT -1"} {
+		t.Run(rules, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				session := s.openSession("CREATE SEQUENCE numbers MAXVALUE 100", "SELECT nextval('numbers') FROM generate_series(1, 5)",
+					"BEGIN", "ALTER SEQUENCE numbers "+rules, "SELECT nextval('numbers') FROM generate_series(1, 2)", "ROLLBACK")
+				require.Equal(t, "[6]", session.requireRows("SELECT nextval('numbers')"))
+			})
+		})
+	}
+}
