@@ -155,12 +155,12 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		MaxUnflushedBytes:   config.MemoryBytes / unflushedDivisor,
 	})
 	reporter := &activity.Service{Pool: pool, Cluster: n.cluster, ListLockWaits: n.Engine.ListLockWaits}
+	sqlEngine := sql.NewEngine(n.Engine, sql.Options{
+		StatementMemoryBytes: config.MemoryBytes / statementDivisor, PlanCacheBytes: min(config.MemoryBytes/planCacheDivisor, maxPlanCacheBytes),
+		Split: n.splitAtRoutes, Activity: reporter, Context: n.ctx,
+	})
 	n.sessions = session.NewServer(session.Config{
-		DB: n.Engine, Node: n, Scheduler: scheduler, SlowLog: &reporter.SlowLog, Proxies: &reporter.ProxyDirectory,
-		Engine: sql.NewEngine(n.Engine, sql.Options{
-			StatementMemoryBytes: config.MemoryBytes / statementDivisor, PlanCacheBytes: min(config.MemoryBytes/planCacheDivisor, maxPlanCacheBytes),
-			Split: n.splitAtRoutes, Activity: reporter, Context: n.ctx,
-		}),
+		DB: n.Engine, Engine: sqlEngine, Node: n, Scheduler: scheduler, SlowLog: &reporter.SlowLog, Proxies: &reporter.ProxyDirectory,
 	})
 	n.Engine.Files.IsOverloaded = n.isQueueing
 	n.checkpoints.lock = make(chan struct{}, 1)
@@ -174,7 +174,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	reporter.FindStatements = n.sessions.FindStatements
 	reporter.Register(handlers)
 	n.registerTransferHandlers(handlers)
-	backup.Register(handlers, n.Engine)
+	backup.Register(handlers, n.Engine, sqlEngine, &reporter.ProxyDirectory)
 	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)
 	rpc.HandleInline(handlers, cluster.MethodGetStorageHealth, func(request rpc.Request, _ *cluster.Empty) {
 		request.Reply(cluster.NewStorageHealth(n.Store))

@@ -8,9 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"spate/internal/cluster/activity"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/rpc"
+	"spate/internal/sql"
 	"spate/internal/sql/catalog"
 )
 
@@ -30,14 +32,16 @@ type result struct {
 
 // server is the side of backups that runs on a compute node.
 type server struct {
-	db kv.DB
+	db      kv.DB
+	engine  *sql.Engine
+	proxies *activity.ProxyDirectory
 	// exports maps an ID to the chan result of its export.
 	exports sync.Map
 }
 
 // Register lets a compute node serve backups and restores.
-func Register(handlers *rpc.Handlers, db kv.DB) {
-	s := &server{db: db}
+func Register(handlers *rpc.Handlers, db kv.DB, engine *sql.Engine, proxies *activity.ProxyDirectory) {
+	s := &server{db: db, engine: engine, proxies: proxies}
 	for method, run := range map[rpc.Method]func(context.Context, *Request) (*Response, error){
 		methodOpenExport: s.openExport, methodReadChunk: s.readResult,
 		methodBeginImport: s.beginImport, methodWriteChunk: s.writeChunk, methodFinishImport: s.finishImport,

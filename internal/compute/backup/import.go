@@ -2,17 +2,21 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
+	"spate/internal/cluster/activity"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
 	"spate/internal/objstore/layout"
+	"spate/internal/sql/advisory"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
 )
 
 // An import reserves the backup's IDs, writes each chunk in a transaction of its own, and then adds the
@@ -26,6 +30,8 @@ const (
 var (
 	markerKey   = keys.AppendInteger(keys.AppendPrefix(nil, importIndex, keys.SystemGroup), 0)
 	errNotEmpty = errors.New("the cluster is not new: it has or had tables, or holds part of another backup; restore into a new cluster")
+
+	errAlreadyRestored = errors.New("the cluster is not new: an earlier restore of this backup into it is complete, and needs no further step")
 )
 
 func encodeMarker(id string, isFinished bool) []byte {
@@ -58,23 +64,11 @@ func (s *server) runStep(ctx context.Context, changesCatalog bool, step func(tra
 	return &Response{}, transaction.Commit(ctx, kv.RequestRecord{})
 }
 
-// getReservation returns the part of a backup's catalog that keeps new tables off its IDs.
-func getReservation(objects map[uint32][]byte) map[kv.ObjectID][]byte {
-	reservation := convertCatalog(objects).Objects
-	maps.DeleteFunc(reservation, func(id kv.ObjectID, _ []byte) bool { return id != catalog.AllocationsID })
-	return reservation
-}
-
-func convertCatalog(objects map[uint32][]byte) *kv.Catalog {
-	converted := &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}
-	for id, data := range objects {
-		converted.Objects[kv.ObjectID(id)] = data
-	}
-	return converted
-}
-
-func writeCatalog(ctx context.Context, transaction kv.Txn, objects map[kv.ObjectID][]byte, marker []byte) error {
-	for _, id := range slices.Sorted(maps.Keys(objects)) {
+// replaceCatalog makes objects the whole catalog, and writes marker.
+func replaceCatalog(ctx context.Context, transaction kv.Txn, objects map[kv.ObjectID][]byte, marker []byte) error {
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(objects)), maps.Keys(transaction.GetCatalog().Objects))
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
 		if err := transaction.WriteCatalog(ctx, id, objects[id]); err != nil {
 			return err
 		}
@@ -82,19 +76,68 @@ func writeCatalog(ctx context.Context, transaction kv.Txn, objects map[kv.Object
 	return transaction.Write(ctx, []kv.Mutation{{Key: markerKey, Value: marker}})
 }
 
-func (s *server) beginImport(ctx context.Context, request *Request) (*Response, error) {
-	if _, err := catalog.Decode(convertCatalog(request.Catalog), nil); err != nil {
-		return nil, err
+// checkSessions returns an error if the role of a session has an OID that the backup uses: the session would act as the
+// restored role with that OID.
+func (s *server) checkSessions(ctx context.Context, merge *catalogMerge) error {
+	sessions, silentCount := s.proxies.QueryProxies(ctx, &activity.SessionCommand{})
+	if silentCount > 0 {
+		return &kv.RetryError{Cause: kv.Overload, Detail: fmt.Sprintf("%d proxies did not list their sessions", silentCount)}
 	}
-	return s.runStep(ctx, true, func(transaction kv.Txn, marker []byte) error {
+	nextOID := merge.source.GetAllocations().NextOID
+	for _, session := range sessions {
+		if role := session.Statement.GetRoleId(); role >= catalog.FirstUserOID && role < nextOID {
+			return fmt.Errorf("role %q has a session with process ID %d; end it and run the restore again", session.Statement.RoleName, session.ProcessId)
+		}
+	}
+	return nil
+}
+
+// dropTemporarySchemas removes the restored schemas that belonged to sessions of the original cluster.
+func (s *server) dropTemporarySchemas(ctx context.Context, request *Request) error {
+	source, err := catalog.Decode(convertCatalog(request.Catalog), nil)
+	if err != nil {
+		return err
+	}
+	for _, schema := range catalog.List[*catalog.Schema](source) {
+		if schema.Session == nil {
+			continue
+		}
+		err := s.engine.DropTemporarySchema(ctx, source.GetContainingDatabase(schema), schema.Name)
+		if err != nil && sqlerr.GetCode(err) != sqlerr.DependentObjectsStillExist { // the end of its session would also leave it
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *server) beginImport(ctx context.Context, request *Request) (*Response, error) {
+	response, err := s.runStep(ctx, true, func(transaction kv.Txn, marker []byte) error {
 		running := encodeMarker(request.Id, false)
-		if bytes.Equal(marker, running) {
+		switch {
+		case bytes.Equal(marker, running):
 			return nil
-		} else if marker != nil || len(transaction.GetCatalog().Objects) > 0 {
+		case bytes.Equal(marker, encodeMarker(request.Id, true)):
+			return errAlreadyRestored
+		case marker != nil:
 			return errNotEmpty
 		}
-		return writeCatalog(ctx, transaction, getReservation(request.Catalog), running)
+		merge, err := newCatalogMerge(convertCatalog(request.Catalog), transaction.GetCatalog())
+		if err != nil {
+			return err
+		}
+		objects, err := merge.buildReservation()
+		if err == nil && merge.target.GetAllocations().NextOID > catalog.FirstUserOID {
+			err = s.checkSessions(ctx, merge)
+		}
+		if err != nil {
+			return err
+		}
+		return replaceCatalog(ctx, transaction, objects, running)
 	})
+	if errors.Is(err, errAlreadyRestored) { // finishImport may have been interrupted after its commit
+		err = cmp.Or(s.dropTemporarySchemas(ctx, request), err)
+	}
+	return response, err
 }
 
 func (s *server) writeChunk(ctx context.Context, request *Request) (*Response, error) {
@@ -112,6 +155,8 @@ func (s *server) writeChunk(ctx context.Context, request *Request) (*Response, e
 			mutations[index].Value = []byte{} // nil would delete the key
 		}
 	}
+	// The grants of advisory locks belong to sessions of the original cluster.
+	mutations = slices.DeleteFunc(mutations, func(mutation kv.Mutation) bool { return advisory.IsLockKey(mutation.Key) })
 	return s.runStep(ctx, false, func(transaction kv.Txn, marker []byte) error {
 		if !bytes.Equal(marker, encodeMarker(request.Id, false)) {
 			return errNotEmpty
@@ -126,15 +171,28 @@ func (s *server) writeChunk(ctx context.Context, request *Request) (*Response, e
 }
 
 func (s *server) finishImport(ctx context.Context, request *Request) (*Response, error) {
-	return s.runStep(ctx, true, func(transaction kv.Txn, marker []byte) error {
+	response, err := s.runStep(ctx, true, func(transaction kv.Txn, marker []byte) error {
 		finished := encodeMarker(request.Id, true)
 		if bytes.Equal(marker, finished) {
 			return nil
-		}
-		isUnchanged := maps.EqualFunc(transaction.GetCatalog().Objects, getReservation(request.Catalog), bytes.Equal)
-		if !isUnchanged || !bytes.Equal(marker, encodeMarker(request.Id, false)) {
+		} else if !bytes.Equal(marker, encodeMarker(request.Id, false)) {
 			return errNotEmpty
 		}
-		return writeCatalog(ctx, transaction, convertCatalog(request.Catalog).Objects, finished)
+		merge, err := newCatalogMerge(convertCatalog(request.Catalog), transaction.GetCatalog())
+		if err != nil {
+			return err
+		}
+		objects, err := merge.buildResult()
+		if err == nil && merge.target.GetAllocations().NextOID > merge.source.GetAllocations().NextOID {
+			err = s.checkSessions(ctx, merge) // a role may have logged in during beginImport
+		}
+		if err != nil {
+			return err
+		}
+		return replaceCatalog(ctx, transaction, objects, finished)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return response, s.dropTemporarySchemas(ctx, request)
 }

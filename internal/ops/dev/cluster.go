@@ -232,7 +232,9 @@ func (c *Cluster) startStorage(ctx context.Context, addresses []string) (datadir
 	}
 	// A directory that has been used is never initialized again, so that lost storage is an error.
 	if isNew {
-		if err := directory.InitializeStore(ctx, store); err != nil && !errors.Is(err, cluster.ErrAlreadyInitialized) {
+		err := directory.InitializeStore(ctx, store)
+		needsAdoption := c.config.IsAdopting && errors.Is(err, cluster.ErrForeignState)
+		if err != nil && !needsAdoption && !errors.Is(err, cluster.ErrAlreadyInitialized) {
 			return store, err
 		}
 	}

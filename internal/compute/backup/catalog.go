@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"fmt"
+	"maps"
+
+	"spate/internal/kv"
+	"spate/internal/kv/keys"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/types"
+)
+
+// catalogMerge combines the catalog of a backup with that of the cluster, which may hold roles and changes to predefined objects.
+// Each value serves one call of buildReservation or buildResult.
+type catalogMerge struct {
+	source, target               *catalog.Catalog
+	sourceObjects, targetObjects map[kv.ObjectID][]byte
+}
+
+func convertCatalog(objects map[uint32][]byte) *kv.Catalog {
+	converted := &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}
+	for id, data := range objects {
+		converted.Objects[kv.ObjectID(id)] = data
+	}
+	return converted
+}
+
+func newCatalogMerge(source, target *kv.Catalog) (m *catalogMerge, err error) {
+	m = &catalogMerge{sourceObjects: source.Objects, targetObjects: target.Objects}
+	if m.source, err = catalog.Decode(source, nil); err != nil {
+		return nil, err
+	}
+	m.target, err = catalog.Decode(target, nil)
+	return m, err
+}
+
+// buildReservation returns the catalog for the duration of the import. Neither its roles nor later objects use an ID of the backup.
+func (m *catalogMerge) buildReservation() (map[kv.ObjectID][]byte, error) {
+	reserved, used := m.source.GetAllocations(), m.target.GetAllocations()
+	if used.NextIndexID > keys.FirstUserID {
+		return nil, errNotEmpty
+	}
+	offset := reserved.NextOID - catalog.FirstUserOID
+	reserved.NextOID = used.NextOID + offset
+	return m.buildObjects(nil, reserved, func(oid types.OID) types.OID { return oid + offset })
+}
+
+// buildResult returns the restored catalog. A role of the backup replaces the cluster's role of the same name.
+func (m *catalogMerge) buildResult() (map[kv.ObjectID][]byte, error) {
+	allocations, used := m.source.GetAllocations(), m.target.GetAllocations()
+	allocations.NextOID, allocations.NextIndexID, allocations.NextGroupID = used.NextOID, used.NextIndexID, used.NextGroupID
+	return m.buildObjects(m.sourceObjects, allocations, func(oid types.OID) types.OID {
+		if restored := m.source.FindRole(m.target.GetRoleName(oid)); restored != nil {
+			return restored.OID
+		}
+		return oid
+	})
+}
+
+// buildObjects returns the objects of the cluster, overridden by restored and allocations. convertOID maps the OID of a role
+// that is not predefined.
+func (m *catalogMerge) buildObjects(
+	restored map[kv.ObjectID][]byte, allocations *catalog.Allocations, convertOID func(types.OID) types.OID,
+) (objects map[kv.ObjectID][]byte, err error) {
+	objects = map[kv.ObjectID][]byte{}
+	for _, object := range catalog.List[catalog.Object](m.target) {
+		header := object.GetHeader()
+		if _, isRole := object.(*catalog.Role); !isRole && header.OID >= catalog.FirstUserOID {
+			return nil, fmt.Errorf("the cluster is not new: it has the %s %q; drop that and run the restore again", object.GetKind(), header.Name)
+		} else if m.targetObjects[header.GetObjectID()] == nil || header.OID == catalog.PublicSchemaOID && allocations.PublicDropped {
+			continue
+		}
+		for _, oid := range listRoleOIDs(object) {
+			if *oid >= catalog.FirstUserOID {
+				*oid = convertOID(*oid)
+			}
+		}
+		if objects[header.GetObjectID()], err = catalog.Encode(object); err != nil {
+			return nil, err
+		}
+	}
+	maps.Copy(objects, restored)
+	objects[catalog.AllocationsID], err = catalog.Encode(allocations)
+	return objects, err
+}
+
+// listRoleOIDs returns the fields of a role or a predefined object that can hold the OID of a role.
+func listRoleOIDs(object catalog.Object) []*types.OID {
+	header := object.GetHeader()
+	oids := []*types.OID{&header.OID, &header.Owner}
+	addGrants := func(grants catalog.Grants) {
+		for index := range grants {
+			oids = append(oids, &grants[index].Role)
+		}
+	}
+	addGrants(header.Grants)
+	if role, isRole := object.(*catalog.Role); isRole {
+		for index := range role.Memberships {
+			oids = append(oids, &role.Memberships[index].Role)
+		}
+		for _, defaults := range role.DefaultPrivileges {
+			addGrants(defaults.Grants)
+		}
+	}
+	return oids
+}

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/compute/backup"
+	"spate/internal/objstore/memstore"
+)
+
+// backUpScript returns a backup that is taken while the session that ran script is connected.
+func backUpScript(t *testing.T, script string) (objects map[string][]byte) {
+	Run(t, Options{Seed: 1, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		startSQLClient(t, c).mustRunScript(script)
+		store := memstore.New(StoreOptions)
+		_, err := newBackupClient(c, store).Create(t.Context())
+		require.NoError(t, err)
+		objects = readObjects(t, store)
+	})
+	return objects
+}
+
+func TestRestoreOmitsSessionState(t *testing.T) {
+	objects := backUpScript(t, `SELECT pg_advisory_lock(42); CREATE TABLE seats AS SELECT 7 AS id; CREATE ROLE clerk;
+		SET ROLE clerk; CREATE TEMPORARY TABLE cart AS SELECT 1 AS id`)
+	runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		_, err := restorer.Restore(t.Context())
+		require.NoError(t, err)
+		client := startSQLClient(t, c)
+		require.Equal(t, "t|seats\n", queryText(client, "SELECT pg_try_advisory_lock(42), relname FROM pg_class WHERE relname IN ('seats', 'cart')"))
+		client.mustRunScript("DROP ROLE clerk")
+	})
+}
+
+func TestRestoreKeepsExistingRoles(t *testing.T) {
+	objects := backUpScript(t, "CREATE ROLE administrator SUPERUSER; CREATE ROLE readers CREATEDB; CREATE TABLE seats AS SELECT 7 AS id")
+	runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		client := startSQLClient(t, c)
+		client.mustRunScript(`CREATE USER monitoring PASSWORD 'secret'; CREATE ROLE dropped; DROP ROLE dropped; CREATE ROLE readers;
+			GRANT readers TO monitoring; GRANT CREATE ON SCHEMA public TO monitoring`)
+		config, err := pgconn.ParseConfig(connectionString + " user=monitoring password=secret dbname=" + proxyUser)
+		require.NoError(t, err)
+		client.process.configureDialing(config, client.proxy)
+		session, err := pgconn.ConnectConfig(t.Context(), config)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		_, err = restorer.Restore(t.Context())
+		require.ErrorContains(t, err, `role "monitoring" has a session`, "its OID is that of administrator")
+		require.NoError(t, session.Close(t.Context()))
+		time.Sleep(time.Second)
+
+		changeSchema := sync.OnceFunc(func() { client.mustRunScript("CREATE ROLE late; CREATE TABLE early (id int)") })
+		restorer.ReportProgress = func(backup.Progress) { changeSchema() }
+		_, err = restorer.Restore(t.Context())
+		require.ErrorContains(t, err, `it has the table "early"`)
+		client.mustRunScript("DROP TABLE early")
+		_, err = restorer.Restore(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "administrator|t|f\nlate|f|f\nmonitoring|f|f\nreaders|f|t\n",
+			queryText(client, "SELECT rolname, rolsuper, rolcreatedb FROM pg_roles WHERE oid >= 16384 ORDER BY 1"))
+		require.Equal(t, "7|t|t\n", queryText(client, `CREATE TABLE copied AS TABLE seats;
+			SELECT id, pg_has_role('monitoring', 'readers', 'MEMBER'), has_schema_privilege('monitoring', 'public', 'CREATE') FROM copied`))
+		_, err = restorer.Restore(t.Context())
+		require.ErrorContains(t, err, "is complete")
+	})
+}
