@@ -20,6 +20,8 @@ const (
 	maxRedirects = 3
 	// maxReruns bounds how often a request runs again after its node was lost.
 	maxReruns = 3
+	// maxNodeExits bounds the nodes that a request can end, should it crash each node that runs it.
+	maxNodeExits = 2
 	// latencySamplePeriod keeps the shared histogram off the path of most requests.
 	latencySamplePeriod = 16
 )

@@ -44,13 +44,14 @@ func (c *client) learnRoute(reply *protocol.Reply) {
 			parameterTypes = append(parameterTypes, types.LookupOID(oid))
 		}
 	}
+	e.learner.hasCompleted.Store(true)
 	e.learner.observe(reply.Route, e.route, &c.binding, parameterTypes)
 }
 
 // sendFirstRequest finds a node that runs the first request of a transaction.
 func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 	request, t, start := &c.exchange.request, &c.transaction, c.exchange.start
-	for redirectCount, rerunCount := 0, 0; ; {
+	for redirectCount, rerunCount, exitCount := 0, 0, 0; ; {
 		if !c.exchange.isSentAhead {
 			l, err := c.waitForLink(start)
 			if err != nil {
@@ -76,10 +77,13 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 		if reply.GetResumeToken() != nil && !bytes.Equal(reply.ResumeToken, request.ResumeToken) {
 			// The statement has made progress, so its limits start again.
 			request.ResumeToken, start = reply.ResumeToken, time.Now()
-			redirectCount, rerunCount = 0, 0
+			redirectCount, rerunCount, exitCount = 0, 0, 0
+		}
+		if errors.Is(err, errNodeLost) && c.exchange.mayHaveEndedNode(l) {
+			exitCount++
 		}
 		switch {
-		case errors.Is(err, errNodeLost) && rerunCount < maxReruns:
+		case errors.Is(err, errNodeLost) && rerunCount < maxReruns && exitCount < maxNodeExits:
 			rerunCount++
 			c.proxy.Counters.Reruns.Add(1)
 			// The node's last silence counts as waiting (I12). The time in which it worked, and a lookup, do not.
@@ -108,6 +112,13 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 		}
 		request.WaitedNanos = int64(time.Since(start))
 	}
+}
+
+// mayHaveEndedNode reports whether the request may be why l was lost. A node that was draining or silent had another cause, and
+// a statement that has completed before is taken for a bystander.
+func (e *exchange) mayHaveEndedNode(l *link) bool {
+	wasSilent := time.Duration(l.silenceNanos.Load()) >= (suspectTicks+undetectedTicks)*tickInterval
+	return !wasSilent && !l.isRestricted.Load() && (e.learner == nil || !e.learner.hasCompleted.Load())
 }
 
 // waitForLink returns the link on which to send a first request, whose wait began at start (I12).
