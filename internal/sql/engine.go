@@ -10,8 +10,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
-	"runtime/debug"
 	"strconv"
 
 	"spate/internal/kv"
@@ -164,7 +162,7 @@ func (s *Statement) IsCurrent(txn kv.Txn, session *Session, text string, paramet
 }
 
 func (e *Engine) compile(txn kv.Txn, session *Session, text string, parameterOIDs []types.OID) (_ *Statement, err error) {
-	defer recoverPanic(&err)
+	defer sqlerr.RecoverPanic(&err)
 	if rows := parser.FindLiteralRows(text); rows != nil && len(parameterOIDs) == 0 {
 		p := e.queries.CompileLiteralRows(txn, session, rows)
 		if p != nil {
@@ -182,19 +180,6 @@ func (e *Engine) compile(txn kv.Txn, session *Session, text string, parameterOID
 	return &Statement{ParameterTypes: p.ParameterTypes, Columns: p.Columns, IsStandalone: p.IsStandalone, Copy: p.Copy, program: p}, nil
 }
 
-// recoverPanic turns a bug in the engine into an error of one statement, so that the node keeps serving.
-// Formatting has no error result, and reports its limit by panicking with a *sqlerr.Error.
-func recoverPanic(err *error) {
-	switch recovered := recover().(type) {
-	case nil:
-	case *sqlerr.Error:
-		*err = recovered
-	default:
-		slog.Error("SQL statement panicked", "panic", recovered, "stack", string(debug.Stack()))
-		*err = sqlerr.New(sqlerr.InternalError, "internal error: %v", recovered)
-	}
-}
-
 // Execute runs statement, which Prepare has just returned for the same txn and session.
 func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, statement *Statement, request Request) (result Result, err error) {
 	if statement.IsEmpty {
@@ -203,7 +188,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, stat
 	if statement.catalog != txn.GetCatalog() {
 		return Result{}, &kv.RetryError{Cause: kv.SchemaChange, Detail: "the catalog changed after the statement was prepared"}
 	}
-	defer recoverPanic(&err)
+	defer sqlerr.RecoverPanic(&err)
 	request.Literals = statement.literals
 	result.Command, result.RowCount, err = e.queries.Execute(ctx, txn, session, statement.program, request)
 	return result, err
@@ -212,7 +197,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, stat
 // EvaluateArguments returns the parameters of statement for the expressions of an EXECUTE. Prepare it again afterwards, because
 // they may change the catalog.
 func (e *Engine) EvaluateArguments(ctx context.Context, txn kv.Txn, session *Session, statement *Statement, arguments []Argument) (_ []types.Value, err error) {
-	defer recoverPanic(&err)
+	defer sqlerr.RecoverPanic(&err)
 	return e.queries.EvaluateArguments(ctx, txn, session, arguments, statement.ParameterTypes)
 }
 
@@ -229,7 +214,7 @@ func (e *Engine) GetEnvironment(session *Session, statement *Statement) types.En
 // before every kv.Txn.Commit, with the Session that ran the statements, and roll back if it fails. It costs
 // nothing if there are none.
 func (e *Engine) PrepareCommit(ctx context.Context, txn kv.Txn, session *Session) (err error) {
-	defer recoverPanic(&err)
+	defer sqlerr.RecoverPanic(&err)
 	if err := e.queries.RunDeferredChecks(ctx, txn, session); err != nil {
 		return err
 	}
@@ -238,7 +223,7 @@ func (e *Engine) PrepareCommit(ctx context.Context, txn kv.Txn, session *Session
 
 // ConvertError is sqlerr.Convert that also names the table, key and columns of a conflict. txn may be nil or have ended.
 func (e *Engine) ConvertError(txn kv.Txn, session *Session, err error) (report *sqlerr.Error) {
-	defer recoverPanic(new(error)) // the report is valid without the description
+	defer sqlerr.RecoverPanic(new(error)) // the report is valid without the description
 	report = sqlerr.Convert(err)
 	if conflict, ok := errors.AsType[*kv.RetryError](err); ok && conflict.Key != nil && txn != nil {
 		e.queries.DescribeConflict(txn, session, conflict, report)

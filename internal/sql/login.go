@@ -7,6 +7,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
@@ -48,6 +49,6 @@ func (e *Engine) FindLogin(ctx context.Context, db kv.DB, name, databaseName str
 
 // DropTemporarySchema drops the temporary schema called name with its objects, if it exists.
 func (e *Engine) DropTemporarySchema(ctx context.Context, database types.OID, name string) (err error) {
-	defer recoverPanic(&err)
+	defer sqlerr.RecoverPanic(&err)
 	return e.queries.DropTemporarySchema(ctx, database, name)
 }

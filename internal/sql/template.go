@@ -7,6 +7,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/query"
+	"spate/internal/sql/sqlerr"
 )
 
 // newTemplateKey returns key with a placeholder in place of each literal that isVariable marks, or of every
@@ -38,7 +39,7 @@ func newTemplateKey(key cacheKey, literals []query.Literal, isVariable []bool) c
 // The entry for the statement's shape, in which every literal is a placeholder, says which literals are variable.
 // If only some are, another entry holds the template for the values of the others.
 func (e *Engine) prepareFromTemplate(txn kv.Txn, session *Session, key cacheKey) (statement *Statement, err error) {
-	defer recoverPanic(&err)
+	defer sqlerr.RecoverPanic(&err)
 	literals, catalog := query.FindLiterals(key.text), txn.GetCatalog()
 	if len(literals) == 0 || catalog.Uncommitted {
 		return nil, nil

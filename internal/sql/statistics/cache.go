@@ -11,6 +11,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
+	"spate/internal/sql/sqlerr"
 )
 
 const (
@@ -110,11 +111,17 @@ func (t *Table) startLoad() {
 	}
 	go func() {
 		defer t.isLoading.Store(false)
-		if err := t.load(t.cache.ctx); err != nil {
+		if err := t.loadWithoutPanic(); err != nil {
 			slog.Debug("load table statistics", "index", keys.GetIndex(t.spans[0].Start), "error", err)
 			t.reloadAt.Store(time.Now().Add(minReloadInterval).UnixNano())
 		}
 	}()
+}
+
+// loadWithoutPanic keeps a bug, or a limit that is reported by a panic, from ending the node: no statement recovers on this goroutine.
+func (t *Table) loadWithoutPanic() (err error) {
+	defer sqlerr.RecoverPanic(&err)
+	return t.load(t.cache.ctx)
 }
 
 // publish makes statements use r, unless it only marks a sampling in progress.
