@@ -16,6 +16,9 @@ import (
 // maxCursorCount bounds the suspended statements of a transaction.
 const maxCursorCount = 1024
 
+// Each started cursor holds a batch of rows. Beyond uncheckedCursorCount, the node must have free memory for another.
+const uncheckedCursorCount = 4
+
 // cursor is a volatile query that runs as a coroutine, so that it calls functions and locks rows when they are fetched.
 // Any other query gives the same rows at any time, so it runs when it is opened, and the proxy buffers its rows.
 type cursor struct {
@@ -76,6 +79,11 @@ func (w *worker) fetchFromCursor(step *protocol.Step) error {
 	c := w.cursors[step.Cursor]
 	if c == nil || c.err != nil && c.firstFetch != w.requestNumber {
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal cannot be run")
+	}
+	if c.firstFetch == 0 && len(w.cursors) > uncheckedCursorCount {
+		if err := types.CheckHeap(types.LargeValueSize); err != nil {
+			return err
+		}
 	}
 	w.txn.Speculate(false)
 	w.txn.DisableRedirect()

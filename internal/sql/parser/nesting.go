@@ -60,6 +60,14 @@ func checkNesting(text string) error {
 	}
 }
 
+// CountTokens returns an upper bound on the tokens of text, without its comments. It allocates nothing.
+func CountTokens(text string) (count int) {
+	for token, rest := splitToken(text); token != ""; token, rest = splitToken(rest) {
+		count++
+	}
+	return count
+}
+
 func isSeparator(token string) bool {
 	return token == "," || token == ";" ||
 		strings.EqualFold(token, "and") || strings.EqualFold(token, "or") || strings.EqualFold(token, "when")

@@ -84,6 +84,9 @@ func (r *raiseStatement) run(f *frame) error {
 			if text.IsNull() {
 				text = types.NewText("<NULL>")
 			}
+			if err := types.CheckValueSize(int64(len(raised.Message) + len(text.Text()))); err != nil {
+				return err
+			}
 			raised.Message += text.Text()
 		}
 	}

@@ -64,7 +64,8 @@ func (c *compiler) scanBody(body string) {
 	if len(body) > MaxBodyBytes {
 		raiseError(sqlerr.ProgramLimitExceeded, "function body of %d bytes exceeds the limit of %d bytes", len(body), MaxBodyBytes)
 	}
-	c.body = body
+	const tokenBytes = 400
+	c.body = must(body, types.CheckHeap(tokenBytes*int64(parser.CountTokens(body))))
 	scanned, err := oliphant.Scan(must(body, types.ValidateEncoding(body)))
 	if err != nil {
 		raiseError(sqlerr.SyntaxError, "%s", err)

@@ -2,6 +2,7 @@ package types
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -20,6 +21,7 @@ type arrayParser struct {
 	literal     string
 	rest        string
 	elements    []Value
+	byteCount   int
 	// lengths holds the length at each depth, or 0 while it is unknown. leafDepth is the depth of the elements.
 	lengths   [MaxArrayDimensions]int
 	leafDepth int
@@ -114,7 +116,7 @@ func (p *arrayParser) parseLevel(depth int) error {
 		case isSubarray:
 			hasSubarrays, err = true, p.parseLevel(depth+1)
 		default:
-			err = p.parseElement()
+			err = cmp.Or(p.parseElement(), p.checkSize())
 		}
 		if err != nil {
 			return err
@@ -158,8 +160,19 @@ func (p *arrayParser) parseElement() error {
 		return nil
 	}
 	element, err := p.elementType.ParseText(text, p.environment)
-	p.elements = append(p.elements, element)
+	p.elements, p.byteCount = append(p.elements, element), p.byteCount+len(element.Bytes())
 	return err
+}
+
+// checkSize ends the parsing at the first element beyond a limit. Only padding makes the elements larger than the literal.
+func (p *arrayParser) checkSize() error {
+	switch {
+	case len(p.elements) > GetMaxArrayLength():
+		return CheckArrayLength(int64(len(p.elements)))
+	case p.byteCount > max(len(p.literal), maxValueSize):
+		return CheckValueSize(int64(p.byteCount))
+	}
+	return nil
 }
 
 func (arrayCodec) appendText(t *Type, buffer []byte, value Value, environment Environment) []byte {
@@ -282,10 +295,11 @@ func (arrayCodec) parseBinary(t *Type, data []byte) (Value, error) {
 	if err := CheckArrayLength(int64(elementCount)); err != nil {
 		return Null, err
 	}
-	elements := make([]Value, elementCount)
+	// ParseBinary applies the modifier, within the limit on values.
+	elements, elementType := make([]Value, elementCount), t.Element.WithModifier(NoModifier)
 	for index := range elements {
 		var err error
-		if elements[index], err = reader.readElement(t.Element); err != nil {
+		if elements[index], err = reader.readElement(elementType); err != nil {
 			return Null, err
 		}
 	}

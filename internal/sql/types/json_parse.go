@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
+	"unsafe"
 
 	"spate/internal/sql/sqlerr"
 )
@@ -139,6 +140,11 @@ func (p *jsonParser) parseChildren(closing string, depth int) (children []JSONNo
 		if child.Key = key; !p.isValidating {
 			if p.nodeCount++; p.nodeCount > getMaxJSONNodes() {
 				return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "JSON document exceeds the limit of %d values", getMaxJSONNodes())
+			}
+			if p.nodeCount%(LargeValueSize/int(unsafe.Sizeof(child))) == 0 {
+				if err := CheckHeap(LargeValueSize); err != nil {
+					return nil, err
+				}
 			}
 			children = append(children, child)
 		}

@@ -138,6 +138,7 @@ func (t *Type) encodeFieldBytes(value Value) (data []byte) {
 			data = row.AppendNull(data, elementColumn)
 		}
 		data = t.AppendField(data, elementColumn, element)
+		enforceFormattedSize(len(data))
 	}
 	return data
 }

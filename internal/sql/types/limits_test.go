@@ -1,0 +1,40 @@
+package types
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"spate/internal/sql/sqlerr"
+)
+
+func lowerMemoryLimit(t *testing.T, byteCount int64) {
+	valueSize, heapSize := maxValueSize, maxHeapSize
+	t.Cleanup(func() { maxValueSize, maxHeapSize = valueSize, heapSize })
+	SetMemoryLimit(byteCount)
+}
+
+// The literals are malformed at their end, which the parser must not reach.
+func TestArrayParserStopsAtTheLimit(t *testing.T) {
+	lowerMemoryLimit(t, 1<<20)
+	for arrayType, elementCount := range map[*Type]int{Int4.GetArrayType(): 10_000, Bpchar.WithModifier(10_000).GetArrayType(): 10} {
+		_, err := arrayType.ParseText("{"+strings.Repeat("1,", elementCount), nil)
+		assert.Equal(t, sqlerr.ProgramLimitExceeded, sqlerr.GetCode(err), arrayType.String())
+	}
+}
+
+func TestArrayEncoderStopsAtTheLimit(t *testing.T) {
+	lowerMemoryLimit(t, 1<<20)
+	fraction := NewSmallNumeric(1, MaxNumericScale)
+	assert.Panics(t, func() {
+		Numeric.GetArrayType().AppendField(nil, 1, NewArray([]Value{fraction, fraction, fraction, fraction, fraction}))
+	})
+}
+
+func TestLargeDocumentNeedsFreeMemory(t *testing.T) {
+	lowerMemoryLimit(t, 1<<30)
+	maxHeapSize = 1
+	_, err := ParseJSON("[" + strings.Repeat("1,", 100_000) + "1]")
+	assert.Equal(t, sqlerr.ProgramLimitExceeded, sqlerr.GetCode(err))
+}
