@@ -125,7 +125,10 @@ func (c *client) runShow(p *portal, statement *ast.VariableShowStmt) error {
 	}
 	var messages []byte
 	for _, row := range rows {
-		messages = pgwire.AppendDataRow(messages, row, columns, p.resultFormats, nil)
+		var err error
+		if messages, err = pgwire.AppendDataRow(messages, row, columns, p.resultFormats, nil); err != nil {
+			return err
+		}
 	}
 	return c.sendCommandOutput(p, messages)
 }

@@ -18,8 +18,6 @@ import (
 const (
 	// chunkBytes is the amount of output at which a partial reply is sent.
 	chunkBytes = 256 << 10
-	// maxRowBytes keeps a reply below the limit of package rpc.
-	maxRowBytes = 256 << 20
 	// maxNoticeBytes bounds the buffered output beyond which notices are dropped. They cannot be streamed,
 	// because the engine's callback cannot fail.
 	maxNoticeBytes    = 16 << 20
@@ -249,12 +247,8 @@ func (o *output) requestWritePermission() error {
 }
 
 func (o *output) sendIfFull() error {
-	switch {
-	case len(o.buffer) < chunkBytes:
+	if len(o.buffer) < chunkBytes {
 		return nil
-	case len(o.buffer) > maxRowBytes:
-		o.buffer = o.buffer[:o.starts[o.resultCount-1]]
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "result row exceeds the limit of %d bytes", maxRowBytes)
 	}
 	return o.sendPartial(protocol.Reply_PARTIAL)
 }
@@ -267,7 +261,10 @@ func (o *output) AddRow(row []types.Value, environment types.Environment) error 
 		return nil
 	}
 	o.rowCount++
-	o.buffer = pgwire.AppendDataRow(o.buffer, row, o.columns, o.formats, environment)
+	var err error
+	if o.buffer, err = pgwire.AppendDataRow(o.buffer, row, o.columns, o.formats, environment); err != nil {
+		return err
+	}
 	return o.sendIfFull()
 }
 

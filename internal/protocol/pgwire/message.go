@@ -140,8 +140,8 @@ func AppendRowDescription(buffer, columns []byte, formats Formats) []byte {
 	return buffer
 }
 
-// AppendDataRow appends DataRow with one value per entry of columns.
-func AppendDataRow(buffer []byte, row []types.Value, columns []types.Field, formats Formats, environment types.Environment) []byte {
+// AppendDataRow appends DataRow with one value per entry of columns. After an error it has appended nothing.
+func AppendDataRow(buffer []byte, row []types.Value, columns []types.Field, formats Formats, environment types.Environment) ([]byte, error) {
 	start := len(buffer)
 	buffer = binary.BigEndian.AppendUint16(BeginMessage(buffer, DataRow), uint16(len(columns)))
 	for index := range columns {
@@ -156,8 +156,11 @@ func AppendDataRow(buffer []byte, row []types.Value, columns []types.Field, form
 			buffer = columns[index].Type.AppendText(buffer, row[index], environment)
 		}
 		binary.BigEndian.PutUint32(buffer[valueStart-4:], uint32(len(buffer)-valueStart))
+		if err := types.CheckRowSize(len(buffer) - start); err != nil {
+			return slices.Clone(buffer[:start]), err
+		}
 	}
-	return EndMessage(buffer, start)
+	return EndMessage(buffer, start), nil
 }
 
 // FindTrailing returns the offset in messages of the first message of messageType that only messages of followingTypes

@@ -74,8 +74,7 @@ func (u *unloader) writeHeader() error {
 func (u *unloader) writeRow(values []types.Value) error {
 	u.rowCount++
 	if u.format == binaryFormat {
-		u.appendBinaryRow(values)
-		return u.writeLine()
+		return u.writeBinaryRow(values)
 	}
 	for index, field := range u.fields {
 		if index > 0 {
@@ -87,11 +86,14 @@ func (u *unloader) writeRow(values []types.Value) error {
 			u.scratch = field.Type.AppendText(u.scratch[:0], values[index], u.host)
 			u.appendField(u.scratch, u.forceQuote[index])
 		}
+		if err := types.CheckRowSize(len(u.line)); err != nil {
+			return err
+		}
 	}
 	return u.writeLine()
 }
 
-func (u *unloader) appendBinaryRow(values []types.Value) {
+func (u *unloader) writeBinaryRow(values []types.Value) error {
 	u.line = binary.BigEndian.AppendUint16(u.line, uint16(len(u.fields)))
 	for index, field := range u.fields {
 		u.line = append(u.line, 0xff, 0xff, 0xff, 0xff)
@@ -99,7 +101,11 @@ func (u *unloader) appendBinaryRow(values []types.Value) {
 			u.line = field.Type.AppendBinary(u.line, values[index])
 			binary.BigEndian.PutUint32(u.line[start-4:], uint32(len(u.line)-start))
 		}
+		if err := types.CheckRowSize(len(u.line)); err != nil {
+			return err
+		}
 	}
+	return u.writeLine()
 }
 
 func (u *unloader) appendField(text []byte, mustQuote bool) {

@@ -77,13 +77,10 @@ func (c call) accumulate(f *frame, aggregator builtin.Aggregator, arguments []ty
 	if c.function.Strict && slices.ContainsFunc(arguments, types.Value.IsNull) {
 		return nil
 	}
+	if err := f.countBytes(getRowSize(arguments)); err != nil {
+		return err
+	}
 	return aggregator.Add(f.runtime, arguments)
-}
-
-// retainsInput reports whether the state of an aggregate grows with its input.
-func (c call) retainsInput() bool {
-	result := c.function.Result
-	return c.function.Name != "min" && c.function.Name != "max" && result.Size < 0 && result.Kind != types.KindNumeric
 }
 
 // accumulator is the state of one aggregate in one group.
@@ -120,12 +117,24 @@ type aggregateRunner struct {
 	// evaluators computes the arguments and then the sort keys into scratch.
 	evaluators []evaluator
 	scratch    slotSet
-	isGrowing  bool
 	// addReduced is set if the input has a reduction.
 	addReduced func(f *frame, aggregator builtin.Aggregator) error
 }
 
+// addRow accumulates the current row, and charges the growth of the aggregate's state to the statement.
 func (r *aggregateRunner) addRow(f *frame, state *groupState, a accumulator) error {
+	retainer, isRetainer := a.Aggregator.(builtin.Retainer)
+	if !isRetainer || r.function.Result.Size > 0 {
+		return r.accumulateRow(f, a)
+	}
+	previousSize := retainer.GetSize()
+	if err := r.accumulateRow(f, a); err != nil {
+		return err
+	}
+	return state.keys.reserve(f, retainer.GetSize()-previousSize)
+}
+
+func (r *aggregateRunner) accumulateRow(f *frame, a accumulator) error {
 	if r.filter != trueConstant {
 		if isIncluded, err := r.filter.evaluate(f); err != nil || !isIncluded.Bool() {
 			return err
@@ -141,17 +150,14 @@ func (r *aggregateRunner) addRow(f *frame, state *groupState, a accumulator) err
 	if a.pending != nil {
 		return a.pending.addRow(f, values)
 	}
-	if r.isGrowing {
-		if err := state.keys.reserve(f, getRowSize(values)); err != nil {
-			return err
-		}
-	}
 	return r.accumulate(f, a, values)
 }
 
 func (r *aggregateRunner) getResult(f *frame, a accumulator) (types.Value, error) {
 	if pending, count := a.pending, len(r.arguments); pending != nil {
-		pending.sort(f, r.order, count)
+		if err := pending.sort(f, r.order, count); err != nil {
+			return types.Null, err
+		}
 		for index := range pending.rowCount {
 			row := pending.getSorted(index)
 			if r.isDistinct && index > 0 && compareKeys(r.order, row[count:], pending.getSorted(index - 1)[count:]) == 0 {
@@ -246,7 +252,7 @@ func (c *compiler) planExtremum(source *tableSource, conjuncts []*expression, ag
 func (c *compiler) planAggregate(input *plan, keys []*expression, aggregates []*aggregateCall, saved slotSet, reduced *reduction) *plan {
 	runners := mapItems(aggregates, func(a *aggregateCall) aggregateRunner {
 		evaluators := getEvaluators(slices.Concat(a.arguments, getSortValues(a.order)))
-		runner := aggregateRunner{a, evaluators, newSlotRange(c.allocateSlots(len(evaluators)), len(evaluators)), a.retainsInput(), nil}
+		runner := aggregateRunner{a, evaluators, newSlotRange(c.allocateSlots(len(evaluators)), len(evaluators)), nil}
 		if reduced != nil {
 			runner.addReduced = reduced.newAdder(runner)
 		}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"unsafe"
 
@@ -33,6 +34,8 @@ type frame struct {
 	batch *table.Batch
 	// awaitedVariants is set while a query that can start again runs on a plan made without statistics.
 	awaitedVariants *variantSet
+	// isFolding is set in the frame that evaluates constants during compilation.
+	isFolding bool
 }
 
 type (
@@ -93,6 +96,9 @@ func (f *frame) appendKey(buffer []byte, evaluators []evaluator) (_ []byte, hasN
 			return buffer, false, err
 		}
 		buffer, hasNull = types.AppendKey(buffer, value, false), hasNull || value.IsNull()
+		if err := cmp.Or(types.CheckRowSize(len(buffer)), f.countBytes(value.GetSize())); err != nil {
+			return buffer, false, err
+		}
 	}
 	return buffer, hasNull, nil
 }
@@ -169,7 +175,11 @@ func (b *rowBuffer) addRow(f *frame, row []types.Value) error {
 func (b *rowBuffer) finishRow(f *frame, start int) error {
 	b.rowCount++
 	b.width = len(b.values) - start
-	return b.reserve(f, int(unsafe.Sizeof(0))+getRowSize(b.values[start:]))
+	if err := b.reserve(f, int(unsafe.Sizeof(0))+getRowSize(b.values[start:])); err != nil {
+		return err
+	}
+	types.CloneValues(b.values[start:])
+	return nil
 }
 
 // emitRows restores each row to slots and calls next.
@@ -215,6 +225,7 @@ func (t *keyTable) reset(f *frame) {
 		t.numbers = nil
 	}
 	clear(t.numbers)
+	t.key = recycleBuffer(t.key)
 }
 
 // evaluateKey sets t.key, and reports whether one of its values is NULL.
@@ -224,12 +235,15 @@ func (t *keyTable) evaluateKey(f *frame, evaluators []evaluator) (hasNull bool, 
 }
 
 // encodeKey is evaluateKey for values.
-func (t *keyTable) encodeKey(values []types.Value) (hasNull bool) {
+func (t *keyTable) encodeKey(values []types.Value) (hasNull bool, _ error) {
+	if err := types.CheckRowSize(getRowSize(values)); err != nil {
+		return false, err
+	}
 	t.key = t.key[:0]
 	for _, value := range values {
 		t.key, hasNull = types.AppendKey(t.key, value, false), hasNull || value.IsNull()
 	}
-	return hasNull
+	return hasNull, nil
 }
 
 func (t *keyTable) find() (number int, found bool) {

@@ -5,10 +5,14 @@ import (
 
 	"spate/internal/base/quota"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
 // largeWriteBytes approximates the batch, the locks and the file buffers of a statement that writes many rows.
 const largeWriteBytes = 6 << 20
+
+// queueMemoryFactor times the statement memory bounds pending foreign-key work. A transaction may use as much.
+const queueMemoryFactor = 2
 
 // memoryAccount is the share of one buffer in the statement's memory.
 type memoryAccount struct{ bytes int64 }
@@ -32,8 +36,17 @@ func (a *memoryAccount) release(f *frame) {
 }
 
 // ReserveWriteMemory implements table.Host.
-func (r *Runtime) ReserveWriteMemory() error {
-	return r.reserveFromPool(r.memoryBytes + largeWriteBytes)
+func (r *Runtime) ReserveWriteMemory(queuedBytes int64) error {
+	if limit := queueMemoryFactor * r.engine.memoryLimit; queuedBytes > limit {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "pending foreign-key checks and actions exceed the limit of %d bytes", limit).
+			WithHint("Change fewer rows per statement.")
+	}
+	if queuedBytes < types.LargeValueSize {
+		queuedBytes = 0 // largeWriteBytes covers them.
+	} else if err := types.CheckHeap(types.LargeValueSize); err != nil { // Each level of a cascade has a queue of its own.
+		return err
+	}
+	return r.reserveFromPool(r.memoryBytes + largeWriteBytes + queuedBytes)
 }
 
 // reserveFromPool waits while other statements of the node hold the memory that they share.

@@ -247,7 +247,9 @@ func (s *candidateSet) reset(f *frame) {
 func (s *candidateSet) contains(f *frame, r *comparator, operand, candidates []types.Value) (types.Value, error) {
 	if !s.isBuilt {
 		for tuple := range slices.Chunk(candidates, len(operand)) {
-			if s.encodeKey(tuple) {
+			if hasNull, err := s.encodeKey(tuple); err != nil {
+				return types.Null, err
+			} else if hasNull {
 				s.partial = append(s.partial, tuple...)
 			} else if _, _, err := s.add(f); err != nil {
 				return types.Null, err
@@ -255,7 +257,9 @@ func (s *candidateSet) contains(f *frame, r *comparator, operand, candidates []t
 		}
 		s.isBuilt = true
 	}
-	if s.encodeKey(operand) {
+	if hasNull, err := s.encodeKey(operand); err != nil {
+		return types.Null, err
+	} else if hasNull {
 		if len(operand) == 1 {
 			return types.Null, nil
 		}

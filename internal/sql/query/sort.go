@@ -75,15 +75,19 @@ func (b *sortBuffer) reset(f *frame) {
 }
 
 // sort orders the rows, stably, by the values of keys, which start at index offset of each row.
-func (b *sortBuffer) sort(f *frame, keys []sortKey, offset int) {
+func (b *sortBuffer) sort(f *frame, keys []sortKey, offset int) (err error) {
 	b.order = b.order[:0]
 	for index := range b.rowCount {
 		b.order = append(b.order, index)
 	}
+	stepCount := 1 + int(b.bytes)/max(1, b.rowCount)/stepBytes
 	slices.SortFunc(b.order, func(left, right int) int {
-		_ = f.runtime.checkCancellation() // it yields; the next row reports a cancellation
+		if err = f.runtime.addSteps(stepCount); err != nil {
+			return 0 // Sorting equal rows takes linear time.
+		}
 		return cmp.Or(compareKeys(keys, b.values[left*b.width+offset:], b.values[right*b.width+offset:]), left-right)
 	})
+	return err
 }
 
 // getSorted returns the row at index in sorted order.
@@ -120,7 +124,10 @@ func (c *compiler) planSort(input *plan, keys []sortKey, needed slotSet, bound d
 				return err
 			}
 			if count := bound(f); int64(buffer.rowCount-minPrunedRows)/2 >= count {
-				if buffer.sort(f, keys, len(saved)); threshold != nil {
+				if err := buffer.sort(f, keys, len(saved)); err != nil {
+					return err
+				}
+				if threshold != nil {
 					f.slots[threshold.slot] = buffer.getSorted(int(count) - 1)[len(saved)]
 				}
 				return buffer.keepFirst(f, int(count))
@@ -135,7 +142,9 @@ func (c *compiler) planSort(input *plan, keys []sortKey, needed slotSet, bound d
 			if err := run(f); err != nil {
 				return err
 			}
-			buffer.sort(f, keys, len(saved))
+			if err := buffer.sort(f, keys, len(saved)); err != nil {
+				return err
+			}
 			for index := range buffer.rowCount {
 				f.restoreSlots(saved, buffer.getSorted(index))
 				if err := f.emit(next); err != nil {

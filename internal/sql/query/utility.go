@@ -54,7 +54,7 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 			result.Command = "CREATE INDEX"
 			err = ddl.CreateIndexConcurrently(r.runTransaction, node.GetIndexStmt(), r.request.ResumeToken)
 		} else {
-			result, err = ddl.Execute(r, node)
+			result, err = r.executeSchemaChange(node)
 		}
 		f.runtime.command, f.rowCount = result.Command, result.RowCount
 		if err != nil {

@@ -366,7 +366,9 @@ func (c *compiler) planWindow(input *plan, w *window, needed slotSet) *plan {
 			if err = run(f); err == nil {
 				err = cursor.evaluateShifts()
 			}
-			cursor.rows.sort(f, w.keys, len(saved))
+			if err == nil {
+				err = cursor.rows.sort(f, w.keys, len(saved))
+			}
 			for ; err == nil && cursor.current < cursor.rows.rowCount; cursor.current++ {
 				cursor.locate()
 				if f.slots[w.result.index], err = w.compute(cursor); err == nil {

@@ -318,14 +318,14 @@ func (b *Batch) addMutation(w *Writer, index *indexEncoder, mutation kv.Mutation
 func (b *Batch) flushIfFull() error {
 	if !b.isLarge && (len(b.mutations) >= flushMutationCount/largeDivisor || len(b.buffer) >= flushSize/largeDivisor) {
 		b.isLarge = true
-		if err := b.host.ReserveWriteMemory(); err != nil {
+		if err := b.host.ReserveWriteMemory(0); err != nil {
 			return err
 		}
 	}
 	if len(b.mutations) < flushMutationCount && len(b.buffer) < flushSize {
 		return nil
 	}
-	if err := b.host.ReserveWriteMemory(); err != nil {
+	if err := b.host.ReserveWriteMemory(b.references.estimateSize(b.host.GetDeferredChecks())); err != nil {
 		return err
 	}
 	if err := b.Flush(); err != nil {

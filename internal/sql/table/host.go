@@ -55,5 +55,6 @@ type Host interface {
 	// GetDeferredChecks returns the same value for the whole transaction.
 	GetDeferredChecks() *DeferredChecks
 	// ReserveWriteMemory waits while too many statements of the node write many rows. A repeated call reports progress.
-	ReserveWriteMemory() error
+	// queuedBytes is the size of the pending foreign-key work, which it also limits.
+	ReserveWriteMemory(queuedBytes int64) error
 }

@@ -252,9 +252,13 @@ func (e *indexEncoder) appendKey(host Host, buffer []byte, values []types.Value)
 	return buffer, canCollide, nil
 }
 
+// appendValue stops once the value exceeds MaxRowSize.
 func (e *indexEncoder) appendValue(buffer []byte, values []types.Value) []byte {
+	start := len(buffer)
 	for _, column := range e.fields {
 		switch value := values[column.Position]; {
+		case len(buffer)-start > MaxRowSize:
+			return buffer
 		case !value.IsNull() && e.IsPrimary():
 			buffer = column.Type.AppendRowField(buffer, column.ID, value)
 		case !value.IsNull():

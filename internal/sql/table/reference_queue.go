@@ -57,6 +57,8 @@ type referenceQueue struct {
 	postponed []referenceCheck
 	// childrenMayHaveChanged is set once an action or an AFTER trigger has run.
 	childrenMayHaveChanged bool
+	// tupleCount counts the entries that were ever queued, and tupleBytes their values.
+	tupleCount, tupleBytes int64
 	// tuples, keyBuffer and lookups are reused storage.
 	tuples    []types.Value
 	keyBuffer []byte
@@ -69,6 +71,21 @@ func (q *referenceQueue) reset() {
 
 func (q *referenceQueue) isEmpty() bool { return len(q.checks)+len(q.changes)+len(q.postponed) == 0 }
 
+// estimateSize returns the bytes of the pending work, with the checks that earlier statements have deferred.
+func (q *referenceQueue) estimateSize(deferred *DeferredChecks) int64 {
+	const entryBytes = 112
+	averageTupleBytes := q.tupleBytes / max(1, q.tupleCount)
+	return int64(len(q.checks)+len(q.changes)+len(deferred.checks)) * (entryBytes + averageTupleBytes)
+}
+
+// retainTuple detaches the values of a new entry from their row, and counts them.
+func (q *referenceQueue) retainTuple(tuple []types.Value) {
+	types.CloneValues(tuple)
+	for _, value := range tuple {
+		q.tupleBytes += int64(value.GetSize())
+	}
+}
+
 func (q *referenceQueue) addChildRow(r *reference, values []types.Value, rowNumber int64) {
 	tupleStart, keyStart := len(q.tuples), len(q.keyBuffer)
 	tuples, nullCount := appendTuple(q.tuples, values, r.childPositions)
@@ -78,6 +95,8 @@ func (q *referenceQueue) addChildRow(r *reference, values []types.Value, rowNumb
 	keyBuffer := r.appendParentKey(q.keyBuffer, tuples[tupleStart:])
 	check := referenceCheck{reference: r, tuple: tuples[tupleStart:], parentKey: slices.Clip(keyBuffer[keyStart:]), rowNumber: rowNumber}
 	if q.markQueued(&check) {
+		q.tupleCount++
+		q.retainTuple(check.tuple)
 		q.tuples, q.keyBuffer, q.checks = tuples, keyBuffer, append(q.checks, check)
 	} else {
 		q.tuples, q.keyBuffer = tuples[:tupleStart], keyBuffer[:keyStart]
@@ -117,6 +136,9 @@ func (q *referenceQueue) addParentRow(r *reference, oldValues, newValues []types
 			return
 		}
 	}
+	q.tupleCount++
+	q.retainTuple(change.oldTuple)
+	q.retainTuple(change.newTuple)
 	if change.action != catalog.NoAction {
 		q.changes = append(q.changes, change)
 	}

@@ -1,0 +1,180 @@
+package sql_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/sql"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+func measureLiveHeap() int64 {
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+type rowCallback func() error
+
+func (f rowCallback) AddRow([]types.Value, types.Environment) error { return f() }
+
+// execute runs text in a transaction that rolls back, and calls addRow for each row.
+func (c *client) execute(ctx context.Context, t *testing.T, text string, addRow rowCallback) error {
+	txn := c.begin()
+	defer txn.Rollback()
+	statement, err := c.engine.Prepare(txn, &c.session, text, nil)
+	require.NoError(t, err, text)
+	_, err = c.engine.Execute(ctx, txn, &c.session, statement, sql.Request{Rows: addRow})
+	return err
+}
+
+func TestRetainedValuesReleaseTheirSources(t *testing.T) {
+	c := newClient(t, sql.Options{})
+	const titles = " (SELECT g, left(repeat(md5(g::text), 8000), 10) AS title FROM generate_series(1, 400) g OFFSET 0) titles "
+	for _, text := range []string{
+		"SELECT title FROM" + titles + "ORDER BY title",
+		"SELECT pair FROM (SELECT ROW(ARRAY[title], g) AS pair FROM" + titles + "OFFSET 0) pairs ORDER BY pair",
+		"SELECT title, rank() OVER () FROM" + titles,
+		"SELECT array_agg(title) FROM" + titles,
+		"SELECT max(title) FROM" + titles + "GROUP BY g",
+	} {
+		initialBytes, retainedBytes := measureLiveHeap(), int64(0)
+		require.ErrorIs(t, c.execute(t.Context(), t, text, func() error {
+			retainedBytes = measureLiveHeap() - initialBytes
+			return assert.AnError
+		}), assert.AnError)
+		assert.Less(t, retainedBytes, int64(32<<20), text)
+	}
+}
+
+func TestAggregateStatesCountAsStatementMemory(t *testing.T) {
+	c := newClient(t, sql.Options{StatementMemoryBytes: 1 << 20})
+	for _, aggregate := range []string{
+		"max(repeat('x', 30000 + g))", "min(ARRAY[repeat('x', 30000 + g)])", "any_value(repeat('x', 30000 + g))", "sum(1e10000 + g)", "var_pop(1e10000 + g)",
+	} {
+		text := "SELECT " + aggregate + " IS NULL FROM generate_series(1, 400) g"
+		requireCode(t, sqlerr.ProgramLimitExceeded, c.run(text+" GROUP BY g"), text)
+		assert.Equal(t, []string{"f"}, c.mustRun(t, text), "one group holds one value")
+	}
+}
+
+func TestPatternMemoryIsBounded(t *testing.T) {
+	c := newClient(t, sql.Options{})
+	initialBytes := measureLiveHeap()
+	for index := range 30 {
+		c.mustRun(t, fmt.Sprintf("SELECT 'abc' ~ (repeat('[a-z]{1,255}', 170) || %d)", index))
+	}
+	assert.Less(t, measureLiveHeap()-initialBytes, int64(2*types.GetMaxValueSize()))
+	for _, text := range []string{
+		`SELECT 'abc' ~ repeat('\w{255}', 3000)`,
+		"SELECT regexp_match('abc', repeat('(a?)', 10000))",
+		"SELECT count(*) FROM regexp_matches(repeat('a', 30000), repeat('()', 400) || 'a', 'g')",
+	} {
+		requireCode(t, sqlerr.ProgramLimitExceeded, c.run(text), text)
+	}
+}
+
+// expiringContext is canceled by the call of Err that exhausts remainingCount.
+type expiringContext struct {
+	context.Context
+	remainingCount atomic.Int64
+}
+
+func newExpiringContext(t *testing.T, checkCount int64) *expiringContext {
+	ctx := &expiringContext{Context: t.Context()}
+	ctx.remainingCount.Store(checkCount)
+	return ctx
+}
+
+func (c *expiringContext) Err() error {
+	if c.remainingCount.Add(-1) < 0 {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestCancellationEndsSort(t *testing.T) {
+	c := newClient(t, sql.Options{})
+	for _, text := range []string{
+		"SELECT g FROM generate_series(1, 5000) g ORDER BY md5(g::text)",
+		"SELECT rank() OVER (ORDER BY md5(g::text)) FROM generate_series(1, 5000) g",
+		"SELECT array_agg(g ORDER BY md5(g::text)) FROM generate_series(1, 5000) g",
+	} {
+		// Reading the input takes fewer than 10 checks per row, and sorting it about 13.
+		err := c.execute(newExpiringContext(t, 50_000), t, text, func() error { return assert.AnError })
+		assert.ErrorIs(t, err, context.Canceled, text)
+	}
+}
+
+func TestCancellationEndsOneCall(t *testing.T) {
+	c := newClient(t, sql.Options{})
+	const array = "array_fill(repeat('a', 10000), ARRAY[1000])"
+	for _, call := range []string{
+		"array_sort(" + array + ")", array + " @> " + array, array + " && " + array, "array_remove(" + array + ", 'b')", "array_position(" + array + ", 'b')",
+		"regexp_count(repeat('a', 10000), 'a')",
+	} {
+		err := c.execute(newExpiringContext(t, 100), t, "SELECT "+call, func() error { return assert.AnError })
+		assert.ErrorIs(t, err, context.Canceled, call)
+	}
+}
+
+// Each of these would take minutes with a search of one argument for each part of the other.
+func TestCallsOnTwoLargeArgumentsFinish(t *testing.T) {
+	c := newClient(t, sql.Options{})
+	const keys = " FROM (SELECT jsonb_object_agg(g, 1) AS document, array_agg(g::text) AS present, array_agg('-' || g) AS absent FROM generate_series(1, 150000) g) s"
+	for text, expected := range map[string]string{
+		"SELECT length(ltrim(repeat('a', 2000000)::bytea, (repeat('b', 2000000) || 'a')::bytea))": "0",
+		"SELECT length(btrim(repeat('é', 4000000), repeat('b', 4000000) || 'é'))":                 "0",
+		"SELECT document - present, document ?& present, document ?| absent" + keys:               "{}|t|f",
+	} {
+		assert.Equal(t, []string{expected}, c.mustRun(t, text))
+	}
+	requireCode(t, sqlerr.ProgramLimitExceeded, c.run("SELECT to_char(now(), repeat('YYYY ', 100000))"), "long template")
+}
+
+func TestCatalogSizeIsLimited(t *testing.T) {
+	createFunction := func(c *client, index int) outcome {
+		return c.run(fmt.Sprintf("CREATE FUNCTION f%d() RETURNS int LANGUAGE sql AS 'SELECT 1 /*%s*/'", index, strings.Repeat("x", 400_000)))
+	}
+	small := newClient(t, sql.Options{StatementMemoryBytes: 1 << 20})
+	require.Nil(t, createFunction(small, 1).err)
+	require.Nil(t, createFunction(small, 2).err)
+	requireCode(t, sqlerr.ProgramLimitExceeded, createFunction(small, 3), "third function")
+
+	large := openClient(t, small.db, sql.Options{})
+	require.Nil(t, createFunction(large, 3).err)
+	require.Nil(t, createFunction(large, 4).err)
+	assert.Equal(t, []string{"1"}, small.mustRun(t, "SELECT f4()"))
+	small.mustRun(t, "DROP FUNCTION f4")
+}
+
+func TestReferentialActionsCountAsStatementMemory(t *testing.T) {
+	for _, action := range []string{"CASCADE", "NO ACTION"} {
+		c := newClient(t, sql.Options{StatementMemoryBytes: 1 << 20},
+			"CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders SELECT generate_series(1, 30000)",
+			"CREATE TABLE items (order_id int REFERENCES orders ON DELETE "+action+")")
+		requireCode(t, sqlerr.ProgramLimitExceeded, c.run("DELETE FROM orders"), action)
+		assert.Equal(t, "DELETE 10000", c.run("DELETE FROM orders WHERE id <= 10000").tag)
+		assert.Equal(t, "INSERT 0 20000", c.run("INSERT INTO items SELECT id FROM orders").tag, "satisfied checks are not kept")
+	}
+}
+
+func TestRowSizeIsCheckedPerValue(t *testing.T) {
+	c := newClient(t, sql.Options{})
+	txn := c.begin()
+	defer txn.Rollback()
+	statement, err := c.engine.Prepare(txn, &c.session, "COPY (SELECT x, x, x, x, x, x FROM repeat('x', 60000000) x) TO STDOUT (FORMAT binary)", nil)
+	require.NoError(t, err)
+	_, err = c.engine.Execute(c.ctx, txn, &c.session, statement, sql.Request{CopyOutput: io.Discard})
+	assert.Equal(t, sqlerr.ProgramLimitExceeded, sqlerr.GetCode(err))
+}
