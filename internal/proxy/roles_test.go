@@ -261,3 +261,23 @@ func TestCursorCallsFunctionsAsCurrentRole(t *testing.T) {
 		assert.Equal(t, "spate other", queryText(t, conn, "FETCH c"))
 	})
 }
+
+func TestOpenTransactionOfDemotedSuperuserReachesNoOtherSession(t *testing.T) {
+	for _, query := range []string{
+		"SELECT query FROM pg_stat_activity", "SELECT query FROM spate_slow_statements", "SELECT pg_terminate_backend(current_setting('app.pid')::int)",
+	} {
+		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+			administrator, clerk := p.connectWith(t, "log_min_duration_statement=0"), p.createUser(t, "clerk")
+			execute(t, administrator, "ALTER ROLE clerk SUPERUSER")
+			execute(t, clerk, fmt.Sprintf("BEGIN; SET app.pid = %d; SELECT 1", administrator.PgConn().PID()))
+			execute(t, administrator, "ALTER ROLE clerk NOSUPERUSER")
+			results, err := clerk.PgConn().Exec(t.Context(), query).ReadAll()
+			if err != nil {
+				requireCode(t, "42501", err)
+			} else {
+				assert.NotContains(t, fmt.Sprintf("%s", results[0].Rows), "NOSUPERUSER")
+			}
+			execute(t, administrator, "SELECT 1")
+		})
+	}
+}

@@ -27,6 +27,7 @@ func collectActivity[T any](b *builder, collect func(Activity, context.Context) 
 	if b.host.GetActivity() == nil {
 		return nil
 	}
+	requireLatestRole(b.host)
 	entries, silentNodes := collect(b.host.GetActivity(), b.host.GetContext())
 	if b.err = b.host.GetContext().Err(); b.err == nil && len(silentNodes) > 0 {
 		b.host.SendNotice(sqlerr.NewWarning(sqlerr.Warning, "%s lacks the rows of nodes %v, which did not answer", b.table.Name, silentNodes))

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 
+	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
@@ -27,6 +28,7 @@ import (
 // of this package must implement it.
 type Host interface {
 	builtin.Session
+	GetTransaction() kv.Txn
 	LoadCatalog() (*catalog.Catalog, error)
 	// UseWholeCatalog declares a dependency on kv.WholeCatalog.
 	UseWholeCatalog()

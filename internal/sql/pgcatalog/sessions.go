@@ -6,16 +6,25 @@ import (
 	"time"
 
 	"spate/internal/cluster/activity"
-	"spate/internal/kv"
 	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
+
+// requireLatestRole must accompany each use of the cluster's activity, which is later than any snapshot.
+func requireLatestRole(host Host) {
+	if host.GetSessionRole() != catalog.BootstrapRoleOID {
+		host.GetTransaction().UseCatalog(host.GetAccess().Dependencies)
+		host.GetTransaction().RequireLatestCatalog()
+	}
+}
 
 func listSessions(host Host) []*activity.Session {
 	if host.GetActivity() == nil {
 		return nil
 	}
+	requireLatestRole(host)
 	sessions, silentCount := host.GetActivity().QueryProxies(host.GetContext(), &activity.SessionCommand{})
 	if silentCount > 0 {
 		host.SendNotice(sqlerr.NewWarning(sqlerr.Warning, "the sessions of %d proxies are missing, because those did not answer", silentCount))
@@ -71,14 +80,8 @@ func mapBlockers(host Host) map[uint32][]uint32 {
 	return blockers
 }
 
-// SignalHost is a Host that can signal sessions.
-type SignalHost interface {
-	Host
-	GetTransaction() kv.Txn
-}
-
 // SignalSession cancels the statement of target or ends it, if the current role may.
-func SignalSession(host SignalHost, target *activity.Session, signal activity.Signal) error {
+func SignalSession(host Host, target *activity.Session, signal activity.Signal) error {
 	schema, err := host.LoadCatalog()
 	if err != nil {
 		return err
@@ -87,6 +90,7 @@ func SignalSession(host SignalHost, target *activity.Session, signal activity.Si
 	if !access.Inherits(role) || !access.IsSuperuser() && schema.GetAccess(role).IsSuperuser() {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied to signal a session of role "%s"`, target.Statement.RoleName)
 	}
+	requireLatestRole(host)
 	// No rollback undoes a signal, so the operations that the transaction has speculated must succeed first.
 	if err := host.GetTransaction().Confirm(host.GetContext()); err != nil {
 		return err
@@ -105,7 +109,7 @@ func (c call) signalProcess(signal activity.Signal) any {
 	case len(targets) > 1:
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "sessions of %d proxies have PID %d", len(targets), processID)
 	}
-	if err := SignalSession(c.host.(SignalHost), targets[0], signal); err != nil {
+	if err := SignalSession(c.host, targets[0], signal); err != nil {
 		return err
 	}
 	return true
