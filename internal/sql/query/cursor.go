@@ -22,6 +22,7 @@ func (p *Program) runRequest(r *Runtime) (rowCount int64, err error) {
 		return 0, err
 	}
 	if r.request.WaitForFetch != nil {
+		defer r.getTransactionState().cursors.addProgram(p)()
 		if r.cursorPosition, err = r.request.WaitForFetch(); err != nil {
 			p.finish(f)
 			return 0, err
@@ -65,7 +66,7 @@ func (f *frame) lockCursorRows(keys [][]byte, options kv.ReadOptions, consume fu
 			current, err := r.txn.Get(r.ctx, key, currentOptions)
 			if err != nil {
 				return err
-			} else if current == nil || !haveEqualFields(current, value, options.Columns) {
+			} else if current == nil || !haveEqualFields(current, value, options.Columns) || r.getTransactionState().cursors.isUpdatedSince(key, options.Before) {
 				value = nil
 			}
 		}

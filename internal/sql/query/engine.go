@@ -170,6 +170,7 @@ func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Ses
 	err := r.hideRowValues(r.GetDeferredChecks().Run(r))
 	if err == nil && session.GetTemporarySchema() != "" {
 		r.GetDeferredChecks().Reset()
+		r.getTransactionState().cursors = openCursors{}
 		err = ddl.RunCommitActions(r)
 	}
 	session.transaction = nil

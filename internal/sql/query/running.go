@@ -15,7 +15,7 @@ import (
 // CheckTableUnused implements ddl.Host.
 func (r *Runtime) CheckTableUnused(target *catalog.Table, command string) error {
 	for _, p := range r.running {
-		if slices.Contains(p.usedRelations, target.OID) {
+		if slices.Contains(p.usedRelations, target.OID) || r.hasOpenCursor(target) {
 			return sqlerr.New(sqlerr.ObjectInUse, `cannot %s "%s" because it is being used by active queries in this session`, command, target.Name)
 		}
 		if p.writeCommand != "" && slices.Contains(listReferenceTables(p.namespace.catalog, p.usedRelations), target.OID) {

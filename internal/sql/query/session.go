@@ -71,14 +71,17 @@ type transactionState struct {
 	addedLabels      []string
 	// advisoryTuples holds the transaction-level advisory locks.
 	advisoryTuples map[string]bool
+	cursors        openCursors
 	txn            kv.Txn
 	startTime      time.Time
 }
 
-// RollBackTo undoes the SET CONSTRAINTS statements since savepoint. Call it with kv.Txn.RollbackTo and RestartFrom.
+// RollBackTo undoes the SET CONSTRAINTS statements and the updates without effect since savepoint.
+// Call it with kv.Txn.RollbackTo and RestartFrom.
 func (s *Session) RollBackTo(savepoint kv.Savepoint) {
 	if s.transaction != nil {
 		s.transaction.deferred.RollBackTo(savepoint)
+		s.transaction.cursors.rollBackTo(savepoint)
 	}
 }
 
