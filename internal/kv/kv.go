@@ -114,6 +114,11 @@ type Txn interface {
 
 	// CreateSavepoint returns the current position in the transaction. It costs nothing.
 	CreateSavepoint() Savepoint
+	// GetSavepoint returns the latest savepoint that has not been released.
+	GetSavepoint() Savepoint
+	// ReleaseSavepoints declares that the savepoints after kept will not be used again. What the transaction has done since
+	// kept is then undone, hidden or moved to files only together with what it does next.
+	ReleaseSavepoints(kept Savepoint)
 	// RollbackTo undoes the writes, deltas and catalog changes made since savepoint. Reads stay
 	// validated and locks stay held.
 	RollbackTo(ctx context.Context, savepoint Savepoint) error

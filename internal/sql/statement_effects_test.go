@@ -153,3 +153,57 @@ func TestDeclaredParameterChecksItsDomain(t *testing.T) {
 		assert.Equal(t, expected, sqlerr.GetCode(err))
 	}
 }
+
+func TestIndexKeysDoNotDependOnZoneOfSession(t *testing.T) {
+	c := newClient(t, sql.Options{},
+		"CREATE TABLE shows (start timestamptz)",
+		"CREATE UNIQUE INDEX ON shows ((start AT TIME ZONE 'IST'))",
+		"INSERT INTO shows VALUES ('2027-07-14 21:00Z')",
+		"SELECT set_config('timezone', 'Asia/Kolkata', false)")
+	requireCode(t, sqlerr.UniqueViolation, c.run("INSERT INTO shows VALUES ('2027-07-14 21:00Z')"), "the same instant")
+}
+
+func TestCopyWithRoutinesExceedsTransactionMemory(t *testing.T) {
+	const rowCount = 6000 // of 1 KB, in a transaction of at most 4 MiB
+	var input strings.Builder
+	for id := range rowCount {
+		fmt.Fprintf(&input, "%d\t%s\n", id, strings.Repeat("x", 1000))
+	}
+	sim.Run(t, sim.Options{Seed: 1, NodeCount: 1, MemoryBytes: 16 << 20}, func(t *testing.T, cluster *sim.Cluster) {
+		c := openClient(t, cluster.PickNode().Engine, sql.Options{})
+		c.mustRun(t, "CREATE FUNCTION generate_code() RETURNS text LANGUAGE sql AS 'SELECT md5(random()::text)'")
+		c.mustRun(t, "CREATE TABLE tickets (id int PRIMARY KEY, body text, code text DEFAULT generate_code())")
+		c.mustRun(t, "CREATE TABLE audit (id int PRIMARY KEY, body text)")
+		c.mustRun(t, `CREATE FUNCTION audit_even_rows() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+			INSERT INTO audit VALUES (new.id, new.body);
+			IF new.id % 100 = 99 THEN DELETE FROM audit WHERE id = new.id / 4 * 2; END IF;
+			PERFORM 1 / (1 - new.id % 2);
+			RETURN new;
+			EXCEPTION WHEN division_by_zero THEN RETURN new; END'`)
+		const countRows = "SELECT count(*), (SELECT count(*) FROM audit) FROM tickets"
+		for _, auditCount := range []int{0, rowCount / 2} {
+			txn := c.begin()
+			defer txn.Rollback()
+			savepoint := txn.CreateSavepoint()
+			require.NoError(t, c.copyIn(txn, "COPY tickets (id, body) FROM STDIN", input.String()))
+			require.NoError(t, txn.RollbackTo(t.Context(), savepoint))
+			require.Equal(t, []string{"0|0"}, c.runIn(txn, countRows).rows)
+			require.NoError(t, c.copyIn(txn, "COPY tickets (id, body) FROM STDIN", input.String()))
+			require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))
+			require.Equal(t, []string{fmt.Sprintf("%d|%d", rowCount, auditCount)}, c.mustRun(t, countRows))
+			c.mustRun(t, "TRUNCATE tickets")
+			c.mustRun(t, "CREATE OR REPLACE TRIGGER audit BEFORE INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION audit_even_rows()")
+		}
+	})
+}
+
+func TestStatementOverwritesWhatItsRoutineMovedToFiles(t *testing.T) {
+	sim.Run(t, sim.Options{Seed: 1, NodeCount: 1, MemoryBytes: 16 << 20}, func(t *testing.T, cluster *sim.Cluster) {
+		c := openClient(t, cluster.PickNode().Engine, sql.Options{})
+		c.mustRun(t, "CREATE TABLE tickets (id int PRIMARY KEY, body text)")
+		c.mustRun(t, "INSERT INTO tickets SELECT generate_series(1, 6000)")
+		c.mustRun(t, "CREATE FUNCTION delete_tickets() RETURNS int LANGUAGE sql AS 'DELETE FROM tickets; SELECT 1'")
+		c.mustRun(t, "INSERT INTO tickets SELECT g, repeat('x', 1000) FROM generate_series(delete_tickets(), 6000) g")
+		require.Equal(t, []string{"6000"}, c.mustRun(t, "SELECT count(body) FROM tickets"))
+	})
+}

@@ -40,6 +40,8 @@ type spill struct {
 	bulks []spilledBulk
 	// position is that of the statement whose writes are in the buffer of rows, or in upload.
 	position uint32
+	// firstPosition is the lowest of the writes that the latest spillLocks took. The savepoints above it were released.
+	firstPosition uint32
 	// isBulkInsert is set if the new rows of that statement bypass the lock table.
 	isBulkInsert bool
 	// retainedBytes is the participant's memory after the latest spillLocks.
@@ -233,7 +235,7 @@ func (p *participant) findSpillReader() *participant {
 
 // isBulkInsert reports whether the new rows of the statement at position bypass the lock table.
 func (p *participant) isBulkInsert(position uint32) bool {
-	return p.spill != nil && p.spill.isBulkInsert && p.spill.position == position
+	return p.spill != nil && p.spill.isBulkInsert && p.spill.position >= position
 }
 
 // startsBulkInsert reports whether the latest writes are new rows of the statement at position and take more than
@@ -259,7 +261,7 @@ func (p *participant) startsBulkInsert(position uint32) bool {
 // out of the lock table when they are due, and returns false if the buffer must go to files first.
 func (p *participant) prepareSpill(position uint32) bool {
 	e, grownBytes := p.engine, p.memoryBytes
-	if p.spill != nil {
+	if p.spill != nil && p.spill.firstPosition <= position { // A nested statement has left its caller's writes.
 		grownBytes -= p.spill.retainedBytes
 	}
 	if startsBulkInsert := p.startsBulkInsert(position); startsBulkInsert || grownBytes > min(maxHeldBytes, e.MaxTransactionBytes/spillDivisor) {
@@ -267,11 +269,11 @@ func (p *participant) prepareSpill(position uint32) bool {
 			return false
 		}
 		s := p.ensureSpill()
-		if s.position != position && s.isInMemory() {
+		if s.position < position && s.isInMemory() {
 			return false
 		}
 		s.isBulkInsert = startsBulkInsert || p.isBulkInsert(position)
-		s.position = position
+		s.firstPosition, s.position = position, max(s.position, position) // A later write needs no lower timestamp.
 		p.spillLocks()
 	}
 	// The buffers and uploads of all participants together stay near MaxTransactionBytes.
@@ -287,23 +289,23 @@ func (p *participant) ensureSpill() *spill {
 	return p.spill
 }
 
-// isSpillable reports whether lock holds only a put or delete of the statement at position, which can be undone
-// only together with the others of that statement.
+// isSpillable reports whether lock holds only a put or delete of the statement at position or of a routine that it has
+// called, which can be undone only together with the others of that statement.
 func isSpillable(lock *locktable.Lock, position uint32) bool {
-	return lock.GetWriteCount() == 1 && lock.GetWrite().IsComplete() && lock.GetWrite().Position == position && !lock.HasReservations()
+	return lock.GetWriteCount() == 1 && lock.GetWrite().IsComplete() && lock.GetWrite().Position >= position && !lock.HasReservations()
 }
 
 func getSpillableBytes(lock *locktable.Lock) int64 {
 	return int64(len(lock.GetKey())+len(lock.GetWrite().Value)) + lockOverheadBytes + writeOverheadBytes
 }
 
-// spillLocks buffers the puts and deletes of the statement at spill.position, and releases their locks.
+// spillLocks buffers the puts and deletes of the statement at spill.firstPosition, and releases their locks.
 func (p *participant) spillLocks() {
 	s := p.spill
-	p.undo = slices.DeleteFunc(p.undo, func(lock *locktable.Lock) bool { return isSpillable(lock, s.position) })
+	p.undo = slices.DeleteFunc(p.undo, func(lock *locktable.Lock) bool { return isSpillable(lock, s.firstPosition) })
 	p.ordered = nil
 	p.engine.locks.ReleaseKeys(&p.owner, func(lock *locktable.Lock) bool {
-		if !isSpillable(lock, s.position) {
+		if !isSpillable(lock, s.firstPosition) {
 			return false
 		}
 		s.add(lock.GetKey(), lock.GetWrite().ApplyTo(nil))

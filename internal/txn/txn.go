@@ -38,8 +38,9 @@ type Txn struct {
 	hasAwaitedVerification bool
 	// hasLostReads is set once a participant has been dropped whose reads a later validation would need.
 	hasLostReads bool
-	position     uint32
-	lockTimeout  time.Duration
+	// position is the latest savepoint in use, and lastPosition the latest one created.
+	position, lastPosition uint32
+	lockTimeout            time.Duration
 	// hasOperated is set once an operation has had an effect.
 	hasOperated bool
 	isFinished  bool
@@ -362,9 +363,17 @@ func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta) (kv.AddRes
 
 // CreateSavepoint implements kv.Txn.
 func (t *Txn) CreateSavepoint() kv.Savepoint {
-	t.position++
+	t.lastPosition++
+	t.position = t.lastPosition
 	return kv.Savepoint(t.position)
 }
+
+// GetSavepoint implements kv.Txn.
+func (t *Txn) GetSavepoint() kv.Savepoint { return kv.Savepoint(t.position) }
+
+// ReleaseSavepoints implements kv.Txn. For each savepoint in use, an operation still follows it exactly if its position is
+// not lower.
+func (t *Txn) ReleaseSavepoints(kept kv.Savepoint) { t.position = uint32(kept) }
 
 // RollbackTo implements kv.Txn.
 func (t *Txn) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {

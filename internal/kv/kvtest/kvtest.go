@@ -403,6 +403,10 @@ func (t *transaction) Add(ctx context.Context, key []byte, deltas []kv.Delta) (k
 
 func (t *transaction) CreateSavepoint() kv.Savepoint { return kv.Savepoint(len(t.undo) + 1) }
 
+func (t *transaction) GetSavepoint() kv.Savepoint { return t.CreateSavepoint() }
+
+func (t *transaction) ReleaseSavepoints(kv.Savepoint) {}
+
 func (t *transaction) RollbackTo(_ context.Context, savepoint kv.Savepoint) error {
 	for len(t.undo) >= int(savepoint) {
 		record := t.undo[len(t.undo)-1]

@@ -210,7 +210,7 @@ func subtractTimestamps(_ Session, left, right value) (value, error) {
 }
 
 func newZoneConversion(convert func(value, *time.Location) (value, error)) Binary {
-	return func(_ Session, zoneValue, timestamp value) (value, error) {
+	return func(session Session, zoneValue, timestamp value) (value, error) {
 		if getInfinitySign(timestamp) != 0 {
 			return timestamp, nil
 		}
@@ -221,7 +221,7 @@ func newZoneConversion(convert func(value, *time.Location) (value, error)) Binar
 			}
 			return convert(timestamp, time.FixedZone("", int(offset.Microseconds/types.MicrosecondsPerSecond)))
 		}
-		zone, err := types.LookupTimeZone(zoneValue.Text())
+		zone, err := types.LookupTimeZone(zoneValue.Text(), session)
 		if err != nil {
 			return null, err
 		}
@@ -302,7 +302,7 @@ func makeTimestamp(session Session, arguments []value) (value, error) {
 	}
 	zone := types.GetTimeZone(session)
 	if len(arguments) > 6 {
-		if zone, err = types.LookupTimestampZone(arguments[6].Text()); err != nil {
+		if zone, err = types.LookupTimestampZone(arguments[6].Text(), session); err != nil {
 			return null, err
 		}
 	}

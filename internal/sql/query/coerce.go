@@ -61,7 +61,7 @@ func (c *compiler) convertValue(e *expression, target *types.Type, context built
 	}
 	// An invalid literal is an error even if it is never evaluated. A literal such as 'now' is converted
 	// again in each execution, because sessions share the plan.
-	probe := &environmentProbe{Runtime: c.runtime, namespace: c.namespace}
+	probe := &environmentProbe{Runtime: c.runtime, namespace: c.namespace, isStored: c.stored != nil}
 	value := must(convert(probe, e.value))
 	if c.bindings != nil && e.literal != nil {
 		c.bindings.Literals[e.literal] = catalog.Literal{Type: target, Value: value}
@@ -88,6 +88,7 @@ type environmentProbe struct {
 	*Runtime
 	namespace *namespace
 	isUsed    bool
+	isStored  bool
 }
 
 func (p *environmentProbe) GetTimeZone() *time.Location {
@@ -98,6 +99,13 @@ func (p *environmentProbe) GetTimeZone() *time.Location {
 		}
 	}
 	return p.Runtime.GetTimeZone()
+}
+
+func (p *environmentProbe) GetAbbreviationZone() *time.Location {
+	if p.isStored { // Formats up to 3 keep abbreviations of the default set in literals.
+		return time.UTC
+	}
+	return p.GetTimeZone()
 }
 
 func (p *environmentProbe) GetTransactionTime() time.Time {

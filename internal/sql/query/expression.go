@@ -226,7 +226,8 @@ func (c *compiler) fold(e *expression) *expression {
 	f := &c.foldFrame
 	f.runtime = c.runtime
 	f.slots = append(f.slots, make([]types.Value, c.slotCount-len(f.slots))...)
-	if value, err := e.evaluate(f); err == nil && value.GetSize() <= maxFoldedSize {
+	c.runtime.usesZoneAbbreviations = false // AT TIME ZONE is immutable, but sessions share the plan.
+	if value, err := e.evaluate(f); err == nil && value.GetSize() <= maxFoldedSize && !c.runtime.usesZoneAbbreviations {
 		return newConstant(value, e.valueType)
 	}
 	return e

@@ -268,11 +268,12 @@ type rowExpression struct{ *Program }
 func (e rowExpression) Evaluate(session builtin.Session, row []types.Value) (types.Value, error) {
 	r := session.(*Runtime)
 	// The expression is part of the statement that writes the row, so its STABLE routines do not see that statement's writes.
-	wasPinned := r.isPinned
+	wasPinned, wasImmutable := r.isPinned, r.isInImmutableExpression
+	r.isInImmutableExpression = wasImmutable || e.GetVolatility() == builtin.Immutable
 	if last := len(r.running) - 1; last >= 0 && (r.running[last].hasBatch || r.running[last].Copy != nil) {
 		r.isPinned = true
 	}
 	value, err := e.evaluate(r, row)
-	r.isPinned = wasPinned
+	r.isPinned, r.isInImmutableExpression = wasPinned, wasImmutable
 	return value, err
 }

@@ -77,10 +77,12 @@ type callerState struct {
 	definer  types.OID
 	before   kv.Savepoint
 	isPinned bool
+	// savepoint is the latest one of the caller. Those that the routine creates end with it.
+	savepoint kv.Savepoint
 }
 
 func (t *routine) enter(r *Runtime) (callerState, error) {
-	caller := callerState{r.pathState, r.definer, r.before, r.isPinned}
+	caller := callerState{r.pathState, r.definer, r.before, r.isPinned, r.txn.GetSavepoint()}
 	if r.callDepth++; r.callDepth > maxCallDepth {
 		return caller, sqlerr.New(sqlerr.StatementTooComplex, "function calls exceed the nesting limit of %d levels", maxCallDepth)
 	}
@@ -104,6 +106,7 @@ func (t *routine) enter(r *Runtime) (callerState, error) {
 
 func (t *routine) leave(r *Runtime, caller callerState) {
 	r.callDepth--
+	r.txn.ReleaseSavepoints(caller.savepoint)
 	r.before, r.isPinned = caller.before, caller.isPinned
 	if t.definition.IsSecurityDefiner {
 		r.definer, r.namespace = caller.definer, nil

@@ -54,6 +54,10 @@ type statementState struct {
 	before        kv.Savepoint
 	isPinned      bool
 	pinnedCatalog pinnedCatalog
+	// isInImmutableExpression is set while a stored expression runs whose value must be the same in all sessions.
+	isInImmutableExpression bool
+	// usesZoneAbbreviations is set by GetAbbreviationZone.
+	usesZoneAbbreviations bool
 	// cursorPosition is the result of Request.WaitForFetch, or 0.
 	cursorPosition kv.Savepoint
 
@@ -145,6 +149,14 @@ func (r *Runtime) GetContext() context.Context { return r.ctx }
 
 // GetTimeZone implements types.Environment.
 func (r *Runtime) GetTimeZone() *time.Location { return r.session.GetTimeZone() }
+
+// GetAbbreviationZone implements types.AbbreviationEnvironment.
+func (r *Runtime) GetAbbreviationZone() *time.Location {
+	if r.usesZoneAbbreviations = true; r.isInImmutableExpression {
+		return time.UTC
+	}
+	return r.GetTimeZone()
+}
 
 // GetTransactionTime implements types.Environment.
 func (r *Runtime) GetTransactionTime() time.Time { return r.session.TransactionTime }

@@ -275,7 +275,7 @@ func (p *dateTimeParser) addToken(token timeToken, mayPrecedeTime bool) (err err
 			return p.addDate(token.text)
 		}
 		if !isDigit(token.text[0]) {
-			if p.zone, err = LookupTimeZone(token.text); err != nil {
+			if p.zone, err = LookupTimeZone(token.text, p.environment); err != nil {
 				return err
 			}
 			return p.fields.add(zoneField)
@@ -441,7 +441,7 @@ func (p *dateTimeParser) addWord(word string) error {
 		return p.fields.add(weekdayField)
 	}
 	var err error
-	if p.zone, err = LookupTimeZone(word); err != nil {
+	if p.zone, err = LookupTimeZone(word, p.environment); err != nil {
 		return errTimeSyntax
 	}
 	return p.fields.add(zoneField)

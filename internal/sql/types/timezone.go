@@ -75,8 +75,8 @@ func LoadTimeZone(name string) (*time.Location, error) {
 }
 
 // LookupTimeZone resolves the zone of AT TIME ZONE or of a timestamp: an abbreviation, a name or a POSIX offset.
-func LookupTimeZone(name string) (*time.Location, error) {
-	if zone := findAbbreviatedZone(name); zone != nil {
+func LookupTimeZone(name string, environment Environment) (*time.Location, error) {
+	if zone := findAbbreviatedZone(name, environment); zone != nil {
 		return zone, nil
 	}
 	if zone := findNamedZone(name); zone != nil {
@@ -132,12 +132,12 @@ func GetZoneAbbreviation(local time.Time) string {
 
 // LookupTimestampZone is LookupTimeZone, except that a bare offset such as +05:30 counts eastward, as it
 // does in the text of a timestamp.
-func LookupTimestampZone(name string) (*time.Location, error) {
+func LookupTimestampZone(name string, environment Environment) (*time.Location, error) {
 	if name != "" && isDigit(name[0]) {
 		return nil, sqlerr.New(sqlerr.InvalidParameterValue, `invalid input syntax for type numeric time zone: "%s"`, name)
 	}
 	if _, unsigned := cutSign(name); countDigits(unsigned) == 0 {
-		return LookupTimeZone(name)
+		return LookupTimeZone(name, environment)
 	}
 	var p dateTimeParser
 	if p.addZoneOffset(name) != nil {

@@ -7,42 +7,113 @@ import (
 	"time"
 )
 
-// findAbbreviatedZone resolves an abbreviation of PostgreSQL's default set, or returns nil.
-func findAbbreviatedZone(name string) *time.Location {
+// AbbreviationEnvironment is an Environment that decides whose abbreviations precede the default set. In any other, they are
+// those of its time zone.
+type AbbreviationEnvironment interface {
+	GetAbbreviationZone() *time.Location
+}
+
+// maxAbbreviationLength is that of the IANA database.
+const maxAbbreviationLength = 6
+
+// findAbbreviatedZone resolves an abbreviation of the zone of environment or of PostgreSQL's default set, or returns nil.
+func findAbbreviatedZone(name string, environment Environment) *time.Location {
 	folded := FoldCase(name)
+	// Other names mean the same in all sessions, so their values can be part of a shared plan.
+	if len(folded) >= 3 && len(folded) <= maxAbbreviationLength && folded != "utc" && folded != "gmt" && !strings.ContainsAny(folded, decimalDigits) {
+		if zone := findOwnAbbreviation(getAbbreviationZone(environment), folded); zone != nil {
+			return zone
+		}
+	}
 	if minutes, ok := abbreviationOffsets[folded]; ok {
 		return time.FixedZone(strings.ToUpper(name), 60*minutes)
 	}
 	if zoneName, ok := abbreviationZones[folded]; ok {
 		return findNamedZone(zoneName)
 	}
-	if folded == "msk" {
-		return getMoscowStandardTime()
+	if folded == "msk" { // Europe/Moscow differs from it in the summers before 2011.
+		return findOwnAbbreviation(findNamedZone("Europe/Moscow"), folded)
 	}
 	return nil
 }
 
-// getMoscowStandardTime returns MSK, which is UTC+3, and UTC+4 from March 2011 to October 2014. Europe/Moscow differs
-// from it in the summers before 2011. The time package builds a zone with transitions only from TZif data (RFC 8536).
-var getMoscowStandardTime = sync.OnceValue(func() *time.Location {
-	type localTimeType struct {
-		OffsetSeconds           int32
-		IsDST, DesignationIndex uint8
+func getAbbreviationZone(environment Environment) *time.Location {
+	if own, ok := environment.(AbbreviationEnvironment); ok {
+		return own.GetAbbreviationZone()
 	}
-	data, _ := binary.Append([]byte("TZif"), binary.BigEndian, struct { // The value has a fixed size.
-		_                                            [28]byte
-		TransitionCount, TypeCount, DesignationBytes uint32
-		TransitionTimes                              [2]int32
-		TransitionTypes                              [2]uint8
-		Types                                        [2]localTimeType
-		Designation                                  [4]byte
-	}{
-		TransitionCount: 2, TypeCount: 2, DesignationBytes: 4, TransitionTimes: [2]int32{1301180400, 1414274400}, TransitionTypes: [2]uint8{1, 0},
-		Types: [2]localTimeType{{OffsetSeconds: 3 * 3600}, {OffsetSeconds: 4 * 3600}}, Designation: [4]byte{'M', 'S', 'K'},
-	})
-	zone, _ := time.LoadLocationFromTZData("MSK", data) // data is constant and valid.
-	return zone
-})
+	return GetTimeZone(environment)
+}
+
+// ownAbbreviations maps an IANA zone to the zones of its lower-case abbreviations.
+var ownAbbreviations sync.Map
+
+// findOwnAbbreviation returns nil unless zone has ever used the abbreviation folded. The result has, at each time, the offset
+// that the abbreviation had last.
+func findOwnAbbreviation(zone *time.Location, folded string) *time.Location {
+	if hasFixedOffset(zone) {
+		if FoldCase(GetZoneAbbreviation(time.Unix(0, 0).In(zone))) == folded {
+			return zone
+		}
+		return nil
+	}
+	zones, isCached := ownAbbreviations.Load(zone)
+	if !isCached {
+		zones, _ = ownAbbreviations.LoadOrStore(zone, listAbbreviations(zone))
+	}
+	return zones.(map[string]*time.Location)[folded]
+}
+
+// zonePeriod starts at a Unix time, and lasts until the next one starts.
+type zonePeriod struct {
+	start         int64
+	offsetSeconds int
+}
+
+func listAbbreviations(zone *time.Location) map[string]*time.Location {
+	const firstYear, lastYear = 1800, 2037 // No zone has changed earlier, and later years only repeat rules.
+	periods := map[string][]zonePeriod{}
+	for instant := time.Date(firstYear, 1, 1, 0, 0, 0, 0, zone); instant.Year() <= lastYear; {
+		name, offset := instant.Zone()
+		if earlier := periods[name]; earlier == nil || earlier[len(earlier)-1].offsetSeconds != offset {
+			periods[name] = append(earlier, zonePeriod{instant.Unix(), offset})
+		}
+		_, end := instant.ZoneBounds()
+		if end.IsZero() {
+			break
+		}
+		if !end.After(instant) { // Package time ends the last period of a leap year one day early.
+			end = instant.AddDate(0, 0, 1)
+		}
+		instant = end
+	}
+	zones := make(map[string]*time.Location, len(periods))
+	for name, own := range periods {
+		zones[FoldCase(name)] = newZone(name, own)
+	}
+	return zones
+}
+
+// newZone returns a zone whose first period has no start. Package time builds one only from TZif data (RFC 8536).
+func newZone(name string, periods []zonePeriod) *time.Location {
+	appendHeader := func(data []byte, transitionCount, typeCount, designationBytes int) []byte {
+		data = append(append(data, "TZif2"...), make([]byte, 27)...)
+		for _, count := range []int{transitionCount, typeCount, designationBytes} {
+			data = binary.BigEndian.AppendUint32(data, uint32(count))
+		}
+		return data
+	}
+	data := appendHeader(appendHeader(nil, 0, 0, 0), len(periods)-1, len(periods), len(name)+1)
+	for _, period := range periods[1:] {
+		data = binary.BigEndian.AppendUint64(data, uint64(period.start))
+	}
+	for index := range periods[1:] {
+		data = append(data, byte(index+1))
+	}
+	for _, period := range periods {
+		data = append(binary.BigEndian.AppendUint32(data, uint32(period.offsetSeconds)), 0, 0)
+	}
+	return requireValidArchive(time.LoadLocationFromTZData(name, append(append(data, name...), 0)))
+}
 
 // abbreviationOffsets maps abbreviations to minutes east of UTC.
 //
