@@ -109,34 +109,47 @@ func (s *buildState) waitForEarlierWriters(host Host) error {
 // errReadOnlyStep ends a transaction without committing a resume token, so that its reads need no validation.
 var errReadOnlyStep = errors.New("the step has nothing to commit")
 
-// backfillNextRows covers the start of the remaining span. The writer of a row that is inserted after the listing adds its entry.
+// backfillNextRows covers the start of the remaining span. The writer of a row that is inserted after a listing adds its entry.
 func (b *indexBuild) backfillNextRows() error {
-	var rowKeys [][]byte
 	var rest keys.Span
-	err := b.runTransaction(func(host Host) ([]byte, error) {
-		rowKeys, rest = nil, keys.Span{}
-		_, index, err := b.committed.findIndex(host)
-		if index != nil {
-			host.GetTransaction().UseCatalog([]kv.ObjectID{index.Table.GetObjectID()})
-			rowKeys, rest, err = table.ListRowKeys(host, b.committed.Remaining, backfillRowCount)
-		}
-		return nil, cmp.Or(err, errReadOnlyStep)
+	rowKeys, err := b.readRowKeys(func(host Host) (listed [][]byte, err error) {
+		listed, rest, err = table.ListRowKeys(host, b.committed.Remaining, backfillRowCount)
+		return listed, err
 	})
-	if !errors.Is(err, errReadOnlyStep) {
-		return err
-	}
-	for {
+	for err == nil {
 		var skipped [][]byte
-		err := b.commitStep(func(state *buildState, host Host) (err error) {
+		err = b.commitStep(func(state *buildState, host Host) (err error) {
 			if skipped, err = state.backfillRows(host, rowKeys); len(skipped) == 0 {
 				state.Remaining = rest
 			}
 			return err
 		})
-		if rowKeys = skipped; err != nil || len(rowKeys) == 0 {
-			return err
+		if err != nil || len(skipped) == 0 {
+			break
 		}
+		// Each deleted row would otherwise take a transaction of its own.
+		rowKeys, err = b.readRowKeys(func(host Host) ([][]byte, error) { return table.FilterRowKeys(host, skipped) })
 	}
+	return err
+}
+
+// readRowKeys runs read in a transaction that commits nothing. It returns no key if the index needs no backfill any more.
+func (b *indexBuild) readRowKeys(read func(Host) ([][]byte, error)) (rowKeys [][]byte, err error) {
+	err = b.runTransaction(func(host Host) ([]byte, error) {
+		_, index, err := b.committed.findIndex(host)
+		if rowKeys = nil; index == nil {
+			return nil, cmp.Or(err, errReadOnlyStep)
+		}
+		host.GetTransaction().UseCatalog([]kv.ObjectID{index.Table.GetObjectID()})
+		if rowKeys, err = read(host); err != nil {
+			return nil, err
+		}
+		return nil, cmp.Or(host.GetTransaction().Confirm(host.GetContext()), errReadOnlyStep)
+	})
+	if errors.Is(err, errReadOnlyStep) {
+		return rowKeys, nil
+	}
+	return nil, err
 }
 
 // findIndex returns no index if it needs no backfill any more. TRUNCATE and every rewrite of the table give it a new ID, and leave

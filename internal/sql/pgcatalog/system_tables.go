@@ -151,7 +151,7 @@ func (b *builder) fillFunctions() {
 			"prolang": chooseValue(function.Language == "sql", sqlLanguageOID, plpgsqlLanguageOID), "procost": 100,
 			"prorows": chooseValue(function.ReturnsSet, 1000, 0), "prokind": function.GetKind()[:1], "proisstrict": function.Strict,
 			"proretset": function.ReturnsSet, "provolatile": string("isv"[function.Volatility]), "proparallel": "u", "pronargs": len(inputs),
-			"pronargdefaults": defaultCount, "prorettype": function.Result.Type.OID, "proargtypes": inputs, "prosrc": function.Body,
+			"pronargdefaults": defaultCount, "prorettype": function.Result.Type.OID, "proargtypes": inputs, "prosrc": includeIf(function.StandardBody == nil, function.Body),
 			"proallargtypes": chooseValue(hasModes, all, nil), "proargmodes": chooseValue(hasModes, modes, nil),
 			"prosqlbody":  chooseValue(function.StandardBody != nil, function.Body, nil),
 			"proconfig":   chooseValue(function.SearchPath != nil, []string{"search_path=" + catalog.SearchPath(function.SearchPath).String()}, nil),

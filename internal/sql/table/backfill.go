@@ -57,7 +57,18 @@ func ListRowKeys(host Host, span keys.Span, limit int) (rowKeys [][]byte, rest k
 	for _, entry := range entries {
 		rowKeys = append(rowKeys, bytes.Clone(entry.Key))
 	}
-	return rowKeys, keys.Span{Start: bytes.Clone(request.Span.Start), End: bytes.Clone(request.Span.End)}, host.GetTransaction().Confirm(host.GetContext())
+	return rowKeys, keys.Span{Start: bytes.Clone(request.Span.Start), End: bytes.Clone(request.Span.End)}, nil
+}
+
+// FilterRowKeys returns those of rowKeys whose rows exist. It takes no lock.
+func FilterRowKeys(host Host, rowKeys [][]byte) (existing [][]byte, err error) {
+	rows, err := host.GetTransaction().GetBatch(host.GetContext(), rowKeys, kv.ReadOptions{Columns: row.Existence})
+	for position, stored := range rows {
+		if stored != nil {
+			existing = append(existing, rowKeys[position])
+		}
+	}
+	return existing, err
 }
 
 // BackfillIndex writes the entries of a write-only index for the rows at rowKeys. Concurrent writers maintain the index, so an entry
