@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"github.com/sqlc-dev/oliphant/ast"
+
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
@@ -16,6 +18,11 @@ func (e *Engine) ListRoutines(txn kv.Txn) (oids []types.OID, err error) {
 		oids = append(oids, function.OID)
 	}
 	return oids, nil
+}
+
+// ParseRoutine returns the syntax of the statements and expressions of a routine, which the caller may modify.
+func (e *Engine) ParseRoutine(txn kv.Txn, session *Session, oid types.OID) ([]*ast.Node, error) {
+	return e.queries.ParseRoutine(txn, session, oid)
 }
 
 // CompileRoutine compiles every statement and expression of a routine without running any, and returns their errors.

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -116,6 +115,13 @@ func (c *checker) report(err error) {
 	}
 }
 
+// reportUnsupported ignores other errors, which can depend on the caller of a routine or on the rows.
+func (c *checker) reportUnsupported(err error) {
+	if err != nil && sqlerr.GetCode(err) == sqlerr.FeatureNotSupported {
+		c.report(err)
+	}
+}
+
 func (c *checker) runTransaction(run func(txn kv.Txn) error) error {
 	txn, err := c.db.Begin(c.ctx, kv.Options{})
 	if err != nil {
@@ -132,13 +138,7 @@ var missingRole = regexp.MustCompile(`^role "(.*)" does not exist$`)
 
 // execute first creates the roles that text names, because a dump omits them.
 func (c *checker) execute(text string) error {
-	err := c.runTransaction(func(txn kv.Txn) error {
-		statement, err := c.engine.Prepare(txn, &c.session, text, nil)
-		if err == nil {
-			_, err = c.engine.Execute(c.ctx, txn, &c.session, statement, sql.Request{})
-		}
-		return err
-	})
+	err := c.runTransaction(func(txn kv.Txn) error { return c.executeInTransaction(txn, text) })
 	if err == nil {
 		return nil
 	}
@@ -148,8 +148,20 @@ func (c *checker) execute(text string) error {
 	return err
 }
 
+func (c *checker) executeInTransaction(txn kv.Txn, text string) error {
+	statement, err := c.engine.Prepare(txn, &c.session, text, nil)
+	if err == nil {
+		_, err = c.engine.Execute(c.ctx, txn, &c.session, statement, sql.Request{})
+	}
+	return err
+}
+
+func deparseStatement(node *ast.Node) (string, error) {
+	return oliphant.Deparse(&ast.ParseResult{Stmts: []*ast.RawStmt{{Stmt: node}}})
+}
+
 func (c *checker) executeNode(node *ast.Node) error {
-	text, err := oliphant.Deparse(&ast.ParseResult{Stmts: []*ast.RawStmt{{Stmt: node}}})
+	text, err := deparseStatement(node)
 	if err != nil {
 		return err
 	}
@@ -171,6 +183,7 @@ func (c *checker) checkStatement(statement parser.Statement) {
 		} else if statement.Node.GetCreateFunctionStmt() != nil {
 			c.report(c.locateRoutines())
 		}
+		c.checkPatterns(statement.Node)
 	}
 }
 
@@ -201,24 +214,5 @@ func (c *checker) locateRoutines() error {
 			c.routines[oid] = cmp.Or(c.routines[oid], c.current)
 		}
 		return err
-	})
-}
-
-// checkRoutines runs last, because a body may use objects that follow it, and with the search path of an application.
-func (c *checker) checkRoutines() error {
-	if err := c.session.Settings.SetSetting("search_path", "public", false); err != nil {
-		return err
-	}
-	return c.runTransaction(func(txn kv.Txn) error {
-		for _, oid := range slices.Sorted(maps.Keys(c.routines)) {
-			c.current = c.routines[oid]
-			for _, err := range c.engine.CompileRoutine(txn, &c.session, oid) {
-				// Other errors can depend on the caller, such as that of a temporary table.
-				if sqlerr.GetCode(err) == sqlerr.FeatureNotSupported {
-					c.report(err)
-				}
-			}
-		}
-		return nil
 	})
 }

@@ -36,3 +36,44 @@ func TestInvalidInputIsNotAccepted(t *testing.T) {
 	require.Len(t, problems, 2)
 	assert.Equal(t, []int{2, 3}, []int{problems[0].Line, problems[1].Line})
 }
+
+func TestConstructsThatFailOnlyWhenTheyRunAreListed(t *testing.T) {
+	lines := []string{
+		"SELECT pg_catalog.set_config('search_path', '', false)",
+		"CREATE SCHEMA sales",
+		"CREATE TABLE sales.orders (note text CHECK (note ~ '^[a-z]+$'))",
+		"CREATE TABLE public.seats (id integer)",
+	}
+	var expectedLines []int
+	addRoutine := func(body string) {
+		lines = append(lines, fmt.Sprintf("CREATE FUNCTION public.f%d(input text) RETURNS void LANGUAGE plpgsql AS $$BEGIN %s; END$$", len(lines), body))
+	}
+	addRoutine("CREATE TEMPORARY TABLE cart (note text) ON COMMIT DROP; LOCK TABLE seats IN ROW SHARE MODE; DROP TABLE sales.orders; TRUNCATE absent")
+	for _, body := range []string{
+		"LOCK TABLE public.seats IN EXCLUSIVE MODE",
+		"CREATE MATERIALIZED VIEW totals AS SELECT 1",
+		"CREATE INDEX ON seats USING gin (id)",
+		`IF input ~ '(a)\1' THEN RETURN; END IF`,
+		"input := regexp_replace(input, 'a(?=b)', input)",
+		"PERFORM to_tsvector(note) FROM orders",
+		"PERFORM to_tsvector(note) FROM cart",
+		"CREATE TEMPORARY TABLE notes AS SELECT note FROM orders; PERFORM to_tsvector(note) FROM notes; DROP TABLE notes",
+	} {
+		addRoutine(body)
+		expectedLines = append(expectedLines, len(lines))
+	}
+	for _, statement := range []string{
+		"CREATE PROCEDURE public.p() LANGUAGE sql AS 'LOCK TABLE public.seats'",
+		"CREATE TABLE public.users (password text CHECK ((password ~ '(?=.*[0-9])'::text)))",
+	} {
+		lines = append(lines, statement)
+		expectedLines = append(expectedLines, len(lines))
+	}
+	problems, err := schemacheck.Check(t.Context(), strings.NewReader(strings.Join(lines, ";\n")+";\n"))
+	require.NoError(t, err)
+	var actualLines []int
+	for _, problem := range problems {
+		actualLines = append(actualLines, problem.Line)
+	}
+	assert.Equal(t, expectedLines, actualLines, "%v", problems)
+}

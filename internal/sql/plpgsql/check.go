@@ -1,6 +1,9 @@
 package plpgsql
 
 import (
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -22,6 +25,22 @@ func (r *Routine) CompileEmbedded(host Host) (failures []error) {
 		}
 	}
 	return failures
+}
+
+// ParseEmbedded returns the syntax of what CompileEmbedded compiles. An expression becomes a SELECT.
+func (r *Routine) ParseEmbedded() (nodes []*ast.Node, err error) {
+	for _, embedded := range r.embedded {
+		text := embedded.text
+		if !embedded.isStatement {
+			text = "SELECT " + text
+		}
+		node, err := parser.ParseOne(text)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
 }
 
 // untypedFieldScope treats a field of an unassigned record like a quoted literal.

@@ -1,6 +1,9 @@
 package query
 
 import (
+	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
+
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
@@ -37,6 +40,29 @@ func (e *Engine) CompileRoutine(txn kv.Txn, session *Session, oid types.OID) (fa
 		}
 	}
 	return failures
+}
+
+// ParseRoutine returns the syntax of the statements and expressions in the body of the routine with oid.
+func (e *Engine) ParseRoutine(txn kv.Txn, session *Session, oid types.OID) (nodes []*ast.Node, err error) {
+	r := e.acquireRuntime(foldingContext, txn, session)
+	defer e.releaseRuntime(r)
+	version, err := r.LoadCatalog()
+	if err != nil {
+		return nil, err
+	}
+	t := newUnboundRoutine(version.GetObject(oid).(*catalog.Function))
+	if t.definition.Language == "plpgsql" {
+		body, err := t.getProcedural(r)
+		if err != nil {
+			return nil, err
+		}
+		return body.ParseEmbedded()
+	}
+	statements, err := t.getStatements()
+	for _, statement := range statements {
+		nodes = append(nodes, proto.CloneOf(statement.node))
+	}
+	return nodes, err
 }
 
 // newUnboundRoutine is newRoutine, also for a trigger function whose table is unknown.
