@@ -78,6 +78,10 @@ type Conn struct {
 	receivedNanos atomic.Int64
 	// readAt is that time. Only the reader uses it.
 	readAt time.Time
+	// hasAbandonedCall is set if a caller has stopped waiting since the last frame arrived.
+	hasAbandonedCall atomic.Bool
+	// unansweredCount counts the periods of watchReplies without progress.
+	unansweredCount atomic.Int32
 
 	mu         sync.Mutex
 	queued     []byte
@@ -187,6 +191,7 @@ func (c *Conn) Call(ctx context.Context, method Method, request, response Messag
 	case <-ctx.Done():
 		_, wasPending := c.takeCall(callID)
 		if wasPending {
+			c.hasAbandonedCall.Store(true)
 			return context.Cause(ctx)
 		}
 		return <-result
@@ -242,9 +247,14 @@ func (c *Conn) runWriter() {
 			c.dequeued = nil
 		}
 		c.mu.Unlock()
-		if _, err := c.stream.Write(batch); err != nil {
-			c.Close()
-			return
+		for part := range slices.Chunk(batch, maxBacklogBytes) {
+			if _, err := c.stream.Write(part); err != nil {
+				c.Close()
+				return
+			}
+			if len(part) == maxBacklogBytes { // a ping may wait behind a large message on a slow link
+				c.unansweredCount.Store(0)
+			}
 		}
 		if cap(batch) > 16*bufferBytes {
 			batch = nil
@@ -261,6 +271,8 @@ func (r *timedReader) Read(buffer []byte) (int, error) {
 		r.readAt = time.Now()
 		r.receivedNanos.Store(r.readAt.UnixNano())
 		r.silentCount.Store(0)
+		r.unansweredCount.Store(0)
+		r.hasAbandonedCall.Store(false)
 	}
 	return count, err
 }

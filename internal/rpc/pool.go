@@ -5,8 +5,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"spate/internal/base/socket"
@@ -58,6 +61,12 @@ type Peer struct {
 // ErrUnreachable reports that no connection could be made, so nothing was sent.
 var ErrUnreachable = errors.New("peer is unreachable")
 
+// ErrRefused is ErrUnreachable for a dial that was rejected, as it is when the peer has exited. A firewall can cause it too.
+var ErrRefused = fmt.Errorf("%w", ErrUnreachable)
+
+// refusalCauses are the errors of a dial that mean ErrRefused. A timeout or a missing route says nothing about the peer.
+var refusalCauses = []error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE, io.EOF, errOtherPeer}
+
 const (
 	dialTimeout = 2 * time.Second
 	// redialDelay is how long a failed dial answers for later attempts.
@@ -71,7 +80,7 @@ type poolEntry struct {
 	err    error
 }
 
-// Pool keeps one connection per peer.
+// Pool keeps one connection per peer, and replaces one that has stopped answering.
 type Pool struct {
 	ctx      context.Context
 	network  Network
@@ -172,14 +181,18 @@ func (p *Pool) getEntry(peer Peer) *poolEntry {
 func (p *Pool) runEntry(ctx context.Context, peer Peer, entry *poolEntry) {
 	defer entry.cancel()
 	if stream, err := p.dial(ctx, peer); err != nil {
-		entry.err = fmt.Errorf("%w: %s: %s", ErrUnreachable, peer.Address, err.Error())
+		kind := ErrUnreachable
+		if slices.ContainsFunc(refusalCauses, func(cause error) bool { return errors.Is(err, cause) }) {
+			kind = ErrRefused
+		}
+		entry.err = fmt.Errorf("%w: %s: %s", kind, peer.Address, err.Error())
 		close(entry.ready)
 		time.Sleep(redialDelay)
 	} else {
 		entry.conn = newConn(stream, p.handlers, &p.cork)
 		close(entry.ready)
 		context.AfterFunc(ctx, entry.conn.Close)
-		<-entry.conn.ctx.Done()
+		entry.conn.watchReplies()
 	}
 	p.mu.Lock()
 	delete(p.entries, peer)

@@ -110,3 +110,49 @@ func TestOnlyASilentPeerIsDisconnected(t *testing.T) {
 		})
 	}
 }
+
+// The first connection stands for one whose packets wait for TCP's backoff.
+func TestPoolReplacesConnectionThatDoesNotAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Second) })
+		network := &memnet.Network{}
+		listener, err := network.Listen("server:0")
+		require.NoError(t, err)
+		go func() {
+			stream, _ := listener.Accept()
+			go rpc.Serve(t.Context(), listener, 0, nil)
+			_, _ = stream.Write([]byte{rpc.ProtocolVersion, 8: 0})
+			_, _ = io.Copy(io.Discard, stream)
+		}()
+		pool, peer := rpc.NewPool(t.Context(), network, nil), rpc.Peer{Address: listener.Addr().String()}
+		ctx, cancel := context.WithTimeout(t.Context(), 250*time.Millisecond)
+		defer cancel()
+		require.ErrorIs(t, pool.Ping(ctx, peer), context.DeadlineExceeded)
+		time.Sleep(12 * time.Second)
+		require.NoError(t, pool.Ping(t.Context(), peer))
+	})
+}
+
+func TestPoolKeepsConnectionWithSlowCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Second) })
+		_, pool, peer := startServer(t)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorIs(t, pool.Call(ctx, peer, methodHang, nil, nil), context.DeadlineExceeded)
+	})
+}
+
+func TestDialTimeoutIsNoRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Second)
+		network := &memnet.Network{}
+		listener, err := network.Listen("paused:0")
+		require.NoError(t, err)
+		pool := rpc.NewPool(t.Context(), network, nil)
+		err = pool.Ping(t.Context(), rpc.Peer{Address: listener.Addr().String()})
+		require.ErrorIs(t, err, rpc.ErrUnreachable)
+		require.NotErrorIs(t, err, rpc.ErrRefused)
+		require.ErrorIs(t, pool.Ping(t.Context(), rpc.Peer{Address: "exited:1"}), rpc.ErrRefused)
+	})
+}

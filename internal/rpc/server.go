@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -101,6 +102,8 @@ const (
 	acceptBackoff    = 20 * time.Millisecond
 )
 
+var errOtherPeer = errors.New("another process answers")
+
 var pastDeadline = time.Unix(1, 0)
 
 // encodeGreeting returns what a server sends first: the protocol version and its node ID.
@@ -142,7 +145,7 @@ func verifyGreeting(stream net.Conn, peer Peer) error {
 		return err
 	}
 	if string(greeting) != string(expected) {
-		return fmt.Errorf("peer is node %d with protocol version %d, expected node %d with version %d",
+		return fmt.Errorf("%w: it is node %d with protocol version %d, expected node %d with version %d", errOtherPeer,
 			binary.LittleEndian.Uint64(greeting[1:]), greeting[0], peer.Node, ProtocolVersion)
 	}
 	return nil

@@ -4,7 +4,30 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"spate/internal/base/ctxtime"
 )
+
+const (
+	replyCheckInterval = time.Second
+	// maxUnansweredCount intervals leave a busy peer time to work off the requests before a ping.
+	maxUnansweredCount = 11
+)
+
+// watchReplies returns when the connection has ended. It closes one on which a call, pending or abandoned, and a later ping
+// have got no frame in reply. After a cut, such a connection would wait for TCP's backoff, which is as long as the cut.
+func (c *Conn) watchReplies() {
+	for ctxtime.Sleep(c.ctx, replyCheckInterval) {
+		if !c.hasAbandonedCall.Load() && !c.hasPendingCalls() {
+			continue
+		}
+		if count := c.unansweredCount.Add(1); count >= maxUnansweredCount {
+			c.Close()
+		} else if count == 2 { // the first may directly follow a frame
+			c.Go(methodPing, nil, nil, func(error) {})
+		}
+	}
+}
 
 // ListUnresponsive returns the peers that the pool has no connection to despite a dial, and those from which calls
 // await replies while no frame has arrived within maxAge.

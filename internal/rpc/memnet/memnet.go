@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"syscall"
 )
 
 // Network connects listeners and dialers in one process. The zero value is ready to use.
@@ -48,7 +49,7 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 			return nil, ctx.Err()
 		}
 	}
-	return nil, fmt.Errorf("connection to %s refused", address)
+	return nil, fmt.Errorf("dial %s: %w", address, syscall.ECONNREFUSED)
 }
 
 type listener struct {
