@@ -1817,8 +1817,11 @@ type ProxyHeartbeat struct {
 	UnreachableNodes []uint64 `protobuf:"varint,3,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	Host             string   `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	Usage            *Usage   `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The proxy has a link to every live node up to highest_node, except for unreachable_nodes and connecting_nodes.
+	HighestNode     uint64   `protobuf:"varint,6,opt,name=highest_node,json=highestNode,proto3" json:"highest_node,omitempty"`
+	ConnectingNodes []uint64 `protobuf:"varint,7,rep,packed,name=connecting_nodes,json=connectingNodes,proto3" json:"connecting_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProxyHeartbeat) Reset() {
@@ -1882,6 +1885,20 @@ func (x *ProxyHeartbeat) GetHost() string {
 func (x *ProxyHeartbeat) GetUsage() *Usage {
 	if x != nil {
 		return x.Usage
+	}
+	return nil
+}
+
+func (x *ProxyHeartbeat) GetHighestNode() uint64 {
+	if x != nil {
+		return x.HighestNode
+	}
+	return 0
+}
+
+func (x *ProxyHeartbeat) GetConnectingNodes() []uint64 {
+	if x != nil {
+		return x.ConnectingNodes
 	}
 	return nil
 }
@@ -2205,13 +2222,15 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"Z\n" +
 	"\rWatchResponse\x12,\n" +
 	"\x06deltas\x18\x01 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12\x1b\n" +
-	"\tis_behind\x18\x02 \x01(\bR\bisBehind\"\xa9\x01\n" +
+	"\tis_behind\x18\x02 \x01(\bR\bisBehind\"\xf7\x01\n" +
 	"\x0eProxyHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12+\n" +
 	"\x11unreachable_nodes\x18\x03 \x03(\x04R\x10unreachableNodes\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12*\n" +
-	"\x05usage\x18\x05 \x01(\v2\x14.spate.cluster.UsageR\x05usage\"\xb0\x01\n" +
+	"\x05usage\x18\x05 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12!\n" +
+	"\fhighest_node\x18\x06 \x01(\x04R\vhighestNode\x12)\n" +
+	"\x10connecting_nodes\x18\a \x03(\x04R\x0fconnectingNodes\"\xb0\x01\n" +
 	"\rStorageHealth\x12D\n" +
 	"\tcondition\x18\x01 \x01(\x0e2&.spate.cluster.StorageHealth.ConditionR\tcondition\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"?\n" +

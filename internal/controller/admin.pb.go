@@ -92,6 +92,205 @@ func (x *StandbyHeartbeat) GetWitness() *cluster.Witness {
 	return nil
 }
 
+type StandbyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DemandHistory *cluster.DemandHistory `protobuf:"bytes,1,opt,name=demand_history,json=demandHistory,proto3" json:"demand_history,omitempty"`
+	// The active controller has lost most nodes. A standby that reaches them takes over.
+	IsIsolated    bool           `protobuf:"varint,2,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	Usage         *UsageSnapshot `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyResponse) Reset() {
+	*x = StandbyResponse{}
+	mi := &file_internal_controller_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyResponse) ProtoMessage() {}
+
+func (x *StandbyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyResponse.ProtoReflect.Descriptor instead.
+func (*StandbyResponse) Descriptor() ([]byte, []int) {
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StandbyResponse) GetDemandHistory() *cluster.DemandHistory {
+	if x != nil {
+		return x.DemandHistory
+	}
+	return nil
+}
+
+func (x *StandbyResponse) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
+	}
+	return false
+}
+
+func (x *StandbyResponse) GetUsage() *UsageSnapshot {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// UsageSnapshot lets a successor continue the usage totals.
+type UsageSnapshot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Total         *cluster.Usage         `protobuf:"bytes,1,opt,name=total,proto3" json:"total,omitempty"`
+	Samples       []*UsageSample         `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageSnapshot) Reset() {
+	*x = UsageSnapshot{}
+	mi := &file_internal_controller_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageSnapshot) ProtoMessage() {}
+
+func (x *UsageSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageSnapshot.ProtoReflect.Descriptor instead.
+func (*UsageSnapshot) Descriptor() ([]byte, []int) {
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UsageSnapshot) GetTotal() *cluster.Usage {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *UsageSnapshot) GetSamples() []*UsageSample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+// UsageSample is the last report of a compute node, or else of the process with the address, pid and host.
+type UsageSample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Pid           int64                  `protobuf:"varint,3,opt,name=pid,proto3" json:"pid,omitempty"`
+	Host          string                 `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	Usage         *cluster.Usage         `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
+	AgeNanos      int64                  `protobuf:"varint,6,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageSample) Reset() {
+	*x = UsageSample{}
+	mi := &file_internal_controller_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageSample) ProtoMessage() {}
+
+func (x *UsageSample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
+func (*UsageSample) Descriptor() ([]byte, []int) {
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UsageSample) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *UsageSample) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *UsageSample) GetPid() int64 {
+	if x != nil {
+		return x.Pid
+	}
+	return 0
+}
+
+func (x *UsageSample) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *UsageSample) GetUsage() *cluster.Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *UsageSample) GetAgeNanos() int64 {
+	if x != nil {
+		return x.AgeNanos
+	}
+	return 0
+}
+
 // Status describes the cluster. Load is offered load in cores, averaged over about two seconds.
 type Status struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -116,7 +315,9 @@ type Status struct {
 	Decisions []*Decision `protobuf:"bytes,13,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// One point a second for the last five minutes of the active controller, oldest first.
 	LoadHistory []*LoadPoint `protobuf:"bytes,14,rep,name=load_history,json=loadHistory,proto3" json:"load_history,omitempty"`
-	// The sum over the processes that the active controller has heard from, ended ones included.
+	// Partitions whose owner is unreachable, or has not received them in time.
+	UnservedPartitionCount uint32 `protobuf:"varint,15,opt,name=unserved_partition_count,json=unservedPartitionCount,proto3" json:"unserved_partition_count,omitempty"`
+	// The sum over the processes that the active controller and its predecessors have heard from, ended ones included.
 	Usage         *cluster.Usage       `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
 	NodeFloors    []*cluster.NodeFloor `protobuf:"bytes,40,rep,name=node_floors,json=nodeFloors,proto3" json:"node_floors,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -125,7 +326,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_controller_admin_proto_msgTypes[1]
+	mi := &file_internal_controller_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -137,7 +338,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[1]
+	mi := &file_internal_controller_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -150,7 +351,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{1}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Status) GetVersion() uint64 {
@@ -251,6 +452,13 @@ func (x *Status) GetLoadHistory() []*LoadPoint {
 	return nil
 }
 
+func (x *Status) GetUnservedPartitionCount() uint32 {
+	if x != nil {
+		return x.UnservedPartitionCount
+	}
+	return 0
+}
+
 func (x *Status) GetUsage() *cluster.Usage {
 	if x != nil {
 		return x.Usage
@@ -289,7 +497,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_controller_admin_proto_msgTypes[2]
+	mi := &file_internal_controller_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +509,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[2]
+	mi := &file_internal_controller_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +522,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -429,7 +637,7 @@ type ProcessStatus struct {
 
 func (x *ProcessStatus) Reset() {
 	*x = ProcessStatus{}
-	mi := &file_internal_controller_admin_proto_msgTypes[3]
+	mi := &file_internal_controller_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +649,7 @@ func (x *ProcessStatus) String() string {
 func (*ProcessStatus) ProtoMessage() {}
 
 func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[3]
+	mi := &file_internal_controller_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +662,7 @@ func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessStatus.ProtoReflect.Descriptor instead.
 func (*ProcessStatus) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProcessStatus) GetAddress() string {
@@ -499,7 +707,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_controller_admin_proto_msgTypes[4]
+	mi := &file_internal_controller_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +719,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[4]
+	mi := &file_internal_controller_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +732,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Decision) GetUnixNanos() int64 {
@@ -577,7 +785,7 @@ type LoadPoint struct {
 
 func (x *LoadPoint) Reset() {
 	*x = LoadPoint{}
-	mi := &file_internal_controller_admin_proto_msgTypes[5]
+	mi := &file_internal_controller_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +797,7 @@ func (x *LoadPoint) String() string {
 func (*LoadPoint) ProtoMessage() {}
 
 func (x *LoadPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[5]
+	mi := &file_internal_controller_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +810,7 @@ func (x *LoadPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadPoint.ProtoReflect.Descriptor instead.
 func (*LoadPoint) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LoadPoint) GetUnixNanos() int64 {
@@ -685,7 +893,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_internal_controller_admin_proto_msgTypes[6]
+	mi := &file_internal_controller_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +905,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[6]
+	mi := &file_internal_controller_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +918,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartitionList) GetPartitions() []*PartitionStatus {
@@ -736,7 +944,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_internal_controller_admin_proto_msgTypes[7]
+	mi := &file_internal_controller_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +956,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[7]
+	mi := &file_internal_controller_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +969,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartitionStatus) GetRange() *cluster.Range {
@@ -816,7 +1024,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_controller_admin_proto_msgTypes[8]
+	mi := &file_internal_controller_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1036,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[8]
+	mi := &file_internal_controller_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1049,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveRequest) GetRangeIds() []uint64 {
@@ -869,7 +1077,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_internal_controller_admin_proto_msgTypes[9]
+	mi := &file_internal_controller_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1089,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[9]
+	mi := &file_internal_controller_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1102,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SplitRequest) GetRangeId() uint64 {
@@ -921,7 +1129,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_internal_controller_admin_proto_msgTypes[10]
+	mi := &file_internal_controller_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1141,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[10]
+	mi := &file_internal_controller_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1154,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MergeRequest) GetRangeId() uint64 {
@@ -966,7 +1174,7 @@ type ScaleRequest struct {
 
 func (x *ScaleRequest) Reset() {
 	*x = ScaleRequest{}
-	mi := &file_internal_controller_admin_proto_msgTypes[11]
+	mi := &file_internal_controller_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1186,7 @@ func (x *ScaleRequest) String() string {
 func (*ScaleRequest) ProtoMessage() {}
 
 func (x *ScaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[11]
+	mi := &file_internal_controller_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1199,7 @@ func (x *ScaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScaleRequest.ProtoReflect.Descriptor instead.
 func (*ScaleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScaleRequest) GetNodeCount() uint32 {
@@ -1010,7 +1218,22 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12*\n" +
 	"\x05usage\x18\x03 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x120\n" +
-	"\awitness\x18\x04 \x01(\v2\x16.spate.cluster.WitnessR\awitness\"\xef\x05\n" +
+	"\awitness\x18\x04 \x01(\v2\x16.spate.cluster.WitnessR\awitness\"\xae\x01\n" +
+	"\x0fStandbyResponse\x12C\n" +
+	"\x0edemand_history\x18\x01 \x01(\v2\x1c.spate.cluster.DemandHistoryR\rdemandHistory\x12\x1f\n" +
+	"\vis_isolated\x18\x02 \x01(\bR\n" +
+	"isIsolated\x125\n" +
+	"\x05usage\x18\x03 \x01(\v2\x1f.spate.controller.UsageSnapshotR\x05usage\"t\n" +
+	"\rUsageSnapshot\x12*\n" +
+	"\x05total\x18\x01 \x01(\v2\x14.spate.cluster.UsageR\x05total\x127\n" +
+	"\asamples\x18\x02 \x03(\v2\x1d.spate.controller.UsageSampleR\asamples\"\xaa\x01\n" +
+	"\vUsageSample\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x10\n" +
+	"\x03pid\x18\x03 \x01(\x03R\x03pid\x12\x12\n" +
+	"\x04host\x18\x04 \x01(\tR\x04host\x12*\n" +
+	"\x05usage\x18\x05 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12\x1b\n" +
+	"\tage_nanos\x18\x06 \x01(\x03R\bageNanos\"\xa9\x06\n" +
 	"\x06Status\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x122\n" +
@@ -1026,7 +1249,8 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x11pinned_node_count\x18\v \x01(\rR\x0fpinnedNodeCount\x12.\n" +
 	"\x13starting_node_count\x18\f \x01(\rR\x11startingNodeCount\x128\n" +
 	"\tdecisions\x18\r \x03(\v2\x1a.spate.controller.DecisionR\tdecisions\x12>\n" +
-	"\fload_history\x18\x0e \x03(\v2\x1b.spate.controller.LoadPointR\vloadHistory\x12*\n" +
+	"\fload_history\x18\x0e \x03(\v2\x1b.spate.controller.LoadPointR\vloadHistory\x128\n" +
+	"\x18unserved_partition_count\x18\x0f \x01(\rR\x16unservedPartitionCount\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x129\n" +
 	"\vnode_floors\x18( \x03(\v2\x18.spate.cluster.NodeFloorR\n" +
 	"nodeFloors\"\xb6\x03\n" +
@@ -1111,46 +1335,55 @@ func file_internal_controller_admin_proto_rawDescGZIP() []byte {
 	return file_internal_controller_admin_proto_rawDescData
 }
 
-var file_internal_controller_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_controller_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_controller_admin_proto_goTypes = []any{
-	(*StandbyHeartbeat)(nil),  // 0: spate.controller.StandbyHeartbeat
-	(*Status)(nil),            // 1: spate.controller.Status
-	(*NodeStatus)(nil),        // 2: spate.controller.NodeStatus
-	(*ProcessStatus)(nil),     // 3: spate.controller.ProcessStatus
-	(*Decision)(nil),          // 4: spate.controller.Decision
-	(*LoadPoint)(nil),         // 5: spate.controller.LoadPoint
-	(*PartitionList)(nil),     // 6: spate.controller.PartitionList
-	(*PartitionStatus)(nil),   // 7: spate.controller.PartitionStatus
-	(*MoveRequest)(nil),       // 8: spate.controller.MoveRequest
-	(*SplitRequest)(nil),      // 9: spate.controller.SplitRequest
-	(*MergeRequest)(nil),      // 10: spate.controller.MergeRequest
-	(*ScaleRequest)(nil),      // 11: spate.controller.ScaleRequest
-	(*cluster.Usage)(nil),     // 12: spate.cluster.Usage
-	(*cluster.Witness)(nil),   // 13: spate.cluster.Witness
-	(*cluster.Counters)(nil),  // 14: spate.cluster.Counters
-	(*cluster.NodeFloor)(nil), // 15: spate.cluster.NodeFloor
-	(cluster.NodeState)(0),    // 16: spate.cluster.NodeState
-	(*cluster.Range)(nil),     // 17: spate.cluster.Range
+	(*StandbyHeartbeat)(nil),      // 0: spate.controller.StandbyHeartbeat
+	(*StandbyResponse)(nil),       // 1: spate.controller.StandbyResponse
+	(*UsageSnapshot)(nil),         // 2: spate.controller.UsageSnapshot
+	(*UsageSample)(nil),           // 3: spate.controller.UsageSample
+	(*Status)(nil),                // 4: spate.controller.Status
+	(*NodeStatus)(nil),            // 5: spate.controller.NodeStatus
+	(*ProcessStatus)(nil),         // 6: spate.controller.ProcessStatus
+	(*Decision)(nil),              // 7: spate.controller.Decision
+	(*LoadPoint)(nil),             // 8: spate.controller.LoadPoint
+	(*PartitionList)(nil),         // 9: spate.controller.PartitionList
+	(*PartitionStatus)(nil),       // 10: spate.controller.PartitionStatus
+	(*MoveRequest)(nil),           // 11: spate.controller.MoveRequest
+	(*SplitRequest)(nil),          // 12: spate.controller.SplitRequest
+	(*MergeRequest)(nil),          // 13: spate.controller.MergeRequest
+	(*ScaleRequest)(nil),          // 14: spate.controller.ScaleRequest
+	(*cluster.Usage)(nil),         // 15: spate.cluster.Usage
+	(*cluster.Witness)(nil),       // 16: spate.cluster.Witness
+	(*cluster.DemandHistory)(nil), // 17: spate.cluster.DemandHistory
+	(*cluster.Counters)(nil),      // 18: spate.cluster.Counters
+	(*cluster.NodeFloor)(nil),     // 19: spate.cluster.NodeFloor
+	(cluster.NodeState)(0),        // 20: spate.cluster.NodeState
+	(*cluster.Range)(nil),         // 21: spate.cluster.Range
 }
 var file_internal_controller_admin_proto_depIdxs = []int32{
-	12, // 0: spate.controller.StandbyHeartbeat.usage:type_name -> spate.cluster.Usage
-	13, // 1: spate.controller.StandbyHeartbeat.witness:type_name -> spate.cluster.Witness
-	2,  // 2: spate.controller.Status.nodes:type_name -> spate.controller.NodeStatus
-	3,  // 3: spate.controller.Status.controllers:type_name -> spate.controller.ProcessStatus
-	3,  // 4: spate.controller.Status.proxies:type_name -> spate.controller.ProcessStatus
-	14, // 5: spate.controller.Status.counters:type_name -> spate.cluster.Counters
-	4,  // 6: spate.controller.Status.decisions:type_name -> spate.controller.Decision
-	5,  // 7: spate.controller.Status.load_history:type_name -> spate.controller.LoadPoint
-	12, // 8: spate.controller.Status.usage:type_name -> spate.cluster.Usage
-	15, // 9: spate.controller.Status.node_floors:type_name -> spate.cluster.NodeFloor
-	16, // 10: spate.controller.NodeStatus.state:type_name -> spate.cluster.NodeState
-	7,  // 11: spate.controller.PartitionList.partitions:type_name -> spate.controller.PartitionStatus
-	17, // 12: spate.controller.PartitionStatus.range:type_name -> spate.cluster.Range
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 0: spate.controller.StandbyHeartbeat.usage:type_name -> spate.cluster.Usage
+	16, // 1: spate.controller.StandbyHeartbeat.witness:type_name -> spate.cluster.Witness
+	17, // 2: spate.controller.StandbyResponse.demand_history:type_name -> spate.cluster.DemandHistory
+	2,  // 3: spate.controller.StandbyResponse.usage:type_name -> spate.controller.UsageSnapshot
+	15, // 4: spate.controller.UsageSnapshot.total:type_name -> spate.cluster.Usage
+	3,  // 5: spate.controller.UsageSnapshot.samples:type_name -> spate.controller.UsageSample
+	15, // 6: spate.controller.UsageSample.usage:type_name -> spate.cluster.Usage
+	5,  // 7: spate.controller.Status.nodes:type_name -> spate.controller.NodeStatus
+	6,  // 8: spate.controller.Status.controllers:type_name -> spate.controller.ProcessStatus
+	6,  // 9: spate.controller.Status.proxies:type_name -> spate.controller.ProcessStatus
+	18, // 10: spate.controller.Status.counters:type_name -> spate.cluster.Counters
+	7,  // 11: spate.controller.Status.decisions:type_name -> spate.controller.Decision
+	8,  // 12: spate.controller.Status.load_history:type_name -> spate.controller.LoadPoint
+	15, // 13: spate.controller.Status.usage:type_name -> spate.cluster.Usage
+	19, // 14: spate.controller.Status.node_floors:type_name -> spate.cluster.NodeFloor
+	20, // 15: spate.controller.NodeStatus.state:type_name -> spate.cluster.NodeState
+	10, // 16: spate.controller.PartitionList.partitions:type_name -> spate.controller.PartitionStatus
+	21, // 17: spate.controller.PartitionStatus.range:type_name -> spate.cluster.Range
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_admin_proto_init() }
@@ -1164,7 +1397,7 @@ func file_internal_controller_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_admin_proto_rawDesc), len(file_internal_controller_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,10 +24,15 @@ const (
 	maxSizePieceCount = 1024
 )
 
+// takeSnapshot admits nodes that lack the catalog only if no other is healthy. One of them must then own the catalog's range.
 func (l *leader) takeSnapshot(state *cluster.State) *allocator.Snapshot {
+	isUsable := l.monitor.isHealthy
+	if slices.ContainsFunc(state.Nodes, func(node *cluster.Node) bool { return node.IsLive() && l.monitor.isReady(node.Id) }) {
+		isUsable = l.monitor.isReady
+	}
 	l.trackerMu.Lock()
 	defer l.trackerMu.Unlock()
-	return l.tracker.TakeSnapshot(time.Now(), state, l.monitor.isHealthy)
+	return l.tracker.TakeSnapshot(time.Now(), state, isUsable)
 }
 
 // addIntent records a reshape in the draft and in the load history.

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	methodStandbyHeartbeat rpc.Method = 16 + iota // StandbyHeartbeat, Empty
+	methodStandbyHeartbeat rpc.Method = 16 + iota // StandbyHeartbeat, StandbyResponse
 	methodGetStatus                               // Empty, Status
 	methodListPartitions                          // Empty, PartitionList
 	methodMove                                    // MoveRequest, Empty

@@ -129,6 +129,9 @@ func (l *leader) moveRange(ctx context.Context, request *MoveRequest) error {
 		if len(unmoved) == 0 {
 			return nil
 		}
+		if !l.monitor.isHealthy(request.Node) {
+			return draft.ErrBusy // it recovers or is replaced
+		}
 		remainingIDs = nil
 		for _, current := range unmoved {
 			remainingIDs = append(remainingIDs, current.Id)

@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +20,6 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/cluster/witness"
 	"spate/internal/controller/autoscaler"
-	"spate/internal/controller/liveness"
 	"spate/internal/controller/provision"
 	"spate/internal/objstore"
 	"spate/internal/rpc"
@@ -31,17 +29,9 @@ import (
 const DefaultLogRetention = time.Minute
 
 const (
-	// A standby takes over when the active controller is silent for takeoverTimeout, or after
-	// refusedTakeoverTimeout if it refuses connections.
-	takeoverTimeout        = 800 * time.Millisecond
-	refusedTakeoverTimeout = 150 * time.Millisecond
-	// maxTakeoverTimeout bounds the backoff of two controllers that reach storage but not each other.
-	maxTakeoverTimeout = 30 * time.Second
-	// tickInterval is the period of failure detection. A gap of pauseThreshold between two ticks means
-	// that this process was paused, so it cannot have heard from others.
-	tickInterval   = 25 * time.Millisecond
-	pauseThreshold = liveness.PauseThreshold
-	retryDelay     = 50 * time.Millisecond
+	// tickInterval is the period of failure detection.
+	tickInterval = 25 * time.Millisecond
+	retryDelay   = 50 * time.Millisecond
 )
 
 // Config configures a controller.
@@ -90,6 +80,8 @@ type process struct {
 	witness  *witness.Server // nil without a WitnessListener
 	// demandHistory is that of the active controller. A standby copies it, so that it can take over in a ramp.
 	demandHistory atomic.Pointer[autoscaler.History]
+	// usage is that of the active controller too.
+	usage usageTotals
 }
 
 // Run is a standby until no other controller is active, then the active controller until it is deposed,
@@ -132,14 +124,10 @@ func Run(ctx context.Context, config Config) (err error) {
 		p.witness = witness.NewServer(p.random.Uint64(), cmp.Or(config.WitnessAddress, listener.Addr().String()), p.getHost(), p.client.GetView, p.ReadClock)
 		background.Go(func() { p.runWitness(ctx) })
 	}
-	for timeout := takeoverTimeout; ctx.Err() == nil; {
-		term, wasAnswered := p.waitAsStandby(ctx, timeout)
-		if wasAnswered {
-			timeout = takeoverTimeout
-		}
-		if err := p.runAsLeader(ctx, term); ctx.Err() == nil {
+	for s := newStandby(p); ctx.Err() == nil; {
+		if err := p.runAsLeader(ctx, s.waitForTakeover(ctx)); ctx.Err() == nil {
 			p.Logger.Info("controller is a standby", "cause", err)
-			timeout = min(2*timeout, maxTakeoverTimeout)
+			s.setResponseTimeout(2 * s.getResponseTimeout())
 			ctxtime.Sleep(ctx, retryDelay)
 			_, _ = p.client.Refresh(ctx) // the standby repeats a failed read
 		}
@@ -147,57 +135,13 @@ func Run(ctx context.Context, config Config) (err error) {
 	return nil
 }
 
-// waitAsStandby returns the term whose controller has failed, and whether any controller answered.
-func (p *process) waitAsStandby(ctx context.Context, timeout time.Duration) (term uint64, wasAnswered bool) {
-	var background sync.WaitGroup
-	defer background.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	background.Go(func() { p.client.Run(ctx) })
-	background.Go(func() {
-		runPeriodically(ctx, cluster.ProxyHeartbeatInterval, func() {
-			heartbeat := &StandbyHeartbeat{Address: p.Address, Pid: int64(os.Getpid()), Usage: cluster.NewUsage(p.Store), Witness: p.witness.GetIdentity()}
-			response := &cluster.DemandHistory{}
-			err := p.client.CallController(ctx, methodStandbyHeartbeat, heartbeat, response)
-			if err == nil { // it fails only when ctx ends
-				p.demandHistory.Store(new(autoscaler.DecodeHistory(time.Now(), response)))
-			}
-		})
-	})
-	start := time.Now()
-	watchedSince, lastTick, acceptedAt := start, start, start
-	for {
-		now, view := time.Now(), p.client.GetView()
-		if view.Term != term || now.Sub(lastTick) > pauseThreshold {
-			term = view.Term
-			watchedSince = now
-			acceptedAt = now
-		}
-		lastTick = now
-		if view.ControllerAddress == "" || view.ControllerAddress == p.Address {
-			return term, wasAnswered
-		}
-		if !isRefused(ctx, p.pool, view.GetControllerPeer()) || timeout > takeoverTimeout && !wasAnswered {
-			acceptedAt = now
-		}
-		if p.client.GetControllerSilence() < now.Sub(start) {
-			wasAnswered = true
-			timeout = takeoverTimeout
-		}
-		silence := min(p.client.GetControllerSilence(), now.Sub(watchedSince))
-		if silence >= timeout || now.Sub(acceptedAt) >= refusedTakeoverTimeout || !ctxtime.Sleep(ctx, tickInterval) {
-			return term, wasAnswered
-		}
-	}
-}
-
-// isRefused reports whether a dial to peer fails within a tick, as it does when the process has exited.
+// isRefused reports whether a dial to peer is refused within a tick, as it does when the process has exited.
 // A dial to a paused or cut-off process hangs instead.
 func isRefused(ctx context.Context, pool *rpc.Pool, peer rpc.Peer) bool {
 	ctx, cancel := context.WithTimeout(ctx, tickInterval)
 	defer cancel()
 	_, err := pool.Connect(ctx, peer)
-	return err != nil && ctx.Err() == nil
+	return errors.Is(err, rpc.ErrRefused)
 }
 
 // runPeriodically calls step at once, and then interval after each return, until ctx ends.

@@ -222,6 +222,47 @@ func TestLeavingNodeIsDrainedAndReplaced(t *testing.T) {
 	})
 }
 
+func TestLeavingNodeIsDrainedWhileProvisionerHangs(t *testing.T) {
+	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
+		c.listGate.setClosed(true)
+		time.Sleep(time.Second)
+		leaving, start := c.getInstance(c.getOwner(0)), time.Now()
+		leaving.node.Load().Leave()
+		<-leaving.exited
+		require.Less(t, time.Since(start), 5*time.Second)
+		c.checkRows(rowCount, 1)
+	})
+}
+
+func TestUsageOfEndedNodesSurvivesTakeover(t *testing.T) {
+	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Second)
+		c.getInstance(c.getOwner(0)).kill()
+		c.waitForNodes(3)
+		before := c.getStatus().Usage
+		require.Positive(t, before.MultiNodeCommits)
+		time.Sleep(time.Second)
+		c.getActiveController().kill()
+		time.Sleep(time.Second)
+		after := c.getStatus().Usage
+		require.Equal(t, before.MultiNodeCommits, after.MultiNodeCommits)
+		require.GreaterOrEqual(t, after.StorageRequests[objstore.OpPut], before.StorageRequests[objstore.OpPut])
+	})
+}
+
+func TestLowerMaximumLimitsPinnedNodeCount(t *testing.T) {
+	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
+		require.NoError(t, c.admin.Scale(c.ctx, 6))
+		c.waitForNodes(6)
+		for _, running := range c.controllers {
+			running.kill()
+		}
+		c.policy.MaxNodes = 4
+		c.startController()
+		c.waitForNodes(4)
+	})
+}
+
 func TestScaleOutWithSlowAndHungStarts(t *testing.T) {
 	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
 		c.startDelay.Store(int64(30 * time.Second))

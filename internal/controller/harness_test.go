@@ -142,6 +142,7 @@ type testCluster struct {
 	startDelay atomic.Int64
 	// hungStartCount is the number of following instances that never register.
 	hungStartCount atomic.Int64
+	listGate       gate
 
 	mu        sync.Mutex
 	instances map[string]*computeInstance
@@ -244,7 +245,10 @@ func (c *testCluster) Stop(_ context.Context, name string) error {
 	return nil
 }
 
-func (c *testCluster) List(context.Context) (instances []provision.Instance, err error) {
+func (c *testCluster) List(ctx context.Context) (instances []provision.Instance, err error) {
+	if err := c.listGate.pass(ctx); err != nil {
+		return nil, err
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(c.instances)) {

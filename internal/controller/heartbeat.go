@@ -1,8 +1,6 @@
 package controller
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -10,8 +8,6 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
 	"spate/internal/controller/liveness"
-	"spate/internal/engine/wal"
-	"spate/internal/objstore"
 	"spate/internal/rpc"
 )
 
@@ -56,20 +52,23 @@ func (l *leader) runLoadReports() {
 }
 
 func (l *leader) observeLoad(now time.Time, node *cluster.Node, heartbeat *cluster.Heartbeat) {
+	// The balancer plans a node's share when it sees its first heartbeat, so it sees none until the node can receive.
+	hasJoined := len(heartbeat.Partitions) > 0 || heartbeat.IsReady && l.monitor.isHealthy(node.Id)
 	l.trackerMu.Lock()
-	isAlarmed := l.tracker.Observe(now, node, heartbeat)
+	hasJoined = hasJoined || !l.tracker.GetLoad(node).ReportedAt.IsZero()
+	isAlarmed := hasJoined && l.tracker.Observe(now, node, heartbeat)
 	l.trackerMu.Unlock()
 	l.monitor.setAlarmed(node.Id, isAlarmed)
 	if isAlarmed {
 		wakeup.Send(l.alarm)
 	}
-	l.reports.usage.observe(usageSource{node: heartbeat.Node}, heartbeat.Usage)
+	l.usage.observe(usageSource{node: heartbeat.Node}, heartbeat.Usage)
 }
 
 func (l *leader) handleProxyHeartbeat(request rpc.Request, heartbeat *cluster.ProxyHeartbeat) {
 	key := processKey{heartbeat.Address, heartbeat.Pid, heartbeat.Host}
-	l.monitor.observeProxy(key, heartbeat.UnreachableNodes)
-	l.reports.usage.observe(usageSource{process: key}, heartbeat.Usage)
+	l.monitor.observeProxy(key, heartbeat, heartbeat.Host == l.HostName)
+	l.usage.observe(usageSource{process: key}, heartbeat.Usage)
 	request.Reply(nil)
 }
 
@@ -77,14 +76,20 @@ func (l *leader) handleStandbyHeartbeat(request rpc.Request, heartbeat *StandbyH
 	key := processKey{address: heartbeat.Address, pid: heartbeat.Pid}
 	l.monitor.observeStandby(key)
 	l.standbyWitness.observe(heartbeat.Witness)
-	l.reports.usage.observe(usageSource{process: key}, heartbeat.Usage)
-	request.Reply(l.demandHistory.Load().Encode(time.Now()))
+	l.usage.observe(usageSource{process: key}, heartbeat.Usage)
+	response := &StandbyResponse{DemandHistory: l.demandHistory.Load().Encode(time.Now()), Usage: l.usage.takeSnapshot()}
+	l.monitor.updateDetector(func(detector *liveness.Detector) { response.IsIsolated = detector.IsIsolated() })
+	request.Reply(response)
 }
 
 // detectFailures never blocks, because a late tick counts as a pause of the controller.
 func (l *leader) detectFailures() {
-	found := l.monitor.checkNodes(time.Now(), l.client.GetView())
+	view := l.client.GetView()
+	found := l.monitor.checkNodes(time.Now(), view)
 	for _, failure := range found.failures {
+		if !failure.HasExited {
+			l.reportFaultyInstance(view.GetNode(failure.Node).Instance)
+		}
 		if failure.CanDrain {
 			l.background.Go(func() { l.recordDecision(fmt.Sprintf("replace node %d", failure.Node), failure.Reason) })
 		} else {
@@ -104,34 +109,4 @@ func (l *leader) fenceNode(node uint64, reason string) {
 	l.recordFailure(node, reason)
 	l.background.Go(func() { _ = l.checkAtomicity() }) // seal reuses the result, so the check overlaps the update
 	l.mustUpdate(func(d *draft.Draft) { d.SetLiveState(node, cluster.NodeState_SEALING) })
-}
-
-// probeListener finds out whether a node without a connection has exited.
-func (l *leader) probeListener(view *cluster.View, key taskKey) error {
-	node, dialedAt := view.GetNode(key.id), time.Now()
-	if node.IsLive() && isRefused(l.ctx, l.pool, node.GetPeer()) {
-		l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveRefusal(dialedAt, node.Id) })
-	}
-	return nil
-}
-
-func (l *leader) probeLog(probe liveness.Probe) {
-	if probe.NeedsWrite {
-		l.background.Go(l.probeWrite)
-	}
-	ctx, cancel := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
-	defer cancel()
-	result := liveness.NoAnswer
-	for _, slot := range probe.Slots {
-		err := wal.FindSlot(ctx, l.Store, probe.Node, slot)
-		switch {
-		case err == nil:
-			result = liveness.SlotFound
-		case errors.Is(err, objstore.ErrNotFound):
-			result = liveness.SlotAbsent
-		default:
-			result = liveness.NoAnswer
-		}
-	}
-	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveProbe(time.Now(), probe, result) })
 }

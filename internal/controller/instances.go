@@ -80,6 +80,7 @@ func (s *instanceSet) classifyStarting(view *cluster.View) (starting startingIns
 		switch age := time.Since(tracked.startedAt); {
 		case age >= s.getOverdueAge():
 			starting.overdueCount++
+			s.reportFaultyInstance(name)
 		case age < s.startTime-joinMargin:
 			starting.cancellable = append(starting.cancellable, name)
 		case age < s.startTime+joinMargin:
@@ -134,7 +135,9 @@ func (s *instanceSet) updateInstances(listed []provision.Instance, view *cluster
 				s.recordStartTime(age)
 			}
 		case tracked.hasRegistered:
-			if tracked.stopAt.IsZero() {
+			if s.monitor.getHealth(node.GetId()).isDrained {
+				tracked.stopAt = now
+			} else if tracked.stopAt.IsZero() {
 				tracked.stopAt = now.Add(fencedStopDelay)
 			}
 			if !now.Before(tracked.stopAt) && (node == nil || node.State == cluster.NodeState_RECOVERED) {
@@ -146,10 +149,20 @@ func (s *instanceSet) updateInstances(listed []provision.Instance, view *cluster
 		}
 	}
 	maps.DeleteFunc(previous, func(name string, gone *instance) bool { return s.instances[name] != nil || !gone.isStarting })
+	for name := range previous {
+		s.reportFaultyInstance(name)
+	}
 	if len(previous) > 0 {
 		s.delayStarts(cmp.Or(s.startErr, fmt.Errorf("%d instances exited before they were ready; see their logs", len(previous))))
 	}
 	s.stopInstances(obsolete)
+}
+
+// reportFaultyInstance lets the provisioner start the next instances on other machines.
+func (l *leader) reportFaultyInstance(name string) {
+	if recorder, canRecord := l.Provisioner.(provision.FaultRecorder); canRecord {
+		recorder.RecordFault(name)
+	}
 }
 
 func (s *instanceSet) recordStartTime(measured time.Duration) {

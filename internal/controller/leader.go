@@ -84,6 +84,8 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64) error {
 		tasks:       taskSet{running: map[taskKey]bool{}, finished: make(chan struct{}, 1)},
 	}
 	l.confirmedAt.Store(&start)
+	l.usage.resetWindow()
+	l.startLogSearches(view)
 	listener, handlers := p.listener.open(ctx), l.newHandlers()
 	scaler := newScaler(l, rand.New(rand.NewPCG(p.random.Uint64(), 0)))
 	for _, run := range []func(){
@@ -91,10 +93,12 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64) error {
 		func() { stepDown(l.runCommits(view)) },
 		func() { stepDown(l.runTermChecks()) },
 		func() { runPeriodically(ctx, scaleInterval, scaler.updateNodeCount) },
+		func() { runPeriodically(ctx, scaleInterval, newDrainer(l).advanceDrains) },
 		func() { runPeriodically(ctx, tickInterval, l.detectFailures) },
 		func() { runPeriodically(ctx, time.Second, l.recordLoadPoint) },
+		func() { runPeriodically(ctx, maxPendingDuration/4, l.recordPendingRanges) },
 		func() { gc.Run(ctx, l.newCollectorConfig()) },
-		l.runLoadReports, l.runWitnessKeeper, l.runExitedInstanceDeletion,
+		l.runLoadReports, l.runChallengeResponses, l.runWitnessKeeper, l.runExitedInstanceDeletion,
 		l.runReconciler, l.runRetention, l.runStoreChecks, l.runBalancer, l.runSizeSplitter,
 	} {
 		l.background.Go(run)

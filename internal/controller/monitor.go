@@ -33,6 +33,8 @@ type health struct {
 	isReady, isAlarmed bool
 	// isLeaving means that the node must be drained: it has asked for that, or it is slow.
 	isLeaving bool
+	// isDrained means that the node is sealed because it has given up its ranges.
+	isDrained bool
 	// activeAt is when the node last coordinated a transaction.
 	activeAt                 time.Time
 	requestRate, refusalRate float64
@@ -100,6 +102,9 @@ func (m *monitor) isHealthy(id uint64) bool {
 	return m.detector.IsHealthy(time.Now(), id)
 }
 
+// isReady reports whether the node is healthy and has loaded the catalog.
+func (m *monitor) isReady(id uint64) bool { return m.getHealth(id).isReady && m.isHealthy(id) }
+
 func (m *monitor) getResolvedBefore() uint64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -143,6 +148,12 @@ func (m *monitor) setAlarmed(id uint64, isAlarmed bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.getNode(time.Now(), id).isAlarmed = isAlarmed
+}
+
+func (m *monitor) markDrained(id uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.getNode(time.Now(), id).isDrained = true
 }
 
 // findings is the result of one tick of failure detection.
@@ -213,15 +224,27 @@ func (m *monitor) updateResolvedBefore(now time.Time, view *cluster.View) {
 	m.laggingNodes = laggingNodes
 }
 
-func (m *monitor) observeProxy(key processKey, unreachableNodes []uint64) {
+func (m *monitor) observeProxy(key processKey, heartbeat *cluster.ProxyHeartbeat, isLocal bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.proxies[key] = time.Now()
-	m.detector.ObserveProxy(time.Now(), fmt.Sprint(key), unreachableNodes)
+	m.detector.ObserveProxy(time.Now(), fmt.Sprint(key), heartbeat, isLocal)
 }
 
 func (m *monitor) observeStandby(key processKey) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.standbys[key] = time.Now()
+}
+
+// hasLateStandby reports whether a standby has missed a heartbeat within processTimeout.
+func (m *monitor) hasLateStandby() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, heartbeatAt := range m.standbys {
+		if time.Since(heartbeatAt) >= challengeDelay {
+			return true
+		}
+	}
+	return false
 }

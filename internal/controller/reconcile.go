@@ -36,6 +36,7 @@ const (
 	recoverTask taskKind = "recover"
 	regrantTask taskKind = "regrant"
 	probeTask   taskKind = "probe"
+	pingTask    taskKind = "ping"
 )
 
 // taskKey identifies a task by its first intent or its node, and for deliverTask also by the source.
@@ -100,6 +101,8 @@ func (l *leader) runReconciler() {
 		isRecovered := map[uint64]bool{0: true}
 		for _, node := range view.Nodes {
 			switch node.State {
+			case cluster.NodeState_SERVING, cluster.NodeState_DRAINING:
+				l.startTask(taskKey{kind: pingTask, id: node.Id}, l.pingNode)
 			case cluster.NodeState_SEALING:
 				l.startTask(taskKey{kind: sealTask, id: node.Id}, l.sealNode)
 			case cluster.NodeState_SEALED:

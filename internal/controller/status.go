@@ -11,21 +11,25 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/controller/liveness"
 )
 
 const (
 	decisionHistoryLength = 100
 	loadHistoryLength     = 300
+	// maxPendingDuration is how long a range may be in transit before it counts as unserved.
+	maxPendingDuration = 2 * time.Second
 )
 
 // reports holds what only Status needs.
 type reports struct {
 	startingNodeCount atomic.Uint32
-	usage             usageTotals
 
 	mu          sync.Mutex
 	decisions   []*Decision
 	loadHistory []*LoadPoint
+	// pendingSince holds, by range ID, when each range in transit was first seen so.
+	pendingSince map[uint64]time.Time
 }
 
 func appendBounded[T any](items []T, item T, maxLength int) []T {
@@ -58,7 +62,7 @@ func (l *leader) describeNode(node *cluster.Node) *NodeStatus {
 	status := &NodeStatus{Id: node.Id, State: node.State, Address: node.Address, Instance: node.Instance, Pid: node.Pid, Cores: node.Cores}
 	if node.IsLive() {
 		state := l.monitor.getHealth(node.Id)
-		status.IsReady = state.isReady && l.monitor.isHealthy(node.Id)
+		status.IsReady = l.monitor.isReady(node.Id)
 		status.Load = l.getOfferedLoad(node)
 		status.RequestRate = state.requestRate
 		status.RefusalRate = state.refusalRate
@@ -80,11 +84,40 @@ func (l *leader) recordLoadPoint() {
 			point.RefusalRate += status.RefusalRate
 		}
 	}
-	l.reports.usage.observe(usageSource{}, cluster.NewUsage(l.Store))
-	l.reports.usage.completePoint(point)
+	l.usage.observe(usageSource{process: processKey{address: l.Address, pid: int64(os.Getpid())}}, cluster.NewUsage(l.Store))
+	l.usage.completePoint(point)
 	l.reports.mu.Lock()
 	defer l.reports.mu.Unlock()
 	l.reports.loadHistory = appendBounded(l.reports.loadHistory, point, loadHistoryLength)
+}
+
+func (l *leader) recordPendingRanges() {
+	l.reports.mu.Lock()
+	defer l.reports.mu.Unlock()
+	pendingSince := map[uint64]time.Time{}
+	for _, current := range l.client.GetView().Ranges {
+		if current.IsPending() {
+			pendingSince[current.Id] = cmp.Or(l.reports.pendingSince[current.Id], time.Now())
+		}
+	}
+	l.reports.pendingSince = pendingSince
+}
+
+// countUnservedRanges returns Status.UnservedPartitionCount. It requires l.reports.mu.
+func (l *leader) countUnservedRanges(view *cluster.View) (count uint32) {
+	isUnreachable := map[uint64]bool{}
+	l.monitor.updateDetector(func(detector *liveness.Detector) {
+		for _, node := range view.Nodes {
+			isUnreachable[node.Id] = detector.IsUnreachableForAllProxies(time.Now(), node.Id) || !detector.IsHealthy(time.Now(), node.Id)
+		}
+	})
+	for _, current := range view.Ranges {
+		since, wasPending := l.reports.pendingSince[current.Id]
+		if isUnreachable[current.Owner] || current.IsPending() && wasPending && time.Since(since) >= maxPendingDuration {
+			count++
+		}
+	}
+	return count
 }
 
 func (m *monitor) listProcesses(processes map[processKey]time.Time, isActive bool) (statuses []*ProcessStatus) {
@@ -107,7 +140,7 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 		Controllers: append([]*ProcessStatus{self}, l.monitor.listProcesses(l.monitor.standbys, false)...),
 		Proxies:     l.monitor.listProcesses(l.monitor.proxies, true),
 		MinNodes:    uint32(l.Policy.MinNodes), MaxNodes: uint32(l.Policy.MaxNodes), PinnedNodeCount: view.PinnedNodeCount,
-		StartingNodeCount: l.reports.startingNodeCount.Load(), Usage: l.reports.usage.getTotal(),
+		StartingNodeCount: l.reports.startingNodeCount.Load(), Usage: l.usage.getTotal(),
 	}
 	status.NodeFloors = removeExpiredFloors(view.NodeFloors)
 	for _, node := range view.Nodes {
@@ -124,6 +157,7 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 	}
 	l.reports.mu.Lock()
 	defer l.reports.mu.Unlock()
+	status.UnservedPartitionCount = l.countUnservedRanges(view)
 	status.Decisions = slices.Clone(l.reports.decisions)
 	status.LoadHistory = slices.Clone(l.reports.loadHistory)
 	return status, nil

@@ -34,7 +34,8 @@ type usageTotals struct {
 	total  cluster.Usage
 	latest map[usageSource]usageSample
 	// window holds the total at each recent load point.
-	window []usageSample
+	window       []usageSample
+	isFirstPoint bool
 }
 
 func (u *usageTotals) observe(source usageSource, usage *cluster.Usage) {
@@ -56,13 +57,47 @@ func (u *usageTotals) getTotal() *cluster.Usage {
 	return u.total.CloneVT()
 }
 
+func (u *usageTotals) takeSnapshot() *UsageSnapshot {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	snapshot := &UsageSnapshot{Total: u.total.CloneVT()}
+	for source, sample := range u.latest {
+		snapshot.Samples = append(snapshot.Samples, &UsageSample{
+			Node: source.node, Address: source.process.address, Pid: source.process.pid, Host: source.process.host,
+			Usage: sample.usage, AgeNanos: int64(time.Since(sample.time)),
+		})
+	}
+	return snapshot
+}
+
+func (u *usageTotals) restoreSnapshot(snapshot *UsageSnapshot) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.total.Reset()
+	u.total.AddIncrease(nil, snapshot.GetTotal())
+	u.latest = map[usageSource]usageSample{}
+	for _, sample := range snapshot.GetSamples() {
+		source := usageSource{sample.Node, processKey{sample.Address, sample.Pid, sample.Host}}
+		u.latest[source] = usageSample{sample.Usage, time.Now().Add(-time.Duration(sample.AgeNanos))}
+	}
+}
+
+// resetWindow makes the next load point the first of a term.
+func (u *usageTotals) resetWindow() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.window = nil
+	u.isFirstPoint = true
+}
+
 // completePoint sets the storage request rates and the latency quantiles of the next load point.
 func (u *usageTotals) completePoint(point *LoadPoint) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	now := time.Now()
 	maps.DeleteFunc(u.latest, func(_ usageSource, sample usageSample) bool { return now.Sub(sample.time) > usageRetention })
-	if len(u.window) == 0 && len(u.latest) <= 1 {
+	if u.isFirstPoint {
+		u.isFirstPoint = false
 		return // the first heartbeats of a term carry totals from before it
 	}
 	if len(u.window) > 0 && now.Sub(u.window[len(u.window)-1].time) > maxPointInterval {

@@ -131,6 +131,7 @@ func (r *router) maintainLink(ctx context.Context, n *node) {
 			l.sender = r.senders.GetSender(l.conn)
 			r.tasks.Go(func() { r.serveLink(ctx, l) })
 			n.link.Store(l)
+			wakeup.Send(r.heartbeatNeeded)
 			r.notifyChanged()
 			stop := context.AfterFunc(ctx, l.close)
 			l.watch(func(isSuspected bool) { r.setSuspected(n, isSuspected) }, &r.hasSuspects)
@@ -226,10 +227,14 @@ func (r *router) sendHeartbeats() {
 		heartbeat.Usage.LatencyCounts = r.counters.Latency.GetCounts()
 		var linkedCount int64
 		for _, n := range *r.nodes.Load() {
-			if n.isSuspected.Load() {
+			heartbeat.HighestNode = n.peer.Node
+			switch {
+			case n.isSuspected.Load():
 				heartbeat.UnreachableNodes = append(heartbeat.UnreachableNodes, n.peer.Node)
-			} else if n.getLink() != nil {
+			case n.getLink() != nil:
 				linkedCount++
+			default:
+				heartbeat.ConnectingNodes = append(heartbeat.ConnectingNodes, n.peer.Node)
 			}
 		}
 		r.counters.LinkedNodes.Store(linkedCount)

@@ -28,6 +28,8 @@ type network struct {
 	fingerprint uint64
 	// isRejecting makes a dial across a cut fail with ECONNREFUSED, as the iptables target REJECT does.
 	isRejecting bool
+	// dropsDial, if not nil, selects the dials that a firewall drops. It does not affect established connections.
+	dropsDial func(from, to *Process) bool
 	// hasBackoff makes bytes that a cut held back wait for their next retransmission when it heals.
 	hasBackoff bool
 }
@@ -83,7 +85,8 @@ func (p *Process) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if n.isRejecting && n.isCut[[2]*Process{p, target.process}] {
 		return nil, fmt.Errorf("dial %s: %w", address, syscall.ECONNREFUSED)
 	}
-	if err := n.waitUntil(ctx, func() bool { return n.canDeliver(p, target.process) && n.canDeliver(target.process, p) }); err != nil {
+	isDropped := n.dropsDial != nil && n.dropsDial(p, target.process)
+	if err := n.waitUntil(ctx, func() bool { return !isDropped && n.canDeliver(p, target.process) && n.canDeliver(target.process, p) }); err != nil {
 		return nil, err
 	}
 	if p.isDead {

@@ -41,6 +41,8 @@ type Failure struct {
 	Reason string
 	// CanDrain means that the node is only slow, and can still release its ranges. Otherwise it must be sealed.
 	CanDrain bool
+	// HasExited means that the process has ended, which says nothing against its machine.
+	HasExited bool
 }
 
 // Requests is the evidence that the detector asks of a node.
@@ -60,6 +62,9 @@ type node struct {
 	hasReported      bool
 	// isSentinel is set for the nodes of cluster.State.ListSentinels.
 	isSentinel bool
+	// isLinked is set once the proxies have connected to the node.
+	isLinked, isLogEndUnknown bool
+	addedAt                   time.Time
 	// heartbeatAt is the time of the last heartbeat, or a later time before which silence does not count.
 	heartbeatAt  time.Time
 	overloadedAt time.Time
@@ -68,11 +73,17 @@ type node struct {
 	silence silenceEvidence
 	log     logEvidence
 	peers   peerEvidence
+	pings   pingEvidence
 	delays  delayEvidence
 }
 
 func (n *node) isLate(now time.Time) bool { return now.Sub(n.heartbeatAt) >= lateThreshold }
 func (n *node) isOverloaded() bool        { return n.heartbeatAt.Sub(n.overloadedAt) < overloadMemory }
+
+// isReachable reports whether the controller and the proxies have connections to n.
+func (n *node) isReachable() bool {
+	return n.pings.isAnswered && n.isLinked && n.peers.proxySuspectSince.IsZero()
+}
 
 // Detector is not safe for concurrent use.
 type Detector struct {
@@ -81,22 +92,25 @@ type Detector struct {
 	startedAt, checkedAt time.Time
 	requests             Requests
 	writes               writeEvidence
+	isolation            isolation
 	// endedSilences and endedStalls hold the delays of heartbeats and of log slots.
 	endedSilences, endedStalls decayingPeak
 	// partialFailureTimes holds when nodes that still served were replaced, within partialFailureMemory.
 	partialFailureTimes []time.Time
+	// A node that starts before probationEnd may run on the machine of one that was replaced.
+	probationEnd time.Time
 }
 
 // NewDetector returns the detector of a controller that became active at now.
 func NewDetector(now time.Time) *Detector {
-	return &Detector{nodes: map[uint64]*node{}, proxies: map[string]proxyReport{}, startedAt: now, checkedAt: now}
+	return &Detector{nodes: map[uint64]*node{}, proxies: map[string]proxyReport{}, startedAt: now, checkedAt: now, isolation: isolation{observedAt: now}}
 }
 
 func (d *Detector) getNode(now time.Time, id uint64) *node {
 	n := d.nodes[id]
 	if n == nil {
-		n = &node{id: id, heartbeatAt: now.Add(firstHeartbeatGrace)}
-		n.peers.isOnProbation = len(d.partialFailureTimes) > 0
+		n = &node{id: id, addedAt: now, heartbeatAt: now.Add(firstHeartbeatGrace)}
+		n.peers.isOnProbation = now.Before(d.probationEnd)
 		d.nodes[id] = n
 	}
 	return n
@@ -111,6 +125,8 @@ func (d *Detector) ObserveHeartbeat(now time.Time, heartbeat *cluster.Heartbeat)
 	}
 	d.endedSilences.record(now, min(gap, longSilenceTimeout)-cluster.HeartbeatInterval)
 	n.hasReported = true
+	n.isLogEndUnknown = false
+	d.updateProxyLinks(now, n)
 	n.heartbeatAt = now
 	n.silence = silenceEvidence{}
 	n.engineStall = time.Duration(heartbeat.EngineStallNanos)
@@ -127,7 +143,7 @@ func (d *Detector) ObserveHeartbeat(now time.Time, heartbeat *cluster.Heartbeat)
 // IsHealthy reports whether the node can take part in a handoff.
 func (d *Detector) IsHealthy(now time.Time, id uint64) bool {
 	n := d.nodes[id]
-	return n != nil && n.hasReported && !n.isFailed && !n.silence.isRefused && !n.isLate(now) &&
+	return n != nil && n.hasReported && !n.isFailed && n.silence.refusedAt.IsZero() && !n.isLate(now) && n.isReachable() &&
 		n.log.stall < stallTimeout/2 && n.engineStall < engineStallThreshold && !n.peers.isOnProbation && !n.peers.isSuspected
 }
 
@@ -141,6 +157,7 @@ func (d *Detector) Check(now time.Time, view *cluster.View) (failures []Failure,
 		d.discardEvidence(now, nodes)
 		return nil, nil
 	}
+	d.updateIsolation(now)
 	silences, logs := d.countSilences(now, nodes), countLogs(now, nodes)
 	d.requests.NeedsSlot = logs.stalledCount > 0
 	d.writes.observeLogs(now, nodes)
@@ -148,14 +165,19 @@ func (d *Detector) Check(now time.Time, view *cluster.View) (failures []Failure,
 		reason := cmp.Or(d.diagnoseSilence(now, n, silences), d.diagnoseStall(now, n, logs))
 		if reason != "" {
 			n.isFailed = true
-			failures = append(failures, Failure{Node: n.id, Reason: reason})
+			failures = append(failures, Failure{Node: n.id, Reason: reason, HasExited: n.silence.hasExited})
+		} else if n.isLogEndUnknown {
+			continue
 		} else if probe, isDue := n.startProbe(now, silences.lateCount+logs.stalledCount); isDue {
 			probe.NeedsWrite = d.writes.requestWrite(now, logs)
 			probes = append(probes, probe)
 		}
 	}
 	nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n.isFailed || !n.hasReported })
-	partial := slices.Concat(d.diagnosePeers(now, nodes), d.diagnoseProxies(now, nodes), diagnoseDelays(elapsed, nodes))
+	partial := slices.Concat(d.diagnosePeers(now, nodes), d.diagnoseProxies(now, nodes), d.diagnosePings(now, nodes), diagnoseDelays(elapsed, nodes))
+	if now.Sub(d.isolation.observedAt) < longSilenceTimeout {
+		partial = nil // after a cut, reports are stale until their senders have dialled anew
+	}
 	return append(failures, d.limitPartialFailures(now, partial, nodes)...), probes
 }
 
@@ -186,11 +208,13 @@ func (d *Detector) listNodes(now time.Time, view *cluster.View) []*node {
 // discardEvidence restarts every timeout, after a pause in which the controller could not hear from anyone.
 func (d *Detector) discardEvidence(now time.Time, nodes []*node) {
 	clear(d.proxies)
+	d.isolation.since = time.Time{}
 	for _, n := range nodes {
 		if n.heartbeatAt.Before(now) {
 			n.heartbeatAt = now
 		}
 		n.silence = silenceEvidence{}
+		n.pings = pingEvidence{isAnswered: n.pings.isAnswered}
 		n.log.stall = 0
 		n.peers = peerEvidence{isOnProbation: n.peers.isOnProbation}
 	}
@@ -200,21 +224,24 @@ func (d *Detector) discardEvidence(now time.Time, nodes []*node) {
 const partialFailureMemory = 30 * time.Second
 
 // limitPartialFailures returns the candidates that may be replaced. They still serve, and the evidence is relative to the
-// other nodes, so at most half of the cluster is replaced within partialFailureMemory.
+// other nodes, so at most half of the cluster is replaced within partialFailureMemory. Nodes on probation own no
+// ranges, and do not count.
 func (d *Detector) limitPartialFailures(now time.Time, candidates []Failure, nodes []*node) (failures []Failure) {
 	d.partialFailureTimes = slices.DeleteFunc(d.partialFailureTimes, func(at time.Time) bool { return now.Sub(at) >= partialFailureMemory })
+	isCounted := func(n *node) bool { return !n.isSlow && !n.peers.isOnProbation }
 	remainingCount := 0
 	for _, n := range nodes {
-		if !n.isSlow {
+		if isCounted(n) {
 			remainingCount++
 		}
 	}
 	for _, candidate := range candidates {
 		n := d.nodes[candidate.Node]
-		if n.isFailed || !n.isSlow && len(d.partialFailureTimes)+1 >= remainingCount {
+		if n.isFailed || isCounted(n) && len(d.partialFailureTimes)+1 >= remainingCount {
 			continue
 		}
-		if !n.isSlow {
+		d.probationEnd = now.Add(partialFailureMemory)
+		if isCounted(n) {
 			d.partialFailureTimes = append(d.partialFailureTimes, now)
 			remainingCount--
 		}

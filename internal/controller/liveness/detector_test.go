@@ -61,9 +61,10 @@ func (s *script) advanceTime(duration time.Duration) (failed []uint64) {
 				s.editHeartbeat(heartbeat)
 			}
 			s.ObserveHeartbeat(s.now, heartbeat)
+			s.ObservePing(s.now, entry.Id, true)
 		}
 		for index, unreachable := range s.proxyReports {
-			s.ObserveProxy(s.now, fmt.Sprint(index), unreachable)
+			s.ObserveProxy(s.now, fmt.Sprint(index), &cluster.ProxyHeartbeat{UnreachableNodes: unreachable, HighestNode: s.view.NextNodeId - 1}, false)
 		}
 		failures, probes := s.Check(s.now, s.view)
 		for _, failure := range failures {
@@ -243,6 +244,15 @@ func TestSmallerSideOfCutIsSealed(t *testing.T) {
 	require.False(t, s.IsHealthy(s.now, 11) || s.IsHealthy(s.now, 12), "no new node gets ranges before all have pinged it")
 	require.Equal(t, []uint64{11}, s.advanceTime(1500*time.Millisecond))
 	require.True(t, s.IsHealthy(s.now, 12))
+}
+
+func TestStaleReportsAfterCutSealNobody(t *testing.T) {
+	s := newScript(10)
+	s.setProbeResult(SlotFound)
+	require.Empty(t, s.advanceSilently(10*time.Second, 10))
+	s.editHeartbeat = func(heartbeat *cluster.Heartbeat) { heartbeat.UnreachableNodes = []uint64{1} }
+	require.Empty(t, s.advanceTime(longSilenceTimeout-2*tickInterval))
+	require.Equal(t, []uint64{1}, s.advanceTime(2*tickInterval))
 }
 
 func TestReportsReplaceAtMostHalfOfTheNodes(t *testing.T) {

@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"spate/internal/cluster"
 )
 
 const (
@@ -16,10 +14,6 @@ const (
 	reportTimeout = 800 * time.Millisecond
 	// maxSuspectCount bounds the nodes that each node pings.
 	maxSuspectCount = 16
-	// A proxy's report counts for proxyReportTimeout. The proxy is remembered for proxyMemory, because one that
-	// fell silent together with a node may still be using it.
-	proxyReportTimeout = 4 * cluster.ProxyHeartbeatInterval
-	proxyMemory        = 10 * time.Minute
 )
 
 // peerEvidence describes a node's paths to the other nodes and to the proxies.
@@ -117,7 +111,7 @@ func (d *Detector) updateSuspects(now time.Time, nodes []*node, paths brokenPath
 		}
 		evidence.suspectSince = cmp.Or(evidence.suspectSince, now)
 		suspects = append(suspects, n)
-		if paths[n] == nil && evidence.proxySuspectSince.IsZero() && n.delays.outlierTime == 0 && now.Sub(evidence.suspectSince) >= reportTimeout {
+		if paths[n] == nil && n.isReachable() && n.delays.outlierTime == 0 && now.Sub(evidence.suspectSince) >= reportTimeout {
 			evidence.isOnProbation = false
 		}
 	}
@@ -126,60 +120,4 @@ func (d *Detector) updateSuspects(now time.Time, nodes []*node, paths brokenPath
 	for _, n := range suspects[:min(len(suspects), maxSuspectCount)] {
 		d.requests.Suspects = append(d.requests.Suspects, n.id)
 	}
-}
-
-type proxyReport struct {
-	receivedAt time.Time
-	// unreachable is ascending.
-	unreachable []uint64
-}
-
-func (r proxyReport) isReporting(now time.Time, id uint64) bool {
-	_, isFound := slices.BinarySearch(r.unreachable, id)
-	return isFound && now.Sub(r.receivedAt) < proxyReportTimeout
-}
-
-// ObserveProxy records the nodes that do not answer the proxy with the given name.
-func (d *Detector) ObserveProxy(now time.Time, name string, unreachable []uint64) {
-	d.proxies[name] = proxyReport{now, slices.Compact(slices.Sorted(slices.Values(unreachable)))}
-}
-
-// isUnreachableForMostProxies considers the proxies that ran at the last heartbeat of n, or since.
-func (d *Detector) isUnreachableForMostProxies(now time.Time, n *node) bool {
-	proxyCount, reportCount := 0, 0
-	for _, report := range d.proxies {
-		if n.heartbeatAt.Sub(report.receivedAt) < proxyReportTimeout {
-			proxyCount++
-		}
-		if report.isReporting(now, n.id) {
-			reportCount++
-		}
-	}
-	return 2*reportCount > proxyCount
-}
-
-// diagnoseProxies returns the nodes that a proxy cannot reach, although it reaches at least half of the cluster. A minority
-// of the proxies must report a node for twice as long.
-func (d *Detector) diagnoseProxies(now time.Time, nodes []*node) (failures []Failure) {
-	maps.DeleteFunc(d.proxies, func(_ string, report proxyReport) bool { return now.Sub(report.receivedAt) >= proxyMemory })
-	isReported := map[uint64]bool{}
-	for _, report := range d.proxies {
-		if now.Sub(report.receivedAt) < proxyReportTimeout && 2*len(report.unreachable) <= len(d.nodes) {
-			for _, id := range report.unreachable {
-				isReported[id] = true
-			}
-		}
-	}
-	for _, n := range nodes {
-		if !isReported[n.id] || n.isLate(now) {
-			n.peers.proxySuspectSince = time.Time{}
-			continue
-		}
-		n.peers.proxySuspectSince = cmp.Or(n.peers.proxySuspectSince, now)
-		duration, timeout := now.Sub(n.peers.proxySuspectSince), d.getReportTimeout(now, n)
-		if duration >= 2*timeout || duration >= timeout && d.isUnreachableForMostProxies(now, n) {
-			failures = append(failures, Failure{Node: n.id, Reason: fmt.Sprintf("proxies have not reached it for %s", duration.Round(time.Millisecond))})
-		}
-	}
-	return failures
 }

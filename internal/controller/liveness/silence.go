@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -17,7 +18,10 @@ const (
 
 // silenceEvidence is what probes have shown since a node's last heartbeat.
 type silenceEvidence struct {
-	isRefused bool
+	// refusedAt is the time of the first refused dial. isPathConfirmed means that the controller's network has worked since,
+	// and hasExited that a dial was refused after that.
+	refusedAt                  time.Time
+	isPathConfirmed, hasExited bool
 	// unansweredSince is the start of the first of the probes that storage has not answered.
 	unansweredSince time.Time
 	// countsFrom is the earliest time at which the silence is not the controller's own. It is zero until storage answers.
@@ -27,10 +31,30 @@ type silenceEvidence struct {
 }
 
 // ObserveRefusal records that the node's connection has closed, and that a new one was refused at or after dialedAt.
-func (d *Detector) ObserveRefusal(dialedAt time.Time, id uint64) {
+// A firewall at the controller has the same effect, unless isLocal says that the node runs on the controller's machine.
+func (d *Detector) ObserveRefusal(dialedAt time.Time, id uint64, isLocal bool) {
 	n := d.nodes[id]
-	if n != nil && (!n.hasReported || !n.heartbeatAt.After(dialedAt)) {
-		n.silence.isRefused = true
+	if n == nil || n.hasReported && n.heartbeatAt.After(dialedAt) {
+		return
+	}
+	s := &n.silence
+	s.hasExited = s.hasExited || isLocal || s.isPathConfirmed
+	s.refusedAt = cmp.Or(s.refusedAt, dialedAt)
+	s.isPathConfirmed = d.isLossConfirmedByProxies(dialedAt, n) || d.HasMajoritySince(s.refusedAt)
+}
+
+// ExpectLogEnd suspends the probes of a node from an earlier term until its first heartbeat or ObserveLogEnd. Without
+// the end of its log, they cannot tell new slots from old ones.
+func (d *Detector) ExpectLogEnd(now time.Time, id uint64) { d.getNode(now, id).isLogEndUnknown = true }
+
+// ObserveLogEnd records the first absent slot of a node's log.
+func (d *Detector) ObserveLogEnd(now time.Time, id, end uint64) {
+	if n := d.nodes[id]; n != nil && n.isLogEndUnknown {
+		n.isLogEndUnknown = false
+		n.log.durableSlot = end
+		if n.heartbeatAt.Before(now) {
+			n.heartbeatAt = now
+		}
 	}
 }
 
@@ -71,12 +95,12 @@ func (d *Detector) countSilences(now time.Time, nodes []*node) (counts silenceCo
 		if n.isSentinel {
 			sentinelCount++
 		}
-		if n.isSentinel && d.isServing(now, n, longSilenceTimeout) {
+		if n.isSentinel && now.Sub(n.log.foundAt) < longSilenceTimeout && !d.isLossConfirmedByProxies(now, n) {
 			servingCount++
 		}
 	}
 	counts.isCorrelated = counts.lateCount > max(1, len(nodes)/correlationDivisor)
-	counts.isControllerPartitioned = 2*counts.lateCount > len(nodes) && 2*servingCount > sentinelCount
+	counts.isControllerPartitioned = !d.isolation.since.IsZero() && 2*servingCount > sentinelCount
 	return counts
 }
 
@@ -87,7 +111,7 @@ func (d *Detector) isServing(now time.Time, n *node, timeout time.Duration) bool
 
 // diagnoseSilence returns why n has lost the controller, or "".
 func (d *Detector) diagnoseSilence(now time.Time, n *node, counts silenceCounts) string {
-	if n.silence.isRefused {
+	if n.silence.hasExited {
 		return "it refuses connections"
 	}
 	if !n.isLate(now) {
@@ -100,7 +124,7 @@ func (d *Detector) diagnoseSilence(now time.Time, n *node, counts silenceCounts)
 		return ""
 	}
 	timeout := min(d.endedSilences.extendTimeout(now, silenceTimeout), longSilenceTimeout)
-	if n.isOverloaded() || counts.isCorrelated {
+	if n.isOverloaded() || counts.isCorrelated || !d.isolation.since.IsZero() && !d.isUnreachableForMostProxies(now, n) {
 		timeout = d.endedSilences.extendTimeout(now, longSilenceTimeout)
 	}
 	gap := now.Sub(n.heartbeatAt)

@@ -1,9 +1,11 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"sync"
@@ -23,6 +25,10 @@ const (
 	listTimeout = 250 * time.Millisecond
 	// silenceTimeout is how long the instances of a silent agent still count as running.
 	silenceTimeout = 10 * time.Second
+	// changeTimeout bounds the delay that an agent adds if it falls silent during a start or a stop.
+	changeTimeout = 5 * time.Second
+	// faultMemory is how long the fault of an instance counts against its agent.
+	faultMemory = 5 * time.Minute
 )
 
 var instanceName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
@@ -63,7 +69,7 @@ func RegisterAgent(handlers *rpc.Handlers, host Provisioner, capacity int) {
 }
 
 // Agents is a Provisioner over the agents of several machines. It starts each instance on the one with the
-// lowest share of its capacity in use.
+// fewest recent faults, and among those with the lowest share of its capacity in use.
 type Agents struct {
 	pool *rpc.Pool
 
@@ -79,6 +85,12 @@ type agent struct {
 	isSilent   bool
 	// startCount counts the starts since the last List.
 	startCount, listedCount int
+	// seenAt and faultAt hold, within faultMemory, when each instance was last started or listed, and when it failed.
+	seenAt, faultAt map[string]time.Time
+}
+
+func (a *agent) getShare() float64 {
+	return float64(a.listedCount+a.startCount) / float64(a.state.Capacity)
 }
 
 // NewAgents returns a provisioner for the agents at addresses.
@@ -88,12 +100,14 @@ func NewAgents(pool *rpc.Pool, addresses []string) (*Agents, error) {
 	}
 	a := &Agents{pool: pool}
 	for _, address := range addresses {
-		a.agents = append(a.agents, &agent{peer: rpc.Peer{Address: address}})
+		a.agents = append(a.agents, &agent{peer: rpc.Peer{Address: address}, seenAt: map[string]time.Time{}, faultAt: map[string]time.Time{}})
 	}
 	return a, nil
 }
 
 func (a *Agents) call(ctx context.Context, target *agent, method rpc.Method, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
 	state := &AgentState{}
 	err := a.pool.Call(ctx, target.peer, method, &AgentRequest{Name: name}, state)
 	a.mu.Lock()
@@ -122,11 +136,15 @@ func (a *Agents) List(ctx context.Context) (instances []Instance, err error) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	isExpired := func(_ string, at time.Time) bool { return time.Since(at) >= faultMemory }
 	for _, target := range a.agents {
+		maps.DeleteFunc(target.seenAt, isExpired)
+		maps.DeleteFunc(target.faultAt, isExpired)
 		target.startCount = 0
 		target.listedCount = len(target.state.GetInstances())
 		if time.Since(target.answeredAt) < silenceTimeout {
 			for _, running := range target.state.Instances {
+				target.seenAt[running.Name] = target.answeredAt
 				instances = append(instances, Instance{Name: running.Name, StartedAt: target.answeredAt.Add(-time.Duration(running.AgeNanos))})
 			}
 		}
@@ -137,14 +155,11 @@ func (a *Agents) List(ctx context.Context) (instances []Instance, err error) {
 // Start implements Provisioner. It chooses by the result of the last List.
 func (a *Agents) Start(ctx context.Context, name string) error {
 	var chosen *agent
-	lowestShare := 1.0
 	a.mu.Lock()
 	for _, candidate := range a.agents {
-		if candidate.state != nil && !candidate.isSilent {
-			if share := float64(candidate.listedCount+candidate.startCount) / float64(candidate.state.Capacity); share < lowestShare {
-				chosen = candidate
-				lowestShare = share
-			}
+		hasRoom := candidate.state != nil && !candidate.isSilent && candidate.getShare() < 1
+		if hasRoom && (chosen == nil || cmp.Or(len(candidate.faultAt)-len(chosen.faultAt), cmp.Compare(candidate.getShare(), chosen.getShare())) < 0) {
+			chosen = candidate
 		}
 	}
 	if chosen == nil {
@@ -152,8 +167,20 @@ func (a *Agents) Start(ctx context.Context, name string) error {
 		return errors.New("every reachable agent runs its maximum of nodes")
 	}
 	chosen.startCount++
+	chosen.seenAt[name] = time.Now()
 	a.mu.Unlock()
 	return a.call(ctx, chosen, methodStart, name)
+}
+
+// RecordFault implements FaultRecorder.
+func (a *Agents) RecordFault(name string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, host := range a.agents {
+		if _, isHost := host.seenAt[name]; isHost {
+			host.faultAt[name] = time.Now()
+		}
+	}
 }
 
 // Stop implements Provisioner.

@@ -85,3 +85,44 @@ func TestAgentsShareInstancesByCapacity(t *testing.T) {
 		require.Equal(t, 3, countListed())
 	})
 }
+
+func TestAgentWithFaultyInstanceIsChosenLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.Sleep(time.Minute)
+		defer cancel()
+		network, hosts := &memnet.Network{}, []*fakeHost{{}, {}}
+		var addresses []string
+		for _, host := range hosts {
+			listener, err := network.Listen("agent:0")
+			require.NoError(t, err)
+			handlers := &rpc.Handlers{}
+			RegisterAgent(handlers, host, 2)
+			go rpc.Serve(ctx, listener, 0, handlers)
+			addresses = append(addresses, listener.Addr().String())
+		}
+		agents, err := NewAgents(rpc.NewPool(ctx, network, nil), addresses)
+		require.NoError(t, err)
+		startInstances := func(names ...string) {
+			_, err := agents.List(ctx)
+			require.NoError(t, err)
+			for _, name := range names {
+				require.NoError(t, agents.Start(ctx, name))
+			}
+		}
+		startInstances("faulty")
+		require.NoError(t, hosts[0].Stop(ctx, "faulty"))
+		startInstances()
+		agents.RecordFault("faulty")
+		startInstances("first", "second")
+		require.Empty(t, hosts[0].instances)
+		startInstances("third")
+		require.Len(t, hosts[0].instances, 1, "the other agent is full")
+
+		require.NoError(t, agents.Stop(ctx, "second"))
+		require.NoError(t, agents.Stop(ctx, "third"))
+		time.Sleep(faultMemory)
+		startInstances("fourth")
+		require.Len(t, hosts[0].instances, 1)
+	})
+}

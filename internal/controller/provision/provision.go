@@ -31,3 +31,10 @@ type ExitConfirmer interface {
 	// DeleteExited deletes the records of the instances that have exited.
 	DeleteExited(ctx context.Context) error
 }
+
+// FaultRecorder is a Provisioner that chooses the machine of each instance.
+type FaultRecorder interface {
+	// RecordFault notes that the instance has failed in a way that its machine may have caused. It is idempotent, and
+	// does not block.
+	RecordFault(name string)
+}

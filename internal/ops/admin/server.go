@@ -112,7 +112,9 @@ func registerCommand(mux *http.ServeMux, pattern string, run func(context.Contex
 	mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		var command Command
 		if request.Method == http.MethodPost {
-			if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes)).Decode(&command); err != nil {
+			decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
+			decoder.DisallowUnknownFields()
+			if err := decoder.Decode(&command); err != nil {
 				http.Error(writer, "decode request: "+err.Error(), http.StatusBadRequest)
 				return
 			}
@@ -123,14 +125,17 @@ func registerCommand(mux *http.ServeMux, pattern string, run func(context.Contex
 }
 
 func writeResult(writer http.ResponseWriter, request *http.Request, result any, err error) {
+	encoded, encodingErr := json.Marshal(result)
 	switch {
 	case err != nil && request.Context().Err() != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+	case encodingErr != nil:
+		http.Error(writer, "encode response: "+encodingErr.Error(), http.StatusInternalServerError)
 	default:
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(result) // fails only if the client has gone
+		_, _ = writer.Write(append(encoded, '\n')) // fails only if the client has gone
 	}
 }
 

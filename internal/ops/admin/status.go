@@ -30,12 +30,14 @@ const storageCounterPrefix = "storage_requests_"
 
 // Status is the JSON form of `spate status`.
 type Status struct {
-	Nodes              []Node           `json:"nodes"`
-	PartitionCount     int              `json:"partition_count"`
-	BusyPartitionCount int              `json:"busy_partition_count"`
-	Counters           map[string]int64 `json:"counters"`
-	MinNodes           int              `json:"min_nodes"`
-	MaxNodes           int              `json:"max_nodes"`
+	Nodes              []Node `json:"nodes"`
+	PartitionCount     int    `json:"partition_count"`
+	BusyPartitionCount int    `json:"busy_partition_count"`
+	// UnservedPartitionCount counts those whose owner is unreachable, or has not received them within 2 s.
+	UnservedPartitionCount int              `json:"unserved_partition_count"`
+	Counters               map[string]int64 `json:"counters"`
+	MinNodes               int              `json:"min_nodes"`
+	MaxNodes               int              `json:"max_nodes"`
 	// NodeFloors holds those that have not ended.
 	NodeFloors []NodeFloor `json:"node_floors,omitempty"`
 	// PinnedNodeCount is 0 while the autoscaler chooses.
@@ -100,7 +102,7 @@ func (s *Status) ListNodes(role, state string) (nodes []Node) {
 	return nodes
 }
 
-// CheckServing returns an error unless storage works, at least minNodeCount compute nodes serve, and every partition has a live owner.
+// CheckServing returns an error unless storage works, at least minNodeCount compute nodes serve, and every partition is served.
 func (s *Status) CheckServing(minNodeCount int) error {
 	if s.StorageError != "" {
 		return errors.New(s.StorageError)
@@ -109,6 +111,7 @@ func (s *Status) CheckServing(minNodeCount int) error {
 	for _, node := range slices.Concat(serving, s.ListNodes(RoleCompute, "draining")) {
 		ownedCount += node.PartitionCount
 	}
+	ownedCount = min(ownedCount, s.PartitionCount-s.UnservedPartitionCount)
 	if len(serving) < minNodeCount || ownedCount < s.PartitionCount {
 		return fmt.Errorf("%d compute nodes serve %d of %d partitions; expected at least %d nodes", len(serving), ownedCount, s.PartitionCount, minNodeCount)
 	}
@@ -119,7 +122,8 @@ func convertStatus(source *controller.Status) *Status {
 	counters := source.Counters
 	status := &Status{
 		PartitionCount: int(source.PartitionCount), BusyPartitionCount: int(source.BusyPartitionCount),
-		MinNodes: int(source.MinNodes), MaxNodes: int(source.MaxNodes),
+		UnservedPartitionCount: int(source.UnservedPartitionCount),
+		MinNodes:               int(source.MinNodes), MaxNodes: int(source.MaxNodes),
 		NodeFloors:      convertNodeFloors(source.NodeFloors),
 		PinnedNodeCount: int(source.PinnedNodeCount), StartingNodeCount: int(source.StartingNodeCount),
 		Counters: map[string]int64{

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"spate/internal/base/socket"
@@ -19,6 +20,11 @@ import (
 const (
 	requestReadTimeout = 5 * time.Second
 	idleTimeout        = 2 * time.Minute
+	// At most maxActiveRequests run at once, so that they do not delay the process's other work. One that has run for
+	// maxActiveDuration is waiting for another process, and stops counting.
+	maxActiveRequests = 4
+	maxActiveDuration = 50 * time.Millisecond
+	maxQueueDuration  = 3 * time.Second
 )
 
 // DeriveReadToken returns the token that permits only GET requests. It does not reveal adminToken.
@@ -58,9 +64,25 @@ func Listen(address string, tlsConfig *tls.Config) (net.Listener, error) {
 	return listener, err
 }
 
+// limitRequests queues the requests beyond maxActiveRequests, and refuses them after maxQueueDuration.
+func limitRequests(next http.Handler) http.Handler {
+	active := make(chan struct{}, maxActiveRequests)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case active <- struct{}{}:
+			release := sync.OnceFunc(func() { <-active })
+			defer time.AfterFunc(maxActiveDuration, release).Stop()
+			defer release()
+			next.ServeHTTP(writer, request)
+		case <-time.After(maxQueueDuration):
+			http.Error(writer, "too many concurrent requests", http.StatusServiceUnavailable)
+		}
+	})
+}
+
 // Serve answers requests on listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadTimeout: requestReadTimeout, IdleTimeout: idleTimeout}
+	server := &http.Server{Handler: limitRequests(handler), ReadTimeout: requestReadTimeout, IdleTimeout: idleTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

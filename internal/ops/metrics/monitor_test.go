@@ -4,7 +4,10 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -70,4 +73,29 @@ func TestProxyMetrics(t *testing.T) {
 	for _, line := range []string{"spate_ready 0\n", "spate_proxy_requests_total 7\n", `spate_proxy_sampled_request_seconds_bucket{le="+Inf"} 1`, "go_goroutines"} {
 		require.Contains(t, text, line)
 	}
+}
+
+func TestConcurrentRequestsAreLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 2000
+		var startedCount, refusedCount atomic.Int64
+		handler := limitRequests(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			startedCount.Add(1)
+			time.Sleep(time.Minute)
+		}))
+		var clients sync.WaitGroup
+		for range requestCount {
+			clients.Go(func() {
+				if sendRequest(handler, http.MethodGet, "/", nil).Code == http.StatusServiceUnavailable {
+					refusedCount.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		require.EqualValues(t, maxActiveRequests, startedCount.Load())
+		time.Sleep(maxQueueDuration)
+		require.Equal(t, http.StatusOK, sendRequest(handler, http.MethodGet, "/", nil).Code, "slow requests block no others")
+		clients.Wait()
+		require.Greater(t, refusedCount.Load(), int64(requestCount/2))
+	})
 }

@@ -1,0 +1,97 @@
+package liveness
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// isolationTimeout is how long the controller must have lost most nodes before it offers its term to a standby. That
+// happens before longSilenceTimeout ends.
+const isolationTimeout = 700 * time.Millisecond
+
+// isInMinority reports whether most nodes are lost, which suggests a fault at the controller's end. If exactly half are, it
+// reports whether most of the proxies that ran with them have been silent after since.
+func (d *Detector) isInMinority(since time.Time, isLost func(*node) bool) bool {
+	var nodeCount, lostCount int
+	var lostAt time.Time
+	for _, n := range d.nodes {
+		if n.isFailed {
+			continue
+		}
+		nodeCount++
+		if isLost(n) {
+			lostCount++
+			if lostAt.IsZero() || n.heartbeatAt.Before(lostAt) {
+				lostAt = n.heartbeatAt
+			}
+		}
+	}
+	if lostCount == 0 || 2*lostCount != nodeCount {
+		return 2*lostCount > nodeCount
+	}
+	proxyCount, silentCount := 0, 0
+	for _, report := range d.proxies {
+		if report.isCurrent(lostAt) {
+			proxyCount++
+			if !report.receivedAt.After(since) {
+				silentCount++
+			}
+		}
+	}
+	return 2*silentCount > proxyCount
+}
+
+// HasMajoritySince reports whether most of the cluster has sent a heartbeat after since, and accepts the controller's connections.
+func (d *Detector) HasMajoritySince(since time.Time) bool {
+	return !d.isInMinority(since, func(n *node) bool { return !n.hasReported || !n.heartbeatAt.After(since) || n.pings.isFailing() })
+}
+
+// isolation describes the controller's own loss of most nodes.
+type isolation struct {
+	// since is zero unless the loss lasts. observedAt is when it was last seen, or the start of the term.
+	since, observedAt time.Time
+}
+
+func (d *Detector) updateIsolation(now time.Time) {
+	if d.isInMinority(now.Add(-lateThreshold), func(n *node) bool { return n.isLate(now) || n.pings.isFailing() }) {
+		d.isolation = isolation{since: cmp.Or(d.isolation.since, now), observedAt: now}
+	} else {
+		d.isolation.since = time.Time{}
+	}
+}
+
+// IsIsolated reports whether a standby that reaches most nodes should take over.
+func (d *Detector) IsIsolated() bool {
+	return !d.isolation.since.IsZero() && d.isolation.observedAt.Sub(d.isolation.since) >= isolationTimeout
+}
+
+// pingEvidence describes the controller's own connection to a node, over which it delivers ranges.
+type pingEvidence struct {
+	isAnswered bool
+	// firstFailureAt and lastFailureAt span the failed pings since the last answer.
+	firstFailureAt, lastFailureAt time.Time
+}
+
+func (p pingEvidence) isFailing() bool { return !p.firstFailureAt.IsZero() }
+
+// ObservePing records the result of a ping from the controller.
+func (d *Detector) ObservePing(now time.Time, id uint64, isAnswered bool) {
+	if n := d.getNode(now, id); isAnswered {
+		n.pings = pingEvidence{isAnswered: true}
+	} else {
+		n.pings = pingEvidence{firstFailureAt: cmp.Or(n.pings.firstFailureAt, now), lastFailureAt: now}
+	}
+}
+
+// diagnosePings returns the nodes that send heartbeats, but that the controller cannot connect to.
+func (d *Detector) diagnosePings(now time.Time, nodes []*node) (failures []Failure) {
+	for _, n := range nodes {
+		if n.isLate(now) {
+			n.pings.firstFailureAt = n.pings.lastFailureAt
+		} else if duration := n.pings.lastFailureAt.Sub(n.pings.firstFailureAt); duration >= d.getReportTimeout(now, n) {
+			failures = append(failures, Failure{Node: n.id, Reason: fmt.Sprintf("the controller could not connect to it for %s", duration.Round(time.Millisecond))})
+		}
+	}
+	return failures
+}

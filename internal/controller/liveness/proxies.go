@@ -1,0 +1,129 @@
+package liveness
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"spate/internal/cluster"
+)
+
+const (
+	// A proxy's report counts for proxyReportTimeout. The proxy is remembered for proxyMemory, because one that
+	// fell silent together with a node may still be using it.
+	proxyReportTimeout = 4 * cluster.ProxyHeartbeatInterval
+	proxyMemory        = 10 * time.Minute
+	// proxyDialTimeout bounds the wait for a proxy's first dial of a node. A proxy with a stale view never makes it.
+	proxyDialTimeout = 5 * time.Second
+)
+
+type proxyReport struct {
+	receivedAt time.Time
+	// unreachable and connecting are ascending.
+	unreachable, connecting []uint64
+	highestNode             uint64
+	// isLocal means that the proxy runs on the controller's machine, and so shares its network faults.
+	isLocal bool
+}
+
+func (r proxyReport) isCurrent(now time.Time) bool { return now.Sub(r.receivedAt) < proxyReportTimeout }
+
+func (r proxyReport) isReporting(now time.Time, id uint64) bool {
+	_, isFound := slices.BinarySearch(r.unreachable, id)
+	return isFound && r.isCurrent(now)
+}
+
+// ObserveProxy records the heartbeat of the proxy with the given name. isLocal means that it runs on the controller's machine.
+func (d *Detector) ObserveProxy(now time.Time, name string, heartbeat *cluster.ProxyHeartbeat, isLocal bool) {
+	d.proxies[name] = proxyReport{
+		receivedAt: now, highestNode: heartbeat.HighestNode, isLocal: isLocal,
+		unreachable: slices.Compact(slices.Sorted(slices.Values(heartbeat.UnreachableNodes))),
+		connecting:  slices.Sorted(slices.Values(heartbeat.ConnectingNodes)),
+	}
+}
+
+// isCredible reports whether the proxy reaches at least half of the nodes. Otherwise the fault is its own.
+func (d *Detector) isCredible(now time.Time, report proxyReport) bool {
+	return report.isCurrent(now) && 2*len(report.unreachable) <= len(d.nodes)
+}
+
+// updateProxyLinks sets n.isLinked once every credible proxy has connected to n, and at least one that reaches any node.
+func (d *Detector) updateProxyLinks(now time.Time, n *node) {
+	if n.isLinked {
+		return
+	}
+	for _, report := range d.proxies {
+		_, isConnecting := slices.BinarySearch(report.connecting, n.id)
+		isPending := (isConnecting || n.id > report.highestNode) && now.Sub(n.addedAt) < proxyDialTimeout
+		if d.isCredible(now, report) && (isPending || report.isReporting(now, n.id)) ||
+			report.isReporting(now, n.id) && len(report.unreachable) < len(d.nodes) && d.IsUnreachableForAllProxies(now, n.id) {
+			return
+		}
+	}
+	n.isLinked = true
+}
+
+// isUnreachableForMostProxies considers the proxies that ran at the last heartbeat of n, or since.
+func (d *Detector) isUnreachableForMostProxies(now time.Time, n *node) bool {
+	proxyCount, reportCount := 0, 0
+	for _, report := range d.proxies {
+		if report.isCurrent(n.heartbeatAt) {
+			proxyCount++
+		}
+		if report.isReporting(now, n.id) {
+			reportCount++
+		}
+	}
+	return 2*reportCount > proxyCount
+}
+
+// isLossConfirmedByProxies is isUnreachableForMostProxies, unless only the proxies on the controller's machine say so.
+func (d *Detector) isLossConfirmedByProxies(now time.Time, n *node) bool {
+	for _, report := range d.proxies {
+		if !report.isLocal && report.isReporting(now, n.id) {
+			return d.isUnreachableForMostProxies(now, n)
+		}
+	}
+	return false
+}
+
+// IsUnreachableForAllProxies reports whether proxies run, and none of them reaches the node.
+func (d *Detector) IsUnreachableForAllProxies(now time.Time, id uint64) (isReported bool) {
+	for _, report := range d.proxies {
+		if report.isReporting(now, id) {
+			isReported = true
+		} else if report.isCurrent(now) {
+			return false
+		}
+	}
+	return isReported
+}
+
+// diagnoseProxies returns the nodes that a proxy cannot reach, although it reaches at least half of the cluster. A minority
+// of the proxies must report a node for twice as long.
+func (d *Detector) diagnoseProxies(now time.Time, nodes []*node) (failures []Failure) {
+	maps.DeleteFunc(d.proxies, func(_ string, report proxyReport) bool { return now.Sub(report.receivedAt) >= proxyMemory })
+	isReported := map[uint64]bool{}
+	for _, report := range d.proxies {
+		if d.isCredible(now, report) {
+			for _, id := range report.unreachable {
+				isReported[id] = true
+			}
+		}
+	}
+	for _, n := range nodes {
+		d.updateProxyLinks(now, n)
+		if !isReported[n.id] || n.isLate(now) {
+			n.peers.proxySuspectSince = time.Time{}
+			continue
+		}
+		n.peers.proxySuspectSince = cmp.Or(n.peers.proxySuspectSince, now)
+		duration, timeout := now.Sub(n.peers.proxySuspectSince), d.getReportTimeout(now, n)
+		if duration >= 2*timeout || duration >= timeout && d.isUnreachableForMostProxies(now, n) {
+			failures = append(failures, Failure{Node: n.id, Reason: fmt.Sprintf("proxies have not reached it for %s", duration.Round(time.Millisecond))})
+		}
+	}
+	return failures
+}

@@ -1,0 +1,197 @@
+package controller
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spate/internal/base/ctxtime"
+	"spate/internal/cluster"
+	"spate/internal/controller/autoscaler"
+	"spate/internal/controller/liveness"
+	"spate/internal/objstore"
+)
+
+// challengeName is the object by which a standby asks whether a silent controller still works. The active controller
+// deletes it if it reaches most of the cluster. Safety does not depend on it.
+const challengeName = "cluster/takeover"
+
+const (
+	// A standby takes over when the active controller has refused connections for refusedTakeoverTimeout.
+	refusedTakeoverTimeout = 150 * time.Millisecond
+	// challengeDelay is the silence of the active controller after which a standby writes a challenge.
+	challengeDelay = cluster.WatchInterval + 100*time.Millisecond
+	// A controller has minResponseTimeout to delete the challenge of a standby whose heartbeats have just stopped, and
+	// initialResponseTimeout for that of an unknown one.
+	minResponseTimeout     = 400 * time.Millisecond
+	initialResponseTimeout = minResponseTimeout + termCheckInterval
+	// These bound the timeout of a standby that was deposed, or whose challenge was deleted.
+	minContestedTimeout = 2 * time.Second
+	maxContestedTimeout = 8 * time.Second
+	// sentinelPingTimeout bounds a standby's test of its own paths to the nodes.
+	sentinelPingTimeout = 250 * time.Millisecond
+)
+
+// standby decides when this controller replaces the active one.
+type standby struct {
+	*process
+
+	mu sync.Mutex
+	// responseTimeout applies until a controller answers after timeoutSetAt.
+	responseTimeout time.Duration
+	timeoutSetAt    time.Time
+}
+
+func newStandby(p *process) *standby {
+	return &standby{process: p, responseTimeout: initialResponseTimeout, timeoutSetAt: time.Now()}
+}
+
+func (s *standby) getResponseTimeout() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.timeoutSetAt) > s.client.GetControllerSilence() {
+		return minResponseTimeout
+	}
+	return s.responseTimeout
+}
+
+// setResponseTimeout records that another controller may work although it does not answer this one.
+func (s *standby) setResponseTimeout(timeout time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.responseTimeout = min(max(timeout, minContestedTimeout), maxContestedTimeout)
+	s.timeoutSetAt = time.Now()
+}
+
+// waitForTakeover returns the term whose controller has failed. The result is arbitrary if ctx has ended.
+func (s *standby) waitForTakeover(ctx context.Context) (term uint64) {
+	if view := s.client.GetView(); s.isVacant(view) {
+		return view.Term
+	}
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	background.Go(func() { s.client.Run(ctx) })
+	waits := []func(context.Context) uint64{s.waitForRefusal, s.waitForSilence, s.waitForIsolation}
+	terms := make(chan uint64, len(waits))
+	for _, wait := range waits {
+		background.Go(func() { terms <- wait(ctx) })
+	}
+	return <-terms
+}
+
+func (s *standby) isVacant(view *cluster.View) bool {
+	return view.ControllerAddress == "" || view.ControllerAddress == s.Address
+}
+
+// waitForRefusal returns a term whose controller has exited or stepped down.
+func (s *standby) waitForRefusal(ctx context.Context) (term uint64) {
+	acceptedAt, lastTick := time.Now(), time.Now()
+	for {
+		now, view := time.Now(), s.client.GetView()
+		if view.Term != term || now.Sub(lastTick) > liveness.PauseThreshold ||
+			s.getResponseTimeout() >= minContestedTimeout || !isRefused(ctx, s.pool, view.GetControllerPeer()) {
+			acceptedAt = now
+		}
+		term, lastTick = view.Term, now
+		if s.isVacant(view) || now.Sub(acceptedAt) >= refusedTakeoverTimeout || !ctxtime.Sleep(ctx, tickInterval) {
+			return term
+		}
+	}
+}
+
+// waitForSilence returns a term whose controller answers neither this standby nor its challenge.
+func (s *standby) waitForSilence(ctx context.Context) (term uint64) {
+	watchedSince := time.Now()
+	for ctxtime.Sleep(ctx, tickInterval) {
+		if current := s.client.GetView().Term; current != term {
+			term, watchedSince = current, time.Now()
+		}
+		if min(s.client.GetControllerSilence(), time.Since(watchedSince)) < challengeDelay {
+			continue
+		}
+		start, timeout := time.Now(), s.getResponseTimeout()
+		if s.challengeController(ctx, timeout) {
+			s.setResponseTimeout(minContestedTimeout)
+		} else if s.client.GetControllerSilence() >= time.Since(start) && s.client.GetView().Term == term {
+			break
+		}
+	}
+	return term
+}
+
+// challengeController reports whether the active controller deletes a challenge within timeout. Standbys share one challenge.
+func (s *standby) challengeController(ctx context.Context, timeout time.Duration) (isDeleted bool) {
+	challenge, _, err := s.Store.Get(ctx, challengeName)
+	if errors.Is(err, objstore.ErrNotFound) {
+		challenge = []byte(rand.Text())
+		_, err = s.Store.Put(ctx, challengeName, challenge, objstore.Condition{})
+	}
+	if !ctxtime.Sleep(ctx, timeout) || err != nil {
+		return false
+	}
+	current, _, err := s.Store.Get(ctx, challengeName)
+	return errors.Is(err, objstore.ErrNotFound) || err == nil && !bytes.Equal(current, challenge)
+}
+
+// waitForIsolation sends heartbeats, and returns a term whose controller has lost nodes that this standby reaches.
+func (s *standby) waitForIsolation(ctx context.Context) (term uint64) {
+	for {
+		term = s.client.GetView().Term
+		heartbeat := &StandbyHeartbeat{Address: s.Address, Pid: int64(os.Getpid()), Usage: cluster.NewUsage(s.Store), Witness: s.witness.GetIdentity()}
+		response := &StandbyResponse{}
+		if err := s.client.CallController(ctx, methodStandbyHeartbeat, heartbeat, response); err == nil { // it fails only when ctx ends
+			s.demandHistory.Store(new(autoscaler.DecodeHistory(time.Now(), response.DemandHistory)))
+			s.usage.restoreSnapshot(response.Usage)
+		}
+		if response.IsIsolated && s.reachesMostNodes(ctx) || !ctxtime.Sleep(ctx, cluster.ProxyHeartbeatInterval) {
+			return term
+		}
+	}
+}
+
+func (s *standby) reachesMostNodes(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, sentinelPingTimeout)
+	defer cancel()
+	var pings sync.WaitGroup
+	var answerCount atomic.Int64
+	sentinels := s.client.GetView().ListSentinels()
+	for _, node := range sentinels {
+		pings.Go(func() {
+			if s.pool.Ping(ctx, node.GetPeer()) == nil {
+				answerCount.Add(1)
+			}
+		})
+	}
+	pings.Wait()
+	return 2*int(answerCount.Load()) > len(sentinels)
+}
+
+// runChallengeResponses looks for a challenge every termCheckInterval, and more often while a standby's heartbeat is late.
+func (l *leader) runChallengeResponses() {
+	for checkedAt := time.Now(); ctxtime.Sleep(l.ctx, retryDelay); {
+		if time.Since(checkedAt) < termCheckInterval && !l.monitor.hasLateStandby() {
+			continue
+		}
+		checkedAt = time.Now()
+		if _, err := l.Store.Head(l.ctx, challengeName); err == nil && l.waitForMajority(checkedAt.Add(-cluster.HeartbeatInterval)) {
+			_ = l.Store.Delete(l.ctx, []string{challengeName}) // after a failure, the standby takes over
+		}
+	}
+}
+
+// waitForMajority reports whether most of the cluster sends heartbeats within minResponseTimeout after since.
+func (l *leader) waitForMajority(since time.Time) (hasMajority bool) {
+	for {
+		l.monitor.updateDetector(func(detector *liveness.Detector) { hasMajority = detector.HasMajoritySince(since) })
+		if hasMajority || time.Since(since) >= minResponseTimeout || !ctxtime.Sleep(l.ctx, tickInterval) {
+			return hasMajority
+		}
+	}
+}

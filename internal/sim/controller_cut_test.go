@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (s *scenario) getStandby() *Process {
+	active := s.getActiveController()
+	return slices.DeleteFunc(s.ListControllers(), func(p *Process) bool { return p == active })[0]
+}
+
+// setFirewall separates group from others. With network.isRejecting, it also resets their connections.
+func (s *scenario) setFirewall(group, others []*Process, isCut bool) {
+	for _, p := range group {
+		p.SetTwoWayCuts(others, isCut)
+		for _, other := range others {
+			if isCut && s.network.isRejecting {
+				p.ResetConnections(other)
+			}
+		}
+	}
+}
+
+// runWithEachFirewall runs test with a firewall that drops packets, and with one that rejects them.
+func runWithEachFirewall(t *testing.T, test func(*testing.T, *scenario)) {
+	for _, isRejecting := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRejecting=", isRejecting), func(t *testing.T) {
+			options := getScenarioOptions()
+			options.OmitsWitnesses = true
+			runScenarioWithOptions(t, options, func(t *testing.T, s *scenario) {
+				s.network.update(func() { s.network.isRejecting, s.network.hasBackoff = isRejecting, true })
+				test(t, s)
+			})
+		})
+	}
+}
+
+// requireFailover requires account to leave its first owner within timeout.
+func (s *scenario) requireFailover(account int64, timeout time.Duration) {
+	start := time.Now()
+	s.waitForOwner(account, s.nodes[account])
+	require.Less(s.t, time.Since(start), timeout)
+}
+
+func TestControllersThatCannotReachEachOtherKeepOneActive(t *testing.T) {
+	runWithEachFirewall(t, func(t *testing.T, s *scenario) {
+		term := s.getView().Term
+		s.setFirewall([]*Process{s.getActiveController()}, []*Process{s.getStandby()}, true)
+		time.Sleep(20 * time.Second)
+		require.LessOrEqual(t, s.getView().Term, term+1)
+		s.getActiveController().Kill(true)
+		s.nodes[0].Process.Kill(false)
+		s.requireFailover(0, 6*time.Second)
+	})
+}
+
+func TestIsolatedMachineWithControllerLosesOnlyItsOwnNode(t *testing.T) {
+	for role, getController := range map[string]func(*scenario) *Process{"active": (*scenario).getActiveController, "standby": (*scenario).getStandby} {
+		t.Run(role, func(t *testing.T) {
+			runWithEachFirewall(t, func(t *testing.T, s *scenario) {
+				for _, node := range s.nodes { // a new controller then finds none of the first slots
+					s.waitForTruncation(node)
+				}
+				term, isolated := s.getView().Term, getController(s)
+				others := slices.DeleteFunc(s.ListControllers(), func(p *Process) bool { return p == isolated })
+				s.setFirewall([]*Process{isolated, s.nodes[0].Process}, append(others, listNodeProcesses(s.nodes[1:])...), true)
+				s.requireFailover(0, 7*time.Second)
+				time.Sleep(10 * time.Second)
+				require.EqualValues(t, 1, s.getView().Counters.GetSeals())
+				require.LessOrEqual(t, s.getView().Term, term+2)
+			})
+		})
+	}
+}
+
+func TestControllerWithoutNodesYieldsToStandby(t *testing.T) {
+	runWithEachFirewall(t, func(t *testing.T, s *scenario) {
+		s.setFirewall([]*Process{s.getActiveController()}, listNodeProcesses(s.nodes), true)
+		time.Sleep(2 * time.Second)
+		s.nodes[0].Process.Kill(false)
+		s.requireFailover(0, time.Second)
+		require.EqualValues(t, 1, s.getView().Counters.GetSeals())
+	})
+}
+
+func TestFirewallAtAllControllersSealsNobody(t *testing.T) {
+	runWithEachFirewall(t, func(t *testing.T, s *scenario) {
+		for _, duration := range []time.Duration{60 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second, 6 * time.Second} {
+			s.setFirewall(s.ListControllers(), listNodeProcesses(s.nodes), true)
+			time.Sleep(duration)
+			s.setFirewall(s.ListControllers(), listNodeProcesses(s.nodes), false)
+			time.Sleep(3 * time.Second)
+			require.Zero(t, s.getView().Counters.GetSeals(), "after a cut of %v", duration)
+		}
+	})
+}
+
+func TestHandoffAfterLongCutDoesNotWaitForRetransmission(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.network.update(func() { s.network.hasBackoff = true })
+		s.getStandby().Kill(false)
+		s.setFirewall(s.ListControllers(), listNodeProcesses(s.nodes), true)
+		for account := range int64(len(s.nodes)) { // each sends a request to the owner
+			id := s.getView().FindRange(encodeRoute(account)).Id
+			startCall(func() error { return s.Admin.SplitPartition(s.ctx, id, 2) })
+		}
+		time.Sleep(27 * time.Second)
+		s.setFirewall(s.ListControllers(), listNodeProcesses(s.nodes), false)
+		healedAt := time.Now()
+		s.move(encodeRoute(0), s.nodes[1])
+		require.Less(t, time.Since(healedAt), 3*time.Second)
+		require.Zero(t, s.getView().Counters.GetSeals())
+	})
+}
