@@ -49,11 +49,7 @@ func newStatementCache(maxBytes int64) *statementCache {
 	return &statementCache{entries: otter.Must(&otter.Options[cacheKey, *Statement]{
 		MaximumWeight: uint64(maxBytes),
 		Weigher: func(key cacheKey, statement *Statement) uint32 {
-			size := 256 + 2*len(key.text) + len(key.searchPath)
-			if statement.program != nil {
-				size += statement.program.EstimateSize()
-			}
-			return uint32(size)
+			return uint32(256 + 2*len(key.text) + len(key.searchPath) + statement.EstimateSize())
 		},
 		// Eviction runs in the calling goroutine, so that an engine needs no Close.
 		Executor: func(task func()) { task() },

@@ -134,10 +134,20 @@ func (r Result) AppendTag(buffer []byte) []byte {
 // differ only in their literals share a plan. It reads and writes no key.
 // After a schema change it may return different Columns for the same text.
 func (e *Engine) Prepare(txn kv.Txn, session *Session, text string, parameterOIDs []types.OID) (*Statement, error) {
+	return e.PrepareContext(context.Background(), txn, session, text, parameterOIDs)
+}
+
+// PrepareContext is Prepare with a context, which ends the wait of a long statement for memory.
+func (e *Engine) PrepareContext(ctx context.Context, txn kv.Txn, session *Session, text string, parameterOIDs []types.OID) (*Statement, error) {
 	key, catalog := newCacheKey(session, text, parameterOIDs), txn.GetCatalog()
 	if cached := e.cache.find(key, catalog); cached != nil {
 		return cached, nil
 	}
+	release, err := e.queries.ReserveCompilationMemory(ctx, text)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	// The plan refers to parts of the text, which may alias a buffer of the caller.
 	key = key.clone()
 	if len(parameterOIDs) == 0 {
@@ -154,6 +164,20 @@ func (e *Engine) Prepare(txn kv.Txn, session *Session, text string, parameterOID
 		e.cache.add(key, statement)
 	}
 	return statement, nil
+}
+
+// ReservePlanMemory waits while the plans of other long statements fill their share of the memory. Call it before Prepare, and
+// release after Execute.
+func (e *Engine) ReservePlanMemory(ctx context.Context, text string) (release func(), err error) {
+	return e.queries.ReservePlanMemory(ctx, text)
+}
+
+// EstimateSize returns the approximate bytes of memory that the plan of s retains.
+func (s *Statement) EstimateSize() int {
+	if s.program == nil {
+		return 0
+	}
+	return s.program.EstimateSize()
 }
 
 // IsCurrent reports whether s may be used in place of a call of Prepare with these arguments, which takes longer.

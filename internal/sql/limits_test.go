@@ -178,3 +178,58 @@ func TestRowSizeIsCheckedPerValue(t *testing.T) {
 	_, err = c.engine.Execute(c.ctx, txn, &c.session, statement, sql.Request{CopyOutput: io.Discard})
 	assert.Equal(t, sqlerr.ProgramLimitExceeded, sqlerr.GetCode(err))
 }
+
+func TestCancellationEndsOneRow(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE DOMAIN d0 AS int")
+	for index := range 10 {
+		c.mustRun(t, fmt.Sprintf("CREATE DOMAIN d%d AS d%d CHECK (VALUE::d%[2]d IS NOT NULL)", index+1, index))
+	}
+	for _, text := range []string{"SELECT 0" + strings.Repeat(" + length(md5(body))", 100) + " FROM repeat('x', 5000) body", "SELECT 1::d10"} {
+		assert.ErrorIs(t, c.execute(newExpiringContext(t, 50), t, text, func() error { return assert.AnError }), context.Canceled, text)
+	}
+}
+
+func TestEveryResultIsLimited(t *testing.T) {
+	c := newClient(t, sql.Options{})
+	const loop = "DO $$ DECLARE items text[]; item text := repeat('x', 10000000); BEGIN FOR i IN 1..8 LOOP %s; END LOOP; END $$"
+	for _, text := range []string{
+		fmt.Sprintf(loop, "items := items || item"),
+		fmt.Sprintf(loop, "items := ARRAY[item] || items"),
+		fmt.Sprintf(loop, "items[i] := item"),
+		"SELECT cardinality(array_fill(repeat('x', 1000000), ARRAY[100]))",
+		"SELECT cardinality(array_fill('x'::text, ARRAY[100])::char(1000000)[])",
+		"SELECT cardinality(ARRAY[a, a, a]) FROM array_fill(repeat('x', 1000000), ARRAY[30]) a",
+		"DO $$ DECLARE x text := repeat('x', 30000000); BEGIN RAISE NOTICE '% % %', x, x, x; END $$",
+		"SELECT octet_length(quote_literal(repeat(chr(39), 40000000)))",
+	} {
+		requireCode(t, sqlerr.ProgramLimitExceeded, c.run(text), text)
+	}
+}
+
+func TestRecordNestingIsLimited(t *testing.T) {
+	c := newClient(t, sql.Options{})
+	// CASE gives its branches a type without fields.
+	const loop, hidden = "DO $$ DECLARE item record := ROW(1); BEGIN FOR i IN 1..%d LOOP %s; END LOOP; END $$", "CASE WHEN i > 0 THEN item ELSE ROW(1, 2, 3) END"
+	for text, code := range map[string]sqlerr.Code{
+		fmt.Sprintf(loop, 5000, "item := ROW("+hidden+")"):                                                                          sqlerr.StatementTooComplex,
+		fmt.Sprintf(loop, 5000, "SELECT "+hidden+" AS f1 INTO item"):                                                                sqlerr.StatementTooComplex,
+		fmt.Sprintf(loop, 60, "item := ROW("+hidden+", "+hidden+")"):                                                                sqlerr.ProgramLimitExceeded,
+		"SELECT 1 FROM " + strings.Repeat("(SELECT s AS x, s AS y FROM ", 20) + "(SELECT 1) s" + strings.Repeat(" OFFSET 0) s", 20): sqlerr.StatementTooComplex,
+	} {
+		requireCode(t, code, c.run(text), text)
+	}
+}
+
+func TestStackDepthIsLimited(t *testing.T) {
+	body := "SELECT CASE WHEN n = 0 THEN 0 ELSE " + strings.Repeat("(SELECT max(", 200) + "deep(n - 1)" + strings.Repeat(" + id) FROM t)", 200) + " END"
+	c := newClient(t, sql.Options{StatementMemoryBytes: 10 << 20},
+		"CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)",
+		"CREATE FUNCTION deep(n int) RETURNS int LANGUAGE sql AS '"+body+"'",
+		"CREATE FUNCTION shallow(n int) RETURNS int LANGUAGE sql AS 'SELECT CASE WHEN n = 0 THEN 0 ELSE shallow(n - 1) + 1 END'",
+		"CREATE DOMAIN quantity AS int", "ALTER DOMAIN quantity ADD CHECK (VALUE::quantity > 0)",
+	)
+	assert.Equal(t, []string{"999|1000"}, c.mustRun(t, "SELECT shallow(999), deep(5)"))
+	for _, text := range []string{"SELECT deep(200)", "SELECT 1::quantity"} {
+		requireCode(t, sqlerr.StatementTooComplex, c.run(text), text)
+	}
+}

@@ -17,6 +17,9 @@ import (
 	"spate/internal/sql/types"
 )
 
+// maxLinkedPlanBytes bounds a plan that a link's statement table keeps after the engine's cache has dropped it.
+const maxLinkedPlanBytes = 128 << 10
+
 // statement is an entry of a link's statement table.
 type statement struct {
 	definition *protocol.Statement
@@ -58,6 +61,11 @@ func (w *worker) runStep(step *protocol.Step) (err error) {
 		}
 		return w.output.completeResult()
 	}
+	release, err := w.server.config.Engine.ReservePlanMemory(w.ctx, w.statements[w.nextStep].definition.Text)
+	if err != nil {
+		return err
+	}
+	defer release()
 	w.isBinding = len(step.Binding) > 0 && len(step.Arguments) == 0
 	prepared, err := w.bindStatement(step)
 	switch {
@@ -128,13 +136,16 @@ func (w *worker) describeStatement(entry *statement, parameterTypes []types.OID)
 	if described != nil && described.prepared.IsCurrent(w.txn, &w.session, entry.definition.Text, parameterTypes) {
 		return described, nil
 	}
-	prepared, err := w.server.config.Engine.Prepare(w.txn, &w.session, entry.definition.Text, parameterTypes)
+	admission.ChargeBytes(w.ctx, len(entry.definition.Text))
+	prepared, err := w.server.config.Engine.PrepareContext(w.ctx, w.txn, &w.session, entry.definition.Text, parameterTypes)
 	if err != nil {
 		return nil, err
 	}
 	if described == nil || described.prepared != prepared {
 		described = &describedStatement{prepared, protocol.NewDescription(prepared.ParameterTypes, prepared.Columns)}
-		entry.latest.Store(described)
+		if prepared.EstimateSize() <= maxLinkedPlanBytes {
+			entry.latest.Store(described)
+		}
 	}
 	return described, nil
 }

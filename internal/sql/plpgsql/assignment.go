@@ -113,7 +113,11 @@ func (t *target) replaceField(f *frame, value types.Value, source *types.Type) (
 	if err != nil {
 		return types.Null, err
 	}
-	return types.NewRecord(recordType, fields), builtin.CheckDomain(f.host, fieldType, fields[index])
+	record := types.NewRecord(recordType, fields)
+	if err := types.CheckValue(record); err != nil {
+		return types.Null, err
+	}
+	return record, builtin.CheckDomain(f.host, fieldType, fields[index])
 }
 
 // replaceValue returns what old, a variable or a field of type oldType, becomes after the assignment.
@@ -167,7 +171,8 @@ func (t *target) convertRow(f *frame, row []types.Value, rowType *types.Type) (t
 			return types.Null, err
 		}
 	}
-	return types.NewRecord(recordType, fields), nil
+	record := types.NewRecord(recordType, fields)
+	return record, types.CheckValue(record)
 }
 
 // assignRow assigns the columns of row, which is empty if the statement returned none.

@@ -99,17 +99,6 @@ func haveEqualFields(a, b *types.Type) bool {
 	})
 }
 
-// countFields stops counting above MaxRecordFields.
-func countFields(t *types.Type) (count int) {
-	if t.Element != nil {
-		t = t.Element
-	}
-	for index := 0; index < len(t.Fields) && count <= MaxRecordFields; index++ {
-		count += 1 + countFields(t.Fields[index].Type)
-	}
-	return count
-}
-
 // variableScope is the Scope of embedded SQL. It records the variables that the host asks for.
 type variableScope struct {
 	frame      *frame
@@ -126,7 +115,7 @@ func (s *variableScope) ResolveName(names []string) (Parameter, bool, error) {
 	if found.hasRowType() {
 		source.recordType = valueType
 	} else if found.isDynamic() {
-		if source.recordType = valueType; countFields(valueType) > MaxRecordFields {
+		if source.recordType = valueType; valueType.CountNestedFields() > MaxRecordFields {
 			return Parameter{}, false, sqlerr.New(sqlerr.StatementTooComplex,
 				`record "%s" exceeds the limit of %d fields, nested ones included`, found.name, MaxRecordFields)
 		}

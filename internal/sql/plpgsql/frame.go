@@ -121,6 +121,9 @@ func (b *rowBuffer) appendValues(values []types.Value) error {
 	if limit := 2 * types.GetMaxValueSize(); b.size > limit {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "rows held by a PL/pgSQL function exceed the limit of %d bytes", limit)
 	}
+	if start := len(b.values) - len(values); start > 0 { // The first row pins no more than a variable does.
+		types.CloneValues(b.values[start:])
+	}
 	return nil
 }
 

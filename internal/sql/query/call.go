@@ -181,6 +181,8 @@ func (c *compiler) applyFunction(function *builtin.Function, arguments []*expres
 // newFunctionCall compiles the call of a scalar function.
 func (c *compiler) newFunctionCall(resolved call) *expression {
 	function, arguments, isStrict := resolved.function, resolved.arguments, resolved.function.Strict
+	limits := newCallLimits(function.Result, arguments...)
+	_, isStored := function.Definition.(*routine)
 	var e *expression
 	switch {
 	case function.Call1 != nil && len(arguments) == 1:
@@ -190,7 +192,7 @@ func (c *compiler) newFunctionCall(resolved call) *expression {
 			if err != nil || isStrict && value.IsNull() {
 				return types.Null, err
 			}
-			return call1(f.runtime, value)
+			return limits.runCall(f, value.GetSize(), func() (types.Value, error) { return call1(f.runtime, value) })
 		}, arguments...)
 	case function.Call2 != nil && len(arguments) == 2:
 		evaluateLeft, evaluateRight, call2 := arguments[0].evaluate, arguments[1].evaluate, function.Call2
@@ -203,17 +205,18 @@ func (c *compiler) newFunctionCall(resolved call) *expression {
 			if err != nil || isStrict && (left.IsNull() || right.IsNull()) {
 				return types.Null, err
 			}
-			return call2(f.runtime, left, right)
+			return limits.runCall(f, left.GetSize()+right.GetSize(), func() (types.Value, error) { return call2(f.runtime, left, right) })
 		}, arguments...)
 	default:
-		e = c.newCall(function.Name, function.Result, func(f *frame, values []types.Value) (types.Value, error) {
+		limits.parsesDocuments = limits.parsesDocuments && !isStored
+		e = c.newLimitedCall(function.Name, function.Result, limits, func(f *frame, values []types.Value) (types.Value, error) {
 			if isStrict && slices.ContainsFunc(values, types.Value.IsNull) {
 				return types.Null, nil
 			}
 			return function.Call(f.runtime, values)
 		}, arguments...)
 	}
-	if _, isStored := function.Definition.(*routine); isStored {
+	if isStored {
 		e.isCostly = true
 	}
 	if c.addVolatility(e, function.Volatility); isStrict {
@@ -306,11 +309,19 @@ func (c *compiler) newRowSource(resolved call) rowSource {
 	if function.Volatility == builtin.Volatile {
 		c.volatileCount++
 	}
+	parsesDocuments := newCallLimits(types.Void, resolved.arguments...).parsesDocuments
 	evaluators, first := getEvaluators(resolved.arguments), c.allocateSlots(len(resolved.arguments))
 	return func(f *frame, emit func(row []types.Value) error) error {
 		values := f.slots[first : first+len(evaluators)]
 		if err := f.evaluateAll(evaluators, values); err != nil || function.Strict && slices.ContainsFunc(values, types.Value.IsNull) {
 			return err
+		}
+		if r := f.runtime; parsesDocuments { // The document stays in memory while later operators run.
+			if size := getRowSize(values) * documentExpansion; size >= minWorkingBytes {
+				if err := r.reserveFromPool(min(r.memoryBytes+int64(size), r.engine.memoryLimit)); err != nil {
+					return err
+				}
+			}
 		}
 		return function.CallSet(f.runtime, values, emit)
 	}

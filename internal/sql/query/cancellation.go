@@ -11,16 +11,19 @@ const (
 
 // addSteps returns an error if the statement is canceled, and otherwise lets other statements run from time to time.
 func (r *Runtime) addSteps(count int) error {
-	if r.rowCounter += uint32(count); r.rowCounter < yieldInterval {
+	if r.stepCount += count; r.stepCount < yieldInterval {
 		return r.ctx.Err()
 	}
-	r.rowCounter = 0
+	r.stepCount = 0
 	return admission.Yield(r.ctx)
 }
 
+// checkCancellation is addSteps for one row.
+func (r *Runtime) checkCancellation() error { return r.addSteps(1) }
+
 // countBytes is addSteps for a computation on byteCount bytes. Whether a constant is folded must not depend on the context.
 func (f *frame) countBytes(byteCount int) error {
-	if f.isFolding {
+	if f.isFolding || f.runtime.ctx == foldingContext {
 		return nil
 	}
 	return f.runtime.addSteps(byteCount / stepBytes)

@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"spate/internal/kv"
@@ -20,6 +21,8 @@ const (
 	maxRelations       = 1000
 	maxColumns         = 1664
 	maxParameters      = 65535
+	// maxNestedFields bounds the time of the functions that visit each field of a row type.
+	maxNestedFields = 1 << 14
 	// maxWork bounds the steps of the searches that take more than linear time, because compilation
 	// cannot be canceled.
 	maxWork = 20_000_000
@@ -64,6 +67,10 @@ type compiler struct {
 	slotCount, stateCount           int
 	depth, nodeCount, relationCount int
 	work                            int
+	// maxDepth is the highest depth so far, and operatorCount the number of operators built.
+	maxDepth, operatorCount int
+	// foldingDuration is the time that the evaluation of constants has taken.
+	foldingDuration time.Duration
 	// volatileCount counts the volatile calls, row locks and writes bound so far.
 	volatileCount int
 	// modificationCount counts the INSERT, UPDATE and DELETE operations.
@@ -160,6 +167,7 @@ func (c *compiler) enter() {
 	if c.depth++; c.depth > maxBindDepth {
 		panic(newFailure(sqlerr.StatementTooComplex, "statement nesting exceeds the limit of %d levels", maxBindDepth))
 	}
+	c.maxDepth = max(c.maxDepth, c.depth)
 	checkNodeCount(c.nodeCount)
 }
 

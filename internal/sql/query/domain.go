@@ -30,7 +30,7 @@ func (c *compiler) newDomainCheck(e *expression, target *types.Type, check func(
 		if err != nil {
 			return types.Null, err
 		}
-		return value, check(f.runtime, target, value)
+		return callLimits{}.runCall(f, value.GetSize(), func() (types.Value, error) { return value, check(f.runtime, target, value) })
 	}, e), builtin.Stable)
 }
 

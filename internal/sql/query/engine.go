@@ -27,20 +27,26 @@ type Engine struct {
 	Activity   pgcatalog.Activity
 	Statistics *statistics.Cache
 
-	db          kv.DB
-	memoryLimit int64
-	memory      *quota.Pool
-	catalogs    catalog.Cache
-	sequences   *table.Sequences
-	split       table.Splitter
-	runtimes    sync.Pool
-	upgrade     upgradeState
+	db            kv.DB
+	memoryLimit   int64
+	memory        *quota.Pool
+	workingMemory *quota.Pool
+	planMemory    *quota.Pool
+	catalogs      catalog.Cache
+	sequences     *table.Sequences
+	split         table.Splitter
+	runtimes      sync.Pool
+	upgrade       upgradeState
 }
 
 // NewEngine returns an engine whose statements each use at most memoryLimit bytes for buffered rows, and
 // together twice as much.
 func NewEngine(db kv.DB, memoryLimit int64, split table.Splitter) *Engine {
-	return &Engine{db: db, memoryLimit: memoryLimit, memory: quota.NewPool(memoryLimit, types.HasFreeMemory), split: split, sequences: table.NewSequences(db)}
+	newPool := func() *quota.Pool { return quota.NewPool(memoryLimit, types.HasFreeMemory) }
+	return &Engine{
+		db: db, split: split, sequences: table.NewSequences(db), memoryLimit: memoryLimit,
+		memory: newPool(), workingMemory: newPool(), planMemory: newPool(),
+	}
 }
 
 // LoadCatalog returns the decoded form of the catalog of txn.

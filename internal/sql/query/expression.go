@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
@@ -92,6 +93,9 @@ func newExpression(kind expressionKind, name string, valueType *types.Type, eval
 		e.isCostly = e.isCostly || argument.isCostly
 	}
 	checkNodeCount(e.nodeCount)
+	if valueType != nil && valueType.CountNestedFields() > maxNestedFields {
+		panic(newFailure(sqlerr.StatementTooComplex, "row type exceeds the limit of %d fields, nested ones included", maxNestedFields))
+	}
 	return e
 }
 
@@ -115,13 +119,19 @@ func newSlot(index int, valueType *types.Type) *expression {
 
 // newCall returns an expression that passes the values of arguments to call, NULL included.
 func (c *compiler) newCall(name string, valueType *types.Type, call func(f *frame, values []types.Value) (types.Value, error), arguments ...*expression) *expression {
+	return c.newLimitedCall(name, valueType, callLimits{}, call, arguments...)
+}
+
+func (c *compiler) newLimitedCall(
+	name string, valueType *types.Type, limits callLimits, call func(f *frame, values []types.Value) (types.Value, error), arguments ...*expression,
+) *expression {
 	evaluators, first := getEvaluators(arguments), c.allocateSlots(len(arguments))
 	return newExpression(callKind, name, valueType, func(f *frame) (types.Value, error) {
 		values := f.slots[first : first+len(evaluators)]
 		if err := f.evaluateAll(evaluators, values); err != nil {
 			return types.Null, err
 		}
-		return call(f, values)
+		return limits.runCall(f, getRowSize(values), func() (types.Value, error) { return call(f, values) })
 	}, arguments...)
 }
 
@@ -213,21 +223,28 @@ func getTypes(expressions []*expression) []*types.Type {
 	return mapItems(expressions, func(e *expression) *types.Type { return e.valueType })
 }
 
-// maxFoldedSize bounds the bytes of a constant that folding adds to a cached plan.
-const maxFoldedSize = 4096
+const (
+	// maxFoldedSize bounds the bytes of a constant that folding adds to a cached plan.
+	maxFoldedSize = 4096
+	// After maxFoldingDuration the remaining constants are left for the execution, which the client can cancel.
+	maxFoldingDuration = time.Second
+)
 
 // fold replaces an immutable expression of constants by its value. An error is left for run time,
 // because the expression may never be evaluated.
 func (c *compiler) fold(e *expression) *expression {
-	if e.volatility != builtin.Immutable || e.isCostly ||
+	if e.volatility != builtin.Immutable || e.isCostly || c.foldingDuration > maxFoldingDuration ||
 		slices.ContainsFunc(e.arguments, func(argument *expression) bool { return argument.kind != constantKind }) {
 		return e
 	}
 	f := &c.foldFrame
-	f.runtime = c.runtime
+	f.runtime, f.isFolding = c.runtime, true
 	f.slots = append(f.slots, make([]types.Value, c.slotCount-len(f.slots))...)
 	c.runtime.usesZoneAbbreviations = false // AT TIME ZONE is immutable, but sessions share the plan.
-	if value, err := e.evaluate(f); err == nil && value.GetSize() <= maxFoldedSize && !c.runtime.usesZoneAbbreviations {
+	start := time.Now()
+	value, err := e.evaluate(f)
+	c.foldingDuration += min(time.Since(start), maxFoldingDuration/8) // One pause of the process must not end the folding.
+	if err == nil && value.GetSize() <= maxFoldedSize && !c.runtime.usesZoneAbbreviations {
 		return newConstant(value, e.valueType)
 	}
 	return e
@@ -357,7 +374,7 @@ func newFilter(conjuncts []*expression, next step) step {
 
 // newComparison returns a comparison of two values of one kind by types.Compare.
 func newComparison(accepted builtin.Ordering, left, right *expression) *expression {
-	evaluateLeft, evaluateRight := left.evaluate, right.evaluate
+	evaluateLeft, evaluateRight, limits := left.evaluate, right.evaluate, newCallLimits(types.Bool, left)
 	e := newExpression(comparisonKind, comparisonNames[accepted], types.Bool, func(f *frame) (types.Value, error) {
 		leftValue, err := evaluateLeft(f)
 		if err != nil {
@@ -367,7 +384,13 @@ func newComparison(accepted builtin.Ordering, left, right *expression) *expressi
 		if err != nil || leftValue.IsNull() || rightValue.IsNull() {
 			return types.Null, err
 		}
-		return types.NewBool(accepted.Accepts(types.Compare(leftValue, rightValue))), nil
+		compare := func() (types.Value, error) {
+			return types.NewBool(accepted.Accepts(types.Compare(leftValue, rightValue))), nil
+		}
+		if size := leftValue.GetSize() + rightValue.GetSize(); size >= minCountedSize {
+			return limits.runCall(f, size, compare)
+		}
+		return compare()
 	}, left, right)
 	e.accepted = accepted
 	return e

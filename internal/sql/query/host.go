@@ -62,6 +62,11 @@ func (r *Runtime) CompileExpression(text string, variables plpgsql.Scope) (plpgs
 
 // CompileStatement implements plpgsql.Host.
 func (r *Runtime) CompileStatement(text string, variables plpgsql.Scope) (plpgsql.Statement, error) {
+	release, err := r.reserveWorkingMemory(len(text) * syntaxExpansion)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	p, err := r.compileWithVariables(variables, func(c *compiler, p *Program) {
 		c.compileNestedStatement(p, must(parser.ParseOne(text)))
 	})

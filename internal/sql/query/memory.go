@@ -14,6 +14,21 @@ const largeWriteBytes = 6 << 20
 // queueMemoryFactor times the statement memory bounds pending foreign-key work. A transaction may use as much.
 const queueMemoryFactor = 2
 
+// resourceUsage is what one client statement, with its routines, has used.
+type resourceUsage struct {
+	// memoryBytes is the sum of the memoryAccounts, which account covers.
+	memoryBytes int64
+	account     quota.Account
+	// stepCount counts the steps since the statement last yielded.
+	stepCount int
+	// builtBytes is the size of the results of calls since the last check of the heap.
+	builtBytes int
+	// stackBytes estimates the stack and the slots of the programs that are running.
+	stackBytes int64
+	// hasWorkingMemory is set during a computation for which the statement has reserved working memory.
+	hasWorkingMemory bool
+}
+
 // memoryAccount is the share of one buffer in the statement's memory.
 type memoryAccount struct{ bytes int64 }
 
@@ -51,10 +66,13 @@ func (r *Runtime) ReserveWriteMemory(queuedBytes int64) error {
 
 // reserveFromPool waits while other statements of the node hold the memory that they share.
 func (r *Runtime) reserveFromPool(byteCount int64) error {
-	err := r.engine.memory.Reserve(r.ctx, &r.account, byteCount)
+	return r.engine.convertPoolError(r.engine.memory.Reserve(r.ctx, &r.account, byteCount))
+}
+
+func (e *Engine) convertPoolError(err error) error {
 	if errors.Is(err, quota.ErrExhausted) {
 		return sqlerr.New(sqlerr.OutOfMemory, "out of memory").
-			WithDetail("Other statements hold the node's statement memory of %d bytes and make no progress.", r.engine.memoryLimit)
+			WithDetail("Other statements hold the node's statement memory of %d bytes and make no progress.", e.memoryLimit)
 	}
 	return err
 }

@@ -40,6 +40,7 @@ func (p *plan) wrap(label string, link func(next step) step) *plan {
 
 // build links p, once, to the step that consumes its rows.
 func (c *compiler) build(p *plan, next step) step {
+	c.operatorCount++
 	if c.countsRows {
 		return c.buildCounted(p, next)
 	}

@@ -44,6 +44,7 @@ type Program struct {
 	dependencies          []kv.ObjectID
 	slotCount, stateCount int
 	nodeCount             int
+	stackBytes            int64
 	writeCommand          string
 	denial                *sqlerr.Error
 	conversions           []literalConversion
@@ -84,6 +85,7 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 	p.usedRelations, p.assumptions, p.knownKeyScans = c.usedRelations, c.assumptions, c.knownKeyScans
 	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
 	p.isVolatile = p.mayWrite || c.volatileCount > 0
+	p.stackBytes = c.estimateStack()
 	// Some closures refer to the compiler, and must not keep the state of this session alive.
 	*c = compiler{}
 	return p, nil
@@ -170,6 +172,9 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
 	if p.denial != nil {
 		return nil, new(*p.denial) // callers add context
 	}
+	if err := r.growStack(p.stackBytes); err != nil {
+		return nil, err
+	}
 	f := p.acquireFrame(r, parameters)
 	r.running = append(r.running, p)
 	if !r.isPinned {
@@ -196,6 +201,7 @@ func (p *Program) acquireFrame(r *Runtime, parameters []types.Value) *frame {
 }
 
 func (p *Program) finish(f *frame) {
+	f.runtime.shrinkStack(p.stackBytes)
 	f.runtime.running = f.runtime.running[:len(f.runtime.running)-1]
 	p.releaseFrame(f)
 }
@@ -246,10 +252,14 @@ func (p *Program) Evaluate(host plpgsql.Host, parameters []types.Value) (types.V
 
 func (p *Program) evaluate(r *Runtime, parameters []types.Value) (types.Value, error) {
 	if p.slotCount+p.stateCount+len(p.dependencies) == 0 {
+		if err := r.growStack(p.stackBytes); err != nil {
+			return types.Null, err
+		}
 		enclosing := r.scratch.parameters
 		r.scratch.parameters = parameters
 		value, err := p.value.evaluate(&r.scratch)
 		r.scratch.parameters = enclosing
+		r.shrinkStack(p.stackBytes)
 		return value, err
 	}
 	p = p.selectVariant(r, parameters)

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"spate/internal/admission"
-	"spate/internal/base/quota"
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
@@ -61,10 +59,8 @@ type statementState struct {
 	// cursorPosition is the result of Request.WaitForFetch, or 0.
 	cursorPosition kv.Savepoint
 
-	callDepth   int
-	memoryBytes int64
-	account     quota.Account
-	rowCounter  uint32
+	callDepth int
+	resourceUsage
 }
 
 type pathState struct {
@@ -72,16 +68,6 @@ type pathState struct {
 	routinePath catalog.SearchPath
 	// pathChangeCount counts the calls of set_config for search_path that were not local.
 	pathChangeCount int
-}
-
-// cancellationInterval is the number of rows between two checks of the context.
-const cancellationInterval = 256
-
-func (r *Runtime) checkCancellation() error {
-	if r.rowCounter++; r.rowCounter%cancellationInterval != 0 {
-		return nil
-	}
-	return admission.Yield(r.ctx)
 }
 
 func (r *Runtime) checkWritable(command string) error {

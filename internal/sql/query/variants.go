@@ -111,6 +111,11 @@ func (p *Program) findClosestVariant(r *Runtime, parameters []types.Value) (clos
 }
 
 func (p *Program) addVariant(r *Runtime, parameters []types.Value) *Program {
+	release, err := r.reserveWorkingMemory(p.EstimateSize())
+	if err != nil {
+		return p
+	}
+	defer release()
 	v := p.variants
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

@@ -1,6 +1,7 @@
 package types
 
 import (
+	"math"
 	"slices"
 	"strings"
 )
@@ -57,6 +58,8 @@ type Type struct {
 	sqlName string
 	array   *Type
 	codec   codec
+	// nestedFieldCount counts a row type once for each field that has it.
+	nestedFieldCount int
 }
 
 // Field is an attribute of a composite type.
@@ -136,6 +139,9 @@ var (
 
 func newType(oid, arrayOID OID, t Type) *Type {
 	t.OID, t.Modifier = oid, NoModifier
+	for _, field := range t.Fields {
+		t.nestedFieldCount = min(t.nestedFieldCount+1+field.Type.CountNestedFields(), math.MaxInt32)
+	}
 	if arrayOID != 0 {
 		t.array = &Type{
 			OID: arrayOID, Name: "_" + t.Name, Modifier: NoModifier, Size: -1,
@@ -227,6 +233,14 @@ func (t *Type) GetIntegerRange() (minimum, maximum int64) {
 
 // GetArrayType returns the type of arrays of t, or nil if there is none. An array type has none.
 func (t *Type) GetArrayType() *Type { return t.array }
+
+// CountNestedFields returns the number of fields, at any depth, of a row type or of the elements of an array type.
+func (t *Type) CountNestedFields() int {
+	if t.Element != nil {
+		return t.Element.nestedFieldCount
+	}
+	return t.nestedFieldCount
+}
 
 // FindField returns the index of the field called name, or -1.
 func (t *Type) FindField(name string) int {

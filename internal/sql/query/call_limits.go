@@ -1,0 +1,58 @@
+package query
+
+import (
+	"slices"
+
+	"spate/internal/sql/types"
+)
+
+const (
+	// minCountedSize is the size from which the result of a call can take much time or, with those of other calls, much memory.
+	minCountedSize = 4096
+	// documentExpansion is the ratio of the memory of a parsed JSON document to its text.
+	documentExpansion = 24
+)
+
+// callLimits applies the limits of a statement to the calls of one function, operator, cast or constructor. An implementation itself
+// checks only what can be many times larger or slower than its arguments.
+type callLimits struct {
+	parsesDocuments bool
+}
+
+func newCallLimits(result *types.Type, arguments ...*expression) callLimits {
+	isDocument := func(t *types.Type) bool { return t.Is(types.JSON) || t.Is(types.JSONB) }
+	return callLimits{isDocument(result) || slices.ContainsFunc(arguments, func(e *expression) bool { return isDocument(e.valueType) })}
+}
+
+// runCall returns the result of call, whose arguments have argumentBytes.
+func (l callLimits) runCall(f *frame, argumentBytes int, call func() (types.Value, error)) (types.Value, error) {
+	if l.parsesDocuments && argumentBytes*documentExpansion >= minWorkingBytes && !f.isFolding {
+		release, err := f.runtime.reserveWorkingMemory(argumentBytes * documentExpansion)
+		if err != nil {
+			return types.Null, err
+		}
+		defer release()
+	}
+	result, err := call()
+	if err != nil {
+		return types.Null, err
+	}
+	size := result.GetSize()
+	if size >= minCountedSize {
+		if err := f.runtime.checkBuiltValue(result); err != nil {
+			return types.Null, err
+		}
+	}
+	return result, f.countBytes(argumentBytes + size)
+}
+
+func (r *Runtime) checkBuiltValue(value types.Value) error {
+	if err := types.CheckValue(value); err != nil {
+		return err
+	}
+	if r.builtBytes += value.GetSize(); r.builtBytes < types.LargeValueSize {
+		return nil
+	}
+	r.builtBytes = 0
+	return types.CheckHeap(types.LargeValueSize)
+}

@@ -1,0 +1,42 @@
+package query
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/kv"
+	"spate/internal/kv/kvtest"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+)
+
+func runStatement(ctx context.Context, e *Engine, text string) error {
+	txn, session := must(e.db.Begin(ctx, kv.Options{})), &Session{UserOID: catalog.BootstrapRoleOID}
+	defer txn.Rollback()
+	_, _, err := e.Execute(ctx, txn, session, must(e.Compile(txn, session, must(parser.ParseOne(text)), text, nil)), Request{})
+	return err
+}
+
+func TestLargeComputationsWaitForWorkingMemory(t *testing.T) {
+	for text, mustWait := range map[string]bool{
+		"SELECT jsonb_array_length(('[' || repeat('1,', 50000) || '1]')::jsonb)":      true,
+		"DO $$ BEGIN EXECUTE 'SELECT 1 IN (0' || repeat(', 1', 10000) || ')'; END $$": true,
+		"SELECT jsonb_array_length('[1]'), length(repeat('x', 1000000))":              false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			e, longText := NewEngine(kvtest.New(), 4<<20, nil), strings.Repeat(" ", 1<<20)
+			releaseCapacity := must(e.ReserveCompilationMemory(t.Context(), longText))
+			defer must(e.ReserveCompilationMemory(t.Context(), longText))() // the one overdraft
+			results := make(chan error, 1)
+			go func() { results <- runStatement(t.Context(), e, text) }()
+			synctest.Wait()
+			require.Equal(t, mustWait, len(results) == 0, text)
+			releaseCapacity()
+			require.NoError(t, <-results, text)
+		})
+	}
+}
