@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/sim"
 	"spate/internal/sql"
 )
 
@@ -109,18 +110,28 @@ func (g *effectsGenerator) generateQuery() string {
 	)
 }
 
+func compareEffects(t *testing.T, reference, c database, seed uint64) {
+	g := &effectsGenerator{generator: &generator{Rand: rand.New(rand.NewPCG(seed, 0))}}
+	statements := g.generateSchema()
+	for range 150 {
+		statements = append(append(statements, g.generateChanges()...), g.generateQuery(),
+			"SELECT s::text FROM sections s UNION ALL SELECT o::text FROM orders o UNION ALL TABLE audit")
+	}
+	for _, text := range statements {
+		t.Log(text)
+		require.Equal(t, reference.run(text).format(text), c.run(text).format(text), text)
+	}
+}
+
 func TestGeneratedEffectsMatchPostgres(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		reference, c := connectPostgres(t), newClient(t, sql.Options{})
-		g := &effectsGenerator{generator: &generator{Rand: rand.New(rand.NewPCG(seed, 0))}}
-		statements := g.generateSchema()
-		for range 150 {
-			statements = append(append(statements, g.generateChanges()...), g.generateQuery(),
-				"SELECT s::text FROM sections s UNION ALL SELECT o::text FROM orders o UNION ALL TABLE audit")
-		}
-		for _, text := range statements {
-			t.Log(text)
-			require.Equal(t, reference.run(text).format(text), c.run(text).format(text), text)
-		}
+		compareEffects(t, connectPostgres(t), newClient(t, sql.Options{}), seed)
+	})
+}
+
+// The reference is the engine over the in-memory database, whose savepoints are far simpler.
+func TestGeneratedEffectsOnCluster(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) { compareEffects(t, newClient(t, sql.Options{}), c, seed) })
 	})
 }

@@ -3,6 +3,7 @@ package sql_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
 	"testing"
@@ -206,4 +207,10 @@ func TestStatementOverwritesWhatItsRoutineMovedToFiles(t *testing.T) {
 		c.mustRun(t, "INSERT INTO tickets SELECT g, repeat('x', 1000) FROM generate_series(delete_tickets(), 6000) g")
 		require.Equal(t, []string{"6000"}, c.mustRun(t, "SELECT count(body) FROM tickets"))
 	})
+}
+
+func TestOwnWritesOnCluster(t *testing.T) {
+	script, err := os.ReadFile("testdata/own_writes.sql")
+	require.NoError(t, err)
+	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) { runScript(t, c, string(script), true) })
 }
