@@ -12,7 +12,7 @@ import (
 	"spate/internal/txn/locktable"
 )
 
-var claimRequest = locktable.Request{Mode: locktable.Exclusive, Origin: locktable.Claimed}
+var claimRequest = locktable.Request{Mode: locktable.Exclusive, Origin: locktable.Claimed, Preempts: true}
 
 // Claim implements kv.Txn.
 func (t *Txn) Claim(ctx context.Context, scan *kv.ScanRequest, candidates [][]byte, entries []kv.Entry) ([]kv.Entry, int, error) {

@@ -33,6 +33,7 @@ const (
 	methodProbe                                                   // Probe
 	methodDeclareWaiters                                          // WaitDeclaration
 	methodReadLease                                               // ReadLeaseRequest, Grant
+	methodReportIdle                                              // IdleReport
 	methodPrefetch                                                // Prefetch
 	methodReadClock                                               // ClockReading, ClockReading
 	methodRetainVersions                                          // Retention

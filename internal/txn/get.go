@@ -195,7 +195,7 @@ func (p *participant) dependOnWriters(entry *locktable.Entry, columns row.Mask) 
 
 func (p *participant) readUnlocked(target *keyRead) ([]byte, blocker) {
 	next := p.findSpilledLock(target.Span.Start)
-	if next.other != nil || p.isLockedByOther(target.entry) {
+	if next.other != nil || target.entry.IsLockedByOther(&p.owner) {
 		return nil, blocker{}
 	} else if !next.isZero() {
 		return nil, next
@@ -237,7 +237,7 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	}
 	lock := p.grantLock(entry, key, lockRequest)
 	p.acceptLatestRead(target.owned, result)
-	if lockRequest.Origin == locktable.Implicit {
+	if lockRequest.Origin.IsImplicit() {
 		p.trackRead(target.owned, p.newTrackedRead(op, target.Read, true))
 	}
 	if op.IsPinned {

@@ -17,9 +17,6 @@ const (
 	// transaction cannot keep readers from committing.
 	writerPriorityDuration = 100 * time.Millisecond
 	maxPriorityWrites      = 64
-	// idleTimeout is how long a participant runs no operation before implicit locks stop waiting for it. An interactive
-	// transaction then also loses its own.
-	idleTimeout = time.Second
 )
 
 // priorityWrite keeps younger readers of a key from preparing. An unbroken series of them would outrank every prepare of writer.
@@ -45,15 +42,16 @@ func (p *participant) hasLocks() bool { return p.owner.HasLocks() || p.spill != 
 // getLockRequest returns the lock that a GET takes on each key, if any.
 func (p *participant) getLockRequest(op *request, columns row.Mask) (lockRequest locktable.Request, isLocking bool) {
 	mode := kv.ReadMode(op.Mode)
-	lockRequest = locktable.Request{Mode: locktable.Shared, Columns: columns, Origin: locktable.Explicit}
+	lockRequest = locktable.Request{Mode: locktable.Shared, Columns: columns, Origin: p.chooseLockOrigin(op)}
 	if kv.WaitPolicy(op.Wait) == kv.Block {
 		lockRequest.RankLimit = p.rankLimit
+	} else {
+		lockRequest.Preempts = true
 	}
 	if mode == kv.Exclusive || op.ImplicitLock == Operation_UPDATE_LOCK {
 		lockRequest.Mode = locktable.Exclusive
 	}
 	if mode == kv.Snapshot {
-		lockRequest.Origin = locktable.Implicit
 		return lockRequest, op.ImplicitLock != Operation_NO_LOCK
 	}
 	return lockRequest, mode != kv.Unlocked
@@ -79,11 +77,6 @@ func (p *participant) grantRetainedLock(entry *locktable.Entry, key []byte, lock
 	lock := p.shard.locks.Grant(&p.owner, entry, key, lockRequest)
 	p.memoryBytes += int64(len(p.owner.ListLocks())-previousCount) * lockOverheadBytes
 	return lock
-}
-
-func (p *participant) isLockedByOther(entry *locktable.Entry) bool {
-	holder := entry.GetExclusiveOwner()
-	return holder != nil && holder != &p.owner
 }
 
 // findBlockingReader returns the transaction, if any, whose read lock p must wait for before it makes write to key. A
@@ -139,37 +132,6 @@ func (p *participant) findPriorityWrite() *priorityWrite {
 	}
 	return nil
 }
-
-func (p *participant) isIdle() bool { return p.isOpen() && p.idleDuration >= idleTimeout }
-
-// countIdleTime must be called once per sweepInterval.
-func (p *participant) countIdleTime() {
-	if !p.isOpen() || p.isRunning || p.isIdle() {
-		return
-	}
-	p.idleDuration += sweepInterval
-	if p.isIdle() {
-		p.idleSince = time.Now()
-	}
-	if p.isIdle() && !p.isOneRequest {
-		p.releaseImplicitLocks()
-	}
-}
-
-// releaseImplicitLocks leaves the reads under them to validation.
-func (p *participant) releaseImplicitLocks() {
-	p.excludeLatchOnlySteps()
-	p.engine.locks.ReleaseKeys(&p.owner, func(lock *locktable.Lock) bool { return lock.GetOrigin() == locktable.Implicit })
-	p.engine.locks.ReleaseRanges(&p.owner, isImplicitRange)
-	p.wakeWaiters()
-}
-
-func (p *participant) hasImplicitLocks() bool {
-	p.excludeLatchOnlySteps()
-	return p.owner.HasImplicitLocks()
-}
-
-func isImplicitRange(lock *locktable.Range) bool { return lock.Origin == locktable.Implicit }
 
 // replaceLocksByReads discards the writes of a transaction that will not commit them, and leaves what it read under
 // its locks to validation.

@@ -127,9 +127,13 @@ type participant struct {
 	scanNanos atomic.Int64
 	// lastAcquiredAt is the highest AcquiredAt of the partitions that the running operation has used.
 	lastAcquiredAt hlc.Timestamp
-	// idleDuration is the time since the last operation, as the sweeper counts it.
-	idleDuration time.Duration
-	idleSince    time.Time
+	// idleDuration is the time since the transaction's last operation, as the sweeper counts it, and lockedDuration that since
+	// the participant's first lock.
+	idleDuration, lockedDuration time.Duration
+	// hasOperatedElsewhere is set by the coordinator for an operation on any node, and cleared by the sweeper.
+	hasOperatedElsewhere atomic.Bool
+	hasLearnedLocks      bool
+	idleSince            time.Time
 	// rankLimit is locktable.Request.RankLimit. It and the next four are set by each operation.
 	rankLimit                                                   hlc.Timestamp
 	hasLocksElsewhere, readsLatest, isProvisional, isOneRequest bool
@@ -340,6 +344,7 @@ func (p *participant) runStep(op *request, result *Result) blocker {
 			return blocker{needsCentral: true}
 		}
 	}
+	p.owner.Position = op.Position
 	switch op.Kind {
 	case Operation_GET:
 		return p.getRows(op, result)

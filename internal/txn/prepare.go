@@ -171,7 +171,7 @@ func (p *participant) markPrepared(proposal hlc.Timestamp) {
 	p.preparedAt = time.Now()
 	p.rank = cmp.Or(p.rank, proposal)
 	p.chainID = cmp.Or(p.chainID, proposal)
-	locks.ReleaseRanges(&p.owner, isImplicitRange)
+	locks.ReleaseRanges(&p.owner, (*locktable.Range).IsImplicit)
 	for _, tracked := range p.reads {
 		if key := tracked.Span.Start; tracked.Span.End == nil {
 			p.enterShard(p.findPartition(keys.GetRoute(key)))

@@ -56,7 +56,7 @@ func (p *participant) trackRead(owned *nodestate.Owned, added trackedRead) {
 		if index, exists := p.readIndex.byHash[hash]; exists && p.reads[index].covers(&added) {
 			return
 		}
-		if p.readIndex.sizeBytes > min(maxExactReadBytes, p.engine.MaxTransactionBytes/exactReadDivisor) {
+		if p.summarizesReads() {
 			p.summarizeRead(summaryKey{owned.Range.Id, keys.GetIndex(added.Span.Start)}, added)
 			return
 		}
@@ -69,6 +69,10 @@ func (p *participant) trackRead(owned *nodestate.Owned, added trackedRead) {
 	p.reads = append(p.reads, added)
 	p.memoryBytes += readOverheadBytes + int64(added.Predicate.GetSizeBytes())
 	p.readIndex.sizeBytes += p.memoryBytes - previousBytes
+}
+
+func (p *participant) summarizesReads() bool {
+	return p.readIndex.sizeBytes > min(maxExactReadBytes, p.engine.MaxTransactionBytes/exactReadDivisor)
 }
 
 // covers reports whether r, which has no predicate, fails validation whenever the later read does.

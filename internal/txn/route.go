@@ -35,6 +35,8 @@ type remote struct {
 	isContacted bool
 	// isCalled is set from a request until recordReply. Deadlock probes follow it.
 	isCalled atomic.Bool
+	// reportedIdleDuration, which the sweeper keeps, is at least the participant's idleDuration.
+	reportedIdleDuration time.Duration
 	// hasServed is set once an operation there has had an effect.
 	hasServed    bool
 	hasReads     bool
@@ -62,6 +64,8 @@ func (t *Txn) listNodes(matches func(*remote) bool) []uint64 {
 
 func (t *Txn) fillHeader(op *request) {
 	t.recordOperation()
+	t.local.hasOperatedElsewhere.Store(true)
+	op.LocksReads = t.options.LockReads
 	op.HasLocks = t.hasLocks
 	op.ReadsLatest = t.readsLatest()
 	op.IsInteractive = t.options.ReadsProvisionally

@@ -113,7 +113,7 @@ func (s *scanner) emitRow(key, value []byte) bool {
 		s.lastKey = key
 		return false
 	}
-	if s.mode == unlockedScan && s.p.isLockedByOther(s.p.shard.locks.Find(key)) ||
+	if s.mode == unlockedScan && s.p.shard.locks.Find(key).IsLockedByOther(&s.p.owner) ||
 		s.mode == claimingScan && s.p.shard.locks.Find(key).IsBlocked(&s.p.owner, claimRequest) {
 		return true
 	}

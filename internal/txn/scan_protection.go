@@ -5,7 +5,6 @@ import (
 
 	"spate/internal/base/hlc"
 	"spate/internal/engine/nodestate"
-	"spate/internal/kv"
 	"spate/internal/txn/locktable"
 )
 
@@ -70,7 +69,7 @@ func (s *scanner) acceptLatestBatch(owned *nodestate.Owned) blocker {
 		return blocker{other: writer}
 	}
 	p.acceptLatestRead(owned, s.result)
-	if kv.ReadMode(s.op.Mode) == kv.Snapshot {
+	if p.chooseLockOrigin(s.op).IsImplicit() {
 		p.trackRead(owned, p.newTrackedRead(s.op, s.read, true))
 	}
 	return blocker{}
@@ -81,10 +80,7 @@ func (s *scanner) lockRange() blocker {
 	if p.mustYieldRangeToRelease(s.read.Span) {
 		return blocker{isStall: true}
 	}
-	lock := locktable.Range{Read: s.read, Mode: locktable.SharedRange, Origin: locktable.Explicit}
-	if kv.ReadMode(s.op.Mode) == kv.Snapshot {
-		lock.Origin = locktable.Implicit
-	}
+	lock := locktable.Range{Read: s.read, Mode: locktable.SharedRange, Origin: p.chooseLockOrigin(s.op)}
 	if s.op.ImplicitLock == Operation_UPDATE_LOCK {
 		lock.Mode = locktable.UpdateRange
 	}

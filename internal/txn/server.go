@@ -15,6 +15,7 @@ func (e *Engine) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, methodProbe, e.handleProbe)
 	rpc.HandleInline(handlers, methodDeclareWaiters, e.handleWaitDeclaration)
 	rpc.HandleInline(handlers, vote.MethodQuery, e.handleVoteQuery)
+	rpc.HandleInline(handlers, methodReportIdle, e.handleIdleReport)
 	rpc.HandleInline(handlers, methodPrefetch, e.handlePrefetch)
 	rpc.HandleInline(handlers, methodReadClock, e.handleClockRequest)
 	rpc.HandleInline(handlers, methodRetainVersions, e.handleRetention)

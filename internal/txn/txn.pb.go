@@ -299,6 +299,8 @@ type Operation struct {
 	// GET and SCAN
 	ImplicitLock Operation_ImplicitLock `protobuf:"varint,36,opt,name=implicit_lock,json=implicitLock,proto3,enum=spate.txn.Operation_ImplicitLock" json:"implicit_lock,omitempty"`
 	Site         uint32                 `protobuf:"varint,37,opt,name=site,proto3" json:"site,omitempty"`
+	// kv.Options.LockReads. Without it, an implicit lock is a learned one.
+	LocksReads bool `protobuf:"varint,46,opt,name=locks_reads,json=locksReads,proto3" json:"locks_reads,omitempty"`
 	// The transaction has taken a lock on some node.
 	HasLocks bool `protobuf:"varint,38,opt,name=has_locks,json=hasLocks,proto3" json:"has_locks,omitempty"`
 	// Snapshot reads return the latest versions, prepared ones included.
@@ -631,6 +633,13 @@ func (x *Operation) GetSite() uint32 {
 		return x.Site
 	}
 	return 0
+}
+
+func (x *Operation) GetLocksReads() bool {
+	if x != nil {
+		return x.LocksReads
+	}
+	return false
 }
 
 func (x *Operation) GetHasLocks() bool {
@@ -1401,6 +1410,67 @@ func (x *Probe) GetNumber() uint64 {
 	return 0
 }
 
+// IdleReport tells a participant how long its whole transaction has been idle. It has no reply.
+type IdleReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Coordinator   uint64                 `protobuf:"varint,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	IdleNanos     int64                  `protobuf:"varint,3,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdleReport) Reset() {
+	*x = IdleReport{}
+	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdleReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdleReport) ProtoMessage() {}
+
+func (x *IdleReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdleReport.ProtoReflect.Descriptor instead.
+func (*IdleReport) Descriptor() ([]byte, []int) {
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *IdleReport) GetCoordinator() uint64 {
+	if x != nil {
+		return x.Coordinator
+	}
+	return 0
+}
+
+func (x *IdleReport) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *IdleReport) GetIdleNanos() int64 {
+	if x != nil {
+		return x.IdleNanos
+	}
+	return 0
+}
+
 // Prefetch asks an owner to load the blocks of keys. It has no reply.
 type Prefetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1411,7 +1481,7 @@ type Prefetch struct {
 
 func (x *Prefetch) Reset() {
 	*x = Prefetch{}
-	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	mi := &file_internal_txn_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1493,7 @@ func (x *Prefetch) String() string {
 func (*Prefetch) ProtoMessage() {}
 
 func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	mi := &file_internal_txn_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1506,7 @@ func (x *Prefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
 func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{7}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Prefetch) GetKeys() [][]byte {
@@ -1457,7 +1527,7 @@ type ClockReading struct {
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1539,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1552,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{8}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClockReading) GetTimestamp() uint64 {
@@ -1510,7 +1580,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_internal_txn_txn_proto_msgTypes[9]
+	mi := &file_internal_txn_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1592,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[9]
+	mi := &file_internal_txn_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1605,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{9}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Retention) GetCoordinator() uint64 {
@@ -1563,7 +1633,7 @@ type RetainedSnapshot struct {
 
 func (x *RetainedSnapshot) Reset() {
 	*x = RetainedSnapshot{}
-	mi := &file_internal_txn_txn_proto_msgTypes[10]
+	mi := &file_internal_txn_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1645,7 @@ func (x *RetainedSnapshot) String() string {
 func (*RetainedSnapshot) ProtoMessage() {}
 
 func (x *RetainedSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[10]
+	mi := &file_internal_txn_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1658,7 @@ func (x *RetainedSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedSnapshot.ProtoReflect.Descriptor instead.
 func (*RetainedSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{10}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetainedSnapshot) GetSnapshot() uint64 {
@@ -1618,7 +1688,7 @@ type ReadLeaseRequest struct {
 
 func (x *ReadLeaseRequest) Reset() {
 	*x = ReadLeaseRequest{}
-	mi := &file_internal_txn_txn_proto_msgTypes[11]
+	mi := &file_internal_txn_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1700,7 @@ func (x *ReadLeaseRequest) String() string {
 func (*ReadLeaseRequest) ProtoMessage() {}
 
 func (x *ReadLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[11]
+	mi := &file_internal_txn_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1713,7 @@ func (x *ReadLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLeaseRequest.ProtoReflect.Descriptor instead.
 func (*ReadLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{11}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadLeaseRequest) GetHolder() uint64 {
@@ -1686,7 +1756,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_txn_txn_proto_msgTypes[12]
+	mi := &file_internal_txn_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1768,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[12]
+	mi := &file_internal_txn_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1781,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{12}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Grant) GetIsGranted() bool {
@@ -1746,7 +1816,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_txn_txn_proto_msgTypes[13]
+	mi := &file_internal_txn_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1828,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[13]
+	mi := &file_internal_txn_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1841,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{13}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProcedureCall) GetIndex() uint32 {
@@ -1792,7 +1862,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xc6\x11\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xe7\x11\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1836,7 +1906,9 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\fproves_locks\x18\" \x01(\bR\vprovesLocks\x12;\n" +
 	"\x0ekey_conditions\x18# \x03(\v2\x14.spate.txn.ConditionR\rkeyConditions\x12F\n" +
 	"\rimplicit_lock\x18$ \x01(\x0e2!.spate.txn.Operation.ImplicitLockR\fimplicitLock\x12\x12\n" +
-	"\x04site\x18% \x01(\rR\x04site\x12\x1b\n" +
+	"\x04site\x18% \x01(\rR\x04site\x12\x1f\n" +
+	"\vlocks_reads\x18. \x01(\bR\n" +
+	"locksReads\x12\x1b\n" +
 	"\thas_locks\x18& \x01(\bR\bhasLocks\x12!\n" +
 	"\freads_latest\x18' \x01(\bR\vreadsLatest\x12-\n" +
 	"\x12observed_timestamp\x18( \x01(\x04R\x11observedTimestamp\x12\x12\n" +
@@ -1956,7 +2028,13 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"waitNumber\x12 \n" +
 	"\vcoordinator\x18\x06 \x01(\x04R\vcoordinator\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12\x16\n" +
-	"\x06number\x18\b \x01(\x04R\x06number\"\x1e\n" +
+	"\x06number\x18\b \x01(\x04R\x06number\"c\n" +
+	"\n" +
+	"IdleReport\x12 \n" +
+	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1d\n" +
+	"\n" +
+	"idle_nanos\x18\x03 \x01(\x03R\tidleNanos\"\x1e\n" +
 	"\bPrefetch\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"O\n" +
 	"\fClockReading\x12\x1c\n" +
@@ -1996,7 +2074,7 @@ func file_internal_txn_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_txn_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_txn_txn_proto_goTypes = []any{
 	(Operation_Kind)(0),         // 0: spate.txn.Operation.Kind
 	(Operation_ImplicitLock)(0), // 1: spate.txn.Operation.ImplicitLock
@@ -2008,14 +2086,15 @@ var file_internal_txn_txn_proto_goTypes = []any{
 	(*Result)(nil),              // 7: spate.txn.Result
 	(*Outcome)(nil),             // 8: spate.txn.Outcome
 	(*Probe)(nil),               // 9: spate.txn.Probe
-	(*Prefetch)(nil),            // 10: spate.txn.Prefetch
-	(*ClockReading)(nil),        // 11: spate.txn.ClockReading
-	(*Retention)(nil),           // 12: spate.txn.Retention
-	(*RetainedSnapshot)(nil),    // 13: spate.txn.RetainedSnapshot
-	(*ReadLeaseRequest)(nil),    // 14: spate.txn.ReadLeaseRequest
-	(*Grant)(nil),               // 15: spate.txn.Grant
-	(*ProcedureCall)(nil),       // 16: spate.txn.ProcedureCall
-	(*cluster.Range)(nil),       // 17: spate.cluster.Range
+	(*IdleReport)(nil),          // 10: spate.txn.IdleReport
+	(*Prefetch)(nil),            // 11: spate.txn.Prefetch
+	(*ClockReading)(nil),        // 12: spate.txn.ClockReading
+	(*Retention)(nil),           // 13: spate.txn.Retention
+	(*RetainedSnapshot)(nil),    // 14: spate.txn.RetainedSnapshot
+	(*ReadLeaseRequest)(nil),    // 15: spate.txn.ReadLeaseRequest
+	(*Grant)(nil),               // 16: spate.txn.Grant
+	(*ProcedureCall)(nil),       // 17: spate.txn.ProcedureCall
+	(*cluster.Range)(nil),       // 18: spate.cluster.Range
 }
 var file_internal_txn_txn_proto_depIdxs = []int32{
 	0,  // 0: spate.txn.Operation.kind:type_name -> spate.txn.Operation.Kind
@@ -2026,9 +2105,9 @@ var file_internal_txn_txn_proto_depIdxs = []int32{
 	4,  // 5: spate.txn.Operation.key_conditions:type_name -> spate.txn.Condition
 	1,  // 6: spate.txn.Operation.implicit_lock:type_name -> spate.txn.Operation.ImplicitLock
 	2,  // 7: spate.txn.Result.status:type_name -> spate.txn.Result.Status
-	17, // 8: spate.txn.Result.hint:type_name -> spate.cluster.Range
+	18, // 8: spate.txn.Result.hint:type_name -> spate.cluster.Range
 	7,  // 9: spate.txn.Result.further:type_name -> spate.txn.Result
-	13, // 10: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
+	14, // 10: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -2047,7 +2126,7 @@ func file_internal_txn_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_txn_txn_proto_rawDesc), len(file_internal_txn_txn_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

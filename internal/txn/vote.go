@@ -128,6 +128,8 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 				p.end(errNodeLost)
 			}
 			p.countIdleTime()
+			p.reportIdleTime()
+			p.countLockedTime()
 		}
 		e.markInDoubt()
 		e.probes.dropExpiredEdges()

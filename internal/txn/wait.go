@@ -3,7 +3,6 @@ package txn
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"spate/internal/admission"
@@ -106,13 +105,6 @@ func (p *participant) isQueuedWithoutLocks() bool {
 	return (isQueued || awaitsOutcome) && !p.mayBlockOthers()
 }
 
-func (p *participant) hasIdleBlocker() bool {
-	return slices.ContainsFunc(p.listBlockers(), func(other *participant) bool {
-		other.excludeLatchOnlySteps()
-		return other.isIdle()
-	})
-}
-
 // scalePollDelay lengthens delay for a wait that is also signaled. Thousands of waiters that poll every few milliseconds
 // would starve the log, for whose release they wait, and the heartbeats.
 func scalePollDelay(delay time.Duration, waiterCount int) time.Duration {
@@ -139,7 +131,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	if next.isMiss || next.isSpill {
 		return p.waitForStorage(ctx, op, result, wait)
 	}
-	if op.ImplicitLock != Operation_NO_LOCK && p.hasIdleBlocker() {
+	if op.ImplicitLock != Operation_NO_LOCK && p.mustReadWithoutLock(op) {
 		op.ImplicitLock = Operation_NO_LOCK
 		return nil
 	}
@@ -176,7 +168,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	case hasTimedOut && op.ImplicitLock != Operation_NO_LOCK:
 		op.ImplicitLock = Operation_NO_LOCK
 	case hasTimedOut:
-		result.Status = Result_LOCK_UNAVAILABLE
+		p.handleLockTimeout(result)
 	case isTimerDue && p.hasBlockerInDoubt():
 		result.fail(errOutage)
 	case isTimerDue && !next.isStall && !admission.ReportLockWait(ctx):

@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"cmp"
 	"slices"
 
 	"spate/internal/base/hlc"
@@ -31,9 +32,17 @@ type Request struct {
 	RankLimit hlc.Timestamp
 	Mode      Mode
 	Origin    Origin
+	// Preempts ignores Learned locks and their waiters. Mode Escrow cannot have it.
+	Preempts bool
+	// GuardsKeys makes a request in mode Shared conflict only with writes of its columns, which must not be counters, and with
+	// exclusive locks that have it too.
+	GuardsKeys bool
 }
 
-func (r Request) isForExistence() bool { return r.Mode == Shared && r.Columns == row.Existence }
+// isForExistence reports whether r keeps only the row, or the row under its keys, in existence.
+func (r Request) isForExistence() bool {
+	return r.Mode == Shared && (r.Columns == row.Existence || r.GuardsKeys)
+}
 
 // Entry exists for each key that is locked or waited for. The methods that only read accept a nil receiver.
 type Entry struct {
@@ -88,20 +97,32 @@ func (e *Entry) GetExclusiveOwner() *Owner {
 	return nil
 }
 
+// IsLockedByOther reports whether another owner has an exclusive lock that is not Learned.
+func (e *Entry) IsLockedByOther(owner *Owner) bool {
+	if e != nil && e.exclusive.isLearned() {
+		return e.barrier != nil && e.exclusive.owner != owner
+	}
+	holder := e.GetExclusiveOwner()
+	return holder != nil && holder != owner
+}
+
 // conflictsWith reports whether another owner's request must wait for l or follow it. Readers that are not open conflict
-// only with the write itself; see Table.VisitReaders.
+// only with the write itself (see Table.VisitReaders), unless they are prepared and have asked for the lock.
 func (l *Lock) conflictsWith(request Request) bool {
-	readColumns := l.sharedColumns &^ row.Existence
-	if l.owner.state != Open {
+	isExclusive := l.isExclusive && (!request.Preempts || !l.isLearned())
+	readColumns := l.blockingColumns
+	if l.owner.state == Prepared && request.Mode == Exclusive {
+		readColumns &= l.explicitColumns
+	} else if l.owner.state != Open {
 		readColumns = 0
 	}
 	switch request.Mode {
 	case Shared:
-		return l.isExclusive && !request.isForExistence() || l.GetWrittenColumns()&request.Columns != 0
+		return isExclusive && !request.isForExistence() || l.GetWrittenColumns()&request.Columns != 0
 	case Escrow:
-		return l.isExclusive || readColumns&request.Columns != 0
+		return isExclusive || readColumns&request.Columns != 0
 	default:
-		return l.isExclusive || readColumns != 0 || l.HasReservations()
+		return isExclusive || readColumns != 0 || l.HasReservations() || l.sharesKeys && request.GuardsKeys
 	}
 }
 
@@ -121,11 +142,7 @@ func (e *Entry) VisitConflicts(owner *Owner, request Request, visit func(*Owner)
 		return
 	}
 	if request.isForExistence() {
-		if e.exclusive.GetWrittenColumns()&row.Existence != 0 {
-			visit(e.exclusive.owner)
-		} else if e.HasPreparedWrite(row.Existence) {
-			visit(e.base.owner)
-		}
+		e.visitExistenceConflicts(request, visit)
 		return
 	}
 	var sharedColumns row.Mask
@@ -136,6 +153,16 @@ func (e *Entry) VisitConflicts(owner *Owner, request Request, visit func(*Owner)
 		sharedColumns |= other.sharedColumns
 	}
 	e.sharedColumns = sharedColumns
+}
+
+func (e *Entry) visitExistenceConflicts(request Request, visit func(*Owner) bool) {
+	latest := cmp.Or(e.exclusive, e.barrier)
+	isGuarded := latest != nil && latest.excludesKeys && request.GuardsKeys
+	if isGuarded || e.exclusive.GetWrittenColumns()&request.Columns != 0 {
+		visit(latest.owner)
+	} else if e.HasPreparedWrite(request.Columns) {
+		visit(e.base.owner)
+	}
 }
 
 // HasConflict reports whether VisitConflicts would visit an owner.
@@ -189,7 +216,7 @@ func (t *Table) ListBlockers(owner *Owner) (blockers []*Owner) {
 	}
 	t.latchShards(owner.waitingAt.shardSet)
 	for _, other := range owner.waitingAt.locks {
-		if other.owner != owner && other.conflictsWith(Request{Mode: Exclusive}) {
+		if other.owner != owner && other.conflictsWith(Request{Mode: Exclusive, GuardsKeys: owner.request.GuardsKeys && owner.request.Mode == Exclusive}) {
 			blockers = append(blockers, other.owner)
 		}
 	}

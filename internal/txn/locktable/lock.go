@@ -40,11 +40,16 @@ type Origin uint8
 const (
 	// Implicit locks only avoid conflicts. Their reads are validated too, so they may be released at any time.
 	Implicit Origin = iota
+	// Learned locks are implicit exclusive locks, which a request with Preempts takes away.
+	Learned
 	// Claimed locks last until their transaction gives them up.
 	Claimed
 	// Explicit locks last until their transaction ends.
 	Explicit
 )
+
+// IsImplicit reports whether o is Implicit or Learned.
+func (o Origin) IsImplicit() bool { return o <= Learned }
 
 // Lock is what one owner has on one key.
 type Lock struct {
@@ -53,10 +58,17 @@ type Lock struct {
 	// list is entry.locks, or the superseded locks of another one. index is the position in it.
 	list  *[]*Lock
 	index int
-	// sharedColumns holds the columns that the owner has read.
-	sharedColumns row.Mask
-	isExclusive   bool
-	origin        Origin
+	// sharedColumns holds the columns that the owner has read, and explicitColumns those of explicit requests.
+	sharedColumns, explicitColumns row.Mask
+	// blockingColumns is the part of sharedColumns that conflicts with an exclusive lock as such.
+	blockingColumns row.Mask
+	isExclusive     bool
+	// sharesKeys and excludesKeys are set by a request with GuardsKeys in mode Shared and Exclusive.
+	sharesKeys, excludesKeys bool
+	// origin is the greatest of all requests, and exclusiveOrigin of those in mode Exclusive.
+	origin, exclusiveOrigin Origin
+	// The positions are Owner.Position at the first request in each mode that was not implicit.
+	sharedPosition, exclusivePosition uint32
 	// writes holds deltas, then puts and deletes. Each element is the sum of those before it and itself.
 	writes       []Write
 	reservations escrow.Holder
@@ -80,6 +92,9 @@ func (l *Lock) GetSharedColumns() row.Mask { return l.sharedColumns }
 
 // IsExclusive reports whether l, which may be nil, was granted in mode Exclusive.
 func (l *Lock) IsExclusive() bool { return l != nil && l.isExclusive }
+
+// GetExclusivePosition returns the Owner.Position from which l has been exclusive and not implicit.
+func (l *Lock) GetExclusivePosition() uint32 { return l.exclusivePosition }
 
 // HasReservations reports whether l, which may be nil, holds part of a counter in escrow.
 func (l *Lock) HasReservations() bool { return l != nil && !l.reservations.IsEmpty() }
@@ -177,17 +192,15 @@ func (s *Shard) Grant(owner *Owner, entry *Entry, key []byte, request Request) *
 		lock.attach(&entry.locks)
 		owner.locks = append(owner.locks, lock)
 	}
+	if request.Preempts && entry.exclusive != lock && entry.exclusive.isLearned() {
+		entry.exclusive.dropExclusiveMode()
+	}
 	lock.origin = max(lock.origin, request.Origin)
 	switch request.Mode {
 	case Shared:
-		lock.sharedColumns |= request.Columns
-		entry.sharedColumns |= request.Columns
+		lock.addSharedMode(request)
 	case Exclusive:
-		if entry.exclusive != nil && entry.exclusive != lock {
-			panic(fmt.Sprintf("locktable: second exclusive lock on key %x", entry.key))
-		}
-		lock.isExclusive = true
-		entry.exclusive = lock
+		lock.addExclusiveMode(request)
 	case Escrow:
 	}
 	return lock

@@ -16,7 +16,9 @@ func (t *Table) Prepare(owner *Owner, preparation Preparation) {
 		if len(lock.writes) > 0 {
 			lock.entry.appendPreparedWrite(lock)
 		}
-		if lock.isExclusive {
+		if lock.isLearned() { // the owner has only read the row
+			lock.dropExclusiveMode()
+		} else if lock.isExclusive {
 			lock.supersedePredecessors()
 		}
 	}

@@ -30,6 +30,9 @@ type Range struct {
 	Origin Origin
 }
 
+// IsImplicit is Origin.IsImplicit.
+func (r *Range) IsImplicit() bool { return r.Origin.IsImplicit() }
+
 // indexRanges holds the range locks and requests of one index.
 type indexRanges struct {
 	index          keys.IndexID

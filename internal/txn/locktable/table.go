@@ -57,6 +57,8 @@ type Owner struct {
 	Transaction Transaction
 	// Priority is lower for an older transaction.
 	Priority uint64
+	// Position is the latest savepoint before the owner's next request.
+	Position uint32
 
 	state       State
 	preparation Preparation
@@ -102,10 +104,10 @@ func (o *Owner) ListShards() (shards ShardSet) {
 // HasLocks reports whether o has locked a key or a range.
 func (o *Owner) HasLocks() bool { return len(o.locks) > 0 || len(o.rangeLocks) > 0 }
 
-// HasImplicitLocks reports whether a lock of o has origin Implicit.
+// HasImplicitLocks reports whether Table.ReleaseImplicitLocks would release something of open o.
 func (o *Owner) HasImplicitLocks() bool {
-	return slices.ContainsFunc(o.locks, func(lock *Lock) bool { return lock.origin == Implicit }) ||
-		slices.ContainsFunc(o.rangeLocks, func(lock *rangeLock) bool { return lock.Origin == Implicit })
+	return slices.ContainsFunc(o.locks, (*Lock).hasImplicitMode) ||
+		slices.ContainsFunc(o.rangeLocks, func(lock *rangeLock) bool { return lock.IsImplicit() })
 }
 
 // CanPrecede reports whether a request with rankLimit may follow o instead of waiting for it.

@@ -1,0 +1,121 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"spate/internal/engine/vote"
+	"spate/internal/kv"
+	"spate/internal/rpc"
+	"spate/internal/txn/locktable"
+)
+
+// A Snapshot read takes a lock for one of two reasons. A learned lock (sites.go) only saves retries, so it must not change a
+// result or cause a long wait. A retry lock (kv.Options.LockReads) prevents starvation, so it lasts while its transaction is active.
+
+// After idleTimeout without an operation, an interactive transaction loses its retry locks, and those of others stop waiting for
+// any transaction. Learned locks do both idleTimeout after its first lock.
+const idleTimeout = time.Second
+
+// chooseLockOrigin returns the origin of the lock, if any, that the read op takes. A read with an implicit one must be tracked.
+func (p *participant) chooseLockOrigin(op *request) locktable.Origin {
+	switch {
+	case kv.ReadMode(op.Mode) != kv.Snapshot:
+		return locktable.Explicit
+	case op.ImplicitLock == Operation_NO_LOCK:
+	case !op.LocksReads:
+		p.hasLearnedLocks = true
+		return locktable.Learned
+	case p.summarizesReads(): // a summary also conflicts with keys that are not locked
+		return locktable.Explicit
+	}
+	return locktable.Implicit
+}
+
+func (p *participant) isIdle() bool { return p.isOpen() && p.idleDuration >= idleTimeout }
+
+func (p *participant) hasLastingLocks() bool { return p.isOpen() && p.lockedDuration >= idleTimeout }
+
+// mustReadWithoutLock reports whether op must stop waiting for its implicit lock.
+func (p *participant) mustReadWithoutLock(op *request) bool {
+	return slices.ContainsFunc(p.listBlockers(), func(other *participant) bool {
+		other.excludeLatchOnlySteps()
+		return other.isIdle() || !op.LocksReads && other.hasLastingLocks()
+	})
+}
+
+// handleLockTimeout fails the operation of p, unless a learned lock may be all that blocks it.
+func (p *participant) handleLockTimeout(result *Result) {
+	result.Status = Result_LOCK_UNAVAILABLE
+	for _, other := range p.listBlockers() {
+		other.excludeLatchOnlySteps()
+		if other.isOpen() && other.hasLearnedLocks {
+			other.releaseImplicitLocks()
+			result.Status = Result_OK
+		}
+	}
+}
+
+// countIdleTime, reportIdleTime and countLockedTime must be called once per sweepInterval, at the exclusive level.
+func (p *participant) countIdleTime() {
+	isCalled := func(r *remote) bool { return r.isCalled.Load() }
+	if p.hasOperatedElsewhere.Swap(false) || p.txn != nil && slices.ContainsFunc(p.txn.remotes, isCalled) {
+		p.idleDuration = 0
+	}
+	if !p.isOpen() || p.isRunning || p.isIdle() {
+		return
+	}
+	p.idleDuration += sweepInterval
+	if p.isIdle() {
+		p.idleSince = time.Now()
+	}
+	if p.isIdle() && !p.isOneRequest && !p.isRerunnable {
+		p.releaseImplicitLocks()
+	}
+}
+
+// reportIdleTime keeps the other participants of an active transaction from becoming idle.
+func (p *participant) reportIdleTime() {
+	if p.txn == nil || !p.isOpen() {
+		return
+	}
+	for _, r := range p.txn.remotes {
+		r.reportedIdleDuration += sweepInterval
+		if r.reportedIdleDuration >= idleTimeout/2 && p.idleDuration < r.reportedIdleDuration && !p.isIdle() {
+			r.reportedIdleDuration = p.idleDuration
+			r.conn.Send(methodReportIdle, &IdleReport{Coordinator: p.id.Coordinator, Start: p.id.Start, IdleNanos: int64(p.idleDuration)})
+		}
+	}
+}
+
+func (e *Engine) handleIdleReport(_ rpc.Request, report *IdleReport) {
+	e.mu.LockCentral()
+	defer e.mu.Unlock()
+	if p := e.distributed[vote.TransactionID{Coordinator: report.Coordinator, Start: report.Start}]; p != nil {
+		p.idleDuration = min(p.idleDuration, time.Duration(report.IdleNanos))
+	}
+}
+
+func (p *participant) countLockedTime() {
+	if p.hasLocks() || p.blocker.isRangeWait && !p.hasLearnedLocks { // later requests for the range wait for p itself
+		p.lockedDuration += sweepInterval
+	} else {
+		p.lockedDuration = 0
+	}
+	if p.hasLastingLocks() && p.hasLearnedLocks {
+		p.releaseImplicitLocks()
+	}
+}
+
+// releaseImplicitLocks leaves the reads under them to validation.
+func (p *participant) releaseImplicitLocks() {
+	p.excludeLatchOnlySteps()
+	p.hasLearnedLocks = false
+	p.engine.locks.ReleaseImplicitLocks(&p.owner)
+	p.wakeWaiters()
+}
+
+func (p *participant) hasImplicitLocks() bool {
+	p.excludeLatchOnlySteps()
+	return p.owner.HasImplicitLocks()
+}
