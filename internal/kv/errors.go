@@ -29,30 +29,39 @@ const (
 	Deadlock
 	Move
 	Overload
-	// Cascade means that a transaction whose lock this one took over has aborted.
+	// Cascade means that a transaction whose lock this one took over has aborted. Clients see it as a conflict.
 	Cascade
 	SchemaChange
 )
 
 func (c Cause) String() string {
-	return [...]string{"conflict", "deadlock", "move", "overload", "cascading abort", "schema change"}[c]
+	return [...]string{"conflict", "deadlock", "move", "overload", "conflict", "schema change"}[c]
 }
+
+// Reason refines a Cause, where a retry depends on the difference.
+type Reason uint8
+
+// Reasons of a RetryError.
+const (
+	OtherReason Reason = iota
+	// NewOwner means a completed handoff, rather than the wait for an owner.
+	NewOwner
+	// OwnerTimeout means that the wait for a partition's owner has ended without one.
+	OwnerTimeout
+	// Outage means that a node has been unreachable for so long that an immediate retry would fail too.
+	Outage
+	// FailedSpeculation means that a buffered operation did not have its expected result.
+	FailedSpeculation
+)
 
 // RetryError reports that the transaction did not and will not commit, and that a retry may succeed.
 type RetryError struct {
 	Cause  Cause
+	Reason Reason
 	Detail string
 	// Key is the key on which the transaction conflicted, or nil. Columns holds those that it read and another changed.
 	Key     []byte
 	Columns row.Mask
-	// HasNewOwner is set if a completed handoff caused the error, rather than the wait for an owner.
-	HasNewOwner bool
-	// MayBeConflict is set if a node no longer knows why it ended the transaction. Cause is then Move.
-	MayBeConflict bool
-	// HasTimedOut is set if the wait for a partition's owner has ended without one.
-	HasTimedOut bool
-	// IsOutage is set if a node has been unreachable for so long that an immediate retry would fail too.
-	IsOutage bool
 	// WaitStart, unless zero, is when a wait for a partition began that a retry continues.
 	WaitStart time.Time
 }

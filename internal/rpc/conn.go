@@ -189,13 +189,21 @@ func (c *Conn) Call(ctx context.Context, method Method, request, response Messag
 	case err := <-result:
 		return err
 	case <-ctx.Done():
-		_, wasPending := c.takeCall(callID)
+		wasPending := c.AbandonCall(callID)
 		if wasPending {
-			c.hasAbandonedCall.Store(true)
 			return context.Cause(ctx)
 		}
 		return <-result
 	}
+}
+
+// AbandonCall discards the reply to a call of Go. It returns false if its callback has been or will be called.
+func (c *Conn) AbandonCall(callID uint64) bool {
+	_, wasPending := c.takeCall(callID)
+	if wasPending {
+		c.hasAbandonedCall.Store(true)
+	}
+	return wasPending
 }
 
 func (c *Conn) takeCall(callID uint64) (pendingCall, bool) {

@@ -112,7 +112,7 @@ func TestCatalogIsAsRecentAsRowsAndLocks(t *testing.T) {
 }
 
 func TestCounterUpdateFromCursorMaintainsConcurrentIndex(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		writer := s.openSession(`CREATE FUNCTION add_one(key int) RETURNS int LANGUAGE plpgsql AS
 			$$BEGIN UPDATE counters SET total = total + 1 WHERE id = key; RETURN key; END$$`,
 			"BEGIN", "DECLARE additions CURSOR FOR SELECT add_one(g) FROM generate_series(-1, 0) g", "FETCH additions")

@@ -61,3 +61,60 @@ func TestOpenTransactionPostponesMoveOnlyBriefly(t *testing.T) {
 		})
 	}
 }
+
+func (x *scriptedTxn) takePinnedLock(key []byte) {
+	_, err := x.Get(x.ctx, key, kv.ReadOptions{Mode: kv.Exclusive, IsPinned: true})
+	require.NoError(x.t, err)
+}
+
+func TestPlannedMoveWaitsForEveryInteractiveWriter(t *testing.T) {
+	for name, begin := range map[string]func(*scenario) *scriptedTxn{
+		"many reads": func(s *scenario) *scriptedTxn {
+			writer := s.begin(s.nodes[0])
+			for index := range int64(300) {
+				_, err := writer.Get(s.ctx, encodeKey(accountIndex, 0, 1, index), kv.ReadOptions{})
+				require.NoError(s.t, err)
+			}
+			writer.read(0, kv.Snapshot)
+			return writer.put(1, 1)
+		},
+		"advisory lock in another partition": func(s *scenario) *scriptedTxn {
+			writer := s.begin(s.nodes[0])
+			writer.takePinnedLock(encodeKey(ledgerIndex, 0, 1))
+			return writer.put(0, 1)
+		},
+		"fixed snapshot": func(s *scenario) *scriptedTxn {
+			return s.beginWith(s.nodes[0], kv.Options{FixesSnapshot: true}).put(0, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, s *scenario) {
+				s.Split(t, encodeRoute(0, 1))
+				writer := begin(s)
+				move := startCall(func() error {
+					return s.Admin.MovePartition(s.ctx, s.getView().FindRange(encodeRoute(0)).Id, s.nodes[2].ID)
+				})
+				time.Sleep(time.Second)
+				require.NoError(t, writer.commit())
+				require.NoError(t, move.wait(t))
+			})
+		})
+	}
+}
+
+func TestReadOnlyTransactionWithAdvisoryLockSurvivesMove(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		reader := s.beginWith(s.nodes[0], kv.Options{FixesSnapshot: true})
+		reader.read(0, kv.Snapshot)
+		reader.takePinnedLock(encodeKey(ledgerIndex, 2))
+		require.NoError(t, reader.confirm())
+		require.NoError(t, s.begin(s.nodes[0]).put(0, 1).put(1, 1).commit())
+		s.move(encodeRoute(1), s.nodes[0])
+		require.Zero(t, reader.read(1, kv.Snapshot))
+		require.NoError(t, reader.confirm())
+		s.nodes[2].Process.Kill(false)
+		s.waitForOwner(2, s.nodes[2])
+		require.NoError(t, reader.RollbackTo(s.ctx, reader.CreateSavepoint())) // it drops the lost participants that only read
+		requireRetryable(t, kv.Move, reader.commit())
+	})
+}

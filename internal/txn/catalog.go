@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -438,7 +439,10 @@ func (e *Engine) LoadCatalog(ctx context.Context) error {
 	catalog, objects := &e.catalog, maps.Clone(e.catalog.current.Objects)
 	maps.DeleteFunc(objects, func(id kv.ObjectID, _ []byte) bool { return catalog.changedAt[uint64(id)] <= t.snapshot })
 	for _, entry := range entries {
-		element, _, _ := keys.DecodeElement(entry.Key[keys.PrefixLength:])
+		element, _, ok := keys.DecodeElement(entry.Key[keys.PrefixLength:])
+		if !ok {
+			return fmt.Errorf("catalog key %x has no entry ID", entry.Key)
+		}
 		if id := uint64(element.Integer); id >= droppedIndexBase {
 			catalog.changedAt[id] = max(catalog.changedAt[id], t.snapshot)
 		} else if catalog.changedAt[id] <= t.snapshot {

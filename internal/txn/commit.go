@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"spate/internal/base/ctxtime"
@@ -28,7 +29,11 @@ func (t *Txn) confirmResults(ctx context.Context, isLast bool) error {
 		return err
 	}
 	isProvisional := t.options.ReadsProvisionally && !isLast
-	if !isProvisional {
+	if isProvisional {
+		if err := t.validateProvisionalReads(ctx); err != nil {
+			return err
+		}
+	} else {
 		// Without its locks a read can conflict again, which a transaction with LockReads must not risk.
 		keepsLocks := t.options.LockReads || t.mayHaveLostLocks || (t.hasConfirmed || t.hasPinnedLocks) && !t.isRollbackOnly
 		if err := t.resolveDependencies(ctx, isLast && !keepsLocks); err != nil {
@@ -47,15 +52,13 @@ func (t *Txn) confirmResults(ctx context.Context, isLast bool) error {
 	var confirmations chan confirmation
 	expected := 0
 	for _, r := range t.remotes {
-		if r.needsConfirm || op.ProvesLocks && r.hasLocks {
+		if r.needsConfirm || (op.ProvesLocks || isLast) && r.hasLocks {
 			expected++
 			if confirmations == nil {
 				confirmations = make(chan confirmation, len(t.remotes))
 			}
 			result, done, sentAt := &Result{}, confirmations, time.Now()
 			r.conn.Go(methodOperate, &t.operation, result, func(err error) { done <- confirmation{r, sentAt, result, err} })
-		} else if isLast && r.hasLocks {
-			r.conn.Send(methodOutcome, &Outcome{Coordinator: e.Node, Start: t.local.id.Start})
 		}
 	}
 	t.releaseScratch()
@@ -77,7 +80,7 @@ func (t *Txn) confirmResults(ctx context.Context, isLast bool) error {
 		}
 	}
 	for _, r := range t.remotes {
-		r.hasEnded = r.needsConfirm && isLast
+		r.hasEnded = (r.needsConfirm || r.hasLocks) && isLast
 		r.needsConfirm = r.needsConfirm && isProvisional
 	}
 	t.mayHaveLostLocks = false
@@ -114,18 +117,35 @@ func (t *Txn) endLocal() {
 	})
 }
 
-// sendOutcome tells the remote participants the outcome.
-func (t *Txn) sendOutcome(commit hlc.Timestamp) {
-	if len(t.remotes) > 0 {
-		outcome := &Outcome{Coordinator: t.local.id.Coordinator, Start: t.local.id.Start, CommitTimestamp: commit}
-		for _, r := range t.remotes {
-			if !r.hasEnded {
-				r.conn.Send(methodOutcome, outcome)
-			}
+// releaseTimeout bounds the wait of a transaction that has ended for a node that does not answer.
+const releaseTimeout = 250 * time.Millisecond
+
+// sendOutcome tells the remote participants, of which there must be one, the outcome. It calls done, which must not block, once
+// they have released their locks, so that the client's next NOWAIT or SKIP LOCKED does not meet them.
+func (t *Txn) sendOutcome(commit hlc.Timestamp, done func()) {
+	outcome := &Outcome{Coordinator: t.local.id.Coordinator, Start: t.local.id.Start, CommitTimestamp: commit}
+	// Until now deadlock probes had to find the coordinator, even if its local participant had been aborted.
+	t.engine.runLocked(func() { delete(t.engine.distributed, t.local.id) })
+	remotes := t.remotes
+	timer := time.AfterFunc(releaseTimeout, done)
+	var pendingCount atomic.Int32
+	pendingCount.Store(1)
+	countReply := func(error) { // A participant that has lost its coordinator finds the outcome itself.
+		if pendingCount.Add(-1) == 0 && timer.Stop() {
+			done()
 		}
-		// Until now deadlock probes had to find the coordinator, even if its local participant had been aborted.
-		t.engine.runLocked(func() { delete(t.engine.distributed, t.local.id) })
 	}
+	for _, r := range remotes {
+		switch {
+		case r.hasEnded:
+		case r.hasLocks && !r.conn.IsSilent():
+			pendingCount.Add(1)
+			r.conn.Go(methodOutcome, outcome, nil, countReply)
+		default:
+			r.conn.Send(methodOutcome, outcome)
+		}
+	}
+	countReply(nil)
 }
 
 // Rollback implements kv.Txn.
@@ -134,7 +154,11 @@ func (t *Txn) Rollback() {
 	if !t.isFinished {
 		t.isFinished = true
 		t.endLocal()
-		t.sendOutcome(0)
+		if len(t.remotes) > 0 {
+			released := make(chan struct{})
+			t.sendOutcome(0, func() { close(released) })
+			<-released
+		}
 	}
 	t.releaseScratch()
 }
@@ -237,6 +261,7 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 	for _, r := range t.remotes {
 		result := &Result{}
 		op.Preceding = t.speculation.takeBuffered(r.node)
+		r.hasLocks = r.hasLocks || op.Preceding != nil
 		r.send(op, result, func(err error) { votes.addReply(result, err) })
 	}
 	t.releaseScratch()
@@ -259,13 +284,18 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 // completeCommit sends the outcome of a transaction that has been decided, and calls done with the result of Commit.
 func (t *Txn) completeCommit(done func(error)) {
 	e, p := t.engine, &t.local
-	t.sendOutcome(p.commit)
+	var failure error
+	if p.commit == 0 {
+		failure = p.failure
+	}
 	switch {
-	case p.commit == 0:
-		done(p.failure)
 	case len(t.remotes) > 0:
-		e.Statistics.MultiNodeCommits.Add(1)
-		done(nil)
+		if failure == nil {
+			e.Statistics.MultiNodeCommits.Add(1)
+		}
+		t.sendOutcome(p.commit, func() { done(failure) })
+	case failure != nil:
+		done(failure)
 	default:
 		e.Log.Notify(wal.Barrier{Stamp: p.proposal}, func(err error) {
 			if err != nil {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 
 	"spate/internal/base/hlc"
@@ -245,4 +246,25 @@ func (t *Txn) resolveDependencies(ctx context.Context, releasesLocks bool) error
 	}
 	t.hasDependencies = false
 	return nil
+}
+
+// recordReadNode must precede every operation.
+func (t *Txn) recordReadNode(node uint64, op *request) {
+	if isAccess(op.Kind) && op.Kind != Operation_WRITE {
+		t.firstReadNode = cmp.Or(t.firstReadNode, node)
+		t.hasReadSeveralNodes = t.hasReadSeveralNodes || node != t.firstReadNode
+	}
+}
+
+// validateProvisionalReads checks that the reads include all or none of the writes of each other transaction. One that is
+// prepared on one node may not have reached another yet, so only its outcome can show that for reads on several nodes.
+func (t *Txn) validateProvisionalReads(ctx context.Context) error {
+	switch {
+	case !t.hasDependencies:
+		return t.advanceSnapshot(ctx, t.requiredSnapshot)
+	case t.hasReadSeveralNodes || len(t.copyUses) > 0:
+		defer func() { t.options.MayTakeOverLocks = true }()
+		return t.resolveDependencies(ctx, false)
+	}
+	return t.validateReads(ctx, t.engine.Clock.Now())
 }

@@ -154,8 +154,8 @@ func (e *Engine) scanHolders() {
 			addSpanHolder(span)
 		}
 		if p.isAwaitedByMoves() {
-			for index := range p.reads {
-				for c := range e.listClosing(p.reads[index].Span) {
+			for span := range p.listAwaitedSpans {
+				for c := range e.listClosing(span) {
 					if c.isPostponed {
 						addHolder(c)
 					}

@@ -38,6 +38,7 @@ const (
 	methodReadClock                                               // ClockReading, ClockReading
 	methodRetainVersions                                          // Retention
 	methodCallProcedure                                           // ProcedureCall, ProcedureCall
+	methodCancel                                                  // Cancellation
 )
 
 // Config holds the parts of a compute node that the engine uses.
@@ -130,6 +131,8 @@ type Engine struct {
 	centralActive activeList
 	// distributed holds the participants that other nodes know.
 	distributed map[vote.TransactionID]*participant
+	// aborted holds those that have ended without the coordinator, until its Outcome arrives or its connection closes.
+	aborted map[vote.TransactionID]abortedParticipant
 	// children holds, by priority and from the outermost, the transactions for which another one waits.
 	children map[uint64][]*participant
 	// declarationCount counts the calls of DeclareWaiters that are in effect.
@@ -168,8 +171,8 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 		retention:   retentionState{startedAt: time.Now(), byCoordinator: map[uint64]receivedRetention{}},
 		distributed: map[vote.TransactionID]*participant{}, catalog: newCatalogState(),
 		copies: copyTable{byID: map[uint64]*rowCopy{}, byKey: map[string]*rowCopy{}}, readLeases: readLeaseTable{countByHolder: map[uint64]int{}},
-		lastOrderedStarts: map[uint64]hlc.Timestamp{},
-		participantConns:  map[uint64]*rpc.Conn{}, children: map[uint64][]*participant{},
+		lastOrderedStarts: map[uint64]hlc.Timestamp{}, aborted: map[vote.TransactionID]abortedParticipant{},
+		participantConns: map[uint64]*rpc.Conn{}, children: map[uint64][]*participant{},
 	}
 	e.mu.engine = e
 	e.locks = locktable.New(e.mu.latchShards)

@@ -14,9 +14,12 @@ import (
 // lostCallTimeout bounds a lost call together with the wait for the next owner (I12).
 const lostCallTimeout = unavailableTimeout + 300*time.Millisecond
 
-// isReader reports whether the participants hold nothing but tracked reads.
+// hasRowLocks is hasLocks without the pinned locks, under which nothing is read.
+func (t *Txn) hasRowLocks() bool { return t.hasLocks && t.hasRequestedRowLock }
+
+// isReader reports whether the participants hold nothing but tracked reads and pinned locks.
 func (t *Txn) isReader() bool {
-	return !t.hasLocks && !t.statistics.HasWrites && t.statistics.UpdatedIndexes == 0
+	return !t.hasRowLocks() && !t.statistics.HasWrites && t.statistics.UpdatedIndexes == 0
 }
 
 func (t *Txn) isFixedReader() bool { return t.round != nil && t.isReader() }
@@ -27,7 +30,7 @@ func (t *Txn) dropLostReaders() {
 		return
 	}
 	for _, r := range slices.Backward(t.remotes) {
-		if !r.needsConfirm && r.conn.Context().Err() != nil {
+		if !r.needsConfirm && !r.hasLocks && r.conn.Context().Err() != nil {
 			t.dropReader(r)
 		}
 	}
@@ -54,7 +57,7 @@ func (t *Txn) handleLostCall(ctx context.Context, r *remote, sentAt time.Time) e
 // getLossError returns errNodeLost for a reader only if the call has used up the wait for a partition (I12).
 func (t *Txn) getLossError(r *remote, sentAt time.Time) *kv.RetryError {
 	hasTimedOut := time.Since(sentAt) >= unavailableTimeout-sweepInterval && !t.engine.Cluster.GetView().IsFenced(r.node)
-	if t.isReader() && !hasTimedOut {
+	if t.isReader() && !r.hasLocks && !hasTimedOut {
 		// As a conflict, its retries are not limited by the time that the reader has run.
 		return &kv.RetryError{Cause: kv.Conflict, Detail: "a node stopped before it confirmed what the transaction had read", WaitStart: sentAt}
 	}

@@ -9,7 +9,7 @@ import (
 // A node has an outage if it has been unreachable for longer than a request may wait, and no controller has sealed it. Requests
 // that need it then fail at once, or they would occupy every pooled connection of the clients (I12). See journal/lasting-outage.md.
 
-var errOutage = &kv.RetryError{Cause: kv.Move, Detail: "a node that the transaction needs is unreachable, and has not been replaced yet", IsOutage: true}
+var errOutage = &kv.RetryError{Cause: kv.Move, Detail: "a node that the transaction needs is unreachable, and has not been replaced yet", Reason: kv.Outage}
 
 // SetOutages replaces the list of nodes that have an outage.
 func (e *Engine) SetOutages(nodes []uint64) { e.outages.Store(&nodes) }

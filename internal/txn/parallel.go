@@ -28,7 +28,7 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 	} else if err := cmp.Or(t.failure, t.conflict); err != nil {
 		return err
 	}
-	remotes, done, pendingCount := make([]*remote, len(calls)), make(chan struct{}, len(calls)), 0
+	remotes, done, pendingCount := make([]*remote, len(calls)), make(chan error, len(calls)), 0
 	sentAt := time.Now()
 	for index, call := range calls {
 		if call.node == t.engine.Node {
@@ -40,22 +40,21 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 			continue
 		}
 		t.fillHeader(&call.op)
+		t.recordReadNode(call.node, &call.op)
 		call.op.ObservedTimestamp = t.round.getObservedTimestamp(call.node)
 		call.op.encode()
 		remotes[index].send(&call.op, &call.result, func(err error) {
 			call.err = err
-			done <- struct{}{}
+			done <- nil
 		})
 		pendingCount++
 	}
-	var localErr error
+	var operationErr error
 	if index := slices.IndexFunc(calls, func(call *nodeCall) bool { return call.node == t.engine.Node }); index >= 0 {
-		localErr = t.callParticipant(ctx, t.engine.Node, &calls[index].op, &calls[index].result)
+		operationErr = t.callParticipant(ctx, t.engine.Node, &calls[index].op, &calls[index].result)
 	}
 	for range pendingCount {
-		select {
-		case <-done:
-		case <-ctx.Done():
+		if err := t.waitForReply(ctx, done); err != nil {
 			t.failure = errNodeLost // operations may still be running
 			return context.Cause(ctx)
 		}
@@ -74,9 +73,11 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 				return err
 			}
 			call.result = Result{Status: Result_NOT_OWNER}
+		} else if call.result.Status == Result_CANCELLED {
+			operationErr = context.Cause(ctx)
 		}
 	}
-	return localErr
+	return operationErr
 }
 
 // callAllWithCredits is callAll for operations that are new work on their nodes.

@@ -145,6 +145,8 @@ type participant struct {
 	blocker blocker
 	// cancelFetch is set while the operation waits for blocks.
 	cancelFetch func()
+	// isCancelled is set once the coordinator has cancelled the running operation.
+	isCancelled bool
 	// waitNumber identifies the current wait for deadlock probes.
 	waitNumber uint64
 	wake       chan struct{}
@@ -212,6 +214,9 @@ func (p *participant) release(failure *kv.RetryError) {
 	if p.txn == nil {
 		delete(e.distributed, p.id)
 	}
+	if p.conn != nil && failure != nil {
+		e.aborted[p.id] = abortedParticipant{p.conn, failure}
+	}
 	if p.isChild {
 		e.removeChild(p)
 	}
@@ -259,6 +264,7 @@ func (p *participant) beginOperation(op *request) {
 	}
 	p.snapshot = op.Snapshot
 	p.isRunning = true
+	p.isCancelled = false
 	p.idleDuration = 0
 	p.isRerunnable = op.IsRerunnable
 	p.lastAcquiredAt = 0
@@ -409,11 +415,7 @@ func (r *Result) failOnKey(err *kv.RetryError, key []byte, columns row.Mask) blo
 // getRetryError reverses fail and failOnKey.
 func (r *Result) getRetryError() *kv.RetryError {
 	cause := kv.Cause(min(r.Cause, uint32(kv.SchemaChange)))
-	return &kv.RetryError{
-		Cause: cause, Detail: r.Detail, Key: r.ConflictKey, Columns: r.ConflictColumns, IsOutage: r.Detail == errOutage.Detail,
-		HasNewOwner:   r.Detail == errMoved.Detail || r.Detail == errEnded.Detail || r.Detail == errMisroutedSpeculation.Detail,
-		MayBeConflict: r.Detail == errEnded.Detail, HasTimedOut: r.Detail == errUnavailable.Detail,
-	}
+	return &kv.RetryError{Cause: cause, Reason: kv.Reason(r.Reason), Detail: r.Detail, Key: r.ConflictKey, Columns: r.ConflictColumns}
 }
 
 // fail completes an operation with a retryable error.
@@ -423,6 +425,7 @@ func (r *Result) fail(err *kv.RetryError) blocker {
 	}
 	r.Status = Result_RETRY
 	r.Cause = uint32(err.Cause)
+	r.Reason = uint32(err.Reason)
 	r.Detail = err.Detail
 	return blocker{}
 }
@@ -433,9 +436,9 @@ var (
 	errPrepareConflict = &kv.RetryError{Cause: kv.Conflict, Detail: "a concurrent transaction is committing on the same data"}
 	errSnapshotTooOld  = &kv.RetryError{Cause: kv.Conflict, Detail: "the versions that the transaction read are no longer retained"}
 	errDeadlock        = &kv.RetryError{Cause: kv.Deadlock, Detail: "the transaction was the youngest in a cycle of lock waits"}
-	errMoved           = &kv.RetryError{Cause: kv.Move, Detail: "a partition that the transaction used has moved", HasNewOwner: true}
+	errMoved           = &kv.RetryError{Cause: kv.Move, Detail: "a partition that the transaction used has moved", Reason: kv.NewOwner}
 	errNodeLost        = &kv.RetryError{Cause: kv.Move, Detail: "the connection to a node that the transaction used was lost"}
-	errUnavailable     = &kv.RetryError{Cause: kv.Move, Detail: fmt.Sprintf("a partition had no reachable owner for %v", unavailableTimeout), HasTimedOut: true}
+	errUnavailable     = &kv.RetryError{Cause: kv.Move, Detail: fmt.Sprintf("a partition had no reachable owner for %v", unavailableTimeout), Reason: kv.OwnerTimeout}
 	errSchemaChanged   = &kv.RetryError{Cause: kv.SchemaChange, Detail: "a concurrent transaction changed an object that this one used"}
 )
 

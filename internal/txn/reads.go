@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"spate/internal/base/hlc"
+	"spate/internal/cluster"
 	"spate/internal/engine/nodestate"
 	"spate/internal/kv/keys"
 	"spate/internal/txn/locktable"
@@ -31,11 +32,13 @@ type trackedRead struct {
 	site       uint32
 }
 
-// readIndex bounds the memory of participant.reads. The values of its maps are indexes in that slice.
+// readIndex bounds the memory of participant.reads. The values of byHash and summaries are indexes in that slice.
 type readIndex struct {
 	sizeBytes int64
 	byHash    map[uint64]int
 	summaries map[summaryKey]int
+	// partitionSpans covers the reads beyond maxAwaitedReadCount.
+	partitionSpans map[*cluster.Range]keys.Span
 }
 
 type summaryKey struct {
@@ -45,6 +48,7 @@ type summaryKey struct {
 
 // trackRead adds a read of owned, and copies its span.
 func (p *participant) trackRead(owned *nodestate.Owned, added trackedRead) {
+	p.recordReadPartition(owned, keys.GetIndex(added.Span.Start))
 	var hash uint64
 	isIndexed := len(p.reads) >= minIndexedReads
 	if isIndexed {

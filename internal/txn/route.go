@@ -46,9 +46,9 @@ type remote struct {
 	hasEnded bool
 }
 
-func (r *remote) send(op *request, result *Result, done func(error)) {
+func (r *remote) send(op *request, result *Result, done func(error)) (callID uint64) {
 	r.markContacted(op)
-	r.conn.Go(methodOperate, op.Operation, result.asReplyTo(op), done)
+	return r.conn.Go(methodOperate, op.Operation, result.asReplyTo(op), done)
 }
 
 // listNodes returns this node, then the remote participants that match.
@@ -92,6 +92,7 @@ func (t *Txn) callParticipant(ctx context.Context, node uint64, op *request, res
 		return err
 	}
 	t.fillHeader(op)
+	t.recordReadNode(node, op)
 	op.ObservedTimestamp = t.round.getObservedTimestamp(node)
 	var err error
 	if node == t.engine.Node {
@@ -152,10 +153,8 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 		op.Preceding = t.speculation.takeBuffered(node)
 	}
 	op.encode()
-	r.markContacted(op)
 	sentAt := time.Now()
-	err := r.conn.Call(ctx, methodOperate, op.Operation, result.asReplyTo(op))
-	if err != nil {
+	if err := t.callOrCancel(ctx, r, op, result); err != nil {
 		r.needsConfirm = r.needsConfirm || op.Preceding != nil
 		if err := t.handleLostCall(ctx, r, sentAt); err != nil {
 			return err
@@ -169,6 +168,10 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 		t.removeRemote(slices.Index(t.remotes, r))
 	} else {
 		t.recordReply(r, isAccess(op.Kind), result)
+	}
+	if ctx.Err() != nil { // the operation may have completed nevertheless
+		t.requireRollback(op.Preceding)
+		return context.Cause(ctx)
 	}
 	return nil
 }
@@ -222,14 +225,14 @@ func (t *Txn) convertStatus(result *Result) error {
 		return &kv.LimitError{Name: result.Detail, Limit: result.Count}
 	case Result_RETRY:
 		t.conflict = result.getRetryError()
-		if result.Detail == errSpeculation.Detail {
+		if kv.Reason(result.Reason) == kv.FailedSpeculation {
 			t.engine.predictions.recordOutcome(t.predictions.indexes, false)
 		}
 		return t.conflict
 	case Result_NOT_OWNER, Result_SNAPSHOT_TOO_OLD:
 		t.conflict = errUnavailable
 		return t.conflict
-	case Result_FAILED:
+	case Result_FAILED, Result_CANCELLED:
 	}
 	t.failure = fmt.Errorf("participant failed: %s", result.Detail)
 	return t.failure

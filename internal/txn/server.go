@@ -4,6 +4,7 @@ import (
 	"spate/internal/base/hlc"
 	"spate/internal/engine/vote"
 	"spate/internal/engine/wal"
+	"spate/internal/kv"
 	"spate/internal/rpc"
 )
 
@@ -12,6 +13,7 @@ func (e *Engine) Register(handlers *rpc.Handlers) {
 	e.senders.Register(handlers)
 	rpc.HandleInline(handlers, methodOperate, e.handleOperation)
 	rpc.HandleInline(handlers, methodOutcome, e.handleOutcome)
+	rpc.HandleInline(handlers, methodCancel, e.handleCancellation)
 	rpc.HandleInline(handlers, methodProbe, e.handleProbe)
 	rpc.HandleInline(handlers, methodDeclareWaiters, e.handleWaitDeclaration)
 	rpc.HandleInline(handlers, vote.MethodQuery, e.handleVoteQuery)
@@ -22,6 +24,12 @@ func (e *Engine) Register(handlers *rpc.Handlers) {
 	rpc.Handle(handlers, methodCallProcedure, e.runProcedure)
 	rpc.HandleInline(handlers, methodReadLease, e.handleReadLeaseRequest)
 	rpc.HandleInline(handlers, vote.MethodRevoke, e.handleRevocation)
+}
+
+// abortedParticipant keeps the cause of an abort for the coordinator's next operation.
+type abortedParticipant struct {
+	conn    *rpc.Conn
+	failure *kv.RetryError
 }
 
 // remoteOperation is an operation from a coordinator on another node.
@@ -67,8 +75,8 @@ func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 	}
 	switch {
 	case p == nil:
+		next.result.fail(e.aborted[id].failure)
 		e.mu.Unlock()
-		next.result.fail(errEnded)
 		call.Reply(next.result)
 	case p.conn != call.Conn || p.isPrepared() || p.isRunning:
 		e.mu.Unlock()
@@ -169,7 +177,14 @@ func (e *Engine) sendResult(finished remoteOperation, barrier wal.Barrier) {
 func (e *Engine) handleOutcome(call rpc.Request, outcome *Outcome) {
 	e.mu.LockCentral()
 	defer e.mu.Unlock()
-	if p := e.distributed[vote.TransactionID{Coordinator: outcome.Coordinator, Start: outcome.Start}]; p != nil && p.conn == call.Conn {
+	id := vote.TransactionID{Coordinator: outcome.Coordinator, Start: outcome.Start}
+	if p := e.distributed[id]; p != nil && p.conn == call.Conn {
 		p.applyOutcome(outcome.CommitTimestamp, errEnded)
+		if p.isPrepared() {
+			p.outcomeCallbacks = append(p.outcomeCallbacks, func() { call.Reply(nil) })
+			return
+		}
 	}
+	delete(e.aborted, id)
+	call.Reply(nil)
 }

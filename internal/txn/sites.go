@@ -111,6 +111,7 @@ func (t *Txn) recordSiteLock(site kv.ReadSite, span keys.Span, columns row.Mask)
 
 // recordWrite must precede every attempt to change columns of key.
 func (t *Txn) recordWrite(key []byte, columns row.Mask) {
+	t.hasRequestedRowLock = true
 	t.statistics.UpdatedIndexes.Add(keys.GetIndex(key))
 	t.lockedRows.writtenIndexes.Add(keys.GetIndex(key))
 	for index := range t.siteLocks {

@@ -42,7 +42,7 @@ func (t *Txn) validateReads(ctx context.Context, target hlc.Timestamp) error {
 	}
 	t.engine.Statistics.SnapshotAdvances.Add(1)
 	_, err := t.runOnNodes(ctx, t.listNodes(hasReads), &Operation{Kind: Operation_VALIDATE, Target: target})
-	if retry, ok := errors.AsType[*kv.RetryError](err); ok && retry.Cause == kv.Move && t.failure == nil && !t.hasLocks {
+	if retry, ok := errors.AsType[*kv.RetryError](err); ok && retry.Cause == kv.Move && t.failure == nil && !t.hasRowLocks() {
 		// No partition is unavailable, so the time that the reader has run must not limit its retries (I14).
 		t.conflict = &kv.RetryError{Cause: kv.Conflict, Detail: retry.Detail}
 		return t.conflict
@@ -70,7 +70,7 @@ func (t *Txn) requireSnapshot(ctx context.Context, target hlc.Timestamp) error {
 
 // FixSnapshot implements kv.Txn.
 func (t *Txn) FixSnapshot(ctx context.Context) error {
-	if t.round != nil || t.hasLocks || t.statistics.HasWrites {
+	if t.round != nil || t.hasRowLocks() || t.statistics.HasWrites {
 		return nil
 	}
 	e := t.engine
@@ -140,7 +140,7 @@ func (t *Txn) resolveUncertainty(ctx context.Context, node uint64, target hlc.Ti
 			t.conflict = cmp.Or(t.conflict, error(errConflict))
 			return err
 		}
-		if t.isSnapshotGlobal && !t.hasLocks {
+		if t.isSnapshotGlobal && !t.hasRowLocks() {
 			return nil
 		}
 	}

@@ -37,9 +37,9 @@ type precedingOperation struct {
 	result Result
 }
 
-var errSpeculation = &kv.RetryError{Cause: kv.Conflict, Detail: "an operation on another node did not have its expected result"}
+var errSpeculation = &kv.RetryError{Cause: kv.Conflict, Detail: "an operation on another node did not have its expected result", Reason: kv.FailedSpeculation}
 
-var errMisroutedSpeculation = &kv.RetryError{Cause: kv.Conflict, Detail: "a partition moved before a buffered operation reached it"}
+var errMisroutedSpeculation = &kv.RetryError{Cause: kv.Conflict, Detail: "a partition moved before a buffered operation reached it", Reason: kv.NewOwner}
 
 // Speculate implements kv.Txn.
 func (t *Txn) Speculate(isAllowed bool) {
@@ -159,43 +159,32 @@ func (t *Txn) flushBufferedOperations(ctx context.Context) error {
 	} else if err := t.addBufferedRemotes(ctx); err != nil {
 		return err
 	}
-	type pendingCall struct {
-		remote *remote
-		result Result
-		done   chan error
-	}
-	var calls []*pendingCall
-	op := &request{Operation: &Operation{Kind: Operation_JOIN}}
-	t.fillHeader(op)
+	var calls []*nodeCall
 	for _, r := range t.remotes {
-		op.Preceding = t.speculation.takeBuffered(r.node)
-		if op.Preceding != nil {
-			call := &pendingCall{remote: r, done: make(chan error, 1)}
-			r.send(op, &call.result, func(err error) { call.done <- err })
-			calls = append(calls, call)
+		if buffered := t.speculation.takeBuffered(r.node); buffered != nil {
+			calls = append(calls, &nodeCall{node: r.node, op: request{Operation: &Operation{Kind: Operation_JOIN, Preceding: buffered}}})
+			r.hasServed = true
+			r.needsConfirm = true
 		}
 	}
+	err := t.callAll(ctx, calls)
 	advanceTo := t.snapshot
 	for _, call := range calls {
-		var err error
-		select {
-		case err = <-call.done:
-		case <-ctx.Done():
-			err = ctx.Err()
+		if t.failure != nil {
+			return err // replies may be missing
 		}
-		if err != nil {
-			t.failure = errNodeLost
-			return cmp.Or(context.Cause(ctx), t.failure)
-		}
-		t.recordReply(call.remote, true, &call.result)
-		t.recordResult(&call.result)
 		advanceTo = max(advanceTo, call.result.AdvanceTo)
-		if call.result.Status != Result_OK {
+		switch call.result.Status {
+		case Result_OK:
+		case Result_CANCELLED:
+			t.requireRollback(call.op.Preceding)
+		case Result_RETRY:
+			t.conflict = t.convertStatus(&call.result)
+		default:
 			t.conflict = errSpeculation
-			t.engine.predictions.recordOutcome(t.predictions.indexes, false)
 		}
 	}
-	return cmp.Or(t.conflict, t.advanceSnapshot(ctx, advanceTo))
+	return cmp.Or(err, t.conflict, t.advanceSnapshot(ctx, advanceTo))
 }
 
 // stepPreceding runs the buffered operations that op carries. With a prepare they wait for no transaction and no
@@ -217,6 +206,9 @@ func (p *participant) stepPreceding(op *request, result *Result) blocker {
 		if !next.isZero() || hasMovedPartition || !current.hasExpectedResult() {
 			p.engine.Statistics.FailedSpeculations.Add(1)
 			result.Hint = current.result.Hint
+			if current.result.Status == Result_RETRY {
+				return result.failOnKey(current.result.getRetryError(), current.result.ConflictKey, current.result.ConflictColumns)
+			}
 			if current.result.Status == Result_NOT_OWNER || hasMovedPartition {
 				return result.fail(errMisroutedSpeculation)
 			}

@@ -46,8 +46,8 @@ type Txn struct {
 	isFinished  bool
 	// hasLocks and isContended are set once a participant has reported them.
 	hasLocks, isContended bool
-	// hasPinnedLocks is set once a read has had kv.ReadOptions.IsPinned.
-	hasPinnedLocks bool
+	// hasPinnedLocks is set once a read has had kv.ReadOptions.IsPinned, and hasRequestedRowLock once any other access may have locked.
+	hasPinnedLocks, hasRequestedRowLock bool
 	// hasUpdateLock is set once a Snapshot read has asked for an update lock.
 	hasUpdateLock      bool
 	allowsLearnedLocks bool
@@ -59,9 +59,13 @@ type Txn struct {
 	hasConfirmed   bool
 	isRollbackOnly bool
 	// hasDependencies is set if Confirm must first call resolveDependencies.
-	hasDependencies bool
+	hasDependencies     bool
+	firstReadNode       uint64
+	hasReadSeveralNodes bool
 	// conflict is the error that RestartFrom can clear; failure is final.
 	conflict, failure error
+	// cancelledPosition is the earliest position of the operations of errCancelledBuffer.
+	cancelledPosition uint32
 
 	// joinedIndex is the index of the latest joinOwners, or 0.
 	joinedIndex keys.IndexID
@@ -206,7 +210,8 @@ func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span 
 	if op.ImplicitLock != Operation_NO_LOCK {
 		t.recordSiteLock(options.Site, span, getReadColumns(op))
 	}
-	if options.Mode == kv.Exclusive {
+	t.hasRequestedRowLock = t.hasRequestedRowLock || !options.IsPinned && (options.Mode != kv.Snapshot || op.ImplicitLock != Operation_NO_LOCK)
+	if options.Mode == kv.Exclusive && !options.IsPinned {
 		t.statistics.UpdatedIndexes.Add(keys.GetIndex(span.Start))
 	}
 	if options.Mode == kv.Exclusive || op.ImplicitLock == Operation_UPDATE_LOCK {
@@ -381,6 +386,7 @@ func (t *Txn) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {
 }
 
 func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, discardsReads bool) error {
+	t.recoverFromCancellation(uint32(savepoint))
 	if err := t.flushBufferedOperations(ctx); err != nil {
 		return err
 	}
@@ -405,7 +411,9 @@ func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
 	}
 	t.speculation.dropSince(uint32(savepoint))
 	t.removeCopyUses(func(use copyUse) bool { return use.position >= uint32(savepoint) })
-	t.conflict = nil
+	if !errors.Is(t.conflict, errCancelledBuffer) {
+		t.conflict = nil
+	}
 	t.speculation.isDisabled = true
 	err := t.rollBackTo(ctx, savepoint, true)
 	if err == nil {

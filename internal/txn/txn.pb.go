@@ -176,11 +176,13 @@ const (
 	Result_SNAPSHOT_TOO_OLD Result_Status = 2
 	Result_KEY_EXISTS       Result_Status = 3
 	Result_LOCK_UNAVAILABLE Result_Status = 4
-	// A kv.RetryError with cause and detail.
+	// A kv.RetryError with cause, reason and detail.
 	Result_RETRY     Result_Status = 5
 	Result_TOO_LARGE Result_Status = 6
 	// Any other error, in detail.
 	Result_FAILED Result_Status = 7
+	// The coordinator has sent a Cancellation.
+	Result_CANCELLED Result_Status = 8
 )
 
 // Enum value maps for Result_Status.
@@ -194,6 +196,7 @@ var (
 		5: "RETRY",
 		6: "TOO_LARGE",
 		7: "FAILED",
+		8: "CANCELLED",
 	}
 	Result_Status_value = map[string]int32{
 		"OK":               0,
@@ -204,6 +207,7 @@ var (
 		"RETRY":            5,
 		"TOO_LARGE":        6,
 		"FAILED":           7,
+		"CANCELLED":        8,
 	}
 )
 
@@ -1005,6 +1009,7 @@ type Result struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Result_Status          `protobuf:"varint,1,opt,name=status,proto3,enum=spate.txn.Result_Status" json:"status,omitempty"`
 	Cause  uint32                 `protobuf:"varint,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	Reason uint32                 `protobuf:"varint,24,opt,name=reason,proto3" json:"reason,omitempty"`
 	Detail string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	Hint   *cluster.Range         `protobuf:"bytes,4,opt,name=hint,proto3" json:"hint,omitempty"`
 	// The keys or writes that were processed, whatever the status.
@@ -1086,6 +1091,13 @@ func (x *Result) GetStatus() Result_Status {
 func (x *Result) GetCause() uint32 {
 	if x != nil {
 		return x.Cause
+	}
+	return 0
+}
+
+func (x *Result) GetReason() uint32 {
+	if x != nil {
+		return x.Reason
 	}
 	return 0
 }
@@ -1244,7 +1256,7 @@ func (x *Result) GetHasMovedPartition() bool {
 	return false
 }
 
-// Outcome ends a transaction at a participant. It has no reply.
+// Outcome ends a transaction at a participant. If it is a call, the empty reply follows the release of the locks.
 type Outcome struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Coordinator uint64                 `protobuf:"varint,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
@@ -1306,6 +1318,59 @@ func (x *Outcome) GetCommitTimestamp() uint64 {
 	return 0
 }
 
+// Cancellation ends the waits of the operation that a participant is running. It has no reply.
+type Cancellation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Coordinator   uint64                 `protobuf:"varint,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cancellation) Reset() {
+	*x = Cancellation{}
+	mi := &file_internal_txn_txn_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancellation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancellation) ProtoMessage() {}
+
+func (x *Cancellation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_txn_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
+func (*Cancellation) Descriptor() ([]byte, []int) {
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Cancellation) GetCoordinator() uint64 {
+	if x != nil {
+		return x.Coordinator
+	}
+	return 0
+}
+
+func (x *Cancellation) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 // Probe follows waits-for edges between nodes. It has no reply.
 type Probe struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1326,7 +1391,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_txn_txn_proto_msgTypes[6]
+	mi := &file_internal_txn_txn_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1403,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[6]
+	mi := &file_internal_txn_txn_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1416,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{6}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetInitiatorCoordinator() uint64 {
@@ -1422,7 +1487,7 @@ type IdleReport struct {
 
 func (x *IdleReport) Reset() {
 	*x = IdleReport{}
-	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	mi := &file_internal_txn_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1499,7 @@ func (x *IdleReport) String() string {
 func (*IdleReport) ProtoMessage() {}
 
 func (x *IdleReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	mi := &file_internal_txn_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1512,7 @@ func (x *IdleReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdleReport.ProtoReflect.Descriptor instead.
 func (*IdleReport) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{7}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IdleReport) GetCoordinator() uint64 {
@@ -1481,7 +1546,7 @@ type Prefetch struct {
 
 func (x *Prefetch) Reset() {
 	*x = Prefetch{}
-	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1558,7 @@ func (x *Prefetch) String() string {
 func (*Prefetch) ProtoMessage() {}
 
 func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1571,7 @@ func (x *Prefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
 func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{8}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Prefetch) GetKeys() [][]byte {
@@ -1527,7 +1592,7 @@ type ClockReading struct {
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_internal_txn_txn_proto_msgTypes[9]
+	mi := &file_internal_txn_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1604,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[9]
+	mi := &file_internal_txn_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1617,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{9}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClockReading) GetTimestamp() uint64 {
@@ -1580,7 +1645,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_internal_txn_txn_proto_msgTypes[10]
+	mi := &file_internal_txn_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1657,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[10]
+	mi := &file_internal_txn_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1670,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{10}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Retention) GetCoordinator() uint64 {
@@ -1633,7 +1698,7 @@ type RetainedSnapshot struct {
 
 func (x *RetainedSnapshot) Reset() {
 	*x = RetainedSnapshot{}
-	mi := &file_internal_txn_txn_proto_msgTypes[11]
+	mi := &file_internal_txn_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1710,7 @@ func (x *RetainedSnapshot) String() string {
 func (*RetainedSnapshot) ProtoMessage() {}
 
 func (x *RetainedSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[11]
+	mi := &file_internal_txn_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1723,7 @@ func (x *RetainedSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedSnapshot.ProtoReflect.Descriptor instead.
 func (*RetainedSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{11}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RetainedSnapshot) GetSnapshot() uint64 {
@@ -1688,7 +1753,7 @@ type ReadLeaseRequest struct {
 
 func (x *ReadLeaseRequest) Reset() {
 	*x = ReadLeaseRequest{}
-	mi := &file_internal_txn_txn_proto_msgTypes[12]
+	mi := &file_internal_txn_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1765,7 @@ func (x *ReadLeaseRequest) String() string {
 func (*ReadLeaseRequest) ProtoMessage() {}
 
 func (x *ReadLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[12]
+	mi := &file_internal_txn_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1778,7 @@ func (x *ReadLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLeaseRequest.ProtoReflect.Descriptor instead.
 func (*ReadLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{12}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadLeaseRequest) GetHolder() uint64 {
@@ -1756,7 +1821,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_txn_txn_proto_msgTypes[13]
+	mi := &file_internal_txn_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1833,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[13]
+	mi := &file_internal_txn_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1846,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{13}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Grant) GetIsGranted() bool {
@@ -1816,7 +1881,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_txn_txn_proto_msgTypes[14]
+	mi := &file_internal_txn_txn_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1893,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[14]
+	mi := &file_internal_txn_txn_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1906,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{14}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProcedureCall) GetIndex() uint32 {
@@ -1975,10 +2040,11 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"is_deleted\x18\x03 \x01(\bR\tisDeleted\x12\x1f\n" +
 	"\vis_additive\x18\x04 \x01(\bR\n" +
 	"isAdditive\x12\x17\n" +
-	"\ais_wait\x18\x05 \x01(\bR\x06isWait\"\xad\a\n" +
+	"\ais_wait\x18\x05 \x01(\bR\x06isWait\"\xd4\a\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +
+	"\x06reason\x18\x18 \x01(\rR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12(\n" +
 	"\x04hint\x18\x04 \x01(\v2\x14.spate.cluster.RangeR\x04hint\x12\x1d\n" +
 	"\n" +
@@ -2003,7 +2069,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x10conflict_columns\x18\x14 \x01(\x04R\x0fconflictColumns\x12#\n" +
 	"\rupgraded_site\x18\x15 \x01(\rR\fupgradedSite\x12!\n" +
 	"\fis_contended\x18\x16 \x01(\bR\visContended\x12.\n" +
-	"\x13has_moved_partition\x18\x17 \x01(\bR\x11hasMovedPartition\"\x81\x01\n" +
+	"\x13has_moved_partition\x18\x17 \x01(\bR\x11hasMovedPartition\"\x90\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x14\n" +
@@ -2014,11 +2080,15 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x05RETRY\x10\x05\x12\r\n" +
 	"\tTOO_LARGE\x10\x06\x12\n" +
 	"\n" +
-	"\x06FAILED\x10\a\"l\n" +
+	"\x06FAILED\x10\a\x12\r\n" +
+	"\tCANCELLED\x10\b\"l\n" +
 	"\aOutcome\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12)\n" +
-	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"\x9d\x02\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"F\n" +
+	"\fCancellation\x12 \n" +
+	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\"\x9d\x02\n" +
 	"\x05Probe\x123\n" +
 	"\x15initiator_coordinator\x18\x01 \x01(\x04R\x14initiatorCoordinator\x12'\n" +
 	"\x0finitiator_start\x18\x02 \x01(\x04R\x0einitiatorStart\x12-\n" +
@@ -2074,7 +2144,7 @@ func file_internal_txn_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_txn_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_txn_txn_proto_goTypes = []any{
 	(Operation_Kind)(0),         // 0: spate.txn.Operation.Kind
 	(Operation_ImplicitLock)(0), // 1: spate.txn.Operation.ImplicitLock
@@ -2085,16 +2155,17 @@ var file_internal_txn_txn_proto_goTypes = []any{
 	(*CatalogChange)(nil),       // 6: spate.txn.CatalogChange
 	(*Result)(nil),              // 7: spate.txn.Result
 	(*Outcome)(nil),             // 8: spate.txn.Outcome
-	(*Probe)(nil),               // 9: spate.txn.Probe
-	(*IdleReport)(nil),          // 10: spate.txn.IdleReport
-	(*Prefetch)(nil),            // 11: spate.txn.Prefetch
-	(*ClockReading)(nil),        // 12: spate.txn.ClockReading
-	(*Retention)(nil),           // 13: spate.txn.Retention
-	(*RetainedSnapshot)(nil),    // 14: spate.txn.RetainedSnapshot
-	(*ReadLeaseRequest)(nil),    // 15: spate.txn.ReadLeaseRequest
-	(*Grant)(nil),               // 16: spate.txn.Grant
-	(*ProcedureCall)(nil),       // 17: spate.txn.ProcedureCall
-	(*cluster.Range)(nil),       // 18: spate.cluster.Range
+	(*Cancellation)(nil),        // 9: spate.txn.Cancellation
+	(*Probe)(nil),               // 10: spate.txn.Probe
+	(*IdleReport)(nil),          // 11: spate.txn.IdleReport
+	(*Prefetch)(nil),            // 12: spate.txn.Prefetch
+	(*ClockReading)(nil),        // 13: spate.txn.ClockReading
+	(*Retention)(nil),           // 14: spate.txn.Retention
+	(*RetainedSnapshot)(nil),    // 15: spate.txn.RetainedSnapshot
+	(*ReadLeaseRequest)(nil),    // 16: spate.txn.ReadLeaseRequest
+	(*Grant)(nil),               // 17: spate.txn.Grant
+	(*ProcedureCall)(nil),       // 18: spate.txn.ProcedureCall
+	(*cluster.Range)(nil),       // 19: spate.cluster.Range
 }
 var file_internal_txn_txn_proto_depIdxs = []int32{
 	0,  // 0: spate.txn.Operation.kind:type_name -> spate.txn.Operation.Kind
@@ -2105,9 +2176,9 @@ var file_internal_txn_txn_proto_depIdxs = []int32{
 	4,  // 5: spate.txn.Operation.key_conditions:type_name -> spate.txn.Condition
 	1,  // 6: spate.txn.Operation.implicit_lock:type_name -> spate.txn.Operation.ImplicitLock
 	2,  // 7: spate.txn.Result.status:type_name -> spate.txn.Result.Status
-	18, // 8: spate.txn.Result.hint:type_name -> spate.cluster.Range
+	19, // 8: spate.txn.Result.hint:type_name -> spate.cluster.Range
 	7,  // 9: spate.txn.Result.further:type_name -> spate.txn.Result
-	14, // 10: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
+	15, // 10: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -2126,7 +2197,7 @@ func file_internal_txn_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_txn_txn_proto_rawDesc), len(file_internal_txn_txn_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

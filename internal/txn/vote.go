@@ -133,6 +133,7 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 		}
 		e.markInDoubt()
 		e.probes.dropExpiredEdges()
+		maps.DeleteFunc(e.aborted, func(_ vote.TransactionID, p abortedParticipant) bool { return p.conn.Context().Err() != nil })
 		e.retainFixedSnapshots(view)
 		e.state.PruneReleases(view)
 		// A participant that is paused or cut off is not always sealed in time, or at all (I12).

@@ -7,6 +7,7 @@ import (
 
 	"spate/internal/admission"
 	"spate/internal/base/wakeup"
+	"spate/internal/kv"
 	"spate/internal/objstore"
 	"spate/internal/txn/locktable"
 )
@@ -46,6 +47,12 @@ type blocker struct {
 }
 
 func (b blocker) isZero() bool { return b == blocker{} }
+
+// isLockWait is false for a stall, and if op asks for no lock and awaits the outcome of a prepared transaction.
+func (b blocker) isLockWait(op *request) bool {
+	asksForLock := op.Kind == Operation_WRITE || op.Kind == Operation_ADD || kv.ReadMode(op.Mode) != kv.Snapshot
+	return !b.isStall && (asksForLock || b.other == nil || !b.other.isPrepared())
+}
 
 // waitState belongs to one operation.
 type waitState struct {
@@ -114,6 +121,10 @@ func scalePollDelay(delay time.Duration, waiterCount int) time.Duration {
 // waitFor releases the central mutex until next may have changed.
 func (p *participant) waitFor(ctx context.Context, next blocker, op *request, result *Result, wait *waitState) error {
 	e := p.engine
+	if p.isCancelled {
+		result.Status = Result_CANCELLED
+		return nil
+	}
 	if next != p.blocker {
 		p.setBlocker(next)
 		wait.probeDelay = firstProbeDelay
@@ -146,6 +157,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	} else {
 		wait.timer.Reset(wait.probeDelay)
 	}
+	hasTimeout := op.LockTimeoutNanos > 0 && next.isLockWait(op)
 	e.mu.Unlock()
 	var err error
 	isTimerDue := false
@@ -159,7 +171,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		err = context.Cause(ctx)
 	}
 	e.mu.LockCentral()
-	hasTimedOut := op.LockTimeoutNanos > 0 && !next.isStall && time.Since(wait.startedAt) >= time.Duration(op.LockTimeoutNanos)
+	hasTimedOut := hasTimeout && time.Since(wait.startedAt) >= time.Duration(op.LockTimeoutNanos)
 	switch {
 	case err != nil:
 		return err

@@ -91,11 +91,11 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		}
 		// The time before a handoff or the loss of a participant may have been spent on locks or work, so the window starts
 		// again. A recent request may also have spent it on the lost node, and so keeps its deadline for an owner.
-		isLate := retry.Cause == kv.Move && !retry.HasTimedOut && time.Since(moveWaitStart) >= moveRetryWindow
-		if retry.HasNewOwner && !hasSeenHandoff || isLate && windowCount < maxMoveWindows {
-			hasSeenHandoff = hasSeenHandoff || retry.HasNewOwner
+		isLate := retry.Cause == kv.Move && retry.Reason != kv.OwnerTimeout && time.Since(moveWaitStart) >= moveRetryWindow
+		if retry.Reason == kv.NewOwner && !hasSeenHandoff || isLate && windowCount < maxMoveWindows {
+			hasSeenHandoff = hasSeenHandoff || retry.Reason == kv.NewOwner
 			windowCount++
-			if deadline := moveWaitStart.Add(protocol.MaxPartitionWait); !retry.HasNewOwner && time.Now().Before(deadline) {
+			if deadline := moveWaitStart.Add(protocol.MaxPartitionWait); retry.Reason != kv.NewOwner && time.Now().Before(deadline) {
 				options.LimitOwnerWait(time.Now().Add(max(time.Until(deadline)-2*replyMargin, replyMargin)))
 			}
 			moveWaitStart = time.Now().Add(-time.Duration(w.request.WaitedNanos))
@@ -113,7 +113,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		if w.canRerun() {
 			w.applyConflictHistory(&options)
 			// A rerun that waits for its remote writes holds its locks for a round trip each.
-			options.MaySpeculate = (retry.Cause == kv.Cascade || retry.HasNewOwner && attemptCount == 1) && w.conflicts.count < lockReadsAfter
+			options.MaySpeculate = (retry.Cause == kv.Cascade || retry.Reason == kv.NewOwner && attemptCount == 1) && w.conflicts.count < lockReadsAfter
 			options.MayYieldLocks = attemptCount < yieldingAttemptCount
 			options.MayTakeOverLocks = options.MayTakeOverLocks && attemptCount < waitForOutcomesAfter
 			w.restart = restartPoint{isValid: true, state: settings.State{Current: w.settings, Session: w.settings}, locks: decodeLocks(w.request.Locks)}
@@ -142,7 +142,7 @@ func isConflict(retry *kv.RetryError) bool {
 
 // recordConflict ignores a handoff, against which locking reads do not help.
 func (w *worker) recordConflict(retry *kv.RetryError) {
-	if isConflict(retry) && !retry.HasNewOwner && w.txn != nil {
+	if isConflict(retry) && retry.Reason != kv.NewOwner && w.txn != nil {
 		w.conflicts.count++
 		statistics := w.txn.GetStatistics()
 		w.conflicts.updatedIndexes |= statistics.UpdatedIndexes
@@ -190,14 +190,14 @@ func (w *worker) canRedirect() bool { return w.canRerun() && time.Since(w.arriva
 
 func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int, moveWaitStart time.Time) bool {
 	switch {
-	case attemptCount >= maxAttempts || w.ctx.Err() != nil || retry.Cause == kv.Overload || retry.IsOutage:
+	case attemptCount >= maxAttempts || w.ctx.Err() != nil || retry.Cause == kv.Overload || retry.Reason == kv.Outage:
 		return false
 	case retry.Cause == kv.Deadlock && len(w.request.Locks) > 0 && attemptCount > lockReadsAfter:
 		return false // a retry keeps the session-level locks, so a deadlock through them recurs
 	case !w.canRerun() && !w.restart.isValid:
 		return false
 	}
-	return retry.Cause != kv.Move || retry.MayBeConflict || time.Since(moveWaitStart) < moveRetryWindow
+	return retry.Cause != kv.Move || time.Since(moveWaitStart) < moveRetryWindow
 }
 
 // redirectIfMoved returns a reply if the transaction's route now belongs to another node.

@@ -472,9 +472,9 @@ func TestSuspendedPortalBecomesAbandoned(t *testing.T) {
 
 func TestSlowRequestIsRetriedUnlessItWaitedForAnOwner(t *testing.T) {
 	for failure, expected := range map[*kv.RetryError]protocol.Reply_State{
-		{Cause: kv.Move}:                    protocol.Reply_COMMITTED,
-		{Cause: kv.Move, HasNewOwner: true}: protocol.Reply_COMMITTED,
-		{Cause: kv.Move, HasTimedOut: true}: protocol.Reply_ABORTED,
+		{Cause: kv.Move}:                          protocol.Reply_COMMITTED,
+		{Cause: kv.Move, Reason: kv.NewOwner}:     protocol.Reply_COMMITTED,
+		{Cause: kv.Move, Reason: kv.OwnerTimeout}: protocol.Reply_ABORTED,
 	} {
 		runWithServer(t, func(f *fixture) {
 			var commitCount atomic.Int64

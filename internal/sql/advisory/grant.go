@@ -147,7 +147,7 @@ func runTransaction(ctx context.Context, db kv.DB, parent kv.Txn, run func(txn k
 
 // mustReport reports whether a client's statement must not wait for a further attempt (I12).
 func mustReport(retry *kv.RetryError) bool {
-	return retry.Cause == kv.Deadlock || retry.Cause == kv.Overload || retry.HasTimedOut || retry.IsOutage
+	return retry.Cause == kv.Deadlock || retry.Cause == kv.Overload || retry.Reason == kv.OwnerTimeout || retry.Reason == kv.Outage
 }
 
 func beginChild(ctx context.Context, db kv.DB, parent kv.Txn) (kv.Txn, error) {

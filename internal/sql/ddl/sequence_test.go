@@ -16,7 +16,7 @@ func TestSequenceBoundWithinBlockOfAnotherNode(t *testing.T) {
 	assert.Equal(t, []string{"1"}, first.run("SELECT nextval('s')", ""))
 	assert.Contains(t, second.run("ALTER SEQUENCE s MAXVALUE 20", "")[0], "0A000")
 	assert.Equal(t, []string{"101"}, second.run("SELECT nextval('s')", ""))
-	// The first node's block is no longer the last one, so its values must not return to the counter.
+	// The first node's block is no longer the last one, so its values must not return to the counter. Those of the second do.
 	assert.Equal(t, []string{"ALTER SEQUENCE"}, first.run("ALTER SEQUENCE s MAXVALUE 1000", ""))
 	assert.Equal(t, []string{"102"}, first.run("SELECT nextval('s')", ""))
 }
