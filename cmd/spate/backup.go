@@ -38,7 +38,7 @@ func (f *backupFlags) openStore(ctx context.Context, url string) (_ objstore.Sto
 	if f.directory != "" {
 		location, err = f.directory.ReadStore()
 	} else if len(f.endpoints) == 0 {
-		location, err = f.node.store.resolve(f.node.directory)
+		location, err = f.node.directory.ResolveStore(f.node.store.Store)
 	}
 	if err != nil {
 		return nil, err

@@ -30,20 +30,6 @@ func (f *storeFlags) register(command *cobra.Command, urlUsage string) {
 	flags.BoolVar(&f.IsBuiltInStore, "stand-in", false, "the servers run 'spate storage': use the data directory's key, not the AWS credential chain")
 }
 
-// resolve returns the recorded store with the flags applied.
-func (f *storeFlags) resolve(directory datadir.Directory) (datadir.Store, error) {
-	recorded, err := directory.ReadStore()
-	switch {
-	case f.URL != "" && f.URL != recorded.URL:
-		return f.Store, nil
-	case err != nil:
-		return recorded, fmt.Errorf("no --store given: %w", err)
-	case len(f.Endpoints) > 0:
-		recorded.Endpoints = f.Endpoints
-	}
-	return recorded, nil
-}
-
 // nodeFlags holds what every role takes.
 type nodeFlags struct {
 	joinOptions datadir.JoinOptions
@@ -109,7 +95,7 @@ func (f *nodeFlags) runUntilSignal(command *cobra.Command, run func(context.Cont
 
 // connect returns the cluster's storage and its authenticated network.
 func (f *nodeFlags) connect(ctx context.Context) (*objstore.Reliable, rpc.Network, error) {
-	location, err := f.store.resolve(f.directory)
+	location, err := f.directory.ResolveStore(f.store.Store)
 	if err != nil {
 		return nil, nil, err
 	}

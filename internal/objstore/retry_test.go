@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -79,6 +80,7 @@ func TestRefusedKeyIsReplacedIfTheChainHasAnother(t *testing.T) {
 // limitedStore throttles every Delete of more than three names.
 type limitedStore struct {
 	Store
+	mu           sync.Mutex
 	deletedNames []string
 }
 
@@ -86,6 +88,8 @@ func (s *limitedStore) Delete(_ context.Context, names []string) error {
 	if len(names) > 3 {
 		return &ResponseError{StatusCode: http.StatusServiceUnavailable, Code: "SlowDown"}
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.deletedNames = append(s.deletedNames, names...)
 	return nil
 }
@@ -96,7 +100,7 @@ func TestThrottledDeleteSendsFewerNames(t *testing.T) {
 		defer cancel()
 		store, names := &limitedStore{}, strings.Split("abcdefghijklmnopqrstuvwxyz", "")
 		require.NoError(t, NewReliable(store).Delete(ctx, names))
-		require.Equal(t, names, store.deletedNames)
+		require.ElementsMatch(t, names, store.deletedNames)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"time"
 
 	"spate/internal/objstore"
@@ -23,6 +24,26 @@ func (d Directory) OpenStore(ctx context.Context, store Store) (*objstore.S3, er
 	return objstore.Open(ctx, config)
 }
 
+func (s Store) hasURL(storeURL string) bool {
+	return strings.TrimRight(s.URL, "/") == strings.TrimRight(storeURL, "/")
+}
+
+// ResolveStore returns requested if it names another URL than d records, and otherwise the recorded store with the
+// fields that requested sets.
+func (d Directory) ResolveStore(requested Store) (Store, error) {
+	recorded, err := d.ReadStore()
+	switch {
+	case requested.URL != "" && !recorded.hasURL(requested.URL):
+		return requested, nil
+	case err != nil:
+		return recorded, fmt.Errorf("no --store given: %w", err)
+	case len(requested.Endpoints) > 0:
+		recorded.Endpoints = requested.Endpoints
+	}
+	recorded.IsBuiltInStore = recorded.IsBuiltInStore || requested.IsBuiltInStore
+	return recorded, nil
+}
+
 // CheckStoreURL returns an error if storeURL is not empty and d records another. The processes that d's cluster starts
 // later would otherwise join the other cluster.
 func (d Directory) CheckStoreURL(storeURL string) error {
@@ -30,7 +51,7 @@ func (d Directory) CheckStoreURL(storeURL string) error {
 	switch {
 	case storeURL == "" || errors.Is(err, fs.ErrNotExist):
 		return nil
-	case err == nil && storeURL != recorded.URL:
+	case err == nil && !recorded.hasURL(storeURL):
 		return fmt.Errorf("%s belongs to the cluster in %s; use another --data-dir for %s, or stop that cluster and delete %s",
 			d, recorded.URL, storeURL, d.Join(storeFile))
 	}

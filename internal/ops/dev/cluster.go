@@ -179,6 +179,10 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Only a location that holds the cluster may replace the recorded one.
+	if err := directory.WriteStore(store); err != nil {
+		return err
+	}
 	for index := range controllerCount {
 		c.startProcess(fmt.Sprintf("controller-%d", index), admin.RoleController, c.config.ControllerArguments...)
 	}
@@ -210,15 +214,18 @@ func (c *Cluster) start(ctx context.Context) error {
 // cluster state on first use.
 func (c *Cluster) startStorage(ctx context.Context, addresses []string) (datadir.Store, error) {
 	directory, store := c.config.Directory, c.config.Store
-	recorded, err := directory.ReadStore()
+	_, err := directory.ReadStore()
 	isNew := errors.Is(err, fs.ErrNotExist)
-	switch {
-	case err != nil && !isNew:
+	if err == nil {
+		store, err = directory.ResolveStore(store)
+	}
+	if err != nil && !isNew {
 		return store, err
-	case !isNew && store.URL == "":
-		store = recorded
 	}
 	if isOwnStore(store) {
+		if len(c.config.Store.Endpoints) > 0 {
+			return store, fmt.Errorf("`spate dev` runs the store %s itself, so it takes no --store-endpoint", builtInStoreURL)
+		}
 		store = datadir.Store{URL: builtInStoreURL, IsBuiltInStore: true}
 		for index, address := range addresses[:storageNodeCount] {
 			replicaDirectory := directory.Join(storageDirectory, strconv.Itoa(index))
@@ -238,7 +245,7 @@ func (c *Cluster) startStorage(ctx context.Context, addresses []string) (datadir
 			return store, err
 		}
 	}
-	return store, directory.WriteStore(store)
+	return store, nil
 }
 
 func (c *Cluster) listStorageNodes() (nodes []admin.Node) {

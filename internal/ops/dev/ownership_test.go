@@ -2,6 +2,8 @@ package dev
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"testing"
 
@@ -43,5 +45,23 @@ func TestStartRefusesOneMachineOfADeployment(t *testing.T) {
 			require.FileExists(t, directory.Join(datadir.AdminURLFile))
 			require.NoDirExists(t, directory.Join(LogDirectory))
 		})
+	}
+}
+
+func TestFailedStartKeepsTheRecordedStore(t *testing.T) {
+	wrongServer := httptest.NewServer(http.NotFoundHandler())
+	defer wrongServer.Close()
+	directory := datadir.Directory(t.TempDir())
+	expected := datadir.Store{URL: "s3://bucket/main", IsBuiltInStore: true, Endpoints: []string{"http://127.0.0.1:1"}}
+	require.NoError(t, directory.WriteStore(expected))
+	requested := expected
+	requested.Endpoints = []string{wrongServer.URL}
+	_, err := Start(t.Context(), Config{Directory: directory, Store: requested})
+	require.ErrorContains(t, err, "HTTP 404")
+
+	for _, storeURL := range []string{"", expected.URL, expected.URL + "/"} {
+		resolved, err := directory.ResolveStore(datadir.Store{URL: storeURL})
+		require.NoError(t, err)
+		require.Equal(t, expected, resolved)
 	}
 }
