@@ -36,7 +36,7 @@ func (c *compiler) planMaterialization(cte *commonTable, mayStopEarly bool) *com
 		return cte
 	}
 	var readerDemand demand
-	if mayStopEarly && cte.query.isVolatile { // It must not lock rows that no reader fetches.
+	if mayStopEarly && c.volatileCount > 0 { // It, or a query that it reads, must not lock rows that no reader fetches.
 		readerDemand = func(f *frame) int64 {
 			if rows := cte.key.get(f); rows.demand != nil {
 				return rows.demand(f)

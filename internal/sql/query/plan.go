@@ -199,7 +199,7 @@ func (l *limiter) getDemand(outer demand) demand {
 	if l == nil {
 		return outer
 	}
-	if l.query.limit == nil {
+	if l.query.limit == nil && outer == nil {
 		return nil
 	}
 	key := l.key

@@ -71,6 +71,12 @@ WITH RECURSIVE c (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM c) (SELECT n FROM 
     2
     2
     3
+WITH c AS (SELECT nextval('calls') FROM generate_series(1, 20)), d AS MATERIALIZED (TABLE c) TABLE d LIMIT 1
+    SELECT 1: nextval bigint
+    15
+WITH c AS (SELECT nextval('calls') FROM generate_series(1, 20)) SELECT * FROM (TABLE c OFFSET 1) s LIMIT 1
+    SELECT 1: nextval bigint
+    17
 WITH c AS MATERIALIZED (SELECT 6 / (3 - g) FROM generate_series(1, 3) g) TABLE c LIMIT 2
     SELECT 2: ?column? integer
     3
@@ -79,7 +85,7 @@ WITH c AS MATERIALIZED (SELECT 6 / (3 - g) FROM generate_series(1, 3) g) TABLE c
     error 22012
 SELECT currval('calls')
     SELECT 1: currval bigint
-    14
+    17
 
 -- Long chains of merged queries
 CREATE FUNCTION run_query(text) RETURNS bigint LANGUAGE plpgsql AS 'DECLARE result bigint; BEGIN EXECUTE $1 INTO result; RETURN result; END'
@@ -143,15 +149,15 @@ CREATE TABLE tickets (serial bigint DEFAULT currval('calls'), code text, id bigi
     CREATE TABLE
 INSERT INTO tickets (id, code) SELECT nextval('calls'), 'T-' || currval('calls') FROM shows RETURNING *
     INSERT 0 2: serial bigint, code text, id bigint
-    15|T-15|15
-    16|T-16|16
+    18|T-18|18
+    19|T-19|19
 INSERT INTO tickets (id, code) VALUES (nextval('calls'), 'T-' || currval('calls')), (nextval('calls'), 'T-' || currval('calls')) RETURNING *
     INSERT 0 2: serial bigint, code text, id bigint
-    17|T-17|17
-    18|T-18|18
+    20|T-20|20
+    21|T-21|21
 INSERT INTO tickets (id, code) VALUES (nextval('calls'), 'T-' || currval('calls')) RETURNING *
     INSERT 0 1: serial bigint, code text, id bigint
-    18|T-18|19
+    21|T-21|22
 WITH added AS (INSERT INTO shows VALUES (7, 'a') RETURNING id) INSERT INTO shows SELECT id FROM added ON CONFLICT (id) DO UPDATE SET tags = 'b'
     error 21000
 WITH moved AS (UPDATE shows SET id = 8 WHERE id = 2 RETURNING id) INSERT INTO shows SELECT id FROM moved ON CONFLICT (id) DO UPDATE SET tags = 'b'
@@ -165,9 +171,9 @@ SELECT id, sum(60 / (id - 2)) FILTER (WHERE id <> 2) OVER (ORDER BY id), lead(6 
     3|0|null|6|-6
 SELECT id, sum(6 / (id - 1)) OVER (ORDER BY id ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING), max(nextval('calls')) FILTER (WHERE id = 2) OVER () FROM sales
     SELECT 3: id integer, sum bigint, max bigint
-    1|9|20
-    2|3|20
-    3|null|20
+    1|9|23
+    2|3|23
+    3|null|23
 
 -- Rows
 SELECT json_agg(fee), min((fee).amount::text) FROM jsonb_each('{"service": 3}') AS fee (kind, amount)
