@@ -49,12 +49,13 @@ func (c *compiler) convertValue(e *expression, target *types.Type, context built
 		return c.template.convertLiteral(e, target, context, cast.Convert)
 	}
 	evaluate, convert := e.evaluate, c.withLabelCheck(cast.Convert, target)
+	limits := newCallLimits(target, e)
 	converted := c.addVolatility(newExpression(castKind, target.String(), target, func(f *frame) (types.Value, error) {
 		value, err := evaluate(f)
 		if err != nil || value.IsNull() {
 			return types.Null, err
 		}
-		return convert(f.runtime, value)
+		return limits.runCall(f, value.GetSize(), func() (types.Value, error) { return convert(f.runtime, value) })
 	}, e), cast.Volatility)
 	if e.kind != constantKind || !e.isUnknown() {
 		return c.fold(converted)
