@@ -209,6 +209,10 @@ func (c *Client) watchOnce(ctx context.Context) error {
 	if err := c.callOnce(ctx, MethodWatch, &WatchRequest{Version: c.GetView().Version}, response); err != nil {
 		return err
 	}
+	return c.applyWatchResponse(ctx, response)
+}
+
+func (c *Client) applyWatchResponse(ctx context.Context, response *WatchResponse) error {
 	if response.IsBehind {
 		_, err := c.Refresh(ctx)
 		return err

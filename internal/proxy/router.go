@@ -81,6 +81,7 @@ func newRouter(ctx context.Context, config Config) *router {
 func (r *router) run() {
 	defer r.tasks.Wait()
 	r.tasks.Go(func() { r.cluster.Run(r.ctx) })
+	r.tasks.Go(func() { r.cluster.RunControllerSearch(r.ctx) })
 	r.tasks.Go(r.sendHeartbeats)
 	var previous *cluster.View
 	for r.ctx.Err() == nil {

@@ -117,3 +117,16 @@ func TestHandoffAfterLongCutDoesNotWaitForRetransmission(t *testing.T) {
 		require.Zero(t, s.getView().Counters.GetSeals())
 	})
 }
+
+func TestProxyWithoutStorageFindsNewController(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		proxy := s.StartProxy()
+		time.Sleep(time.Second)
+		proxy.SetCutFromStorage(true)
+		s.getActiveController().Kill(false)
+		WaitUntil(t, "the proxy reports to the new controller", func() bool {
+			status, err := s.Admin.GetStatus(s.ctx)
+			return err == nil && len(status.Proxies) == len(s.ListProxies())
+		})
+	})
+}

@@ -76,16 +76,32 @@ func TestRandomFaultsReachRareBranches(t *testing.T) {
 	}
 }
 
+func TestRandomFaultsWithoutWitnesses(t *testing.T) {
+	for index := range *seedCount {
+		options := drawOptions(*firstSeed + index)
+		options.OmitsWitnesses = true
+		runRandomFaultsWithOptions(t, options, Counters{})
+	}
+}
+
 // runRandomFaults runs the bank workload for an odd seed and the SQL workload for an even one. It returns the
 // fingerprint of the run.
 func runRandomFaults(t *testing.T, seed uint64, counters Counters) (fingerprint uint64) {
+	return runRandomFaultsWithOptions(t, drawOptions(seed), counters)
+}
+
+func drawOptions(seed uint64) Options {
 	random := rand.New(rand.NewPCG(seed, 4))
-	options := Options{
+	return Options{
 		Seed: seed, NodeCount: pickRandom(random, []int{2, 3, 3, 5}), IgnoresStop: random.IntN(2) == 0,
 		LogRetention: pickRandom(random, []time.Duration{5 * time.Second, controller.DefaultLogRetention}),
 		// A network that is slower than storage lets a log write overtake a message.
 		MaxNetworkLatency: pickRandom(random, []time.Duration{time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond, 40 * time.Millisecond}),
 	}
+}
+
+func runRandomFaultsWithOptions(t *testing.T, options Options, counters Counters) (fingerprint uint64) {
+	seed := options.Seed
 	t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 		defer func() {
 			if t.Failed() {
