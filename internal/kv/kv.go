@@ -242,6 +242,9 @@ type ReadOptions struct {
 	// IsExpected says that the rows of a Get or GetBatch normally exist, and that the caller uses nothing but
 	// their existence. See Txn.Speculate.
 	IsExpected bool
+	// AllowsPrefix lets GetBatch bound its memory, by returning the rows of only the first keys, at least one. It may have
+	// read or locked others.
+	AllowsPrefix bool
 	// IsPinned postpones a planned move of the key of a Shared or Exclusive Get until the transaction ends. It is for
 	// a lock that guards something outside the database, which an abort would not undo.
 	IsPinned bool

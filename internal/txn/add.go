@@ -6,7 +6,6 @@ import (
 
 	"spate/internal/engine/lsm"
 	"spate/internal/kv"
-	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
 	"spate/internal/txn/escrow"
 	"spate/internal/txn/locktable"
@@ -34,7 +33,7 @@ func (p *participant) addDelta(op *request, result *Result) blocker {
 		return blocker{entry: entry, request: lockRequest}
 	case p.needsCentralToLock(entry, lockRequest):
 		return blocker{needsCentral: true}
-	case entry.GetExclusiveOwner() == &p.owner, p.spill.overlaps(keys.Span{Start: key}):
+	case entry.GetExclusiveOwner() == &p.owner, p.spill.findBound(key) != nil:
 		return result.finishAdd(kv.NeedsLock)
 	}
 	if next := p.findSpilledLock(key); !next.isZero() {

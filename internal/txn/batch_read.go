@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
@@ -94,6 +95,39 @@ func (t *Txn) isScatteredBatch(batch [][]byte, options *kv.ReadOptions) bool {
 	return slices.ContainsFunc(batch, func(key []byte) bool { return t.locateOwner(keys.GetRoute(key)) != owner })
 }
 
+// The rows of one round of a GetBatch take about maxGetBytes, or MaxTransactionBytes / getDivisor if that is less.
+const (
+	maxGetBytes = 8 << 20
+	getDivisor  = 8
+)
+
+func (e *Engine) getRoundBytes() int { return int(min(maxGetBytes, e.MaxTransactionBytes/getDivisor)) }
+
+func (t *Txn) getInSeries(ctx context.Context, batch [][]byte, options kv.ReadOptions) ([][]byte, error) {
+	values, remainingBytes := make([][]byte, len(batch)), t.engine.getRoundBytes()
+	getKey := func(index int) []byte { return batch[index] }
+	build := func(indexes []int) *request {
+		op := t.newGetRequest(selectKeys(batch, indexes), &options)
+		op.ReplyBytes = uint32(t.engine.getRoundBytes())
+		return op
+	}
+	collect := func(indexes []int, result *Result) {
+		remainingBytes -= sumLengths(result.Values)
+		for offset, value := range result.Values {
+			values[indexes[offset]] = value
+		}
+	}
+	var deadline time.Time
+	var err error
+	for pending := t.startBatch(len(batch), options.Mode == kv.Exclusive, getKey); len(pending) > 0 && err == nil; {
+		if options.AllowsPrefix && remainingBytes <= 0 && pending[0] > 0 {
+			return values[:pending[0]], nil
+		}
+		pending, err = t.runAtNextOwner(ctx, pending, getKey, build, collect, &deadline)
+	}
+	return values, err
+}
+
 func (t *Txn) getInParallel(ctx context.Context, batch [][]byte, options kv.ReadOptions) ([][]byte, error) {
 	values, unread := make([][]byte, len(batch)), make([]int, len(batch))
 	for index := range unread {
@@ -111,6 +145,7 @@ func (t *Txn) getInParallel(ctx context.Context, batch [][]byte, options kv.Read
 	var calls, uncached []*nodeCall
 	for _, group := range groups {
 		call := newReadCall(group.node, t.newGetRequest(selectKeys(batch, group.indexes), &roundOptions))
+		call.op.ReplyBytes = uint32(1 + t.engine.getRoundBytes()*len(group.indexes)/len(batch))
 		isCached := group.node != t.engine.Node && t.readCachedRows(group.node, &call.op, &call.result)
 		if !isCached {
 			uncached = append(uncached, call)
@@ -126,18 +161,26 @@ func (t *Txn) getInParallel(ctx context.Context, batch [][]byte, options kv.Read
 		return nil, err
 	}
 	const isRead = -1
+	hasFullReply := false
 	for position, call := range calls {
-		for offset, index := range groups[position].indexes {
-			if call.result.Status == Result_OK {
-				values[index] = call.result.Values[offset]
-				unread[index] = isRead
+		if indexes := groups[position].indexes; call.result.Status == Result_OK {
+			hasFullReply = hasFullReply || len(call.result.Values) < len(indexes)
+			for offset, value := range call.result.Values {
+				values[indexes[offset]] = value
+				unread[indexes[offset]] = isRead
 			}
 		}
 	}
 	unread = slices.DeleteFunc(unread, func(index int) bool { return index == isRead })
+	if options.AllowsPrefix && hasFullReply && unread[0] > 0 {
+		return values[:unread[0]], nil
+	}
 	remaining, err := t.getInSeries(ctx, selectKeys(batch, unread), options)
 	for offset, value := range remaining {
 		values[unread[offset]] = value
+	}
+	if len(remaining) < len(unread) {
+		values = values[:unread[len(remaining)]]
 	}
 	return values, err
 }

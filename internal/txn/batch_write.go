@@ -26,9 +26,13 @@ func convertMutation(mutation *kv.Mutation) nodestate.Write {
 
 // Write implements kv.Txn.
 func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
-	if err := t.markLarge(ctx); err != nil {
+	if err := t.writeAtOwners(ctx, mutations); err != nil {
 		return err
 	}
+	return t.markLarge(ctx)
+}
+
+func (t *Txn) writeAtOwners(ctx context.Context, mutations []kv.Mutation) error {
 	getKey := func(index int) []byte { return mutations[index].Key }
 	build := func(indexes []int) *request { return t.newWriteRequest(mutations, indexes) }
 	if !t.isScatteredWrite(mutations) {

@@ -95,8 +95,10 @@ type Engine struct {
 
 	shards         [locktable.ShardCount]shard
 	unflushedBytes atomic.Int64
-	Statistics     Statistics
-	_              cpu.CacheLinePad
+	// supersededBytes sums historyEstimate.getSupersededBytes over the logged transactions.
+	supersededBytes atomic.Int64
+	Statistics      Statistics
+	_               cpu.CacheLinePad
 
 	ctx         context.Context
 	resolver    vote.Resolver

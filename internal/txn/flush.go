@@ -40,29 +40,63 @@ func (e *Engine) GetLastRecord() hlc.Timestamp {
 }
 
 const (
-	// An idle transaction loses its snapshot once flushes have written idleHistoryFactor × MaxUnflushedBytes of superseded
+	// An idle transaction loses its snapshot once commits have superseded idleHistoryFactor × MaxUnflushedBytes of
 	// versions, which is the node's memory limit, and minIdleRetention has passed.
 	idleHistoryFactor = 6
 	minIdleRetention  = 10 * time.Second
 	historyMarkCount  = 16
 )
 
-// historyMark is the value of lsm.Counters.FlushedHistoryBytes at a time.
+// historyEstimate estimates the size of the versions that a participant supersedes, from the rows that it has read in order to
+// write them. A flush sees only those within its own memtables, and an ingest none.
+type historyEstimate struct {
+	lockedRowCount, lockedRowBytes int64
+	replacedRowCount               int64
+	// otherBytes counts keys and deltas.
+	otherBytes int64
+}
+
+func (h *historyEstimate) addLockedRow(stored []byte) {
+	if stored != nil {
+		h.lockedRowCount++
+		h.lockedRowBytes += int64(len(stored))
+	}
+}
+
+func (h *historyEstimate) addWrite(key []byte, write *locktable.Write) {
+	if write.Kind == lsm.Delta {
+		h.otherBytes += int64(len(write.Value))
+	} else if !isNewRow(write) {
+		h.replacedRowCount++
+		h.otherBytes += int64(len(key))
+	}
+}
+
+func (h *historyEstimate) getSupersededBytes() int64 {
+	return h.otherBytes + h.lockedRowBytes/max(h.lockedRowCount, 1)*min(h.replacedRowCount, h.lockedRowCount)
+}
+
+// historyMark holds the values of lsm.Counters.FlushedHistoryBytes and Engine.supersededBytes at a time.
 type historyMark struct {
-	time      time.Time
-	byteCount int64
+	time                          time.Time
+	flushedBytes, supersededBytes int64
+}
+
+// getBytesSince takes the larger difference, because most versions count in both.
+func (m historyMark) getBytesSince(earlier historyMark) int64 {
+	return max(m.flushedBytes-earlier.flushedBytes, m.supersededBytes-earlier.supersededBytes)
 }
 
 // getIdleCutoff returns the time after which a transaction must have been used to keep its snapshot. It requires the exclusive level.
 func (e *Engine) getIdleCutoff() (cutoff time.Time) {
 	marks, limit := e.retention.historyMarks, idleHistoryFactor*e.MaxUnflushedBytes
-	current := historyMark{time.Now(), e.Files.Counters.FlushedHistoryBytes.Load()}
-	if len(marks) == 0 || current.byteCount-marks[len(marks)-1].byteCount > limit/historyMarkCount {
+	current := historyMark{time.Now(), e.Files.Counters.FlushedHistoryBytes.Load(), e.supersededBytes.Load()}
+	if len(marks) == 0 || current.getBytesSince(marks[len(marks)-1]) > limit/historyMarkCount {
 		marks = append(marks, current)
 	}
 	e.retention.historyMarks = marks
 	for index, mark := range marks {
-		if current.byteCount-mark.byteCount > limit && current.time.Sub(mark.time) > minIdleRetention {
+		if current.getBytesSince(mark) > limit && current.time.Sub(mark.time) > minIdleRetention {
 			cutoff = mark.time
 			e.retention.historyMarks = marks[index:]
 		}
@@ -102,6 +136,9 @@ func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.Che
 	reference.UploadWatermark = e.Files.GetUploadWatermark()
 	reference.Timestamp, reference.ReplaySlot = e.Log.StartProof()
 	checkpoint, retention, flushedBytes := e.state.NewCheckpoint(), e.getRetention(), e.unflushedBytes.Load()
+	for _, file := range e.Files.ListPendingFiles() {
+		checkpoint.PendingFiles = append(checkpoint.PendingFiles, &nodestate.File{Node: file.Node, Sequence: file.Sequence})
+	}
 	views := make([]*lsm.View, len(e.state.Partitions))
 	for index, owned := range e.state.Partitions {
 		views[index] = owned.Freeze()

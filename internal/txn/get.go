@@ -75,11 +75,15 @@ func (p *participant) newTrackedRead(op *request, read locktable.Read, isLatest 
 }
 
 func (p *participant) getRows(op *request, result *Result) blocker {
-	for int(result.DoneCount) < len(op.Keys) {
+	byteCount := sumLengths(result.Values)
+	for int(result.DoneCount) < len(op.Keys) && (op.ReplyBytes == 0 || byteCount < int(op.ReplyBytes)) {
+		if kv.ReadMode(op.Mode) == kv.Exclusive && p.isLockTableFull() && !p.prepareSpill(op.Position) {
+			return blocker{isSpill: true}
+		}
 		value, next := p.getKey(op, op.Keys[result.DoneCount], result)
 		if next.isMiss {
 			for _, key := range op.Keys[result.DoneCount+1:] {
-				p.collectMisses(key)
+				p.collectMisses(key, true, kv.ReadMode(op.Mode) != kv.Snapshot || op.ImplicitLock != Operation_NO_LOCK)
 			}
 		}
 		if !next.isZero() || result.Status != Result_OK {
@@ -87,17 +91,38 @@ func (p *participant) getRows(op *request, result *Result) blocker {
 		}
 		if len(op.conditions) > 0 && kv.ReadMode(op.Mode) != kv.Exclusive && !row.Matches(value, op.conditions) {
 			value = nil
+		} else if value != nil && getReadColumns(op) == row.Existence {
+			value = []byte{}
 		}
+		byteCount += len(value)
 		result.Values = append(result.Values, value)
 		result.DoneCount++
 	}
 	return blocker{}
 }
 
-// collectMisses adds the blocks that key lacks to p.read, so that one fetch loads those of a whole batch.
-func (p *participant) collectMisses(key []byte) {
-	if owned := p.findPartition(keys.GetRoute(key)); owned != nil {
-		owned.Get(&p.read, key)
+func sumLengths(values [][]byte) (byteCount int) {
+	for _, value := range values {
+		byteCount += len(value)
+	}
+	return byteCount
+}
+
+// collectMisses adds the blocks that key lacks to p.read, so that one fetch loads those of many keys of a batch.
+func (p *participant) collectMisses(key []byte, isRead, isLocked bool) {
+	if p.engine.Files.IsFetchFull(&p.read) {
+		return
+	}
+	if isLocked {
+		p.findSpilledLock(key)
+	}
+	if owned := p.findPartition(keys.GetRoute(key)); owned != nil && isRead {
+		p.findOwnWrite(nil, key, 0)
+		read := p.startRead(row.AllColumns)
+		if !isLocked && !p.readsLatest {
+			read.Snapshot = p.snapshot
+		}
+		owned.Get(read, key)
 	}
 }
 
@@ -160,12 +185,12 @@ func (p *participant) findPreparedWriter(read *locktable.Read, through hlc.Times
 	if writer, _ := p.shard.locks.FindPreparedWriter(read, 0, through); writer != nil {
 		return getParticipant(writer)
 	}
-	return p.engine.findPreparedSpill(read.Span, through)
+	return p.engine.findPreparedSpill(read, through)
 }
 
 // readLatest reads the row as the prepared transactions leave it, without a lock.
 func (p *participant) readLatest(op *request, target *keyRead, result *Result) ([]byte, blocker) {
-	if writer := p.engine.findPreparedSpill(target.Span, hlc.Max); writer != nil {
+	if writer := p.engine.findPreparedSpill(&target.Read, hlc.Max); writer != nil {
 		return nil, blocker{other: writer}
 	}
 	stored, ok := p.readRow(target.owned, p.startRead(target.Columns), target.Span.Start)
@@ -207,7 +232,7 @@ func (p *participant) readUnlocked(target *keyRead) ([]byte, blocker) {
 
 func (p *participant) readLocked(op *request, target *keyRead, lockRequest locktable.Request, result *Result) ([]byte, blocker) {
 	key, entry := target.Span.Start, target.entry
-	next := p.findSpilledLock(key)
+	next := p.findSpilledConflict(key, lockRequest)
 	switch {
 	case next.isMiss:
 		return nil, next
@@ -236,6 +261,9 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 		return nil, applyWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
 	}
 	lock := p.grantLock(entry, key, lockRequest)
+	if lockRequest.Mode == locktable.Exclusive {
+		p.history.addLockedRow(stored)
+	}
 	p.acceptLatestRead(target.owned, result)
 	if lockRequest.Origin.IsImplicit() {
 		p.trackRead(target.owned, p.newTrackedRead(op, target.Read, true))

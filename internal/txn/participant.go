@@ -79,6 +79,7 @@ type participant struct {
 	orderedCount   int
 	writtenIndexes kv.IndexSet
 	spill          *spill
+	history        historyEstimate
 	catalogChanges []*CatalogChange
 	arena          []byte
 	memoryBytes    int64

@@ -9,7 +9,6 @@ import (
 	"spate/internal/base/hlc"
 	"spate/internal/engine/nodestate"
 	"spate/internal/kv/keys"
-	"spate/internal/kv/row"
 	"spate/internal/txn/locktable"
 )
 
@@ -19,6 +18,9 @@ import (
 func (p *participant) logWrites(op *request, result *Result) blocker {
 	if p.isLatchOnly && p.mayHaveReaders() {
 		return blocker{needsCentral: true}
+	}
+	if p.spill.needsFiles() { // Readers that have prepared since the coordinator can end meanwhile.
+		return blocker{isSpill: true}
 	}
 	next := p.validateReads(hlc.Max, result)
 	var preparedReaders []*participant
@@ -40,13 +42,15 @@ func (p *participant) logWrites(op *request, result *Result) blocker {
 	default:
 		if older := p.findPriorityWrite(); older != nil {
 			return result.failOnKey(errPrepareConflict, older.key, older.write.Columns)
+		} else if p.mustYieldToSpill() {
+			return result.fail(errPrepareConflict)
 		}
 	}
 	size := 0
 	for write := range p.listLoggedWrites {
 		size += write.GetEncodedSize()
 	}
-	if p.spill.isInMemory() || size > maxLoggedBytes && !p.spill.isFinal() {
+	if size > maxLoggedBytes && !p.spill.isFinal() {
 		return blocker{isSpill: true}
 	}
 	p.orderCommit(preparedReaders)
@@ -65,6 +69,10 @@ func (p *participant) appendWrites(op *request, size int) hlc.Timestamp {
 	// The latches precede the timestamp, so a read at a later snapshot finds the writes applied or prepared.
 	p.latchShards(p.listWrittenShards())
 	e.addUnflushed(int64(size + min(size, len(p.undo))*memtableOverheadBytes))
+	e.supersededBytes.Add(p.history.getSupersededBytes())
+	if p.spill != nil {
+		cancelUpload(&p.spill.merge) // the record refers to its inputs
+	}
 	if op.Kind == Operation_COMMIT && p.pendingCount > 0 {
 		op.Kind = Operation_PREPARE
 		op.Participants = []uint64{e.Node}
@@ -140,6 +148,10 @@ func (p *participant) findReaders() (preparedReaders []*participant, blockingRea
 			}
 		}
 	}
+	p.visitSpillReaders(visit)
+	if blockingReader != nil {
+		return nil, blockingReader
+	}
 	// A prepare that cannot wait overrides the implicit locks of younger transactions, so the oldest one finishes (I14).
 	if len(youngerReaders) > 0 {
 		for _, reader := range youngerReaders {
@@ -147,9 +159,7 @@ func (p *participant) findReaders() (preparedReaders []*participant, blockingRea
 		}
 		return p.findReaders()
 	}
-	blockingReader = p.findSpillReader()
-	blockingReader.revokeReadLeases(row.AllColumns)
-	return preparedReaders, blockingReader
+	return preparedReaders, nil
 }
 
 // listLoggedWrites yields the writes that go into the log record rather than into files.

@@ -366,6 +366,11 @@ func (t *Txn) runAtOwner(ctx context.Context, route []byte, op *request) (*Resul
 func (t *Txn) runBatch(ctx context.Context, count int, isLock bool, getKey func(int) []byte,
 	build func(indexes []int) *request, collect func(indexes []int, result *Result),
 ) error {
+	return t.runInSeries(ctx, t.startBatch(count, isLock, getKey), getKey, build, collect)
+}
+
+// startBatch returns the indexes of count keys.
+func (t *Txn) startBatch(count int, isLock bool, getKey func(int) []byte) []int {
 	if count == 0 {
 		return nil
 	}
@@ -376,7 +381,7 @@ func (t *Txn) runBatch(ctx context.Context, count int, isLock bool, getKey func(
 	for index := range count {
 		pending = append(pending, index)
 	}
-	return t.runInSeries(ctx, pending, getKey, build, collect)
+	return pending
 }
 
 // runInSeries is runBatch for the keys at the ascending indexes in pending, which it modifies.
@@ -384,25 +389,33 @@ func (t *Txn) runInSeries(ctx context.Context, pending []int, getKey func(int) [
 	build func(indexes []int) *request, collect func(indexes []int, result *Result),
 ) error {
 	var deadline time.Time
-	for len(pending) > 0 {
-		owner, group := t.groupByOwner(pending, getKey)
-		result, _, err := t.attemptAtOwner(ctx, owner, keys.GetRoute(getKey(group[0])), build(group), &deadline)
-		if result != nil {
-			collect(group, result)
-		}
-		if exists, ok := errors.AsType[*kv.KeyExistsError](err); ok {
-			exists.Index = group[exists.Index]
-		}
-		if err != nil {
-			return err
-		}
-		if done := group[:result.DoneCount]; len(group) == len(pending) {
-			pending = pending[len(done):]
-		} else {
-			pending = slices.DeleteFunc(pending, func(index int) bool { _, found := slices.BinarySearch(done, index); return found })
-		}
+	var err error
+	for len(pending) > 0 && err == nil {
+		pending, err = t.runAtNextOwner(ctx, pending, getKey, build, collect, &deadline)
 	}
-	return nil
+	return err
+}
+
+// runAtNextOwner sends one request of runInSeries, and returns the indexes that are left.
+func (t *Txn) runAtNextOwner(ctx context.Context, pending []int, getKey func(int) []byte,
+	build func(indexes []int) *request, collect func(indexes []int, result *Result), deadline *time.Time,
+) ([]int, error) {
+	owner, group := t.groupByOwner(pending, getKey)
+	result, _, err := t.attemptAtOwner(ctx, owner, keys.GetRoute(getKey(group[0])), build(group), deadline)
+	if result != nil {
+		collect(group, result)
+	}
+	if exists, ok := errors.AsType[*kv.KeyExistsError](err); ok {
+		exists.Index = group[exists.Index]
+	}
+	if err != nil {
+		return nil, err
+	}
+	done := group[:result.DoneCount]
+	if len(group) == len(pending) {
+		return pending[len(done):], nil
+	}
+	return slices.DeleteFunc(pending, func(index int) bool { _, found := slices.BinarySearch(done, index); return found }), nil
 }
 
 // groupByOwner returns the owner of the first pending key and the pending indexes that it owns. Equal

@@ -319,7 +319,7 @@ func (p *participant) scanBatch(op *request, result *Result) blocker {
 		s.limit = min(s.limit, int(op.Limit))
 	}
 	covered := s.collectOwn(owned.ClipSpan(keys.Span{Start: op.SpanStart, End: op.SpanEnd}))
-	if p.spill.overlaps(covered) {
+	if p.spill.mayWriteSpan(covered, row.AllColumns) {
 		if p.spill.rows.HasBufferedWrites(p.startSpillRead(op.Before).Snapshot) {
 			return blocker{isSpill: true}
 		}

@@ -55,7 +55,7 @@ func (s *scanner) acceptSnapshotBatch(owned *nodestate.Owned) blocker {
 
 func (s *scanner) acceptLatestBatch(owned *nodestate.Owned) blocker {
 	p := s.p
-	writer := p.engine.findPreparedSpill(s.read.Span, hlc.Max)
+	writer := p.engine.findPreparedSpill(&s.read, hlc.Max)
 	if !s.includesPreparedWrites() {
 		writer = p.findPreparedWriter(&s.read, hlc.Max)
 	}

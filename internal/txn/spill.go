@@ -1,16 +1,11 @@
 package txn
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"spate/internal/base/hlc"
 	"spate/internal/engine/lsm"
-	"spate/internal/engine/nodestate"
-	"spate/internal/kv"
-	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
 	"spate/internal/txn/locktable"
 )
@@ -20,10 +15,12 @@ const (
 	// does not delay the node's other records.
 	maxLoggedBytes = 4 << 20
 	// A statement's new rows leave the lock table once they take bulkInsertBytes there. Its other writes do so
-	// only at MaxTransactionBytes / spillDivisor, because files do not record which columns have changed.
+	// only at MaxTransactionBytes / spillDivisor, because the conflicts of files are coarser while they commit.
+	// Its locks without a write do so at MaxTransactionBytes / lockSpillDivisor.
 	bulkInsertBytes    = 2 << 20
 	bulkInsertInterval = 256
 	spillDivisor       = 8
+	lockSpillDivisor   = 2
 	// maxHeldBytes bounds the latter, because a large lock table is slow.
 	maxHeldBytes = 8 << 20
 	// largeTransactionBytes is the size at which a transaction has a spill at every participant.
@@ -32,7 +29,7 @@ const (
 	maxBufferBytes = 24 << 20
 )
 
-// spill holds the writes of one participant that have left the lock table for sorted files. A key in it
+// spill holds the writes and locks of one participant that have left the lock table for sorted files. A key in it
 // counts as locked exclusively: whoever asks for a lock within bounds looks the key up.
 type spill struct {
 	// rows serves each write at the timestamp position+1, so that a snapshot selects a savepoint.
@@ -46,26 +43,12 @@ type spill struct {
 	isBulkInsert bool
 	// retainedBytes is the participant's memory after the latest spillLocks.
 	retainedBytes int64
-	// upload takes the previous buffer to files while the next one fills. It may be nil.
-	upload *upload
-	// bounds covers the keys, with one span per index and shard, in ascending order.
-	bounds []keys.Span
-	// boundPrefixes has the index and the shard of each of bounds.
-	boundPrefixes []uint64
+	// upload takes the previous buffer to files while the next one fills, and merge combines some of bulks. Both may be nil.
+	upload, merge *upload
+	// bounds covers the keys, in ascending order.
+	bounds []*spillBound
 	// final holds every put and delete that was still in the lock table at commit. Their locks remain.
 	final *lsm.Bulk
-}
-
-type spilledBulk struct {
-	*lsm.Bulk
-	position uint32
-}
-
-type upload struct {
-	cancel context.CancelFunc
-	done   chan struct{}
-	// err is valid once done is closed.
-	err error
 }
 
 // The methods of spill that only read accept a nil receiver.
@@ -75,72 +58,36 @@ func (s *spill) isFinal() bool { return s != nil && s.final != nil }
 // isInMemory reports whether some writes of s are not in files yet.
 func (s *spill) isInMemory() bool { return s != nil && s.rows.HasBufferedWrites(hlc.Max) }
 
-// overlaps takes a span, or the key span.Start if span.End is nil.
-func (s *spill) overlaps(span keys.Span) bool {
-	if s == nil {
-		return false
-	} else if span.End != nil {
-		return slices.ContainsFunc(s.bounds, span.Overlaps)
-	}
-	index, isFound := s.findBound(span.Start)
-	return isFound && s.bounds[index].Contains(span.Start)
-}
-
-func (s *spill) findBound(key []byte) (index int, isFound bool) {
-	return slices.BinarySearch(s.boundPrefixes, binary.BigEndian.Uint64(key))
-}
-
-func (s *spill) listIngests() []*nodestate.Ingest {
-	if s == nil {
-		return nil
-	}
-	ingest := &nodestate.Ingest{}
-	for _, bulk := range s.bulks {
-		ingest.Files = append(ingest.Files, bulk.Files...)
-	}
-	if s.final != nil {
-		ingest.Files = append(ingest.Files, s.final.Files...)
-	}
-	return []*nodestate.Ingest{ingest}
-}
-
-// rollBackTo drops the writes made since savepoint, and reports whether there may have been any.
-func (s *spill) rollBackTo(files *lsm.Store, savepoint uint32) (hasDropped bool) {
-	if s.position < savepoint {
-		return false
-	}
-	if s.upload != nil {
-		s.upload.cancel()
-	}
-	s.rows = files.NewWriteSet()
-	s.upload = nil
+// rollBackTo drops the keys that were spilled since savepoint, which must not be above s.position.
+func (s *spill) rollBackTo(files *lsm.Store, savepoint uint32) {
+	cancelUpload(&s.upload)
+	cancelUpload(&s.merge)
 	s.position = 0
 	s.isBulkInsert = false
 	s.retainedBytes = 0
+	s.bounds = slices.DeleteFunc(s.bounds, func(bound *spillBound) bool { return bound.firstPosition >= savepoint })
 	s.bulks = slices.DeleteFunc(s.bulks, func(bulk spilledBulk) bool {
 		if bulk.position >= savepoint {
 			bulk.Finish()
 			return true
 		}
-		s.rows.AddFiles(bulk.Files, hlc.Timestamp(bulk.position)+1)
 		s.position = bulk.position
 		return false
 	})
-	return true
+	s.rows = files.NewWriteSet()
+	s.rows.ReplaceFiles(s.listBulks)
 }
 
-// add buffers a write of the statement at s.position. A nil value deletes key.
-func (s *spill) add(key, value []byte) {
-	s.rows.Apply(key, value, hlc.Timestamp(s.position)+1)
-	index, isFound := s.findBound(key)
-	if !isFound {
-		s.boundPrefixes = slices.Insert(s.boundPrefixes, index, binary.BigEndian.Uint64(key))
-		s.bounds = slices.Insert(s.bounds, index, keys.Span{Start: bytes.Clone(key), End: keys.Next(key)})
-	} else if bound := &s.bounds[index]; bytes.Compare(key, bound.End) >= 0 {
-		bound.End = append(append(bound.End[:0], key...), 0)
-	} else if bytes.Compare(key, bound.Start) < 0 {
-		bound.Start = append(bound.Start[:0], key...)
-	}
+// add buffers a put or delete of the statement at s.position.
+func (s *spill) add(key []byte, write *locktable.Write) {
+	s.rows.Apply(key, write.ApplyTo(nil), write.Columns, hlc.Timestamp(s.position)+1)
+	s.extendBounds(key).columns |= write.Columns
+}
+
+// addLock is add for an exclusive lock without a write.
+func (s *spill) addLock(key []byte) {
+	s.rows.AddLock(key, hlc.Timestamp(s.position)+1)
+	s.extendBounds(key).hasLocks = true
 }
 
 func (p *participant) releaseSpill() {
@@ -167,7 +114,7 @@ func (p *participant) startSpillRead(before uint32) *lsm.Read {
 // if blocks are missing.
 func (p *participant) findOwnWrite(entry *locktable.Entry, key []byte, before uint32) (write *locktable.Write, ok bool) {
 	write = p.owner.FindLock(entry).GetWriteBefore(before)
-	if write != nil || !p.spill.overlaps(keys.Span{Start: key}) {
+	if write != nil || !p.spill.mayWriteKey(key, row.AllColumns) {
 		return write, true
 	}
 	value, isWritten, ok := p.spill.rows.Get(p.startSpillRead(before), key)
@@ -182,55 +129,6 @@ func newSpilledWrite(value []byte) *locktable.Write {
 		return &locktable.Write{Kind: lsm.Delete}
 	}
 	return &locktable.Write{Value: value}
-}
-
-// findSpilledLock returns what p must wait for because another transaction may have spilled key.
-func (p *participant) findSpilledLock(key []byte) blocker {
-	for _, other := range p.engine.spilling {
-		if other != p && other.spill.overlaps(keys.Span{Start: key}) {
-			if _, isWritten, ok := other.spill.rows.Get(p.startSpillRead(0), key); !ok {
-				return blocker{isMiss: true}
-			} else if isWritten {
-				return blocker{other: other}
-			}
-		}
-	}
-	return blocker{}
-}
-
-// findPreparedSpill returns a transaction that was prepared at or below through and may have spilled a key of span, or nil.
-func (e *Engine) findPreparedSpill(span keys.Span, through hlc.Timestamp) *participant {
-	for _, other := range e.spilling {
-		if other.isPrepared() && other.proposal <= through && other.spill.overlaps(span) {
-			return other
-		}
-	}
-	return nil
-}
-
-// listPinnedSpans returns what a move must not take from a participant with a spill, apart from its locks.
-func (p *participant) listPinnedSpans() []keys.Span {
-	spans := append(make([]keys.Span, 0, len(p.spill.bounds)+len(p.reads)), p.spill.bounds...)
-	for _, tracked := range p.reads {
-		spans = append(spans, tracked.Span)
-	}
-	return spans
-}
-
-// findSpillReader returns a transaction with a read lock within the bounds of p's files, or nil.
-func (p *participant) findSpillReader() *participant {
-	if p.spill == nil {
-		return nil
-	}
-	isRead := func(lock *locktable.Lock) bool {
-		return lock.GetSharedColumns() != 0 && p.spill.overlaps(keys.Span{Start: lock.GetKey()})
-	}
-	for _, other := range p.engine.listActive() {
-		if other != p && (other.owner.HasRangeLock(p.spill.overlaps) || slices.ContainsFunc(other.owner.ListLocks(), isRead)) {
-			return other
-		}
-	}
-	return nil
 }
 
 // isBulkInsert reports whether the new rows of the statement at position bypass the lock table.
@@ -289,28 +187,48 @@ func (p *participant) ensureSpill() *spill {
 	return p.spill
 }
 
-// isSpillable reports whether lock holds only a put or delete of the statement at position or of a routine that it has
+// isSpillable reports whether lock holds only puts and deletes of the statement at position or of a routine that it has
 // called, which can be undone only together with the others of that statement.
 func isSpillable(lock *locktable.Lock, position uint32) bool {
-	return lock.GetWriteCount() == 1 && lock.GetWrite().IsComplete() && lock.GetWrite().Position >= position && !lock.HasReservations()
+	return lock.GetWrite().IsComplete() && (position == 0 || lock.GetWriteBefore(position) == nil) && !lock.HasReservations()
 }
 
 func getSpillableBytes(lock *locktable.Lock) int64 {
 	return int64(len(lock.GetKey())+len(lock.GetWrite().Value)) + lockOverheadBytes + writeOverheadBytes
 }
 
-// spillLocks buffers the puts and deletes of the statement at spill.firstPosition, and releases their locks.
+// isLockTableFull reports whether locks without a write must leave the lock table too.
+func (p *participant) isLockTableFull() bool {
+	return p.memoryBytes > p.engine.MaxTransactionBytes/lockSpillDivisor
+}
+
+// spillLocks buffers the effect on each key of the statement at spill.firstPosition, and releases the locks that the
+// statement has taken. An earlier lock stays, because it must survive a rollback of the statement.
 func (p *participant) spillLocks() {
-	s := p.spill
+	s, includesUnwritten := p.spill, p.isLockTableFull()
+	isPinned := map[string]bool{}
+	for _, key := range p.pinnedKeys {
+		isPinned[string(key)] = true
+	}
 	p.undo = slices.DeleteFunc(p.undo, func(lock *locktable.Lock) bool { return isSpillable(lock, s.firstPosition) })
 	p.ordered = nil
 	p.engine.locks.ReleaseKeys(&p.owner, func(lock *locktable.Lock) bool {
-		if !isSpillable(lock, s.firstPosition) {
+		isReleased := lock.IsExclusiveSince(s.firstPosition) && !isPinned[string(lock.GetKey())]
+		switch {
+		case isSpillable(lock, s.firstPosition):
+			s.add(lock.GetKey(), lock.GetWrite())
+		case includesUnwritten && isReleased && lock.GetWriteCount() == 0 && !lock.HasReservations():
+			s.addLock(lock.GetKey())
+		default:
 			return false
 		}
-		s.add(lock.GetKey(), lock.GetWrite().ApplyTo(nil))
-		p.memoryBytes -= getSpillableBytes(lock)
-		return true
+		for ; lock.GetWriteCount() > 0; lock.PopWrite() {
+			p.memoryBytes -= int64(len(lock.GetWrite().Value)) + writeOverheadBytes
+		}
+		if isReleased {
+			p.memoryBytes -= int64(len(lock.GetKey())) + lockOverheadBytes
+		}
+		return isReleased
 	})
 	s.retainedBytes = p.memoryBytes
 }
@@ -328,83 +246,4 @@ func (t *Txn) markLarge(ctx context.Context) error {
 // isNewRow reports whether a write replaces every column and the existence of a row, as an insert does.
 func isNewRow(write *locktable.Write) bool {
 	return write.Kind == lsm.Put && write.Columns == row.AllColumns
-}
-
-// spillWrites takes the next step toward having the writes of p in files: it waits for the upload, starts
-// one, or at commit writes the puts and deletes of the lock table. It may release the central mutex meanwhile.
-func (p *participant) spillWrites(ctx context.Context, op *request) error {
-	switch s := p.spill; {
-	case s != nil && s.upload != nil:
-		return p.waitForUpload(ctx, s.upload)
-	case s.isInMemory():
-		p.startUpload()
-	case op.Kind == Operation_PREPARE || op.Kind == Operation_COMMIT:
-		return p.writeFinalBulk(ctx)
-	}
-	return nil
-}
-
-func (p *participant) waitForUpload(ctx context.Context, running *upload) error {
-	p.engine.mu.Unlock()
-	defer p.engine.mu.LockCentral()
-	select {
-	case <-running.done:
-		return running.err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
-// startUpload writes the buffer to files in the background. A failed upload stays in spill.upload, so that
-// the participant cannot commit.
-func (p *participant) startUpload() {
-	e, s := p.engine, p.spill
-	ctx, cancel := context.WithCancel(e.ctx)
-	started, writeFiles := &upload{cancel: cancel, done: make(chan struct{})}, s.rows.FreezeBuffer()
-	s.upload = started
-	go func() {
-		defer close(started.done)
-		defer cancel()
-		bulk, err := writeFiles(ctx)
-		e.mu.LockCentral()
-		defer e.mu.Unlock()
-		switch isCurrent := s.upload == started; {
-		case isCurrent && err != nil:
-			started.err = err
-		case isCurrent:
-			s.upload = nil
-			s.bulks = append(s.bulks, spilledBulk{bulk, s.position})
-			s.rows.AddFiles(bulk.Files, hlc.Timestamp(s.position)+1)
-		case err == nil:
-			bulk.Finish()
-		}
-	}()
-}
-
-func (p *participant) writeFinalBulk(ctx context.Context) error {
-	e := p.engine
-	var rows []kv.Entry
-	for _, lock := range p.owner.ListLocks() {
-		if write := lock.GetWrite(); write.IsComplete() {
-			rows = append(rows, kv.Entry{Key: lock.GetKey(), Value: write.ApplyTo(nil)})
-		}
-	}
-	e.mu.Unlock()
-	slices.SortFunc(rows, func(a, b kv.Entry) int { return bytes.Compare(a.Key, b.Key) })
-	bulk, err := e.Files.WriteBulk(ctx, func(yield func(key, value []byte) bool) {
-		for _, entry := range rows {
-			if !yield(entry.Key, entry.Value) {
-				return
-			}
-		}
-	})
-	e.mu.LockCentral()
-	if err != nil {
-		return err
-	} else if p.hasEnded() {
-		bulk.Finish()
-		return nil
-	}
-	p.ensureSpill().final = bulk
-	return nil
 }

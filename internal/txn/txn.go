@@ -264,18 +264,6 @@ func (t *Txn) GetBatch(ctx context.Context, batch [][]byte, options kv.ReadOptio
 	return t.getInSeries(ctx, batch, options)
 }
 
-func (t *Txn) getInSeries(ctx context.Context, batch [][]byte, options kv.ReadOptions) ([][]byte, error) {
-	values := make([][]byte, len(batch))
-	err := t.runBatch(ctx, len(batch), options.Mode == kv.Exclusive, func(index int) []byte { return batch[index] },
-		func(indexes []int) *request { return t.newGetRequest(selectKeys(batch, indexes), &options) },
-		func(indexes []int, result *Result) {
-			for offset, value := range result.Values {
-				values[indexes[offset]] = value
-			}
-		})
-	return values, err
-}
-
 // Scan implements kv.Txn.
 func (t *Txn) Scan(ctx context.Context, scan *kv.ScanRequest, entries []kv.Entry) ([]kv.Entry, error) {
 	if t.isWideScan(scan) {
@@ -362,8 +350,11 @@ func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta) (kv.AddRes
 		t.recordAddResult(key, result)
 	}
 	outcome := kv.AddResult(result.Count)
-	t.statistics.HasWrites = t.statistics.HasWrites || outcome == kv.Applied
-	return outcome, nil
+	if outcome == kv.Applied {
+		t.statistics.HasWrites = true
+		t.writtenBytes += len(key) + lockOverheadBytes
+	}
+	return outcome, t.markLarge(ctx)
 }
 
 // CreateSavepoint implements kv.Txn.

@@ -263,10 +263,12 @@ type Operation struct {
 	// WRITE: see nodestate.AppendWrite.
 	Writes []byte `protobuf:"bytes,15,opt,name=writes,proto3" json:"writes,omitempty"`
 	// SCAN
-	SpanStart   []byte       `protobuf:"bytes,16,opt,name=span_start,json=spanStart,proto3" json:"span_start,omitempty"`
-	SpanEnd     []byte       `protobuf:"bytes,17,opt,name=span_end,json=spanEnd,proto3" json:"span_end,omitempty"`
-	IsReverse   bool         `protobuf:"varint,18,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
-	Limit       uint32       `protobuf:"varint,19,opt,name=limit,proto3" json:"limit,omitempty"`
+	SpanStart []byte `protobuf:"bytes,16,opt,name=span_start,json=spanStart,proto3" json:"span_start,omitempty"`
+	SpanEnd   []byte `protobuf:"bytes,17,opt,name=span_end,json=spanEnd,proto3" json:"span_end,omitempty"`
+	IsReverse bool   `protobuf:"varint,18,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
+	Limit     uint32 `protobuf:"varint,19,opt,name=limit,proto3" json:"limit,omitempty"`
+	// GET: if not 0, the result ends with the row that takes it to this size, and done_count says how many keys were read.
+	ReplyBytes  uint32       `protobuf:"varint,100,opt,name=reply_bytes,json=replyBytes,proto3" json:"reply_bytes,omitempty"`
 	IsCountOnly bool         `protobuf:"varint,20,opt,name=is_count_only,json=isCountOnly,proto3" json:"is_count_only,omitempty"`
 	Conditions  []*Condition `protobuf:"bytes,21,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// ADD
@@ -502,6 +504,13 @@ func (x *Operation) GetIsReverse() bool {
 func (x *Operation) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *Operation) GetReplyBytes() uint32 {
+	if x != nil {
+		return x.ReplyBytes
 	}
 	return 0
 }
@@ -1927,7 +1936,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xe7\x11\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x88\x12\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1950,7 +1959,9 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\bspan_end\x18\x11 \x01(\fR\aspanEnd\x12\x1d\n" +
 	"\n" +
 	"is_reverse\x18\x12 \x01(\bR\tisReverse\x12\x14\n" +
-	"\x05limit\x18\x13 \x01(\rR\x05limit\x12\"\n" +
+	"\x05limit\x18\x13 \x01(\rR\x05limit\x12\x1f\n" +
+	"\vreply_bytes\x18d \x01(\rR\n" +
+	"replyBytes\x12\"\n" +
 	"\ris_count_only\x18\x14 \x01(\bR\visCountOnly\x124\n" +
 	"\n" +
 	"conditions\x18\x15 \x03(\v2\x14.spate.txn.ConditionR\n" +

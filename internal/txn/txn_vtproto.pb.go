@@ -41,6 +41,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.Before = m.Before
 	r.IsReverse = m.IsReverse
 	r.Limit = m.Limit
+	r.ReplyBytes = m.ReplyBytes
 	r.IsCountOnly = m.IsCountOnly
 	r.Target = m.Target
 	r.DiscardsReads = m.DiscardsReads
@@ -577,6 +578,13 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplyBytes))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.BufferedSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BufferedSince))
@@ -2338,6 +2346,9 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	if m.BufferedSince != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BufferedSince))
+	}
+	if m.ReplyBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplyBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4118,6 +4129,25 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BufferedSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplyBytes", wireType)
+			}
+			m.ReplyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplyBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7962,6 +7992,25 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BufferedSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplyBytes", wireType)
+			}
+			m.ReplyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplyBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -51,7 +51,7 @@ func (p *participant) validateReads(through hlc.Timestamp, result *Result) block
 		if result.Status != Result_OK {
 			break
 		}
-		if writer := e.findPreparedSpill(tracked.Span, through); writer != nil {
+		if writer := e.findPreparedSpill(&tracked.Read, through); writer != nil {
 			return blocker{other: writer}
 		}
 		writer, lock := p.findPreparedChange(tracked, through)

@@ -27,8 +27,8 @@ func (p *participant) applyWrites(op *request, result *Result) blocker {
 		next := p.writeKey(op, &write, result)
 		for next.isMiss && len(rest) > 0 {
 			rest, err = nodestate.DecodeWrite(rest, &write)
-			if err == nil && write.MustNotExist {
-				p.collectMisses(write.Key)
+			if err == nil {
+				p.collectMisses(write.Key, write.MustNotExist, true)
 			}
 		}
 		if next.entry != nil || next.other != nil {
@@ -79,7 +79,7 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 	pending := locktable.Write{Value: write.Value, Columns: write.Columns, Position: op.Position, Kind: write.Kind}
 	bypassesLockTable := p.isBulkInsert(op.Position) && isNewRow(&pending) && entry == nil && existing == nil
 	if bypassesLockTable && !p.hasReader(write.Key, &pending) {
-		p.spill.add(write.Key, write.Value)
+		p.spill.add(write.Key, &pending)
 		return blocker{}
 	}
 	lock := p.grantRetainedLock(entry, write.Key, lockRequest)
@@ -108,6 +108,7 @@ func (p *participant) hasReader(key []byte, write *locktable.Write) (hasReader b
 
 func (p *participant) pushWrite(target *locktable.Lock, write locktable.Write) {
 	target.PushWrite(write)
+	p.history.addWrite(target.GetKey(), &write)
 	p.undo = append(p.undo, target)
 	p.writtenIndexes.Add(keys.GetIndex(target.GetKey()))
 	p.memoryBytes += int64(len(write.Value)) + writeOverheadBytes
@@ -126,12 +127,7 @@ func (p *participant) rollBackTo(savepoint uint32, discardsReads bool) {
 		p.undo = p.undo[:len(p.undo)-1]
 	}
 	p.orderedCount = min(p.orderedCount, len(p.undo))
-	if p.spill != nil && p.spill.rollBackTo(p.engine.Files, savepoint) {
-		// The dropped files also stood for locks, so validation must now protect what was read under them.
-		for _, bound := range p.spill.bounds {
-			p.reads = append(p.reads, trackedRead{Read: locktable.Read{Span: p.retainSpan(bound), Columns: row.AllColumns}})
-		}
-	}
+	p.rollBackSpill(savepoint)
 	if discardsReads {
 		p.dropReadsSince(savepoint)
 	}

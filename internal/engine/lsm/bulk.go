@@ -2,7 +2,6 @@ package lsm
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -24,37 +23,60 @@ type Bulk struct {
 // Finish lets the upload watermark pass the files. Call it once they are ingested or abandoned.
 func (b *Bulk) Finish() { b.store.finishFiles(b.files) }
 
-// WriteBulk writes rows with strictly ascending keys to sorted files, in bounded memory. A nil value
-// deletes its key. Keys and values are copied.
-func (s *Store) WriteBulk(ctx context.Context, sorted iter.Seq2[[]byte, []byte]) (*Bulk, error) {
+// WriteVersions writes puts and deletes with strictly ascending keys to sorted files, in bounded memory. It ignores their
+// timestamps. Keys and values are copied.
+func (s *Store) WriteVersions(ctx context.Context, sorted iter.Seq2[[]byte, Version]) (*Bulk, error) {
 	return s.writeBulk(ctx, sorted, 0)
 }
 
-func (s *Store) writeBulk(ctx context.Context, sorted iter.Seq2[[]byte, []byte], expectedBytes int64) (*Bulk, error) {
-	w := s.newWriter(ctx, s.limits.fileBytes, expectedBytes)
-	w.isBulk, w.hasKeyBounds = true, true
-	var record []byte
-	var err error
-	for key, value := range sorted {
-		if len(key) < keys.IndexLength || bytes.Compare(key, w.lastKey) <= 0 {
-			err = fmt.Errorf("bulk key %x has no index ID or is not above its predecessor %x", key, w.lastKey)
-			break
-		}
-		version := Version{Columns: row.AllColumns, Value: value}
-		if value == nil {
-			version.Kind = Delete
-		}
-		record = appendRecord(record[:0], &version, flagIngested)
-		w.expectedBytes = cmp.Or(expectedBytes, 4*w.writtenBytes)
-		if err = w.addEntry(key, record, 0, false); err != nil {
-			break
+func (s *Store) writeBulk(ctx context.Context, sorted iter.Seq2[[]byte, Version], expectedBytes int64) (*Bulk, error) {
+	w := s.newBulkWriter(ctx, expectedBytes)
+	for key, version := range sorted {
+		if err := w.addBulkEntry(key, &version); err != nil {
+			return w.finishBulk(err)
 		}
 	}
+	return w.finishBulk(nil)
+}
+
+// newBulkVersion returns a put, or a delete if value is nil.
+func newBulkVersion(value []byte, columns row.Mask) Version {
+	if value == nil {
+		return Version{Kind: Delete, Columns: columns}
+	}
+	return Version{Columns: columns, Value: value}
+}
+
+// newBulkWriter takes 0 for expectedBytes if the size is unknown.
+func (s *Store) newBulkWriter(ctx context.Context, expectedBytes int64) *writer {
+	w := s.newWriter(ctx, s.limits.fileBytes, expectedBytes)
+	w.isBulk, w.hasKeyBounds = true, true
+	return w
+}
+
+func (w *writer) addBulkEntry(key []byte, version *Version) error {
+	if len(key) < keys.IndexLength || bytes.Compare(key, w.lastKey) <= 0 {
+		return fmt.Errorf("bulk key %x has no index ID or is not above its predecessor %x", key, w.lastKey)
+	}
+	if w.writtenBytes > w.expectedBytes {
+		w.expectedBytes = 4 * w.writtenBytes
+	}
+	version.Columns = normalizeColumns(version.Columns)
+	w.bulkRecord = appendRecord(w.bulkRecord[:0], version, flagIngested)
+	return w.addEntry(key, w.bulkRecord, 0, false)
+}
+
+func (w *writer) finishBulk(err error) (*Bulk, error) {
 	references := w.finishRun()
 	if err := w.finish(err); err != nil {
 		return nil, err
 	}
-	return &Bulk{Files: references, store: s, files: w.files}, nil
+	return &Bulk{Files: references, store: w.store, files: w.files}, nil
+}
+
+// newBulkPartition returns an empty partition of all routes, for reading files before their ingest.
+func (s *Store) newBulkPartition() *Partition {
+	return s.newPartition([]segment{{routes: keys.AllRoutes()}}, 0)
 }
 
 // Ingest adds the part of files within p as its newest versions, with the given timestamps. files is the
@@ -108,7 +130,7 @@ func (r *FileReference) isWithin(routes keys.Span) bool {
 	return len(r.FirstKey) > 0 && routes.Contains(keys.GetRoute(r.FirstKey)) && routes.Contains(keys.GetRoute(r.LastKey))
 }
 
-// isIngested reports whether l is a run of tables of WriteBulk, whose key bounds are known.
+// isIngested reports whether l is a run of tables of a Bulk, whose key bounds are known.
 func (l *layer) isIngested() bool { return l.memory == nil && len(l.tables[0].reference.FirstKey) > 0 }
 
 // bulkRun is an ingested run whose list of tables is being changed.

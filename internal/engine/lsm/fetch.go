@@ -139,7 +139,7 @@ func (r *Read) findPage(t *table, tail *tableTail, pageIndex int) *block {
 // is gone, and ErrCorrupt if a block is damaged.
 func (s *Store) Fetch(ctx context.Context, read *Read) (storageReads int, err error) {
 	ranges := coalesceRanges(read.missing)
-	read.missing = nil
+	read.missing, read.countedBlocks, read.countedBytes = nil, nil, 0
 	if len(ranges) == 0 {
 		return 0, nil
 	}
@@ -179,6 +179,23 @@ func (s *Store) Fetch(ctx context.Context, read *Read) (storageReads int, err er
 		read.pinnedBytes += int(b.address.length)
 	}
 	return int(requestCount.Load()), nil
+}
+
+// IsFetchFull reports whether read has missed as many bytes as one Fetch should load and pin.
+func (s *Store) IsFetchFull(read *Read) bool {
+	if read.countedBlocks == nil {
+		read.countedBlocks = map[blockAddress]struct{}{}
+	}
+	distinct := read.missing[:len(read.countedBlocks)]
+	for _, address := range read.missing[len(distinct):] {
+		if _, isCounted := read.countedBlocks[address]; !isCounted {
+			read.countedBlocks[address] = struct{}{}
+			read.countedBytes += int(address.length)
+			distinct = append(distinct, address)
+		}
+	}
+	read.missing = distinct
+	return read.countedBytes >= s.limits.pinnedBytes
 }
 
 // releasePins releases the blocks that the last attempt no longer needed, so that a long scan has

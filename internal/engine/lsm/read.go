@@ -33,6 +33,9 @@ type Read struct {
 	pins        map[blockAddress]*pin
 	pinnedBytes int
 	attempt     int // counts fetches
+	// countedBlocks holds the first elements of missing, which IsFetchFull has found to take countedBytes.
+	countedBlocks map[blockAddress]struct{}
+	countedBytes  int
 	// isBackground keeps the read from changing what the cache holds.
 	isBackground bool
 }

@@ -257,6 +257,27 @@ func (r *rewriter) rewriteSpan(change *replacement, span keys.Span) error {
 	m.closeCursors()
 	m.addLayers(change.sources)
 	isBottom := !r.store.mayHoldKeys(change.older, span)
+	return r.visitKeys(func(key []byte, wasCached bool) error {
+		if !isBottom && change.sources[0].memory != nil {
+			r.collectBaseRow(change, key)
+		}
+		records, newestCommit := r.combiner.fold(r.versions, isBottom)
+		if len(records) == 0 {
+			return nil
+		}
+		if err := r.addEntry(key, records, newestCommit, wasCached); err != nil {
+			return err
+		}
+		if newestKind := Kind(records[0] & kindMask); !isBottom && newestKind != Delta {
+			r.countHiddenRow(change.older, key, newestKind)
+		}
+		return nil
+	})
+}
+
+// visitKeys calls visit for each key of r.merger, after collectVersions.
+func (r *rewriter) visitKeys(visit func(key []byte, wasCached bool) error) error {
+	m := &r.merger
 	for {
 		r.mergedKey = r.mergedKey[:0]
 		for ok := m.seek(); ok; ok = m.advance() {
@@ -268,16 +289,8 @@ func (r *rewriter) rewriteSpan(change *replacement, span keys.Span) error {
 			if !isComplete {
 				break
 			}
-			if !isBottom && change.sources[0].memory != nil {
-				r.collectBaseRow(change, key)
-			}
-			if records, newestCommit := r.combiner.fold(r.versions, isBottom); len(records) > 0 {
-				if err := r.addEntry(key, records, newestCommit, wasCached); err != nil {
-					return err
-				}
-				if newestKind := Kind(records[0] & kindMask); !isBottom && newestKind != Delta {
-					r.countHiddenRow(change.older, key, newestKind)
-				}
+			if err := visit(key, wasCached); err != nil {
+				return err
 			}
 			r.mergedKey = append(r.mergedKey[:0], key...)
 		}

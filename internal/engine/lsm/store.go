@@ -8,6 +8,8 @@ package lsm
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -50,6 +52,8 @@ type Store struct {
 	uploadMutex  sync.Mutex
 	lastSequence uint64
 	unfinished   map[uint64]struct{}
+	// pending holds the files of Bulk.MarkPending.
+	pending map[uint64]struct{}
 
 	// Only PlanCompaction uses reclaimer, and only WarmCache warmedTables.
 	reclaimer    reclaimer
@@ -120,6 +124,7 @@ func NewStore(objects objstore.Store, node uint64, cacheBytes int64) *Store {
 		prefetchWindow: semaphore.NewWeighted(prefetchWindowBytes),
 		warmedTables:   map[blockAddress]bool{},
 		unfinished:     map[uint64]struct{}{},
+		pending:        map[uint64]struct{}{},
 	}
 }
 
@@ -143,7 +148,7 @@ func (s *Store) SkipSequences(last uint64) {
 }
 
 // GetUploadWatermark returns a sequence such that every file of this node with a lower one belongs
-// to a finished Rewrite or Bulk, or to a failed upload. A checkpoint must read it no later than it
+// to a finished Rewrite, a finished or pending Bulk, or to a failed upload. A checkpoint must read it no later than it
 // freezes the partitions, or a compaction that finishes in between is in neither.
 func (s *Store) GetUploadWatermark() uint64 {
 	s.uploadMutex.Lock()
@@ -153,6 +158,28 @@ func (s *Store) GetUploadWatermark() uint64 {
 		watermark = min(watermark, sequence)
 	}
 	return watermark
+}
+
+// ListPendingFiles returns the files of the bulks between MarkPending and Finish. A checkpoint must refer to them, and read
+// them after GetUploadWatermark and no later than it freezes the partitions.
+func (s *Store) ListPendingFiles() (files []FileID) {
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	for _, sequence := range slices.Sorted(maps.Keys(s.pending)) {
+		files = append(files, FileID{s.node, sequence})
+	}
+	return files
+}
+
+// MarkPending lets the upload watermark pass the files of b, whose ingest may be far off. ListPendingFiles protects them instead.
+func (b *Bulk) MarkPending() {
+	s := b.store
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	for _, file := range b.files {
+		delete(s.unfinished, file.Sequence)
+		s.pending[file.Sequence] = struct{}{}
+	}
 }
 
 func (s *Store) allocateFile() FileID {
@@ -168,5 +195,6 @@ func (s *Store) finishFiles(files []FileID) {
 	defer s.uploadMutex.Unlock()
 	for _, file := range files {
 		delete(s.unfinished, file.Sequence)
+		delete(s.pending, file.Sequence)
 	}
 }

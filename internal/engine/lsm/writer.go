@@ -38,6 +38,7 @@ type writer struct {
 	// expectedBytes estimates what is still to be written, to size the buffers.
 	expectedBytes int64
 	isBulk        bool
+	bulkRecord    []byte
 	// hasKeyBounds gives each table one index, a FirstKey and a LastKey. continuesRun gives the first one a LowerKey.
 	hasKeyBounds, continuesRun bool
 	files                      []FileID

@@ -5,18 +5,26 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"unsafe"
 
 	"spate/internal/base/cpu"
 	"spate/internal/base/hlc"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 // bufferedWriteOverheadBytes covers a bufferedWrite, its slots and its element of the sort.
-const bufferedWriteOverheadBytes = 64
+const bufferedWriteOverheadBytes = 72
 
-// WriteSet holds the uncommitted puts and deletes of one large transaction: the latest in a buffer, the
+// columnsBytes is the size of the row.Mask that follows the key of a bufferedWrite.
+const columnsBytes = 8
+
+// lockIndex is the index, which no table has, under which a WriteSet stores the keys that are only locked.
+const lockIndex keys.IndexID = 0
+
+// WriteSet holds the uncommitted puts, deletes and locks of one large transaction: the latest in a buffer, the
 // others in bulk files. Its timestamps are the caller's own and must not be 0. Its methods must not run concurrently.
 type WriteSet struct {
 	files *Partition
@@ -38,7 +46,7 @@ type writeBuffer struct {
 	filter []byte
 }
 
-// bufferedWrite is the header of a keyed record. Its value follows the key unless it is retained.
+// bufferedWrite is the header of a keyed record. Its columns follow the key, and then its value unless it is retained.
 type bufferedWrite struct {
 	_ [keyLengthBytes]byte
 	// value is the length of the value, or its index in arena.retained.
@@ -48,12 +56,12 @@ type bufferedWrite struct {
 
 // NewWriteSet returns an empty WriteSet.
 func (s *Store) NewWriteSet() *WriteSet {
-	return &WriteSet{files: s.newPartition([]segment{{routes: keys.AllRoutes()}}, 0)}
+	return &WriteSet{files: s.newBulkPartition()}
 }
 
-// Apply buffers a put, or a delete if value is nil. It may retain value. timestamp may differ from
+// Apply buffers a put that changes columns, or a delete if value is nil. It may retain value. timestamp may differ from
 // the previous one only if every write is in files.
-func (w *WriteSet) Apply(key, value []byte, timestamp hlc.Timestamp) {
+func (w *WriteSet) Apply(key, value []byte, columns row.Mask, timestamp hlc.Timestamp) {
 	if w.active == nil {
 		w.active, w.bufferTimestamp = &writeBuffer{}, timestamp
 		w.active.arena.initialize(0)
@@ -61,7 +69,27 @@ func (w *WriteSet) Apply(key, value []byte, timestamp hlc.Timestamp) {
 			w.active.writes = make([]arenaAddress, 0, len(w.frozen.writes)*9/8)
 		}
 	}
-	w.active.add(key, value)
+	w.active.add(key, value, normalizeColumns(columns))
+}
+
+// AddLock is Apply for a key that is locked without a write.
+func (w *WriteSet) AddLock(key []byte, timestamp hlc.Timestamp) {
+	w.Apply(encodeLockKey(key), []byte{}, row.AllColumns, timestamp)
+}
+
+// HasLock is Get for the keys of AddLock.
+func (w *WriteSet) HasLock(read *Read, key []byte) (hasLock, ok bool) {
+	_, hasLock, ok = w.Get(read, encodeLockKey(key))
+	return hasLock, ok
+}
+
+func encodeLockKey(key []byte) []byte {
+	return append(keys.AppendInteger(keys.Join(lockIndex, key[keys.IndexLength:keys.PrefixLength]), int64(keys.GetIndex(key))), key[keys.PrefixLength:]...)
+}
+
+// ListWrittenTables returns the Files of a Bulk of a WriteSet without those of AddLock, which must not be ingested.
+func (b *Bulk) ListWrittenTables() []*FileReference {
+	return slices.DeleteFunc(slices.Clone(b.Files), func(reference *FileReference) bool { return keys.GetIndex(reference.FirstKey) == lockIndex })
 }
 
 // GetBufferedBytes estimates the memory of the writes since the last FreezeBuffer.
@@ -115,15 +143,24 @@ func (w *WriteSet) AddFiles(files []*FileReference, timestamp hlc.Timestamp) {
 	w.files.Ingest(files, timestamp, timestamp)
 }
 
-func (b *writeBuffer) add(key, value []byte) {
+// ReplaceFiles replaces what AddFiles has added by bulks, oldest first. The buffers stay.
+func (w *WriteSet) ReplaceFiles(bulks iter.Seq2[*Bulk, hlc.Timestamp]) {
+	w.files = w.files.store.newBulkPartition()
+	for bulk, timestamp := range bulks {
+		w.files.Ingest(bulk.Files, timestamp, timestamp)
+	}
+}
+
+func (b *writeBuffer) add(key, value []byte, columns row.Mask) {
 	b.dataBytes += int64(len(key) + len(value))
 	length, isRetained, copied := uint32(len(value)), len(value) >= retainBytes, value
 	if isRetained {
 		length = b.arena.retained.add(value)
 		copied = nil
 	}
-	address, rest := b.arena.allocateKeyed(key, len(copied))
-	copy(rest, copied)
+	address, rest := b.arena.allocateKeyed(key, columnsBytes+len(copied))
+	binary.LittleEndian.PutUint64(rest, columns)
+	copy(rest[columnsBytes:], copied)
 	write := b.getWrite(address)
 	write.value, write.isDelete, write.isRetained = length, value == nil, isRetained
 	b.writes = appendDoubling(b.writes, address)
@@ -149,7 +186,11 @@ func (b *writeBuffer) getValue(address arenaAddress) []byte {
 	case write.isRetained:
 		return b.arena.retained.get(write.value)
 	}
-	return b.arena.getBytes(address)[keyOffset+len(b.arena.getKey(address)):][:write.value:write.value]
+	return b.arena.getBytes(address)[keyOffset+len(b.arena.getKey(address))+columnsBytes:][:write.value:write.value]
+}
+
+func (b *writeBuffer) getColumns(address arenaAddress) row.Mask {
+	return binary.LittleEndian.Uint64(b.arena.getBytes(address)[keyOffset+len(b.arena.getKey(address)):])
 }
 
 // find returns the latest write of key. b may be nil.
@@ -202,11 +243,11 @@ func (b *writeBuffer) isStrictlyAscending() bool {
 	return true
 }
 
-// listSorted yields the latest write of each key, in key order.
-func (b *writeBuffer) listSorted(yield func(key, value []byte) bool) {
+// listSorted yields the latest write of each key, in key order, with the columns that any of its writes changes.
+func (b *writeBuffer) listSorted(yield func([]byte, Version) bool) {
 	if b.isStrictlyAscending() {
 		for _, address := range b.writes {
-			if !yield(b.arena.getKey(address), b.getValue(address)) {
+			if !yield(b.arena.getKey(address), newBulkVersion(b.getValue(address), b.getColumns(address))) {
 				return
 			}
 		}
@@ -224,13 +265,19 @@ func (b *writeBuffer) listSorted(yield func(key, value []byte) bool) {
 	}
 	for _, group := range groups {
 		b.sortElements(group)
+		var columns row.Mask
 		for offset, element := range group {
 			cpu.Prefetch(b.getWrite(group[min(offset+sortedPrefetchDistance, len(group)-1)].address))
 			key := b.arena.getKey(element.address)
 			isOverwritten := offset+1 < len(group) && group[offset+1].abbreviation == element.abbreviation && bytes.Equal(b.arena.getKey(group[offset+1].address), key)
-			if !isOverwritten && !yield(key, b.getValue(element.address)) {
+			columns |= b.getColumns(element.address)
+			if isOverwritten {
+				continue
+			}
+			if !yield(key, newBulkVersion(b.getValue(element.address), columns)) {
 				return
 			}
+			columns = 0
 		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/kv/row"
 )
 
 func TestWriteSetReturnsTheLatestWrite(t *testing.T) {
@@ -18,7 +20,7 @@ func TestWriteSetReturnsTheLatestWrite(t *testing.T) {
 			number = random.IntN(keyCount)
 		}
 		written[number] = [][]byte{nil, {}, makeRow(int64(step), 10), makeRow(int64(step), retainBytes)}[random.IntN(4)]
-		set.Apply(makeKey(1, number), written[number], 1)
+		set.Apply(makeKey(1, number), written[number], row.AllColumns, 1)
 		switch step % flushInterval {
 		case flushInterval - 500:
 			var err error

@@ -97,7 +97,7 @@ func (c *Checkpoint) ListFiles() (files []lsm.FileID) {
 	for _, prepared := range c.Prepared {
 		files = prepared.Record.appendIngestedFiles(files)
 	}
-	return files
+	return appendFileIDs(files, c.PendingFiles)
 }
 
 // ListFiles returns the sorted files that the record refers to, with repeats.

@@ -400,12 +400,14 @@ type Checkpoint struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// At or above every lease granted by a slot that replay does not read.
-	Floor         uint64        `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
-	Partitions    []*OwnedImage `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Releases      []*Release    `protobuf:"bytes,4,rep,name=releases,proto3" json:"releases,omitempty"`
-	Prepared      []*Prepared   `protobuf:"bytes,5,rep,name=prepared,proto3" json:"prepared,omitempty"`
-	Decisions     []*Decision   `protobuf:"bytes,6,rep,name=decisions,proto3" json:"decisions,omitempty"`
-	CopyHolders   []uint64      `protobuf:"varint,7,rep,packed,name=copy_holders,json=copyHolders,proto3" json:"copy_holders,omitempty"`
+	Floor       uint64        `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	Partitions  []*OwnedImage `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Releases    []*Release    `protobuf:"bytes,4,rep,name=releases,proto3" json:"releases,omitempty"`
+	Prepared    []*Prepared   `protobuf:"bytes,5,rep,name=prepared,proto3" json:"prepared,omitempty"`
+	Decisions   []*Decision   `protobuf:"bytes,6,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	CopyHolders []uint64      `protobuf:"varint,7,rep,packed,name=copy_holders,json=copyHolders,proto3" json:"copy_holders,omitempty"`
+	// Files of open transactions, which the upload watermark may have passed. Recovery ignores them.
+	PendingFiles  []*File `protobuf:"bytes,8,rep,name=pending_files,json=pendingFiles,proto3" json:"pending_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +487,13 @@ func (x *Checkpoint) GetDecisions() []*Decision {
 func (x *Checkpoint) GetCopyHolders() []uint64 {
 	if x != nil {
 		return x.CopyHolders
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetPendingFiles() []*File {
+	if x != nil {
+		return x.PendingFiles
 	}
 	return nil
 }
@@ -755,7 +764,7 @@ const file_internal_engine_nodestate_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"8\n" +
 	"\x06Ingest\x12.\n" +
-	"\x05files\x18\x01 \x03(\v2\x18.spate.lsm.FileReferenceR\x05files\"\xc6\x02\n" +
+	"\x05files\x18\x01 \x03(\v2\x18.spate.lsm.FileReferenceR\x05files\"\x82\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
@@ -766,7 +775,8 @@ const file_internal_engine_nodestate_records_proto_rawDesc = "" +
 	"\breleases\x18\x04 \x03(\v2\x18.spate.nodestate.ReleaseR\breleases\x125\n" +
 	"\bprepared\x18\x05 \x03(\v2\x19.spate.nodestate.PreparedR\bprepared\x127\n" +
 	"\tdecisions\x18\x06 \x03(\v2\x19.spate.nodestate.DecisionR\tdecisions\x12!\n" +
-	"\fcopy_holders\x18\a \x03(\x04R\vcopyHolders\"`\n" +
+	"\fcopy_holders\x18\a \x03(\x04R\vcopyHolders\x12:\n" +
+	"\rpending_files\x18\b \x03(\v2\x15.spate.nodestate.FileR\fpendingFiles\"`\n" +
 	"\n" +
 	"OwnedImage\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.spate.cluster.RangeR\x05range\x12&\n" +
@@ -826,16 +836,17 @@ var file_internal_engine_nodestate_records_proto_depIdxs = []int32{
 	7,  // 8: spate.nodestate.Checkpoint.releases:type_name -> spate.nodestate.Release
 	8,  // 9: spate.nodestate.Checkpoint.prepared:type_name -> spate.nodestate.Prepared
 	9,  // 10: spate.nodestate.Checkpoint.decisions:type_name -> spate.nodestate.Decision
-	13, // 11: spate.nodestate.OwnedImage.range:type_name -> spate.cluster.Range
-	14, // 12: spate.nodestate.OwnedImage.image:type_name -> spate.lsm.Image
-	11, // 13: spate.nodestate.Release.handoff:type_name -> spate.cluster.Handoff
-	3,  // 14: spate.nodestate.Release.files:type_name -> spate.nodestate.File
-	1,  // 15: spate.nodestate.Prepared.record:type_name -> spate.nodestate.Record
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 11: spate.nodestate.Checkpoint.pending_files:type_name -> spate.nodestate.File
+	13, // 12: spate.nodestate.OwnedImage.range:type_name -> spate.cluster.Range
+	14, // 13: spate.nodestate.OwnedImage.image:type_name -> spate.lsm.Image
+	11, // 14: spate.nodestate.Release.handoff:type_name -> spate.cluster.Handoff
+	3,  // 15: spate.nodestate.Release.files:type_name -> spate.nodestate.File
+	1,  // 16: spate.nodestate.Prepared.record:type_name -> spate.nodestate.Record
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_nodestate_records_proto_init() }

@@ -19,6 +19,7 @@ import (
 const (
 	maxBatchRows  = 1000
 	maxBatchSpans = 32
+	maxBatchBytes = 4 << 20
 )
 
 // A surplus candidate of SKIP LOCKED conflicts with nothing, and costs far less than a round trip. So once a filter has
@@ -354,11 +355,17 @@ func (s *tableScan) readKeys(f *frame, next step) error {
 	for count := 0; err == nil && len(remaining) > 0; remaining = remaining[count:] {
 		count = min(s.getBatchSize(f, count), len(remaining))
 		state.entries = state.entries[:0]
+		byteCount := 0
 		err = f.readBatch(remaining[:count], s.getPointOptions(f, state), func(index int, value []byte) error {
 			if value != nil {
 				state.entries = append(state.entries, kv.Entry{Key: s.retainKey(remaining[index]), Value: value})
 			}
-			return nil
+			if byteCount += len(value); byteCount < maxBatchBytes {
+				return nil
+			}
+			err := s.emitEntries(f, state, next)
+			state.entries, byteCount = state.entries[:0], 0
+			return err
 		})
 		if err == nil {
 			err = s.emitEntries(f, state, next)
@@ -367,7 +374,7 @@ func (s *tableScan) readKeys(f *frame, next step) error {
 	return err
 }
 
-// readBatch reads keys in one call, and passes each row, or nil, to consume.
+// readBatch reads keys together, and passes each row, or nil, to consume.
 func (f *frame) readBatch(keys [][]byte, options kv.ReadOptions, consume func(index int, value []byte) error) error {
 	if f.isCursorLock(options) {
 		return f.lockCursorRows(keys, options, consume)
@@ -382,11 +389,7 @@ func (f *frame) readBatch(keys [][]byte, options kv.ReadOptions, consume func(in
 		}
 		return consume(0, value)
 	}
-	values, err := f.runtime.txn.GetBatch(f.runtime.ctx, keys, options)
-	for index := 0; err == nil && index < len(values); index++ {
-		err = consume(index, values[index])
-	}
-	return err
+	return kv.VisitRows(f.runtime.ctx, f.runtime.txn, keys, options, consume)
 }
 
 // emitEntries decodes the entries of state, fetches their rows if necessary and calls next for each.

@@ -83,24 +83,28 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte) (skipp
 	if err != nil {
 		return nil, err
 	}
-	others, err := transaction.GetBatch(host.GetContext(), rowKeys[1:], kv.ReadOptions{Mode: kv.Shared, Wait: kv.Skip})
+	values := make([]types.Value, len(w.Table.Columns))
+	addEntry := func(key, stored []byte) error {
+		if err := w.indexes[0].decoder.Decode(key, stored, values); err != nil {
+			return err
+		}
+		return batch.putEntry(w, index, values)
+	}
+	if first != nil {
+		if err := addEntry(rowKeys[0], first); err != nil {
+			return nil, err
+		}
+	}
+	others := rowKeys[1:]
+	err = kv.VisitRows(host.GetContext(), transaction, others, kv.ReadOptions{Mode: kv.Shared, Wait: kv.Skip}, func(position int, stored []byte) error {
+		if stored == nil {
+			skipped = append(skipped, others[position])
+			return nil
+		}
+		return addEntry(others[position], stored)
+	})
 	if err != nil {
 		return nil, err
-	}
-	values := make([]types.Value, len(w.Table.Columns))
-	for position, stored := range slices.Concat([][]byte{first}, others) {
-		if stored == nil {
-			if position > 0 {
-				skipped = append(skipped, rowKeys[position])
-			}
-			continue
-		}
-		if err := w.indexes[0].decoder.Decode(rowKeys[position], stored, values); err != nil {
-			return nil, err
-		}
-		if err := batch.putEntry(w, index, values); err != nil {
-			return nil, err
-		}
 	}
 	if index.Unique && len(batch.mutations) > 0 {
 		lookups := make([][]byte, len(batch.mutations))

@@ -93,9 +93,6 @@ func (l *Lock) GetSharedColumns() row.Mask { return l.sharedColumns }
 // IsExclusive reports whether l, which may be nil, was granted in mode Exclusive.
 func (l *Lock) IsExclusive() bool { return l != nil && l.isExclusive }
 
-// GetExclusivePosition returns the Owner.Position from which l has been exclusive and not implicit.
-func (l *Lock) GetExclusivePosition() uint32 { return l.exclusivePosition }
-
 // HasReservations reports whether l, which may be nil, holds part of a counter in escrow.
 func (l *Lock) HasReservations() bool { return l != nil && !l.reservations.IsEmpty() }
 
@@ -145,6 +142,7 @@ func (l *Lock) PushWrite(write Write) {
 // PopWrite undoes the latest write.
 func (l *Lock) PopWrite() {
 	l.owner.assertState(Open, "PopWrite")
+	*l.GetWrite() = Write{} // frees the value
 	l.writes = l.writes[:len(l.writes)-1]
 }
 

@@ -42,6 +42,11 @@ func (l *Lock) dropExclusiveMode() {
 	l.entry.exclusive = nil
 }
 
+// IsExclusiveSince reports whether l is explicit and exclusive, and its owner had at most an implicit lock before position.
+func (l *Lock) IsExclusiveSince(position uint32) bool {
+	return l.exclusiveOrigin == Explicit && l.exclusivePosition >= position && (l.explicitColumns == 0 || l.sharedPosition >= position)
+}
+
 // isLearned accepts a nil l.
 func (l *Lock) isLearned() bool { return l != nil && l.exclusiveOrigin == Learned }
 

@@ -142,6 +142,11 @@ func (o *Owner) HasRangeLock(matches func(keys.Span) bool) bool {
 	return slices.ContainsFunc(o.rangeLocks, func(lock *rangeLock) bool { return matches(lock.Span) })
 }
 
+// HasRangeRead is HasRangeLock for what a lock has read.
+func (o *Owner) HasRangeRead(matches func(*Read) bool) bool {
+	return slices.ContainsFunc(o.rangeLocks, func(lock *rangeLock) bool { return matches(&lock.Read) })
+}
+
 // excludes reports whether the range lock that request asks for must wait for r.
 func (r *Range) excludes(request *Range) bool {
 	if r.Mode == WriteRequest {

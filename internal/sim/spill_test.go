@@ -1,0 +1,349 @@
+package sim
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/engine/nodestate"
+	"spate/internal/kv"
+	"spate/internal/kv/row"
+	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+	"spate/internal/objstore/memstore"
+)
+
+// A scenario's nodes spill a statement from 2 MiB, and refuse a lock table of 16 MiB.
+const (
+	spilledRowCount   = 12_000
+	oversizedRowCount = 90_000
+)
+
+// visitLedgerBatches passes the keys of the first rowCount ledger rows of account to visit.
+func visitLedgerBatches(account, rowCount int64, visit func(batch [][]byte)) {
+	const batchSize = 1000
+	for first := int64(0); first < rowCount; first += batchSize {
+		var batch [][]byte
+		for id := first; id < min(first+batchSize, rowCount); id++ {
+			batch = append(batch, encodeKey(ledgerIndex, account, id))
+		}
+		visit(batch)
+	}
+}
+
+// writeLedger applies each of templates to the first rowCount ledger rows of account.
+func (x *scriptedTxn) writeLedger(account, rowCount int64, templates ...kv.Mutation) *scriptedTxn {
+	visitLedgerBatches(account, rowCount, func(batch [][]byte) {
+		var mutations []kv.Mutation
+		for _, key := range batch {
+			for _, mutation := range templates {
+				mutation.Key = key
+				mutations = append(mutations, mutation)
+			}
+		}
+		require.NoError(x.t, x.Write(x.ctx, mutations))
+	})
+	return x
+}
+
+func (x *scriptedTxn) lockLedger(account, rowCount int64) *scriptedTxn {
+	visitLedgerBatches(account, rowCount, func(batch [][]byte) {
+		_, err := x.GetBatch(x.ctx, batch, kv.ReadOptions{Mode: kv.Exclusive})
+		require.NoError(x.t, err)
+	})
+	return x
+}
+
+func (x *scriptedTxn) readLedgerRow(account, id int64, columns row.Mask) *scriptedTxn {
+	_, err := x.Get(x.ctx, encodeKey(ledgerIndex, account, id), kv.ReadOptions{Columns: columns})
+	require.NoError(x.t, err)
+	return x
+}
+
+func (s *scenario) tryLedgerLock(id int64) error {
+	rival := s.begin(s.nodes[1])
+	defer rival.Rollback()
+	_, err := rival.Get(s.ctx, encodeKey(ledgerIndex, 0, id), kv.ReadOptions{Mode: kv.Exclusive, Wait: kv.NoWait})
+	return err
+}
+
+func newAmountUpdate(amount int64, paddingBytes int) kv.Mutation {
+	return kv.Mutation{Value: row.AppendBytes(encodeAmount(amount), paddingColumn, make([]byte, paddingBytes)), Columns: row.GetMask(amountColumn)}
+}
+
+func TestRolledBackSpillIsValidatedOnlyInOwnedPartitions(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.move(encodeRoute(2), s.nodes[0])
+		for _, isOverwritten := range []bool{false, true} {
+			large := s.begin(s.nodes[0])
+			savepoint := large.CreateSavepoint()
+			large.writeLedger(0, spilledRowCount, newAmountUpdate(1, 0)).writeLedger(2, spilledRowCount, newAmountUpdate(1, 0))
+			require.NoError(t, large.RollbackTo(s.ctx, savepoint))
+			s.write(0, 1)
+			if isOverwritten {
+				require.NoError(t, s.begin(s.nodes[0]).writeLedger(2, 1, newAmountUpdate(2, 0)).commit())
+				requireRetryable(t, kv.Conflict, large.put(2, 1).commit())
+			} else {
+				require.NoError(t, large.put(2, 1).commit())
+			}
+		}
+	})
+}
+
+func TestRolledBackSpillKeepsEarlierLocks(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		large := s.begin(s.nodes[0]).lockLedger(0, 1)
+		defer large.Rollback()
+		_, err := large.Get(s.ctx, encodeKey(ledgerIndex, 0, 1), kv.ReadOptions{Mode: kv.Shared})
+		require.NoError(t, err)
+		savepoint := large.CreateSavepoint()
+		large.writeLedger(0, spilledRowCount, newAmountUpdate(1, 0))
+		require.NoError(t, large.RollbackTo(s.ctx, savepoint))
+		require.ErrorIs(t, s.tryLedgerLock(0), kv.ErrLockUnavailable)
+		require.ErrorIs(t, s.tryLedgerLock(1), kv.ErrLockUnavailable)
+	})
+}
+
+func TestLocksWithoutWritesAndRepeatedWritesSpill(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		large := s.begin(s.nodes[0])
+		large.CreateSavepoint()
+		large.lockLedger(0, oversizedRowCount)
+		large.writeLedger(1, oversizedRowCount, kv.Mutation{}, kv.Mutation{Value: encodeAmount(1), MustNotExist: true})
+		for id := int64(0); id < oversizedRowCount; id += 4999 {
+			require.ErrorIs(t, s.tryLedgerLock(id), kv.ErrLockUnavailable)
+		}
+		require.NoError(t, s.begin(s.nodes[0]).startLockAndCommit(encodeKey(ledgerIndex, 0, 5, 5)).wait(t), "a key between locked ones")
+		require.NoError(t, large.commit())
+		require.NoError(t, s.tryLedgerLock(0))
+		s.runAtOwner(0, func(txn kv.Txn) error {
+			entries, err := scanAll(s.ctx, txn, kv.ScanRequest{Span: getIndexSpan(ledgerIndex)})
+			if err == nil {
+				require.Equal(t, 1+oversizedRowCount, len(entries))
+			}
+			return err
+		})
+	})
+}
+
+func TestIngestedWritesConflictOnlyOnChangedColumns(t *testing.T) {
+	const otherColumn = paddingColumn + 1
+	for name, write := range map[string]func(*scriptedTxn, kv.Mutation){
+		"spilled": func(large *scriptedTxn, update kv.Mutation) { large.writeLedger(0, spilledRowCount, update) },
+		"written at commit": func(large *scriptedTxn, update kv.Mutation) {
+			update.Value = newAmountUpdate(1, 100_000).Value
+			for id := range int64(50) {
+				large.CreateSavepoint()
+				update.Key = encodeKey(ledgerIndex, 0, id)
+				require.NoError(large.t, large.Write(large.ctx, []kv.Mutation{update}))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, s *scenario) {
+				var readers []*scriptedTxn
+				for _, column := range []row.ColumnID{paddingColumn, amountColumn, otherColumn} {
+					readers = append(readers, s.begin(s.nodes[0]).readLedgerRow(0, 5, row.GetMask(column)))
+				}
+				large := s.begin(s.nodes[0])
+				write(large, newAmountUpdate(1, 0))
+				write(large, kv.Mutation{Value: encodeAmount(1), Columns: row.GetMask(otherColumn)})
+				require.NoError(t, large.commit())
+				require.NoError(t, readers[0].put(0, 1).commit())
+				requireRetryable(t, kv.Conflict, readers[1].put(1, 1).commit())
+				requireRetryable(t, kv.Conflict, readers[2].put(2, 1).commit())
+			})
+		})
+	}
+}
+
+func TestRemoteSpillFollowsOnlyPreparedReadersOfItsColumns(t *testing.T) {
+	for name, columns := range map[string]row.Mask{"existence": row.Existence, "changed column": row.GetMask(amountColumn)} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, s *scenario) {
+				large := s.begin(s.nodes[2]).writeLedger(0, spilledRowCount, newAmountUpdate(1, 0))
+				prepare := s.holdRequests(matchRecords(s.nodes[1].Process, memstore.BeforeEffect, isPrepare))
+				readerCommit := startCall(s.begin(s.nodes[0]).put(1, 1).readLedgerRow(0, 5, columns).commit)
+				prepare.waitForHit(nil)
+				commit := startCall(large.commit)
+				if columns == row.Existence {
+					require.NoError(t, commit.wait(t))
+					prepare.release()
+				} else {
+					commit.requireBlocked(t)
+					prepare.release()
+					require.NoError(t, commit.wait(t))
+				}
+				require.NoError(t, readerCommit.wait(t))
+			})
+		})
+	}
+}
+
+func TestYoungerReaderYieldsToPreparingSpill(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		large := s.begin(s.nodes[2]).writeLedger(0, spilledRowCount, newAmountUpdate(1, 0))
+		reader := s.begin(s.nodes[1]).put(1, 1).readLedgerRow(0, 5, row.GetMask(amountColumn))
+		upload := s.holdRequests(matchObjects(s.nodes[0].Process, objstore.OpPut, layout.File, memstore.BeforeEffect))
+		commit := startCall(large.commit)
+		commit.requireBlocked(t)
+		err := reader.commit()
+		upload.release()
+		requireRetryable(t, kv.Conflict, err)
+		require.NoError(t, commit.wait(t))
+	})
+}
+
+func TestMoveDoesNotAbortTransactionThatItsLastWriteMadeLarge(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		large := s.begin(s.nodes[0]).writeLedger(0, 1, newAmountUpdate(1, 1500_000))
+		move := startCall(func() error {
+			return s.Admin.MovePartition(s.ctx, s.getView().FindRange(encodeRoute(0)).Id, s.nodes[1].ID)
+		})
+		time.Sleep(5 * time.Second)
+		require.NoError(t, large.commit())
+		require.NoError(t, move.wait(t))
+	})
+}
+
+func TestUnsortedLoadHasFewRunsAndBatchesItsLookups(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		const rowCount, batchSize, stride = 200_000, 4000, 7919
+		large, start := s.begin(s.nodes[0]), time.Now()
+		random := rand.NewChaCha8([32]byte{})
+		insert := func(first, count int64) error {
+			var mutations []kv.Mutation
+			for id := first; id < first+count; id++ {
+				padding := make([]byte, 250) // incompressible, so that the files exceed the cache
+				_, _ = random.Read(padding)
+				mutations = append(mutations, kv.Mutation{
+					Key: encodeKey(ledgerIndex, 0, id*stride%rowCount), Value: row.AppendBytes(nil, paddingColumn, padding), MustNotExist: true,
+				})
+			}
+			return large.Write(s.ctx, mutations)
+		}
+		for first := int64(0); first < rowCount; first += batchSize {
+			require.NoError(t, insert(first, batchSize))
+			require.Less(t, time.Since(start), time.Minute, "virtual time, which counts storage rounds")
+		}
+		require.Equal(t, &kv.KeyExistsError{}, insert(3, 1))
+		s.requireFewIngestedRuns(large, rowCount)
+	})
+}
+
+func TestCommitMergesTheBulksOfManyStatements(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		const statementCount, rowCount = 20, 3
+		large := s.begin(s.nodes[0])
+		for statement := range int64(statementCount) {
+			large.CreateSavepoint()
+			mutations := []kv.Mutation{newAmountUpdate(1, 1100_000), newAmountUpdate(1, 1100_000), newAmountUpdate(1, 0)}
+			for index, id := range [rowCount]int64{0, 2, 1} { // The last write spills the others.
+				mutations[index].Key = encodeKey(ledgerIndex, 0, id*statementCount+statement)
+			}
+			require.NoError(t, large.Write(s.ctx, mutations))
+		}
+		s.requireFewIngestedRuns(large, statementCount*rowCount)
+	})
+}
+
+// requireFewIngestedRuns commits large, which has written the first rowCount ledger rows of account 0.
+func (s *scenario) requireFewIngestedRuns(large *scriptedTxn, rowCount int) {
+	ingest := s.recordRequests(matchRecords(nil, memstore.AfterEffect, func(record *nodestate.Record) bool { return len(record.Ingests) > 0 }))
+	require.NoError(s.t, large.commit())
+	middle, runCount := encodeKey(ledgerIndex, 0, int64(rowCount/2)), 0
+	for _, record := range decodeRecords(ingest.waitForHit(nil).request) {
+		for _, ingested := range record.Ingests {
+			for _, table := range ingested.Files {
+				if bytes.Compare(table.FirstKey, middle) <= 0 && bytes.Compare(middle, table.LastKey) <= 0 {
+					runCount++
+				}
+			}
+		}
+	}
+	require.LessOrEqual(s.t, runCount, 16)
+	reader := s.begin(s.nodes[0])
+	defer reader.Rollback()
+	entries, err := scanAll(s.ctx, reader, kv.ScanRequest{Span: getIndexSpan(ledgerIndex)})
+	require.NoError(s.t, err)
+	require.Equal(s.t, rowCount, len(entries))
+}
+
+func TestBatchOfWideRowsIsReadInParts(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		const rowCount, rowBytes = 60, 200_000
+		var scattered, remote [][]byte
+		for id := range int64(rowCount) {
+			update := newAmountUpdate(id, rowBytes)
+			update.Key = encodeKey(ledgerIndex, id%2, id)
+			s.runAtOwner(id%2, func(txn kv.Txn) error { return txn.Write(s.ctx, []kv.Mutation{update}) })
+			scattered = append(scattered, update.Key)
+			if id%2 == 1 {
+				remote = append(remote, update.Key)
+			}
+		}
+		for _, batch := range [][][]byte{scattered, remote} {
+			for _, mode := range []kv.ReadMode{kv.Snapshot, kv.Exclusive} {
+				reader := s.begin(s.nodes[0])
+				prefix, err := reader.GetBatch(s.ctx, batch, kv.ReadOptions{Mode: mode, AllowsPrefix: true})
+				require.NoError(t, err)
+				require.Less(t, len(prefix)*rowBytes, 4<<20)
+				values, err := reader.GetBatch(s.ctx, batch, kv.ReadOptions{Mode: mode})
+				require.NoError(t, err)
+				visitedCount := 0
+				require.NoError(t, kv.VisitRows(s.ctx, reader, batch, kv.ReadOptions{Mode: mode}, func(index int, value []byte) error {
+					require.Equal(t, visitedCount, index)
+					require.Equal(t, decodeKey(batch[index])[1], decodeAmount(value))
+					require.True(t, bytes.Equal(values[index], value))
+					visitedCount++
+					return nil
+				}))
+				require.Len(t, batch, visitedCount)
+				reader.Rollback()
+			}
+		}
+	})
+}
+
+func TestIdleTransactionRetainsBoundedStorageAcrossIngests(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		const rowCount, rowBytes, updateCount = 100, 50_000, 30 // 150 MB, on nodes of 64 MiB
+		idle := s.begin(s.nodes[0])
+		for id := range int64(rowCount) {
+			update := newAmountUpdate(id, rowBytes)
+			update.Key = encodeKey(accountIndex, 0, id)
+			require.NoError(t, idle.Write(s.ctx, []kv.Mutation{update}))
+		}
+		padding := make([]byte, rowBytes)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(padding)
+		update := kv.Mutation{Value: row.AppendBytes(nil, paddingColumn, padding), Columns: row.GetMask(paddingColumn)}
+		for range updateCount {
+			require.NoError(t, s.begin(s.nodes[0]).lockLedger(0, rowCount).writeLedger(0, rowCount, update).commit())
+			time.Sleep(time.Second)
+		}
+		WaitUntil(t, "the superseded versions are collected", func() bool {
+			s.write(0, 0)
+			time.Sleep(time.Second)
+			objects, err := s.nodes[0].Store.List(s.ctx, "")
+			require.NoError(t, err)
+			var byteCount int64
+			for _, object := range objects {
+				byteCount += object.Size
+			}
+			return byteCount < 64<<20
+		})
+
+		require.NoError(t, idle.commit())
+		s.KillNodes()
+		s.runAtOwner(0, func(txn kv.Txn) error {
+			entries, err := scanAll(s.ctx, txn, kv.ScanRequest{Span: getIndexSpan(accountIndex)})
+			if err == nil {
+				require.Equal(t, len(s.nodes)+rowCount, len(entries), "the collector has kept the files of the open transaction")
+			}
+			return err
+		})
+	})
+}

@@ -1,0 +1,19 @@
+# Wide rows cannot be read through an index
+
+Found by an independent tester (a model). An index scan of 530 rows of 1 MiB on another node always gave 40001, and took that node to more
+than twice its memory limit.
+
+## Cause
+
+A batch of point reads was bounded in rows only. Its owner fetched and pinned all blocks and built one reply, which exceeded the limit of a
+message and closed the connection.
+
+## Fix
+
+One fetch collects 4 MiB of blocks, and the replies of one round end at 8 MiB, or less on a small node. A read of existence alone returns no
+columns. Index scans, lookup joins and index builds consume each part before they read the next, through `kv.VisitRows`. Buffered operations
+are not cut short, because their results are assumed.
+
+Cost: a field in the protocol, and a round trip for each further part.
+
+`TestBatchOfWideRowsIsReadInParts` shows it.
