@@ -122,6 +122,9 @@ type Txn interface {
 	// RollbackTo undoes the writes, deltas and catalog changes made since savepoint. Reads stay
 	// validated and locks stay held.
 	RollbackTo(ctx context.Context, savepoint Savepoint) error
+	// RollbackAndUnlock is RollbackTo that also releases the locks on rows, and the pinned ones, taken since savepoint. What
+	// was read under them is validated instead. With Options.LockReads, rows stay locked.
+	RollbackAndUnlock(ctx context.Context, savepoint Savepoint) error
 	// RestartFrom is RollbackTo that also forgets the reads made since savepoint and takes a new
 	// snapshot. After a *RetryError it lets a statement whose results nobody has seen run again. If it
 	// fails, the whole transaction must be retried.
@@ -148,6 +151,8 @@ type Txn interface {
 	// WaitForEarlierWriters waits for the transactions that have written with a version of object from before a
 	// committed ExtendCatalog. A locking scan does not: it precedes open writers.
 	WaitForEarlierWriters(ctx context.Context, object ObjectID) error
+	// WaitForOpenWriters gives the transactions that have written with object a few seconds to end, before the caller replaces it.
+	WaitForOpenWriters(ctx context.Context, object ObjectID) error
 	// CompleteStatements declares that the statements before the last Confirm write nothing more, except for new rows,
 	// without another UseCatalog.
 	CompleteStatements()
@@ -248,6 +253,9 @@ type ReadOptions struct {
 	// IsPinned postpones a planned move of the key of a Shared or Exclusive Get until the transaction ends. It is for
 	// a lock that guards something outside the database, which an abort would not undo.
 	IsPinned bool
+	// GuardsKeys makes a Shared Get conflict only with writes of Columns, which must not take deltas, and with an Exclusive
+	// Get that has it too.
+	GuardsKeys bool
 	// IsForUpdate says that the statement changes the table of a Snapshot read. If the read takes a lock, that is then
 	// an update lock, which needs no upgrade.
 	IsForUpdate bool

@@ -112,6 +112,8 @@ type catalogUse struct {
 	// isLocking is set before isLocked, and needsLatest from RequireLatestCatalog until the next Confirm.
 	isLocking, isLocked, needsLatest bool
 	changes                          []*CatalogChange
+	// waitStart is the time of the first WaitForOpenWriters.
+	waitStart hlc.Timestamp
 	// positions holds the savepoint position of each change; changed caches committed plus changes.
 	positions []uint32
 	changed   *kv.Catalog
@@ -208,25 +210,12 @@ func (p *participant) confirmCatalog(result *Result) blocker {
 	return next
 }
 
-// findEarlierWriter returns an open transaction that has written with an earlier version of object, or nil.
-func (e *Engine) findEarlierWriter(object kv.ObjectID) *participant {
-	for _, other := range e.listActive() {
-		if other.txn != nil && e.catalog.hasUsedEarlierVersion(other.txn.catalog.confirmedWrites, object) {
-			return other
-		}
-	}
-	return nil
-}
-
 // announceCatalogChanges stops dependent transactions from committing, and waits for the prepared ones,
 // whose commit timestamps could otherwise follow the schema change.
 func (p *participant) announceCatalogChanges(changes []*CatalogChange) blocker {
 	e := p.engine
 	if len(changes) == 1 && changes[0].IsWait {
-		if writer := e.catalog.writer; writer != nil && writer.isPrepared() {
-			return blocker{other: writer} // it may be the change that the caller has committed
-		}
-		return blocker{other: e.findEarlierWriter(kv.ObjectID(changes[0].Entry))}
+		return blocker{other: p.findAwaitedWriter(changes[0])}
 	}
 	if writer := e.catalog.writer; writer != nil && writer != p {
 		return blocker{other: writer}
@@ -373,11 +362,6 @@ func (t *Txn) ExtendCatalog(ctx context.Context, object kv.ObjectID, data []byte
 	}
 	t.catalog.changes[len(t.catalog.changes)-1].IsAdditive = true
 	return nil
-}
-
-// WaitForEarlierWriters implements kv.Txn.
-func (t *Txn) WaitForEarlierWriters(ctx context.Context, object kv.ObjectID) error {
-	return t.runOnAllNodes(ctx, &Operation{Kind: Operation_CHANGE_CATALOG, CatalogChanges: []*CatalogChange{{Entry: uint64(object), IsWait: true}}})
 }
 
 // DropIndex implements kv.Txn.

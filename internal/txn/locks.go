@@ -42,7 +42,7 @@ func (p *participant) hasLocks() bool { return p.owner.HasLocks() || p.spill != 
 // getLockRequest returns the lock that a GET takes on each key, if any.
 func (p *participant) getLockRequest(op *request, columns row.Mask) (lockRequest locktable.Request, isLocking bool) {
 	mode := kv.ReadMode(op.Mode)
-	lockRequest = locktable.Request{Mode: locktable.Shared, Columns: columns, Origin: p.chooseLockOrigin(op)}
+	lockRequest = locktable.Request{Mode: locktable.Shared, Columns: columns, Origin: p.chooseLockOrigin(op), GuardsKeys: op.GuardsKeys}
 	if kv.WaitPolicy(op.Wait) == kv.Block {
 		lockRequest.RankLimit = p.rankLimit
 	} else {
@@ -131,6 +131,27 @@ func (p *participant) findPriorityWrite() *priorityWrite {
 		}
 	}
 	return nil
+}
+
+// releaseLocksSince follows rollBackTo. It keeps the locks in system indexes that are not pinned, such as that of the catalog.
+func (p *participant) releaseLocksSince(savepoint uint32, keepsRowLocks bool) {
+	e, isPinned := p.engine, map[string]bool{}
+	for _, key := range p.pinnedKeys {
+		isPinned[string(key)] = true
+	}
+	p.ordered = nil
+	previousCount := len(p.owner.ListLocks())
+	e.locks.ReleaseSince(&p.owner, savepoint, func(key []byte, columns row.Mask) bool {
+		if keepsRowLocks || keys.GetIndex(key) < keys.FirstUserID {
+			return isPinned[string(key)]
+		}
+		read := locktable.Read{Span: keys.Span{Start: key}, Columns: columns}
+		p.trackRead(p.findPartition(keys.GetRoute(key)), trackedRead{Read: read, lastRecord: e.Clock.GetLatest()})
+		return true
+	})
+	p.memoryBytes -= int64(previousCount-len(p.owner.ListLocks())) * lockOverheadBytes
+	p.pinnedKeys = slices.DeleteFunc(p.pinnedKeys, func(key []byte) bool { return p.owner.FindLock(e.findEntry(key)) == nil })
+	p.wakeWaiters()
 }
 
 // replaceLocksByReads discards the writes of a transaction that will not commit them, and leaves what it read under

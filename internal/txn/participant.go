@@ -366,6 +366,9 @@ func (p *participant) runStep(op *request, result *Result) blocker {
 		return p.validateReads(op.Target, result)
 	case Operation_ROLLBACK_TO:
 		p.rollBackTo(op.Before, op.DiscardsReads)
+		if op.Unlocks {
+			p.releaseLocksSince(op.Before, op.LocksReads)
+		}
 	case Operation_CONFIRM:
 		return p.confirmResults(op, result)
 	case Operation_CLAIM:

@@ -69,6 +69,7 @@ func (t *Txn) predictRead(ctx context.Context, node uint64, op *request, result 
 	kept := &Operation{
 		Kind: op.Kind, Mode: op.Mode, Columns: getReadColumns(op), Before: op.Before, Keys: op.Keys, SpanStart: op.SpanStart, SpanEnd: op.SpanEnd,
 		Limit: op.Limit, IsCountOnly: op.IsCountOnly, Reduction: op.Reduction, KeyConditions: op.KeyConditions, ExpectedResult: encodeReadResult(op, predicted),
+		GuardsKeys: op.GuardsKeys,
 	}
 	if op.Kind == Operation_SCAN { // a GET may ignore its conditions
 		kept.Conditions = op.Conditions

@@ -202,6 +202,7 @@ func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span 
 	op.Columns = options.Columns
 	op.Before = uint32(options.Before)
 	op.IsPinned = options.IsPinned
+	op.GuardsKeys = options.GuardsKeys
 	t.hasPinnedLocks = t.hasPinnedLocks || options.IsPinned
 	op.Site = uint32(options.Site)
 	op.conditions = conditions
@@ -373,20 +374,31 @@ func (t *Txn) ReleaseSavepoints(kept kv.Savepoint) { t.position = uint32(kept) }
 
 // RollbackTo implements kv.Txn.
 func (t *Txn) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {
-	return t.rollBackTo(ctx, savepoint, false)
+	return t.rollBackTo(ctx, savepoint, rollbackOptions{})
 }
 
-func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, discardsReads bool) error {
+// RollbackAndUnlock implements kv.Txn.
+func (t *Txn) RollbackAndUnlock(ctx context.Context, savepoint kv.Savepoint) error {
+	t.lockedRows.entries = nil
+	return t.rollBackTo(ctx, savepoint, rollbackOptions{unlocks: true})
+}
+
+type rollbackOptions struct{ discardsReads, unlocks bool }
+
+func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, options rollbackOptions) error {
 	t.recoverFromCancellation(uint32(savepoint))
 	if err := t.flushBufferedOperations(ctx); err != nil {
 		return err
 	}
-	t.catalog.rollBackTo(uint32(savepoint), discardsReads)
+	t.catalog.rollBackTo(uint32(savepoint), options.discardsReads)
 	t.dropLostReaders()
-	for _, node := range t.listNodes(func(*remote) bool { return discardsReads || !t.isFixedReader() }) {
+	for _, node := range t.listNodes(func(r *remote) bool {
+		return options.discardsReads || options.unlocks && r.hasLocks || !t.isFixedReader()
+	}) {
 		op := t.newRequest(Operation_ROLLBACK_TO)
 		op.Before = uint32(savepoint)
-		op.DiscardsReads = discardsReads
+		op.DiscardsReads = options.discardsReads
+		op.Unlocks = options.unlocks
 		if _, err := t.runAt(ctx, node, op); err != nil {
 			t.failure = cmp.Or(t.failure, t.conflict, err)
 			return err
@@ -406,7 +418,7 @@ func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
 		t.conflict = nil
 	}
 	t.speculation.isDisabled = true
-	err := t.rollBackTo(ctx, savepoint, true)
+	err := t.rollBackTo(ctx, savepoint, rollbackOptions{discardsReads: true})
 	if err == nil {
 		err = t.refreshCatalog(ctx)
 	}

@@ -277,6 +277,9 @@ type Operation struct {
 	Target uint64 `protobuf:"varint,23,opt,name=target,proto3" json:"target,omitempty"`
 	// ROLLBACK_TO
 	DiscardsReads bool `protobuf:"varint,24,opt,name=discards_reads,json=discardsReads,proto3" json:"discards_reads,omitempty"`
+	Unlocks       bool `protobuf:"varint,47,opt,name=unlocks,proto3" json:"unlocks,omitempty"`
+	// GET: kv.ReadOptions.GuardsKeys.
+	GuardsKeys bool `protobuf:"varint,48,opt,name=guards_keys,json=guardsKeys,proto3" json:"guards_keys,omitempty"`
 	// CHANGE_CATALOG
 	CatalogChanges []*CatalogChange `protobuf:"bytes,25,rep,name=catalog_changes,json=catalogChanges,proto3" json:"catalog_changes,omitempty"`
 	// PREPARE
@@ -546,6 +549,20 @@ func (x *Operation) GetTarget() uint64 {
 func (x *Operation) GetDiscardsReads() bool {
 	if x != nil {
 		return x.DiscardsReads
+	}
+	return false
+}
+
+func (x *Operation) GetUnlocks() bool {
+	if x != nil {
+		return x.Unlocks
+	}
+	return false
+}
+
+func (x *Operation) GetGuardsKeys() bool {
+	if x != nil {
+		return x.GuardsKeys
 	}
 	return false
 }
@@ -944,7 +961,9 @@ type CatalogChange struct {
 	// Set by ExtendCatalog.
 	IsAdditive bool `protobuf:"varint,4,opt,name=is_additive,json=isAdditive,proto3" json:"is_additive,omitempty"`
 	// Changes nothing, and is the only entry of its operation. See WaitForEarlierWriters.
-	IsWait        bool `protobuf:"varint,5,opt,name=is_wait,json=isWait,proto3" json:"is_wait,omitempty"`
+	IsWait bool `protobuf:"varint,5,opt,name=is_wait,json=isWait,proto3" json:"is_wait,omitempty"`
+	// With is_wait: if not 0, the start of WaitForOpenWriters.
+	WaitStart     uint64 `protobuf:"varint,6,opt,name=wait_start,json=waitStart,proto3" json:"wait_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1031,13 @@ func (x *CatalogChange) GetIsWait() bool {
 		return x.IsWait
 	}
 	return false
+}
+
+func (x *CatalogChange) GetWaitStart() uint64 {
+	if x != nil {
+		return x.WaitStart
+	}
+	return 0
 }
 
 type Result struct {
@@ -1936,7 +1962,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x88\x12\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xc3\x12\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -1968,7 +1994,10 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"conditions\x12(\n" +
 	"\x06deltas\x18\x16 \x03(\v2\x10.spate.txn.DeltaR\x06deltas\x12\x16\n" +
 	"\x06target\x18\x17 \x01(\x04R\x06target\x12%\n" +
-	"\x0ediscards_reads\x18\x18 \x01(\bR\rdiscardsReads\x12A\n" +
+	"\x0ediscards_reads\x18\x18 \x01(\bR\rdiscardsReads\x12\x18\n" +
+	"\aunlocks\x18/ \x01(\bR\aunlocks\x12\x1f\n" +
+	"\vguards_keys\x180 \x01(\bR\n" +
+	"guardsKeys\x12A\n" +
 	"\x0fcatalog_changes\x18\x19 \x03(\v2\x18.spate.txn.CatalogChangeR\x0ecatalogChanges\x12\"\n" +
 	"\fparticipants\x18\x1a \x03(\x04R\fparticipants\x122\n" +
 	"\tpreceding\x18\x1b \x03(\v2\x14.spate.txn.OperationR\tpreceding\x12\"\n" +
@@ -2043,7 +2072,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
 	"bounds_min\x18\x05 \x01(\x12R\tboundsMin\x12\x1d\n" +
 	"\n" +
-	"bounds_max\x18\x06 \x01(\x12R\tboundsMax\"\x92\x01\n" +
+	"bounds_max\x18\x06 \x01(\x12R\tboundsMax\"\xb1\x01\n" +
 	"\rCatalogChange\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
@@ -2051,7 +2080,9 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"is_deleted\x18\x03 \x01(\bR\tisDeleted\x12\x1f\n" +
 	"\vis_additive\x18\x04 \x01(\bR\n" +
 	"isAdditive\x12\x17\n" +
-	"\ais_wait\x18\x05 \x01(\bR\x06isWait\"\xd4\a\n" +
+	"\ais_wait\x18\x05 \x01(\bR\x06isWait\x12\x1d\n" +
+	"\n" +
+	"wait_start\x18\x06 \x01(\x04R\twaitStart\"\xd4\a\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +

@@ -45,6 +45,8 @@ func (m *Operation) CloneVT() *Operation {
 	r.IsCountOnly = m.IsCountOnly
 	r.Target = m.Target
 	r.DiscardsReads = m.DiscardsReads
+	r.Unlocks = m.Unlocks
+	r.GuardsKeys = m.GuardsKeys
 	r.MayTakeOver = m.MayTakeOver
 	r.IsTrackingOnly = m.IsTrackingOnly
 	r.IsLarge = m.IsLarge
@@ -224,6 +226,7 @@ func (m *CatalogChange) CloneVT() *CatalogChange {
 	r.IsDeleted = m.IsDeleted
 	r.IsAdditive = m.IsAdditive
 	r.IsWait = m.IsWait
+	r.WaitStart = m.WaitStart
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -698,6 +701,30 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.GuardsKeys {
+		i--
+		if m.GuardsKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.Unlocks {
+		i--
+		if m.Unlocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.LocksReads {
 		i--
@@ -1285,6 +1312,11 @@ func (m *CatalogChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitStart))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsWait {
 		i--
@@ -2310,6 +2342,12 @@ func (m *Operation) SizeVT() (n int) {
 	if m.LocksReads {
 		n += 3
 	}
+	if m.Unlocks {
+		n += 3
+	}
+	if m.GuardsKeys {
+		n += 3
+	}
 	if m.HasCredit {
 		n += 3
 	}
@@ -2426,6 +2464,9 @@ func (m *CatalogChange) SizeVT() (n int) {
 	}
 	if m.IsWait {
 		n += 2
+	}
+	if m.WaitStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitStart))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3890,6 +3931,46 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LocksReads = bool(v != 0)
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unlocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unlocks = bool(v != 0)
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardsKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GuardsKeys = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasCredit", wireType)
@@ -4635,6 +4716,25 @@ func (m *CatalogChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsWait = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitStart", wireType)
+			}
+			m.WaitStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7757,6 +7857,46 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LocksReads = bool(v != 0)
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unlocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unlocks = bool(v != 0)
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardsKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GuardsKeys = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasCredit", wireType)
@@ -8492,6 +8632,25 @@ func (m *CatalogChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsWait = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitStart", wireType)
+			}
+			m.WaitStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

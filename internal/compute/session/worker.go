@@ -139,9 +139,9 @@ func (w *worker) beginTransaction(options kv.Options) (err error) {
 func (w *worker) updateSavepoints() error {
 	w.savepoints = w.savepoints[:min(int(w.request.KeptSavepoints), len(w.savepoints))]
 	if last := len(w.savepoints) - 1; last >= 0 && w.request.RestoresSavepoint {
-		w.session.RollBackTo(w.savepoints[last])
+		w.session.RollBackAndUnlock(w.savepoints[last])
 		// A cancellation, which would end the whole transaction, does not reach the task.
-		if err := w.txn.RollbackTo(&w.task, w.savepoints[last]); err != nil {
+		if err := w.txn.RollbackAndUnlock(&w.task, w.savepoints[last]); err != nil {
 			w.restart.isValid, w.savepoints = false, nil
 			return err
 		}

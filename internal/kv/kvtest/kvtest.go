@@ -421,6 +421,11 @@ func (t *transaction) RollbackTo(_ context.Context, savepoint kv.Savepoint) erro
 	return nil
 }
 
+// RollbackAndUnlock keeps the locks, which cover more than rows.
+func (t *transaction) RollbackAndUnlock(ctx context.Context, savepoint kv.Savepoint) error {
+	return t.RollbackTo(ctx, savepoint)
+}
+
 // RestartFrom cannot tell reads before savepoint from those after it, so it fails if there may be any.
 func (t *transaction) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
 	if t.firstRead != 0 && t.firstRead <= savepoint {
@@ -463,6 +468,8 @@ func (t *transaction) LockCatalog(ctx context.Context) error {
 var errCatalogNotLocked = errors.New("kvtest: LockCatalog must precede a catalog change")
 
 func (*transaction) WaitForEarlierWriters(context.Context, kv.ObjectID) error { return nil }
+
+func (*transaction) WaitForOpenWriters(context.Context, kv.ObjectID) error { return nil }
 
 func (*transaction) CompleteStatements() {}
 

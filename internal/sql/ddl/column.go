@@ -245,6 +245,9 @@ func (e *editor) addColumn(definition *ast.ColumnDef, isOptional bool) error {
 	if err != nil {
 		return err
 	}
+	if err := e.replaceRowType(); err != nil {
+		return err
+	}
 	var others []declaredConstraint
 	for _, constraint := range constraints {
 		if getConstraintOrder(constraint) > 0 {
@@ -269,6 +272,15 @@ func (e *editor) addColumn(definition *ast.ColumnDef, isOptional bool) error {
 		}
 	}
 	return e.addConstraints(others)
+}
+
+// replaceRowType keeps a transaction that has used a whole row without a new column from committing after that column.
+func (e *editor) replaceRowType() error {
+	id := catalog.GetRowTypeObjectID(e.table.OID)
+	if err := e.host.GetTransaction().WaitForOpenWriters(e.host.GetContext(), id); err != nil {
+		return err
+	}
+	return e.writeEntry(id, nil, false)
 }
 
 // fillColumn gives the existing rows their value of a new column, and stores the table.

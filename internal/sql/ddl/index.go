@@ -284,6 +284,11 @@ func (c *change) startIndex(statement *ast.IndexStmt, isWriteOnly bool) (index *
 	if err != nil {
 		return nil, err
 	}
+	if !isWriteOnly {
+		if err := c.host.GetTransaction().WaitForOpenWriters(c.host.GetContext(), target.GetObjectID()); err != nil {
+			return nil, err
+		}
+	}
 	err = c.editTable(target.OID, func(e *editor) error {
 		if index, err = e.defineIndex(statement, "idx"); err != nil {
 			return err

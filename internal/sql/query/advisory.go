@@ -71,15 +71,17 @@ func (r *Runtime) lockForTransaction(target advisory.Target, wait kv.WaitPolicy)
 	isGranted, err := r.newLockRequest(target, wait).LockForTransaction(r.ctx)
 	if state := r.getTransactionState(); isGranted {
 		if state.advisoryTuples == nil {
-			state.advisoryTuples = map[string]bool{}
+			state.advisoryTuples = map[string]kv.Savepoint{}
 		}
-		state.advisoryTuples[target.Tuple] = true
+		if _, isHeld := state.advisoryTuples[target.Tuple]; !isHeld {
+			state.advisoryTuples[target.Tuple] = r.txn.GetSavepoint()
+		}
 	}
 	return isGranted, err
 }
 
 func (r *Runtime) lockForSession(target advisory.Target, wait kv.WaitPolicy) (bool, error) {
-	if r.getTransactionState().advisoryTuples[target.Tuple] {
+	if _, isHeld := r.getTransactionState().advisoryTuples[target.Tuple]; isHeld {
 		return false, advisory.NewMixedUseError()
 	}
 	return r.session.Locks.Acquire(r.ctx, r.newLockRequest(target, wait))

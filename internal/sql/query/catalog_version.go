@@ -20,6 +20,15 @@ func (r *Runtime) declareRunningWriters() {
 	}
 }
 
+// addRowTypeDependencies covers every relation so far, because the whole row of a subquery may expand any of them.
+func (c *compiler) addRowTypeDependencies() {
+	for _, oid := range c.usedRelations {
+		if id := catalog.GetRowTypeObjectID(oid); !slices.Contains(c.dependencies, id) {
+			c.dependencies = append(c.dependencies, id)
+		}
+	}
+}
+
 // pinnedCatalog caches the result of getPlanCatalog for one catalog and savepoint.
 type pinnedCatalog struct {
 	latest, result *kv.Catalog

@@ -49,11 +49,12 @@ func (c *compiler) getReadSite(source *tableSource, index *catalog.Index) kv.Rea
 func (l *rowLock) getOptions(decoder *table.Decoder) kv.ReadOptions {
 	switch l.strength {
 	case ast.LockClauseStrength_LCS_FORKEYSHARE:
-		return kv.ReadOptions{Mode: kv.Shared, Wait: l.wait, Columns: decoder.GetMask()}
+		keyMask := table.GetUniqueKeyMask(l.source.table)
+		return kv.ReadOptions{Mode: kv.Shared, Wait: l.wait, Columns: keyMask | decoder.GetMask(), GuardsKeys: decoder.GetMask()&^keyMask == 0}
 	case ast.LockClauseStrength_LCS_FORSHARE:
 		return kv.ReadOptions{Mode: kv.Shared, Wait: l.wait}
 	}
-	return kv.ReadOptions{Mode: kv.Exclusive, Wait: l.wait}
+	return kv.ReadOptions{Mode: kv.Exclusive, Wait: l.wait, GuardsKeys: l.strength == ast.LockClauseStrength_LCS_FORUPDATE && !l.isForWrite}
 }
 
 func (s *scope) bindLocking(q *query, nodes []*ast.Node) {

@@ -228,6 +228,7 @@ func (s *scope) newOwnWholeRow(source *relation) *expression {
 	if source.isScalar {
 		return columns[0].value
 	}
+	s.addRowTypeDependencies()
 	rowType := source.rowType
 	if rowType == nil {
 		rowType = types.NewRecordType(getFields(columns))

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"maps"
 	"time"
 
 	"spate/internal/kv"
@@ -69,8 +70,8 @@ type transactionState struct {
 	// committedCatalog is the version before the first schema change, and addedLabels lists the enum labels added since.
 	committedCatalog *catalog.Catalog
 	addedLabels      []string
-	// advisoryTuples holds the transaction-level advisory locks.
-	advisoryTuples map[string]bool
+	// advisoryTuples holds the transaction-level advisory locks, each with the latest savepoint before it.
+	advisoryTuples map[string]kv.Savepoint
 	cursors        openCursors
 	txn            kv.Txn
 	startTime      time.Time
@@ -82,6 +83,14 @@ func (s *Session) RollBackTo(savepoint kv.Savepoint) {
 	if s.transaction != nil {
 		s.transaction.deferred.RollBackTo(savepoint)
 		s.transaction.cursors.rollBackTo(savepoint)
+	}
+}
+
+// RollBackAndUnlock is RollBackTo for kv.Txn.RollbackAndUnlock.
+func (s *Session) RollBackAndUnlock(savepoint kv.Savepoint) {
+	s.RollBackTo(savepoint)
+	if s.transaction != nil {
+		maps.DeleteFunc(s.transaction.advisoryTuples, func(_ string, position kv.Savepoint) bool { return position >= savepoint })
 	}
 }
 

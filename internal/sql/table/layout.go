@@ -82,6 +82,18 @@ func CanFilter(index *catalog.Index, column *catalog.Column) bool {
 	return isField(index, column) && column.Missing == nil && column.Type.IsFieldOrdered()
 }
 
+// GetUniqueKeyMask returns row.Existence and the columns of the unique keys that a foreign key could reference.
+func GetUniqueKeyMask(table *catalog.Table) row.Mask {
+	mask := row.Existence
+	for _, index := range table.ListIndexes() {
+		hasExpression := slices.ContainsFunc(index.Keys, func(key *catalog.IndexKey) bool { return key.Expression != nil })
+		if index.Unique && index.Predicate == nil && !hasExpression {
+			mask |= getMask(index.GetKeyColumns())
+		}
+	}
+	return mask
+}
+
 // Decoder decodes some columns of the entries of one index. It is safe for concurrent use.
 type Decoder struct {
 	// elements has one entry per key element up to the last one needed; nil skips the element.

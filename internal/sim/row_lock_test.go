@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRollbackToSavepointReleasesLaterLocks(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", "SELECT pg_advisory_xact_lock(1) FROM counters WHERE id = 0 FOR UPDATE",
+			"SELECT FROM counters WHERE id = 1 FOR SHARE", "SAVEPOINT nested", "SELECT pg_advisory_xact_lock(1), pg_advisory_xact_lock(2)",
+			"UPDATE counters SET total = 5 RETURNING *", "ROLLBACK TO nested")
+		other := s.openSession()
+		require.Equal(t, "[f t]", other.requireRows("SELECT pg_try_advisory_xact_lock(1), pg_try_advisory_xact_lock(2)"))
+		require.Equal(t, "[2]", other.requireRows("SELECT id FROM counters FOR UPDATE SKIP LOCKED"))
+		require.Equal(t, "[1][2]", other.requireRows("SELECT id FROM counters ORDER BY id FOR SHARE SKIP LOCKED"))
+		require.Equal(t, "[t]", holder.requireRows("SELECT pg_try_advisory_lock(2)"))
+
+		// The holder has read the row that it has unlocked.
+		other.requireRows("UPDATE counters SET total = 1 WHERE id = 2")
+		holder.requireRows("UPDATE counters SET total = 1 WHERE id = 0")
+		holder.requireSQLState("40001", "COMMIT")
+	})
+}
+
+func TestKeyShareLockBlocksOnlyChangesOfKeys(t *testing.T) {
+	const keyShare = "SELECT id FROM users WHERE id = 1 FOR KEY SHARE"
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		holder := s.openSession("CREATE TABLE unused (a int UNIQUE, b int UNIQUE)", // takes the index IDs of the scenario's rows
+			"CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, name text); INSERT INTO users VALUES (1, 'a', 'a')")
+		other := s.openSession("SET lock_timeout = 100")
+		for statement, expectedState := range map[string]string{
+			"SELECT FROM users WHERE id = 1 FOR UPDATE":        "55P03",
+			"UPDATE users SET email = 'b' WHERE id = 1":        "55P03",
+			"DELETE FROM users WHERE id = 1":                   "55P03",
+			"SELECT FROM users WHERE id = 1 FOR NO KEY UPDATE": "",
+			"UPDATE users SET name = 'b' WHERE id = 1":         "",
+		} {
+			for _, order := range [][2]string{{keyShare, statement}, {statement, keyShare}} {
+				holder.requireRows("BEGIN;" + order[0])
+				other.requireSQLState(expectedState, "BEGIN;"+order[1])
+				holder.requireRows("ROLLBACK")
+				other.requireRows("ROLLBACK")
+			}
+		}
+	})
+}

@@ -1,0 +1,56 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"spate/internal/base/hlc"
+	"spate/internal/kv"
+)
+
+// openWriterTimeout bounds the sum of a transaction's calls of WaitForOpenWriters, during which it blocks other schema changes.
+const openWriterTimeout = hlc.Timestamp(5 * time.Second)
+
+// WaitForEarlierWriters implements kv.Txn.
+func (t *Txn) WaitForEarlierWriters(ctx context.Context, object kv.ObjectID) error {
+	return t.waitForWriters(ctx, object, 0)
+}
+
+// WaitForOpenWriters implements kv.Txn. It uses a child, so that t does not depend on every node until it commits.
+func (t *Txn) WaitForOpenWriters(ctx context.Context, object kv.ObjectID) error {
+	e := t.engine
+	child, err := e.beginTransaction(ctx, kv.Options{Priority: t.GetPriority()}, false)
+	if err != nil {
+		return err
+	}
+	defer child.Rollback()
+	e.DeclareChild(&handle{Txn: child})
+	t.catalog.waitStart = cmp.Or(t.catalog.waitStart, e.Clock.Now())
+	return child.waitForWriters(ctx, object, t.catalog.waitStart)
+}
+
+func (t *Txn) waitForWriters(ctx context.Context, object kv.ObjectID, waitStart hlc.Timestamp) error {
+	wait := &CatalogChange{Entry: uint64(object), IsWait: true, WaitStart: waitStart}
+	return t.runOnAllNodes(ctx, &Operation{Kind: Operation_CHANGE_CATALOG, CatalogChanges: []*CatalogChange{wait}})
+}
+
+// findAwaitedWriter returns a transaction that must end before wait is complete, or nil.
+func (p *participant) findAwaitedWriter(wait *CatalogChange) *participant {
+	e, object := p.engine, kv.ObjectID(wait.Entry)
+	if wait.WaitStart != 0 {
+		if e.Clock.Now() > wait.WaitStart+openWriterTimeout {
+			return nil
+		}
+		return e.findActive(func(other *participant) bool {
+			return other.txn != nil && other.id.Start < wait.WaitStart && other.owner.Priority != p.owner.Priority &&
+				usesAny(other.txn.catalog.confirmedWrites, func(id kv.ObjectID) bool { return id == object })
+		})
+	}
+	if writer := e.catalog.writer; writer != nil && writer.isPrepared() {
+		return writer // it may be the change that the caller has committed
+	}
+	return e.findActive(func(other *participant) bool {
+		return other.txn != nil && e.catalog.hasUsedEarlierVersion(other.txn.catalog.confirmedWrites, object)
+	})
+}

@@ -1,0 +1,15 @@
+# Plain CREATE INDEX aborted open writers
+
+Found by an independent tester (a model). A transaction that had inserted a row got `40001` at its commit, where PostgreSQL
+lets the build wait.
+
+**Cause.** There is no table lock, so the build replaced the table at once.
+
+**Fix.** The build first waits up to 5 s for the writers that are open. One that stays open for longer, or begins meanwhile
+and is open at the commit, still gets the documented `40001`.
+
+**Rejected.** A table lock would spare every writer, but one idle transaction would then stop all others behind the build.
+
+**Cost.** A round to every node, and up to 5 s during which other schema changes wait.
+
+**Test.** `sim.TestSchemaChangeWaitsBrieflyForOpenWriters`.
