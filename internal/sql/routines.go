@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"context"
+
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/kv"
@@ -26,6 +28,6 @@ func (e *Engine) ParseRoutine(txn kv.Txn, session *Session, oid types.OID) ([]*a
 }
 
 // CompileRoutine compiles every statement and expression of a routine without running any, and returns their errors.
-func (e *Engine) CompileRoutine(txn kv.Txn, session *Session, oid types.OID) []error {
-	return e.queries.CompileRoutine(txn, session, oid)
+func (e *Engine) CompileRoutine(ctx context.Context, txn kv.Txn, session *Session, oid types.OID) []error {
+	return e.queries.CompileRoutine(ctx, txn, session, oid)
 }

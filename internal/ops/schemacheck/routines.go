@@ -97,7 +97,7 @@ func (c *checker) checkRoutine(oid types.OID, body []*ast.Node, creations map[st
 			}
 		})
 	}
-	for _, err := range c.engine.CompileRoutine(txn, &c.session, oid) {
+	for _, err := range c.engine.CompileRoutine(c.ctx, txn, &c.session, oid) {
 		c.reportUnsupported(err)
 	}
 	for _, node := range body {

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"context"
+
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
 
@@ -10,8 +12,8 @@ import (
 )
 
 // CompileRoutine returns the errors of the statements and expressions in the body of the routine with oid.
-func (e *Engine) CompileRoutine(txn kv.Txn, session *Session, oid types.OID) (failures []error) {
-	r := e.acquireRuntime(foldingContext, txn, session)
+func (e *Engine) CompileRoutine(ctx context.Context, txn kv.Txn, session *Session, oid types.OID) (failures []error) {
+	r := e.acquireRuntime(ctx, txn, session)
 	defer e.releaseRuntime(r)
 	version, err := r.LoadCatalog()
 	if err != nil {
