@@ -62,6 +62,8 @@ type node struct {
 	hasReported      bool
 	// isSentinel is set for the nodes of cluster.State.ListSentinels.
 	isSentinel bool
+	// isVoter means that the node counts in isInMinority.
+	isVoter bool
 	// isLinked is set once the proxies have connected to the node.
 	isLinked, isLogEndUnknown bool
 	addedAt                   time.Time
@@ -153,6 +155,7 @@ func (d *Detector) Check(now time.Time, view *cluster.View) (failures []Failure,
 	elapsed := now.Sub(d.checkedAt)
 	d.checkedAt = now
 	nodes := d.listNodes(now, view)
+	d.admitVoters(now, nodes)
 	if elapsed > PauseThreshold {
 		d.discardEvidence(now, nodes)
 		return nil, nil

@@ -246,6 +246,16 @@ func TestSmallerSideOfCutIsSealed(t *testing.T) {
 	require.True(t, s.IsHealthy(s.now, 12))
 }
 
+func TestIsolatedControllerGainsNoMajorityFromNewNodes(t *testing.T) {
+	s := newScript(3)
+	s.setProbeResult(SlotFound)
+	s.advanceSilently(tickInterval, 2)
+	s.addNode()
+	s.addNode()
+	require.Empty(t, s.advanceSilently(10*time.Second, 2))
+	require.True(t, s.IsIsolated())
+}
+
 func TestStaleReportsAfterCutSealNobody(t *testing.T) {
 	s := newScript(10)
 	s.setProbeResult(SlotFound)

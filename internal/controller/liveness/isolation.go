@@ -3,6 +3,7 @@ package liveness
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -16,7 +17,7 @@ func (d *Detector) isInMinority(since time.Time, isLost func(*node) bool) bool {
 	var nodeCount, lostCount int
 	var lostAt time.Time
 	for _, n := range d.nodes {
-		if n.isFailed {
+		if n.isFailed || !n.isVoter {
 			continue
 		}
 		nodeCount++
@@ -45,6 +46,16 @@ func (d *Detector) isInMinority(since time.Time, isLost func(*node) bool) bool {
 // HasMajoritySince reports whether most of the cluster has sent a heartbeat after since, and accepts the controller's connections.
 func (d *Detector) HasMajoritySince(since time.Time) bool {
 	return !d.isInMinority(since, func(n *node) bool { return !n.hasReported || !n.heartbeatAt.After(since) || n.pings.isFailing() })
+}
+
+// admitVoters lets new nodes count toward a majority only while the controller has one. Otherwise an isolated controller
+// would gain it by starting nodes on its own machine.
+func (d *Detector) admitVoters(now time.Time, nodes []*node) {
+	if slices.ContainsFunc(nodes, func(n *node) bool { return !n.isVoter }) && d.HasMajoritySince(now.Add(-lateThreshold)) {
+		for _, n := range nodes {
+			n.isVoter = true
+		}
+	}
 }
 
 // isolation describes the controller's own loss of most nodes.
