@@ -66,6 +66,8 @@ type Options struct {
 	MayYieldLocks bool
 	// Redirect makes the first operation fail with *RedirectError if another node owns its key.
 	Redirect bool
+	// RedirectDeadline, unless it is zero, is the time at which Redirect ends.
+	RedirectDeadline time.Time
 	// IsRerunnable says that the caller repeats the transaction after a *RetryError, so a move need not wait for it.
 	IsRerunnable bool
 	// OwnerDeadline ends a wait for a partition's owner that starts before it, for a request that has already

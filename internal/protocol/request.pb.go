@@ -377,8 +377,14 @@ type Request struct {
 	NeedsAnchorRoute bool `protobuf:"varint,10,opt,name=needs_anchor_route,json=needsAnchorRoute,proto3" json:"needs_anchor_route,omitempty"`
 	// How long the request has already waited for an available partition.
 	WaitedNanos int64 `protobuf:"varint,11,opt,name=waited_nanos,json=waitedNanos,proto3" json:"waited_nanos,omitempty"`
+	// How long it has run on nodes that redirected it. That time does not count toward statement_timeout.
+	RedirectedNanos int64 `protobuf:"varint,41,opt,name=redirected_nanos,json=redirectedNanos,proto3" json:"redirected_nanos,omitempty"`
 	// With is_first: the time since BEGIN.
 	TransactionAgeNanos int64 `protobuf:"varint,24,opt,name=transaction_age_nanos,json=transactionAgeNanos,proto3" json:"transaction_age_nanos,omitempty"`
+	// The steps are from the same Query message as those of the previous request or, with is_first, as BEGIN.
+	IsSameMessage bool `protobuf:"varint,42,opt,name=is_same_message,json=isSameMessage,proto3" json:"is_same_message,omitempty"`
+	// The session has a cursor or another named portal.
+	HasCursors bool `protobuf:"varint,43,opt,name=has_cursors,json=hasCursors,proto3" json:"has_cursors,omitempty"`
 	// With is_last: the node commits no write until the proxy has answered a reply with may_write, so the proxy needs no lookup
 	// if it loses the node.
 	ForbidsWrites bool `protobuf:"varint,23,opt,name=forbids_writes,json=forbidsWrites,proto3" json:"forbids_writes,omitempty"`
@@ -549,11 +555,32 @@ func (x *Request) GetWaitedNanos() int64 {
 	return 0
 }
 
+func (x *Request) GetRedirectedNanos() int64 {
+	if x != nil {
+		return x.RedirectedNanos
+	}
+	return 0
+}
+
 func (x *Request) GetTransactionAgeNanos() int64 {
 	if x != nil {
 		return x.TransactionAgeNanos
 	}
 	return 0
+}
+
+func (x *Request) GetIsSameMessage() bool {
+	if x != nil {
+		return x.IsSameMessage
+	}
+	return false
+}
+
+func (x *Request) GetHasCursors() bool {
+	if x != nil {
+		return x.HasCursors
+	}
+	return false
 }
 
 func (x *Request) GetForbidsWrites() bool {
@@ -1746,7 +1773,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xd2\b\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xc6\t\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
@@ -1767,8 +1794,12 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\tplacement\x18\t \x01(\x0e2\x19.spate.protocol.PlacementR\tplacement\x12,\n" +
 	"\x12needs_anchor_route\x18\n" +
 	" \x01(\bR\x10needsAnchorRoute\x12!\n" +
-	"\fwaited_nanos\x18\v \x01(\x03R\vwaitedNanos\x122\n" +
-	"\x15transaction_age_nanos\x18\x18 \x01(\x03R\x13transactionAgeNanos\x12%\n" +
+	"\fwaited_nanos\x18\v \x01(\x03R\vwaitedNanos\x12)\n" +
+	"\x10redirected_nanos\x18) \x01(\x03R\x0fredirectedNanos\x122\n" +
+	"\x15transaction_age_nanos\x18\x18 \x01(\x03R\x13transactionAgeNanos\x12&\n" +
+	"\x0fis_same_message\x18* \x01(\bR\risSameMessage\x12\x1f\n" +
+	"\vhas_cursors\x18+ \x01(\bR\n" +
+	"hasCursors\x12%\n" +
 	"\x0eforbids_writes\x18\x17 \x01(\bR\rforbidsWrites\x12\x19\n" +
 	"\bis_block\x18\f \x01(\bR\aisBlock\x12'\n" +
 	"\x0fkept_savepoints\x18\r \x01(\rR\x0ekeptSavepoints\x12'\n" +

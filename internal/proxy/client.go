@@ -208,6 +208,7 @@ func (c *client) readMessage() (messageType byte, body []byte, err error) {
 
 func (c *client) handleMessage(messageType byte, body []byte) {
 	var err error
+	c.transaction.isSameMessage = false
 	switch {
 	case messageType == 'X':
 		c.fatalErr = net.ErrClosed
@@ -236,6 +237,7 @@ func (c *client) handleMessage(messageType byte, body []byte) {
 		if messageType == 'F' {
 			c.finishRequest(sqlerr.NewUnsupported("the function call protocol"))
 		} else {
+			c.transaction.isSameMessage = false
 			queryErr := c.handleQuery(body)
 			c.transaction.endsWithQuery = !c.transaction.isExplicit
 			c.endSeries(queryErr)

@@ -42,7 +42,7 @@ func TestInterruptedStatementLeavesEarlierCursor(t *testing.T) {
 		cancelled := startStatement(t, conn, "SELECT pg_sleep(60)")
 		require.NoError(t, conn.PgConn().CancelRequest(t.Context()))
 		requireCode(t, "57014", <-cancelled)
-		requireTimeout(t, conn, "ROLLBACK TO a; SET statement_timeout = 1500; SELECT pg_sleep(60)", 1500*time.Millisecond)
+		requireTimeout(t, conn, "ROLLBACK TO a; SET statement_timeout = 500; SELECT pg_sleep(60)", 500*time.Millisecond)
 		assert.EqualValues(t, 10, countAffectedRows(t, conn, "ROLLBACK TO a; MOVE ALL slow"))
 	})
 }
@@ -148,4 +148,31 @@ func TestTimeoutIgnoresIdleTimeAfterFetch(t *testing.T) {
 			execute(t, conn, "COMMIT")
 		}
 	})
+}
+
+func TestTimeoutExcludesRemainingRowsOfCursor(t *testing.T) {
+	const query = " FOR SELECT pad_slowly(n)%s FROM generate_series(1, 10) n"
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connectWith(t, "statement_timeout=2500")
+		declareSlowCursor(t, conn)
+		assert.EqualValues(t, 10, countAffectedRows(t, conn, "SELECT 1; MOVE ALL slow"))
+		execute(t, conn, "COMMIT")
+		for _, column := range []string{"", ", random()"} {
+			execute(t, conn, fmt.Sprintf("DECLARE held CURSOR WITH HOLD"+query, column))
+			assert.EqualValues(t, 10, countAffectedRows(t, conn, "MOVE ALL held"))
+			execute(t, conn, "CLOSE held")
+		}
+		execute(t, conn, fmt.Sprintf("BEGIN; DECLARE unstable CURSOR"+query, ", random()"))
+		requireTimeout(t, conn, "MOVE ALL unstable", 2500*time.Millisecond)
+	})
+}
+
+func TestTimeoutExcludesStopOfDiscardedQuery(t *testing.T) {
+	for _, statements := range []string{"COMMIT", "CLOSE slow; SELECT 1"} {
+		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+			conn := p.connect(t)
+			declareSlowCursor(t, conn)
+			execute(t, conn, "SET statement_timeout = 200; "+statements)
+		})
+	}
 }

@@ -168,3 +168,17 @@ func TestLockFunctionsWaitBoundedTimeForPartition(t *testing.T) {
 		})
 	}
 }
+
+func TestLockCallsOutliveCancellationOfTheirStatement(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn, other := p.connectWith(t, "statement_timeout=5s"), p.connect(t)
+		execute(t, conn, "SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+		requireFailure(t, "57014", conn, "SELECT pg_advisory_unlock(1), pg_sleep(60)")
+		cancelled := startStatement(t, conn, "SELECT pg_advisory_unlock(2), pg_advisory_lock(3), pg_sleep(60)")
+		require.NoError(t, conn.PgConn().CancelRequest(t.Context()))
+		requireCode(t, "57014", <-cancelled)
+		for key, isFree := range map[int]bool{1: true, 2: true, 3: false} {
+			assert.Equal(t, isFree, queryBoolean(t, other, fmt.Sprintf("pg_try_advisory_lock(%d)", key)), key)
+		}
+	})
+}

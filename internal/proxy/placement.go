@@ -59,7 +59,10 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 			}
 			c.beginTransaction(l)
 		}
-		l := t.link
+		l, calledAt := t.link, start
+		if !c.exchange.isSentAhead {
+			calledAt = time.Now()
+		}
 		reply, err := c.callNode(nil)
 		if errors.Is(err, errRerouted) {
 			request.IsReported = true // its new owner must not take the backlog for a burst
@@ -94,6 +97,7 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 			return reply, err
 		}
 		t.link = nil
+		request.RedirectedNanos += int64(time.Since(calledAt))
 		if reply.MayWrite {
 			c.exchange.learner.mayWrite.Store(true)
 			request.ForbidsWrites = false

@@ -183,3 +183,20 @@ func TestTransactionTimeIsThatOfBegin(t *testing.T) {
 		}
 	})
 }
+
+func TestStatementsOfQueryStringShareTheirTime(t *testing.T) {
+	const comparison = "SELECT now() = statement_timestamp()"
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		for _, test := range []struct{ prefix, expected string }{
+			{"SELECT 1; SET app.step = 1; ", "t"},
+			{"BEGIN; PREPARE first AS SELECT; ", "t"},
+			{"", "f"},
+			{"COMMIT AND CHAIN; PREPARE second AS SELECT; SELECT 1; SAVEPOINT a; ", "t"},
+		} {
+			results, err := conn.PgConn().Exec(t.Context(), test.prefix+comparison).ReadAll()
+			require.NoError(t, err)
+			assert.Equal(t, test.expected, string(results[len(results)-1].Rows[0][0]), test.prefix)
+		}
+	})
+}

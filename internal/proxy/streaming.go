@@ -83,7 +83,7 @@ func (c *client) continueStreaming(p *portal) error {
 }
 
 // finishStreaming ends the statement of a suspended portal, because a transaction runs one statement at a time. It keeps
-// the rows if the client can still fetch them.
+// the rows if the client can still fetch them. They are not the work of the next statement, so each chunk has its own timeout.
 func (c *client) finishStreaming(isCommitting bool) error {
 	p := c.portals.streaming
 	if p == nil {
@@ -92,12 +92,24 @@ func (c *client) finishStreaming(isCommitting bool) error {
 	if isCommitting && !p.isHeld && (c.batch.isEmpty() || !c.precedesSavepoint(p)) {
 		c.portals.close(p)
 	}
-	return c.runWithTimeout(func() (err error) {
-		for err == nil && c.portals.streaming != nil {
-			err = c.receiveChunk()
+	var err error
+	for err == nil && c.portals.streaming != nil {
+		if p.isClosed && !p.hasSideEffects {
+			err = c.receiveChunk() // the node stops the query within a bounded time
+		} else {
+			err = c.runWithTimeout(c.receiveChunkOrTimeout)
 		}
-		return err
-	})
+	}
+	return err
+}
+
+// receiveChunkOrTimeout is receiveChunk, which reports a cancellation during its wait only in a later call.
+func (c *client) receiveChunkOrTimeout() error {
+	for {
+		if err := c.receiveChunk(); err != nil || !c.exchange.isTimedOut || c.portals.streaming == nil {
+			return err
+		}
+	}
 }
 
 // finishSideEffects must precede a change of the savepoints, so that a statement fails under those with which it started.

@@ -39,6 +39,8 @@ type transaction struct {
 	hasHeldCursors bool
 	// beganAt is the time of BEGIN, or zero.
 	beganAt time.Time
+	// isSameMessage is protocol.Request.IsSameMessage of the next request.
+	isSameMessage bool
 
 	// link is nil unless the transaction is open on a node, under id.
 	link *link
@@ -185,6 +187,8 @@ func (c *client) runTransactionCommand(statement *ast.TransactionStmt) (tag stri
 func (c *client) beginBlock(modes []*ast.Node) error {
 	if c.transaction.isExplicit {
 		c.sendWarning(sqlerr.ActiveSQLTransaction, "there is already a transaction in progress")
+	} else if c.transaction.link == nil {
+		c.transaction.isSameMessage = true
 	}
 	c.transaction.isExplicit, c.transaction.beganAt = true, cmp.Or(c.transaction.beganAt, time.Now())
 	return c.setTransactionModes("", modes)
@@ -208,7 +212,7 @@ func (c *client) finishBlock(isCommit, isChained bool) (tag string, err error) {
 		return "", err
 	}
 	if isChained {
-		c.transaction.isExplicit, c.transaction.beganAt = true, time.Now()
+		c.transaction.isExplicit, c.transaction.beganAt, c.transaction.isSameMessage = true, time.Now(), true
 		return tag, c.copyTransactionModes(previous)
 	}
 	return tag, nil

@@ -30,7 +30,7 @@ func (t *Txn) canLockInParallel(batch [][]byte, options *kv.ReadOptions) bool {
 }
 
 func (t *Txn) isAboutToRedirect(span keys.Span) bool {
-	return t.options.Redirect && !t.hasOperated && t.locateOwner(keys.GetRoute(span.Start)) != t.engine.Node
+	return t.options.Redirect && !t.hasOperated && t.isRedirectedTo(t.locateOwner(keys.GetRoute(span.Start)))
 }
 
 // ownerGroup holds the indexes of those elements of a batch that node owns.

@@ -165,7 +165,7 @@ func (t *Txn) isWideScan(scan *kv.ScanRequest) bool {
 		t.chooseImplicitLock(&scan.ReadOptions, scan.Span) != Operation_NO_LOCK {
 		return false
 	}
-	isRedirected := t.locateOwner(keys.GetRoute(scan.Span.Start)) != t.engine.Node && t.options.Redirect && !t.hasOperated
+	isRedirected := t.isRedirectedTo(t.locateOwner(keys.GetRoute(scan.Span.Start)))
 	return !isRedirected && bytes.Compare(keys.GetRoute(scan.Span.End), t.located.End) > 0
 }
 

@@ -256,7 +256,7 @@ func (t *Txn) runAt(ctx context.Context, node uint64, op *request) (*Result, err
 // a partition that is elsewhere. isComplete is false if the remaining keys must be sent again.
 func (t *Txn) attemptAtOwner(ctx context.Context, owner uint64, route []byte, op *request, deadline *time.Time) (result *Result, isComplete bool, err error) {
 	e := t.engine
-	if owner != e.Node && t.options.Redirect && !t.hasOperated {
+	if t.isRedirectedTo(owner) {
 		return nil, false, &kv.RedirectError{Route: bytes.Clone(route)}
 	}
 	result = t.newResult()

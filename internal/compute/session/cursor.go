@@ -100,7 +100,7 @@ func (w *worker) fetchFromCursor(step *protocol.Step) error {
 		w.restart.isValid = false // the client has seen rows of the statement
 	}
 	c.remainingRowCount = step.FetchCount
-	w.output.portalState = portalState{isLimited: true, rowLimit: step.FetchCount}
+	w.output.portalState = portalState{isLimited: true} // the proxy applies statement_timeout after the first chunk
 	return w.reportCursor(step.Cursor, c.runOn(w))
 }
 

@@ -17,7 +17,9 @@ const cancelledConfirmTimeout = 500 * time.Millisecond
 
 // newFailureReply reports err in place of all buffered output that cannot be confirmed.
 func (w *worker) newFailureReply(err error) *protocol.Reply {
-	w.session.Locks.Held = w.statementLocks
+	if isTransactionError(err) || !w.isCancelled() {
+		w.session.Locks.Held = w.statementLocks
+	}
 	_ = w.output.waitForCall() // an aborted transaction's reply is not awaited
 	if isTransactionError(err) {
 		w.output.truncate(0)
@@ -31,13 +33,18 @@ func (w *worker) newFailureReply(err error) *protocol.Reply {
 	return w.setError(w.buildReply(protocol.Reply_OPEN), err)
 }
 
+// isCancelled reports whether a cancellation or statement_timeout has interrupted the request.
+func (w *worker) isCancelled() bool {
+	return sqlerr.GetCode(context.Cause(w.ctx)) == sqlerr.QueryCanceled
+}
+
 // confirmCompletedSteps returns the number of buffered results that may precede the error of a cancelled step.
 func (w *worker) confirmCompletedSteps() (resultCount int) {
 	resultCount = w.output.resultCount
 	if resultCount > 0 && !w.output.getCurrentResult().IsComplete {
 		resultCount--
 	}
-	if resultCount == 0 || w.nextStep == len(w.request.Steps) || sqlerr.GetCode(context.Cause(w.ctx)) != sqlerr.QueryCanceled {
+	if resultCount == 0 || w.nextStep == len(w.request.Steps) || !w.isCancelled() {
 		return 0
 	}
 	ctx, cancel := context.WithTimeout(&w.task, cancelledConfirmTimeout)

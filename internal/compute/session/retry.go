@@ -41,6 +41,9 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		// The input of COPY, which runs on any node, cannot be read again.
 		IsRerunnable: w.request.IsFirst && w.request.IsLast && w.request.Placement != protocol.Placement_ANY_NODE,
 	}
+	if options.Redirect {
+		options.RedirectDeadline = w.arrival.Add(moveRetryWindow)
+	}
 	if w.settings.ReadsProvisionally && !w.request.IsLast {
 		options.ReadsProvisionally, options.MayTakeOverLocks = true, true
 	}
@@ -60,6 +63,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 	case w.request.IsFirst:
 		err = w.beginTransaction(options)
 	default:
+		w.txn.DisableRedirect()
 		w.txn.CompleteStatements()
 		err = w.updateSavepoints()
 	}
@@ -77,6 +81,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		} else if ok && w.restart.isValid {
 			options.Redirect = false
 			w.txn.DisableRedirect()
+			w.timeout.reset()
 			w.rewindRequest()
 			err = nil
 			continue

@@ -28,6 +28,12 @@ func (s *statementTimer) stop() (wasRunning bool) {
 	return true
 }
 
+// reset stops the timer and discards the time used.
+func (s *statementTimer) reset() {
+	s.stop()
+	s.usedDurations = nil
+}
+
 // startStatement makes the statement at index the one to which time and failures are attributed.
 func (w *worker) startStatement(index int) {
 	w.statementLocks, w.isBinding = w.session.Locks.Held, false
@@ -43,7 +49,7 @@ func (w *worker) resumeTimer() {
 	}
 	if s.usedDurations == nil {
 		s.usedDurations = make([]time.Duration, len(w.request.Steps)+1)
-		s.usedDurations[0] = time.Duration(w.request.WaitedNanos)
+		s.usedDurations[0] = time.Duration(max(0, w.request.WaitedNanos-w.request.RedirectedNanos))
 	}
 	t, ctx := w.transaction, w.ctx
 	s.startedAt = time.Now()

@@ -34,7 +34,7 @@ type worker struct {
 	// restart is the earliest point whose output the client has not seen.
 	restart     restartPoint
 	anchorRoute []byte
-	// statementLocks holds the advisory locks that remain if the current statement fails without a confirmed error.
+	// statementLocks holds the advisory locks that remain if the current statement fails without a confirmed error or a cancellation.
 	statementLocks []advisory.Lock
 	// isBinding is protocol.Reply.IsBindError for an error of the current statement.
 	isBinding bool
@@ -48,8 +48,9 @@ type worker struct {
 
 // restartPoint is a position between two steps from which a request can run again.
 type restartPoint struct {
-	isValid   bool
-	step      int
+	isValid bool
+	step    int
+	// savepoint is 0 only at the start of the transaction.
 	savepoint kv.Savepoint
 	state     settings.State
 	// resultCount is the number of results that precede step and have not been sent.
@@ -100,13 +101,16 @@ func (w *worker) loadSession() {
 		w.session = *w.pausedSession
 		w.session.Settings = w
 		w.session.SendNotice = w.sendNotice
-		w.session.StatementTime = w.arrival
+		w.session.HasCursors = w.request.HasCursors
+		if !w.request.IsSameMessage {
+			w.session.StatementTime = w.arrival
+		}
 	}
 	for _, id := range w.request.ClosedCursors {
 		w.closeCursor(id)
 	}
 	w.state = settings.State{Current: w.settings, Session: w.settings}
-	w.restart = restartPoint{isValid: true, state: w.state}
+	w.restart = restartPoint{isValid: w.request.IsFirst, state: w.state}
 	w.nextStep = 0
 	w.anchorRoute = nil
 	w.descriptions = append(w.descriptions[:0], make([]*protocol.Description, len(w.request.Steps))...)
@@ -126,7 +130,10 @@ func (w *worker) beginTransaction(options kv.Options) (err error) {
 		User: w.settings.User, UserOID: w.settings.UserID, Database: w.settings.Database, Settings: w, SendNotice: w.sendNotice,
 		DatabaseOID: w.settings.DatabaseID, ProcessID: w.request.ProcessId,
 		TransactionTime: w.arrival.Add(-time.Duration(w.request.TransactionAgeNanos)), StatementTime: w.arrival,
-		Sequences: w.session.Sequences, Locks: w.session.Locks,
+		Sequences: w.session.Sequences, Locks: w.session.Locks, HasCursors: w.request.HasCursors,
+	}
+	if w.request.IsSameMessage {
+		w.session.StatementTime = w.session.TransactionTime
 	}
 	w.txn, err = w.server.config.DB.Begin(w.ctx, options)
 	if err != nil {
@@ -167,7 +174,7 @@ func (w *worker) runAttempt() (*protocol.Reply, error) {
 	if stepErr == nil && w.request.IsLast {
 		stepErr = w.prepareCommit()
 	}
-	if w.isWriteForbidden() && (errors.Is(stepErr, errWriteForbidden) || w.txn.GetStatistics().HasWrites) {
+	if errors.Is(stepErr, errWriteForbidden) || w.isWriteForbidden() && w.txn.GetStatistics().HasWrites {
 		return &protocol.Reply{State: protocol.Reply_REDIRECTED, MayWrite: true}, nil
 	}
 	if errors.Is(stepErr, kv.ErrInDoubt) && w.canRerun() {
@@ -209,7 +216,8 @@ func (w *worker) runAttempt() (*protocol.Reply, error) {
 // errWriteForbidden ends the steps of a request that is sent again without protocol.Request.ForbidsWrites.
 var errWriteForbidden = errors.New("the request forbids writes")
 
-func (w *worker) isWriteForbidden() bool { return w.request.ForbidsWrites && w.canRerun() }
+// isWriteForbidden reports whether a write sends the request back to the proxy. Otherwise its commit asks for permission.
+func (w *worker) isWriteForbidden() bool { return w.request.ForbidsWrites && w.canRedirect() }
 
 // setRollbackOnly lets the next Confirm discard all writes, so no statement can restart afterwards. If one still could, a
 // Confirm first shows that the error of the request is not the result of a speculation.
@@ -240,7 +248,7 @@ func (w *worker) isDescriptionKnown() bool {
 
 func (w *worker) runSteps() error {
 	for ; w.nextStep < len(w.request.Steps); w.nextStep++ {
-		if !w.canRerun() && (!w.restart.isValid || w.restart.savepoint == 0) {
+		if !w.canRerun() && !w.restart.isValid {
 			w.restart = restartPoint{
 				isValid: true, step: w.nextStep, savepoint: w.txn.CreateSavepoint(), state: w.state, resultCount: w.output.resultCount,
 				locks: w.session.Locks.Held, sequences: saveSequences(&w.session.Sequences),

@@ -44,6 +44,7 @@ type Host interface {
 	// BindDefinition compiles root, the syntax tree of definition.
 	BindDefinition(schema *catalog.Catalog, definition catalog.Definition, root *ast.Node) (*catalog.Bindings, error)
 	GetProcessID() uint32
+	HasCursors() bool
 	// EstimateSize returns the bytes of the keys and values of indexes, or NULL if the engine keeps no statistics.
 	EstimateSize(owner *catalog.Table, indexes []*catalog.Index) (types.Value, error)
 	SendNotice(notice *sqlerr.Error)
@@ -123,7 +124,7 @@ func (t *Table) ListRows(host Host) ([][]types.Value, error) {
 		}
 		return b.rows, b.err
 	}
-	if t.Name == "pg_settings" || t.Name == "pg_sequences" || t.Name == "pg_stat_activity" || strings.HasPrefix(t.Name, "spate_") {
+	if t.Name == "pg_settings" || t.Name == "pg_sequences" || t.Name == "pg_stat_activity" || t.Name == "pg_cursors" || strings.HasPrefix(t.Name, "spate_") {
 		return build()
 	}
 	return catalog.Memoize(resolver.Catalog, rowsKey{t, resolver.Access, strings.Join(resolver.Path, "\x00"), host.GetDatabaseName()}, build)

@@ -115,6 +115,13 @@ func (c call) signalProcess(signal activity.Signal) any {
 	return true
 }
 
+// fillCursors answers only for a session without cursors, because the proxy holds them. psycopg asks after a failed DECLARE.
+func (b *builder) fillCursors() {
+	if b.host.HasCursors() {
+		b.err = sqlerr.NewUnsupported("pg_cursors in a session with an open cursor")
+	}
+}
+
 func (r registry) defineSessionFunctions() {
 	r.define("pg_backend_pid", types.Int4, func(c call) any { return c.host.GetProcessID() }, "")
 	r.define("pg_cancel_backend", types.Bool, func(c call) any { return c.signalProcess(activity.Signal_CANCEL) }, "int4")

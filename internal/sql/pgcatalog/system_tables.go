@@ -72,7 +72,7 @@ var catalogFillers = map[string]func(*builder){
 	},
 	"pg_db_role_setting": (*builder).fillRoleSettings, "pg_statio_all_tables": (*builder).fillTableStatistics,
 	"pg_stat_user_tables": (*builder).fillTableStatistics, "pg_stat_user_indexes": (*builder).fillIndexStatistics,
-	"pg_stat_activity": (*builder).fillSessions, "pg_roles": (*builder).fillRoles, "pg_user": (*builder).fillUsers, "pg_auth_members": (*builder).fillMemberships,
+	"pg_cursors": (*builder).fillCursors, "pg_stat_activity": (*builder).fillSessions, "pg_roles": (*builder).fillRoles, "pg_user": (*builder).fillUsers, "pg_auth_members": (*builder).fillMemberships,
 	"pg_trigger": (*builder).fillTriggers, "pg_default_acl": (*builder).fillDefaultPrivileges, "spate_slow_statements": (*builder).fillSlowStatements, "spate_lock_waits": (*builder).fillLockWaits,
 }
 

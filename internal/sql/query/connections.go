@@ -25,6 +25,9 @@ const (
 // GetProcessID implements ddl.Host and pgcatalog.Host.
 func (r *Runtime) GetProcessID() uint32 { return r.session.ProcessID }
 
+// HasCursors implements pgcatalog.Host.
+func (r *Runtime) HasCursors() bool { return r.session.HasCursors }
+
 // ListProcessIDs implements ddl.Host.
 func (r *Runtime) ListProcessIDs() (processIDs []uint32, isComplete bool) {
 	if r.engine.Activity == nil {

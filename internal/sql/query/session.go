@@ -46,6 +46,8 @@ type Session struct {
 	// DatabaseOID is that of Database. 0 stands for the default database.
 	DatabaseOID types.OID
 	ProcessID   uint32
+	// HasCursors is set if the session has a cursor or another named portal.
+	HasCursors bool
 	// Settings may be nil, which gives the search path "public" and the time zone UTC.
 	Settings Settings
 	// LiteralTimeZone, if not empty, is the TimeZone setting under which the client prepared the running statement.
