@@ -46,7 +46,7 @@ func (s *scenario) startAdminServer(t *testing.T) (fetchHealth func() string) {
 func TestFullStoreIsNamedByHealthAndSealsNoNode(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		fetchHealth := s.startAdminServer(t)
-		time.Sleep(3 * time.Minute) // A controller that has something to write steps down.
+		time.Sleep(20 * time.Second) // A controller that has something to write steps down.
 		freedAt := time.Now().Add(12 * time.Second)
 		s.AddStoreHook(func(_ *Process, request memstore.Request) error {
 			if request.Operation == objstore.OpPut && time.Now().Before(freedAt) {
@@ -57,7 +57,7 @@ func TestFullStoreIsNamedByHealthAndSealsNoNode(t *testing.T) {
 		s.nodes[0].Engine.Log.StartProof()
 		time.Sleep(5 * time.Second)
 		require.Contains(t, fetchHealth(), "down: object storage is full")
-		time.Sleep(time.Minute)
+		time.Sleep(20 * time.Second)
 		require.Zero(t, s.getView().Counters.GetSeals())
 		require.NotContains(t, fetchHealth(), "storage")
 	})
