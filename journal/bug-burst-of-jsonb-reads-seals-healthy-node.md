@@ -7,6 +7,7 @@ Found by an independent tester (a model).
 **Cause.** Each call parsed the document into about 20 MB without reserving memory or yielding, and the collector took the processors.
 
 **Fix.** A call or comparison with a large JSON argument first reserves 24 times its size from a pool of working memory, and yields afterwards.
+Sorting, grouping and binding such a document did the same, and reserve too. So does compiling a large pattern, and encoding a large result row.
 
 **Rejected.** Using the pool of sorts would make a short call wait for a long report.
 

@@ -10,6 +10,7 @@ Found by an independent tester (a model).
 queue's request memory.
 That alone left a peak of 434 MiB, because the compiled statements still ran together. A text of 43 KiB or more therefore also holds 24 times its
 size in a pool of plans until it ends. A link's statement table keeps only small plans.
+A proxy parses one long query string at a time, and keeps no syntax tree while its statements run.
 
 **Cost.** Long statements are compiled and run a few at a time.
 

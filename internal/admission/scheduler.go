@@ -23,7 +23,7 @@ type Config struct {
 	Cores float64
 	// MemoryBytes bounds the tasks in progress, and LockWaiterBytes those that wait for a lock.
 	MemoryBytes, LockWaiterBytes int64
-	// HasFreeMemory, if set, reports whether the live heap of the process is far below its limit.
+	// HasFreeMemory, if set, reports whether the live heap of the process leaves memory for another task.
 	HasFreeMemory func() bool
 	// ReportOverload is called while a queue delay exceeds TargetDelay. It must not block.
 	ReportOverload func()

@@ -143,7 +143,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	log.CheckHistory = n.checkStoredHistory
 	scheduler := admission.NewScheduler(admission.Config{
 		Cores: config.Cores, MemoryBytes: config.MemoryBytes / requestDivisor, LockWaiterBytes: config.MemoryBytes / lockWaiterDivisor,
-		HasFreeMemory:  types.HasFreeMemory,
+		HasFreeMemory:  types.HasMemoryForRequest,
 		ReportOverload: n.ReportOverload, WaitForIdle: config.WaitForIdle, SimulateWork: config.SimulateWork,
 	})
 	context.AfterFunc(n.ctx, scheduler.Close)

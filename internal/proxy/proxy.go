@@ -39,6 +39,8 @@ type proxy struct {
 	tasks  *taskQueue
 	// connections counts the entries of clients.
 	connections sync.WaitGroup
+	// longTextMu is held while a long query string is parsed.
+	longTextMu sync.Mutex
 
 	mu sync.Mutex
 	// clients is keyed by the process ID of BackendKeyData.

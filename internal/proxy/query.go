@@ -27,6 +27,14 @@ type query struct {
 	// id is 0 if the query is not cached.
 	id         uint64
 	definition *protocol.Statement
+	statementClass
+	// description is the last one that a node has confirmed. Every Parse message checks it at a node.
+	description atomic.Pointer[protocol.Description]
+	learner     routeLearner
+}
+
+// statementClass is what a proxy needs of a syntax tree.
+type statementClass struct {
 	// command is set if the proxy runs the statement itself.
 	command *ast.Node
 	isEmpty bool
@@ -35,9 +43,6 @@ type query struct {
 	isStandalone bool
 	// startsLikeQuery is a hint that the statement does not write, which only a node can verify.
 	startsLikeQuery bool
-	// description is the last one that a node has confirmed. Every Parse message checks it at a node.
-	description atomic.Pointer[protocol.Description]
-	learner     routeLearner
 }
 
 func (q *query) isRemote() bool { return q.command == nil && !q.isEmpty }
@@ -108,7 +113,7 @@ func newQuery(text string) (*query, error) {
 	return q, nil
 }
 
-func (q *query) classify(node *ast.Node) {
+func (q *statementClass) classify(node *ast.Node) {
 	q.isEmpty, q.isCopy, q.isStandalone = node == nil, node.GetCopyStmt() != nil, ddl.IsStandalone(node)
 	q.startsLikeQuery = node.GetSelectStmt() != nil
 	if isCommand(node) {

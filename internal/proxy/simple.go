@@ -25,7 +25,7 @@ func (c *client) handleQuery(body []byte) error {
 		return c.executeSimple(q, 0)
 	}
 	source := string(text)
-	statements, err := parser.Parse(source)
+	statements, err := c.proxy.splitStatements(source)
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (c *client) handleQuery(body []byte) error {
 	var point *replayPoint
 	for index := 0; index < len(statements); index++ {
 		q := &query{definition: &protocol.Statement{Text: statements[index].Text}}
-		q.classify(statements[index].Node)
+		q.statementClass = statements[index].statementClass
 		c.transaction.isImplicitBlock = len(statements) > 1
 		c.flushOutputIfFull()
 		point = c.updateReplayPoint(point, q, index)
@@ -56,6 +56,30 @@ func (c *client) handleQuery(body []byte) error {
 		}
 	}
 	return nil
+}
+
+// longTextBytes is the length from which a proxy parses one query string at a time, because that takes 100 times its size.
+const longTextBytes = 32 << 10
+
+// classifiedStatement is a parser.Statement without its syntax tree.
+type classifiedStatement struct {
+	Text   string
+	Offset int
+	statementClass
+}
+
+func (p *proxy) splitStatements(source string) ([]classifiedStatement, error) {
+	if len(source) >= longTextBytes {
+		p.longTextMu.Lock()
+		defer p.longTextMu.Unlock()
+	}
+	parsed, err := parser.Parse(source)
+	statements := make([]classifiedStatement, len(parsed))
+	for index, statement := range parsed {
+		statements[index] = classifiedStatement{Text: statement.Text, Offset: statement.Offset}
+		statements[index].classify(statement.Node)
+	}
+	return statements, err
 }
 
 // getSimpleQuery is getQuery for a statement that is not prepared. Such texts rarely repeat, because they

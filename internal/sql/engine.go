@@ -225,6 +225,11 @@ func (e *Engine) EvaluateArguments(ctx context.Context, txn kv.Txn, session *Ses
 	return e.queries.EvaluateArguments(ctx, txn, session, arguments, statement.ParameterTypes)
 }
 
+// ParseParameter is Type.ParseWire that first waits for the memory to parse a large document or array.
+func (e *Engine) ParseParameter(ctx context.Context, t *types.Type, data []byte, isBinary bool, environment types.Environment) (types.Value, error) {
+	return e.queries.ParseParameter(ctx, t, data, isBinary, environment)
+}
+
 // GetEnvironment returns the environment in which to parse the parameters of statement. It is session,
 // extended by the catalog if a parameter has a type such as regclass.
 func (e *Engine) GetEnvironment(session *Session, statement *Statement) types.Environment {

@@ -80,6 +80,15 @@ func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) e
 	}
 }
 
+// ReserveTemporarily is Reserve for a new account, of at most the capacity, which release empties.
+func (p *Pool) ReserveTemporarily(ctx context.Context, byteCount int64) (release func(), err error) {
+	account := new(Account)
+	if err := p.Reserve(ctx, account, min(byteCount, p.capacity)); err != nil {
+		return nil, err
+	}
+	return func() { p.Release(account) }, nil
+}
+
 // checkStall returns an error after it has removed w from the waiters.
 func (p *Pool) checkStall(ctx context.Context, w *waiter, start time.Time) error {
 	p.mu.Lock()

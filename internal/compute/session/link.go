@@ -12,6 +12,7 @@ import (
 
 	"spate/internal/admission"
 	"spate/internal/base/fifo"
+	"spate/internal/base/quota"
 	"spate/internal/kv"
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
@@ -19,6 +20,7 @@ import (
 	"spate/internal/rpc"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
 // maxSilentIntervals is how many ping intervals a proxy may stay silent before its transactions are
@@ -43,6 +45,8 @@ type link struct {
 	silentIntervals atomic.Int32
 	// locks maps tokens to *heldLock.
 	locks sync.Map
+	// rowMemory holds the large rows that are encoded and not yet queued on conn.
+	rowMemory *quota.Pool
 
 	// Only the connection's reader uses the tables.
 	statements [protocol.StatementSlotCount]*statement
@@ -103,7 +107,8 @@ type continuation struct {
 }
 
 func newLink(server *Server, conn *rpc.Conn, id uint64) *link {
-	return &link{server: server, conn: conn, id: id, ended: make(chan struct{})}
+	rowMemory := quota.NewPool(int64(types.GetMaxValueSize()), types.HasFreeMemory)
+	return &link{server: server, conn: conn, id: id, ended: make(chan struct{}), rowMemory: rowMemory}
 }
 
 // run waits for the end of the connection, and then for that of its transactions.

@@ -18,6 +18,8 @@ import (
 const (
 	// chunkBytes is the amount of output at which a partial reply is sent.
 	chunkBytes = 256 << 10
+	// A row of largeRowBytes or more reserves the memory for its encoded form.
+	largeRowBytes = 2 * chunkBytes
 	// maxNoticeBytes bounds the buffered output beyond which notices are dropped. They cannot be streamed,
 	// because the engine's callback cannot fail.
 	maxNoticeBytes    = 16 << 20
@@ -154,7 +156,20 @@ func (o *output) buildReply(state protocol.Reply_State) *protocol.Reply {
 
 // waitForCall waits until the proxy has asked for the next reply. It ignores a cancellation, whose error
 // the proxy still has to fetch.
-func (o *output) waitForCall() error {
+func (o *output) waitForCall() error { return o.waitForCallUntil(nil) }
+
+// waitToSend is waitForCall for a statement that is running, which a cancellation ends so that it releases its memory.
+func (o *output) waitToSend() error {
+	ctx := o.worker.ctx
+	if err := o.waitForCallUntil(ctx.Done()); err != nil {
+		return outputError{err}
+	} else if !o.hasCall {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+func (o *output) waitForCallUntil(done <-chan struct{}) error {
 	if o.hasCall {
 		return nil
 	}
@@ -162,7 +177,12 @@ func (o *output) waitForCall() error {
 	if o.isSuspended() && w.timeout.stop() {
 		defer w.resumeTimer()
 	}
-	next := <-w.continuations
+	var next continuation
+	select {
+	case next = <-w.continuations:
+	case <-done:
+		return nil
+	}
 	o.call, o.hasCall = next.call, true
 	if next.call.Conn == nil {
 		return errRolledBack
@@ -182,8 +202,8 @@ func (o *output) sendPartial(state protocol.Reply_State) error {
 	w := o.worker
 	admission.ChargeBytes(w.ctx, len(o.buffer)-chunkBytes)
 	w.txn.DisableRedirect() // a statement whose output has been sent cannot run again
-	if err := o.waitForCall(); err != nil {
-		return outputError{err}
+	if err := o.waitToSend(); err != nil {
+		return err
 	}
 	if len(o.buffer) > 0 {
 		if err := w.confirmPartialOutput(state); err != nil && w.ctx.Err() != nil {
@@ -206,6 +226,9 @@ func (o *output) sendPartial(state protocol.Reply_State) error {
 	o.hasSent, o.hasSentRows = true, true
 	w.restart.isValid = false
 	o.truncate(0)
+	if cap(o.buffer) > largeRowBytes {
+		o.buffer, o.results, o.reply = nil, nil, protocol.Reply{}
+	}
 	if !isComplete {
 		o.addResult()
 	}
@@ -261,6 +284,21 @@ func (o *output) AddRow(row []types.Value, environment types.Environment) error 
 		return nil
 	}
 	o.rowCount++
+	var byteCount int64
+	for _, value := range row {
+		byteCount += int64(len(value.Bytes()))
+	}
+	if byteCount >= largeRowBytes {
+		// A client that has stopped reading must hold no reservation.
+		if err := o.waitToSend(); err != nil {
+			return err
+		}
+		release, err := o.worker.link.rowMemory.ReserveTemporarily(o.worker.ctx, byteCount)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	var err error
 	if o.buffer, err = pgwire.AppendDataRow(o.buffer, row, o.columns, o.formats, environment); err != nil {
 		return err

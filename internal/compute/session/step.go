@@ -246,7 +246,7 @@ func (w *worker) bindParameters(step *protocol.Step, prepared *sql.Statement) (*
 	}
 	environment := w.server.config.Engine.GetEnvironment(&w.session, prepared)
 	for index, data := range w.binding.Parameters {
-		value, err := prepared.ParameterTypes[index].ParseWire(data, w.binding.ParameterFormats.IsBinary(index), environment)
+		value, err := w.server.config.Engine.ParseParameter(w.ctx, prepared.ParameterTypes[index], data, w.binding.ParameterFormats.IsBinary(index), environment)
 		if err != nil {
 			return nil, sqlerr.Convert(err).WithContext("portal parameter $%d", index+1)
 		}

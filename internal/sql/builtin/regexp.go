@@ -39,7 +39,7 @@ func init() {
 }
 
 func matchPattern(session Session, text, source value, flags string) (value, error) {
-	compiled, err := compilePattern(patternKey{source.Text(), flags, getLocale(session), isASCII(text.Text())})
+	compiled, err := compilePattern(session, patternKey{source.Text(), flags, getLocale(session), isASCII(text.Text())})
 	if err != nil {
 		return null, err
 	}
@@ -84,7 +84,7 @@ func (s search) findMatches() ([][]int, error) {
 	if !s.start.IsNull() && s.start.Int() <= 0 {
 		return nil, newPatternArgumentError("start", s.start.Int())
 	}
-	compiled, err := compilePattern(patternKey{s.source, s.flags, getLocale(s.session), isASCII(s.text)})
+	compiled, err := compilePattern(s.session, patternKey{s.source, s.flags, getLocale(s.session), isASCII(s.text)})
 	switch {
 	case err != nil:
 		return nil, err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"spate/internal/base/quota"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -46,6 +47,8 @@ var getPatternCache = sync.OnceValue(func() *otter.Cache[patternKey, *pattern] {
 	})
 })
 
+var getCompilationPool = sync.OnceValue(func() *quota.Pool { return quota.NewPool(int64(getMaxPatternSize()), types.HasFreeMemory) })
+
 const (
 	maxPatternBytes = 64 << 10
 	// maxTranslatedBytes bounds a pattern with its character classes expanded.
@@ -57,6 +60,8 @@ const (
 	maxOnePassInstructions = 1000
 	// classBoundBytes is the size of one bound of a range of characters in both programs.
 	classBoundBytes = 16
+	// From largePatternSize on, a compilation reserves its memory.
+	largePatternSize = 1 << 20
 )
 
 // getMaxPatternSize bounds the memory of one pattern with a search, and that of the cache.
@@ -92,11 +97,11 @@ func newPattern(tree *syntax.Regexp, translated string) (*pattern, error) {
 	if searchSize := 8 * instructionCount * tree.MaxCap(); size+searchSize > getMaxPatternSize() {
 		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "compiled regular expression exceeds the limit of %d bytes", getMaxPatternSize())
 	}
-	return &pattern{size: size, runeCost: 1 + instructionCount}, types.CheckHeap(int64(size))
+	return &pattern{size: size, runeCost: 1 + instructionCount}, nil
 }
 
 // compilePattern accepts the flags of PostgreSQL's functions, except g.
-func compilePattern(key patternKey) (*pattern, error) {
+func compilePattern(session Session, key patternKey) (*pattern, error) {
 	if cached, ok := getPatternCache().GetIfPresent(key); ok {
 		return cached, nil
 	}
@@ -118,6 +123,13 @@ func compilePattern(key patternKey) (*pattern, error) {
 	compiled, err := newPattern(tree, translated)
 	if err != nil {
 		return nil, err
+	}
+	if session != nil && compiled.size >= largePatternSize {
+		release, err := getCompilationPool().ReserveTemporarily(session.GetContext(), int64(compiled.size))
+		if err != nil {
+			return nil, err
+		}
+		defer release()
 	}
 	compiled.hasDefinedExtent = !hasLazy || !hasGreedy
 	compiled.hasDefinedGroups = tree.MaxCap() == 0 || !containsNode(tree, isAmbiguousGroup) && !containsNode(tree, isAmbiguousChoice)

@@ -46,6 +46,19 @@ func (l callLimits) runCall(f *frame, argumentBytes int, call func() (types.Valu
 	return result, f.countBytes(argumentBytes + size)
 }
 
+// runComparison is runCall for the comparison, or the encoding as a key, of values of one kind.
+func (f *frame) runComparison(kind types.Kind, operandBytes int, compare func()) error {
+	if operandBytes < minCountedSize {
+		compare()
+		return nil
+	}
+	_, err := callLimits{parsesDocuments: kind >= types.KindJSONB}.runCall(f, operandBytes, func() (types.Value, error) {
+		compare()
+		return types.Null, nil
+	})
+	return err
+}
+
 func (r *Runtime) checkBuiltValue(value types.Value) error {
 	if err := types.CheckValue(value); err != nil {
 		return err

@@ -374,7 +374,7 @@ func newFilter(conjuncts []*expression, next step) step {
 
 // newComparison returns a comparison of two values of one kind by types.Compare.
 func newComparison(accepted builtin.Ordering, left, right *expression) *expression {
-	evaluateLeft, evaluateRight, limits := left.evaluate, right.evaluate, newCallLimits(types.Bool, left)
+	evaluateLeft, evaluateRight := left.evaluate, right.evaluate
 	e := newExpression(comparisonKind, comparisonNames[accepted], types.Bool, func(f *frame) (types.Value, error) {
 		leftValue, err := evaluateLeft(f)
 		if err != nil {
@@ -384,13 +384,9 @@ func newComparison(accepted builtin.Ordering, left, right *expression) *expressi
 		if err != nil || leftValue.IsNull() || rightValue.IsNull() {
 			return types.Null, err
 		}
-		compare := func() (types.Value, error) {
-			return types.NewBool(accepted.Accepts(types.Compare(leftValue, rightValue))), nil
-		}
-		if size := leftValue.GetSize() + rightValue.GetSize(); size >= minCountedSize {
-			return limits.runCall(f, size, compare)
-		}
-		return compare()
+		var order int
+		err = f.runComparison(leftValue.Kind(), leftValue.GetSize()+rightValue.GetSize(), func() { order = types.Compare(leftValue, rightValue) })
+		return types.NewBool(accepted.Accepts(order)), err
 	}, left, right)
 	e.accepted = accepted
 	return e

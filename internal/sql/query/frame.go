@@ -95,8 +95,9 @@ func (f *frame) appendKey(buffer []byte, evaluators []evaluator) (_ []byte, hasN
 		if err != nil {
 			return buffer, false, err
 		}
-		buffer, hasNull = types.AppendKey(buffer, value, false), hasNull || value.IsNull()
-		if err := cmp.Or(types.CheckRowSize(len(buffer)), f.countBytes(value.GetSize())); err != nil {
+		hasNull = hasNull || value.IsNull()
+		err = f.runComparison(value.Kind(), value.GetSize(), func() { buffer = types.AppendKey(buffer, value, false) })
+		if err := cmp.Or(err, types.CheckRowSize(len(buffer))); err != nil {
 			return buffer, false, err
 		}
 	}

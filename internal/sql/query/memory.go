@@ -1,8 +1,6 @@
 package query
 
 import (
-	"errors"
-
 	"spate/internal/base/quota"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -66,13 +64,5 @@ func (r *Runtime) ReserveWriteMemory(queuedBytes int64) error {
 
 // reserveFromPool waits while other statements of the node hold the memory that they share.
 func (r *Runtime) reserveFromPool(byteCount int64) error {
-	return r.engine.convertPoolError(r.engine.memory.Reserve(r.ctx, &r.account, byteCount))
-}
-
-func (e *Engine) convertPoolError(err error) error {
-	if errors.Is(err, quota.ErrExhausted) {
-		return sqlerr.New(sqlerr.OutOfMemory, "out of memory").
-			WithDetail("Other statements hold the node's statement memory of %d bytes and make no progress.", e.memoryLimit)
-	}
-	return err
+	return r.engine.memory.Reserve(r.ctx, &r.account, byteCount)
 }

@@ -80,12 +80,17 @@ func (b *sortBuffer) sort(f *frame, keys []sortKey, offset int) (err error) {
 	for index := range b.rowCount {
 		b.order = append(b.order, index)
 	}
-	stepCount := 1 + int(b.bytes)/max(1, b.rowCount)/stepBytes
-	slices.SortFunc(b.order, func(left, right int) int {
-		if err = f.runtime.addSteps(stepCount); err != nil {
+	slices.SortFunc(b.order, func(left, right int) (order int) {
+		if err = cmp.Or(err, f.runtime.checkCancellation()); err != nil {
 			return 0 // Sorting equal rows takes linear time.
 		}
-		return cmp.Or(compareKeys(keys, b.values[left*b.width+offset:], b.values[right*b.width+offset:]), left-right)
+		leftKeys, rightKeys := b.values[left*b.width+offset:][:len(keys)], b.values[right*b.width+offset:][:len(keys)]
+		kind, size := types.KindNull, 0
+		for index := range keys {
+			kind, size = max(kind, leftKeys[index].Kind()), size+leftKeys[index].GetSize()+rightKeys[index].GetSize()
+		}
+		err = f.runComparison(kind, size, func() { order = compareKeys(keys, leftKeys, rightKeys) })
+		return cmp.Or(order, left-right)
 	})
 	return err
 }

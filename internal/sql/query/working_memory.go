@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"spate/internal/base/quota"
+	"spate/internal/sql/types"
 )
 
 // Working memory holds a syntax tree or a parsed document for the time of one computation, which waits for nothing else. It has a
@@ -19,26 +20,34 @@ const (
 	planExpansion = 24
 )
 
-func (e *Engine) reserveTemporarily(ctx context.Context, pool *quota.Pool, byteCount int) (release func(), err error) {
+func reserveIfLarge(ctx context.Context, pool *quota.Pool, byteCount int) (release func(), err error) {
 	if byteCount < minWorkingBytes {
 		return func() {}, nil
 	}
-	account := new(quota.Account)
-	if err := pool.Reserve(ctx, account, min(int64(byteCount), e.memoryLimit)); err != nil {
-		return nil, e.convertPoolError(err)
+	return pool.ReserveTemporarily(ctx, int64(byteCount))
+}
+
+// ParseParameter is Type.ParseWire within the working memory.
+func (e *Engine) ParseParameter(ctx context.Context, t *types.Type, data []byte, isBinary bool, environment types.Environment) (types.Value, error) {
+	if t.Kind >= types.KindJSONB {
+		release, err := reserveIfLarge(ctx, e.workingMemory, len(data)*documentExpansion)
+		if err != nil {
+			return types.Null, err
+		}
+		defer release()
 	}
-	return func() { pool.Release(account) }, nil
+	return t.ParseWire(data, isBinary, environment)
 }
 
 // ReserveCompilationMemory waits until the node has the memory to parse and compile text.
 func (e *Engine) ReserveCompilationMemory(ctx context.Context, text string) (release func(), err error) {
-	return e.reserveTemporarily(ctx, e.workingMemory, len(text)*syntaxExpansion)
+	return reserveIfLarge(ctx, e.workingMemory, len(text)*syntaxExpansion)
 }
 
 // ReservePlanMemory waits until the node has the memory to hold the plan of text while it runs. Its pool is separate too, because the
 // statement needs the other two meanwhile.
 func (e *Engine) ReservePlanMemory(ctx context.Context, text string) (release func(), err error) {
-	return e.reserveTemporarily(ctx, e.planMemory, len(text)*planExpansion)
+	return reserveIfLarge(ctx, e.planMemory, len(text)*planExpansion)
 }
 
 // reserveWorkingMemory reserves nothing within another reservation, for which it could wait.
@@ -46,7 +55,7 @@ func (r *Runtime) reserveWorkingMemory(byteCount int) (release func(), err error
 	if r.hasWorkingMemory {
 		return func() {}, nil
 	}
-	releaseAccount, err := r.engine.reserveTemporarily(r.ctx, r.engine.workingMemory, byteCount)
+	releaseAccount, err := reserveIfLarge(r.ctx, r.engine.workingMemory, byteCount)
 	if err != nil {
 		return nil, err
 	}

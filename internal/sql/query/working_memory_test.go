@@ -22,9 +22,12 @@ func runStatement(ctx context.Context, e *Engine, text string) error {
 }
 
 func TestLargeComputationsWaitForWorkingMemory(t *testing.T) {
+	documents := "(SELECT '[" + strings.Repeat("1,", 50000) + "1]'::jsonb FROM generate_series(1, 2) OFFSET 0) s (d)"
 	for text, mustWait := range map[string]bool{
 		"SELECT jsonb_array_length(('[' || repeat('1,', 50000) || '1]')::jsonb)":      true,
 		"DO $$ BEGIN EXECUTE 'SELECT 1 IN (0' || repeat(', 1', 10000) || ')'; END $$": true,
+		"SELECT DISTINCT d FROM " + documents:                                         true,
+		"SELECT d FROM " + documents + " ORDER BY d":                                  true,
 		"SELECT jsonb_array_length('[1]'), length(repeat('x', 1000000))":              false,
 	} {
 		synctest.Test(t, func(t *testing.T) {

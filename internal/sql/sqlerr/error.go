@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"spate/internal/base/quota"
 	"spate/internal/kv"
 )
 
@@ -119,6 +120,8 @@ func classifyError(err error) *Error {
 			WithHint("Check whether the transaction committed before running it again.")
 	case errors.Is(err, kv.ErrLockUnavailable):
 		return New(LockNotAvailable, "could not obtain lock on row")
+	case errors.Is(err, quota.ErrExhausted):
+		return New(OutOfMemory, "out of memory").WithDetail("Other statements hold the memory that statements share, and make no progress.")
 	case errors.Is(err, context.Canceled):
 		return New(QueryCanceled, "canceling statement due to user request")
 	case errors.Is(err, context.DeadlineExceeded):

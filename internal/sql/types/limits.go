@@ -92,6 +92,9 @@ func CheckHeap(size int64) error {
 // HasFreeMemory reports whether the live heap is far enough below the limit of the process for another large statement.
 func HasFreeMemory() bool { return maxHeapSize == 0 || getLiveHeapSize() <= maxHeapSize*2/3 }
 
+// HasMemoryForRequest reports whether the live heap is far enough below the limit of CheckHeap for another request.
+func HasMemoryForRequest() bool { return maxHeapSize == 0 || getLiveHeapSize() <= maxHeapSize*8/9 }
+
 func getLiveHeapSize() int64 {
 	samples := [...]metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples[:])
