@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** Each row queued one entry per foreign key until the end of the statement, and nothing counted them.
 
-**Fix.** The queued keys count as statement memory, so the statement gets `54000`.
+**Fix.** The queued keys are counted, and the statement gets `54000` once the node has no memory for more.
 
 **Rejected.** Running the actions early would let them see, and change, a half-applied statement.
 

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -153,8 +154,8 @@ func TestLargeValuesLimitTheStartsOfTheirRange(t *testing.T) {
 
 func TestLateChargesDoNotStopOtherTasks(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
-		hasFreeMemory := false
-		s.config.HasFreeMemory = func() bool { return hasFreeMemory }
+		var hasFreeMemory atomic.Bool
+		s.config.HasFreeMemory = hasFreeMemory.Load
 		stallReaders := func(key Key) {
 			s.submit(key, 16)
 			started := s.start(16)
@@ -167,7 +168,7 @@ func TestLateChargesDoNotStopOtherTasks(t *testing.T) {
 		stallReaders(2)
 		s.submit(1, 2*minSmallTaskCount)
 		assert.Empty(t, s.startAll())
-		hasFreeMemory = true
+		hasFreeMemory.Store(true)
 		time.Sleep(2 * sweepInterval)
 		started := s.start(100)
 		require.Len(t, started, minSmallTaskCount)

@@ -68,12 +68,21 @@ func TestAggregateStatesCountAsStatementMemory(t *testing.T) {
 	}
 }
 
+func TestRunningSumKeepsEachRowOnce(t *testing.T) {
+	c := newClient(t, sql.Options{StatementMemoryBytes: 1 << 20})
+	assert.Equal(t, []string{"50005000"}, c.mustRun(t, "SELECT max(s) FROM (SELECT sum(g) OVER (ORDER BY g) s FROM generate_series(1, 10000) g) sums"))
+}
+
 func TestPatternMemoryIsBounded(t *testing.T) {
 	c := newClient(t, sql.Options{})
 	initialBytes := measureLiveHeap()
 	for index := range 30 {
 		c.mustRun(t, fmt.Sprintf("SELECT 'abc' ~ (repeat('[a-z]{1,255}', 170) || %d)", index))
 	}
+	for index := range 30 {
+		assert.Equal(t, []string{"f"}, c.mustRun(t, fmt.Sprintf(`SELECT 'é' ~ '^\w{255}\w{255}\w{255}\w{%d}$'`, 180+index)))
+	}
+	assert.Equal(t, []string{"t"}, c.mustRun(t, `SELECT 'café.fr' ~ '^(\w{1,63}\.){1,10}\w{2,63}$'`))
 	assert.Less(t, measureLiveHeap()-initialBytes, int64(2*types.GetMaxValueSize()))
 	for _, text := range []string{
 		`SELECT 'abc' ~ repeat('\w{255}', 3000)`,
@@ -160,7 +169,7 @@ func TestCatalogSizeIsLimited(t *testing.T) {
 
 func TestReferentialActionsCountAsStatementMemory(t *testing.T) {
 	for _, action := range []string{"CASCADE", "NO ACTION"} {
-		c := newClient(t, sql.Options{StatementMemoryBytes: 1 << 20},
+		c := newClient(t, sql.Options{StatementMemoryBytes: 384 << 10},
 			"CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders SELECT generate_series(1, 30000)",
 			"CREATE TABLE items (order_id int REFERENCES orders ON DELETE "+action+")")
 		requireCode(t, sqlerr.ProgramLimitExceeded, c.run("DELETE FROM orders"), action)

@@ -31,6 +31,7 @@ type pattern struct {
 	hasDefinedExtent, hasDefinedGroups bool
 	// size estimates the bytes of both programs, and runeCost the steps that one character of the text takes.
 	size, runeCost int
+	allowsOnePass  bool
 }
 
 type patternKey struct {
@@ -56,8 +57,8 @@ const (
 	// patternOverheadBytes is the fixed size of a pattern, and instructionBytes that of one instruction in both of its programs.
 	patternOverheadBytes = 16 << 10
 	instructionBytes     = 128
-	// maxOnePassInstructions is the length up to which Go may give each instruction a copy of its character class.
-	maxOnePassInstructions = 1000
+	// maxOnePassBytes bounds Go's one-pass form of an anchored pattern, which gives each instruction a copy of its character class.
+	maxOnePassBytes = 256 << 10
 	// classBoundBytes is the size of one bound of a range of characters in both programs.
 	classBoundBytes = 16
 	// From largePatternSize on, a compilation reserves its memory.
@@ -90,14 +91,15 @@ func measureProgram(node *syntax.Regexp) (instructionCount, boundCount int) {
 func newPattern(tree *syntax.Regexp, translated string) (*pattern, error) {
 	instructionCount, boundCount := measureProgram(tree)
 	size := patternOverheadBytes + classBoundBytes*len(translated)/4 + instructionBytes*instructionCount
-	if instructionCount < 2*maxOnePassInstructions {
+	allowsOnePass := classBoundBytes*boundCount <= maxOnePassBytes
+	if allowsOnePass {
 		size += classBoundBytes * boundCount
 	}
 	// Each thread of a search, of which an instruction can have one, holds the offsets of all groups.
 	if searchSize := 8 * instructionCount * tree.MaxCap(); size+searchSize > getMaxPatternSize() {
 		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "compiled regular expression exceeds the limit of %d bytes", getMaxPatternSize())
 	}
-	return &pattern{size: size, runeCost: 1 + instructionCount}, nil
+	return &pattern{size: size, runeCost: 1 + instructionCount, allowsOnePass: allowsOnePass}, nil
 }
 
 // compilePattern accepts the flags of PostgreSQL's functions, except g.
@@ -145,6 +147,9 @@ func compilePattern(session Session, key patternKey) (*pattern, error) {
 			return nil, err
 		}
 		translated = tree.String()
+	}
+	if !compiled.allowsOnePass {
+		translated = "(?:)" + translated // That form must start with its anchor.
 	}
 	compiled.Regexp, err = regexp.Compile(translated)
 	if err != nil {

@@ -13,8 +13,9 @@ import (
 const (
 	// maxRepeatedTokens bounds the tokens that the grammar may read again, which takes up to about 2 µs each.
 	maxRepeatedTokens = 1 << 20
-	// A failed trial counts the characters before its error, of which trialBytes take as long as one token.
-	trialBytes = 4 << 10
+	// A failed trial counts the characters before its error, which is quadratic even without nesting. trialBytes of them count as
+	// one token, which allows about 20 s, or 50,000 trials in 4 MiB.
+	trialBytes = 128 << 10
 )
 
 // backtrackingCounter bounds the time of the grammar, which cannot be canceled. That reads some constructs on trial, and

@@ -9,8 +9,9 @@ import (
 // largeWriteBytes approximates the batch, the locks and the file buffers of a statement that writes many rows.
 const largeWriteBytes = 6 << 20
 
-// queueMemoryFactor times the statement memory bounds pending foreign-key work. A transaction may use as much.
-const queueMemoryFactor = 2
+// queueMemoryFactor times the statement memory bounds pending foreign-key work. That is three quarters of a node, so its free
+// memory usually decides.
+const queueMemoryFactor = 6
 
 // resourceUsage is what one client statement, with its routines, has used.
 type resourceUsage struct {
@@ -56,7 +57,7 @@ func (r *Runtime) ReserveWriteMemory(queuedBytes int64) error {
 	}
 	if queuedBytes < types.LargeValueSize {
 		queuedBytes = 0 // largeWriteBytes covers them.
-	} else if err := types.CheckHeap(types.LargeValueSize); err != nil { // Each level of a cascade has a queue of its own.
+	} else if err := types.CheckHeap(max(types.LargeValueSize, queuedBytes/4)); err != nil { // Growth copies the queue.
 		return err
 	}
 	return r.reserveFromPool(r.memoryBytes + largeWriteBytes + queuedBytes)

@@ -231,12 +231,13 @@ func (w *windowCursor) getFrameValue(index int) (types.Value, error) {
 // getAggregateInput returns the filter and the arguments of the row at index, which it evaluates once. Frames only
 // advance, so a row that they have passed over is never needed.
 func (w *windowCursor) getAggregateInput(index int) (_ []types.Value, err error) {
-	for input := w.frame.getRange(w.scratch); err == nil && w.inputs.rowCount <= index; {
+	input := w.frame.getRange(w.scratch)
+	if w.options&startUnbounded != 0 { // The aggregate takes each row once.
+		return input, w.evaluateAggregateInput(index, input)
+	}
+	for err == nil && w.inputs.rowCount <= index {
 		if clear(input); w.inputs.rowCount == index {
-			input[0], err = w.evaluateAt(index, w.filter)
-		}
-		for position := 0; err == nil && input[0].Bool() && position < len(w.arguments); position++ {
-			input[1+position], err = w.arguments[position].evaluate(w.frame)
+			err = w.evaluateAggregateInput(index, input)
 		}
 		if err == nil {
 			err = w.inputs.addRow(w.frame, input)
@@ -246,6 +247,14 @@ func (w *windowCursor) getAggregateInput(index int) (_ []types.Value, err error)
 		return nil, err
 	}
 	return w.inputs.getRow(index), nil
+}
+
+func (w *windowCursor) evaluateAggregateInput(index int, input []types.Value) (err error) {
+	input[0], err = w.evaluateAt(index, w.filter)
+	for position := 0; err == nil && input[0].Bool() && position < len(w.arguments); position++ {
+		input[1+position], err = w.arguments[position].evaluate(w.frame)
+	}
+	return err
 }
 
 // findEnd returns the index of the first later row that differs from the current one in keys.

@@ -1,0 +1,13 @@
+# A long INSERT without nesting exceeded the limit on backtracking
+
+Found by an independent tester (a model), in [the fix for backtracking](bug-parser-backtracking-ignores-timeout.md).
+
+**Symptom.** 12,000 rows with one `substring` each got `54001`. They parse in 1 s.
+
+**Cause.** Each failed trial counts the characters before it. That was charged at its real time against a limit of about 2 s.
+
+**Fix.** It may take 32 times as long.
+
+**Cost.** A flat statement of several MiB can parse for about 20 s, during which it cannot be canceled.
+
+**Test.** `TestNestingWithoutBacktrackingIsAccepted` in `sql/parser`.
