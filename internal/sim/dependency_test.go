@@ -39,7 +39,7 @@ func (s *scenario) startChain(secondCoordinator *Node) *chain {
 	c.prepare.waitForHit(nil)
 	c.commits = append(c.commits, startCall(s.beginOneShot(secondCoordinator).increment(1).put(2, 1).commit))
 	c.commits = append(c.commits, startCall(s.beginOneShot(s.nodes[0]).increment(2).commit))
-	time.Sleep(convergenceDelay)
+	time.Sleep(3 * convergenceDelay) // A decided commit may wait 250 ms for the release of its locks.
 	for _, commit := range c.commits {
 		require.Empty(s.t, commit, "a transaction was decided before the first")
 	}
