@@ -14,13 +14,16 @@ import (
 	"spate/internal/objstore/memstore"
 )
 
-// waitForWitnessReads returns once a read on the owner of account 0 is faster than any storage request.
+// waitForWitnessReads returns once a read on the owner of account 0 is faster than any storage request, and that
+// node's lease outlasts the return.
 func (s *scenario) waitForWitnessReads() {
 	WaitUntil(s.t, "a read needs no storage round", func() bool {
-		reader, start := s.begin(s.waitForOwner(0, nil)), time.Now()
+		owner := s.waitForOwner(0, nil)
+		reader, start := s.begin(owner), time.Now()
 		reader.read(0, kv.Snapshot)
 		require.NoError(s.t, reader.commit())
-		return time.Since(start) < StoreOptions.MinLatency
+		laterRead := wal.Barrier{Snapshot: owner.Engine.Clock.Now() + uint64(2*StoreOptions.MinLatency)}
+		return time.Since(start) < StoreOptions.MinLatency && owner.Engine.Log.IsSatisfied(laterRead)
 	})
 	time.Sleep(StoreOptions.MinLatency) // no reply remains in flight
 }
