@@ -11,7 +11,7 @@ default set.
 **Rejected.** Following PostgreSQL in index expressions too: sessions in two zones would compute different keys for one
 row.
 
-**Cost.** A query that an index on `AT TIME ZONE 'IST'` serves gets the index's meaning.
+**Cost.** See [bug-zone-abbreviation-index-misses-rows.md](bug-zone-abbreviation-index-misses-rows.md).
 
 **Test.** `internal/sql/testdata/zone_abbreviations.sql`, with outcomes recorded from PostgreSQL.
 `TestIndexKeysDoNotDependOnZoneOfSession`.

@@ -164,6 +164,26 @@ func TestIndexKeysDoNotDependOnZoneOfSession(t *testing.T) {
 	requireCode(t, sqlerr.UniqueViolation, c.run("INSERT INTO shows VALUES ('2027-07-14 21:00Z')"), "the same instant")
 }
 
+func TestQueryReadsNoIndexOnAmbiguousZoneAbbreviation(t *testing.T) {
+	for _, test := range []struct {
+		zone, abbreviation string
+		usesIndex          bool
+	}{{"Asia/Kolkata", "IST", false}, {"Asia/Shanghai", "cst", false}, {"Asia/Manila", "PST", false}, {"Europe/Paris", "CET", true}, {"America/New_York", "EST", true}} {
+		local := fmt.Sprintf("(start AT TIME ZONE '%s')::time", test.abbreviation)
+		for _, definition := range []string{"((" + local + "))", "(id) WHERE " + local + " = '19:30'"} {
+			c := newClient(t, sql.Options{},
+				"SELECT set_config('timezone', '"+test.zone+"', false)",
+				"CREATE TABLE shows (id int, start timestamptz)",
+				"CREATE INDEX by_local_time ON shows "+definition,
+				"INSERT INTO shows VALUES (1, '2027-01-14 19:30')")
+			query := "SELECT id FROM shows WHERE id = 1 AND " + local + " = '19:30'"
+			require.Equal(t, []string{"1"}, c.mustRun(t, query), definition)
+			plan := strings.Join(c.mustRun(t, "EXPLAIN "+query), "\n")
+			require.Equal(t, test.usesIndex, strings.Contains(plan, "by_local_time"), "%s: %s", definition, plan)
+		}
+	}
+}
+
 func TestCopyWithRoutinesExceedsTransactionMemory(t *testing.T) {
 	const rowCount = 6000 // of 1 KB, in a transaction of at most 4 MiB
 	var input strings.Builder

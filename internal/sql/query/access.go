@@ -34,6 +34,15 @@ type boundIndex struct {
 	// elements holds the elements that every key has, in order.
 	elements  []sortKey
 	predicate []*expression
+	// hasAmbiguousZone is set if its expressions can have other values in a query. See GetAbbreviationZone.
+	hasAmbiguousZone bool
+}
+
+func containsAmbiguousZone(e *expression) bool {
+	isAmbiguous := func(zone *expression) bool {
+		return zone.kind == constantKind && zone.value.Kind() == types.KindText && types.IsAmbiguousAbbreviation(zone.value.Text())
+	}
+	return e.name == "timezone" && slices.ContainsFunc(e.arguments, isAmbiguous) || slices.ContainsFunc(e.arguments, containsAmbiguousZone)
 }
 
 func (c *compiler) newTableSource(definition *catalog.Table) *tableSource {
@@ -111,6 +120,7 @@ func (c *compiler) listIndexes(source *tableSource) []*boundIndex {
 			c.template.fixLiteralsLike(index.Predicate.Text)
 			bound.predicate = splitConjuncts(c.coerce(c.bindStored(source, index.Predicate), types.Bool, builtin.Assignment))
 		}
+		bound.hasAmbiguousZone = slices.ContainsFunc(append(getSortValues(bound.elements), bound.predicate...), containsAmbiguousZone)
 		source.indexes = append(source.indexes, bound)
 	}
 	return source.indexes
@@ -316,7 +326,7 @@ func (c *compiler) listPaths(source *tableSource, request planRequest) (paths []
 	restrictions, lists := listRestrictions(request.conjuncts, source.slots), c.listKeyLists(source, request.conjuncts)
 	restrictions = append(restrictions, listPatternBounds(request.conjuncts, source.slots)...)
 	for _, index := range c.listIndexes(source) {
-		if !c.implies(request.conjuncts, index.predicate) {
+		if index.hasAmbiguousZone || !c.implies(request.conjuncts, index.predicate) {
 			continue
 		}
 		for _, list := range append([]*keyList{nil}, lists...) {

@@ -19,8 +19,7 @@ const maxAbbreviationLength = 6
 // findAbbreviatedZone resolves an abbreviation of the zone of environment or of PostgreSQL's default set, or returns nil.
 func findAbbreviatedZone(name string, environment Environment) *time.Location {
 	folded := FoldCase(name)
-	// Other names mean the same in all sessions, so their values can be part of a shared plan.
-	if len(folded) >= 3 && len(folded) <= maxAbbreviationLength && folded != "utc" && folded != "gmt" && !strings.ContainsAny(folded, decimalDigits) {
+	if mayDependOnSession(folded) {
 		if zone := findOwnAbbreviation(getAbbreviationZone(environment), folded); zone != nil {
 			return zone
 		}
@@ -35,6 +34,33 @@ func findAbbreviatedZone(name string, environment Environment) *time.Location {
 		return findOwnAbbreviation(findNamedZone("Europe/Moscow"), folded)
 	}
 	return nil
+}
+
+// ambiguousAbbreviations caches IsAmbiguousAbbreviation for the lower-case names of the default set.
+var ambiguousAbbreviations sync.Map
+
+// IsAmbiguousAbbreviation reports whether name is in the default set, and may have another meaning in some IANA zone.
+func IsAmbiguousAbbreviation(name string) bool {
+	folded := FoldCase(name)
+	if cached, isCached := ambiguousAbbreviations.Load(folded); isCached {
+		return cached.(bool)
+	} else if !mayDependOnSession(folded) || findAbbreviatedZone(folded, nil) == nil {
+		return false
+	}
+	minutes, isFixed := abbreviationOffsets[folded]
+	isAmbiguous := false
+	for _, loadZone := range getZoneLoaders() {
+		if own := findOwnAbbreviation(loadZone(), folded); own != nil {
+			isAmbiguous = isAmbiguous || !isFixed || !hasFixedOffset(own) || GetZoneOffset(own, 0) != int64(minutes)*60*MicrosecondsPerSecond
+		}
+	}
+	ambiguousAbbreviations.Store(strings.Clone(folded), isAmbiguous)
+	return isAmbiguous
+}
+
+// mayDependOnSession is false for a name that means the same in all sessions, so that its values can be part of a shared plan.
+func mayDependOnSession(folded string) bool {
+	return len(folded) >= 3 && len(folded) <= maxAbbreviationLength && folded != "utc" && folded != "gmt" && !strings.ContainsAny(folded, decimalDigits)
 }
 
 func getAbbreviationZone(environment Environment) *time.Location {
