@@ -14,6 +14,10 @@ One fetch collects 4 MiB of blocks, and the replies of one round end at 8 MiB, o
 columns. Index scans, lookup joins and index builds consume each part before they read the next, through `kv.VisitRows`. Buffered operations
 are not cut short, because their results are assumed.
 
+`ON CONFLICT` keeps 4 MiB of the rows that it locks in advance, prefetches and scans of a spill are bounded too, and an
+oversized message fails only its call.
+
 Cost: a field in the protocol, and a round trip for each further part.
 
-`TestBatchOfWideRowsIsReadInParts` shows it.
+`TestBatchOfWideRowsIsReadInParts`, `TestPrefetchOfWideRowsIsBounded`, `TestUpsertDoesNotKeepEveryWideRow`,
+`TestScanOfOwnWideRowsReadsOneBatch` and `TestOversizedMessageFailsOnlyItsCall` show it.

@@ -159,13 +159,15 @@ func (c *Conn) WaitForBacklog(ctx context.Context) {
 // Send sends a request that has no reply.
 func (c *Conn) Send(method Method, request Message) {
 	c.mu.Lock()
-	c.enqueueFrame(requestFrame, method, 0, request)
+	if c.enqueueFrame(requestFrame, method, 0, request) != nil {
+		c.Close() // later messages may depend on it
+	}
 	c.mu.Unlock()
 }
 
 // Go sends a request and calls done exactly once: after decoding the reply into response (which may
 // be nil), or with an error. done runs on the connection's reader, or before Go returns if the
-// connection is closed, and must not block.
+// connection is closed or request is too large, and must not block.
 func (c *Conn) Go(method Method, request, response Message, done func(error)) (callID uint64) {
 	c.mu.Lock()
 	if c.isClosed {
@@ -175,8 +177,13 @@ func (c *Conn) Go(method Method, request, response Message, done func(error)) (c
 	}
 	c.lastCallID++
 	callID = c.lastCallID
+	if err := c.enqueueFrame(requestFrame, method, callID, request); err != nil {
+		c.lastCallID--
+		c.mu.Unlock()
+		done(err)
+		return 0
+	}
 	c.pending.Add(callID, pendingCall{response, done})
-	c.enqueueFrame(requestFrame, method, callID, request)
 	c.mu.Unlock()
 	return callID
 }
@@ -212,15 +219,18 @@ func (c *Conn) takeCall(callID uint64) (pendingCall, bool) {
 	return c.pending.Take(callID)
 }
 
-// enqueueFrame requires c.mu.
-func (c *Conn) enqueueFrame(kind frameKind, method Method, callID uint64, message Message) {
+// enqueueFrame requires c.mu. It fails only if message is too large, which does not affect the other calls.
+func (c *Conn) enqueueFrame(kind frameKind, method Method, callID uint64, message Message) error {
 	size := 0
 	if message != nil {
 		size = message.SizeVT()
 	}
-	if c.isClosed || size > MaxMessageBytes || len(c.queued)+size > maxQueuedBytes {
+	if size > MaxMessageBytes {
+		return fmt.Errorf("a message of method %d has %d bytes, limit is %d", method, size, MaxMessageBytes)
+	}
+	if c.isClosed || len(c.queued)+size > maxQueuedBytes {
 		c.Close()
-		return
+		return nil
 	}
 	offset := len(c.queued)
 	c.queued = slices.Grow(c.queued, headerLength+size)[:offset+headerLength+size]
@@ -235,6 +245,7 @@ func (c *Conn) enqueueFrame(kind frameKind, method Method, callID uint64, messag
 	if offset == 0 && !c.cork.deferWakeup(c) {
 		c.wakeWriter()
 	}
+	return nil
 }
 
 func (c *Conn) wakeWriter() {

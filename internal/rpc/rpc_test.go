@@ -26,6 +26,7 @@ const (
 	methodEcho rpc.Method = iota
 	methodHang
 	methodUnknown
+	methodReplyOversized
 )
 
 func startServer(t *testing.T) (*memnet.Network, *rpc.Pool, rpc.Peer) {
@@ -37,6 +38,7 @@ func startServer(t *testing.T) (*memnet.Network, *rpc.Pool, rpc.Peer) {
 		return request, nil
 	})
 	rpc.HandleInline(handlers, methodHang, func(rpc.Request, *text) {})
+	rpc.HandleInline(handlers, methodReplyOversized, func(request rpc.Request, _ *text) { request.Reply(&oversizedText{}) })
 	listener, err := network.Listen("server:0")
 	require.NoError(t, err)
 	go rpc.Serve(t.Context(), listener, 5, handlers)
@@ -58,6 +60,19 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 	require.NoError(t, calls.Wait())
 	require.Equal(t, rpc.RemoteError("empty request"), pool.Call(t.Context(), peer, methodEcho, &text{}, nil))
 	require.ErrorContains(t, pool.Call(t.Context(), peer, methodUnknown, &text{}, nil), "no handler")
+}
+
+type oversizedText struct{ text }
+
+func (*oversizedText) SizeVT() int { return rpc.MaxMessageBytes + 1 }
+
+func TestOversizedMessageFailsOnlyItsCall(t *testing.T) {
+	_, pool, peer := startServer(t)
+	conn, err := pool.Connect(t.Context(), peer)
+	require.NoError(t, err)
+	require.ErrorContains(t, conn.Call(t.Context(), methodEcho, &oversizedText{}, nil), "limit is")
+	require.ErrorContains(t, conn.Call(t.Context(), methodReplyOversized, &text{}, nil), "limit is")
+	require.NoError(t, conn.Call(t.Context(), methodEcho, &text{"request"}, nil))
 }
 
 func TestAnotherNodeAtTheSameAddressIsUnreachable(t *testing.T) {

@@ -28,7 +28,9 @@ func (r Request) Fail(err error) { r.sendFrame(errorFrame, errorText(err.Error()
 func (r Request) sendFrame(kind frameKind, message Message) {
 	if r.callID != 0 {
 		r.Conn.mu.Lock()
-		r.Conn.enqueueFrame(kind, r.method, r.callID, message)
+		if err := r.Conn.enqueueFrame(kind, r.method, r.callID, message); err != nil {
+			_ = r.Conn.enqueueFrame(errorFrame, r.method, r.callID, errorText(err.Error())) // the text is short
+		}
 		r.Conn.mu.Unlock()
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -346,4 +347,75 @@ func TestIdleTransactionRetainsBoundedStorageAcrossIngests(t *testing.T) {
 			return err
 		})
 	})
+}
+
+func TestPrefetchOfWideRowsIsBounded(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		const rowCount = 300 // twice the cache
+		padding := make([]byte, 200_000)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(padding)
+		require.NoError(t, s.begin(s.nodes[0]).writeLedger(0, rowCount, kv.Mutation{Value: row.AppendBytes(nil, paddingColumn, padding)}).commit())
+		reader := s.begin(s.nodes[0])
+		defer reader.Rollback()
+		reads := s.holdRequests(matchObjects(s.nodes[0].Process, objstore.OpGetRange, layout.File, memstore.BeforeEffect))
+		defer reads.release()
+		visitLedgerBatches(0, rowCount, reader.Prefetch)
+		reads.waitForHit(nil)
+		require.Less(t, s.nodes[0].Engine.Files.GetFetchingBytes(), int64(16<<20))
+	})
+}
+
+func TestScanOfOwnWideRowsReadsOneBatch(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		large := s.begin(s.nodes[0]).writeLedger(0, 100, newAmountUpdate(1, 100_000))
+		defer large.Rollback()
+		scanned := &s.nodes[0].Engine.Files.Counters.ScannedVersions
+		previousCount := scanned.Load()
+		entries, err := scanAll(s.ctx, large, kv.ScanRequest{Span: getIndexSpan(ledgerIndex)})
+		require.NoError(t, err)
+		require.Equal(t, 100, len(entries))
+		require.Less(t, int(scanned.Load()-previousCount), 3*len(entries))
+	})
+}
+
+func TestMergedSpillMatchesModelAcrossSavepoints(t *testing.T) {
+	for seed := range uint64(3) {
+		runScenario(t, func(t *testing.T, s *scenario) {
+			const keyCount, statementCount, maxWriteCount = 3000, 6, 2500
+			random, large, expected := rand.New(rand.NewPCG(seed, 0)), s.begin(s.nodes[1]), map[int64]int64{}
+			requireRows := func(txn kv.Txn, before kv.Savepoint, expected map[int64]int64) {
+				entries, err := scanAll(s.ctx, txn, kv.ScanRequest{Span: getIndexSpan(ledgerIndex), ReadOptions: kv.ReadOptions{Before: before}})
+				require.NoError(t, err)
+				actual := map[int64]int64{}
+				for _, entry := range entries {
+					actual[decodeKey(entry.Key)[1]] = decodeAmount(entry.Value)
+				}
+				require.Equal(t, expected, actual)
+			}
+			for range statementCount {
+				savepoint, previous := large.CreateSavepoint(), maps.Clone(expected)
+				mutations := make([]kv.Mutation, random.IntN(maxWriteCount))
+				for index := range mutations {
+					id := random.Int64N(keyCount)
+					delete(expected, id)
+					if random.IntN(4) > 0 {
+						expected[id] = random.Int64()
+						mutations[index] = newAmountUpdate(expected[id], 16_000)
+					}
+					mutations[index].Key = encodeKey(ledgerIndex, 0, id)
+				}
+				require.NoError(t, large.Write(s.ctx, mutations))
+				requireRows(large, savepoint, previous)
+				if random.IntN(3) == 0 {
+					require.NoError(t, large.RollbackTo(s.ctx, savepoint))
+					expected = previous
+				}
+			}
+			requireRows(large, 0, expected)
+			require.NoError(t, large.commit())
+			reader := s.begin(s.nodes[0])
+			defer reader.Rollback()
+			requireRows(reader, 0, expected)
+		})
+	}
 }

@@ -63,6 +63,15 @@ func TestLookupBatchesGrowOnlyForNarrowRows(t *testing.T) {
 	assert.Len(t, c.recordCalls(t, join).calls, 4)
 }
 
+func TestUpsertDoesNotKeepEveryWideRow(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE documents (id int PRIMARY KEY, revision int, body text)",
+		"INSERT INTO documents SELECT g, g, repeat('x', 1000000) FROM generate_series(1, 8) g")
+	const upsert = "INSERT INTO documents SELECT generate_series(1, 9), 0 ON CONFLICT (id) DO UPDATE SET revision = documents.revision + 1"
+	c.mustRun(t, upsert)
+	assert.Len(t, c.mustRun(t, "SELECT id FROM documents WHERE revision = id + 1 AND length(body) = 1000000"), 8)
+	assert.Contains(t, c.recordCalls(t, upsert).formatCalls(), "Get exclusive")
+}
+
 // reductionTxn records whether each ScanParallel has a reduction.
 type reductionTxn struct {
 	kv.Txn

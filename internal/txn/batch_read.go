@@ -342,5 +342,5 @@ func (p *participant) isReplyFull(op *request, result *Result) bool {
 			byteCount += len(key) + len(part.Values[index])
 		}
 	}
-	return rowCount >= int64(p.scaleBatchBound(op, 2*maxScanEntries)) || byteCount >= min(maxScanBytes, int(p.engine.MaxTransactionBytes/scanDivisor))
+	return rowCount >= int64(p.scaleBatchBound(op, 2*maxScanEntries)) || byteCount >= p.engine.getScanBytes()
 }

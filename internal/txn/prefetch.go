@@ -37,15 +37,15 @@ func (t *Txn) Prefetch(batch [][]byte) {
 
 func (e *Engine) handlePrefetch(_ rpc.Request, prefetch *Prefetch) { e.prefetchKeys(prefetch.Keys) }
 
-// prefetchKeys starts to load the missing blocks of those keys that this node owns. It needs no lock.
+// prefetchKeys starts to load the first missing blocks of those keys that this node owns. It needs no lock.
 func (e *Engine) prefetchKeys(batch [][]byte) {
-	if e.prefetchCount.Load() >= maxPrefetchCount {
+	if e.prefetchCount.Load() >= maxPrefetchCount || e.Files.GetFetchingBytes() > e.MaxTransactionBytes {
 		return
 	}
 	read, isCached := &lsm.Read{Snapshot: hlc.Max}, true
 	directory := e.directory.Load()
 	for _, key := range batch {
-		if len(key) < keys.PrefixLength {
+		if len(key) < keys.PrefixLength || e.Files.IsFetchFull(read) {
 			continue
 		}
 		if owned := directory.Find(keys.GetRoute(key)); owned != nil {

@@ -131,7 +131,7 @@ func (s *scanner) emitRow(key, value []byte) bool {
 		entryCount = len(s.result.Keys)
 		s.byteCount = s.byteCount + len(key) + len(value)
 	}
-	if entryCount >= s.limit || s.byteCount >= min(maxScanBytes, int(s.p.engine.MaxTransactionBytes/scanDivisor)) {
+	if entryCount >= s.limit || s.byteCount >= s.p.engine.getScanBytes() {
 		s.lastKey = key
 	}
 	return s.lastKey == nil
@@ -238,9 +238,11 @@ func (s *scanner) subtractSpan(span, unread keys.Span) keys.Span {
 	return span
 }
 
+func (e *Engine) getScanBytes() int { return min(maxScanBytes, int(e.MaxTransactionBytes/scanDivisor)) }
+
 // collectSpilled merges spilled rows into s.pending, and returns the part of span that it covers.
 func (s *scanner) collectSpilled(span keys.Span) (covered keys.Span, ok bool) {
-	p, inMemory := s.p, s.pending
+	p, inMemory, byteCount := s.p, s.pending, 0
 	s.pending = nil
 	unread, ok := p.spill.rows.Scan(p.startSpillRead(s.op.Before), span, s.op.IsReverse, func(key, value []byte) bool {
 		for len(inMemory) > 0 && s.isBefore(inMemory[0].key, key) {
@@ -250,7 +252,8 @@ func (s *scanner) collectSpilled(span keys.Span) (covered keys.Span, ok bool) {
 		if len(inMemory) == 0 || !bytes.Equal(inMemory[0].key, key) {
 			s.pending = append(s.pending, pendingRow{key: key, write: newSpilledWrite(value)})
 		}
-		return len(s.pending) <= s.limit
+		byteCount += len(value)
+		return len(s.pending) <= s.limit && byteCount < p.engine.getScanBytes()
 	})
 	s.pending = append(s.pending, inMemory...)
 	return s.subtractSpan(span, unread), ok

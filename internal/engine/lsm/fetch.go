@@ -183,7 +183,7 @@ func (s *Store) Fetch(ctx context.Context, read *Read) (storageReads int, err er
 
 // IsFetchFull reports whether read has missed as many bytes as one Fetch should load and pin.
 func (s *Store) IsFetchFull(read *Read) bool {
-	if read.countedBlocks == nil {
+	if read.countedBlocks == nil && len(read.missing) > 0 {
 		read.countedBlocks = map[blockAddress]struct{}{}
 	}
 	distinct := read.missing[:len(read.countedBlocks)]

@@ -13,12 +13,16 @@ import (
 // maxStagedRows bounds the rows whose keys ProcessStaged locks at once.
 const maxStagedRows = 1000
 
+// maxLockedBytes bounds the values that conflictState.locked receives.
+const maxLockedBytes = 4 << 20
+
 // conflictState lets ON CONFLICT process many rows with few calls.
 type conflictState struct {
 	staged      [][]types.Value
 	stagedBytes int
-	// locked holds the current value of each key that ProcessStaged has locked, unflushed changes included.
-	locked map[string][]byte
+	// locked holds the current value of keys that ProcessStaged has locked, unflushed changes included.
+	locked      map[string][]byte
+	lockedBytes int
 }
 
 // Stage keeps a copy of a row for ProcessStaged, and reports whether that should run now.
@@ -83,26 +87,36 @@ func (b *Batch) lockKeys(w *Writer, indexes []*indexEncoder, rowKeys [][]byte) e
 	if err := b.Flush(); err != nil || len(rowKeys) == 0 {
 		return err
 	}
-	stored, err := b.host.GetTransaction().GetBatch(b.host.GetContext(), rowKeys, kv.ReadOptions{Mode: kv.Exclusive})
-	if err != nil {
-		return err
-	}
 	var primaryKeys [][]byte
-	for position, value := range stored {
-		if b.conflicts.locked[string(rowKeys[position])] = value; value != nil && indexes[position] != w.indexes[0] {
-			values, err := w.decodeEntry(indexes[position], rowKeys[position], value)
-			if err != nil {
-				return err
-			}
+	err := kv.VisitRows(b.host.GetContext(), b.host.GetTransaction(), rowKeys, kv.ReadOptions{Mode: kv.Exclusive}, func(position int, value []byte) error {
+		b.conflicts.cacheRow(rowKeys[position], value)
+		if value == nil || indexes[position] == w.indexes[0] {
+			return nil
+		}
+		values, err := w.decodeEntry(indexes[position], rowKeys[position], value)
+		if err == nil {
 			primaryKeys = append(primaryKeys, AppendPrimaryKey(nil, w.Table, values))
 		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	return b.lockKeys(w, slices.Repeat(w.indexes[:1], len(primaryKeys)), primaryKeys)
 }
 
+// cacheRow sets the value of key in c.locked, or beyond maxLockedBytes removes it, so that lockRow reads it again.
+func (c *conflictState) cacheRow(key, value []byte) {
+	if c.lockedBytes += len(value); c.lockedBytes > maxLockedBytes && value != nil {
+		delete(c.locked, string(key))
+	} else {
+		c.locked[string(key)] = value
+	}
+}
+
 func (c *conflictState) recordMutation(mutation *kv.Mutation) {
 	if _, isLocked := c.locked[string(mutation.Key)]; isLocked {
-		c.locked[string(mutation.Key)] = bytes.Clone(mutation.Value)
+		c.cacheRow(mutation.Key, bytes.Clone(mutation.Value))
 	}
 }
 
