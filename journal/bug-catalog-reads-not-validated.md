@@ -9,9 +9,11 @@ lock, and both converted a column. A transaction also saw a row of a migration b
 write it additively, and fail a completed read only in a transaction that changes the schema itself. Under a lock, such a
 read is validated against the latest version, so it runs again and sees what the previous holder did.
 
-**Rejected.** Using the object that holds the allocations would let each temporary table abort these readers.
+**Rejected.** Using the object that holds the allocations would let each temporary table abort these readers. The first fix had one object
+for all databases. Rails reads a model's columns inside its first transaction, so `TestFrameworksMatchPostgres` failed now and then, while another framework
+migrated another database. Each database has its own object, and roles and databases share one.
 
-**Cost.** A transaction that has read system tables and writes gets `40001` after an unrelated schema change, also one from a
+**Cost.** A transaction that has read system tables and writes gets `40001` after an unrelated schema change in its database, also one from a
 second connection of the same tool.
 
 **Test.** `sim.TestReadOfSystemCatalogIsValidated`, `sim.TestCatalogIsAsRecentAsRowsAndLocks`.

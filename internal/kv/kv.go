@@ -331,9 +331,14 @@ type Savepoint uint32
 // ObjectID identifies a catalog object. The SQL layer allocates the IDs and defines the contents.
 type ObjectID uint32
 
-// WholeCatalog is an object without data. A read that depends on which objects exist uses it, and a schema change writes it.
+// WholeCatalog is an object without data. A read that depends on which objects exist uses it, and a change of an object that
+// all databases share writes it.
 // In a transaction that calls LockCatalog, ExtendCatalog fails that dependency also after CompleteStatements.
 const WholeCatalog ObjectID = math.MaxUint32
+
+// GetDatabaseCatalog returns the equivalent of WholeCatalog for the objects of one database. Only such objects have IDs above
+// math.MaxInt32.
+func GetDatabaseCatalog(database ObjectID) ObjectID { return WholeCatalog - database }
 
 // Catalog is an immutable version of the catalog, which every node holds in memory.
 type Catalog struct {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 )
@@ -165,6 +166,22 @@ func TestAdditiveSchemaChangeAbortsNoCopy(t *testing.T) {
 				s.openSession(change)
 				require.NoError(t, call.wait(t))
 			})
+		})
+	}
+}
+
+func TestReadOfSystemCatalogIgnoresOtherDatabases(t *testing.T) {
+	for change, expectedState := range map[string]string{"CREATE TABLE markers ()": "", "CREATE ROLE clerk": "40001"} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			reader := s.openSession("CREATE DATABASE other", "BEGIN", "SELECT count(*) FROM pg_class, pg_roles")
+			config, err := pgconn.ParseConfig(connectionString + " dbname=other")
+			require.NoError(t, err)
+			reader.process.configureDialing(config, reader.proxy)
+			other, err := pgconn.ConnectConfig(t.Context(), config)
+			require.NoError(t, err)
+			defer other.Close(t.Context())
+			require.NoError(t, other.Exec(t.Context(), change).Close())
+			reader.requireSQLState(expectedState, "UPDATE counters SET total = total + 1 WHERE id = 0")
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"spate/internal/base/hlc"
@@ -136,7 +137,7 @@ func usesAny(uses []usedObjects, matches func(kv.ObjectID) bool) bool {
 	return slices.ContainsFunc(uses, func(used usedObjects) bool { return slices.ContainsFunc(used.ids, matches) })
 }
 
-func isWholeCatalog(id kv.ObjectID) bool { return id == kv.WholeCatalog }
+func isWholeCatalog(id kv.ObjectID) bool { return id > math.MaxInt32 }
 
 // isOutdated reports whether a schema change that committed at or below through affects u.
 func (u *catalogUse) isOutdated(catalog *catalogState, through hlc.Timestamp) bool {
@@ -151,10 +152,10 @@ func (u *catalogUse) isOutdated(catalog *catalogState, through hlc.Timestamp) bo
 	return false
 }
 
-// hasUsedEarlierVersion reports whether one of uses has a version of object that is not the latest.
-func (c *catalogState) hasUsedEarlierVersion(uses []usedObjects, object kv.ObjectID) bool {
+// hasUsedEarlierVersion reports whether one of uses has a version of a matching object that is not the latest.
+func (c *catalogState) hasUsedEarlierVersion(uses []usedObjects, matches func(kv.ObjectID) bool) bool {
 	return slices.ContainsFunc(uses, func(used usedObjects) bool {
-		return used.stamp < c.changedAt[uint64(object)] && slices.Contains(used.ids, object)
+		return slices.ContainsFunc(used.ids, func(id kv.ObjectID) bool { return matches(id) && used.stamp < c.changedAt[uint64(id)] })
 	})
 }
 
@@ -241,7 +242,7 @@ func (p *participant) readCatalog(result *Result) blocker {
 		return blocker{other: catalog.writer}
 	}
 	use := &p.txn.catalog
-	if use.isLocking && catalog.hasUsedEarlierVersion(use.used, kv.WholeCatalog) {
+	if use.isLocking && catalog.hasUsedEarlierVersion(use.used, isWholeCatalog) {
 		return result.fail(errSchemaChanged)
 	}
 	if next := p.validateCatalog(now, result); !next.isZero() {
@@ -329,10 +330,10 @@ func (t *Txn) CompleteStatements() {
 	use.completedCount = len(completed)
 }
 
-// containsRecentUse keeps a loop from growing the list, because a plan passes the same slice each time.
+// containsRecentUse keeps a loop from growing the list.
 func containsRecentUse(uses []usedObjects, objects []kv.ObjectID) bool {
 	return slices.ContainsFunc(uses[max(len(uses)-32, 0):], func(used usedObjects) bool {
-		return &used.ids[0] == &objects[0] && len(used.ids) == len(objects)
+		return slices.Equal(used.ids, objects)
 	})
 }
 

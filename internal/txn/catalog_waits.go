@@ -51,6 +51,6 @@ func (p *participant) findAwaitedWriter(wait *CatalogChange) *participant {
 		return writer // it may be the change that the caller has committed
 	}
 	return e.findActive(func(other *participant) bool {
-		return other.txn != nil && e.catalog.hasUsedEarlierVersion(other.txn.catalog.confirmedWrites, object)
+		return other.txn != nil && e.catalog.hasUsedEarlierVersion(other.txn.catalog.confirmedWrites, func(id kv.ObjectID) bool { return id == object })
 	})
 }

@@ -34,6 +34,8 @@ type change struct {
 	isAdditive bool
 	// hasPermanentChange is set once an object that is not temporary has changed, and hasReplacement if that was not additive.
 	hasPermanentChange, hasReplacement bool
+	// hasSharedChange is set once a role or a database has changed.
+	hasSharedChange bool
 	// isSilent suppresses notices.
 	isSilent bool
 	// adaptedBodies lists the routines that checkAdaptedBodies compiles at the end of the statement.
@@ -69,7 +71,11 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 		return err
 	}
 	if c.hasPermanentChange {
-		if err := c.writeEntry(kv.WholeCatalog, nil, !c.hasReplacement); err != nil {
+		scope := kv.WholeCatalog
+		if !c.hasSharedChange {
+			scope = kv.GetDatabaseCatalog(before.GetDatabase().GetObjectID())
+		}
+		if err := c.writeEntry(scope, nil, !c.hasReplacement); err != nil {
 			return err
 		}
 	}
@@ -139,6 +145,10 @@ func (c *change) writeUnchecked(object catalog.Object, data []byte, isAdditive b
 	}
 	if schema := cmp.Or(header.Schema, header.OID); !before.IsTemporary(schema) && !c.schema.IsTemporary(schema) {
 		c.hasPermanentChange, c.hasReplacement = true, c.hasReplacement || !isAdditive
+	}
+	switch object.(type) {
+	case *catalog.Role, *catalog.Database:
+		c.hasSharedChange = true
 	}
 	return nil
 }

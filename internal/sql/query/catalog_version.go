@@ -1,16 +1,18 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 )
 
-var wholeCatalog = []kv.ObjectID{kv.WholeCatalog}
-
 // UseWholeCatalog implements pgcatalog.Host.
-func (r *Runtime) UseWholeCatalog() { r.txn.UseCatalog(wholeCatalog) }
+func (r *Runtime) UseWholeCatalog() {
+	database := kv.ObjectID(cmp.Or(r.session.DatabaseOID, catalog.DatabaseOID))
+	r.txn.UseCatalog([]kv.ObjectID{kv.WholeCatalog, kv.GetDatabaseCatalog(database)})
+}
 
 // declareRunningWriters must precede kv.Txn.LockCatalog. A running program declares the tables of its foreign keys, and its
 // triggers, only when it reaches them. They would then be validated against a later catalog than that of its plan.
