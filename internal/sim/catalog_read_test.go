@@ -181,7 +181,7 @@ func TestReadOfSystemCatalogIgnoresOtherDatabases(t *testing.T) {
 			require.NoError(t, err)
 			defer other.Close(t.Context())
 			require.NoError(t, other.Exec(t.Context(), change).Close())
-			reader.requireSQLState(expectedState, "UPDATE counters SET total = total + 1 WHERE id = 0")
+			reader.requireSQLState(expectedState, "CREATE TABLE markers ()")
 		})
 	}
 }
