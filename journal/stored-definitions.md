@@ -15,6 +15,7 @@ overloads, WITH queries, literals and columns. Testers turned that into dropped 
 - The dependencies are those of the report. Stored text can call only the user-defined functions among them.
 - A rename compiles the dependent definitions first, and writes their names afterwards. Printing for `pg_dump` and a change of a
   column's type use the same report.
+- Text that is resolved again without its dependencies (a dump, a change of a column's type) casts the arguments of overloaded functions.
 - Columns are not stored as dependencies. Dropping one or changing its type compiles the views and bodies that use its table.
 
 Definitions of formats up to 3 list a superset of the functions that they call, so the restriction holds for them too. Their exact

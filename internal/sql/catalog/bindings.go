@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/types"
@@ -14,7 +17,11 @@ type Bindings struct {
 	SystemSchemas map[*ast.RangeVar]string
 	// Calls omits the functions that are not user-defined.
 	Calls map[*ast.FuncCall]*Function
-	Types map[*ast.TypeName]*types.Type
+	// Conversions holds the declared type of each argument of Calls that has another type.
+	Conversions map[*ast.Node]*types.Type
+	// Constraints holds the index that each ON CONFLICT ON CONSTRAINT names.
+	Constraints map[*ast.InferClause]*Index
+	Types       map[*ast.TypeName]*types.Type
 	// Literals holds the quoted constants that have been converted to a type.
 	Literals map[*ast.String]Literal
 	// Qualifiers holds the relation that a column or row reference names, if that has no alias.
@@ -52,6 +59,11 @@ func NewBindings() *Bindings {
 		Relations: map[*ast.RangeVar]Object{}, SystemSchemas: map[*ast.RangeVar]string{}, Calls: map[*ast.FuncCall]*Function{},
 		Types: map[*ast.TypeName]*types.Type{}, Literals: map[*ast.String]Literal{}, Qualifiers: map[*ast.ColumnRef]Object{},
 		Arguments: map[*ast.ColumnRef]int{}, OutputNames: map[*ast.ResTarget]string{}, Columns: map[ColumnUse]bool{},
-		CitextOperators: map[int32][]bool{},
+		CitextOperators: map[int32][]bool{}, Conversions: map[*ast.Node]*types.Type{}, Constraints: map[*ast.InferClause]*Index{},
 	}
+}
+
+// ListIndexes returns the indexes that the tree depends on.
+func (b *Bindings) ListIndexes() []*Index {
+	return slices.AppendSeq(slices.Clone(b.GroupingKeys), maps.Values(b.Constraints))
 }

@@ -31,6 +31,12 @@ func DeparseExpression(expression *ast.Node) (string, error) {
 	return strings.TrimPrefix(text, "SELECT "), err
 }
 
+// EncodeSyntax returns a key that two syntax trees share only if they are equal apart from their positions in the source text.
+func EncodeSyntax(root *ast.Node) (string, error) {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(clearLocations(proto.CloneOf(root)))
+	return string(data), err
+}
+
 // NewSelect returns the syntax tree of SELECT targets FROM from.
 func NewSelect(targets []*ast.Node, from ...*ast.Node) *ast.Node {
 	return &ast.Node{Node: &ast.Node_SelectStmt{SelectStmt: &ast.SelectStmt{
@@ -60,7 +66,10 @@ func VisitChildren(message proto.Message, visit func(child proto.Message) error)
 	message.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		if field.Message() != nil && field.IsList() {
 			for index := range value.List().Len() {
-				children = append(children, value.List().Get(index).Message().Interface())
+				// A list can hold nil, as for a function in FROM without column definitions.
+				if item := value.List().Get(index).Message(); item.IsValid() {
+					children = append(children, item.Interface())
+				}
 			}
 		} else if field.Message() != nil {
 			children = append(children, value.Message().Interface())

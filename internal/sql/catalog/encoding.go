@@ -256,7 +256,7 @@ func (c *Catalog) linkObject(object Object) error {
 	case *Function:
 		if object.Dependencies != nil {
 			object.StandardBody = &Expression{Text: object.Body, Dependencies: append(object.Dependencies, object.OID), SearchPath: object.SearchPath}
-			object.Dependencies = nil
+			object.Dependencies, object.HasCreationPath = nil, slices.Index(object.SearchPath, "pg_catalog") == 0
 		} else if object.StandardBody != nil {
 			object.Body = object.StandardBody.Text
 		}

@@ -198,6 +198,9 @@ type Function struct {
 	Extension types.OID `json:",omitempty"`
 	// StandardBody is set for RETURN and BEGIN ATOMIC. Body then repeats its text, whose names SearchPath does not affect.
 	StandardBody *Expression `json:",omitempty"`
+	// HasCreationPath is set if SearchPath may be the path with which a standard body of formats up to 3 was created. Those store it
+	// like a SET clause that starts with pg_catalog. It follows the renames of its schemas.
+	HasCreationPath bool `json:",omitempty"`
 	// Dependencies holds those of a standard body in formats up to 3. Decoding moves them to StandardBody.
 	Dependencies []types.OID `json:",omitempty"`
 }

@@ -126,8 +126,26 @@ type IndexKey struct {
 	// another equality than its column is a cast.
 	OperatorClass string `json:",omitempty"`
 	NullsReversed bool   `json:",omitempty"`
+	// IsOperatorClassCast is set if Expression is the declared key within a cast to the type of OperatorClass.
+	IsOperatorClassCast bool `json:",omitempty"`
 	// Position is the index of Column in Table.Columns, or -1 for an expression.
 	Position int `json:"-"`
+}
+
+// GetDeclaredExpression returns k.Expression without the cast of its operator class.
+func (k *IndexKey) GetDeclaredExpression() *Expression {
+	if !k.IsOperatorClassCast {
+		return k.Expression
+	}
+	declared := *k.Expression
+	root, err := Definition{Expression: k.Expression}.ParseText()
+	if err == nil {
+		declared.Text, err = DeparseExpression(root.GetTypeCast().GetArg())
+	}
+	if err != nil {
+		return k.Expression // Every use of the index reports the error.
+	}
+	return &declared
 }
 
 // Check is a CHECK constraint.

@@ -148,10 +148,16 @@ func (e *editor) retypeExpressions(changes []typeChange) error {
 		if !isReader && root.GetAConst() == nil {
 			continue // The type of the column does not affect the literals of this default.
 		}
-		if err := cmp.Or((&nameWriter{root: root, bindings: bindings, target: e.schema}).rewriteNames(), e.castLiterals(root, bindings)); err != nil {
+		if err := cmp.Or(qualifyTree(e.schema, root, bindings), e.castLiterals(root, bindings)); err != nil {
 			return err
 		}
-		retyped, _, err := e.defineText(catalog.Definition{Table: definition.Table}, root)
+		scope := &catalog.Expression{HasExactDependencies: true}
+		for _, function := range bindings.Calls {
+			for _, overload := range listOverloads(e.schema, function) {
+				scope.Dependencies = append(scope.Dependencies, overload.OID)
+			}
+		}
+		retyped, _, err := e.defineText(catalog.Definition{Expression: scope, Table: definition.Table}, root)
 		if err != nil {
 			return err
 		}

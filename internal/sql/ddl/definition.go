@@ -15,7 +15,8 @@ import (
 // A definition is stored as text, which is compiled again at each use. The compiler reports what each name in it means, and the
 // names are written so that they keep that meaning. See journal/stored-definitions.md.
 
-// defineText returns the stored form of root, which it modifies. definition gives the context, and has no Expression yet.
+// defineText returns the stored form of root, which it modifies. definition gives the context. Without an Expression, names
+// resolve with the role and the search path of the session. With one, they resolve as in stored text that has its dependencies.
 func (c *change) defineText(definition catalog.Definition, root *ast.Node) (*catalog.Expression, *catalog.Bindings, error) {
 	bindings, err := c.host.BindDefinition(c.schema, definition, root)
 	if err != nil {
@@ -61,7 +62,7 @@ func listDependencies(schema *catalog.Catalog, bindings *catalog.Bindings) (oids
 	for _, literal := range bindings.Literals {
 		objects = append(objects, listNamedObjects(schema, literal)...)
 	}
-	for _, key := range bindings.GroupingKeys {
+	for _, key := range bindings.ListIndexes() {
 		objects = append(objects, key)
 	}
 	for _, object := range objects {
@@ -87,6 +88,12 @@ func (c *change) dependsOn(definition catalog.Definition, target catalog.Object)
 		}
 	}
 	return isListed
+}
+
+// isOldBodyOf reports whether definition is the body of the routine with oid, in a format up to 3. Such a body refers to its arguments
+// by name, which the name of the routine can qualify.
+func isOldBodyOf(definition catalog.Definition, oid types.OID) bool {
+	return definition.Kind == catalog.BodyDefinition && definition.Function.OID == oid && !definition.HasExactDependencies
 }
 
 // listExpressionsUsing returns the expressions of user that depend on target.

@@ -98,6 +98,40 @@ func TestDefinitionsOfOldFormatsKeepTheirMeaning(t *testing.T) {
 	assert.Equal(t, []string{"a|A|7|1"}, session.mustRun(t, "ALTER SCHEMA app RENAME TO moved", query))
 }
 
+// storeOldBody gives the routine called name a standard body as format 3 stores it. dependency is an expression for an OID.
+func storeOldBody(t *testing.T, session *spateSession, name, body, dependency string, path ...string) {
+	dependencies := []types.OID{queryOID(t, session, dependency)}
+	storeOldFormat(t, session, "'"+name+"'::regproc", func(function *catalog.Function) {
+		function.StandardBody, function.Body, function.SearchPath, function.Dependencies = nil, body, path, dependencies
+	})
+}
+
+func TestBodyOfOldFormatKeepsItsArguments(t *testing.T) {
+	for _, statement := range []string{
+		"ALTER TABLE tickets ADD ticket_id int DEFAULT 2", "ALTER TABLE tickets ADD note text, ADD amount int DEFAULT 7",
+		"ALTER TABLE tickets RENAME unread TO amount", "ALTER PROCEDURE add_quantity RENAME TO increase_quantity",
+	} {
+		session := newTestSession(t, "CREATE TABLE tickets (id int PRIMARY KEY, quantity int, unread int)", "INSERT INTO tickets VALUES (1, 0, 7), (2, 0, 7)",
+			"CREATE PROCEDURE add_quantity(ticket_id int, amount int) BEGIN ATOMIC SELECT 1; END")
+		storeOldBody(t, session, "add_quantity", "UPDATE tickets SET quantity = quantity + amount WHERE id = ticket_id AND add_quantity.amount > 0;\n",
+			"'tickets'::regclass", "pg_catalog", "public")
+		name := session.mustRun(t, statement, "SELECT proname FROM pg_proc")[0]
+		assert.Equal(t, []string{"5", "0"}, session.mustRun(t, "CALL "+name+"(1, 5)", "SELECT quantity FROM tickets ORDER BY id"), statement)
+	}
+}
+
+func TestCreationPathOfOldFormatFollowsSchemaRenames(t *testing.T) {
+	session := newTestSession(t, "CREATE TABLE seats ()", "CREATE SCHEMA shop", "CREATE TABLE shop.seats AS SELECT 1",
+		"CREATE FUNCTION count_seats() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM seats); END'",
+		"CREATE FUNCTION get_total() RETURNS bigint RETURN 0")
+	storeOldBody(t, session, "get_total", "SELECT count_seats();\n", "'count_seats'::regproc", "pg_catalog", "shop", "public")
+	for _, statement := range []string{"ALTER SCHEMA shop RENAME TO store", "ALTER FUNCTION count_seats RENAME TO count_rows", "ALTER SCHEMA store RENAME TO outlet"} {
+		assert.Equal(t, []string{"1"}, session.mustRun(t, statement, "SELECT get_total()"), statement)
+	}
+	assert.Equal(t, []string{"0"}, session.mustRun(t, "ALTER FUNCTION get_total SET search_path = pg_catalog, outlet, public",
+		"ALTER SCHEMA outlet RENAME TO shop", "SELECT get_total()"), "a SET clause keeps its names")
+}
+
 func TestLabelThatIndexOfOldFormatStoresCannotBeRenamed(t *testing.T) {
 	session := newTestSession(t, "CREATE TYPE status AS ENUM ('open')", "CREATE TABLE orders (state status)", "CREATE INDEX labels ON orders (((state IS NULL)::text))")
 	storeOldFormat(t, session, "'orders'::regclass", func(table *catalog.Table) { table.Indexes[0].Keys[0].Expression.Text = "state::text" })
@@ -144,6 +178,45 @@ func testPrintedDefinitions(t *testing.T, target runner) {
 	for _, query := range queries {
 		assert.Equal(t, source.mustRun(t, query), target.run(query, ""), query)
 	}
+}
+
+// testPrintedOverloads creates objects in target after every overload exists and before any index does, as the restore of a dump does.
+func testPrintedOverloads(t *testing.T, target runner) {
+	setup := []string{"CREATE EXTENSION citext", "CREATE DOMAIN amount AS numeric", "CREATE TABLE tickets (price int, code citext)", "INSERT INTO tickets VALUES (25, 'a')"}
+	source := newTestSession(t, setup...)
+	source.mustRun(t, "CREATE UNIQUE INDEX ON tickets (code text_ops)",
+		"CREATE PROCEDURE add_ticket(double precision) BEGIN ATOMIC INSERT INTO tickets VALUES ($1, 'a') ON CONFLICT (code) DO UPDATE SET price = $1; END")
+	queries := []string{"CALL public.add_ticket(30)", "TABLE public.tickets"}
+	for index, test := range []struct{ original, later, arguments string }{
+		{"numeric", "int", "price"}, {"float8", "int", "-1"}, {"amount", "int", "price + 1"}, {"varchar", "text", "'a'"}, {"bool", "text", "'t'"},
+		{"bpchar", "text", "'abc'"}, {"citext", "text", "NULL"}, {"bigint[]", "int[]", "ARRAY[price]"}, {"amount[]", "text", "'{1}'"},
+		{"a text, b bigint", "a text, b int", "b => price, a => code"}, {"VARIADIC bigint[]", "bigint, bigint", "price, 2"},
+		{"tickets", "text", "'(1,a)'"},
+	} {
+		original := fmt.Sprintf("CREATE FUNCTION echo%d(%s) RETURNS text RETURN $1::text", index, test.original)
+		later := fmt.Sprintf("CREATE FUNCTION echo%d(%s) RETURNS text RETURN 'later'", index, test.later)
+		source.mustRun(t, original, fmt.Sprintf("CREATE VIEW view%[1]d AS SELECT echo%[1]d(%[2]s), result FROM tickets, echo%[1]d(%[2]s) result", index, test.arguments), later)
+		setup, queries = append(setup, original, later), append(queries, fmt.Sprintf("TABLE public.view%d", index))
+	}
+	const clearPath = "SELECT set_config('search_path', '', false)"
+	for _, statement := range slices.Concat(setup, []string{clearPath}, source.mustRun(t, clearPath, `
+		SELECT pg_get_functiondef(oid) FROM pg_proc WHERE prokind = 'p'
+		UNION ALL SELECT format('CREATE VIEW public.%I AS %s', viewname, definition) FROM pg_views
+		UNION ALL SELECT pg_get_indexdef(indexrelid) FROM pg_index`)) {
+		outcome := target.run(statement, "")
+		require.NotContains(t, outcome[0], "error", "%s: %v", statement, outcome)
+	}
+	for _, query := range queries {
+		assert.Equal(t, source.mustRun(t, query), target.run(query, ""), query)
+	}
+}
+
+func TestPrintedDefinitionsKeepOverloadsAndArbiters(t *testing.T) {
+	testPrintedOverloads(t, newTestSession(t))
+}
+
+func TestPrintedDefinitionsKeepOverloadsAndArbitersOnPostgres(t *testing.T) {
+	testPrintedOverloads(t, connectPostgres(t))
 }
 
 func TestPrintedDefinitionsKeepTheirMeaning(t *testing.T) {

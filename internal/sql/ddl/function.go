@@ -155,6 +155,7 @@ func (c *change) alterFunction(statement *ast.AlterFunctionStmt) error {
 }
 
 func (c *change) setFunctionSetting(function *catalog.Function, setting *ast.VariableSetStmt) error {
+	function.HasCreationPath = false
 	switch {
 	case setting.Name != "search_path":
 		return sqlerr.NewUnsupported("a function with SET %s", setting.Name)

@@ -149,6 +149,9 @@ func (w *nameWriter) rewriteRelations() {
 			syntax.Alias = &ast.Alias{Aliasname: oldName}
 		}
 	}
+	for syntax, index := range w.bindings.Constraints {
+		syntax.Conname = w.target.GetObject(index.OID).GetHeader().Name
+	}
 	for syntax, schema := range w.bindings.SystemSchemas {
 		syntax.Schemaname = schema
 	}

@@ -53,7 +53,7 @@ func (e *editor) applyOperatorClass(index *catalog.Index, key *catalog.IndexKey)
 	if err != nil {
 		return err
 	}
-	key.Column, key.Type = 0, classType
+	key.Column, key.Type, key.IsOperatorClassCast = 0, classType, true
 	key.Expression, _, err = e.defineExpression(newCastNode(node, &ast.TypeName{Names: newNameNodes(classType.Name), Typemod: types.NoModifier}), keyExpression, e.table, nil)
 	return err
 }

@@ -189,10 +189,27 @@ func (c *change) hideNewColumn(relation catalog.Object, name string) error {
 		if function := q.definition.Function; function != nil && q.returnsRowType(function) && !isNamed {
 			return nil // A routine that returns the rows of the relation needs its * to include the column.
 		}
+		if err := q.convertOldBody(); err != nil {
+			return err
+		}
 		q.requireValidBody()
 		q.projectRelation()
 		return q.storeQuery()
 	})
+}
+
+// convertOldBody stores a body of formats up to 3 in the current form, in which no column can hide an argument.
+func (q *storedQuery) convertOldBody() (err error) {
+	if q.definition.Kind != catalog.BodyDefinition || q.definition.HasExactDependencies {
+		return nil
+	}
+	oid := q.user.GetHeader().OID
+	if err := q.renameInDefinitions(func(definition catalog.Definition) bool { return isOldBodyOf(definition, oid) }, func() error { return nil }); err != nil {
+		return err
+	}
+	q.definition = findQuery(q.schema.GetObject(oid))
+	q.root, err = q.definition.ParseText()
+	return err
 }
 
 // hideRenamedColumn lets the stored queries keep using oldName, before the column is renamed.

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -17,7 +18,7 @@ func QualifyNames(host Host, schema *catalog.Catalog, definition catalog.Definit
 	if err != nil {
 		return "", err
 	}
-	if err := (&nameWriter{root: root, bindings: bindings, target: schema}).rewriteNames(); err != nil {
+	if err := qualifyTree(schema, root, bindings); err != nil {
 		return "", err
 	}
 	if extension := schema.GetTypeOwner(types.Citext); extension != nil {
@@ -27,6 +28,11 @@ func QualifyNames(host Host, schema *catalog.Catalog, definition catalog.Definit
 		}
 	}
 	return definition.DeparseTree(root)
+}
+
+// qualifyTree rewrites root to identify the user-defined objects and overloads that bindings reports.
+func qualifyTree(schema *catalog.Catalog, root *ast.Node, bindings *catalog.Bindings) error {
+	return cmp.Or(castArguments(schema, bindings), (&nameWriter{root: root, bindings: bindings, target: schema}).rewriteNames())
 }
 
 // citextQualifier keeps comparisons of citext case-insensitive where the extension's schema is not in the search path, as during a

@@ -53,7 +53,10 @@ func (c *change) rename(statement *ast.RenameStmt) error {
 		if err := checkKind(object, "table"); err != nil {
 			return err
 		}
-		return c.editTable(object.GetHeader().OID, func(e *editor) error { return e.renameConstraint(statement.Subname, statement.Newname) })
+		index, isIndex := c.schema.FindRelation(nil, c.schema.GetSchemaName(object.GetHeader().Schema), statement.Subname).(*catalog.Index)
+		return c.renameInDefinitions(func(definition catalog.Definition) bool { return isIndex && c.dependsOn(definition, index) }, func() error {
+			return c.editTable(object.GetHeader().OID, func(e *editor) error { return e.renameConstraint(statement.Subname, statement.Newname) })
+		})
 	}
 	if err := c.access.Check(c.schema.GetObject(cmp.Or(object.GetHeader().Schema, c.schema.GetDatabase().OID)), catalog.Create); err != nil {
 		return err
@@ -107,11 +110,31 @@ func (c *change) moveObject(object catalog.Object, schema types.OID, name string
 		return other.GetHeader().OID != oid && other.GetHeader().Schema != oid && (!isIndex || index.Table.OID != oid)
 	})
 	isAffected := func(definition catalog.Definition) bool {
-		return slices.ContainsFunc(moved, func(target catalog.Object) bool { return c.dependsOn(definition, target) })
+		return isOldBodyOf(definition, oid) || slices.ContainsFunc(moved, func(target catalog.Object) bool { return c.dependsOn(definition, target) })
 	}
 	return c.renameInDefinitions(isAffected, func() error {
+		if renamed, isSchema := object.(*catalog.Schema); isSchema {
+			if err := c.renameInCreationPaths(renamed.Name, name); err != nil {
+				return err
+			}
+		}
 		return c.updateHeader(object, func(header *catalog.Header) { header.Schema, header.Name = schema, name })
 	})
+}
+
+// renameInCreationPaths replaces the schema oldName in the search path of each routine that has HasCreationPath set.
+func (c *change) renameInCreationPaths(oldName, newName string) error {
+	for _, function := range catalog.List[*catalog.Function](c.schema) {
+		if index := slices.Index(function.SearchPath, oldName); function.HasCreationPath && index >= 0 {
+			if err := updateObject(c, function.OID, func(stored *catalog.Function) error {
+				stored.SearchPath[index] = newName
+				return nil
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (c *change) checkNewName(object catalog.Object, schema types.OID, name string) error {

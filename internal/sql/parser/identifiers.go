@@ -18,13 +18,10 @@ type Identifier struct {
 
 // ListIdentifiers returns the identifiers of SQL or PL/pgSQL text. isComplete is false if text may have others.
 func ListIdentifiers(text string) (identifiers []Identifier, isComplete bool) {
-	scanned, err := oliphant.Scan(text)
+	tokens, err := scanTokens(text)
 	if err != nil {
 		return nil, false
 	}
-	tokens := slices.DeleteFunc(scanned.Tokens, func(token *ast.ScanToken) bool {
-		return token.Token == ast.Token_C_COMMENT || token.Token == ast.Token_SQL_COMMENT
-	})
 	for index, token := range tokens {
 		if token.Token == ast.Token_UIDENT {
 			return nil, false
@@ -39,4 +36,12 @@ func ListIdentifiers(text string) (identifiers []Identifier, isComplete bool) {
 		identifiers = append(identifiers, Identifier{names[0], index+1 < len(tokens) && tokens[index+1].Token == ast.Token_ASCII_40})
 	}
 	return identifiers, true
+}
+
+// scanTokens returns the tokens of text, without its comments.
+func scanTokens(text string) ([]*ast.ScanToken, error) {
+	scanned, err := oliphant.Scan(text)
+	return slices.DeleteFunc(scanned.GetTokens(), func(token *ast.ScanToken) bool {
+		return token.Token == ast.Token_C_COMMENT || token.Token == ast.Token_SQL_COMMENT
+	}), err
 }

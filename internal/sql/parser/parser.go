@@ -5,7 +5,6 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
 	grammar "github.com/sqlc-dev/oliphant/parser"
 
@@ -35,7 +34,7 @@ func Parse(text string) ([]Statement, error) {
 	if err := checkLimits(text, 0); err != nil {
 		return nil, err
 	}
-	tree, err := oliphant.Parse(text)
+	tree, err := parseTree(text)
 	if err != nil {
 		return nil, convertError(err)
 	}

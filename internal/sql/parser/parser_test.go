@@ -58,3 +58,22 @@ func FuzzCheckNesting(f *testing.F) {
 		}
 	})
 }
+
+func TestParseUnnamedDoublePrecisionArgument(t *testing.T) {
+	for _, template := range []string{
+		"CREATE FUNCTION f(?, OUT ?, price ?, ? DEFAULT 1, VARIADIC ?[]) RETURNS ? RETURN 'double precision'::?",
+		"ALTER FUNCTION f(int, ?) OWNER TO app", "GRANT EXECUTE ON FUNCTION f(?), g(IN ?) TO app", "DROP PROCEDURE f(?[])",
+	} {
+		for _, spelling := range []string{"double precision", "DOUBLE /* comment */ PRECISION"} {
+			text := strings.ReplaceAll(template, "?", spelling)
+			actual, err := Parse(text)
+			require.NoError(t, err, text)
+			expected, err := ParseOne(strings.ReplaceAll(template, "?", "float(53)"+strings.Repeat(" ", len(spelling)-len("float(53)"))))
+			require.NoError(t, err, text)
+			assert.Equal(t, expected.String(), actual[0].Node.String())
+			assert.Equal(t, text, actual[0].Text)
+		}
+	}
+	_, err := Parse("DROP FUNCTION f(single precision)")
+	assert.Equal(t, sqlerr.SyntaxError, sqlerr.GetCode(err))
+}

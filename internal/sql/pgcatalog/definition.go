@@ -129,9 +129,10 @@ func (r Resolver) formatIndexColumn(index *catalog.Index, position int, isPretty
 	case position >= len(index.Keys) || index.Keys[position].Expression == nil:
 		return types.QuoteIdentifier(fields[position].Name)
 	}
-	stored := index.Keys[position].Expression
+	key := index.Keys[position]
+	stored := key.GetDeclaredExpression()
 	text := printer{r, index.Table, isPretty}.formatExpression(stored, nil)
-	if node, err := parser.ParseExpression(stored.Text); err == nil && (node.GetFuncCall() != nil || node.GetCoalesceExpr() != nil) {
+	if node, err := parser.ParseExpression(stored.Text); err == nil && (node.GetFuncCall() != nil || node.GetCoalesceExpr() != nil || key.IsOperatorClassCast && node.GetColumnRef() != nil) {
 		return text
 	}
 	return "(" + text + ")"
@@ -145,7 +146,7 @@ func (r Resolver) formatQualifiedName(header *catalog.Header) string {
 func (r Resolver) formatIndex(index *catalog.Index, isPretty bool) string {
 	elements := make([]string, len(index.Keys))
 	for position, key := range index.Keys {
-		elements[position] = r.formatIndexColumn(index, position, isPretty) + includeIf(strings.Contains(key.OperatorClass, "_pattern"), " "+key.OperatorClass) +
+		elements[position] = r.formatIndexColumn(index, position, isPretty) + includeIf(key.IsOperatorClassCast || strings.Contains(key.OperatorClass, "_pattern"), " "+key.OperatorClass) +
 			includeIf(key.Descending, " DESC") + includeIf(key.NullsReversed, chooseValue(key.Descending, " NULLS LAST", " NULLS FIRST").(string))
 	}
 	tableName := chooseValue(isPretty, r.formatName(index.Table.OID), r.formatQualifiedName(&index.Table.Header)).(string)

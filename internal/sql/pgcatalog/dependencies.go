@@ -58,7 +58,8 @@ func (b *builder) getIndexConstraint(oid types.OID) types.OID {
 	return 0
 }
 
-// withGroupingKeys returns the expression of definition, whose dependencies then include the primary keys that it groups by.
+// withGroupingKeys returns the expression of definition, whose dependencies then include the primary keys that it groups by,
+// and the constraints that it names.
 func (b *builder) withGroupingKeys(definition catalog.Definition) *catalog.Expression {
 	if definition.Expression == nil || definition.HasExactDependencies {
 		return definition.Expression
@@ -66,7 +67,7 @@ func (b *builder) withGroupingKeys(definition catalog.Definition) *catalog.Expre
 	completed := &catalog.Expression{Dependencies: slices.Clone(definition.Dependencies)}
 	if root, err := definition.ParseText(); err == nil {
 		if bindings, err := b.host.BindDefinition(b.Catalog, definition, root); err == nil {
-			for _, key := range bindings.GroupingKeys {
+			for _, key := range bindings.ListIndexes() {
 				completed.Dependencies = append(completed.Dependencies, key.OID)
 			}
 		}

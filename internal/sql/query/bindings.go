@@ -1,6 +1,8 @@
 package query
 
 import (
+	"cmp"
+
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/catalog"
@@ -62,6 +64,25 @@ func (s *scope) recordQualifier(reference *ast.ColumnRef, value *expression) {
 	}
 	if object := s.namespace.catalog.FindRelation(nil, source.schema, source.name); object != nil {
 		s.bindings.Qualifiers[reference] = object
+	}
+}
+
+// recordCall records that syntax calls function. arguments and declaredTypes are in the order of the call.
+func (c *compiler) recordCall(syntax *ast.FuncCall, function *catalog.Function, arguments []*expression, declaredTypes []*types.Type) {
+	if c.bindings == nil {
+		return
+	}
+	c.bindings.Calls[syntax] = function
+	for index, node := range syntax.Args {
+		if declared := declaredTypes[index]; declared.Category != types.CategoryPseudo && declared.GetDeclaredOID() != arguments[index].valueType.GetDeclaredOID() {
+			c.bindings.Conversions[cmp.Or(node.GetNamedArgExpr().GetArg(), node)] = declared
+		}
+	}
+}
+
+func (c *compiler) recordConstraint(target *ast.InferClause, index *catalog.Index) {
+	if c.bindings != nil && target.Conname != "" {
+		c.bindings.Constraints[target] = index
 	}
 }
 

@@ -135,9 +135,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 	case isStored && !isProcedure && mapping.definition.IsProcedure:
 		panic(compileFailure{sqlerr.New(sqlerr.WrongObjectType, "%s is a procedure", name).WithHint("To call a procedure, use CALL.")})
 	case isStored:
-		if s.bindings != nil {
-			s.bindings.Calls[syntax] = mapping.definition
-		}
+		s.recordCall(syntax, mapping.definition, arguments, function.Arguments)
 		return s.bindRoutineCall(mapping, resolved)
 	case isCitextAggregate(name):
 		s.recordOperand(syntax.Location, function.Result)

@@ -152,7 +152,7 @@ func (n *insertion) bindConflictClause(s *scope, clause *ast.OnConflictClause) {
 	if clause.GetAction() != ast.OnConflictAction_ONCONFLICT_UPDATE {
 		return
 	}
-	if n.arbiters == nil {
+	if clause.Infer == nil {
 		panic(newFailure(sqlerr.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name"))
 	}
 	n.requirePrivilege(n.relationAccess, n.writer.Table, catalog.Update)
@@ -181,15 +181,21 @@ func (n *insertion) findArbiters(s *scope, target *ast.InferClause) (arbiters []
 	conjuncts := splitConjuncts(s.bindCondition(target.WhereClause, "WHERE", 0))
 	for _, index := range n.listIndexes(n.before) {
 		elements := getSortValues(index.elements[:len(index.Keys)])
+		for position, key := range index.Keys {
+			if key.IsOperatorClassCast {
+				elements[position] = n.bindStored(n.before, key.GetDeclaredExpression())
+			}
+		}
 		if target.Conname == index.Name && index.ConstraintOID != 0 ||
 			target.Conname == "" && index.IsDeclaredUnique() && containsAll(keys, elements) && containsAll(elements, keys) && n.implies(conjuncts, index.predicate) {
 			arbiters = append(arbiters, index.Index)
+			n.recordConstraint(target, index.Index)
 		}
 	}
 	if arbiters == nil && target.Conname != "" {
 		panic(newFailure(sqlerr.UndefinedObject, `constraint "%s" for table "%s" does not exist`, target.Conname, n.writer.Table.Name))
 	}
-	if arbiters == nil {
+	if arbiters == nil && n.bindings == nil { // A body needs the index only when it runs: a dump creates indexes last.
 		panic(newFailure(sqlerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification"))
 	}
 	return arbiters

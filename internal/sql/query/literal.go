@@ -83,7 +83,7 @@ func (t *template) convertLiteral(e *expression, target *types.Type, context bui
 }
 
 // fixLiteralsLike keeps the literals constant that the planner may have to match with those in the stored
-// text of an index, or in that of a repeated subquery. t may be nil.
+// text of an index. t may be nil.
 func (t *template) fixLiteralsLike(stored string) {
 	if t == nil {
 		return

@@ -52,17 +52,17 @@ func (s *scope) bindInnerQuery(link *ast.SubLink) *query {
 }
 
 type subqueryKey struct {
-	form ast.SubLinkType
-	text string
+	form   ast.SubLinkType
+	syntax string
 }
 
 // identifySubquery gives q the identity of an earlier subquery of this level that has the same syntax.
 func (s *scope) identifySubquery(link *ast.SubLink, q *query) {
-	key := subqueryKey{link.SubLinkType, must(catalog.DeparseStatement(link.Subselect))}
-	s.addWork(len(key.text))
+	key := subqueryKey{link.SubLinkType, must(catalog.EncodeSyntax(link.Subselect))}
+	s.addWork(len(key.syntax) / 8) // One step is about one node.
 	if earlier := s.level.subqueries[key]; earlier != nil && slices.Equal(earlier.level.outerInputs, q.level.outerInputs) {
 		q.identity = earlier.identity
-		s.template.fixLiteralsLike(key.text)
+		s.template.fixAllLiterals()
 		return
 	}
 	if s.level.subqueries == nil {

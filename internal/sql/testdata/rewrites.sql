@@ -258,3 +258,11 @@ SELECT (SELECT sum(id + r) FROM refund_all() r), (SELECT sum(id + g) FROM genera
     9|15
 DELETE FROM refunds
     DELETE 4
+
+-- A subquery needs no text form to be compared with another.
+SELECT (SELECT 't'::boolean) AS flag, (SELECT rank() OVER "byId" FROM sales WINDOW "byId" AS (ORDER BY id) ORDER BY 1 LIMIT 1)
+    SELECT 1: flag boolean, rank bigint
+    t|1
+SELECT (SELECT id < 0 OR CAST('f' AS boolean)) AS flag, count(*) FROM sales GROUP BY (SELECT id < 0 OR 'f'::boolean)
+    SELECT 1: flag boolean, count bigint
+    f|3

@@ -401,3 +401,33 @@ DROP OWNED BY definition_guest
     DROP OWNED
 DROP ROLE definition_guest
     DROP ROLE
+
+-- A change of a column's type needs no privilege on the names in stored text, and keeps the conversions of arguments.
+CREATE ROLE retyping_owner
+    CREATE ROLE
+CREATE SCHEMA restricted
+    CREATE SCHEMA
+CREATE TYPE restricted.status AS ENUM ('open')
+    CREATE TYPE
+CREATE FUNCTION restricted.is_valid(numeric) RETURNS bool IMMUTABLE RETURN true
+    CREATE FUNCTION
+CREATE TABLE retyped (state restricted.status DEFAULT 'open', price int CHECK (restricted.is_valid(price)))
+    CREATE TABLE
+CREATE FUNCTION restricted.is_valid(bigint) RETURNS bool IMMUTABLE RETURN false
+    CREATE FUNCTION
+ALTER TABLE retyped OWNER TO retyping_owner
+    ALTER TABLE
+SET ROLE retyping_owner
+    SET
+ALTER TABLE retyped ALTER state TYPE text
+    ALTER TABLE
+SELECT set_config('role', 'none', false)
+    none
+ALTER TABLE retyped ALTER price TYPE bigint
+    ALTER TABLE
+INSERT INTO retyped (price) VALUES (1) RETURNING *
+    open|1
+DROP TABLE retyped
+    DROP TABLE
+DROP ROLE retyping_owner
+    DROP ROLE
