@@ -9,7 +9,7 @@ import (
 	"spate/internal/engine/wal"
 )
 
-// These tests are expected failures: each asserts the symptom of a known issue of the README, and so fails once that is fixed.
+// These tests are expected to fail: each passes while its bug shows. See journal/bug-log-has-no-head-object.md.
 
 func TestKnownBugRevertedNodeWithStoppedClockLosesCommit(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {

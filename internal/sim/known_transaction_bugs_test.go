@@ -75,3 +75,38 @@ func TestKnownBugNumericComparisonConflictsWithEveryRow(t *testing.T) {
 		reader.requireSQLState("40001", "COMMIT")
 	})
 }
+
+// See journal/bug-k19-create-index-aborts-open-writer.md.
+func TestKnownBugCreateIndexAbortsLongOpenWriter(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		writer := s.openSession("BEGIN", "INSERT INTO counters VALUES (5, 0)")
+		s.openSession("CREATE INDEX ON counters (total)")
+		writer.requireSQLState("40001", "COMMIT")
+	})
+}
+
+// See journal/bug-catalog-reads-not-validated.md.
+func TestKnownBugUnrelatedSchemaChangeAbortsReaderOfSystemTables(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		writer := s.openSession("BEGIN", "SELECT to_regclass('counters')", "INSERT INTO counters VALUES (5, 0)")
+		s.openSession("CREATE TABLE unrelated ()")
+		writer.requireSQLState("40001", "COMMIT")
+	})
+}
+
+// See journal/bug-key-share-lock-does-not-protect-keys.md.
+func TestKnownBugKeyShareBlocksUpdateOfSelectedColumn(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("BEGIN", "SELECT * FROM counters WHERE id = 0 FOR KEY SHARE")
+		s.openSession("SET lock_timeout = '1s'").requireSQLState("55P03", "UPDATE counters SET total = 7 WHERE id = 0")
+	})
+}
+
+// See journal/bug-savepoint-rollback-keeps-locks.md.
+func TestKnownBugFailedSubtransactionKeepsLocksUntilRollback(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("BEGIN", "SELECT total FROM counters WHERE id = 1", "SAVEPOINT first", "SELECT total FROM counters WHERE id = 0 FOR UPDATE").
+			requireSQLState("22012", "SELECT 1 / 0")
+		s.openSession().requireSQLState("55P03", "SELECT total FROM counters WHERE id = 0 FOR UPDATE NOWAIT")
+	})
+}

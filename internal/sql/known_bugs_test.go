@@ -89,3 +89,8 @@ func TestKnownBugIndexOnComputedZoneAbbreviationMissesRows(t *testing.T) {
 		"INSERT INTO shows VALUES ('2027-01-14 19:30', 'IST')",
 		"SELECT count(*) FROM shows WHERE start AT TIME ZONE zone = '2027-01-14 19:30'")
 }
+
+func TestKnownBugRollbackUndoesSetval(t *testing.T) {
+	assertKnownDifference(t, "1", "101", "CREATE SEQUENCE numbers",
+		"DO $$ BEGIN PERFORM setval('numbers', 100); RAISE 'undo'; EXCEPTION WHEN OTHERS THEN NULL; END $$", "SELECT nextval('numbers')")
+}
