@@ -3,6 +3,8 @@
 One file per design decision: the problem, the options with their numbers, and what failed. An entry describes the code at the time of its
 decision; [docs/](../docs) describes it now.
 
+Each `bug-*.md` records one bug: who found it, how it showed, its cause, the fix with its cost, and its test.
+
 | Topic | Entries |
 |---|---|
 | Architecture and protocols | [architecture](architecture.md), [protocol-models](protocol-models.md), [cluster-state-format](cluster-state-format.md), [cluster-identity](cluster-identity.md), [duplication](duplication.md), [package-layout](package-layout.md) |
@@ -18,7 +20,7 @@ decision; [docs/](../docs) describes it now.
 | Proxy | [proxy-requests](proxy-requests.md), [learned-routing](learned-routing.md), [proxy-cpu](proxy-cpu.md), [cursors-and-resumption](cursors-and-resumption.md) |
 | Planning and execution | [query-executor](query-executor.md), [access-paths](access-paths.md), [planner-statistics](planner-statistics.md), [literal-templates](literal-templates.md), [parallel-scans](parallel-scans.md), [parallel-reads](parallel-reads.md), [index-entries](index-entries.md), [numeric-counters](numeric-counters.md), [long-inserts](long-inserts.md), [row-decoding](row-decoding.md), [tpcc-and-sysbench](tpcc-and-sysbench.md) |
 | SQL language | [sql-values](sql-values.md), [builtin-functions](builtin-functions.md), [case-mapping](case-mapping.md), [domains](domains.md), [plpgsql](plpgsql.md), [triggers](triggers.md) |
-| Catalog and schema | [replicated-catalog](replicated-catalog.md), [additive-schema-changes](additive-schema-changes.md), [stored-expressions](stored-expressions.md), [sequence-blocks](sequence-blocks.md), [databases](databases.md), [privileges](privileges.md) |
+| Catalog and schema | [replicated-catalog](replicated-catalog.md), [additive-schema-changes](additive-schema-changes.md), [stored-expressions](stored-expressions.md), [stored-definitions](stored-definitions.md), [sequence-blocks](sequence-blocks.md), [databases](databases.md), [privileges](privileges.md) |
 | Operations | [monitoring](monitoring.md), [kubernetes](kubernetes.md), [connection-defaults](connection-defaults.md) |
 | Testing | [simulator](simulator.md), [fault-runs](fault-runs.md), [faults-on-separate-machines](faults-on-separate-machines.md), [client-compatibility](client-compatibility.md) |
 | Benchmarks and spikes | [onsale-workload](onsale-workload.md), [load-generator](load-generator.md), [baseline](baseline.md), [first-spike](first-spike.md), [spike-latency](spike-latency.md), [slow-minute](slow-minute.md), [full-scale](full-scale.md), [full-scale-runs](full-scale-runs.md), [ramp-rehearsal](ramp-rehearsal.md), [orm-workload](orm-workload.md), [orm-scaling](orm-scaling.md) |
