@@ -36,6 +36,8 @@ type Bindings struct {
 	Columns map[ColumnUse]bool
 	// GroupingKeys lists the primary keys that let a query use ungrouped columns.
 	GroupingKeys []*Index
+	// GroupedProjections lists the projections of the tables of GroupingKeys.
+	GroupedProjections []*ast.RangeSubselect
 	// CitextOperators has an entry for each pair of values that the operator at a location compares, and for the argument of
 	// min and max. It is true if the extension citext defines that overload.
 	CitextOperators map[int32][]bool

@@ -254,6 +254,9 @@ func (c *Catalog) linkObject(object Object) error {
 		}
 		object.RowType = newRowType(&object.Header, object.Columns)
 	case *Function:
+		if object.Extension != 0 && !object.HasTrustedOwner {
+			object.Owner, object.HasTrustedOwner = BootstrapRoleOID, true
+		}
 		if object.Dependencies != nil {
 			object.StandardBody = &Expression{Text: object.Body, Dependencies: append(object.Dependencies, object.OID), SearchPath: object.SearchPath}
 			object.Dependencies, object.HasCreationPath = nil, slices.Index(object.SearchPath, "pg_catalog") == 0

@@ -196,8 +196,14 @@ type Function struct {
 	IsSecurityDefiner bool `json:",omitempty"`
 	// Extension is the extension to which the function belongs, or 0.
 	Extension types.OID `json:",omitempty"`
+	// HasTrustedOwner is false for the function of an extension in formats up to 3, which belongs to the role that installed it.
+	// Decoding gives that to the superuser.
+	HasTrustedOwner bool `json:",omitempty"`
 	// StandardBody is set for RETURN and BEGIN ATOMIC. Body then repeats its text, whose names SearchPath does not affect.
 	StandardBody *Expression `json:",omitempty"`
+	// FirstLaterColumns holds, by table, the lowest ID of the columns that were added after StandardBody. The body can reach those
+	// only through a star, and does not depend on them.
+	FirstLaterColumns map[types.OID]row.ColumnID `json:",omitempty"`
 	// HasCreationPath is set if SearchPath may be the path with which a standard body of formats up to 3 was created. Those store it
 	// like a SET clause that starts with pg_catalog. It follows the renames of its schemas.
 	HasCreationPath bool `json:",omitempty"`

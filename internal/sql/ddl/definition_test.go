@@ -54,7 +54,7 @@ func TestDroppingSequenceOfDomainDefaultKeepsItsColumns(t *testing.T) {
 	assert.Equal(t, []string{"1", "null"}, session.mustRun(t, "TABLE orders ORDER BY id"))
 }
 
-// storeOldFormat lets modify change the object that query selects, and stores it without the marker of exact dependencies.
+// storeOldFormat lets modify change the object that query selects, and stores it without the markers of format 4.
 func storeOldFormat[T catalog.Object](t *testing.T, session *spateSession, query string, modify func(object T)) {
 	oid := queryOID(t, session, query)
 	txn, err := session.db.Begin(t.Context(), kv.Options{})
@@ -66,6 +66,7 @@ func storeOldFormat[T catalog.Object](t *testing.T, session *spateSession, query
 	modify(schema.GetObject(oid).(T))
 	data, err := catalog.Encode(schema.GetObject(oid))
 	require.NoError(t, err)
+	data = bytes.ReplaceAll(data, []byte(`,"HasTrustedOwner":true`), nil)
 	require.NoError(t, txn.WriteCatalog(t.Context(), kv.ObjectID(oid), bytes.ReplaceAll(data, []byte(`,"HasExactDependencies":true`), nil)))
 	require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))
 }
@@ -130,6 +131,18 @@ func TestCreationPathOfOldFormatFollowsSchemaRenames(t *testing.T) {
 	}
 	assert.Equal(t, []string{"0"}, session.mustRun(t, "ALTER FUNCTION get_total SET search_path = pg_catalog, outlet, public",
 		"ALTER SCHEMA outlet RENAME TO shop", "SELECT get_total()"), "a SET clause keeps its names")
+}
+
+func TestInstallerCannotReplaceExtensionFunctionOfOldFormat(t *testing.T) {
+	session := newTestSession(t, "CREATE EXTENSION pgcrypto", "CREATE ROLE installer", "GRANT CREATE ON SCHEMA public TO installer",
+		"ALTER FUNCTION crypt OWNER TO installer", "REVOKE EXECUTE ON FUNCTION crypt FROM PUBLIC")
+	storeOldFormat(t, session, "'crypt'::regproc", func(*catalog.Function) {})
+	const replace = "CREATE OR REPLACE FUNCTION crypt(text, text) RETURNS text SECURITY DEFINER RETURN current_user"
+	session.mustRun(t, "SET ROLE installer", "SELECT crypt('a', gen_salt('bf', 4))")
+	assert.Equal(t, "error 42501", session.run(replace, "")[0])
+	assert.Equal(t, "error 42501", session.run("ALTER FUNCTION crypt RENAME TO hidden", "")[0])
+	assert.Equal(t, []string{"installer"}, session.mustRun(t, "SELECT set_config('role', 'none', false)", "ALTER FUNCTION crypt OWNER TO installer",
+		"SET ROLE installer", replace, "SELECT crypt('', '')"), "an owner that the superuser chose is kept")
 }
 
 func TestLabelThatIndexOfOldFormatStoresCannotBeRenamed(t *testing.T) {
@@ -217,6 +230,50 @@ func TestPrintedDefinitionsKeepOverloadsAndArbiters(t *testing.T) {
 
 func TestPrintedDefinitionsKeepOverloadsAndArbitersOnPostgres(t *testing.T) {
 	testPrintedOverloads(t, connectPostgres(t))
+}
+
+// testPrintedGroupedViews creates views in target that group by the primary key of a table whose columns have changed.
+func testPrintedGroupedViews(t *testing.T, target runner) {
+	setup := []string{"CREATE TABLE shows (id int PRIMARY KEY, title text, tags jsonb)", "INSERT INTO shows VALUES (1, 'a', '[]'), (2, 'a', '[]')"}
+	changes := []string{"ALTER TABLE shows ADD note json", "ALTER TABLE shows RENAME title TO name", "SELECT set_config('search_path', '', false)"}
+	queries := []string{
+		"SELECT s.*, count(*) FROM shows s GROUP BY s.id", "SELECT * FROM shows GROUP BY 1", "SELECT label FROM shows s(number, label) GROUP BY number",
+		"SELECT a.*, b.title AS next, count(*) FROM shows a LEFT JOIN shows b ON b.id > a.id GROUP BY a.id, b.id",
+		"SELECT a.title, count(b.title), (SELECT max(title) FROM shows) FROM shows a, shows b GROUP BY a.id",
+		"SELECT count(title) FROM (SELECT * FROM shows GROUP BY id) shows GROUP BY tags",
+	}
+	source := newTestSession(t, setup...)
+	for index, query := range queries {
+		source.mustRun(t, fmt.Sprintf("CREATE VIEW view%d AS %s", index, query))
+	}
+	source.mustRun(t, changes...)
+	for _, statement := range slices.Concat(setup, changes, source.mustRun(t, "SELECT format('CREATE VIEW public.%I AS %s', viewname, definition) FROM pg_views")) {
+		outcome := target.run(statement, "")
+		require.NotContains(t, outcome[0], "error", "%s: %v", statement, outcome)
+	}
+	for index, query := range queries {
+		statement := fmt.Sprintf("TABLE public.view%d ORDER BY 1", index)
+		assert.Equal(t, source.mustRun(t, statement), target.run(statement, ""), query)
+	}
+}
+
+func TestPrintedGroupedViews(t *testing.T) {
+	testPrintedGroupedViews(t, newTestSession(t))
+}
+
+func TestPrintedGroupedViewsOnPostgres(t *testing.T) {
+	testPrintedGroupedViews(t, connectPostgres(t))
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-grouped-view-after-add-column.md.
+func TestKnownBugPrintedGroupedViewWithJSONOrRowFailsOnPostgres(t *testing.T) {
+	target := connectPostgres(t)
+	require.Equal(t, []string{"CREATE TABLE"}, target.run("CREATE TABLE shows (id int PRIMARY KEY, tags json, note text)", ""))
+	for _, outputs := range []string{"s.*", "to_jsonb(s.*)"} {
+		source := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, tags json)",
+			"CREATE VIEW totals AS SELECT "+outputs+" FROM shows s GROUP BY id", "ALTER TABLE shows ADD note text")
+		assert.Equal(t, "error 42803", target.run(source.mustRun(t, "SELECT pg_get_viewdef('totals'::regclass)")[0], "")[0], outputs)
+	}
 }
 
 func TestPrintedDefinitionsKeepTheirMeaning(t *testing.T) {

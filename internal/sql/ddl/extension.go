@@ -66,7 +66,7 @@ func (c *change) createExtensionFunction(extension *catalog.Extension, member ca
 		parameters = append(parameters, "$"+strconv.Itoa(index+1))
 	}
 	function.Extension, function.Body = extension.OID, "SELECT pg_catalog."+member.Builtin+"("+strings.Join(parameters, ", ")+")"
-	function.Owner = catalog.BootstrapRoleOID // The role that installs an extension must not replace its functions.
+	function.Owner, function.HasTrustedOwner = catalog.BootstrapRoleOID, true // The role that installs an extension must not replace its functions.
 	overloads := c.schema.FindFunctions(nil, c.schema.GetSchemaName(extension.Schema), function.Name)
 	if existing := catalog.FindOverload(overloads, function.GetInputTypes()); existing != nil {
 		if extension.Name != "uuid-ossp" || existing.Body != function.Body || catalog.GetOwner(existing) != c.access.Role.OID {

@@ -68,7 +68,7 @@ func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 		if err := cmp.Or(c.access.CheckOwner(existing), checkReplacement(existing, function)); err != nil {
 			return err
 		}
-		function.Header, function.Extension = existing.Header, existing.Extension
+		function.Header, function.Extension, function.HasTrustedOwner = existing.Header, existing.Extension, existing.HasTrustedOwner
 	}
 	if err := c.store(function); err != nil {
 		return err

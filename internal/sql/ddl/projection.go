@@ -9,6 +9,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
 
+	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
@@ -183,6 +184,9 @@ func (c *change) hideNewColumn(relation catalog.Object, name string) error {
 		if err := q.checkRowTypeUnused(); err != nil {
 			return err
 		}
+		if err := q.recordLaterColumns(); err != nil {
+			return err
+		}
 		isNamed := slices.ContainsFunc(listNodes[*ast.ColumnRef](q.root), func(reference *ast.ColumnRef) bool {
 			return len(reference.Fields) == 1 && getLastName(reference.Fields) == name
 		})
@@ -196,6 +200,30 @@ func (c *change) hideNewColumn(relation catalog.Object, name string) error {
 		q.projectRelation()
 		return q.storeQuery()
 	})
+}
+
+// recordLaterColumns keeps a body from depending on the columns that the relation gains from here on.
+func (q *storedQuery) recordLaterColumns() error {
+	owner, isTable := q.relation.(*catalog.Table)
+	if function := q.definition.Function; !isTable || function == nil || function.FirstLaterColumns[owner.OID] != 0 {
+		return nil
+	}
+	return updateObject(q.change, q.user.GetHeader().OID, func(function *catalog.Function) error {
+		if function.FirstLaterColumns == nil {
+			function.FirstLaterColumns = map[types.OID]row.ColumnID{}
+		}
+		function.FirstLaterColumns[owner.OID] = owner.NextColumnID
+		return nil
+	})
+}
+
+// isLaterColumn reports whether the query is a body that is older than column, which belongs to the relation.
+func (q *storedQuery) isLaterColumn(column *catalog.Column) bool {
+	if q.definition.Function == nil {
+		return false
+	}
+	firstID, exists := q.definition.Function.FirstLaterColumns[q.relation.GetHeader().OID]
+	return exists && column.ID >= firstID
 }
 
 // convertOldBody stores a body of formats up to 3 in the current form, in which no column can hide an argument.
@@ -278,7 +306,7 @@ func (c *change) hideDroppedColumn(owner *catalog.Table, column *catalog.Column)
 // listQueriesUsing returns the views and the routines whose stored query depends on column.
 func (c *change) listQueriesUsing(owner *catalog.Table, column *catalog.Column) (users []catalog.Object, err error) {
 	err = c.visitQueriesOf(owner, column.Name, func(q *storedQuery) error {
-		if q.usesColumn(column.Name) {
+		if !q.isLaterColumn(column) && q.usesColumn(column.Name) {
 			users = append(users, q.user)
 		}
 		return nil

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/sqlc-dev/oliphant/ast"
+
 	"spate/internal/kv"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
@@ -26,6 +28,8 @@ type tableSource struct {
 	statistics *statistics.Table
 	// reduction, if not nil, asks a scan to combine rows.
 	reduction *reduction
+	// projection, if not nil, is the subquery that stands for the table in stored text. See catalog.ProjectionAlias.
+	projection *ast.RangeSubselect
 }
 
 // boundIndex is an index whose expressions read the slots of a tableSource.

@@ -102,5 +102,8 @@ func (c *compiler) recordOperand(location int32, operandType *types.Type) {
 func (c *compiler) recordGroupingKey(source *tableSource, check func()) {
 	if c.bindings != nil && catchFailure(check) != nil {
 		c.bindings.GroupingKeys = append(c.bindings.GroupingKeys, source.table.Primary)
+		if source.projection != nil {
+			c.bindings.GroupedProjections = append(c.bindings.GroupedProjections, source.projection)
+		}
 	}
 }

@@ -431,3 +431,37 @@ DROP TABLE retyped
     DROP TABLE
 DROP ROLE retyping_owner
     DROP ROLE
+
+-- A body does not depend on the columns that are added after it.
+CREATE TABLE venues (id int PRIMARY KEY, city text)
+    CREATE TABLE
+INSERT INTO venues VALUES (1, 'Oslo')
+    INSERT 0 1
+CREATE FUNCTION list_venues() RETURNS SETOF venues BEGIN ATOMIC SELECT * FROM venues; END
+    CREATE FUNCTION
+CREATE FUNCTION move_venue() RETURNS venues BEGIN ATOMIC UPDATE venues SET id = id + 1 RETURNING *; END
+    CREATE FUNCTION
+ALTER TABLE venues ADD capacity int
+    ALTER TABLE
+ALTER TABLE venues ADD remark text
+    ALTER TABLE
+ALTER TABLE venues ALTER capacity TYPE text
+    ALTER TABLE
+ALTER TABLE venues DROP capacity
+    ALTER TABLE
+CREATE FUNCTION list_remarks() RETURNS SETOF venues BEGIN ATOMIC SELECT * FROM venues; END
+    CREATE FUNCTION
+ALTER TABLE venues DROP remark
+    error 2BP01
+DROP FUNCTION list_remarks
+    DROP FUNCTION
+ALTER TABLE venues RENAME remark TO remarks
+    ALTER TABLE
+ALTER TABLE venues DROP remarks
+    ALTER TABLE
+ALTER TABLE venues DROP city
+    error 2BP01
+SELECT * FROM move_venue()
+    2|Oslo
+SELECT * FROM list_venues()
+    2|Oslo
