@@ -17,6 +17,9 @@ are not cut short, because their results are assumed.
 `ON CONFLICT` keeps 4 MiB of the rows that it locks in advance, prefetches and scans of a spill are bounded too, and an
 oversized message fails only its call.
 
+With all of these, a node of 256 MiB still reached 390 MiB. A heap profile showed that the planner's sampler kept whole replies alive
+through their keys. It copies them (`TestSamplerDoesNotRetainRows`).
+
 Cost: a field in the protocol, and a round trip for each further part.
 
 `TestBatchOfWideRowsIsReadInParts`, `TestPrefetchOfWideRowsIsBounded`, `TestUpsertDoesNotKeepEveryWideRow`,

@@ -104,7 +104,8 @@ func (s *sampler) readKeys(span keys.Span, isReverse bool, limit int) (run [][]b
 	entries, s.err = s.read(span, isReverse, limit)
 	byteCount := 0
 	for _, entry := range entries {
-		run, byteCount = append(run, entry.Key), byteCount+len(entry.Key)+len(entry.Value)
+		// A key shares its allocation with the rows of its block or reply.
+		run, byteCount = append(run, bytes.Clone(entry.Key)), byteCount+len(entry.Key)+len(entry.Value)
 	}
 	s.entryCount, s.byteCount = s.entryCount+int64(len(run)), s.byteCount+int64(byteCount)
 	if byteCount > 0 {

@@ -75,3 +75,12 @@ func TestEstimatesOfSampledIndexes(t *testing.T) {
 		})
 	}
 }
+
+func TestSamplerDoesNotRetainRows(t *testing.T) {
+	reply := make([]byte, 100)
+	s := &sampler{read: func(keys.Span, bool, int) ([]kv.Entry, error) {
+		return []kv.Entry{{Key: reply[:10], Value: reply[10:]}}, nil
+	}}
+	run, _ := s.readKeys(keys.Span{}, false, 1)
+	require.NotSame(t, &reply[0], &run[0][0])
+}
