@@ -6,13 +6,18 @@ import (
 	"spate/internal/base/wakeup"
 )
 
-const tailRetentionInterval = 3 * time.Second
+const (
+	tailRetentionInterval = 3 * time.Second
+	// tailGatherDelay lets the batches of one failover share a pass. A later batch would wait for the pass of the first.
+	tailGatherDelay = 5 * time.Millisecond
+)
 
 // runTailRetention keeps the index of every table of the node in the cache, and loads narrow rows while it has room.
 func (n *Node) runTailRetention() {
 	for {
 		select {
 		case <-n.tailsNeeded:
+			time.Sleep(tailGatherDelay)
 		case <-time.After(tailRetentionInterval):
 		case <-n.ctx.Done():
 			return
