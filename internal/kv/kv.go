@@ -364,3 +364,6 @@ type Statistics struct {
 	// UpdatedIndexes holds the indexes in which the transaction has tried to write or to lock exclusively.
 	UpdatedIndexes IndexSet
 }
+
+// HoldsLocks reports whether the transaction has written or locked exclusively.
+func (s Statistics) HoldsLocks() bool { return s.HasWrites || s.UpdatedIndexes != 0 }

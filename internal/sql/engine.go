@@ -168,8 +168,8 @@ func (e *Engine) PrepareContext(ctx context.Context, txn kv.Txn, session *Sessio
 
 // ReservePlanMemory waits while the plans of other long statements fill their share of the memory. Call it before Prepare, and
 // release after Execute.
-func (e *Engine) ReservePlanMemory(ctx context.Context, text string) (release func(), err error) {
-	return e.queries.ReservePlanMemory(ctx, text)
+func (e *Engine) ReservePlanMemory(ctx context.Context, txn kv.Txn, text string) (release func(), err error) {
+	return e.queries.ReservePlanMemory(ctx, txn, text)
 }
 
 // EstimateSize returns the approximate bytes of memory that the plan of s retains.

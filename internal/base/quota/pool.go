@@ -16,6 +16,8 @@ const (
 	// lock of a waiter. After stallTimeout, the waiters fail.
 	stallDelay   = time.Second
 	stallTimeout = 30 * time.Second
+	// throttleDelay replaces stallDelay in a pool from NewThrottle.
+	throttleDelay = 50 * time.Millisecond
 )
 
 // ErrExhausted reports that the accounts which hold the pool have made no progress for stallTimeout.
@@ -27,12 +29,13 @@ type Pool struct {
 	capacity int64
 	// hasFreeMemory lets further accounts overdraw during a stall.
 	hasFreeMemory func() bool
+	stallDelay    time.Duration
 
 	mu             sync.Mutex
 	usedBytes      int64
 	overdraftCount int
 	activeAt       time.Time
-	// waiters is in the order of arrival.
+	// waiters is in the order of arrival, those that hold locks first.
 	waiters []*waiter
 }
 
@@ -44,13 +47,21 @@ type waiter struct {
 
 // Account is the reservation of one statement. The zero value is empty.
 type Account struct {
+	// HoldsLocks says that the accounts which hold the pool may be waiting for this one. It goes first, and needs no free memory.
+	HoldsLocks    bool
 	reservedBytes int64
 	canOverdraw   bool
 }
 
 // NewPool returns a pool of capacity bytes. hasFreeMemory reports whether the process has room for another account.
 func NewPool(capacity int64, hasFreeMemory func() bool) *Pool {
-	return &Pool{capacity: capacity, hasFreeMemory: hasFreeMemory}
+	return &Pool{capacity: capacity, hasFreeMemory: hasFreeMemory, stallDelay: stallDelay}
+}
+
+// NewThrottle is NewPool for memory that accounts often hold while they wait for a lock. It spreads a burst out, so that
+// hasFreeMemory sees the effect of each account, but stalled holders delay the others only briefly.
+func NewThrottle(capacity int64, hasFreeMemory func() bool) *Pool {
+	return &Pool{capacity: capacity, hasFreeMemory: hasFreeMemory, stallDelay: throttleDelay}
 }
 
 // Covers reports whether the account may use byteCount bytes without a call of Reserve.
@@ -63,7 +74,11 @@ func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) e
 	if w.byteCount == 0 || account.canOverdraw {
 		p.grant(w)
 	} else {
-		p.waiters = append(p.waiters, w)
+		index := len(p.waiters)
+		for account.HoldsLocks && index > 0 && !p.waiters[index-1].account.HoldsLocks {
+			index--
+		}
+		p.waiters = slices.Insert(p.waiters, index, w)
 		p.grantWaiters()
 	}
 	p.mu.Unlock()
@@ -72,7 +87,7 @@ func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) e
 		case <-w.granted:
 			return nil
 		case <-ctx.Done():
-		case <-time.After(stallDelay):
+		case <-time.After(p.stallDelay):
 		}
 		if err := p.checkStall(ctx, w, start); err != nil {
 			return err
@@ -81,8 +96,8 @@ func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) e
 }
 
 // ReserveTemporarily is Reserve for a new account, of at most the capacity, which release empties.
-func (p *Pool) ReserveTemporarily(ctx context.Context, byteCount int64) (release func(), err error) {
-	account := new(Account)
+func (p *Pool) ReserveTemporarily(ctx context.Context, byteCount int64, holdsLocks bool) (release func(), err error) {
+	account := &Account{HoldsLocks: holdsLocks}
 	if err := p.Reserve(ctx, account, min(byteCount, p.capacity)); err != nil {
 		return nil, err
 	}
@@ -104,12 +119,19 @@ func (p *Pool) checkStall(ctx context.Context, w *waiter, start time.Time) error
 			return context.Cause(ctx)
 		}
 		return ErrExhausted
-	case index == 0 && stall >= stallDelay && p.hasFreeMemory():
+	case index == 0 && (stall >= p.stallDelay && p.hasFreeMemory() || stall >= stallDelay && w.account.HoldsLocks):
 		w.account.canOverdraw = true
 		p.overdraftCount++
 		p.grantWaiters()
 	}
 	return nil
+}
+
+// HasWaiters reports whether an account is waiting.
+func (p *Pool) HasWaiters() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.waiters) > 0
 }
 
 // Release empties account.

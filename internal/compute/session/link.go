@@ -107,7 +107,7 @@ type continuation struct {
 }
 
 func newLink(server *Server, conn *rpc.Conn, id uint64) *link {
-	rowMemory := quota.NewPool(int64(types.GetMaxValueSize()), types.HasFreeMemory)
+	rowMemory := quota.NewThrottle(int64(types.GetMaxValueSize()), types.HasMemoryForRequest)
 	return &link{server: server, conn: conn, id: id, ended: make(chan struct{}), rowMemory: rowMemory}
 }
 

@@ -293,7 +293,7 @@ func (o *output) AddRow(row []types.Value, environment types.Environment) error 
 		if err := o.waitToSend(); err != nil {
 			return err
 		}
-		release, err := o.worker.link.rowMemory.ReserveTemporarily(o.worker.ctx, byteCount)
+		release, err := o.worker.link.rowMemory.ReserveTemporarily(o.worker.ctx, byteCount, o.worker.txn.GetStatistics().HoldsLocks())
 		if err != nil {
 			return err
 		}

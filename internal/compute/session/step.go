@@ -61,7 +61,7 @@ func (w *worker) runStep(step *protocol.Step) (err error) {
 		}
 		return w.output.completeResult()
 	}
-	release, err := w.server.config.Engine.ReservePlanMemory(w.ctx, w.statements[w.nextStep].definition.Text)
+	release, err := w.server.config.Engine.ReservePlanMemory(w.ctx, w.txn, w.statements[w.nextStep].definition.Text)
 	if err != nil {
 		return err
 	}

@@ -127,7 +127,7 @@ func compilePattern(session Session, key patternKey) (*pattern, error) {
 		return nil, err
 	}
 	if session != nil && compiled.size >= largePatternSize {
-		release, err := getCompilationPool().ReserveTemporarily(session.GetContext(), int64(compiled.size))
+		release, err := getCompilationPool().ReserveTemporarily(session.GetContext(), int64(compiled.size), false)
 		if err != nil {
 			return nil, err
 		}

@@ -33,6 +33,6 @@ func TestNestingWithoutBacktrackingIsAccepted(t *testing.T) {
 	}
 	_, err := Parse(strings.Repeat("(", 300) + "SELECT 1" + strings.Repeat(") UNION (SELECT 1"+strings.Repeat(", 1", 50)+")", 300))
 	assert.NoError(t, err)
-	_, err = Parse("VALUES ('')" + strings.Repeat(", (substring('"+strings.Repeat("x", 70)+"', 1, 10))", 12000))
+	err = checkNesting("VALUES ('')" + strings.Repeat(", (substring('"+strings.Repeat("x", 70)+"', 1, 10))", 12000))
 	assert.NoError(t, err)
 }

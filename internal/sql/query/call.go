@@ -314,11 +314,9 @@ func (c *compiler) newRowSource(resolved call) rowSource {
 		if err := f.evaluateAll(evaluators, values); err != nil || function.Strict && slices.ContainsFunc(values, types.Value.IsNull) {
 			return err
 		}
-		if r := f.runtime; parsesDocuments { // The document stays in memory while later operators run.
-			if size := getRowSize(values) * documentExpansion; size >= minWorkingBytes {
-				if err := r.reserveFromPool(min(r.memoryBytes+int64(size), r.engine.memoryLimit)); err != nil {
-					return err
-				}
+		if parsesDocuments {
+			if err := f.runtime.reserveDocumentMemory(getRowSize(values)); err != nil {
+				return err
 			}
 		}
 		return function.CallSet(f.runtime, values, emit)

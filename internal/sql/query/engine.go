@@ -27,25 +27,31 @@ type Engine struct {
 	Activity   pgcatalog.Activity
 	Statistics *statistics.Cache
 
-	db            kv.DB
-	memoryLimit   int64
-	memory        *quota.Pool
-	workingMemory *quota.Pool
-	planMemory    *quota.Pool
-	catalogs      catalog.Cache
-	sequences     *table.Sequences
-	split         table.Splitter
-	runtimes      sync.Pool
-	upgrade       upgradeState
+	db             kv.DB
+	memoryLimit    int64
+	memory         *quota.Pool
+	workingMemory  *quota.Pool
+	planMemory     *quota.Pool
+	documentMemory *quota.Pool
+	catalogs       catalog.Cache
+	sequences      *table.Sequences
+	split          table.Splitter
+	runtimes       sync.Pool
+	upgrade        upgradeState
 }
 
 // NewEngine returns an engine whose statements each use at most memoryLimit bytes for buffered rows, and
 // together twice as much.
 func NewEngine(db kv.DB, memoryLimit int64, split table.Splitter) *Engine {
 	newPool := func() *quota.Pool { return quota.NewPool(memoryLimit, types.HasFreeMemory) }
+	workingMemory := newPool()
+	newThrottle := func() *quota.Pool {
+		// The heap does not show the statements that still wait to be compiled.
+		return quota.NewThrottle(memoryLimit, func() bool { return !workingMemory.HasWaiters() && types.HasMemoryForRequest() })
+	}
 	return &Engine{
 		db: db, split: split, sequences: table.NewSequences(db), memoryLimit: memoryLimit,
-		memory: newPool(), workingMemory: newPool(), planMemory: newPool(),
+		memory: newPool(), workingMemory: workingMemory, planMemory: newThrottle(), documentMemory: newThrottle(),
 	}
 }
 
@@ -93,7 +99,7 @@ func (e *Engine) acquireRuntime(ctx context.Context, txn kv.Txn, session *Sessio
 }
 
 func (e *Engine) releaseRuntime(r *Runtime) {
-	e.memory.Release(&r.account)
+	r.releaseAccounts()
 	r.statementState = statementState{}
 	e.runtimes.Put(r)
 }
@@ -149,7 +155,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 	defer func() {
 		// After a panic the runtime may be inconsistent, so only its memory is returned.
 		if !hasReturned {
-			e.memory.Release(&r.account)
+			r.releaseAccounts()
 		}
 	}()
 	r.request, r.namespace, r.catalogSource = request, p.namespace, txn.GetCatalog()

@@ -62,7 +62,7 @@ func (r *Runtime) CompileExpression(text string, variables plpgsql.Scope) (plpgs
 
 // CompileStatement implements plpgsql.Host.
 func (r *Runtime) CompileStatement(text string, variables plpgsql.Scope) (plpgsql.Statement, error) {
-	release, err := r.reserveWorkingMemory(len(text) * syntaxExpansion)
+	release, err := r.reserveWorkingMemory(estimateStatementMemory(text, syntaxExpansion))
 	if err != nil {
 		return nil, err
 	}

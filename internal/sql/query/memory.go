@@ -18,6 +18,8 @@ type resourceUsage struct {
 	// memoryBytes is the sum of the memoryAccounts, which account covers.
 	memoryBytes int64
 	account     quota.Account
+	// documentAccount belongs to Engine.documentMemory.
+	documentAccount quota.Account
 	// stepCount counts the steps since the statement last yielded.
 	stepCount int
 	// builtBytes is the size of the results of calls since the last check of the heap.
@@ -26,6 +28,11 @@ type resourceUsage struct {
 	stackBytes int64
 	// hasWorkingMemory is set during a computation for which the statement has reserved working memory.
 	hasWorkingMemory bool
+}
+
+func (r *Runtime) releaseAccounts() {
+	r.engine.memory.Release(&r.account)
+	r.engine.documentMemory.Release(&r.documentAccount)
 }
 
 // memoryAccount is the share of one buffer in the statement's memory.

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"spate/internal/base/quota"
+	"spate/internal/kv"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/types"
 )
 
@@ -14,17 +16,27 @@ const (
 	// minWorkingBytes is the least working memory that is reserved. A computation that needs less usually finishes within
 	// its time slice, so only about one per core is in progress.
 	minWorkingBytes = 1 << 20
-	// syntaxExpansion is the ratio of the memory of tokens, syntax tree and plan to the text of a statement.
+	// syntaxExpansion is the ratio of the memory of tokens, syntax tree and plan to a text of tokens of tokenBytes.
 	syntaxExpansion = 100
+	tokenBytes      = 3
 	// planExpansion is the part of that which remains after compilation.
 	planExpansion = 24
 )
+
+// estimateStatementMemory returns expansion times the size of text, of which a long literal counts only as it is.
+func estimateStatementMemory(text string, expansion int) int {
+	byteCount := len(text) * expansion
+	if byteCount < minWorkingBytes {
+		return byteCount
+	}
+	return min(byteCount, len(text)+parser.CountTokens(text)*tokenBytes*expansion)
+}
 
 func reserveIfLarge(ctx context.Context, pool *quota.Pool, byteCount int) (release func(), err error) {
 	if byteCount < minWorkingBytes {
 		return func() {}, nil
 	}
-	return pool.ReserveTemporarily(ctx, int64(byteCount))
+	return pool.ReserveTemporarily(ctx, int64(byteCount), false)
 }
 
 // ParseParameter is Type.ParseWire within the working memory.
@@ -41,13 +53,27 @@ func (e *Engine) ParseParameter(ctx context.Context, t *types.Type, data []byte,
 
 // ReserveCompilationMemory waits until the node has the memory to parse and compile text.
 func (e *Engine) ReserveCompilationMemory(ctx context.Context, text string) (release func(), err error) {
-	return reserveIfLarge(ctx, e.workingMemory, len(text)*syntaxExpansion)
+	return reserveIfLarge(ctx, e.workingMemory, estimateStatementMemory(text, syntaxExpansion))
 }
 
 // ReservePlanMemory waits until the node has the memory to hold the plan of text while it runs. Its pool is separate too, because the
 // statement needs the other two meanwhile.
-func (e *Engine) ReservePlanMemory(ctx context.Context, text string) (release func(), err error) {
-	return reserveIfLarge(ctx, e.planMemory, len(text)*planExpansion)
+func (e *Engine) ReservePlanMemory(ctx context.Context, txn kv.Txn, text string) (release func(), err error) {
+	byteCount := estimateStatementMemory(text, planExpansion)
+	if byteCount < minWorkingBytes {
+		return func() {}, nil
+	}
+	return e.planMemory.ReserveTemporarily(ctx, int64(byteCount), txn.GetStatistics().HoldsLocks())
+}
+
+// reserveDocumentMemory covers, until the statement ends, a parsed document whose parts later operators consume.
+func (r *Runtime) reserveDocumentMemory(textBytes int) error {
+	byteCount := min(int64(textBytes)*documentExpansion, r.engine.memoryLimit)
+	if byteCount < minWorkingBytes || r.documentAccount.Covers(byteCount) {
+		return nil
+	}
+	r.documentAccount.HoldsLocks = r.txn.GetStatistics().HoldsLocks()
+	return r.engine.documentMemory.Reserve(r.ctx, &r.documentAccount, byteCount)
 }
 
 // reserveWorkingMemory reserves nothing within another reservation, for which it could wait.

@@ -31,7 +31,7 @@ func TestLargeComputationsWaitForWorkingMemory(t *testing.T) {
 		"SELECT jsonb_array_length('[1]'), length(repeat('x', 1000000))":              false,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			e, longText := NewEngine(kvtest.New(), 4<<20, nil), strings.Repeat(" ", 1<<20)
+			e, longText := NewEngine(kvtest.New(), 4<<20, nil), strings.Repeat("1, ", 100_000)
 			releaseCapacity := must(e.ReserveCompilationMemory(t.Context(), longText))
 			defer must(e.ReserveCompilationMemory(t.Context(), longText))() // the one overdraft
 			results := make(chan error, 1)
