@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -70,11 +71,16 @@ func TestUpgradeCoversStoredFunctionsAndSurvivesAFailingExpression(t *testing.T)
 
 // downgradeCatalog stores the catalog as version 1, which computed the same values from the expressions without COLLATE.
 func downgradeCatalog(t *testing.T, c *Cluster) {
+	rewriteCatalog(t, c, 1, strings.NewReplacer(` COLLATE \"C\"`, ""))
+}
+
+// rewriteCatalog applies replacer to each catalog object, and stores it as formatVersion.
+func rewriteCatalog(t *testing.T, c *Cluster, formatVersion int, replacer *strings.Replacer) {
 	version := regexp.MustCompile(`^{"Version":\d+,`)
 	mustRun(t, c, func(txn kv.Txn) error {
 		err := txn.LockCatalog(t.Context())
 		for id, data := range txn.GetCatalog().Objects {
-			downgraded := version.ReplaceAllString(strings.ReplaceAll(string(data), ` COLLATE \"C\"`, ""), `{"Version":1,`)
+			downgraded := version.ReplaceAllString(replacer.Replace(string(data)), fmt.Sprintf(`{"Version":%d,`, formatVersion))
 			err = cmp.Or(err, txn.WriteCatalog(t.Context(), id, []byte(downgraded)))
 		}
 		return err
@@ -141,6 +147,35 @@ func TestUpgradeKeepsDataUsable(t *testing.T) {
 				if test.rejected != "" {
 					assert.Equal(t, uniqueViolation, getSQLState(client.conn.Exec(t.Context(), test.rejected).Close()))
 				}
+			})
+		})
+	}
+}
+
+func TestChangedResultsOfVersion2AreUpgraded(t *testing.T) {
+	// oldEquivalent has the value and the type that version 2 gave expression.
+	for name, test := range map[string]struct{ columnType, value, expression, oldEquivalent, expected string }{
+		"routine with a domain": {"numeric", "19.99", "compute_tax(v)", "compute_tax(v) - 0.0019", "3.80"},
+		"cast to citext":        {"bool", "true", "v::citext", "v::char(1)::citext", "true"},
+		"lazy quantifier":       {"text", "abbb", "regexp_replace(v, 'a{1,1}?b+', 'x')", "regexp_replace(v, 'ab+', 'x')", "xbb"},
+		"NULLIF of two types": {
+			"date", "2020-01-01", "NULLIF(v, make_timestamp(1970, 1, 1, 0, 0, 0))", "NULLIF(v::timestamp, make_timestamp(1970, 1, 1, 0, 0, 0))", "2020-01-01",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+				client := startSQLClient(t, c)
+				generatedType := strings.Replace(test.columnType, "bool", "text", 1)
+				client.mustRunScript(fmt.Sprintf(`
+					CREATE EXTENSION citext; CREATE DOMAIN amount AS numeric(10,2);
+					CREATE FUNCTION compute_tax(price amount) RETURNS amount IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN price * 0.19; END';
+					CREATE TABLE items (id int PRIMARY KEY, v %[1]s, computed %[2]s GENERATED ALWAYS AS (%[3]s) STORED);
+					CREATE UNIQUE INDEX ON items ((%[3]s));
+					INSERT INTO items VALUES (1, '%[4]s')`, test.columnType, generatedType, test.oldEquivalent, test.value))
+				rewriteCatalog(t, c, 2, strings.NewReplacer(test.oldEquivalent, test.expression))
+				assert.Equal(t, test.expected+"\n", queryText(client, fmt.Sprintf("SELECT computed FROM items WHERE %s = '%s'", test.expression, test.expected)))
+				duplicate := fmt.Sprintf("INSERT INTO items VALUES (2, '%s')", test.value)
+				assert.Equal(t, uniqueViolation, getSQLState(client.conn.Exec(t.Context(), duplicate).Close()))
 			})
 		})
 	}

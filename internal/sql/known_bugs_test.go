@@ -85,9 +85,10 @@ func TestKnownBugTriggerConditionWithStarAllowsDropColumn(t *testing.T) {
 func TestKnownBugIndexOnComputedZoneAbbreviationMissesRows(t *testing.T) {
 	assertKnownDifference(t, "0", "1",
 		"SELECT set_config('timezone', 'Asia/Kolkata', false)",
-		"CREATE TABLE shows (start timestamptz, zone text)", "CREATE INDEX ON shows ((start AT TIME ZONE zone))",
+		"CREATE FUNCTION convert_time(start timestamptz, zone text) RETURNS timestamp IMMUTABLE RETURN start AT TIME ZONE zone",
+		"CREATE TABLE shows (start timestamptz, zone text)", "CREATE INDEX ON shows (convert_time(start, zone))",
 		"INSERT INTO shows VALUES ('2027-01-14 19:30', 'IST')",
-		"SELECT count(*) FROM shows WHERE start AT TIME ZONE zone = '2027-01-14 19:30'")
+		"SELECT count(*) FROM shows WHERE convert_time(start, zone) = '2027-01-14 19:30'")
 }
 
 func TestKnownBugRollbackUndoesSetval(t *testing.T) {

@@ -234,3 +234,46 @@ func TestOwnWritesOnCluster(t *testing.T) {
 	require.NoError(t, err)
 	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) { runScript(t, c, string(script), true) })
 }
+
+func TestQueryReadsNoIndexOnComputedZoneAbbreviation(t *testing.T) {
+	for _, local := range []string{"start AT TIME ZONE zone", "convert_time(start, 'IST')", "convert_to_india(start)"} {
+		c := newClient(t, sql.Options{},
+			"SELECT set_config('timezone', 'Asia/Kolkata', false)",
+			"CREATE FUNCTION convert_time(start timestamptz, zone text) RETURNS timestamp IMMUTABLE RETURN start AT TIME ZONE zone",
+			"CREATE TABLE shows (start timestamptz, zone text)", "INSERT INTO shows VALUES ('2027-01-14 19:30', 'IST')")
+		if strings.HasPrefix(local, "convert_to_india") {
+			c.mustRun(t, "CREATE FUNCTION convert_to_india(start timestamptz) RETURNS timestamp IMMUTABLE RETURN convert_time(start, 'IST')")
+		}
+		c.mustRun(t, "CREATE INDEX ON shows (("+local+"))")
+		assert.Equal(t, []string{"1"}, c.mustRun(t, "SELECT count(*) FROM shows WHERE "+local+" = '2027-01-14 19:30'"), local)
+	}
+}
+
+// scanCountingTxn counts the entries that Scan returns.
+type scanCountingTxn struct {
+	kv.Txn
+	entryCount int
+}
+
+func (t *scanCountingTxn) Scan(ctx context.Context, request *kv.ScanRequest, entries []kv.Entry) ([]kv.Entry, error) {
+	result, err := t.Txn.Scan(ctx, request, entries)
+	t.entryCount += len(result) - len(entries)
+	return result, err
+}
+
+func TestDeleteWithAfterTriggerScansChildrenOnce(t *testing.T) {
+	for _, test := range []struct{ action, condition, remainingCount string }{{"NO ACTION", "id >= 50", "500"}, {"CASCADE", "id >= 10", "100"}} {
+		c := newClient(t, sql.Options{},
+			"CREATE TABLE customers (id int PRIMARY KEY)",
+			"CREATE TABLE orders (id int PRIMARY KEY, customer_id int REFERENCES customers ON DELETE "+test.action+")",
+			"INSERT INTO customers SELECT generate_series(0, 99)",
+			"INSERT INTO orders SELECT i, i % 50 FROM generate_series(1, 500) i",
+			"CREATE FUNCTION ignore_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
+			"CREATE TRIGGER audit AFTER DELETE ON customers FOR EACH ROW EXECUTE FUNCTION ignore_row()")
+		txn := &scanCountingTxn{Txn: c.begin()}
+		require.Nil(t, c.runIn(txn, "DELETE FROM customers WHERE "+test.condition).err)
+		assert.LessOrEqual(t, txn.entryCount, 600, test.action)
+		assert.Equal(t, []string{test.remainingCount}, c.runIn(txn, "SELECT count(*) FROM orders").rows, test.action)
+		txn.Rollback()
+	}
+}

@@ -13,7 +13,7 @@ import (
 	"spate/internal/sql/types"
 )
 
-const formatVersion = 2
+const formatVersion = 3
 
 // AllocationsID is the object that holds Allocations. No transaction depends on it.
 const AllocationsID kv.ObjectID = 1
@@ -150,9 +150,10 @@ func decodeEnvelope(id kv.ObjectID, data []byte) (*envelope, error) {
 		return nil, sqlerr.New(sqlerr.DataCorrupted, "catalog object %d has unknown format version %d", id, stored.Version).
 			WithHint("Upgrade this node.")
 	}
-	if stored.Version == 1 && stored.Table != nil {
+	if stored.Version <= 2 && stored.Table != nil {
 		for _, expression := range stored.Table.ListExpressions() {
-			expression.HasASCIIResults = true
+			expression.HasASCIIResults = expression.HasASCIIResults || stored.Version == 1
+			expression.HasVersion2Results = true
 		}
 	}
 	return &stored, nil

@@ -88,7 +88,12 @@ type Expression struct {
 	SearchPath SearchPath `json:",omitempty"`
 	// HasASCIIResults is set if stored rows or index entries were computed with the ASCII case mappings of version 1.
 	HasASCIIResults bool `json:",omitempty"`
+	// HasVersion2Results is set if they were computed with the functions, casts and time zones of versions up to 2.
+	HasVersion2Results bool `json:",omitempty"`
 }
+
+// MarkUpgraded records that the stored results of e need no upgrade.
+func (e *Expression) MarkUpgraded() { e.HasASCIIResults, e.HasVersion2Results = false, false }
 
 // GetSearchPath returns the path that resolves the names in e.
 func (e *Expression) GetSearchPath() SearchPath {

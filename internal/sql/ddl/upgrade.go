@@ -3,6 +3,7 @@ package ddl
 import (
 	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
@@ -16,8 +17,8 @@ import (
 	"spate/internal/sql/types"
 )
 
-// upgradeTask recomputes one index, one check or the generated columns of a table, whose stored results follow the
-// ASCII case mappings of catalog version 1.
+// upgradeTask recomputes one index, one check or the generated columns of a table, whose stored results an earlier catalog
+// version may have computed differently.
 type upgradeTask struct {
 	table  *catalog.Table
 	object types.OID
@@ -112,7 +113,7 @@ func reportRowViolation(err error) bool {
 	failure := sqlerr.Convert(err)
 	isViolation := slices.Contains([]sqlerr.Code{"22", "23", "P0"}, failure.Code[:2])
 	if isViolation {
-		slog.Warn("a stored row violates its schema under Unicode case mapping, and is kept", "error", failure.Message)
+		slog.Warn("a stored row violates its schema after the upgrade, and is kept", "error", failure.Message)
 	}
 	return isViolation
 }
@@ -131,7 +132,7 @@ func getUpgradePath(schema *catalog.Catalog, owner *catalog.Table) catalog.Searc
 // findUpgradeTask returns the next task, or nil. Indexes come first, because an update of a row needs them.
 func findUpgradeTask(schema *catalog.Catalog) *upgradeTask {
 	isOutdated := func(expression *catalog.Expression) bool {
-		return expression != nil && expression.HasASCIIResults && dependsOnCollation(schema, expression)
+		return expression != nil && mayHaveOutdatedResults(schema, expression)
 	}
 	for _, index := range catalog.List[*catalog.Index](schema) {
 		if slices.ContainsFunc(index.ListExpressions(), isOutdated) {
@@ -141,7 +142,10 @@ func findUpgradeTask(schema *catalog.Catalog) *upgradeTask {
 		}
 	}
 	for _, owner := range catalog.List[*catalog.Table](schema) {
-		if slices.ContainsFunc(owner.Columns, func(column *catalog.Column) bool { return isOutdated(column.Generated) }) {
+		if slices.ContainsFunc(owner.Columns, func(column *catalog.Column) bool {
+			// The text omits the cast to the type of the column.
+			return isOutdated(column.Generated) || column.Generated != nil && column.Generated.HasVersion2Results && column.Type.Is(types.Citext)
+		}) {
 			return &upgradeTask{owner, owner.OID, func(c *change, state *upgradeState) error { return c.upgradeGeneratedColumns(owner, state) }}
 		}
 		for position, check := range owner.Checks {
@@ -155,32 +159,48 @@ func findUpgradeTask(schema *catalog.Catalog) *upgradeTask {
 	return nil
 }
 
-// dependsOnCollation assumes that every stored function does.
-func dependsOnCollation(schema *catalog.Catalog, expression *catalog.Expression) bool {
+// mayHaveOutdatedResults assumes that every stored function, domain and extension has changed.
+func mayHaveOutdatedResults(schema *catalog.Catalog, expression *catalog.Expression) bool {
+	if !expression.HasVersion2Results {
+		return false
+	}
 	node, err := parser.ParseExpression(expression.Text)
 	if err != nil {
 		return false // Every use of the expression reports the error.
 	}
-	isDependent := slices.ContainsFunc(expression.Dependencies, func(oid types.OID) bool {
-		_, isFunction := schema.GetObject(oid).(*catalog.Function)
-		return isFunction
+	isOutdated := slices.ContainsFunc(expression.Dependencies, func(oid types.OID) bool {
+		switch schema.GetObject(oid).(type) {
+		case *catalog.Function, *catalog.Domain, *catalog.Extension:
+			return true
+		}
+		return false
 	})
+	hasChanged := func(name string) bool {
+		return hasChangedInVersion3(name) || expression.HasASCIIResults && builtin.DependsOnCollation(name)
+	}
 	_ = visitTree(node, func(message proto.Message) error {
 		switch message := message.(type) {
 		case *ast.FuncCall:
-			isDependent = isDependent || builtin.DependsOnCollation(getLastName(message.Funcname))
+			isOutdated = isOutdated || hasChanged(getLastName(message.Funcname))
 		case *ast.A_Expr:
-			isDependent = isDependent || builtin.DependsOnCollation(getLastName(message.Name))
+			isOutdated = isOutdated || hasChanged(getLastName(message.Name)) || message.Kind == ast.A_Expr_Kind_AEXPR_NULLIF
+		case *ast.RowExpr: // Version 2 compared nested rows field by field.
+			isOutdated = true
 		}
 		return nil
 	})
-	return isDependent
+	return isOutdated
+}
+
+// hasChangedInVersion3 reports whether the function or operator called name can use a regular expression or the rules of a time zone.
+func hasChangedInVersion3(name string) bool {
+	return strings.HasPrefix(name, "regexp_") || slices.Contains([]string{"substring", "~", "~*", "!~", "!~*", "timezone"}, name)
 }
 
 // upgradeIndex rebuilds index. After one failure it tolerates duplicates, and after two it leaves the index invalid.
 func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
 	for _, expression := range index.ListExpressions() {
-		expression.HasASCIIResults = false
+		expression.MarkUpgraded()
 	}
 	if state.cannotEvaluate {
 		index.WriteOnly = true // Its entries still refuse duplicates, but some may be outdated.
@@ -190,6 +210,19 @@ func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
 		index.Unique, index.RejectsNewDuplicates = false, true
 	}
 	index.WriteOnly = index.WriteOnly || state.rowFailureCount > 1
+	for _, key := range index.Keys {
+		if key.Expression == nil {
+			continue
+		}
+		// Lookups encode their keys in the type of the expression, which differs from version 2 for some uses of NULLIF.
+		compiled, err := e.host.CompileStoredExpression(e.schema, e.table, key.Expression, nil)
+		if err != nil {
+			return err
+		}
+		if keyType := compiled.GetType(); !keyType.Is(key.Type) && !keyType.Is(types.Unknown) {
+			key.Type = keyType
+		}
+	}
 	if err := e.dropStorage(index); err != nil {
 		return err
 	}
@@ -198,7 +231,7 @@ func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
 }
 
 func (e *editor) upgradeCheck(check *catalog.Check, state *upgradeState) error {
-	check.Expression.HasASCIIResults = false
+	check.Expression.MarkUpgraded()
 	check.NotValid = check.NotValid || state.rowFailureCount > 0
 	if state.cannotEvaluate {
 		return nil
@@ -213,7 +246,7 @@ func (c *change) upgradeGeneratedColumns(owner *catalog.Table, state *upgradeSta
 		return c.editTable(owner.OID, func(e *editor) error {
 			for _, column := range e.table.Columns {
 				if column.Generated != nil {
-					column.Generated.HasASCIIResults = false
+					column.Generated.MarkUpgraded()
 				}
 			}
 			return nil

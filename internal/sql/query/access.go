@@ -42,13 +42,6 @@ type boundIndex struct {
 	hasAmbiguousZone bool
 }
 
-func containsAmbiguousZone(e *expression) bool {
-	isAmbiguous := func(zone *expression) bool {
-		return zone.kind == constantKind && zone.value.Kind() == types.KindText && types.IsAmbiguousAbbreviation(zone.value.Text())
-	}
-	return e.name == "timezone" && slices.ContainsFunc(e.arguments, isAmbiguous) || slices.ContainsFunc(e.arguments, containsAmbiguousZone)
-}
-
 func (c *compiler) newTableSource(definition *catalog.Table) *tableSource {
 	source := &tableSource{table: definition}
 	source.columns, source.slots = c.newSlotColumns(mapItems(definition.Columns, func(c *catalog.Column) types.Field {
@@ -124,7 +117,8 @@ func (c *compiler) listIndexes(source *tableSource) []*boundIndex {
 			c.template.fixLiteralsLike(index.Predicate.Text)
 			bound.predicate = splitConjuncts(c.coerce(c.bindStored(source, index.Predicate), types.Bool, builtin.Assignment))
 		}
-		bound.hasAmbiguousZone = slices.ContainsFunc(append(getSortValues(bound.elements), bound.predicate...), containsAmbiguousZone)
+		bound.hasAmbiguousZone = slices.ContainsFunc(append(getSortValues(bound.elements), bound.predicate...), containsAmbiguousZone) ||
+			mayCallWithAmbiguousZone(c.namespace.catalog, index)
 		source.indexes = append(source.indexes, bound)
 	}
 	return source.indexes

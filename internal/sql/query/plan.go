@@ -80,7 +80,7 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 		return getInputs(q.groupKeys...).union(getAssignmentInputs(q.groupValues)).contains(call.result.index)
 	})
 	early := getInputs(slices.Concat(getSortValues(q.order), q.distinctKeys)...).union(getAssignmentInputs(q.sortValues))
-	needed = needed.union(early, getInputs(q.having))
+	needed = needed.union(early, getInputs(q.having), getInputs(q.afterHaving...))
 	for _, arguments := range level.derived {
 		needed = needed.union(getInputs(arguments...))
 	}
@@ -100,6 +100,7 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 		return c.planCommonTables(limit.plan(c.planLockedRows(q, request, early)), q.ctes)
 	case q.isGrouped:
 		result = c.planFilter(c.planGrouping(q, earlyCalls, needed), splitConjuncts(q.having))
+		result = c.planFilter(result, q.afterHaving)
 	case q.limit != nil && q.distinctKeys == nil && len(request.order) > 1:
 		result = c.planLeadingRows(q.from, request, limit.getDemand(nil))
 	default:
@@ -302,28 +303,36 @@ func (q *query) acceptsOuterConditions() bool {
 
 // planAssignedQuery plans q for a consumer that performs assignments to slots, and then applies
 // the conjuncts of request. Where it is valid, those that an index can use also apply inside q. So do all others if q is
-// volatile, so that it locks no row and calls no function for a row that they reject.
+// volatile, so that it locks no row and calls no function for a row that they reject. As in PostgreSQL, subplans then stay outside.
 func (c *compiler) planAssignedQuery(q *query, assignments []assignment, slots slotSet, request planRequest) *plan {
 	computed := getAssignedSlots(slices.Concat(q.groupValues, q.sortValues))
 	substitutes := filterItems(assignments, func(a assignment) bool {
 		return q.acceptsOuterConditions() && !a.value.isVolatile() && !a.value.inputs.overlaps(computed) &&
 			(!q.isGrouped || slices.ContainsFunc(q.groupKeys, a.value.isEqual))
 	})
-	var pushed []*expression
+	var pushed, afterHaving []*expression
 	for _, conjunct := range request.conjuncts {
 		used := filterItems(substitutes, func(a assignment) bool { return conjunct.inputs.contains(a.slot) })
-		if len(used) == 0 || len(used) < len(conjunct.inputs.intersect(slots)) || conjunct.isVolatile() {
+		if len(used) == 0 || len(used) < len(conjunct.inputs.intersect(slots)) || conjunct.isVolatile() || q.isVolatile && containsSubplan(conjunct) {
 			continue
 		}
-		if found := listRestrictions([]*expression{conjunct}, slots); found != nil && found[0].operand.kind == slotKind {
+		switch found := listRestrictions([]*expression{conjunct}, slots); {
+		case found != nil && found[0].operand.kind == slotKind:
 			pushed = append(pushed, newComparison(found[0].accepted, used[0].value, found[0].value))
-		} else if q.isVolatile {
+		case q.isVolatile && q.having != nil:
+			afterHaving = append(afterHaving, c.newSubstitution(conjunct, used))
+		case q.isVolatile:
 			pushed = append(pushed, c.newSubstitution(conjunct, used))
 		}
 	}
 	restricted := *q
-	restricted.from = newJoin(innerJoin, pushed, q.from)
+	restricted.from, restricted.afterHaving = newJoin(innerJoin, pushed, q.from), afterHaving
 	return c.planQuery(&restricted, getAssignmentInputs(assignments), request.getUnorderedDemand())
+}
+
+// containsSubplan reports whether e has a subquery that is correlated, or is the operand of IN, ANY or ALL.
+func containsSubplan(e *expression) bool {
+	return e.kind == subqueryKind && (len(e.inputs) > 0 || e.valueType.Is(types.AnyArray)) || slices.ContainsFunc(e.arguments, containsSubplan)
 }
 
 // newSubstitution returns e with the values of assignments in place of their slots. It equals no other expression.

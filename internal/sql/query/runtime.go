@@ -56,6 +56,7 @@ type statementState struct {
 	isInImmutableExpression bool
 	// usesZoneAbbreviations is set by GetAbbreviationZone.
 	usesZoneAbbreviations bool
+	childCaches           table.ChildCaches
 	// cursorPosition is the result of Request.WaitForFetch, or 0.
 	cursorPosition kv.Savepoint
 
@@ -321,6 +322,9 @@ func (r *Runtime) GetSearchPath() catalog.SearchPath {
 
 // GetDeferredChecks implements table.Host.
 func (r *Runtime) GetDeferredChecks() *table.DeferredChecks { return &r.getTransactionState().deferred }
+
+// GetChildCaches implements table.Host.
+func (r *Runtime) GetChildCaches() *table.ChildCaches { return &r.childCaches }
 
 func (r *Runtime) getTransactionState() *transactionState {
 	session := r.session

@@ -25,6 +25,8 @@ type query struct {
 	groupKeys   []*expression
 	having      *expression
 	sortValues  []assignment
+	// afterHaving holds conditions of an outer query, which may fail for a group that having rejects.
+	afterHaving []*expression
 
 	distinctKeys []*expression
 	isDistinctOn bool

@@ -130,6 +130,7 @@ func (b *Batch) InsertCompleted(w *Writer, values []types.Value) error {
 			return err
 		}
 	}
+	invalidateChildCaches(b.host, w, values)
 	for _, parent := range w.parents {
 		b.references.addChildRow(parent, values, b.rowCount)
 	}
@@ -166,6 +167,7 @@ func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value) error {
 			b.references.addParentRow(child, oldValues, newValues, b.rowCount)
 		}
 	}
+	invalidateChildCaches(b.host, w, newValues)
 	for _, parent := range w.parents {
 		if changed&parent.childMask != 0 {
 			b.references.addChildRow(parent, newValues, b.rowCount)

@@ -54,6 +54,8 @@ type Host interface {
 	RunTrigger(call TriggerCall) (types.Value, error)
 	// GetDeferredChecks returns the same value for the whole transaction.
 	GetDeferredChecks() *DeferredChecks
+	// GetChildCaches returns the same address for a statement and all statements nested in it.
+	GetChildCaches() *ChildCaches
 	// ReserveWriteMemory waits while too many statements of the node write many rows. A repeated call reports progress.
 	// queuedBytes is the size of the pending foreign-key work, which it also limits.
 	ReserveWriteMemory(queuedBytes int64) error

@@ -67,7 +67,8 @@ func (b *Batch) runIndependentActions(w *Writer, changes []parentChange, group [
 		tuples[member] = changes[index].oldTuple
 	}
 	before, runsRoutines := b.host.StartNestedStatement(), w.runsRoutines(changes[group[0]])
-	err := r.findChildren(b.host, tuples, before, func(match int, values []types.Value) error {
+	b.references.dueChanges = changes[group[len(group)-1]+1:]
+	err := b.references.findChildren(b.host, r, tuples, before, func(match int, values []types.Value) error {
 		change := changes[group[match]]
 		if change.action == catalog.Restrict {
 			return r.newRestrictError(b.host, change.oldTuple)

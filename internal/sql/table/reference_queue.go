@@ -49,6 +49,8 @@ type checkIdentity struct {
 type referenceQueue struct {
 	checks  []referenceCheck
 	changes []parentChange
+	// dueChanges holds the changes that have left changes, and follow those whose actions are running.
+	dueChanges []parentChange
 	// queued indexes the checks caused by children, once there are more than linearSearchLimit checks.
 	queued map[checkIdentity]struct{}
 	// unsatisfiedCount is the number of checks that discardSatisfied left.
@@ -57,6 +59,8 @@ type referenceQueue struct {
 	postponed []referenceCheck
 	// childrenMayHaveChanged is set once an action or an AFTER trigger has run.
 	childrenMayHaveChanged bool
+	// childCaches holds the caches that the queue has registered with the transaction.
+	childCaches map[*reference]*childCache
 	// tupleCount counts the entries that were ever queued, and tupleBytes their values.
 	tupleCount, tupleBytes int64
 	// tuples, keyBuffer and lookups are reused storage.
@@ -66,7 +70,7 @@ type referenceQueue struct {
 }
 
 func (q *referenceQueue) reset() {
-	*q = referenceQueue{checks: q.checks[:0], tuples: q.tuples[:0], keyBuffer: q.keyBuffer[:0], lookups: q.lookups}
+	*q = referenceQueue{checks: q.checks[:0], tuples: q.tuples[:0], keyBuffer: q.keyBuffer[:0], lookups: q.lookups, childCaches: q.childCaches}
 }
 
 func (q *referenceQueue) isEmpty() bool { return len(q.checks)+len(q.changes)+len(q.postponed) == 0 }
@@ -202,7 +206,7 @@ func (q *referenceQueue) runChecks(host Host, childrenMayHaveChanged bool) error
 		for member, index := range group {
 			tuples[member] = q.checks[index].tuple
 		}
-		err := q.checks[group[0]].reference.findChildren(host, tuples, host.GetTransaction().CreateSavepoint(), func(match int, _ []types.Value) error {
+		err := q.findChildren(host, q.checks[group[0]].reference, tuples, host.GetTransaction().CreateSavepoint(), func(match int, _ []types.Value) error {
 			first = min(first, group[match])
 			return nil
 		})
@@ -235,8 +239,8 @@ func groupIndexes[T any, K comparable](items []T, getKey func(T) K) [][]int {
 	return groups
 }
 
-// enforceReferences runs the referential actions of the rows up to lastRow. Their checks follow once no action is left, which
-// could still remove a child.
+// enforceReferences runs the referential actions of the rows up to lastRow. Their checks precede the next AFTER trigger.
+// Without triggers, they follow once no action is left, which could still remove a child.
 func (b *Batch) enforceReferences(lastRow int64) error {
 	queue := &b.references
 	changes := queue.changes[:sort.Search(len(queue.changes), func(index int) bool { return queue.changes[index].rowNumber > lastRow })]
@@ -248,7 +252,7 @@ func (b *Batch) enforceReferences(lastRow int64) error {
 			}
 		}
 	}
-	if len(queue.changes) > 0 {
+	if queue.dueChanges = nil; len(queue.changes) > 0 && b.afterCalls == nil {
 		return nil
 	}
 	queue.checks = slices.DeleteFunc(queue.checks, func(check referenceCheck) bool {

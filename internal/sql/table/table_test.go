@@ -45,10 +45,13 @@ func (r *recordingTransaction) GetBatch(_ context.Context, keys [][]byte, option
 type testHost struct {
 	Host
 	transaction kv.Txn
+	childCaches ChildCaches
 }
 
 func (h *testHost) GetTransaction() kv.Txn      { return h.transaction }
 func (h *testHost) GetContext() context.Context { return context.Background() }
+
+func (h *testHost) GetChildCaches() *ChildCaches { return &h.childCaches }
 
 // newTestWriter returns the writer of (show int, seat numeric, holder text, price int) with primary key
 // (show, seat), a unique index on (holder DESC) INCLUDE (price), and a foreign key from show.

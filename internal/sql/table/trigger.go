@@ -146,6 +146,7 @@ func (b *Batch) QueueAfterTriggers(change RowChange) error {
 // runQueuedEvents runs referential actions, foreign-key checks and AFTER triggers, row by row as far as a trigger can tell.
 func (b *Batch) runQueuedEvents() error {
 	queue := &b.references
+	defer queue.releaseChildCaches(b.host)
 	for callCount := 0; callCount < len(b.afterCalls) || !queue.isEmpty(); {
 		hasCall, lastRow := callCount < len(b.afterCalls), b.rowCount
 		if hasCall {

@@ -100,7 +100,7 @@ func findNamedZone(name string) *time.Location {
 	if folded == "utc" {
 		return time.UTC
 	}
-	if loadZone := getZoneLoaders()[folded]; loadZone != nil {
+	if loadZone := getZoneLoaders()[resolveZoneAlias(folded)]; loadZone != nil {
 		return loadZone()
 	}
 	match := posixZone.FindStringSubmatch(name)

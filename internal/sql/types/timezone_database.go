@@ -27,6 +27,18 @@ var getZoneLoaders = sync.OnceValue(func() map[string]func() *time.Location {
 	return loaders
 })
 
+// resolveZoneAlias returns the IANA name for the lower-case name of a file in a host's zoneinfo directory. Settings and expressions
+// of formats up to 3 can hold such names.
+func resolveZoneAlias(folded string) string {
+	if directory, name, _ := strings.Cut(folded, "/"); directory == "posix" || directory == "right" {
+		return name
+	}
+	if folded == "posixrules" {
+		return "america/new_york"
+	}
+	return folded
+}
+
 func requireValidArchive[T any](result T, err error) T {
 	if err != nil {
 		panic("zoneinfo.zip is invalid: " + err.Error())

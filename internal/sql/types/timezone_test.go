@@ -34,3 +34,13 @@ func TestZoneFilesOfHostAreIgnored(t *testing.T) {
 	output, err := child.CombinedOutput()
 	assert.NoError(t, err, "%s", output)
 }
+
+func TestZoneAliasesOfHostsAreAccepted(t *testing.T) {
+	for name, expected := range map[string]string{"posix/Europe/Oslo": "01:00 CET", "right/Japan": "09:00 JST", "posixrules": "19:00 EST"} {
+		zone, err := LoadTimeZone(name)
+		require.NoError(t, err, name)
+		assert.Equal(t, expected, time.Unix(0, 0).In(zone).Format("15:04 MST"), name)
+	}
+	_, err := LoadTimeZone("posix/Europe")
+	assert.Error(t, err)
+}

@@ -1,0 +1,158 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+
+	"spate/internal/kv"
+	"spate/internal/sql/types"
+)
+
+const (
+	// maxChildCacheBytes bounds the primary keys in a childCache.
+	maxChildCacheBytes = 16 << 20
+	// childBatchSize bounds the child rows of one read, which may be wide.
+	childBatchSize = 16
+)
+
+// childCache stands in for the missing index of a foreign key, while triggers separate the actions and checks of a statement.
+type childCache struct {
+	foreignKey types.OID
+	// primaryKeys maps a parent key to rows that include all its children. Writing a child removes the entry of its parent.
+	primaryKeys map[string][][]byte
+}
+
+// invalidateChildCaches must be called for each inserted or updated row.
+func invalidateChildCaches(host Host, w *Writer, values []types.Value) {
+	for _, r := range w.parents {
+		for _, cache := range *host.GetChildCaches() {
+			if r.OID == cache.foreignKey {
+				tuple, _ := appendTuple(nil, values, r.childPositions)
+				delete(cache.primaryKeys, string(r.appendParentKey(nil, tuple)))
+			}
+		}
+	}
+}
+
+// ChildCaches holds the caches of the running statements, so that nested statements can invalidate them.
+type ChildCaches []*childCache
+
+func (q *referenceQueue) releaseChildCaches(host Host) {
+	for _, cache := range q.childCaches {
+		registered := host.GetChildCaches()
+		*registered = slices.DeleteFunc(*registered, func(other *childCache) bool { return other == cache })
+	}
+	q.childCaches = nil
+}
+
+// findChildren is reference.findChildren, except that one scan also serves the later entries of q. before must be the latest savepoint.
+func (q *referenceQueue) findChildren(
+	host Host, r *reference, tuples [][]types.Value, before kv.Savepoint, visit func(match int, values []types.Value) error,
+) error {
+	if len(r.childOrder) < len(r.Columns) && !q.childCaches[r].containsTuples(r, tuples) {
+		if later := q.listLaterTuples(r); later != nil {
+			if err := q.loadChildCache(host, r, slices.Concat(tuples, later), before); err != nil {
+				return err
+			}
+		}
+	}
+	if cache := q.childCaches[r]; cache.containsTuples(r, tuples) {
+		return cache.visitChildren(host, r, tuples, before, visit)
+	}
+	return r.findChildren(host, tuples, before, visit)
+}
+
+func (q *referenceQueue) listLaterTuples(r *reference) (tuples [][]types.Value) {
+	for _, change := range slices.Concat(q.dueChanges, q.changes) {
+		if change.reference == r {
+			tuples = append(tuples, change.oldTuple)
+		}
+	}
+	for _, check := range q.postponed {
+		if check.reference == r {
+			tuples = append(tuples, check.tuple)
+		}
+	}
+	return tuples
+}
+
+// loadChildCache caches the children of as many leading tuples as maxChildCacheBytes allows.
+func (q *referenceQueue) loadChildCache(host Host, r *reference, tuples [][]types.Value, before kv.Savepoint) error {
+	const sliceHeaderBytes = 24
+	children, byteCount := make([][][]byte, len(tuples)), 0
+	err := r.findChildren(host, tuples, before, func(match int, values []types.Value) error {
+		if match < len(children) {
+			key := AppendPrimaryKey(nil, r.Table, values)
+			children[match], byteCount = append(children[match], key), byteCount+cap(key)+sliceHeaderBytes
+		}
+		for ; byteCount > maxChildCacheBytes; children = slices.Delete(children, len(children)-1, len(children)) {
+			for _, key := range children[len(children)-1] {
+				byteCount -= cap(key) + sliceHeaderBytes
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	cache := q.childCaches[r]
+	if cache == nil {
+		if q.childCaches == nil {
+			q.childCaches = map[*reference]*childCache{}
+		}
+		cache = &childCache{foreignKey: r.OID}
+		q.childCaches[r], *host.GetChildCaches() = cache, append(*host.GetChildCaches(), cache)
+	}
+	cache.primaryKeys = make(map[string][][]byte, len(children))
+	for match, primaryKeys := range slices.Backward(children) { // Only the first of equal tuples has matches.
+		cache.primaryKeys[string(r.appendParentKey(nil, tuples[match]))] = primaryKeys
+	}
+	return nil
+}
+
+// containsTuples accepts a nil c.
+func (c *childCache) containsTuples(r *reference, tuples [][]types.Value) bool {
+	return c != nil && !slices.ContainsFunc(tuples, func(tuple []types.Value) bool {
+		_, found := c.primaryKeys[string(r.appendParentKey(nil, tuple))]
+		return !found
+	})
+}
+
+// visitChildren is reference.findChildren for tuples that c contains.
+func (c *childCache) visitChildren(
+	host Host, r *reference, tuples [][]types.Value, before kv.Savepoint, visit func(match int, values []types.Value) error,
+) error {
+	unvisited := make(map[string][][]byte, len(tuples)) // visit can remove entries of c.
+	for _, tuple := range tuples {
+		parentKey := string(r.appendParentKey(nil, tuple))
+		unvisited[parentKey] = c.primaryKeys[parentKey]
+	}
+	child := r.Table
+	decoder := NewDecoder(child.Primary, slices.Concat(r.childPositions, child.GetPositions(child.Primary.GetKeyColumns())))
+	values := make([]types.Value, len(child.Columns))
+	for match, tuple := range tuples {
+		parentKey := r.appendParentKey(nil, tuple)
+		for primaryKeys := range slices.Chunk(unvisited[string(parentKey)], childBatchSize) {
+			rows, err := host.GetTransaction().GetBatch(host.GetContext(), primaryKeys, kv.ReadOptions{Columns: decoder.GetMask(), Before: before})
+			if err != nil {
+				return err
+			}
+			for index, stored := range rows {
+				if stored == nil {
+					continue
+				}
+				if err := decoder.Decode(primaryKeys[index], stored, values); err != nil {
+					return err
+				}
+				if current, _ := appendTuple(nil, values, r.childPositions); !bytes.Equal(r.appendParentKey(nil, current), parentKey) {
+					continue
+				}
+				if err := visit(match, values); err != nil {
+					return err
+				}
+			}
+		}
+		delete(unvisited, string(parentKey))
+	}
+	return nil
+}

@@ -1,0 +1,18 @@
+# After an upgrade, indexes on corrected functions missed rows
+
+Found by an independent tester (a model). Lookups in an index that e172df4 had built missed its rows, and duplicates committed.
+
+**Cause.** Fixes changed the results of immutable expressions: routines with a domain that has a precision, casts to `citext`,
+`{n,n}?` in patterns, nested row comparisons, and the type of `NULLIF(date, timestamp)`. The built-in time zones can also differ from
+a host's. The upgrade recomputed stored results only for catalog version 1.
+
+**Fix.** The catalog has version 3. For a table of an earlier version, the upgrade recomputes the indexes, generated columns and checks
+that use a stored function, a domain, an extension, a regular expression, `substring`, `NULLIF`, a row constructor or `AT TIME ZONE`.
+An index key gets the current type of its expression. Conflicts are treated as for [case mapping](case-mapping.md): no row is deleted.
+
+**Rejected.** Undoing the fixes: the one for domains prevents wrong amounts in plain use. Recomputing every expression: an index on
+`lower(email)` would delay the upgrade for nothing.
+
+**Cost.** The first statement after the upgrade, or after a restore of an older backup, waits for the recomputation.
+
+**Test.** `TestChangedResultsOfVersion2AreUpgraded` in `internal/sim`.
