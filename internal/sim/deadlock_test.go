@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
+	"spate/internal/kv/row"
 )
 
 // lockRow locks one of a series of rows of which consecutive ones are on different nodes.
@@ -72,5 +73,29 @@ func TestDeadlockProbeVisitsEachTransactionOnce(t *testing.T) {
 		for _, wait := range waits {
 			require.NoError(t, wait.wait(t))
 		}
+	})
+}
+
+func TestDeadlockBehindWaiterForKeyShareIsDetected(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		holder, locker, buyer := s.begin(s.nodes[0]), s.begin(s.nodes[0]), s.begin(s.nodes[0]).put(1, 1)
+		_, err := holder.Get(s.ctx, getAccountKey(0), kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, GuardsKeys: true})
+		require.NoError(t, err)
+		lock := startCall(func() error {
+			defer locker.Rollback()
+			_, err := locker.Get(s.ctx, getAccountKey(0), kv.ReadOptions{Mode: kv.Exclusive, GuardsKeys: true})
+			return err
+		})
+		lock.requireBlocked(t)
+		addition := startCall(func() error {
+			defer buyer.Rollback()
+			_, err := addAmount(s.ctx, buyer, getAccountKey(0), 1)
+			return err
+		})
+		addition.requireBlocked(t)
+		update := holder.startLockAndCommit(getAccountKey(1))
+		requireRetryable(t, kv.Deadlock, addition.wait(t))
+		require.NoError(t, update.wait(t))
+		require.NoError(t, lock.wait(t))
 	})
 }

@@ -54,3 +54,28 @@ func TestUndecidedDeltaBehindIdleTransactionBlocksNoOther(t *testing.T) {
 		s.requireAmounts(8)
 	})
 }
+
+func TestUndecidedDeltaBehindYoungerIdleTransactionBlocksNoOther(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.write(0, 10)
+		older := s.begin(s.nodes[0])
+		idle := s.startAddition(-4, time.Minute)
+		time.Sleep(convergenceDelay)
+		undecided := startCall(func() error {
+			defer older.Rollback()
+			_, err := addAmount(s.ctx, older, getAccountKey(0), -8)
+			return err
+		})
+		undecided.requireBlocked(t)
+		for _, amount := range []int64{-1, 1, -1} {
+			start := time.Now()
+			require.NoError(t, s.startAddition(amount, 0).wait(t))
+			require.Less(t, time.Since(start), 2*time.Second, "virtual time")
+			time.Sleep(5 * time.Second)
+		}
+		time.Sleep(time.Minute)
+		require.NoError(t, undecided.wait(t))
+		require.NoError(t, idle.wait(t))
+		s.requireAmounts(5)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spate/internal/engine/lsm"
+	"spate/internal/engine/vote"
 	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/txn/escrow"
@@ -72,17 +73,44 @@ func (p *participant) addDelta(op *request, result *Result) blocker {
 	return result.finishAdd(kv.Applied)
 }
 
-// limitOvertaking makes later deltas queue behind that of p once it has been undecided for waitDuration, because each adds a
-// reservation that can keep it undecided. They continue while an older holder is idle, which would otherwise block them all.
-// Older transactions are finite in number, so p does not starve.
-func (p *participant) limitOvertaking(waitDuration time.Duration) {
-	isOlderAndIdle := func(other *participant) bool {
-		other.excludeLatchOnlySteps()
-		return other.owner.Priority < p.owner.Priority && other.isIdle()
+// overtakingState belongs to the wait of one undecided delta.
+type overtakingState struct {
+	// idleHolder is the transaction until whose end other deltas may overtake, or zero.
+	idleHolder vote.TransactionID
+	// Until refusedUntil they queue even behind an idle holder. refusalDuration is the length of that period.
+	refusedUntil    time.Time
+	refusalDuration time.Duration
+}
+
+// limitOvertaking makes later deltas queue behind that of p once it has been undecided for maxOvertakingDuration, because each adds a
+// reservation that can keep it undecided. Once a holder is idle, they continue until it ends, or it would block them all.
+// They then queue for a period that doubles each time, so p outlasts a series of holders that pause.
+func (p *participant) limitOvertaking(wait *waitState) {
+	state, now := &wait.overtaking, time.Now()
+	if now.Sub(wait.startedAt) < maxOvertakingDuration || p.blocker.entry.IsBlocked(&p.owner, p.blocker.request) {
+		return
 	}
-	if waitDuration >= maxOvertakingDuration && !p.blocker.entry.IsBlocked(&p.owner, p.blocker.request) {
-		p.engine.locks.SetOvertakingRefused(&p.owner, !slices.ContainsFunc(p.listBlockers(), isOlderAndIdle))
+	holders, noHolder := p.listBlockers(), vote.TransactionID{}
+	if state.idleHolder != noHolder && !slices.ContainsFunc(holders, func(other *participant) bool { return other.id == state.idleHolder }) {
+		duration := max(2*state.refusalDuration, idleTimeout)
+		*state = overtakingState{refusedUntil: now.Add(duration), refusalDuration: duration}
 	}
+	if state.idleHolder == noHolder && now.After(state.refusedUntil) {
+		state.idleHolder = findLongestIdle(holders)
+	}
+	p.engine.locks.SetOvertakingRefused(&p.owner, state.idleHolder == noHolder)
+}
+
+// findLongestIdle returns zero if none of candidates is idle.
+func findLongestIdle(candidates []*participant) (id vote.TransactionID) {
+	var idleSince time.Time
+	for _, candidate := range candidates {
+		candidate.excludeLatchOnlySteps()
+		if candidate.isIdle() && (idleSince.IsZero() || candidate.idleSince.Before(idleSince)) {
+			id, idleSince = candidate.id, candidate.idleSince
+		}
+	}
+	return id
 }
 
 // encodeDeltas returns the sum of deltas and previous, which may be nil.

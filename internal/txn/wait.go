@@ -60,6 +60,7 @@ type waitState struct {
 	probeDelay          time.Duration
 	startedAt, probedAt time.Time
 	missingFileCount    int
+	overtaking          overtakingState
 }
 
 // Wake implements locktable.Transaction.
@@ -147,7 +148,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		return nil
 	}
 	if next.request.Mode == locktable.Escrow {
-		p.limitOvertaking(time.Since(wait.startedAt))
+		p.limitOvertaking(wait)
 	}
 	if p.wake == nil {
 		p.wake = make(chan struct{}, 1)

@@ -215,12 +215,23 @@ func (t *Table) ListBlockers(owner *Owner) (blockers []*Owner) {
 		return nil
 	}
 	t.latchShards(owner.waitingAt.shardSet)
+	guardsKeys := slices.ContainsFunc(owner.waitingAt.locks, func(lock *Lock) bool { return lock.sharesKeys }) && owner.waitsForSharedKeys()
 	for _, other := range owner.waitingAt.locks {
-		if other.owner != owner && other.conflictsWith(Request{Mode: Exclusive, GuardsKeys: owner.request.GuardsKeys && owner.request.Mode == Exclusive}) {
+		if other.owner != owner && other.conflictsWith(Request{Mode: Exclusive, GuardsKeys: guardsKeys}) {
 			blockers = append(blockers, other.owner)
 		}
 	}
 	return blockers
+}
+
+// waitsForSharedKeys reports whether queued o, or a waiter ahead of it, has an exclusive request with GuardsKeys.
+func (o *Owner) waitsForSharedKeys() bool {
+	for _, waiter := range o.waitingAt.waiters {
+		if excludesKeys := waiter.request.Mode == Exclusive && waiter.request.GuardsKeys; excludesKeys || waiter == o {
+			return excludesKeys
+		}
+	}
+	return false
 }
 
 // IsFirstWaiter reports whether o is at the head of the queue of an entry.
