@@ -1,6 +1,7 @@
 package plpgsql
 
 import (
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -38,21 +39,37 @@ func (c *compiler) parseReturn() (description string, run action) {
 // evaluateResult returns a value of the routine's result type. The fields of a record are not cast.
 func (f *frame) evaluateResult(source *expression) (types.Value, error) {
 	resultType := f.routine.result
-	if resultType.Kind != types.KindRecord {
-		return source.evaluateAs(f, resultType)
-	}
-	value, _, err := source.evaluate(f)
+	value, valueType, err := source.evaluate(f)
 	switch record := value.Record(); {
-	case err != nil || value.IsNull():
+	case err != nil:
 		return types.Null, err
+	case value.IsNull():
+		return types.Null, f.checkConvertedNulls([]types.Value{value}, []types.Field{{Type: valueType}}, []types.Field{{Type: resultType}})
+	case resultType.Kind != types.KindRecord:
+		return source.casts.convert(f, value, valueType, resultType)
 	case record == nil:
 		return types.Null, sqlerr.New(sqlerr.DatatypeMismatch, "cannot return non-composite value from function returning composite type")
 	case resultType.Fields == nil:
 		return value, nil
 	default:
-		return types.NewRecord(resultType, record.Fields),
-			checkColumns(record.Type.Fields, resultType.Fields, "returned record type does not match expected record type")
+		if err := checkColumns(record.Type.Fields, resultType.Fields, "returned record type does not match expected record type"); err != nil {
+			return types.Null, err
+		}
+		return types.NewRecord(resultType, record.Fields), f.checkConvertedNulls(record.Fields, record.Type.Fields, resultType.Fields)
 	}
+}
+
+// checkConvertedNulls applies the domains of targets to the NULLs in the concatenated rows whose source has another type. The caller
+// of the routine checks all other values.
+func (f *frame) checkConvertedNulls(rows []types.Value, sources, targets []types.Field) error {
+	for index, value := range rows {
+		if column := index % len(targets); value.IsNull() && sources[column].Type.Domain != targets[column].Type.Domain {
+			if err := builtin.CheckDomain(f.host, targets[column].Type, value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func checkColumns(actual, expected []types.Field, message string) error {
@@ -103,9 +120,11 @@ func (c *compiler) parseReturnQuery() action {
 			return err
 		}
 		f.output.remainingCount = unlimitedRows
-		if f.rowCount, err = prepared.statement.Run(f.host, f.parameters, &f.output); err == nil {
-			f.setFound(f.rowCount > 0)
+		start := len(f.output.values)
+		if f.rowCount, err = prepared.statement.Run(f.host, f.parameters, &f.output); err != nil {
+			return err
 		}
-		return err
+		f.setFound(f.rowCount > 0)
+		return f.checkConvertedNulls(f.output.values[start:], prepared.resultType.Fields, columns)
 	}
 }

@@ -136,7 +136,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 		panic(compileFailure{sqlerr.New(sqlerr.WrongObjectType, "%s is a procedure", name).WithHint("To call a procedure, use CALL.")})
 	case isStored:
 		s.recordCall(syntax, mapping.definition, arguments, function.Arguments)
-		return s.bindRoutineCall(mapping, resolved)
+		return s.bindRoutineCall(mapping, resolved, arguments)
 	case isCitextAggregate(name):
 		s.recordOperand(syntax.Location, function.Result)
 	}
@@ -268,8 +268,8 @@ func newCandidate(definition *catalog.Function, names []string, passesArray bool
 	return candidate
 }
 
-// bindRoutineCall arranges the arguments of a stored routine, and supplies defaults.
-func (c *compiler) bindRoutineCall(mapping *argumentMapping, resolved call) call {
+// bindRoutineCall arranges the arguments of a stored routine, and supplies defaults. sources holds them before their conversion.
+func (c *compiler) bindRoutineCall(mapping *argumentMapping, resolved call, sources []*expression) call {
 	definition := mapping.definition
 	if definition.Result.Type.Is(types.Trigger) {
 		panic(newFailure(sqlerr.FeatureNotSupported, "trigger functions can only be called as triggers"))
@@ -287,12 +287,13 @@ func (c *compiler) bindRoutineCall(mapping *argumentMapping, resolved call) call
 		case index < 0:
 			c.withStoredNames(declared.Default, func() {
 				value := c.newRootScope().inClause("DEFAULT expressions", 0).bind(must(parser.ParseExpression(declared.Default.Text)))
-				arguments = append(arguments, c.coerce(value, declared.Type, builtin.Assignment))
+				arguments = append(arguments, c.withNullCheck(c.coerce(value, declared.Type, builtin.Assignment), value, declared.Type))
 			})
 		case declared.Mode == catalog.Variadic && mapping.isPacked:
 			arguments = append(arguments, c.newArray(declared.Type, c.coerceAll(resolved.arguments[index:], declared.Type.Element.WithoutOwnModifier(), builtin.Implicit)))
 		default: // A domain has the modifier of its base type.
-			arguments = append(arguments, c.coerce(resolved.arguments[index], declared.Type.WithoutOwnModifier(), builtin.Implicit))
+			converted := c.coerce(resolved.arguments[index], declared.Type.WithoutOwnModifier(), builtin.Implicit)
+			arguments = append(arguments, c.withNullCheck(converted, sources[index], declared.Type))
 		}
 	}
 	return call{c.namespace.getRoutine(definition).function, arguments}

@@ -34,6 +34,22 @@ func (c *compiler) newDomainCheck(e *expression, target *types.Type, check func(
 	}, e), builtin.Stable)
 }
 
+// withNullCheck returns converted, which is source as a value of target, followed by the constraints of its domain for NULL. A NULL
+// that has the domain already, as from an outer join, is accepted.
+func (c *compiler) withNullCheck(converted, source *expression, target *types.Type) *expression {
+	mayBeInferred := source.kind == parameterKind && c.variables == nil
+	if target.Domain == 0 || source.valueType.Domain == target.Domain && !mayBeInferred || converted.kind == constantKind && !converted.value.IsNull() {
+		return converted
+	}
+	return newExpression(callKind, "null of domain "+strconv.Itoa(int(target.Domain)), converted.valueType, func(f *frame) (types.Value, error) {
+		value, err := converted.evaluate(f)
+		if err == nil && value.IsNull() {
+			err = f.runtime.CheckDomain(target, value)
+		}
+		return value, err
+	}, converted)
+}
+
 func withoutDomain(e *expression) *expression {
 	if !e.valueType.HasDomain() {
 		return e
@@ -102,7 +118,8 @@ func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
 	return nil
 }
 
-// addDomainChecks makes a routine check its arguments and results, if any of them has a domain.
+// addDomainChecks makes a routine check its arguments and results, if any of them has a domain. NULL is checked only
+// where it is converted.
 func addDomainChecks(function *builtin.Function) {
 	results := []*types.Type{function.Result}
 	isComposite := function.Result.Fields != nil
@@ -138,12 +155,15 @@ func addDomainChecks(function *builtin.Function) {
 		case isComposite:
 			return result, checkDomains(session, results, result.Elements())
 		}
-		return result, builtin.CheckDomain(session, function.Result, result)
+		return result, checkDomains(session, results, []types.Value{result})
 	}
 }
 
 func checkDomains(session builtin.Session, valueTypes []*types.Type, values []types.Value) error {
 	for index, value := range values {
+		if value.IsNull() {
+			continue
+		}
 		if err := builtin.CheckDomain(session, valueTypes[index], value); err != nil {
 			return err
 		}

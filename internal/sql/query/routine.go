@@ -297,13 +297,17 @@ func (t *routine) coerceResult(c *compiler, q *query) {
 					return types.Null, sqlerr.New(sqlerr.DatatypeMismatch, "function return row and query-specified return row do not match")
 				})
 			}
-			return c.coerceRow(value, target, builtin.Assignment)
+			fields := slices.Clone(c.coerceRow(value, target, builtin.Assignment).arguments)
+			for index, field := range target.Fields {
+				fields[index] = c.withNullCheck(fields[index], value.arguments[index], field.Type)
+			}
+			return c.newRow(target, fields)
 		}
 		if !value.isUnknown() && !builtin.CanCast(value.valueType, target, builtin.Assignment) ||
 			value.valueType.Is(target) && target.Fields != nil && !haveSameFields(value.valueType, target) {
 			raiseIfError(t.newResultError("Final statement returns %s instead of %s.", value.valueType.GetSQLName(), target.GetSQLName()))
 		}
-		return c.coerce(value, target, builtin.Assignment)
+		return c.withNullCheck(c.coerce(value, target, builtin.Assignment), value, target)
 	}
 	isWholeValue := len(values) == 1 && !t.definition.IsProcedure && (result.Kind != types.KindRecord || values[0].valueType.Kind == types.KindRecord)
 	var value *expression
