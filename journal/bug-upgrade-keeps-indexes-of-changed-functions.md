@@ -10,9 +10,12 @@ a host's. The upgrade recomputed stored results only for catalog version 1.
 that use a stored function, a domain, an extension, a regular expression, `substring`, `NULLIF`, a row constructor or `AT TIME ZONE`.
 An index key gets the current type of its expression. Conflicts are treated as for [case mapping](case-mapping.md): no row is deleted.
 
+**Failed attempt.** The upgrade ran only in the default database, the only one of version 1. With such an expression in another, every
+statement retried without end. It runs in each database.
+
 **Rejected.** Undoing the fixes: the one for domains prevents wrong amounts in plain use. Recomputing every expression: an index on
 `lower(email)` would delay the upgrade for nothing.
 
 **Cost.** The first statement after the upgrade, or after a restore of an older backup, waits for the recomputation.
 
-**Test.** `TestChangedResultsOfVersion2AreUpgraded` in `internal/sim`.
+**Test.** `TestChangedResultsOfVersion2AreUpgraded` and `TestUpgradeCoversAllDatabases` in `internal/sim`.

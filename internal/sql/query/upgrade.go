@@ -9,6 +9,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
+	"spate/internal/sql/types"
 )
 
 // upgradeState lets the statements of a node share one run of ddl.Upgrader.
@@ -37,16 +38,17 @@ func (e *Engine) requireUpgraded(ctx context.Context, txn kv.Txn) error {
 		return nil
 	}
 	done := e.upgrade.runs.DoChan("", func() (any, error) {
-		r := e.acquireRuntime(context.Background(), nil, &Session{})
-		defer e.releaseRuntime(r)
 		// After a retryable error, the retry of a waiting statement continues the upgrade.
-		return nil, e.upgrade.upgrader.Run(func(step func(ddl.UpgradeHost) error) error {
-			stepTxn, err := e.db.Begin(r.ctx, kv.Options{})
-			if err != nil {
-				return err
+		for _, database := range catalog.List[*catalog.Database](version) {
+			selected, err := version.SelectDatabase(database.OID)
+			if err == nil && ddl.NeedsUpgrade(selected) {
+				err = e.upgradeDatabase(database.OID)
 			}
-			return r.commitStep(stepTxn, func(host ddl.Host) ([]byte, error) { return nil, step(host.(*Runtime)) })
-		})
+			if err != nil {
+				return nil, err
+			}
+		}
+		return nil, nil
 	})
 	select {
 	case <-ctx.Done():
@@ -57,4 +59,16 @@ func (e *Engine) requireUpgraded(ctx context.Context, txn kv.Txn) error {
 		}
 		return &kv.RetryError{Cause: kv.SchemaChange, Detail: "the catalog was upgraded"}
 	}
+}
+
+func (e *Engine) upgradeDatabase(oid types.OID) error {
+	r := e.acquireRuntime(context.Background(), nil, &Session{DatabaseOID: oid})
+	defer e.releaseRuntime(r)
+	return e.upgrade.upgrader.Run(func(step func(ddl.UpgradeHost) error) error {
+		stepTxn, err := e.db.Begin(r.ctx, kv.Options{})
+		if err != nil {
+			return err
+		}
+		return r.commitStep(stepTxn, func(host ddl.Host) ([]byte, error) { return nil, step(host.(*Runtime)) })
+	})
 }
