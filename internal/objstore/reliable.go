@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +26,10 @@ const (
 	maxBackoff     = time.Second
 	// throttledBackoffFactor replaces the factor 2 after a response such as 503 SlowDown.
 	throttledBackoffFactor = 4
+	// A throttled delete continues in throttledDeleteStreamCount streams. Each adds one name to its requests for every
+	// deletesPerExtraName that it has deleted since it was throttled, which bounds the share of repeated names.
+	throttledDeleteStreamCount = 16
+	deletesPerExtraName        = 8
 
 	// preconnectParallelism keeps one processor busy if a handshake takes 8 ms.
 	preconnectParallelism = 16
@@ -194,33 +197,53 @@ func (r *Reliable) deleteBatch(ctx context.Context, names []string) error {
 	if !wasThrottled {
 		return err
 	}
+	queue := make(chan string, len(names))
+	for _, name := range names {
+		queue <- name
+	}
 	var streams errgroup.Group
-	for part := range slices.Chunk(names, 1+len(names)/maxParallelDeletes) {
-		streams.Go(func() error { return r.deleteThrottled(ctx, part) })
+	for range throttledDeleteStreamCount {
+		streams.Go(func() error { return r.deleteThrottled(ctx, queue) })
 	}
 	return streams.Wait()
 }
 
-// deleteThrottled sends fewer names after each throttled request, and more after each other.
-func (r *Reliable) deleteThrottled(ctx context.Context, names []string) error {
-	var maxCount atomic.Int64
-	maxCount.Store(int64(len(names)))
-	for len(names) > 0 {
-		deletedCount, err := runWithRetries(ctx, r, OpDelete, 0, func(ctx context.Context) (int64, error) {
-			count := min(maxCount.Load(), int64(len(names)))
-			err := r.store.Delete(ctx, names[:count])
+// deleteThrottled deletes names until queue is empty. The store may execute and count part of a throttled request, and
+// counts that part again at the retry. So a retry has one name, and requests grow slowly while none is throttled.
+func (r *Reliable) deleteThrottled(ctx context.Context, queue chan string) error {
+	for unthrottledCount := 0; ; {
+		names := dequeueNames(queue, 1+unthrottledCount/deletesPerExtraName)
+		if len(names) == 0 {
+			return nil
+		}
+		_, err := runWithRetries(ctx, r, OpDelete, 0, func(ctx context.Context) (struct{}, error) {
+			err := r.store.Delete(ctx, names)
 			if isThrottled(err) {
-				maxCount.Store(max(count/throttledBackoffFactor, 1))
+				for _, name := range names[1:] {
+					queue <- name
+				}
+				names, unthrottledCount = names[:1], 0
 			}
-			return count, err
+			return struct{}{}, err
 		})
 		if err != nil {
 			return err
 		}
-		names = names[deletedCount:]
-		maxCount.Store(2 * deletedCount)
+		unthrottledCount += len(names)
 	}
-	return nil
+}
+
+// dequeueNames receives up to maxCount names from queue without blocking.
+func dequeueNames(queue <-chan string, maxCount int) (names []string) {
+	for range maxCount {
+		select {
+		case name := <-queue:
+			names = append(names, name)
+		default:
+			return names
+		}
+	}
+	return names
 }
 
 type retriedRejectionsKey struct{}
