@@ -16,4 +16,8 @@ by the live heap alone took a burst of long statements to 560 MiB, so none is ad
 **Cost.** The pools bound a burst less tightly. A holder still waits 50 to 100 ms for each earlier waiter that holds locks too, or for each
 waiter if its only locks are shared or advisory.
 
-**Test.** `TestLockHolderPassesItsWaiters` in `base/quota`.
+**The same mistake elsewhere.** Sorts and writes of many rows hold statement memory during lock waits too. Behind 40 inserts of 5,000 rows that waited
+for its key, a transaction's own insert timed out after 60 s. That pool admits the oldest transaction first, and the insert takes 1 s. It still needs free
+memory, or statements that wait for their clients could fill the heap; without any it gets 53200 after 30 s.
+
+**Test.** `TestLockHolderPassesItsWaiters` in `base/quota`, `TestOlderTransactionGetsStatementMemoryFirst` in `sql/query`.

@@ -35,7 +35,7 @@ type Pool struct {
 	usedBytes      int64
 	overdraftCount int
 	activeAt       time.Time
-	// waiters is in the order of arrival, those that hold locks first.
+	// waiters is ordered by hasPriorityOver, and then by arrival.
 	waiters []*waiter
 }
 
@@ -48,9 +48,11 @@ type waiter struct {
 // Account is the reservation of one statement. The zero value is empty.
 type Account struct {
 	// HoldsLocks says that the accounts which hold the pool may be waiting for this one. It goes first, and needs no free memory.
-	HoldsLocks    bool
-	reservedBytes int64
-	canOverdraw   bool
+	HoldsLocks bool
+	// TransactionTime is the start of the statement's transaction. An older one goes first, since younger ones may wait for its locks.
+	TransactionTime time.Time
+	reservedBytes   int64
+	canOverdraw     bool
 }
 
 // NewPool returns a pool of capacity bytes. hasFreeMemory reports whether the process has room for another account.
@@ -67,6 +69,13 @@ func NewThrottle(capacity int64, hasFreeMemory func() bool) *Pool {
 // Covers reports whether the account may use byteCount bytes without a call of Reserve.
 func (a *Account) Covers(byteCount int64) bool { return byteCount <= a.reservedBytes+chunkBytes }
 
+func (a *Account) hasPriorityOver(other *Account) bool {
+	if a.HoldsLocks != other.HoldsLocks {
+		return a.HoldsLocks
+	}
+	return a.TransactionTime.Before(other.TransactionTime)
+}
+
 // Reserve grows account until it covers byteCount bytes, and tells the waiters that its owner makes progress.
 func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) error {
 	w := &waiter{account, max(0, (byteCount-1)/chunkBytes*chunkBytes-account.reservedBytes), make(chan struct{})}
@@ -75,7 +84,7 @@ func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) e
 		p.grant(w)
 	} else {
 		index := len(p.waiters)
-		for account.HoldsLocks && index > 0 && !p.waiters[index-1].account.HoldsLocks {
+		for index > 0 && account.hasPriorityOver(p.waiters[index-1].account) {
 			index--
 		}
 		p.waiters = slices.Insert(p.waiters, index, w)

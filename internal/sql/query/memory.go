@@ -72,5 +72,6 @@ func (r *Runtime) ReserveWriteMemory(queuedBytes int64) error {
 
 // reserveFromPool waits while other statements of the node hold the memory that they share.
 func (r *Runtime) reserveFromPool(byteCount int64) error {
+	r.account.TransactionTime = r.session.TransactionTime
 	return r.engine.memory.Reserve(r.ctx, &r.account, byteCount)
 }
