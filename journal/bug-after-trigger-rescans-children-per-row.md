@@ -7,6 +7,8 @@ Found by an independent tester (a model). Deleting 1,000 parents took over 40 s,
 **Fix.** The first scan also collects the primary keys of the children of all later rows. Each later action or check reads those rows
 again. An insert or update of a child, also by a trigger, removes the entry of its parent, whose turn then needs a new scan.
 
+In one run each, with 200,000 children, deleting 2,000 unreferenced parents took 0.12 s, and cascading to all children 2.5 s.
+
 **Rejected.** Discarding the keys without children in advance: a trigger can give them children that an action must find, and cascades
 would stay quadratic.
 

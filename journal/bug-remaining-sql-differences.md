@@ -6,6 +6,7 @@ are inferred from the symptom.
 
 | Symptom | Cause, or why it is open |
 |---|---|
+| `UPDATE` or `DELETE` changes a row that the trigger of a `WITH` query in its `WHERE` has updated; PostgreSQL gives `27000` | The condition runs before the row is read. Both changes apply, in order. |
 | A lazy optional empty group captures NULL | The matcher skips the group. |
 | A stray `T` after the time of a timestamp is accepted | Not analyzed. The value is that of the input without it. |
 | A deletion that leaves no orphan succeeds where PostgreSQL gives `23503` | `NO ACTION` checks [wait for all cascades](bug-after-trigger-runs-after-all-cascades.md). |

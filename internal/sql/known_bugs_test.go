@@ -95,3 +95,12 @@ func TestKnownBugRollbackUndoesSetval(t *testing.T) {
 	assertKnownDifference(t, "1", "101", "CREATE SEQUENCE numbers",
 		"DO $$ BEGIN PERFORM setval('numbers', 100); RAISE 'undo'; EXCEPTION WHEN OTHERS THEN NULL; END $$", "SELECT nextval('numbers')")
 }
+
+func TestKnownBugUpdateSeesWriteOfTriggerOfWithQuery(t *testing.T) {
+	assertKnownDifference(t, "11", "27000",
+		"CREATE TABLE shows (id int PRIMARY KEY, version int)", "INSERT INTO shows VALUES (1, 0)", "CREATE TABLE tickets AS SELECT 1 AS id",
+		"CREATE FUNCTION increment_version() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE shows SET version = version + 1; RETURN old; END'",
+		"CREATE TRIGGER increment BEFORE DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION increment_version()",
+		`WITH deleted AS (DELETE FROM tickets RETURNING 1)
+			UPDATE shows SET version = version + 10 WHERE id = 1 AND (SELECT count(*) FROM deleted) > 0 RETURNING version`)
+}
