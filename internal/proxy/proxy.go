@@ -7,6 +7,7 @@ import (
 	"crypto/subtle"
 	"errors"
 	"log/slog"
+	"math/bits"
 	mathrand "math/rand/v2"
 	"net"
 	"sync"
@@ -39,8 +40,8 @@ type proxy struct {
 	tasks  *taskQueue
 	// connections counts the entries of clients.
 	connections sync.WaitGroup
-	// longTextMu is held while a long query string is parsed.
-	longTextMu sync.Mutex
+	// longTextMutexes[bits.Len(length)] is held while a long query string is parsed.
+	longTextMutexes [bits.UintSize]sync.Mutex
 
 	mu sync.Mutex
 	// clients is keyed by the process ID of BackendKeyData.

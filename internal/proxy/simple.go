@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"math/bits"
 	"unicode/utf8"
 
 	"spate/internal/protocol"
@@ -58,7 +59,8 @@ func (c *client) handleQuery(body []byte) error {
 	return nil
 }
 
-// longTextBytes is the length from which a proxy parses one query string at a time, because that takes 100 times its size.
+// longTextBytes is the length from which a proxy parses one query string of each power of two at a time, because that takes
+// 100 times its size. No string waits for a much longer one.
 const longTextBytes = 32 << 10
 
 // classifiedStatement is a parser.Statement without its syntax tree.
@@ -70,8 +72,9 @@ type classifiedStatement struct {
 
 func (p *proxy) splitStatements(source string) ([]classifiedStatement, error) {
 	if len(source) >= longTextBytes {
-		p.longTextMu.Lock()
-		defer p.longTextMu.Unlock()
+		mutex := &p.longTextMutexes[bits.Len(uint(len(source)))]
+		mutex.Lock()
+		defer mutex.Unlock()
 	}
 	parsed, err := parser.Parse(source)
 	statements := make([]classifiedStatement, len(parsed))
