@@ -64,6 +64,8 @@ type node struct {
 	isSentinel bool
 	// isVoter means that the node counts in isInMinority.
 	isVoter bool
+	// hasOnlyLocalProxies means that no proxy ran on another machine than the controller's at the last heartbeat.
+	hasOnlyLocalProxies bool
 	// isLinked is set once the proxies have connected to the node.
 	isLinked, isLogEndUnknown bool
 	addedAt                   time.Time
@@ -101,11 +103,16 @@ type Detector struct {
 	partialFailureTimes []time.Time
 	// A node that starts before probationEnd may run on the machine of one that was replaced.
 	probationEnd time.Time
+	// remoteProxyAt is the time of the last heartbeat of a proxy on another machine, or the start of the term.
+	remoteProxyAt time.Time
 }
 
 // NewDetector returns the detector of a controller that became active at now.
 func NewDetector(now time.Time) *Detector {
-	return &Detector{nodes: map[uint64]*node{}, proxies: map[string]proxyReport{}, startedAt: now, checkedAt: now, isolation: isolation{observedAt: now}}
+	return &Detector{
+		nodes: map[uint64]*node{}, proxies: map[string]proxyReport{},
+		startedAt: now, checkedAt: now, remoteProxyAt: now, isolation: isolation{observedAt: now},
+	}
 }
 
 func (d *Detector) getNode(now time.Time, id uint64) *node {
@@ -127,6 +134,7 @@ func (d *Detector) ObserveHeartbeat(now time.Time, heartbeat *cluster.Heartbeat)
 	}
 	d.endedSilences.record(now, min(gap, longSilenceTimeout)-cluster.HeartbeatInterval)
 	n.hasReported = true
+	n.hasOnlyLocalProxies = now.Sub(d.remoteProxyAt) >= proxyReportTimeout
 	n.isLogEndUnknown = false
 	d.updateProxyLinks(now, n)
 	n.heartbeatAt = now

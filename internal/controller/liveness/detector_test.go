@@ -25,6 +25,8 @@ type script struct {
 	answerProbe   func(Probe) ProbeResult
 	// proxyReports holds the unreachable nodes of each proxy that sends heartbeats.
 	proxyReports [][]uint64
+	// The first localProxyCount proxies run on the controller's machine.
+	localProxyCount int
 }
 
 // newScript returns a script whose nodes have the IDs from 1 to nodeCount.
@@ -64,7 +66,7 @@ func (s *script) advanceTime(duration time.Duration) (failed []uint64) {
 			s.ObservePing(s.now, entry.Id, true)
 		}
 		for index, unreachable := range s.proxyReports {
-			s.ObserveProxy(s.now, fmt.Sprint(index), &cluster.ProxyHeartbeat{UnreachableNodes: unreachable, HighestNode: s.view.NextNodeId - 1}, false)
+			s.ObserveProxy(s.now, fmt.Sprint(index), &cluster.ProxyHeartbeat{UnreachableNodes: unreachable, HighestNode: s.view.NextNodeId - 1}, index < s.localProxyCount)
 		}
 		failures, probes := s.Check(s.now, s.view)
 		for _, failure := range failures {
