@@ -50,6 +50,9 @@ func (p *peer) checkSameStore(remote identity) error {
 		return nil
 	case len(local.StoreID) == 0 && len(remote.StoreID) == 0:
 		return fmt.Errorf("the store has no ID until all %d nodes have started", len(p.node.peers))
+	case local.isPendingFounder(remote.StoreID), remote.isPendingFounder(local.StoreID):
+		return fmt.Errorf("this node and node %d belong to one store, whose ID one of them has not stored yet; keep both directories, "+
+			"and if this lasts, check that each node has the address of the other in --peers", p.index)
 	case len(local.StoreID) == 0 && local.IsEmpty, len(remote.StoreID) == 0 && remote.IsEmpty:
 		return fmt.Errorf("this node has %s and node %d has %s; an empty directory joins once both other replicas of a shard report one store; "+
 			"if two replicas are lost, start the third with --trust-disk", local.describeDirectory(), p.index, remote.describeDirectory())
@@ -57,6 +60,11 @@ func (p *peer) checkSameStore(remote identity) error {
 		return fmt.Errorf("this node has %s and node %d has %s; start the node whose directory is not of this store with an empty one",
 			local.describeDirectory(), p.index, remote.describeDirectory())
 	}
+}
+
+// isPendingFounder reports whether the directory has founded the store id, and has yet to join it.
+func (i identity) isPendingFounder(id storeID) bool {
+	return len(i.StoreID) == 0 && slices.Contains(id, i.DirectoryID)
 }
 
 func (i identity) describeDirectory() string {

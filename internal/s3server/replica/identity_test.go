@@ -93,3 +93,13 @@ func TestReportFromBeforeANewStreamGivesNoFloor(t *testing.T) {
 	require.False(t, isVoterEarly)
 	require.True(t, isVoterLater)
 }
+
+func TestFounderWithoutStoreIDIsNotReportedAsForeign(t *testing.T) {
+	n := openVersion1Directory(t, vfs.NewMem())
+	p, directoryID := n.peers[0], n.directoryID
+	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 1, StoreID: storeID{1, 2, directoryID}}), "keep both directories")
+	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 1, StoreID: storeID{1, 2, 3}}), "with an empty one")
+	n.update(func() { n.storeID = storeID{1, 2, directoryID} })
+	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 1}), "keep both directories")
+	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 4}), "with an empty one")
+}
