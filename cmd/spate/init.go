@@ -44,6 +44,9 @@ copy of its objects a separate cluster, or binds a stopped cluster to new creden
 			if err != nil || store.URL == "" {
 				return err
 			}
+			if err := directory.CheckStoreEndpoints(command.Context(), store.Store, isAdopting); err != nil {
+				return err
+			}
 			if isAdopting {
 				return adoptCluster(command, directory, store.Store)
 			}

@@ -2,11 +2,13 @@ package main
 
 import (
 	"io"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/ops/datadir"
+	"spate/internal/s3server/s3servertest"
 )
 
 func TestInitRefusesTheDirectoryOfAnotherCluster(t *testing.T) {
@@ -22,4 +24,38 @@ func TestInitRefusesTheDirectoryOfAnotherCluster(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, recorded)
 	}
+}
+
+func TestInitAcceptsOtherEndpointsOnlyForTheSameCluster(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", s3servertest.AccessKeyID)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", s3servertest.SecretAccessKey)
+	t.Setenv("AWS_REGION", "us-east-1")
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	runInit := func(directory, endpoint string, flags ...string) error {
+		command := newInitCommand()
+		command.SetOut(io.Discard)
+		command.SetErr(io.Discard)
+		command.SetArgs(append([]string{"--data-dir", directory, "--store", "s3://spate", "--store-endpoint", endpoint}, flags...))
+		return command.ExecuteContext(t.Context())
+	}
+	endpoints := s3servertest.NewCluster(t, 3, nil).GetClientConfig().Endpoints
+	otherEndpoint := s3servertest.NewCluster(t, 3, nil).GetClientConfig().Endpoints[0]
+	directory, otherDirectory := t.TempDir(), t.TempDir()
+	_, err := datadir.Directory(directory).CreateCredentials()
+	require.NoError(t, err)
+	require.NoError(t, os.CopyFS(otherDirectory, os.DirFS(directory)))
+	require.NoError(t, runInit(directory, endpoints[0]))
+
+	require.ErrorContains(t, runInit(directory, otherEndpoint), "belongs to the cluster at")
+	require.NoError(t, runInit(otherDirectory, otherEndpoint))
+	require.ErrorContains(t, runInit(directory, otherEndpoint), "they hold another cluster")
+	require.ErrorContains(t, runInit(directory, otherEndpoint, "--adopt"), "--adopt creates another cluster")
+	recorded, err := datadir.Directory(directory).ReadStore()
+	require.NoError(t, err)
+	require.Equal(t, endpoints[:1], recorded.Endpoints)
+
+	require.NoError(t, runInit(directory, endpoints[1]))
+	recorded, err = datadir.Directory(directory).ReadStore()
+	require.NoError(t, err)
+	require.Equal(t, endpoints[1:2], recorded.Endpoints)
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
+	"spate/internal/cluster"
 	"spate/internal/objstore"
 )
 
@@ -56,6 +58,58 @@ func (d Directory) CheckStoreURL(storeURL string) error {
 			d, recorded.URL, storeURL, d.Join(storeFile))
 	}
 	return err
+}
+
+// CheckStoreEndpoints returns an error if d records other endpoints than those of store, unless they lead to the existing
+// cluster of d. Stores on different servers can have the same URL.
+func (d Directory) CheckStoreEndpoints(ctx context.Context, store Store, isAdopting bool) error {
+	recorded, err := d.ReadStore()
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil || slices.Equal(slices.Sorted(slices.Values(recorded.Endpoints)), slices.Sorted(slices.Values(store.Endpoints))):
+		return err
+	case isAdopting:
+		err = errors.New("--adopt creates another cluster")
+	default:
+		err = d.checkSameCluster(ctx, recorded, store)
+	}
+	if err != nil {
+		return fmt.Errorf("use endpoints %v: %w; %s belongs to the cluster at %v; for another cluster use another --data-dir, or stop that cluster and delete %s",
+			store.Endpoints, err, d, recorded.Endpoints, d.Join(storeFile))
+	}
+	return nil
+}
+
+// checkSameCluster compares the cluster IDs only if the recorded endpoints still answer.
+func (d Directory) checkSameCluster(ctx context.Context, recorded, requested Store) error {
+	requestedID, err := d.readClusterID(ctx, requested, storeTimeout)
+	if err != nil {
+		return err
+	}
+	if recordedID, err := d.readClusterID(ctx, recorded, dialTimeout); err == nil && recordedID != requestedID {
+		return errors.New("they hold another cluster")
+	}
+	return nil
+}
+
+// readClusterID returns "" for the state of an earlier version.
+func (d Directory) readClusterID(ctx context.Context, store Store, timeout time.Duration) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	client, err := d.OpenStore(ctx, store)
+	if err != nil {
+		return "", err
+	}
+	m, err := d.newMembership(objstore.NewReliable(client), store.URL)
+	if err != nil {
+		return "", err
+	}
+	id, err := m.client.ReadID(ctx, m.expected)
+	if errors.Is(err, cluster.ErrNotUpgraded) {
+		return "", nil
+	}
+	return id, err
 }
 
 // InitializeStore checks that store can fence, and creates a cluster in it. It creates a missing bucket.
