@@ -6,9 +6,10 @@ Found by an independent tester (a model). Lookups in an index that e172df4 had b
 `{n,n}?` in patterns, nested row comparisons, and the type of `NULLIF(date, timestamp)`. The built-in time zones can also differ from
 a host's. The upgrade recomputed stored results only for catalog version 1.
 
-**Fix.** The catalog has version 3. For a table of an earlier version, the upgrade recomputes the indexes, generated columns and checks
-that use a stored function, a domain, an extension, a regular expression, `substring`, `NULLIF`, a row constructor or `AT TIME ZONE`.
-An index key gets the current type of its expression. Conflicts are treated as for [case mapping](case-mapping.md): no row is deleted.
+**Fix.** The catalog has version 3. The upgrade rebuilds an index of an earlier version that can reach a domain with a precision, a cast to
+`citext` or a quantifier `{m,n}`; if it calls no routine, also `NULLIF`, `ROW` or `AT TIME ZONE`. A key gets the current type of its
+expression. New duplicates are treated as for [case mapping](case-mapping.md): no row is deleted.
+[Generated values and checks are kept](bug-upgrade-overwrites-stored-generated-values.md). Patterns in columns and dynamic SQL are not examined.
 
 **Failed attempt.** The upgrade ran only in the default database, the only one of version 1. With such an expression in another, every
 statement retried without end. It runs in each database.

@@ -165,18 +165,36 @@ func TestChangedResultsOfVersion2AreUpgraded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
 				client := startSQLClient(t, c)
-				generatedType := strings.Replace(test.columnType, "bool", "text", 1)
 				client.mustRunScript(fmt.Sprintf(`
 					CREATE EXTENSION citext; CREATE DOMAIN amount AS numeric(10,2);
 					CREATE FUNCTION compute_tax(price amount) RETURNS amount IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN price * 0.19; END';
-					CREATE TABLE items (id int PRIMARY KEY, v %[1]s, computed %[2]s GENERATED ALWAYS AS (%[3]s) STORED);
-					CREATE UNIQUE INDEX ON items ((%[3]s));
-					INSERT INTO items VALUES (1, '%[4]s')`, test.columnType, generatedType, test.oldEquivalent, test.value))
+					CREATE TABLE items (id int PRIMARY KEY, v %s);
+					CREATE UNIQUE INDEX ON items ((%s));
+					INSERT INTO items VALUES (1, '%s')`, test.columnType, test.oldEquivalent, test.value))
 				rewriteCatalog(t, c, 2, strings.NewReplacer(test.oldEquivalent, test.expression))
-				assert.Equal(t, test.expected+"\n", queryText(client, fmt.Sprintf("SELECT computed FROM items WHERE %s = '%s'", test.expression, test.expected)))
+				assert.Equal(t, "1\n", queryText(client, fmt.Sprintf("SELECT id FROM items WHERE %s = '%s'", test.expression, test.expected)))
 				duplicate := fmt.Sprintf("INSERT INTO items VALUES (2, '%s')", test.value)
 				assert.Equal(t, uniqueViolation, getSQLState(client.conn.Exec(t.Context(), duplicate).Close()))
 			})
 		})
 	}
+}
+
+func TestUpgradeOfVersion2KeepsResultsThatItCannotReproduce(t *testing.T) {
+	Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		client := startSQLClient(t, c)
+		client.mustRunScript(`
+			SET timezone = 'Asia/Tokyo'; SET app.rate = 2; CREATE DOMAIN amount AS numeric(10,2);
+			CREATE FUNCTION get_fee(price int) RETURNS amount IMMUTABLE RETURN price / 10;
+			CREATE FUNCTION get_day(instant timestamptz) RETURNS date IMMUTABLE RETURN instant::date;
+			CREATE FUNCTION convert_price(price int) RETURNS amount IMMUTABLE RETURN price * current_setting('app.rate')::int;
+			CREATE TABLE sales (price int CHECK (get_fee(price) < 15), sold_at timestamptz, fee int GENERATED ALWAYS AS (get_fee(price)) STORED);
+			CREATE INDEX ON sales (get_day(sold_at)); CREATE INDEX ON sales (convert_price(price));
+			INSERT INTO sales VALUES (100, '2027-01-02 01:00');
+			CREATE OR REPLACE FUNCTION get_fee(price int) RETURNS amount IMMUTABLE RETURN price / 5`)
+		rewriteCatalog(t, c, 2, strings.NewReplacer())
+		assert.Equal(t, "10\n", queryText(client, "SELECT fee FROM sales WHERE get_day(sold_at) = '2027-01-02'"))
+		assert.Equal(t, "10\n", queryText(client, "SELECT fee FROM sales WHERE convert_price(price) = 200"))
+		assert.Equal(t, "t\nt\n", queryText(client, "SELECT bool_and(indisvalid) FROM pg_index; SELECT bool_and(convalidated) FROM pg_constraint"))
+	})
 }

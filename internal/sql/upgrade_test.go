@@ -27,7 +27,8 @@ func TestUpgradeCoversAllDatabases(t *testing.T) {
 	shop.session.User, shop.session.UserOID = "app", loadCatalog().FindRole("app").OID
 	for _, owner := range []*client{c, shop} {
 		owner.mustRun(t, "CREATE EXTENSION citext")
-		owner.mustRun(t, "CREATE FUNCTION compute_tax(price numeric) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT price * 0.19'")
+		owner.mustRun(t, "CREATE DOMAIN amount AS numeric(10,2)")
+		owner.mustRun(t, "CREATE FUNCTION compute_tax(price numeric) RETURNS amount IMMUTABLE LANGUAGE sql AS 'SELECT price * 0.19'")
 		owner.mustRun(t, "CREATE TABLE items (price numeric, tax numeric GENERATED ALWAYS AS (compute_tax(price)) STORED, code citext CHECK (code <> ''::citext))")
 		owner.mustRun(t, "CREATE INDEX ON items (compute_tax(price))")
 		owner.mustRun(t, "INSERT INTO items VALUES (100)")
@@ -44,6 +45,6 @@ func TestUpgradeCoversAllDatabases(t *testing.T) {
 	first := c.runOnce("SELECT 1", nil)
 	require.False(t, ddl.NeedsUpgrade(loadCatalog()), "%v", first.err)
 	for _, owner := range []*client{c, shop} {
-		assert.Equal(t, []string{"20.00"}, owner.mustRun(t, "SELECT tax FROM items WHERE compute_tax(price) = 20"))
+		assert.Equal(t, []string{"19.00"}, owner.mustRun(t, "SELECT tax FROM items WHERE compute_tax(price) = 20"))
 	}
 }

@@ -79,6 +79,20 @@ func (c *Catalog) findVolatileAccess(source any) bool {
 	return isFound
 }
 
+// ListReachable returns text, and the objects and texts that it can use other than through dynamic SQL.
+func (c *Catalog) ListReachable(text string) []any {
+	sources, isVisited := []any{text}, map[any]bool{text: true}
+	for next := 0; next < len(sources); next++ {
+		reached, _ := c.listReached(sources[next])
+		for _, source := range reached {
+			if !isVisited[source] {
+				isVisited[source], sources = true, append(sources, source)
+			}
+		}
+	}
+	return sources
+}
+
 // listReached returns the objects and texts that source can use directly. isComplete is false if they are unknown.
 func (c *Catalog) listReached(source any) (reached []any, isComplete bool) {
 	switch source := source.(type) {

@@ -88,7 +88,8 @@ type Expression struct {
 	SearchPath SearchPath `json:",omitempty"`
 	// HasASCIIResults is set if stored rows or index entries were computed with the ASCII case mappings of version 1.
 	HasASCIIResults bool `json:",omitempty"`
-	// HasVersion2Results is set if they were computed with the functions, casts and time zones of versions up to 2.
+	// HasVersion2Results is set if they were computed with the functions, casts and time zones of versions up to 2. Only indexes are
+	// rebuilt for that.
 	HasVersion2Results bool `json:",omitempty"`
 }
 

@@ -3,7 +3,6 @@ package ddl
 import (
 	"log/slog"
 	"slices"
-	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
@@ -102,7 +101,7 @@ func (s *upgradeState) recordFailure(owner *catalog.Table, err error) bool {
 		s.batchRowCount = max(s.batchRowCount/16, 1)
 	default:
 		slog.Error("the upgrade cannot evaluate an expression of a table: its checks and generated values are kept, and an index on it "+
-			"becomes invalid; update the rows, or create the index again, from the application's session", "table", owner.Name, "error", err)
+			"may become invalid; update the rows, or create the index again, from the application's session", "table", owner.Name, "error", err)
 		s.cannotEvaluate = true
 	}
 	return true
@@ -132,20 +131,17 @@ func getUpgradePath(schema *catalog.Catalog, owner *catalog.Table) catalog.Searc
 // findUpgradeTask returns the next task, or nil. Indexes come first, because an update of a row needs them.
 func findUpgradeTask(schema *catalog.Catalog) *upgradeTask {
 	isOutdated := func(expression *catalog.Expression) bool {
-		return expression != nil && mayHaveOutdatedResults(schema, expression)
+		return expression != nil && expression.HasASCIIResults && dependsOnCollation(schema, expression)
 	}
 	for _, index := range catalog.List[*catalog.Index](schema) {
-		if slices.ContainsFunc(index.ListExpressions(), isOutdated) {
+		if slices.ContainsFunc(index.ListExpressions(), isOutdated) || hasChangedSinceVersion2(schema, index) {
 			return &upgradeTask{index.Table, index.OID, func(c *change, state *upgradeState) error {
 				return c.editTable(index.Table.OID, func(e *editor) error { return e.upgradeIndex(findIndex(e.table, index.OID), state) })
 			}}
 		}
 	}
 	for _, owner := range catalog.List[*catalog.Table](schema) {
-		if slices.ContainsFunc(owner.Columns, func(column *catalog.Column) bool {
-			// The text omits the cast to the type of the column.
-			return isOutdated(column.Generated) || column.Generated != nil && column.Generated.HasVersion2Results && column.Type.Is(types.Citext)
-		}) {
+		if slices.ContainsFunc(owner.Columns, func(column *catalog.Column) bool { return isOutdated(column.Generated) }) {
 			return &upgradeTask{owner, owner.OID, func(c *change, state *upgradeState) error { return c.upgradeGeneratedColumns(owner, state) }}
 		}
 		for position, check := range owner.Checks {
@@ -159,48 +155,39 @@ func findUpgradeTask(schema *catalog.Catalog) *upgradeTask {
 	return nil
 }
 
-// mayHaveOutdatedResults assumes that every stored function, domain and extension has changed.
-func mayHaveOutdatedResults(schema *catalog.Catalog, expression *catalog.Expression) bool {
-	if !expression.HasVersion2Results {
-		return false
-	}
+// dependsOnCollation assumes that every stored function does.
+func dependsOnCollation(schema *catalog.Catalog, expression *catalog.Expression) bool {
 	node, err := parser.ParseExpression(expression.Text)
 	if err != nil {
 		return false // Every use of the expression reports the error.
 	}
-	isOutdated := slices.ContainsFunc(expression.Dependencies, func(oid types.OID) bool {
-		switch schema.GetObject(oid).(type) {
-		case *catalog.Function, *catalog.Domain, *catalog.Extension:
-			return true
-		}
-		return false
+	isDependent := slices.ContainsFunc(expression.Dependencies, func(oid types.OID) bool {
+		_, isFunction := schema.GetObject(oid).(*catalog.Function)
+		return isFunction
 	})
-	hasChanged := func(name string) bool {
-		return hasChangedInVersion3(name) || expression.HasASCIIResults && builtin.DependsOnCollation(name)
-	}
 	_ = visitTree(node, func(message proto.Message) error {
 		switch message := message.(type) {
 		case *ast.FuncCall:
-			isOutdated = isOutdated || hasChanged(getLastName(message.Funcname))
+			isDependent = isDependent || builtin.DependsOnCollation(getLastName(message.Funcname))
 		case *ast.A_Expr:
-			isOutdated = isOutdated || hasChanged(getLastName(message.Name)) || message.Kind == ast.A_Expr_Kind_AEXPR_NULLIF
-		case *ast.RowExpr: // Version 2 compared nested rows field by field.
-			isOutdated = true
+			isDependent = isDependent || builtin.DependsOnCollation(getLastName(message.Name))
 		}
 		return nil
 	})
-	return isOutdated
+	return isDependent
 }
 
-// hasChangedInVersion3 reports whether the function or operator called name can use a regular expression or the rules of a time zone.
-func hasChangedInVersion3(name string) bool {
-	return strings.HasPrefix(name, "regexp_") || slices.Contains([]string{"substring", "~", "~*", "!~", "!~*", "timezone"}, name)
-}
-
-// upgradeIndex rebuilds index. After one failure it tolerates duplicates, and after two it leaves the index invalid.
+// upgradeIndex rebuilds index. After one failure it tolerates duplicates, and after two it leaves the index invalid, or unchanged
+// if it is from version 2.
 func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
+	isVersion1 := false
 	for _, expression := range index.ListExpressions() {
+		isVersion1 = isVersion1 || expression.HasASCIIResults
 		expression.MarkUpgraded()
+	}
+	if !isVersion1 && (state.cannotEvaluate || state.rowFailureCount > 1) {
+		slog.Error("the upgrade cannot rebuild an index, and keeps it valid; create it again from the application's session", "index", index.Name)
+		return nil
 	}
 	if state.cannotEvaluate {
 		index.WriteOnly = true // Its entries still refuse duplicates, but some may be outdated.
