@@ -336,8 +336,7 @@ type ObjectID uint32
 // In a transaction that calls LockCatalog, ExtendCatalog fails that dependency also after CompleteStatements.
 const WholeCatalog ObjectID = math.MaxUint32
 
-// GetDatabaseCatalog returns the equivalent of WholeCatalog for the objects of one database. Only such objects have IDs above
-// math.MaxInt32.
+// GetDatabaseCatalog returns the equivalent of WholeCatalog for the objects of one database. Only such objects have IDs from 3<<30.
 func GetDatabaseCatalog(database ObjectID) ObjectID { return WholeCatalog - database }
 
 // Catalog is an immutable version of the catalog, which every node holds in memory.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"spate/internal/base/hlc"
@@ -137,7 +136,7 @@ func usesAny(uses []usedObjects, matches func(kv.ObjectID) bool) bool {
 	return slices.ContainsFunc(uses, func(used usedObjects) bool { return slices.ContainsFunc(used.ids, matches) })
 }
 
-func isWholeCatalog(id kv.ObjectID) bool { return id > math.MaxInt32 }
+func isWholeCatalog(id kv.ObjectID) bool { return id >= 3<<30 }
 
 // isOutdated reports whether a schema change that committed at or below through affects u.
 func (u *catalogUse) isOutdated(catalog *catalogState, through hlc.Timestamp) bool {
