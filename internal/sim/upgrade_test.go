@@ -198,3 +198,15 @@ func TestUpgradeOfVersion2KeepsResultsThatItCannotReproduce(t *testing.T) {
 		assert.Equal(t, "t\nt\n", queryText(client, "SELECT bool_and(indisvalid) FROM pg_index; SELECT bool_and(convalidated) FROM pg_constraint"))
 	})
 }
+
+// See journal/bug-upgraded-body-without-dependencies-breaks-at-rename.md.
+func TestKnownBugRenameBreaksOldBodyWithoutDependencies(t *testing.T) {
+	Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		client := startSQLClient(t, c)
+		// Earlier versions stored RETURN add_fee.price + 1 in this form.
+		client.mustRunScript("CREATE FUNCTION add_fee(price int) RETURNS int LANGUAGE sql SET search_path = pg_catalog, public AS 'SELECT add_fee.price + 1'")
+		downgradeCatalog(t, c)
+		client.mustRunScript("SELECT add_fee(1); ALTER FUNCTION add_fee RENAME TO add_charge")
+		assert.Equal(t, "42P01", getSQLState(client.conn.Exec(t.Context(), "SELECT add_charge(1)").Close()))
+	})
+}
