@@ -124,7 +124,7 @@ type Txn interface {
 	// RollbackTo undoes the writes, deltas and catalog changes made since savepoint. Reads stay
 	// validated and locks stay held.
 	RollbackTo(ctx context.Context, savepoint Savepoint) error
-	// RollbackAndUnlock is RollbackTo that also releases the locks on rows, and the pinned ones, taken since savepoint. What
+	// RollbackAndUnlock is RollbackTo that also releases the locks on rows and sequences, and the pinned ones, taken since savepoint. What
 	// was read under them is validated instead. With Options.LockReads, rows stay locked.
 	RollbackAndUnlock(ctx context.Context, savepoint Savepoint) error
 	// RestartFrom is RollbackTo that also forgets the reads made since savepoint and takes a new

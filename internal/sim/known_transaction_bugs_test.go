@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
@@ -108,5 +110,98 @@ func TestKnownBugFailedSubtransactionKeepsLocksUntilRollback(t *testing.T) {
 		s.openSession("BEGIN", "SELECT total FROM counters WHERE id = 1", "SAVEPOINT first", "SELECT total FROM counters WHERE id = 0 FOR UPDATE").
 			requireSQLState("22012", "SELECT 1 / 0")
 		s.openSession().requireSQLState("55P03", "SELECT total FROM counters WHERE id = 0 FOR UPDATE NOWAIT")
+	})
+}
+
+// See journal/bug-rolled-back-setval-blocks-nextval.md.
+func TestKnownBugExceptionHandlerKeepsSequenceLocked(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("CREATE SEQUENCE numbers", "BEGIN",
+			"DO $$BEGIN PERFORM setval('numbers', 10); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN NULL; END$$")
+		s.openSession("SET statement_timeout = '1s'").requireSQLState("57014", "SELECT nextval('numbers')")
+	})
+}
+
+// See journal/bug-k19-create-index-aborts-open-writer.md.
+func TestKnownBugCreateIndexAbortsWriterThatBeginsDuringBuild(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		earlyWriter := s.openSession("BEGIN", "INSERT INTO counters VALUES (5, 0)")
+		build := s.openSession().startScript("CREATE INDEX ON counters (total)")
+		build.requireBlocked(t)
+		lateWriter := s.openSession("BEGIN", "INSERT INTO counters VALUES (6, 0)")
+		earlyWriter.requireRows("COMMIT")
+		require.NoError(t, build.wait(t))
+		lateWriter.requireSQLState("40001", "COMMIT")
+	})
+}
+
+// See journal/bug-catalog-reads-not-validated.md.
+func TestKnownBugNameLookupIgnoresConcurrentlyCreatedTable(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		writer := s.openSession("CREATE SCHEMA tenant", "SET search_path = tenant, public", "BEGIN", "INSERT INTO counters VALUES (5, 0)")
+		s.openSession("CREATE TABLE tenant.counters AS TABLE public.counters")
+		writer.requireRows("COMMIT")
+		require.Equal(t, "[0]", writer.requireRows("SELECT count(*) FROM counters WHERE id = 5"), "every serial order gives 1")
+	})
+}
+
+// See journal/bug-additive-schema-change-aborts-copy.md.
+func TestKnownBugAddColumnAbortsCopyWhoseTriggerUsesTable(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		loader := s.openSession(`CREATE TABLE archive (id int);
+			CREATE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO archive VALUES (NEW.id); PERFORM pg_sleep(2); RETURN NEW; END$$;
+			CREATE TRIGGER archive_row AFTER INSERT ON counters FOR EACH ROW EXECUTE FUNCTION archive_row()`)
+		frontend := loader.conn.Frontend() // CopyFrom blocks on a mutex, which stops virtual time
+		results := loader.conn.Exec(s.ctx, "COPY counters FROM STDIN")
+		time.Sleep(convergenceDelay)
+		frontend.Send(&pgproto3.CopyData{Data: []byte("10\t7\n")})
+		frontend.Send(&pgproto3.CopyDone{})
+		require.NoError(t, frontend.Flush())
+		time.Sleep(time.Second)
+		s.openSession("ALTER TABLE archive ADD note text")
+		require.Equal(t, "40001", getSQLState(results.Close()))
+	})
+}
+
+// See journal/bug-additive-schema-change-aborts-copy.md.
+func TestKnownBugAddColumnAbortsExportOfWriter(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		exporter := s.openSession("CREATE TABLE exports (id int)", "BEGIN", "INSERT INTO exports VALUES (1)")
+		export := startCall(func() error {
+			_, err := exporter.conn.CopyTo(s.ctx, io.Discard, "COPY (SELECT repeat('x', 1000000), pg_sleep(1) FROM counters) TO STDOUT")
+			return err
+		})
+		time.Sleep(1500 * time.Millisecond)
+		s.openSession("ALTER TABLE counters ADD note text")
+		require.Equal(t, "40001", getSQLState(export.wait(t)))
+	})
+}
+
+// See journal/bug-locks-outlive-acknowledged-commit.md.
+func TestKnownBugLockOutlivesCommitOnCutLink(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		holder, rival := s.begin(s.nodes[0]).put(0, 1).put(1, 1), s.begin(s.nodes[1])
+		prepare := s.holdRequests(matchRecords(s.nodes[0].Process, memstore.BeforeEffect, isPrepare))
+		commit := startCall(holder.commit)
+		prepare.waitForHit(nil)
+		time.Sleep(100 * time.Millisecond) // the vote of nodes[1] arrives
+		s.nodes[0].Process.SetCut(s.nodes[1].Process, true)
+		prepare.release()
+		require.NoError(t, commit.wait(t))
+		_, err := rival.Get(s.ctx, getAccountKey(1), kv.ReadOptions{Mode: kv.Exclusive, Wait: kv.NoWait})
+		require.ErrorIs(t, err, kv.ErrLockUnavailable)
+	})
+}
+
+// See journal/bug-rolled-back-spill-fails-every-commit.md.
+func TestKnownBugRolledBackSpillConflictsWithKeyBetweenItsKeys(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		large, rival := s.begin(s.nodes[0]), s.begin(s.nodes[0])
+		savepoint := large.CreateSavepoint()
+		large.writeLedger(0, spilledRowCount, newAmountUpdate(1, 0))
+		require.NoError(t, large.RollbackAndUnlock(s.ctx, savepoint))
+		require.NoError(t, rival.Write(s.ctx, []kv.Mutation{{Key: encodeKey(ledgerIndex, 0, 5, 5), Value: encodeAmount(1)}}))
+		require.NoError(t, rival.commit())
+		requireRetryable(t, kv.Conflict, large.put(0, 1).commit())
 	})
 }

@@ -68,3 +68,12 @@ func TestRestoreKeepsExistingRoles(t *testing.T) {
 		require.ErrorContains(t, err, "is complete")
 	})
 }
+
+// This test passes while its bug shows. See journal/bug-restore-refused-after-create-role.md.
+func TestKnownBugRestoreRefusesClusterWithEmptySchema(t *testing.T) {
+	runWithBackup(t, backUpScript(t, "CREATE TABLE seats (id int)"), func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		startSQLClient(t, c).mustRunScript("CREATE SCHEMA monitoring")
+		_, err := restorer.Restore(t.Context())
+		require.ErrorContains(t, err, `it has the schema "monitoring"`)
+	})
+}

@@ -46,3 +46,31 @@ func TestKeyShareLockBlocksOnlyChangesOfKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestRolledBackDuplicateInsertValidatesOnlyExistence(t *testing.T) {
+	const update, read = "UPDATE counters SET total = 1 WHERE id = 1", "SELECT total FROM counters WHERE id = 1"
+	const insert = "INSERT INTO counters VALUES (1, 5)"
+	const caughtInsert = "DO $$BEGIN " + insert + "; EXCEPTION WHEN unique_violation THEN NULL; END$$;"
+	for name, test := range map[string]struct{ earlierScript, concurrentWrite, expectedState string }{
+		"update":             {"SELECT", update, ""},
+		"delete":             {"SELECT", "DELETE FROM counters WHERE id = 1", "40001"},
+		"key change":         {"SELECT", "UPDATE counters SET id = 9 WHERE id = 1", "40001"},
+		"earlier FOR UPDATE": {read + " FOR UPDATE", update, "40001"},
+		"earlier FOR SHARE":  {read + " FOR SHARE", update, "40001"},
+		"later read":         {caughtInsert + read, update, "40001"},
+		"later FOR UPDATE":   {caughtInsert + read + " FOR UPDATE", update, "40001"},
+		"later SKIP LOCKED":  {caughtInsert + "SELECT total FROM counters FOR UPDATE SKIP LOCKED", update, "40001"},
+		"later FOR SHARE":    {caughtInsert + read + " FOR SHARE", update, "40001"},
+		"later delta":        {caughtInsert + "UPDATE counters SET total = total - 1 WHERE id = 1 AND total > 0", update, "40001"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+				holder := s.openSession("BEGIN", "UPDATE counters SET total = 1 WHERE id = 0", "SAVEPOINT nested", test.earlierScript)
+				holder.requireSQLState("23505", insert)
+				holder.requireRows("ROLLBACK TO nested")
+				s.openSession(test.concurrentWrite)
+				holder.requireSQLState(test.expectedState, "COMMIT")
+			})
+		})
+	}
+}

@@ -43,3 +43,38 @@ func TestRolledBackSequenceRulesLeaveCounterUnchanged(t *testing.T) {
 		})
 	}
 }
+
+func TestRollbackToSavepointUnlocksSequence(t *testing.T) {
+	for _, change := range []string{"SELECT setval('numbers', 10)", "ALTER SEQUENCE numbers CACHE 5"} {
+		t.Run(change, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				holder := s.openSession("CREATE SEQUENCE numbers", "BEGIN", "SAVEPOINT first", change, "SAVEPOINT second", change, "ROLLBACK TO second")
+				allocator := s.openSession("SET statement_timeout = '1s'")
+				allocator.requireSQLState("57014", "SELECT nextval('numbers')")
+				holder.requireRows("ROLLBACK TO first")
+				require.Equal(t, "[1]", allocator.requireRows("SELECT nextval('numbers')"))
+				require.Equal(t, "[t]", holder.requireRows("SELECT nextval('numbers') > 1"))
+				holder.requireRows("COMMIT")
+			})
+		})
+	}
+}
+
+func TestNextvalKeepsNoLockAfterWaitForSetval(t *testing.T) {
+	for outcome, expectedValue := range map[string]string{"ROLLBACK": "[1]", "COMMIT": "[11]"} {
+		t.Run(outcome, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				change := s.openSession("CREATE SEQUENCE numbers", "SET statement_timeout = '1s'", "BEGIN", "SELECT setval('numbers', 10)")
+				allocator := s.openSession("BEGIN", "UPDATE counters SET total = 7 WHERE id = 0")
+				allocation := allocator.startScript("UPDATE counters SET total = nextval('numbers') WHERE id = 1")
+				allocation.requireBlocked(t)
+				change.requireRows(outcome)
+				require.NoError(t, allocation.wait(t))
+				change.requireRows("BEGIN; SELECT setval('numbers', 20); ROLLBACK")
+				require.Equal(t, "[2]", change.requireRows("SELECT id FROM counters FOR UPDATE SKIP LOCKED"))
+				allocator.requireRows("COMMIT")
+				require.Equal(t, "[7]"+expectedValue+"[0]", change.requireRows("SELECT total FROM counters ORDER BY id"))
+			})
+		})
+	}
+}

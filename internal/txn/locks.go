@@ -133,7 +133,7 @@ func (p *participant) findPriorityWrite() *priorityWrite {
 	return nil
 }
 
-// releaseLocksSince follows rollBackTo. It keeps the locks in system indexes that are not pinned, such as that of the catalog.
+// releaseLocksSince follows rollBackTo. In system indexes it releases only pinned locks and those of sequences, so the catalog stays locked.
 func (p *participant) releaseLocksSince(savepoint uint32, keepsRowLocks bool) {
 	e, isPinned := p.engine, map[string]bool{}
 	for _, key := range p.pinnedKeys {
@@ -142,8 +142,8 @@ func (p *participant) releaseLocksSince(savepoint uint32, keepsRowLocks bool) {
 	p.ordered = nil
 	previousCount := len(p.owner.ListLocks())
 	e.locks.ReleaseSince(&p.owner, savepoint, func(key []byte, columns row.Mask) bool {
-		if keepsRowLocks || keys.GetIndex(key) < keys.FirstUserID {
-			return isPinned[string(key)]
+		if index := keys.GetIndex(key); keepsRowLocks || index < keys.FirstUserID {
+			return isPinned[string(key)] || index == keys.SequenceLockIndex
 		}
 		read := locktable.Read{Span: keys.Span{Start: key}, Columns: columns}
 		p.trackRead(p.findPartition(keys.GetRoute(key)), trackedRead{Read: read, lastRecord: e.Clock.GetLatest()})

@@ -82,6 +82,7 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 		p.spill.add(write.Key, &pending)
 		return blocker{}
 	}
+	lockRequest.IsDuplicateInsert = existing != nil
 	lock := p.grantRetainedLock(entry, write.Key, lockRequest)
 	if existing != nil {
 		result.Status = Result_KEY_EXISTS

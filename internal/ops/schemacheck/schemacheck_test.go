@@ -77,3 +77,13 @@ func TestConstructsThatFailOnlyWhenTheyRunAreListed(t *testing.T) {
 	}
 	assert.Equal(t, expectedLines, actualLines, "%v", problems)
 }
+
+// This test passes while its bug shows. See journal/bug-check-schema-skips-utility-statements.md.
+func TestKnownBugUnknownTableHidesUnsupportedFunction(t *testing.T) {
+	const routine = "CREATE FUNCTION public.f() RETURNS void LANGUAGE plpgsql AS $$BEGIN PERFORM to_tsvector(note) FROM notes; END$$;\n"
+	for dump, expectedCount := range map[string]int{"CREATE TABLE public.notes (note text);\n" + routine: 1, routine: 0} {
+		problems, err := schemacheck.Check(t.Context(), strings.NewReader(dump))
+		require.NoError(t, err)
+		assert.Len(t, problems, expectedCount, dump)
+	}
+}

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -21,8 +22,8 @@ const (
 	// counterIndex holds one row per sequence counter: the last value given to any node, then the fields of its window.
 	counterIndex  keys.IndexID = 2
 	counterColumn row.ColumnID = 1
-	// definitionIndex holds no rows. A transaction that alters a sequence locks its key there.
-	definitionIndex keys.IndexID = 5
+
+	definitionIndex = keys.SequenceLockIndex
 
 	// After surplusWaitCount allocations for one statement, each takes twice the surplus of the one before.
 	surplusWaitCount = 8
@@ -110,11 +111,7 @@ func (s *Sequences) Advance(host Host, oid types.OID, previous catalog.SequenceS
 	}
 	value, err := waitForValue(host.GetContext(), cache, sequence, waiter)
 	for errors.Is(err, errDefinitionLocked) {
-		if err := s.waitForDefinition(host, sequence); err != nil {
-			return 0, err
-		}
-		waiter.isDefinitionStable = true
-		value, err = waitForValue(host.GetContext(), cache, sequence, waiter)
+		value, err = s.waitForValueUnderLock(host, cache, sequence, waiter)
 	}
 	if err == nil && waiter.surplusCount > 0 && countSteps(sequence, value) < exactThreshold && !slices.Contains(usage.bounded, sequence) {
 		usage.bounded = append(usage.bounded, sequence)
@@ -150,11 +147,29 @@ func LockSequence(host Host, sequence *catalog.Sequence) error {
 	return err
 }
 
-// waitForDefinition waits for the transaction that has called LockSequence, and fails if it has changed sequence.
-func (s *Sequences) waitForDefinition(host Host, sequence *catalog.Sequence) error {
+// waitForValueUnderLock waits for the transaction that has called LockSequence, and fails if it has changed sequence. The lock
+// belongs to the transaction of host, so that deadlocks are detected, and lasts only for the allocation.
+func (s *Sequences) waitForValueUnderLock(host Host, cache *sequenceCache, sequence *catalog.Sequence, waiter sequenceWaiter) (value int64, err error) {
 	ctx, transaction := host.GetContext(), host.GetTransaction()
-	if _, err := transaction.Get(ctx, getSequenceKey(definitionIndex, sequence), kv.ReadOptions{Mode: kv.Shared}); err != nil || transaction.GetCatalog().Uncommitted {
-		return err
+	defer transaction.ReleaseSavepoints(transaction.GetSavepoint())
+	savepoint := transaction.CreateSavepoint()
+	if _, err := transaction.Get(ctx, getSequenceKey(definitionIndex, sequence), kv.ReadOptions{Mode: kv.Shared}); err != nil {
+		return 0, err
+	}
+	if err = s.checkDefinition(ctx, transaction, sequence); err == nil {
+		waiter.isDefinitionStable = true
+		value, err = waitForValue(ctx, cache, sequence, waiter)
+	}
+	if ctx.Err() != nil { // a cancelled rollback would fail the whole transaction
+		return 0, context.Cause(ctx)
+	}
+	return value, cmp.Or(transaction.RollbackAndUnlock(ctx, savepoint), err)
+}
+
+// checkDefinition fails if a change of sequence has committed that the catalog of transaction lacks.
+func (s *Sequences) checkDefinition(ctx context.Context, transaction kv.Txn, sequence *catalog.Sequence) error {
+	if transaction.GetCatalog().Uncommitted {
+		return nil
 	}
 	latest, err := s.db.Begin(ctx, kv.Options{})
 	if err != nil {

@@ -37,6 +37,8 @@ type Request struct {
 	// GuardsKeys makes a request in mode Shared conflict only with writes of its columns, which must not be counters, and with
 	// exclusive locks that have it too.
 	GuardsKeys bool
+	// IsDuplicateInsert says that a request in mode Exclusive reads only the existence of the row, and writes nothing.
+	IsDuplicateInsert bool
 }
 
 // isForExistence reports whether r keeps only the row, or the row under its keys, in existence.

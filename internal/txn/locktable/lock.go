@@ -65,6 +65,8 @@ type Lock struct {
 	isExclusive     bool
 	// sharesKeys and excludesKeys are set by a request with GuardsKeys in mode Shared and Exclusive.
 	sharesKeys, excludesKeys bool
+	// readsAllColumns is set by a request in mode Exclusive that is neither implicit nor a duplicate insert.
+	readsAllColumns bool
 	// origin is the greatest of all requests, and exclusiveOrigin of those in mode Exclusive.
 	origin, exclusiveOrigin Origin
 	// The positions are Owner.Position at the first request in each mode that was not implicit.

@@ -29,6 +29,7 @@ func (l *Lock) addExclusiveMode(request Request) {
 		l.exclusivePosition = l.owner.Position
 	}
 	l.isExclusive = true
+	l.readsAllColumns = l.readsAllColumns || !request.Origin.IsImplicit() && !request.IsDuplicateInsert
 	l.excludesKeys = l.excludesKeys || request.GuardsKeys
 	l.exclusiveOrigin = max(l.exclusiveOrigin, request.Origin)
 	l.entry.exclusive = l
@@ -37,6 +38,7 @@ func (l *Lock) addExclusiveMode(request Request) {
 // dropExclusiveMode requires that l is exclusive and open, and has no put or delete. It wakes no waiter.
 func (l *Lock) dropExclusiveMode() {
 	l.isExclusive = false
+	l.readsAllColumns = false
 	l.excludesKeys = false
 	l.exclusiveOrigin = Implicit
 	l.entry.exclusive = nil
@@ -90,7 +92,10 @@ func (t *Table) ReleaseSince(owner *Owner, position uint32, isReleased func(key 
 		dropsShared := lock.explicitColumns != 0 && lock.sharedPosition >= position
 		columns := lock.explicitColumns
 		if dropsExclusive && lock.exclusiveOrigin == Explicit {
-			columns = row.AllColumns
+			columns |= row.Existence
+			if lock.readsAllColumns {
+				columns = row.AllColumns
+			}
 		}
 		if !dropsExclusive && !dropsShared || !isReleased(lock.GetKey(), columns) {
 			return false

@@ -1,0 +1,17 @@
+# A setval that was rolled back still blocked nextval
+
+Found by an independent tester (a model), in [the fix for repeated values](bug-uncommitted-setval-repeats-values.md). After `SAVEPOINT`,
+`setval` and `ROLLBACK TO`, every insert that used the sequence waited for the end of that transaction.
+
+**Cause.** `ROLLBACK TO` kept the locks in system indexes, the sequence's among them. A `nextval` that had waited for a `setval` also kept
+its shared lock, so the next `setval` waited for it, and every other `nextval` behind that.
+
+**Fix.** `ROLLBACK TO` releases the sequence locks taken since the savepoint. A waiting `nextval` takes its lock after a savepoint of its
+own, and releases it once it has its value.
+
+**Rejected.** Waiting in a separate transaction would hide the wait from deadlock detection.
+
+**Cost.** After such a wait, one call to each participant. An exception handler keeps its locks, so a `setval` that it undoes still blocks
+`nextval` (`sim.TestKnownBugExceptionHandlerKeepsSequenceLocked`). Releasing there would visit all of the transaction's locks per exception.
+
+**Test.** `sim.TestRollbackToSavepointUnlocksSequence`, `sim.TestNextvalKeepsNoLockAfterWaitForSetval`.
