@@ -398,3 +398,19 @@ func (c *testCluster) injectFailure(random *rand.Rand, view *cluster.View, nodes
 		time.AfterFunc(time.Duration(random.IntN(3000))*time.Millisecond, func() { victim.setPaused(false) })
 	}
 }
+
+// This test passes while its bug shows. See journal/bug-k20-commit-counters-fall-after-takeover.md.
+func TestKnownBugUsageOfEndedNodesIsLostWithAllControllers(t *testing.T) {
+	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Second)
+		c.getInstance(c.getOwner(0)).kill()
+		c.waitForNodes(3)
+		before := c.getStatus().Usage
+		for _, controller := range c.controllers {
+			controller.kill()
+		}
+		c.startController()
+		time.Sleep(5 * time.Second)
+		require.Less(t, c.getStatus().Usage.MultiNodeCommits, before.MultiNodeCommits)
+	})
+}
