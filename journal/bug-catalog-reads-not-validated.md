@@ -17,3 +17,5 @@ migrated another database. Each database has its own object, and roles and datab
 second connection of the same tool.
 
 **Test.** `sim.TestReadOfSystemCatalogIsValidated`, `sim.TestCatalogIsAsRecentAsRowsAndLocks`.
+
+**Open.** A successful name lookup is not validated against a new object that hides it (`sim.TestKnownBugNameLookupIgnoresConcurrentlyCreatedTable`).
