@@ -95,6 +95,8 @@ func (n *node) startProbe(now time.Time, probedNodeCount int) (probe Probe, isDu
 	switch {
 	case probe.isSilent && n.silence.foundSlot > 0:
 		probe.Slots = []uint64{n.silence.foundSlot + minGrowthProbeDistance}
+	case probe.isSilent && n.silence.search.absentSlot > 0:
+		probe.Slots = []uint64{(n.silence.search.lowerBound + n.silence.search.absentSlot) / 2}
 	case probe.isSilent:
 		probe.Slots = []uint64{l.durableSlot + minGrowthProbeDistance + uint64(l.slotRate*growthProbeTime.Seconds())}
 	case l.proofSlot > l.durableSlot:
@@ -103,6 +105,27 @@ func (n *node) startProbe(now time.Time, probedNodeCount int) (probe Probe, isDu
 		probe.Slots = []uint64{l.durableSlot, l.durableSlot + stallProbeDistance}
 	}
 	return probe, true
+}
+
+// logEndSearch is an isolated controller's binary search for the end of a silent sentinel's log. A cut can stop the
+// node's load, and the log then takes longer than longSilenceTimeout to reach the slot that slotRate predicts.
+type logEndSearch struct {
+	// absentSlot is the lowest slot that a probe did not find, or 0 before the search. lowerBound is at most absentSlot.
+	lowerBound, absentSlot uint64
+}
+
+// narrowLogEndSearch returns result, or SlotAbsent for a found slot that may have been written before the silence.
+func (n *node) narrowLogEndSearch(slot uint64, result ProbeResult) ProbeResult {
+	switch search := &n.silence.search; {
+	case n.silence.foundSlot > 0:
+	case result == SlotAbsent:
+		search.lowerBound = min(slot, max(search.lowerBound, n.log.durableSlot+minGrowthProbeDistance))
+		search.absentSlot = slot
+	case result == SlotFound && slot < search.absentSlot:
+		search.lowerBound = slot + 1
+		return SlotAbsent
+	}
+	return result
 }
 
 // ObserveProbe must follow each probe that Check returns.
@@ -114,6 +137,9 @@ func (d *Detector) ObserveProbe(now time.Time, probe Probe, result ProbeResult) 
 	n.log.isProbing = false
 	switch {
 	case probe.isSilent && n.heartbeatAt.Before(probe.startedAt):
+		if n.silence.search.absentSlot > 0 || n.isSentinel && !d.isolation.since.IsZero() {
+			result = n.narrowLogEndSearch(probe.Slots[0], result)
+		}
 		n.silence.observeProbe(now, probe, result)
 	case !probe.isSilent && n.log.durableSlot == probe.Slots[0]:
 		n.log.isStorageFast = result != NoAnswer && now.Sub(probe.startedAt) < lateThreshold

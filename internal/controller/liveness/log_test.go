@@ -43,3 +43,30 @@ func TestOnlyNodeIsSealedIfTheControllerCanWrite(t *testing.T) {
 	require.Empty(t, s.advanceTime(maxStallTimeout))
 	require.Len(t, s.advanceTime(tickInterval), 1)
 }
+
+func TestIsolatedControllerDetectsLogGrowthAfterSlotRateDrops(t *testing.T) {
+	for _, slotInterval := range []time.Duration{time.Millisecond, 5 * time.Millisecond, 20 * time.Millisecond} {
+		for _, isGrowing := range []bool{true, false} {
+			s := newScript(3)
+			start := s.now
+			s.editHeartbeat = func(heartbeat *cluster.Heartbeat) { heartbeat.DurableSlot = uint64(s.now.Sub(start) / slotInterval) }
+			s.advanceTime(5 * time.Second)
+			loadEnd := s.now.Add(cluster.HeartbeatInterval)
+			s.answerProbe = func(probe Probe) ProbeResult {
+				logEnd := uint64(loadEnd.Sub(start) / slotInterval)
+				if isGrowing {
+					logEnd += uint64(s.now.Sub(loadEnd) / cluster.HeartbeatInterval)
+				}
+				if probe.Slots[0] < logEnd {
+					return SlotFound
+				}
+				return SlotAbsent
+			}
+			if isGrowing {
+				require.Empty(t, s.advanceSilently(time.Minute, 2), "slotInterval=%s", slotInterval)
+			} else {
+				require.Equal(t, []uint64{1, 2}, s.advanceSilently(longSilenceTimeout, 2), "slotInterval=%s", slotInterval)
+			}
+		}
+	}
+}

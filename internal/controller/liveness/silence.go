@@ -28,6 +28,7 @@ type silenceEvidence struct {
 	countsFrom time.Time
 	// foundSlot is the last slot that a probe found.
 	foundSlot uint64
+	search    logEndSearch
 }
 
 // ObserveRefusal records that the node's connection has closed, and that a new one was refused at or after dialedAt.
