@@ -13,4 +13,5 @@ in which a standby that reaches the nodes takes over. A controller that became a
 **Cost.** The seal takes 6.5 s. If the controller and all proxies are cut off together and no standby takes over, healthy nodes are sealed, which no client could reach.
 If the term began less than 1 s before the cut, or during it, the nodes stay until it heals or a proxy starts on another machine.
 
-**Test.** `TestLocalProxyConfirmsLossOnlyWithoutRemoteProxies`.
+**Test.** `TestLocalProxyConfirmsLossOnlyWithoutRemoteProxies`. `TestKnownBugTermStartedDuringCutNeverSealsWithOnlyLocalProxy` shows the open case:
+such a controller cannot tell whether the nodes serve proxies that it has never heard.

@@ -32,3 +32,14 @@ func TestLocalProxyConfirmsLossOnlyWithoutRemoteProxies(t *testing.T) {
 		})
 	}
 }
+
+// This test passes while the bug shows: no proxy reaches nodes 1 and 2, so the expected result is their seal.
+// See journal/bug-cut-off-nodes-never-replaced-with-local-proxy.md.
+func TestKnownBugTermStartedDuringCutNeverSealsWithOnlyLocalProxy(t *testing.T) {
+	s := newScript(3)
+	s.localProxyCount, s.proxyReports = 1, [][]uint64{{1, 2}}
+	s.setProbeResult(SlotFound)
+	require.Empty(t, s.advanceSilently(2*proxyMemory, 2), "the bug is fixed; require the seals of nodes 1 and 2")
+	s.proxyReports = append(s.proxyReports, []uint64{1, 2})
+	require.Equal(t, []uint64{1, 2}, s.advanceSilently(2*time.Second, 2), "a proxy on another machine confirms the loss")
+}
