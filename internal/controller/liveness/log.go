@@ -218,9 +218,9 @@ func (d *Detector) diagnoseStall(now time.Time, n *node, counts logCounts) strin
 	worksForOthers := 2*counts.stalledCount <= counts.nodeCount && counts.advancingCount >= min(counts.stalledCount, cluster.MaxSentinelCount/2)
 	isPartitioned := l.isStorageFast && now.Sub(l.probedAt) < lateThreshold && now.Sub(l.foundAt) >= stallTimeout/2 &&
 		worksForOthers && !n.isLate(now)
-	ownStall := min(l.stall, now.Sub(d.writes.outageAt))
+	ownStall := min(l.stall, now.Sub(d.writes.outageAt), now.Sub(d.startedAt)) // An outage may have ended the previous term.
 	if isPartitioned && ownStall >= d.endedStalls.extendTimeout(now, stallTimeout) ||
-		min(ownStall, now.Sub(d.startedAt)) >= d.endedStalls.extendTimeout(now, maxStallTimeout) {
+		ownStall >= d.endedStalls.extendTimeout(now, maxStallTimeout) {
 		return fmt.Sprintf("its log has stalled for %s", l.stall.Round(time.Millisecond))
 	}
 	return ""

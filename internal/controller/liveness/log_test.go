@@ -70,3 +70,17 @@ func TestIsolatedControllerDetectsLogGrowthAfterSlotRateDrops(t *testing.T) {
 		}
 	}
 }
+
+func TestStallBeforeTheTermDoesNotCount(t *testing.T) {
+	s := newScript(10)
+	s.stallLogs(1)
+	stallLog := s.editHeartbeat
+	s.editHeartbeat = func(heartbeat *cluster.Heartbeat) {
+		stallLog(heartbeat)
+		if heartbeat.Node == 1 {
+			heartbeat.LogStallNanos += int64(30 * time.Second)
+		}
+	}
+	require.Empty(t, s.advanceTime(stallTimeout), "the node is in its back-off")
+	require.Equal(t, []uint64{1}, s.advanceTime(tickInterval))
+}
