@@ -82,5 +82,5 @@ func TestStallBeforeTheTermDoesNotCount(t *testing.T) {
 		}
 	}
 	require.Empty(t, s.advanceTime(stallTimeout), "the node is in its back-off")
-	require.Equal(t, []uint64{1}, s.advanceTime(tickInterval))
+	require.Equal(t, []uint64{1}, s.advanceTime(time.Second))
 }
