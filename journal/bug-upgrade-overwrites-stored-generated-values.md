@@ -6,7 +6,7 @@ A stored fee doubled, and a lookup by day missed its row.
 **Cause.** Every expression that called a routine was recomputed, with the routine's current body and in UTC.
 
 **Fix.** From catalog version 2, the upgrade changes no row and validates no check. It rebuilds only indexes that can reach a changed
-construct. An index that it cannot rebuild stays as it is, and is logged.
+construct. An index that it cannot rebuild [becomes invalid](bug-upgrade-keeps-outdated-index-valid.md), and is logged.
 
 **Rejected.** Recomputing generated columns under the same narrow rule: the value from a replaced routine cannot be computed again.
 

@@ -195,7 +195,55 @@ func TestUpgradeOfVersion2KeepsResultsThatItCannotReproduce(t *testing.T) {
 		rewriteCatalog(t, c, 2, strings.NewReplacer())
 		assert.Equal(t, "10\n", queryText(client, "SELECT fee FROM sales WHERE get_day(sold_at) = '2027-01-02'"))
 		assert.Equal(t, "10\n", queryText(client, "SELECT fee FROM sales WHERE convert_price(price) = 200"))
-		assert.Equal(t, "t\nt\n", queryText(client, "SELECT bool_and(indisvalid) FROM pg_index; SELECT bool_and(convalidated) FROM pg_constraint"))
+		assert.Equal(t, "t\n", queryText(client, "SELECT bool_and(convalidated) FROM pg_constraint"))
+		assert.Equal(t, "sales_convert_price_idx\n", queryText(client, "SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid"))
+	})
+}
+
+func TestUpgradeInvalidatesIndexesThatItCannotRebuild(t *testing.T) {
+	for name, test := range map[string]struct {
+		formatVersion                int
+		oldBody, body, expectedValid string
+	}{
+		"failing row":                 {2, "price * 1e5 / 1e5", "price * 1e5", "f\n"},
+		"ambiguous name":              {2, "adjust(price)", "adjust(price)", "f\n"},
+		"ambiguous name in version 1": {1, "adjust(price)", "adjust(price)", "f\n"},
+		"qualified name":              {2, "public.adjust(price)", "public.adjust(price)", "t\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+				client := startSQLClient(t, c)
+				client.mustRunScript(fmt.Sprintf(`
+					CREATE SCHEMA app; CREATE DOMAIN amount AS numeric(10,2);
+					CREATE FUNCTION public.adjust(price int) RETURNS int IMMUTABLE RETURN price;
+					CREATE FUNCTION app.adjust(price int) RETURNS int IMMUTABLE RETURN price + 1;
+					CREATE FUNCTION compute_total(price int) RETURNS amount IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN %s; END';
+					CREATE TABLE app.items (id int PRIMARY KEY, price int, total int GENERATED ALWAYS AS (compute_total(price)) STORED);
+					CREATE UNIQUE INDEX totals ON app.items (compute_total(price));
+					INSERT INTO app.items VALUES (1, 0), (2, 5000)`, test.oldBody))
+				rewriteCatalog(t, c, test.formatVersion, strings.NewReplacer(test.oldBody, test.body))
+				assert.Equal(t, "0\n5000\n", queryText(client, "SELECT total FROM app.items ORDER BY id"))
+				assert.Equal(t, test.expectedValid, queryText(client, "SELECT indisvalid FROM pg_index WHERE indexrelid = 'app.totals'::regclass"))
+				assert.Equal(t, uniqueViolation, getSQLState(client.conn.Exec(t.Context(), "INSERT INTO app.items VALUES (3, 0)").Close()))
+			})
+		})
+	}
+}
+
+func TestUpgradeRebuildsChangedKeyTypeInIndexWithRoutine(t *testing.T) {
+	Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		client := startSQLClient(t, c)
+		client.mustRunScript(`
+			SET timezone = 'Asia/Tokyo';
+			CREATE FUNCTION parse_time(input text) RETURNS timestamptz IMMUTABLE RETURN NULLIF(input, '')::timestamptz;
+			CREATE TABLE shows (id int PRIMARY KEY, v date, start_time text);
+			CREATE INDEX ON shows (NULLIF(v::timestamp, make_timestamp(1970, 1, 1, 0, 0, 0)), parse_time(start_time || '+00'));
+			CREATE INDEX ON shows (parse_time(start_time));
+			INSERT INTO shows VALUES (1, '2020-01-01', '2020-01-01 20:00')`)
+		rewriteCatalog(t, c, 2, strings.NewReplacer("v::timestamp", "v"))
+		assert.Equal(t, "1\n", queryText(client, "SELECT id FROM shows WHERE NULLIF(v, make_timestamp(1970, 1, 1, 0, 0, 0)) = '2020-01-01'"))
+		assert.Equal(t, "1\n", queryText(client, "SELECT id FROM shows WHERE parse_time(start_time) = '2020-01-01 20:00+09'"))
+		assert.Equal(t, "t\n", queryText(client, "SELECT bool_and(indisvalid) FROM pg_index"))
 	})
 }
 

@@ -128,13 +128,38 @@ func getUpgradePath(schema *catalog.Catalog, owner *catalog.Table) catalog.Searc
 	return path
 }
 
+// checkFunctionNames fails if expression can reach a call whose function depends on the order of getUpgradePath.
+func checkFunctionNames(schema *catalog.Catalog, owner *catalog.Table, expression *catalog.Expression) error {
+	schemaNames := slices.Compact(slices.Sorted(slices.Values(getUpgradePath(schema, owner))))
+	for _, source := range schema.ListReachable(expression.Text) {
+		function, isFunction := source.(*catalog.Function)
+		if !isFunction || function.SearchPath != nil || function.StandardBody != nil {
+			continue // The caller's search path does not affect source.
+		}
+		identifiers, _ := parser.ListIdentifiers(function.Body)
+		for _, identifier := range identifiers {
+			if !identifier.IsCall || identifier.IsQualified {
+				continue
+			}
+			candidates := slices.DeleteFunc(slices.Clone(schemaNames), func(schemaName string) bool {
+				return len(schema.FindFunctions(nil, schemaName, identifier.Name)) == 0
+			})
+			if len(candidates) > 1 {
+				return sqlerr.New(sqlerr.AmbiguousFunction, `function "%s" calls "%s", which exists in the schemas %q`, function.Name, identifier.Name, candidates)
+			}
+		}
+	}
+	return nil
+}
+
 // findUpgradeTask returns the next task, or nil. Indexes come first, because an update of a row needs them.
 func findUpgradeTask(schema *catalog.Catalog) *upgradeTask {
 	isOutdated := func(expression *catalog.Expression) bool {
 		return expression != nil && expression.HasASCIIResults && dependsOnCollation(schema, expression)
 	}
 	for _, index := range catalog.List[*catalog.Index](schema) {
-		if slices.ContainsFunc(index.ListExpressions(), isOutdated) || hasChangedSinceVersion2(schema, index) {
+		needsRebuild, needsTypeCheck := classifyVersion2Index(schema, index)
+		if needsRebuild || needsTypeCheck || slices.ContainsFunc(index.ListExpressions(), isOutdated) {
 			return &upgradeTask{index.Table, index.OID, func(c *change, state *upgradeState) error {
 				return c.editTable(index.Table.OID, func(e *editor) error { return e.upgradeIndex(findIndex(e.table, index.OID), state) })
 			}}
@@ -177,26 +202,20 @@ func dependsOnCollation(schema *catalog.Catalog, expression *catalog.Expression)
 	return isDependent
 }
 
-// upgradeIndex rebuilds index. After one failure it tolerates duplicates, and after two it leaves the index invalid, or unchanged
-// if it is from version 2.
+// upgradeIndex rebuilds index if its results have changed, and tolerates duplicates after one row failure. An index that it cannot
+// rebuild keeps its entries and becomes invalid.
 func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
-	isVersion1 := false
+	needsRebuild, _ := classifyVersion2Index(e.schema, index)
 	for _, expression := range index.ListExpressions() {
-		isVersion1 = isVersion1 || expression.HasASCIIResults
+		needsRebuild = needsRebuild || expression.HasASCIIResults && dependsOnCollation(e.schema, expression)
 		expression.MarkUpgraded()
 	}
-	if !isVersion1 && (state.cannotEvaluate || state.rowFailureCount > 1) {
-		slog.Error("the upgrade cannot rebuild an index, and keeps it valid; create it again from the application's session", "index", index.Name)
-		return nil
-	}
-	if state.cannotEvaluate {
+	if state.cannotEvaluate || state.rowFailureCount > 1 {
+		slog.Error("the upgrade cannot rebuild an index, and marks it invalid; drop it and create it again from the application's session",
+			"schema", e.schema.GetSchemaName(e.table.Schema), "index", index.Name)
 		index.WriteOnly = true // Its entries still refuse duplicates, but some may be outdated.
 		return nil
 	}
-	if state.rowFailureCount == 1 && index.Unique {
-		index.Unique, index.RejectsNewDuplicates = false, true
-	}
-	index.WriteOnly = index.WriteOnly || state.rowFailureCount > 1
 	for _, key := range index.Keys {
 		if key.Expression == nil {
 			continue
@@ -207,8 +226,19 @@ func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
 			return err
 		}
 		if keyType := compiled.GetType(); !keyType.Is(key.Type) && !keyType.Is(types.Unknown) {
-			key.Type = keyType
+			key.Type, needsRebuild = keyType, true
 		}
+	}
+	if !needsRebuild {
+		return nil
+	}
+	for _, expression := range index.ListExpressions() {
+		if err := checkFunctionNames(e.schema, e.table, expression); err != nil {
+			return err
+		}
+	}
+	if state.rowFailureCount == 1 && index.Unique {
+		index.Unique, index.RejectsNewDuplicates = false, true
 	}
 	if err := e.dropStorage(index); err != nil {
 		return err
@@ -238,6 +268,13 @@ func (c *change) upgradeGeneratedColumns(owner *catalog.Table, state *upgradeSta
 			}
 			return nil
 		})
+	}
+	for _, column := range owner.Columns {
+		if column.Generated != nil {
+			if err := checkFunctionNames(c.schema, owner, column.Generated); err != nil {
+				return err
+			}
+		}
 	}
 	writer, err := table.GetWriter(c.host, c.schema, owner)
 	if err != nil {

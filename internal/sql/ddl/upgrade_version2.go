@@ -14,9 +14,10 @@ var (
 	rarelyChangedSyntax = regexp.MustCompile(`(?i)\b(nullif|row|timezone|at time zone)\b`)
 )
 
-// hasChangedSinceVersion2 reports whether index has entries of catalog version 2, and can reach a construct whose results differ from
-// that version's. A routine may depend on settings that the upgrade lacks, so rarelyChangedSyntax counts only without one.
-func hasChangedSinceVersion2(schema *catalog.Catalog, index *catalog.Index) bool {
+// classifyVersion2Index sets needsRebuild if index has entries of catalog version 2, and can reach a construct whose results differ from
+// that version's. A routine may depend on settings that the upgrade lacks, so with one, rarelyChangedSyntax sets only needsTypeCheck:
+// the index has changed if the stored type of a key differs from its compiled type.
+func classifyVersion2Index(schema *catalog.Catalog, index *catalog.Index) (needsRebuild, needsTypeCheck bool) {
 	hasChanged, mayHaveChanged, callsRoutine := false, false, false
 	for _, expression := range index.ListExpressions() {
 		if !expression.HasVersion2Results {
@@ -33,5 +34,5 @@ func hasChangedSinceVersion2(schema *catalog.Catalog, index *catalog.Index) bool
 			}
 		}
 	}
-	return hasChanged || mayHaveChanged && !callsRoutine
+	return hasChanged || mayHaveChanged && !callsRoutine, mayHaveChanged
 }

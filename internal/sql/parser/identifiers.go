@@ -14,6 +14,8 @@ type Identifier struct {
 	Name string
 	// IsCall is set if a parenthesis follows, so that Name may be that of a routine.
 	IsCall bool
+	// IsQualified is set if a period precedes Name.
+	IsQualified bool
 }
 
 // ListIdentifiers returns the identifiers of SQL or PL/pgSQL text. isComplete is false if text may have others.
@@ -33,7 +35,11 @@ func ListIdentifiers(text string) (identifiers []Identifier, isComplete bool) {
 		if err != nil || len(names) != 1 {
 			return nil, false
 		}
-		identifiers = append(identifiers, Identifier{names[0], index+1 < len(tokens) && tokens[index+1].Token == ast.Token_ASCII_40})
+		identifiers = append(identifiers, Identifier{
+			Name:        names[0],
+			IsCall:      index+1 < len(tokens) && tokens[index+1].Token == ast.Token_ASCII_40,
+			IsQualified: index > 0 && tokens[index-1].Token == ast.Token_ASCII_46,
+		})
 	}
 	return identifiers, true
 }
