@@ -49,8 +49,10 @@ func TestKnownBugUndecidedSchemaChangeBlocksUnrelatedTransactions(t *testing.T) 
 func TestKnownBugReadOnlyTransactionEndsWithItsCoordinator(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		reader := s.openSession("BEGIN READ ONLY", "SELECT total FROM counters WHERE id = 0")
-		s.nodes[0].Leave()
-		WaitUntil(t, "the coordinator has left", func() bool { return s.getView().IsFenced(s.nodes[0].ID) })
+		for _, node := range s.nodes { // The proxy may have chosen any of them.
+			node.Leave()
+			WaitUntil(t, "the node has left", func() bool { return s.getView().IsFenced(node.ID) })
+		}
 		reader.requireSQLState("40001", "SELECT total FROM counters WHERE id = 1")
 	})
 }
