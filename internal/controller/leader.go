@@ -38,6 +38,7 @@ type leader struct {
 	ctx            context.Context
 	term           uint64
 	writer         *cluster.Writer
+	sealStore      sealStore
 	recovery       *recovery.Service
 	monitor        *monitor
 	reports        reports
@@ -83,6 +84,7 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64) error {
 		loadReports: make(chan loadReport, loadReportQueueLength),
 		tasks:       taskSet{running: map[taskKey]bool{}, finished: make(chan struct{}, 1)},
 	}
+	l.sealStore = newSealStore(p.Store)
 	l.confirmedAt.Store(&start)
 	l.usage.resetWindow()
 	l.startLogSearches(view)

@@ -208,7 +208,7 @@ func (l *leader) sealNode(view *cluster.View, key taskKey) error {
 	if err := l.checkAtomicity(); err != nil {
 		return err
 	}
-	end, err := wal.Seal(l.ctx, l.Store, node.Id, durableSlot)
+	end, err := wal.Seal(l.ctx, l.sealStore, node.Id, durableSlot)
 	if err != nil {
 		return err
 	}

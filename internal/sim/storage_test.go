@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -114,5 +115,22 @@ func TestNoSealIsWrittenAfterStoreLosesAtomicity(t *testing.T) {
 		s.waitForState(s.nodes[0], cluster.NodeState_SEALING)
 		time.Sleep(10 * time.Second)
 		require.Empty(t, seals.listHits())
+	})
+}
+
+func TestConcurrentSealsShareABoundOnListings(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.write(0, 1)
+		listings := s.holdRequests(func(_ *Process, request memstore.Request) bool {
+			return request.Operation == objstore.OpList && request.Phase == memstore.BeforeEffect && strings.Contains(request.Name, "/log/")
+		})
+		s.KillNodes()
+		for _, node := range s.nodes {
+			s.waitForState(node, cluster.NodeState_SEALING)
+		}
+		time.Sleep(convergenceDelay)
+		require.Len(t, listings.listHits(), 64)
+		listings.release()
+		s.requireDurableAmounts(1)
 	})
 }
