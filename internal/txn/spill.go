@@ -23,6 +23,8 @@ const (
 	lockSpillDivisor   = 2
 	// maxHeldBytes bounds the latter, because a large lock table is slow.
 	maxHeldBytes = 8 << 20
+	// Besides one for each existing row, absentLockFactor times the locks that fit in MaxTransactionBytes may spill without a write.
+	absentLockFactor = 4
 	// largeTransactionBytes is the size at which a transaction has a spill at every participant.
 	largeTransactionBytes = 1 << 20
 	// maxBufferBytes bounds the writes that one upload takes to files.
@@ -43,6 +45,8 @@ type spill struct {
 	isBulkInsert bool
 	// retainedBytes is the participant's memory after the latest spillLocks.
 	retainedBytes int64
+	// lockCount counts the calls of addLock.
+	lockCount int64
 	// upload takes the previous buffer to files while the next one fills, and merge combines some of bulks. Both may be nil.
 	upload, merge *upload
 	// bounds covers the keys, in ascending order.
@@ -86,6 +90,7 @@ func (s *spill) add(key []byte, write *locktable.Write) {
 
 // addLock is add for an exclusive lock without a write.
 func (s *spill) addLock(key []byte) {
+	s.lockCount++
 	s.rows.AddLock(key, hlc.Timestamp(s.position)+1)
 	s.extendBounds(key).hasLocks = true
 }
@@ -197,9 +202,12 @@ func getSpillableBytes(lock *locktable.Lock) int64 {
 	return int64(len(lock.GetKey())+len(lock.GetWrite().Value)) + lockOverheadBytes + writeOverheadBytes
 }
 
-// isLockTableFull reports whether locks without a write must leave the lock table too.
+// isLockTableFull reports whether locks without a write must leave the lock table too. No table's size bounds the locks on absent
+// keys, so those eventually stay and reach the transaction's limit.
 func (p *participant) isLockTableFull() bool {
-	return p.memoryBytes > p.engine.MaxTransactionBytes/lockSpillDivisor
+	limit := p.engine.MaxTransactionBytes
+	return p.memoryBytes > limit/lockSpillDivisor &&
+		(p.spill == nil || p.spill.lockCount < p.history.lockedRowCount+absentLockFactor*limit/lockOverheadBytes)
 }
 
 // spillLocks buffers the effect on each key of the statement at spill.firstPosition, and releases the locks that the
