@@ -6,6 +6,8 @@ Found by CI: `TestLimitsAreEnforcedUnderMemoryCap` locks a billion absent keys i
 but storage and time did not.
 
 **Fix.** A transaction spills one such lock for each existing row that it has locked, and four times its limit besides. Further ones stay in memory and reach the limit.
-One fixed bound was rejected: it would fail an `UPDATE` that leaves a large table unchanged. No cost.
+One fixed bound was rejected: it would fail an `UPDATE` that leaves a large table unchanged.
+
+**Cost.** On a node of 128 MiB, a statement that locks over about 520,000 absent keys gets 54000.
 
 **Test.** That test, unchanged.

@@ -419,3 +419,12 @@ func TestMergedSpillMatchesModelAcrossSavepoints(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedLockOfOneRowDoesNotRaiseBoundOnAbsentKeys(t *testing.T) {
+	Run(t, Options{Seed: 2, NodeCount: 1, MemoryBytes: 32 << 20}, func(t *testing.T, c *Cluster) {
+		client := startSQLClient(t, c)
+		client.mustRunScript("CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes VALUES (0)")
+		require.Equal(t, "54000", getSQLState(client.conn.Exec(t.Context(), `DO $$ BEGIN FOR n IN 1..400000 LOOP
+			PERFORM FROM notes WHERE id = n FOR UPDATE; PERFORM FROM notes WHERE id = 0 FOR UPDATE; END LOOP; END $$`).Close()))
+	})
+}

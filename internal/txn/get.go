@@ -260,10 +260,10 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	} else if isBlocked {
 		return nil, applyWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
 	}
-	lock := p.grantLock(entry, key, lockRequest)
-	if lockRequest.Mode == locktable.Exclusive {
+	if lockRequest.Mode == locktable.Exclusive && !p.owner.FindLock(entry).IsExclusive() {
 		p.history.addLockedRow(stored)
 	}
+	lock := p.grantLock(entry, key, lockRequest)
 	p.acceptLatestRead(target.owned, result)
 	if lockRequest.Origin.IsImplicit() {
 		p.trackRead(target.owned, p.newTrackedRead(op, target.Read, true))
