@@ -1,15 +1,22 @@
-# An undecided schema change stops every transaction
+# An undecided schema change stopped every transaction
 
 Found by an independent tester (a model). Both controllers and one compute node were paused while `CREATE TEMP TABLE`
 committed. Every request on the other nodes then got `40001`.
 
-**Cause.** The change is prepared on every node and lacks one vote, which only that node or a controller can supply. A new
-transaction waits for it, because it may have been acknowledged.
+**Cause.** The change was prepared on every node and lacked one vote, which only that node or a controller can supply. A new
+transaction waited for it, because it could have been acknowledged.
 
-**Fix.** None; the bug is open. Starting with the old catalog is unsafe: successful name lookups are not validated, so a
-session could write to a permanent table that its acknowledged temporary table hides. Only the coordinator of the change can
-prove that it is unacknowledged, and that may be the paused node. A fix needs dependencies on names. Service resumes when a
-controller or the node returns.
+**Fix.** A live coordinator acknowledges a schema change, in its reply or in a lookup, only after every node has applied it or
+is fenced. A node on which it has been undecided for 1 s reads the cluster state. If both nodes are live, the change is
+unacknowledged, and the transaction runs like one that began just before the prepare. It waits only if it uses a changed
+object. `spec/catalog_outcome.pml` models this.
 
-**Test.** `sim.TestKnownBugUndecidedSchemaChangeBlocksUnrelatedTransactions` is expected to fail, and passes while the bug
-shows.
+**Rejected.** Using the previous catalog without a proof is only as safe as the list of a statement's dependencies is
+complete. Asking the coordinator fails when that is the paused node.
+
+**Cost.** One more round trip per schema change. If a node fails between its vote and the outcome, the reply waits for its seal.
+While a change is undecided, each new transaction shares a read of the cluster state. Transactions still wait if the
+controllers fail after they have begun to seal the change's coordinator, because a lookup may have acknowledged it.
+
+**Test.** `sim.TestUndecidedSchemaChangeBlocksOnlyUsersOfItsObjects`,
+`sim.TestSchemaChangeIsAcknowledgedOnlyAfterEveryNodeHasAppliedIt`.

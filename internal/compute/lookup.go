@@ -19,5 +19,11 @@ func (n *Node) lookUpRequests(ctx context.Context, request *cluster.LookupReques
 	if err := n.Engine.Log.Wait(ctx, wal.Barrier{Stamp: proof}); err != nil {
 		return nil, err
 	}
-	return recovery.LookUpLive(ctx, n.Store, request, n.cluster.GetView().GetNode(n.ID).GetTruncatedSlot(), slot+1)
+	response, err := recovery.LookUpLive(ctx, n.Store, request, n.cluster.GetView().GetNode(n.ID).GetTruncatedSlot(), slot+1)
+	for index, outcome := range response.GetOutcomes() {
+		if id := request.RequestIds[index]; outcome.Status == cluster.LookupResponse_COMMITTED && n.Engine.IsDeliveringOutcome(id) {
+			return nil, fmt.Errorf("the schema change of request %x has not reached every node", id)
+		}
+	}
+	return response, err
 }

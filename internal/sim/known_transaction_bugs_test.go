@@ -29,22 +29,6 @@ func TestKnownBugTriggerRowLacksConcurrentlyAddedColumn(t *testing.T) {
 	})
 }
 
-// See journal/bug-undecided-schema-change-stops-all-nodes.md.
-func TestKnownBugUndecidedSchemaChangeBlocksUnrelatedTransactions(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
-		for _, controller := range s.ListControllers() {
-			controller.Pause(false)
-		}
-		prepare := s.holdRequests(matchRecords(s.nodes[1].Process, memstore.BeforeEffect, isPrepare))
-		startCall(s.beginSchemaChange().commit)
-		prepare.waitForHit(nil)
-		s.nodes[1].Process.Pause(false)
-		time.Sleep(5 * time.Second)
-		_, err := s.nodes[0].Engine.Begin(s.ctx, kv.Options{})
-		requireRetryable(t, kv.Move, err)
-	})
-}
-
 // See journal/bug-k15-read-only-fails-in-rolling-restart.md.
 func TestKnownBugReadOnlyTransactionEndsWithItsCoordinator(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

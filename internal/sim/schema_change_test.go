@@ -75,12 +75,13 @@ func TestWaitForEarlierWritersFollowsLostOutcome(t *testing.T) {
 		prepare.waitForHit(nil)
 		s.nodes[0].Process.SetCut(s.nodes[1].Process, true)
 		prepare.release()
-		require.NoError(t, commit.wait(t))
+		WaitUntil(t, "the change has committed", func() bool { return s.begin(s.nodes[2]).GetCatalog().Objects[changedObject] != nil })
 		wait := startCall(func() error { return s.begin(s.nodes[2]).WaitForEarlierWriters(s.ctx, changedObject) })
 		wait.requireBlocked(t)
 		s.nodes[0].Process.SetCut(s.nodes[1].Process, false)
 		require.NoError(t, writer.commit())
 		require.NoError(t, wait.wait(t))
+		require.NoError(t, commit.wait(t))
 	})
 }
 

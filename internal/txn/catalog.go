@@ -117,6 +117,10 @@ type catalogUse struct {
 	// positions holds the savepoint position of each change; changed caches committed plus changes.
 	positions []uint32
 	changed   *kv.Catalog
+	// needsOutcome is set once an undecided schema change may have been acknowledged.
+	needsOutcome bool
+	// requestID is the transaction's key in Engine.undeliveredRequests.
+	requestID string
 }
 
 func (u *catalogUse) rollBackTo(savepoint uint32, discardsUse bool) {
@@ -232,13 +236,20 @@ func (p *participant) announceCatalogChanges(changes []*CatalogChange) blocker {
 	return blocker{}
 }
 
-// readCatalog moves the transaction to the node's latest catalog. The snapshot must then advance to its stamp.
+// readCatalog moves the transaction to the node's latest catalog. If that lacks an undecided change, result.Count is
+// its coordinator.
 func (p *participant) readCatalog(result *Result) blocker {
 	catalog, now := &p.engine.catalog, p.engine.Clock.Now()
 	if !catalog.isLoaded {
 		return blocker{isStall: true}
-	} else if !catalog.isCurrent() {
-		return blocker{other: catalog.writer}
+	}
+	stamp := now
+	result.AdvanceTo, result.Count = now, 0
+	if writer := catalog.writer; !catalog.isCurrent() {
+		if !p.txn.mayUsePreviousCatalog(writer) {
+			return blocker{other: writer}
+		}
+		stamp, result.Count = writer.proposal-1, int64(writer.id.Coordinator)
 	}
 	use := &p.txn.catalog
 	if use.isLocking && catalog.hasUsedEarlierVersion(use.used, isWholeCatalog) {
@@ -250,7 +261,7 @@ func (p *participant) readCatalog(result *Result) blocker {
 	if result.Status == Result_OK {
 		use.lastCommit = catalog.lastCommit
 		p.observedStamp = max(p.observedStamp, catalog.lastChange)
-		use.stamp = now
+		use.stamp = stamp
 		if use.committed != catalog.current {
 			use.committed = catalog.current
 			use.changed = nil
@@ -260,10 +271,17 @@ func (p *participant) readCatalog(result *Result) blocker {
 }
 
 func (t *Txn) refreshCatalog(ctx context.Context) error {
-	if _, err := t.runAt(ctx, t.engine.Node, t.newRequest(Operation_READ_CATALOG)); err != nil {
+	result, err := t.runAt(ctx, t.engine.Node, t.newRequest(Operation_READ_CATALOG))
+	if err != nil {
 		return err
 	}
-	return t.advanceSnapshot(ctx, t.catalog.stamp)
+	target := result.AdvanceTo
+	if coordinator := uint64(result.Count); coordinator != 0 {
+		if err := t.verifyUnacknowledged(ctx, coordinator); err != nil {
+			return err
+		}
+	}
+	return t.advanceSnapshot(ctx, target)
 }
 
 // GetCatalog implements kv.Txn.

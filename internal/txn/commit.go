@@ -254,6 +254,10 @@ func (t *Txn) collectVotes(op *request, proposal hlc.Timestamp) error {
 		votes.missingCount += len(t.remotes) + 1
 		e.Log.Notify(barrier, func(err error) { votes.addReply(nil, err) })
 	}
+	if p.catalogChanges != nil {
+		t.catalog.requestID = string(op.requestRecord.RequestID)
+		e.undeliveredRequests.Store(t.catalog.requestID, nil)
+	}
 	mustPassLocks := t.mustSendPreparesFirst()
 	op.Rank = proposal
 	op.ChainId = p.chainID
@@ -287,6 +291,9 @@ func (t *Txn) completeCommit(done func(error)) {
 	var failure error
 	if p.commit == 0 {
 		failure = p.failure
+	}
+	if p.catalogChanges != nil {
+		done = t.completeSchemaChange(done)
 	}
 	switch {
 	case len(t.remotes) > 0:

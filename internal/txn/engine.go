@@ -112,6 +112,8 @@ type Engine struct {
 	clockRounds clockRounds
 	// procedures maps keys.IndexID to kv.Procedure.
 	procedures sync.Map
+	// undeliveredRequests holds the request IDs of IsDeliveringOutcome.
+	undeliveredRequests sync.Map
 	// highestPeer is ClockReading.HighestPeer. It changes under the central mutex.
 	highestPeer atomic.Uint64
 	outages     atomic.Pointer[[]uint64]

@@ -178,7 +178,7 @@ func (e *Engine) handleOutcome(call rpc.Request, outcome *Outcome) {
 	e.mu.LockCentral()
 	defer e.mu.Unlock()
 	id := vote.TransactionID{Coordinator: outcome.Coordinator, Start: outcome.Start}
-	if p := e.distributed[id]; p != nil && p.conn == call.Conn {
+	if p := e.distributed[id]; p != nil && (p.conn == call.Conn || outcome.CommitTimestamp != 0) {
 		p.applyOutcome(outcome.CommitTimestamp, errEnded)
 		if p.isPrepared() {
 			p.outcomeCallbacks = append(p.outcomeCallbacks, func() { call.Reply(nil) })

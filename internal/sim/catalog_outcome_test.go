@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/cluster"
+	"spate/internal/kv"
+	"spate/internal/objstore/memstore"
+)
+
+func (s *scenario) pauseAllControllers() {
+	for _, controller := range s.ListControllers() {
+		controller.Pause(false)
+	}
+}
+
+func TestUndecidedSchemaChangeBlocksOnlyUsersOfItsObjects(t *testing.T) {
+	for pausedIndex := range 2 { // the coordinator, then another participant
+		t.Run(fmt.Sprint(pausedIndex), func(t *testing.T) {
+			runScenario(t, func(t *testing.T, s *scenario) {
+				paused, healthy, account := s.nodes[pausedIndex], s.nodes[1-pausedIndex], int64(1-pausedIndex)
+				s.pauseAllControllers()
+				prepare := s.holdRequests(matchRecords(paused.Process, memstore.BeforeEffect, isPrepare))
+				startCall(s.beginSchemaChange().commit)
+				prepare.waitForHit(nil)
+				time.Sleep(100 * time.Millisecond) // the other nodes prepare
+				paused.Process.Pause(false)
+				time.Sleep(5 * time.Second)
+				require.NoError(t, s.begin(healthy).put(account, 7).commit())
+
+				user := s.begin(healthy)
+				require.Nil(t, user.GetCatalog().Objects[changedObject])
+				user.UseCatalog([]kv.ObjectID{changedObject})
+				confirm := startCall(user.confirm)
+				time.Sleep(time.Second)
+				prepare.release()
+				paused.Process.Resume()
+				require.ErrorAs(t, confirm.wait(t), new(*kv.RetryError))
+				time.Sleep(5 * time.Second)
+				require.Equal(t, "changed", string(s.begin(healthy).GetCatalog().Objects[changedObject]))
+			})
+		})
+	}
+}
+
+func TestSchemaChangeIsAcknowledgedOnlyAfterEveryNodeHasAppliedIt(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		coordinator, participant, requestID := s.nodes[0], s.nodes[1], []byte("request")
+		s.pauseAllControllers()
+		prepare := s.holdRequests(matchRecords(coordinator.Process, memstore.BeforeEffect, isPrepare))
+		change := s.beginSchemaChange()
+		commit := startCall(func() error { return change.Commit(s.ctx, kv.RequestRecord{RequestID: requestID}) })
+		prepare.waitForHit(nil)
+		time.Sleep(100 * time.Millisecond) // the other votes arrive
+		setCut := func(isCut bool) {
+			for _, node := range []*Node{coordinator, s.nodes[2]} {
+				node.Process.SetCut(participant.Process, isCut)
+			}
+		}
+		setCut(true)
+		prepare.release()
+		time.Sleep(5 * time.Second)
+		require.Equal(t, "changed", string(s.begin(coordinator).GetCatalog().Objects[changedObject]))
+		require.Nil(t, s.begin(participant).GetCatalog().Objects[changedObject])
+		commit.requireBlocked(t)
+		node := s.getView().GetNode(coordinator.ID)
+		lookup := &cluster.LookupRequest{Node: node.Id, FirstSlot: node.GetTruncatedSlot(), RequestIds: [][]byte{requestID}}
+		err := s.nodes[2].Engine.Pool.Call(s.ctx, node.GetPeer(), cluster.MethodLookup, lookup, &cluster.LookupResponse{})
+		require.ErrorContains(t, err, "has not reached every node")
+
+		setCut(false)
+		require.NoError(t, commit.wait(t))
+		require.Equal(t, "changed", string(s.begin(participant).GetCatalog().Objects[changedObject]))
+	})
+}

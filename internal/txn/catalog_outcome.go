@@ -1,0 +1,83 @@
+package txn
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"spate/internal/base/ctxtime"
+	"spate/internal/kv"
+)
+
+// A live coordinator acknowledges a schema change only after every other node has applied it or is fenced. So a live node on
+// which the change is undecided may go on starting transactions with the previous catalog (I10). See spec/catalog_outcome.pml.
+
+// undecidedChangeTimeout is how long a prepared schema change delays new transactions.
+const undecidedChangeTimeout = time.Second
+
+// mayUsePreviousCatalog reports whether t should stop waiting for the outcome of the prepared schema change writer.
+func (t *Txn) mayUsePreviousCatalog(writer *participant) bool {
+	isOverdue := writer.isInDoubt || time.Since(writer.preparedAt) >= undecidedChangeTimeout
+	return isOverdue && !t.catalog.isLocking && !t.catalog.needsOutcome && !t.options.Deferrable
+}
+
+// verifyUnacknowledged follows a readCatalog that has left out an undecided schema change of coordinator. Unless a later
+// cluster state proves that change unacknowledged, it reads the catalog again.
+func (t *Txn) verifyUnacknowledged(ctx context.Context, coordinator uint64) error {
+	view, err := t.engine.Cluster.Refresh(ctx)
+	if err == nil && !view.IsFenced(coordinator) && !view.IsFenced(t.engine.Node) {
+		return nil
+	}
+	t.catalog.needsOutcome = true
+	return t.refreshCatalog(ctx)
+}
+
+// IsDeliveringOutcome reports whether the request with requestID has a schema change that must not be acknowledged yet.
+func (e *Engine) IsDeliveringOutcome(requestID []byte) bool {
+	_, exists := e.undeliveredRequests.Load(string(requestID))
+	return exists
+}
+
+// completeSchemaChange returns a function that calls done with the result of the commit of t, once that may be acknowledged.
+func (t *Txn) completeSchemaChange(done func(error)) func(error) {
+	e, requestID, remotes := t.engine, t.catalog.requestID, t.remotes
+	outcome := &Outcome{Coordinator: e.Node, Start: t.local.id.Start, CommitTimestamp: t.local.commit}
+	return func(failure error) {
+		if failure != nil {
+			e.undeliveredRequests.Delete(requestID)
+			done(failure)
+			return
+		}
+		timer := time.AfterFunc(voteTimeout, func() { done(kv.ErrVoteTimeout) })
+		go func() {
+			var deliveries sync.WaitGroup
+			for _, r := range remotes {
+				deliveries.Go(func() { e.deliverOutcome(r.node, outcome) })
+			}
+			deliveries.Wait()
+			if e.ctx.Err() != nil {
+				failure = kv.ErrInDoubt
+			} else {
+				e.undeliveredRequests.Delete(requestID)
+			}
+			if timer.Stop() {
+				done(failure)
+			}
+		}()
+	}
+}
+
+// deliverOutcome returns once node has applied outcome or is fenced, or the engine has stopped.
+func (e *Engine) deliverOutcome(node uint64, outcome *Outcome) {
+	for !e.Cluster.GetView().IsFenced(node) {
+		ctx, cancel := context.WithTimeout(e.ctx, unavailableTimeout)
+		conn, err := e.connectToNode(ctx, node)
+		if err == nil {
+			err = conn.Call(ctx, methodOutcome, outcome, nil)
+		}
+		cancel()
+		if err == nil || !ctxtime.Sleep(e.ctx, sweepInterval) {
+			return
+		}
+	}
+}
