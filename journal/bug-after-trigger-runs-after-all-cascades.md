@@ -10,8 +10,7 @@ and then by name.
 sorts before `RI_ConstraintTrigger` precedes the actions of its row. Checks whose parent exists still end together, in
 one read.
 
-**Rejected.** Running a `NO ACTION` check while a cascade is still queued, as PostgreSQL does. It would refuse deletions
-that leave no orphan, and that applications may rely on.
+`NO ACTION` checks got their turn among the cascades in [a later fix](bug-no-action-check-follows-all-cascades.md).
 
 **Cost.** With an `AFTER` trigger on the parent, actions scan the children once per parent row.
 

@@ -6,14 +6,19 @@ Found by an independent tester (a model). [The fix for abbreviations](bug-sessio
 
 **Cause.** Keys use the default set of abbreviations, and queries those of the session. The planner took both expressions for equal.
 
-**Fix.** The planner reads no index whose keys or predicate name an abbreviation that has another meaning in some IANA zone.
-Nor does it read one that computes the zone of `AT TIME ZONE`, or that calls a routine while its text or the body of any immutable
-routine quotes such an abbreviation. The index still enforces uniqueness.
+**Fix.** The planner lists the zone arguments in the text of an index and of every routine that it can reach. It reads the index
+only if each is a constant that means the same in all IANA zones. A session whose POSIX zone redefines an abbreviation, such as
+`EST3`, has its own plans, which read no index with a zone. The index still enforces uniqueness.
 
-**Open.** The planner cannot see an abbreviation that a routine gets from a column or computes, or that a session's POSIX zone
-redefines (`TestKnownBugIndexOnComputedZoneAbbreviationMissesRows`). Ignoring every index that calls a routine was rejected: ordinary
-lookups would become scans. So was using the default set in all immutable routines: their results would be hours off without any index.
+PostgreSQL 18 has the same mistake between sessions: a row indexed in `Asia/Kolkata` is missed by a session in UTC.
+
+**Failed.** The first fix looked for quoted abbreviations in immutable routines. It missed one that a routine gets from a column,
+and the zone arguments of `date_trunc` and `date_add`.
+
+**Rejected.** Ignoring every index that calls a routine: ordinary lookups would become scans. Using the default set in all immutable
+routines: their results would be hours off without any index.
 
 **Cost.** Those queries scan the table. The first check of an abbreviation loads every zone, once per process.
 
-**Test.** `TestQueryReadsNoIndexOnAmbiguousZoneAbbreviation` and `TestQueryReadsNoIndexOnComputedZoneAbbreviation` in `internal/sql`.
+**Test.** `TestQueryReadsNoIndexOnAmbiguousZoneAbbreviation`, `TestQueryReadsNoIndexOnComputedZoneAbbreviation` and
+`TestSessionThatRedefinesAbbreviationReadsNoIndexOnIt` in `internal/sql`.

@@ -19,6 +19,8 @@ type cacheKey struct {
 	// processID is set only with temporarySchema.
 	processID       uint32
 	temporarySchema string
+	// redefinesAbbreviation decides which indexes a plan may read.
+	redefinesAbbreviation bool
 	// isTemplate is set if text has placeholders for literals.
 	isTemplate bool
 }
@@ -30,11 +32,16 @@ func newCacheKey(session *Session, text string, parameterOIDs []types.OID) cache
 	if temporarySchema != "" {
 		processID = session.ProcessID
 	}
-	return cacheKey{text, oidBytes, session.GetSearchPath(), session.GetRoleSetting(), session.UserOID, session.DatabaseOID, processID, temporarySchema, false}
+	return cacheKey{
+		text, oidBytes, session.GetSearchPath(), session.GetRoleSetting(), session.UserOID, session.DatabaseOID, processID, temporarySchema,
+		session.RedefinesAbbreviation(), false,
+	}
 }
 
 func (k cacheKey) clone() cacheKey {
-	return cacheKey{strings.Clone(k.text), strings.Clone(k.parameterOIDs), strings.Clone(k.searchPath), strings.Clone(k.role), k.user, k.database, k.processID, strings.Clone(k.temporarySchema), k.isTemplate}
+	k.text, k.parameterOIDs, k.searchPath = strings.Clone(k.text), strings.Clone(k.parameterOIDs), strings.Clone(k.searchPath)
+	k.role, k.temporarySchema = strings.Clone(k.role), strings.Clone(k.temporarySchema)
+	return k
 }
 
 // statementCache holds prepared statements within a size limit. Its admission policy keeps frequent

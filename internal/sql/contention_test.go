@@ -18,8 +18,8 @@ func TestStatementsLockAtTheirFirstRead(t *testing.T) {
 	c.mustRun(t, "CREATE FUNCTION get_price() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 7; END'")
 	for text, expected := range map[string]string{
 		"WITH s AS (INSERT INTO seats VALUES (99, 1)) UPDATE sections SET price = 1 WHERE id = 1":  "Get exclusive, Write",
-		"WITH s AS (DELETE FROM sections WHERE id = 1) UPDATE sections SET price = 1 WHERE id = 1": "Get exclusive, Get exclusive, Get exclusive, Get exclusive, Write",
-		"UPDATE sections SET price = get_price() WHERE id = 1":                                     "Get exclusive, Get exclusive, Get exclusive, Write",
+		"WITH s AS (DELETE FROM sections WHERE id = 1) UPDATE sections SET price = 1 WHERE id = 1": "Get exclusive, Get exclusive, Write",
+		"UPDATE sections SET price = get_price() WHERE id = 1":                                     "Get exclusive, Get exclusive, Write",
 		"UPDATE sections SET price = 1 WHERE rank = 1 AND price = 50":                              "Get, Get exclusive, Write",
 	} {
 		assert.Equal(t, expected, c.recordCalls(t, text).formatCalls(), text)

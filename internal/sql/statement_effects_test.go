@@ -230,13 +230,18 @@ func TestStatementOverwritesWhatItsRoutineMovedToFiles(t *testing.T) {
 }
 
 func TestOwnWritesOnCluster(t *testing.T) {
-	script, err := os.ReadFile("testdata/own_writes.sql")
-	require.NoError(t, err)
-	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) { runScript(t, c, string(script), true) })
+	for _, name := range []string{"own_writes.sql", "change_order.sql"} {
+		script, err := os.ReadFile("testdata/" + name)
+		require.NoError(t, err)
+		runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) { runScript(t, c, string(script), true) })
+	}
 }
 
 func TestQueryReadsNoIndexOnComputedZoneAbbreviation(t *testing.T) {
-	for _, local := range []string{"start AT TIME ZONE zone", "convert_time(start, 'IST')", "convert_to_india(start)"} {
+	for _, local := range []string{
+		"start AT TIME ZONE zone", "convert_time(start, 'IST')", "convert_to_india(start)", "convert_time(start, zone)",
+		"date_trunc('day', start, zone) AT TIME ZONE 'Asia/Kolkata' + interval '19:30'",
+	} {
 		c := newClient(t, sql.Options{},
 			"SELECT set_config('timezone', 'Asia/Kolkata', false)",
 			"CREATE FUNCTION convert_time(start timestamptz, zone text) RETURNS timestamp IMMUTABLE RETURN start AT TIME ZONE zone",
@@ -246,6 +251,21 @@ func TestQueryReadsNoIndexOnComputedZoneAbbreviation(t *testing.T) {
 		}
 		c.mustRun(t, "CREATE INDEX ON shows (("+local+"))")
 		assert.Equal(t, []string{"1"}, c.mustRun(t, "SELECT count(*) FROM shows WHERE "+local+" = '2027-01-14 19:30'"), local)
+	}
+}
+
+func TestSessionThatRedefinesAbbreviationReadsNoIndexOnIt(t *testing.T) {
+	const query = "SELECT count(*) FROM shows WHERE convert_time(start) = '2027-01-14 17:00'"
+	c := newClient(t, sql.Options{},
+		"CREATE FUNCTION convert_time(start timestamptz) RETURNS timestamp IMMUTABLE RETURN start AT TIME ZONE 'EST'",
+		"CREATE TABLE shows (start timestamptz)", "INSERT INTO shows VALUES ('2027-01-14 20:00Z')",
+		"CREATE INDEX by_local_time ON shows (convert_time(start))",
+		"CREATE FUNCTION count_shows() RETURNS bigint LANGUAGE sql AS $$"+query+"$$")
+	require.Contains(t, strings.Join(c.mustRun(t, "EXPLAIN "+query), "\n"), "by_local_time")
+	for _, test := range []struct{ zone, count string }{{"UTC", "0"}, {"EST3", "1"}, {"<est>+03:00", "1"}} {
+		c.mustRun(t, "SELECT set_config('timezone', '"+test.zone+"', false)")
+		assert.Equal(t, []string{test.count}, c.mustRun(t, query), test.zone)
+		assert.Equal(t, []string{test.count}, c.mustRun(t, "SELECT count_shows()"), test.zone)
 	}
 }
 

@@ -80,6 +80,16 @@ func CanCast(source, target *types.Type, context CastContext) bool {
 	return ok
 }
 
+// AllowsCastCall reports whether the name of a user-defined target, called as a function, casts a value of source. PostgreSQL
+// excludes the casts that have a function of their own.
+func AllowsCastCall(source, target *types.Type) bool {
+	if entry, isListed := casts[[2]types.OID{source.OID, target.OID}]; isListed {
+		isText := func(t *types.Type) bool { return t.Is(types.Text) || t.Is(types.Varchar) || t.Is(types.Citext) }
+		return isText(source) && (isText(target) || target.Is(types.Bpchar)) || entry.Convert == nil && source.Size == target.Size
+	}
+	return source.Is(target) || source.Kind != types.KindRecord && (source.Element == nil || target.Element == nil) && CanCast(source, target, Explicit)
+}
+
 // ResolveCast returns the conversion from source to target, the modifier of target included. A value of
 // types.Unknown is its text, which the cast parses. The error is 42846.
 func ResolveCast(source, target *types.Type, context CastContext) (Cast, error) {

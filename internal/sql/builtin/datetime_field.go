@@ -24,11 +24,11 @@ func init() {
 	define("date_trunc(text, timestamp) timestamp", func(_ Session, unit, timestamp value) (value, error) {
 		return truncateTimestamp(unit, timestamp, time.UTC)
 	})
-	defineOptional("date_trunc(text, timestamptz [text]) timestamptz stable", newZonedFunction(truncateTimestamp))
+	defineZoned("date_trunc(text, timestamptz)", newZonedFunction(truncateTimestamp))
 	define("date_trunc(text, interval) interval", truncateInterval)
 	defineEach("timestamp timestamptz", "date_bin(interval, T, T) T", binTimestamp)
-	defineOptional("date_add(timestamptz, interval [text]) timestamptz stable", newZonedFunction(addTimestampInterval))
-	defineOptional("date_subtract(timestamptz, interval [text]) timestamptz stable",
+	defineZoned("date_add(timestamptz, interval)", newZonedFunction(addTimestampInterval))
+	defineZoned("date_subtract(timestamptz, interval)",
 		newZonedFunction(func(timestamp, interval value, zone *time.Location) (value, error) {
 			negated, err := negateInterval(nil, interval)
 			if err != nil {

@@ -55,7 +55,8 @@ type (
 	// Nary is a function of any number of arguments.
 	Nary = func(session Session, arguments []types.Value) (types.Value, error)
 	// SetFunction calls emit for each result row and stops at its first error. A row has one value per
-	// entry of Function.Columns, or one value if there are none, and is valid only during emit.
+	// entry of Function.Columns, or one value if there are none, and is valid only during emit. It is empty for a NULL
+	// of a composite type.
 	SetFunction = func(session Session, arguments []types.Value, emit func(row []types.Value) error) error
 )
 

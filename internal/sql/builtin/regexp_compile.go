@@ -141,6 +141,9 @@ func compilePattern(session Session, key patternKey) (*pattern, error) {
 		}
 		translated, compiled.hasDefinedExtent, compiled.hasDefinedGroups = tree.String(), true, tree.MaxCap() == 0
 	}
+	if preferEmptyCaptures(choices) {
+		translated = tree.String()
+	}
 	if !key.isTextASCII && containsNode(tree, isWordBoundary) {
 		compiled.alphabet, err = replaceAlphabet(tree, key.locale.classes["word"])
 		if err != nil {
@@ -247,6 +250,19 @@ var boundRange = regexp.MustCompile(`\{\d+,\d+\}`)
 
 func isLazy(node *syntax.Regexp) bool {
 	return node.Op != syntax.OpAlternate && node.Flags&syntax.NonGreedy != 0
+}
+
+// preferEmptyCaptures makes greedy those of choices that repeat a group without characters or choices, and reports whether there
+// is one. PostgreSQL applies a lazy quantifier only to the length of a match, so it captures such a group wherever it can.
+func preferEmptyCaptures(choices []*syntax.Regexp) (isChanged bool) {
+	for _, node := range choices {
+		if isLazy(node) && node.MaxCap() > 0 && !containsNode(node.Sub[0], func(inner *syntax.Regexp) bool {
+			return inner.Op >= syntax.OpLiteral && inner.Op <= syntax.OpAnyChar || isRepetition(inner)
+		}) {
+			node.Flags, isChanged = node.Flags&^syntax.NonGreedy, true
+		}
+	}
+	return isChanged
 }
 
 func repeatsOneCharacter(node *syntax.Regexp) bool {

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/apd/v3"
@@ -17,7 +18,7 @@ func init() {
 	define("generate_series(timestamp, timestamp, interval) timestamp", func(session Session, arguments []value, emit func([]value) error) error {
 		return generateTimestamps(session, arguments, time.UTC, emit)
 	})
-	defineOptional("generate_series(timestamptz, timestamptz, interval [text]) timestamptz stable",
+	defineZoned("generate_series(timestamptz, timestamptz, interval)",
 		func(session Session, arguments []value, emit func([]value) error) error {
 			zone, err := getZoneArgument(session, arguments, 3)
 			if err != nil {
@@ -25,6 +26,12 @@ func init() {
 			}
 			return generateTimestamps(session, arguments, zone, emit)
 		})
+}
+
+// defineZoned defines a function that returns timestamptz, and its overload that takes a zone in place of that of the session.
+func defineZoned(call string, implementation any) {
+	define(call+" timestamptz stable", implementation)
+	define(strings.TrimSuffix(call, ")")+", text) timestamptz", implementation)
 }
 
 // getZoneArgument returns the zone that arguments[index] names, or that of the session if it is omitted.

@@ -96,7 +96,11 @@ func (t *target) assign(f *frame, value types.Value, source *types.Type) (err er
 	if v.isNotNull && value.IsNull() {
 		return sqlerr.New(sqlerr.NullValueNotAllowed, `null value cannot be assigned to variable "%s" declared NOT NULL`, v.name)
 	}
-	f.variables[v.slot] = value
+	if t.field == "" {
+		f.setVariable(v, value)
+	} else {
+		f.variables[v.slot] = value
+	}
 	return nil
 }
 
@@ -180,7 +184,7 @@ func (l targetList) assignRow(f *frame, row []types.Value, rowType *types.Type) 
 	if first := l[0]; first.isRecord() {
 		record, err := first.convertRow(f, row, rowType)
 		if err == nil {
-			f.variables[first.variable.slot] = record
+			f.setVariable(first.variable, record)
 		}
 		return err
 	}

@@ -86,6 +86,9 @@ func (f *frame) loadParameters(references []reference) bool {
 		}
 		value := f.variables[source.variable.slot]
 		if source.field != wholeVariable && !value.IsNull() {
+			if source.variable.lacksField(f, source.field) {
+				return false
+			}
 			value = value.Record().Fields[source.field]
 		}
 		f.parameters[index] = value

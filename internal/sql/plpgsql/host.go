@@ -26,6 +26,8 @@ type Host interface {
 	ResolveType(text string) (*types.Type, error)
 	// GetCurrentType returns the present form of a type from the catalog, or t if it has been dropped.
 	GetCurrentType(t *types.Type) (*types.Type, error)
+	// GetMissingValue returns the value that the column of field has in the rows that were stored before it was added.
+	GetMissingValue(field types.Field) (types.Value, error)
 	// CompileExpression compiles what follows SELECT in a query of one column and at most one row.
 	// Its type may be types.Unknown for a quoted literal.
 	CompileExpression(text string, scope Scope) (Expression, error)

@@ -38,7 +38,12 @@ func (f *frame) refreshRowTypes() error {
 			return err
 		}
 		if f.alteredTypes == nil {
-			f.alteredTypes = map[*variable]*types.Type{}
+			f.alteredTypes, f.addedFields = map[*variable]*types.Type{}, map[*variable][]types.Field{}
+		}
+		for _, field := range current.Fields {
+			if !converted.IsNull() && findColumn(earlier.Fields, field) < 0 {
+				f.addedFields[v] = append(f.addedFields[v], field)
+			}
 		}
 		f.variables[v.slot], f.alteredTypes[v] = converted, current
 	}
@@ -53,7 +58,23 @@ func isSameColumn(a, b types.Field) bool {
 	return a.OriginColumn == b.OriginColumn && (a.OriginColumn != 0 || a.Name == b.Name)
 }
 
-// convertAlteredRows converts a row, or an array of rows, to another version of its type. An added column is NULL.
+func findColumn(fields []types.Field, column types.Field) int {
+	return slices.IndexFunc(fields, func(field types.Field) bool { return isSameColumn(field, column) })
+}
+
+// lacksField reports whether the row in v is older than the column at index. As in PostgreSQL, a body cannot name such a field.
+func (v *variable) lacksField(f *frame, index int) bool {
+	return f.addedFields != nil && findColumn(f.addedFields[v], v.getType(f).Fields[index]) >= 0
+}
+
+// setVariable replaces the whole value of v.
+func (f *frame) setVariable(v *variable, value types.Value) {
+	if f.variables[v.slot] = value; f.addedFields != nil {
+		delete(f.addedFields, v)
+	}
+}
+
+// convertAlteredRows converts a row, or an array of rows, to another version of its type.
 func (f *frame) convertAlteredRows(value types.Value, target *types.Type) (_ types.Value, err error) {
 	if value.IsNull() {
 		return value, nil
@@ -63,11 +84,13 @@ func (f *frame) convertAlteredRows(value types.Value, target *types.Type) (_ typ
 	}
 	record, fields := value.Record(), make([]types.Value, len(target.Fields))
 	for index, field := range target.Fields {
-		source := slices.IndexFunc(record.Type.Fields, func(earlier types.Field) bool { return isSameColumn(earlier, field) })
+		source := findColumn(record.Type.Fields, field)
 		if source < 0 {
-			continue
+			fields[index], err = f.host.GetMissingValue(field)
+		} else {
+			fields[index], err = new(castCache).convert(f, record.Fields[source], record.Type.Fields[source].Type, field.Type)
 		}
-		if fields[index], err = new(castCache).convert(f, record.Fields[source], record.Type.Fields[source].Type, field.Type); err != nil {
+		if err != nil {
 			return types.Null, err
 		}
 	}

@@ -37,7 +37,7 @@ func (v *variable) findField(f *frame, name string) (int, *types.Type, error) {
 			WithDetail("The tuple structure of a not-yet-assigned record is indeterminate.")
 	}
 	index := recordType.FindField(name)
-	if index < 0 {
+	if index < 0 || v.lacksField(f, index) {
 		return 0, nil, sqlerr.New(sqlerr.UndefinedColumn, `record "%s" has no field "%s"`, v.name, name)
 	}
 	return index, recordType.Fields[index].Type, nil
@@ -143,7 +143,7 @@ func (c *compiler) parseDeclaration() action {
 	declared.isConstant, declared.isNotNull = isConstant, isNotNull
 	if initializer == nil {
 		return func(f *frame) error {
-			f.variables[declared.slot] = types.Null
+			f.setVariable(declared, types.Null)
 			return builtin.CheckDomain(f.host, valueType, types.Null)
 		}
 	}

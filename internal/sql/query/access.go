@@ -117,8 +117,7 @@ func (c *compiler) listIndexes(source *tableSource) []*boundIndex {
 			c.template.fixLiteralsLike(index.Predicate.Text)
 			bound.predicate = splitConjuncts(c.coerce(c.bindStored(source, index.Predicate), types.Bool, builtin.Assignment))
 		}
-		bound.hasAmbiguousZone = slices.ContainsFunc(append(getSortValues(bound.elements), bound.predicate...), containsAmbiguousZone) ||
-			mayCallWithAmbiguousZone(c.namespace.catalog, index)
+		bound.hasAmbiguousZone = hasAmbiguousZone(c.namespace.catalog, index, c.runtime.session.RedefinesAbbreviation())
 		source.indexes = append(source.indexes, bound)
 	}
 	return source.indexes

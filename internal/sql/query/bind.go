@@ -26,8 +26,8 @@ func (s *scope) bind(node *ast.Node) *expression {
 	return e
 }
 
-func (s *scope) bindNode(node *ast.Node) *expression {
-	switch node := node.GetNode().(type) {
+func (s *scope) bindNode(syntax *ast.Node) *expression {
+	switch node := syntax.GetNode().(type) {
 	case *ast.Node_AConst:
 		return s.bindLiteral(bindConstant(node.AConst), node.AConst.Location)
 	case *ast.Node_ColumnRef:
@@ -39,6 +39,9 @@ func (s *scope) bindNode(node *ast.Node) *expression {
 	case *ast.Node_BoolExpr:
 		return s.bindBoolean(node.BoolExpr)
 	case *ast.Node_FuncCall:
+		if target := s.findCastTarget(node.FuncCall); target != nil {
+			return s.bindCastCall(syntax, target)
+		}
 		return s.bindCall(node.FuncCall)
 	case *ast.Node_MergeSupportFunc:
 		return s.bindMergeAction()
@@ -69,7 +72,7 @@ func (s *scope) bindNode(node *ast.Node) *expression {
 	case *ast.Node_SetToDefault:
 		panic(newFailure(sqlerr.SyntaxError, "DEFAULT is not allowed in this context"))
 	}
-	panic(newUnsupported("%s", getConstructName(node)))
+	panic(newUnsupported("%s", getConstructName(syntax)))
 }
 
 // bindCondition compiles the boolean argument of clause, or returns nil if node is nil.

@@ -360,6 +360,9 @@ func (s *scope) addDerivedSlot(valueType *types.Type, evaluatedAfterGrouping []*
 }
 
 func (c *setCall) getValue(row []types.Value) types.Value {
+	if len(row) < len(c.function.Columns) {
+		return types.Null
+	}
 	if c.function.Columns != nil && c.function.Result.Kind == types.KindRecord {
 		return types.NewRecord(c.function.Result, slices.Clone(row))
 	}

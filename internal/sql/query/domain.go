@@ -50,6 +50,21 @@ func (c *compiler) withNullCheck(converted, source *expression, target *types.Ty
 	}, converted)
 }
 
+// withUnvalidatedCheck returns converted, which was of type source, followed by the constraints of the domain of target if one is
+// NOT VALID. The writer of a table checks only the values that change.
+func (c *compiler) withUnvalidatedCheck(converted *expression, source, target *types.Type) *expression {
+	if source.GetDeclaredOID() == target.GetDeclaredOID() && converted.kind != parameterKind || !hasUnvalidatedCheck(c.namespace.catalog, target) {
+		return converted
+	}
+	return c.withDomainCheck(converted, target)
+}
+
+func hasUnvalidatedCheck(version *catalog.Catalog, t *types.Type) bool {
+	return t.Element != nil && hasUnvalidatedCheck(version, t.Element) || slices.ContainsFunc(version.ListDomains(t), func(domain *catalog.Domain) bool {
+		return slices.ContainsFunc(domain.Checks, func(check *catalog.Check) bool { return check.NotValid })
+	})
+}
+
 func withoutDomain(e *expression) *expression {
 	if !e.valueType.HasDomain() {
 		return e

@@ -476,7 +476,7 @@ func (s *scope) bindFunction(node *ast.Node, name string, columnDefinitions []*a
 	syntax := node.GetFuncCall()
 	if len(columnDefinitions) > 0 {
 		return s.bindRecordFunction(syntax, columnDefinitions)
-	} else if syntax == nil || syntax.Over != nil || builtin.IsAggregate(getLastName(syntax.Funcname)) {
+	} else if syntax == nil || syntax.Over != nil || builtin.IsAggregate(getLastName(syntax.Funcname)) || s.findCastTarget(syntax) != nil {
 		return s.newValueScan(s.bind(node), name)
 	}
 	checkPlainCall(syntax, name)
@@ -499,12 +499,28 @@ func (s *scope) newFunctionScan(resolved call, name string) functionScan {
 	return scan
 }
 
-// newRepeatableSource is newRowSource that yields the same rows in each scan, unless the call reads other relations.
+// newColumnSource is newRowSource that yields a row of NULLs for a NULL of a composite type.
+func (c *compiler) newColumnSource(resolved call) rowSource {
+	source, nulls := c.newRowSource(resolved), make([]types.Value, len(resolved.function.Columns))
+	if len(nulls) == 0 {
+		return source
+	}
+	return func(f *frame, emit func(row []types.Value) error) error {
+		return source(f, func(row []types.Value) error {
+			if len(row) == 0 {
+				row = nulls
+			}
+			return emit(row)
+		})
+	}
+}
+
+// newRepeatableSource is newColumnSource that yields the same rows in each scan, unless the call reads other relations.
 func (c *compiler) newRepeatableSource(resolved call) rowSource {
 	if len(getInputs(resolved.arguments...)) > 0 {
-		return c.newRowSource(resolved)
+		return c.newColumnSource(resolved)
 	}
-	source := c.newRowSource(call{resolved.function, mapItems(resolved.arguments, c.cacheIfVolatile)})
+	source := c.newColumnSource(call{resolved.function, mapItems(resolved.arguments, c.cacheIfVolatile)})
 	if resolved.function.Volatility != builtin.Volatile {
 		return source
 	}

@@ -3,6 +3,7 @@ package query
 import (
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/plpgsql"
@@ -35,6 +36,21 @@ func (r *Runtime) GetCurrentType(t *types.Type) (*types.Type, error) {
 		return current, nil
 	}
 	return t, nil
+}
+
+// GetMissingValue implements plpgsql.Host.
+func (r *Runtime) GetMissingValue(field types.Field) (types.Value, error) {
+	names, err := r.getNamespace()
+	if err != nil {
+		return types.Null, err
+	}
+	var missing row.Field
+	if owner, isTable := names.catalog.GetObject(field.OriginTable).(*catalog.Table); isTable {
+		if column := owner.FindColumn(field.Name); column != nil && uint16(column.ID) == field.OriginColumn {
+			missing.Decode(column.Missing)
+		}
+	}
+	return field.Type.DecodeField(&missing)
 }
 
 // CompileExpression implements plpgsql.Host.

@@ -240,7 +240,7 @@ func (c *compiler) planLookupJoin(left *plan, right *fromNode, request planReque
 	label := getJoinLabel("Lookup", isOuter) + " on " + source.table.Name
 	return newPlan(label, left.provides.union(right.provides), func(next step) step {
 		lookup := &batchLookup{
-			saved: left.provides.intersect(request.needed.union(getInputs(scan.filter...))), options: scan.options, hidesOwnWrites: true,
+			saved: left.provides.intersect(request.needed.union(getInputs(scan.filter...))), options: scan.options,
 			demand: request.demand, appendKey: scan.appendSingleKey, state: newState[lookupState](c),
 		}
 		return lookup.link(c, left, c.newOuterJoin(isOuter, right.provides, next, func(next step) step {

@@ -18,7 +18,7 @@ type rowLock struct {
 	source   *tableSource
 	strength ast.LockClauseStrength
 	wait     kv.WaitPolicy
-	// isForWrite makes the locking read see the statement's own writes, so that it never overwrites one.
+	// isForWrite is set for the target of UPDATE and DELETE.
 	isForWrite bool
 }
 
@@ -161,8 +161,7 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 		return c.planFilter(scan.plan(), rechecks)
 	}
 	locking := c.newLockingScan(q, request)
-	// A scan hides the statement's own writes, so a row that it may have changed needs a second read.
-	if locking != nil && !c.mayChangeEarlier(q.locks[0]) {
+	if locking != nil && (!c.callsVolatileRoutine || locking.path.isSingleKey()) {
 		return sort(locking.plan(), request.needed)
 	}
 	// SKIP LOCKED finds its rows by reads that are not validated, so the locking read may return a newer version.
@@ -179,13 +178,7 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 		scanRequest.needed = scanRequest.needed.subtract(lock.source.slots).union(lock.source.getKeySlots())
 	}
 	scanRequest.needed = scanRequest.needed.union(sortInputs, compared)
-	var result *plan
-	if locking != nil && locking.path.isSingleKey() {
-		result = locking.plan()
-	} else {
-		result = c.planFrom(c.omitConditionsOfUniqueRow(q), scanRequest)
-	}
-	result = sort(result, scanRequest.needed)
+	result := sort(c.planFrom(c.omitConditionsOfUniqueRow(q), scanRequest), scanRequest.needed)
 	batchSize := request.demand
 	if c.callsVolatileRoutine || request.demand == nil && q.limit != nil {
 		batchSize = newFixedDemand(1)
@@ -207,9 +200,6 @@ func (c *compiler) newLockingScan(q *query, request planRequest) *tableScan {
 	}
 	lock := q.locks[0]
 	request.conjuncts = conjuncts
-	if c.mayChangeEarlier(lock) { // The second read needs the key.
-		request.needed = request.needed.union(source.getKeySlots())
-	}
 	scan := c.newTableScan(source, request)
 	path := scan.path
 	if !path.isPoint || !path.index.IsPrimary() || path.list != nil && (q.limit != nil || request.demand != nil) ||
@@ -266,7 +256,7 @@ func (c *compiler) planLock(input *plan, lock *rowLock, rechecks []*expression, 
 	decoder := source.newValueDecoder(needed)
 	return input.wrap("LockRows on "+source.table.Name, func(next step) step {
 		lookup := &batchLookup{
-			saved: input.provides.intersect(saved), options: lock.getOptions(decoder), hidesOwnWrites: !lock.isForWrite,
+			saved: input.provides.intersect(saved), options: lock.getOptions(decoder),
 			demand: batchSize, state: newState[lookupState](c), lockFilter: c.newLockFilter(lock, rechecks),
 			appendKey: func(f *frame, buffer []byte) ([]byte, error) {
 				return table.AppendPrimaryKey(buffer, source.table, f.getRange(source.slots)), nil

@@ -20,10 +20,9 @@ type batchLookup struct {
 	// saved holds the input's slots that later steps read.
 	saved slotSet
 	// appendKey appends the key for the current row, or nothing if it has none.
-	appendKey      func(f *frame, buffer []byte) ([]byte, error)
-	options        kv.ReadOptions
-	hidesOwnWrites bool
-	lockFilter     []pushedCondition
+	appendKey  func(f *frame, buffer []byte) ([]byte, error)
+	options    kv.ReadOptions
+	lockFilter []pushedCondition
 	// demand bounds the rows of a batch, so that no row beyond a LIMIT is locked.
 	demand demand
 	// preload, if not nil, receives each batch before its rows are emitted.
@@ -97,9 +96,7 @@ func (l *batchLookup) flush(f *frame, state *lookupState, next step) error {
 	if l.lockFilter != nil {
 		options.Filter = state.filter.evaluateRowFilter(f, l.lockFilter)
 	}
-	if l.hidesOwnWrites {
-		options.Before = f.before
-	}
+	options.Before = f.before
 	emitted, byteCount := 0, int(state.rows.bytes)
 	emitRow := func(entry kv.Entry) error {
 		f.restoreSlots(l.saved, state.rows.getRow(emitted))

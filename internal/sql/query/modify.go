@@ -151,13 +151,13 @@ func (m *modification) bindAssignments(s *scope, nodes []*ast.Node) {
 		assigned[target], m.assigned = syntax, append(m.assigned, target.ID)
 		switch {
 		case value == nil && syntax.Indirection == nil:
-			value = m.newDefault(target)
+			value = s.withUnvalidatedCheck(m.newDefault(target), types.Unknown, target.Type)
 		case target.Generated != nil || target.Identity == catalog.IdentityAlways:
 			panic(newFailure(sqlerr.GeneratedAlways, `column "%s" can only be updated to DEFAULT`, target.Name))
 		case syntax.Indirection != nil:
 			value = m.bindElementAssignment(s, target, syntax.Indirection, value)
 		default:
-			value = s.coerceAssignment(value, target.Type, target.Name)
+			value = s.withUnvalidatedCheck(s.coerceAssignment(value, target.Type, target.Name), value.valueType, target.Type)
 		}
 		m.assignments = append(m.assignments, assignment{m.after.slots[target.Position], value})
 	}
@@ -247,7 +247,7 @@ func (s *scope) bindDelete(statement *ast.DeleteStmt) *query {
 	})
 }
 
-// planChange locks the rows of selection and passes each to the step that linkChange returns, once.
+// planChange locks the rows of selection and passes each to the step that linkChange returns.
 func (m *modification) planChange(selection *query, needed slotSet, label string, linkChange func(next step) step) *plan {
 	input := m.planLockedRows(selection, planRequest{needed: needed.union(m.before.slots)}, nil)
 	return newPlan(label+" on "+m.writer.Table.Name, input.provides.union(m.after.slots), func(next step) step {
@@ -256,7 +256,7 @@ func (m *modification) planChange(selection *query, needed slotSet, label string
 		if m.mayRepeatRows {
 			next = m.newChangeRecorder(m.before, next)
 		}
-		return m.build(input, m.newUnchangedFilter(linkChange(next)))
+		return m.build(input, linkChange(next))
 	}, input)
 }
 
@@ -335,11 +335,8 @@ func (m *modification) newUpdater(next step) step {
 	if m.callsVolatileRoutine {
 		write = m.newConflictCheck(write)
 	}
-	write = m.withBeforeTriggers(catalog.OnUpdate, m.after, write)
-	if m.modificationCount > 1 { // An assignment may run a WITH query that changes the row.
-		write = m.newUnchangedFilter(write)
-	}
-	assign := newAssigner(m.assignments, write)
+	// As in PostgreSQL, the assignments run for every match of a row. They may also run a WITH query that changes it.
+	assign := newAssigner(m.assignments, m.newUnchangedFilter(m.withBeforeTriggers(catalog.OnUpdate, m.after, write)))
 	return func(f *frame) error {
 		copy(f.getRange(after), f.getRange(before))
 		return assign(f)
@@ -370,5 +367,5 @@ func (m *modification) newDeleter(next step) step {
 	if m.callsVolatileRoutine {
 		write = m.newConflictCheck(write)
 	}
-	return m.withBeforeTriggers(catalog.OnDelete, nil, write)
+	return m.newUnchangedFilter(m.withBeforeTriggers(catalog.OnDelete, nil, write))
 }

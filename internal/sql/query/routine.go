@@ -153,7 +153,11 @@ func (t *routine) callSet(session builtin.Session, arguments []types.Value, emit
 	defer rows.release(&r.scratch)
 	err := t.collectRows(r, arguments, func(row []types.Value) error { return rows.addRow(&r.scratch, row) })
 	for index := 0; err == nil && index < rows.rowCount; index++ {
-		err = emit(rows.getRow(index))
+		row := rows.getRow(index)
+		if t.definition.Language != "plpgsql" && t.function.Result.Fields != nil {
+			row = row[0].Elements()
+		}
+		err = emit(row)
 	}
 	return err
 }
@@ -285,8 +289,7 @@ func (t *routine) newResultError(detail string, arguments ...any) error {
 		t.function.Result.GetSQLName()).WithDetail(detail, arguments...)
 }
 
-// coerceResult converts the columns of the last statement: to the fields of each row of a composite
-// set, and otherwise to one value.
+// coerceResult converts the columns of the last statement to one value.
 func (t *routine) coerceResult(c *compiler, q *query) {
 	result, values := t.function.Result, getValues(q.columns)
 	convert := func(value *expression, target *types.Type) *expression {
@@ -322,21 +325,9 @@ func (t *routine) coerceResult(c *compiler, q *query) {
 		for index, field := range result.Fields {
 			q.columns[index].value = convert(values[index], field.Type)
 		}
-		if t.definition.ReturnsSet {
-			return
-		}
 		value = c.newRow(result, getValues(q.columns))
 	}
 	q.columns = []column{{value: value}}
-	if t.definition.ReturnsSet && result.Fields != nil {
-		if value.isVolatile() {
-			panic(newUnsupported("a volatile composite value as the result of a set-returning SQL function"))
-		}
-		q.columns = nil
-		for index := range result.Fields {
-			q.columns = append(q.columns, column{value: newFieldSelection(value, index)})
-		}
-	}
 }
 
 // argumentScope resolves the arguments in the body of a routine in the language SQL.

@@ -111,7 +111,7 @@ func (r *Runtime) getNamespace() (*namespace, error) {
 				return nil, sqlerr.New(sqlerr.InvalidSchemaName, `this session has no temporary schema "%s"`, name).WithHint("Run DISCARD ALL.")
 			}
 		}
-		r.namespace, r.catalogSource = getNamespace(version, path, access), source
+		r.namespace, r.catalogSource = getNamespace(version, path, access, r.session.RedefinesAbbreviation()), source
 	}
 	return r.namespace, nil
 }

@@ -159,14 +159,15 @@ func (s *scope) bindTargets(nodes []*ast.Node) (columns []column) {
 			columns = append(columns, expanded...)
 			continue
 		}
+		name := getTargetName(target) // Binding can rewrite the node.
 		value := s.bind(target.Val)
 		if value.isVolatile() {
 			s.level.targetSyntax[value] = target.Val
 		}
 		if s.bindings != nil {
-			s.bindings.OutputNames[target] = getTargetName(target)
+			s.bindings.OutputNames[target] = name
 		}
-		columns = append(columns, column{getTargetName(target), value})
+		columns = append(columns, column{name, value})
 	}
 	return columns
 }

@@ -137,5 +137,11 @@ func (s *Session) GetTimeZone() *time.Location {
 	return time.UTC
 }
 
+// RedefinesAbbreviation is types.RedefinesAbbreviation for the TimeZone setting.
+func (s *Session) RedefinesAbbreviation() bool {
+	name, _ := s.GetSetting("timezone")
+	return types.RedefinesAbbreviation(name)
+}
+
 // GetTransactionTime returns the start of the transaction.
 func (s *Session) GetTransactionTime() time.Time { return s.TransactionTime }

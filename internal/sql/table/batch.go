@@ -206,14 +206,15 @@ func (b *Batch) PreferEarlierError(err error) error {
 // findChanges returns the columns whose stored form differs.
 func (b *Batch) findChanges(table *catalog.Table, oldValues, newValues []types.Value) (changed row.Mask) {
 	for position, column := range table.Columns {
-		if !b.isIdentical(column, oldValues[position], newValues[position]) {
+		if !isIdentical(&b.buffer, column, oldValues[position], newValues[position]) {
 			changed |= row.GetMask(column.ID)
 		}
 	}
 	return changed
 }
 
-func (b *Batch) isIdentical(column *catalog.Column, left, right types.Value) bool {
+// isIdentical compares stored forms. It uses the space after the contents of buffer.
+func isIdentical(buffer *[]byte, column *catalog.Column, left, right types.Value) bool {
 	if left.Kind() != right.Kind() {
 		return false
 	}
@@ -225,13 +226,10 @@ func (b *Batch) isIdentical(column *catalog.Column, left, right types.Value) boo
 	case types.KindText, types.KindPaddedText, types.KindCaselessText, types.KindJSONB:
 		return left.Text() == right.Text()
 	}
-	start := len(b.buffer)
-	b.buffer = column.Type.AppendField(b.buffer, column.ID, left)
-	middle := len(b.buffer)
-	b.buffer = column.Type.AppendField(b.buffer, column.ID, right)
-	isEqual := bytes.Equal(b.buffer[start:middle], b.buffer[middle:])
-	b.buffer = b.buffer[:start]
-	return isEqual
+	start, encoded := len(*buffer), column.Type.AppendField(*buffer, column.ID, left)
+	middle, encoded := len(encoded), column.Type.AppendField(encoded, column.ID, right)
+	*buffer = encoded[:start]
+	return bytes.Equal(encoded[start:middle], encoded[middle:])
 }
 
 // buildKey appends the key of a row in index to the buffer. It is empty if the row has no entry.

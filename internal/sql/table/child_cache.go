@@ -68,7 +68,7 @@ func (q *referenceQueue) listLaterTuples(r *reference) (tuples [][]types.Value) 
 			tuples = append(tuples, change.oldTuple)
 		}
 	}
-	for _, check := range q.postponed {
+	for _, check := range slices.Concat(q.dueChecks, q.postponed) {
 		if check.reference == r {
 			tuples = append(tuples, check.tuple)
 		}

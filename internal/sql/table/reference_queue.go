@@ -51,6 +51,8 @@ type referenceQueue struct {
 	changes []parentChange
 	// dueChanges holds the changes that have left changes, and follow those whose actions are running.
 	dueChanges []parentChange
+	// dueChecks holds the violated checks that await the running actions.
+	dueChecks []referenceCheck
 	// queued indexes the checks caused by children, once there are more than linearSearchLimit checks.
 	queued map[checkIdentity]struct{}
 	// unsatisfiedCount is the number of checks that discardSatisfied left.
@@ -201,18 +203,8 @@ func (q *referenceQueue) runChecks(host Host, childrenMayHaveChanged bool) error
 			first = index
 		}
 	}
-	for _, group := range groupIndexes(q.checks[:first], func(check referenceCheck) *reference { return check.reference }) {
-		tuples := make([][]types.Value, len(group))
-		for member, index := range group {
-			tuples[member] = q.checks[index].tuple
-		}
-		err := q.findChildren(host, q.checks[group[0]].reference, tuples, host.GetTransaction().CreateSavepoint(), func(match int, _ []types.Value) error {
-			first = min(first, group[match])
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+	if err := q.findReferenced(host, q.checks[:first], func(index int) { first = min(first, index) }); err != nil {
+		return err
 	}
 	if first == len(q.checks) {
 		return nil
@@ -222,6 +214,24 @@ func (q *referenceQueue) runChecks(host Host, childrenMayHaveChanged bool) error
 		return check.reference.newReferencedError(host, check.tuple)
 	}
 	return check.reference.newMissingParentError(host, check.tuple)
+}
+
+// findReferenced calls visit with the index of each of checks whose tuple has a child, once per child.
+func (q *referenceQueue) findReferenced(host Host, checks []referenceCheck, visit func(index int)) error {
+	for _, group := range groupIndexes(checks, func(check referenceCheck) *reference { return check.reference }) {
+		tuples := make([][]types.Value, len(group))
+		for member, index := range group {
+			tuples[member] = checks[index].tuple
+		}
+		err := q.findChildren(host, checks[group[0]].reference, tuples, host.GetTransaction().CreateSavepoint(), func(match int, _ []types.Value) error {
+			visit(group[match])
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // groupIndexes returns the indexes of items, grouped by key in the order of first appearance.
@@ -239,17 +249,15 @@ func groupIndexes[T any, K comparable](items []T, getKey func(T) K) [][]int {
 	return groups
 }
 
-// enforceReferences runs the referential actions of the rows up to lastRow. Their checks precede the next AFTER trigger.
-// Without triggers, they follow once no action is left, which could still remove a child.
+// enforceReferences runs the referential actions and NO ACTION checks of the rows up to lastRow. The checks of child rows precede
+// the next AFTER trigger. Without triggers, they follow once no action is left, which could still remove a child.
 func (b *Batch) enforceReferences(lastRow int64) error {
 	queue := &b.references
 	changes := queue.changes[:sort.Search(len(queue.changes), func(index int) bool { return queue.changes[index].rowNumber > lastRow })]
 	if len(changes) > 0 {
 		queue.changes, queue.childrenMayHaveChanged = queue.changes[len(changes):], true
-		for _, group := range groupIndexes(changes, func(change parentChange) *reference { return change.reference }) {
-			if err := b.runAsOwner(changes[group[0]].reference.Table, func() error { return b.runActions(changes, group) }); err != nil {
-				return err
-			}
+		if err := b.runParentEvents(changes, queue.takeParentChecks(b.host, lastRow)); err != nil {
+			return err
 		}
 	}
 	if queue.dueChanges = nil; len(queue.changes) > 0 && b.afterCalls == nil {

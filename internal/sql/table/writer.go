@@ -65,6 +65,7 @@ func GetWriter(compiler Compiler, schema *catalog.Catalog, table *catalog.Table)
 		for _, foreignKey := range schema.ListReferences(table.OID) {
 			writer.children = append(writer.children, newReference(schema, foreignKey))
 		}
+		slices.SortFunc(writer.children, func(a, b *reference) int { return cmp.Compare(a.OID, b.OID) })
 		isDisabled := func(r *reference) bool { return slices.Contains(table.DisabledForeignKeys, r.OID) }
 		writer.parents, writer.children = slices.DeleteFunc(writer.parents, isDisabled), slices.DeleteFunc(writer.children, isDisabled)
 		for _, trigger := range table.Triggers {
@@ -209,7 +210,7 @@ func (w *Writer) completeRow(host Host, oldValues, values []types.Value) (err er
 		}
 	}
 	for _, column := range w.domains {
-		if oldValues != nil && column.Type.IsKeyDecodable() && types.Compare(oldValues[column.Position], values[column.Position]) == 0 {
+		if oldValues != nil && isIdentical(new([]byte), column, oldValues[column.Position], values[column.Position]) {
 			continue
 		}
 		if err := builtin.CheckDomain(host, column.Type, values[column.Position]); err != nil {

@@ -35,3 +35,12 @@ SELECT date '300000-01-01' > timestamptz '2026-01-01', timestamp 'infinity' > da
     t|t|f
 SELECT date '300000-01-01'::timestamp
     error 22008
+
+-- A time must follow the separator T.
+SELECT '2003-04-12 04:05:06T America/New_York'::timestamptz
+    error 22007
+SELECT '2003-04-12T America/New_York'::date
+    error 22007
+SELECT '2003-04-12T040506-08'::timestamptz, '2003-04-12 T 04:05 America/New_York'::timestamptz
+    SELECT 1: timestamptz timestamp with time zone, timestamptz timestamp with time zone
+    2003-04-12 12:05:06+00|2003-04-12 08:05:00+00

@@ -79,3 +79,65 @@ DO 'DECLARE quantity positive_count; BEGIN END'
 SELECT pg_typeof(coalesce(quantity, section))::text, pg_typeof(coalesce(quantity, quantity))::text, pg_typeof(nullif(quantity, 1))::text FROM lines
     SELECT 1: pg_typeof text, pg_typeof text, pg_typeof text
     integer|positive_count|integer
+
+-- A NOT VALID check applies to each value that is converted to the domain, changed or not.
+CREATE DOMAIN fee AS int DEFAULT -1
+    CREATE DOMAIN
+CREATE DOMAIN rate AS numeric
+    CREATE DOMAIN
+CREATE TABLE charges (id int, fee fee, rate rate, fees fee[])
+    CREATE TABLE
+INSERT INTO charges VALUES (1, -1, -1.5, '{-1}')
+    INSERT 0 1
+ALTER DOMAIN fee ADD CHECK (VALUE > 0) NOT VALID
+    ALTER DOMAIN
+ALTER DOMAIN rate ADD CHECK (VALUE > 0) NOT VALID
+    ALTER DOMAIN
+UPDATE charges SET fee = -1
+    error 23514
+UPDATE charges SET fee = $1 <<< -1
+    error 23514
+UPDATE charges SET fee = fee + 0
+    error 23514
+UPDATE charges SET fee = DEFAULT
+    error 23514
+UPDATE charges SET fees = '{-1}'
+    error 23514
+MERGE INTO charges USING (SELECT) s ON true WHEN MATCHED THEN UPDATE SET rate = -1.5
+    error 23514
+UPDATE charges SET fee = fee, rate = rate, fees = fees RETURNING id
+    UPDATE 1: id integer
+    1
+UPDATE charges SET id = 2 RETURNING id
+    UPDATE 1: id integer
+    2
+
+-- The name of a type is a cast if the conversion needs no function.
+CREATE TYPE channel AS ENUM ('web', 'phone')
+    CREATE TYPE
+SELECT fee(2), public.fee('3'), fee('4'::text), fee(NULL), pg_typeof(rate(1.5)), channel('web')::text, fee(id) FROM charges
+    SELECT 1: fee integer, fee integer, fee integer, fee integer, pg_typeof regtype, channel text, fee integer
+    2|3|4|null|rate|web|2
+SELECT fee(0)
+    error 23514
+SELECT fee(2::int8)
+    error 42883
+SELECT fee(2::int2)
+    error 42883
+SELECT rate(2)
+    error 42883
+SELECT * FROM fee(5)
+    SELECT 1: fee integer
+    5
+CREATE VIEW next_fees AS SELECT fee(id), f.fee AS other, (SELECT fee FROM (SELECT fee(id + 1)) s) AS next FROM (SELECT id FROM charges) c, fee(7) f (fee)
+    CREATE VIEW
+ALTER DOMAIN fee RENAME TO surcharge
+    ALTER DOMAIN
+TABLE next_fees
+    SELECT 1: fee integer, other integer, next integer
+    2|7|3
+CREATE FUNCTION surcharge(int) RETURNS int RETURN 9
+    CREATE FUNCTION
+SELECT surcharge(1)
+    SELECT 1: surcharge integer
+    9

@@ -178,3 +178,18 @@ SELECT pg_size_pretty(n), pg_size_pretty(-n) FROM unnest('{0,10239,10240,10752,1
 SELECT * FROM pg_available_extensions() WHERE name = 'plpgsql'
     SELECT 1: name name, default_version text, comment text
     plpgsql|1.0|PL/pgSQL procedural language
+
+-- A lazy quantifier does not skip a group that matches no characters.
+SELECT p, regexp_match('ab', p) FROM unnest(ARRAY['(^)??', '(^)*?', '()??a', '(^){0,2}?', '(?:(^))??', 'a(^)??b', 'b($)??', '(a)??', '(a*?)??', '((^)??)??', '(^)+?a*?']) p
+    SELECT 11: p text, regexp_match text[]
+    ((^)??)??|{NULL,NULL}
+    ()??a|{""}
+    (?:(^))??|{""}
+    (^)*?|{""}
+    (^)+?a*?|{""}
+    (^)??|{""}
+    (^){0,2}?|{""}
+    (a)??|{NULL}
+    (a*?)??|{NULL}
+    a(^)??b|{NULL}
+    b($)??|{""}

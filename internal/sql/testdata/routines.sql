@@ -175,3 +175,30 @@ CREATE FUNCTION total(x numeric) RETURNS numeric LANGUAGE sql AS 'SELECT -x'
 SELECT total(1), total(1, 2)
     SELECT 1: total numeric, total numeric
     -1|3
+
+-- A set can hold a NULL of a composite type.
+CREATE TABLE pairs (a int, b int)
+    CREATE TABLE
+CREATE FUNCTION list_pairs() RETURNS SETOF pairs LANGUAGE sql AS 'VALUES (NULL::pairs), (ROW(NULL, NULL)::pairs), (ROW(1, random() * 0)::pairs)'
+    CREATE FUNCTION
+SELECT list_pairs()
+    SELECT 3: list_pairs user-defined
+    (,)
+    (1,0)
+    null
+SELECT generate_series(1, 4), list_pairs()
+    SELECT 4: generate_series integer, list_pairs user-defined
+    1|null
+    2|(,)
+    3|(1,0)
+    4|null
+SELECT * FROM list_pairs()
+    SELECT 3: a integer, b integer
+    1|0
+    null|null
+    null|null
+SELECT * FROM ROWS FROM (generate_series(1, 2), list_pairs())
+    SELECT 3: generate_series integer, a integer, b integer
+    1|null|null
+    2|null|null
+    null|1|0

@@ -18,3 +18,16 @@ TABLE results
     3|2
     4|19
     5|250
+-- A variable that was filled before ADD COLUMN has the column only as a part of the whole row.
+CREATE TABLE seats AS SELECT 1 AS id
+    SELECT 1
+DO 'DECLARE seat seats; BEGIN SELECT * INTO seat FROM seats; ALTER TABLE seats ADD price int DEFAULT 7; seat.id := 2; PERFORM seat.price; END'
+    error 42703
+DO 'DECLARE seat seats; BEGIN SELECT * INTO seat FROM seats; ALTER TABLE seats ADD price int DEFAULT 7; seat.price := 8; END'
+    error 42703
+DO 'DECLARE seat seats; BEGIN SELECT * INTO seat FROM seats; ALTER TABLE seats ADD price int DEFAULT 7, ADD note text; INSERT INTO results VALUES (11, seat); SELECT * INTO seat FROM seats; INSERT INTO results VALUES (12, seat.price); END'
+    DO
+SELECT * FROM results WHERE number > 10
+    SELECT 2: number integer, result text
+    11|(1,7,)
+    12|7

@@ -217,7 +217,7 @@ func parseDateTime(t *Type, text string, environment Environment) (Value, error)
 		}
 	}
 	for index, token := range tokens {
-		if token.text == "t" && index+1 < len(tokens) && tokens[index+1].kind <= dateToken && (p.isTimeOnly || p.hasDate()) {
+		if token.text == "t" && index+1 < len(tokens) && isDigit(tokens[index+1].text[0]) && (p.isTimeOnly || p.hasDate()) {
 			continue
 		}
 		if err := p.addToken(token, index == 0 && len(tokens) > 1 && (tokens[1].kind == clockToken || tokens[len(tokens)-1].kind == dateToken)); err != nil {

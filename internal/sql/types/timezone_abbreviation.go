@@ -58,6 +58,15 @@ func IsAmbiguousAbbreviation(name string) bool {
 	return isAmbiguous
 }
 
+// RedefinesAbbreviation reports whether name is a POSIX zone, such as EST3, whose abbreviation is in the default set.
+func RedefinesAbbreviation(name string) bool {
+	if name == "" || !isDigit(name[len(name)-1]) {
+		return false
+	}
+	folded := FoldCase(strings.Trim(name, "<>+-:"+decimalDigits))
+	return mayDependOnSession(folded) && findAbbreviatedZone(folded, nil) != nil
+}
+
 // mayDependOnSession is false for a name that means the same in all sessions, so that its values can be part of a shared plan.
 func mayDependOnSession(folded string) bool {
 	return len(folded) >= 3 && len(folded) <= maxAbbreviationLength && folded != "utc" && folded != "gmt" && !strings.ContainsAny(folded, decimalDigits)

@@ -1,0 +1,90 @@
+-- A statement fails on a row that one of its routines has changed.
+CREATE TABLE shows (id int PRIMARY KEY, version int)
+    CREATE TABLE
+INSERT INTO shows VALUES (1, 0), (2, 0)
+    INSERT 0 2
+CREATE TABLE tickets AS SELECT 1 AS id
+    SELECT 1
+CREATE FUNCTION increment_version() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE shows SET version = version + 1; RETURN old; END'
+    CREATE FUNCTION
+CREATE TRIGGER increment BEFORE DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION increment_version()
+    CREATE TRIGGER
+WITH deleted AS (DELETE FROM tickets RETURNING 1) UPDATE shows SET version = version + 10 WHERE id = 1 AND (SELECT count(*) FROM deleted) > 0
+    error 27000
+WITH deleted AS (DELETE FROM tickets RETURNING 1) DELETE FROM shows WHERE version = 0 AND (SELECT count(*) FROM deleted) > 0
+    error 27000
+CREATE FUNCTION update_next(int) RETURNS int LANGUAGE sql AS 'UPDATE shows SET version = 5 WHERE id = $1 + 1; SELECT 1'
+    CREATE FUNCTION
+CREATE FUNCTION delete_next(int) RETURNS int LANGUAGE sql AS 'DELETE FROM shows WHERE id = $1 + 1; SELECT 1'
+    CREATE FUNCTION
+UPDATE shows SET version = version + update_next(id)
+    error 27000
+UPDATE shows SET version = version + delete_next(id) WHERE id IN (1, 2)
+    error 27000
+UPDATE shows SET version = version + update_next(id) WHERE id = 1
+    UPDATE 1
+TABLE shows
+    SELECT 2: id integer, version integer
+    1|1
+    2|5
+
+-- The assignments run for every match, and the first one changes the row.
+CREATE SEQUENCE numbers
+    CREATE SEQUENCE
+UPDATE shows SET version = nextval('numbers') FROM generate_series(1, 3) WHERE id = 1 RETURNING version
+    UPDATE 1: version integer
+    1
+SELECT currval('numbers')
+    SELECT 1: currval bigint
+    3
+UPDATE shows SET version = 6 / (3 - g) FROM generate_series(1, 3) g WHERE id = 1
+    error 22012
+UPDATE shows SET version = version * 100000 + update_next(5) FROM generate_series(1, 3) WHERE id = 1 RETURNING version
+    UPDATE 1: version integer
+    100001
+
+-- A NO ACTION check precedes the cascades of younger foreign keys, of later rows and of other cascades.
+DELETE FROM shows
+    DELETE 2
+INSERT INTO shows VALUES (1), (2)
+    INSERT 0 2
+CREATE TABLE seats (show_id int CONSTRAINT seat_show REFERENCES shows, section_id int)
+    CREATE TABLE
+CREATE TABLE sections (id int PRIMARY KEY REFERENCES shows ON DELETE CASCADE)
+    CREATE TABLE
+ALTER TABLE seats ADD CONSTRAINT seat_section FOREIGN KEY (section_id) REFERENCES sections ON DELETE CASCADE
+    ALTER TABLE
+INSERT INTO sections VALUES (1)
+    INSERT 0 1
+INSERT INTO seats VALUES (1, 1)
+    INSERT 0 1
+DELETE FROM shows
+    error 23503
+ALTER TABLE seats DROP CONSTRAINT seat_section, ADD FOREIGN KEY (section_id) REFERENCES shows ON DELETE CASCADE
+    ALTER TABLE
+DELETE FROM shows
+    error 23503
+UPDATE seats SET show_id = 2
+    UPDATE 1
+DELETE FROM shows
+    DELETE 2
+INSERT INTO shows VALUES (1), (2)
+    INSERT 0 2
+INSERT INTO seats VALUES (1, 1), (2, 2), (1, 2)
+    INSERT 0 3
+ALTER TABLE seats DROP CONSTRAINT seat_show, ADD CONSTRAINT seat_show FOREIGN KEY (show_id) REFERENCES shows
+    ALTER TABLE
+DELETE FROM shows
+    error 23503
+DELETE FROM shows WHERE id = 2
+    DELETE 1
+ALTER TABLE seats DROP CONSTRAINT seat_show, ADD FOREIGN KEY (show_id) REFERENCES shows DEFERRABLE INITIALLY DEFERRED
+    ALTER TABLE
+INSERT INTO shows VALUES (2)
+    INSERT 0 1
+INSERT INTO seats VALUES (1, 2)
+    INSERT 0 1
+DELETE FROM shows
+    DELETE 2
+TABLE seats
+    SELECT 0: show_id integer, section_id integer
