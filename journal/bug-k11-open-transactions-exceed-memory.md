@@ -15,5 +15,4 @@ three times what is free gets `54000` for its next read or write, so the largest
 
 **Test.** `TestOpenTransactionsShareMemory` in `txn`.
 
-**Open.** Parameters have no bound in sum: 200 concurrent ones of 3 MB took a proxy to as much as 2.4 GiB, and a 256 MiB node to 405 MiB. That needs
-flow control in bytes at the proxy. 32 concurrent statements of 400,000 tokens took such a node to 322 MiB. Neither has a test.
+Parameters and statements have [a bound of their own](bug-large-messages-exceed-memory.md).

@@ -4,12 +4,13 @@ Found by an independent tester (a model), with each statement that crashed a nod
 
 **Cause.** A request whose node is lost runs again up to three times, whatever ended the node.
 
-**Fix.** The second loss gives `40001` if both nodes vanished without draining or falling silent first, and the statement has never completed
-through this proxy. Shapes that differ only in literals count as one statement.
+**Fix.** The second loss gives `40001` if both nodes vanished without draining or falling silent first, and the second node answered after the first was lost.
+A statement that is known to have completed with the same values is exempt.
 
 **Rejected.** One rerun for every request would add errors when two nodes fail together. No rerun would make every crash visible.
 
-**Cost.** The first execution of a statement gets `40001` if two nodes are killed under it. A known statement with a fatal parameter can still end
-four nodes, and a client that retries ends more, so the limits on statements remain the actual protection.
+Exempting every statement whose shape had completed let a fatal parameter end four nodes.
+
+**Cost.** A request gets `40001` if two nodes are killed under it in turn. A client that retries ends more nodes, so the limits on statements remain the actual protection.
 
 **Test.** `TestStatementThatEndsItsNodeRunsTwice` in `proxy`.

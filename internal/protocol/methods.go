@@ -31,6 +31,10 @@ const (
 	MethodFindLogin // LoginRequest, Login
 	// MethodDropTemporarySchema drops the temporary objects of a session.
 	MethodDropTemporarySchema // TemporarySchema, cluster.Empty
+	// MethodReserveMemory must precede a large request. It is answered when the node has the memory for that.
+	MethodReserveMemory // Reservation, ReservationResult
+	// MethodReleaseMemory ends a reservation, or the wait for it. So does the end of the link.
+	MethodReleaseMemory // Reservation with only its ID, no reply
 )
 
 // MethodUpdateRoutes, which a node calls, tells a proxy the outputs of a released intent.

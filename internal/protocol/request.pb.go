@@ -1764,6 +1764,122 @@ func (x *TransactionID) GetTransaction() uint64 {
 	return 0
 }
 
+// Reservation is the memory of one request.
+type Reservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique within the link.
+	Id        uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	ByteCount int64  `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// As in quota.Account.
+	HoldsLocks          bool  `protobuf:"varint,3,opt,name=holds_locks,json=holdsLocks,proto3" json:"holds_locks,omitempty"`
+	TransactionAgeNanos int64 `protobuf:"varint,4,opt,name=transaction_age_nanos,json=transactionAgeNanos,proto3" json:"transaction_age_nanos,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_internal_protocol_request_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_request_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Reservation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Reservation) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *Reservation) GetHoldsLocks() bool {
+	if x != nil {
+		return x.HoldsLocks
+	}
+	return false
+}
+
+func (x *Reservation) GetTransactionAgeNanos() int64 {
+	if x != nil {
+		return x.TransactionAgeNanos
+	}
+	return 0
+}
+
+type ReservationResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The reservation has failed with quota.ErrExhausted.
+	IsExhausted   bool `protobuf:"varint,1,opt,name=is_exhausted,json=isExhausted,proto3" json:"is_exhausted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReservationResult) Reset() {
+	*x = ReservationResult{}
+	mi := &file_internal_protocol_request_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReservationResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReservationResult) ProtoMessage() {}
+
+func (x *ReservationResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_request_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReservationResult.ProtoReflect.Descriptor instead.
+func (*ReservationResult) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReservationResult) GetIsExhausted() bool {
+	if x != nil {
+		return x.IsExhausted
+	}
+	return false
+}
+
 var File_internal_protocol_request_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_request_proto_rawDesc = "" +
@@ -1918,7 +2034,16 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\rdiscards_rows\x18\x05 \x01(\bR\fdiscardsRowsB\x0e\n" +
 	"\f_input_error\"1\n" +
 	"\rTransactionID\x12 \n" +
-	"\vtransaction\x18\x01 \x01(\x04R\vtransaction*H\n" +
+	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\"\x91\x01\n" +
+	"\vReservation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12\x1f\n" +
+	"\vholds_locks\x18\x03 \x01(\bR\n" +
+	"holdsLocks\x122\n" +
+	"\x15transaction_age_nanos\x18\x04 \x01(\x03R\x13transactionAgeNanos\"6\n" +
+	"\x11ReservationResult\x12!\n" +
+	"\fis_exhausted\x18\x01 \x01(\bR\visExhausted*H\n" +
 	"\tPlacement\x12\f\n" +
 	"\bBY_ROUTE\x10\x00\x12\x10\n" +
 	"\fBY_FIRST_KEY\x10\x01\x12\f\n" +
@@ -1947,29 +2072,31 @@ func file_internal_protocol_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_protocol_request_proto_goTypes = []any{
-	(Placement)(0),        // 0: spate.protocol.Placement
-	(SideEffects)(0),      // 1: spate.protocol.SideEffects
-	(CursorState)(0),      // 2: spate.protocol.CursorState
-	(Reply_State)(0),      // 3: spate.protocol.Reply.State
-	(*LinkID)(nil),        // 4: spate.protocol.LinkID
-	(*Status)(nil),        // 5: spate.protocol.Status
-	(*Request)(nil),       // 6: spate.protocol.Request
-	(*Step)(nil),          // 7: spate.protocol.Step
-	(*Argument)(nil),      // 8: spate.protocol.Argument
-	(*BindSettings)(nil),  // 9: spate.protocol.BindSettings
-	(*RetryState)(nil),    // 10: spate.protocol.RetryState
-	(*Statement)(nil),     // 11: spate.protocol.Statement
-	(*Description)(nil),   // 12: spate.protocol.Description
-	(*Sequences)(nil),     // 13: spate.protocol.Sequences
-	(*AdvisoryLock)(nil),  // 14: spate.protocol.AdvisoryLock
-	(*AdvisoryLocks)(nil), // 15: spate.protocol.AdvisoryLocks
-	(*Reply)(nil),         // 16: spate.protocol.Reply
-	(*Result)(nil),        // 17: spate.protocol.Result
-	(*SettingChange)(nil), // 18: spate.protocol.SettingChange
-	(*Continuation)(nil),  // 19: spate.protocol.Continuation
-	(*TransactionID)(nil), // 20: spate.protocol.TransactionID
+	(Placement)(0),            // 0: spate.protocol.Placement
+	(SideEffects)(0),          // 1: spate.protocol.SideEffects
+	(CursorState)(0),          // 2: spate.protocol.CursorState
+	(Reply_State)(0),          // 3: spate.protocol.Reply.State
+	(*LinkID)(nil),            // 4: spate.protocol.LinkID
+	(*Status)(nil),            // 5: spate.protocol.Status
+	(*Request)(nil),           // 6: spate.protocol.Request
+	(*Step)(nil),              // 7: spate.protocol.Step
+	(*Argument)(nil),          // 8: spate.protocol.Argument
+	(*BindSettings)(nil),      // 9: spate.protocol.BindSettings
+	(*RetryState)(nil),        // 10: spate.protocol.RetryState
+	(*Statement)(nil),         // 11: spate.protocol.Statement
+	(*Description)(nil),       // 12: spate.protocol.Description
+	(*Sequences)(nil),         // 13: spate.protocol.Sequences
+	(*AdvisoryLock)(nil),      // 14: spate.protocol.AdvisoryLock
+	(*AdvisoryLocks)(nil),     // 15: spate.protocol.AdvisoryLocks
+	(*Reply)(nil),             // 16: spate.protocol.Reply
+	(*Result)(nil),            // 17: spate.protocol.Result
+	(*SettingChange)(nil),     // 18: spate.protocol.SettingChange
+	(*Continuation)(nil),      // 19: spate.protocol.Continuation
+	(*TransactionID)(nil),     // 20: spate.protocol.TransactionID
+	(*Reservation)(nil),       // 21: spate.protocol.Reservation
+	(*ReservationResult)(nil), // 22: spate.protocol.ReservationResult
 }
 var file_internal_protocol_request_proto_depIdxs = []int32{
 	7,  // 0: spate.protocol.Request.steps:type_name -> spate.protocol.Step
@@ -2010,7 +2137,7 @@ func file_internal_protocol_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_request_proto_rawDesc), len(file_internal_protocol_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

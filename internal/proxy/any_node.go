@@ -28,10 +28,7 @@ func (r *router) callAnyNode(ctx context.Context, preferred *link, method rpc.Me
 				return context.Cause(ctx)
 			}
 		}
-		l.countCall()
-		err := l.conn.Call(ctx, method, request, response)
-		l.replyCount.Add(1)
-		if err == nil {
+		if l.callMethod(ctx, method, request, response) == nil {
 			return nil
 		}
 		ctxtime.Sleep(ctx, redialDelay)

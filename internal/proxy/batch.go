@@ -57,6 +57,8 @@ type batch struct {
 	messages []*protocol.Step
 	queries  []*query
 	size     int
+	// treeBytes is the sum of query.treeBytes of the EXECUTE commands.
+	treeBytes int
 	// firstExecute is the index plus 1 in steps of the first executeStep, or 0.
 	firstExecute int
 	// executeSequence is portalSequence of the last executeStep.
@@ -149,6 +151,7 @@ func (c *client) queueExecute(p *portal, statement *preparedStatement, arguments
 	for _, argument := range arguments {
 		c.batch.size += argument.SizeVT()
 	}
+	c.batch.treeBytes += p.statement.query.treeBytes
 	c.batch.executeSequence = c.portals.lastSequence
 	return c.queueStep(step{kind: executeStep, statement: statement, portal: p})
 }
@@ -217,6 +220,12 @@ func (c *client) discardBatch() {
 	b := &c.batch
 	if b.isEmpty() {
 		return
+	}
+	c.releaseNodeMemory()
+	for _, s := range b.steps[:b.next] {
+		if s.isRemote() && s.portal != nil {
+			c.portals.releaseParameters(s.portal)
+		}
 	}
 	for _, s := range b.steps[b.next:] {
 		c.transaction.hasSkippedSteps = true

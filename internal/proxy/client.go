@@ -72,6 +72,7 @@ type client struct {
 	transaction    transaction
 	batch          batch
 	exchange       exchange
+	memory         messageMemory
 	// binding is a decoding buffer.
 	binding pgwire.Binding
 	inline  inlineStorage
@@ -122,15 +123,45 @@ func (c *client) handleMessages() {
 			c.finishRequest(nil)
 			continue
 		}
+		if c.batch.isEmpty() && !c.memory.awaitsExecute {
+			c.releaseMemory()
+		}
 		hasRunEverything := c.batch.isEmpty() && !c.input.hasBuffered()
 		if !c.canRead() {
 			return
 		}
-		if messageType, body, err := c.readMessage(); err == nil {
+		if messageType, size, err := c.waitForMessage(); err == nil {
 			if hasRunEverything {
 				c.clearCancellation()
 			}
+			c.admitMessage(messageType, size)
+		}
+	}
+}
+
+// admitMessage handles the next message, whose body has size bytes, once the proxy has the memory for it.
+func (c *client) admitMessage(messageType byte, size int) {
+	c.memory.awaitsExecute = messageType == 'B' || messageType == 'D'
+	var err error
+	if messageType != pgwire.CopyData && size > 0 && size <= maxMessageBytes {
+		err = c.reserveMemory(size)
+	}
+	switch {
+	case err == nil:
+		if _, body, err := c.readMessage(); err == nil {
 			c.handleMessage(messageType, body)
+		}
+	case messageType != 'Q' && extendedHandlers[messageType] == nil:
+		c.fatalErr = sqlerr.Convert(err)
+	default:
+		c.input.splitMessage(size)
+		for c.input.remainingBytes > 0 && c.fatalErr == nil {
+			_, _, _ = c.readMessage() // it sets fatalErr
+		}
+		if !c.isSkipping && messageType == 'Q' {
+			c.finishRequest(err)
+		} else if !c.isSkipping {
+			c.failSeries(err)
 		}
 	}
 }
@@ -143,6 +174,8 @@ func (c *client) close(value any) {
 		c.fatalErr = sqlerr.New(sqlerr.InternalError, "internal error: %v", value)
 	}
 	c.rollBackOnNode()
+	c.releaseNodeMemory()
+	c.releaseMemory()
 	c.releaseLocks()
 	c.dropTemporarySchema()
 	if c.isCounted {
@@ -171,8 +204,8 @@ func (c *client) getIdleTimeout() time.Duration {
 	return c.settings.Current.IdleSessionTimeout
 }
 
-// readMessage returns the next message, or sets fatalErr.
-func (c *client) readMessage() (messageType byte, body []byte, err error) {
+// waitForMessage returns the header of the next message, or sets fatalErr.
+func (c *client) waitForMessage() (messageType byte, size int, err error) {
 	var timeout time.Duration
 	if c.isIdle {
 		c.isIdle = false
@@ -197,6 +230,16 @@ func (c *client) readMessage() (messageType byte, body []byte, err error) {
 		}
 	}
 	err = cmp.Or(c.checkTermination(), err)
+	if err == nil {
+		messageType, size, err = c.input.peekHeader()
+	}
+	c.fatalErr = err
+	return messageType, size, err
+}
+
+// readMessage returns the next message, or sets fatalErr.
+func (c *client) readMessage() (messageType byte, body []byte, err error) {
+	err = c.checkTermination()
 	if err == nil {
 		messageType, body, err = c.input.readMessage(maxMessageBytes)
 	}
@@ -244,12 +287,17 @@ func (c *client) handleMessage(messageType byte, body []byte) {
 		}
 	}
 	if err != nil {
-		c.reportError(err)
-		c.isSkipping = true
-		c.flushOutput()
+		c.failSeries(err)
 	} else {
 		c.flushOutputIfFull()
 	}
+}
+
+// failSeries reports the error of an extended message.
+func (c *client) failSeries(err error) {
+	c.reportError(err)
+	c.isSkipping = true
+	c.flushOutput()
 }
 
 func (c *client) flushOutputIfFull() {

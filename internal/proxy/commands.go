@@ -125,7 +125,7 @@ func (c *client) getNestedQuery(statement *ast.Node, parameterTypes []types.OID)
 	if err != nil {
 		return nil, err
 	}
-	return c.proxy.queries.getQuery([]byte(text), encodeTypes(parameterTypes))
+	return c.getQuery([]byte(text), encodeTypes(parameterTypes))
 }
 
 func (c *client) runPrepare(statement *ast.PrepareStmt) error {

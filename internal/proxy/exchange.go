@@ -92,7 +92,7 @@ func (c *client) initializeExchange() {
 // sendAhead sends the batch that finishRequest would send, if that needs no wait, and sets isSentAhead.
 func (c *client) sendAhead() bool {
 	e, t := &c.exchange, &c.transaction
-	if c.checkInterrupt() != nil || c.batch.isEmpty() || t.isLost || t.restoresSavepoint || c.portals.streaming != nil || t.hasHeldCursors {
+	if c.checkInterrupt() != nil || c.batch.isEmpty() || c.batch.isLarge() || t.isLost || t.restoresSavepoint || c.portals.streaming != nil || t.hasHeldCursors {
 		return false
 	}
 	c.buildRequest(!t.isExplicit)
@@ -153,6 +153,11 @@ func (c *client) buildRequest(isLast bool) {
 // sendRequest sends the batch, unless sendAhead has, and returns its first reply, which is valid until the next call.
 func (c *client) sendRequest(isLast bool) (*protocol.Reply, error) {
 	e := &c.exchange
+	if l := c.transaction.link; l != nil && c.batch.isLarge() {
+		if err := c.reserveNodeMemory(l); err != nil {
+			return nil, err
+		}
+	}
 	if !e.isSentAhead {
 		c.buildRequest(isLast)
 	}

@@ -109,7 +109,7 @@ func (c *client) handleParse(body []byte) error {
 	if len(name) == 0 {
 		c.closeStatement("")
 	}
-	q, err := c.proxy.queries.getQuery(text, body[2:])
+	q, err := c.getQuery(text, body[2:])
 	if err == nil {
 		err = c.checkRunnable(q)
 	}

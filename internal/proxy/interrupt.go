@@ -71,3 +71,25 @@ func (c *client) runWithTimeout(run func() error) error {
 	e.timeout, e.isTimedOut = nil, false
 	return err
 }
+
+// runInterruptibly calls wait with a context that a cancellation, a termination and statement_timeout end.
+func (c *client) runInterruptibly(wait func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(c.proxy.router.ctx)
+	defer cancel()
+	if timeout := c.settings.Current.StatementTimeout; timeout > 0 {
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	result := make(chan error)
+	go func() { result <- wait(ctx) }()
+	for {
+		if c.exchange.isCancelled.Load() {
+			cancel()
+		}
+		select {
+		case err := <-result:
+			return err
+		case <-c.exchange.cancelled:
+		}
+	}
+}

@@ -147,21 +147,3 @@ func TestKnownBugNewNodeIgnoresSessionsOfPausedProxy(t *testing.T) {
 		})
 	})
 }
-
-// Each reset of the links stands for the exit of a node. See journal/bug-rerun-ends-every-node.md.
-func TestKnownBugCompletedStatementRunsOnFourExitingNodes(t *testing.T) {
-	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
-		conn := p.connect(t)
-		execute(t, conn, "SELECT pg_sleep(1)")
-		for attempt := range 4 {
-			defer time.AfterFunc(time.Duration(attempt+1)*3*time.Second, func() {
-				for _, node := range p.cluster.ListNodes() {
-					p.process.ResetConnections(node.Process)
-				}
-			}).Stop()
-		}
-		_, err := conn.Exec(t.Context(), "SELECT pg_sleep(5)")
-		requireCode(t, "40001", err)
-		assert.EqualValues(t, 3, p.counters.Reruns.Load())
-	})
-}

@@ -33,8 +33,8 @@ type routeLearner struct {
 	// mayWrite is set once a node has refused protocol.Request.ForbidsWrites for a request that starts with the statement.
 	mayWrite atomic.Bool
 	hint     atomic.Pointer[routeHint]
-	// hasCompleted is set once a node has completed a request that starts with the statement.
-	hasCompleted atomic.Bool
+	// completedHash is hashFirstStatement of the last observed execution.
+	completedHash atomic.Uint64
 	// confidenceCount is the number of observations, less those that a wrong hint asks to repeat.
 	confidenceCount atomic.Int32
 

@@ -39,6 +39,7 @@ type link struct {
 	sender *credit.Sender
 
 	lastTransaction atomic.Uint64
+	lastReservation atomic.Uint64
 	// durableSlot is a slot of the node's log below which every slot was durable at some time.
 	durableSlot  atomic.Uint64
 	isRestricted atomic.Bool
@@ -135,11 +136,16 @@ func (l *link) sendContinuation(continuation *protocol.Continuation, reply rpc.M
 
 // rollBack returns when the node has rolled the transaction back, or will do so because the link has ended.
 func (l *link) rollBack(transaction uint64) {
-	l.countCall()
-	if l.conn.Call(context.Background(), protocol.MethodRollback, &protocol.TransactionID{Transaction: transaction}, nil) != nil {
+	if l.callMethod(context.Background(), protocol.MethodRollback, &protocol.TransactionID{Transaction: transaction}, nil) != nil {
 		l.close()
 	}
-	l.replyCount.Add(1)
+}
+
+// callMethod makes a call during which watch pings the node.
+func (l *link) callMethod(ctx context.Context, method rpc.Method, request, response rpc.Message) error {
+	l.countCall()
+	defer l.replyCount.Add(1)
+	return l.conn.Call(ctx, method, request, response)
 }
 
 func (l *link) countCall() {

@@ -27,7 +27,7 @@ func TestPooledReplyKeepsNothingOfEarlierReplies(t *testing.T) {
 
 func TestRemovedStatementsLeaveTheCache(t *testing.T) {
 	c := newClient(nil, nil)
-	q, err := newQuery("BEGIN")
+	q, err := c.newQuery("BEGIN")
 	require.NoError(t, err)
 	for index := range 4 * len(c.recentStatements) {
 		name := strconv.Itoa(index)

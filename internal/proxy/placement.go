@@ -44,7 +44,7 @@ func (c *client) learnRoute(reply *protocol.Reply) {
 			parameterTypes = append(parameterTypes, types.LookupOID(oid))
 		}
 	}
-	e.learner.hasCompleted.Store(true)
+	e.learner.completedHash.Store(c.hashFirstStatement())
 	e.learner.observe(reply.Route, e.route, &c.binding, parameterTypes)
 }
 
@@ -57,12 +57,21 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 			if err != nil {
 				return nil, err
 			}
+			// After an exit, the round trip shows that the next node has not exited at the same time.
+			if c.batch.isLarge() || exitCount > 0 {
+				waitStart := time.Now()
+				if err := c.reserveNodeMemory(l); err != nil {
+					return nil, err
+				}
+				start = start.Add(time.Since(waitStart))
+			}
 			c.beginTransaction(l)
 		}
 		l, calledAt := t.link, start
 		if !c.exchange.isSentAhead {
 			calledAt = time.Now()
 		}
+		isSent := c.exchange.isSentAhead || l.isUsable()
 		reply, err := c.callNode(nil)
 		if errors.Is(err, errRerouted) {
 			request.IsReported = true // its new owner must not take the backlog for a burst
@@ -82,7 +91,7 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 			request.ResumeToken, start = reply.ResumeToken, time.Now()
 			redirectCount, rerunCount, exitCount = 0, 0, 0
 		}
-		if errors.Is(err, errNodeLost) && c.exchange.mayHaveEndedNode(l) {
+		if errors.Is(err, errNodeLost) && isSent && c.mayHaveEndedNode(l) {
 			exitCount++
 		}
 		switch {
@@ -119,10 +128,12 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 }
 
 // mayHaveEndedNode reports whether the request may be why l was lost. A node that was draining or silent had another cause, and
-// a statement that has completed before is taken for a bystander.
-func (e *exchange) mayHaveEndedNode(l *link) bool {
+// a statement that has completed with the same parameters is taken for a bystander.
+func (c *client) mayHaveEndedNode(l *link) bool {
+	learner := c.exchange.learner
 	wasSilent := time.Duration(l.silenceNanos.Load()) >= (suspectTicks+undetectedTicks)*tickInterval
-	return !wasSilent && !l.isRestricted.Load() && (e.learner == nil || !e.learner.hasCompleted.Load())
+	hasCompleted := learner != nil && c.batch.firstExecute == len(c.batch.steps) && learner.completedHash.Load() == c.hashFirstStatement()
+	return !wasSilent && !l.isRestricted.Load() && !hasCompleted
 }
 
 // waitForLink returns the link on which to send a first request, whose wait began at start (I12).

@@ -140,6 +140,14 @@ func (s *portalSet) close(p *portal) {
 	p.buffered, p.isClosed = nil, true
 }
 
+// releaseParameters frees a large binding that no later step needs.
+func (s *portalSet) releaseParameters(p *portal) {
+	if len(p.binding) > maxRetainedBytes && p.isStarted && !p.isClosed {
+		s.usedBytes -= len(p.binding)
+		p.binding, p.resultFormats = nil, slices.Concat(p.resultFormats)
+	}
+}
+
 // list returns the portals in the order of their creation.
 func (s *portalSet) list() []*portal {
 	portals := slices.Collect(maps.Values(s.named))

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"spate/internal/base/epoll"
+	"spate/internal/base/quota"
 	"spate/internal/base/scramverifier"
 )
 
@@ -38,6 +39,8 @@ type proxy struct {
 	poller *epoll.Poller
 	pacer  pacer
 	tasks  *taskQueue
+	// messageMemory bounds the sum of the clients' accounts.
+	messageMemory *quota.Pool
 	// connections counts the entries of clients.
 	connections sync.WaitGroup
 	// longTextMutexes[bits.Len(length)] is held while a long query string is parsed.
@@ -59,6 +62,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Counters = cmp.Or(config.Counters, &Counters{})
 	p := &proxy{Config: config, stopping: ctx, queries: newQueryCache(), tasks: newTaskQueue(), clients: map[uint32]*client{}}
+	p.messageMemory = quota.NewBoundedThrottle(messageMemoryBytes, maxMessageMemoryBytes)
 	p.id = mathrand.Uint64()
 	p.lastProcessID = mathrand.Uint32() // Different proxies should use different IDs.
 

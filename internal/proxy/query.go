@@ -20,6 +20,8 @@ const (
 	queryOverheadBytes = 1 << 10
 	// maxCachedTextBytes bounds the statements that the proxy shares and that nodes remember.
 	maxCachedTextBytes = 16 << 10
+	// tokenBytes estimates the memory of a syntax tree per token.
+	tokenBytes = 128
 )
 
 // query is one statement, and what the proxy has learned about it. Connections share it.
@@ -31,6 +33,8 @@ type query struct {
 	// description is the last one that a node has confirmed. Every Parse message checks it at a node.
 	description atomic.Pointer[protocol.Description]
 	learner     routeLearner
+	// treeBytes estimates the memory of command.
+	treeBytes int
 }
 
 // statementClass is what a proxy needs of a syntax tree.
@@ -56,25 +60,26 @@ type queryCache struct {
 }
 
 func newQueryCache() *queryCache {
-	return &queryCache{entries: newTextCache[*query](), shapes: newTextCache[*routeLearner]()}
+	return &queryCache{entries: newTextCache(func(q *query) int { return q.treeBytes }), shapes: newTextCache(func(*routeLearner) int { return 0 })}
 }
 
-func newTextCache[V any]() *otter.Cache[string, V] {
+func newTextCache[V any](getSize func(V) int) *otter.Cache[string, V] {
 	return otter.Must(&otter.Options[string, V]{
 		MaximumWeight: queryCacheBytes,
-		Weigher:       func(key string, _ V) uint32 { return uint32(len(key) + queryOverheadBytes) },
+		Weigher:       func(key string, value V) uint32 { return uint32(len(key) + getSize(value) + queryOverheadBytes) },
 		Executor:      func(task func()) { task() },
 	})
 }
 
 // getQuery returns the query for text, which holds at most one statement, with the declared parameter
 // types as in protocol.Description.
-func (cache *queryCache) getQuery(text, parameterTypes []byte) (*query, error) {
+func (c *client) getQuery(text, parameterTypes []byte) (*query, error) {
+	cache := c.proxy.queries
 	key := string(text) + "\x00" + string(parameterTypes)
 	if q, found := cache.entries.GetIfPresent(key); found {
 		return q, nil
 	}
-	q, err := newQuery(key[:len(text)])
+	q, err := c.newQuery(key[:len(text)])
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +92,7 @@ func (cache *queryCache) getQuery(text, parameterTypes []byte) (*query, error) {
 }
 
 // newQuery classifies text. It parses only the statements that start like a command or a standalone statement.
-func newQuery(text string) (*query, error) {
+func (c *client) newQuery(text string) (*query, error) {
 	if len(text) > parser.MaxTextBytes {
 		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded,
 			"statement size of %d bytes exceeds the limit of %d bytes", len(text), parser.MaxTextBytes)
@@ -100,11 +105,17 @@ func newQuery(text string) (*query, error) {
 		q.isCopy = strings.EqualFold(keyword, "copy")
 		q.startsLikeQuery = keyword[0] == '(' || isOneOf(keyword, "select", "with", "values", "table")
 		if isOneOf(keyword, "create", "drop", "vacuum") {
+			defer c.proxy.lockParser(text)()
 			node, _ := parser.ParseOne(text) // a node reports the error
 			q.isStandalone = ddl.IsStandalone(node)
 		}
 		return q, nil
 	}
+	q.treeBytes = min(parser.CountTokens(text), parser.MaxTokens) * tokenBytes
+	if err := c.reserveMemory(len(text) + q.treeBytes); err != nil {
+		return nil, err
+	}
+	defer c.proxy.lockParser(text)()
 	node, err := parser.ParseOne(text)
 	if err != nil {
 		return nil, err

@@ -24,16 +24,49 @@ type reader struct {
 	buffer []byte
 	// buffer[start:end] is unread.
 	start, end int
+	// remainingBytes is the unread part of a message that is returned as several CopyData messages.
+	remainingBytes int
 }
 
 func (r *reader) hasBuffered() bool { return r.start < r.end }
 
-// readMessage returns the next message. The body is valid until the next call.
+// peekHeader returns the type and the size of the body of the next message.
+func (r *reader) peekHeader() (messageType byte, size int, err error) {
+	if r.remainingBytes > 0 {
+		return pgwire.CopyData, r.remainingBytes, nil
+	}
+	if len(r.buffer) > copyChunkBytes {
+		r.releaseBuffer()
+	}
+	if err := r.fill(pgwire.HeaderLength); err != nil {
+		return 0, 0, err
+	}
+	return r.buffer[r.start], int(binary.BigEndian.Uint32(r.buffer[r.start+1:])) - 4, nil
+}
+
+// splitMessage follows peekHeader, and turns the body of size bytes into CopyData messages, which are ignored outside COPY.
+func (r *reader) splitMessage(size int) {
+	r.start += pgwire.HeaderLength
+	r.remainingBytes = size
+}
+
+// readMessage returns the next message, or a part of a large CopyData message. The body is valid until the next call.
 func (r *reader) readMessage(maxBytes int) (messageType byte, body []byte, err error) {
-	if err := r.fill(1); err != nil {
+	messageType, size, err := r.peekHeader()
+	if err != nil {
 		return 0, nil, err
 	}
-	messageType = r.buffer[r.start]
+	if messageType == pgwire.CopyData && r.remainingBytes == 0 && size > copyChunkBytes && size <= maxBytes {
+		r.splitMessage(size)
+	}
+	if length := min(r.remainingBytes, minCopyChunkBytes); length > 0 {
+		if err := r.fill(length); err != nil {
+			return 0, nil, err
+		}
+		r.start += length
+		r.remainingBytes -= length
+		return messageType, r.buffer[r.start-length : r.start], nil
+	}
 	r.start++
 	body, err = r.readUntyped(maxBytes)
 	return messageType, body, err

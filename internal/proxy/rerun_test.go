@@ -25,6 +25,10 @@ func TestStatementThatEndsItsNodeRunsTwice(t *testing.T) {
 		requireCode(t, "40001", runWithResets())
 		assert.EqualValues(t, 1, p.counters.Reruns.Load())
 
+		execute(t, conn, "SELECT pg_sleep(1)")
+		requireCode(t, "40001", runWithResets())
+		assert.EqualValues(t, 2, p.counters.Reruns.Load(), "a statement that has completed with another value")
+
 		execute(t, conn, "SELECT pg_sleep(5)")
 		assert.NoError(t, runWithResets(), "a statement that has completed before")
 	})

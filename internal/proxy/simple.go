@@ -19,7 +19,7 @@ func (c *client) handleQuery(body []byte) error {
 	c.removeStatement("")
 	c.portals.remove("")
 	if bytes.IndexByte(bytes.TrimRight(text, "; \t\r\n"), ';') < 0 {
-		q, err := c.proxy.queries.getSimpleQuery(text)
+		q, err := c.getSimpleQuery(text)
 		if err != nil {
 			return err
 		}
@@ -42,6 +42,11 @@ func (c *client) handleQuery(body []byte) error {
 	for index := 0; index < len(statements); index++ {
 		q := &query{definition: &protocol.Statement{Text: statements[index].Text}}
 		q.statementClass = statements[index].statementClass
+		if statements[index].needsParsing {
+			if q, err = c.newQuery(q.definition.Text); err != nil {
+				return err
+			}
+		}
 		c.transaction.isImplicitBlock = len(statements) > 1
 		c.flushOutputIfFull()
 		point = c.updateReplayPoint(point, q, index)
@@ -67,32 +72,43 @@ const longTextBytes = 32 << 10
 type classifiedStatement struct {
 	Text   string
 	Offset int
+	// needsParsing marks a command of a long string, which does not retain the syntax trees of all.
+	needsParsing bool
 	statementClass
 }
 
-func (p *proxy) splitStatements(source string) ([]classifiedStatement, error) {
-	if len(source) >= longTextBytes {
-		mutex := &p.longTextMutexes[bits.Len(uint(len(source)))]
-		mutex.Lock()
-		defer mutex.Unlock()
+// lockParser must precede the parsing of text.
+func (p *proxy) lockParser(text string) (unlock func()) {
+	if len(text) < longTextBytes {
+		return func() {}
 	}
+	mutex := &p.longTextMutexes[bits.Len(uint(len(text)))]
+	mutex.Lock()
+	return mutex.Unlock
+}
+
+func (p *proxy) splitStatements(source string) ([]classifiedStatement, error) {
+	defer p.lockParser(source)()
 	parsed, err := parser.Parse(source)
 	statements := make([]classifiedStatement, len(parsed))
 	for index, statement := range parsed {
 		statements[index] = classifiedStatement{Text: statement.Text, Offset: statement.Offset}
 		statements[index].classify(statement.Node)
+		if statements[index].command != nil && len(source) >= longTextBytes {
+			statements[index].command, statements[index].needsParsing = nil, true
+		}
 	}
 	return statements, err
 }
 
 // getSimpleQuery is getQuery for a statement that is not prepared. Such texts rarely repeat, because they
 // hold their values, so only commands are cached.
-func (cache *queryCache) getSimpleQuery(text []byte) (*query, error) {
+func (c *client) getSimpleQuery(text []byte) (*query, error) {
 	const keywordSearchBytes = 64
 	if mayBeCommand(findFirstKeyword(string(text[:min(len(text), keywordSearchBytes)]))) {
-		return cache.getQuery(text, nil)
+		return c.getQuery(text, nil)
 	}
-	return newQuery(string(text))
+	return c.newQuery(string(text))
 }
 
 func (c *client) executeSimple(q *query, positionOffset int) error {

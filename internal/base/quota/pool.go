@@ -18,6 +18,8 @@ const (
 	stallTimeout = 30 * time.Second
 	// throttleDelay replaces stallDelay in a pool from NewThrottle.
 	throttleDelay = 50 * time.Millisecond
+	// A lock holder needs free memory once maxExemptCount older transactions overdraw the pool as lock holders.
+	maxExemptCount = 2
 )
 
 // ErrExhausted reports that the accounts which hold the pool have made no progress for stallTimeout.
@@ -37,6 +39,8 @@ type Pool struct {
 	activeAt       time.Time
 	// waiters is ordered by hasPriorityOver, and then by arrival.
 	waiters []*waiter
+	// exemptTimes holds the TransactionTime of each account with isExempt.
+	exemptTimes []time.Time
 }
 
 type waiter struct {
@@ -47,12 +51,16 @@ type waiter struct {
 
 // Account is the reservation of one statement. The zero value is empty.
 type Account struct {
-	// HoldsLocks says that the accounts which hold the pool may be waiting for this one. It goes first, and needs no free memory.
+	// HoldsLocks says that the accounts which hold the pool may be waiting for this one. It passes the waiters of a stalled
+	// pool, and needs no free memory. Without a TransactionTime, it always goes first.
 	HoldsLocks bool
 	// TransactionTime is the start of the statement's transaction. An older one goes first, since younger ones may wait for its locks.
+	// It must not change until Release.
 	TransactionTime time.Time
 	reservedBytes   int64
 	canOverdraw     bool
+	// isExempt is set if the account overdraws because of HoldsLocks.
+	isExempt bool
 }
 
 // NewPool returns a pool of capacity bytes. hasFreeMemory reports whether the process has room for another account.
@@ -66,11 +74,18 @@ func NewThrottle(capacity int64, hasFreeMemory func() bool) *Pool {
 	return &Pool{capacity: capacity, hasFreeMemory: hasFreeMemory, stallDelay: throttleDelay}
 }
 
+// NewBoundedThrottle is NewThrottle for a process without a memory limit. It has free memory below maxBytes of reservations.
+func NewBoundedThrottle(capacity, maxBytes int64) *Pool {
+	p := NewThrottle(capacity, nil)
+	p.hasFreeMemory = func() bool { return p.usedBytes < maxBytes }
+	return p
+}
+
 // Covers reports whether the account may use byteCount bytes without a call of Reserve.
 func (a *Account) Covers(byteCount int64) bool { return byteCount <= a.reservedBytes+chunkBytes }
 
 func (a *Account) hasPriorityOver(other *Account) bool {
-	if a.HoldsLocks != other.HoldsLocks {
+	if a.HoldsLocks != other.HoldsLocks && a.TransactionTime.IsZero() {
 		return a.HoldsLocks
 	}
 	return a.TransactionTime.Before(other.TransactionTime)
@@ -91,12 +106,16 @@ func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) e
 		p.grantWaiters()
 	}
 	p.mu.Unlock()
+	checkInterval := p.stallDelay
+	if account.HoldsLocks {
+		checkInterval = throttleDelay
+	}
 	for start := time.Now(); ; {
 		select {
 		case <-w.granted:
 			return nil
 		case <-ctx.Done():
-		case <-time.After(p.stallDelay):
+		case <-time.After(checkInterval):
 		}
 		if err := p.checkStall(ctx, w, start); err != nil {
 			return err
@@ -104,10 +123,14 @@ func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) e
 	}
 }
 
-// ReserveTemporarily is Reserve for a new account, of at most the capacity, which release empties.
+// ReserveTemporarily is Reserve for a new account, which release empties. Up to twice the capacity counts as the capacity, which
+// leaves the overdraft to another account.
 func (p *Pool) ReserveTemporarily(ctx context.Context, byteCount int64, holdsLocks bool) (release func(), err error) {
 	account := &Account{HoldsLocks: holdsLocks}
-	if err := p.Reserve(ctx, account, min(byteCount, p.capacity)); err != nil {
+	if byteCount <= 2*p.capacity {
+		byteCount = min(byteCount, p.capacity)
+	}
+	if err := p.Reserve(ctx, account, byteCount); err != nil {
 		return nil, err
 	}
 	return func() { p.Release(account) }, nil
@@ -128,12 +151,38 @@ func (p *Pool) checkStall(ctx context.Context, w *waiter, start time.Time) error
 			return context.Cause(ctx)
 		}
 		return ErrExhausted
-	case index == 0 && (stall >= p.stallDelay && p.hasFreeMemory() || stall >= stallDelay && w.account.HoldsLocks):
-		w.account.canOverdraw = true
-		p.overdraftCount++
-		p.grantWaiters()
+	case (index == 0 || index == p.findLockHolder()) && stall >= p.stallDelay && p.hasFreeMemory():
+	case index == p.findLockHolder() && p.canExempt(w.account, stall):
+		w.account.isExempt = true
+		p.exemptTimes = append(p.exemptTimes, w.account.TransactionTime)
+	default:
+		return nil
 	}
+	w.account.canOverdraw = true
+	p.overdraftCount++
+	p.waiters = slices.Delete(p.waiters, index, index+1)
+	p.grant(w)
+	p.grantWaiters()
 	return nil
+}
+
+// findLockHolder returns the index of the first waiter with HoldsLocks, or -1.
+func (p *Pool) findLockHolder() int {
+	return slices.IndexFunc(p.waiters, func(w *waiter) bool { return w.account.HoldsLocks })
+}
+
+// canExempt reports whether the lock holder account may overdraw a pool that has made no progress for stall.
+func (p *Pool) canExempt(account *Account, stall time.Duration) bool {
+	if stall < stallDelay {
+		return stall >= throttleDelay && len(p.exemptTimes) == 0 && p.hasFreeMemory()
+	}
+	olderCount := 0
+	for _, transactionTime := range p.exemptTimes {
+		if transactionTime.Before(account.TransactionTime) {
+			olderCount++
+		}
+	}
+	return olderCount < maxExemptCount
 }
 
 // HasWaiters reports whether an account is waiting.
@@ -152,6 +201,10 @@ func (p *Pool) Release(account *Account) {
 	defer p.mu.Unlock()
 	if account.canOverdraw {
 		p.overdraftCount--
+	}
+	if account.isExempt {
+		index := slices.IndexFunc(p.exemptTimes, account.TransactionTime.Equal)
+		p.exemptTimes = slices.Delete(p.exemptTimes, index, index+1)
 	}
 	p.usedBytes, p.activeAt = p.usedBytes-account.reservedBytes, time.Now()
 	*account = Account{}

@@ -66,3 +66,14 @@ func TestIdleHoldersDoNotBlockWaitersForever(t *testing.T) {
 		require.Zero(t, pool.overdraftCount)
 	})
 }
+
+func TestOversizedReservationsRunOneAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(capacity, func() bool { return false })
+		release, err := pool.ReserveTemporarily(t.Context(), 3*capacity, false)
+		require.NoError(t, err)
+		defer release()
+		_, err = pool.ReserveTemporarily(t.Context(), 3*capacity, false)
+		require.ErrorIs(t, err, ErrExhausted)
+	})
+}

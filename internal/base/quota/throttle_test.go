@@ -27,3 +27,18 @@ func TestLockHolderPassesItsWaiters(t *testing.T) {
 		})
 	}
 }
+
+func TestStalledLockHoldersAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, start := NewBoundedThrottle(capacity, capacity), time.Now()
+		require.NoError(t, pool.Reserve(t.Context(), new(Account), 2*capacity))
+		reserveAsHolder := func(transactionTime time.Time) error {
+			return pool.Reserve(t.Context(), &Account{HoldsLocks: true, TransactionTime: transactionTime}, capacity)
+		}
+		for range maxExemptCount {
+			require.NoError(t, reserveAsHolder(time.Now()))
+		}
+		require.ErrorIs(t, reserveAsHolder(time.Now()), ErrExhausted)
+		require.NoError(t, reserveAsHolder(start), "the oldest transaction")
+	})
+}

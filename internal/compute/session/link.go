@@ -49,8 +49,9 @@ type link struct {
 	rowMemory *quota.Pool
 
 	// Only the connection's reader uses the tables.
-	statements [protocol.StatementSlotCount]*statement
-	settings   [protocol.SettingsSlotCount]*settings.Settings
+	statements   [protocol.StatementSlotCount]*statement
+	settings     [protocol.SettingsSlotCount]*settings.Settings
+	reservations map[uint64]context.CancelFunc
 
 	mu           sync.Mutex
 	isClosed     bool
@@ -108,7 +109,7 @@ type continuation struct {
 
 func newLink(server *Server, conn *rpc.Conn, id uint64) *link {
 	rowMemory := quota.NewThrottle(int64(types.GetMaxValueSize()), types.HasMemoryForRequest)
-	return &link{server: server, conn: conn, id: id, ended: make(chan struct{}), rowMemory: rowMemory}
+	return &link{server: server, conn: conn, id: id, ended: make(chan struct{}), rowMemory: rowMemory, reservations: map[uint64]context.CancelFunc{}}
 }
 
 // run waits for the end of the connection, and then for that of its transactions.

@@ -11,12 +11,14 @@ import (
 
 	"spate/internal/admission"
 	"spate/internal/admission/credit"
+	"spate/internal/base/quota"
 	"spate/internal/cluster"
 	"spate/internal/cluster/activity"
 	"spate/internal/kv"
 	"spate/internal/protocol"
 	"spate/internal/rpc"
 	"spate/internal/sql"
+	"spate/internal/sql/types"
 )
 
 // Node is the compute node on which a Server runs. Its methods must not block.
@@ -67,13 +69,15 @@ type Server struct {
 	workers sync.Pool
 	// links maps *rpc.Conn to *link. A link stays until its last transaction has ended.
 	links sync.Map
+	// requestMemory holds the large requests of all links, from before they are sent until their proxies have the replies.
+	requestMemory *quota.Pool
 }
 
 var errNoLink = errors.New("connection has no open link")
 
 // NewServer returns a server. Its goroutines end with the connections of its proxies.
 func NewServer(config Config) *Server {
-	return &Server{config: config}
+	return &Server{config: config, requestMemory: quota.NewThrottle(int64(types.GetMaxValueSize()), types.HasMemoryForRequest)}
 }
 
 // Register adds the methods of the server to handlers.
@@ -90,6 +94,8 @@ func (s *Server) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, protocol.MethodRollback, bindToLink(s, (*link).receiveRollback))
 	rpc.HandleInline(handlers, protocol.MethodWatchLock, bindToLink(s, (*link).receiveWatchLock))
 	rpc.HandleInline(handlers, protocol.MethodUnlock, bindToLink(s, (*link).receiveUnlock))
+	rpc.HandleInline(handlers, protocol.MethodReserveMemory, bindToLink(s, (*link).receiveReservation))
+	rpc.HandleInline(handlers, protocol.MethodReleaseMemory, bindToLink(s, (*link).receiveRelease))
 }
 
 func bindToLink[M any](s *Server, handle func(*link, rpc.Request, M)) func(rpc.Request, M) {

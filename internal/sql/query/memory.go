@@ -72,6 +72,9 @@ func (r *Runtime) ReserveWriteMemory(queuedBytes int64) error {
 
 // reserveFromPool waits while other statements of the node hold the memory that they share.
 func (r *Runtime) reserveFromPool(byteCount int64) error {
-	r.account.TransactionTime = r.session.TransactionTime
+	// The statement's own writes do not count, or every large writer that waits for a lock would be taken for its holder.
+	if r.account.TransactionTime.IsZero() {
+		r.account.TransactionTime, r.account.HoldsLocks = r.session.TransactionTime, r.txn.GetStatistics().HoldsLocks()
+	}
 	return r.engine.memory.Reserve(r.ctx, &r.account, byteCount)
 }

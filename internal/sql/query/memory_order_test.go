@@ -36,6 +36,13 @@ func TestOlderTransactionGetsStatementMemoryFirst(t *testing.T) {
 		}
 		require.Less(t, measureStatement(), 2*time.Second, "virtual time of the oldest transaction")
 		session.TransactionTime = time.Now()
+		reader := txn
+		txn = must(e.db.Begin(ctx, kv.Options{}))
+		defer txn.Rollback()
+		_, _, err := e.Execute(ctx, txn, session, must(e.Compile(txn, session, must(parser.ParseOne("CREATE TABLE written ()")), "", nil)), Request{})
+		require.NoError(t, err)
+		require.Less(t, measureStatement(), time.Second, "virtual time of the youngest transaction, with locks")
+		txn = reader
 		require.Greater(t, measureStatement(), 30*time.Second, "virtual time of the youngest transaction")
 	})
 }

@@ -23,13 +23,13 @@ const (
 	planExpansion = 24
 )
 
-// estimateStatementMemory returns expansion times the size of text, of which a long literal counts only as it is.
+// estimateStatementMemory returns expansion times the size of text. A long text counts by its tokens, whatever their length.
 func estimateStatementMemory(text string, expansion int) int {
 	byteCount := len(text) * expansion
 	if byteCount < minWorkingBytes {
 		return byteCount
 	}
-	return min(byteCount, len(text)+parser.CountTokens(text)*tokenBytes*expansion)
+	return len(text) + min(parser.CountTokens(text), parser.MaxTokens)*tokenBytes*expansion
 }
 
 func reserveIfLarge(ctx context.Context, pool *quota.Pool, byteCount int) (release func(), err error) {

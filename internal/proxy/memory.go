@@ -1,0 +1,79 @@
+package proxy
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"spate/internal/admission"
+	"spate/internal/base/quota"
+	"spate/internal/protocol"
+)
+
+// A client reserves the memory of a large message before it reads that, and that of a large batch at its node before it sends that.
+// Meanwhile the data stays with its sender. See journal/bug-large-messages-exceed-memory.md.
+
+const (
+	// Beyond messageMemoryBytes, reservations succeed only while the others make no progress, up to maxMessageMemoryBytes.
+	messageMemoryBytes    = 64 << 20
+	maxMessageMemoryBytes = 256 << 20
+)
+
+// messageMemory holds the reservations for a client's batch and current message.
+type messageMemory struct {
+	account quota.Account
+	// awaitsExecute keeps account for the parameters of a Bind message, which join the batch with the next Execute.
+	awaitsExecute bool
+	// link is nil unless its node holds the reservation with id.
+	link *link
+	id   uint64
+}
+
+func (c *client) mayHoldLocks() bool { return c.transaction.link != nil || len(c.locks.held) > 0 }
+
+// reserveMemory waits until the proxy has the memory for the batch and byteCount further bytes.
+func (c *client) reserveMemory(byteCount int) error {
+	account, totalBytes := &c.memory.account, int64(c.batch.size+c.batch.treeBytes+byteCount)
+	if account.Covers(totalBytes) {
+		return nil
+	}
+	account.HoldsLocks = c.mayHoldLocks()
+	account.TransactionTime = cmp.Or(account.TransactionTime, c.transaction.beganAt, time.Now())
+	return c.runInterruptibly(func(ctx context.Context) error { return c.proxy.messageMemory.Reserve(ctx, account, totalBytes) })
+}
+
+func (c *client) releaseMemory() {
+	c.proxy.messageMemory.Release(&c.memory.account)
+	c.memory.account = quota.Account{}
+}
+
+func (b *batch) isLarge() bool { return b.size >= admission.LargeBytes }
+
+// reserveNodeMemory waits until the node of l has the memory for the batch, or l is unusable.
+func (c *client) reserveNodeMemory(l *link) error {
+	c.releaseNodeMemory()
+	c.memory.link, c.memory.id = l, l.lastReservation.Add(1)
+	reservation := &protocol.Reservation{Id: c.memory.id, ByteCount: int64(c.batch.size), HoldsLocks: c.mayHoldLocks()}
+	if c.transaction.isExplicit {
+		reservation.TransactionAgeNanos = int64(time.Since(c.transaction.beganAt))
+	}
+	return c.runInterruptibly(func(ctx context.Context) error {
+		result := &protocol.ReservationResult{}
+		switch err := l.callMethod(ctx, protocol.MethodReserveMemory, reservation, result); {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case err != nil:
+			l.close()
+		case result.IsExhausted:
+			return quota.ErrExhausted
+		}
+		return nil
+	})
+}
+
+func (c *client) releaseNodeMemory() {
+	if m := &c.memory; m.link != nil {
+		m.link.conn.Send(protocol.MethodReleaseMemory, &protocol.Reservation{Id: m.id})
+		m.link = nil
+	}
+}
