@@ -20,8 +20,8 @@ const (
 	queryOverheadBytes = 1 << 10
 	// maxCachedTextBytes bounds the statements that the proxy shares and that nodes remember.
 	maxCachedTextBytes = 16 << 10
-	// tokenBytes estimates the memory of a syntax tree per token.
-	tokenBytes = 128
+	// tokenBytes estimates the memory of a syntax tree per token, with that to build and print it.
+	tokenBytes = 384
 )
 
 // query is one statement, and what the proxy has learned about it. Connections share it.
