@@ -3,18 +3,25 @@
 Found by an independent tester (a model). One transaction archived `to_jsonb(orders)`. A migration added a column to the
 table and to every archived document. Both committed, and the document lacked the field.
 
-**Cause.** A new column is treated as leaving completed statements valid, which is false for one whose result depends on the
+**Cause.** A new column was treated as leaving completed statements valid, which is false for one whose result depends on the
 set of columns.
 
-**Fix.** Partly fixed. A statement with a whole-row reference depends on an object that each new column replaces. `ADD
-COLUMN` waits up to 5 s for open writers that depend on it, and the rest get `40001`. **Still open** for `*` and for the
-`NEW` and `OLD` of a trigger.
+**Fix.** Such a statement depends on an object that each new column replaces. That covers `*`, whole rows, row types, triggers,
+`NATURAL JOIN`, `COPY TO` and outer references that a new column would capture. Safety rests on that validation alone, which
+`spec/catalog.pml` models.
 
-**Rejected.** The same dependency for `*` and for every table with a trigger would let `ADD COLUMN` abort most interactive
-transactions of an ORM, although it is promised to abort none. Without aborts it needs a table lock, under which writers do
-not continue.
+So that it aborts nothing, an interactive transaction also *holds* the object, and `ADD COLUMN` waits for holders: first before it
+locks the catalog, then at its commit. The commit closes a gate on each node, at which new holders wait before their statement takes a
+lock. If holders remain after 250 ms it opens the gates, waits for those holders, and tries again for twice as long. A transaction whose
+catalog is outdated when it first holds the object repeats that statement, unless it is a reader whose snapshot cannot advance.
 
-**Cost.** A round to every node for each added column, and that `40001`.
+**Rejected.** The first fix covered only whole rows, and aborted their writers after 5 s. A table lock as in PostgreSQL lets one idle
+transaction stop all writers. Gates without a timeout would need edges in deadlock detection, and a deadlock aborts a transaction too.
 
-**Test.** `sim.TestSchemaChangeWaitsBrieflyForOpenWriters`. `sim.TestKnownBugTriggerRowLacksConcurrentlyAddedColumn` shows
-the open part.
+**Cost.** Two rounds to every node. `ADD COLUMN` waits for an idle transaction that has run `SELECT *`, as in PostgreSQL.
+
+**Open.** After the fourth attempt (2 s) the change commits, and the remaining holders get `40001`
+(`sim.TestKnownBugAddColumnAbortsLongOverlappingUsers`). While long holders always overlap, a serializable change must either stop
+them for as long as they last, abort one, or never commit.
+
+**Test.** `sim/add_column_test.go`.

@@ -13,9 +13,6 @@ read is validated against the latest version, so it runs again and sees what the
 for all databases. Rails reads a model's columns inside its first transaction, so `TestFrameworksMatchPostgres` failed now and then, while another framework
 migrated another database. Each database has its own object, and roles and databases share one.
 
-**Cost.** A transaction that has read system tables and writes gets `40001` after an unrelated schema change in its database, also one from a
-second connection of the same tool.
+**Cost.** See [the aborts that this caused](bug-unrelated-schema-change-aborts-catalog-reader.md).
 
 **Test.** `sim.TestReadOfSystemCatalogIsValidated`, `sim.TestCatalogIsAsRecentAsRowsAndLocks`.
-
-**Open.** A successful name lookup is not validated against a new object that hides it (`sim.TestKnownBugNameLookupIgnoresConcurrentlyCreatedTable`).

@@ -139,6 +139,14 @@ type Txn interface {
 	// UseCatalog declares that the transaction depends on objects; it fails with *RetryError later if
 	// one of them changes first. The slice is retained and must not be modified.
 	UseCatalog(objects []ObjectID)
+	// UseCatalogResult is UseCatalog for a result that most changes of objects leave as it is. RestartFrom, LockCatalog and Commit
+	// accept a later catalog for which isUnchanged returns true. isUnchanged must not use the transaction.
+	UseCatalogResult(objects []ObjectID, isUnchanged func(context.Context, *Catalog) bool)
+	// HoldCatalog is UseCatalog that also makes WaitForHolders wait until the transaction ends, unless that can run again or has a
+	// fixed snapshot. It waits for a change of objects that is committing, and returns *RetryError if they are outdated.
+	HoldCatalog(ctx context.Context, objects []ObjectID) error
+	// WaitForHolders waits for the transactions that hold object. If the caller then writes object, Commit waits for later holders.
+	WaitForHolders(ctx context.Context, object ObjectID) error
 	// RequireLatestCatalog makes the next Confirm treat the transaction as a writer, whose objects must be unchanged also
 	// after its snapshot.
 	RequireLatestCatalog()

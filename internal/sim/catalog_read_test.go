@@ -185,3 +185,63 @@ func TestReadOfSystemCatalogIgnoresOtherDatabases(t *testing.T) {
 		})
 	}
 }
+
+func TestNameLookupIsValidated(t *testing.T) {
+	const insert = "INSERT INTO counters VALUES (5, 0)"
+	for name, test := range map[string]struct{ write, change, expectedState string }{
+		"new table":        {insert, "CREATE TABLE tenant.counters AS TABLE public.counters", "40001"},
+		"new schema":       {insert, "CREATE SCHEMA absent; CREATE VIEW absent.counters AS SELECT", "40001"},
+		"renamed schema":   {insert, "ALTER SCHEMA staged RENAME TO absent", "40001"},
+		"moved table":      {insert, "ALTER TABLE staged.counters SET SCHEMA tenant", "40001"},
+		"renamed own":      {"INSERT INTO staged.counters VALUES (1)", "ALTER SCHEMA staged RENAME TO retired", "40001"},
+		"new overload":     {"INSERT INTO counters VALUES (5, length('a'::varchar))", "CREATE FUNCTION later.length(varchar) RETURNS int RETURN 7", "40001"},
+		"new type":         {"INSERT INTO counters VALUES (5, 0::amount)", "CREATE DOMAIN tenant.amount AS int CHECK (VALUE > 0)", "40001"},
+		"new sequence":     {"INSERT INTO counters VALUES (5, nextval('numbers'))", "CREATE SEQUENCE tenant.numbers", "40001"},
+		"later schema":     {insert, "CREATE TABLE later.counters ()", ""},
+		"other name":       {insert, "CREATE TABLE tenant.markers ()", ""},
+		"other kind":       {insert, "CREATE FUNCTION tenant.counters() RETURNS int RETURN 1", ""},
+		"temporary table":  {insert, "CREATE TEMPORARY TABLE counters ()", ""},
+		"qualified lookup": {"INSERT INTO public.counters VALUES (5, 0)", "CREATE TABLE tenant.counters ()", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+				writer := s.openSession(`CREATE SCHEMA tenant; CREATE SCHEMA later; CREATE SCHEMA staged; CREATE TABLE staged.counters (id int);
+					CREATE DOMAIN amount AS int; CREATE SEQUENCE numbers`, "SET search_path = absent, tenant, public, later", "BEGIN", test.write)
+				s.openSession(test.change)
+				writer.requireSQLState(test.expectedState, "COMMIT")
+			})
+		})
+	}
+}
+
+// The reader is the connection on which a migration tool holds its lock and keeps its history, while it migrates on another.
+func TestReadOfSystemCatalogConflictsOnlyIfItsResultChanges(t *testing.T) {
+	const findHistory = `SELECT EXISTS (SELECT 1 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+		WHERE n.nspname = 'public' AND c.relname = 'history' AND c.relkind = 'r')`
+	const migration = "CREATE SCHEMA sales; CREATE TABLE sales.orders (id serial PRIMARY KEY); ALTER TABLE counters ADD note text; DROP TABLE prices"
+	for name, test := range map[string]struct{ read, change, expectedState string }{
+		"join":             {findHistory, migration, ""},
+		"parameter":        {"PREPARE find (varchar) AS SELECT FROM pg_class WHERE relname = $1; EXECUTE find ('history')", migration, ""},
+		"function":         {"SELECT to_regclass('history'), to_regclass('markers'), pg_backend_pid()", migration, ""},
+		"definition":       {"SELECT column_default FROM information_schema.columns WHERE table_name LIKE 'hist%'", migration, ""},
+		"unused column":    {"SELECT attname FROM pg_attribute WHERE attname = 'amount'", "ALTER TABLE prices ALTER amount TYPE text", ""},
+		"used column":      {"SELECT atttypid FROM pg_attribute WHERE attname = 'amount'", "ALTER TABLE prices ALTER amount TYPE text", "40001"},
+		"joined column":    {strings.ReplaceAll(findHistory, "history", "prices"), "CREATE SCHEMA sales; ALTER TABLE prices SET SCHEMA sales", "40001"},
+		"new row":          {"PREPARE find (text) AS SELECT FROM pg_class WHERE relname = $1; EXECUTE find ('orders'); EXECUTE find ('x')", migration, "40001"},
+		"removed row":      {"SELECT count(*) FROM pg_tables WHERE tablename IN ('prices', 'history')", migration, "40001"},
+		"changed function": {"SELECT to_regclass('prices')", migration, "40001"},
+	} {
+		const write = "SELECT * FROM history FOR UPDATE; INSERT INTO history VALUES (1)"
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+				s.openSession("CREATE TABLE prices (amount numeric); CREATE TABLE history (version int DEFAULT 1); CREATE TABLE events (id int)")
+				reader := s.openSession("BEGIN", "SELECT pg_try_advisory_xact_lock(1)", test.read, "SELECT version FROM history")
+				writer := s.openSession("BEGIN", test.read, "INSERT INTO events VALUES (1)")
+				s.openSession(test.change)
+				reader.requireSQLState(test.expectedState, write)
+				reader.requireRows("COMMIT")
+				writer.requireSQLState(test.expectedState, "COMMIT")
+			})
+		})
+	}
+}

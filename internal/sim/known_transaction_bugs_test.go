@@ -16,19 +16,6 @@ import (
 
 // These tests are expected to fail: each passes while its bug shows.
 
-// See journal/bug-add-column-commits-serialization-cycle.md.
-func TestKnownBugTriggerRowLacksConcurrentlyAddedColumn(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		writer := s.openSession(`CREATE TABLE archive (document jsonb);
-			CREATE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO archive VALUES (to_jsonb(NEW)); RETURN NEW; END$$;
-			CREATE TRIGGER archive_row AFTER INSERT ON counters FOR EACH ROW EXECUTE FUNCTION archive_row()`,
-			"BEGIN", "INSERT INTO counters VALUES (5, 0)")
-		s.openSession(`ALTER TABLE counters ADD note int DEFAULT 1; UPDATE archive SET document = document || '{"note": 1}'`)
-		writer.requireRows("COMMIT")
-		require.Equal(t, "[f]", writer.requireRows("SELECT document ? 'note' FROM archive"), "every serial order gives true")
-	})
-}
-
 // See journal/bug-k15-read-only-fails-in-rolling-restart.md.
 func TestKnownBugReadOnlyTransactionEndsWithItsCoordinator(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
@@ -73,15 +60,6 @@ func TestKnownBugCreateIndexAbortsLongOpenWriter(t *testing.T) {
 	})
 }
 
-// See journal/bug-catalog-reads-not-validated.md.
-func TestKnownBugUnrelatedSchemaChangeAbortsReaderOfSystemTables(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		writer := s.openSession("BEGIN", "SELECT to_regclass('counters')", "INSERT INTO counters VALUES (5, 0)")
-		s.openSession("CREATE TABLE unrelated ()")
-		writer.requireSQLState("40001", "COMMIT")
-	})
-}
-
 // See journal/bug-key-share-lock-does-not-protect-keys.md.
 func TestKnownBugKeyShareBlocksUpdateOfSelectedColumn(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
@@ -118,16 +96,6 @@ func TestKnownBugCreateIndexAbortsWriterThatBeginsDuringBuild(t *testing.T) {
 		earlyWriter.requireRows("COMMIT")
 		require.NoError(t, build.wait(t))
 		lateWriter.requireSQLState("40001", "COMMIT")
-	})
-}
-
-// See journal/bug-catalog-reads-not-validated.md.
-func TestKnownBugNameLookupIgnoresConcurrentlyCreatedTable(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		writer := s.openSession("CREATE SCHEMA tenant", "SET search_path = tenant, public", "BEGIN", "INSERT INTO counters VALUES (5, 0)")
-		s.openSession("CREATE TABLE tenant.counters AS TABLE public.counters")
-		writer.requireRows("COMMIT")
-		require.Equal(t, "[0]", writer.requireRows("SELECT count(*) FROM counters WHERE id = 5"), "every serial order gives 1")
 	})
 }
 
@@ -189,5 +157,12 @@ func TestKnownBugRolledBackSpillConflictsWithKeyBetweenItsKeys(t *testing.T) {
 		require.NoError(t, rival.Write(s.ctx, []kv.Mutation{{Key: encodeKey(ledgerIndex, 0, 5, 5), Value: encodeAmount(1)}}))
 		require.NoError(t, rival.commit())
 		requireRetryable(t, kv.Conflict, large.put(0, 1).commit())
+	})
+}
+
+// See journal/bug-add-column-commits-serialization-cycle.md.
+func TestKnownBugAddColumnAbortsLongOverlappingUsers(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		require.Equal(t, "40001", getSQLState(s.addColumnUnderLoad(12*time.Second)))
 	})
 }

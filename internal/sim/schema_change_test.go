@@ -86,19 +86,15 @@ func TestWaitForEarlierWritersFollowsLostOutcome(t *testing.T) {
 }
 
 func TestSchemaChangeWaitsBrieflyForOpenWriters(t *testing.T) {
-	for _, change := range []string{"CREATE INDEX ON counters (total)", "ALTER TABLE counters ADD note text"} {
-		t.Run(change, func(t *testing.T) {
-			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-				const archiveRows = "INSERT INTO archive SELECT to_jsonb(counters) FROM counters"
-				active := s.openSession("CREATE TABLE archive (document jsonb)", "BEGIN", archiveRows)
-				idle := s.openSession("BEGIN", archiveRows)
-				migration := s.openSession().startScript(change)
-				time.Sleep(time.Second)
-				migration.requireBlocked(t)
-				active.requireRows("COMMIT")
-				require.NoError(t, migration.wait(t))
-				idle.requireSQLState("40001", "COMMIT")
-			})
-		})
-	}
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const archiveRows = "INSERT INTO archive SELECT to_jsonb(counters) FROM counters"
+		active := s.openSession("CREATE TABLE archive (document jsonb)", "BEGIN", archiveRows)
+		idle := s.openSession("BEGIN", archiveRows)
+		migration := s.openSession().startScript("CREATE INDEX ON counters (total)")
+		time.Sleep(time.Second)
+		migration.requireBlocked(t)
+		active.requireRows("COMMIT")
+		require.NoError(t, migration.wait(t))
+		idle.requireSQLState("40001", "COMMIT")
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"spate/internal/base/hlc"
 	"spate/internal/kv"
@@ -92,8 +93,10 @@ func (c *catalogState) apply(changes []*CatalogChange, commit hlc.Timestamp) {
 type usedObjects struct {
 	ids      []kv.ObjectID
 	position uint32
-	// stamp is catalogUse.stamp at the first use.
+	// stamp is catalogUse.stamp at the first use, or that of the latest catalog that isUnchanged has accepted.
 	stamp hlc.Timestamp
+	// isUnchanged is set by UseCatalogResult.
+	isUnchanged func(context.Context, *kv.Catalog) bool
 }
 
 // catalogUse is a transaction's view of the catalog.
@@ -112,6 +115,11 @@ type catalogUse struct {
 	// isLocking is set before isLocked, and needsLatest from RequireLatestCatalog until the next Confirm.
 	isLocking, isLocked, needsLatest bool
 	changes                          []*CatalogChange
+	// resultCount counts the entries with isUnchanged that used has had.
+	resultCount int
+	// held lists the objects of HoldCatalog, and awaited those of WaitForHolders.
+	held    atomic.Pointer[[]kv.ObjectID]
+	awaited []kv.ObjectID
 	// waitStart is the time of the first WaitForOpenWriters.
 	waitStart hlc.Timestamp
 	// positions holds the savepoint position of each change; changed caches committed plus changes.
@@ -148,7 +156,7 @@ func (u *catalogUse) isOutdated(catalog *catalogState, through hlc.Timestamp) bo
 		return false
 	}
 	for applied := u.lastCommit.next; applied != nil; applied = applied.next {
-		if applied.timestamp <= through && u.isAffectedBy(applied.changes) {
+		if applied.timestamp <= through && u.isAffectedBy(applied.changes, applied.timestamp) {
 			return true
 		}
 	}
@@ -162,13 +170,16 @@ func (c *catalogState) hasUsedEarlierVersion(uses []usedObjects, matches func(kv
 	})
 }
 
-func (u *catalogUse) isAffectedBy(changes []*CatalogChange) bool {
+// isAffectedBy takes hlc.Max as the commit timestamp of undecided changes.
+func (u *catalogUse) isAffectedBy(changes []*CatalogChange, commit hlc.Timestamp) bool {
 	return slices.ContainsFunc(changes, func(change *CatalogChange) bool {
 		uses := u.used
 		if change.IsAdditive {
 			uses = uses[u.completedCount:]
 		}
-		return usesAny(uses, func(id kv.ObjectID) bool { return change.Entry == uint64(id) })
+		return slices.ContainsFunc(uses, func(used usedObjects) bool {
+			return (used.isUnchanged == nil || used.stamp < commit) && slices.ContainsFunc(used.ids, func(id kv.ObjectID) bool { return change.Entry == uint64(id) })
+		})
 	})
 }
 
@@ -183,7 +194,7 @@ func (p *participant) validateCatalog(through hlc.Timestamp, result *Result) blo
 		return result.fail(errSchemaChanged)
 	}
 	writer := catalog.writer
-	if writer != nil && writer != p && (through == hlc.Max || writer.proposal != 0) && use.isAffectedBy(writer.catalogChanges) {
+	if writer != nil && writer != p && (through == hlc.Max || writer.proposal != 0) && use.isAffectedBy(writer.catalogChanges, hlc.Max) {
 		return blocker{other: writer}
 	}
 	return blocker{}
@@ -216,9 +227,12 @@ func (p *participant) confirmCatalog(result *Result) blocker {
 
 // announceCatalogChanges stops dependent transactions from committing, and waits for the prepared ones,
 // whose commit timestamps could otherwise follow the schema change.
-func (p *participant) announceCatalogChanges(changes []*CatalogChange) blocker {
+func (p *participant) announceCatalogChanges(changes []*CatalogChange, result *Result) blocker {
 	e := p.engine
 	if len(changes) == 1 && changes[0].IsWait {
+		if len(changes[0].HeldObjects) > 0 {
+			return blocker{other: p.findAwaitedHolder(changes[0], result)}
+		}
 		return blocker{other: p.findAwaitedWriter(changes[0])}
 	}
 	if writer := e.catalog.writer; writer != nil && writer != p {
@@ -229,7 +243,7 @@ func (p *participant) announceCatalogChanges(changes []*CatalogChange) blocker {
 	e.catalogUnchangedSince.Store(hlc.Max)
 	p.catalogChanges = changes
 	for _, other := range e.listActive() {
-		if other.isPrepared() && other.txn != nil && other.txn.catalog.isAffectedBy(changes) {
+		if other.isPrepared() && other.txn != nil && other.txn.catalog.isAffectedBy(changes, hlc.Max) {
 			return blocker{other: other}
 		}
 	}
@@ -271,6 +285,7 @@ func (p *participant) readCatalog(result *Result) blocker {
 }
 
 func (t *Txn) refreshCatalog(ctx context.Context) error {
+	t.recheckCatalogResults(ctx)
 	result, err := t.runAt(ctx, t.engine.Node, t.newRequest(Operation_READ_CATALOG))
 	if err != nil {
 		return err
@@ -324,13 +339,13 @@ func (t *Txn) UseCatalog(objects []kv.ObjectID) {
 	if use.used == nil {
 		use.used = use.usedBuffer[:0]
 	}
-	if containsRecentUse(use.used[use.confirmedCount:], objects) {
+	if containsUse(use.used[use.confirmedCount:], objects) {
 		return
 	}
 	if len(use.used) == len(use.usedBuffer) {
 		use.used = slices.Grow(use.used, 7)
 	}
-	use.used = append(use.used, usedObjects{objects, t.position, use.stamp})
+	use.used = append(use.used, usedObjects{objects, t.position, use.stamp, nil})
 }
 
 // CompleteStatements implements kv.Txn.
@@ -338,7 +353,7 @@ func (t *Txn) CompleteStatements() {
 	use := &t.catalog
 	completed := use.used[:use.completedCount]
 	for _, used := range use.used[use.completedCount:use.confirmedCount] {
-		if !containsRecentUse(completed, used.ids) {
+		if !containsUse(completed, used.ids) {
 			completed = append(completed, used)
 		}
 	}
@@ -347,11 +362,14 @@ func (t *Txn) CompleteStatements() {
 	use.completedCount = len(completed)
 }
 
-// containsRecentUse keeps a loop from growing the list.
-func containsRecentUse(uses []usedObjects, objects []kv.ObjectID) bool {
-	return slices.ContainsFunc(uses[max(len(uses)-32, 0):], func(used usedObjects) bool {
-		return slices.Equal(used.ids, objects)
-	})
+// containsUse keeps a loop from growing the list.
+func containsUse(uses []usedObjects, objects []kv.ObjectID) bool {
+	for _, used := range slices.Backward(uses) {
+		if used.isUnchanged == nil && slices.Equal(used.ids, objects) {
+			return true
+		}
+	}
+	return false
 }
 
 // LockCatalog implements kv.Txn.

@@ -17,17 +17,24 @@ func (t *Txn) WaitForEarlierWriters(ctx context.Context, object kv.ObjectID) err
 	return t.waitForWriters(ctx, object, 0)
 }
 
-// WaitForOpenWriters implements kv.Txn. It uses a child, so that t does not depend on every node until it commits.
+// WaitForOpenWriters implements kv.Txn.
 func (t *Txn) WaitForOpenWriters(ctx context.Context, object kv.ObjectID) error {
-	e := t.engine
-	child, err := e.beginTransaction(ctx, kv.Options{Priority: t.GetPriority()}, false)
+	child, err := t.beginWaitingChild(ctx)
 	if err != nil {
 		return err
 	}
 	defer child.Rollback()
-	e.DeclareChild(&handle{Txn: child})
-	t.catalog.waitStart = cmp.Or(t.catalog.waitStart, e.Clock.Now())
+	t.catalog.waitStart = cmp.Or(t.catalog.waitStart, t.engine.Clock.Now())
 	return child.waitForWriters(ctx, object, t.catalog.waitStart)
+}
+
+// beginWaitingChild returns a transaction that waits in place of t, so that t does not depend on every node until it commits.
+func (t *Txn) beginWaitingChild(ctx context.Context) (*Txn, error) {
+	child, err := t.engine.beginTransaction(ctx, kv.Options{Priority: t.GetPriority()}, false)
+	if err == nil {
+		t.engine.DeclareChild(&handle{Txn: child})
+	}
+	return child, err
 }
 
 func (t *Txn) waitForWriters(ctx context.Context, object kv.ObjectID, waitStart hlc.Timestamp) error {

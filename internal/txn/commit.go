@@ -174,6 +174,12 @@ func (t *Txn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error 
 	} else if t.hasLostReads {
 		return errNodeLost
 	}
+	t.recheckCatalogResults(ctx)
+	openGates, err := t.excludeHolders(ctx)
+	if err != nil {
+		return err
+	}
+	defer openGates()
 	if err := t.announceCatalogChanges(ctx); err != nil {
 		return err
 	}

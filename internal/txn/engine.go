@@ -88,8 +88,10 @@ type Engine struct {
 	// catalogUnchangedSince is catalog.lastChange, or hlc.Max while catalog.writer is set. Below that, a latch suffices
 	// to read catalog.
 	catalogUnchangedSince atomic.Uint64
-	sampler               transactionSampler
-	_                     cpu.CacheLinePad
+	// catalogGate is the latest gate, or nil. It may have opened.
+	catalogGate atomic.Pointer[catalogGate]
+	sampler     transactionSampler
+	_           cpu.CacheLinePad
 	// openBytes is the sum of participant.countedBytes.
 	openBytes atomic.Int64
 

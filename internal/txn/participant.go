@@ -81,6 +81,7 @@ type participant struct {
 	spill          *spill
 	history        historyEstimate
 	catalogChanges []*CatalogChange
+	catalogGate    *catalogGate
 	arena          []byte
 	memoryBytes    int64
 	// countedBytes is the part of memoryBytes that Engine.openBytes includes.
@@ -220,6 +221,9 @@ func (p *participant) release(failure *kv.RetryError) {
 	}
 	if p.isChild {
 		e.removeChild(p)
+	}
+	if p.catalogGate != nil {
+		p.catalogGate.open()
 	}
 	if e.catalog.writer == p {
 		e.catalog.writer = nil
@@ -379,7 +383,7 @@ func (p *participant) runStep(op *request, result *Result) blocker {
 		return p.waitForDependencies(op, result)
 	case Operation_JOIN:
 	case Operation_CHANGE_CATALOG:
-		return p.announceCatalogChanges(op.CatalogChanges)
+		return p.announceCatalogChanges(op.CatalogChanges, result)
 	case Operation_READ_CATALOG:
 		return p.readCatalog(result)
 	case Operation_PREPARE, Operation_COMMIT:

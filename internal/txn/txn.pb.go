@@ -962,8 +962,12 @@ type CatalogChange struct {
 	IsAdditive bool `protobuf:"varint,4,opt,name=is_additive,json=isAdditive,proto3" json:"is_additive,omitempty"`
 	// Changes nothing, and is the only entry of its operation. See WaitForEarlierWriters.
 	IsWait bool `protobuf:"varint,5,opt,name=is_wait,json=isWait,proto3" json:"is_wait,omitempty"`
-	// With is_wait: if not 0, the start of WaitForOpenWriters.
-	WaitStart     uint64 `protobuf:"varint,6,opt,name=wait_start,json=waitStart,proto3" json:"wait_start,omitempty"`
+	// With is_wait: if not 0, the start of WaitForOpenWriters or WaitForHolders.
+	WaitStart uint64 `protobuf:"varint,6,opt,name=wait_start,json=waitStart,proto3" json:"wait_start,omitempty"`
+	// With is_wait: the objects whose holders are awaited, in place of the writers of entry.
+	HeldObjects []uint32 `protobuf:"varint,7,rep,packed,name=held_objects,json=heldObjects,proto3" json:"held_objects,omitempty"`
+	// With held_objects: if not 0, the timeout of a wait that also delays new holders.
+	GateNanos     int64 `protobuf:"varint,8,opt,name=gate_nanos,json=gateNanos,proto3" json:"gate_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1036,6 +1040,20 @@ func (x *CatalogChange) GetIsWait() bool {
 func (x *CatalogChange) GetWaitStart() uint64 {
 	if x != nil {
 		return x.WaitStart
+	}
+	return 0
+}
+
+func (x *CatalogChange) GetHeldObjects() []uint32 {
+	if x != nil {
+		return x.HeldObjects
+	}
+	return nil
+}
+
+func (x *CatalogChange) GetGateNanos() int64 {
+	if x != nil {
+		return x.GateNanos
 	}
 	return 0
 }
@@ -2072,7 +2090,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
 	"bounds_min\x18\x05 \x01(\x12R\tboundsMin\x12\x1d\n" +
 	"\n" +
-	"bounds_max\x18\x06 \x01(\x12R\tboundsMax\"\xb1\x01\n" +
+	"bounds_max\x18\x06 \x01(\x12R\tboundsMax\"\xf3\x01\n" +
 	"\rCatalogChange\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
@@ -2082,7 +2100,10 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"isAdditive\x12\x17\n" +
 	"\ais_wait\x18\x05 \x01(\bR\x06isWait\x12\x1d\n" +
 	"\n" +
-	"wait_start\x18\x06 \x01(\x04R\twaitStart\"\xd4\a\n" +
+	"wait_start\x18\x06 \x01(\x04R\twaitStart\x12!\n" +
+	"\fheld_objects\x18\a \x03(\rR\vheldObjects\x12\x1d\n" +
+	"\n" +
+	"gate_nanos\x18\b \x01(\x03R\tgateNanos\"\xd4\a\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +

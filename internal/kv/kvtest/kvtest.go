@@ -455,6 +455,17 @@ func (t *transaction) UseCatalog(objects []kv.ObjectID) {
 	}
 }
 
+func (t *transaction) UseCatalogResult(objects []kv.ObjectID, _ func(context.Context, *kv.Catalog) bool) {
+	t.UseCatalog(objects)
+}
+
+func (t *transaction) HoldCatalog(_ context.Context, objects []kv.ObjectID) error {
+	t.UseCatalog(objects)
+	return nil
+}
+
+func (*transaction) WaitForHolders(context.Context, kv.ObjectID) error { return nil }
+
 func (t *transaction) LockCatalog(ctx context.Context) error {
 	if _, err := t.openView(ctx, 0, true, kv.Block); err != nil || t.catalog.Uncommitted {
 		return err

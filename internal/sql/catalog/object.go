@@ -43,7 +43,8 @@ func (h *Header) GetHeader() *Header { return h }
 // GetObjectID returns the ID to pass to kv.Txn.UseCatalog. For an index, use that of its table.
 func (h *Header) GetObjectID() kv.ObjectID { return kv.ObjectID(h.OID) }
 
-// GetRowTypeObjectID returns an object without data that each new column of a table replaces. A whole-row value depends on it.
+// GetRowTypeObjectID returns an object without data that each new column of a table replaces. A statement holds it if such a column
+// would change its meaning.
 func GetRowTypeObjectID(table types.OID) kv.ObjectID { return kv.ObjectID(table) | 1<<31 }
 
 // Object is a *Schema, *Table, *Index, *View, *Sequence, *Function, *Enum, *Domain, *Extension, *Role or *Database.

@@ -78,6 +78,11 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 		if err := c.writeEntry(scope, nil, !c.hasReplacement); err != nil {
 			return err
 		}
+		for _, name := range c.schema.ListChangedNames(before) {
+			if err := c.writeEntry(name, nil, false); err != nil {
+				return err
+			}
+		}
 	}
 	data, err := catalog.Encode(c.allocations)
 	if err != nil {

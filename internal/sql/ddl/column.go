@@ -245,7 +245,7 @@ func (e *editor) addColumn(definition *ast.ColumnDef, isOptional bool) error {
 	if err != nil {
 		return err
 	}
-	if err := e.replaceRowType(); err != nil {
+	if err := e.writeEntry(catalog.GetRowTypeObjectID(e.table.OID), nil, false); err != nil {
 		return err
 	}
 	var others []declaredConstraint
@@ -274,13 +274,24 @@ func (e *editor) addColumn(definition *ast.ColumnDef, isOptional bool) error {
 	return e.addConstraints(others)
 }
 
-// replaceRowType keeps a transaction that has used a whole row without a new column from committing after that column.
-func (e *editor) replaceRowType() error {
-	id := catalog.GetRowTypeObjectID(e.table.OID)
-	if err := e.host.GetTransaction().WaitForOpenWriters(e.host.GetContext(), id); err != nil {
+// waitForRowTypeHolders lets the transactions end that a new column of statement, which may be nil, would fail. It precedes
+// kv.Txn.LockCatalog, so that those and others can change the schema meanwhile.
+func waitForRowTypeHolders(host Host, statement *ast.AlterTableStmt) error {
+	if statement == nil {
+		return nil
+	}
+	schema, err := host.LoadCatalog()
+	if err != nil {
 		return err
 	}
-	return e.writeEntry(id, nil, false)
+	target, isTable := schema.FindRelation(host.GetSearchPath(), statement.Relation.Schemaname, statement.Relation.Relname).(*catalog.Table)
+	if !isTable || !host.GetAccess().Inherits(catalog.GetOwner(target)) || !slices.ContainsFunc(statement.Cmds, func(node *ast.Node) bool {
+		command := node.GetAlterTableCmd()
+		return command.Subtype == ast.AlterTableType_AT_AddColumn && target.FindColumn(command.Def.GetColumnDef().Colname) == nil
+	}) {
+		return nil
+	}
+	return host.GetTransaction().WaitForHolders(host.GetContext(), catalog.GetRowTypeObjectID(target.OID))
 }
 
 // fillColumn gives the existing rows their value of a new column, and stores the table.

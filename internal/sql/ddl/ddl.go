@@ -76,6 +76,9 @@ func Execute(host Host, statement *ast.Node) (result Result, err error) {
 	if handler == nil {
 		return result, sqlerr.NewUnsupported("this statement")
 	}
+	if err := waitForRowTypeHolders(host, statement.GetAlterTableStmt()); err != nil {
+		return result, err
+	}
 	err = runChange(host, !handler.isUnlocked, func(c *change) error {
 		c.result.Command = handler.command
 		defer func() { result = c.result }()

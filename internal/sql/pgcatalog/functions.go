@@ -49,8 +49,54 @@ func (c call) getObject() catalog.Object { return c.Catalog.GetObject(c.getOID(0
 // implementation returns a value for convertValue, or an error.
 type implementation func(c call) any
 
-// define adds a strict, stable function with one overload per signature, which lists argument types.
+func (implement implementation) evaluate(host Host, result *types.Type, arguments []types.Value) (types.Value, error) {
+	resolver, err := newResolver(host)
+	if err != nil {
+		return types.Null, err
+	}
+	value := implement(call{resolver, arguments, host.GetSessionRole()})
+	if err, isError := value.(error); isError {
+		return types.Null, err
+	}
+	return convertValue(result, value), nil
+}
+
+// MaxRetainedBytes bounds the values that one argument of Host.UseCatalogResult keeps.
+const MaxRetainedBytes = 4 << 10
+
+// evaluateRepeatably is evaluate that makes the transaction depend only on the result.
+func (implement implementation) evaluateRepeatably(host Host, result *types.Type, arguments []types.Value) (types.Value, error) {
+	value, err := implement.evaluate(host, result, arguments)
+	retained := types.NewArray(append(slices.Clone(arguments), value))
+	if err != nil || retained.GetSize() > MaxRetainedBytes {
+		host.UseWholeCatalog()
+		return value, err
+	}
+	values, last := retained.Clone().Elements(), len(arguments)
+	host.UseCatalogResult(func(later Host) bool {
+		laterValue, err := implement.evaluate(later, result, values[:last])
+		return err == nil && FormatComparable(result, laterValue) == FormatComparable(result, values[last])
+	})
+	return value, nil
+}
+
+// define adds a strict, stable function with one overload per signature, which lists argument types. implement may be called again
+// after a schema change, so it must have no side effects.
 func (r registry) define(name string, result *types.Type, implement implementation, signatures ...string) {
+	r.addOverloads(name, result, signatures, func(host Host, arguments []types.Value) (types.Value, error) {
+		return implement.evaluateRepeatably(host, result, arguments)
+	})
+}
+
+// defineUnrepeatable is define for a function that has side effects, or reads more than the catalog.
+func (r registry) defineUnrepeatable(name string, result *types.Type, implement implementation, signatures ...string) {
+	r.addOverloads(name, result, signatures, func(host Host, arguments []types.Value) (types.Value, error) {
+		host.UseWholeCatalog()
+		return implement.evaluate(host, result, arguments)
+	})
+}
+
+func (r registry) addOverloads(name string, result *types.Type, signatures []string, evaluate func(Host, []types.Value) (types.Value, error)) {
 	for _, signature := range signatures {
 		function := &builtin.Function{Name: name, Result: result, Strict: name != "format_type", Volatility: builtin.Stable}
 		for _, typeName := range strings.Fields(signature) {
@@ -61,15 +107,7 @@ func (r registry) define(name string, result *types.Type, implement implementati
 			if !ok {
 				return types.Null, sqlerr.NewUnsupported("%s in this context", name)
 			}
-			resolver, err := newResolver(host)
-			if err != nil {
-				return types.Null, err
-			}
-			value := implement(call{resolver, arguments, host.GetSessionRole()})
-			if err, isError := value.(error); isError {
-				return types.Null, err
-			}
-			return convertValue(result, value), nil
+			return evaluate(host, arguments)
 		}
 		r[name] = append(r[name], function)
 	}

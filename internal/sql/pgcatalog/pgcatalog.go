@@ -32,6 +32,9 @@ type Host interface {
 	LoadCatalog() (*catalog.Catalog, error)
 	// UseWholeCatalog declares a dependency on kv.WholeCatalog.
 	UseWholeCatalog()
+	// UseCatalogResult is UseWholeCatalog for a result that isUnchanged computes again, with a host that has a later catalog, the
+	// same role and search path, and no other settings.
+	UseCatalogResult(isUnchanged func(later Host) bool)
 	GetSearchPath() catalog.SearchPath
 	// GetAccess returns that of the current role, and GetSessionRole the role that has logged in.
 	GetAccess() *catalog.Access
@@ -111,7 +114,20 @@ type rowsKey struct {
 	path, database string
 }
 
-// ListRows returns every row of t. The rows are cached and must not be modified.
+// IsVolatile reports whether the rows of t depend on more than the catalog, the role and the search path.
+func (t *Table) IsVolatile() bool {
+	return t.Name == "pg_settings" || t.Name == "pg_sequences" || t.Name == "pg_stat_activity" || t.Name == "pg_cursors" || strings.HasPrefix(t.Name, "spate_")
+}
+
+// FormatComparable returns a text that is not empty, and equal for identical values of type t.
+func FormatComparable(t *types.Type, value types.Value) string {
+	if value.IsNull() {
+		return "NULL"
+	}
+	return strconv.Quote(t.FormatText(value, nil))
+}
+
+// ListRows returns every row of t. The rows are cached and must not be modified. The caller declares the dependency on the catalog.
 func (t *Table) ListRows(host Host) ([][]types.Value, error) {
 	resolver, err := newResolver(host)
 	if err != nil {
@@ -124,7 +140,7 @@ func (t *Table) ListRows(host Host) ([][]types.Value, error) {
 		}
 		return b.rows, b.err
 	}
-	if t.Name == "pg_settings" || t.Name == "pg_sequences" || t.Name == "pg_stat_activity" || t.Name == "pg_cursors" || strings.HasPrefix(t.Name, "spate_") {
+	if t.IsVolatile() {
 		return build()
 	}
 	return catalog.Memoize(resolver.Catalog, rowsKey{t, resolver.Access, strings.Join(resolver.Path, "\x00"), host.GetDatabaseName()}, build)

@@ -32,7 +32,6 @@ type Resolver struct {
 }
 
 func newResolver(host Host) (Resolver, error) {
-	host.UseWholeCatalog()
 	schema, err := host.LoadCatalog()
 	return Resolver{schema, host.GetSearchPath(), host.GetAccess(), host}, err
 }

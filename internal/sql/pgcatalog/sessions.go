@@ -124,9 +124,9 @@ func (b *builder) fillCursors() {
 
 func (r registry) defineSessionFunctions() {
 	r.define("pg_backend_pid", types.Int4, func(c call) any { return c.host.GetProcessID() }, "")
-	r.define("pg_cancel_backend", types.Bool, func(c call) any { return c.signalProcess(activity.Signal_CANCEL) }, "int4")
-	r.define("pg_terminate_backend", types.Bool, func(c call) any { return c.signalProcess(activity.Signal_TERMINATE) }, "int4")
-	r.define("pg_blocking_pids", types.Int4.GetArrayType(), func(c call) any {
+	r.defineUnrepeatable("pg_cancel_backend", types.Bool, func(c call) any { return c.signalProcess(activity.Signal_CANCEL) }, "int4")
+	r.defineUnrepeatable("pg_terminate_backend", types.Bool, func(c call) any { return c.signalProcess(activity.Signal_TERMINATE) }, "int4")
+	r.defineUnrepeatable("pg_blocking_pids", types.Int4.GetArrayType(), func(c call) any {
 		blockers := mapBlockers(c.host)[uint32(c.arguments[0].Int())]
 		return chooseValue(blockers == nil, types.NewArray(nil), blockers)
 	}, "int4")

@@ -11,9 +11,9 @@ func (r registry) defineSizeFunctions() {
 		"pg_relation_size": getRows, "pg_table_size": getRows, "pg_total_relation_size": (*catalog.Table).ListIndexes,
 		"pg_indexes_size": func(owner *catalog.Table) []*catalog.Index { return owner.Indexes },
 	} {
-		r.define(name, types.Int8, func(c call) any { return c.estimateSize(selectIndexes) }, "regclass")
+		r.defineUnrepeatable(name, types.Int8, func(c call) any { return c.estimateSize(selectIndexes) }, "regclass")
 	}
-	r.define("pg_relation_size", types.Int8, func(c call) any {
+	r.defineUnrepeatable("pg_relation_size", types.Int8, func(c call) any {
 		if c.arguments[1].Text() != "main" {
 			return 0
 		}

@@ -9,6 +9,8 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -140,7 +142,9 @@ func (c *compiler) resolveType(name *ast.TypeName) *types.Type {
 	if c.bindings != nil {
 		c.bindings.Types[name] = resolved
 	}
-	c.addDependency(c.namespace.catalog.GetTypeOwner(resolved))
+	schema, _ := catalog.SplitName(parser.GetNames(name.Names))
+	c.addNamedDependency(schema, c.namespace.catalog.GetTypeOwner(resolved))
+	c.holdRowType(resolved)
 	return resolved
 }
 

@@ -275,6 +275,7 @@ func (c *compiler) bindRoutineCall(mapping *argumentMapping, resolved call, sour
 		panic(newFailure(sqlerr.FeatureNotSupported, "trigger functions can only be called as triggers"))
 	}
 	c.addDependency(definition)
+	c.holdRowType(definition.Result.Type)
 	c.requirePrivilege(c.namespace.access, definition, catalog.Execute)
 	if definition.Volatility == builtin.Volatile || c.namespace.catalog.HasVolatileAccess(definition) {
 		c.callsVolatileRoutine = true

@@ -6,12 +6,14 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/types"
 )
 
 // UseWholeCatalog implements pgcatalog.Host.
-func (r *Runtime) UseWholeCatalog() {
-	database := kv.ObjectID(cmp.Or(r.session.DatabaseOID, catalog.DatabaseOID))
-	r.txn.UseCatalog([]kv.ObjectID{kv.WholeCatalog, kv.GetDatabaseCatalog(database)})
+func (r *Runtime) UseWholeCatalog() { r.txn.UseCatalog(r.listWholeCatalog()) }
+
+func (r *Runtime) listWholeCatalog() []kv.ObjectID {
+	return []kv.ObjectID{kv.WholeCatalog, kv.GetDatabaseCatalog(kv.ObjectID(cmp.Or(r.session.DatabaseOID, catalog.DatabaseOID)))}
 }
 
 // declareRunningWriters must precede kv.Txn.LockCatalog. A running program declares the tables of its foreign keys, and its
@@ -22,12 +24,38 @@ func (r *Runtime) declareRunningWriters() {
 	}
 }
 
-// addRowTypeDependencies covers every relation so far, because the whole row of a subquery may expand any of them.
-func (c *compiler) addRowTypeDependencies() {
-	for _, oid := range c.usedRelations {
-		if id := catalog.GetRowTypeObjectID(oid); !slices.Contains(c.dependencies, id) {
-			c.dependencies = append(c.dependencies, id)
+func appendMissing(objects []kv.ObjectID, added ...kv.ObjectID) []kv.ObjectID {
+	for _, id := range added {
+		if !slices.Contains(objects, id) {
+			objects = append(objects, id)
 		}
+	}
+	return objects
+}
+
+// holdRowType records that the statement depends on the set of fields of t, if that is the row type of a table or an array of it.
+// t may be nil.
+func (c *compiler) holdRowType(t *types.Type) {
+	if t == nil {
+		return
+	}
+	if owner, isTable := c.namespace.catalog.GetTypeOwner(t).(*catalog.Table); isTable {
+		c.heldRowTypes = appendMissing(c.heldRowTypes, catalog.GetRowTypeObjectID(owner.OID))
+	}
+}
+
+// holdUsedRowTypes is holdRowType for every table so far.
+func (c *compiler) holdUsedRowTypes() {
+	for _, oid := range c.usedRelations {
+		c.holdRowType(catalog.GetDefinedType(c.namespace.catalog.GetObject(oid)))
+	}
+}
+
+// holdTriggerRowType is holdRowType for the NEW and OLD of the triggers of target. A trigger holds it too, but by then its statement
+// has locks, or has read input.
+func (c *compiler) holdTriggerRowType(target *catalog.Table) {
+	if slices.ContainsFunc(target.Triggers, func(trigger *catalog.RowTrigger) bool { return !trigger.IsDisabled }) {
+		c.holdRowType(target.RowType)
 	}
 }
 

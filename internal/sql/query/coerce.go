@@ -79,7 +79,7 @@ func (c *compiler) convertValue(e *expression, target *types.Type, context built
 		return c.cacheValue(c.addVolatility(converted, builtin.Stable))
 	}
 	if target.Is(types.RegClass) {
-		c.addDependency(c.namespace.catalog.GetObject(types.OID(value.Int())))
+		c.addNamedDependency("", c.namespace.catalog.GetObject(types.OID(value.Int())))
 	}
 	return newConstant(value, target)
 }

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -83,6 +82,7 @@ type compiler struct {
 	// callsVolatileRoutine is set if a stored routine may write while the statement runs.
 	callsVolatileRoutine bool
 	dependencies         []kv.ObjectID
+	heldRowTypes         []kv.ObjectID
 	usedRelations        []types.OID
 	activeViews          []*catalog.View
 
@@ -200,9 +200,13 @@ func (c *compiler) addDependency(object catalog.Object) {
 	if object == nil || object.GetHeader().OID < catalog.FirstUserOID {
 		return
 	}
-	if id := object.GetHeader().GetObjectID(); !slices.Contains(c.dependencies, id) {
-		c.dependencies = append(c.dependencies, id)
-	}
+	c.dependencies = appendMissing(c.dependencies, object.GetHeader().GetObjectID())
+}
+
+// addNamedDependency is addDependency for the result of a lookup by name. schema is the qualifier of that name, or empty.
+func (c *compiler) addNamedDependency(schema string, object catalog.Object) {
+	c.addDependency(object)
+	c.dependencies = appendMissing(c.dependencies, c.namespace.listNamesOf(schema, object)...)
 }
 
 // recordWrite records an operation that writes or locks rows.

@@ -109,6 +109,7 @@ func (c *compiler) withStoredNames(stored *catalog.Expression, bind func()) {
 // findFunctions returns the user-defined functions that a call can mean. Stored text can call only those that it depends on, so
 // that no later overload takes over.
 func (c *compiler) findFunctions(schema, name string) []*catalog.Function {
+	c.dependencies = appendMissing(c.dependencies, c.namespace.listSearchedNames(schema, name, nil)...)
 	functions := c.namespace.findFunctions(schema, name)
 	if c.stored == nil || len(functions) == 0 {
 		return functions

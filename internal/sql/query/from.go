@@ -195,7 +195,7 @@ func (c *compiler) resolveRelation(name *ast.RangeVar) catalog.Object {
 	if version, schema := c.namespace.catalog, object.GetHeader().Schema; !c.isInspecting && version.IsTemporary(schema) && version.GetSchemaName(schema) != c.runtime.session.GetTemporarySchema() {
 		panic(newFailure(sqlerr.FeatureNotSupported, "cannot access temporary tables of other sessions"))
 	}
-	c.addDependency(object)
+	c.addNamedDependency(name.Schemaname, object)
 	if c.bindings != nil {
 		c.bindings.Relations[name] = object
 	}
@@ -236,16 +236,19 @@ func (c *compiler) newTableRelation(source *tableSource) *relation {
 
 func (c *compiler) newSystemRelation(system *pgcatalog.Table) *relation {
 	columns, slots := c.newSlotColumns(system.Columns)
-	node := newLeaf("System Scan on "+system.Name, slots, nil, subqueryRows, func(next step) step {
-		return func(f *frame) error {
-			rows, err := system.ListRows(f.runtime)
-			for index := 0; err == nil && index < len(rows); index++ {
-				f.restoreSlots(slots, rows[index])
-				err = f.emit(next)
+	node := &fromNode{provides: slots, rowEstimate: subqueryRows, planLeaf: func(request planRequest) *plan {
+		scan := newSystemScan(system, slots, request)
+		return newPlan("System Scan on "+system.Name, slots, func(next step) step {
+			return func(f *frame) error {
+				rows, err := scan.listRows(f)
+				for index := 0; err == nil && index < len(rows); index++ {
+					f.restoreSlots(slots, rows[index])
+					err = f.emit(next)
+				}
+				return err
 			}
-			return err
-		}
-	})
+		})
+	}}
 	tableOID := column{"tableoid", newConstant(types.NewInt(int64(system.OID)), types.ObjectID)}
 	return &relation{schema: system.Schema, columns: columns, systemColumns: []column{tableOID}, node: node}
 }
@@ -362,6 +365,9 @@ func (s *scope) bindJoin(syntax *ast.JoinExpr, isNullable bool) (*relation, []*r
 // bindUsing returns the columns that USING or NATURAL merges, the remaining columns and the equalities.
 func (s *scope) bindUsing(syntax *ast.JoinExpr, left, right []column) (merged, others []column, conditions []*expression) {
 	names := parser.GetNames(syntax.UsingClause)
+	if syntax.IsNatural {
+		s.holdUsedRowTypes()
+	}
 	for _, candidate := range left {
 		if syntax.IsNatural && slices.ContainsFunc(right, func(other column) bool { return other.name == candidate.name }) {
 			names = append(names, candidate.name)

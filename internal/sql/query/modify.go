@@ -47,6 +47,7 @@ func (s *scope) newModification(command string, name *ast.RangeVar) *modificatio
 		s.requirePrivilege(s.relationAccess, definition, catalog.ParsePrivilege(command))
 	}
 	s.recordWrite(command)
+	s.holdTriggerRowType(definition)
 	s.modificationCount++
 	s.targetTables = append(s.targetTables, definition)
 	m := &modification{

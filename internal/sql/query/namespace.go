@@ -1,9 +1,11 @@
 package query
 
 import (
+	"slices"
 	"strings"
 	"sync"
 
+	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/pgcatalog"
 )
@@ -12,7 +14,8 @@ import (
 // namespaces have the same address.
 type namespace struct {
 	catalog *catalog.Catalog
-	path    catalog.SearchPath
+	// path holds the schemas of declaredPath that exist and that the role may use.
+	path, declaredPath catalog.SearchPath
 	// access is nil for stored text.
 	access *catalog.Access
 	// routines maps the OID of a function, or a *catalog.RowTrigger, to its *routine.
@@ -27,11 +30,11 @@ type namespaceKey struct {
 }
 
 func getNamespace(version *catalog.Catalog, path catalog.SearchPath, access *catalog.Access, redefinesAbbreviation bool) *namespace {
-	path = filterItems(path, func(name string) bool {
+	usablePath := filterItems(path, func(name string) bool {
 		return name == "pg_catalog" || version.FindSchema(name) != nil && access.HasAny(version.FindSchema(name), catalog.Usage)
 	})
 	result, _ := catalog.Memoize(version, namespaceKey{strings.Join(path, "\x00"), access, redefinesAbbreviation}, func() (*namespace, error) {
-		return &namespace{catalog: version, path: path, access: access}, nil
+		return &namespace{catalog: version, path: usablePath, declaredPath: path, access: access}, nil
 	})
 	return result
 }
@@ -42,4 +45,34 @@ func (n *namespace) findFunctions(schema, name string) []*catalog.Function {
 
 func (n *namespace) getResolver() pgcatalog.Resolver {
 	return pgcatalog.Resolver{Catalog: n.catalog, Path: n.path, Access: n.access}
+}
+
+// listSearchedNames returns the name objects on which a lookup of name depends. schema is its qualifier, or empty. found is nil for
+// a function, whose overloads come from every schema.
+func (n *namespace) listSearchedNames(schema, name string, found catalog.Object) (names []kv.ObjectID) {
+	if n.access == nil {
+		return nil // stored text keeps its objects
+	}
+	schemas := n.declaredPath
+	if schema != "" {
+		schemas = catalog.SearchPath{schema}
+	} else if found != nil {
+		last := n.catalog.GetSchemaName(found.GetHeader().Schema)
+		schemas = append(slices.Clone(schemas[:max(slices.Index(schemas, last), 0)]), last)
+	}
+	_, isFunction := found.(*catalog.Function)
+	for _, searched := range schemas {
+		if searched != "pg_catalog" {
+			names = append(names, n.catalog.GetNameObjectID(searched, name, isFunction || found == nil))
+		}
+	}
+	return names
+}
+
+// listNamesOf is listSearchedNames for a lookup that has found object, which is nil if it is built in.
+func (n *namespace) listNamesOf(schema string, object catalog.Object) []kv.ObjectID {
+	if object == nil {
+		return nil
+	}
+	return n.listSearchedNames(schema, object.GetHeader().Name, object)
 }

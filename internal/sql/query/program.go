@@ -42,6 +42,7 @@ type Program struct {
 
 	namespace             *namespace
 	dependencies          []kv.ObjectID
+	heldRowTypes          []kv.ObjectID
 	slotCount, stateCount int
 	nodeCount             int
 	stackBytes            int64
@@ -81,7 +82,7 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 	}
 	p.ParameterTypes, p.dependencies, p.writeCommand = c.parameterTypes, c.dependencies, c.writeCommand
 	p.slotCount, p.stateCount, p.nodeCount = c.slotCount, c.stateCount, c.nodeCount
-	p.hasBatch, p.denial = c.modificationCount > 0, c.denial
+	p.hasBatch, p.denial, p.heldRowTypes = c.modificationCount > 0, c.denial, c.heldRowTypes
 	p.usedRelations, p.assumptions, p.knownKeyScans = c.usedRelations, c.assumptions, c.knownKeyScans
 	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
 	p.isVolatile = p.mayWrite || c.volatileCount > 0
@@ -168,6 +169,11 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
 			return nil, err
 		}
 	}
+	if len(p.heldRowTypes) > 0 && p.denial == nil {
+		if err := r.txn.HoldCatalog(r.ctx, p.heldRowTypes); err != nil {
+			return nil, err
+		}
+	}
 	r.txn.UseCatalog(p.dependencies)
 	if p.denial != nil {
 		return nil, new(*p.denial) // callers add context
@@ -251,7 +257,7 @@ func (p *Program) Evaluate(host plpgsql.Host, parameters []types.Value) (types.V
 }
 
 func (p *Program) evaluate(r *Runtime, parameters []types.Value) (types.Value, error) {
-	if p.slotCount+p.stateCount+len(p.dependencies) == 0 {
+	if p.slotCount+p.stateCount+len(p.dependencies)+len(p.heldRowTypes) == 0 {
 		if err := r.growStack(p.stackBytes); err != nil {
 			return types.Null, err
 		}

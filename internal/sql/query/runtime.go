@@ -286,6 +286,7 @@ func (r *Runtime) LookupObjectID(aliasType *types.Type, name string) (types.OID,
 	if err != nil {
 		r.UseWholeCatalog()
 	}
+	r.txn.UseCatalog(names.listNamesOf("", names.catalog.GetObject(oid)))
 	return oid, err
 }
 

@@ -177,6 +177,9 @@ func (s *scope) findColumn(names []string, location int32) *expression {
 	}
 	for owner := s; owner != nil; owner = owner.parent {
 		if found := s.findColumnIn(owner, owner.listUnqualified(), names[0], location); found != nil {
+			if owner.level != s.level {
+				s.holdUsedRowTypes() // a new column of an inner table would capture the name
+			}
 			return found
 		}
 	}
@@ -211,6 +214,10 @@ func (s *scope) findColumnIn(owner *scope, relations []*relation, name string, l
 func (s *scope) expandRelation(owner *scope, source *relation) []column {
 	s.nodeCount += len(source.columns)
 	checkNodeCount(s.nodeCount)
+	s.holdRowType(source.rowType)
+	if source.isJoin {
+		s.holdUsedRowTypes()
+	}
 	return mapItems(source.columns, func(c column) column { return column{c.name, s.useColumn(owner, source, c)} })
 }
 
@@ -228,7 +235,6 @@ func (s *scope) newOwnWholeRow(source *relation) *expression {
 	if source.isScalar {
 		return columns[0].value
 	}
-	s.addRowTypeDependencies()
 	rowType := source.rowType
 	if rowType == nil {
 		rowType = types.NewRecordType(getFields(columns))
@@ -311,6 +317,7 @@ func (s *scope) findVariable(names []string, conflicting *expression) *expressio
 			WithDetail("It could refer to either a PL/pgSQL variable or a table column.")})
 	}
 	if found && err == nil {
+		s.holdRowType(parameter.Type)
 		return newParameter(parameter.Index, parameter.Type)
 	}
 	if last := len(names) - 1; last > 0 && conflicting == nil {
@@ -388,6 +395,7 @@ func (s *scope) bindParameter(reference *ast.ParamRef) *expression {
 	number := int(reference.Number)
 	if s.variables != nil {
 		if parameter, found := s.variables.ResolveNumber(number); found {
+			s.holdRowType(parameter.Type)
 			return newParameter(parameter.Index, parameter.Type)
 		}
 	}

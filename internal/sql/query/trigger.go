@@ -50,6 +50,9 @@ func (r *Runtime) getTriggerNamespace(call table.TriggerCall) (*namespace, error
 
 // EvaluateTriggerCondition implements table.Host.
 func (r *Runtime) EvaluateTriggerCondition(call table.TriggerCall) (bool, error) {
+	if err := r.txn.HoldCatalog(r.ctx, []kv.ObjectID{catalog.GetRowTypeObjectID(call.Table.OID)}); err != nil {
+		return false, err
+	}
 	if call.Trigger.Condition == nil {
 		return true, nil
 	}

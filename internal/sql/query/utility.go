@@ -113,7 +113,13 @@ func (c *compiler) compileCopy(p *Program, statement *ast.CopyStmt) {
 		c.recordWrite("COPY FROM")
 	}
 	if statement.Relation != nil {
-		c.requirePrivilege(c.relationAccess, c.resolveRelation(statement.Relation), privilege)
+		relation := c.resolveRelation(statement.Relation)
+		c.requirePrivilege(c.relationAccess, relation, privilege)
+		if target, isTable := relation.(*catalog.Table); isTable && statement.IsFrom {
+			c.holdTriggerRowType(target)
+		} else if isTable && len(statement.Attlist) == 0 {
+			c.holdRowType(target.RowType)
+		}
 	}
 	p.command, p.Copy = "COPY", new(must(sqlcopy.Describe(c.runtime, statement)))
 	p.run = func(f *frame) (err error) {

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	createArchiveTrigger = `CREATE TABLE archive (document jsonb);
+		CREATE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO archive VALUES (to_jsonb(NEW)); RETURN NEW; END$$;
+		CREATE TRIGGER archive_row AFTER INSERT ON counters FOR EACH ROW EXECUTE FUNCTION archive_row()`
+	addNote = "ALTER TABLE counters ADD note int DEFAULT 1"
+)
+
+func TestAddColumnFollowsWriterWhoseTriggerCopiedRow(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		writer := s.openSession(createArchiveTrigger, "BEGIN", "INSERT INTO counters VALUES (5, 0)")
+		migration := s.openSession().startScript(addNote + `; UPDATE archive SET document = document || '{"note": 1}'`)
+		time.Sleep(10 * time.Second)
+		migration.requireBlocked(t)
+		s.openSession("BEGIN", "INSERT INTO counters VALUES (6, 0)", "COMMIT", "CREATE TABLE markers ()")
+		writer.requireRows("CREATE TEMPORARY TABLE scratch ()")
+		writer.requireRows("COMMIT")
+		require.NoError(t, migration.wait(t))
+		require.Equal(t, "[t][t]", writer.requireRows("SELECT document ? 'note' FROM archive"))
+	})
+}
+
+func TestAddColumnWaitsOnlyForUsersOfAllColumns(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		user := s.openSession(`CREATE TABLE parents (id int PRIMARY KEY, label text); INSERT INTO parents VALUES (1);
+			CREATE TABLE items (id int REFERENCES parents ON DELETE CASCADE); INSERT INTO items VALUES (1);
+			CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END'`)
+		migrator, columnCount := s.openSession("SET lock_timeout = '300ms'"), 0
+		requireOutcome := func(expectedState string, statements ...string) {
+			for _, statement := range statements {
+				user.requireRows("BEGIN; " + statement)
+				columnCount++
+				migrator.requireSQLState(expectedState, fmt.Sprintf("ALTER TABLE items ADD c%d int -- %s", columnCount, statement))
+				user.requireRows("ROLLBACK")
+			}
+		}
+		requireOutcome("55P03", "TABLE items", "SELECT to_jsonb(items) FROM items", "SELECT * FROM parents JOIN items USING (id)",
+			"INSERT INTO items VALUES (1) RETURNING *", "UPDATE items SET id = 1 RETURNING old.*", "SELECT FROM parents NATURAL JOIN items",
+			"SELECT (SELECT label FROM items) FROM parents", "SELECT (NULL::items).*", "COPY items TO STDOUT",
+			"DO $$DECLARE item items%ROWTYPE; BEGIN item.id = 1; PERFORM to_jsonb(item); END$$")
+		requireOutcome("", "SELECT id, count(*) FROM items GROUP BY id", "INSERT INTO items SELECT * FROM generate_series(1, 1)", "TABLE parents",
+			"SET TRANSACTION READ ONLY; TABLE items")
+		user.requireRows("CREATE TRIGGER keep_row AFTER DELETE ON items FOR EACH ROW EXECUTE FUNCTION keep_row()")
+		requireOutcome("55P03", "DELETE FROM parents")
+	})
+}
+
+func TestTransactionFromBeforeAddColumnCanUseAllColumns(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const readRow = "SELECT * FROM counters WHERE id = 0"
+		writer := s.openSession("BEGIN", "SELECT total FROM counters WHERE id = 0")
+		outdatedReader := s.openSession("CREATE TABLE markers ()", "BEGIN", "SELECT total FROM counters WHERE id = 0", "SELECT count(*) FROM markers")
+		s.openSession(addNote, "INSERT INTO markers DEFAULT VALUES")
+		require.Equal(t, "[0 0]", outdatedReader.requireRows(readRow))
+		outdatedReader.requireRows("COMMIT")
+		require.Equal(t, "[0 0 1]", writer.requireRows(readRow))
+		writer.requireRows("INSERT INTO counters VALUES (5, 0)")
+		writer.requireRows("COMMIT")
+	})
+}
+
+func TestCommitOfAddColumnWaitsForLaterUser(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession("BEGIN", addNote)
+		writer := s.openSession("BEGIN", "INSERT INTO counters VALUES (5, 0) RETURNING *")
+		commit := migrator.startScript("COMMIT")
+		time.Sleep(10 * time.Second)
+		commit.requireBlocked(t)
+		s.openSession("BEGIN", "INSERT INTO counters VALUES (6, 0) RETURNING *", "COMMIT")
+		writer.requireRows("COMMIT")
+		require.NoError(t, commit.wait(t))
+	})
+}
+
+// addColumnUnderLoad returns the first error of writers whose transactions overlap and last for duration.
+func (s *sqlScenario) addColumnUnderLoad(duration time.Duration) (err error) {
+	const writerCount = 4
+	var isDone atomic.Bool
+	var calls []pendingCall
+	for number := range writerCount {
+		writer := s.openSession()
+		calls = append(calls, startCall(func() (err error) {
+			for id := 10 + number; err == nil && !isDone.Load(); id += writerCount {
+				_, insertErr := writer.fetchRows(fmt.Sprintf("BEGIN; INSERT INTO counters VALUES (%d, 0) RETURNING *", id))
+				time.Sleep(duration)
+				_, commitErr := writer.fetchRows("COMMIT")
+				err = cmp.Or(insertErr, commitErr)
+			}
+			return err
+		}))
+		time.Sleep(duration / writerCount)
+	}
+	s.openSession(addNote)
+	isDone.Store(true)
+	for _, call := range calls {
+		err = cmp.Or(err, call.wait(s.t))
+	}
+	return err
+}
+
+func TestAddColumnAbortsNoneOfOverlappingUsers(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) { require.NoError(t, s.addColumnUnderLoad(time.Second)) })
+}
