@@ -8,10 +8,17 @@ same.
 
 **Fix.** Commit and rollback wait until each participant with locks has applied the outcome, for at most 250 ms.
 
-**Rejected.** Letting `SKIP LOCKED` and `NOWAIT` wait for prepared holders makes each claim of a seat wait for the committing
-buyers, and `NOWAIT` for failed nodes.
+If a node does not answer in time, its locks outlive the reply. There `NOWAIT` waits for the outcome of a holder that has been
+prepared for 250 ms or has lost its coordinator, and gives `40001` once the holder is 1.5 s old.
 
-**Cost.** One round trip and one reply per participant for a transaction with locks on another node. If that node does not
-answer in time, its locks can still outlive the reply.
+**Open.** In that case `SKIP LOCKED` skips the row until the node has the outcome, which any other participant can supply after
+400 ms. Skipped rows are outside the transaction, so no result is wrong.
 
-**Test.** `sim.TestLocksAreReleasedWhenTransactionHasEnded`.
+**Rejected.** Waiting for all prepared holders makes each claim of a seat wait for the committing buyers. The rule of `NOWAIT`
+would stop every consumer of a queue for as long as one row's outcome is unknown. Holding the reply until the node is sealed
+breaks the bound of 2 s for every commit during a failure.
+
+**Cost.** One round trip and one reply per participant for a transaction with locks on another node.
+
+**Test.** `sim.TestLocksAreReleasedWhenTransactionHasEnded`, `sim.TestNoWaitReportsNoLockOfAcknowledgedCommit`.
+`sim.TestKnownBugSkipLockedSkipsRowOfCommitOnCutLink` passes while the open part shows.

@@ -14,7 +14,8 @@ The rollback clips the bounds of the dropped statements to the partitions that t
 keys were locked until then, and a statement retry discards them with its other reads. Skipping foreign partitions during validation was
 rejected, because it would miss one that moved later.
 
-A later write between the dropped keys, in the same partition, still gives a safe 40001. Exact validation would have to keep the dropped
-files.
+A Bloom filter of the spilled keys limits these reads to the keys themselves, so a write between them is no conflict. It takes up to 2 MiB
+per spilling transaction and node; a false positive, which becomes likely beyond about one key per byte, gives a safe 40001. Keeping the dropped
+files for exact validation was rejected, because a loop of rolled back statements would retain storage without bound.
 
-`TestRolledBackSpillIsValidatedOnlyInOwnedPartitions` shows it.
+`TestRolledBackSpillIsValidatedOnlyInOwnedPartitions` and `TestRolledBackSpillConflictsOnlyWithItsOwnKeys` show it.

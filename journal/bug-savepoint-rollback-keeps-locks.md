@@ -7,11 +7,12 @@ transaction ended.
 
 **Fix.** Each mode of a lock records its savepoint. The `ROLLBACK TO` of a client releases the later modes, and tracks the
 rows for validation instead. Exception handlers and statement retries keep their locks, as do the catalog lock and escrow
-reservations.
+reservations. A statement that fails on a node after a savepoint releases those locks at once, as in PostgreSQL; after an
+error that the proxy raises, they last until `ROLLBACK TO`.
 
 **Rejected.** Releasing without validation breaks serializability, because the client has seen the rows.
 
 **Cost.** A writer gets `40001` if a row that it unlocked changes before its commit. From its third attempt it keeps those
-row locks, so it does not starve.
+row locks, so it does not starve. A failed subtransaction takes one more call to each participant.
 
-**Test.** `sim.TestRollbackToSavepointReleasesLaterLocks`.
+**Test.** `sim.TestRollbackToSavepointReleasesLaterLocks`, `sim.TestFailedSubtransactionReleasesItsLocksAtOnce`.

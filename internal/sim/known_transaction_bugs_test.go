@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
-	"spate/internal/objstore/memstore"
 )
 
 // These tests are expected to fail: each passes while its bug shows.
@@ -65,15 +64,6 @@ func TestKnownBugKeyShareBlocksUpdateOfSelectedColumn(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		s.openSession("BEGIN", "SELECT * FROM counters WHERE id = 0 FOR KEY SHARE")
 		s.openSession("SET lock_timeout = '1s'").requireSQLState("55P03", "UPDATE counters SET total = 7 WHERE id = 0")
-	})
-}
-
-// See journal/bug-savepoint-rollback-keeps-locks.md.
-func TestKnownBugFailedSubtransactionKeepsLocksUntilRollback(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		s.openSession("BEGIN", "SELECT total FROM counters WHERE id = 1", "SAVEPOINT first", "SELECT total FROM counters WHERE id = 0 FOR UPDATE").
-			requireSQLState("22012", "SELECT 1 / 0")
-		s.openSession().requireSQLState("55P03", "SELECT total FROM counters WHERE id = 0 FOR UPDATE NOWAIT")
 	})
 }
 
@@ -132,31 +122,12 @@ func TestKnownBugAddColumnAbortsExportOfWriter(t *testing.T) {
 }
 
 // See journal/bug-locks-outlive-acknowledged-commit.md.
-func TestKnownBugLockOutlivesCommitOnCutLink(t *testing.T) {
+func TestKnownBugSkipLockedSkipsRowOfCommitOnCutLink(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
-		holder, rival := s.begin(s.nodes[0]).put(0, 1).put(1, 1), s.begin(s.nodes[1])
-		prepare := s.holdRequests(matchRecords(s.nodes[0].Process, memstore.BeforeEffect, isPrepare))
-		commit := startCall(holder.commit)
-		prepare.waitForHit(nil)
-		time.Sleep(100 * time.Millisecond) // the vote of nodes[1] arrives
-		s.nodes[0].Process.SetCut(s.nodes[1].Process, true)
-		prepare.release()
-		require.NoError(t, commit.wait(t))
-		_, err := rival.Get(s.ctx, getAccountKey(1), kv.ReadOptions{Mode: kv.Exclusive, Wait: kv.NoWait})
-		require.ErrorIs(t, err, kv.ErrLockUnavailable)
-	})
-}
-
-// See journal/bug-rolled-back-spill-fails-every-commit.md.
-func TestKnownBugRolledBackSpillConflictsWithKeyBetweenItsKeys(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
-		large, rival := s.begin(s.nodes[0]), s.begin(s.nodes[0])
-		savepoint := large.CreateSavepoint()
-		large.writeLedger(0, spilledRowCount, newAmountUpdate(1, 0))
-		require.NoError(t, large.RollbackAndUnlock(s.ctx, savepoint))
-		require.NoError(t, rival.Write(s.ctx, []kv.Mutation{{Key: encodeKey(ledgerIndex, 0, 5, 5), Value: encodeAmount(1)}}))
-		require.NoError(t, rival.commit())
-		requireRetryable(t, kv.Conflict, large.put(0, 1).commit())
+		s.commitOverCutLink()
+		value, err := s.begin(s.nodes[1]).Get(s.ctx, getAccountKey(1), kv.ReadOptions{Mode: kv.Exclusive, Wait: kv.Skip})
+		require.NoError(t, err)
+		require.Nil(t, value)
 	})
 }
 

@@ -113,3 +113,36 @@ func TestProvisionalReadsSeeAllOfATransferOrFail(t *testing.T) {
 		}
 	}
 }
+
+// commitOverCutLink commits a write of account 1 whose outcome does not reach nodes[1].
+func (s *scenario) commitOverCutLink() {
+	holder := s.begin(s.nodes[0]).put(0, 1).put(1, 1)
+	prepare := s.holdRequests(matchRecords(s.nodes[0].Process, memstore.BeforeEffect, isPrepare))
+	commit := startCall(holder.commit)
+	prepare.waitForHit(nil)
+	time.Sleep(100 * time.Millisecond) // the vote of nodes[1] arrives
+	s.nodes[0].Process.SetCut(s.nodes[1].Process, true)
+	prepare.release()
+	require.NoError(s.t, commit.wait(s.t))
+}
+
+func TestNoWaitReportsNoLockOfAcknowledgedCommit(t *testing.T) {
+	runScenarioWithLastingCut(t, func(t *testing.T, s *scenario) {
+		lockRow := func() error {
+			rival := s.begin(s.nodes[1])
+			defer rival.Rollback()
+			_, err := rival.Get(s.ctx, getAccountKey(1), kv.ReadOptions{Mode: kv.Exclusive, Wait: kv.NoWait})
+			return err
+		}
+		s.commitOverCutLink()
+		lock := startCall(lockRow)
+		time.Sleep(100 * time.Millisecond)
+		s.nodes[0].Process.SetCut(s.nodes[1].Process, false)
+		require.NoError(t, lock.wait(t))
+
+		s.commitOverCutLink()
+		startedAt := time.Now()
+		requireRetryable(t, kv.Move, lockRow())
+		require.Less(t, time.Since(startedAt), 2*time.Second) // in virtual time
+	})
+}

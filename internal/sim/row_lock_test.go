@@ -74,3 +74,36 @@ func TestRolledBackDuplicateInsertValidatesOnlyExistence(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedSubtransactionReleasesItsLocksAtOnce(t *testing.T) {
+	for statement, expectedState := range map[string]string{"SELECT 1 / 0": "22012", "SELECT pg_sleep(10)": "57014"} {
+		t.Run(expectedState, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				holder := s.openSession("SET statement_timeout = '1s'", "BEGIN", "UPDATE counters SET total = 1 WHERE id = 1", "SAVEPOINT first",
+					"UPDATE counters SET total = 2 WHERE id = 2", "SAVEPOINT second", "UPDATE counters SET total = 3", "SELECT pg_advisory_xact_lock(1)")
+				holder.requireSQLState(expectedState, statement)
+				other := s.openSession()
+				require.Equal(t, "[0]", other.requireRows("SELECT id FROM counters FOR UPDATE SKIP LOCKED"))
+				require.Equal(t, "[t]", other.requireRows("SELECT pg_try_advisory_xact_lock(1)"))
+				holder.requireRows("ROLLBACK TO second; COMMIT")
+				require.Equal(t, "[0][1][2]", other.requireRows("SELECT total FROM counters ORDER BY id"))
+			})
+		})
+	}
+}
+
+func TestHolderOfOtherCounterIsNoPartOfDeadlock(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const takeSeat = "UPDATE shows SET seats = seats - 1 WHERE id = 1 AND seats >= 1"
+		holder := s.openSession("CREATE TABLE shows (id int PRIMARY KEY, seats int, views int); INSERT INTO shows VALUES (1, 1, 0)", "BEGIN", takeSeat)
+		viewer := s.openSession("BEGIN", "UPDATE shows SET views = views + 1 WHERE id = 1")
+		buyer := s.openSession("BEGIN", "SELECT FROM counters WHERE id = 0 FOR UPDATE")
+		purchase, view := buyer.startScript(takeSeat), viewer.startScript("SELECT FROM counters WHERE id = 0 FOR UPDATE")
+		purchase.requireBlocked(t)
+		view.requireBlocked(t)
+		holder.requireRows("ROLLBACK")
+		require.NoError(t, purchase.wait(t))
+		buyer.requireRows("COMMIT")
+		require.NoError(t, view.wait(t))
+	})
+}

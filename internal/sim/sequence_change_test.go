@@ -78,3 +78,13 @@ func TestNextvalKeepsNoLockAfterWaitForSetval(t *testing.T) {
 		})
 	}
 }
+
+func TestRedirectLeavesNoGapInSmallSequence(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		session := s.openSession("CREATE SEQUENCE numbers MAXVALUE 1000", "DELETE FROM counters")
+		for _, id := range []string{"0", "1", "2", "3"} {
+			session.requireRows("INSERT INTO counters VALUES (abs(" + id + "), nextval('numbers'))")
+		}
+		require.Equal(t, "[1][2][3][4]", session.requireRows("SELECT total FROM counters ORDER BY id"))
+	})
+}

@@ -428,3 +428,40 @@ func TestRepeatedLockOfOneRowDoesNotRaiseBoundOnAbsentKeys(t *testing.T) {
 			PERFORM FROM notes WHERE id = n FOR UPDATE; PERFORM FROM notes WHERE id = 0 FOR UPDATE; END LOOP; END $$`).Close()))
 	})
 }
+
+func TestRolledBackSpillConflictsOnlyWithItsOwnKeys(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		commitAfterWrite := func(key []byte) error {
+			large, rival := s.begin(s.nodes[0]), s.begin(s.nodes[0])
+			savepoint := large.CreateSavepoint()
+			large.writeLedger(0, spilledRowCount, newAmountUpdate(1, 0))
+			require.NoError(t, large.RollbackAndUnlock(s.ctx, savepoint))
+			require.NoError(t, rival.Write(s.ctx, []kv.Mutation{{Key: key, Value: encodeAmount(1)}}))
+			require.NoError(t, rival.commit())
+			return large.put(0, 1).commit()
+		}
+		require.NoError(t, commitAfterWrite(encodeKey(ledgerIndex, 0, 5, 5)))
+		requireRetryable(t, kv.Conflict, commitAfterWrite(encodeKey(ledgerIndex, 0, 5)))
+	})
+}
+
+func TestKeyShareLockWaitsOnlyForSpilledChangesOfKeys(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		key, amountMask, keyMask := encodeKey(ledgerIndex, 0, 5), row.GetMask(1), row.GetMask(2)
+		lockKeys := func(columns row.Mask) error {
+			rival := s.begin(s.nodes[0])
+			defer rival.Rollback()
+			_, err := rival.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait, Columns: row.Existence | columns, GuardsKeys: true})
+			return err
+		}
+		for isForUpdate, expectedError := range map[bool]error{false: nil, true: kv.ErrLockUnavailable} {
+			large := s.begin(s.nodes[0])
+			_, err := large.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Exclusive, GuardsKeys: isForUpdate})
+			require.NoError(t, err)
+			large.writeLedger(0, spilledRowCount, kv.Mutation{Value: encodeAmount(1), Columns: amountMask})
+			require.ErrorIs(t, lockKeys(keyMask), expectedError)
+			require.ErrorIs(t, lockKeys(amountMask), kv.ErrLockUnavailable)
+			large.Rollback()
+		}
+	})
+}

@@ -140,7 +140,7 @@ func (t *Txn) getInParallel(ctx context.Context, batch [][]byte, options kv.Read
 	}
 	roundOptions := options
 	if options.Mode == kv.Exclusive && options.Wait == kv.Block {
-		roundOptions.Wait = kv.NoWait // a transaction waits for locks on one node at a time
+		roundOptions.Wait = tryLock // a transaction waits for locks on one node at a time
 	}
 	var calls, uncached []*nodeCall
 	for _, group := range groups {
@@ -255,7 +255,7 @@ func (t *Txn) scanInParallel(
 	t.recordAnchor(keys.GetRoute(spans[indexes[0]].Start), false)
 	groups, err := t.groupReads(ctx, indexes, func(index int) []byte {
 		if scan.Reverse {
-			return getRouteBefore(keys.GetRoute(spans[index].End))
+			return t.engine.getRouteBefore(keys.GetRoute(spans[index].End))
 		}
 		return keys.GetRoute(spans[index].Start)
 	})

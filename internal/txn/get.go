@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"time"
+
 	"spate/internal/base/hlc"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
@@ -237,7 +239,7 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	case next.isMiss:
 		return nil, next
 	case next.other != nil:
-		return nil, applyWaitPolicy(op, next, result)
+		return nil, p.applyReadWaitPolicy(op, next, result)
 	case p.mustYieldToRelease(key):
 		return nil, blocker{isStall: true}
 	}
@@ -258,7 +260,7 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 		p.acceptRejectedRow(op, target, result)
 		return nil, blocker{}
 	} else if isBlocked {
-		return nil, applyWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
+		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
 	}
 	if lockRequest.Mode == locktable.Exclusive && !p.owner.FindLock(entry).IsExclusive() {
 		p.history.addLockedRow(stored)
@@ -284,10 +286,40 @@ func (p *participant) acceptRejectedRow(op *request, target *keyRead, result *Re
 	}
 }
 
+// tryLock is kv.NoWait for a caller that repeats the read with kv.Block.
+const tryLock = kv.Skip + 1
+
+// applyReadWaitPolicy is applyWaitPolicy, except that kv.NoWait does not report the locks of commits that may have been
+// acknowledged. It waits for their outcomes as for an unavailable partition.
+func (p *participant) applyReadWaitPolicy(op *request, next blocker, result *Result) blocker {
+	if kv.WaitPolicy(op.Wait) != kv.NoWait || p.rank != 0 {
+		return applyWaitPolicy(op, next, result)
+	} else if p.isLatchOnly {
+		return blocker{needsCentral: true}
+	}
+	holder := next.other
+	next.entry.VisitConflicts(&p.owner, next.request, func(owner *locktable.Owner) bool {
+		holder = getParticipant(owner)
+		return holder.mayBeAcknowledged()
+	})
+	switch {
+	case holder == nil || !holder.mayBeAcknowledged():
+		return applyWaitPolicy(op, next, result)
+	case time.Since(holder.preparedAt) >= unavailableTimeout:
+		return result.fail(errUnavailable)
+	}
+	return blocker{other: holder}
+}
+
+// mayBeAcknowledged reports whether the coordinator of p can have given up waiting for the reply to its outcome.
+func (p *participant) mayBeAcknowledged() bool {
+	return p.isPrepared() && p.conn != nil && (time.Since(p.preparedAt) >= releaseTimeout || p.conn.Context().Err() != nil)
+}
+
 // applyWaitPolicy returns next if op waits for locks.
 func applyWaitPolicy(op *request, next blocker, result *Result) blocker {
 	switch kv.WaitPolicy(op.Wait) {
-	case kv.NoWait:
+	case kv.NoWait, tryLock:
 		result.Status = Result_LOCK_UNAVAILABLE
 	case kv.Skip:
 	default:

@@ -302,7 +302,7 @@ func (p *participant) scanBatch(op *request, result *Result) blocker {
 	var owned *nodestate.Owned
 	var next blocker
 	if end := keys.GetRoute(op.SpanEnd); op.IsReverse {
-		owned, next = p.useOwned(p.engine.directory.Load().FindBefore(end), getRouteBefore(end), result)
+		owned, next = p.useOwned(p.engine.directory.Load().FindBefore(end), p.engine.getRouteBefore(end), result)
 	} else {
 		owned, next = p.findOwned(op.SpanStart, result)
 	}
@@ -375,11 +375,18 @@ func (p *participant) scanBatch(op *request, result *Result) blocker {
 	return s.protectBatch(owned)
 }
 
-// getRouteBefore returns a route so close below end that, for routing, no boundary lies between them.
-func getRouteBefore(end []byte) []byte {
+// getRouteBefore returns a route so close below end that no known boundary lies between them.
+func (e *Engine) getRouteBefore(end []byte) []byte {
 	last := len(end) - 1
 	if end[last] == 0 {
 		return end[:last]
 	}
-	return append(append(end[:last:last], end[last]-1), bytes.Repeat([]byte{0xff}, 64)...)
+	route := slices.Concat(end[:last], []byte{end[last] - 1, 0xff})
+	for {
+		boundary := e.Cluster.Locate(route).End
+		if bytes.Compare(boundary, end) >= 0 || bytes.Compare(boundary, route) <= 0 {
+			return route
+		}
+		route = boundary
+	}
 }

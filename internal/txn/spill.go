@@ -25,6 +25,8 @@ const (
 	maxHeldBytes = 8 << 20
 	// Besides one for each existing row, absentLockFactor times the locks that fit in MaxTransactionBytes may spill without a write.
 	absentLockFactor = 4
+	// spill.keyFilter takes MaxTransactionBytes / keyFilterDivisor, and at most bulkInsertBytes.
+	keyFilterDivisor = 64
 	// largeTransactionBytes is the size at which a transaction has a spill at every participant.
 	largeTransactionBytes = 1 << 20
 	// maxBufferBytes bounds the writes that one upload takes to files.
@@ -51,6 +53,8 @@ type spill struct {
 	upload, merge *upload
 	// bounds covers the keys, in ascending order.
 	bounds []*spillBound
+	// keyFilter holds every key that was ever spilled. It is nil until the first spillLocks.
+	keyFilter lsm.KeyFilter
 	// final holds every put and delete that was still in the lock table at commit. Their locks remain.
 	final *lsm.Bulk
 }
@@ -214,6 +218,9 @@ func (p *participant) isLockTableFull() bool {
 // statement has taken. An earlier lock stays, because it must survive a rollback of the statement.
 func (p *participant) spillLocks() {
 	s, includesUnwritten := p.spill, p.isLockTableFull()
+	if s.keyFilter == nil {
+		s.keyFilter = lsm.NewKeyFilter(min(bulkInsertBytes, p.engine.MaxTransactionBytes/keyFilterDivisor))
+	}
 	isPinned := map[string]bool{}
 	for _, key := range p.pinnedKeys {
 		isPinned[string(key)] = true
@@ -229,6 +236,9 @@ func (p *participant) spillLocks() {
 			s.addLock(lock.GetKey())
 		default:
 			return false
+		}
+		if lock.ExcludesKeys() {
+			s.findBound(lock.GetKey()).excludesKeys = true
 		}
 		for ; lock.GetWriteCount() > 0; lock.PopWrite() {
 			p.memoryBytes -= int64(len(lock.GetWrite().Value)) + writeOverheadBytes

@@ -21,6 +21,8 @@ type spillBound struct {
 	// columns is a superset of what the writes change. hasLocks is set if some keys are locked without a write.
 	columns  row.Mask
 	hasLocks bool
+	// excludesKeys is set if locktable.Lock.ExcludesKeys was true for some key.
+	excludesKeys bool
 	// These are the values of spill.position at the first and the latest key.
 	firstPosition, lastPosition uint32
 }
@@ -41,6 +43,7 @@ func (s *spill) findBound(key []byte) *spillBound {
 
 // extendBounds returns a bound that contains key.
 func (s *spill) extendBounds(key []byte) *spillBound {
+	s.keyFilter.Add(key)
 	index, isFound := s.searchBounds(key)
 	if !isFound {
 		span := keys.Span{Start: bytes.Clone(key), End: keys.Next(key)}
@@ -100,11 +103,14 @@ func (p *participant) findSpilledLock(key []byte) blocker {
 	return blocker{}
 }
 
-// findSpilledConflict is findSpilledLock for lockRequest. As in the lock table, a lock on the existence of a row conflicts
-// only with an insert or a delete.
+// findSpilledConflict is findSpilledLock for lockRequest. As in the lock table, a lock on the existence or the keys
+// of a row does not conflict with updates of other columns.
 func (p *participant) findSpilledConflict(key []byte, lockRequest locktable.Request) blocker {
-	isForExistence := lockRequest.Mode == locktable.Shared && lockRequest.Columns == row.Existence && !lockRequest.GuardsKeys
-	if isForExistence && !slices.ContainsFunc(p.engine.spilling, func(other *participant) bool { return other.spill.mayWriteKey(key, row.Existence) }) {
+	mayConflict := func(other *participant) bool {
+		bound := other.spill.findBound(key)
+		return bound != nil && (bound.columns&lockRequest.Columns != 0 || bound.excludesKeys && lockRequest.GuardsKeys)
+	}
+	if lockRequest.IsForExistence() && !slices.ContainsFunc(p.engine.spilling, mayConflict) {
 		return blocker{}
 	}
 	return p.findSpilledLock(key)
@@ -173,7 +179,7 @@ func (p *participant) rollBackSpill(savepoint uint32) {
 			if bytes.Compare(owned.Range.Start, keys.GetRoute(bound.End)) >= 0 {
 				break
 			}
-			read := locktable.Read{Span: owned.ClipSpan(bound.Span), Columns: row.AllColumns}
+			read := locktable.Read{Span: owned.ClipSpan(bound.Span), Columns: row.AllColumns, Predicate: locktable.NewKeyPredicate(p.spill.keyFilter)}
 			p.trackRead(owned, trackedRead{Read: read, lastRecord: e.Clock.GetLatest(), position: savepoint})
 		}
 	}

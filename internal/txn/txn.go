@@ -286,7 +286,7 @@ func (t *Txn) scanBatch(ctx context.Context, scan *kv.ScanRequest, reduction []b
 	route := keys.GetRoute(span.Start)
 	t.recordAnchor(route, scan.Mode == kv.Unlocked) // it finds rows to lock
 	if scan.Reverse {
-		route = getRouteBefore(keys.GetRoute(span.End))
+		route = t.engine.getRouteBefore(keys.GetRoute(span.End))
 	}
 	result, err := t.runAtOwner(ctx, route, t.newScanRequest(scan, reduction))
 	if err != nil {

@@ -68,7 +68,10 @@ func (w *worker) setError(reply *protocol.Reply, err error) *protocol.Reply {
 	reply.Error, reply.ErrorCode = pgwire.AppendError(nil, report), cmp.Or(report.Code, sqlerr.InternalError)
 	reply.IsBindError = w.isBinding && w.output.resultCount > 0 && !w.output.getCurrentResult().IsComplete
 	w.isFailed = true
-	if len(w.savepoints) == 0 {
+	// As in PostgreSQL, the failed subtransaction ends at once. After an error, ROLLBACK TO gets the same one.
+	if len(w.savepoints) > 0 {
+		_ = w.rollBackToLastSavepoint()
+	} else {
 		reply.State = protocol.Reply_ABORTED
 	}
 	return reply

@@ -145,10 +145,8 @@ func (w *worker) beginTransaction(options kv.Options) (err error) {
 
 func (w *worker) updateSavepoints() error {
 	w.savepoints = w.savepoints[:min(int(w.request.KeptSavepoints), len(w.savepoints))]
-	if last := len(w.savepoints) - 1; last >= 0 && w.request.RestoresSavepoint {
-		w.session.RollBackAndUnlock(w.savepoints[last])
-		// A cancellation, which would end the whole transaction, does not reach the task.
-		if err := w.txn.RollbackAndUnlock(&w.task, w.savepoints[last]); err != nil {
+	if len(w.savepoints) > 0 && w.request.RestoresSavepoint {
+		if err := w.rollBackToLastSavepoint(); err != nil {
 			w.restart.isValid, w.savepoints = false, nil
 			return err
 		}
@@ -162,6 +160,13 @@ func (w *worker) updateSavepoints() error {
 		w.savepoints = append(w.savepoints, w.txn.CreateSavepoint())
 	}
 	return nil
+}
+
+func (w *worker) rollBackToLastSavepoint() error {
+	savepoint := w.savepoints[len(w.savepoints)-1]
+	w.session.RollBackAndUnlock(savepoint)
+	// A cancellation, which would end the whole transaction, does not reach the task.
+	return w.txn.RollbackAndUnlock(&w.task, savepoint)
 }
 
 // runAttempt runs the remaining steps and the commit. It returns a reply whose contents are confirmed, or

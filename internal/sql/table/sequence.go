@@ -113,10 +113,14 @@ func (s *Sequences) Advance(host Host, oid types.OID, previous catalog.SequenceS
 	for errors.Is(err, errDefinitionLocked) {
 		value, err = s.waitForValueUnderLock(host, cache, sequence, waiter)
 	}
-	if err == nil && waiter.surplusCount > 0 && countSteps(sequence, value) < exactThreshold && !slices.Contains(usage.bounded, sequence) {
+	if err != nil || countSteps(sequence, value) >= exactThreshold {
+		return value, err
+	}
+	host.GetTransaction().DisableRedirect() // it would discard the value
+	if waiter.surplusCount > 0 && !slices.Contains(usage.bounded, sequence) {
 		usage.bounded = append(usage.bounded, sequence)
 	}
-	return value, err
+	return value, nil
 }
 
 func waitForValue(ctx context.Context, cache *sequenceCache, sequence *catalog.Sequence, waiter sequenceWaiter) (int64, error) {

@@ -53,6 +53,14 @@ type Holder struct{ reservations []Reservation }
 // IsEmpty reports whether h has no reservation.
 func (h *Holder) IsEmpty() bool { return len(h.reservations) == 0 }
 
+// GetColumns returns the columns in which h has a reservation.
+func (h *Holder) GetColumns() (columns row.Mask) {
+	for index := range h.reservations {
+		columns |= row.GetMask(h.reservations[index].column)
+	}
+	return columns
+}
+
 // Reset empties h, which must not be included in a Row.
 func (h *Holder) Reset() { h.reservations = h.reservations[:0] }
 

@@ -41,8 +41,8 @@ type Request struct {
 	IsDuplicateInsert bool
 }
 
-// isForExistence reports whether r keeps only the row, or the row under its keys, in existence.
-func (r Request) isForExistence() bool {
+// IsForExistence reports whether r keeps only the row, or the row under its keys, in existence.
+func (r Request) IsForExistence() bool {
 	return r.Mode == Shared && (r.Columns == row.Existence || r.GuardsKeys)
 }
 
@@ -120,7 +120,7 @@ func (l *Lock) conflictsWith(request Request) bool {
 	}
 	switch request.Mode {
 	case Shared:
-		return isExclusive && !request.isForExistence() || l.GetWrittenColumns()&request.Columns != 0
+		return isExclusive && !request.IsForExistence() || l.GetWrittenColumns()&request.Columns != 0
 	case Escrow:
 		return isExclusive || readColumns&request.Columns != 0
 	default:
@@ -143,7 +143,7 @@ func (e *Entry) VisitConflicts(owner *Owner, request Request, visit func(*Owner)
 	if request.Mode == Shared && e.writtenColumns&request.Columns == 0 && e.GetExclusiveOwner() == nil {
 		return
 	}
-	if request.isForExistence() {
+	if request.IsForExistence() {
 		e.visitExistenceConflicts(request, visit)
 		return
 	}
@@ -194,7 +194,7 @@ func (e *Entry) IsBlocked(owner *Owner, request Request) (isBlocked bool) {
 // isBehindWaiter reports whether granting request could starve the first waiter. Requests of the waiter's own kind may
 // overtake it, because what admits them also wakes it, unless it has used Table.SetOvertakingRefused.
 func (e *Entry) isBehindWaiter(owner *Owner, request Request) bool {
-	if len(e.waiters) == 0 || request.isForExistence() || owner.FindLock(e) != nil {
+	if len(e.waiters) == 0 || request.IsForExistence() || owner.FindLock(e) != nil {
 		return false
 	}
 	for _, waiter := range e.waiters {
@@ -218,12 +218,32 @@ func (t *Table) ListBlockers(owner *Owner) (blockers []*Owner) {
 	}
 	t.latchShards(owner.waitingAt.shardSet)
 	guardsKeys := slices.ContainsFunc(owner.waitingAt.locks, func(lock *Lock) bool { return lock.sharesKeys }) && owner.waitsForSharedKeys()
+	usedColumns, changedColumns := owner.getAwaitedColumns()
 	for _, other := range owner.waitingAt.locks {
-		if other.owner != owner && other.conflictsWith(Request{Mode: Exclusive, GuardsKeys: guardsKeys}) {
+		isAwaited := other.isExclusive || other.sharedColumns&changedColumns != 0 || other.reservations.GetColumns()&usedColumns != 0
+		if other.owner != owner && isAwaited && other.conflictsWith(Request{Mode: Exclusive, GuardsKeys: guardsKeys}) {
 			blockers = append(blockers, other.owner)
 		}
 	}
 	return blockers
+}
+
+// getAwaitedColumns returns the columns that queued o and the waiters ahead of it request, and those of them that they may change.
+func (o *Owner) getAwaitedColumns() (used, changed row.Mask) {
+	for _, waiter := range o.waitingAt.waiters {
+		used |= waiter.request.Columns
+		switch waiter.request.Mode {
+		case Exclusive:
+			return row.AllColumns, row.AllColumns
+		case Escrow:
+			changed |= waiter.request.Columns
+		case Shared:
+		}
+		if waiter == o {
+			break
+		}
+	}
+	return used, changed
 }
 
 // waitsForSharedKeys reports whether queued o, or a waiter ahead of it, has an exclusive request with GuardsKeys.

@@ -95,6 +95,9 @@ func (l *Lock) GetSharedColumns() row.Mask { return l.sharedColumns }
 // IsExclusive reports whether l, which may be nil, was granted in mode Exclusive.
 func (l *Lock) IsExclusive() bool { return l != nil && l.isExclusive }
 
+// ExcludesKeys reports whether l was granted to an exclusive request with GuardsKeys.
+func (l *Lock) ExcludesKeys() bool { return l.excludesKeys }
+
 // HasReservations reports whether l, which may be nil, holds part of a counter in escrow.
 func (l *Lock) HasReservations() bool { return l != nil && !l.reservations.IsEmpty() }
 

@@ -10,7 +10,7 @@ func (l *Lock) addSharedMode(request Request) {
 	l.sharedColumns |= request.Columns
 	l.entry.sharedColumns |= request.Columns
 	l.sharesKeys = l.sharesKeys || request.GuardsKeys
-	if !request.isForExistence() {
+	if !request.IsForExistence() {
 		l.blockingColumns |= request.Columns &^ row.Existence
 	}
 	if !request.Origin.IsImplicit() {

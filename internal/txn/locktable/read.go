@@ -41,6 +41,7 @@ func (r *Read) IsChangedBy(key []byte, write *Write) bool {
 type Predicate struct {
 	conditions    []row.Condition
 	keyConditions []kv.KeyCondition
+	keyFilter     lsm.KeyFilter
 	matchHashes   []uint64
 	// The buffers save a typical predicate four allocations.
 	conditionBuffer [1]row.Condition
@@ -64,6 +65,9 @@ func NewPredicate(conditions []row.Condition, keyConditions []kv.KeyCondition) *
 	}
 	return p
 }
+
+// NewKeyPredicate returns a predicate that matches the keys in filter, which it retains.
+func NewKeyPredicate(filter lsm.KeyFilter) *Predicate { return &Predicate{keyFilter: filter} }
 
 // AddMatch records that the row at key matched. p may be nil.
 func (p *Predicate) AddMatch(key []byte) {
@@ -95,7 +99,7 @@ func (p *Predicate) GetSizeBytes() int {
 
 // MatchesKey reports whether key satisfies the conditions on keys. p may be nil.
 func (p *Predicate) MatchesKey(key []byte) bool {
-	return p == nil || kv.MatchesKey(key, p.keyConditions)
+	return p == nil || kv.MatchesKey(key, p.keyConditions) && (p.keyFilter == nil || p.keyFilter.MayContain(key))
 }
 
 func (p *Predicate) isAffectedBy(key []byte, write *Write) bool {
