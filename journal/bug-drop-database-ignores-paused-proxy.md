@@ -8,12 +8,14 @@ Found by an independent tester (a model).
 sessions' hour-old temporary tables could be dropped too.
 
 **Fix.** A proxy that does not answer counts as a user of the database. A node counts a proxy whose link it closed for silence as
-not answering, until it returns or for 15 minutes.
+not answering, until it returns or for 15 minutes. That alone missed longer pauses, and nodes that start during one. So the node also asks the
+controller for the proxies whose heartbeat connection is open, or ended in silence within 15 minutes.
 
-**Rejected.** Remembering it forever: a longer pause cannot be told from a lost machine. A node that starts during the pause does
-not know of the proxy.
+**Rejected.** Remembering a proxy forever: a long cut cannot be told from a lost machine. A list of proxies in the store: after every
+`kill -9` of a cluster, `DROP DATABASE` would need `FORCE`. So a cut of over 15 minutes, or a new controller together with a new node, still hides a proxy
+(`TestKnownBugNewNodeAndControllerIgnoreSessionsOfPausedProxy`).
 
 **Cost.** After a proxy's machine vanishes, `DROP DATABASE` needs `FORCE`, `pg_stat_activity` warns, and abandoned temporary
-tables stay, for those 15 minutes.
+tables stay, for those 15 minutes. `DROP DATABASE` also needs `FORCE`, and a restore waits, while no controller is active.
 
 **Test.** `TestSessionsOfPausedProxyKeepTheirDatabase` in `internal/proxy`.

@@ -14,7 +14,7 @@ request of 256 KiB or more at its node before it sends that. Older transactions 
 |---|---|---|---|---|
 | 200 concurrent parameters of 3 MB | 635 | 204 | 209 | 152 |
 | The same in open transactions, with `pg_sleep(1)` | 2,119 | 421 | 450 | 223 |
-| 32 concurrent `DECLARE` of 400,000 tokens | 7,190 | DP | 331 | DN |
+| 32 concurrent `DECLARE` of 400,000 tokens | 7,190 | 843 | 331 | 235 |
 
 **Rejected.** Reserving as the bytes arrive: partial messages fill the pool, and then one completes at a time. A window per link at the
 proxy: it knows neither the node's memory nor the other proxies. Pausing a link: the commit that frees memory is behind the large request.

@@ -1820,8 +1820,10 @@ type ProxyHeartbeat struct {
 	// The proxy has a link to every live node up to highest_node, except for unreachable_nodes and connecting_nodes.
 	HighestNode     uint64   `protobuf:"varint,6,opt,name=highest_node,json=highestNode,proto3" json:"highest_node,omitempty"`
 	ConnectingNodes []uint64 `protobuf:"varint,7,rep,packed,name=connecting_nodes,json=connectingNodes,proto3" json:"connecting_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in activity.SessionReport.
+	ProxyId       uint64 `protobuf:"fixed64,15,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProxyHeartbeat) Reset() {
@@ -1901,6 +1903,13 @@ func (x *ProxyHeartbeat) GetConnectingNodes() []uint64 {
 		return x.ConnectingNodes
 	}
 	return nil
+}
+
+func (x *ProxyHeartbeat) GetProxyId() uint64 {
+	if x != nil {
+		return x.ProxyId
+	}
+	return 0
 }
 
 // StorageHealth is what a process's recent storage requests show.
@@ -2222,7 +2231,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"Z\n" +
 	"\rWatchResponse\x12,\n" +
 	"\x06deltas\x18\x01 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12\x1b\n" +
-	"\tis_behind\x18\x02 \x01(\bR\bisBehind\"\xf7\x01\n" +
+	"\tis_behind\x18\x02 \x01(\bR\bisBehind\"\x92\x02\n" +
 	"\x0eProxyHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12+\n" +
@@ -2230,7 +2239,8 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12*\n" +
 	"\x05usage\x18\x05 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12!\n" +
 	"\fhighest_node\x18\x06 \x01(\x04R\vhighestNode\x12)\n" +
-	"\x10connecting_nodes\x18\a \x03(\x04R\x0fconnectingNodes\"\xb0\x01\n" +
+	"\x10connecting_nodes\x18\a \x03(\x04R\x0fconnectingNodes\x12\x19\n" +
+	"\bproxy_id\x18\x0f \x01(\x06R\aproxyId\"\xb0\x01\n" +
 	"\rStorageHealth\x12D\n" +
 	"\tcondition\x18\x01 \x01(\x0e2&.spate.cluster.StorageHealth.ConditionR\tcondition\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"?\n" +

@@ -715,6 +715,7 @@ func (m *ProxyHeartbeat) CloneVT() *ProxyHeartbeat {
 	r.Host = m.Host
 	r.Usage = m.Usage.CloneVT()
 	r.HighestNode = m.HighestNode
+	r.ProxyId = m.ProxyId
 	if rhs := m.UnreachableNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2463,6 +2464,12 @@ func (m *ProxyHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProxyId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProxyId))
+		i--
+		dAtA[i] = 0x79
+	}
 	if len(m.ConnectingNodes) > 0 {
 		var pksize2 int
 		for _, num := range m.ConnectingNodes {
@@ -3259,6 +3266,9 @@ func (m *ProxyHeartbeat) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ProxyId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7515,6 +7525,16 @@ func (m *ProxyHeartbeat) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConnectingNodes", wireType)
 			}
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProxyId", wireType)
+			}
+			m.ProxyId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProxyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11876,6 +11896,16 @@ func (m *ProxyHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConnectingNodes", wireType)
 			}
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProxyId", wireType)
+			}
+			m.ProxyId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProxyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -174,7 +174,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	reporter.FindStatements = n.sessions.FindStatements
 	reporter.Register(handlers)
 	n.registerTransferHandlers(handlers)
-	backup.Register(handlers, n.Engine, sqlEngine, &reporter.ProxyDirectory)
+	backup.Register(handlers, n.Engine, sqlEngine, reporter)
 	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)
 	rpc.HandleInline(handlers, cluster.MethodGetController, func(request rpc.Request, _ *cluster.Empty) {
 		view := n.cluster.GetView()

@@ -67,6 +67,7 @@ func (l *leader) observeLoad(now time.Time, node *cluster.Node, heartbeat *clust
 
 func (l *leader) handleProxyHeartbeat(request rpc.Request, heartbeat *cluster.ProxyHeartbeat) {
 	key := processKey{heartbeat.Address, heartbeat.Pid, heartbeat.Host}
+	l.proxyRegistry.ObserveHeartbeat(request.Conn, heartbeat.ProxyId)
 	l.monitor.observeProxy(key, heartbeat, heartbeat.Host == l.HostName)
 	l.usage.observe(usageSource{process: key}, heartbeat.Usage)
 	request.Reply(nil)

@@ -11,6 +11,7 @@ import (
 
 	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
+	"spate/internal/cluster/activity"
 	"spate/internal/controller/allocator"
 	"spate/internal/controller/draft"
 	"spate/internal/controller/gc"
@@ -43,6 +44,7 @@ type leader struct {
 	monitor        *monitor
 	reports        reports
 	standbyWitness standbyWitness
+	proxyRegistry  activity.ProxyRegistry
 	edits          chan pendingEdit
 	loadReports    chan loadReport
 	// alarm wakes the balancer when a node is overloaded.
@@ -112,6 +114,7 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64) error {
 func (l *leader) newHandlers() *rpc.Handlers {
 	handlers := &rpc.Handlers{}
 	l.recovery.Register(handlers)
+	l.proxyRegistry.Register(handlers)
 	rpc.Handle(handlers, cluster.MethodWatch, l.writer.ServeWatch)
 	rpc.HandleInline(handlers, cluster.MethodHeartbeat, l.handleHeartbeat)
 	rpc.HandleInline(handlers, cluster.MethodProxyHeartbeat, l.handleProxyHeartbeat)

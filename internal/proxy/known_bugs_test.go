@@ -135,14 +135,18 @@ func TestKnownBugIdleClientOfPausedProxyLosesLockWithoutNotice(t *testing.T) {
 	})
 }
 
-func TestKnownBugNewNodeIgnoresSessionsOfPausedProxy(t *testing.T) {
+func TestKnownBugNewNodeAndControllerIgnoreSessionsOfPausedProxy(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		other := p.connect(t)
 		execute(t, other, "CREATE DATABASE test")
 		runWithPausedProxy(t, p, "dbname=test", "SELECT 1", func(*pgx.Conn) {
 			requireFailure(t, "55006", other, "DROP DATABASE test")
+			for _, controller := range p.cluster.ListControllers() {
+				controller.Kill(false)
+			}
+			p.cluster.StartController()
 			p.cluster.KillNodes()
-			time.Sleep(30 * time.Second)
+			time.Sleep(time.Minute)
 			execute(t, other, "DROP DATABASE test")
 		})
 	})

@@ -68,7 +68,7 @@ func Run(ctx context.Context, config Config) error {
 
 	routerCtx, stopRouter := context.WithCancel(context.WithoutCancel(ctx))
 	p.router = newRouter(routerCtx, config)
-	p.router.serveLink = p.serveSessionCommands
+	p.router.proxyID, p.router.serveLink = p.id, p.serveSessionCommands
 	var background sync.WaitGroup
 	background.Go(p.router.run)
 	background.Go(p.watchStorage)

@@ -29,6 +29,7 @@ const (
 type router struct {
 	ctx     context.Context
 	address string
+	proxyID uint64
 	logger  *slog.Logger
 	pool    *rpc.Pool
 	cluster *cluster.Client
@@ -224,6 +225,7 @@ func (r *router) sendHeartbeats() {
 	host, _ := os.Hostname() // without it, the address and the process ID identify the proxy
 	for r.ctx.Err() == nil {
 		heartbeat := &cluster.ProxyHeartbeat{Address: r.address, Pid: int64(os.Getpid()), Host: host, Usage: cluster.NewUsage(r.store)}
+		heartbeat.ProxyId = r.proxyID
 		heartbeat.Usage.ClientErrors = uint64(r.counters.Errors.Load())
 		heartbeat.Usage.LatencyCounts = r.counters.Latency.GetCounts()
 		var linkedCount int64

@@ -167,6 +167,9 @@ func TestSessionsOfPausedProxyKeepTheirDatabase(t *testing.T) {
 			requireFailure(t, "55006", conn, "DROP DATABASE test")
 			time.Sleep(time.Minute)
 		}
+		p.cluster.KillNodes()
+		time.Sleep(30 * time.Second)
+		requireFailure(t, "55006", conn, "DROP DATABASE test")
 		resume()
 		require.NoError(t, user.Close(t.Context()))
 		execute(t, conn, "DROP DATABASE test")

@@ -607,12 +607,14 @@ func (x *Session) GetStatement() *Statement {
 
 // SessionCommand asks a proxy to signal one session, or else to list all.
 type SessionCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signal        Signal                 `protobuf:"varint,1,opt,name=signal,proto3,enum=spate.activity.Signal" json:"signal,omitempty"`
-	ProcessId     uint32                 `protobuf:"varint,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	ConnectedAt   int64                  `protobuf:"varint,3,opt,name=connected_at,json=connectedAt,proto3" json:"connected_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Signal      Signal                 `protobuf:"varint,1,opt,name=signal,proto3,enum=spate.activity.Signal" json:"signal,omitempty"`
+	ProcessId   uint32                 `protobuf:"varint,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	ConnectedAt int64                  `protobuf:"varint,3,opt,name=connected_at,json=connectedAt,proto3" json:"connected_at,omitempty"`
+	// The node also counts the proxies that only the controller knows as silent, or one if no controller answers.
+	MustBeComplete bool `protobuf:"varint,15,opt,name=must_be_complete,json=mustBeComplete,proto3" json:"must_be_complete,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SessionCommand) Reset() {
@@ -664,6 +666,13 @@ func (x *SessionCommand) GetConnectedAt() int64 {
 		return x.ConnectedAt
 	}
 	return 0
+}
+
+func (x *SessionCommand) GetMustBeComplete() bool {
+	if x != nil {
+		return x.MustBeComplete
+	}
+	return false
 }
 
 // SessionReport answers the previous SessionCommand, if any, and asks for the next one.
@@ -718,6 +727,50 @@ func (x *SessionReport) GetProxyId() uint64 {
 		return x.ProxyId
 	}
 	return 0
+}
+
+type ProxyIDs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProxyIDs) Reset() {
+	*x = ProxyIDs{}
+	mi := &file_internal_cluster_activity_activity_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProxyIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProxyIDs) ProtoMessage() {}
+
+func (x *ProxyIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_activity_activity_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProxyIDs.ProtoReflect.Descriptor instead.
+func (*ProxyIDs) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_activity_activity_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ProxyIDs) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
 }
 
 var File_internal_cluster_activity_activity_proto protoreflect.FileDescriptor
@@ -779,15 +832,18 @@ const file_internal_cluster_activity_activity_proto_rawDesc = "" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12\x14\n" +
 	"\x05state\x18\x06 \x01(\tR\x05state\x12(\n" +
 	"\x10state_changed_at\x18\a \x01(\x03R\x0estateChangedAt\x127\n" +
-	"\tstatement\x18\b \x01(\v2\x19.spate.activity.StatementR\tstatement\"\x82\x01\n" +
+	"\tstatement\x18\b \x01(\v2\x19.spate.activity.StatementR\tstatement\"\xac\x01\n" +
 	"\x0eSessionCommand\x12.\n" +
 	"\x06signal\x18\x01 \x01(\x0e2\x16.spate.activity.SignalR\x06signal\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x02 \x01(\rR\tprocessId\x12!\n" +
-	"\fconnected_at\x18\x03 \x01(\x03R\vconnectedAt\"_\n" +
+	"\fconnected_at\x18\x03 \x01(\x03R\vconnectedAt\x12(\n" +
+	"\x10must_be_complete\x18\x0f \x01(\bR\x0emustBeComplete\"_\n" +
 	"\rSessionReport\x123\n" +
 	"\bsessions\x18\x01 \x03(\v2\x17.spate.activity.SessionR\bsessions\x12\x19\n" +
-	"\bproxy_id\x18\x02 \x01(\x06R\aproxyId*-\n" +
+	"\bproxy_id\x18\x02 \x01(\x06R\aproxyId\"\x1c\n" +
+	"\bProxyIDs\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids*-\n" +
 	"\x06Signal\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
@@ -807,7 +863,7 @@ func file_internal_cluster_activity_activity_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_activity_activity_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_activity_activity_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_cluster_activity_activity_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_cluster_activity_activity_proto_goTypes = []any{
 	(Signal)(0),            // 0: spate.activity.Signal
 	(*Request)(nil),        // 1: spate.activity.Request
@@ -819,12 +875,13 @@ var file_internal_cluster_activity_activity_proto_goTypes = []any{
 	(*Session)(nil),        // 7: spate.activity.Session
 	(*SessionCommand)(nil), // 8: spate.activity.SessionCommand
 	(*SessionReport)(nil),  // 9: spate.activity.SessionReport
-	nil,                    // 10: spate.activity.Report.StatementsEntry
+	(*ProxyIDs)(nil),       // 10: spate.activity.ProxyIDs
+	nil,                    // 11: spate.activity.Report.StatementsEntry
 }
 var file_internal_cluster_activity_activity_proto_depIdxs = []int32{
 	4,  // 0: spate.activity.Report.slow_statements:type_name -> spate.activity.SlowStatement
 	6,  // 1: spate.activity.Report.lock_waits:type_name -> spate.activity.LockWait
-	10, // 2: spate.activity.Report.statements:type_name -> spate.activity.Report.StatementsEntry
+	11, // 2: spate.activity.Report.statements:type_name -> spate.activity.Report.StatementsEntry
 	3,  // 3: spate.activity.SlowStatement.statement:type_name -> spate.activity.Statement
 	3,  // 4: spate.activity.Transaction.statement:type_name -> spate.activity.Statement
 	5,  // 5: spate.activity.LockWait.waiter:type_name -> spate.activity.Transaction
@@ -851,7 +908,7 @@ func file_internal_cluster_activity_activity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_activity_activity_proto_rawDesc), len(file_internal_cluster_activity_activity_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

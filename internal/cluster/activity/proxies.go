@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/cluster"
 	"spate/internal/rpc"
 )
 
@@ -81,12 +82,30 @@ func (e *proxyEntry) send(ctx context.Context, command *SessionCommand) *Session
 }
 
 // QueryProxies sends command to every proxy, and returns the sessions that they report.
-func (d *ProxyDirectory) QueryProxies(ctx context.Context, command *SessionCommand) (sessions []*Session, silentCount int) {
+func (s *Service) QueryProxies(ctx context.Context, command *SessionCommand) (sessions []*Session, silentCount int) {
+	isSilent := map[uint64]bool{}
+	if command.MustBeComplete {
+		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+		defer cancel()
+		registered := &ProxyIDs{}
+		if s.Cluster.CallController(ctx, methodListProxies, &cluster.Empty{}, registered) != nil {
+			silentCount++
+		}
+		for _, id := range registered.Ids {
+			isSilent[id] = true
+		}
+	}
+	sessions = s.queryLinkedProxies(ctx, command, isSilent)
+	return sessions, silentCount + len(isSilent)
+}
+
+// queryLinkedProxies removes the proxies that answer from isSilent, and adds the others.
+func (d *ProxyDirectory) queryLinkedProxies(ctx context.Context, command *SessionCommand, isSilent map[uint64]bool) (sessions []*Session) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	for id, noticedAt := range d.silent.Range {
 		if time.Since(noticedAt.(time.Time)) < silentProxyTimeout {
-			silentCount++
+			isSilent[id.(uint64)] = true
 		} else {
 			d.silent.CompareAndDelete(id, noticedAt)
 		}
@@ -94,14 +113,14 @@ func (d *ProxyDirectory) QueryProxies(ctx context.Context, command *SessionComma
 	reports, proxyCount := make(chan *SessionReport), 0
 	for _, entry := range d.proxies.Range {
 		proxyCount++
+		isSilent[entry.(*proxyEntry).id] = true
 		go func() { reports <- entry.(*proxyEntry).send(ctx, command) }()
 	}
 	for range proxyCount {
 		if report := <-reports; report != nil {
 			sessions = append(sessions, report.Sessions...)
-		} else {
-			silentCount++
+			delete(isSilent, report.ProxyId)
 		}
 	}
-	return sessions, silentCount
+	return sessions
 }

@@ -34,13 +34,13 @@ type result struct {
 type server struct {
 	db      kv.DB
 	engine  *sql.Engine
-	proxies *activity.ProxyDirectory
+	proxies *activity.Service
 	// exports maps an ID to the chan result of its export.
 	exports sync.Map
 }
 
 // Register lets a compute node serve backups and restores.
-func Register(handlers *rpc.Handlers, db kv.DB, engine *sql.Engine, proxies *activity.ProxyDirectory) {
+func Register(handlers *rpc.Handlers, db kv.DB, engine *sql.Engine, proxies *activity.Service) {
 	s := &server{db: db, engine: engine, proxies: proxies}
 	for method, run := range map[rpc.Method]func(context.Context, *Request) (*Response, error){
 		methodOpenExport: s.openExport, methodReadChunk: s.readResult,

@@ -79,7 +79,7 @@ func replaceCatalog(ctx context.Context, transaction kv.Txn, objects map[kv.Obje
 // checkSessions returns an error if the role of a session has an OID that the backup uses: the session would act as the
 // restored role with that OID.
 func (s *server) checkSessions(ctx context.Context, merge *catalogMerge) error {
-	sessions, silentCount := s.proxies.QueryProxies(ctx, &activity.SessionCommand{})
+	sessions, silentCount := s.proxies.QueryProxies(ctx, &activity.SessionCommand{MustBeComplete: true})
 	if silentCount > 0 {
 		return &kv.RetryError{Cause: kv.Overload, Detail: fmt.Sprintf("%d proxies did not list their sessions", silentCount)}
 	}
