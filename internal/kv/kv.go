@@ -125,7 +125,8 @@ type Txn interface {
 	// validated and locks stay held.
 	RollbackTo(ctx context.Context, savepoint Savepoint) error
 	// RollbackAndUnlock is RollbackTo that also releases the locks on rows and sequences, and the pinned ones, taken since savepoint. What
-	// was read under them is validated instead. With Options.LockReads, rows stay locked.
+	// was read under them is validated instead. With Options.LockReads, rows stay locked. The caller must discard the results
+	// since savepoint that Confirm has not followed.
 	RollbackAndUnlock(ctx context.Context, savepoint Savepoint) error
 	// RestartFrom is RollbackTo that also forgets the reads made since savepoint and takes a new
 	// snapshot. After a *RetryError it lets a statement whose results nobody has seen run again. If it

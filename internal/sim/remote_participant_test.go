@@ -146,3 +146,16 @@ func TestNoWaitReportsNoLockOfAcknowledgedCommit(t *testing.T) {
 		require.Less(t, time.Since(startedAt), 2*time.Second) // in virtual time
 	})
 }
+
+func TestRollbackToSavepointDiscardsBufferedWriteOfCancelledStatement(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		holder, waiter := s.begin(s.nodes[1]).put(1, 1), s.begin(s.nodes[0])
+		waiter.Speculate(true)
+		savepoint := waiter.put(0, 2).put(2, 2).CreateSavepoint()
+		waiter.put(1, 2)
+		require.NoError(t, startCall(func() error { return waiter.RollbackAndUnlock(s.ctx, savepoint) }).wait(t))
+		require.NoError(t, holder.commit())
+		require.NoError(t, waiter.commit())
+		s.requireAmounts(2, 1, 2)
+	})
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"maps"
 	"math/rand/v2"
 	"testing"
@@ -464,4 +465,25 @@ func TestKeyShareLockWaitsOnlyForSpilledChangesOfKeys(t *testing.T) {
 			large.Rollback()
 		}
 	})
+}
+
+func TestRollbackOfSpilledLocksKeepsCatalogLocked(t *testing.T) {
+	for name, rollBack := range map[string]func(kv.Txn, context.Context, kv.Savepoint) error{
+		"RollbackTo": kv.Txn.RollbackTo, "RollbackAndUnlock": kv.Txn.RollbackAndUnlock, "RestartFrom": kv.Txn.RestartFrom,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, s *scenario) {
+				large, rival := s.begin(s.nodes[2]), s.begin(s.nodes[0])
+				savepoint := large.CreateSavepoint()
+				require.NoError(t, large.LockCatalog(s.ctx))
+				visitLedgerBatches(2, oversizedRowCount/2, func(batch [][]byte) {
+					_, err := large.GetBatch(s.ctx, batch, kv.ReadOptions{Mode: kv.Exclusive})
+					require.NoError(t, err)
+				})
+				require.NoError(t, rollBack(large, s.ctx, savepoint))
+				rival.SetLockTimeout(time.Second)
+				require.ErrorIs(t, rival.LockCatalog(s.ctx), kv.ErrLockUnavailable)
+			})
+		})
+	}
 }

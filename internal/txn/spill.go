@@ -6,6 +6,7 @@ import (
 
 	"spate/internal/base/hlc"
 	"spate/internal/engine/lsm"
+	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
 	"spate/internal/txn/locktable"
 )
@@ -232,6 +233,8 @@ func (p *participant) spillLocks() {
 		switch {
 		case isSpillable(lock, s.firstPosition):
 			s.add(lock.GetKey(), lock.GetWrite())
+		case keys.GetIndex(lock.GetKey()) < keys.FirstUserID: // it guards more than its key, so validation cannot replace it
+			return false
 		case includesUnwritten && isReleased && lock.GetWriteCount() == 0 && !lock.HasReservations():
 			s.addLock(lock.GetKey())
 		default:

@@ -379,13 +379,14 @@ func (t *Txn) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {
 
 // RollbackAndUnlock implements kv.Txn.
 func (t *Txn) RollbackAndUnlock(ctx context.Context, savepoint kv.Savepoint) error {
-	t.lockedRows.entries = nil
+	t.speculation.dropSince(uint32(savepoint))
 	return t.rollBackTo(ctx, savepoint, rollbackOptions{unlocks: true})
 }
 
 type rollbackOptions struct{ discardsReads, unlocks bool }
 
 func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, options rollbackOptions) error {
+	t.lockedRows.entries = nil // any rollback releases spilled locks
 	t.recoverFromCancellation(uint32(savepoint))
 	if err := t.flushBufferedOperations(ctx); err != nil {
 		return err
