@@ -8,11 +8,10 @@ statement.
 **Cause.** A command ends a request, and a node retries only one request.
 
 **Fix.** The proxy repeats the statements of a query string from the start of their transaction, up to ten times, if it has sent
-none of their output. It does not if they changed a session-level lock, a prepared statement or a cursor. A pipeline with such a
-command still gets `40001`.
+none of their output. It does not if they changed a session-level lock, a prepared statement or a cursor. For a pipeline it keeps up to
+128 KiB of messages, undoes their Parse, Bind and Close, and reads them again. Both are also repeated three times after a move or a
+schema change, and once after the loss of their node.
 
-**Rejected.** Replaying pipelines: the proxy would have to keep a copy of every message, and undo Parse and Close.
+**Cost.** A copy of each extended message that starts a transaction.
 
-**Cost.** None without a conflict.
-
-**Test.** `TestQueryStringWithCommandIsRetried` in `internal/proxy`.
+**Test.** `TestQueryStringWithCommandIsRetried`, `TestTransactionWithCommandIsReplayed` and `TestPipelineWithLastingEffectIsNotReplayed` in `internal/proxy`.

@@ -685,7 +685,7 @@ type Step struct {
 	IsPinned       bool   `protobuf:"varint,6,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	// Pins the description that an earlier step of the request found: that step's index plus 1.
 	PinnedByStep uint32 `protobuf:"varint,7,opt,name=pinned_by_step,json=pinnedByStep,proto3" json:"pinned_by_step,omitempty"`
-	// The parameters and formats, as in a Bind message after the two names. Empty for none.
+	// The parameters and formats, as in a Bind message after the two names. Empty for none. A describe-only step validates them.
 	Binding []byte `protobuf:"bytes,8,opt,name=binding,proto3" json:"binding,omitempty"`
 	// These supply the parameters instead, for EXECUTE.
 	Arguments []*Argument `protobuf:"bytes,9,rep,name=arguments,proto3" json:"arguments,omitempty"`
@@ -1344,7 +1344,9 @@ type Reply struct {
 	// the Continuation lifts that.
 	MayWrite bool `protobuf:"varint,12,opt,name=may_write,json=mayWrite,proto3" json:"may_write,omitempty"`
 	// The error arose before the statement started, where PostgreSQL reports it in place of BindComplete.
-	IsBindError   bool `protobuf:"varint,13,opt,name=is_bind_error,json=isBindError,proto3" json:"is_bind_error,omitempty"`
+	IsBindError bool `protobuf:"varint,13,opt,name=is_bind_error,json=isBindError,proto3" json:"is_bind_error,omitempty"`
+	// The node would have run the transaction again after the error, had it been one request.
+	IsRerunnable  bool `protobuf:"varint,14,opt,name=is_rerunnable,json=isRerunnable,proto3" json:"is_rerunnable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1480,6 +1482,13 @@ func (x *Reply) GetMayWrite() bool {
 func (x *Reply) GetIsBindError() bool {
 	if x != nil {
 		return x.IsBindError
+	}
+	return false
+}
+
+func (x *Reply) GetIsRerunnable() bool {
+	if x != nil {
+		return x.IsRerunnable
 	}
 	return false
 }
@@ -1982,7 +1991,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x06R\x05token\"C\n" +
 	"\rAdvisoryLocks\x122\n" +
-	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\xe5\x05\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\x8a\x06\n" +
 	"\x05Reply\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.spate.protocol.Reply.StateR\x05state\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.spate.protocol.ResultR\aresults\x12\x14\n" +
@@ -2001,7 +2010,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	" \x01(\fH\x00R\vresumeToken\x88\x01\x01\x12>\n" +
 	"\fside_effects\x18\v \x01(\x0e2\x1b.spate.protocol.SideEffectsR\vsideEffects\x12\x1b\n" +
 	"\tmay_write\x18\f \x01(\bR\bmayWrite\x12\"\n" +
-	"\ris_bind_error\x18\r \x01(\bR\visBindError\"i\n" +
+	"\ris_bind_error\x18\r \x01(\bR\visBindError\x12#\n" +
+	"\ris_rerunnable\x18\x0e \x01(\bR\fisRerunnable\"i\n" +
 	"\x05State\x12\v\n" +
 	"\aABORTED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\b\n" +

@@ -25,6 +25,8 @@ const (
 	parseStep stepKind = iota
 	// validateStep checks at the node that the description of a statement still holds.
 	validateStep
+	// bindStep validates the parameters of a portal that is not executed at once.
+	bindStep
 	// cursorStep opens a portal or fetches from it. Its output is buffered.
 	cursorStep
 	executeStep
@@ -83,9 +85,13 @@ func (b *batch) looksReadOnly() bool {
 	return !slices.ContainsFunc(b.queries, func(q *query) bool { return !q.startsLikeQuery })
 }
 
-func (c *client) queueStep(s step) error {
+func (c *client) addStep(s step) {
 	s.outputOffset, s.portalSequence = len(c.output), c.portals.lastSequence
 	c.batch.steps = append(c.batch.steps, s)
+}
+
+func (c *client) queueStep(s step) error {
+	c.addStep(s)
 	return c.runBatchIfFull()
 }
 
@@ -307,12 +313,12 @@ func (b *batch) findSuspended() (_ *portal, isLastStep bool) {
 // retractFailedStep removes the output that reports success for the message to which the error of reply belongs.
 func (c *client) retractFailedStep(reply *protocol.Reply) {
 	b := &c.batch
-	if len(reply.Error) == 0 || b.next >= len(b.steps) || b.steps[b.next].kind != executeStep {
+	if len(reply.Error) == 0 || b.next >= len(b.steps) {
 		return
 	}
-	if s := &b.steps[b.next]; s.portal.isSuspended {
+	if s := &b.steps[b.next]; s.kind == executeStep && s.portal.isSuspended {
 		c.retractSuspension()
-	} else if reply.IsBindError && s.portal.sequence == s.portalSequence {
+	} else if reply.IsBindError && (s.kind == bindStep || s.kind == executeStep && s.portal.sequence == s.portalSequence) {
 		c.retractTrailing(pgwire.BindComplete, pgwire.RowDescription, pgwire.NoData)
 	}
 }

@@ -73,6 +73,7 @@ type client struct {
 	batch          batch
 	exchange       exchange
 	memory         messageMemory
+	pipeline       pipelineLog
 	// binding is a decoding buffer.
 	binding pgwire.Binding
 	inline  inlineStorage
@@ -83,6 +84,8 @@ type nodeError struct {
 	code       sqlerr.Code
 	message    []byte
 	isConflict bool
+	// isRerunnable is as in protocol.Reply.
+	isRerunnable bool
 }
 
 func (e *nodeError) Error() string { return "node reported SQLSTATE " + e.code }
@@ -250,8 +253,10 @@ func (c *client) readMessage() (messageType byte, body []byte, err error) {
 }
 
 func (c *client) handleMessage(messageType byte, body []byte) {
-	var err error
+	c.logMessage(messageType, body)
 	c.transaction.isSameMessage = false
+	c.queueBindingCheck(messageType, body)
+	var err error
 	switch {
 	case messageType == 'X':
 		c.fatalErr = net.ErrClosed
@@ -286,10 +291,10 @@ func (c *client) handleMessage(messageType byte, body []byte) {
 			c.endSeries(queryErr)
 		}
 	}
-	if err != nil {
-		c.failSeries(err)
-	} else {
+	if err == nil {
 		c.flushOutputIfFull()
+	} else if !c.rewindPipeline(err) {
+		c.failSeries(err)
 	}
 }
 
@@ -317,12 +322,15 @@ func (c *client) endSeries(err error) {
 // transaction, or reports err.
 func (c *client) finishRequest(err error) {
 	if err == nil && !c.isSkipping {
-		err = c.completeSeries()
+		if err = c.completeSeries(); err != nil && c.rewindPipeline(err) {
+			return
+		}
 	}
 	if err != nil {
 		c.reportError(err)
 	}
-	c.isSkipping, c.transaction.isImplicitBlock = false, false
+	c.isSkipping, c.transaction.isImplicitBlock, c.exchange.isReplayOfLoss = false, false, false
+	c.pipeline.invalidate()
 	c.sendReady()
 }
 
@@ -340,6 +348,8 @@ func (c *client) reportError(err error) {
 	if c.checkTermination() != nil {
 		return
 	}
+	c.pipeline.invalidate()
+	c.portals.unchecked = nil
 	if earlier := c.runBatch(false); earlier != nil {
 		err = earlier
 	}

@@ -39,6 +39,9 @@ func (c *client) runCommand(p *portal) error {
 		err error
 	)
 	node := p.statement.query.command
+	if !isUndoneByRollback(node) {
+		c.pipeline.invalidate()
+	}
 	if node.GetTransactionStmt() == nil {
 		if err := c.runBatch(false); err != nil {
 			return err

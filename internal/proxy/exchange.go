@@ -57,6 +57,9 @@ type exchange struct {
 	retryState *protocol.RetryState
 	// refusedHash is hashFirstStatement of the previous transaction if that got no credit, and otherwise 0.
 	refusedHash uint64
+	// lostSilence is link.silenceNanos of the last node that was lost. With isReplayOfLoss, the next request has waited that long (I12).
+	lostSilence    time.Duration
+	isReplayOfLoss bool
 	// firstStart is start of the first refused attempt of the current request, or zero.
 	firstStart time.Time
 
@@ -145,6 +148,9 @@ func (c *client) buildRequest(isLast bool) {
 		e.request.RetryState = e.retryState
 		if t.isExplicit {
 			e.request.TransactionAgeNanos = int64(e.start.Sub(t.beganAt))
+		}
+		if e.isReplayOfLoss {
+			e.start, e.request.WaitedNanos, e.isReplayOfLoss = e.start.Add(-e.lostSilence), int64(e.lostSilence), false
 		}
 		c.predictRoute(&c.batch.steps[c.batch.firstExecute-1])
 	}
@@ -246,6 +252,7 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	}
 	l.close()
 	c.loseTransaction()
+	e.lostSilence = min(time.Since(e.start), time.Duration(l.silenceNanos.Load()))
 	c.locks.owner.Generation++
 	e.request.LockGeneration = uint32(c.locks.owner.Generation)
 	if errors.Is(err, errNodeLost) || !e.request.IsLast || e.request.ForbidsWrites || e.request.IsFirst && c.batch.firstExecute == 0 {
@@ -290,7 +297,8 @@ func (c *client) applyLastReply(reply *protocol.Reply) error {
 		c.loseTransaction()
 	}
 	if len(reply.Error) > 0 {
-		return &nodeError{code: reply.ErrorCode, message: reply.Error, isConflict: reply.RetryState != nil && reply.ErrorCode == sqlerr.SerializationFailure}
+		isRetryable := reply.ErrorCode == sqlerr.SerializationFailure
+		return &nodeError{code: reply.ErrorCode, message: reply.Error, isConflict: isRetryable && reply.RetryState != nil, isRerunnable: isRetryable && reply.IsRerunnable}
 	}
 	return nil
 }

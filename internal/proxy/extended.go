@@ -77,6 +77,7 @@ func (c *client) addStatement(name string, q *query, typeNames map[int]string) e
 }
 
 func (c *client) registerStatement(statement *preparedStatement) {
+	c.pipeline.recordChange(statement)
 	c.statements[statement.name] = statement
 	c.statementBytes += statement.getSize()
 }
@@ -91,6 +92,7 @@ func (c *client) closeStatement(name string) {
 
 func (c *client) removeStatement(name string) {
 	if statement := c.statements[name]; statement != nil {
+		c.pipeline.recordChange(statement)
 		c.statementBytes -= statement.getSize()
 		delete(c.statements, name)
 		*c.getRecentSlot(maphash.String(requestHashSeed, name)) = nil
@@ -138,6 +140,9 @@ func (c *client) handleBind(body []byte) error {
 	if err := c.checkRunnable(statement.query); err != nil {
 		return err
 	}
+	if err := c.runBatchIfFull(); err != nil { // it holds the checks of the earlier Bind messages
+		return err
+	}
 	if err := c.binding.Decode(body); err != nil {
 		return err
 	}
@@ -156,10 +161,41 @@ func (c *client) handleBind(body []byte) error {
 	if len(portalName) > 0 {
 		c.portals.bound = append(c.portals.bound, p)
 	}
+	if len(c.binding.Parameters) > 0 && statement.query.isRemote() {
+		c.portals.unchecked = p
+	}
 	p.settings = c.settings.Current
 	p.resultFormats = p.binding[len(p.binding)-len(c.binding.ResultFormats):]
 	c.output = pgwire.BeginMessage(c.output, pgwire.BindComplete)
 	return nil
+}
+
+// queueBindingCheck must precede the handling of each message. It makes a node validate the parameters of the last Bind
+// message, unless the portal's Execute, which does that too, can still follow directly.
+func (c *client) queueBindingCheck(messageType byte, body []byte) {
+	p := c.portals.unchecked
+	if p == nil {
+		return
+	}
+	name, _, err := splitString(body)
+	namesPortal := messageType == 'E'
+	if messageType == 'D' {
+		namesPortal, name, err = decodeTarget(body)
+	}
+	var target *portal
+	if namesPortal && err == nil {
+		target, _ = c.portals.find(name) // the handler reports the error
+	}
+	if target == p && messageType == 'D' {
+		return
+	}
+	c.portals.unchecked = nil
+	if target != p {
+		message := c.batch.addMessage(p.statement)
+		message.IsDescribeOnly, message.Binding = true, p.binding
+		c.batch.size += len(p.binding)
+		c.addStep(step{kind: bindStep, statement: p.statement})
+	}
 }
 
 // decodeTarget decodes the body of Describe or Close.
@@ -180,7 +216,7 @@ func (c *client) handleDescribe(body []byte) error {
 	if !isPortal {
 		target.statement, err = c.findStatement(name)
 	} else {
-		target.portal, err = c.portals.find(name)
+		target.portal, err = c.findPortal(name)
 	}
 	if err != nil {
 		return err
@@ -235,7 +271,7 @@ func (c *client) handleExecute(body []byte) error {
 		return pgwire.NewFormatError()
 	}
 	rowLimit := max(0, int(int32(binary.BigEndian.Uint32(body))))
-	p, err := c.portals.find(name)
+	p, err := c.findPortal(name)
 	if err != nil {
 		return err
 	}
@@ -274,6 +310,7 @@ func (c *client) handleClose(body []byte) error {
 	if !isPortal {
 		c.closeStatement(string(name))
 	} else {
+		_, _ = c.findPortal(name) // no replay can restore an earlier portal
 		// If the portal outlives an error in a queued step, that error must skip this message.
 		if p := c.portals.named[string(name)]; p != nil && (p.isCommitted || c.precedesSavepoint(p)) {
 			if err := c.runBatch(false); err != nil {

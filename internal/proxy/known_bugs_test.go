@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 )
 
 // These tests are expected to fail: each passes while its bug shows. See journal/bug-remaining-session-differences.md.
@@ -20,15 +19,6 @@ func assertTranscript(t *testing.T, setup, script string) {
 		execute(t, conn, setup)
 		assert.Equal(t, script, runScript(t, conn.PgConn(), script, time.Second))
 	})
-}
-
-// PostgreSQL fails the Bind.
-func TestKnownBugInvalidParameterFailsAtExecute(t *testing.T) {
-	assertTranscript(t, "BEGIN", `> P - select $1::int | B - - x | S
-< ParseComplete BindComplete Ready[T]
-> E - | S
-< ERROR[22P02] Ready[E]
-`)
 }
 
 // PostgreSQL calls nextval once.
@@ -78,37 +68,6 @@ func TestKnownBugConflictReplacesEarlierResults(t *testing.T) {
 		execute(t, p.connect(t), "UPDATE counters SET total = 7 WHERE id = 1")
 		const script = "> Q select 1; update counters set total = total * 2 where id = 1\n< ERROR[40001] Ready[E]\n"
 		assert.Equal(t, script, runScript(t, conn.PgConn(), script, time.Second))
-	})
-}
-
-func TestKnownBugPipelineWithCommandIsNotRetried(t *testing.T) {
-	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
-		conn, other := p.connect(t), p.connect(t)
-		createSpreadTable(t, p, conn)
-		runPipeline := func(command string) error {
-			time.AfterFunc(time.Second, func() { execute(t, other, "UPDATE counters SET total = total + 1 WHERE id = 1") })
-			batch := &pgconn.Batch{}
-			for _, text := range []string{"SELECT total FROM counters WHERE id = 1", command, "SELECT pg_sleep(2)", "UPDATE counters SET total = total * 2 WHERE id = 1"} {
-				batch.ExecParams(text, nil, nil, nil, nil)
-			}
-			return conn.PgConn().ExecBatch(t.Context(), batch).Close()
-		}
-		require.NoError(t, runPipeline("SELECT set_config('app.step', '2', false)"))
-		requireCode(t, "40001", runPipeline("SET app.step = 2"))
-	})
-}
-
-func TestKnownBugQueryStringWithCommandIsNotRerunAfterFailover(t *testing.T) {
-	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
-		conn := p.connect(t)
-		createSpreadTable(t, p, conn)
-		runWithFailover := func(command string) error {
-			completed := startStatement(t, conn, "UPDATE counters SET total = 1 WHERE id = 1; "+command+"; SELECT pg_sleep(2)")
-			findOwner(t, p, 1).Process.Kill(false)
-			return <-completed
-		}
-		require.NoError(t, runWithFailover("SELECT set_config('app.step', '2', true)"))
-		requireCode(t, "40001", runWithFailover("SET LOCAL app.step = 2"))
 	})
 }
 

@@ -21,6 +21,8 @@ type advisoryLocks struct {
 	held    []*protocol.AdvisoryLock
 	owner   advisory.Owner
 	watches map[uint64]*lockWatch
+	// changeCount counts the changes of held.
+	changeCount uint64
 }
 
 // lockWatch is the goroutine that keeps one lock.
@@ -36,6 +38,7 @@ func (c *client) applyLocks(l *link, changed *protocol.AdvisoryLocks) {
 	}
 	locks := &c.locks
 	locks.held = changed.Locks
+	locks.changeCount++
 	locks.owner.Generation++
 	for _, lock := range locks.held {
 		if locks.watches[lock.Token] == nil {

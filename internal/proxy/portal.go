@@ -60,6 +60,8 @@ type portalSet struct {
 	spare portal
 	// bound holds the named portals that were bound since the last statement started.
 	bound []*portal
+	// unchecked is the portal of the last Bind message while no step validates its parameters, or nil.
+	unchecked *portal
 	// closedCursors is protocol.Request.ClosedCursors of the next request.
 	closedCursors []uint64
 	// streaming is the portal whose statement is still running on the node, or nil.

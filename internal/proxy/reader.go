@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"slices"
 
 	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/sqlerr"
@@ -110,6 +111,12 @@ func (r *reader) fill(length int) error {
 		}
 	}
 	return nil
+}
+
+// unreadMessages inserts messages before the unread ones.
+func (r *reader) unreadMessages(messages []byte) {
+	r.buffer = slices.Concat(messages, r.buffer[r.start:r.end])
+	r.start, r.end = 0, len(r.buffer)
 }
 
 func (r *reader) releaseBuffer() {

@@ -9,37 +9,61 @@ import (
 
 	"spate/internal/protocol"
 	"spate/internal/protocol/settings"
-	"spate/internal/sql/advisory"
 )
 
 // maxReplays bounds how often the proxy repeats a transaction. Each replay inherits protocol.RetryState, so few are needed.
 const maxReplays = 10
 
-// replayPoint is the state of a session before a statement of a Query message, while no node has its transaction. A node can
-// retry only one request, and each command ends a request. So the proxy repeats the statements from here after a conflict.
+// replayPoint is the state of a session before a statement of a Query message or a message of a pipeline, while no node has its
+// transaction. A node can retry only one request, and each command ends a request. So the proxy repeats the statements from here.
 type replayPoint struct {
-	statementIndex, replayCount int
-	createdAt                   time.Time
-	transaction                 transaction
-	settings                    settings.State
-	sequences                   *protocol.Sequences
-	outputLength                int
+	replayBudget
+	statementIndex int
+	portalSequence uint64
+	transaction    transaction
+	settings       settings.State
+	sequences      *protocol.Sequences
+	outputLength   int
 	// The point is valid while these are unchanged.
-	flushCount uint64
-	lockOwner  advisory.Owner
+	flushCount      uint64
+	lockChangeCount uint64
+}
+
+// replayBudget is what the replays of one transaction have used.
+type replayBudget struct {
+	createdAt time.Time
+	// rerunCount counts the replays without a conflict, and lossCount those after the loss of the transaction's node.
+	replayCount, rerunCount, lossCount int
+}
+
+func (c *client) newReplayPoint() replayPoint {
+	t := c.transaction
+	t.savepoints = slices.Clone(t.savepoints)
+	return replayPoint{
+		replayBudget: replayBudget{createdAt: time.Now()}, transaction: t, settings: c.settings, sequences: c.sequences,
+		portalSequence: c.portals.lastSequence, outputLength: len(c.output), flushCount: c.flushCount, lockChangeCount: c.locks.changeCount,
+	}
+}
+
+// isUndoneByRollback reports whether command, which may be nil, changes nothing that outlasts its transaction's rollback.
+func isUndoneByRollback(command *ast.Node) bool {
+	switch command.GetNode().(type) {
+	case nil, *ast.Node_ExecuteStmt, *ast.Node_TransactionStmt, *ast.Node_VariableSetStmt, *ast.Node_VariableShowStmt:
+		return true
+	}
+	return false
 }
 
 // updateReplayPoint returns the point, or nil, that applies once the statement q at index has started.
 func (c *client) updateReplayPoint(point *replayPoint, q *query, index int) *replayPoint {
-	switch q.command.GetNode().(type) {
-	case nil, *ast.Node_ExecuteStmt:
-	case *ast.Node_TransactionStmt, *ast.Node_VariableSetStmt, *ast.Node_VariableShowStmt:
+	if !isUndoneByRollback(q.command) {
+		return nil
+	}
+	if q.command != nil && q.command.GetExecuteStmt() == nil {
 		if c.transaction.link == nil && c.batch.isEmpty() {
 			return nil
 		}
 		return point
-	default: // no rollback undoes the command
-		return nil
 	}
 	switch t := c.transaction; {
 	case t.link != nil || !c.batch.isEmpty() || point != nil && point.statementIndex == index:
@@ -47,26 +71,34 @@ func (c *client) updateReplayPoint(point *replayPoint, q *query, index int) *rep
 	case len(c.portals.bound) > 0:
 		return nil
 	default:
-		t.savepoints = slices.Clone(t.savepoints)
-		return &replayPoint{
-			statementIndex: index, createdAt: time.Now(), transaction: t, settings: c.settings, sequences: c.sequences,
-			outputLength: len(c.output), flushCount: c.flushCount, lockOwner: c.locks.owner,
-		}
+		point = new(c.newReplayPoint())
+		point.statementIndex = index
+		return point
 	}
 }
 
-// rewindTo returns the session to point, which may be nil, if err is a conflict that no node could retry.
+// rewindTo returns the session to point, which may be nil, if err would not have failed a transaction of one request.
 func (c *client) rewindTo(point *replayPoint, err error) (isRewound bool) {
-	failure, _ := errors.AsType[*nodeError](err)
-	if point == nil || failure == nil || !failure.isConflict || c.exchange.request.IsFirst || point.replayCount == maxReplays {
+	if point == nil || c.checkInterrupt() != nil || c.exchange.request.IsFirst || point.replayCount == maxReplays {
 		return false
 	}
 	timeout := point.settings.Current.StatementTimeout
-	if c.flushCount != point.flushCount || c.locks.owner != point.lockOwner || timeout > 0 && time.Since(point.createdAt) >= timeout {
+	if c.flushCount != point.flushCount || c.locks.changeCount != point.lockChangeCount || timeout > 0 && time.Since(point.createdAt) >= timeout {
+		return false
+	}
+	switch failure, _ := errors.AsType[*nodeError](err); {
+	case failure != nil && failure.isConflict:
+	case failure != nil && failure.isRerunnable && point.rerunCount < maxReruns:
+		point.rerunCount++
+	case errors.Is(err, errNodeLost) && point.lossCount+1 < maxNodeExits:
+		point.lossCount++
+		c.exchange.isReplayOfLoss = true
+	default:
 		return false
 	}
 	point.replayCount++
 	c.rollBackOnNode()
+	c.portals.removeFunc(func(p *portal) bool { return p.sequence > point.portalSequence })
 	c.transaction = point.transaction
 	c.transaction.savepoints = slices.Clone(point.transaction.savepoints)
 	c.settings, c.sequences, c.output = point.settings, point.sequences, c.output[:point.outputLength]

@@ -112,6 +112,7 @@ func (c *client) commitTransaction() error {
 		c.retractCommandTag()
 	}
 	if err == nil {
+		c.pipeline.invalidate()
 		c.committedSettings = c.settings.Session
 		c.portals.removeFunc(func(p *portal) bool { p.isCommitted = true; return !p.isHeld || p.isClosed })
 	}

@@ -167,6 +167,7 @@ func (w *worker) applyConflictHistory(options *kv.Options) {
 // newRetryableReply reports err, which wraps retry, to a client that may repeat the transaction.
 func (w *worker) newRetryableReply(err error, retry *kv.RetryError) *protocol.Reply {
 	reply := w.newFailureReply(err)
+	reply.IsRerunnable = w.ctx.Err() == nil && retry.Cause != kv.Overload && retry.Reason != kv.Outage && retry.Reason != kv.OwnerTimeout
 	if isConflict(retry) && w.txn != nil {
 		reply.RetryState = &protocol.RetryState{
 			Priority: w.txn.GetPriority(), ConflictCount: w.conflicts.count, UpdatedIndexes: uint64(w.conflicts.updatedIndexes),

@@ -91,10 +91,10 @@ func (w *worker) bindStatement(step *protocol.Step) (*sql.Statement, error) {
 		}
 	}
 	prepared, err := w.prepareStatement(step)
-	if err != nil || step.IsDescribeOnly || prepared.IsEmpty {
+	if err != nil || step.IsDescribeOnly && len(step.Binding) == 0 || prepared.IsEmpty {
 		return prepared, err
 	}
-	if w.isWriteForbidden() && (prepared.MayWrite() || len(step.Arguments) > 0) {
+	if !step.IsDescribeOnly && w.isWriteForbidden() && (prepared.MayWrite() || len(step.Arguments) > 0) {
 		return nil, errWriteForbidden
 	}
 	return w.bindParameters(step, prepared)

@@ -1,0 +1,67 @@
+package proxy_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// formatPipeline returns the messages that run statements, in the format of TestTranscripts.
+func formatPipeline(statements ...string) string {
+	return "P - " + strings.Join(statements, " | B - - | E - | P - ") + " | B - - | E -"
+}
+
+func TestTransactionWithCommandIsReplayed(t *testing.T) {
+	const (
+		record = "insert into events select id, total from counters where id in (1, 99)"
+		sleep  = "select 1 from pg_sleep(2)"
+		update = "update counters set total = total * 2 + 1 where id in (1, 99)"
+	)
+	requests := map[string]string{
+		"query string":      "Q insert into events values (0, 0); commit; " + record + "; set local app.step = 2; " + sleep + "; " + update,
+		"implicit pipeline": formatPipeline("insert into events values (0, 0)", "commit", record, "set app.step = 2", sleep, update) + " | S",
+		"explicit pipeline": formatPipeline("begin", "insert into events values (0, 0)", "commit", "begin") + " | B - earlier | E - | CS earlier | P earlier " +
+			record + " | B named earlier | E named | " + formatPipeline("savepoint a", sleep, "show timezone", update, "release a", "commit") + " | S",
+	}
+	faults := map[string]func(*testing.T, *testProxy){
+		"conflict": func(t *testing.T, p *testProxy) {
+			execute(t, p.connect(t), "UPDATE counters SET total = 7 WHERE id = 1")
+		},
+		"lost first owner": func(t *testing.T, p *testProxy) { findOwner(t, p, 1).Process.Kill(false) },
+		"lost last owner":  func(t *testing.T, p *testProxy) { findOwner(t, p, 99).Process.Kill(false) },
+	}
+	for requestName, request := range requests {
+		runWithFault := func(t *testing.T, inject func(*testing.T, *testProxy)) (transcript string) {
+			runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+				conn, observer := p.connect(t), p.connect(t)
+				createSpreadTable(t, p, conn)
+				execute(t, conn, "PREPARE earlier AS SELECT 5")
+				time.AfterFunc(time.Second, func() { inject(t, p) })
+				transcript = runScript(t, conn.PgConn(), "> "+request+"\n", 10*time.Second)
+				assert.EqualValues(t, 3, queryInteger(t, observer, "SELECT count(*) FROM events"))
+				assert.EqualValues(t, 2, queryInteger(t, observer, "SELECT count(*) FROM events JOIN counters USING (id) WHERE total = token * 2 + 1"))
+			})
+			return transcript
+		}
+		expected := runWithFault(t, func(*testing.T, *testProxy) {})
+		for faultName, inject := range faults {
+			t.Run(requestName+"/"+faultName, func(t *testing.T) { assert.Equal(t, expected, runWithFault(t, inject)) })
+		}
+	}
+}
+
+func TestPipelineWithLastingEffectIsNotReplayed(t *testing.T) {
+	for _, messages := range []string{"H", formatPipeline("prepare kept as select"), formatPipeline("select pg_advisory_lock(7)", "show timezone"), "E held 1"} {
+		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+			conn, other := p.connect(t), p.connect(t)
+			createSpreadTable(t, p, conn)
+			execute(t, conn, "DECLARE held CURSOR WITH HOLD FOR VALUES (1), (2)")
+			time.AfterFunc(time.Second, func() { execute(t, other, "UPDATE counters SET total = 7 WHERE id = 1") })
+			script := "> " + formatPipeline("select total from counters where id = 1") + " | " + messages + " | " +
+				formatPipeline("select pg_sleep(2)", "update counters set total = total * 2 where id = 1") + " | S\n"
+			assert.Contains(t, runScript(t, conn.PgConn(), script, 10*time.Second), "ERROR[40001]")
+		})
+	}
+}
