@@ -4,7 +4,7 @@ A known limit, reproduced by an independent tester (a model). The cluster came u
 
 **Cause.** See [the single lost slot](bug-one-lost-slot-at-end-of-seal-round.md).
 
-**Fix.** The same listing. The loss of a log's last slots remains undetected: it leaves exactly the objects that a crash before their PUTs leaves.
+**Fix.** The same listing, for logs of format 4 and earlier. Later logs have [a head](bug-log-has-no-head-object.md), which also shows the loss of the last slots.
 
 **Cost.** None beyond that listing.
 

@@ -1,14 +1,65 @@
-# Only the slots record how far a log has advanced
+# Only the slots recorded how far a log had advanced
 
-Open; no fix has been tried. Both losses were documented limits, and an independent tester (a model) reproduced the second.
+Both losses were documented limits, and an independent tester (a model) reproduced the second.
 
-- A compute machine that is reverted to a memory snapshot, with a stopped clock, writes to slot names that were collected, and acknowledges those commits until its
-  next heartbeat. `TestKnownBugRevertedNodeWithStoppedClockLosesCommit` shows it.
-- If the store loses a log's last slots, and no controller knew of them, recovery takes the gap for the end. `TestKnownBugLostLastSlotsAreTakenForLogEnd` shows it.
+- A compute machine that was reverted to a memory snapshot, with a stopped clock, wrote to slot names that had been collected, and acknowledged those commits.
+- If the store lost a log's last slots, and no controller knew of them, recovery took the gap for the end.
 
-A lost last slot leaves the same objects as a crash before its PUT, and a collected name looks like an unused one.
+A lost last slot left the same objects as a crash before its PUT, and a collected name looked like an unused one.
 
-| Design to model | Covers | Estimated cost |
+## Fix
+
+Each log has a head object. The writer counts its stored slots there, with `If-Match`, before anything that depends on them leaves the node. That includes
+the freshness proofs of reads. The sealer writes its seals, which stop the writer, and then marks the head, also with `If-Match`. A slot is collected only after
+one of those two updates, so a reverted writer has a stale ETag. No clock takes part. `spec/head.pml` came first, and two of its variants are the old protocol.
+
+The head alone was not enough:
+
+| Case | Rule |
+|---|---|
+| The store loses the head's last update. Ending the log at the head would drop acknowledged slots. | Slots beyond the head belong to the log. |
+| The reverted writer's slot 5 is rejected, but its slot 6 was already in flight. Replay would apply it after the other history's slot 5. | Each slot holds its predecessor's checksum, and the log ends where that chain does. |
+| An acknowledged slot is under its spare name, and the reverted writer fills the first name. Readers preferred that one, so the commit was lost although the writer acknowledged nothing. | Readers check the chain, and take the version that leads to the head. |
+
+The check of the cluster state after a gap of 5 s on the clock is gone. A seal, and the collector, list a log (128 requests) only if it has no current head: it is of
+format 4 or earlier, never had a durable slot, or the store has lost the head. Backups hold rows, not logs, and are unchanged.
+
+## Rejected
+
+None of these was built.
+
+| Design | Why |
+|---|---|
+| Write the head beside the slot | After a crash, the head can count a slot that never arrived. That cannot be told from a loss (`NO_SLOT_BEFORE_HEAD`), so recovery must either stop after ordinary crashes or ignore real losses. |
+| Read a fence beside the slot | The collector can delete the name between the read and the PUT. |
+| The same head, with a copy of the slots in flight | Saves a round. But every byte is uploaded twice, serially, so large slots need the other protocol as well. |
+| A new marker object after each slot | No queueing, but markers must be collected, and a reverted writer creates them again. |
+| A ring of 24 heads, one update per slot | Safe, and saves the wait for the running update, half a round. It doubles the PUTs of a busy log, a seal must mark all 24, and every log waits for the slowest server. |
+| Two of three heads | Tolerates a slow server, for two or three times the head's PUTs. |
+| Placeholders filled with `If-Match` | Covers only the revert. |
+| Stop recovery when a head is absent | One lost object without any data would make partitions unavailable, and no copy of it exists to put back. |
+
+Amazon S3 documents a write rate for each prefix and none for a key, so the heads are spread over the 64 prefixes. It may answer 409 to concurrent conditional
+writes of a key, and 404 to `If-Match` on an absent one; the client retries the first and takes the second as a failed condition. This has not run against Amazon S3.
+A store that allows one write a second to a key is unusable.
+
+## Cost
+
+| | Before | After |
 |---|---|---|
-| A head object per node, updated with `If-Match` between a slot and its acknowledgement, and marked by the sealer | Both | A second storage round in each commit |
-| Fill slots with `If-Match` on placeholders that were created, and checked against the cluster state, in advance | The revert | Twice the PUTs |
+| Record on a busy log, built-in store with 10 to 30 ms (`TestLogLatencyPerFault`, one run), p50 and p99 | 30 and 44 ms | 64 and 91 ms |
+| The same, if the server of the head is 80 ms slower | 31 and 46 ms | SLOW ms |
+| p99.67 with 1% of slow requests, virtual time | 59 ms | 102 ms |
+| PUT/s of all logs, 60 nodes; upper bound | 3,750; 6,000 | 6,800; 12,000 |
+
+A read without witnesses pays the same, and a row that is locked across a log write commits half as often. A seal takes one more request, or up to four if
+its writer is alive, in place of the listing. Each ended node leaves one more object of 21 bytes.
+
+## What remains
+
+If the store loses a log's last slots and also their updates of the head, the objects are exactly those of an earlier moment. No client without durable state of its own
+can detect that; see [unsafe stores](bug-store-faults-that-no-client-sees.md).
+
+## Tests
+
+`TestRevertedNodeAcknowledgesNothingBelowItsSeal` and `TestLostLastSlotsStopRecoveryUntilTheyAreRestored` in the simulator, and `internal/engine/wal/head_test.go`.

@@ -1,27 +1,13 @@
 package compute
 
 import (
-	"context"
-	"errors"
 	"fmt"
 
 	"spate/internal/cluster"
 	"spate/internal/engine/wal"
 )
 
-// ErrReverted reports that the cluster state knows log slots of this node that the process has not written.
-var ErrReverted = errors.New("the machine was reverted to a memory snapshot")
-
-// checkStoredHistory is checkHistory for the version that is in storage now.
-func (n *Node) checkStoredHistory(ctx context.Context) error {
-	view, err := n.cluster.Refresh(ctx)
-	if err != nil {
-		return fmt.Errorf("read the cluster state: %w", err)
-	}
-	return n.checkHistory(view)
-}
-
-// checkHistory fails if the node's next slot may have been written and collected, so that no object would reject it.
+// checkHistory fails if view shows that the log has advanced without this process. An idle node would learn that only at its next slot.
 func (n *Node) checkHistory(view *cluster.View) error {
 	node, durableSlot := view.GetNode(n.ID), n.GetDurableSlot()
 	if node == nil && view.IsFenced(n.ID) {
@@ -34,7 +20,7 @@ func (n *Node) checkHistory(view *cluster.View) error {
 	if recordedSlot <= durableSlot {
 		return nil
 	}
-	cause := ErrReverted
+	cause := wal.ErrReverted
 	if !node.IsLive() {
 		cause = wal.ErrFenced // A node that was only paused has not seen the replies for its last slots either.
 	}

@@ -140,7 +140,6 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 
 	clock := hlc.NewClock(config.ReadWallClock)
 	log := wal.NewLog(n.Store, n.ID, clock, cmp.Or(config.SlotInterval, wal.DefaultSlotInterval))
-	log.CheckHistory = n.checkStoredHistory
 	scheduler := admission.NewScheduler(admission.Config{
 		Cores: config.Cores, MemoryBytes: config.MemoryBytes / requestDivisor, LockWaiterBytes: config.MemoryBytes / lockWaiterDivisor,
 		HasFreeMemory:  types.HasMemoryForRequest,

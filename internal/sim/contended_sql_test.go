@@ -184,7 +184,7 @@ func TestSlowClientThatRetriesDoesNotStarve(t *testing.T) {
 func TestChainOnTwoNodesCostsNoRoundTripPerLink(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		s.client.mustRunScript("CREATE INDEX ON counters (total)")
-		result := s.runContendingClients(2*contendingClientCount, 500*time.Millisecond, func(client *sqlClient, id int64) error {
+		result := s.runContendingClients(4*contendingClientCount, 500*time.Millisecond, func(client *sqlClient, id int64) error {
 			_, err := client.query("UPDATE counters SET total = $1 WHERE id = 0", id)
 			return err
 		})

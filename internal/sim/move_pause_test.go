@@ -66,12 +66,13 @@ func (m *movingTable) moveAllRanges() {
 
 func TestPauseOfMovingRange(t *testing.T) {
 	const rangeCount, probeCount = 400, 100
+	headUpdate := StoreOptions.MaxLatency
 	for name, test := range map[string]struct {
 		spanningClientCount uint64
 		maxPause            time.Duration
 	}{
-		"release and commit":          {0, 85 * time.Millisecond},
-		"outcome, release and commit": {200, 125 * time.Millisecond},
+		"release and commit":          {0, 85*time.Millisecond + 2*headUpdate},
+		"outcome, release and commit": {200, 125*time.Millisecond + 3*headUpdate},
 	} {
 		t.Run(name, func(t *testing.T) {
 			pauses := make([]time.Duration, probeCount)

@@ -24,7 +24,7 @@ const lockFirstCounter = "SELECT FROM counters WHERE id = 0 FOR UPDATE;"
 // runIncrements checks that row 2 counts the commits of the scripts.
 func (s *sqlScenario) runIncrements(getScript func(id int64) string) *loadResult {
 	var commitCount atomic.Int64
-	result := s.runContendingClients(2*contendingClientCount, 500*time.Millisecond, func(client *sqlClient, id int64) error {
+	result := s.runContendingClients(4*contendingClientCount, 500*time.Millisecond, func(client *sqlClient, id int64) error {
 		_, err := client.runScript(getScript(id))
 		if err == nil {
 			commitCount.Add(1)

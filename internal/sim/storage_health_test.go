@@ -95,7 +95,7 @@ func TestCollectorDoesNotMarkFromALogWithAGap(t *testing.T) {
 		require.ErrorIs(t, err, wal.ErrLostSlot)
 
 		withoutSlots := s.Store.NewClient(func(_ context.Context, request memstore.Request) error {
-			if _, _, isSlot := layout.Slot.ParseName(request.Name); isSlot {
+			if _, _, isSlot := layout.Slot.ParseName(request.Name); isSlot || request.Name == wal.GetHeadName(node.Id) {
 				return objstore.ErrNotFound
 			}
 			return nil

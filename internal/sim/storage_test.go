@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/base/hlc"
 	"spate/internal/cluster"
 	"spate/internal/engine/wal"
 	"spate/internal/kv"
@@ -18,19 +21,29 @@ import (
 
 // appendEmptySlots continues the log of a paused node, as the node itself did before its machine was reverted.
 func (s *scenario) appendEmptySlots(node *Node, count uint64) {
-	source := memstore.New(memstore.Options{})
-	log := wal.NewLog(source, node.ID, hlc.NewClock(time.Now), time.Nanosecond)
-	go func() { _ = log.Run(s.ctx) }()
-	for index := range node.GetDurableSlot() + count {
-		proof, _ := log.StartProof()
-		require.NoError(s.t, log.Wait(s.ctx, wal.Barrier{Stamp: proof}))
-		name := layout.Slot.Name(node.ID, index)
-		data, _, err := source.Get(s.ctx, name)
-		require.NoError(s.t, err)
-		if index >= node.GetDurableSlot() {
-			go func() { _, _ = s.Store.Put(s.ctx, name, data, objstore.Condition{IfAbsent: true}) }()
+	const dataSlot = 4
+	first := node.GetDurableSlot()
+	var previous []byte
+	for _, name := range wal.ListNames(node.ID, first-1) {
+		if object, _, err := s.Store.Get(s.ctx, name); err == nil {
+			previous = object
 		}
 	}
+	putObject := func(name string, condition objstore.Condition, fields ...any) []byte {
+		var payload bytes.Buffer
+		for _, field := range fields {
+			require.NoError(s.t, binary.Write(&payload, binary.LittleEndian, field))
+		}
+		object := layout.Wrap(name, payload.Bytes())
+		go func() { _, _ = s.Store.Put(s.ctx, name, object, condition) }()
+		return object
+	}
+	for index := first; index < first+count; index++ {
+		clock := uint64(time.Now().UnixNano()) + index
+		previous = putObject(layout.Slot.Name(node.ID, index), objstore.Condition{IfAbsent: true},
+			byte(dataSlot), clock, clock+wal.LeaseDuration, index, layout.GetChecksum(previous))
+	}
+	putObject(wal.GetHeadName(node.ID), objstore.Condition{}, first+count, layout.GetChecksum(previous), false)
 }
 
 // revertOwner returns the owner of account 0, paused at a slot that lies below its seal and has been collected.
@@ -58,18 +71,18 @@ func (s *scenario) holdViews(process *Process) *breakpoint {
 }
 
 func TestRevertedNodeAcknowledgesNothingBelowItsSeal(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
-		time.Sleep(2 * time.Second) // The last checkpoint, which starts a slot, is written.
-		late := s.begin(s.nodes[0]).put(0, 99)
-		old := s.revertOwner(false)
-		views := s.holdViews(old.Process)
-		old.Process.Resume()
-		commit := startCall(late.commit)
-		commit.requireBlocked(t)
-		views.release()
-		require.ErrorIs(t, commit.wait(t), kv.ErrInDoubt)
-		s.requireDurableAmounts(2)
-	})
+	for _, stopsClock := range []bool{false, true} {
+		runScenario(t, func(t *testing.T, s *scenario) {
+			time.Sleep(2 * time.Second) // The last checkpoint, which starts a slot, is written.
+			late := s.begin(s.nodes[0]).put(0, 99)
+			old := s.revertOwner(stopsClock)
+			views := s.holdViews(old.Process)
+			old.Process.Resume()
+			require.ErrorIs(t, late.commit(), kv.ErrInDoubt)
+			views.release()
+			s.requireDurableAmounts(2)
+		})
+	}
 }
 
 func TestRevertedNodeWithStoppedClockExits(t *testing.T) {
@@ -105,6 +118,32 @@ func TestLostSlotStopsRecoveryUntilItIsRestored(t *testing.T) {
 	})
 }
 
+func TestLostLastSlotsStopRecoveryUntilTheyAreRestored(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		old := s.nodes[0]
+		for _, controller := range s.ListControllers() {
+			controller.Kill(false)
+		}
+		require.NoError(t, s.begin(old).put(0, 1).commit())
+		firstLostSlot := old.GetDurableSlot()
+		require.NoError(t, s.begin(old).put(0, 2).commit())
+		old.Process.Kill(false)
+		time.Sleep(time.Second)
+		lostObjects := readObjects(t, s.Store)
+		maps.DeleteFunc(lostObjects, func(name string, _ []byte) bool {
+			node, index, isSlot := layout.Slot.ParseName(name)
+			return !isSlot || node != old.ID || index < firstLostSlot
+		})
+		require.NoError(t, s.Store.Delete(s.ctx, slices.Collect(maps.Keys(lostObjects))))
+
+		s.StartController()
+		time.Sleep(15 * time.Second)
+		require.Equal(t, cluster.NodeState_SEALING, s.getView().GetNode(old.ID).GetState())
+		putObjects(t, s.Store, lostObjects)
+		s.requireAmounts(2)
+	})
+}
+
 func TestNoSealIsWrittenAfterStoreLosesAtomicity(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		options := StoreOptions
@@ -124,10 +163,13 @@ func TestConcurrentSealsShareABoundOnListings(t *testing.T) {
 		listings := s.holdRequests(func(_ *Process, request memstore.Request) bool {
 			return request.Operation == objstore.OpList && request.Phase == memstore.BeforeEffect && strings.Contains(request.Name, "/log/")
 		})
+		heads := s.holdRequests(matchObjects(nil, objstore.OpGet, layout.Head, memstore.BeforeEffect))
 		s.KillNodes()
 		for _, node := range s.nodes {
 			s.waitForState(node, cluster.NodeState_SEALING)
+			require.NoError(t, s.Store.Delete(s.ctx, []string{wal.GetHeadName(node.ID)})) // as before format version 5
 		}
+		heads.release()
 		time.Sleep(convergenceDelay)
 		require.Len(t, listings.listHits(), 64)
 		listings.release()

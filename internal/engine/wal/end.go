@@ -20,6 +20,22 @@ func newLostSlotError(node, index uint64, evidence string) error {
 		ErrLostSlot, layout.Slot.Name(node, index), evidence)
 }
 
+// checkSealedTail returns ErrLostSlot if the lowest seal has replaced a durable slot. Without a current head, only a listing
+// finds the slots beyond a gap.
+func checkSealedTail(ctx context.Context, store objstore.Store, node uint64, current storedHead, tail logTail) error {
+	if current.SlotCount > tail.getSealIndex() {
+		return newLostSlotError(node, tail.getSealIndex(), GetHeadName(node))
+	}
+	if current.coversSlots(tail.first) {
+		return nil
+	}
+	last, err := findLastDataSlot(ctx, store, node)
+	if err != nil {
+		return err
+	}
+	return checkLastSlot(ctx, store, node, tail.getSealIndex(), last)
+}
+
 // findLastDataSlot returns the highest index at which a listing shows data in the log of node, or 0.
 func findLastDataSlot(ctx context.Context, store objstore.Store, node uint64) (last uint64, err error) {
 	var mu sync.Mutex

@@ -12,6 +12,11 @@ import (
 
 // Only the last slot, under its spare name, has to survive.
 func TestGapOfAnyLengthAndPositionIsReported(t *testing.T) {
+	t.Run("with head", func(t *testing.T) { testGapsAreReported(t) })
+	t.Run("without head", func(t *testing.T) { testGapsAreReported(t, GetHeadName(testNode)) })
+}
+
+func testGapsAreReported(t *testing.T, absentNames ...string) {
 	const last = 4 * probeCount
 	for _, gap := range [][2]uint64{{probeCount - 1, probeCount}, {0, probeCount}, {0, last}, {10, last}, {probeCount, probeCount + 1}, {60, last}} {
 		runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
@@ -23,7 +28,7 @@ func TestGapOfAnyLengthAndPositionIsReported(t *testing.T) {
 			require.NoError(t, err)
 			_, err = store.Put(t.Context(), names[1], data, objstore.Condition{})
 			require.NoError(t, err)
-			lostNames := names[:1]
+			lostNames := append([]string{names[0]}, absentNames...)
 			for index := gap[0]; index < gap[1]; index++ {
 				lostNames = append(lostNames, ListNames(testNode, index)...)
 			}

@@ -1,6 +1,7 @@
 // Package wal implements a compute node's log: numbered slots in object storage, several in flight,
 // each created only if absent, so that a seal in the next slot fences the writer (I1 to I5). A slot has two names
-// (objstore.GetSpareName). It holds data if either does, and is sealed if both are.
+// (objstore.GetSpareName). It holds data if either does, and is sealed if both are. A slot is durable once the log's head
+// counts it. The head reveals lost slots, and rejects a writer whose machine was reverted to a memory snapshot.
 //
 // Positions in the log are timestamps. A record gets its stamp, and a slot its clock, from the node's
 // clock under one mutex. So a durable slot with a clock at or above timestamp T proves both that every
@@ -16,8 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"spate/internal/base/hlc"
 	"spate/internal/base/spinlock"
 	"spate/internal/base/wakeup"
@@ -32,12 +31,13 @@ const (
 	window = 24
 	// maxSlotBytes bounds a slot with more than one record, far below the size limit of any store.
 	maxSlotBytes = 8 << 20
-	// historyCheckGap is the time between two slots from which the second needs Log.CheckHistory.
-	historyCheckGap = hlc.Timestamp(5 * time.Second)
 )
 
-// ErrFenced reports that storage rejected a slot because a seal occupies it.
+// ErrFenced reports that storage rejected a slot because a seal occupies it, or an update of a sealed head.
 var ErrFenced = errors.New("storage rejected the write: the log is sealed")
+
+// ErrReverted reports that storage knows log slots of this node that the process has not written.
+var ErrReverted = errors.New("the machine was reverted to a memory snapshot")
 
 // Payload is a record's contents.
 type Payload interface {
@@ -67,14 +67,12 @@ type pendingSlot struct {
 
 // Log is the writer of one node's log.
 type Log struct {
-	// CheckHistory, if set before Run, fails if storage shows that this log has already advanced further. A machine that
-	// was reverted to a memory snapshot would otherwise create slots that the collector has deleted.
-	CheckHistory func(context.Context) error
-
 	store *objstore.Reliable
 	node  uint64
 	clock *hlc.Clock
 	wake  chan struct{}
+	// slotStored wakes the writer of the head.
+	slotStored chan struct{}
 
 	durableClock atomic.Uint64
 	durableSlot  atomic.Uint64 // every lower slot is durable
@@ -91,7 +89,7 @@ type Log struct {
 
 // NewLog returns the log of node, which must be a new node ID.
 func NewLog(store objstore.Store, node uint64, clock *hlc.Clock, slotInterval time.Duration) *Log {
-	log := &Log{store: objstore.NewReliable(store), node: node, clock: clock, wake: make(chan struct{}, 1)}
+	log := &Log{store: objstore.NewReliable(store), node: node, clock: clock, wake: make(chan struct{}, 1), slotStored: make(chan struct{}, 1)}
 	log.SetPace(Pace{slotInterval, slotInterval})
 	log.pending = []*pendingSlot{newOpenSlot(nil)}
 	log.witness.wake = make(chan struct{}, 1)
@@ -253,12 +251,13 @@ func (l *Log) GetStall() time.Duration {
 	return time.Since(l.pending[0].startedAt)
 }
 
-// Run writes slots until ctx ends, a seal occupies one or CheckHistory fails, then fails every waiter and returns the cause.
+// Run writes slots until ctx ends or another writer has taken a slot or the head, then fails every waiter and returns the cause.
 // Any other answer of storage only stalls the log. The controller seals the node if storage works for others.
 func (l *Log) Run(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(objstore.WithRetriedRejections(ctx))
 	defer fail(nil)
-	previousClock, next := l.clock.Now(), newOpenSlot(nil)
+	go func() { fail(l.runHeadUpdates(ctx)) }()
+	next := newOpenSlot(nil)
 	var encoder slotEncoder
 	for ctx.Err() == nil {
 		select {
@@ -273,13 +272,7 @@ func (l *Log) Run(ctx context.Context) error {
 			records := slot.data
 			slot.data = encoder.encodeSlot(layout.Slot.Name(l.node, slot.index), records)
 			next = newOpenSlot(recycleBuffer(records))
-			if l.CheckHistory != nil && slot.clock-previousClock >= historyCheckGap {
-				// The next slot waits too, because it could extend the log of the other history.
-				l.storeSlot(ctx, slot, l.createSlotAndCheckHistory, fail)
-			} else {
-				go l.storeSlot(ctx, slot, l.createSlot, fail)
-			}
-			previousClock = slot.clock
+			go l.storeSlot(ctx, slot, fail)
 			time.Sleep(interval - time.Since(slot.startedAt))
 		}
 	}
@@ -321,56 +314,76 @@ func (l *Log) startSlot(next *pendingSlot) (*pendingSlot, time.Duration) {
 	return slot, interval
 }
 
-func (l *Log) createSlot(ctx context.Context, slot *pendingSlot) error {
+// storeSlot creates slot, or calls fail.
+func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot, fail func(error)) {
 	name := layout.Slot.Name(l.node, slot.index)
 	existing, err := l.store.CreateWithSpare(ctx, name, slot.data)
-	return convertCreateResult(name, existing, err)
-}
-
-func convertCreateResult(name string, existing []byte, err error) error {
+	if existing != nil {
+		err = ErrFenced
+	}
 	if err != nil {
-		return fmt.Errorf("write slot %s: %w", name, err)
-	} else if existing != nil {
-		return fmt.Errorf("write slot %s: %w", name, ErrFenced)
-	}
-	return nil
-}
-
-// createSlotAndCheckHistory occupies both names, because another history may have used either.
-func (l *Log) createSlotAndCheckHistory(ctx context.Context, slot *pendingSlot) error {
-	historyErr := make(chan error, 1)
-	go func() { historyErr <- l.CheckHistory(ctx) }()
-	names := ListNames(l.node, slot.index)
-	var creates errgroup.Group
-	for _, name := range names {
-		creates.Go(func() error {
-			existing, err := objstore.Create(ctx, l.store, name, slot.data)
-			return convertCreateResult(name, existing, err)
-		})
-	}
-	if err := creates.Wait(); err != nil {
-		return err
-	}
-	return <-historyErr
-}
-
-// storeSlot runs create, and then either finishes the slots that have become durable or calls fail.
-func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot, create func(context.Context, *pendingSlot) error, fail func(error)) {
-	if err := create(ctx, slot); err != nil {
-		fail(err)
+		fail(fmt.Errorf("write slot %s: %w", name, err))
 		return
 	}
 	l.mu.Lock()
 	slot.isStored = true
-	count := 0
-	for l.err == nil && l.pending[count].isStored {
-		l.durableClock.Store(l.pending[count].clock)
-		l.durableSlot.Store(l.pending[count].index + 1)
-		count++
+	l.mu.Unlock()
+	wakeup.Send(l.slotStored)
+}
+
+// runHeadUpdates makes stored slots durable, until it fails. One update covers all that were stored during the previous one.
+func (l *Log) runHeadUpdates(ctx context.Context) (err error) {
+	var current storedHead
+	for {
+		select {
+		case <-l.slotStored:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		last := l.findLastStoredSlot()
+		if last == nil {
+			continue
+		}
+		next := head{SlotCount: last.index + 1, LastChecksum: layout.GetChecksum(last.data)}
+		switch current, err = replaceHead(ctx, l.store, l.node, current, next); {
+		case err != nil:
+			return err
+		case current.head == next:
+			l.markDurable(last)
+		case current.IsSealed:
+			return fmt.Errorf("write log head %s: %w", GetHeadName(l.node), ErrFenced)
+		case current.SlotCount < l.GetDurableSlot():
+			return fmt.Errorf("object storage has lost an update of log head %s: it counts %d of %d durable slots",
+				GetHeadName(l.node), current.SlotCount, l.GetDurableSlot())
+		default:
+			return fmt.Errorf("the log is at slot %d, but its head %s is at slot %d: %w", l.GetDurableSlot(), GetHeadName(l.node), current.SlotCount, ErrReverted)
+		}
 	}
+}
+
+// findLastStoredSlot returns the last pending slot that is stored together with all earlier ones, or nil.
+func (l *Log) findLastStoredSlot() (last *pendingSlot) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for index := 0; l.pending[index].isStored; index++ {
+		last = l.pending[index]
+	}
+	return last
+}
+
+// markDurable finishes the pending slots up to last, unless Run has failed them.
+func (l *Log) markDurable(last *pendingSlot) {
+	l.mu.Lock()
+	if l.err != nil {
+		l.mu.Unlock()
+		return
+	}
+	l.durableClock.Store(last.clock)
+	l.durableSlot.Store(last.index + 1)
+	count := slices.Index(l.pending, last) + 1
 	durable := l.pending[:count]
 	l.pending, l.startedCount = l.pending[count:], l.startedCount-count
-	if l.hasSlotToStart() && count > 0 {
+	if l.hasSlotToStart() {
 		l.signalWriter()
 	}
 	l.mu.Unlock()

@@ -14,7 +14,11 @@ import (
 	"spate/internal/objstore/memstore"
 )
 
-const testNode = 7
+const (
+	testNode = 7
+	// maxTestLatency bounds one storage round of runLogTest, such as an update of the head.
+	maxTestLatency = 30 * time.Millisecond
+)
 
 type text string
 
@@ -24,7 +28,7 @@ func (t text) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(b
 // runLogTest runs a log over a store with latency.
 func runLogTest(t *testing.T, options memstore.Options, test func(*testing.T, *Log, *memstore.Store, <-chan error)) {
 	synctest.Test(t, func(t *testing.T) {
-		options.MinLatency, options.MaxLatency = 10*time.Millisecond, 30*time.Millisecond
+		options.MinLatency, options.MaxLatency = 10*time.Millisecond, maxTestLatency
 		store := memstore.New(options)
 		log := NewLog(objstore.NewReliable(store), testNode, hlc.NewClock(time.Now), DefaultSlotInterval)
 		ctx, cancel := context.WithCancel(t.Context())

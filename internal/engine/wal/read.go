@@ -1,16 +1,19 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 
+	"golang.org/x/sync/errgroup"
+
 	"spate/internal/objstore"
 )
 
-// UnknownEnd makes Read stop at the first slot that is absent or a seal. It returns ErrLostSlot if any later slot shows
-// that this one was durable.
+// UnknownEnd makes Read stop where the head does. Without a head, it stops at the first slot that is absent or a seal, and
+// returns ErrLostSlot if any later slot shows that this one was durable.
 const UnknownEnd = math.MaxUint64
 
 // readAhead is the number of slots that Read fetches in parallel.
@@ -24,8 +27,61 @@ type readResult struct {
 	err  error
 }
 
-// Read calls visit for the slots from first up to end, in order.
+func newMissingSlotError(node, index, end uint64) error {
+	return fmt.Errorf("%w: %w", ErrMissingSlot, newLostSlotError(node, index, fmt.Sprint("the end at slot ", end)))
+}
+
+// Read calls visit for the slots from first up to end, in order. The head, if there is one, must have reached end.
+//
+// It passes over the versions that a reverted machine has written. Such a machine starts at most window slots, so a
+// slot is part of the log if that many successors are chained to it, or all up to the last.
 func Read(ctx context.Context, store objstore.Store, node, first, end uint64, visit func(*Slot) error) error {
+	if end == UnknownEnd {
+		if current, err := readHead(ctx, store, node); err != nil {
+			return err
+		} else if current.coversSlots(first) {
+			end = current.SlotCount
+		}
+	}
+	var chain []*Slot
+	visitChain := func(keptCount int) (err error) {
+		for ; len(chain) > keptCount && err == nil; chain = chain[1:] {
+			err, chain[0] = visit(chain[0]), nil
+		}
+		return err
+	}
+	err := fetchSlots(ctx, store, node, first, end, func(slot *Slot) error {
+		chain = append(chain, slot)
+		if len(chain) > 1 && !slot.canFollow(chain[len(chain)-2].checksum) {
+			if err := repairChain(ctx, store, node, end, chain); err != nil {
+				return err
+			}
+		}
+		return visitChain(window)
+	})
+	if err != nil {
+		return err
+	}
+	return visitChain(0)
+}
+
+// repairChain replaces each slot of chain by the version that is part of the log.
+func repairChain(ctx context.Context, store objstore.Store, node, end uint64, chain []*Slot) (err error) {
+	for offset, fetched := range chain {
+		switch chain[offset], err = resolveSlot(ctx, store, node, fetched.Index); {
+		case err != nil:
+			return err
+		case chain[offset] == nil:
+			return newMissingSlotError(node, fetched.Index, end)
+		case offset > 0 && !chain[offset].canFollow(chain[offset-1].checksum):
+			return newMissingSlotError(node, fetched.Index-1, end)
+		}
+	}
+	return nil
+}
+
+// fetchSlots is Read, except that only the slot before end is certain to be the version that is part of the log.
+func fetchSlots(ctx context.Context, store objstore.Store, node, first, end uint64, visit func(*Slot) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var queue []chan readResult
@@ -38,21 +94,25 @@ func Read(ctx context.Context, store objstore.Store, node, first, end uint64, vi
 			fetched := make(chan readResult, 1)
 			queue = append(queue, fetched)
 			go func(index uint64) {
-				slot, err := readSlot(ctx, store, node, index)
+				read := readSlot
+				if index == end-1 {
+					read = resolveSlot
+				}
+				slot, err := read(ctx, store, node, index)
 				fetched <- readResult{slot, err}
 			}(next)
 		}
-		head := <-queue[0]
+		result := <-queue[0]
 		queue, depth = queue[1:], min(depth+1, readAhead)
 		switch {
-		case head.err != nil:
-			return head.err
-		case head.slot == nil && end == UnknownEnd:
+		case result.err != nil:
+			return result.err
+		case result.slot == nil && end == UnknownEnd:
 			return checkEnd(ctx, store, node, index)
-		case head.slot == nil:
-			return fmt.Errorf("%w: %w", ErrMissingSlot, newLostSlotError(node, index, fmt.Sprint("the end at slot ", end)))
+		case result.slot == nil:
+			return newMissingSlotError(node, index, end)
 		}
-		if err := visit(head.slot); err != nil {
+		if err := visit(result.slot); err != nil {
 			return err
 		}
 	}
@@ -91,6 +151,38 @@ func readSlot(ctx context.Context, store objstore.Store, node, index uint64) (*S
 		}
 	}
 	return nil, nil
+}
+
+// resolveSlot is readSlot for a slot that the head counts. Of two versions, it returns the one whose checksum the head or
+// the next slot holds.
+func resolveSlot(ctx context.Context, store objstore.Store, node, index uint64) (*Slot, error) {
+	var versions slotVersions
+	var reads errgroup.Group
+	for nameIndex, name := range ListNames(node, index) {
+		reads.Go(func() (err error) {
+			versions[nameIndex], err = ReadObject(ctx, store, node, index, name)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	if versions[0] == nil || versions[1] == nil || versions[0].checksum == versions[1].checksum {
+		return cmp.Or(versions[:]...), nil
+	}
+	current, err := readHead(ctx, store, node)
+	if err != nil {
+		return nil, err
+	}
+	expected := current.LastChecksum
+	if index+1 < current.SlotCount {
+		next, err := resolveSlot(ctx, store, node, index+1)
+		if next == nil {
+			return nil, err
+		}
+		expected = next.previousChecksum
+	}
+	return versions.findVersion(func(slot *Slot) bool { return !slot.isChained || slot.checksum == expected }), nil
 }
 
 // ReadObject reads one of ListNames. It returns nil if that object is absent or a seal.

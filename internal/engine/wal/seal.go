@@ -13,25 +13,68 @@ import (
 // probeCount is the number of slots that one round of Seal tries to occupy.
 const probeCount = 2 * window
 
-// Seal fences the log of node and returns the index of its lowest seal (I2). The node must be marked
-// as sealing first, and every slot below first must have held data.
-//
-// A live writer can fill consecutive slots as fast as Seal finds them occupied. So after a round without a seal,
-// the probes spread out until one lands ahead of the writer, and then close in again. See journal/sealing.md.
+// Seal fences the log of node and returns its end (I2). The node must be marked as sealing first, and every slot below
+// first must have been durable. The seals stop the writer, with which an update of the head could otherwise race forever.
 func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end uint64, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// A seal in the place of a lost slot looks like the end. Only a listing finds the slots beyond a gap of any length.
-	var listing errgroup.Group
-	var last uint64
-	listing.Go(func() (err error) {
-		last, err = findLastDataSlot(ctx, store, node)
+	var current storedHead
+	var tail logTail
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		current, err = readHead(groupCtx, store, node)
 		return err
 	})
+	group.Go(func() (err error) {
+		tail, err = sealSlots(groupCtx, store, node, first)
+		return err
+	})
+	if err = group.Wait(); err == nil && current.SlotCount < tail.first {
+		current, err = readHead(ctx, store, node) // A live writer has advanced meanwhile.
+	}
+	for err == nil && !current.IsSealed {
+		if err = checkSealedTail(ctx, store, node, current, tail); err == nil {
+			current, err = replaceHead(ctx, store, node, current, tail.newSealedHead(current.head))
+		}
+	}
+	return current.SlotCount, err
+}
+
+// logTail holds the slots from first up to the lowest seal. Every slot below first was durable.
+type logTail struct {
+	first uint64
+	slots []slotVersions
+}
+
+func (t logTail) getSealIndex() uint64 { return t.first + uint64(len(t.slots)) }
+
+// newSealedHead extends current by the slots that continue it. They may be acknowledged, if storage has lost an update of the head.
+func (t logTail) newSealedHead(current head) head {
+	if current.SlotCount < t.first {
+		return head{SlotCount: t.getSealIndex(), IsSealed: true}
+	}
+	for _, versions := range t.slots[current.SlotCount-t.first:] {
+		next := versions.findVersion(func(slot *Slot) bool { return slot.canFollow(current.LastChecksum) })
+		if next == nil {
+			break
+		}
+		current = head{SlotCount: next.Index + 1, LastChecksum: next.checksum}
+	}
+	current.IsSealed = true
+	return current
+}
+
+// sealSlots writes seals until it knows the lowest.
+//
+// A live writer can fill consecutive slots as fast as sealSlots finds them occupied. So after a round without a seal,
+// the probes spread out until one lands ahead of the writer, and then close in again. See journal/sealing.md.
+func sealSlots(ctx context.Context, store objstore.Store, node, first uint64) (logTail, error) {
 	for stride := uint64(1); ; {
-		slots, err := createSeals(ctx, store, node, first, stride)
+		versions, err := createSeals(ctx, store, node, first, stride)
 		if err != nil {
-			return 0, err
+			return logTail{}, err
+		}
+		var slots []*Slot
+		for _, pair := range versions {
+			slots = append(slots, cmp.Or(pair[:]...))
 		}
 		sealOffset := slices.Index(slots, nil)
 		if sealOffset < 0 {
@@ -39,27 +82,21 @@ func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end ui
 			stride *= window
 			continue
 		}
-		end = first + uint64(sealOffset)*stride
+		end := first + uint64(sealOffset)*stride
 		if err := checkNotDurable(node, end, slots); err != nil {
-			return 0, err
+			return logTail{}, err
 		}
 		if stride == 1 || sealOffset == 0 {
-			if err = listing.Wait(); err == nil {
-				err = checkLastSlot(ctx, store, node, end, last)
-			}
-			if err != nil {
-				return 0, err
-			}
-			return end, nil
+			return logTail{first, versions[:sealOffset]}, nil
 		}
 		first = max(first, slots[sealOffset-1].DurableCount)
 		stride = (end - first + probeCount - 2) / (probeCount - 1) // The last probe is at or after end.
 	}
 }
 
-// createSeals tries to seal probeCount slots that lie stride apart. It returns their contents, nil for a seal.
-func createSeals(ctx context.Context, store objstore.Store, node, first, stride uint64) ([]*Slot, error) {
-	var objects [probeCount][2]*Slot
+// createSeals tries to seal probeCount slots that lie stride apart, and returns their data.
+func createSeals(ctx context.Context, store objstore.Store, node, first, stride uint64) ([]slotVersions, error) {
+	objects := make([]slotVersions, probeCount)
 	group, ctx := errgroup.WithContext(ctx)
 	for offset := range objects {
 		index := first + uint64(offset)*stride
@@ -74,12 +111,5 @@ func createSeals(ctx context.Context, store objstore.Store, node, first, stride 
 			})
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	var slots []*Slot
-	for _, pair := range objects {
-		slots = append(slots, cmp.Or(pair[:]...))
-	}
-	return slots, nil
+	return objects, group.Wait()
 }

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,7 +48,8 @@ func TestSealOvertakesBusyWriterInFewRounds(t *testing.T) {
 			for options.Seed = range uint64(3) {
 				elapsed := measureSeal(t, options, lag)
 				t.Logf("latency %v to %v, lag %v: %v", options.MinLatency, options.MaxLatency, lag, elapsed)
-				require.LessOrEqual(t, elapsed, maxRoundCount*2*options.MaxLatency, "a round is a PUT and a GET")
+				require.LessOrEqual(t, elapsed, (maxRoundCount+2)*2*options.MaxLatency,
+					"a round is a PUT and a GET; the head takes two if the writer updates it during the first")
 			}
 		}
 	}
@@ -84,27 +84,4 @@ func TestLostSlotIsNotTakenForTheEnd(t *testing.T) {
 			require.EqualValues(t, 20, end)
 		})
 	}
-}
-
-func TestSlotAfterClockGapWaitsForHistoryCheck(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store, clock := memstore.New(memstore.Options{}), hlc.NewClock(time.Now)
-		log, results := NewLog(store, testNode, clock, DefaultSlotInterval), make(chan error, 1)
-		log.CheckHistory = func(context.Context) error { return <-results }
-		go func() { _ = log.Run(t.Context()) }()
-		for range 10 {
-			require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("unchecked"))}))
-			time.Sleep(time.Second)
-		}
-
-		clock.Observe(clock.Now() + historyCheckGap)
-		first := log.Append(text("after the gap"))
-		time.Sleep(time.Second)
-		log.Append(text("held back"))
-		time.Sleep(time.Second)
-		require.EqualValues(t, 12, store.GetStats().ObjectCount, "ten slots, and one under both names")
-		expected := errors.New("the log has advanced")
-		results <- expected
-		require.ErrorIs(t, log.Wait(t.Context(), Barrier{Stamp: first}), expected)
-	})
 }

@@ -12,19 +12,22 @@ import (
 	"spate/internal/objstore/layout"
 )
 
-// A data slot is the byte dataSlot, then the clock, the lease and Slot.DurableCount (8 bytes each), then its records,
-// each a stamp (8 bytes), a length (4 bytes) and a payload. A version1DataSlot has no DurableCount. A seal is the
-// single byte sealSlot. A compressedSlot is that byte and a data slot as an S2 block.
+// A data slot is the byte dataSlot, then the clock, the lease and Slot.DurableCount (8 bytes each), the checksum of the
+// previous slot (4 bytes), then its records, each a stamp (8 bytes), a length (4 bytes) and a payload. An unchainedDataSlot
+// lacks that checksum, and a version1DataSlot also DurableCount. A seal is the single byte sealSlot. A compressedSlot is
+// that byte and a data slot as an S2 block.
 const (
 	version1DataSlot byte = iota
 	sealSlot
-	dataSlot
+	unchainedDataSlot
 	compressedSlot
+	dataSlot
 
-	version1HeaderLength = 17
-	slotHeaderLength     = 25
-	recordHeaderLength   = 12
-	sealObjectLength     = 1 + layout.TrailerLength
+	version1HeaderLength  = 17
+	unchainedHeaderLength = 25
+	slotHeaderLength      = 29
+	recordHeaderLength    = 12
+	sealObjectLength      = 1 + layout.TrailerLength
 	// version1Window is the most slots that a writer of version1DataSlot had in flight.
 	version1Window = 24
 	// minCompressedLength is the length from which a slot has enough similar records to compress.
@@ -40,6 +43,26 @@ type Slot struct {
 	// Clock is above the stamps of the slot's records. Lease bounds the timestamps that the node served.
 	Clock, Lease hlc.Timestamp
 	Records      []Record
+
+	// A reverted machine can write a second version of a slot, under its other name. The checksums tell them apart.
+	checksum, previousChecksum uint32
+	isChained                  bool
+}
+
+// canFollow reports whether s may be the successor of the slot with checksum.
+func (s *Slot) canFollow(checksum uint32) bool { return !s.isChained || s.previousChecksum == checksum }
+
+// slotVersions holds the data under each name of a slot, or nil.
+type slotVersions [2]*Slot
+
+// findVersion returns the first version that matches, or nil.
+func (v slotVersions) findVersion(matches func(*Slot) bool) *Slot {
+	for _, slot := range v {
+		if slot != nil && matches(slot) {
+			return slot
+		}
+	}
+	return nil
 }
 
 // Record is one log record. Stamps rise strictly along the log.
@@ -54,7 +77,7 @@ func ListNames(node, index uint64) []string {
 	return []string{name, objstore.GetSpareName(name)}
 }
 
-// encodeHeader fills the first slotHeaderLength bytes of data.
+// encodeHeader fills the first unchainedHeaderLength bytes of data.
 func encodeHeader(data []byte, clock hlc.Timestamp, durableCount uint64) {
 	data[0] = dataSlot
 	binary.LittleEndian.PutUint64(data[1:], clock)
@@ -62,18 +85,24 @@ func encodeHeader(data []byte, clock hlc.Timestamp, durableCount uint64) {
 	binary.LittleEndian.PutUint64(data[17:], durableCount)
 }
 
-// slotEncoder keeps a buffer from one slot to the next.
-type slotEncoder struct{ compressed []byte }
+// slotEncoder encodes the slots of one log, in order.
+type slotEncoder struct {
+	compressed       []byte
+	previousChecksum uint32
+}
 
 // encodeSlot returns a new object for a data slot. A byte costs storage several times the CPU time that compressing it
 // takes; see journal/storage-wakeups.md.
 func (e *slotEncoder) encodeSlot(name string, data []byte) []byte {
+	binary.LittleEndian.PutUint32(data[unchainedHeaderLength:], e.previousChecksum)
 	if len(data) >= minCompressedLength {
 		buffer := slices.Grow(append(e.compressed, compressedSlot), s2.MaxEncodedLen(len(data)))
 		data = buffer[:1+len(s2.Encode(buffer[1:cap(buffer)], data))]
 		e.compressed = recycleBuffer(buffer)
 	}
-	return layout.Wrap(name, append(make([]byte, 0, len(data)+layout.TrailerLength), data...))
+	object := layout.Wrap(name, append(make([]byte, 0, len(data)+layout.TrailerLength), data...))
+	e.previousChecksum = layout.GetChecksum(object)
+	return object
 }
 
 // recycleBuffer returns buffer with length 0, or nil if it is too large to keep.
@@ -102,10 +131,13 @@ func decodeSlot(node, index uint64, object []byte) (*Slot, error) {
 			return nil, fmt.Errorf("%w: decompress %s: %w", layout.ErrCorrupt, name, err)
 		}
 	}
-	slot, header := &Slot{Index: index}, data
+	slot, header := &Slot{Index: index, checksum: layout.GetChecksum(object)}, data
 	switch {
 	case len(header) >= slotHeaderLength && header[0] == dataSlot:
 		slot.DurableCount, data = binary.LittleEndian.Uint64(header[17:]), data[slotHeaderLength:]
+		slot.previousChecksum, slot.isChained = binary.LittleEndian.Uint32(header[unchainedHeaderLength:]), true
+	case len(header) >= unchainedHeaderLength && header[0] == unchainedDataSlot:
+		slot.DurableCount, data = binary.LittleEndian.Uint64(header[17:]), data[unchainedHeaderLength:]
 	case len(header) >= version1HeaderLength && header[0] == version1DataSlot:
 		slot.DurableCount, data = max(index+1, version1Window)-version1Window, data[version1HeaderLength:]
 	default:

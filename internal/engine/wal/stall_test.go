@@ -24,10 +24,6 @@ func startStalledLog(t *testing.T, failure error) (*Log, *memstore.Store) {
 		}
 		return nil
 	}), testNode, hlc.NewClock(time.Now), DefaultSlotInterval)
-	log.CheckHistory = func(ctx context.Context) error {
-		_, err := log.store.List(ctx, "")
-		return err
-	}
 	go func() { _ = log.Run(t.Context()) }()
 	time.Sleep(time.Minute)
 	return log, store

@@ -19,6 +19,7 @@ type Kind string
 // Object families.
 const (
 	Slot       Kind = "log"
+	Head       Kind = "head"
 	File       Kind = "file"
 	Checkpoint Kind = "checkpoint"
 )
@@ -66,7 +67,7 @@ func (k Kind) ParseName(name string) (node, sequence uint64, ok bool) {
 
 // MayStartName reports whether the name of an object that a cluster needs can start with prefix.
 func MayStartName(prefix string) bool {
-	directories := slices.Concat(Slot.ListPrefixes(), File.ListPrefixes(), Checkpoint.ListPrefixes(), []string{"cluster/"})
+	directories := slices.Concat(Slot.ListPrefixes(), Head.ListPrefixes(), File.ListPrefixes(), Checkpoint.ListPrefixes(), []string{"cluster/"})
 	return slices.ContainsFunc(directories, func(directory string) bool {
 		return strings.HasPrefix(directory, prefix) || strings.HasPrefix(prefix, directory)
 	})
@@ -76,7 +77,7 @@ func MayStartName(prefix string) bool {
 func FileName(node, sequence uint64) string { return File.Name(node, sequence) }
 
 // FormatVersion is the newest envelope version that this build reads, and the one that it writes.
-const FormatVersion = 4
+const FormatVersion = 5
 
 // TrailerLength is the number of bytes that Wrap appends.
 const TrailerLength = 8
@@ -96,10 +97,13 @@ func Wrap(name string, payload []byte) []byte {
 	return binary.LittleEndian.AppendUint32(data, computeChecksum(name, data))
 }
 
+// GetChecksum returns the checksum of an object that Wrap has returned or Unwrap has accepted.
+func GetChecksum(object []byte) uint32 { return binary.LittleEndian.Uint32(object[len(object)-4:]) }
+
 // Unwrap verifies an object written by Wrap and returns its payload.
 func Unwrap(name string, data []byte) ([]byte, error) {
 	length := len(data) - TrailerLength
-	if length < 0 || binary.LittleEndian.Uint32(data[length+4:]) != computeChecksum(name, data[:length+4]) {
+	if length < 0 || GetChecksum(data) != computeChecksum(name, data[:length+4]) {
 		return nil, fmt.Errorf("%w: checksum mismatch in %s", ErrCorrupt, name)
 	}
 	if version := binary.LittleEndian.Uint32(data[length:]); version > FormatVersion {
