@@ -40,7 +40,7 @@ None of these was built.
 | Stop recovery when a head is absent | One lost object without any data would make partitions unavailable, and no copy of it exists to put back. |
 
 Amazon S3 documents a write rate for each prefix and none for a key, so the heads are spread over the 64 prefixes. It may answer 409 to concurrent conditional
-writes of a key, and 404 to `If-Match` on an absent one; the client retries the first and takes the second as a failed condition. This has not run against Amazon S3.
+writes of a key, such as a hedge; the client retries with the same ETag, and reads the head back after a 412. This has not run against Amazon S3.
 A store that allows one write a second to a key is unusable.
 
 ## Cost
@@ -48,12 +48,13 @@ A store that allows one write a second to a key is unusable.
 | | Before | After |
 |---|---|---|
 | Record on a busy log, built-in store with 10 to 30 ms (`TestLogLatencyPerFault`, one run), p50 and p99 | 30 and 44 ms | 64 and 91 ms |
-| The same, if the server of the head is 80 ms slower | 31 and 46 ms | SLOW ms |
+| The same, if the server of the head is 80 ms slower | 31 and 46 ms | 210 and 305 ms |
+| The same, if its fsync takes 100 ms | 32 and 123 ms | 416 and 637 ms |
 | p99.67 with 1% of slow requests, virtual time | 59 ms | 102 ms |
 | PUT/s of all logs, 60 nodes; upper bound | 3,750; 6,000 | 6,800; 12,000 |
 
 A read without witnesses pays the same, and a row that is locked across a log write commits half as often. A seal takes one more request, or up to four if
-its writer is alive, in place of the listing. Each ended node leaves one more object of 21 bytes.
+its writer is alive, in place of the listing. Failure detection keeps its thresholds: a stall is the age of one request, not of a slot with its head. Each ended node leaves one more object of 21 bytes.
 
 ## What remains
 

@@ -66,7 +66,7 @@ func (m *movingTable) moveAllRanges() {
 
 func TestPauseOfMovingRange(t *testing.T) {
 	const rangeCount, probeCount = 400, 100
-	headUpdate := StoreOptions.MaxLatency
+	headUpdate := 3 * StoreOptions.MaxLatency / 2 // with the wait for the running one
 	for name, test := range map[string]struct {
 		spanningClientCount uint64
 		maxPause            time.Duration

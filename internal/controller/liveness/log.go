@@ -19,7 +19,7 @@ const (
 	minGrowthProbeDistance = 4
 	// stallProbeDistance is more slots than are in flight while storage is fast, and fewer than a busy log starts
 	// behind a stalled one.
-	stallProbeDistance = 16
+	stallProbeDistance = 22
 	probesPerInterval  = 16
 	// ProbeTimeout is the time after which a probe's result is NoAnswer.
 	ProbeTimeout = time.Second

@@ -83,8 +83,10 @@ type Log struct {
 	pending      []*pendingSlot
 	startedCount int
 	isRequested  bool // the open slot must be written
-	pacer        pacer
-	err          error
+	// headStartedAt is the start of the running update of the head, or zero.
+	headStartedAt time.Time
+	pacer         pacer
+	err           error
 }
 
 // NewLog returns the log of node, which must be a new node ID.
@@ -241,14 +243,17 @@ func (l *Log) GetDurableSlot() uint64 { return l.durableSlot.Load() }
 // GetDurableClock returns a timestamp up to which every record is durable.
 func (l *Log) GetDurableClock() hlc.Timestamp { return l.durableClock.Load() }
 
-// GetStall returns the age of the oldest slot in flight, or 0.
-func (l *Log) GetStall() time.Duration {
+// GetStall returns the age of the oldest write in flight, of a slot or the head, or 0.
+func (l *Log) GetStall() (stall time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.startedCount == 0 {
-		return 0
+	if index := l.countStoredSlots(); index < l.startedCount {
+		stall = time.Since(l.pending[index].startedAt)
 	}
-	return time.Since(l.pending[0].startedAt)
+	if !l.headStartedAt.IsZero() {
+		stall = max(stall, time.Since(l.headStartedAt))
+	}
+	return stall
 }
 
 // Run writes slots until ctx ends or another writer has taken a slot or the head, then fails every waiter and returns the cause.
@@ -340,7 +345,7 @@ func (l *Log) runHeadUpdates(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		last := l.findLastStoredSlot()
+		last := l.startHeadUpdate()
 		if last == nil {
 			continue
 		}
@@ -361,14 +366,21 @@ func (l *Log) runHeadUpdates(ctx context.Context) (err error) {
 	}
 }
 
-// findLastStoredSlot returns the last pending slot that is stored together with all earlier ones, or nil.
-func (l *Log) findLastStoredSlot() (last *pendingSlot) {
+// countStoredSlots counts the pending slots that are stored together with all earlier ones. It requires l.mu.
+func (l *Log) countStoredSlots() int {
+	return slices.IndexFunc(l.pending, func(slot *pendingSlot) bool { return !slot.isStored })
+}
+
+// startHeadUpdate returns the last slot that the next head can count, or nil.
+func (l *Log) startHeadUpdate() *pendingSlot {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for index := 0; l.pending[index].isStored; index++ {
-		last = l.pending[index]
+	count := l.countStoredSlots()
+	if count == 0 {
+		return nil
 	}
-	return last
+	l.headStartedAt = time.Now()
+	return l.pending[count-1]
 }
 
 // markDurable finishes the pending slots up to last, unless Run has failed them.
@@ -378,6 +390,7 @@ func (l *Log) markDurable(last *pendingSlot) {
 		l.mu.Unlock()
 		return
 	}
+	l.headStartedAt = time.Time{}
 	l.durableClock.Store(last.clock)
 	l.durableSlot.Store(last.index + 1)
 	count := slices.Index(l.pending, last) + 1

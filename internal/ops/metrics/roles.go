@@ -69,7 +69,7 @@ func (p *Process) WatchCompute(node *compute.Node) {
 		successCount, failureCount := node.Engine.Log.GetWitnessCounts()
 		sink.AddCounter("log_witness_checks", "Freshness proofs by the witnesses.", successCount)
 		sink.AddCounter("log_witness_fallbacks", "Witness checks that failed or were left to a slot.", failureCount)
-		sink.AddGauge("log_stall_seconds", "Age of the oldest slot that is not durable.", node.Engine.Log.GetStall().Seconds())
+		sink.AddGauge("log_stall_seconds", "Age of the oldest running write of the log.", node.Engine.Log.GetStall().Seconds())
 		sink.AddGauge("owned_partitions", "Partitions that the node owns.", float64(node.Engine.GetPartitionCount()))
 	})
 }
