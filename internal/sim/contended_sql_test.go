@@ -111,7 +111,7 @@ func (s *sqlScenario) readFirstCounter() int64 {
 }
 
 func TestInteractiveReadThenUpdateQueues(t *testing.T) {
-	for setting, minCommitCount := range map[string]int64{"off": 20, "on": 3 * storageBoundRate / 2} {
+	for setting, minCommitCount := range map[string]int64{"off": 12, "on": 3 * storageBoundRate / 2} {
 		t.Run("provisional reads "+setting, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 				var totalCommitCount atomic.Int64

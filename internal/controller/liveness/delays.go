@@ -26,7 +26,7 @@ const (
 
 // delayEvidence holds a node's mean delays.
 type delayEvidence struct {
-	// logDelay is the age of the oldest slot in flight, or 0 if it is unknown.
+	// logDelay is the age of the oldest log write in flight, or 0 if it is unknown.
 	roundTrip, logDelay time.Duration
 	outlierTime         time.Duration
 	// sampledTime is how long the node has been measured. The means start at 0.

@@ -208,3 +208,44 @@ func TestSealedHeadRejectsDelayedUpdate(t *testing.T) {
 		require.Zero(t, f.store.GetStats().Requests[objstore.OpList])
 	})
 }
+
+// unconditionalSlots is a store that skips the conditions of slots and seals.
+type unconditionalSlots struct{ objstore.Store }
+
+func (s unconditionalSlots) Put(ctx context.Context, name string, data []byte, condition objstore.Condition) (string, error) {
+	if _, _, isSlot := layout.Slot.ParseName(name); isSlot {
+		condition = objstore.Condition{}
+	}
+	return s.Store.Put(ctx, name, data, condition)
+}
+
+func TestSealThatReplacesSlotIsReported(t *testing.T) {
+	runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
+		_, err := Seal(t.Context(), unconditionalSlots{f.store}, testNode, 0)
+		require.ErrorIs(t, err, ErrLostSlot)
+	})
+}
+
+func TestSlotThatReplacesSealIsNotAcknowledged(t *testing.T) {
+	store := memstore.New(memstore.Options{})
+	_, err := Seal(t.Context(), store, testNode, 0)
+	require.NoError(t, err)
+	log := NewLog(unconditionalSlots{store}, testNode, hlc.NewClock(time.Now), DefaultSlotInterval)
+	go func() { _ = log.Run(t.Context()) }()
+	require.ErrorIs(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("late"))}), ErrFenced)
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-store-faults-that-no-client-sees.md.
+func TestKnownBugLossOfLastSlotsWithTheirHeadUpdateIsSilent(t *testing.T) {
+	runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
+		oldHead, _, err := f.store.Get(t.Context(), GetHeadName(testNode))
+		require.NoError(t, err)
+		f.commitRecords(1)
+		deleteSlots(t, f.store, 2, 3)
+		_, err = f.store.Put(t.Context(), GetHeadName(testNode), oldHead, objstore.Condition{})
+		require.NoError(t, err)
+		end, err := Seal(t.Context(), f.store, testNode, 0)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, end, "3 slots were acknowledged")
+	})
+}
