@@ -6,10 +6,13 @@ Found by an independent tester (a model). It blocked neither `FOR UPDATE` nor a 
 update.
 
 **Fix.** It locks the columns of the unique keys in a mode that conflicts only with writes of them and with `FOR UPDATE`.
+Other selected columns are validated like those of a plain `SELECT`. The same rule holds against spilled writes, and with
+`SKIP LOCKED`.
 
 **Rejected.** An ordinary shared lock on the key columns blocks every update.
 
-**Cost.** One field of the operation message. A statement that also selects other columns still blocks every update, unlike
-in PostgreSQL: it has read them, so the alternative is `40001`.
+**Cost.** Two fields of the operation message. A writer gets `40001` if a column that it has selected changes; from its third
+attempt it locks those columns too.
 
-**Test.** `sim.TestKeyShareLockBlocksOnlyChangesOfKeys`, in both orders.
+**Test.** `sim.TestKeyShareLockBlocksOnlyChangesOfKeys`, `sim.TestKeyShareLockValidatesSelectedColumns`,
+`sim.TestKeyShareLockWaitsOnlyForSpilledChangesOfKeys`.

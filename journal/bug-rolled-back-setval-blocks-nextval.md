@@ -6,12 +6,15 @@ Found by an independent tester (a model), in [the fix for repeated values](bug-u
 **Cause.** `ROLLBACK TO` kept the locks in system indexes, the sequence's among them. A `nextval` that had waited for a `setval` also kept
 its shared lock, so the next `setval` waited for it, and every other `nextval` behind that.
 
-**Fix.** `ROLLBACK TO` releases the sequence locks taken since the savepoint. A waiting `nextval` takes its lock after a savepoint of its
+**Fix.** `ROLLBACK TO` or an exception handler releases the sequence locks taken since the savepoint. A waiting `nextval` takes its lock after a savepoint of its
 own, and releases it once it has its value.
 
 **Rejected.** Waiting in a separate transaction would hide the wait from deadlock detection.
 
-**Cost.** After such a wait, one call to each participant. An exception handler keeps its locks, so a `setval` that it undoes still blocks
-`nextval` (`sim.TestKnownBugExceptionHandlerKeepsSequenceLocked`). Releasing there would visit all of the transaction's locks per exception.
+That a rollback undoes `setval` at all differs from PostgreSQL, and is [documented](../docs/sql-schema.md#sequences). It stays: a
+failed script that empties a table and resets its sequence would otherwise leave old rows ahead of the counter.
 
-**Test.** `sim.TestRollbackToSavepointUnlocksSequence`, `sim.TestNextvalKeepsNoLockAfterWaitForSetval`.
+**Cost.** After such a wait, one call to each participant. A handler that undoes a `setval` visits all of the transaction's locks.
+
+**Test.** `sim.TestRollbackToSavepointUnlocksSequence`, `sim.TestNextvalKeepsNoLockAfterWaitForSetval`,
+`sim.TestExceptionHandlerUndoesSetvalAndUnlocksSequence`.

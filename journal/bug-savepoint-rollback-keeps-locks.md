@@ -6,8 +6,8 @@ transaction ended.
 **Cause.** A read under an explicit lock is protected by that lock alone, so no rollback released one.
 
 **Fix.** Each mode of a lock records its savepoint. The `ROLLBACK TO` of a client releases the later modes, and tracks the
-rows for validation instead. Exception handlers and statement retries keep their locks, as do the catalog lock and escrow
-reservations. A statement that fails on a node after a savepoint releases those locks at once, as in PostgreSQL; after an
+rows for validation instead. Exception handlers and statement retries keep their locks, and the catalog stays
+locked. A statement that fails on a node after a savepoint releases those locks at once, as in PostgreSQL; after an
 error that the proxy raises, they last until `ROLLBACK TO`.
 
 **Rejected.** Releasing without validation breaks serializability, because the client has seen the rows.

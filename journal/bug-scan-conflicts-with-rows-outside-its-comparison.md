@@ -6,7 +6,12 @@ holds for floats, `IN` lists, and a column that was added with a default.
 **Cause.** The owner of a partition judges a write by comparing encoded fields, without the catalog. Numerics and floats are
 not ordered by their bytes, and an absent field may mean the default.
 
-**Fix.** None; the bug is open. It needs typed comparisons and defaults in the storage layer, where a mistake misses a
-conflict. The `40001` is safe. An index on the column avoids it, because its keys are ordered.
+**Fix.** A condition carries the encoding of its column, the scale of its integer fields and its result for an absent field. The
+owner compares floats and decimals with them.
 
-**Test.** `sim.TestKnownBugNumericComparisonConflictsWithEveryRow` is expected to fail, and passes while the bug shows.
+**Rejected.** Comparing numerics as floats cannot decide values that round alike, and so not `price > 100` for a price of 100.
+
+**Cost.** Three fields of the condition message. `IN` lists, intervals, `char(n)` and `citext` are still evaluated by the
+coordinator, so every row counts for them.
+
+**Test.** `sim.TestScanConflictsOnlyWithRowsWithinItsComparison`, `sql.TestComparisonAtOwnerEqualsComparisonInExecutor`.

@@ -122,7 +122,7 @@ type Txn interface {
 	// kept is then undone, hidden or moved to files only together with what it does next.
 	ReleaseSavepoints(kept Savepoint)
 	// RollbackTo undoes the writes, deltas and catalog changes made since savepoint. Reads stay
-	// validated and locks stay held.
+	// validated and locks stay held, except those on sequences.
 	RollbackTo(ctx context.Context, savepoint Savepoint) error
 	// RollbackAndUnlock is RollbackTo that also releases the locks on rows and sequences, and the pinned ones, taken since savepoint. What
 	// was read under them is validated instead. With Options.LockReads, rows stay locked. The caller must discard the results
@@ -267,6 +267,10 @@ type ReadOptions struct {
 	// GuardsKeys makes a Shared Get conflict only with writes of Columns, which must not take deltas, and with an Exclusive
 	// Get that has it too.
 	GuardsKeys bool
+	// UnlockedColumns is the part of Columns that a Shared Get with GuardsKeys validates instead of locking. It may take deltas.
+	UnlockedColumns row.Mask
+	// HighColumns, unless it is empty, lists all that the caller uses of the columns that row.HighColumns stands for.
+	HighColumns []row.ColumnID
 	// IsForUpdate says that the statement changes the table of a Snapshot read. If the read takes a lock, that is then
 	// an update lock, which needs no upgrade.
 	IsForUpdate bool

@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"fmt"
 	"io"
-	"strings"
 	"testing"
 	"time"
 
@@ -27,52 +25,12 @@ func TestKnownBugReadOnlyTransactionEndsWithItsCoordinator(t *testing.T) {
 	})
 }
 
-// See journal/bug-columns-beyond-62-conflict-with-each-other.md.
-func TestKnownBugColumnsBeyond62Conflict(t *testing.T) {
-	var columns []string
-	for number := range 70 {
-		columns = append(columns, fmt.Sprintf("c%d int", number+1))
-	}
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		reader := s.openSession("CREATE TABLE wide ("+strings.Join(columns, ", ")+"); INSERT INTO wide VALUES (1)",
-			"BEGIN", "SELECT c64 FROM wide", "INSERT INTO counters VALUES (5, 0)")
-		s.openSession("UPDATE wide SET c69 = 1")
-		reader.requireSQLState("40001", "COMMIT")
-	})
-}
-
-// See journal/bug-scan-conflicts-with-rows-outside-its-comparison.md.
-func TestKnownBugNumericComparisonConflictsWithEveryRow(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		reader := s.openSession("CREATE TABLE items (price numeric)", "BEGIN", "SELECT FROM items WHERE price > 100", "INSERT INTO counters VALUES (5, 0)")
-		s.openSession("INSERT INTO items VALUES (1)")
-		reader.requireSQLState("40001", "COMMIT")
-	})
-}
-
 // See journal/bug-k19-create-index-aborts-open-writer.md.
 func TestKnownBugCreateIndexAbortsLongOpenWriter(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		writer := s.openSession("BEGIN", "INSERT INTO counters VALUES (5, 0)")
 		s.openSession("CREATE INDEX ON counters (total)")
 		writer.requireSQLState("40001", "COMMIT")
-	})
-}
-
-// See journal/bug-key-share-lock-does-not-protect-keys.md.
-func TestKnownBugKeyShareBlocksUpdateOfSelectedColumn(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		s.openSession("BEGIN", "SELECT * FROM counters WHERE id = 0 FOR KEY SHARE")
-		s.openSession("SET lock_timeout = '1s'").requireSQLState("55P03", "UPDATE counters SET total = 7 WHERE id = 0")
-	})
-}
-
-// See journal/bug-rolled-back-setval-blocks-nextval.md.
-func TestKnownBugExceptionHandlerKeepsSequenceLocked(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		s.openSession("CREATE SEQUENCE numbers", "BEGIN",
-			"DO $$BEGIN PERFORM setval('numbers', 10); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN NULL; END$$")
-		s.openSession("SET statement_timeout = '1s'").requireSQLState("57014", "SELECT nextval('numbers')")
 	})
 }
 

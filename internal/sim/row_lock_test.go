@@ -107,3 +107,52 @@ func TestHolderOfOtherCounterIsNoPartOfDeadlock(t *testing.T) {
 		require.NoError(t, view.wait(t))
 	})
 }
+
+func TestKeyShareLockValidatesSelectedColumns(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", "SELECT * FROM counters WHERE id = 0 FOR KEY SHARE",
+			"SAVEPOINT nested", "SELECT FROM counters WHERE id = 1 FOR KEY SHARE", "UPDATE counters SET total = 1 WHERE id = 2")
+		other := s.openSession("SET lock_timeout = 100", "UPDATE counters SET total = 7 WHERE id = 0")
+		other.requireSQLState("55P03", "DELETE FROM counters WHERE id = 0")
+		holder.requireSQLState("40001", "COMMIT")
+
+		holder.requireRows("BEGIN; UPDATE counters SET total = 8 WHERE id = 0; DELETE FROM counters WHERE id = 1")
+		require.Equal(t, "[0 7][2 0]", other.requireRows("SELECT * FROM counters ORDER BY id FOR KEY SHARE SKIP LOCKED"))
+	})
+}
+
+func TestRollbackToSavepointWeakensShareLockToKeyShare(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("BEGIN", "SELECT FROM counters FOR KEY SHARE", "SAVEPOINT nested", "SELECT FROM counters FOR SHARE", "ROLLBACK TO nested")
+		other := s.openSession("SET lock_timeout = 100", "UPDATE counters SET total = 7 WHERE id = 0")
+		other.requireSQLState("55P03", "DELETE FROM counters WHERE id = 0")
+		other.requireSQLState("55P03", "SELECT FROM counters FOR UPDATE")
+	})
+}
+
+func TestRollbackToSavepointReleasesReservationAndValidatesItsCondition(t *testing.T) {
+	const takeSeat = "UPDATE counters SET total = total - 1 WHERE id = 1 AND total >= 1;"
+	for name, test := range map[string]struct{ earlierScript, concurrentScript, expectedState, expectedTotal string }{
+		"lock":                {"SELECT", "SELECT FROM counters WHERE id = 1 FOR UPDATE NOWAIT", "", "[2]"},
+		"one seat":            {"SELECT", takeSeat, "", "[1]"},
+		"last seat":           {"SELECT", takeSeat + takeSeat, "40001", "[0]"},
+		"overwrite":           {"SELECT", "UPDATE counters SET total = 0 WHERE id = 1", "40001", "[0]"},
+		"remote, one seat":    {"DELETE FROM counters WHERE id = 0", takeSeat, "", "[1]"},
+		"remote, last seat":   {"DELETE FROM counters WHERE id = 0", takeSeat + takeSeat, "40001", "[0]"},
+		"earlier reservation": {takeSeat, takeSeat, "40001", "[1]"},
+		"earlier, increment":  {takeSeat, "UPDATE counters SET total = total + 1 WHERE id = 1", "", "[2]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				other := s.openSession("SET lock_timeout = 100", "UPDATE counters SET total = 2")
+				holder := s.openSession("BEGIN", test.earlierScript, "SAVEPOINT nested", takeSeat, "ROLLBACK TO nested")
+				other.requireRows(test.concurrentScript)
+				if name == "earlier reservation" {
+					other.requireSQLState("55P03", takeSeat)
+				}
+				holder.requireSQLState(test.expectedState, "COMMIT")
+				require.Equal(t, test.expectedTotal, other.requireRows("SELECT total FROM counters WHERE id = 1"))
+			})
+		})
+	}
+}

@@ -88,3 +88,13 @@ func TestRedirectLeavesNoGapInSmallSequence(t *testing.T) {
 		require.Equal(t, "[1][2][3][4]", session.requireRows("SELECT total FROM counters ORDER BY id"))
 	})
 }
+
+func TestExceptionHandlerUndoesSetvalAndUnlocksSequence(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.openSession("CREATE SEQUENCE kept; CREATE SEQUENCE undone", "BEGIN", "SELECT setval('kept', 10)",
+			"DO $$BEGIN PERFORM setval('kept', 20), setval('undone', 20); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN NULL; END$$")
+		other := s.openSession("SET statement_timeout = '1s'")
+		require.Equal(t, "[1]", other.requireRows("SELECT nextval('undone')"))
+		other.requireSQLState("57014", "SELECT nextval('kept')")
+	})
+}

@@ -41,8 +41,3 @@ func TestKnownBugTriggerConditionWithStarAllowsDropColumn(t *testing.T) {
 		"CREATE FUNCTION drop_price() RETURNS void LANGUAGE plpgsql AS 'BEGIN ALTER TABLE seats DROP price; END'",
 		"SELECT drop_price()")
 }
-
-func TestKnownBugRollbackUndoesSetval(t *testing.T) {
-	assertKnownDifference(t, "1", "101", "CREATE SEQUENCE numbers",
-		"DO $$ BEGIN PERFORM setval('numbers', 100); RAISE 'undo'; EXCEPTION WHEN OTHERS THEN NULL; END $$", "SELECT nextval('numbers')")
-}

@@ -63,7 +63,7 @@ func (p *participant) addDelta(op *request, result *Result) blocker {
 		}
 	}
 	lock := p.grantLock(entry, key, lockRequest)
-	lock.Reserve(reservations)
+	lock.Reserve(stored, reservations)
 	p.acceptLatestRead(owned, result)
 	if decision == escrow.NotMatched {
 		return result.finishAdd(kv.NotMatched)

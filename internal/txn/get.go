@@ -148,6 +148,9 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 	case own.IsComplete():
 	case isLocking:
 		value, next = p.readLocked(op, &target, lockRequest, result)
+		if value != nil && op.UnlockedColumns != 0 {
+			value, next = p.readLatest(op, &target, result)
+		}
 	case kv.ReadMode(op.Mode) == kv.Unlocked:
 		value, next = p.readUnlocked(&target)
 	case p.readsLatest:
@@ -165,6 +168,16 @@ type keyRead struct {
 	entry *locktable.Entry
 }
 
+// narrowRead returns r.Read, limited to the high columns of op. value is the row that was read.
+func (r *keyRead) narrowRead(op *request, value []byte) locktable.Read {
+	read := r.Read
+	if len(op.HighColumns) > 0 && value != nil {
+		read.SetHighColumns(op.HighColumns, op.conditions)
+		read.Predicate.AddHighFields(read.Span.Start, value)
+	}
+	return read
+}
+
 func (p *participant) readSnapshot(op *request, target *keyRead, result *Result) ([]byte, blocker) {
 	p.startSnapshotRead(op, target.owned, target.Columns)
 	read := &p.read
@@ -177,7 +190,7 @@ func (p *participant) readSnapshot(op *request, target *keyRead, result *Result)
 	}
 	stored, ok := p.readRow(target.owned, read, target.Span.Start)
 	if ok && p.acceptSnapshotRead(target.owned, result) {
-		p.trackRead(target.owned, p.newTrackedRead(op, target.Read, false))
+		p.trackRead(target.owned, p.newTrackedRead(op, target.narrowRead(op, stored), false))
 	}
 	return stored, blocker{isMiss: !ok}
 }
@@ -203,8 +216,9 @@ func (p *participant) readLatest(op *request, target *keyRead, result *Result) (
 		return nil, blocker{other: writer}
 	}
 	p.acceptLatestRead(target.owned, result)
-	p.trackRead(target.owned, p.newTrackedRead(op, target.Read, true))
-	return target.entry.ApplyPrepared(stored, target.Columns), blocker{}
+	value := target.entry.ApplyPrepared(stored, target.Columns)
+	p.trackRead(target.owned, p.newTrackedRead(op, target.narrowRead(op, value), true))
+	return value, blocker{}
 }
 
 // dependOnWriters makes p depend on the prepared writers of columns of entry, or returns one that it must wait for.

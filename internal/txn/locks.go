@@ -42,7 +42,7 @@ func (p *participant) hasLocks() bool { return p.owner.HasLocks() || p.spill != 
 // getLockRequest returns the lock that a GET takes on each key, if any.
 func (p *participant) getLockRequest(op *request, columns row.Mask) (lockRequest locktable.Request, isLocking bool) {
 	mode := kv.ReadMode(op.Mode)
-	lockRequest = locktable.Request{Mode: locktable.Shared, Columns: columns, Origin: p.chooseLockOrigin(op), GuardsKeys: op.GuardsKeys}
+	lockRequest = locktable.Request{Mode: locktable.Shared, Columns: columns &^ op.UnlockedColumns, Origin: p.chooseLockOrigin(op), GuardsKeys: op.GuardsKeys}
 	if kv.WaitPolicy(op.Wait) == kv.Block {
 		lockRequest.RankLimit = p.rankLimit
 	} else {
@@ -139,9 +139,10 @@ func (p *participant) releaseLocksSince(savepoint uint32, keepsRowLocks bool) {
 	for _, key := range p.pinnedKeys {
 		isPinned[string(key)] = true
 	}
-	p.ordered = nil
-	previousCount := len(p.owner.ListLocks())
-	e.locks.ReleaseSince(&p.owner, savepoint, func(key []byte, columns row.Mask) bool {
+	if !keepsRowLocks && e.locks.UndoReservations(&p.owner, savepoint) {
+		p.hasUndoneReservations = true
+	}
+	p.releaseMatchingLocks(savepoint, func(key []byte, columns row.Mask) bool {
 		if index := keys.GetIndex(key); keepsRowLocks || index < keys.FirstUserID {
 			return isPinned[string(key)] || index == keys.SequenceLockIndex
 		}
@@ -149,15 +150,22 @@ func (p *participant) releaseLocksSince(savepoint uint32, keepsRowLocks bool) {
 		p.trackRead(p.findPartition(keys.GetRoute(key)), trackedRead{Read: read, lastRecord: e.Clock.GetLatest()})
 		return true
 	})
-	p.memoryBytes -= int64(previousCount-len(p.owner.ListLocks())) * lockOverheadBytes
 	p.pinnedKeys = slices.DeleteFunc(p.pinnedKeys, func(key []byte) bool { return p.owner.FindLock(e.findEntry(key)) == nil })
+}
+
+// releaseMatchingLocks is locktable.Table.ReleaseSince for p.
+func (p *participant) releaseMatchingLocks(savepoint uint32, isReleased func(key []byte, columns row.Mask) bool) {
+	p.ordered = nil
+	previousCount := len(p.owner.ListLocks())
+	p.engine.locks.ReleaseSince(&p.owner, savepoint, isReleased)
+	p.memoryBytes -= int64(previousCount-len(p.owner.ListLocks())) * lockOverheadBytes
 	p.wakeWaiters()
 }
 
 // replaceLocksByReads discards the writes of a transaction that will not commit them, and leaves what it read under
 // its locks to validation.
 func (p *participant) replaceLocksByReads() {
-	if p.spill != nil {
+	if p.spill != nil || p.hasUndoneReservations {
 		return
 	}
 	e := p.engine

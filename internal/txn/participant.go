@@ -70,6 +70,8 @@ type participant struct {
 
 	reads     []trackedRead
 	readIndex readIndex
+	// hasUndoneReservations is set once locktable.Table.UndoReservations has returned true.
+	hasUndoneReservations bool
 	// pinnedKeys holds the keys that were locked with kv.ReadOptions.IsPinned.
 	pinnedKeys [][]byte
 	// undo names the lock of each write, in order.
@@ -298,12 +300,12 @@ func (p *participant) finishOperation(result *Result) {
 	if wasQueued {
 		p.wakeWaiters()
 	}
-	p.hadReads = len(p.reads) > 0
+	p.hadReads = len(p.reads) > 0 || p.hasUndoneReservations
 	p.hadEnded = p.hasEnded()
 	result.HasMovedPartition = p.lastAcquiredAt > p.id.Start
 	result.HasLocks = p.hasLocks()
 	result.IsContended = p.isContended
-	result.HasReads = len(p.reads) > 0
+	result.HasReads = p.hadReads
 	result.HasDependencies = p.pendingCount > 0 || p.dependencyCommit > p.snapshot
 }
 
@@ -372,6 +374,8 @@ func (p *participant) runStep(op *request, result *Result) blocker {
 		p.rollBackTo(op.Before, op.DiscardsReads)
 		if op.Unlocks {
 			p.releaseLocksSince(op.Before, op.LocksReads)
+		} else if op.UnlocksSequences {
+			p.releaseMatchingLocks(op.Before, func(key []byte, _ row.Mask) bool { return keys.GetIndex(key) == keys.SequenceLockIndex })
 		}
 	case Operation_CONFIRM:
 		return p.confirmResults(op, result)

@@ -43,7 +43,7 @@ func (u *predictionUse) isEmpty() bool { return len(u.indexes) == 0 && len(u.wri
 
 func (t *Txn) mayPredict(op *request) bool {
 	if !t.isContended || !t.hasLocks || !t.maySpeculate() || !t.options.MayTakeOverLocks || !t.options.IsRerunnable ||
-		op.ImplicitLock != Operation_NO_LOCK || kv.WaitPolicy(op.Wait) != kv.Block || op.IsPinned || op.IsTrackingOnly {
+		op.ImplicitLock != Operation_NO_LOCK || kv.WaitPolicy(op.Wait) != kv.Block || op.IsPinned || op.IsTrackingOnly || op.UnlockedColumns != 0 {
 		return false
 	}
 	mode := kv.ReadMode(op.Mode)

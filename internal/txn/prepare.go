@@ -190,6 +190,12 @@ func (p *participant) markPrepared(proposal hlc.Timestamp) {
 			locks.GrantRange(&p.owner, locktable.Range{Read: tracked.Read})
 		}
 	}
+	for _, lock := range p.owner.ListLocks() {
+		if columns, _ := lock.GetUndoneGuards(); columns != 0 {
+			p.enterShard(p.findPartition(keys.GetRoute(lock.GetKey())))
+			p.shard.locks.Grant(&p.owner, lock.GetEntry(), lock.GetKey(), locktable.Request{Mode: locktable.Shared, Columns: columns})
+		}
+	}
 	preparation := locktable.Preparation{Proposal: proposal, Rank: p.rank}
 	if p.spill != nil || p.catalogChanges != nil {
 		preparation.Rank = hlc.Max // the lock table lacks some of its writes

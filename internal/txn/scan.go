@@ -118,6 +118,7 @@ func (s *scanner) emitRow(key, value []byte) bool {
 		return true
 	}
 	s.read.Predicate.AddMatch(key)
+	s.read.Predicate.AddHighFields(key, value)
 	s.result.Count++
 	if s.op.IsCountOnly {
 		return true
@@ -317,6 +318,9 @@ func (p *participant) scanBatch(op *request, result *Result) blocker {
 	s.read.Columns = columns
 	if mode != unlockedScan && mode != claimingScan {
 		s.read.Predicate = locktable.NewPredicate(op.conditions, op.keyConditions)
+		if len(op.HighColumns) > 0 && len(op.Reduction) == 0 {
+			s.read.SetHighColumns(op.HighColumns, op.conditions)
+		}
 	}
 	if op.Limit > 0 {
 		s.limit = min(s.limit, int(op.Limit))

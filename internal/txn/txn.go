@@ -41,6 +41,8 @@ type Txn struct {
 	// position is the latest savepoint in use, and lastPosition the latest one created.
 	position, lastPosition uint32
 	lockTimeout            time.Duration
+	// sequenceLockPosition is the highest position at which a sequence was locked exclusively.
+	sequenceLockPosition uint32
 	// hasOperated is set once an operation has had an effect.
 	hasOperated bool
 	isFinished  bool
@@ -202,7 +204,13 @@ func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span 
 	op.Columns = options.Columns
 	op.Before = uint32(options.Before)
 	op.IsPinned = options.IsPinned
-	op.GuardsKeys = options.GuardsKeys
+	if options.UnlockedColumns == 0 || !t.options.LockReads {
+		op.GuardsKeys, op.UnlockedColumns = options.GuardsKeys, options.UnlockedColumns
+	}
+	op.HighColumns = options.HighColumns
+	if options.Mode == kv.Exclusive && keys.GetIndex(span.Start) == keys.SequenceLockIndex {
+		t.sequenceLockPosition = max(t.sequenceLockPosition, t.position)
+	}
 	t.hasPinnedLocks = t.hasPinnedLocks || options.IsPinned
 	op.Site = uint32(options.Site)
 	op.conditions = conditions
@@ -374,7 +382,7 @@ func (t *Txn) ReleaseSavepoints(kept kv.Savepoint) { t.position = uint32(kept) }
 
 // RollbackTo implements kv.Txn.
 func (t *Txn) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {
-	return t.rollBackTo(ctx, savepoint, rollbackOptions{})
+	return t.rollBackTo(ctx, savepoint, rollbackOptions{unlocksSequences: uint32(savepoint) <= t.sequenceLockPosition})
 }
 
 // RollbackAndUnlock implements kv.Txn.
@@ -383,7 +391,7 @@ func (t *Txn) RollbackAndUnlock(ctx context.Context, savepoint kv.Savepoint) err
 	return t.rollBackTo(ctx, savepoint, rollbackOptions{unlocks: true})
 }
 
-type rollbackOptions struct{ discardsReads, unlocks bool }
+type rollbackOptions struct{ discardsReads, unlocks, unlocksSequences bool }
 
 func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, options rollbackOptions) error {
 	t.lockedRows.entries = nil // any rollback releases spilled locks
@@ -400,6 +408,7 @@ func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, options ro
 		op.Before = uint32(savepoint)
 		op.DiscardsReads = options.discardsReads
 		op.Unlocks = options.unlocks
+		op.UnlocksSequences = options.unlocksSequences
 		if _, err := t.runAt(ctx, node, op); err != nil {
 			t.failure = cmp.Or(t.failure, t.conflict, err)
 			return err

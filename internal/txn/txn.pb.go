@@ -276,10 +276,15 @@ type Operation struct {
 	// VALIDATE
 	Target uint64 `protobuf:"varint,23,opt,name=target,proto3" json:"target,omitempty"`
 	// ROLLBACK_TO
-	DiscardsReads bool `protobuf:"varint,24,opt,name=discards_reads,json=discardsReads,proto3" json:"discards_reads,omitempty"`
-	Unlocks       bool `protobuf:"varint,47,opt,name=unlocks,proto3" json:"unlocks,omitempty"`
+	DiscardsReads    bool `protobuf:"varint,24,opt,name=discards_reads,json=discardsReads,proto3" json:"discards_reads,omitempty"`
+	Unlocks          bool `protobuf:"varint,47,opt,name=unlocks,proto3" json:"unlocks,omitempty"`
+	UnlocksSequences bool `protobuf:"varint,110,opt,name=unlocks_sequences,json=unlocksSequences,proto3" json:"unlocks_sequences,omitempty"`
 	// GET: kv.ReadOptions.GuardsKeys.
 	GuardsKeys bool `protobuf:"varint,48,opt,name=guards_keys,json=guardsKeys,proto3" json:"guards_keys,omitempty"`
+	// GET: kv.ReadOptions.UnlockedColumns.
+	UnlockedColumns uint64 `protobuf:"varint,111,opt,name=unlocked_columns,json=unlockedColumns,proto3" json:"unlocked_columns,omitempty"`
+	// GET and SCAN: kv.ReadOptions.HighColumns.
+	HighColumns []uint32 `protobuf:"varint,112,rep,packed,name=high_columns,json=highColumns,proto3" json:"high_columns,omitempty"`
 	// CHANGE_CATALOG
 	CatalogChanges []*CatalogChange `protobuf:"bytes,25,rep,name=catalog_changes,json=catalogChanges,proto3" json:"catalog_changes,omitempty"`
 	// PREPARE
@@ -560,11 +565,32 @@ func (x *Operation) GetUnlocks() bool {
 	return false
 }
 
+func (x *Operation) GetUnlocksSequences() bool {
+	if x != nil {
+		return x.UnlocksSequences
+	}
+	return false
+}
+
 func (x *Operation) GetGuardsKeys() bool {
 	if x != nil {
 		return x.GuardsKeys
 	}
 	return false
+}
+
+func (x *Operation) GetUnlockedColumns() uint64 {
+	if x != nil {
+		return x.UnlockedColumns
+	}
+	return 0
+}
+
+func (x *Operation) GetHighColumns() []uint32 {
+	if x != nil {
+		return x.HighColumns
+	}
+	return nil
 }
 
 func (x *Operation) GetCatalogChanges() []*CatalogChange {
@@ -805,6 +831,9 @@ type Condition struct {
 	Accepted      uint32                 `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	Integer       int64                  `protobuf:"zigzag64,3,opt,name=integer,proto3" json:"integer,omitempty"`
 	Bytes         []byte                 `protobuf:"bytes,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Encoding      uint32                 `protobuf:"varint,5,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	Scale         uint32                 `protobuf:"varint,6,opt,name=scale,proto3" json:"scale,omitempty"`
+	Missing       uint32                 `protobuf:"varint,7,opt,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +894,27 @@ func (x *Condition) GetBytes() []byte {
 		return x.Bytes
 	}
 	return nil
+}
+
+func (x *Condition) GetEncoding() uint32 {
+	if x != nil {
+		return x.Encoding
+	}
+	return 0
+}
+
+func (x *Condition) GetScale() uint32 {
+	if x != nil {
+		return x.Scale
+	}
+	return 0
+}
+
+func (x *Condition) GetMissing() uint32 {
+	if x != nil {
+		return x.Missing
+	}
+	return 0
 }
 
 // Delta is a kv.Delta.
@@ -1980,7 +2030,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xc3\x12\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xbe\x13\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2013,9 +2063,12 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x06deltas\x18\x16 \x03(\v2\x10.spate.txn.DeltaR\x06deltas\x12\x16\n" +
 	"\x06target\x18\x17 \x01(\x04R\x06target\x12%\n" +
 	"\x0ediscards_reads\x18\x18 \x01(\bR\rdiscardsReads\x12\x18\n" +
-	"\aunlocks\x18/ \x01(\bR\aunlocks\x12\x1f\n" +
+	"\aunlocks\x18/ \x01(\bR\aunlocks\x12+\n" +
+	"\x11unlocks_sequences\x18n \x01(\bR\x10unlocksSequences\x12\x1f\n" +
 	"\vguards_keys\x180 \x01(\bR\n" +
-	"guardsKeys\x12A\n" +
+	"guardsKeys\x12)\n" +
+	"\x10unlocked_columns\x18o \x01(\x04R\x0funlockedColumns\x12!\n" +
+	"\fhigh_columns\x18p \x03(\rR\vhighColumns\x12A\n" +
 	"\x0fcatalog_changes\x18\x19 \x03(\v2\x18.spate.txn.CatalogChangeR\x0ecatalogChanges\x12\"\n" +
 	"\fparticipants\x18\x1a \x03(\x04R\fparticipants\x122\n" +
 	"\tpreceding\x18\x1b \x03(\v2\x14.spate.txn.OperationR\tpreceding\x12\"\n" +
@@ -2076,12 +2129,15 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\fImplicitLock\x12\v\n" +
 	"\aNO_LOCK\x10\x00\x12\x0f\n" +
 	"\vSHARED_LOCK\x10\x01\x12\x0f\n" +
-	"\vUPDATE_LOCK\x10\x02\"o\n" +
+	"\vUPDATE_LOCK\x10\x02\"\xbb\x01\n" +
 	"\tCondition\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\rR\baccepted\x12\x18\n" +
 	"\ainteger\x18\x03 \x01(\x12R\ainteger\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"\xbf\x01\n" +
+	"\x05bytes\x18\x04 \x01(\fR\x05bytes\x12\x1a\n" +
+	"\bencoding\x18\x05 \x01(\rR\bencoding\x12\x14\n" +
+	"\x05scale\x18\x06 \x01(\rR\x05scale\x12\x18\n" +
+	"\amissing\x18\a \x01(\rR\amissing\"\xbf\x01\n" +
 	"\x05Delta\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x12R\x06amount\x12#\n" +

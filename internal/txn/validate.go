@@ -40,6 +40,7 @@ func (p *participant) validateReads(through hlc.Timestamp, result *Result) block
 		return next
 	}
 	p.validateCopies(through, result)
+	p.validateUndoneReservations(result)
 	readShards := p.listReadShards()
 	p.latchShards(readShards)
 	isMiss, lastChange := false, e.getLastChange(readShards)
@@ -62,6 +63,19 @@ func (p *participant) validateReads(through hlc.Timestamp, result *Result) block
 		}
 	}
 	return blocker{isMiss: isMiss && result.Status == Result_OK}
+}
+
+// validateUndoneReservations keeps the latches of all locks, so that no guard is violated before a commit has its timestamp.
+func (p *participant) validateUndoneReservations(result *Result) {
+	if !p.hasUndoneReservations {
+		return
+	}
+	p.latchShards(p.owner.ListShards())
+	for _, lock := range p.owner.ListLocks() {
+		if columns, isViolated := lock.GetUndoneGuards(); isViolated {
+			result.failOnKey(errConflict, bytes.Clone(lock.GetKey()), columns)
+		}
+	}
 }
 
 // findShards returns the shards of a span that p has read, whose partition may have been split or released since.

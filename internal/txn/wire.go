@@ -25,7 +25,10 @@ func (r *request) encode() {
 	}
 	for _, condition := range r.conditions {
 		operand := condition.Operand
-		r.Conditions = append(r.Conditions, &Condition{Column: operand.Column, Accepted: uint32(condition.Accepted), Integer: operand.Integer, Bytes: operand.Bytes})
+		r.Conditions = append(r.Conditions, &Condition{
+			Column: operand.Column, Accepted: uint32(condition.Accepted), Integer: operand.Integer, Bytes: operand.Bytes,
+			Encoding: uint32(condition.Encoding), Scale: uint32(condition.Scale), Missing: uint32(condition.Missing),
+		})
 	}
 	for _, delta := range r.deltas {
 		r.Deltas = append(r.Deltas, &Delta{
@@ -84,6 +87,7 @@ func (r *request) decode() {
 	for _, condition := range r.Conditions {
 		r.conditions = append(r.conditions, row.Condition{
 			Operand: row.Field{Column: condition.Column, Integer: condition.Integer, Bytes: condition.Bytes}, Accepted: row.Ordering(condition.Accepted),
+			Encoding: row.Encoding(condition.Encoding), Scale: uint8(condition.Scale), Missing: row.Ordering(condition.Missing),
 		})
 	}
 	for _, condition := range r.KeyConditions {

@@ -6,12 +6,7 @@
 // field, or a fixed32 field where absence means the default of a column that was added later.
 package row
 
-import (
-	"bytes"
-	"cmp"
-
-	"google.golang.org/protobuf/encoding/protowire"
-)
+import "google.golang.org/protobuf/encoding/protowire"
 
 // ColumnID identifies a column within its table. IDs start at 1 and are never reused.
 type ColumnID = uint32
@@ -24,6 +19,8 @@ type Mask = uint64
 const (
 	Existence  Mask = 1
 	AllColumns Mask = 1<<64 - 1
+	// HighColumns is the bit of the columns from 63 upward.
+	HighColumns Mask = 1 << 63
 )
 
 // GetMask returns the mask of column.
@@ -142,42 +139,4 @@ func AppendSum(buffer, base, delta []byte) []byte {
 		buffer = AppendInteger(buffer, addend.Column, addend.Integer)
 	}
 	return append(buffer, base...)
-}
-
-// Ordering is a set of comparison results.
-type Ordering uint8
-
-// Comparison results. IsNull is the result for a NULL or absent field.
-const (
-	Less Ordering = 1 << iota
-	Equal
-	Greater
-	IsNull
-)
-
-// Condition compares the field Operand.Column with Operand: numerically for an integer field,
-// bytewise otherwise. For example, Less|Equal is <=, and Less|Equal|Greater is IS NOT NULL.
-type Condition struct {
-	Operand  Field
-	Accepted Ordering
-}
-
-// Matches reports whether encoded satisfies every condition.
-func Matches(encoded []byte, conditions []Condition) bool {
-	for index := range conditions {
-		condition, result := &conditions[index], IsNull
-		var field Field
-		field.AdvanceTo(encoded, condition.Operand.Column)
-		switch {
-		case field.Column != condition.Operand.Column:
-		case field.Kind == Integer:
-			result = Less << (1 + cmp.Compare(field.Integer, condition.Operand.Integer))
-		case field.Kind == Bytes:
-			result = Less << (1 + bytes.Compare(field.Bytes, condition.Operand.Bytes))
-		}
-		if condition.Accepted&result == 0 {
-			return false
-		}
-	}
-	return true
 }

@@ -25,7 +25,7 @@ func TestMatches(t *testing.T) {
 		{Field{Column: 3}, IsNull},
 		{Field{Column: 4}, IsNull},
 	} {
-		require.True(t, Matches(encoded, []Condition{{test.operand, test.expected}}), test.operand)
-		require.False(t, Matches(encoded, []Condition{{test.operand, ^test.expected}}), test.operand)
+		require.True(t, Matches(encoded, []Condition{{Operand: test.operand, Accepted: test.expected}}), test.operand)
+		require.False(t, Matches(encoded, []Condition{{Operand: test.operand, Accepted: ^test.expected}}), test.operand)
 	}
 }

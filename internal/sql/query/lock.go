@@ -50,7 +50,7 @@ func (l *rowLock) getOptions(decoder *table.Decoder) kv.ReadOptions {
 	switch l.strength {
 	case ast.LockClauseStrength_LCS_FORKEYSHARE:
 		keyMask := table.GetUniqueKeyMask(l.source.table)
-		return kv.ReadOptions{Mode: kv.Shared, Wait: l.wait, Columns: keyMask | decoder.GetMask(), GuardsKeys: decoder.GetMask()&^keyMask == 0}
+		return kv.ReadOptions{Mode: kv.Shared, Wait: l.wait, Columns: keyMask | decoder.GetMask(), GuardsKeys: true, UnlockedColumns: decoder.GetMask() &^ keyMask}
 	case ast.LockClauseStrength_LCS_FORSHARE:
 		return kv.ReadOptions{Mode: kv.Shared, Wait: l.wait}
 	}
@@ -113,7 +113,7 @@ func (c *compiler) addLocks(q *query, node *fromNode, clause *ast.LockingClause,
 		} else if clause.WaitPolicy == ast.LockWaitPolicy_LockWaitSkip && lock.wait == kv.Block {
 			lock.wait = kv.Skip
 		}
-		node.table.isUnlocked = lock.wait == kv.Skip
+		node.table.isUnlocked = lock.wait == kv.Skip && lock.strength != ast.LockClauseStrength_LCS_FORKEYSHARE // which most locks admit
 		if lock.isExclusive() {
 			c.lockedTables = append(c.lockedTables, node.table.table)
 		}

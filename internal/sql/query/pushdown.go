@@ -37,7 +37,8 @@ func (p *accessPath) pushCondition(source *tableSource, conjunct *expression) (c
 	}
 	condition.element = slices.IndexFunc(p.index.elements, func(element sortKey) bool { return source.getColumn(element.value) == condition.column })
 	if condition.element < 0 {
-		return condition, false
+		hasSameKind := condition.value == nil || condition.value.valueType.Kind == condition.column.Type.Kind
+		return condition, hasSameKind && table.CanCompare(p.index.Index, condition.column)
 	}
 	condition.isInKey, condition.isDescending = true, p.index.elements[condition.element].isDescending
 	return condition, true
@@ -59,11 +60,7 @@ func (s *scanState) evaluateConditions(f *frame, conditions []pushedCondition) (
 			s.addKeyConditions(pushed, value)
 			continue
 		}
-		operand := row.Field{Column: pushed.column.ID}
-		if pushed.value != nil {
-			operand = pushed.column.Type.EncodeField(pushed.column.ID, value)
-		}
-		request.Conditions = append(request.Conditions, row.Condition{Operand: operand, Accepted: pushed.accepted})
+		request.Conditions = append(request.Conditions, table.EncodeCondition(pushed.column, value, pushed.accepted))
 	}
 	return false, nil
 }

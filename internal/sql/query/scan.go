@@ -122,6 +122,7 @@ func (c *compiler) newPathScan(source *tableSource, path *accessPath, request pl
 	positions := source.getPositions(needed)
 	s.decoder = table.NewDecoder(path.index.Index, positions)
 	s.options.Columns |= s.decoder.GetMask()
+	s.options.HighColumns = s.decoder.GetHighColumns()
 	s.decodesTextKey = slices.ContainsFunc(path.index.elements, func(element sortKey) bool {
 		return element.value.valueType.Kind == types.KindText && element.value.inputs.overlaps(needed)
 	})
@@ -416,7 +417,7 @@ func (s *tableScan) emitEntries(f *frame, state *scanState, next step) (err erro
 		return nil
 	}
 	options := s.getOptions(f)
-	options.Columns, options.Site = s.fetchDecoder.GetMask(), s.fetchSite
+	options.Columns, options.HighColumns, options.Site = s.fetchDecoder.GetMask(), s.fetchDecoder.GetHighColumns(), s.fetchSite
 	if s.fetchFilter != nil {
 		options.Filter = s.fetchState.get(f).evaluateRowFilter(f, s.fetchFilter)
 	}

@@ -77,9 +77,21 @@ func isField(index *catalog.Index, column *catalog.Column) bool {
 	return Covers(index, column) && (!isInKey || !column.Type.IsKeyDecodable())
 }
 
-// CanFilter reports whether a row.Condition on column is valid in a scan of index.
+// CanFilter reports whether the values of column are fields of index, with the encoding row.Ordered and no default for an absent one.
 func CanFilter(index *catalog.Index, column *catalog.Column) bool {
 	return isField(index, column) && column.Missing == nil && column.Type.IsFieldOrdered()
+}
+
+// CanCompare reports whether the result of EncodeCondition for column is valid in a read of index.
+func CanCompare(index *catalog.Index, column *catalog.Column) bool {
+	return isField(index, column) && column.Type.IsFieldComparable()
+}
+
+// EncodeCondition is types.Type.EncodeCondition for column.
+func EncodeCondition(column *catalog.Column, value types.Value, accepted row.Ordering) row.Condition {
+	condition := column.Type.EncodeCondition(column.ID, value, accepted)
+	condition.Missing = condition.CompareRow(column.Missing)
+	return condition
 }
 
 // GetUniqueKeyMask returns row.Existence and the columns of the unique keys that a foreign key could reference.
@@ -101,6 +113,8 @@ type Decoder struct {
 	// fields ascends by column ID.
 	fields []*catalog.Column
 	mask   row.Mask
+	// highColumns holds those of fields whose mask is row.HighColumns.
+	highColumns []row.ColumnID
 }
 
 // NewDecoder returns a decoder for those columns at positions that index covers.
@@ -113,6 +127,9 @@ func NewDecoder(index *catalog.Index, positions []int) *Decoder {
 		case isField(index, column):
 			decoder.fields = append(decoder.fields, column)
 			decoder.mask |= row.GetMask(column.ID)
+			if row.GetMask(column.ID) == row.HighColumns {
+				decoder.highColumns = append(decoder.highColumns, column.ID)
+			}
 		default:
 			element := slices.IndexFunc(elements, func(key *catalog.IndexKey) bool { return key.Column == column.ID })
 			for len(decoder.elements) <= element {
@@ -135,6 +152,9 @@ func NewFullDecoder(index *catalog.Index) *Decoder {
 
 // GetMask returns the kv.ReadOptions.Columns that cover what Decode reads.
 func (d *Decoder) GetMask() row.Mask { return d.mask }
+
+// GetHighColumns returns the kv.ReadOptions.HighColumns that cover what Decode reads.
+func (d *Decoder) GetHighColumns() []row.ColumnID { return d.highColumns }
 
 // GetSources returns the key elements, as bits, and the fields that Decode reads. ok is false if the bits do not suffice.
 func (d *Decoder) GetSources() (keyElements uint64, fields []row.ColumnID, ok bool) {

@@ -65,8 +65,26 @@ func (t *Type) IsKeyDecodable() bool {
 	return t.Kind == KindInt || t.Kind == KindText || t.Kind == KindBool
 }
 
-// IsFieldOrdered reports whether a row.Condition on fields of t agrees with Compare.
+// IsFieldOrdered reports whether the order of row.Ordered on fields of t agrees with Compare.
 func (t *Type) IsFieldOrdered() bool { return t.IsKeyDecodable() }
+
+// IsFieldComparable reports whether EncodeCondition supports t.
+func (t *Type) IsFieldComparable() bool {
+	return t.IsFieldOrdered() || t.Kind == KindFloat || t.Kind == KindNumeric
+}
+
+// EncodeCondition returns a condition that compares the fields of column with value as Compare does. value is of type t, or NULL
+// in a test for NULL.
+func (t *Type) EncodeCondition(column row.ColumnID, value Value, accepted row.Ordering) row.Condition {
+	condition := row.Condition{Operand: t.EncodeField(column, value), Accepted: accepted}
+	if t.Kind == KindFloat {
+		condition.Encoding = row.Float
+	}
+	if t.Kind == KindNumeric {
+		condition.Encoding, condition.Scale = row.Decimal, uint8(t.getUnitScale()) // only fixed-point types have integer fields
+	}
+	return condition
+}
 
 // DecodeKey returns the first element of tuple, in either direction, and the remaining bytes.
 // It requires IsKeyDecodable. The result may alias tuple.

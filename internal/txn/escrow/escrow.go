@@ -6,6 +6,7 @@ package escrow
 
 import (
 	"iter"
+	"slices"
 
 	"spate/internal/kv"
 	"spate/internal/kv/row"
@@ -64,6 +65,21 @@ func (h *Holder) GetColumns() (columns row.Mask) {
 // Reset empties h, which must not be included in a Row.
 func (h *Holder) Reset() { h.reservations = h.reservations[:0] }
 
+// Clone returns a copy of h that no Row includes.
+func (h *Holder) Clone() Holder { return Holder{slices.Clone(h.reservations)} }
+
+// Merge adds the reservations of other to h, which must not be included in a Row.
+func (h *Holder) Merge(other *Holder) {
+	for _, added := range other.reservations {
+		if existing := h.findReservation(added.column); existing != nil {
+			existing.guard = intersectIntervals(existing.guard, added.guard)
+			existing.change = kv.Interval{Min: min(existing.change.Min, added.change.Min), Max: max(existing.change.Max, added.change.Max)}
+		} else {
+			h.reservations = append(h.reservations, added)
+		}
+	}
+}
+
 // findReservation accepts a nil h.
 func (h *Holder) findReservation(column row.ColumnID) *Reservation {
 	for index := 0; h != nil && index < len(h.reservations); index++ {
@@ -119,14 +135,7 @@ func (r *Row) Exclude(holder *Holder) {
 // Reserve adds the reservations that Decide returned to holder, which is empty or included in r.
 func (r *Row) Reserve(holder *Holder, reservations []Reservation) {
 	r.Exclude(holder)
-	for _, added := range reservations {
-		if existing := holder.findReservation(added.column); existing != nil {
-			existing.guard = intersectIntervals(existing.guard, added.guard)
-			existing.change = kv.Interval{Min: min(existing.change.Min, added.change.Min), Max: max(existing.change.Max, added.change.Max)}
-		} else {
-			holder.reservations = append(holder.reservations, added)
-		}
-	}
+	holder.Merge(&Holder{reservations})
 	r.Include(holder)
 }
 
@@ -185,6 +194,13 @@ func (r *Row) getPossibleValues(column row.ColumnID, base int64, own *Holder) kv
 		possible = subtractIntervals(possible, reservation.change)
 	}
 	return possible
+}
+
+// SatisfiesGuards reports whether the guards of guarded hold for the row base plus every outcome of the holders other than own.
+func (r *Row) SatisfiesGuards(guarded, own *Holder, base []byte) bool {
+	return !slices.ContainsFunc(guarded.reservations, func(reservation Reservation) bool {
+		return !containsInterval(reservation.guard, r.getPossibleValues(reservation.column, row.FindField(base, reservation.column).Integer, own))
+	})
 }
 
 // getMismatchGuard returns the values outside condition on the side of possible.

@@ -66,6 +66,8 @@ type Entry struct {
 	// These two locate an entry with a prepared write in Shard.preparedKeys.
 	isSorted      bool
 	unsortedIndex int32
+	// undoneCount is the number of locks with undone reservations.
+	undoneCount int32
 	// shardSet is a copy of shard.set, whose cache line other cores change.
 	shardSet ShardSet
 	// sharedColumns is a superset of what locks read, writtenColumns of what they write, and preparedColumns of what prepared ones

@@ -63,6 +63,10 @@ type Lock struct {
 	// blockingColumns is the part of sharedColumns that conflicts with an exclusive lock as such.
 	blockingColumns row.Mask
 	isExclusive     bool
+	// keyColumns holds the explicit requests for existence or keys. blocksUpdates is set by any other, first at blockingPosition.
+	keyColumns       row.Mask
+	blocksUpdates    bool
+	blockingPosition uint32
 	// sharesKeys and excludesKeys are set by a request with GuardsKeys in mode Shared and Exclusive.
 	sharesKeys, excludesKeys bool
 	// readsAllColumns is set by a request in mode Exclusive that is neither implicit nor a duplicate insert.
@@ -74,6 +78,11 @@ type Lock struct {
 	// writes holds deltas, then puts and deletes. Each element is the sum of those before it and itself.
 	writes       []Write
 	reservations escrow.Holder
+	// reservationPosition is Owner.Position at the first of reservations, and savedReservations ascends by position.
+	reservationPosition uint32
+	savedReservations   []savedReservations
+	// undone is nil unless Table.UndoReservations has changed the lock.
+	undone *undoneReservations
 	// superseded holds prepared locks that this prepared one follows. Whoever follows this one need not know them.
 	superseded []*Lock
 	// earlierWrite and laterWrite link the list of Entry.firstWrite.
@@ -142,6 +151,9 @@ func (l *Lock) PushWrite(write Write) {
 	write.Columns |= l.GetWrittenColumns()
 	l.writes = append(l.writes, write)
 	l.entry.writtenColumns |= write.Columns
+	if write.IsComplete() {
+		l.markViolatedGuards(func(other *Lock) bool { return other.undone.guards.GetColumns()&write.Columns != 0 })
+	}
 }
 
 // PopWrite undoes the latest write.
@@ -149,11 +161,6 @@ func (l *Lock) PopWrite() {
 	l.owner.assertState(Open, "PopWrite")
 	*l.GetWrite() = Write{} // frees the value
 	l.writes = l.writes[:len(l.writes)-1]
-}
-
-// Reserve adds the reservations that Entry.DecideDeltas returned.
-func (l *Lock) Reserve(reservations []escrow.Reservation) {
-	l.entry.counters.Reserve(&l.reservations, reservations)
 }
 
 // attach adds l to list. Only the reservations of locks that are not superseded count.
@@ -235,6 +242,9 @@ func (l *Lock) remove() {
 	l.detach()
 	if entry.exclusive == l {
 		entry.exclusive = nil
+	}
+	if l.undone != nil {
+		entry.undoneCount--
 	}
 	if l.owner.state == Prepared {
 		removePrepared(l)

@@ -18,6 +18,11 @@ func (l *Lock) addSharedMode(request Request) {
 			l.sharedPosition = l.owner.Position
 		}
 		l.explicitColumns |= request.Columns
+		if request.IsForExistence() {
+			l.keyColumns |= request.Columns
+		} else if !l.blocksUpdates {
+			l.blocksUpdates, l.blockingPosition = true, l.owner.Position
+		}
 	}
 }
 
@@ -46,7 +51,7 @@ func (l *Lock) dropExclusiveMode() {
 
 // IsExclusiveSince reports whether l is explicit and exclusive, and its owner had at most an implicit lock before position.
 func (l *Lock) IsExclusiveSince(position uint32) bool {
-	return l.exclusiveOrigin == Explicit && l.exclusivePosition >= position && (l.explicitColumns == 0 || l.sharedPosition >= position)
+	return l.exclusiveOrigin == Explicit && l.exclusivePosition >= position && (l.explicitColumns == 0 || l.sharedPosition >= position) && l.undone == nil
 }
 
 // isLearned accepts a nil l.
@@ -64,7 +69,7 @@ func (t *Table) narrowLocks(owner *Owner, narrow func(*Lock) bool) {
 		if isChanged {
 			lock.entry.wakeOrDelete()
 		}
-		return !lock.isExclusive && lock.sharedColumns == 0 && !lock.HasReservations()
+		return !lock.isExclusive && lock.sharedColumns == 0 && !lock.HasReservations() && lock.undone == nil
 	})
 }
 
@@ -89,7 +94,7 @@ func (t *Table) ReleaseImplicitLocks(owner *Owner) {
 func (t *Table) ReleaseSince(owner *Owner, position uint32, isReleased func(key []byte, columns row.Mask) bool) {
 	t.narrowLocks(owner, func(lock *Lock) bool {
 		dropsExclusive := !lock.exclusiveOrigin.IsImplicit() && lock.exclusivePosition >= position
-		dropsShared := lock.explicitColumns != 0 && lock.sharedPosition >= position
+		dropsShared := lock.explicitColumns != 0 && lock.sharedPosition >= position || lock.blocksUpdates && lock.blockingPosition >= position
 		columns := lock.explicitColumns
 		if dropsExclusive && lock.exclusiveOrigin == Explicit {
 			columns |= row.Existence
@@ -104,10 +109,12 @@ func (t *Table) ReleaseSince(owner *Owner, position uint32, isReleased func(key 
 			lock.dropExclusiveMode()
 		}
 		if dropsShared {
-			lock.sharedColumns &^= lock.explicitColumns
+			if lock.sharedPosition >= position {
+				lock.keyColumns, lock.sharesKeys = 0, false
+			}
+			lock.sharedColumns = lock.sharedColumns&^lock.explicitColumns | lock.keyColumns
 			lock.blockingColumns &^= lock.explicitColumns
-			lock.explicitColumns = 0
-			lock.sharesKeys = false
+			lock.explicitColumns, lock.blocksUpdates = lock.keyColumns, false
 		}
 		return true
 	})

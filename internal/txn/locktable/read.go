@@ -34,7 +34,8 @@ func (r *Read) Contains(key []byte) bool {
 
 // IsChangedBy reports whether write to key, which r contains, can change the result of r.
 func (r *Read) IsChangedBy(key []byte, write *Write) bool {
-	return write.Columns&r.Columns != 0 && r.Predicate.isAffectedBy(key, write)
+	changed := write.Columns & r.Columns
+	return changed != 0 && (changed != row.HighColumns || r.Predicate.mayChangeHighFields(key, write)) && r.Predicate.isAffectedBy(key, write)
 }
 
 // Predicate holds the conditions of a read and the keys that matched them, so that a write is judged without the old row.
@@ -43,6 +44,7 @@ type Predicate struct {
 	keyConditions []kv.KeyCondition
 	keyFilter     lsm.KeyFilter
 	matchHashes   []uint64
+	highFields    *highFields
 	// The buffers save a typical predicate four allocations.
 	conditionBuffer [1]row.Condition
 	hashBuffer      [8]uint64
@@ -88,6 +90,9 @@ func (p *Predicate) GetSizeBytes() int {
 	}
 	const structBytes, conditionBytes, hashBytes = 80, 48, 8
 	sizeBytes := structBytes + hashBytes*cap(p.matchHashes)
+	if p.highFields != nil {
+		sizeBytes += structBytes + hashBytes*(cap(p.highFields.columns)+cap(p.highFields.rowHashes))
+	}
 	for _, condition := range p.conditions {
 		sizeBytes += conditionBytes + len(condition.Operand.Bytes)
 	}

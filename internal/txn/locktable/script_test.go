@@ -116,7 +116,7 @@ func (s *script) addDelta(owner *Owner, key []byte, amount int64, request Reques
 		return map[escrow.Decision]string{escrow.NotMatched: "not matched", escrow.Undecided: "undecided"}[decision]
 	}
 	lock, result := s.acquire(owner, key, request)
-	lock.Reserve(reservations)
+	lock.Reserve(s.getStored(key), reservations)
 	lock.PushWrite(Write{Kind: lsm.Delta, Columns: request.Columns, Value: row.AppendInteger(nil, valueColumn, amount)})
 	return result
 }

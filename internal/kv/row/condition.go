@@ -1,0 +1,125 @@
+package row
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math"
+	"strconv"
+)
+
+// Ordering is a set of comparison results.
+type Ordering uint8
+
+// Comparison results. IsNull is the result for a NULL field.
+const (
+	Less Ordering = 1 << iota
+	Equal
+	Greater
+	IsNull
+)
+
+// Encoding says how the fields of a column are ordered.
+type Encoding uint8
+
+// Encodings. NaN is the greatest number, and equals itself.
+const (
+	// Ordered fields compare numerically if they are integers, and otherwise bytewise.
+	Ordered Encoding = iota
+	// Float fields are big-endian float64 values.
+	Float
+	// Decimal fields are text without an exponent, or integers in units of 10^-Condition.Scale.
+	Decimal
+)
+
+// Condition compares the field Operand.Column with Operand. For example, Less|Equal is <=, and Less|Equal|Greater is IS NOT NULL.
+type Condition struct {
+	// Operand is text if Encoding is Decimal.
+	Operand  Field
+	Accepted Ordering
+	Encoding Encoding
+	Scale    uint8
+	// Missing is the result for an absent field. 0 stands for IsNull.
+	Missing Ordering
+}
+
+// Matches reports whether encoded satisfies every condition.
+func Matches(encoded []byte, conditions []Condition) bool {
+	for index := range conditions {
+		if condition := &conditions[index]; condition.Accepted&condition.CompareRow(encoded) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// CompareRow returns the result of the comparison for the row encoded.
+func (c *Condition) CompareRow(encoded []byte) Ordering {
+	var field Field
+	field.AdvanceTo(encoded, c.Operand.Column)
+	var order int
+	switch {
+	case field.Column != c.Operand.Column:
+		return cmp.Or(c.Missing, IsNull)
+	case field.Kind == Null:
+		return IsNull
+	case c.Encoding == Decimal && field.Kind == Integer:
+		var buffer [48]byte
+		order = compareDecimals(appendUnits(buffer[:0], field.Integer, int(c.Scale)), c.Operand.Bytes)
+	case c.Encoding == Decimal:
+		order = compareDecimals(field.Bytes, c.Operand.Bytes)
+	case field.Kind == Integer:
+		order = cmp.Compare(field.Integer, c.Operand.Integer)
+	case c.Encoding == Float && len(field.Bytes) == 8 && len(c.Operand.Bytes) == 8:
+		order = cmp.Compare(-decodeFloat(c.Operand.Bytes), -decodeFloat(field.Bytes)) // cmp.Compare puts NaN first
+	default:
+		order = bytes.Compare(field.Bytes, c.Operand.Bytes)
+	}
+	return Less << (1 + order)
+}
+
+func decodeFloat(encoded []byte) float64 {
+	return math.Float64frombits(binary.BigEndian.Uint64(encoded))
+}
+
+// appendUnits appends unitCount × 10^-scale, possibly with leading zeros.
+func appendUnits(buffer []byte, unitCount int64, scale int) []byte {
+	magnitude := uint64(unitCount)
+	if unitCount < 0 {
+		buffer, magnitude = append(buffer, '-'), -magnitude
+	}
+	for range scale {
+		buffer = append(buffer, '0')
+	}
+	buffer = append(strconv.AppendUint(buffer, magnitude, 10), 0)
+	point := len(buffer) - 1 - scale
+	copy(buffer[point+1:], buffer[point:])
+	buffer[point] = '.'
+	return buffer
+}
+
+// splitDecimal returns the significant digits of text. rank is the sign of a finite number, twice that of an infinite one, and 3 for NaN.
+func splitDecimal(text []byte) (rank int, whole, fraction []byte) {
+	digits, isNegative := bytes.CutPrefix(text, []byte("-"))
+	whole, fraction, _ = bytes.Cut(digits, []byte("."))
+	whole, fraction = bytes.TrimLeft(whole, "0"), bytes.TrimRight(fraction, "0")
+	switch string(digits) {
+	case "NaN":
+		return 3, nil, nil
+	case "Infinity":
+		rank = 2
+	default:
+		rank = min(len(whole)+len(fraction), 1)
+	}
+	if isNegative {
+		rank = -rank
+	}
+	return rank, whole, fraction
+}
+
+func compareDecimals(left, right []byte) int {
+	leftRank, leftWhole, leftFraction := splitDecimal(left)
+	rightRank, rightWhole, rightFraction := splitDecimal(right)
+	magnitudeOrder := cmp.Or(cmp.Compare(len(leftWhole), len(rightWhole)), bytes.Compare(leftWhole, rightWhole), bytes.Compare(leftFraction, rightFraction))
+	return cmp.Or(cmp.Compare(leftRank, rightRank), cmp.Compare(leftRank, 0)*magnitudeOrder)
+}

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// requireConflict runs write while a transaction that has run read is open, and requires 40001 from it exactly if isExpected.
+func (s *sqlScenario) requireConflict(isExpected bool, read, write string) {
+	s.t.Helper()
+	reader, expectedState := s.openSession("BEGIN", "UPDATE counters SET total = total + 1 WHERE id = 0", read), ""
+	if isExpected {
+		expectedState = "40001"
+	}
+	s.openSession(write)
+	reader.requireSQLState(expectedState, fmt.Sprintf("COMMIT -- %s; %s", read, write))
+}
+
+func TestColumnsBeyond62ConflictOnlyWithThemselves(t *testing.T) {
+	var columns []string
+	for number := 2; number <= 70; number++ {
+		columns = append(columns, fmt.Sprintf("c%d int DEFAULT 0", number))
+	}
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("CREATE TABLE unused (a int UNIQUE, b int UNIQUE)", // takes the index IDs of the scenario's rows
+			"CREATE TABLE wide (id int PRIMARY KEY, "+strings.Join(columns, ", ")+", UNIQUE (c2)); INSERT INTO wide VALUES (1, 1), (2, 2)")
+		for _, read := range []string{
+			"SELECT c64 FROM wide", "SELECT c64 FROM wide WHERE id = 1", "SELECT c64 FROM wide WHERE c2 = 1", "SELECT c65 FROM wide WHERE c64 >= 0",
+			"SELECT c64 FROM counters JOIN wide USING (id)",
+		} {
+			for _, column := range []string{"c64", "c69"} {
+				s.requireConflict(column == "c64", read, fmt.Sprintf("UPDATE wide SET %s = %[1]s + 1 WHERE id = 1", column))
+				s.requireConflict(column == "c64", read, fmt.Sprintf("UPDATE wide SET %s = %[1]s * 2 WHERE id = 1", column))
+			}
+		}
+		s.requireConflict(true, "SELECT c65, sum(c64) FROM wide GROUP BY c65", "UPDATE wide SET c64 = 0")
+		s.requireConflict(true, "SELECT c64 FROM wide", "UPDATE wide SET c64 = NULL")
+		s.requireConflict(true, "SELECT c64 FROM wide", "DELETE FROM wide WHERE id = 2")
+	})
+}
+
+func TestScanConflictsOnlyWithRowsWithinItsComparison(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("CREATE TABLE items (price numeric, cost numeric(10, 2), weight float8)", "ALTER TABLE items ADD quantity int DEFAULT 200")
+		for _, column := range []string{"price", "cost", "weight", "quantity"} {
+			read := "SELECT FROM items WHERE " + column + " > 100"
+			for value, isExpected := range map[string]bool{"NULL": false, "-200": false, "99": false, "100": false, "1000": true} {
+				s.requireConflict(isExpected, read, fmt.Sprintf("INSERT INTO items (%s) VALUES (%s)", column, value))
+			}
+			s.requireConflict(true, read, "DELETE FROM items WHERE "+column+" = 1000")
+		}
+	})
+}
