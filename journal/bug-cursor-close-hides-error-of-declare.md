@@ -6,11 +6,10 @@ Found by an independent tester (a model).
 
 **Cause.** psycopg looks the cursor up in `pg_cursors`, which was unsupported.
 
-**Fix.** Each request says whether its session has a cursor. If it has none, `pg_cursors` is empty.
+**Fix.** Each request lists the named portals of its session. Beyond 16 KiB it omits them, and `pg_cursors` gives `54000`.
 
-**Open.** With another cursor open, `pg_cursors` still gives `0A000` (`TestKnownBugCursorListFailsWithOpenCursor`). Its rows would
-have to go from the proxy to the node. A table that is always empty was rejected as a wrong answer.
+**Rejected.** A table that is always empty is a wrong answer.
 
-**Cost.** One field in a request.
+**Cost.** Up to 16 KiB per request of a session with cursors.
 
-**Test.** `TestTranscripts` in `internal/proxy`, with `testdata/cursors.txt`.
+**Test.** `TestTranscripts` in `internal/proxy`, with `testdata/cursors.txt` and `testdata/open_cursors.txt`.

@@ -12,8 +12,7 @@ statement.
 restores the statements that later messages closed. Completed results are confirmed after a cancellation. A cursor `WITH HOLD` is
 an ordinary cursor, whose remaining rows are fetched before the commit.
 
-**Rejected.** Earlier results after `40001`: they may rest on a speculation. Lazy evaluation of a portal with a row limit: drivers
-use a limit of 1 for ordinary calls, which would lose speculation and redirects.
+**Rejected.** [Earlier results after `40001`](bug-remaining-session-differences.md): they may rest on a speculation.
 
 **Cost.** None.
 

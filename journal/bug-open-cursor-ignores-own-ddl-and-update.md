@@ -7,8 +7,7 @@ it had updated without changing a value.
 value writes nothing that the cursor could see.
 
 **Fix.** The transaction lists its suspended cursors. A schema change of their tables gives 55006, and such updates are
-recorded for them. A cursor without locks and volatile functions has all its rows before the next statement starts, so
-it blocks nothing; PostgreSQL gives 55006 there too.
+recorded for them.
 
 **Cost.** A locking or volatile cursor must be closed before its table is altered.
 

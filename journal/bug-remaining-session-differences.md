@@ -1,17 +1,11 @@
 # Open differences from PostgreSQL in sessions and cursors
 
 Found by independent testers (models), and by comparisons with PostgreSQL 18 during the fixes of related bugs. Each has a test in
-`internal/proxy/known_bugs_test.go` that asserts its symptom. None has a small fix.
+`internal/proxy/known_bugs_test.go` that asserts its symptom.
 
-| Symptom | Cause, or why it is open |
+| Symptom | Why it is open |
 |---|---|
-| An invalid parameter fails at an Execute that follows a Sync, not at its Bind | Bind alone reaches no node. |
-| A volatile portal runs past its row limit; `40001` replaces earlier results | See [the rejected fixes](bug-k7-protocol-differences.md). |
-| A cursor without side effects keeps the time zone of `DECLARE`, and prevents no schema change | The proxy holds its formatted rows, and the node has ended its query. |
-| A `FOR KEY SHARE` cursor returns a row whose other columns its transaction has updated | The columns that it reads are unchanged. |
-| A pipeline with a session command is not retried, nor such a query string after a failover | See [the replay of query strings](bug-session-command-disables-server-retry.md). |
-| An idle client of a paused proxy is not told that its advisory lock has expired | Only that proxy can reach the client. |
-| A paused proxy's sessions stop protecting their database and temporary tables | A node takes the proxy for dead after 15 minutes, and a new node has never seen it. |
-
-The last test uses a new node and `DROP DATABASE`. A simulated pause of 61 minutes also lost a temporary table, but took 46 s and
-is not kept as a test.
+| `40001` replaces the earlier results of its request | A result may leave a node only once its reads are validated, and the conflict is the failure of that validation. Sending it anyway could show data that never committed. Validating after each statement would end the server's retries and cost a storage round each. |
+| An idle client of a paused proxy is not told that its advisory lock has expired | Only the paused process can write to the client's socket. Keeping the lock instead would break the promise that a failed proxy's locks expire, since nodes cannot tell a cut from a failure. |
+| A silent proxy's sessions stop protecting their database and temporary tables | It takes a cut of 15 minutes, or a new controller and a new node. See [the attempts](bug-drop-database-ignores-paused-proxy.md). |
+| The expressions of a cursor without side effects keep the settings of `DECLARE` | See [the rejected fix](bug-buffered-cursor-ignores-later-statements.md). |

@@ -49,6 +49,8 @@ const (
 const (
 	// MaxSavepoints bounds the savepoints that a transaction has at one time.
 	MaxSavepoints = 10_000
+	// MaxOpenPortalsBytes bounds the encoding of OpenPortals.Portals.
+	MaxOpenPortalsBytes = 16 << 10
 	// MaxPartitionWait bounds the wait of a request for an unavailable partition (I12).
 	MaxPartitionWait = 2 * time.Second
 	// MaxPingInterval is the longest time for which a proxy sends nothing on a link.

@@ -245,7 +245,7 @@ func (x Reply_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_State.Descriptor instead.
 func (Reply_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // LinkID names one connection of a proxy to a node. It is random.
@@ -383,8 +383,6 @@ type Request struct {
 	TransactionAgeNanos int64 `protobuf:"varint,24,opt,name=transaction_age_nanos,json=transactionAgeNanos,proto3" json:"transaction_age_nanos,omitempty"`
 	// The steps are from the same Query message as those of the previous request or, with is_first, as BEGIN.
 	IsSameMessage bool `protobuf:"varint,42,opt,name=is_same_message,json=isSameMessage,proto3" json:"is_same_message,omitempty"`
-	// The session has a cursor or another named portal.
-	HasCursors bool `protobuf:"varint,43,opt,name=has_cursors,json=hasCursors,proto3" json:"has_cursors,omitempty"`
 	// With is_last: the node commits no write until the proxy has answered a reply with may_write, so the proxy needs no lookup
 	// if it loses the node.
 	ForbidsWrites bool `protobuf:"varint,23,opt,name=forbids_writes,json=forbidsWrites,proto3" json:"forbids_writes,omitempty"`
@@ -576,13 +574,6 @@ func (x *Request) GetIsSameMessage() bool {
 	return false
 }
 
-func (x *Request) GetHasCursors() bool {
-	if x != nil {
-		return x.HasCursors
-	}
-	return false
-}
-
 func (x *Request) GetForbidsWrites() bool {
 	if x != nil {
 		return x.ForbidsWrites
@@ -695,13 +686,18 @@ type Step struct {
 	PositionOffset uint32 `protobuf:"varint,11,opt,name=position_offset,json=positionOffset,proto3" json:"position_offset,omitempty"`
 	// The number of rows after which the proxy suspends the portal, or 0.
 	RowLimit uint32 `protobuf:"varint,12,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
-	// The ID of the cursor that the step opens or, with fetch_count, fetches from.
+	// The ID of the cursor that the step opens or, with fetch_count, fetches from. With row_limit, the step executes any
+	// statement, and opens a cursor only for a volatile query that can have further rows.
 	Cursor     uint64 `protobuf:"varint,13,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	FetchCount uint64 `protobuf:"varint,14,opt,name=fetch_count,json=fetchCount,proto3" json:"fetch_count,omitempty"`
 	// The TimeZone setting under which the statement was prepared, if the settings may have changed since.
 	LiteralTimeZone string `protobuf:"bytes,20,opt,name=literal_time_zone,json=literalTimeZone,proto3" json:"literal_time_zone,omitempty"`
 	// Set if the settings have changed since Bind.
-	BindSettings  *BindSettings `protobuf:"bytes,21,opt,name=bind_settings,json=bindSettings,proto3" json:"bind_settings,omitempty"`
+	BindSettings *BindSettings `protobuf:"bytes,21,opt,name=bind_settings,json=bindSettings,proto3" json:"bind_settings,omitempty"`
+	// The cursors that the client has closed since the previous step of the request.
+	ClosedCursors []uint64 `protobuf:"varint,22,rep,packed,name=closed_cursors,json=closedCursors,proto3" json:"closed_cursors,omitempty"`
+	// Absent if they are those of the previous step of the request or, for the first step, if there are none.
+	OpenPortals   *OpenPortals `protobuf:"bytes,23,opt,name=open_portals,json=openPortals,proto3" json:"open_portals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,6 +851,153 @@ func (x *Step) GetBindSettings() *BindSettings {
 	return nil
 }
 
+func (x *Step) GetClosedCursors() []uint64 {
+	if x != nil {
+		return x.ClosedCursors
+	}
+	return nil
+}
+
+func (x *Step) GetOpenPortals() *OpenPortals {
+	if x != nil {
+		return x.OpenPortals
+	}
+	return nil
+}
+
+// OpenPortals describes the cursors and other named portals of a session.
+type OpenPortals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty with is_too_large.
+	Portals    []*Portal `protobuf:"bytes,1,rep,name=portals,proto3" json:"portals,omitempty"`
+	IsTooLarge bool      `protobuf:"varint,2,opt,name=is_too_large,json=isTooLarge,proto3" json:"is_too_large,omitempty"`
+	// The union of their Result.relation_ids.
+	RelationIds   []uint32 `protobuf:"varint,3,rep,packed,name=relation_ids,json=relationIds,proto3" json:"relation_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenPortals) Reset() {
+	*x = OpenPortals{}
+	mi := &file_internal_protocol_request_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenPortals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenPortals) ProtoMessage() {}
+
+func (x *OpenPortals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_request_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenPortals.ProtoReflect.Descriptor instead.
+func (*OpenPortals) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OpenPortals) GetPortals() []*Portal {
+	if x != nil {
+		return x.Portals
+	}
+	return nil
+}
+
+func (x *OpenPortals) GetIsTooLarge() bool {
+	if x != nil {
+		return x.IsTooLarge
+	}
+	return false
+}
+
+func (x *OpenPortals) GetRelationIds() []uint32 {
+	if x != nil {
+		return x.RelationIds
+	}
+	return nil
+}
+
+// Portal is a row of pg_cursors.
+type Portal struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Statement  string                 `protobuf:"bytes,2,opt,name=statement,proto3" json:"statement,omitempty"`
+	IsHoldable bool                   `protobuf:"varint,3,opt,name=is_holdable,json=isHoldable,proto3" json:"is_holdable,omitempty"`
+	// In Unix microseconds.
+	CreatedAt     int64 `protobuf:"varint,4,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Portal) Reset() {
+	*x = Portal{}
+	mi := &file_internal_protocol_request_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Portal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Portal) ProtoMessage() {}
+
+func (x *Portal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_request_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Portal.ProtoReflect.Descriptor instead.
+func (*Portal) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Portal) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Portal) GetStatement() string {
+	if x != nil {
+		return x.Statement
+	}
+	return ""
+}
+
+func (x *Portal) GetIsHoldable() bool {
+	if x != nil {
+		return x.IsHoldable
+	}
+	return false
+}
+
+func (x *Portal) GetCreatedAt() int64 {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return 0
+}
+
 // Argument is a sql.Argument.
 type Argument struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -866,7 +1009,7 @@ type Argument struct {
 
 func (x *Argument) Reset() {
 	*x = Argument{}
-	mi := &file_internal_protocol_request_proto_msgTypes[4]
+	mi := &file_internal_protocol_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1021,7 @@ func (x *Argument) String() string {
 func (*Argument) ProtoMessage() {}
 
 func (x *Argument) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[4]
+	mi := &file_internal_protocol_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1034,7 @@ func (x *Argument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Argument.ProtoReflect.Descriptor instead.
 func (*Argument) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Argument) GetExpression() string {
@@ -919,7 +1062,7 @@ type BindSettings struct {
 
 func (x *BindSettings) Reset() {
 	*x = BindSettings{}
-	mi := &file_internal_protocol_request_proto_msgTypes[5]
+	mi := &file_internal_protocol_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1074,7 @@ func (x *BindSettings) String() string {
 func (*BindSettings) ProtoMessage() {}
 
 func (x *BindSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[5]
+	mi := &file_internal_protocol_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1087,7 @@ func (x *BindSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindSettings.ProtoReflect.Descriptor instead.
 func (*BindSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BindSettings) GetSearchPath() string {
@@ -974,7 +1117,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_protocol_request_proto_msgTypes[6]
+	mi := &file_internal_protocol_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1129,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[6]
+	mi := &file_internal_protocol_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1142,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RetryState) GetPriority() uint64 {
@@ -1034,7 +1177,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_protocol_request_proto_msgTypes[7]
+	mi := &file_internal_protocol_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1189,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[7]
+	mi := &file_internal_protocol_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1202,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Statement) GetText() string {
@@ -1090,7 +1233,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_protocol_request_proto_msgTypes[8]
+	mi := &file_internal_protocol_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1245,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[8]
+	mi := &file_internal_protocol_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1258,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Description) GetParameterTypes() []byte {
@@ -1151,7 +1294,7 @@ type Sequences struct {
 
 func (x *Sequences) Reset() {
 	*x = Sequences{}
-	mi := &file_internal_protocol_request_proto_msgTypes[9]
+	mi := &file_internal_protocol_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1306,7 @@ func (x *Sequences) String() string {
 func (*Sequences) ProtoMessage() {}
 
 func (x *Sequences) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[9]
+	mi := &file_internal_protocol_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1319,7 @@ func (x *Sequences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequences.ProtoReflect.Descriptor instead.
 func (*Sequences) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Sequences) GetIds() []uint32 {
@@ -1213,7 +1356,7 @@ type AdvisoryLock struct {
 
 func (x *AdvisoryLock) Reset() {
 	*x = AdvisoryLock{}
-	mi := &file_internal_protocol_request_proto_msgTypes[10]
+	mi := &file_internal_protocol_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1368,7 @@ func (x *AdvisoryLock) String() string {
 func (*AdvisoryLock) ProtoMessage() {}
 
 func (x *AdvisoryLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[10]
+	mi := &file_internal_protocol_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1381,7 @@ func (x *AdvisoryLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvisoryLock.ProtoReflect.Descriptor instead.
 func (*AdvisoryLock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdvisoryLock) GetTuple() []byte {
@@ -1278,7 +1421,7 @@ type AdvisoryLocks struct {
 
 func (x *AdvisoryLocks) Reset() {
 	*x = AdvisoryLocks{}
-	mi := &file_internal_protocol_request_proto_msgTypes[11]
+	mi := &file_internal_protocol_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1433,7 @@ func (x *AdvisoryLocks) String() string {
 func (*AdvisoryLocks) ProtoMessage() {}
 
 func (x *AdvisoryLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[11]
+	mi := &file_internal_protocol_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1446,7 @@ func (x *AdvisoryLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvisoryLocks.ProtoReflect.Descriptor instead.
 func (*AdvisoryLocks) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdvisoryLocks) GetLocks() []*AdvisoryLock {
@@ -1353,7 +1496,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_protocol_request_proto_msgTypes[12]
+	mi := &file_internal_protocol_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1508,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[12]
+	mi := &file_internal_protocol_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1521,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reply) GetState() Reply_State {
@@ -1505,13 +1648,15 @@ type Result struct {
 	// An ErrorResponse message for the fetch that goes past output.
 	CursorError     []byte `protobuf:"bytes,6,opt,name=cursor_error,json=cursorError,proto3" json:"cursor_error,omitempty"`
 	CursorErrorCode string `protobuf:"bytes,7,opt,name=cursor_error_code,json=cursorErrorCode,proto3" json:"cursor_error_code,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The OIDs of the relations that the query of Step.cursor reads.
+	RelationIds   []uint32 `protobuf:"varint,8,rep,packed,name=relation_ids,json=relationIds,proto3" json:"relation_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_protocol_request_proto_msgTypes[13]
+	mi := &file_internal_protocol_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1668,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[13]
+	mi := &file_internal_protocol_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1681,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Result) GetOutput() []byte {
@@ -1588,6 +1733,13 @@ func (x *Result) GetCursorErrorCode() string {
 	return ""
 }
 
+func (x *Result) GetRelationIds() []uint32 {
+	if x != nil {
+		return x.RelationIds
+	}
+	return nil
+}
+
 // SettingChange is a call of set_config.
 type SettingChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1600,7 +1752,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_internal_protocol_request_proto_msgTypes[14]
+	mi := &file_internal_protocol_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1764,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[14]
+	mi := &file_internal_protocol_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1777,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SettingChange) GetName() string {
@@ -1666,7 +1818,7 @@ type Continuation struct {
 
 func (x *Continuation) Reset() {
 	*x = Continuation{}
-	mi := &file_internal_protocol_request_proto_msgTypes[15]
+	mi := &file_internal_protocol_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1830,7 @@ func (x *Continuation) String() string {
 func (*Continuation) ProtoMessage() {}
 
 func (x *Continuation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[15]
+	mi := &file_internal_protocol_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1843,7 @@ func (x *Continuation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Continuation.ProtoReflect.Descriptor instead.
 func (*Continuation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Continuation) GetTransaction() uint64 {
@@ -1738,7 +1890,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_protocol_request_proto_msgTypes[16]
+	mi := &file_internal_protocol_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1902,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[16]
+	mi := &file_internal_protocol_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1915,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TransactionID) GetTransaction() uint64 {
@@ -1788,7 +1940,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_protocol_request_proto_msgTypes[17]
+	mi := &file_internal_protocol_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1952,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[17]
+	mi := &file_internal_protocol_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1965,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reservation) GetId() uint64 {
@@ -1854,7 +2006,7 @@ type ReservationResult struct {
 
 func (x *ReservationResult) Reset() {
 	*x = ReservationResult{}
-	mi := &file_internal_protocol_request_proto_msgTypes[18]
+	mi := &file_internal_protocol_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2018,7 @@ func (x *ReservationResult) String() string {
 func (*ReservationResult) ProtoMessage() {}
 
 func (x *ReservationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[18]
+	mi := &file_internal_protocol_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2031,7 @@ func (x *ReservationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationResult.ProtoReflect.Descriptor instead.
 func (*ReservationResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReservationResult) GetIsExhausted() bool {
@@ -1898,7 +2050,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xc6\t\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xa5\t\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
@@ -1922,9 +2074,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\fwaited_nanos\x18\v \x01(\x03R\vwaitedNanos\x12)\n" +
 	"\x10redirected_nanos\x18) \x01(\x03R\x0fredirectedNanos\x122\n" +
 	"\x15transaction_age_nanos\x18\x18 \x01(\x03R\x13transactionAgeNanos\x12&\n" +
-	"\x0fis_same_message\x18* \x01(\bR\risSameMessage\x12\x1f\n" +
-	"\vhas_cursors\x18+ \x01(\bR\n" +
-	"hasCursors\x12%\n" +
+	"\x0fis_same_message\x18* \x01(\bR\risSameMessage\x12%\n" +
 	"\x0eforbids_writes\x18\x17 \x01(\bR\rforbidsWrites\x12\x19\n" +
 	"\bis_block\x18\f \x01(\bR\aisBlock\x12'\n" +
 	"\x0fkept_savepoints\x18\r \x01(\rR\x0ekeptSavepoints\x12'\n" +
@@ -1939,7 +2089,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"held_nanos\x18\x14 \x01(\x03R\theldNanos\x12\x1f\n" +
 	"\vis_reported\x18\x15 \x01(\bR\n" +
 	"isReported\x12\x19\n" +
-	"\bis_retry\x18\x16 \x01(\bR\aisRetry\"\xba\x05\n" +
+	"\bis_retry\x18\x16 \x01(\bR\aisRetry\"\xa1\x06\n" +
 	"\x04Step\x12%\n" +
 	"\x0estatement_slot\x18\x01 \x01(\rR\rstatementSlot\x127\n" +
 	"\tstatement\x18\x02 \x01(\v2\x19.spate.protocol.StatementR\tstatement\x12%\n" +
@@ -1959,7 +2109,21 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\vfetch_count\x18\x0e \x01(\x04R\n" +
 	"fetchCount\x12*\n" +
 	"\x11literal_time_zone\x18\x14 \x01(\tR\x0fliteralTimeZone\x12A\n" +
-	"\rbind_settings\x18\x15 \x01(\v2\x1c.spate.protocol.BindSettingsR\fbindSettings\"G\n" +
+	"\rbind_settings\x18\x15 \x01(\v2\x1c.spate.protocol.BindSettingsR\fbindSettings\x12%\n" +
+	"\x0eclosed_cursors\x18\x16 \x03(\x04R\rclosedCursors\x12>\n" +
+	"\fopen_portals\x18\x17 \x01(\v2\x1b.spate.protocol.OpenPortalsR\vopenPortals\"\x84\x01\n" +
+	"\vOpenPortals\x120\n" +
+	"\aportals\x18\x01 \x03(\v2\x16.spate.protocol.PortalR\aportals\x12 \n" +
+	"\fis_too_large\x18\x02 \x01(\bR\n" +
+	"isTooLarge\x12!\n" +
+	"\frelation_ids\x18\x03 \x03(\rR\vrelationIds\"z\n" +
+	"\x06Portal\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tstatement\x18\x02 \x01(\tR\tstatement\x12\x1f\n" +
+	"\vis_holdable\x18\x03 \x01(\bR\n" +
+	"isHoldable\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x04 \x01(\x03R\tcreatedAt\"G\n" +
 	"\bArgument\x12\x1e\n" +
 	"\n" +
 	"expression\x18\x01 \x01(\tR\n" +
@@ -2021,7 +2185,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\n" +
 	"REDIRECTED\x10\x05\x12\f\n" +
 	"\bIN_DOUBT\x10\x06B\x0f\n" +
-	"\r_resume_token\"\xcc\x02\n" +
+	"\r_resume_token\"\xef\x02\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\fR\x06output\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -2030,7 +2194,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x0fsetting_changes\x18\x04 \x03(\v2\x1d.spate.protocol.SettingChangeR\x0esettingChanges\x123\n" +
 	"\x06cursor\x18\x05 \x01(\x0e2\x1b.spate.protocol.CursorStateR\x06cursor\x12!\n" +
 	"\fcursor_error\x18\x06 \x01(\fR\vcursorError\x12*\n" +
-	"\x11cursor_error_code\x18\a \x01(\tR\x0fcursorErrorCode\"T\n" +
+	"\x11cursor_error_code\x18\a \x01(\tR\x0fcursorErrorCode\x12!\n" +
+	"\frelation_ids\x18\b \x03(\rR\vrelationIds\"T\n" +
 	"\rSettingChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x19\n" +
@@ -2082,7 +2247,7 @@ func file_internal_protocol_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_protocol_request_proto_goTypes = []any{
 	(Placement)(0),            // 0: spate.protocol.Placement
 	(SideEffects)(0),          // 1: spate.protocol.SideEffects
@@ -2092,46 +2257,50 @@ var file_internal_protocol_request_proto_goTypes = []any{
 	(*Status)(nil),            // 5: spate.protocol.Status
 	(*Request)(nil),           // 6: spate.protocol.Request
 	(*Step)(nil),              // 7: spate.protocol.Step
-	(*Argument)(nil),          // 8: spate.protocol.Argument
-	(*BindSettings)(nil),      // 9: spate.protocol.BindSettings
-	(*RetryState)(nil),        // 10: spate.protocol.RetryState
-	(*Statement)(nil),         // 11: spate.protocol.Statement
-	(*Description)(nil),       // 12: spate.protocol.Description
-	(*Sequences)(nil),         // 13: spate.protocol.Sequences
-	(*AdvisoryLock)(nil),      // 14: spate.protocol.AdvisoryLock
-	(*AdvisoryLocks)(nil),     // 15: spate.protocol.AdvisoryLocks
-	(*Reply)(nil),             // 16: spate.protocol.Reply
-	(*Result)(nil),            // 17: spate.protocol.Result
-	(*SettingChange)(nil),     // 18: spate.protocol.SettingChange
-	(*Continuation)(nil),      // 19: spate.protocol.Continuation
-	(*TransactionID)(nil),     // 20: spate.protocol.TransactionID
-	(*Reservation)(nil),       // 21: spate.protocol.Reservation
-	(*ReservationResult)(nil), // 22: spate.protocol.ReservationResult
+	(*OpenPortals)(nil),       // 8: spate.protocol.OpenPortals
+	(*Portal)(nil),            // 9: spate.protocol.Portal
+	(*Argument)(nil),          // 10: spate.protocol.Argument
+	(*BindSettings)(nil),      // 11: spate.protocol.BindSettings
+	(*RetryState)(nil),        // 12: spate.protocol.RetryState
+	(*Statement)(nil),         // 13: spate.protocol.Statement
+	(*Description)(nil),       // 14: spate.protocol.Description
+	(*Sequences)(nil),         // 15: spate.protocol.Sequences
+	(*AdvisoryLock)(nil),      // 16: spate.protocol.AdvisoryLock
+	(*AdvisoryLocks)(nil),     // 17: spate.protocol.AdvisoryLocks
+	(*Reply)(nil),             // 18: spate.protocol.Reply
+	(*Result)(nil),            // 19: spate.protocol.Result
+	(*SettingChange)(nil),     // 20: spate.protocol.SettingChange
+	(*Continuation)(nil),      // 21: spate.protocol.Continuation
+	(*TransactionID)(nil),     // 22: spate.protocol.TransactionID
+	(*Reservation)(nil),       // 23: spate.protocol.Reservation
+	(*ReservationResult)(nil), // 24: spate.protocol.ReservationResult
 }
 var file_internal_protocol_request_proto_depIdxs = []int32{
 	7,  // 0: spate.protocol.Request.steps:type_name -> spate.protocol.Step
-	13, // 1: spate.protocol.Request.sequences:type_name -> spate.protocol.Sequences
-	14, // 2: spate.protocol.Request.locks:type_name -> spate.protocol.AdvisoryLock
+	15, // 1: spate.protocol.Request.sequences:type_name -> spate.protocol.Sequences
+	16, // 2: spate.protocol.Request.locks:type_name -> spate.protocol.AdvisoryLock
 	0,  // 3: spate.protocol.Request.placement:type_name -> spate.protocol.Placement
-	10, // 4: spate.protocol.Request.retry_state:type_name -> spate.protocol.RetryState
-	11, // 5: spate.protocol.Step.statement:type_name -> spate.protocol.Statement
-	8,  // 6: spate.protocol.Step.arguments:type_name -> spate.protocol.Argument
-	9,  // 7: spate.protocol.Step.bind_settings:type_name -> spate.protocol.BindSettings
-	14, // 8: spate.protocol.AdvisoryLocks.locks:type_name -> spate.protocol.AdvisoryLock
-	3,  // 9: spate.protocol.Reply.state:type_name -> spate.protocol.Reply.State
-	17, // 10: spate.protocol.Reply.results:type_name -> spate.protocol.Result
-	10, // 11: spate.protocol.Reply.retry_state:type_name -> spate.protocol.RetryState
-	13, // 12: spate.protocol.Reply.sequences:type_name -> spate.protocol.Sequences
-	15, // 13: spate.protocol.Reply.locks:type_name -> spate.protocol.AdvisoryLocks
-	1,  // 14: spate.protocol.Reply.side_effects:type_name -> spate.protocol.SideEffects
-	12, // 15: spate.protocol.Result.description:type_name -> spate.protocol.Description
-	18, // 16: spate.protocol.Result.setting_changes:type_name -> spate.protocol.SettingChange
-	2,  // 17: spate.protocol.Result.cursor:type_name -> spate.protocol.CursorState
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 4: spate.protocol.Request.retry_state:type_name -> spate.protocol.RetryState
+	13, // 5: spate.protocol.Step.statement:type_name -> spate.protocol.Statement
+	10, // 6: spate.protocol.Step.arguments:type_name -> spate.protocol.Argument
+	11, // 7: spate.protocol.Step.bind_settings:type_name -> spate.protocol.BindSettings
+	8,  // 8: spate.protocol.Step.open_portals:type_name -> spate.protocol.OpenPortals
+	9,  // 9: spate.protocol.OpenPortals.portals:type_name -> spate.protocol.Portal
+	16, // 10: spate.protocol.AdvisoryLocks.locks:type_name -> spate.protocol.AdvisoryLock
+	3,  // 11: spate.protocol.Reply.state:type_name -> spate.protocol.Reply.State
+	19, // 12: spate.protocol.Reply.results:type_name -> spate.protocol.Result
+	12, // 13: spate.protocol.Reply.retry_state:type_name -> spate.protocol.RetryState
+	15, // 14: spate.protocol.Reply.sequences:type_name -> spate.protocol.Sequences
+	17, // 15: spate.protocol.Reply.locks:type_name -> spate.protocol.AdvisoryLocks
+	1,  // 16: spate.protocol.Reply.side_effects:type_name -> spate.protocol.SideEffects
+	14, // 17: spate.protocol.Result.description:type_name -> spate.protocol.Description
+	20, // 18: spate.protocol.Result.setting_changes:type_name -> spate.protocol.SettingChange
+	2,  // 19: spate.protocol.Result.cursor:type_name -> spate.protocol.CursorState
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_request_proto_init() }
@@ -2139,15 +2308,15 @@ func file_internal_protocol_request_proto_init() {
 	if File_internal_protocol_request_proto != nil {
 		return
 	}
-	file_internal_protocol_request_proto_msgTypes[12].OneofWrappers = []any{}
-	file_internal_protocol_request_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_protocol_request_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_protocol_request_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_request_proto_rawDesc), len(file_internal_protocol_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

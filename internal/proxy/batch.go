@@ -66,6 +66,9 @@ type batch struct {
 	// executeSequence is portalSequence of the last executeStep.
 	executeSequence uint64
 	closed          []closedStatement
+	// closedCursorCount and openPortals are the state of the portals at the last execution.
+	closedCursorCount int
+	openPortals       *protocol.OpenPortals
 
 	// While the batch runs, deferred holds the output from the first step's offset on, and next is the
 	// index of the step whose output is awaited.
@@ -167,6 +170,11 @@ func (c *client) addExecution(p *portal, statement *preparedStatement) *protocol
 	b := &c.batch
 	message := b.addMessage(statement)
 	message.Binding, message.RowLimit = p.binding, uint32(p.rowLimit)
+	// As in PostgreSQL, the statement of an EXECUTE command runs to its end.
+	if p.rowLimit > 0 && statement == p.statement || p.isOpened && !p.isStarted {
+		message.Cursor, p.mayBeOnNode = p.sequence, true
+	}
+	c.addPortalChanges(message)
 	message.SendsRowDescription = p.isSimple
 	message.PositionOffset = uint32(p.positionOffset)
 	// A queued statement may call set_config.
@@ -342,6 +350,9 @@ func (c *client) mergeResult(result *protocol.Result) error {
 	s := &b.steps[b.next]
 	if err := c.applySettingChanges(result, s.portalSequence); err != nil {
 		return err
+	}
+	if p := s.portal; p != nil && p.outputSettings == nil {
+		p.outputSettings = c.settings.Current
 	}
 	if p := s.portal; s.kind == cursorStep {
 		if err := c.portals.mergeCursorResult(p, result); err != nil {

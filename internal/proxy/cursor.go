@@ -44,6 +44,7 @@ func (c *client) runDeclare(p *portal, statement *ast.DeclareCursorStmt) error {
 		return err
 	}
 	cursor.isHeld = isHeld
+	c.portals.addListing(cursor, statement.Portalname, p.statement.query.definition.Text)
 	c.transaction.hasHeldCursors = c.transaction.hasHeldCursors || isHeld
 	if err := c.queueOpen(cursor); err != nil {
 		return err
@@ -117,6 +118,7 @@ func (c *client) runFetch(p *portal, statement *ast.FetchStmt) (tag string, err 
 	}
 	rowCount, rowLimit := 0, int(min(statement.HowMany, math.MaxInt))
 	cursor.isSuspended = false
+	var formatted []byte
 	err = c.fetchRows(cursor, rowLimit, func(messages []byte) (_ []byte, err error) {
 		for err == nil && len(messages) > 0 && rowCount < rowLimit {
 			var message []byte
@@ -126,7 +128,8 @@ func (c *client) runFetch(p *portal, statement *ast.FetchStmt) (tag string, err 
 			}
 			if message[0] != pgwire.CommandComplete && !statement.Ismove {
 				c.output, description = append(c.output, description...), nil
-				err = c.sendCommandOutput(p, message)
+				formatted = c.appendBuffered(formatted[:0], cursor, message)
+				err = c.sendCommandOutput(p, formatted)
 			}
 		}
 		cursor.isSuspended = rowCount == rowLimit

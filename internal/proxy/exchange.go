@@ -126,7 +126,7 @@ func (c *client) buildRequest(isLast bool) {
 		IsBlock: t.isExplicit || t.isImplicitBlock, Placement: protocol.Placement_THIS_NODE, ProcessId: c.processID,
 		KeptSavepoints: uint32(t.keptSavepoints), SavepointCount: uint32(len(t.savepoints)), RestoresSavepoint: t.restoresSavepoint,
 		LockOwner: c.locks.owner.ID, LockGeneration: uint32(c.locks.owner.Generation),
-		IsSameMessage: t.isSameMessage, HasCursors: len(c.portals.named) > 0,
+		IsSameMessage: t.isSameMessage,
 	}
 	t.isSameMessage = t.isSameMessage || c.batch.firstExecute > 0
 	e.request.ClosedCursors = c.portals.closedCursors

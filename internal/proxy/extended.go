@@ -160,6 +160,7 @@ func (c *client) handleBind(body []byte) error {
 	}
 	if len(portalName) > 0 {
 		c.portals.bound = append(c.portals.bound, p)
+		c.portals.addListing(p, string(portalName), statement.query.definition.Text)
 	}
 	if len(c.binding.Parameters) > 0 && statement.query.isRemote() {
 		c.portals.unchecked = p

@@ -21,26 +21,10 @@ func assertTranscript(t *testing.T, setup, script string) {
 	})
 }
 
-// PostgreSQL calls nextval once.
-func TestKnownBugVolatilePortalRunsPastRowLimit(t *testing.T) {
-	assertTranscript(t, "CREATE SEQUENCE numbers", `> P - select nextval('numbers') from generate_series(1, 3) | B - - | E - 1 | S
-< ParseComplete BindComplete ["1"] PortalSuspended Ready[I]
-> Q select lastval()
-< Columns[lastval:20:0] ["3"] Done[SELECT 1] Ready[I]
-`)
-}
-
 // PostgreSQL gives 09:00:00+09.
-func TestKnownBugBufferedCursorKeepsTimeZoneOfDeclare(t *testing.T) {
-	assertTranscript(t, "BEGIN; DECLARE times CURSOR FOR SELECT timestamptz '2030-01-01Z' AS t; SET timezone = 'Asia/Tokyo'", `> Q fetch times
-< Columns[t:1184:0] ["2030-01-01 00:00:00+00"] Done[FETCH 1] Ready[T]
-`)
-}
-
-// PostgreSQL gives 55006.
-func TestKnownBugBufferedCursorAllowsDropTable(t *testing.T) {
-	assertTranscript(t, "BEGIN; CREATE TABLE seats AS SELECT 1 AS id; DECLARE buffered CURSOR FOR TABLE seats", `> Q drop table seats; fetch buffered
-< Done[DROP TABLE] Columns[id:23:0] ["1"] Done[FETCH 1] Ready[T]
+func TestKnownBugBufferedCursorEvaluatesWithTimeZoneOfDeclare(t *testing.T) {
+	assertTranscript(t, "BEGIN; DECLARE times CURSOR FOR SELECT timestamptz '2030-01-01Z'::text AS t; SET timezone = 'Asia/Tokyo'", `> Q fetch times
+< Columns[t:25:0] ["2030-01-01 00:00:00+00"] Done[FETCH 1] Ready[T]
 `)
 }
 
@@ -49,13 +33,6 @@ func TestKnownBugKeyShareCursorReturnsRowUpdatedByOwnTransaction(t *testing.T) {
 	assertTranscript(t, `CREATE TABLE seats (id int PRIMARY KEY, price int); INSERT INTO seats VALUES (1, 10); COMMIT;
 		BEGIN; DECLARE locking CURSOR FOR SELECT id FROM seats FOR KEY SHARE; UPDATE seats SET price = 20`, `> Q fetch locking
 < Columns[id:23:0] ["1"] Done[FETCH 1] Ready[T]
-`)
-}
-
-// PostgreSQL gives no row.
-func TestKnownBugCursorListFailsWithOpenCursor(t *testing.T) {
-	assertTranscript(t, "DECLARE held CURSOR WITH HOLD FOR SELECT 1", `> Q select 1 from pg_cursors where name = 'absent'
-< Columns[?column?:23:0] ERROR[0A000] Ready[I]
 `)
 }
 

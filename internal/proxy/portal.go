@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/protocol/settings"
 	"spate/internal/sql/sqlerr"
@@ -43,6 +44,13 @@ type portal struct {
 	hasSideEffects bool
 	// isOpened is set by queueOpen. isOnNode is set if the node keeps the statement as a cursor.
 	isOpened, isOnNode, hasRowsOnNode bool
+	// mayBeOnNode is isOnNode, and is also set while the node has not completed the step that starts the statement.
+	mayBeOnNode bool
+	// listing is nil for an unnamed portal. relationIDs is as in protocol.Result.
+	listing     *protocol.Portal
+	relationIDs []uint32
+	// outputSettings are those in which the node has formatted the rows, or nil.
+	outputSettings *settings.Settings
 	// deferredErr follows the last row.
 	deferredErr error
 	// buffered holds the messages that wait to be fetched.
@@ -68,6 +76,7 @@ type portalSet struct {
 	streaming    *portal
 	lastSequence uint64
 	usedBytes    int
+	open         openPortals
 }
 
 func (s *portalSet) find(name []byte) (*portal, error) {
@@ -109,7 +118,7 @@ func (s *portalSet) add(name []byte, statement *preparedStatement, binding []byt
 }
 
 func (s *portalSet) reserve(size int) error {
-	if s.usedBytes+size > maxPortalBytes {
+	if s.usedBytes+s.open.listedBytes+size > maxPortalBytes {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "open portals and cursors exceed the limit of %d bytes per connection", maxPortalBytes).
 			WithHint("Fetch or close a large result before running another statement in its transaction.")
 	}
@@ -128,7 +137,8 @@ func (s *portalSet) remove(name string) {
 	if p != nil {
 		s.usedBytes -= portalOverheadBytes + len(name) + len(p.binding)
 		s.close(p)
-		if p.isOnNode {
+		s.removeListing(p)
+		if p.mayBeOnNode {
 			s.closedCursors = append(s.closedCursors, p.sequence)
 		}
 	}
@@ -140,6 +150,7 @@ func (s *portalSet) remove(name string) {
 func (s *portalSet) close(p *portal) {
 	s.usedBytes -= len(p.buffered)
 	p.buffered, p.isClosed = nil, true
+	s.setRelations(p, nil)
 }
 
 // releaseParameters frees a large binding that no later step needs.
@@ -215,7 +226,7 @@ func (c *client) deliverRows(p *portal, messages []byte, wasSuspended bool) []by
 			c.output = appendTagWithCount(c.output, message, p.rowCount)
 			continue
 		}
-		c.output = append(c.output, message...)
+		c.output = c.appendBuffered(c.output, p, message)
 		if message[0] == pgwire.DataRow {
 			p.rowCount++
 			if p.rowCount == p.rowLimit {

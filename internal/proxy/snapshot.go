@@ -30,7 +30,7 @@ func (p *portal) needsOpening() bool {
 // queueOpen queues a step that starts p, if it is a query, without delivering a row.
 func (c *client) queueOpen(p *portal) error {
 	p.isOpened = true
-	c.addExecution(p, p.statement).Cursor = p.sequence
+	c.addExecution(p, p.statement)
 	return c.queueStep(step{kind: cursorStep, statement: p.statement, portal: p})
 }
 
@@ -38,6 +38,7 @@ func (c *client) queueOpen(p *portal) error {
 func (c *client) fetchFromNode(p *portal, rowCount int) error {
 	message := c.batch.addMessage(p.statement)
 	message.Cursor = p.sequence
+	c.addPortalChanges(message)
 	message.FetchCount = uint64(rowCount)
 	if err := c.queueStep(step{kind: cursorStep, statement: p.statement, portal: p}); err != nil {
 		return err
@@ -56,9 +57,13 @@ func (s *portalSet) mergeCursorResult(p *portal, result *protocol.Result) error 
 
 // bufferResult keeps result, of whose output messages is not yet delivered, for a later fetch from p.
 func (s *portalSet) bufferResult(p *portal, result *protocol.Result, messages []byte) error {
+	if len(result.RelationIds) > 0 && !p.isClosed {
+		s.setRelations(p, result.RelationIds)
+	}
 	if result.IsComplete {
 		p.hasRowsOnNode = result.Cursor == protocol.CursorState_SUSPENDED
 		p.isOnNode = p.isOnNode || p.hasRowsOnNode
+		p.mayBeOnNode = p.isOnNode
 	}
 	if p.isOnNode && p.isClosed {
 		s.closedCursors = append(s.closedCursors, p.sequence)

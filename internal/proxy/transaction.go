@@ -114,7 +114,11 @@ func (c *client) commitTransaction() error {
 	if err == nil {
 		c.pipeline.invalidate()
 		c.committedSettings = c.settings.Session
-		c.portals.removeFunc(func(p *portal) bool { p.isCommitted = true; return !p.isHeld || p.isClosed })
+		c.portals.removeFunc(func(p *portal) bool {
+			p.isCommitted = true
+			c.portals.setRelations(p, nil)
+			return !p.isHeld || p.isClosed
+		})
 	}
 	if err == nil || !c.transaction.hasSkippedSteps || getErrorCode(err) == sqlerr.StatementCompletionUnknown {
 		c.endTransaction()

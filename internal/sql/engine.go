@@ -99,6 +99,12 @@ type Statement struct {
 // IsQuery reports whether s is a SELECT without data-modifying CTEs.
 func (s *Statement) IsQuery() bool { return !s.IsEmpty && s.program.IsQuery() }
 
+// ListRelations returns the relations that s, which must be a query, reads. The caller must not modify them.
+func (s *Statement) ListRelations() []types.OID { return s.program.ListRelations() }
+
+// MayExceedRows reports whether s, which must be a query, can return more than rowCount rows.
+func (s *Statement) MayExceedRows(rowCount int64) bool { return s.program.MayExceedRows(rowCount) }
+
 // MayWrite reports whether s, or a routine that it calls, may write or lock.
 func (s *Statement) MayWrite() bool { return s.IsVolatile() || !s.IsEmpty && !s.IsQuery() }
 

@@ -44,11 +44,13 @@ type cursor struct {
 
 // openCursor runs a step with Step.cursor that is not a fetch.
 func (w *worker) openCursor(step *protocol.Step, prepared *sql.Statement) error {
-	switch {
-	case !prepared.IsQuery():
+	if !prepared.IsQuery() {
 		w.output.getCurrentResult().Cursor = protocol.CursorState_NOT_STARTED
 		return nil
-	case !prepared.IsVolatile():
+	}
+	w.output.getCurrentResult().RelationIds = prepared.ListRelations()
+	switch {
+	case !prepared.IsVolatile() || !prepared.MayExceedRows(int64(step.RowLimit)):
 		return w.executeBound(step, prepared)
 	case len(w.cursors) >= maxCursorCount:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "transaction exceeds the limit of %d cursors that lock rows or call volatile functions", maxCursorCount)
@@ -58,7 +60,16 @@ func (w *worker) openCursor(step *protocol.Step, prepared *sql.Statement) error 
 	w.closeCursor(step.Cursor) // of an earlier attempt
 	c := &cursor{statement: prepared, parameters: slices.Clone(w.parameters), formats: w.binding.ResultFormats, position: w.txn.CreateSavepoint()}
 	w.cursors[step.Cursor] = c
-	return w.reportCursor(step.Cursor, c.start(w))
+	isSuspended := c.start(w)
+	if isSuspended && step.RowLimit > 0 {
+		w.configureTransaction(prepared)
+		c.firstFetch, c.remainingRowCount = w.requestNumber, uint64(step.RowLimit)
+		w.output.portalState = portalState{isLimited: true, rowLimit: c.remainingRowCount}
+		if isSuspended = c.runOn(w); !isSuspended {
+			defer w.closeCursor(step.Cursor)
+		}
+	}
+	return w.reportCursor(step.Cursor, isSuspended)
 }
 
 // deferCursorError leaves an error in a row of a query without side effects to the fetch that reaches that row.

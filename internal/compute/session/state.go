@@ -1,9 +1,13 @@
 package session
 
 import (
+	"slices"
+
 	"spate/internal/protocol"
 	"spate/internal/sql"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/pgcatalog"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
@@ -31,6 +35,33 @@ func (w *worker) SaveSettings() (restore func()) {
 		w.state = state
 		w.output.truncateSettingChanges(changeCount)
 	}
+}
+
+// findOpenPortals returns those of the running step. The commit has none.
+func (w *worker) findOpenPortals() *protocol.OpenPortals {
+	for index := w.nextStep; index >= 0 && index < len(w.request.Steps); index-- {
+		if open := w.request.Steps[index].OpenPortals; open != nil {
+			return open
+		}
+	}
+	return nil
+}
+
+// ListCursors implements query.Portals.
+func (w *worker) ListCursors() (cursors []pgcatalog.Cursor, _ error) {
+	open := w.findOpenPortals()
+	if open.GetIsTooLarge() {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "pg_cursors exceeds the limit of %d bytes", protocol.MaxOpenPortalsBytes)
+	}
+	for _, portal := range open.GetPortals() {
+		cursors = append(cursors, pgcatalog.Cursor{Name: portal.Name, Statement: portal.Statement, IsHoldable: portal.IsHoldable, CreatedAt: portal.CreatedAt})
+	}
+	return cursors, nil
+}
+
+// ReadsRelation implements query.Portals.
+func (w *worker) ReadsRelation(oid types.OID) bool {
+	return slices.Contains(w.findOpenPortals().GetRelationIds(), oid)
 }
 
 func loadSequences(state *sql.SequenceState, saved *protocol.Sequences) {

@@ -50,6 +50,9 @@ func (w *worker) runStep(step *protocol.Step) (err error) {
 		return err
 	}
 	w.publishProgress()
+	for _, id := range step.ClosedCursors {
+		w.closeCursor(id)
+	}
 	current := w.state.Current
 	w.session.ReadOnly = current.IsReadOnly
 	w.txn.SetLockTimeout(current.LockTimeout)
@@ -156,11 +159,11 @@ func (w *worker) executeStatement(step *protocol.Step, prepared *sql.Statement) 
 		out.buffer = pgwire.BeginMessage(out.buffer, pgwire.EmptyQueryResponse)
 		return nil
 	}
-	if prepared.IsStandalone && step.Cursor == 0 && !w.isAlone() {
-		return sqlerr.New(sqlerr.ActiveSQLTransaction, "this statement cannot run inside a transaction block")
-	}
-	if step.Cursor != 0 {
+	if step.Cursor != 0 && (step.RowLimit == 0 || prepared.IsQuery()) {
 		return w.openCursor(step, prepared)
+	}
+	if prepared.IsStandalone && !w.isAlone() {
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, "this statement cannot run inside a transaction block")
 	}
 	return w.executeBound(step, prepared)
 }
@@ -183,15 +186,7 @@ func (w *worker) executeBound(step *protocol.Step, prepared *sql.Statement) erro
 	if step.SendsRowDescription && prepared.Columns != nil {
 		out.buffer = pgwire.AppendRowDescription(out.buffer, w.descriptions[w.nextStep].Columns, nil)
 	}
-	// The input of COPY cannot be read again, and the commit of an open transaction cannot be retried.
-	// A speculative operation waits for its locks after the statement has ended, where no timeout applies.
-	hasTimeout := w.state.Current.StatementTimeout > 0 || w.state.Current.LockTimeout > 0
-	w.txn.Speculate(prepared.Copy == nil && !hasTimeout && (w.canRerun() || !w.request.IsLast))
-	mayWrite := !w.state.Current.IsReadOnly && (prepared.MayWrite() || !w.isAlone())
-	w.txn.AllowLearnedLocks(mayWrite)
-	if !mayWrite {
-		w.conflicts.updatedIndexes = 0 // they may be those of the connection's previous transaction
-	}
+	w.configureTransaction(prepared)
 	if prepared.Copy != nil {
 		out.beginCopy(prepared.Copy)
 		request.CopyInput = (*copyInput)(out)
@@ -206,6 +201,19 @@ func (w *worker) executeBound(step *protocol.Step, prepared *sql.Statement) erro
 	}
 	out.addCommandTag(result)
 	return nil
+}
+
+// configureTransaction selects the optimizations for the execution of prepared.
+func (w *worker) configureTransaction(prepared *sql.Statement) {
+	// The input of COPY cannot be read again, and the commit of an open transaction cannot be retried.
+	// A speculative operation waits for its locks after the statement has ended, where no timeout applies.
+	hasTimeout := w.state.Current.StatementTimeout > 0 || w.state.Current.LockTimeout > 0
+	w.txn.Speculate(prepared.Copy == nil && !hasTimeout && (w.canRerun() || !w.request.IsLast))
+	mayWrite := !w.state.Current.IsReadOnly && (prepared.MayWrite() || !w.isAlone())
+	w.txn.AllowLearnedLocks(mayWrite)
+	if !mayWrite {
+		w.conflicts.updatedIndexes = 0 // they may be those of the connection's previous transaction
+	}
 }
 
 func getSideEffects(prepared *sql.Statement) protocol.SideEffects {

@@ -101,7 +101,7 @@ func (w *worker) loadSession() {
 		w.session = *w.pausedSession
 		w.session.Settings = w
 		w.session.SendNotice = w.sendNotice
-		w.session.HasCursors = w.request.HasCursors
+		w.session.Portals = w
 		if !w.request.IsSameMessage {
 			w.session.StatementTime = w.arrival
 		}
@@ -130,7 +130,7 @@ func (w *worker) beginTransaction(options kv.Options) (err error) {
 		User: w.settings.User, UserOID: w.settings.UserID, Database: w.settings.Database, Settings: w, SendNotice: w.sendNotice,
 		DatabaseOID: w.settings.DatabaseID, ProcessID: w.request.ProcessId,
 		TransactionTime: w.arrival.Add(-time.Duration(w.request.TransactionAgeNanos)), StatementTime: w.arrival,
-		Sequences: w.session.Sequences, Locks: w.session.Locks, HasCursors: w.request.HasCursors,
+		Sequences: w.session.Sequences, Locks: w.session.Locks, Portals: w,
 	}
 	if w.request.IsSameMessage {
 		w.session.StatementTime = w.session.TransactionTime

@@ -47,7 +47,7 @@ type Host interface {
 	// BindDefinition compiles root, the syntax tree of definition.
 	BindDefinition(schema *catalog.Catalog, definition catalog.Definition, root *ast.Node) (*catalog.Bindings, error)
 	GetProcessID() uint32
-	HasCursors() bool
+	ListCursors() ([]Cursor, error)
 	// EstimateSize returns the bytes of the keys and values of indexes, or NULL if the engine keeps no statistics.
 	EstimateSize(owner *catalog.Table, indexes []*catalog.Index) (types.Value, error)
 	SendNotice(notice *sqlerr.Error)

@@ -115,10 +115,22 @@ func (c call) signalProcess(signal activity.Signal) any {
 	return true
 }
 
-// fillCursors answers only for a session without cursors, because the proxy holds them. psycopg asks after a failed DECLARE.
+// Cursor is a row of pg_cursors.
+type Cursor struct {
+	Name, Statement string
+	IsHoldable      bool
+	// CreatedAt is in Unix microseconds.
+	CreatedAt int64
+}
+
 func (b *builder) fillCursors() {
-	if b.host.HasCursors() {
-		b.err = sqlerr.NewUnsupported("pg_cursors in a session with an open cursor")
+	var cursors []Cursor
+	cursors, b.err = b.host.ListCursors()
+	for _, cursor := range cursors {
+		b.addRow(columns{
+			"name": cursor.Name, "statement": cursor.Statement, "is_holdable": cursor.IsHoldable, "is_binary": false, "is_scrollable": false,
+			"creation_time": convertTime(cursor.CreatedAt),
+		})
 	}
 }
 

@@ -25,8 +25,13 @@ const (
 // GetProcessID implements ddl.Host and pgcatalog.Host.
 func (r *Runtime) GetProcessID() uint32 { return r.session.ProcessID }
 
-// HasCursors implements pgcatalog.Host.
-func (r *Runtime) HasCursors() bool { return r.session.HasCursors }
+// ListCursors implements pgcatalog.Host.
+func (r *Runtime) ListCursors() ([]pgcatalog.Cursor, error) {
+	if r.session.Portals == nil {
+		return nil, nil
+	}
+	return r.session.Portals.ListCursors()
+}
 
 // ListProcessIDs implements ddl.Host.
 func (r *Runtime) ListProcessIDs() (processIDs []uint32, isComplete bool) {

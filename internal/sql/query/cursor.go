@@ -6,6 +6,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/kv/row"
+	"spate/internal/sql/types"
 )
 
 // IsQuery reports whether p is a SELECT without data-modifying CTEs.
@@ -13,6 +14,14 @@ func (p *Program) IsQuery() bool { return p.command == "SELECT" && !p.hasBatch }
 
 // IsVolatile reports whether p calls volatile functions, locks rows or writes.
 func (p *Program) IsVolatile() bool { return p.isVolatile }
+
+// ListRelations returns the relations that p reads or writes.
+func (p *Program) ListRelations() []types.OID { return p.usedRelations }
+
+// MayExceedRows reports whether p can return more than rowCount rows.
+func (p *Program) MayExceedRows(rowCount int64) bool {
+	return p.maxRowCount <= 0 || p.maxRowCount > rowCount
+}
 
 // runRequest runs p for the client's request.
 func (p *Program) runRequest(r *Runtime) (rowCount int64, err error) {

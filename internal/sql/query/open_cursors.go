@@ -26,9 +26,9 @@ func (c *openCursors) addProgram(p *Program) (remove func()) {
 	}
 }
 
-// hasOpenCursor reports whether a suspended cursor of the transaction reads target.
+// hasOpenCursor reports whether a cursor of the transaction reads target.
 func (r *Runtime) hasOpenCursor(target *catalog.Table) bool {
-	return r.session.transaction != nil &&
+	return r.session.Portals != nil && r.session.Portals.ReadsRelation(target.OID) || r.session.transaction != nil &&
 		slices.ContainsFunc(r.getTransactionState().cursors.programs, func(p *Program) bool { return slices.Contains(p.usedRelations, target.OID) })
 }
 

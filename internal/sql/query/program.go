@@ -55,6 +55,8 @@ type Program struct {
 	frames             sync.Pool
 	// usedRelations holds the relations that the program reads or writes.
 	usedRelations []types.OID
+	// maxRowCount bounds the rows of the result if it is positive.
+	maxRowCount int64
 }
 
 // EstimateSize returns the approximate bytes of memory that p retains.
@@ -113,6 +115,11 @@ func (c *compiler) compileQuery(p *Program, q *query, demand demand) *plan {
 	evaluators, output := getEvaluators(values), newSlotRange(c.allocateSlots(len(values)), len(values))
 	isFull, canStop, returnsRows := newStopSignal(), q.command == "", p.Columns != nil
 	root := c.planQuery(q, getInputs(values...), demand)
+	if root.isSingleRow {
+		p.maxRowCount = 1
+	} else if q.limit != nil && q.limit.kind == constantKind && !q.limit.value.IsNull() && !q.withTies {
+		p.maxRowCount = q.limit.value.Int()
+	}
 	run := c.build(root, func(f *frame) error {
 		f.rowCount++
 		row := f.getRange(output)

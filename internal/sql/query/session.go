@@ -7,6 +7,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/advisory"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -23,6 +24,13 @@ type Settings interface {
 	SetTemporarySchema(name string) error
 	// SaveSettings returns a function that undoes the later calls of SetSetting in the running statement.
 	SaveSettings() (restore func())
+}
+
+// Portals describes the cursors and other named portals of a session.
+type Portals interface {
+	ListCursors() ([]pgcatalog.Cursor, error)
+	// ReadsRelation reports whether the query of one, whose rows may all be buffered, uses the relation with oid.
+	ReadsRelation(oid types.OID) bool
 }
 
 // SequenceState holds the results of currval and lastval. The zero value is ready.
@@ -46,8 +54,8 @@ type Session struct {
 	// DatabaseOID is that of Database. 0 stands for the default database.
 	DatabaseOID types.OID
 	ProcessID   uint32
-	// HasCursors is set if the session has a cursor or another named portal.
-	HasCursors bool
+	// Portals may be nil.
+	Portals Portals
 	// Settings may be nil, which gives the search path "public" and the time zone UTC.
 	Settings Settings
 	// LiteralTimeZone, if not empty, is the TimeZone setting under which the client prepared the running statement.
