@@ -57,7 +57,10 @@ func startProxy(t *testing.T, cluster *sim.Cluster, name string, config proxy.Co
 	}
 	config.Verifier, err = getVerifier()
 	require.NoError(t, err)
-	config.Store, config.Network = p.process.Store, p.process
+	if config.Network == nil {
+		config.Network = p.process
+	}
+	config.Store = p.process.Store
 	config.Counters, config.Logger = &p.counters, slog.New(slog.DiscardHandler)
 	p.address = config.Listener.Addr().String()
 	ctx, cancel := context.WithCancel(p.process.Context())

@@ -1,6 +1,7 @@
 package proxy_test
 
 import (
+	"context"
 	"net"
 	"os"
 	"strings"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/proxy"
+	"spate/internal/rpc"
 
 	"spate/internal/proxy"
 )
@@ -83,13 +87,45 @@ func TestLateFailureOfStreamingQueryCommitsNothing(t *testing.T) {
 		conn := p.connect(t)
 		createSpreadTable(t, p, conn)
 		execute(t, conn, "CREATE FUNCTION add_event(int) RETURNS text LANGUAGE sql AS $$ INSERT INTO events VALUES ($1, 0) RETURNING repeat('x', 20000) $$")
-		transcript := runScript(t, p.connect(t).PgConn(), `> Q begin; savepoint a
-> P - select add_event(n) from generate_series(1, 100) n | B p - | E p 1 | S
+		transcript := runScript(t, p.connect(t).PgConn(), `> Q prepare streamed as select add_event(n) from generate_series(1, 100) n; begin; savepoint a
+> P - execute streamed | B p - | E p 1 | S
 > Q savepoint b; select 1
 > Q rollback to b
 > Q commit
 `, time.Second)
 		assert.Contains(t, transcript, "ERROR[23503]")
 		assert.Zero(t, queryInteger(t, conn, "SELECT count(*) FROM events"))
+	})
+}
+
+// slowNetwork receives 1 MB/s on each connection that it dials.
+type slowNetwork struct{ rpc.Network }
+
+func (n slowNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	return slowConn{conn}, err
+}
+
+type slowConn struct{ net.Conn }
+
+func (c slowConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer[:min(len(buffer), 10_000)])
+	time.Sleep(time.Duration(count) * time.Microsecond)
+	return count, err
+}
+
+func TestLargeRowOnSlowNetworkKeepsItsLink(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		slow := startProxy(t, p.cluster, "slow", proxy.Config{Network: slowNetwork{p.cluster.NewProcess("slow-network")}})
+		defer slow.stop()
+		assert.Len(t, queryText(t, slow.connect(t), "SELECT repeat('x', 15000000)"), 15_000_000)
+		assert.Zero(t, slow.counters.Reruns.Load())
+	})
+}
+
+func TestPipelineClosesItsSuspendedPortals(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		script := "> P - select random() from generate_series(1, 2)" + strings.Repeat(" | B - - | E - 1", 1100) + " | S\n"
+		assert.Equal(t, 1100, strings.Count(runScript(t, p.connect(t).PgConn(), script, time.Second), "PortalSuspended"))
 	})
 }
