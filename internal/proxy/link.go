@@ -166,9 +166,9 @@ func (l *link) watch(setSuspected func(bool), hasSuspects *atomic.Bool) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var (
-		lastReplyCount          uint64
-		quietTicks, silentTicks int
-		isPinging               atomic.Bool
+		lastReplyCount, lastPartCount uint64
+		quietTicks, silentTicks       int
+		isPinging                     atomic.Bool
 	)
 	for {
 		select {
@@ -184,6 +184,12 @@ func (l *link) watch(setSuspected func(bool), hasSuspects *atomic.Bool) {
 		silentTicks++
 		if quietTicks == 0 || !isPinging.Load() {
 			silentTicks = 0
+		}
+		if partCount := l.conn.GetPartCount(); partCount != lastPartCount {
+			lastPartCount, silentTicks = partCount, 0
+			if isPinging.Load() { // the node too takes silence for a failure
+				l.conn.Send(protocol.MethodPing, &cluster.Empty{})
+			}
 		}
 		l.silenceNanos.Store(int64(silentTicks+undetectedTicks) * int64(tickInterval))
 		setSuspected(silentTicks >= suspectTicks)

@@ -14,8 +14,6 @@ import (
 
 	"spate/internal/proxy"
 	"spate/internal/rpc"
-
-	"spate/internal/proxy"
 )
 
 type writeFunction func(conn net.Conn, data []byte) (int, error)

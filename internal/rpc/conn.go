@@ -38,6 +38,8 @@ const (
 	maxQueuedBytes  = 2 * MaxMessageBytes
 	bufferBytes     = 64 << 10
 	maxBacklogBytes = 4 * bufferBytes
+	// A write of up to maxSocketBufferBytes can succeed although the peer has stopped.
+	maxSocketBufferBytes = 8 << 20
 )
 
 // A frame is the payload length (4 bytes), the kind, the method, the call ID (8 bytes) and the payload.
@@ -82,6 +84,8 @@ type Conn struct {
 	hasAbandonedCall atomic.Bool
 	// unansweredCount counts the periods of watchReplies without progress.
 	unansweredCount atomic.Int32
+	// partCount counts the parts of large messages that were read or written.
+	partCount atomic.Uint64
 
 	mu         sync.Mutex
 	queued     []byte
@@ -133,6 +137,9 @@ func (c *Conn) IsSilent() bool { return c.silentCount.Load() >= 6 }
 func (c *Conn) HasReceivedWithin(maxAge time.Duration) bool {
 	return time.Now().UnixNano()-c.receivedNanos.Load() < int64(maxAge)
 }
+
+// GetPartCount returns a number that rises while a large message, behind which a ping or its reply may wait, is in transfer.
+func (c *Conn) GetPartCount() uint64 { return c.partCount.Load() }
 
 // WaitForBacklog waits until few bytes are queued, or ctx or the connection ends. Senders of bulk data call it first, which
 // bounds the queue's memory and the wait of the small messages behind them.
@@ -266,6 +273,7 @@ func (c *Conn) runWriter() {
 			c.dequeued = nil
 		}
 		c.mu.Unlock()
+		writtenBytes := 0
 		for part := range slices.Chunk(batch, maxBacklogBytes) {
 			if _, err := c.stream.Write(part); err != nil {
 				c.Close()
@@ -273,6 +281,9 @@ func (c *Conn) runWriter() {
 			}
 			if len(part) == maxBacklogBytes { // a ping may wait behind a large message on a slow link
 				c.unansweredCount.Store(0)
+			}
+			if writtenBytes += len(part); writtenBytes > maxSocketBufferBytes {
+				c.partCount.Add(1)
 			}
 		}
 		if cap(batch) > 16*bufferBytes {
@@ -335,7 +346,12 @@ func (c *Conn) readFrame(reader *bufio.Reader) error {
 		_, _ = reader.Discard(len(payload))
 	default:
 		payload = make([]byte, size)
-		_, err = io.ReadFull(reader, payload)
+		for part := range slices.Chunk(payload, bufferBytes) {
+			if _, err := io.ReadFull(reader, part); err != nil {
+				return err
+			}
+			c.partCount.Add(1)
+		}
 	}
 	if err != nil {
 		return err

@@ -116,10 +116,15 @@ func newLink(server *Server, conn *rpc.Conn, id uint64) *link {
 func (l *link) run() {
 	ticker := time.NewTicker(protocol.MaxPingInterval)
 	defer ticker.Stop()
+	var lastPartCount uint64
 	for l.conn.Context().Err() == nil {
 		select {
 		case <-l.conn.Context().Done():
 		case <-ticker.C:
+			if partCount := l.conn.GetPartCount(); partCount != lastPartCount {
+				lastPartCount = partCount
+				l.silentIntervals.Store(0)
+			}
 			silentCount := l.silentIntervals.Add(1)
 			if silentCount > maxSilentIntervals {
 				if proxies := l.server.config.Proxies; proxies != nil {
