@@ -42,7 +42,8 @@ const OldestPriority = 1
 
 // Options configures a transaction.
 type Options struct {
-	// Deferrable takes the snapshot from all nodes, so that a read-only transaction never restarts.
+	// Deferrable takes the snapshot from all nodes, so that a read-only transaction never restarts. It includes no commit that
+	// starts after Begin.
 	Deferrable bool
 	// FixesSnapshot makes Begin call Txn.FixSnapshot.
 	FixesSnapshot bool
@@ -264,10 +265,10 @@ type ReadOptions struct {
 	// IsPinned postpones a planned move of the key of a Shared or Exclusive Get until the transaction ends. It is for
 	// a lock that guards something outside the database, which an abort would not undo.
 	IsPinned bool
-	// GuardsKeys makes a Shared Get conflict only with writes of Columns, which must not take deltas, and with an Exclusive
+	// GuardsKeys makes a Shared Get conflict only with writes of Columns, and with an Exclusive
 	// Get that has it too.
 	GuardsKeys bool
-	// UnlockedColumns is the part of Columns that a Shared Get with GuardsKeys validates instead of locking. It may take deltas.
+	// UnlockedColumns is the part of Columns that a Shared Get with GuardsKeys validates instead of locking.
 	UnlockedColumns row.Mask
 	// HighColumns, unless it is empty, lists all that the caller uses of the columns that row.HighColumns stands for.
 	HighColumns []row.ColumnID

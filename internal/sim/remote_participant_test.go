@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
+	"spate/internal/kv/row"
 	"spate/internal/objstore/memstore"
 )
 
@@ -157,5 +158,22 @@ func TestRollbackToSavepointDiscardsBufferedWriteOfCancelledStatement(t *testing
 		require.NoError(t, holder.commit())
 		require.NoError(t, waiter.commit())
 		s.requireAmounts(2, 1, 2)
+	})
+}
+
+func TestKeyShareLockWaitsForPreparedDeltaOfItsColumn(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		writer, bounds := s.begin(s.nodes[0]).put(1, 1), kv.Interval{Max: 100}
+		_, err := writer.Add(s.ctx, getAccountKey(0), []kv.Delta{{Column: 1, Amount: 7, Condition: bounds, Bounds: bounds}})
+		require.NoError(t, err)
+		prepare := s.holdRequests(matchRecords(s.nodes[1].Process, memstore.BeforeEffect, isPrepare))
+		commit := startCall(writer.commit)
+		prepare.waitForHit(nil)
+		time.AfterFunc(100*time.Millisecond, prepare.release)
+		options := kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence | row.GetMask(1), GuardsKeys: true}
+		value, err := s.begin(s.nodes[0]).Get(s.ctx, getAccountKey(0), options)
+		require.NoError(t, err)
+		require.Equal(t, encodeAmount(7), value)
+		require.NoError(t, commit.wait(t))
 	})
 }

@@ -1,9 +1,14 @@
 package sim
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/cluster"
+	"spate/internal/compute/backup"
+	"spate/internal/objstore/memstore"
 )
 
 func TestOpenTransactionUsesCounterOfCommittedSetval(t *testing.T) {
@@ -96,5 +101,33 @@ func TestExceptionHandlerUndoesSetvalAndUnlocksSequence(t *testing.T) {
 		other := s.openSession("SET statement_timeout = '1s'")
 		require.Equal(t, "[1]", other.requireRows("SELECT nextval('undone')"))
 		other.requireSQLState("57014", "SELECT nextval('kept')")
+	})
+}
+
+// Under clock skew, a row within the snapshot can have a value that was allocated above it.
+func TestBackupCoversSequenceValuesAllocatedAboveItsSnapshot(t *testing.T) {
+	var objects map[string][]byte
+	Run(t, Options{Seed: 1, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		s, client, store := &scenario{Cluster: c, t: t}, startSQLClient(t, c), memstore.New(StoreOptions)
+		client.mustRunScript("CREATE SEQUENCE numbers MAXVALUE 1000; SELECT nextval('numbers')")
+		node := c.ListNodes()[0].Process
+		var readCount atomic.Int32 // the first read of the cluster state verifies the snapshot of the rows
+		verification := s.holdRequests(func(p *Process, request memstore.Request) bool {
+			return p == node && request.Name == cluster.RootName && request.Phase == memstore.BeforeEffect && readCount.Add(1) == 2
+		})
+		backup := startCall(func() error {
+			_, err := newBackupClient(c, store).Create(t.Context())
+			return err
+		})
+		verification.waitForHit(nil)
+		client.mustRunScript("SELECT nextval('numbers')")
+		verification.release()
+		require.NoError(t, backup.wait(t))
+		objects = readObjects(t, store)
+	})
+	runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		_, err := restorer.Restore(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "3\n", queryText(startSQLClient(t, c), "SELECT nextval('numbers')"))
 	})
 }

@@ -99,7 +99,10 @@ func (t *Txn) takeGlobalSnapshot(ctx context.Context) error {
 	if err := fixSnapshot(ctx); err != nil {
 		return err
 	}
-	return t.refreshCatalog(ctx)
+	if err := t.refreshCatalog(ctx); err != nil || !t.options.Deferrable {
+		return err
+	}
+	return t.joinNodes(ctx, t.round.answeredNodes) // the snapshot has advanced, and no node may commit below it from now on
 }
 
 // fixVerifiedSnapshot repeats FixSnapshot until the round is verified. Each node then keeps the snapshot's versions for a

@@ -87,7 +87,10 @@ func (s *server) readResult(_ context.Context, request *Request) (*Response, err
 // export reads every index in one transaction, one chunk ahead of its command.
 type export struct {
 	transaction kv.Txn
-	results     chan<- result
+	// counters reads the sequence counters at a later snapshot. A row can commit below the allocation of its value, on a node
+	// whose clock is behind.
+	counters kv.Txn
+	results  chan<- result
 }
 
 func (e *export) run(ctx context.Context, db kv.DB) (err error) {
@@ -95,6 +98,10 @@ func (e *export) run(ctx context.Context, db kv.DB) (err error) {
 		return err
 	}
 	defer e.transaction.Rollback()
+	if e.counters, err = db.Begin(ctx, kv.Options{Deferrable: true}); err != nil {
+		return err
+	}
+	defer e.counters.Rollback()
 	source := e.transaction.GetCatalog()
 	spans, err := listSpans(source)
 	if err != nil {
@@ -153,8 +160,11 @@ func (e *export) readChunk(ctx context.Context, spans []keys.Span) (response *Re
 	var chunk Chunk
 	var entries []kv.Entry
 	for len(spans) > 0 && response.EntryBytes < chunkBytes {
-		scan := &kv.ScanRequest{Span: spans[0]}
-		if entries, err = e.transaction.Scan(ctx, scan, entries[:0]); err != nil {
+		scan, reader := &kv.ScanRequest{Span: spans[0]}, e.transaction
+		if keys.GetIndex(scan.Span.Start) == keys.SequenceCounterIndex {
+			reader = e.counters
+		}
+		if entries, err = reader.Scan(ctx, scan, entries[:0]); err != nil {
 			return nil, nil, err
 		}
 		for _, entry := range entries {
@@ -162,6 +172,11 @@ func (e *export) readChunk(ctx context.Context, spans []keys.Span) (response *Re
 			response.EntryBytes += uint64(len(entry.Key) + len(entry.Value))
 		}
 		spans[0] = scan.Span
+		if scan.Span.IsEmpty() && reader == e.counters {
+			if err := reader.Commit(ctx, kv.RequestRecord{}); err != nil {
+				return nil, nil, err
+			}
+		}
 		if scan.Span.IsEmpty() {
 			spans = spans[1:]
 		}

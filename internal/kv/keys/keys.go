@@ -28,6 +28,8 @@ const (
 	SystemGroup GroupID = 0
 	// CatalogIndex holds the catalog objects. Only the transaction layer accesses it.
 	CatalogIndex IndexID = 1
+	// SequenceCounterIndex holds one row per sequence counter.
+	SequenceCounterIndex IndexID = 2
 	// SequenceLockIndex holds no rows. A transaction that alters a sequence locks its key there.
 	SequenceLockIndex IndexID = 5
 )

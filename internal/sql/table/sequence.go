@@ -20,7 +20,7 @@ import (
 
 const (
 	// counterIndex holds one row per sequence counter: the last value given to any node, then the fields of its window.
-	counterIndex  keys.IndexID = 2
+	counterIndex               = keys.SequenceCounterIndex
 	counterColumn row.ColumnID = 1
 
 	definitionIndex = keys.SequenceLockIndex

@@ -34,8 +34,8 @@ type Request struct {
 	Origin    Origin
 	// Preempts ignores Learned locks and their waiters. Mode Escrow cannot have it.
 	Preempts bool
-	// GuardsKeys makes a request in mode Shared conflict only with writes of its columns, which must not be counters, and with
-	// exclusive locks that have it too.
+	// GuardsKeys makes a request in mode Shared conflict only with writes of its columns, and with exclusive locks that have it too.
+	// An open delta meets such a lock when it commits.
 	GuardsKeys bool
 	// IsDuplicateInsert says that a request in mode Exclusive reads only the existence of the row, and writes nothing.
 	IsDuplicateInsert bool
@@ -162,11 +162,10 @@ func (e *Entry) VisitConflicts(owner *Owner, request Request, visit func(*Owner)
 func (e *Entry) visitExistenceConflicts(request Request, visit func(*Owner) bool) {
 	latest := cmp.Or(e.exclusive, e.barrier)
 	isGuarded := latest != nil && latest.excludesKeys && request.GuardsKeys
-	if isGuarded || e.exclusive.GetWrittenColumns()&request.Columns != 0 {
-		visit(latest.owner)
-	} else if e.HasPreparedWrite(request.Columns) {
-		visit(e.base.owner)
+	if (isGuarded || e.exclusive.GetWrittenColumns()&request.Columns != 0) && !visit(latest.owner) {
+		return
 	}
+	e.VisitPreparedWriters(request.Columns, visit)
 }
 
 // HasConflict reports whether VisitConflicts would visit an owner.
