@@ -52,6 +52,8 @@ const (
 	Outage
 	// FailedSpeculation means that a buffered operation did not have its expected result.
 	FailedSpeculation
+	// ChildDeadlock means that a deadlock has aborted only a child of the transaction, which keeps its locks.
+	ChildDeadlock
 )
 
 // RetryError reports that the transaction did not and will not commit, and that a retry may succeed.

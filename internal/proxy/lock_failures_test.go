@@ -182,3 +182,42 @@ func TestLockCallsOutliveCancellationOfTheirStatement(t *testing.T) {
 		}
 	})
 }
+
+func TestDeadlockThroughSessionLockSparesOtherWaiters(t *testing.T) {
+	const lock, update = "SELECT pg_advisory_lock(1)", "UPDATE counters SET total = 1 WHERE id = 1"
+	for _, writerLock := range []string{lock, "SELECT pg_advisory_xact_lock(1)"} {
+		runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+			holder, writer := p.connect(t), p.connect(t)
+			createSpreadTable(t, p, holder)
+			execute(t, holder, "BEGIN; "+lock)
+			execute(t, writer, "BEGIN; "+update)
+			var bystanders []chan error
+			for index := range 10 {
+				conn := p.connect(t)
+				execute(t, conn, []string{"", "BEGIN; SELECT 1"}[index%2])
+				bystanders = append(bystanders, startStatement(t, conn, lock+"; SELECT pg_advisory_unlock(1)"))
+			}
+			locked := startStatement(t, writer, writerLock)
+			updated := startStatement(t, holder, update)
+			time.Sleep(2 * time.Second)
+			require.Len(t, locked, 1, "the deadlock has ended within 3 s of virtual time")
+			requireCode(t, "40001", <-locked)
+			require.NoError(t, <-updated)
+			require.NoError(t, holder.Close(t.Context()))
+			for _, completed := range bystanders {
+				require.NoError(t, <-completed)
+			}
+		})
+	}
+}
+
+func TestDeadlockOfSessionLocksOfOneRequestEndsPromptly(t *testing.T) {
+	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+		older := startStatement(t, p.connect(t), "SELECT pg_advisory_lock(1); SELECT pg_sleep(1.2); SELECT pg_advisory_lock(2)")
+		younger := startStatement(t, p.connect(t), "SELECT pg_advisory_lock(2); SELECT pg_advisory_lock(1)")
+		time.Sleep(2 * time.Second)
+		require.Equal(t, 2, len(older)+len(younger), "the deadlock has ended within 3 s of virtual time")
+		require.NoError(t, <-older)
+		requireCode(t, "40001", <-younger)
+	})
+}

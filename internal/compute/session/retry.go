@@ -198,8 +198,10 @@ func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int, moveWait
 	switch {
 	case attemptCount >= maxAttempts || w.ctx.Err() != nil || retry.Cause == kv.Overload || retry.Reason == kv.Outage:
 		return false
-	case retry.Cause == kv.Deadlock && len(w.request.Locks) > 0 && attemptCount > lockReadsAfter:
+	case retry.Cause == kv.Deadlock && w.session.Locks.HasGrants() && attemptCount > lockReadsAfter:
 		return false // a retry keeps the session-level locks, so a deadlock through them recurs
+	case retry.Reason == kv.ChildDeadlock && !w.canRerun() && attemptCount > lockReadsAfter:
+		return false // a restart keeps the locks of the earlier statements too
 	case !w.canRerun() && !w.restart.isValid:
 		return false
 	}

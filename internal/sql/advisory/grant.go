@@ -136,6 +136,9 @@ func runTransaction(ctx context.Context, db kv.DB, parent kv.Txn, run func(txn k
 			txn.Rollback()
 		}
 		retry, isRetry := errors.AsType[*kv.RetryError](err)
+		if isRetry && parent != nil && retry.Cause == kv.Deadlock {
+			return &kv.RetryError{Cause: kv.Deadlock, Reason: kv.ChildDeadlock, Detail: retry.Detail}
+		}
 		if !isRetry && !errors.Is(err, kv.ErrInDoubt) || isRetry && parent != nil && mustReport(retry) {
 			return err
 		}
@@ -147,7 +150,7 @@ func runTransaction(ctx context.Context, db kv.DB, parent kv.Txn, run func(txn k
 
 // mustReport reports whether a client's statement must not wait for a further attempt (I12).
 func mustReport(retry *kv.RetryError) bool {
-	return retry.Cause == kv.Deadlock || retry.Cause == kv.Overload || retry.Reason == kv.OwnerTimeout || retry.Reason == kv.Outage
+	return retry.Cause == kv.Overload || retry.Reason == kv.OwnerTimeout || retry.Reason == kv.Outage
 }
 
 func beginChild(ctx context.Context, db kv.DB, parent kv.Txn) (kv.Txn, error) {

@@ -40,7 +40,7 @@ func (r Request) LockForTransaction(ctx context.Context) (bool, error) {
 // lockForSession returns the holder of a new grant, or nil.
 func (r Request) lockForSession(ctx context.Context) (*Holder, error) {
 	token := r.Owner.getToken(r.Tuple)
-	isGranted, err := r.convertOutcome(runTransaction(ctx, r.DB, r.Txn, func(txn kv.Txn) error {
+	addGrant := func(txn kv.Txn) error {
 		txn.SetLockTimeout(r.Timeout)
 		if err := r.lock(ctx, txn); err != nil {
 			return err
@@ -49,7 +49,19 @@ func (r Request) lockForSession(ctx context.Context) (*Holder, error) {
 		return r.updateGrants(ctx, txn, func(grants []grant) []grant {
 			return append(slices.DeleteFunc(grants, r.isOwn), grant{Token: token, IsShared: r.IsShared})
 		})
-	}))
+	}
+	err := runTransaction(ctx, r.DB, r.Txn, addGrant)
+	// The first waiter for the key is in every deadlock of the later ones. It waits without the key until that has ended.
+	if retry, isRetry := errors.AsType[*kv.RetryError](err); isRetry && retry.Reason == kv.ChildDeadlock {
+		var conflict *grant
+		if conflict, err = r.findConflict(ctx); conflict != nil {
+			_, err = r.waitForHolder(ctx, conflict.Token)
+		}
+		if err == nil {
+			err = runTransaction(ctx, r.DB, r.Txn, addGrant)
+		}
+	}
+	isGranted, err := r.convertOutcome(err)
 	if !isGranted {
 		return nil, err
 	}

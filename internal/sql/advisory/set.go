@@ -109,6 +109,9 @@ func (s *Set) listGranted() (granted []Lock) {
 	return granted
 }
 
+// HasGrants reports whether the session has a lock that no retry of the request releases.
+func (s *Set) HasGrants() bool { return len(s.committed)+len(s.acquired) > 0 }
+
 // IsGranted reports whether a holder of the session has the lock on tuple, in either mode.
 func (s *Set) IsGranted(tuple string) bool {
 	return slices.ContainsFunc(s.listGranted(), func(lock Lock) bool { return lock.Tuple == tuple })
