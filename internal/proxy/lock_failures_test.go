@@ -214,10 +214,12 @@ func TestDeadlockThroughSessionLockSparesOtherWaiters(t *testing.T) {
 func TestDeadlockOfSessionLocksOfOneRequestEndsPromptly(t *testing.T) {
 	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
 		older := startStatement(t, p.connect(t), "SELECT pg_advisory_lock(1); SELECT pg_sleep(1.2); SELECT pg_advisory_lock(2)")
-		younger := startStatement(t, p.connect(t), "SELECT pg_advisory_lock(2); SELECT pg_advisory_lock(1)")
+		victim := p.connect(t)
+		younger := startStatement(t, victim, "SELECT pg_advisory_lock(2); SELECT pg_advisory_lock(1)")
 		time.Sleep(2 * time.Second)
-		require.Equal(t, 2, len(older)+len(younger), "the deadlock has ended within 3 s of virtual time")
-		require.NoError(t, <-older)
+		require.Len(t, younger, 1, "the deadlock has ended within 3 s of virtual time")
 		requireCode(t, "40001", <-younger)
+		require.NoError(t, victim.Close(t.Context()))
+		require.NoError(t, <-older)
 	})
 }
