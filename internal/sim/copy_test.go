@@ -185,3 +185,17 @@ func TestPreparedReadersDoNotStarveWriter(t *testing.T) {
 		require.EqualValues(t, 5, decodeAmount(value))
 	})
 }
+
+func TestWriterWaitsBoundedTimeForCopyOfUnreachableNode(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.leaseCopy(s.nodes[1], 0)
+		s.pauseAllControllers()
+		s.nodes[1].Process.Pause(false)
+		writer, startedAt := s.begin(s.nodes[0]), time.Now()
+		write := startCall(func() error {
+			return writer.Write(s.ctx, []kv.Mutation{{Key: getAccountKey(0), Value: encodeAmount(1)}})
+		})
+		requireRetryable(t, kv.Move, write.wait(t))
+		require.Less(t, time.Since(startedAt), 2*time.Second) // in virtual time
+	})
+}

@@ -50,7 +50,10 @@ func (e *Engine) markInDoubt() {
 	}
 }
 
-// hasBlockerInDoubt requires the central mutex.
+// hasBlockerInDoubt reports whether p waits for a transaction or a read copy that needs a node with an outage. It requires the central mutex.
 func (p *participant) hasBlockerInDoubt() bool {
+	if lease := p.blocker.other; lease != nil && lease.readLease != nil {
+		return p.engine.hasOutage(lease.id.Coordinator)
+	}
 	return len(p.engine.inDoubt) > 0 && slices.ContainsFunc(p.listBlockers(), func(other *participant) bool { return other.isInDoubt })
 }
