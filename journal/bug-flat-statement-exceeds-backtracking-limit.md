@@ -6,8 +6,8 @@ Found by an independent tester (a model), in [the fix for backtracking](bug-pars
 
 **Cause.** Each failed trial counts the characters before it. That was charged at its real time against a limit of about 2 s.
 
-**Fix.** It may take 32 times as long.
+**Fix.** Such a statement is parsed in fragments, without failed trials, and has no such limit.
 
-**Cost.** A flat statement of several MiB can parse for about 20 s, during which it cannot be canceled.
+**Failed.** Allowing 32 times as long let a statement of several MiB parse for 20 s, during which it could not be canceled.
 
-**Test.** `TestNestingWithoutBacktrackingIsAccepted` in `sql/parser`.
+**Test.** `TestLongListOfTrialsIsAccepted` in `sql/parser`.

@@ -11,21 +11,18 @@ type bracket struct {
 	// depth is that just inside the bracket, to which a separator returns.
 	depth  int
 	isCase bool
-	// passCount bounds how often the grammar reads the content.
-	passCount int
 }
 
-// checkNesting bounds the recursion and the backtracking of the grammar before it runs. The library's scanner allocates
+// checkNesting bounds the recursion of the grammar before it runs. The library's scanner allocates
 // about 100 bytes per token before any limit could apply, so this pass tokenizes without allocation.
 // It leaves malformed text for the grammar to report.
 func checkNesting(text string) error {
 	var (
-		enclosing    = append(make([]bracket, 0, 16), bracket{passCount: 1})
+		enclosing    = make([]bracket, 1, 16)
 		depth        int
 		betweenCount int
-		backtracking backtrackingCounter
 	)
-	for tokenCount, length := 0, len(text); ; tokenCount++ {
+	for tokenCount := 0; ; tokenCount++ {
 		var token string
 		if token, text = splitToken(text); token == "" {
 			return nil
@@ -34,7 +31,7 @@ func checkNesting(text string) error {
 		switch {
 		case token == "(" || token == "[" || strings.EqualFold(token, "case"):
 			depth++
-			enclosing = append(enclosing, bracket{depth, len(token) > 1, innermost.passCount})
+			enclosing = append(enclosing, bracket{depth, len(token) > 1})
 		case (token == ")" || token == "]") && len(enclosing) > 1 || innermost.isCase && strings.EqualFold(token, "end"):
 			depth = innermost.depth
 			enclosing = enclosing[:len(enclosing)-1]
@@ -53,9 +50,6 @@ func checkNesting(text string) error {
 		}
 		if tokenCount >= MaxTokens {
 			return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement exceeds the limit of %d tokens", MaxTokens)
-		}
-		if err := backtracking.addToken(token, length-len(text), enclosing); err != nil {
-			return err
 		}
 	}
 }

@@ -34,7 +34,11 @@ func Parse(text string) ([]Statement, error) {
 	if err := checkLimits(text, 0); err != nil {
 		return nil, err
 	}
-	tree, err := parseTree(text)
+	parse := parseTree
+	if needsFragments(text) {
+		parse = parseInFragments
+	}
+	tree, err := parse(text)
 	if err != nil {
 		return nil, convertError(err)
 	}
