@@ -41,3 +41,16 @@ func TestKnownBugTriggerConditionWithStarAllowsDropColumn(t *testing.T) {
 		"CREATE FUNCTION drop_price() RETURNS void LANGUAGE plpgsql AS 'BEGIN ALTER TABLE seats DROP price; END'",
 		"SELECT drop_price()")
 }
+
+func TestKnownBugStoredValueFailsUnvalidatedDomainCheck(t *testing.T) {
+	assertKnownDifference(t, "23514", "-1",
+		"CREATE DOMAIN amount AS int", "CREATE TABLE seats (price amount)", "INSERT INTO seats VALUES (-1)",
+		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
+		"INSERT INTO seats SELECT price FROM seats RETURNING price")
+}
+
+func TestKnownBugPrimaryKeyGroupsColumnsOfSubquery(t *testing.T) {
+	assertKnownDifference(t, "7", "42803",
+		"CREATE TABLE seats (id int PRIMARY KEY, price int)", "INSERT INTO seats VALUES (1, 7)",
+		"SELECT price FROM (TABLE seats) s GROUP BY id")
+}

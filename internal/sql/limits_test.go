@@ -242,3 +242,8 @@ func TestStackDepthIsLimited(t *testing.T) {
 		requireCode(t, sqlerr.StatementTooComplex, c.run(text), text)
 	}
 }
+
+func TestSplitRejectsOversizedKey(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE shows (name text PRIMARY KEY)")
+	requireCode(t, sqlerr.ProgramLimitExceeded, c.run("SELECT spate_split('shows', repeat('x', 5000))"), "a key over 4 KiB")
+}

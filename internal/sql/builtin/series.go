@@ -37,7 +37,7 @@ func defineZoned(call string, implementation any) {
 // getZoneArgument returns the zone that arguments[index] names, or that of the session if it is omitted.
 func getZoneArgument(session Session, arguments []value, index int) (*time.Location, error) {
 	if index < len(arguments) {
-		return types.LookupTimeZone(arguments[index].Text(), session)
+		return types.LookupCalendarZone(arguments[index].Text(), session)
 	}
 	return types.GetTimeZone(session), nil
 }

@@ -335,6 +335,22 @@ func newFieldSelection(record *expression, index int) *expression {
 	})
 }
 
+// getWholeRowField returns the column that e selects from the whole row of a relation, or nil.
+func (e *expression) getWholeRowField() *expression {
+	number, isSelection := strings.CutPrefix(e.name, ".")
+	if !isSelection || len(e.arguments) != 1 {
+		return nil
+	}
+	record := e.arguments[0]
+	if record.name == "whole row" {
+		record = record.arguments[0]
+	}
+	if index, err := strconv.Atoi(number); err == nil && record.name == "ROW" && record.kind == callKind {
+		return record.arguments[index]
+	}
+	return nil
+}
+
 func (s *scope) bindSubscript(node *ast.Node, omitted int64) *expression {
 	if node == nil {
 		return newConstant(types.NewInt(omitted), types.Int8)

@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/ddl"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -119,13 +120,16 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 	}))
 	lookupName := name
 	switch isPositional := !hasNamedArguments(names) && !syntax.FuncVariadic; {
-	case !isPositional && len(s.findFunctions(schema, name)) == 0:
+	case !isPositional && len(s.findFunctions(schema, name)) == 0 && isSystemSchema(schema) && ddl.IsSystemFunctionName(name):
 		panic(newUnsupported("named or VARIADIC notation for function %s", name))
 	case !isPositional || !isSystemSchema(schema):
 		// A qualified name matches no built-in function.
 		lookupName = cmp.Or(schema, "public") + "." + name
 	}
 	function, err := builtin.ResolveFunction(lookupName, getTypes(arguments), slices.Concat(findSystemFunctions(schema, name), candidates)...)
+	if err != nil && !isSystemSchema(schema) && schema != "pg_temp" && schema != "information_schema" && s.namespace.catalog.FindSchema(schema) == nil {
+		err = sqlerr.New(sqlerr.InvalidSchemaName, `schema "%s" does not exist`, schema)
+	}
 	s.checkAt(syntax.Location, err)
 	resolved := s.newResolvedCall(function, arguments)
 	mapping, isStored := function.Definition.(*argumentMapping)

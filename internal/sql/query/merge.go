@@ -83,7 +83,7 @@ func (m *merge) bindAction(s *scope, clause *ast.MergeWhenClause, sources []*rel
 		s = s.withRelations(append([]*relation{m.target}, sources...)...)
 	}
 	action := &mergeAction{modification: new(*m.modification), match: clause.MatchKind, condition: s.bindCondition(clause.Condition, "MERGE WHEN conditions", 0)}
-	action.command = mergeCommands[clause.CommandType]
+	action.command, action.mayRepeatRows, action.rejectsRepeatedRows = mergeCommands[clause.CommandType], true, true
 	m.actions = append(m.actions, action)
 	switch action.command {
 	case "UPDATE":
@@ -139,7 +139,6 @@ func (a *mergeAction) link(nameSlot int, next step) step {
 		f.slots[nameSlot] = name
 		return next(f)
 	}
-	var change step
 	switch a.command {
 	case "":
 		return func(*frame) error { return nil }
@@ -147,23 +146,12 @@ func (a *mergeAction) link(nameSlot int, next step) step {
 		inserter := (&insertion{modification: a.modification}).newInserter(emit)
 		return newAssigner(a.assignments, a.withBeforeTriggers(catalog.OnInsert, a.after, inserter))
 	case "UPDATE":
-		change = a.newUpdater(emit)
-	default:
-		change = a.newDeleter(func(f *frame) error {
-			copy(f.getRange(after), f.getRange(before))
-			return emit(f)
-		})
+		return a.newUpdater(a.newChangeRecorder(a.before, emit))
 	}
-	getChanges := a.newChangeSet(a.before)
-	return func(f *frame) error {
-		if _, isNew, err := getChanges(f).add(f); err != nil {
-			return err
-		} else if !isNew {
-			return sqlerr.New(sqlerr.CardinalityViolation, "MERGE command cannot affect row a second time").
-				WithHint("Ensure that not more than one source row matches any one target row.")
-		}
-		return change(f)
-	}
+	return a.newDeleter(a.newChangeRecorder(a.before, func(f *frame) error {
+		copy(f.getRange(after), f.getRange(before))
+		return emit(f)
+	}))
 }
 
 func (s *scope) bindMergeAction() *expression {

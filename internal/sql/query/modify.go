@@ -30,6 +30,8 @@ type modification struct {
 	selection *query
 	// mayRepeatRows is set if the statement can reach one row of the target several times.
 	mayRepeatRows bool
+	// rejectsRepeatedRows is set for an action of MERGE.
+	rejectsRepeatedRows bool
 }
 
 func (s *scope) newModification(command string, name *ast.RangeVar) *modification {
@@ -266,9 +268,12 @@ func (m *modification) newUnchangedFilter(next step) step {
 	if !m.mayRepeatRows {
 		return next
 	}
-	getChanges := m.newChangeSet(m.before)
+	getChanges, rejectsRepeatedRows := m.newChangeSet(m.before), m.rejectsRepeatedRows
 	return func(f *frame) error {
-		if _, isChanged := getChanges(f).find(); isChanged {
+		if _, isChanged := getChanges(f).find(); isChanged && rejectsRepeatedRows {
+			return sqlerr.New(sqlerr.CardinalityViolation, "MERGE command cannot affect row a second time").
+				WithHint("Ensure that not more than one source row matches any one target row.")
+		} else if isChanged {
 			return nil
 		}
 		return next(f)

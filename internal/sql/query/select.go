@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -384,6 +385,9 @@ func (s *scope) checkGrouping(q *query) {
 			panic(newFailure(sqlerr.GroupingError, `column "%s" must appear in the GROUP BY clause or be used in an aggregate function`, columnName))
 		case e.kind == subqueryKind && slices.ContainsFunc(e.outerColumns, isUngroupedColumn):
 			panic(newFailure(sqlerr.GroupingError, "subquery uses ungrouped column from outer query"))
+		case e.getWholeRowField() != nil && !slices.ContainsFunc(q.groupKeys, e.arguments[0].isEqual):
+			checkExpression(e.getWholeRowField(), cmp.Or(columnName, e.arguments[0].columnName))
+			return
 		case e.kind == slotKind:
 			for _, argument := range s.level.derived[e.index] {
 				checkExpression(argument, "")

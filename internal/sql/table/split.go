@@ -100,5 +100,9 @@ func GetSplitRoute(host Host, relationName string, keyValues []types.Value) ([]b
 			}
 		}
 	}
-	return keys.GetRoute(AppendKey(nil, index, elements)), nil
+	key := AppendKey(nil, index, elements)
+	if len(key) > MaxKeySize {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "key_values encode to %d bytes, which exceeds the key limit of %d bytes", len(key), MaxKeySize)
+	}
+	return keys.GetRoute(key), nil
 }

@@ -88,3 +88,18 @@ DELETE FROM shows
     DELETE 2
 TABLE seats
     SELECT 0: show_id integer, section_id integer
+
+-- MERGE may match a row again that a trigger has kept unchanged.
+INSERT INTO shows VALUES (1, 0)
+    INSERT 0 1
+CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+    CREATE FUNCTION
+CREATE TRIGGER skip_row BEFORE UPDATE ON shows FOR EACH ROW WHEN (new.version = 1) EXECUTE FUNCTION skip_row()
+    CREATE TRIGGER
+MERGE INTO shows USING generate_series(1, 2) g ON true WHEN MATCHED THEN UPDATE SET version = g RETURNING version
+    MERGE 1: version integer
+    2
+MERGE INTO shows USING generate_series(0, 1) g ON true WHEN MATCHED THEN UPDATE SET version = g
+    error 21000
+WITH u AS (UPDATE shows SET version = 7 RETURNING version) MERGE INTO shows USING (SELECT) s ON true WHEN MATCHED THEN UPDATE SET version = (SELECT version + 1 FROM u)
+    error 21000

@@ -266,3 +266,13 @@ SELECT (SELECT 't'::boolean) AS flag, (SELECT rank() OVER "byId" FROM sales WIND
 SELECT (SELECT id < 0 OR CAST('f' AS boolean)) AS flag, count(*) FROM sales GROUP BY (SELECT id < 0 OR 'f'::boolean)
     SELECT 1: flag boolean, count bigint
     f|3
+
+-- A field of a whole row needs only its own column in GROUP BY.
+SELECT (s).a FROM (VALUES (1, 2), (1, 3)) s (a, b) GROUP BY a
+    SELECT 1: a integer
+    1
+SELECT (s).a FROM (SELECT) o LEFT JOIN (VALUES (1, 2), (1, 3)) s (a, b) ON true GROUP BY a
+    SELECT 1: a integer
+    1
+SELECT (s).b FROM (VALUES (1, 2), (1, 3)) s (a, b) GROUP BY a
+    error 42803

@@ -86,3 +86,7 @@ SELECT round(1.005, 2), pg_get_userbyid(10) = 'own', (SELECT bool_and(amname = '
 TABLE hidden
     SELECT 1: own numeric, round numeric, text text, amname text
     1.00|1.01|2027-1-1|own
+SELECT no_such_schema.upper('a')
+    error 3F000
+SELECT no_such_function(name => 'a')
+    error 42883

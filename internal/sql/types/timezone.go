@@ -52,7 +52,9 @@ func MakeZonedTimestamp(days, clock int64, zone *time.Location) (Value, error) {
 	local := min(max(days, minDate), endTimestampDate)*MicrosecondsPerDay + clock
 	offset := GetZoneOffset(zone, local+MicrosecondsPerDay)
 	if GetZoneOffset(zone, local-offset) != offset {
-		offset = GetZoneOffset(zone, local-MicrosecondsPerDay)
+		if offset = GetZoneOffset(zone, local-MicrosecondsPerDay); strings.HasPrefix(zone.String(), abbreviationPrefix) {
+			offset = GetZoneOffset(zone, local-offset) // An abbreviation has its meaning at that instant.
+		}
 	}
 	return MakeTimestamp(days, clock-offset)
 }
@@ -86,6 +88,20 @@ func LookupTimeZone(name string, environment Environment) (*time.Location, error
 		return nil, sqlerr.NewUnsupported(`time zone "%s"`, name)
 	}
 	return nil, sqlerr.New(sqlerr.InvalidParameterValue, `time zone "%s" not recognized`, name)
+}
+
+// LookupCalendarZone is LookupTimeZone for arithmetic on local times. As in PostgreSQL, an abbreviation whose offset has changed
+// stands for its whole zone there.
+func LookupCalendarZone(name string, environment Environment) (*time.Location, error) {
+	if folded := FoldCase(name); mayDependOnSession(folded) {
+		zone := getAbbreviationZone(environment)
+		if own := findOwnAbbreviation(zone, folded); own != nil && !hasFixedOffset(own) {
+			return zone, nil
+		} else if own == nil && folded == "msk" {
+			return findNamedZone("Europe/Moscow"), nil
+		}
+	}
+	return LookupTimeZone(name, environment)
 }
 
 const maxZoneHours = 168

@@ -128,6 +128,9 @@ func listAbbreviations(zone *time.Location) map[string]*time.Location {
 	return zones
 }
 
+// abbreviationPrefix starts the name of each result of newZone.
+const abbreviationPrefix = "abbreviation "
+
 // newZone returns a zone whose first period has no start. Package time builds one only from TZif data (RFC 8536).
 func newZone(name string, periods []zonePeriod) *time.Location {
 	appendHeader := func(data []byte, transitionCount, typeCount, designationBytes int) []byte {
@@ -147,7 +150,7 @@ func newZone(name string, periods []zonePeriod) *time.Location {
 	for _, period := range periods {
 		data = append(binary.BigEndian.AppendUint32(data, uint32(period.offsetSeconds)), 0, 0)
 	}
-	return requireValidArchive(time.LoadLocationFromTZData(name, append(append(data, name...), 0)))
+	return requireValidArchive(time.LoadLocationFromTZData(abbreviationPrefix+name, append(append(data, name...), 0)))
 }
 
 // abbreviationOffsets maps abbreviations to minutes east of UTC.
